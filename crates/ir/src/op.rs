@@ -1,0 +1,200 @@
+//! The operations. Each comment gives `(arguments) -> outputs`; shapes come from the values' types.
+
+use crate::{Block, Rank, Region, Selection, Type};
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+
+/// As a source or tag: match any.
+pub const ANY: i64 = -1;
+/// As a peer: send nothing, or receive zeros at once. As a request or ticket: there is none.
+pub const NOBODY: i64 = -2;
+/// The length of a ticket, the integer array that identifies a message: the peer's rank, the step
+/// that sent it (counted over the whole run), its sequence number, and its count of elements.
+pub const TICKET_LEN: usize = 4;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Op {
+    /// `() -> x`. A single number fills the whole shape.
+    Const(Arc<[f64]>),
+    /// `() -> n`: the step's number within the enclosing time loop.
+    Step,
+
+    /// `(x) -> y`, elementwise.
+    Unary(Unary),
+    /// `(a, b) -> y`, elementwise, with NumPy's broadcasting.
+    Binary(Binary),
+    /// `(condition, a, b) -> y`, elementwise, with NumPy's broadcasting.
+    Select,
+    /// `(x) -> y`, with NumPy's broadcasting.
+    Broadcast,
+    /// `(x) -> y`: the same elements in the same order.
+    Reshape,
+    /// `(x) -> y`: axis `i` of `y` is axis `order[i]` of `x`.
+    Transpose { order: Arc<[usize]> },
+    /// `(x) -> y`, with `y[i] = x[i + offset]`, and zero past the edges of `x`. Shifts, trims and
+    /// pads are all windows. Stencils are made of them, and kernels fuse them.
+    Window { offset: Arc<[isize]> },
+    /// `(x) -> x[region]`, keeping every axis.
+    Slice(Region),
+    /// `(base, part) -> y`: `base` with `part` written over, or added to, the region. `part` has
+    /// the region's shape or is a scalar. Works in place when nothing else holds `base`.
+    Update { region: Region, add: bool },
+    /// `(x, indices) -> y`, as `numpy.take`. An index outside `0..extent` is an error.
+    Gather { axis: usize },
+    /// `(base, indices, part) -> y`: writes or adds `part` where `Gather` would read it, in the
+    /// order of `indices`. Works in place when nothing else holds `base`.
+    Scatter { axis: usize, add: bool },
+    /// `(x) -> y`, where the axis keeps an extent of 1. Folds from index 0 upwards, starting from
+    /// the reduction's identity.
+    Reduce { kind: Reduction, axis: usize },
+    /// `(x) -> y`: inclusive running sums, starting from zero.
+    Cumsum { axis: usize, reverse: bool },
+    /// `(lower, diagonal, upper, rhs) -> x`: tridiagonal systems along the axis. The coefficients
+    /// broadcast to the shape of `rhs`; the first `lower` and last `upper` are read as zero.
+    /// With `c` and `d` starting at zero, going up: `p = 1 / (diagonal - lower * c)`,
+    /// `c = upper * p`, `d = (rhs - lower * d) * p`. Then down, from zero: `x = d - c * x`.
+    Tridiagonal { axis: usize },
+    /// `(x) -> x`, with no derivative.
+    StopGradient,
+
+    /// `() -> x` reads part of an input. `(record) -> x` reads part of `input[record]`, so that
+    /// long forcing is streamed; the selection then covers the remaining axes.
+    Read { input: Arc<str>, selection: Selection },
+    /// `(x) -> ()`, or `(x, record) -> ()`: the transpose of `Read`.
+    AddGradient { input: Arc<str>, selection: Selection },
+    /// `(x) -> ()`: adds every element to the job's misfit, exactly.
+    AddMisfit,
+    /// `(x) -> ()`: writes part of a global output of this shape. In a time loop the output gains
+    /// a leading axis, with a row for each step in which any rank wrote it. Where ranks overlap,
+    /// the lowest wins; what none writes is NaN.
+    Record { output: Arc<str>, shape: Arc<[usize]>, selection: Selection },
+    /// `(condition) -> ()`: fails the job unless every element is true.
+    Check { message: Arc<str> },
+    /// `(points) -> ()`: counts the true elements as kinks, where a derivative was a convention.
+    CountKinks,
+
+    /// `(payload, destination, tag, count) -> ticket`: sends the first `count` elements. It never
+    /// blocks. Peers are ranks of the whole job, and tags are not negative.
+    Send(Channel),
+    /// `(source, tag) -> request`: posts a receive with room for `payload`. A request is an
+    /// integer scalar, which may be carried in a loop's state.
+    Post { channel: Channel, payload: Type },
+    /// `(request) -> (payload, source, tag, count, ticket)`. Zeros pad the payload.
+    Wait(Channel),
+    /// `(request, ...) -> index`: the position of a receive that has completed, which stays to be
+    /// waited for. It gives -1 if all are `NOBODY`, or if it does not block and none can complete.
+    Choose { blocking: bool },
+    /// `(source, tag) -> (found, source, tag, count)`: looks at a message without taking it.
+    Probe { channel: Channel, blocking: bool },
+    /// `(x) -> request`: starts an exact sum over a group. `x` is taken as `totals` equal runs of
+    /// elements, and each run is summed, over all the ranks too, with one rounding.
+    StartSum { context: Context, group: Group, totals: usize },
+    /// `(request) -> totals`, in any shape with that many elements.
+    FinishSum { context: Context },
+    /// `(cotangent, ticket) -> ()`: the transpose of `Wait`.
+    SendAdjoint,
+    /// `(ticket) -> cotangent`: the transpose of `Send`. Zeros pad the cotangent.
+    ReceiveAdjoint,
+
+    /// `(condition) -> results` of one block or the other. Neither has parameters.
+    When { then: Box<Block>, otherwise: Box<Block> },
+    /// `(go_on, state...) -> state...`. While `go_on` holds, the body maps `(index, state...)` to
+    /// `(go_on, state...)`. Going on after `most` turns is an error.
+    Repeat { most: u64, body: Box<Block> },
+    /// `(state...) -> state...`, only in a rank's main block. The body maps `(state...)` to
+    /// `(go_on, state...)`, at most `steps` times. All ranks agree on `steps` and on `go_on`.
+    TimeLoop { steps: u64, body: Box<Block> },
+    /// `(x...) -> y...` by `forward`, which is not differentiated. `reverse` maps
+    /// `(x..., y..., cotangents of y...)` to the cotangents of `x...`. Both may communicate.
+    Custom { forward: Box<Block>, reverse: Box<Block> },
+    /// `(x...) -> y...`: pure instructions that one compiled kernel performs.
+    Fused(Arc<Fused>),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Unary {
+    /// The same number under another element type. Narrowing needs `Trunc` or a comparison first.
+    Cast,
+    Neg,
+    Abs,
+    Sign,
+    Floor,
+    Ceil,
+    Trunc,
+    /// To the nearest whole number, ties to even.
+    Round,
+    Sqrt,
+    Cbrt,
+    Exp,
+    Expm1,
+    Log,
+    Log1p,
+    Sin,
+    Cos,
+    Tanh,
+    Atan,
+    Not,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Binary {
+    Add,
+    Sub,
+    Mul,
+    Div,
+    /// The adjoint's product: `a * b`, except that zero times anything is zero. The sign of a zero
+    /// that comes from it is not defined, and never reaches a saved gradient.
+    Scale,
+    /// `a` if `a < b` or `a` is NaN, otherwise `b`.
+    Min,
+    /// `a` if `a > b` or `a` is NaN, otherwise `b`.
+    Max,
+    Pow,
+    Atan2,
+    /// The remainder with the sign of `b`, as in NumPy.
+    Mod,
+    Less,
+    LessEqual,
+    Equal,
+    NotEqual,
+    And,
+    Or,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Reduction {
+    Sum,
+    Product,
+    Min,
+    Max,
+}
+
+/// A private space of messages, as an MPI communicator has. Every rank that takes part in a
+/// collective or a halo exchange derives the same fresh context for it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Context(pub u64);
+
+/// What is known before the run about the messages that an instruction can touch. Ranks agree on
+/// which messages have adjoints by channel, without knowing the peers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Channel {
+    pub context: Context,
+    /// `None` if the tag is traced or `ANY`.
+    pub tag: Option<u32>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Group {
+    All,
+    Only(Arc<[Rank]>),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Fused {
+    /// What the kernel must equal. It uses nothing but its parameters.
+    pub body: Block,
+    /// The kernel's position in the job's compiled library.
+    pub kernel: u32,
+    /// The elements of working memory that a call needs.
+    pub scratch: usize,
+}

@@ -1,0 +1,77 @@
+//! Programs in static single assignment form.
+
+use crate::{Op, Type};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+/// A logical process of a job.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Rank(pub u32);
+
+/// An index into its rank's [`Tables::types`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Value(pub u32);
+
+/// An index into its rank's [`Tables::sites`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Site(pub u32);
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Inst {
+    pub op: Op,
+    pub args: Vec<Value>,
+    pub outs: Vec<Value>,
+    /// The model's line that this instruction came from, or that it is the adjoint of.
+    pub site: Site,
+}
+
+/// Instructions in order. A nested block may also use the values of the blocks around it.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Block {
+    pub params: Vec<Value>,
+    pub insts: Vec<Inst>,
+    pub results: Vec<Value>,
+}
+
+/// What one rank's values and sites stand for.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Tables {
+    pub types: Vec<Type>,
+    /// Source positions, as `file:line`.
+    pub sites: Vec<Arc<str>>,
+}
+
+impl Tables {
+    pub fn new_value(&mut self, ty: Type) -> Value {
+        self.types.push(ty);
+        Value(self.types.len() as u32 - 1)
+    }
+}
+
+impl std::ops::Index<Value> for Tables {
+    type Output = Type;
+
+    fn index(&self, value: Value) -> &Type {
+        &self.types[value.0 as usize]
+    }
+}
+
+/// What one rank does. `main` has no parameters or results: it acts through its effects.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct RankProgram {
+    pub tables: Tables,
+    pub main: Block,
+}
+
+/// A traced model.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Program {
+    /// The global arrays that ranks read while they run.
+    pub inputs: BTreeMap<Arc<str>, Type>,
+    /// The hashes of the inputs whose values shaped the program while it was traced.
+    pub shaped_by: BTreeMap<Arc<str>, [u8; 32]>,
+    /// The inputs to differentiate for when a job names none.
+    pub default_wrt: Vec<Arc<str>>,
+    pub ranks: Vec<RankProgram>,
+}
