@@ -1,0 +1,57 @@
+//! The ways in which a job can fail, told apart by what a caller should do about them.
+
+use ebbtide_ir::Rank;
+use serde::{Deserialize, Serialize};
+use std::fmt;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, thiserror::Error)]
+pub enum Error {
+    /// The program, the inputs or the options are wrong. Nothing ran.
+    #[error("{0}")]
+    Invalid(String),
+    /// No schedule fits. Nothing ran.
+    #[error(transparent)]
+    Refused(#[from] Refusal),
+    /// The model failed by itself, and would fail again.
+    #[error(transparent)]
+    Model(#[from] ModelFailure),
+    /// A machine, a disk or a link failed. Another attempt may succeed.
+    #[error("{0}")]
+    Machine(String),
+    #[error("the job was cancelled")]
+    Cancelled,
+}
+
+/// Why no schedule fits, and what would.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, thiserror::Error)]
+#[error("a budget of {given_bytes} bytes a rank is too small")]
+pub struct Refusal {
+    pub given_bytes: u64,
+    /// The least budget that stays within `max_recompute`.
+    pub least_bytes: u64,
+    /// The least budget that any schedule fits.
+    pub least_at_all_bytes: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, thiserror::Error)]
+pub struct ModelFailure {
+    pub message: String,
+    pub rank: Rank,
+    /// The step within its time loop, or `None` outside the time loops.
+    pub step: Option<u64>,
+    /// The model's source position, as `file:line`.
+    pub site: Option<String>,
+}
+
+impl fmt::Display for ModelFailure {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "{} (rank {}", self.message, self.rank.0)?;
+        if let Some(step) = self.step {
+            write!(f, ", step {step}")?;
+        }
+        if let Some(site) = &self.site {
+            write!(f, ", at {site}")?;
+        }
+        write!(f, ")")
+    }
+}

@@ -1,0 +1,44 @@
+//! The global arrays that a job reads and writes.
+
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+
+/// A job's inputs, by name.
+pub type Inputs = BTreeMap<Arc<str>, Input>;
+
+/// A global array, wherever its elements are kept.
+#[derive(Clone)]
+pub struct Input {
+    pub shape: Vec<usize>,
+    pub source: Arc<dyn Source>,
+}
+
+/// Where an input's elements come from. Ranks ask for short runs, from many threads, and for a
+/// streamed input one record at a time, so a source on a disk should cache a few chunks.
+pub trait Source: Send + Sync {
+    /// Fills `into` with the row-major elements from `start` on.
+    fn read(&self, start: usize, into: &mut [f64]) -> io::Result<()>;
+}
+
+impl Source for Vec<f64> {
+    fn read(&self, start: usize, into: &mut [f64]) -> io::Result<()> {
+        let run = self.get(start..start + into.len()).ok_or(io::ErrorKind::UnexpectedEof)?;
+        into.copy_from_slice(run);
+        Ok(())
+    }
+}
+
+/// A whole row-major array in memory.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Tensor {
+    pub shape: Vec<usize>,
+    pub elements: Vec<f64>,
+}
+
+impl From<Tensor> for Input {
+    fn from(tensor: Tensor) -> Self {
+        Self { shape: tensor.shape, source: Arc::new(tensor.elements) }
+    }
+}
