@@ -1,0 +1,43 @@
+# Everything is built with one profile and one set of features, so that the command, the Python
+# package and the tests share what has been compiled.
+
+PYTHON ?= python3
+BIN := .venv/bin
+WORKSPACE := --release --workspace
+DEVELOP := VIRTUAL_ENV=$(CURDIR)/.venv $(BIN)/maturin develop --release
+
+.PHONY: install demo test lint bench clean
+
+install: $(BIN)/maturin
+	$(DEVELOP)
+	cargo build $(WORKSPACE) --bin ebbtide
+	install $${CARGO_TARGET_DIR:-target}/release/ebbtide $(BIN)/ebbtide
+
+demo: install
+	$(BIN)/ebbtide demo
+
+test: .venv/tools install
+	cargo test $(WORKSPACE)
+	$(BIN)/pytest --numprocesses auto --maxprocesses 8
+
+lint: .venv/tools
+	cargo fmt --check
+	cargo clippy $(WORKSPACE) --all-targets -- -D warnings
+	$(BIN)/ruff check
+	$(BIN)/ruff format --check
+	$(BIN)/mypy
+
+bench: .venv/tools install
+	$(BIN)/python bench/run.py $(ARGS)
+
+clean:
+	cargo clean
+	rm -rf .venv out
+
+$(BIN)/maturin:
+	$(PYTHON) -m venv .venv
+	$(BIN)/pip install --quiet maturin
+
+.venv/tools: pyproject.toml | $(BIN)/maturin
+	$(DEVELOP) --extras dev
+	touch $@

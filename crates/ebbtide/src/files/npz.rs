@@ -1,0 +1,94 @@
+//! NumPy's `.npz` archives, so that a saved program can be run where there is no Python.
+
+use super::write_whole;
+use crate::{Error, Result, Tensor, Tensors};
+use npyz::{DType, NpyFile, Order, TypeChar, WriterBuilder};
+use std::fs::File;
+use std::io::{self, BufReader, BufWriter, Read, Write};
+use std::path::Path;
+use zip::{CompressionMethod, ZipArchive, ZipWriter, result::ZipError, write::SimpleFileOptions};
+
+/// Reads those of the named arrays that the archive has.
+pub fn read<'a>(path: &Path, names: impl IntoIterator<Item = &'a str>) -> Result<Tensors> {
+    let attempt = || {
+        let mut archive = ZipArchive::new(BufReader::new(File::open(path)?))?;
+        let mut arrays = Tensors::new();
+        for name in names {
+            let mut entry = match archive.by_name(&format!("{name}.npy")) {
+                Err(ZipError::FileNotFound) => continue,
+                entry => BufReader::new(entry?),
+            };
+            let named = |why| io::Error::other(format!("the array '{name}': {why}"));
+            let array = NpyFile::new(&mut entry).and_then(decode).map_err(named)?;
+            // An entry's checksum is tested only when its end is read.
+            io::copy(&mut entry, &mut io::sink()).map_err(named)?;
+            arrays.insert(name.into(), array);
+        }
+        Ok(arrays)
+    };
+    attempt().map_err(Error::io("read", path))
+}
+
+fn decode(file: NpyFile<impl Read>) -> io::Result<Tensor> {
+    fn all<T: npyz::Deserialize>(
+        file: NpyFile<impl Read>,
+        widen: fn(T) -> f64,
+    ) -> io::Result<Vec<f64>> {
+        file.data().map_err(io::Error::other)?.map(|element| element.map(widen)).collect()
+    }
+    let shape: Vec<usize> = file.shape().iter().map(|&extent| extent as usize).collect();
+    let (order, dtype) = (file.order(), file.dtype());
+    let kind = match &dtype {
+        DType::Plain(plain) => Some((plain.type_char(), plain.size_field())),
+        _ => None,
+    };
+    let data = match kind {
+        Some((TypeChar::Float, 8)) => all(file, |x: f64| x),
+        Some((TypeChar::Float, 4)) => all(file, |x: f32| x.into()),
+        Some((TypeChar::Int, 8)) => all(file, |x: i64| x as f64),
+        Some((TypeChar::Int, 4)) => all(file, |x: i32| x.into()),
+        Some((TypeChar::Int, 2)) => all(file, |x: i16| x.into()),
+        Some((TypeChar::Int, 1)) => all(file, |x: i8| x.into()),
+        Some((TypeChar::Uint, 8)) => all(file, |x: u64| x as f64),
+        Some((TypeChar::Uint, 4)) => all(file, |x: u32| x.into()),
+        Some((TypeChar::Uint, 2)) => all(file, |x: u16| x.into()),
+        Some((TypeChar::Uint, 1)) => all(file, |x: u8| x.into()),
+        Some((TypeChar::Bool, 1)) => all(file, |x: bool| x.into()),
+        _ => Err(io::Error::other(format!("its type {} is not a real number", dtype.descr()))),
+    }?;
+    let data = match order {
+        Order::C => data,
+        Order::Fortran => (0..data.len()).map(|i| data[column_major(i, &shape)]).collect(),
+    };
+    Ok(Tensor { shape, elements: data })
+}
+
+/// Where a column-major array keeps the element with this row-major position.
+fn column_major(row_major: usize, shape: &[usize]) -> usize {
+    let peel = |(rest, position), &extent| (rest / extent, position * extent + rest % extent);
+    shape.iter().rev().fold((row_major, 0), peel).1
+}
+
+pub fn write<'a>(
+    path: &Path,
+    arrays: impl IntoIterator<Item = (String, &'a Tensor)>,
+) -> Result<()> {
+    write_whole(path, |file| {
+        let mut archive = ZipWriter::new(file);
+        let stored = SimpleFileOptions::default()
+            .compression_method(CompressionMethod::Stored)
+            .large_file(true);
+        for (name, array) in arrays {
+            archive.start_file(format!("{name}.npy"), stored)?;
+            let shape: Vec<u64> = array.shape.iter().map(|&extent| extent as u64).collect();
+            let mut entry = BufWriter::with_capacity(1 << 16, &mut archive);
+            let options = npyz::WriteOptions::<f64>::new().default_dtype().shape(&shape);
+            let mut writer = options.writer(&mut entry).begin_nd()?;
+            writer.extend(array.elements.iter().copied())?;
+            writer.finish()?;
+            entry.flush()?;
+        }
+        archive.finish()?;
+        Ok(())
+    })
+}

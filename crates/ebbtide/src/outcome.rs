@@ -1,0 +1,112 @@
+//! What a job gives back.
+
+use crate::files::{npz, sealed::Format};
+use crate::{Result, Tensor, Tensors};
+use bytesize::ByteSize;
+use serde::{Deserialize, Serialize};
+use std::fmt;
+use std::io::{self, Read, Write};
+use std::path::Path;
+
+const RESULT: Format = Format { kind: "result", version: 1 };
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Outcome {
+    pub misfit: f64,
+    /// Empty after a plain forward run.
+    pub gradient: Tensors,
+    /// What the model recorded.
+    pub outputs: Tensors,
+    /// BLAKE3 of the misfit, then the gradients in name order, as little-endian doubles.
+    pub checksum: String,
+    /// The number of points at which a derivative was a convention.
+    pub kinks: u64,
+    pub stats: Stats,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Stats {
+    pub forward_s: f64,
+    /// The reverse pass, with its recomputation.
+    pub reverse_s: f64,
+    /// The client's wait.
+    pub total_s: f64,
+    /// The time steps of the first pass.
+    pub steps: u64,
+    pub recomputed_steps: u64,
+    pub peak_rank_bytes: u64,
+    pub machines: usize,
+    pub recoveries: u64,
+    /// Whether this is an earlier run's saved result, and its figures.
+    pub reused: bool,
+}
+
+impl From<ebbtide_runtime::Outcome> for Outcome {
+    fn from(outcome: ebbtide_runtime::Outcome) -> Self {
+        let counted = &outcome.statistics;
+        Self {
+            checksum: outcome.checksum(),
+            stats: Stats {
+                forward_s: counted.forward_s,
+                reverse_s: counted.reverse_s,
+                steps: counted.steps,
+                recomputed_steps: counted.recomputed_steps,
+                peak_rank_bytes: counted.peak_rank_bytes,
+                ..Stats::default()
+            },
+            misfit: outcome.misfit,
+            gradient: outcome.gradients,
+            outputs: outcome.outputs,
+            kinks: outcome.kinks,
+        }
+    }
+}
+
+impl Outcome {
+    pub fn write(&self, to: impl Write) -> io::Result<()> {
+        RESULT.write(self, to)
+    }
+
+    pub fn read(from: impl Read) -> io::Result<Self> {
+        RESULT.read(from)
+    }
+
+    /// Saves `misfit`, each output under its name, and each gradient as `gradient_NAME`.
+    pub fn save_npz(&self, path: &Path) -> Result<()> {
+        let misfit = Tensor { shape: Vec::new(), elements: vec![self.misfit] };
+        let outputs = self.outputs.iter().map(|(name, array)| (name.to_string(), array));
+        let gradient =
+            self.gradient.iter().map(|(name, array)| (format!("gradient_{name}"), array));
+        npz::write(
+            path,
+            [("misfit".to_owned(), &misfit)].into_iter().chain(outputs).chain(gradient),
+        )
+    }
+}
+
+impl fmt::Display for Outcome {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let stats = &self.stats;
+        writeln!(f, "misfit      {:?}", self.misfit)?;
+        for (name, gradient) in &self.gradient {
+            let norm = gradient.elements.iter().fold(0.0, |norm, &x| x.hypot(norm));
+            writeln!(f, "gradient    {name} {:?}, norm {norm:.6e}", gradient.shape)?;
+        }
+        for (name, output) in &self.outputs {
+            writeln!(f, "output      {name} {:?}", output.shape)?;
+        }
+        if self.kinks > 0 {
+            writeln!(f, "kinks       {} points where a derivative is a convention", self.kinks)?;
+        }
+        writeln!(f, "checksum    {}", self.checksum)?;
+        writeln!(f, "forward     {:.3} s, {} steps", stats.forward_s, stats.steps)?;
+        if !self.gradient.is_empty() {
+            let repeated = stats.recomputed_steps;
+            writeln!(f, "reverse     {:.3} s, {repeated} steps repeated", stats.reverse_s)?;
+        }
+        writeln!(f, "memory      {} in the fullest rank", ByteSize(stats.peak_rank_bytes))?;
+        writeln!(f, "machines    {}, with {} recoveries", stats.machines, stats.recoveries)?;
+        let source = if stats.reused { ", for a result that was already saved" } else { "" };
+        write!(f, "wait        {:.3} s{source}", stats.total_s)
+    }
+}
