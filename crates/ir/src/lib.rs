@@ -4,13 +4,20 @@
 //! [`Sweeps`], the form that runs. This crate knows nothing of sockets, disks or Python.
 
 mod array;
+mod builder;
 mod op;
+mod problem;
 mod program;
 mod sweeps;
 mod types;
+mod typing;
+mod walk;
 
 pub use array::{Array, SLACK};
+pub use builder::{BuildError, Builder, Built, Probed, Received, Request};
 pub use op::*;
+pub use problem::*;
 pub use program::*;
 pub use sweeps::*;
 pub use types::*;
+pub use typing::{joint_shape, output_types};

@@ -3,6 +3,7 @@
 use crate::{Block, Rank, Region, Selection, Type};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
+use strum::{EnumString, IntoStaticStr, VariantArray};
 
 /// As a source or tag: match any.
 pub const ANY: i64 = -1;
@@ -12,7 +13,8 @@ pub const NOBODY: i64 = -2;
 /// that sent it (counted over the whole run), its sequence number, and its count of elements.
 pub const TICKET_LEN: usize = 4;
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, IntoStaticStr)]
+#[strum(serialize_all = "snake_case")]
 pub enum Op {
     /// `() -> x`. A single number fills the whole shape.
     Const(Arc<[f64]>),
@@ -111,7 +113,31 @@ pub enum Op {
     Fused(Arc<Fused>),
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+impl Op {
+    /// The name in the text form.
+    pub fn name(&self) -> &'static str {
+        match self {
+            Self::Unary(f) => f.into(),
+            Self::Binary(f) => f.into(),
+            _ => self.into(),
+        }
+    }
+}
+
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    Hash,
+    Serialize,
+    Deserialize,
+    EnumString,
+    IntoStaticStr,
+    VariantArray,
+)]
+#[strum(serialize_all = "snake_case")]
 pub enum Unary {
     /// The same number under another element type. Narrowing needs `Trunc` or a comparison first.
     Cast,
@@ -136,7 +162,20 @@ pub enum Unary {
     Not,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    Hash,
+    Serialize,
+    Deserialize,
+    EnumString,
+    IntoStaticStr,
+    VariantArray,
+)]
+#[strum(serialize_all = "snake_case")]
 pub enum Binary {
     Add,
     Sub,
@@ -161,7 +200,20 @@ pub enum Binary {
     Or,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    Hash,
+    Serialize,
+    Deserialize,
+    EnumString,
+    IntoStaticStr,
+    VariantArray,
+)]
+#[strum(serialize_all = "snake_case")]
 pub enum Reduction {
     Sum,
     Product,

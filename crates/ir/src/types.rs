@@ -14,6 +14,23 @@ pub enum DType {
     Bool,
 }
 
+impl DType {
+    /// The narrowest element type that holds both: `Bool`, then `Int`, then `Float`.
+    pub fn join(self, other: Self) -> Self {
+        if self == Self::Bool || other == Self::Float { other } else { self }
+    }
+
+    /// Whether a number is an element of this type.
+    #[inline]
+    pub fn holds(self, x: f64) -> bool {
+        match self {
+            Self::Float => true,
+            Self::Int => x.abs() <= crate::MAX_INT && x as i64 as f64 == x,
+            Self::Bool => x == 0.0 || x == 1.0,
+        }
+    }
+}
+
 /// A dense row-major array with fixed extents. A scalar has no axes; an extent may be zero.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Type {
@@ -24,6 +41,18 @@ pub struct Type {
 impl Type {
     pub fn new(dtype: DType, shape: &[usize]) -> Self {
         Self { dtype, shape: shape.into() }
+    }
+
+    pub fn scalar(dtype: DType) -> Self {
+        Self { dtype, shape: Arc::default() }
+    }
+
+    pub fn ticket() -> Self {
+        Self::new(DType::Int, &[crate::TICKET_LEN])
+    }
+
+    pub fn with_dtype(&self, dtype: DType) -> Self {
+        Self { dtype, shape: self.shape.clone() }
     }
 
     pub fn elements(&self) -> usize {
@@ -53,6 +82,30 @@ pub type Region = Arc<[Span]>;
 pub enum Pick {
     Span(Span),
     List(Arc<[usize]>),
+}
+
+impl Pick {
+    /// How many indices are taken.
+    pub fn count(&self) -> usize {
+        match self {
+            Self::Span(span) => span.len,
+            Self::List(list) => list.len(),
+        }
+    }
+
+    /// The index taken at a position in `0..count()`.
+    pub fn index(&self, position: usize) -> usize {
+        match self {
+            Self::Span(span) => span.start.wrapping_add_signed(span.step * position as isize),
+            Self::List(list) => list[position],
+        }
+    }
+}
+
+impl From<std::ops::Range<usize>> for Pick {
+    fn from(range: std::ops::Range<usize>) -> Self {
+        Self::Span(range.into())
+    }
 }
 
 /// The outer product of one pick for each axis.

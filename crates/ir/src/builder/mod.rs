@@ -1,0 +1,217 @@
+//! Builds one rank's program, checking each instruction as it is added.
+//!
+//! The builder simplifies nothing. Ranks see different constants and extents, so a shortcut that
+//! only some of them took could make the bits depend on the rank count.
+
+mod ops;
+
+pub use ops::{Probed, Received, Request};
+
+use crate::problem::require;
+use crate::typing::{check_outputs, output_types};
+use crate::*;
+use std::collections::HashMap;
+use std::sync::Arc;
+
+/// A mistake in a model, found while it is traced.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{site}: {problem}")]
+pub struct BuildError {
+    pub site: Arc<str>,
+    pub problem: Problem,
+}
+
+pub type Built<T> = Result<T, BuildError>;
+
+/// A call that fails adds nothing, so building may go on after it.
+#[derive(Debug)]
+pub struct Builder {
+    tables: Tables,
+    /// The blocks being built, outermost first, each with its serial number.
+    open: Vec<(Block, usize)>,
+    /// By serial number, whether a block is still open.
+    is_open: Vec<bool>,
+    /// By value, the serial number of the block that defines it.
+    homes: Vec<usize>,
+    constants: HashMap<Value, Arc<[f64]>>,
+    site_numbers: HashMap<Arc<str>, Site>,
+    site: Site,
+}
+
+impl Default for Builder {
+    fn default() -> Self {
+        Self::new()
+    }
+}
+
+impl Builder {
+    pub fn new() -> Self {
+        Self::resume(Tables::default())
+    }
+
+    /// Continues from the tables of an existing program. Its values may be used in any block.
+    pub fn resume(mut tables: Tables) -> Self {
+        if tables.sites.is_empty() {
+            tables.sites.push("<model>".into());
+        }
+        Self {
+            open: vec![(Block::default(), 0)],
+            is_open: vec![true],
+            homes: vec![0; tables.types.len()],
+            constants: HashMap::new(),
+            site_numbers: tables.sites.iter().cloned().zip((0..).map(Site)).collect(),
+            site: Site(0),
+            tables,
+        }
+    }
+
+    /// The rank's program. Put one for each rank in a [`Program`].
+    pub fn finish(mut self) -> Built<RankProgram> {
+        if self.depth() > 0 {
+            return Err(self.error(Problem::Malformed("a loop or branch was left open".into())));
+        }
+        Ok(RankProgram { main: self.open.remove(0).0, tables: self.tables })
+    }
+
+    pub fn tables(&self) -> &Tables {
+        &self.tables
+    }
+
+    pub fn into_tables(self) -> Tables {
+        self.tables
+    }
+
+    /// Names the source position, as `file:line`, of the instructions that follow.
+    pub fn set_site(&mut self, position: &str) {
+        self.site = self.site_numbers.get(position).copied().unwrap_or_else(|| {
+            let (position, site) = (Arc::from(position), Site(self.tables.sites.len() as u32));
+            self.tables.sites.push(Arc::clone(&position));
+            self.site_numbers.insert(position, site);
+            site
+        });
+    }
+
+    /// Returns to a position that the tables already hold.
+    pub fn use_site(&mut self, site: Site) {
+        self.site = site;
+    }
+
+    pub fn site(&self) -> Site {
+        self.site
+    }
+
+    /// Places a problem at the current source position.
+    pub fn error(&self, problem: Problem) -> BuildError {
+        BuildError { site: self.tables.sites[self.site.0 as usize].clone(), problem }
+    }
+
+    pub fn type_of(&self, value: Value) -> &Type {
+        &self.tables[value]
+    }
+
+    /// The numbers of a value that `Const` made: one for each element, or one for all.
+    pub fn known(&self, value: Value) -> Option<&[f64]> {
+        self.constants.get(&value).map(|numbers| &numbers[..])
+    }
+
+    /// The one number that fills a value that `Const` made.
+    pub fn known_number(&self, value: Value) -> Option<f64> {
+        self.known(value).filter(|numbers| numbers.len() == 1).map(|numbers| numbers[0])
+    }
+
+    /// Whether the current block may use a value.
+    pub fn in_scope(&self, value: Value) -> bool {
+        self.homes.get(value.0 as usize).is_some_and(|&home| self.is_open[home])
+    }
+
+    /// How many blocks are open inside the main one.
+    pub fn depth(&self) -> usize {
+        self.open.len() - 1
+    }
+
+    /// Starts a nested block, and returns its parameters. Instructions go there until `close`.
+    pub fn open(&mut self, params: &[Type]) -> Vec<Value> {
+        self.open.push((Block::default(), self.is_open.len()));
+        self.is_open.push(true);
+        params.iter().map(|ty| self.add_param(ty.clone())).collect()
+    }
+
+    /// Gives the current block one more parameter.
+    pub fn add_param(&mut self, ty: Type) -> Value {
+        let param = self.new_value(ty);
+        self.current().0.params.push(param);
+        param
+    }
+
+    /// Ends the innermost block, even if it fails. To abandon a block, close it with no results.
+    pub fn close(&mut self, results: &[Value]) -> Built<Block> {
+        if self.depth() == 0 {
+            return Err(self.error(Problem::Malformed("no loop or branch is open".into())));
+        }
+        let usable = self.check_scope(results);
+        let (block, serial) = self.open.remove(self.depth());
+        self.is_open[serial] = false;
+        usable.map_err(|problem| self.error(problem))?;
+        Ok(Block { results: results.to_vec(), ..block })
+    }
+
+    /// Adds any instruction, given the types of its outputs.
+    pub fn push(&mut self, op: Op, args: &[Value], outs: &[Type]) -> Built<Vec<Value>> {
+        let stated: Vec<_> = outs.iter().collect();
+        self.check_scope(args)
+            .and_then(|()| check_outputs(&op, args, &stated, &self.tables))
+            .map_err(|problem| self.error(problem))?;
+        Ok(self.add(op, args, outs.iter().cloned()).to_vec())
+    }
+
+    /// Adds any instruction, inferring its outputs as [`output_types`] does.
+    pub fn infer(&mut self, op: Op, args: &[Value], stated: Option<&Type>) -> Built<&[Value]> {
+        let types = self
+            .check_scope(args)
+            .and_then(|()| output_types(&op, args, stated, &self.tables))
+            .map_err(|problem| self.error(problem))?;
+        Ok(self.add(op, args, types))
+    }
+
+    /// Adds a ready-made instruction unchecked, for a pass that moves instructions about.
+    pub fn append(&mut self, inst: Inst) {
+        let serial = self.current().1;
+        inst.outs.iter().for_each(|out| self.homes[out.0 as usize] = serial);
+        if let Op::Const(numbers) = &inst.op {
+            self.constants.insert(inst.outs[0], numbers.clone());
+        }
+        self.current().0.insts.push(inst);
+    }
+
+    /// A value of the current block that the caller will define.
+    pub fn new_value(&mut self, ty: Type) -> Value {
+        let serial = self.current().1;
+        self.homes.push(serial);
+        self.tables.new_value(ty)
+    }
+
+    fn add(&mut self, op: Op, args: &[Value], outs: impl IntoIterator<Item = Type>) -> &[Value] {
+        let outs = outs.into_iter().map(|ty| self.new_value(ty)).collect();
+        self.append(Inst { op, args: args.to_vec(), outs, site: self.site });
+        let insts = &self.current().0.insts;
+        &insts[insts.len() - 1].outs
+    }
+
+    fn current(&mut self) -> &mut (Block, usize) {
+        self.open.last_mut().expect("the main block is never closed")
+    }
+
+    fn check_scope(&self, values: &[Value]) -> Result<(), Problem> {
+        require!(
+            self.homes.len() < MAX_VALUES,
+            Limit,
+            "a rank's program may have at most {MAX_VALUES} values; \
+             is a Python loop doing the work of a time loop?"
+        );
+        if values.iter().all(|&value| self.in_scope(value)) {
+            Ok(())
+        } else {
+            Err(Problem::Escaped)
+        }
+    }
+}

@@ -1,0 +1,149 @@
+//! The small questions and rewrites that every pass needs.
+
+use crate::{Block, DType, Inst, Op, Tables, Unary, Value};
+use std::collections::HashSet;
+use std::sync::Arc;
+
+impl Op {
+    /// The blocks nested directly in this operation.
+    pub fn blocks(&self) -> impl Iterator<Item = &Block> {
+        let blocks: [Option<&Block>; 2] = match self {
+            Self::When { then: a, otherwise: b } | Self::Custom { forward: a, reverse: b } => {
+                [Some(a), Some(b)]
+            }
+            Self::Repeat { body, .. } | Self::TimeLoop { body, .. } => [Some(body), None],
+            Self::Fused(fused) => [Some(&fused.body), None],
+            _ => [None, None],
+        };
+        blocks.into_iter().flatten()
+    }
+
+    pub fn blocks_mut(&mut self) -> impl Iterator<Item = &mut Block> {
+        let blocks: [Option<&mut Block>; 2] = match self {
+            Self::When { then: a, otherwise: b } | Self::Custom { forward: a, reverse: b } => {
+                [Some(a), Some(b)]
+            }
+            Self::Repeat { body, .. } | Self::TimeLoop { body, .. } => [Some(body), None],
+            Self::Fused(fused) => [Some(&mut Arc::make_mut(fused).body), None],
+            _ => [None, None],
+        };
+        blocks.into_iter().flatten()
+    }
+
+    /// Whether the outputs depend on the arguments alone, so that the interpreter can evaluate it.
+    /// `Step`, `Read` and control flow are not pure: they need a running rank.
+    pub fn is_pure(&self) -> bool {
+        use Op::*;
+        matches!(
+            self,
+            Const(_)
+                | Unary(_)
+                | Binary(_)
+                | Select
+                | Broadcast
+                | Reshape
+                | Transpose { .. }
+                | Window { .. }
+                | Slice(_)
+                | Update { .. }
+                | Gather { .. }
+                | Scatter { .. }
+                | Reduce { .. }
+                | Cumsum { .. }
+                | Tridiagonal { .. }
+                | StopGradient
+                | Fused(_)
+        )
+    }
+
+    /// Whether this operation itself, leaving nested blocks aside, takes part in communication.
+    pub fn communicates(&self) -> bool {
+        use Op::*;
+        matches!(
+            self,
+            Send(_)
+                | Post { .. }
+                | Wait(_)
+                | Choose { .. }
+                | Probe { .. }
+                | StartSum { .. }
+                | FinishSum { .. }
+                | SendAdjoint
+                | ReceiveAdjoint
+        )
+    }
+
+    /// Whether it must run even if nothing uses its outputs. Nested blocks count.
+    pub fn has_effects(&self) -> bool {
+        use Op::*;
+        self.communicates()
+            || matches!(self, AddGradient { .. } | AddMisfit | Record { .. } | Check { .. })
+            || matches!(self, CountKinks | TimeLoop { .. })
+            || self.blocks().any(|block| block.insts.iter().any(|inst| inst.op.has_effects()))
+    }
+}
+
+impl Inst {
+    /// Whether it computes integers or narrows a type. The interpreter checks that such results
+    /// fit their type and makes their zeros positive, so nothing else may perform it unchecked.
+    pub fn is_range_checked(&self, tables: &Tables) -> bool {
+        use crate::Binary::{Add, Mod, Mul, Sub};
+        use crate::Reduction::{Product, Sum};
+        let out = || tables[self.outs[0]].dtype;
+        match self.op {
+            Op::Unary(Unary::Cast) => out().join(tables[self.args[0]].dtype) != out(),
+            Op::Unary(Unary::Neg)
+            | Op::Binary(Add | Sub | Mul | Mod)
+            | Op::Update { add: true, .. }
+            | Op::Scatter { add: true, .. }
+            | Op::Reduce { kind: Sum | Product, .. }
+            | Op::Cumsum { .. } => out() == DType::Int,
+            _ => false,
+        }
+    }
+
+    /// The arguments, then the outer values that its nested blocks use.
+    pub fn uses(&self) -> impl Iterator<Item = Value> {
+        self.args.iter().copied().chain(self.op.blocks().flat_map(Block::captures))
+    }
+
+    /// Renames every value that it uses or defines, in nested blocks too.
+    pub fn map_values(&mut self, rename: &mut impl FnMut(Value) -> Value) {
+        self.args.iter_mut().for_each(|value| *value = rename(*value));
+        self.op.blocks_mut().for_each(|block| block.map_values(rename));
+        self.outs.iter_mut().for_each(|value| *value = rename(*value));
+    }
+}
+
+impl Block {
+    /// Visits every instruction in order, each before those nested in it.
+    pub fn visit<'a>(&'a self, visitor: &mut impl FnMut(&'a Inst)) {
+        for inst in &self.insts {
+            visitor(inst);
+            inst.op.blocks().for_each(|block| block.visit(visitor));
+        }
+    }
+
+    /// The values of outer blocks that this one uses, each once, in order of first use.
+    pub fn captures(&self) -> Vec<Value> {
+        fn collect(block: &Block, seen: &mut HashSet<Value>, found: &mut Vec<Value>) {
+            seen.extend(&block.params);
+            for inst in &block.insts {
+                found.extend(inst.args.iter().filter(|&&value| seen.insert(value)));
+                inst.op.blocks().for_each(|nested| collect(nested, seen, found));
+                seen.extend(&inst.outs);
+            }
+            found.extend(block.results.iter().filter(|&&value| seen.insert(value)));
+        }
+        let mut found = Vec::new();
+        collect(self, &mut HashSet::new(), &mut found);
+        found
+    }
+
+    /// Renames every value that it uses or defines, in nested blocks too.
+    pub fn map_values(&mut self, rename: &mut impl FnMut(Value) -> Value) {
+        self.params.iter_mut().for_each(|value| *value = rename(*value));
+        self.insts.iter_mut().for_each(|inst| inst.map_values(rename));
+        self.results.iter_mut().for_each(|value| *value = rename(*value));
+    }
+}
