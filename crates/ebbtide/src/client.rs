@@ -1,53 +1,110 @@
-//! Running jobs.
+//! Running jobs on a cluster.
 
-use crate::{Error, Options, Outcome, Plan, Problem, Progress, Result};
-use ebbtide_runtime::{Goal, Local};
+use crate::progress::Pace;
+use crate::{JobId, Options, Outcome, Plan, Problem, Progress, Result, Verified};
+use ebbtide_cluster::Submission;
+use ebbtide_runtime::Goal;
 use std::ops::ControlFlow;
-use std::path::{Path, PathBuf};
+use std::path::Path;
+use std::time::Instant;
 
-/// Is told of a job's progress about ten times a second, and cancels it by breaking.
+/// Is told of a job's progress about ten times a second, and ends the wait by breaking. The job
+/// is not lost: asking for it again attaches to it, or resumes it.
 pub type Watch<'a> = &'a mut dyn FnMut(&Progress) -> ControlFlow<()>;
 
-/// A cluster on this machine that lives as long as its client.
-#[derive(Clone, Debug, Default)]
-pub struct Embedded {
-    /// The `ebbtide` command, which nodes and workers run.
-    pub executable: PathBuf,
-    /// Where results and checkpoints are kept.
-    pub dir: Option<PathBuf>,
-    /// The threads of all the workers together.
-    pub threads: Option<usize>,
-    pub machines: Option<usize>,
-}
-
-pub struct Client(Embedded);
+pub struct Client(ebbtide_cluster::Client);
 
 impl Client {
-    pub fn embedded(embedded: Embedded) -> Result<Self> {
-        Ok(Self(embedded))
+    /// Starts a cluster on this machine, which ends with its last client. `executable` is the
+    /// `ebbtide` command, and `dir` is where results and checkpoints are kept.
+    pub fn embedded(executable: &Path, dir: Option<&Path>) -> Result<Self> {
+        Ok(Self(ebbtide_cluster::Client::embedded(executable, dir)?))
     }
 
+    /// Reaches a running cluster through its folder, or through a user's file.
     pub fn connect(cluster: &Path) -> Result<Self> {
-        Err(Error::Cluster(format!("no cluster answers at {}", cluster.display())))
+        Ok(Self(ebbtide_cluster::Client::connect(cluster)?))
     }
 
     pub fn gradient(&self, problem: &Problem, options: &Options, watch: Watch) -> Result<Outcome> {
         self.run(problem, options, options.gradient_goal(), watch)
     }
 
+    /// A plain run: no record, no snapshots.
     pub fn forward(&self, problem: &Problem, options: &Options, watch: Watch) -> Result<Outcome> {
         self.run(problem, options, Goal::Forward, watch)
     }
 
-    fn run(&self, problem: &Problem, options: &Options, goal: Goal, _: Watch) -> Result<Outcome> {
-        let inputs = problem.inputs.iter().map(|(n, x)| (n.clone(), x.clone().into())).collect();
-        let local = Local { threads: self.0.threads, delays: options.delays, ..Local::default() };
-        Ok(ebbtide_runtime::run(&problem.program, &inputs, &options.planning(goal), &local)?.into())
+    /// Queues a gradient, which goes on after this client has gone.
+    pub fn submit(&self, problem: &Problem, options: &Options) -> Result<JobId> {
+        with_submission(problem, options, options.gradient_goal(), |job| self.0.submit(job))
     }
+
+    pub fn status(&self, job: JobId) -> Result<Progress> {
+        Ok(Progress::from(&self.0.status(job)?))
+    }
+
+    pub fn jobs(&self) -> Result<Vec<Progress>> {
+        Ok(self.0.jobs()?.iter().map(Progress::from).collect())
+    }
+
+    /// Returns once the job is saved, and gives its error if it fails.
+    pub fn wait(&self, job: JobId, watch: Watch) -> Result<Progress> {
+        let mut pace = Pace::default();
+        let status = self.0.wait(job, &mut |status| watch(&pace.follow(status)))?;
+        match status.stage {
+            ebbtide_cluster::Stage::Failed(why) => Err(why.into()),
+            _ => Ok(Progress::from(&status)),
+        }
+    }
+
+    pub fn result(&self, job: JobId) -> Result<Outcome> {
+        let started = Instant::now();
+        Ok(Outcome::new(self.0.result(job)?, started))
+    }
+
+    pub fn cancel(&self, job: JobId) -> Result<Progress> {
+        Ok(Progress::from(&self.0.cancel(job)?))
+    }
+
+    /// Reads every copy of a saved result against its checksum.
+    pub fn verify(&self, job: JobId) -> Result<Verified> {
+        Ok(self.0.verify(job)?)
+    }
+
+    fn run(
+        &self,
+        problem: &Problem,
+        options: &Options,
+        goal: Goal,
+        watch: Watch,
+    ) -> Result<Outcome> {
+        let (started, mut pace) = (Instant::now(), Pace::default());
+        let saved = with_submission(problem, options, goal, |job| {
+            self.0.run(job, &mut |status| watch(&pace.follow(status)))
+        })?;
+        Ok(Outcome::new(saved, started))
+    }
+}
+
+fn with_submission<T>(
+    problem: &Problem,
+    options: &Options,
+    goal: Goal,
+    send: impl FnOnce(&Submission) -> ebbtide_cluster::Result<T>,
+) -> Result<T> {
+    Ok(send(&Submission {
+        program: &problem.program,
+        inputs: &problem.checked_inputs(&goal)?,
+        options: options.planning(goal)?,
+        layout: options.layout()?,
+        fresh: options.fresh,
+    })?)
 }
 
 /// The schedule that a gradient would follow on this machine, or the refusal.
 pub fn plan(problem: &Problem, options: &Options) -> Result<Plan> {
-    let planning = options.planning(options.gradient_goal());
-    Ok(ebbtide_runtime::prepare(&problem.program, &planning)?.plan)
+    let goal = options.gradient_goal();
+    problem.checked_inputs(&goal)?;
+    Ok(ebbtide_runtime::prepare(&problem.program, &options.planning(goal)?)?.plan)
 }

@@ -41,3 +41,15 @@ impl From<ebbtide_runtime::Error> for Error {
         }
     }
 }
+
+impl From<ebbtide_cluster::Error> for Error {
+    fn from(error: ebbtide_cluster::Error) -> Self {
+        use ebbtide_cluster::Error::*;
+        match error {
+            Job(error) => error.into(),
+            Refused(message) => Self::Refused(message),
+            Rejected(message) => Self::Input(message),
+            Unavailable(message) => Self::Cluster(message),
+        }
+    }
+}

@@ -8,12 +8,13 @@ mod outcome;
 mod problem;
 mod progress;
 
-pub use client::{Client, Embedded, Watch, plan};
+pub use client::{Client, Watch, plan};
+pub use ebbtide_cluster::{JobId, Vectors, Verified};
 pub use ebbtide_ir as ir;
 pub use ebbtide_ir::Program;
 pub use ebbtide_runtime::{Plan, Tensor};
 pub use error::{Error, Result};
-pub use options::{Options, Vectors, parse_size};
+pub use options::{Options, parse_size};
 pub use outcome::{Outcome, Stats};
 pub use problem::{Problem, Tensors, load_program, save_program};
 pub use progress::Progress;

@@ -1,50 +1,74 @@
-use crate::{Error, Result};
-use std::sync::Arc;
+//! How to run a job.
 
-/// How to run a job. Only `wrt` can change the answer.
-#[derive(Clone, Debug, Default)]
+use crate::{Error, Result, Vectors};
+use ebbtide_cluster::Layout;
+use ebbtide_runtime::Goal;
+
+/// Of these, only `wrt` can change a bit of the answer.
+#[derive(Clone, Debug, Default, clap::Args)]
 pub struct Options {
-    /// The inputs to differentiate for. With none, the model's own default.
+    /// The inputs to differentiate for [default: the model's own choice]
+    #[arg(long, value_name = "A,B", value_delimiter = ',')]
     pub wrt: Vec<String>,
-    /// Each rank's budget in bytes. With `None`, an equal share of the machines' memory.
+    /// Each rank's memory budget [default: an equal share of the machines']
+    #[arg(long, value_name = "SIZE", value_parser = parse_size)]
     pub memory: Option<u64>,
-    /// The most steps to repeat, for each step of the run.
+    /// The most steps to repeat for each step of the run [default: 2]
+    #[arg(long, value_name = "X")]
     pub max_recompute: Option<f64>,
-    pub machines: Option<usize>,
-    pub ranks_per_process: Option<usize>,
-    /// A cap on each rank's snapshots and kept payloads on local disk, in bytes.
+    /// A cap on each rank's snapshots and kept payloads on local disk
+    #[arg(long, value_name = "SIZE", value_parser = parse_size)]
     pub disk: Option<u64>,
-    /// Runs the plain interpreter in place of compiled kernels.
-    pub interpret: bool,
-    /// With `None`, the widest that each processor has.
-    pub vectors: Option<Vectors>,
-    /// Delays messages at random from this seed, to test that no bit changes.
-    pub delays: Option<u64>,
-    /// Computes again, even if a result is saved.
+    /// The machines to spread the ranks over [default: the planner's choice]
+    #[arg(long, value_name = "N")]
+    pub machines: Option<usize>,
+    /// The threads of all the workers on a machine [default: its cores]
+    #[arg(long, value_name = "N")]
+    pub threads: Option<usize>,
+    /// The most ranks in one worker process [default: all those of a machine]
+    #[arg(long, value_name = "N")]
+    pub ranks_per_process: Option<usize>,
+    /// Compute again, even if a result is saved
+    #[arg(long)]
     pub fresh: bool,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Vectors {
-    Sse2,
-    Avx2,
-    Avx512,
+    /// Run the plain interpreter in place of compiled kernels
+    #[arg(long, conflicts_with = "vectors")]
+    pub interpret: bool,
+    /// The kernels' vector instructions [default: the widest at hand]
+    #[arg(long, value_name = "WIDTH")]
+    pub vectors: Option<Vectors>,
+    /// Delay messages at random, to show that no bit changes
+    #[arg(long, value_name = "SEED")]
+    pub delays: Option<u64>,
 }
 
 impl Options {
-    pub(crate) fn gradient_goal(&self) -> ebbtide_runtime::Goal {
-        let wrt = self.wrt.iter().map(|name| Arc::from(name.as_str())).collect();
-        ebbtide_runtime::Goal::Gradient { wrt }
+    pub(crate) fn gradient_goal(&self) -> Goal {
+        Goal::Gradient { wrt: self.wrt.iter().map(|name| name.as_str().into()).collect() }
     }
 
-    pub(crate) fn planning(&self, goal: ebbtide_runtime::Goal) -> ebbtide_runtime::Options {
+    pub(crate) fn planning(&self, goal: Goal) -> Result<ebbtide_runtime::Options> {
         let default = ebbtide_runtime::Options::default();
-        ebbtide_runtime::Options {
-            goal,
-            rank_bytes: self.memory,
-            max_recompute: self.max_recompute.unwrap_or(default.max_recompute),
-            compiled: !self.interpret,
-            ..default
+        let max_recompute = self.max_recompute.unwrap_or(default.max_recompute);
+        if max_recompute.is_nan() || max_recompute < 0.0 {
+            return Err(Error::Input(format!(
+                "max-recompute is {max_recompute}, but must be 0 or more"
+            )));
+        }
+        let (rank_bytes, compiled) = (self.memory, !self.interpret);
+        Ok(ebbtide_runtime::Options { goal, rank_bytes, max_recompute, compiled, ..default })
+    }
+
+    pub(crate) fn layout(&self) -> Result<Layout> {
+        let Self { machines, threads, ranks_per_process, vectors, delays, .. } = *self;
+        let counts = [
+            ("machines", machines),
+            ("threads", threads),
+            ("ranks-per-process", ranks_per_process),
+        ];
+        match counts.iter().find(|(_, count)| *count == Some(0)) {
+            Some((name, _)) => Err(Error::Input(format!("{name} is 0, but must be 1 or more"))),
+            None => Ok(Layout { machines, threads, ranks_per_process, vectors, delays }),
         }
     }
 }

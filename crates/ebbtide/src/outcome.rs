@@ -1,17 +1,20 @@
 //! What a job gives back.
 
 use crate::files::{npz, sealed::Format};
-use crate::{Result, Tensor, Tensors};
+use crate::{JobId, Result, Tensor, Tensors};
 use bytesize::ByteSize;
+use ebbtide_cluster::Saved;
 use serde::{Deserialize, Serialize};
 use std::fmt;
 use std::io::{self, Read, Write};
 use std::path::Path;
+use std::time::Instant;
 
 const RESULT: Format = Format { kind: "result", version: 1 };
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Outcome {
+    pub job: JobId,
     pub misfit: f64,
     /// Empty after a plain forward run.
     pub gradient: Tensors,
@@ -36,23 +39,28 @@ pub struct Stats {
     pub recomputed_steps: u64,
     pub peak_rank_bytes: u64,
     pub machines: usize,
-    pub recoveries: u64,
+    pub recoveries: u32,
     /// Whether this is an earlier run's saved result, and its figures.
     pub reused: bool,
 }
 
-impl From<ebbtide_runtime::Outcome> for Outcome {
-    fn from(outcome: ebbtide_runtime::Outcome) -> Self {
+impl Outcome {
+    pub(crate) fn new(saved: Saved, asked: Instant) -> Self {
+        let Saved { job, outcome, machines, recoveries, reused } = saved;
         let counted = &outcome.statistics;
         Self {
+            job,
             checksum: outcome.checksum(),
             stats: Stats {
                 forward_s: counted.forward_s,
                 reverse_s: counted.reverse_s,
+                total_s: asked.elapsed().as_secs_f64(),
                 steps: counted.steps,
                 recomputed_steps: counted.recomputed_steps,
                 peak_rank_bytes: counted.peak_rank_bytes,
-                ..Stats::default()
+                machines,
+                recoveries,
+                reused,
             },
             misfit: outcome.misfit,
             gradient: outcome.gradients,
@@ -60,9 +68,7 @@ impl From<ebbtide_runtime::Outcome> for Outcome {
             kinks: outcome.kinks,
         }
     }
-}
 
-impl Outcome {
     pub fn write(&self, to: impl Write) -> io::Result<()> {
         RESULT.write(self, to)
     }

@@ -1,7 +1,9 @@
 //! A traced program with the values of its inputs.
 
 use crate::files::{npz, sealed::Format, write_whole};
-use crate::{Error, Program, Result, Tensor};
+use crate::{Error, Options, Program, Result, Tensor};
+use ebbtide_ir::{Block, Inst, Op, Type};
+use ebbtide_runtime::{Goal, Inputs};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::fs::File;
@@ -28,6 +30,52 @@ impl Problem {
         let names = program.inputs.keys().chain(program.shaped_by.keys());
         let inputs = npz::read(path, names.map(|name| &**name))?;
         Ok(Self { program: Arc::new(program), inputs })
+    }
+
+    /// The inputs that a gradient with these options is for.
+    pub fn wrt(&self, options: &Options) -> Vec<Arc<str>> {
+        match &options.wrt[..] {
+            [] => self.program.default_wrt.clone(),
+            names => names.iter().map(|name| name.as_str().into()).collect(),
+        }
+    }
+
+    /// The elements that the model is sure to record.
+    pub fn recorded_len(&self) -> usize {
+        fn visit<'a>(block: &'a Block, rows: usize, lens: &mut BTreeMap<&'a str, usize>) {
+            for inst in &block.insts {
+                match &inst.op {
+                    Op::TimeLoop { steps, body } => {
+                        let never_stops = |inst: &Inst| {
+                            matches!(inst.op, Op::Const(_))
+                                && inst.outs.first() == body.results.first()
+                        };
+                        let rows = if body.insts.iter().any(never_stops) { *steps } else { 1 };
+                        visit(body, rows as usize, lens);
+                    }
+                    Op::Record { output, shape, .. } => {
+                        lens.insert(output, shape.iter().fold(rows, |n, &x| n.saturating_mul(x)));
+                    }
+                    _ => {}
+                }
+            }
+        }
+        let mut lens = BTreeMap::new();
+        self.program.ranks.iter().for_each(|rank| visit(&rank.main, 1, &mut lens));
+        lens.values().sum()
+    }
+
+    /// The inputs that the ranks read, once it is sure that they suit the program.
+    pub(crate) fn checked_inputs(&self, _goal: &Goal) -> Result<Inputs> {
+        let checked = |(name, ty): (&Arc<str>, &Type)| match self.inputs.get(name) {
+            None => Err(Error::Input(format!("the input '{name}' is missing"))),
+            Some(input) if input.shape != *ty.shape => Err(Error::Input(format!(
+                "the input '{name}' has shape {:?}, but the program was traced for {:?}",
+                input.shape, ty.shape
+            ))),
+            Some(input) => Ok((name.clone(), input.clone().into())),
+        };
+        self.program.inputs.iter().map(checked).collect()
     }
 
     pub fn write(&self, to: impl Write) -> io::Result<()> {

@@ -1,25 +1,103 @@
-//! How far a job has come.
+//! How far a job has come, and how long the rest will take.
 
+use crate::JobId;
+use ebbtide_cluster::{Stage, Status};
 use serde::Serialize;
 use std::fmt;
+use std::time::Instant;
 
-#[derive(Clone, Debug, Default, Serialize)]
+#[derive(Clone, Debug, Serialize)]
 pub struct Progress {
-    /// What the job is doing, in a few words.
-    pub stage: String,
+    #[serde(serialize_with = "as_text")]
+    pub job: JobId,
+    /// One of `queued`, `starting`, `forward`, `reverse`, `saving`, `saved`, `cancelled`, `failed`.
+    pub stage: &'static str,
+    /// The time steps of one sweep.
+    pub steps: u64,
+    pub forward_steps: u64,
+    pub reversed_steps: u64,
     /// The estimated part of the sweeps that is done, from 0 to 1.
     pub fraction: f64,
+    /// Known once the job has been watched for a moment.
     pub seconds_left: Option<f64>,
+    pub machines: usize,
+    pub recoveries: u32,
+    /// What the job is waiting for, or why it failed.
+    pub note: Option<String>,
+}
+
+fn as_text<S: serde::Serializer>(job: &JobId, serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.collect_str(job)
+}
+
+impl From<&Status> for Progress {
+    fn from(status: &Status) -> Self {
+        let mut note = status.note.clone();
+        let stage = match &status.stage {
+            Stage::Queued => "queued",
+            Stage::Starting => "starting",
+            Stage::Running if status.progress.reversed_steps == 0 => "forward",
+            Stage::Running => "reverse",
+            Stage::Saving => "saving",
+            Stage::Saved => "saved",
+            Stage::Failed(ebbtide_cluster::Error::Job(ebbtide_runtime::Error::Cancelled)) => {
+                "cancelled"
+            }
+            Stage::Failed(why) => {
+                note = Some(why.to_string());
+                "failed"
+            }
+        };
+        Self {
+            job: status.job,
+            stage,
+            steps: status.steps,
+            forward_steps: status.progress.forward_steps,
+            reversed_steps: status.progress.reversed_steps,
+            fraction: status.progress.fraction,
+            seconds_left: None,
+            machines: status.machines,
+            recoveries: status.recoveries,
+            note,
+        }
+    }
+}
+
+/// Measures a job's pace from when it was first seen running, since a resumed job starts part done.
+#[derive(Default)]
+pub(crate) struct Pace {
+    first_seen: Option<(Instant, f64)>,
+}
+
+impl Pace {
+    pub fn follow(&mut self, status: &Status) -> Progress {
+        let mut progress = Progress::from(status);
+        if status.stage != Stage::Running {
+            self.first_seen = None;
+        } else if progress.fraction > 0.0 {
+            let (since, from) = *self.first_seen.get_or_insert((Instant::now(), progress.fraction));
+            let (done, left) = (progress.fraction - from, 1.0 - progress.fraction);
+            progress.seconds_left =
+                (done > 0.0).then(|| since.elapsed().as_secs_f64() * left / done);
+        }
+        progress
+    }
 }
 
 impl fmt::Display for Progress {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         write!(f, "{}", self.stage)?;
-        if let Some(seconds) = self.seconds_left {
-            let (seconds, percent) = (seconds.ceil() as u64, (100.0 * self.fraction).floor());
-            let (hours, minutes) = (seconds / 3600, seconds / 60 % 60);
-            write!(f, ", {percent}%, {hours}:{minutes:02}:{:02} left", seconds % 60)?;
+        let sweeps = [("forward", self.forward_steps), ("reverse", self.reversed_steps)];
+        if let Some((_, done)) = sweeps.iter().find(|(stage, _)| *stage == self.stage) {
+            let percent = (100.0 * self.fraction).floor();
+            write!(f, ", step {done} of {}, {percent}% of the job", self.steps)?;
         }
-        Ok(())
+        if let Some(seconds) = self.seconds_left.map(|seconds| seconds.ceil() as u64) {
+            write!(f, ", {}:{:02}:{:02} left", seconds / 3600, seconds / 60 % 60, seconds % 60)?;
+        }
+        if self.recoveries > 0 {
+            write!(f, ", recoveries: {}", self.recoveries)?;
+        }
+        self.note.iter().try_for_each(|note| write!(f, " ({note})"))
     }
 }

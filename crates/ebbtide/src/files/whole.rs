@@ -6,7 +6,7 @@ use rustix::io::Errno;
 use std::fs::{File, Permissions};
 use std::io::{self, BufWriter};
 use std::os::unix::fs::PermissionsExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 fn folder(path: &Path) -> &Path {
     path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
@@ -33,19 +33,21 @@ pub fn write_whole(
 /// Room on the disk for a file that a long run will write, so that a missing folder or a full disk
 /// is found at the start. It has no name, so nothing is left behind however the process ends.
 pub struct Reservation {
-    _space: File,
+    path: PathBuf,
+    space: File,
 }
 
 impl Reservation {
-    pub fn new(path: &Path, bytes: u64) -> Result<Self> {
-        let attempt = || {
-            let space = tempfile::tempfile_in(folder(path))?;
-            match fallocate(&space, FallocateFlags::empty(), 0, bytes) {
-                // Some network file systems cannot promise room; the write will tell.
-                Ok(()) | Err(Errno::OPNOTSUPP) => Ok(Self { _space: space }),
-                Err(errno) => Err(errno.into()),
-            }
-        };
-        attempt().map_err(Error::io("write", path))
+    pub fn new(path: &Path) -> Result<Self> {
+        let space = tempfile::tempfile_in(folder(path)).map_err(Error::io("write", path))?;
+        Ok(Self { path: path.into(), space })
+    }
+
+    pub fn grow(&self, bytes: u64) -> Result<()> {
+        match fallocate(&self.space, FallocateFlags::empty(), 0, bytes) {
+            // Some network file systems cannot promise room; the write will tell.
+            Ok(()) | Err(Errno::OPNOTSUPP) => Ok(()),
+            Err(errno) => Err(Error::io("write", &self.path)(errno.into())),
+        }
     }
 }

@@ -1,0 +1,168 @@
+//! The commands and their options. Scripts depend on these.
+
+use clap::{Args, Parser};
+use ebbtide::{JobId, Options};
+use std::num::NonZeroUsize;
+use std::path::PathBuf;
+
+/// Gradients of simulations whose processes talk only by messages.
+#[derive(Parser)]
+#[command(name = "ebbtide", version)]
+pub enum Command {
+    /// Compute a model's misfit and its gradient
+    Gradient {
+        #[command(flatten)]
+        job: Job,
+        /// Where to save the result: .npz, .nc or .zarr
+        #[arg(long, value_name = "FILE")]
+        out: PathBuf,
+    },
+    /// Run a model plainly: no record, no snapshots
+    Forward {
+        #[command(flatten)]
+        job: Job,
+        /// Where to save the result: .npz, .nc or .zarr
+        #[arg(long, value_name = "FILE")]
+        out: PathBuf,
+    },
+    /// Show a gradient's schedule and its cost, or the refusal
+    Plan {
+        #[command(flatten)]
+        job: Job,
+    },
+    /// Save a traced model as a program, which runs without Python
+    Trace {
+        #[command(flatten)]
+        model: Model,
+        /// Where to save the program
+        #[arg(long, value_name = "FILE")]
+        out: PathBuf,
+    },
+    /// Compute a gradient of the coastal model, and draw its maps
+    Demo {
+        /// Run 512 ranks for 20,000 steps on 1024 x 1024 x 16 cells, in up to 64 GiB
+        #[arg(long)]
+        full: bool,
+        /// The folder for the inputs, the gradient and the picture
+        #[arg(long, value_name = "DIR", default_value = "out")]
+        out: PathBuf,
+        /// Where the embedded cluster keeps its data [default: ~/.cache/ebbtide]
+        #[arg(long)]
+        dir: Option<PathBuf>,
+    },
+    /// Queue a gradient, print its id, and return
+    Submit {
+        #[command(flatten)]
+        job: Job,
+    },
+    /// Show how far a job has come, or list all jobs
+    Status {
+        id: Option<JobId>,
+        #[command(flatten)]
+        asking: Asking,
+    },
+    /// Wait until a job is saved
+    Wait {
+        id: JobId,
+        #[command(flatten)]
+        asking: Asking,
+    },
+    /// Fetch a saved result
+    Result {
+        id: JobId,
+        /// Where to save the result: .npz, .nc or .zarr
+        #[arg(long, value_name = "FILE")]
+        out: PathBuf,
+        /// The job's inputs, which give a .nc or .zarr file its coordinates
+        #[arg(long, value_name = "FILE")]
+        inputs: Option<PathBuf>,
+        #[command(flatten)]
+        asking: Asking,
+    },
+    /// Stop a job
+    Cancel {
+        id: JobId,
+        #[command(flatten)]
+        asking: Asking,
+    },
+    /// Read every copy of a saved result against its checksum
+    Verify {
+        id: JobId,
+        #[command(flatten)]
+        asking: Asking,
+    },
+    /// Start a whole cluster on this machine
+    Up {
+        #[arg(long, value_name = "N")]
+        nodes: NonZeroUsize,
+        /// Where the cluster keeps its data; pass it to other commands as --cluster
+        #[arg(long)]
+        dir: PathBuf,
+        /// The threads of all the nodes together [default: this machine's cores]
+        #[arg(long, value_name = "N")]
+        threads: Option<NonZeroUsize>,
+        /// Print the nodes as one JSON object
+        #[arg(long)]
+        json: bool,
+    },
+    /// Stop a cluster that `up` started, and keep its data
+    Down {
+        #[arg(long)]
+        dir: PathBuf,
+    },
+    /// Write the file that every node of a real cluster gets
+    Init {
+        file: PathBuf,
+        /// The addresses of 1, 3 or 5 controllers
+        #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',', required = true)]
+        controllers: Vec<String>,
+    },
+    /// Write the file with which a user reaches a cluster
+    Grant {
+        user: String,
+        /// The file that `init` wrote
+        #[arg(long, value_name = "FILE")]
+        cluster: PathBuf,
+        #[arg(long, value_name = "FILE")]
+        out: PathBuf,
+    },
+    /// Run one machine of a real cluster
+    Node(ebbtide_cluster::NodeOptions),
+    #[command(hide = true)]
+    Worker,
+}
+
+#[derive(Args)]
+pub struct Model {
+    /// `coastal`, `file.py:function`, or a program that `trace` saved
+    pub model: String,
+    /// The model's inputs: .npz, NetCDF or Zarr
+    pub inputs: PathBuf,
+    /// The number of logical processes; a saved program knows its own
+    #[arg(long, value_name = "N")]
+    pub ranks: Option<NonZeroUsize>,
+}
+
+#[derive(Args)]
+pub struct Job {
+    #[command(flatten)]
+    pub model: Model,
+    #[command(flatten)]
+    pub options: Options,
+    #[command(flatten)]
+    pub asking: Asking,
+}
+
+// Which cluster to ask, and how to print its answer.
+#[derive(Args)]
+pub struct Asking {
+    /// A running cluster [default: an embedded one on this machine]
+    #[arg(long, value_name = "DIR|FILE")]
+    pub cluster: Option<PathBuf>,
+    /// Where the embedded cluster keeps its data [default: ~/.cache/ebbtide]
+    #[arg(long, conflicts_with = "cluster")]
+    pub dir: Option<PathBuf>,
+    /// Print one JSON object
+    #[arg(long)]
+    pub json: bool,
+}

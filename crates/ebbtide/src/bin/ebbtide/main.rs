@@ -1,0 +1,65 @@
+//! The `ebbtide` command.
+
+mod arguments;
+mod clusters;
+mod demo;
+mod jobs;
+mod meter;
+mod output;
+mod python;
+mod run;
+
+use arguments::Command;
+use clap::Parser;
+use ebbtide::{Error, Result};
+use std::process::ExitCode;
+
+const FAILED: u8 = 1;
+const REFUSED: u8 = 2;
+
+fn main() -> ExitCode {
+    let command = match Command::try_parse() {
+        Ok(command) => command,
+        // Left to itself, clap would give a typing mistake the status of a refusal.
+        Err(usage) if usage.use_stderr() => {
+            let _ = usage.print();
+            return FAILED.into();
+        }
+        Err(help) => help.exit(),
+    };
+    match dispatch(command) {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(Error::Refused(why)) => {
+            eprintln!("refused: {why}");
+            REFUSED.into()
+        }
+        Err(error) => {
+            eprintln!("error: {error}");
+            FAILED.into()
+        }
+    }
+}
+
+fn dispatch(command: Command) -> Result<()> {
+    match command {
+        Command::Gradient { job, out } => run::gradient(&job, &out),
+        Command::Forward { job, out } => run::forward(&job, &out),
+        Command::Plan { job } => run::plan(&job),
+        Command::Trace { model, out } => run::trace(&model, &out),
+        Command::Demo { full, out, dir } => demo::run(full, &out, dir),
+        Command::Submit { job } => jobs::submit(&job),
+        Command::Status { id, asking } => jobs::status(id, &asking),
+        Command::Wait { id, asking } => jobs::wait(id, &asking),
+        Command::Result { id, out, inputs, asking } => {
+            jobs::result(id, &out, inputs.as_deref(), &asking)
+        }
+        Command::Cancel { id, asking } => jobs::cancel(id, &asking),
+        Command::Verify { id, asking } => jobs::verify(id, &asking),
+        Command::Up { nodes, dir, threads, json } => clusters::up(&dir, nodes, threads, json),
+        Command::Down { dir } => Ok(ebbtide_cluster::down(&dir)?),
+        Command::Init { file, controllers } => Ok(ebbtide_cluster::init(&file, &controllers)?),
+        Command::Grant { user, cluster, out } => Ok(ebbtide_cluster::grant(&cluster, &user, &out)?),
+        Command::Node(options) => Ok(ebbtide_cluster::run_node(options)?),
+        Command::Worker => ebbtide_cluster::run_worker(),
+    }
+}

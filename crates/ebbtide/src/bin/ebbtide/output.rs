@@ -1,0 +1,95 @@
+//! What a command leaves behind: its file, and its answer on standard output.
+
+use crate::python;
+use ebbtide::files::Reservation;
+use ebbtide::{Error, Outcome, Result};
+use serde_json::{Value, json};
+use std::fmt::Display;
+use std::io::{ErrorKind, Write};
+use std::path::Path;
+
+/// Prints an answer for a person, or as one JSON object.
+pub fn print(json: bool, text: impl Display, object: Value) -> Result<()> {
+    let answer: &dyn Display = if json { &object } else { &text };
+    match writeln!(std::io::stdout(), "{answer}") {
+        Err(error) if error.kind() == ErrorKind::BrokenPipe => Ok(()),
+        written => written.map_err(Error::io("write", Path::new("standard output"))),
+    }
+}
+
+pub fn print_outcome(json: bool, outcome: &Outcome) -> Result<()> {
+    let stats = &outcome.stats;
+    let object = json!({
+        "misfit": outcome.misfit,
+        "checksum": outcome.checksum,
+        "forward_s": stats.forward_s,
+        "reverse_s": stats.reverse_s,
+        "total_s": stats.total_s,
+        "recomputed_steps": stats.recomputed_steps,
+        "peak_rank_bytes": stats.peak_rank_bytes,
+        "machines": stats.machines,
+        "recoveries": stats.recoveries,
+        "job": outcome.job.to_string(),
+        "steps": stats.steps,
+        "kinks": outcome.kinks,
+        "reused": stats.reused,
+    });
+    print(json, outcome, object)
+}
+
+pub fn has_suffix(path: &Path, suffix: &str) -> bool {
+    path.extension().is_some_and(|found| found == suffix)
+}
+
+/// Refuses to put `out` in place of the file that it is made from.
+pub fn spare(source: &Path, out: &Path) -> Result<()> {
+    match (source.canonicalize(), out.canonicalize()) {
+        (Ok(source), Ok(out)) if source == out => {
+            Err(Error::Input(format!("--out would overwrite {}", source.display())))
+        }
+        _ => Ok(()),
+    }
+}
+
+/// A result's file, known to be writable before the job runs.
+pub struct Destination<'a> {
+    path: &'a Path,
+    /// The file that gives the result its coordinates.
+    inputs: Option<&'a Path>,
+    reservation: Reservation,
+}
+
+impl<'a> Destination<'a> {
+    pub fn new(path: &'a Path, inputs: Option<&'a Path>) -> Result<Self> {
+        let refuse = |why| Err(Error::Input(format!("cannot write {}: {why}", path.display())));
+        if !["npz", "nc", "zarr"].iter().any(|suffix| has_suffix(path, suffix)) {
+            return refuse("its name must end in .npz, .nc or .zarr");
+        }
+        if path.is_dir() && !has_suffix(path, "zarr") {
+            return refuse("it is a folder");
+        }
+        if inputs.is_none() && !has_suffix(path, "npz") {
+            return refuse("--inputs is needed for its coordinates");
+        }
+        inputs.map_or(Ok(()), |inputs| spare(inputs, path))?;
+        Ok(Self { path, inputs, reservation: Reservation::new(path)? })
+    }
+
+    pub fn reserve(&self, elements: usize) -> Result<()> {
+        const HEADERS: u64 = 4096;
+        self.reservation.grow(HEADERS + (elements * size_of::<f64>()) as u64)
+    }
+
+    pub fn save(self, outcome: &Outcome) -> Result<()> {
+        drop(self.reservation);
+        match self.inputs.filter(|_| !has_suffix(self.path, "npz")) {
+            None => outcome.save_npz(self.path),
+            Some(inputs) => {
+                let mut result = Vec::new();
+                outcome.write(&mut result).map_err(Error::io("write", self.path))?;
+                let arguments = ["/dev/stdin".as_ref(), inputs.as_ref(), self.path.as_ref()];
+                python::run("save", &arguments, &result).map(drop)
+            }
+        }
+    }
+}

@@ -1,0 +1,31 @@
+//! Starting Python, to trace a model or to read and write users' files.
+
+use crate::clusters::executable;
+use ebbtide::{Error, Result};
+use rustix::process::{Signal, set_parent_process_death_signal};
+use std::ffi::OsStr;
+use std::io::Write;
+use std::os::unix::process::CommandExt;
+use std::process::{Command, Stdio};
+
+/// Runs a task of the Python package with `input` on its standard input, and gives its output.
+pub fn run(task: &str, arguments: &[&OsStr], input: &[u8]) -> Result<Vec<u8>> {
+    let beside = executable()?.with_file_name("python");
+    let python = if beside.exists() { beside } else { "python3".into() };
+    let mut command = Command::new(&python);
+    // With -P, a file in the user's folder cannot take the place of a package.
+    command.args(["-P", "-m", "ebbtide._command", task]).args(arguments);
+    command.stdin(Stdio::piped()).stdout(Stdio::piped());
+    // SAFETY: the closure makes one system call, which is allowed between fork and exec.
+    unsafe {
+        command.pre_exec(|| Ok(set_parent_process_death_signal(Some(Signal::KILL))?));
+    }
+    let mut child = command.spawn().map_err(Error::io("start", &python))?;
+    // If Python stops reading, it has failed, and says why itself.
+    let _ = child.stdin.take().expect("it is piped").write_all(input);
+    let output = child.wait_with_output().map_err(Error::io("wait for", &python))?;
+    if !output.status.success() {
+        return Err(Error::Input(format!("could not {task} ({})", output.status)));
+    }
+    Ok(output.stdout)
+}

@@ -1,0 +1,111 @@
+//! The commands that take a model and its inputs.
+
+use crate::arguments::{Job, Model};
+use crate::output::{Destination, has_suffix, print, print_outcome, spare};
+use crate::{clusters, meter, python};
+use ebbtide::files::Reservation;
+use ebbtide::{Client, Error, Options, Outcome, Problem, Result, Watch};
+use serde_json::json;
+use std::path::Path;
+use std::time::Instant;
+
+pub fn gradient(job: &Job, out: &Path) -> Result<()> {
+    let gradient_len = |problem: &Problem| {
+        let wrt = problem.wrt(&job.options);
+        wrt.iter().filter_map(|name| problem.inputs.get(name)).map(|x| x.elements.len()).sum()
+    };
+    run(job, out, gradient_len, Client::gradient)
+}
+
+pub fn forward(job: &Job, out: &Path) -> Result<()> {
+    let Options { wrt, max_recompute, disk, .. } = &job.options;
+    note_unused(
+        "a forward run",
+        &[
+            ("wrt", !wrt.is_empty()),
+            ("max-recompute", max_recompute.is_some()),
+            ("disk", disk.is_some()),
+        ],
+    );
+    run(job, out, |_| 0, Client::forward)
+}
+
+fn run(
+    job: &Job,
+    out: &Path,
+    gradient_len: impl Fn(&Problem) -> usize,
+    compute: fn(&Client, &Problem, &Options, Watch) -> Result<Outcome>,
+) -> Result<()> {
+    let started = Instant::now();
+    let destination = Destination::new(out, Some(&job.model.inputs))?;
+    let (client, problem) = connect_and_load(job)?;
+    destination.reserve(gradient_len(&problem) + problem.recorded_len())?;
+    let mut outcome = meter::watching(|watch| compute(&client, &problem, &job.options, watch))?;
+    destination.save(&outcome)?;
+    outcome.stats.total_s = started.elapsed().as_secs_f64();
+    print_outcome(job.asking.json, &outcome)
+}
+
+pub fn plan(job: &Job) -> Result<()> {
+    let options = &job.options;
+    note_unused(
+        "a plan, which is made for this machine",
+        &[
+            ("cluster", job.asking.cluster.is_some()),
+            ("dir", job.asking.dir.is_some()),
+            ("machines", options.machines.is_some()),
+            ("threads", options.threads.is_some()),
+            ("ranks-per-process", options.ranks_per_process.is_some()),
+            ("fresh", options.fresh),
+            ("vectors", options.vectors.is_some()),
+            ("delays", options.delays.is_some()),
+        ],
+    );
+    let plan = ebbtide::plan(&load(&job.model, &options.wrt)?, options)?;
+    print(job.asking.json, &plan, json!(plan))
+}
+
+pub fn trace(model: &Model, out: &Path) -> Result<()> {
+    spare(&model.inputs, out)?;
+    Reservation::new(out)?;
+    ebbtide::save_program(&load(model, &[])?.program, out)
+}
+
+/// A script may give one set of options to several commands, but is told of those that do nothing.
+fn note_unused(what: &str, options: &[(&str, bool)]) {
+    for (name, _) in options.iter().filter(|(_, given)| *given) {
+        eprintln!("note: --{name} has no effect on {what}");
+    }
+}
+
+pub fn connect_and_load(job: &Job) -> Result<(Client, Problem)> {
+    Ok((clusters::connect(&job.asking)?, load(&job.model, &job.options.wrt)?))
+}
+
+pub fn load(model: &Model, wrt: &[String]) -> Result<Problem> {
+    let Model { model, inputs, ranks } = model;
+    inputs.metadata().map_err(Error::io("read", inputs))?;
+    let (path, asked) = (Path::new(model), ranks.map(usize::from));
+    let ranks = if path.is_file() && !has_suffix(path, "py") {
+        let program = ebbtide::load_program(path)?;
+        let traced = program.ranks.len();
+        if let Some(asked) = asked.filter(|&asked| asked != traced) {
+            return Err(Error::Input(format!(
+                "{model} was traced for {traced} ranks, not {asked}"
+            )));
+        }
+        if has_suffix(inputs, "npz") {
+            return Problem::from_npz(program, inputs);
+        }
+        traced
+    } else {
+        let why = || format!("--ranks is needed, since {model} is not a saved program");
+        asked.ok_or_else(|| Error::Input(why()))?
+    };
+    let (ranks, wrt) = (ranks.to_string(), wrt.join(","));
+    let mut arguments =
+        vec![model.as_ref(), inputs.as_ref(), ranks.as_ref(), "/dev/stdout".as_ref()];
+    arguments.extend((!wrt.is_empty()).then_some(std::ffi::OsStr::new(&wrt)));
+    let traced = python::run("trace", &arguments, &[])?;
+    Problem::read(&traced[..]).map_err(Error::io("read the trace of", path))
+}
