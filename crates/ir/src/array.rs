@@ -1,38 +1,147 @@
 //! The elements of a value at run time. Shapes are static, so an array does not hold one.
 
-use std::sync::Arc;
+use crate::pool::{self, LINE};
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
+use std::fmt;
+use std::ptr::NonNull;
+use std::sync::atomic::{AtomicUsize, Ordering, fence};
 
 /// Readable elements on either side of every array, so that a vector load may overhang its ends.
+/// They hold arbitrary bits and may belong to another array, so they must never be written.
 pub const SLACK: usize = 16;
 
 /// Cloning shares the elements; writing copies them first unless this is the only holder.
-#[derive(Clone, Debug)]
-pub struct Array(Arc<Vec<f64>>);
+///
+/// The elements start on a cache line, and the line before them holds the count of holders. An
+/// empty array has no block.
+pub struct Array {
+    first: NonNull<f64>,
+    len: usize,
+}
+
+// SAFETY: the count is atomic, and elements are written only through their sole holder.
+unsafe impl Send for Array {}
+// SAFETY: as for `Send`.
+unsafe impl Sync for Array {}
 
 impl Array {
     /// An array with arbitrary contents, for a caller that will write every element.
+    #[inline]
     pub fn scratch(len: usize) -> Self {
-        Self(Arc::new(vec![0.0; len + 2 * SLACK]))
+        if len == 0 {
+            return Self::default();
+        }
+        let block = pool::take(Self::footprint(len));
+        // SAFETY: the block is ours, aligned, and a line longer than the elements.
+        unsafe {
+            block.cast().write(AtomicUsize::new(1));
+            Self { first: block.add(LINE).cast(), len }
+        }
     }
 
+    #[inline]
     pub fn filled(len: usize, value: f64) -> Self {
         let mut array = Self::scratch(len);
         array.make_mut().fill(value);
         array
     }
 
+    #[inline]
+    pub fn scalar(value: f64) -> Self {
+        Self::filled(1, value)
+    }
+
+    /// The bytes that an array of `len` elements takes.
+    #[inline]
+    pub fn footprint(len: usize) -> usize {
+        assert!(len <= isize::MAX as usize / 64, "an array of {len} elements cannot exist");
+        if len == 0 { 0 } else { LINE + (len * size_of::<f64>()).next_multiple_of(LINE) }
+    }
+
+    #[inline]
+    pub fn is_shared(&self) -> bool {
+        self.holders().is_some_and(|holders| holders.load(Ordering::Acquire) > 1)
+    }
+
+    #[inline]
     pub fn make_mut(&mut self) -> &mut [f64] {
-        let end = self.0.len() - SLACK;
-        &mut Arc::make_mut(&mut self.0)[SLACK..end]
+        if self.is_shared() {
+            self.unshare();
+        }
+        // SAFETY: this is the only holder, and the pool's memory is always initialised.
+        unsafe { std::slice::from_raw_parts_mut(self.first.as_ptr(), self.len) }
     }
 
     /// The first element, through a pointer that may also read the slack.
+    #[inline]
     pub fn as_padded_ptr(&self) -> *const f64 {
-        self.0.as_ptr().wrapping_add(SLACK)
+        self.first.as_ptr()
+    }
+
+    /// The elements as this little-endian machine holds them.
+    pub fn as_bytes(&self) -> &[u8] {
+        bytemuck::cast_slice(self)
+    }
+
+    /// The inverse of [`Array::as_bytes`], or `None` if the bytes are not whole elements.
+    pub fn from_bytes(bytes: &[u8]) -> Option<Self> {
+        bytes.len().is_multiple_of(size_of::<f64>()).then(|| {
+            let mut array = Self::scratch(bytes.len() / size_of::<f64>());
+            bytemuck::cast_slice_mut(array.make_mut()).copy_from_slice(bytes);
+            array
+        })
+    }
+
+    #[inline(never)]
+    fn unshare(&mut self) {
+        *self = Self::from(&**self);
+    }
+
+    #[inline]
+    fn holders(&self) -> Option<&AtomicUsize> {
+        // SAFETY: `scratch` wrote the count there, and the block lives as long as any holder.
+        (self.len > 0).then(|| unsafe { self.first.byte_sub(LINE).cast().as_ref() })
+    }
+}
+
+const _: () = assert!(cfg!(target_endian = "little"), "stored arrays are little-endian");
+
+impl Default for Array {
+    #[inline]
+    fn default() -> Self {
+        #[repr(align(64))]
+        struct Slack([f64; 2 * SLACK]);
+        static AROUND_NOTHING: Slack = Slack([0.0; 2 * SLACK]);
+        // SAFETY: the middle of the static is in bounds.
+        Self { first: unsafe { NonNull::from(&AROUND_NOTHING.0).cast().add(SLACK) }, len: 0 }
+    }
+}
+
+impl Clone for Array {
+    #[inline]
+    fn clone(&self) -> Self {
+        if let Some(holders) = self.holders() {
+            holders.fetch_add(1, Ordering::Relaxed);
+        }
+        Self { first: self.first, len: self.len }
+    }
+}
+
+impl Drop for Array {
+    #[inline]
+    fn drop(&mut self) {
+        let Some(holders) = self.holders() else { return };
+        // A sole holder cannot race with anyone, and so is spared the locked instruction.
+        if holders.load(Ordering::Relaxed) == 1 || holders.fetch_sub(1, Ordering::Release) == 1 {
+            fence(Ordering::Acquire);
+            // SAFETY: the block came from `pool::take` with this size, and nothing holds it now.
+            unsafe { pool::give(self.first.byte_sub(LINE).cast(), Self::footprint(self.len)) }
+        }
     }
 }
 
 impl From<&[f64]> for Array {
+    #[inline]
     fn from(elements: &[f64]) -> Self {
         let mut array = Self::scratch(elements.len());
         array.make_mut().copy_from_slice(elements);
@@ -43,7 +152,41 @@ impl From<&[f64]> for Array {
 impl std::ops::Deref for Array {
     type Target = [f64];
 
+    #[inline]
     fn deref(&self) -> &[f64] {
-        &self.0[SLACK..self.0.len() - SLACK]
+        // SAFETY: the elements are initialised, and are not written while they are shared.
+        unsafe { std::slice::from_raw_parts(self.first.as_ptr(), self.len) }
+    }
+}
+
+impl fmt::Debug for Array {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        (**self).fmt(f)
+    }
+}
+
+impl Serialize for Array {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(self.as_bytes())
+    }
+}
+
+impl<'de> Deserialize<'de> for Array {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        struct Elements;
+
+        impl de::Visitor<'_> for Elements {
+            type Value = Array;
+
+            fn expecting(&self, f: &mut fmt::Formatter) -> fmt::Result {
+                f.write_str("whole 8-byte elements")
+            }
+
+            fn visit_bytes<E: de::Error>(self, bytes: &[u8]) -> Result<Array, E> {
+                Array::from_bytes(bytes).ok_or_else(|| E::invalid_length(bytes.len(), &self))
+            }
+        }
+
+        deserializer.deserialize_bytes(Elements)
     }
 }

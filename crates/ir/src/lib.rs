@@ -6,6 +6,7 @@
 mod array;
 mod builder;
 mod op;
+mod pool;
 mod problem;
 mod program;
 mod sweeps;
@@ -16,6 +17,7 @@ mod walk;
 pub use array::{Array, SLACK};
 pub use builder::{BuildError, Builder, Built, Probed, Received, Request};
 pub use op::*;
+pub use pool::{Meter, THREAD_CACHE_BYTES};
 pub use problem::*;
 pub use program::*;
 pub use sweeps::*;

@@ -1,0 +1,15 @@
+//! Checkpoint schedules, and the choice of one that fits in memory.
+//!
+//! A [`Schedule`] says how one time loop is reversed, and a [`Cursor`] walks it lazily. [`plan`]
+//! gives every phase of a job its schedule, or a [`Refusal`]. This crate knows only counts of
+//! steps and bytes.
+
+mod binomial;
+mod cursor;
+mod planner;
+mod size;
+
+pub use binomial::{MOST_STEPS, Schedule};
+pub use cursor::{Action, Cursor};
+pub use planner::{Limits, Need, Phase, Refusal, peak_bytes, plan};
+pub use size::Size;

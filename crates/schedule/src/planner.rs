@@ -1,0 +1,207 @@
+//! Choosing the schedules that repeat the least work and fit in memory.
+
+use crate::binomial::least;
+use crate::{Schedule, Size};
+use serde::{Deserialize, Serialize};
+use std::fmt;
+
+/// A time loop, or a stretch of one step.
+#[derive(Clone, Copy, Debug)]
+pub struct Phase {
+    pub steps: u64,
+    pub reversed: bool,
+    /// The cost of repeating one step, in any unit that all phases share.
+    pub step_cost: f64,
+}
+
+/// The bytes that one rank holds in one phase.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Need {
+    /// At most, during the first pass, apart from stored states.
+    pub first: u64,
+    /// At most, while the phase is reversed, apart from snapshots.
+    pub reverse: u64,
+    /// For each stored state.
+    pub snapshot: u64,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    /// Each rank's budget, if it has one.
+    pub rank_bytes: Option<u64>,
+    /// The memory for all the ranks together.
+    pub machine_bytes: u64,
+    /// The most steps to repeat, for each step of the run.
+    pub max_recompute: f64,
+}
+
+/// Why no schedule fits, and what would.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, thiserror::Error)]
+pub struct Refusal {
+    /// Whether the machines' memory is what is short. The sizes are then for all ranks together.
+    pub of_machines: bool,
+    pub given_bytes: u64,
+    /// The least that stays within `max_recompute`.
+    pub least_bytes: u64,
+    /// The least that any schedule fits.
+    pub least_at_all_bytes: u64,
+    pub max_recompute: f64,
+    /// The repeats for each step that the given memory would take, if any schedule fits it.
+    pub recompute: Option<f64>,
+}
+
+impl fmt::Display for Refusal {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let given = Size(self.given_bytes);
+        match self.of_machines {
+            true => {
+                write!(f, "the machines have {given} of memory for this job, which is too little")?
+            }
+            false => write!(f, "a memory budget of {given} a rank is too small")?,
+        }
+        write!(
+            f,
+            ": the job needs {} to repeat its steps at most {} times, and no schedule fits in \
+             less than {}",
+            Size(self.least_bytes),
+            self.max_recompute,
+            Size(self.least_at_all_bytes),
+        )?;
+        self.recompute.map_or(Ok(()), |times| {
+            write!(
+                f,
+                ". To run in {given}, raise max_recompute to {}",
+                (times * 100.0).ceil() / 100.0
+            )
+        })
+    }
+}
+
+/// Gives each phase its schedule. `ranks` holds each rank's need in each phase.
+pub fn plan(
+    phases: &[Phase],
+    ranks: &[Vec<Need>],
+    limits: Limits,
+) -> Result<Vec<Schedule>, Refusal> {
+    let mut distinct: Vec<&[Need]> = ranks.iter().map(Vec::as_slice).collect();
+    distinct.sort();
+    distinct.dedup();
+    let total = |p: usize, bytes: fn(Need) -> u64| {
+        ranks.iter().fold(0u64, |sum, needs| sum.saturating_add(bytes(needs[p])))
+    };
+    let together: Vec<Need> = (0..phases.len())
+        .map(|p| Need {
+            first: total(p, |need| need.first),
+            reverse: total(p, |need| need.reverse),
+            snapshot: total(p, |need| need.snapshot),
+        })
+        .collect();
+    let within = |rank_bytes: u64, machine_bytes: u64| {
+        let each = distinct.iter().map(|&needs| (needs, rank_bytes));
+        Planner { phases, holders: each.chain([(&together[..], machine_bytes)]).collect() }
+            .cheapest()
+    };
+
+    let steps = phases.iter().map(|phase| phase.steps as f64).sum::<f64>().max(1.0);
+    let recompute =
+        |plan: &[Schedule]| plan.iter().map(|s| s.repeats() as f64).sum::<f64>() / steps;
+    let quick = |plan: &Vec<Schedule>| recompute(plan) <= limits.max_recompute;
+    let rank_bytes = limits.rank_bytes.unwrap_or(u64::MAX);
+    let found = within(rank_bytes, limits.machine_bytes);
+    if let Some(plan) = found.clone().filter(quick) {
+        return Ok(plan);
+    }
+
+    let of_machines =
+        limits.rank_bytes.is_none_or(|bytes| within(bytes, u64::MAX).filter(quick).is_some());
+    let with =
+        |bytes| if of_machines { within(rank_bytes, bytes) } else { within(bytes, u64::MAX) };
+    Err(Refusal {
+        of_machines,
+        given_bytes: if of_machines { limits.machine_bytes } else { rank_bytes },
+        least_bytes: least(0, u64::MAX, |bytes| with(bytes).filter(quick).is_some()),
+        least_at_all_bytes: least(0, u64::MAX, |bytes| with(bytes).is_some()),
+        max_recompute: limits.max_recompute,
+        recompute: found.map(|plan| recompute(&plan)),
+    })
+}
+
+/// The most that a rank with these needs holds under these schedules.
+pub fn peak_bytes(needs: &[Need], schedules: &[Schedule]) -> u64 {
+    let (mut earlier, mut peak) = (0, 0);
+    for (need, schedule) in needs.iter().zip(schedules) {
+        peak = peak.max(earlier + need.reverse + (schedule.snapshots - 1) * need.snapshot);
+        earlier += schedule.stored * need.snapshot;
+        peak = peak.max(earlier + need.first);
+    }
+    peak
+}
+
+struct Planner<'a> {
+    phases: &'a [Phase],
+    /// Needs, each with the bytes that it must fit in.
+    holders: Vec<(&'a [Need], u64)>,
+}
+
+impl Planner<'_> {
+    /// What a loop stores in the first pass is memory that later loops cannot use. The last loop
+    /// takes all that it can, and the others' shares are improved one at a time.
+    fn cheapest(&self) -> Option<Vec<Schedule>> {
+        let mut loops: Vec<usize> =
+            (0..self.phases.len()).filter(|&p| self.storable(p) > 0).collect();
+        let mut wishes = vec![0; self.phases.len()];
+        if let Some(last) = loops.pop() {
+            wishes[last] = u64::MAX;
+        }
+        let mut best = self.grant(&wishes)?;
+        loop {
+            let before = self.cost(&best);
+            for &p in &loops {
+                let (most, now) = (self.storable(p), best[p].stored);
+                let moves = (0..=most.ilog2() + 1).map(|power| 1 << power);
+                for wish in moves.flat_map(|by: u64| [now + by, now.saturating_sub(by)]) {
+                    let kept = std::mem::replace(&mut wishes[p], wish);
+                    match self.grant(&wishes).filter(|plan| self.cost(plan) < self.cost(&best)) {
+                        Some(plan) => best = plan,
+                        None => wishes[p] = kept,
+                    }
+                }
+            }
+            if self.cost(&best) == before {
+                return Some(best);
+            }
+        }
+    }
+
+    fn storable(&self, p: usize) -> u64 {
+        if self.phases[p].reversed { self.phases[p].steps.saturating_sub(1) } else { 0 }
+    }
+
+    fn cost(&self, plan: &[Schedule]) -> f64 {
+        let costs = self.phases.iter().zip(plan);
+        costs.map(|(phase, schedule)| schedule.repeats() as f64 * phase.step_cost.max(1.0)).sum()
+    }
+
+    /// The schedules that store as nearly what is wished as memory allows, if any fit.
+    fn grant(&self, wishes: &[u64]) -> Option<Vec<Schedule>> {
+        let mut left: Vec<u64> = self.holders.iter().map(|&(_, bytes)| bytes).collect();
+        let mut plan = Vec::new();
+        for (p, phase) in self.phases.iter().enumerate() {
+            let mut snapshots = self.storable(p).max(1);
+            let mut stored = self.storable(p).min(wishes[p]);
+            for (&(needs, _), &left) in self.holders.iter().zip(&left) {
+                let fit = |held: u64| Some(left.checked_sub(held)? / needs[p].snapshot.max(1));
+                let later = needs[p + 1..].iter().map(|need| need.first.max(need.reverse));
+                stored = stored.min(fit(later.fold(needs[p].first, u64::max))?);
+                snapshots = snapshots.min(fit(needs[p].reverse)?.saturating_add(1));
+            }
+            stored = stored.min(snapshots);
+            for (&(needs, _), left) in self.holders.iter().zip(&mut left) {
+                *left -= stored * needs[p].snapshot;
+            }
+            let steps = if phase.reversed { phase.steps } else { 0 };
+            plan.push(Schedule { steps, snapshots, stored });
+        }
+        Some(plan)
+    }
+}

@@ -1,0 +1,175 @@
+//! Schedules are carried out on a stack of step numbers, and counted.
+
+use ebbtide_schedule::*;
+use std::collections::BTreeMap;
+
+#[derive(Debug, Default)]
+struct Counts {
+    repeats: u64,
+    /// The states that were pushed and then had another pushed on them.
+    writes: u64,
+    loads: u64,
+}
+
+/// Runs the first pass over `first`, reverses the steps before its end, and checks every action.
+fn carry_out(schedule: Schedule, first: std::ops::Range<u64>, durable: Vec<u64>) -> Counts {
+    let (mut cursor, mut end) = (Cursor::new(schedule), first.end);
+    let mut stack = vec![0];
+    stack.extend(first.filter(|&state| cursor.stores(state)));
+    assert!(stack.len() as u64 <= schedule.stored + 1);
+    let mut counts = Counts { writes: stack.len() as u64 - 1, ..Counts::default() };
+    let mut top_is_new = true;
+    cursor.turn(end, durable.clone());
+    for action in cursor {
+        match action {
+            Action::Advance { from, to } => {
+                assert!(stack.last() == Some(&from) && from < to && to < end);
+                counts.repeats += to - from;
+                counts.writes += u64::from(top_is_new);
+                stack.push(to);
+            }
+            Action::Load(state) => {
+                assert!(durable.contains(&state) && stack.last() < Some(&state) && state < end);
+                counts.loads += 1;
+                stack.push(state);
+            }
+            Action::Reverse(step) => {
+                end -= 1;
+                assert_eq!((stack.pop(), step), (Some(end), end));
+            }
+        }
+        top_is_new = !matches!(action, Action::Reverse(_));
+        assert!(stack.len() as u64 <= schedule.snapshots + 1);
+    }
+    assert_eq!(end, 0);
+    counts
+}
+
+/// The fewest repeats by trying every first stride. A sweep that is not `free` is itself repeated.
+fn fewest(of: Schedule, free: bool, known: &mut BTreeMap<(u64, u64, u64, bool), u64>) -> u64 {
+    let Schedule { steps, snapshots, stored } = of;
+    if steps <= 1 {
+        return 0;
+    } else if snapshots == 0 {
+        return 1 << 40;
+    } else if stored == 0 {
+        return fewest(Schedule::alone(steps, snapshots), false, known);
+    } else if let Some(&repeats) = known.get(&(steps, snapshots, stored, free)) {
+        return repeats;
+    }
+    let costs = (1..steps).map(|stride| {
+        let rest = Schedule { steps: steps - stride, snapshots: snapshots - 1, stored: stored - 1 };
+        let sweep = if free { 0 } else { stride };
+        sweep + fewest(Schedule::alone(stride, snapshots), false, known) + fewest(rest, free, known)
+    });
+    let repeats = costs.min().unwrap();
+    known.insert((steps, snapshots, stored, free), repeats);
+    repeats
+}
+
+#[test]
+fn published_counts_are_met() {
+    for row in include_str!("optimal_counts.csv").lines().skip(1) {
+        let numbers: Vec<u64> = row.split(',').map(|n| n.parse().unwrap()).collect();
+        let [steps, snapshots, advances, writes] = numbers[..] else { panic!("{row}") };
+        let schedule = Schedule::alone(steps, snapshots);
+        let counts = carry_out(schedule, 0..steps, vec![]);
+        assert_eq!(steps + counts.repeats, advances + 1, "{row}");
+        assert_eq!(schedule.repeats(), counts.repeats, "{row}");
+        assert!(counts.writes <= writes, "{row}: {counts:?}");
+    }
+}
+
+#[test]
+fn small_schedules_equal_an_exhaustive_search() {
+    let mut known = BTreeMap::new();
+    for (steps, snapshots) in (0..=45).flat_map(|n| (1..=25).map(move |s| (n, s))) {
+        for stored in 0..=snapshots {
+            let schedule = Schedule { steps, snapshots, stored };
+            let repeats = carry_out(schedule, 0..steps, vec![]).repeats;
+            assert_eq!(repeats, fewest(schedule, true, &mut known), "{schedule:?}");
+            assert_eq!(repeats, schedule.repeats(), "{schedule:?}");
+        }
+    }
+}
+
+#[test]
+fn a_loop_may_stop_or_resume_anywhere() {
+    for snapshots in [1, 2, 3, 7, 50] {
+        let schedule = Schedule::alone(40, snapshots);
+        for at in 0..=40 {
+            assert!(carry_out(schedule, 0..at, vec![]).repeats <= schedule.repeats());
+            carry_out(schedule, at..40, vec![]);
+            let (bare, helped) = (vec![], vec![10, 20, 30]);
+            let [bare, helped] = [bare, helped].map(|states| carry_out(schedule, at..at, states));
+            if snapshots > 1 {
+                assert_eq!(helped.loads, at.saturating_sub(1) / 10);
+            }
+            assert!(snapshots < 7 || helped.repeats <= bare.repeats);
+        }
+    }
+}
+
+#[test]
+fn long_loops_are_walked_lazily() {
+    let schedule = Schedule::alone(1_000_000, 200);
+    assert_eq!(carry_out(schedule, 0..1_000_000, vec![]).repeats, schedule.repeats());
+    for (snapshots, stored) in
+        [(1, 1), (2, 0), (1000, 3), (MOST_STEPS / 2, 1), (u64::MAX, u64::MAX)]
+    {
+        let schedule = Schedule { steps: MOST_STEPS, snapshots, stored };
+        assert_eq!(Cursor::new(schedule).wanted().is_some(), stored > 0);
+        assert_eq!(schedule.repeats() == 0, stored == u64::MAX);
+    }
+}
+
+const NEED: Need = Need { first: 300, reverse: 700, snapshot: 100 };
+
+fn limits(rank_bytes: u64) -> Limits {
+    Limits { rank_bytes: Some(rank_bytes), machine_bytes: u64::MAX, max_recompute: 2.0 }
+}
+
+fn looping(steps: u64) -> Phase {
+    Phase { steps, reversed: true, step_cost: 1.0 }
+}
+
+#[test]
+fn a_refusal_names_the_least_budgets_that_work() {
+    let (phases, ranks) = ([looping(1000)], [vec![NEED], vec![Need { snapshot: 10, ..NEED }]]);
+    let refusal = plan(&phases, &ranks, limits(1000)).unwrap_err();
+    assert!(plan(&phases, &ranks, limits(refusal.least_bytes - 1)).is_err());
+    let schedules = plan(&phases, &ranks, limits(refusal.least_bytes)).unwrap();
+    assert_eq!(peak_bytes(&ranks[0], &schedules), refusal.least_bytes);
+    assert_eq!(
+        refusal.to_string(),
+        "a memory budget of 1000B a rank is too small: the job needs 2.15KiB to repeat its steps \
+         at most 2 times, and no schedule fits in less than 700B. To run in 1000B, raise \
+         max_recompute to 7"
+    );
+    let patient = |bytes| Limits { max_recompute: f64::INFINITY, ..limits(bytes) };
+    assert_eq!(plan(&phases, &ranks, patient(700)).unwrap()[0].snapshots, 1);
+    assert_eq!(plan(&phases, &ranks, patient(699)).unwrap_err().recompute, None);
+}
+
+#[test]
+fn the_machines_bound_a_generous_budget() {
+    let (phases, ranks) = ([looping(1000)], vec![vec![NEED]; 10]);
+    let on = |machine_bytes| plan(&phases, &ranks, Limits { machine_bytes, ..limits(1 << 30) });
+    assert_eq!(peak_bytes(&ranks[0], &on(50_000).unwrap()), 5000);
+    assert!(on(10_000).unwrap_err().of_machines);
+    assert_eq!(on(1 << 40).unwrap()[0].repeats(), 0);
+}
+
+#[test]
+fn loops_share_memory_as_well_as_one_long_loop_would() {
+    let spin_up = Phase { reversed: false, ..looping(5000) };
+    let phases = [spin_up, looping(300), looping(1), looping(300), looping(400)];
+    let ranks = [vec![NEED; 5]];
+    for snapshots in [8, 20, 50, 200, 600, 1000] {
+        let budget = NEED.reverse + snapshots * NEED.snapshot;
+        let schedules = plan(&phases, &ranks, limits(budget)).unwrap();
+        assert!(peak_bytes(&ranks[0], &schedules) <= budget);
+        let repeats: u64 = schedules.iter().map(|schedule| schedule.repeats()).sum();
+        assert!(repeats <= Schedule::alone(1000, snapshots).repeats(), "{schedules:?}");
+    }
+}
