@@ -5,10 +5,14 @@
 
 mod array;
 mod builder;
+mod eval;
+mod exact_sum;
+pub mod math;
 mod op;
 mod pool;
 mod problem;
 mod program;
+mod selection;
 mod sweeps;
 mod types;
 mod typing;
@@ -16,10 +20,16 @@ mod walk;
 
 pub use array::{Array, SLACK};
 pub use builder::{BuildError, Builder, Built, Probed, Received, Request};
+pub use eval::{BlockError, EvalError, Prepared, PreparedBlock};
+pub use exact_sum::ExactSum;
 pub use op::*;
 pub use pool::{Meter, THREAD_CACHE_BYTES};
 pub use problem::*;
 pub use program::*;
+pub use selection::*;
 pub use sweeps::*;
 pub use types::*;
 pub use typing::{joint_shape, output_types};
+
+/// The text of [`math`], for compiled kernels to include.
+pub const MATH_SOURCE: &str = include_str!("math.rs");

@@ -14,8 +14,8 @@ pub const MAX_STEPS: u64 = 1 << 31;
 pub const MAX_DEPTH: usize = 32;
 /// The most values in one rank's program.
 pub const MAX_VALUES: usize = 1 << 24;
-/// The greatest magnitude of an `Int`.
-pub const MAX_INT: f64 = (1u64 << 53) as f64;
+/// The greatest magnitude of an `Int`. 2^53 itself is left out, because 2^53 + 1 rounds to it.
+pub const MAX_INT: f64 = ((1u64 << 53) - 1) as f64;
 
 /// Why an instruction is not valid. The variants follow NumPy's classes of error.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

@@ -8,7 +8,7 @@ use std::sync::Arc;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum DType {
     Float,
-    /// A whole number of magnitude at most 2^53.
+    /// A whole number of magnitude below 2^53.
     Int,
     /// 0 or 1.
     Bool,

@@ -41,10 +41,10 @@ impl Builder {
         self.number(DType::Float, x)
     }
 
-    /// Fails past 2^53.
+    /// Fails from 2^53 on.
     pub fn int(&mut self, n: i64) -> Built<Value> {
         if n.unsigned_abs() > MAX_INT as u64 {
-            return Err(self.error(Problem::Limit(format!("the integer {n} is past 2^53"))));
+            return Err(self.error(Problem::Limit(format!("the integer {n} is not below 2^53"))));
         }
         Ok(self.number(DType::Int, n as f64))
     }

@@ -1,0 +1,210 @@
+//! The plain interpreter. It defines the bits: every compiled kernel must equal it, up to the
+//! signs and payloads of NaNs.
+
+mod along;
+mod block;
+mod elementwise;
+mod strided;
+
+pub use block::{BlockError, PreparedBlock};
+
+use crate::*;
+use along::{Along, Systems};
+use std::mem::take;
+use strided::{Nest, View};
+
+/// How a pure instruction can fail.
+#[derive(Clone, Copy, Debug, PartialEq, thiserror::Error)]
+pub enum EvalError {
+    #[error("index {index} is out of bounds for an axis of size {extent}")]
+    Index { index: f64, extent: usize },
+    #[error("an integer result is undefined, or not below 2^53")]
+    Overflow,
+    #[error("{value:?} cannot be converted to {dtype}")]
+    Cast { value: f64, dtype: DType },
+}
+
+/// A pure instruction with one output, with its loops worked out once for many calls.
+#[derive(Clone, Debug)]
+pub struct Prepared {
+    work: Work,
+    /// The output's number of elements.
+    len: usize,
+    /// The type that the output must be checked against.
+    checked: Option<DType>,
+}
+
+#[derive(Clone, Debug)]
+enum Work {
+    Fill(f64),
+    Constant(Array),
+    /// The argument's elements are the output's.
+    Keep,
+    Unary(Unary),
+    Binary(Binary, Nest<3>),
+    Select(Box<Nest<4>>),
+    Copy {
+        nest: Nest<2>,
+        zero_first: bool,
+    },
+    Update {
+        nest: Nest<2>,
+        add: bool,
+    },
+    Gather(Along),
+    Scatter {
+        along: Along,
+        add: bool,
+    },
+    Reduce(Along, Reduction),
+    Cumsum {
+        along: Along,
+        reverse: bool,
+    },
+    Tridiagonal(Box<Systems>),
+}
+
+impl Prepared {
+    /// # Panics
+    /// If the instruction is not pure, or is `Fused`, whose body is for [`PreparedBlock`].
+    pub fn new(inst: &Inst, tables: &Tables) -> Self {
+        let out = &tables[inst.outs[0]];
+        let shape = |arg: usize| &*tables[inst.args[arg]].shape;
+        let dense = || View::dense(&out.shape);
+        let spread = |arg| View::broadcast(shape(arg), out.shape.len());
+        let copy = |from| {
+            let nest = Nest::new(&out.shape, [dense(), from]).with_long_rows();
+            Work::Copy { nest, zero_first: false }
+        };
+        let work = match &inst.op {
+            Op::Const(numbers) if numbers.len() < out.elements() => Work::Fill(numbers[0]),
+            Op::Const(numbers) => Work::Constant(numbers[..out.elements()].into()),
+            Op::Unary(Unary::Cast) | Op::Reshape | Op::StopGradient => Work::Keep,
+            Op::Unary(f) => Work::Unary(*f),
+            Op::Binary(f) => {
+                Work::Binary(*f, Nest::new(&out.shape, [dense(), spread(0), spread(1)]))
+            }
+            Op::Select => {
+                let views = [dense(), spread(0), spread(1), spread(2)];
+                Work::Select(Nest::new(&out.shape, views).into())
+            }
+            Op::Broadcast => copy(spread(0)),
+            Op::Transpose { order } => {
+                let strides = View::dense(shape(0)).strides;
+                copy(View { start: 0, strides: order.iter().map(|&axis| strides[axis]).collect() })
+            }
+            Op::Window { offset } => window(&out.shape, shape(0), offset),
+            Op::Slice(region) => copy(View::region(shape(0), region)),
+            Op::Update { region, add } => {
+                let place: Vec<_> = region.iter().map(|span| span.len).collect();
+                let nest = Nest::new(&place, [View::region(&out.shape, region), spread(1)]);
+                Work::Update { nest: nest.with_long_rows(), add: *add }
+            }
+            &Op::Gather { axis } => Work::Gather(Along::new(shape(0), axis)),
+            &Op::Scatter { axis, add } => Work::Scatter { along: Along::new(shape(0), axis), add },
+            &Op::Reduce { kind, axis } => Work::Reduce(Along::new(shape(0), axis), kind),
+            &Op::Cumsum { axis, reverse } => {
+                Work::Cumsum { along: Along::new(shape(0), axis), reverse }
+            }
+            &Op::Tridiagonal { axis } => {
+                let args = std::array::from_fn(|arg| &tables[inst.args[arg]]);
+                Work::Tridiagonal(Systems::new(args, axis).into())
+            }
+            op => panic!("`{}` is not a single pure operation", op.name()),
+        };
+        let checked = inst.is_range_checked(tables).then_some(out.dtype);
+        Self { work, len: out.elements(), checked }
+    }
+
+    /// Whether `eval` takes its first argument to make the output from. It then copies only if
+    /// something else holds that array too.
+    pub fn takes_first(&self) -> bool {
+        matches!(self.work, Work::Keep | Work::Update { .. } | Work::Scatter { .. })
+    }
+
+    /// The output. If [`Self::takes_first`], it leaves `args[0]` empty.
+    pub fn eval(&self, args: &mut [Array]) -> Result<Array, EvalError> {
+        let mut out = match &self.work {
+            Work::Constant(array) => return Ok(array.clone()),
+            _ if self.takes_first() => take(&mut args[0]),
+            _ => Array::scratch(self.len),
+        };
+        if !matches!(self.work, Work::Keep) {
+            self.write(out.make_mut(), args)?;
+        }
+        if let Some(dtype) = self.checked {
+            if let Some(&value) = out.iter().find(|&&x| !dtype.holds(x)) {
+                let cast = matches!(self.work, Work::Keep);
+                return Err(if cast {
+                    EvalError::Cast { value, dtype }
+                } else {
+                    EvalError::Overflow
+                });
+            }
+            // Integers have no negative zero.
+            out.make_mut().iter_mut().for_each(|x| *x += 0.0);
+        }
+        Ok(out)
+    }
+
+    fn write(&self, out: &mut [f64], args: &[Array]) -> Result<(), EvalError> {
+        // An integer that grows too large on the way to a result must not come back in range.
+        let sticky = |x: f64| if x.abs() <= MAX_INT { x } else { f64::NAN };
+        let whole = self.checked.is_some();
+        match &self.work {
+            Work::Constant(_) | Work::Keep => {}
+            Work::Fill(x) => out.fill(*x),
+            Work::Unary(f) => elementwise::unary(*f, out, &args[0]),
+            Work::Binary(f, nest) => elementwise::binary(*f, nest, out, &args[0], &args[1]),
+            Work::Select(nest) => elementwise::select(nest, out, &args[0], &args[1], &args[2]),
+            Work::Copy { nest, zero_first } => {
+                if *zero_first {
+                    out.fill(0.0);
+                }
+                nest.copy(out, &args[0]);
+            }
+            Work::Update { nest, add: false } => nest.copy(out, &args[1]),
+            Work::Update { nest, add: true } => nest.transfer(out, &args[1], |y, x| y + x),
+            Work::Gather(along) => {
+                along.check_indices(&args[1])?;
+                along.gather(out, &args[0], &args[1]);
+            }
+            Work::Scatter { along, add } => {
+                let (indices, part) = (&*args[1], &*args[2]);
+                along.check_indices(indices)?;
+                match add {
+                    false => along.scatter(out, indices, part, |_, x| x),
+                    true if whole => along.scatter(out, indices, part, |y, x| sticky(y + x)),
+                    true => along.scatter(out, indices, part, |y, x| y + x),
+                }
+            }
+            Work::Reduce(along, kind) => {
+                let x = &*args[0];
+                match kind {
+                    Reduction::Sum if whole => along.fold(out, x, 0.0, |y, x| sticky(y + x)),
+                    Reduction::Sum => along.fold(out, x, 0.0, |y, x| y + x),
+                    Reduction::Product => along.fold(out, x, 1.0, |y, x| y * x),
+                    Reduction::Min => along.fold(out, x, f64::INFINITY, elementwise::min),
+                    Reduction::Max => along.fold(out, x, f64::NEG_INFINITY, elementwise::max),
+                }
+            }
+            Work::Cumsum { along, reverse } => along.cumsum(out, &args[0], *reverse),
+            Work::Tridiagonal(systems) => systems.solve(out, std::array::from_fn(|i| &*args[i])),
+        }
+        Ok(())
+    }
+}
+
+/// A copy of the box where the window and the array overlap.
+fn window(to: &[usize], from: &[usize], offset: &[isize]) -> Work {
+    let (mut written, mut read) = (Vec::new(), Vec::new());
+    for ((&to, &from), &offset) in to.iter().zip(from).zip(offset) {
+        let start = (-offset).max(0);
+        let len = ((to as isize).min(from as isize - offset) - start).max(0) as usize;
+        written.push(Span { start: start as usize, step: 1, len });
+        read.push(Span { start: (start + offset) as usize, step: 1, len });
+    }
+    let overlap: Vec<_> = written.iter().map(|span| span.len).collect();
+    let nest = Nest::new(&overlap, [View::region(to, &written), View::region(from, &read)]);
+    Work::Copy { nest: nest.with_long_rows(), zero_first: overlap != to }
+}

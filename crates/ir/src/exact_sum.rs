@@ -1,0 +1,146 @@
+//! Sums that do not depend on the order of their terms, because they round only once.
+
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+/// The exact sum of any number of `f64`s. Equal sums have equal representations.
+///
+/// Every finite `f64` is a whole multiple of 2^-1074, so the sum is one too. It is held in base
+/// 2^32 with signed digits, which keeps carries short, and only from its first non-zero digit to
+/// its last, which is usually three or four.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ExactSum {
+    /// The place of `digits[0]`.
+    lowest: u8,
+    digits: SmallVec<[i32; 6]>,
+    /// Whether a term was +inf, and whether one was -inf. A NaN counts as both.
+    infinite: [bool; 2],
+}
+
+/// `add_slice` works on runs of at most 2^RUN_BITS terms.
+const RUN_BITS: u64 = 8;
+const LANES: usize = 8;
+
+impl ExactSum {
+    pub fn add(&mut self, x: f64) {
+        if !x.is_finite() {
+            return self.add_infinite([x != f64::NEG_INFINITY, x != f64::INFINITY]);
+        }
+        if x == 0.0 {
+            return;
+        }
+        let bits = x.abs().to_bits();
+        let shift = (bits >> 52).saturating_sub(1);
+        let whole = u128::from(bits - (shift << 52)) << (shift % 32);
+        let sign = if x < 0.0 { -1 } else { 1 };
+        let digits = [0, 32, 64].map(|place| sign * i64::from((whole >> place) as u32));
+        self.add_digits((shift / 32) as u8, digits.into_iter());
+    }
+
+    pub fn add_slice(&mut self, terms: &[f64]) {
+        let (groups, tail) = terms.as_chunks::<LANES>();
+        groups.chunks((1 << RUN_BITS) / LANES).for_each(|run| self.add_run(run));
+        tail.iter().for_each(|&x| self.add(x));
+    }
+
+    pub fn merge(&mut self, other: &Self) {
+        self.add_infinite(other.infinite);
+        self.add_digits(other.lowest, other.digits.iter().map(|&digit| digit.into()));
+    }
+
+    /// The nearest `f64`, ties to even. Zero is positive.
+    pub fn round(&self) -> f64 {
+        match self.infinite {
+            [true, true] => return f64::NAN,
+            [true, false] => return f64::INFINITY,
+            [false, true] => return f64::NEG_INFINITY,
+            [false, false] => {}
+        }
+        // Three digits hold at least 63 bits. Those below matter only by their sign, to break ties.
+        let (below, top) = self.digits.split_at(self.digits.len().saturating_sub(3));
+        let leading = top.iter().rev().fold(0i128, |sum, &digit| (sum << 32) + i128::from(digit));
+        let nudge = below.iter().rev().find(|&&digit| digit != 0).map_or(0, |digit| digit.signum());
+        let exponent = (32 * (i64::from(self.lowest) + below.len() as i64) - 1075).min(2046);
+        let power = |exponent: i64| f64::from_bits(((exponent + 1023) as u64) << 52);
+        (2 * leading + i128::from(nudge)) as f64
+            * power(exponent / 2)
+            * power(exponent - exponent / 2)
+    }
+
+    /// Rounds every term to a grid so coarse that plain vector additions are exact, then does the
+    /// same with what the rounding left. Each pass takes over 40 bits, so two or three are usual.
+    fn add_run(&mut self, run: &[[f64; LANES]]) {
+        let mut left = [[0.0; LANES]; (1 << RUN_BITS) / LANES];
+        let left = &mut left[..run.len()];
+        left.copy_from_slice(run);
+        for _ in 0..6 {
+            let mut largest = [0.0; LANES];
+            for group in left.iter() {
+                for (largest, x) in largest.iter_mut().zip(group) {
+                    *largest = if *largest > x.abs() { *largest } else { x.abs() };
+                }
+            }
+            // A NaN can hide larger terms here, but then the sum is NaN whatever they are.
+            let largest = largest.iter().fold(0, |most, x| x.to_bits().max(most));
+            let exponent = (largest >> 52) + RUN_BITS + 2;
+            if exponent >= 2046 {
+                break;
+            }
+            let grid = f64::from_bits(exponent << 52);
+            let (mut sums, mut remains) = ([0.0; LANES], [0u64; LANES]);
+            for group in left.iter_mut() {
+                for lane in 0..LANES {
+                    let coarse = (group[lane] + grid) - grid;
+                    sums[lane] += coarse;
+                    group[lane] -= coarse;
+                    remains[lane] |= group[lane].to_bits();
+                }
+            }
+            self.add(sums.iter().sum());
+            if remains.iter().all(|bits| bits << 1 == 0) {
+                return;
+            }
+        }
+        left.as_flattened().iter().for_each(|&x| self.add(x));
+    }
+
+    fn add_infinite(&mut self, [up, down]: [bool; 2]) {
+        if up || down {
+            let infinite = [self.infinite[0] || up, self.infinite[1] || down];
+            *self = Self { infinite, ..Self::default() };
+        }
+    }
+
+    fn add_digits(&mut self, lowest: u8, mut addend: impl ExactSizeIterator<Item = i64>) {
+        if self.infinite != [false; 2] || addend.len() == 0 {
+            return;
+        }
+        if self.digits.is_empty() {
+            self.lowest = lowest;
+        } else if lowest < self.lowest {
+            self.digits.insert_many(0, (lowest..self.lowest).map(|_| 0));
+            self.lowest = lowest;
+        }
+        let (mut place, mut carry) = (usize::from(lowest - self.lowest), 0);
+        while addend.len() > 0 || carry != 0 {
+            if place >= self.digits.len() {
+                self.digits.resize(place + 1, 0);
+            }
+            let sum = i64::from(self.digits[place]) + addend.next().unwrap_or(0) + carry;
+            self.digits[place] = sum as i32;
+            carry = (sum - i64::from(sum as i32)) >> 32;
+            place += 1;
+        }
+        while self.digits.last() == Some(&0) {
+            self.digits.pop();
+        }
+        match self.digits.iter().position(|&digit| digit != 0) {
+            None => self.lowest = 0,
+            Some(0) => {}
+            Some(zeros) => {
+                self.digits.drain(..zeros);
+                self.lowest = self.lowest.saturating_add(zeros as u8);
+            }
+        }
+    }
+}
