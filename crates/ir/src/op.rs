@@ -247,6 +247,10 @@ pub struct Fused {
     pub body: Block,
     /// The kernel's position in the job's compiled library.
     pub kernel: u32,
+    /// The extents and constants of this call, which ranks that share the kernel may not share.
+    pub numbers: Vec<f64>,
+    /// The elements of each argument, then of each output.
+    pub lengths: Vec<usize>,
     /// The elements of working memory that a call needs.
     pub scratch: usize,
 }

@@ -1,0 +1,87 @@
+//! Which instructions a kernel can perform, and which of them can share a frame.
+
+use crate::frame::{extents, last_three};
+use ebbtide_ir::{Inst, Op, Reduction, Region, Span, Tables, Unary, Value};
+use rustc_hash::FxHashMap;
+
+/// A window that reaches further than this is a copy rather than part of a stencil.
+const REACH: usize = 8;
+
+/// The rows and columns of an array.
+pub type Plane = [usize; 2];
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Role {
+    /// Left to the runtime.
+    Plain,
+    /// Only rearranges its operand, so every kernel that needs it can repeat it for nothing.
+    View,
+    Work,
+}
+
+pub fn plane(tables: &Tables, value: Value) -> Plane {
+    let [_, rows, columns] = last_three(&tables[value].shape, 1);
+    [rows, columns]
+}
+
+pub fn role(inst: &Inst, tables: &Tables) -> Role {
+    let of = |value: &Value| extents(&tables[*value].shape).filter(|extents| !extents.contains(&0));
+    let (Some(Some(from)), [out]) = (inst.args.first().map(of), &inst.outs[..]) else {
+        return Role::Plain;
+    };
+    let Some(to) = of(out).filter(|to| to[1] * to[2] > 1) else { return Role::Plain };
+    if !inst.args.iter().all(|arg| of(arg).is_some()) || inst.is_range_checked(tables) {
+        return Role::Plain;
+    }
+    let is_layers = |axis: usize| axis + 3 == tables[*out].shape.len() && from[0].max(to[0]) > 1;
+    let is_one_layer = |region: &Region| {
+        let [layers, rows, columns] = last_three(region, Span::from(0..0));
+        layers.len == 1 && rows == (0..from[1]).into() && columns == (0..from[2]).into()
+    };
+    let is_stencil = |offset: &[isize]| {
+        let along = last_three(offset, 0);
+        let is_near = |axis: usize| match from[axis].min(to[axis]) {
+            1 => from[axis] == to[axis] && along[axis] == 0,
+            _ => along[axis].unsigned_abs() <= REACH && from[axis].abs_diff(to[axis]) <= 2 * REACH,
+        };
+        let overlaps = along[0].unsigned_abs() < from[0].max(to[0]);
+        offset.iter().rev().skip(3).all(|&along| along == 0) && overlaps && is_near(1) && is_near(2)
+    };
+    match &inst.op {
+        Op::Unary(Unary::Cast) | Op::Broadcast | Op::StopGradient => Role::View,
+        Op::Reshape if from == to => Role::View,
+        Op::Window { offset } if is_stencil(offset) => Role::View,
+        Op::Slice(region) if is_one_layer(region) => Role::View,
+        Op::Unary(_) | Op::Binary(_) | Op::Select => Role::Work,
+        Op::Update { region, .. } if is_one_layer(region) => Role::Work,
+        Op::Reduce { kind: Reduction::Sum, axis }
+        | Op::Cumsum { axis, .. }
+        | Op::Tridiagonal { axis }
+            if is_layers(*axis) =>
+        {
+            Role::Work
+        }
+        _ => Role::Plain,
+    }
+}
+
+/// Planes that windows join, as a tile and its padded form.
+#[derive(Default)]
+pub struct Frames(FxHashMap<Plane, Plane>);
+
+impl Frames {
+    pub fn join(&mut self, a: Plane, b: Plane) {
+        let (a, b) = (self.of(a), self.of(b));
+        if a != b {
+            self.0.insert(a, b);
+        }
+    }
+
+    /// The plane that stands for all those joined with this one.
+    pub fn of(&self, mut plane: Plane) -> Plane {
+        while let Some(&next) = self.0.get(&plane) {
+            plane = next;
+        }
+        plane
+    }
+}

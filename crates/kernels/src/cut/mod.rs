@@ -1,0 +1,283 @@
+//! Cuts a block into kernels, with its other instructions between them in their own order.
+//!
+//! The block runs in *rounds*: first a round's kernels, then its plain instructions. Work goes in
+//! the first round that has its operands, but never rises above an instruction that may wait. So
+//! the stretch between two communications becomes one kernel for each frame.
+
+mod fusable;
+
+use ebbtide_ir::{Block, Fused, Inst, Op, Sweeps, Tables, Value};
+use fusable::{Frames, Plane, Role, plane, role};
+use rustc_hash::{FxHashMap, FxHashSet};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+/// Longer stretches are split, so that compiling takes time in proportion to the model.
+const LONGEST_KERNEL: usize = 1200;
+
+/// The values that are one number throughout. Kernels take these as literals.
+type Literals = FxHashMap<Value, f64>;
+
+/// Replaces fusable stretches with [`Op::Fused`] instructions that have only their bodies.
+pub fn cut(sweeps: &mut Sweeps) {
+    let mut literals = Literals::default();
+    for phase in 0..sweeps.phases.len() {
+        for block in Sweeps::blocks_mut(&mut sweeps.phases[phase..=phase]) {
+            cut_block(block, &mut sweeps.tables, &mut literals);
+        }
+        let phase = &sweeps.phases[phase];
+        if phase.steps.is_none() {
+            for (&fixed, result) in phase.finals.iter().zip(&phase.first.results[1..]) {
+                literals.extend(literals.get(result).map(|&number| (fixed, number)));
+            }
+        }
+    }
+}
+
+fn cut_block(block: &mut Block, tables: &mut Tables, literals: &mut Literals) {
+    for inst in &mut block.insts {
+        if let Op::Const(elements) = &inst.op
+            && let [number] = elements[..]
+        {
+            literals.insert(inst.outs[0], number);
+        }
+        inst.op.blocks_mut().for_each(|nested| cut_block(nested, tables, literals));
+    }
+    let mut cutter = Cutter::new(block, tables, literals);
+    cutter.settle_roles();
+    let groups = cutter.groups();
+    let mut insts = cutter.rewrite(groups);
+
+    // Literals that only kernels read would otherwise fill whole arrays for nothing.
+    let used: FxHashSet<Value> =
+        insts.iter().flat_map(Inst::uses).chain(block.results.clone()).collect();
+    insts.retain(|inst| !matches!(inst.op, Op::Const(_)) || used.contains(&inst.outs[0]));
+    block.insts = insts;
+}
+
+/// The positions of a kernel's instructions, or of one plain instruction.
+type Group = Vec<usize>;
+
+struct Cutter<'a> {
+    insts: &'a [Inst],
+    tables: &'a mut Tables,
+    literals: &'a Literals,
+    /// Once settled, a `View` is in no group: each kernel that reads it gets a copy.
+    roles: Vec<Role>,
+    frames: Vec<Plane>,
+    made_by: FxHashMap<Value, usize>,
+    /// The values that something other than a kernel of their own frame reads.
+    exposed: FxHashSet<Value>,
+}
+
+impl<'a> Cutter<'a> {
+    fn new(block: &'a Block, tables: &'a mut Tables, literals: &'a Literals) -> Self {
+        let insts = &block.insts[..];
+        let roles: Vec<Role> = insts.iter().map(|inst| role(inst, tables)).collect();
+        let mut joined = Frames::default();
+        for (inst, &role) in insts.iter().zip(&roles) {
+            if role == Role::View && matches!(inst.op, Op::Window { .. }) {
+                joined.join(plane(tables, inst.args[0]), plane(tables, inst.outs[0]));
+            }
+        }
+        let frame = |inst: &Inst| inst.outs.first().map(|&out| joined.of(plane(tables, out)));
+        let frames = insts.iter().map(|inst| frame(inst).unwrap_or_default()).collect();
+        let outs = insts
+            .iter()
+            .enumerate()
+            .flat_map(|(at, inst)| inst.outs.iter().map(move |&out| (out, at)));
+        let exposed = block.results.iter().copied().collect();
+        Self { insts, tables, literals, roles, frames, made_by: outs.collect(), exposed }
+    }
+
+    /// The instruction that makes a value, if it could be in one kernel with the one at `user`.
+    fn fusable_maker(&self, value: Value, user: usize) -> Option<usize> {
+        let maker = *self.made_by.get(&value)?;
+        (self.roles[maker] != Role::Plain && self.frames[maker] == self.frames[user])
+            .then_some(maker)
+    }
+
+    fn settle_roles(&mut self) {
+        // Whether a value comes from arithmetic that a kernel does here, rather than from memory.
+        let mut is_computed = vec![false; self.insts.len()];
+        for (at, inst) in self.insts.iter().enumerate() {
+            let base = inst.args.first().and_then(|&base| self.fusable_maker(base, at));
+            is_computed[at] = base.is_some_and(|base| is_computed[base])
+                || self.roles[at] == Role::Work && !matches!(inst.op, Op::Update { .. });
+        }
+        let mut feeds_kernel = FxHashSet::default();
+        for (at, inst) in self.insts.iter().enumerate().rev() {
+            let is_exposed = inst.outs.iter().any(|out| self.exposed.contains(out));
+            self.roles[at] = match (self.roles[at], &inst.op) {
+                // In place, an update touches one layer; in a kernel it would copy all of them.
+                (Role::Work, Op::Update { .. })
+                    if !is_computed[at] && !feeds_kernel.contains(&inst.outs[0]) =>
+                {
+                    Role::Plain
+                }
+                // One layer is less to hand on than the whole array.
+                (Role::View, Op::Slice(_)) if is_computed[at] => Role::Work,
+                (Role::View, _) if is_exposed && is_computed[at] => Role::Work,
+                (Role::View, _) if is_exposed => Role::Plain,
+                (role, _) => role,
+            };
+            for value in inst.uses() {
+                if self.roles[at] != Role::Plain && self.fusable_maker(value, at).is_some() {
+                    feeds_kernel.insert(value);
+                } else {
+                    self.exposed.insert(value);
+                }
+            }
+        }
+    }
+
+    /// What a kernel reads for a value, once it has repeated the views on the way.
+    fn behind_views(&self, mut value: Value) -> Value {
+        while let Some(&maker) =
+            self.made_by.get(&value).filter(|&&at| self.roles[at] == Role::View)
+        {
+            value = self.insts[maker].args[0];
+        }
+        value
+    }
+
+    /// The groups, in the order that they run.
+    fn groups(&self) -> Vec<Group> {
+        let mut rounds = vec![0; self.insts.len()];
+        let mut last_read: FxHashMap<Value, usize> = FxHashMap::default();
+        let (mut plain_round, mut after_wait) = (0, 0);
+        let mut kernels: BTreeMap<usize, Vec<Group>> = BTreeMap::new();
+        let mut plain: BTreeMap<usize, Vec<Group>> = BTreeMap::new();
+        for (at, inst) in self.insts.iter().enumerate() {
+            match self.roles[at] {
+                Role::View => {}
+                Role::Plain => {
+                    for value in inst.uses() {
+                        let made = self.made_by.get(&value).map_or(0, |&maker| rounds[maker]);
+                        // Earlier readers go first, so that an update finds its base unshared.
+                        let read = last_read.get(&value).filter(|_| may_overwrite(inst, value));
+                        plain_round = plain_round.max(made).max(read.copied().unwrap_or(0));
+                    }
+                    rounds[at] = plain_round;
+                    plain.entry(plain_round).or_default().push(vec![at]);
+                    if may_wait(&inst.op) {
+                        after_wait = plain_round;
+                    }
+                }
+                Role::Work => {
+                    let sources = inst.args.iter().map(|&arg| self.behind_views(arg));
+                    let sources: Vec<Value> =
+                        sources.filter(|v| !self.literals.contains_key(v)).collect();
+                    let ready = |value: &Value| {
+                        let apart = self.fusable_maker(*value, at).is_none();
+                        self.made_by
+                            .get(value)
+                            .map_or(1, |&maker| rounds[maker] + usize::from(apart))
+                    };
+                    let round = sources.iter().map(ready).fold(after_wait + 1, usize::max);
+                    rounds[at] = round;
+                    for source in sources {
+                        let read = last_read.entry(source).or_default();
+                        *read = round.max(*read);
+                    }
+                    let groups = kernels.entry(round).or_default();
+                    match groups.iter_mut().find(|group| self.frames[group[0]] == self.frames[at]) {
+                        Some(group) => group.push(at),
+                        None => groups.push(vec![at]),
+                    }
+                }
+            }
+        }
+        let last = rounds.iter().copied().max().unwrap_or(0);
+        let mut ordered = Vec::new();
+        for round in 0..=last {
+            for group in kernels.remove(&round).unwrap_or_default() {
+                let length = group.len().div_ceil(group.len().div_ceil(LONGEST_KERNEL));
+                ordered.extend(group.chunks(length).map(<[usize]>::to_vec));
+            }
+            ordered.extend(plain.remove(&round).unwrap_or_default());
+        }
+        ordered
+    }
+
+    fn rewrite(mut self, groups: Vec<Group>) -> Vec<Inst> {
+        // Last first, so that each kernel knows what later ones read from it.
+        let mut wanted = std::mem::take(&mut self.exposed);
+        let mut insts = Vec::new();
+        for group in groups.iter().rev() {
+            let inst = match self.roles[group[0]] {
+                Role::Plain => self.insts[group[0]].clone(),
+                _ => self.kernel(group, &wanted),
+            };
+            if !matches!(inst.op, Op::Fused(_)) || !inst.outs.is_empty() {
+                wanted.extend(&inst.args);
+                insts.push(inst);
+            }
+        }
+        insts.reverse();
+        insts
+    }
+
+    fn kernel(&mut self, group: &[usize], wanted: &FxHashSet<Value>) -> Inst {
+        let (mut body, mut args, mut inner) = (Block::default(), Vec::new(), FxHashMap::default());
+        for &at in group {
+            self.copy_in(&self.insts[at], &mut body, &mut args, &mut inner);
+        }
+        let outs = group.iter().map(|&at| self.insts[at].outs[0]);
+        let outs: Vec<Value> = outs.filter(|out| wanted.contains(out)).collect();
+        body.results = outs.iter().map(|out| inner[out]).collect();
+        let lengths =
+            args.iter().chain(&outs).map(|&value| self.tables[value].elements()).collect();
+        let fused = Fused { body, kernel: 0, numbers: Vec::new(), lengths, scratch: 0 };
+        Inst { op: Op::Fused(Arc::new(fused)), args, outs, site: self.insts[group[0]].site }
+    }
+
+    /// Adds an instruction to a kernel's body under fresh names, after the views and literals
+    /// that it reads. Whatever else it reads becomes an argument.
+    fn copy_in(
+        &mut self,
+        inst: &Inst,
+        body: &mut Block,
+        args: &mut Vec<Value>,
+        inner: &mut FxHashMap<Value, Value>,
+    ) {
+        for &arg in &inst.args {
+            if inner.contains_key(&arg) {
+                continue;
+            } else if let Some(&number) = self.literals.get(&arg) {
+                let literal = Inst {
+                    op: Op::Const([number].into()),
+                    args: vec![],
+                    outs: vec![arg],
+                    site: inst.site,
+                };
+                self.copy_in(&literal, body, args, inner);
+            } else if self.behind_views(arg) != arg {
+                self.copy_in(&self.insts[self.made_by[&arg]], body, args, inner);
+            } else {
+                let param = self.tables.new_value(self.tables[arg].clone());
+                inner.insert(arg, param);
+                args.push(arg);
+                body.params.push(param);
+            }
+        }
+        let out = inst.outs[0];
+        inner.insert(out, self.tables.new_value(self.tables[out].clone()));
+        let mut inst = inst.clone();
+        inst.map_values(&mut |value| inner[&value]);
+        body.insts.push(inst);
+    }
+}
+
+fn may_overwrite(inst: &Inst, value: Value) -> bool {
+    match inst.op {
+        Op::Update { .. } | Op::Scatter { .. } => inst.args[0] == value,
+        _ => inst.op.blocks().next().is_some(),
+    }
+}
+
+fn may_wait(op: &Op) -> bool {
+    use Op::*;
+    matches!(op, Wait(_) | ReceiveAdjoint | FinishSum { .. } | Choose { .. } | Probe { .. })
+        || op.blocks().any(|block| block.insts.iter().any(|inst| may_wait(&inst.op)))
+}

@@ -1,0 +1,80 @@
+//! Loads compiled kernels and calls them.
+
+use crate::emit::WIDEST;
+use crate::{Binary, Error, Isa};
+use ebbtide_ir::{Array, Fused};
+use std::io::Write;
+use std::path::Path;
+
+/// Takes the arguments then the outputs, scratch memory, and the call's numbers.
+/// Says whether every output is finite.
+type Entry = unsafe extern "C" fn(*const *mut f64, *mut f64, *const f64) -> bool;
+
+#[derive(Debug, Default)]
+pub struct Library {
+    /// Each kernel's quick and guarded forms. It has at least one.
+    entries: Vec<[Option<Entry>; 2]>,
+    _loaded: Option<libloading::Library>,
+}
+
+impl Binary {
+    /// `dir` holds the code for a moment, and must allow programs to run from it.
+    pub fn load(&self, dir: &Path) -> Result<Library, Error> {
+        if self.isa > Isa::best() {
+            return Err(Error::Processor(self.isa));
+        } else if self.kernels.is_empty() {
+            return Ok(Library::default());
+        }
+        let failed = |source| Error::Io { path: dir.into(), source };
+        let mut file = tempfile::Builder::new().rand_bytes(16).tempfile_in(dir).map_err(failed)?;
+        file.write_all(&self.object).map_err(failed)?;
+        // SAFETY: `Source::build` made this library, and it has no initialisers.
+        let loaded = unsafe { libloading::Library::new(file.path()) }?;
+        let entry = |wanted: bool, name: String| {
+            // SAFETY: every generated function has this signature, and `loaded` outlives `entries`.
+            wanted
+                .then(|| unsafe { loaded.get::<Entry>(name.as_str()) }.map(|symbol| *symbol))
+                .transpose()
+        };
+        let entries = self.kernels.iter().enumerate().map(|(index, variants)| {
+            Ok([
+                entry(variants.quick, format!("quick{index}"))?,
+                entry(variants.guarded, format!("guarded{index}"))?,
+            ])
+        });
+        Ok(Library { entries: entries.collect::<Result<_, Error>>()?, _loaded: Some(loaded) })
+    }
+}
+
+impl Library {
+    /// Performs a call from the sweeps that this library was made for, and says whether every
+    /// output is finite. The caller keeps `careful` for the instruction, starting from false: it
+    /// saves trying the quick form again where that has already failed.
+    pub fn run(
+        &self,
+        call: &Fused,
+        args: &[&Array],
+        outs: &mut [Array],
+        scratch: &mut [f64],
+        careful: &mut bool,
+    ) -> bool {
+        let lengths = args.iter().map(|arg| arg.len()).chain(outs.iter().map(|out| out.len()));
+        assert!(lengths.eq(call.lengths.iter().copied()) && scratch.len() >= call.scratch);
+        let inputs = args.iter().map(|arg| arg.as_padded_ptr().cast_mut());
+        let arrays: Vec<_> =
+            inputs.chain(outs.iter_mut().map(|out| out.make_mut().as_mut_ptr())).collect();
+        let scratch = scratch.as_mut_ptr();
+        let scratch = scratch.wrapping_add(scratch.align_offset(WIDEST * size_of::<f64>()));
+        // SAFETY: the arrays have the lengths that the kernel was cut for. It writes only within
+        // the outputs and the scratch memory, and reads no further than the inputs' slack.
+        let perform =
+            |entry: Entry| unsafe { entry(arrays.as_ptr(), scratch, call.numbers.as_ptr()) };
+
+        let [quick, guarded] = self.entries[call.kernel as usize];
+        if quick.is_some_and(|quick| !*careful && perform(quick)) {
+            return true;
+        }
+        *careful = guarded.is_some();
+        guarded.is_some_and(perform)
+    }
+}

@@ -1,0 +1,31 @@
+pub type V = __m256d;
+pub type M = __m256d;
+pub const LANES: isize = 4;
+
+functions! {
+    splat(x: f64) -> V = _mm256_set1_pd(x);
+    op_add(a: V, b: V) -> V = _mm256_add_pd(a, b);
+    op_sub(a: V, b: V) -> V = _mm256_sub_pd(a, b);
+    op_mul(a: V, b: V) -> V = _mm256_mul_pd(a, b);
+    op_div(a: V, b: V) -> V = _mm256_div_pd(a, b);
+    op_sqrt(x: V) -> V = _mm256_sqrt_pd(x);
+    op_neg(x: V) -> V = _mm256_xor_pd(splat(-0.0), x);
+    op_abs(x: V) -> V = _mm256_andnot_pd(splat(-0.0), x);
+    op_less(a: V, b: V) -> M = _mm256_cmp_pd::<_CMP_LT_OQ>(a, b);
+    op_lessequal(a: V, b: V) -> M = _mm256_cmp_pd::<_CMP_LE_OQ>(a, b);
+    op_equal(a: V, b: V) -> M = _mm256_cmp_pd::<_CMP_EQ_OQ>(a, b);
+    op_notequal(a: V, b: V) -> M = _mm256_cmp_pd::<_CMP_NEQ_UQ>(a, b);
+    and(a: M, b: M) -> M = _mm256_and_pd(a, b);
+    or(a: M, b: M) -> M = _mm256_or_pd(a, b);
+    not(m: M) -> M = _mm256_xor_pd(m, splat(f64::from_bits(!0)));
+    select(m: M, a: V, b: V) -> V = _mm256_blendv_pd(b, a, m);
+    keep(m: M, x: V) -> V = _mm256_and_pd(m, x);
+    store_lanes(to: *mut f64, m: M, x: V) -> () = match _mm256_movemask_pd(m) {
+        0b1111 => store(to, x),
+        _ => _mm256_maskstore_pd(to, _mm256_castpd_si256(m), x),
+    };
+    add_zero_times(sum: V, m: M, x: V) -> V = _mm256_fmadd_pd(keep(m, x), splat(0.0), sum);
+    lanes_below(end: isize) -> M = op_less(_mm256_setr_pd(0.0, 1.0, 2.0, 3.0), splat(end as f64));
+    lanes_within(row: bool, from: isize, to: isize) -> M =
+        _mm256_andnot_pd(lanes_below(from), lanes_below(if row { to } else { 0 }));
+}

@@ -1,0 +1,28 @@
+pub type V = __m512d;
+pub type M = __mmask8;
+pub const LANES: isize = 8;
+
+functions! {
+    splat(x: f64) -> V = _mm512_set1_pd(x);
+    op_add(a: V, b: V) -> V = _mm512_add_pd(a, b);
+    op_sub(a: V, b: V) -> V = _mm512_sub_pd(a, b);
+    op_mul(a: V, b: V) -> V = _mm512_mul_pd(a, b);
+    op_div(a: V, b: V) -> V = _mm512_div_pd(a, b);
+    op_sqrt(x: V) -> V = _mm512_sqrt_pd(x);
+    op_neg(x: V) -> V = _mm512_xor_pd(splat(-0.0), x);
+    op_abs(x: V) -> V = _mm512_andnot_pd(splat(-0.0), x);
+    op_less(a: V, b: V) -> M = _mm512_cmp_pd_mask::<_CMP_LT_OQ>(a, b);
+    op_lessequal(a: V, b: V) -> M = _mm512_cmp_pd_mask::<_CMP_LE_OQ>(a, b);
+    op_equal(a: V, b: V) -> M = _mm512_cmp_pd_mask::<_CMP_EQ_OQ>(a, b);
+    op_notequal(a: V, b: V) -> M = _mm512_cmp_pd_mask::<_CMP_NEQ_UQ>(a, b);
+    and(a: M, b: M) -> M = a & b;
+    or(a: M, b: M) -> M = a | b;
+    not(m: M) -> M = !m;
+    select(m: M, a: V, b: V) -> V = _mm512_mask_blend_pd(m, b, a);
+    keep(m: M, x: V) -> V = _mm512_maskz_mov_pd(m, x);
+    store_lanes(to: *mut f64, m: M, x: V) -> () = _mm512_mask_storeu_pd(to, m, x);
+    add_zero_times(sum: V, m: M, x: V) -> V = _mm512_mask3_fmadd_pd(x, splat(0.0), sum, m);
+    lanes_below(end: isize) -> M = ((1u32 << end.max(0).min(LANES)) - 1) as M;
+    lanes_within(row: bool, from: isize, to: isize) -> M =
+        lanes_below(if row { to } else { 0 }) & !lanes_below(from);
+}

@@ -1,0 +1,164 @@
+// What generated kernels call, on top of one target's vectors `V` and lane masks `M`.
+
+#![no_std]
+#![allow(warnings)]
+
+use core::arch::x86_64::*;
+
+macro_rules! functions {
+    ($($name:ident($($arg:ident: $type:ty),*) -> $result:ty = $body:expr;)*) => {$(
+        #[inline(always)]
+        pub unsafe fn $name($($arg: $type),*) -> $result {
+            $body
+        }
+    )*};
+}
+
+#[panic_handler]
+fn panic(_: &core::panic::PanicInfo) -> ! {
+    unsafe { core::arch::asm!("ud2", options(noreturn)) }
+}
+
+#[inline(always)]
+pub fn at(start: *mut f64, elements: isize) -> *mut f64 {
+    start.wrapping_offset(elements)
+}
+
+#[inline(always)]
+pub unsafe fn load(from: *mut f64) -> V {
+    from.cast::<V>().read_unaligned()
+}
+
+#[inline(always)]
+pub unsafe fn load_one(from: *mut f64) -> V {
+    splat(*from)
+}
+
+#[inline(always)]
+pub unsafe fn store(to: *mut f64, value: V) {
+    to.cast::<V>().write_unaligned(value)
+}
+
+#[inline(always)]
+pub unsafe fn prefetch(address: *mut f64) {
+    _mm_prefetch::<_MM_HINT_T1>(address.cast())
+}
+
+#[inline(always)]
+pub unsafe fn truth(value: V) -> M {
+    op_notequal(value, splat(0.0))
+}
+
+/// `watch` stays zero until a value that is not finite turns it into NaN.
+#[inline(always)]
+pub unsafe fn output(to: *mut f64, cells: M, value: V, watch: &mut V) {
+    store_lanes(to, cells, value);
+    *watch = add_zero_times(*watch, cells, value);
+}
+
+#[inline(always)]
+pub unsafe fn is_clean(watch: V) -> bool {
+    lanes(watch).iter().all(|&lane| lane == 0.0)
+}
+
+/// Zeroes the part of one row of an array that lies within `low` or `high` of its edges.
+#[inline(always)]
+pub unsafe fn clear_margins(
+    array: *mut f64,
+    [layers, rows, columns]: [isize; 3],
+    row: isize,
+    low: [isize; 2],
+    high: [isize; 2],
+) {
+    if row < 0 || row >= rows {
+        return;
+    }
+    for layer in 0..layers {
+        let start = at(array, (layer * rows + row) * columns);
+        if row < low[0] || row >= rows - high[0] || low[1] + high[1] >= columns {
+            start.write_bytes(0, columns as usize);
+        } else {
+            start.write_bytes(0, low[1] as usize);
+            at(start, columns - high[1]).write_bytes(0, high[1] as usize);
+        }
+    }
+}
+
+#[inline(always)]
+pub unsafe fn guarded_product(a: V, b: V) -> V {
+    keep(and(truth(a), truth(b)), op_mul(a, b))
+}
+
+#[inline(always)]
+pub unsafe fn op_min(a: V, b: V) -> V {
+    select(or(op_less(a, b), op_notequal(a, a)), a, b)
+}
+
+#[inline(always)]
+pub unsafe fn op_max(a: V, b: V) -> V {
+    select(or(op_less(b, a), op_notequal(a, a)), a, b)
+}
+
+#[inline(always)]
+pub unsafe fn accumulate(sum: &mut V, term: V) -> V {
+    *sum = op_add(*sum, term);
+    *sum
+}
+
+#[inline(always)]
+pub unsafe fn pivot(c: &mut V, lower: V, diagonal: V, upper: V) -> V {
+    let p = op_div(splat(1.0), op_sub(diagonal, op_mul(lower, *c)));
+    *c = op_mul(upper, p);
+    p
+}
+
+#[inline(always)]
+pub unsafe fn eliminate(d: &mut V, lower: V, p: V, rhs: V) -> V {
+    *d = op_mul(op_sub(rhs, op_mul(lower, *d)), p);
+    *d
+}
+
+#[inline(always)]
+pub unsafe fn substitute(x: &mut V, c: V, d: V) -> V {
+    *x = op_sub(d, op_mul(c, *x));
+    *x
+}
+
+#[inline(always)]
+unsafe fn lanes(value: V) -> [f64; LANES as usize] {
+    core::mem::transmute(value)
+}
+
+/// Applies the interpreter's own scalar functions to each lane; the compiler vectorises the loop.
+macro_rules! lanewise {
+    ($($name:ident($first:ident $(, $second:ident)?) = $function:expr;)*) => {$(
+        #[inline(always)]
+        pub unsafe fn $name($first: V $(, $second: V)?) -> V {
+            let mut result = lanes($first);
+            for lane in 0..LANES as usize {
+                result[lane] = $function(result[lane] $(, lanes($second)[lane])?);
+            }
+            core::mem::transmute(result)
+        }
+    )*};
+}
+
+lanewise! {
+    op_sign(x) = math::sign;
+    op_floor(x) = math::floor;
+    op_ceil(x) = math::ceil;
+    op_trunc(x) = math::trunc;
+    op_round(x) = math::round;
+    op_cbrt(x) = math::cbrt;
+    op_exp(x) = math::exp;
+    op_expm1(x) = math::expm1;
+    op_log(x) = math::log;
+    op_log1p(x) = math::log1p;
+    op_sin(x) = math::sin;
+    op_cos(x) = math::cos;
+    op_tanh(x) = math::tanh;
+    op_atan(x) = math::atan;
+    op_pow(a, b) = math::pow;
+    op_atan2(a, b) = math::atan2;
+    op_mod(a, b) = math::modulo;
+}

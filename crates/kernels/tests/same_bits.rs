@@ -1,0 +1,186 @@
+//! Random stencils, cut and compiled for every vector width, against the plain interpreter.
+
+use ebbtide_ir::*;
+use ebbtide_kernels::{Isa, Library, fuse};
+use fastrand::Rng;
+
+const UNARY: [Unary; 8] = {
+    use Unary::*;
+    [Neg, Abs, Sqrt, Floor, Sign, Exp, Tanh, Sin]
+};
+const BINARY: [Binary; 12] = {
+    use Binary::*;
+    [Add, Add, Add, Sub, Sub, Sub, Mul, Mul, Mul, Div, Min, Max]
+};
+
+/// The structure comes from `seed` alone, so tiles of different sizes mostly share kernels.
+/// With `scaled`, products are guarded, and nothing is sensitive to the sign of a zero.
+fn stencil(seed: u64, [ny, nx]: [usize; 2], scaled: bool) -> Sweeps {
+    let mut rng = Rng::with_seed(seed);
+    let nz = rng.usize(2..6);
+    let shapes: [&[usize]; 7] =
+        [&[nz, ny, nx], &[nz, ny, nx], &[ny, nx], &[ny, nx], &[nz, 1, 1], &[nx], &[ny, 1]];
+    let mut b = Builder::new();
+    let mut values = b.open(&shapes.map(|shape| Type::new(DType::Float, shape)));
+    let (inputs, length) = (values.len(), rng.usize(5..60));
+    while values.len() < inputs + length {
+        let mut pick = || values[rng.usize(..values.len()).max(rng.usize(..values.len()))];
+        let [x, y, z, w] = [pick(), pick(), pick(), pick()];
+        let shape = b.type_of(x).shape.to_vec();
+        let layer = |rng: &mut Rng| {
+            let mut region: Vec<Span> = shape.iter().map(|&extent| (0..extent).into()).collect();
+            (region[0].start, region[0].len) = (rng.usize(..shape[0]), 1);
+            region
+        };
+        let made = match rng.usize(..18) {
+            0 => b.unary(UNARY[rng.usize(..UNARY.len())], x),
+            1..=4 => match BINARY[rng.usize(..BINARY.len())] {
+                Binary::Mul | Binary::Div if scaled => b.binary(Binary::Scale, x, y),
+                binary => b.binary(binary, x, y),
+            },
+            5 => {
+                let number = b.float([0.0, 0.5, -2.0][rng.usize(..3)]);
+                b.binary(Binary::Mul, x, number)
+            }
+            6 => b.binary(Binary::Less, x, y).and_then(|test| b.select(test, z, w)),
+            7..=9 => {
+                let offset: Vec<isize> =
+                    shape.iter().map(|_| rng.isize(-2..=2) / rng.isize(1..3)).collect();
+                b.window(x, &offset, &shape)
+            }
+            10 | 11 => {
+                // Trim or pad, work there, and come back.
+                let by = [rng.isize(-1..=1), rng.isize(-2..=2), rng.isize(-7..=3)];
+                let by = &by[3 - shape.len()..];
+                let resized =
+                    shape.iter().zip(by).map(|(&n, by)| n.saturating_add_signed(-by).max(1));
+                let resized: Vec<usize> = resized.collect();
+                let back: Vec<isize> = by.iter().map(|by| -by / 2).collect();
+                let (p, q) =
+                    (b.window(x, by, &resized).unwrap(), b.window(x, &back, &resized).unwrap());
+                let sum = b.binary(Binary::Add, p, q).unwrap();
+                values.extend(rng.bool().then_some(sum));
+                b.window(sum, &back, &shape)
+            }
+            12 => b.reduce(Reduction::Sum, x, 0),
+            13 => b.cumsum(x, 0, rng.bool()),
+            14 if !scaled => b.tridiagonal([y, z, w], x, 0),
+            15 => b.slice(x, &layer(&mut rng)),
+            16 => {
+                let part = b.slice(x, &layer(&mut rng)).unwrap();
+                b.update(x, &layer(&mut rng), part, rng.bool())
+            }
+            _ => b.broadcast(x, &[nz, ny, nx]),
+        };
+        values.extend(made.ok());
+    }
+    let mut results = vec![b.bool(true)];
+    results.extend(values[inputs..].iter().rev().step_by(rng.usize(2..12)));
+    let first = b.close(&results).unwrap();
+    let lagging = Block::default();
+    let phase =
+        Phase { steps: Some(1), initial: vec![], finals: vec![], first, lagging, reverse: None };
+    Sweeps { tables: b.into_tables(), phases: vec![phase] }
+}
+
+fn arguments(sweeps: &Sweeps, rng: &mut Rng) -> Vec<Array> {
+    let specials = if rng.bool() { 0 } else { 40 };
+    let mut number = || match rng.usize(..1000) {
+        draw if draw < specials => [f64::NAN, f64::INFINITY, -0.0][draw % 3],
+        ..100 => 0.0,
+        _ => rng.f64() * 4.0 - 2.0,
+    };
+    let params = sweeps.phases[0].first.params.iter();
+    params
+        .map(|&p| (0..sweeps.tables[p].elements()).map(|_| number()).collect::<Vec<_>>()[..].into())
+        .collect()
+}
+
+/// Returns the block's results and the number of kernels that it called.
+fn run_compiled(sweeps: &Sweeps, library: &Library, args: &[Array]) -> (Vec<Array>, usize) {
+    let block = &sweeps.phases[0].first;
+    let mut held = vec![Array::default(); sweeps.tables.types.len()];
+    block.params.iter().zip(args).for_each(|(param, arg)| held[param.0 as usize] = arg.clone());
+    let mut calls = 0;
+    for inst in &block.insts {
+        let mut args: Vec<Array> =
+            inst.args.iter().map(|arg| held[arg.0 as usize].clone()).collect();
+        let outs = if let Op::Fused(call) = &inst.op {
+            // Poison shows any cell that a kernel fails to write, or reads before writing.
+            let poison = |&out: &Value| Array::filled(sweeps.tables[out].elements(), 1e300);
+            let mut outs: Vec<Array> = inst.outs.iter().map(poison).collect();
+            let (args, mut scratch) = (Vec::from_iter(&args), vec![f64::NAN; call.scratch]);
+            let finite = library.run(call, &args, &mut outs, &mut scratch, &mut false);
+            assert_eq!(finite, outs.iter().all(|out| out.iter().all(|x| x.is_finite())));
+            calls += 1;
+            outs
+        } else {
+            vec![Prepared::new(inst, &sweeps.tables).eval(&mut args).unwrap()]
+        };
+        inst.outs.iter().zip(outs).for_each(|(out, array)| held[out.0 as usize] = array);
+    }
+    (block.results.iter().map(|result| held[result.0 as usize].clone()).collect(), calls)
+}
+
+fn compare(seeds: std::ops::Range<u64>, scaled: bool) {
+    let sizes = |seed: u64| [[6, 19], [9, 8 + seed as usize % 9], [1 + seed as usize % 3, 4]];
+    let cases: Vec<_> = seeds.flat_map(|seed| sizes(seed).map(|size| (seed, size))).collect();
+    let plain: Vec<Sweeps> =
+        cases.iter().map(|&(seed, size)| stencil(seed, size, scaled)).collect();
+    let mut fused = plain.clone();
+    let source = fuse(&mut fused);
+    let bits = |array: &Array| -> Vec<u64> {
+        let canonical = |x: f64| {
+            if x.is_nan() {
+                f64::NAN
+            } else if scaled {
+                x + 0.0
+            } else {
+                x
+            }
+        };
+        array.iter().map(|&x| canonical(x).to_bits()).collect()
+    };
+    let dir = tempfile::tempdir().unwrap();
+    for isa in [Isa::Sse2, Isa::Avx2, Isa::Avx512].into_iter().filter(|&isa| isa <= Isa::best()) {
+        let library = source.build(isa, dir.path()).unwrap().load(dir.path()).unwrap();
+        let mut all_calls = 0;
+        for ((plain, fused), &(seed, size)) in plain.iter().zip(&fused).zip(&cases) {
+            let args = arguments(plain, &mut Rng::with_seed(seed));
+            let expected =
+                PreparedBlock::new(&plain.phases[0].first, &plain.tables).eval(args.clone());
+            let (found, calls) = run_compiled(fused, &library, &args);
+            let same = expected.unwrap().iter().map(bits).eq(found.iter().map(bits));
+            assert!(same, "seed {seed}, size {size:?}, {isa:?}");
+            all_calls += calls;
+        }
+        assert!(all_calls >= cases.len());
+    }
+}
+
+/// `EBBTIDE_FIRST_SEED` moves on to other stencils.
+fn seeds() -> std::ops::Range<u64> {
+    let first = std::env::var("EBBTIDE_FIRST_SEED").map_or(0, |seed| seed.parse().unwrap());
+    first..first + 24
+}
+
+#[test]
+fn forward_kernels_have_the_interpreters_bits() {
+    compare(seeds(), false);
+}
+
+#[test]
+fn guarded_products_have_them_up_to_the_sign_of_zero() {
+    compare(seeds(), true);
+}
+
+#[test]
+fn a_damaged_cache_entry_is_built_again() {
+    let (source, dir) = (fuse(&mut [stencil(1, [4, 9], false)]), tempfile::tempdir().unwrap());
+    let whole = source.build(Isa::Sse2, dir.path()).unwrap();
+    let entry = std::fs::read_dir(dir.path()).unwrap().next().unwrap().unwrap().path();
+    let mut bytes = std::fs::read(&entry).unwrap();
+    bytes[1000] ^= 1;
+    std::fs::write(&entry, bytes).unwrap();
+    assert_eq!(source.build(Isa::Sse2, dir.path()).unwrap(), whole);
+}
