@@ -3,6 +3,7 @@
 //!
 //! Each time loop is a phase, and so is each stretch before, between and after them, with one
 //! step. All ranks have the same phases, with the same step counts, and reverse the same ones.
+//! A stretch takes in no state in either direction: it reads fixed values, and makes more.
 //!
 //! A value that [`Phase::finals`] or [`Reverse::finals`] defines is *fixed*: it does not change
 //! with time, any later block may use it, and no snapshot holds it. Blocks share nothing else.

@@ -1,0 +1,90 @@
+//! Lets a step go on without waiting for the sums that only checks, records and misfits read.
+
+use super::Simplified;
+use ebbtide_ir::{Block, Context, Inst, Op, Phase, Tables, Value};
+use rustc_hash::FxHashSet;
+
+/// The most elements that a step may leave behind for its lagging block. Whole fields would fill
+/// memory, and could no longer be updated in place.
+const MOST_DEFERRED: usize = 1024;
+
+/// The sums that this rank starts after an open choice in the same step. Waiting for one of them
+/// may decide which messages exist when the choice is made.
+pub fn sums_after_choices(Simplified { emitter, main }: &Simplified) -> Vec<Context> {
+    let mut wild = FxHashSet::default();
+    main.visit(&mut |inst| {
+        let may_be_any = |&x| emitter.literal(x).is_none_or(|x| x == ebbtide_ir::ANY as f64);
+        if let Op::Post { channel, .. } = inst.op
+            && inst.args.iter().any(may_be_any)
+        {
+            wild.insert(channel.context);
+        }
+    });
+    let mut sums = Vec::new();
+    for inst in &main.insts {
+        let Op::TimeLoop { body, .. } = &inst.op else { continue };
+        let mut has_chosen = false;
+        body.visit(&mut |inst| match inst.op {
+            Op::Choose { .. } | Op::Probe { .. } => has_chosen = true,
+            Op::Wait(channel) => has_chosen |= wild.contains(&channel.context),
+            Op::StartSum { context, .. } if has_chosen => sums.push(context),
+            _ => {}
+        });
+    }
+    sums
+}
+
+/// Moves what can wait from a time loop's `first` to its `lagging`.
+pub fn lag(phase: &mut Phase, tables: &Tables, after_choices: &FxHashSet<Context>) {
+    let can_wait = sums_that_can_wait(&phase.first, after_choices);
+    if phase.steps.is_none() || can_wait.is_empty() {
+        return;
+    }
+    let (mut late_values, mut lagging) = (FxHashSet::<Value>::default(), Block::default());
+    let mut is_late = Vec::new();
+    for inst in &phase.first.insts {
+        let late = inst.outs.first().is_some_and(|out| can_wait.contains(out))
+            || inst.uses().any(|value| late_values.contains(&value));
+        if late {
+            late_values.extend(&inst.outs);
+            lagging.insts.push(inst.clone());
+        }
+        is_late.push(late);
+    }
+    let fixed = FxHashSet::from_iter(phase.first.captures());
+    lagging.params = lagging.captures().into_iter().filter(|v| !fixed.contains(v)).collect();
+    if lagging.params.iter().map(|&value| tables[value].elements()).sum::<usize>() <= MOST_DEFERRED
+    {
+        let mut is_late = is_late.into_iter();
+        phase.first.insts.retain(|_| is_late.next() == Some(false));
+        phase.first.results.extend(&lagging.params);
+        phase.lagging = lagging;
+    }
+}
+
+/// The totals of the step's own sums that no result and no message needs.
+fn sums_that_can_wait(step: &Block, after_choices: &FxHashSet<Context>) -> FxHashSet<Value> {
+    let starts = step.insts.iter().filter(|inst| matches!(inst.op, Op::StartSum { .. }));
+    let started: FxHashSet<_> = starts.map(|inst| inst.outs[0]).collect();
+    let mut urgent = FxHashSet::from_iter(step.results.iter().copied());
+    let (mut can_wait, mut messages_follow) = (FxHashSet::default(), false);
+    for inst in step.insts.iter().rev() {
+        let is_urgent = inst.outs.iter().any(|out| urgent.contains(out));
+        if let Op::FinishSum { context } = inst.op
+            && !is_urgent
+            && started.contains(&inst.args[0])
+            && !(messages_follow && after_choices.contains(&context))
+        {
+            can_wait.insert(inst.outs[0]);
+        } else if is_urgent || crate::communicates(inst) {
+            urgent.extend(inst.uses());
+            messages_follow |= handles_messages(inst);
+        }
+    }
+    can_wait
+}
+
+fn handles_messages(inst: &Inst) -> bool {
+    let is_sum = |op: &Op| matches!(op, Op::StartSum { .. } | Op::FinishSum { .. });
+    crate::contains(inst, &|op| op.communicates() && !is_sum(op))
+}
