@@ -1,0 +1,340 @@
+//! One rank's end of the exchange.
+
+mod calls;
+mod matcher;
+mod open;
+
+pub use calls::{Found, Outgoing, Received};
+pub use open::Open;
+
+use crate::exchange::{Choice, Closure, Exchange, Trigger, Waiting};
+use crate::message::{Kind, Message};
+use crate::record::Record;
+use crate::{Awaited, Error, Fault, Halt, Misuse, Pass, Place};
+use ebbtide_ir::{Context, Rank, Site};
+use matcher::Matcher;
+use open::OpenSum;
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::task::{Poll, ready};
+
+#[derive(Clone, Copy, Debug)]
+pub struct Step {
+    /// Counted over the whole run, in which a stretch outside the time loops is one step.
+    pub number: u64,
+    /// Its number within its time loop, which errors show.
+    pub in_loop: Option<u64>,
+    pub pass: Pass,
+}
+
+/// All ranks make the same sequence of calls to [`begin_step`](Self::begin_step) and
+/// [`finish_pass`](Self::finish_pass). After a call has returned `Pending`, the rank makes no other
+/// until that one is ready, and tries it again when it is woken. A rank that has made a mistake
+/// stays pending, and every worker's host is soon told to halt.
+pub struct Endpoint {
+    exchange: Arc<Exchange>,
+    rank: Rank,
+    /// How many turns this rank has ended.
+    turn: u64,
+    /// The step that is under way, or else the last one.
+    step: Step,
+    in_step: bool,
+    closure: Closure,
+    /// The round in which the pending call last blocked, if there is such a call.
+    blocked_in: Option<u32>,
+    /// Whether the pending call is a `finish_pass` that has taken its turn.
+    is_finishing: bool,
+    must_flush: bool,
+    made: Made,
+
+    /// Messages of turns that this rank has not begun.
+    early: Vec<Message>,
+    matcher: Matcher,
+    /// Messages that repeated steps take by their identity.
+    repeated: Vec<Message>,
+    cotangents: Vec<Message>,
+    sums: Vec<OpenSum>,
+    record: Option<Record>,
+    /// An empty buffer, to swap with the mailbox's.
+    spare: Vec<Message>,
+
+    /// The step that comes next, going forward.
+    boundary: u64,
+    /// The turn and boundary of the last restore.
+    restored: (u64, u64),
+    /// Captures that may yet gain a late message.
+    incomplete: VecDeque<Open>,
+}
+
+/// What the step under way has made so far.
+#[derive(Default)]
+struct Made {
+    messages: u32,
+    receives: u32,
+    sums: u32,
+    sums_by_context: Vec<(Context, u32)>,
+}
+
+/// Why a call cannot complete yet.
+struct Obstacle {
+    trigger: Trigger,
+    choice: Choice,
+    awaits: Option<Awaited>,
+}
+
+impl Endpoint {
+    pub(crate) fn new(exchange: Arc<Exchange>, rank: Rank) -> Self {
+        Self {
+            record: exchange.config.record.clone().map(Record::new),
+            exchange,
+            rank,
+            turn: 0,
+            step: Step { number: 0, in_loop: None, pass: Pass::First },
+            in_step: false,
+            closure: Closure::default(),
+            blocked_in: None,
+            is_finishing: false,
+            must_flush: false,
+            made: Made::default(),
+            early: Vec::new(),
+            matcher: Matcher::default(),
+            repeated: Vec::new(),
+            cotangents: Vec::new(),
+            sums: Vec::new(),
+            spare: Vec::new(),
+            boundary: 0,
+            restored: (0, 0),
+            incomplete: VecDeque::new(),
+        }
+    }
+
+    /// Is pending while the step would be more than a window ahead of the slowest rank.
+    pub fn begin_step(&mut self, step: Step) -> Poll<()> {
+        assert!(!self.in_step && step.number < calls::MOST_STEPS);
+        let window = u64::from(self.exchange.config.window);
+        ready!(self.await_settled((self.turn + 1).saturating_sub(window)));
+        if step.pass == Pass::Repeat {
+            let record = self.record.as_mut().expect("a run that repeats steps keeps a record");
+            if let Err(error) = record.replay(step.number) {
+                return self.fail_on_disk(&error);
+            }
+        }
+        (self.step, self.in_step, self.closure) = (step, true, Closure::default());
+        (self.made.messages, self.made.receives, self.made.sums) = (0, 0, 0);
+        self.made.sums_by_context.clear();
+        self.matcher.enter(step.number, 0);
+        std::mem::swap(&mut self.early, &mut self.spare);
+        self.sort_mail();
+        self.absorb(true);
+        Poll::Ready(())
+    }
+
+    /// `stops` is the line of the loop's test, if that has just failed in the first pass.
+    pub fn end_step(&mut self, stops: Option<Site>) -> Poll<()> {
+        ready!(self.resume_call());
+        match (self.step.pass, &mut self.record) {
+            (Pass::First, record) => {
+                let kept = record.as_mut().map_or(Ok(()), |r| r.end_step(self.step.number));
+                if let Err(error) = kept {
+                    return self.fail_on_disk(&error);
+                }
+                ready!(self.check_backlog());
+            }
+            (Pass::Repeat, Some(record)) if !record.is_replayed() => {
+                return self.misuse(Misuse::Diverged, Site::default());
+            }
+            _ => {}
+        }
+        if self.step.pass != Pass::Reverse {
+            self.boundary = self.step.number + 1;
+        }
+        self.end_turn(stops.map(|site| self.place(site)));
+        Poll::Ready(())
+    }
+
+    /// Ends the first pass, or the reverse pass. It is ready only once every rank of the job has
+    /// come this far without an error, and has received all that was sent to it.
+    pub fn finish_pass(&mut self) -> Poll<()> {
+        if !self.is_finishing {
+            ready!(self.await_settled(self.turn));
+            self.absorb(true);
+            if let Some(message) = self.matcher.unreceived().min_by_key(|m| m.header.stamp) {
+                let (sent, tag) = (message.origin(), message.header.tag);
+                return self.stop(Error::Unreceived { sent, destination: self.rank, tag }.into());
+            }
+            self.matcher = Matcher::default();
+            self.sums.clear();
+            self.end_turn(None);
+            self.is_finishing = true;
+        }
+        ready!(self.await_settled(self.turn));
+        self.is_finishing = false;
+        Poll::Ready(())
+    }
+
+    /// Stops the rank for a reason of the caller's own. Of all the ranks that fail or make a
+    /// mistake, the lowest of the earliest turn is the one that every worker hears about.
+    pub fn fail(&mut self, reason: Vec<u8>) {
+        let _: Poll<()> = self.stop(Halt::Failed(reason));
+    }
+
+    /// Starts this rank's messages on their way to other workers. Blocking and ending a step do so
+    /// too; this is for the moment before a long computation.
+    pub fn flush(&mut self) {
+        if std::mem::take(&mut self.must_flush) {
+            self.exchange.flush();
+        }
+    }
+
+    fn end_turn(&mut self, stops: Option<Place>) {
+        (self.turn, self.in_step) = (self.turn + 1, false);
+        self.exchange.end_turn(self.rank, self.turn - 1, stops);
+        self.flush();
+    }
+
+    /// Only messages that are sure to have arrived count, so that timing cannot change the answer.
+    fn check_backlog(&mut self) -> Poll<()> {
+        let (window, limit) = (self.exchange.config.window, self.exchange.config.backlog_bytes);
+        let is_old = |m: &&Message| m.header.turn + u64::from(window) <= self.turn;
+        let old = || self.matcher.unreceived().filter(is_old);
+        if old().map(Message::bytes).sum::<usize>() <= limit {
+            return Poll::Ready(());
+        }
+        let oldest = old().min_by_key(|m| m.header.stamp).expect("some message is over the limit");
+        let (sent, tag) = (oldest.origin(), oldest.header.tag);
+        self.stop(Error::Backlog { sent, destination: self.rank, tag, limit }.into())
+    }
+
+    fn await_settled(&mut self, turns: u64) -> Poll<()> {
+        let has_come = |this: &Self| this.exchange.settled() >= turns;
+        self.attempt(Site::default(), has_come, |this| match has_come(this) {
+            true => Ok(()),
+            false => {
+                Err(Obstacle { trigger: Trigger::Settlement, choice: Choice::None, awaits: None })
+            }
+        })
+    }
+
+    /// Every call starts here. A blocked rank does nothing until it has been woken, which keeps
+    /// the census true however often it is polled.
+    fn resume_call(&mut self) -> Poll<()> {
+        if self.blocked_in.is_some() && !self.absorb(false) {
+            Poll::Pending
+        } else {
+            Poll::Ready(())
+        }
+    }
+
+    /// Tries a call against the messages at hand, then against new ones, and blocks if neither will
+    /// do. `has_come` looks for what it may be waiting for besides messages.
+    fn attempt<T>(
+        &mut self,
+        site: Site,
+        has_come: impl Fn(&Self) -> bool,
+        mut call: impl FnMut(&mut Self) -> Result<T, Obstacle>,
+    ) -> Poll<T> {
+        ready!(self.resume_call());
+        loop {
+            let Obstacle { mut trigger, mut choice, awaits } = match call(self) {
+                Ok(result) => {
+                    self.blocked_in = None;
+                    return Poll::Ready(result);
+                }
+                Err(obstacle) => obstacle,
+            };
+            if self.in_step && self.matcher.has_open_choices() {
+                trigger = Trigger::MessageOrSum;
+                if self.matcher.awaits_closure() {
+                    choice = Choice::Ready;
+                }
+            }
+            let loop_step = self.loop_step();
+            let waiting = Waiting { turn: self.turn, trigger, choice, site, loop_step, awaits };
+            if self.exchange.block(self.rank, waiting, || has_come(self)) {
+                self.blocked_in = Some(self.closure.round);
+                self.flush();
+                return Poll::Pending;
+            }
+            self.absorb(true);
+        }
+    }
+
+    /// Takes in new messages and closures. Returns whether the rank is awake.
+    fn absorb(&mut self, even_if_blocked: bool) -> bool {
+        // Read first: whatever is settled by now is in the mailbox by now.
+        let settled = self.incomplete.front().map(|_| self.exchange.settled());
+        let awake = self.exchange.collect(self.rank, &mut self.spare, even_if_blocked);
+        if !awake && !even_if_blocked {
+            return false;
+        }
+        self.sort_mail();
+        while self.incomplete.pop_front_if(|open| Some(open.turn()) <= settled).is_some() {}
+        if self.in_step && self.blocked_in.is_some() {
+            self.closure = self.exchange.closure(self.turn);
+            self.matcher.enter(self.step.number, self.closure.round);
+        }
+        awake
+    }
+
+    /// Empties `spare`.
+    fn sort_mail(&mut self) {
+        let mut mail = std::mem::take(&mut self.spare);
+        for message in mail.drain(..) {
+            if message.header.turn >= self.turn + u64::from(self.in_step) {
+                self.early.push(message);
+                continue;
+            }
+            self.incomplete.iter().for_each(|open| open.offer(&message));
+            self.file(message);
+        }
+        self.spare = mail;
+    }
+
+    fn file(&mut self, message: Message) {
+        match message.header.kind {
+            Kind::Ordinary(Pass::First | Pass::Reverse) => self.matcher.arrive(message),
+            Kind::Adjoint => self.cotangents.push(message),
+            Kind::Ordinary(Pass::Repeat) => {
+                // What was sent before the last restore is of use only if it will not be sent again.
+                let (turn, boundary) = self.restored;
+                if message.header.turn >= turn || message.header.stamp.step < boundary {
+                    self.repeated.push(message);
+                }
+            }
+        }
+    }
+
+    fn loop_step(&self) -> Option<u32> {
+        self.step.in_loop.map(|step| step as u32)
+    }
+
+    fn place(&self, site: Site) -> Place {
+        Place::new(self.rank, self.loop_step(), site)
+    }
+
+    fn misuse<T>(&mut self, misuse: Misuse, site: Site) -> Poll<T> {
+        self.stop(Error::Misuse { at: self.place(site), misuse }.into())
+    }
+
+    fn fail_on_disk<T>(&mut self, error: &std::io::Error) -> Poll<T> {
+        let fault = Fault::Disk(error.to_string());
+        self.exchange.fault(fault.clone());
+        self.stop(Halt::Fault(fault))
+    }
+
+    /// Blocks the rank for good.
+    fn stop<T>(&mut self, halt: Halt) -> Poll<T> {
+        let waiting = Waiting {
+            turn: self.turn,
+            trigger: Trigger::Nothing,
+            choice: Choice::Failed(Box::new(halt)),
+            site: Site::default(),
+            loop_step: None,
+            awaits: None,
+        };
+        self.exchange.block(self.rank, waiting, || false);
+        self.blocked_in = Some(self.closure.round);
+        self.flush();
+        Poll::Pending
+    }
+}

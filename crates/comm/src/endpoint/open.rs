@@ -1,0 +1,158 @@
+//! The requests and messages that are open at a step boundary: a rank's share of a snapshot.
+
+use super::Endpoint;
+use super::matcher::{Matcher, Receive};
+use crate::exchange::Outcome;
+use crate::message::{Kind, Message};
+use crate::{Pass, lock};
+use ebbtide_ir::Array;
+use serde::{Deserialize, Serialize};
+use std::io;
+use std::sync::{Arc, Mutex};
+
+/// A message that was sent before the boundary belongs here even if it is still on its way, so
+/// this fills in after it is made. Store it only once [`Endpoint::is_complete`] says so.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Open(Arc<Captured>);
+
+#[derive(Debug, Serialize, Deserialize)]
+struct Captured {
+    /// Turns are counted afresh in each epoch.
+    #[serde(skip)]
+    turn: u64,
+    boundary: u64,
+    /// The steps before this one had been recorded.
+    recorded: u64,
+    receives: Vec<Receive>,
+    sums: Vec<OpenSum>,
+    messages: Mutex<Vec<Message>>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(from = "StoredSum", into = "StoredSum")]
+pub(super) struct OpenSum {
+    pub request: i64,
+    pub step: u64,
+    pub outcome: Arc<Outcome>,
+    /// A restore replaces the sums of repeated steps, and leaves those that checks still await.
+    pub is_repeat: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+struct StoredSum {
+    request: i64,
+    step: u64,
+    is_repeat: bool,
+    result: (Array, u32),
+}
+
+impl From<OpenSum> for StoredSum {
+    fn from(OpenSum { request, step, outcome, is_repeat }: OpenSum) -> Self {
+        let result = outcome.result.get().expect("only a complete capture is stored").clone();
+        Self { request, step, is_repeat, result }
+    }
+}
+
+impl From<StoredSum> for OpenSum {
+    fn from(StoredSum { request, step, is_repeat, result }: StoredSum) -> Self {
+        let outcome = Arc::new(Outcome { result: result.into(), ..Outcome::default() });
+        Self { request, step, outcome, is_repeat }
+    }
+}
+
+impl Open {
+    /// The memory that its messages hold, so far.
+    pub fn bytes(&self) -> usize {
+        let matched = self.0.receives.iter().filter_map(|receive| receive.matched.as_ref());
+        lock(&self.0.messages).iter().chain(matched).map(Message::bytes).sum()
+    }
+
+    pub(super) fn turn(&self) -> u64 {
+        self.0.turn
+    }
+
+    /// Takes a copy of a message that has just arrived, if it crossed this boundary.
+    pub(super) fn offer(&self, message: &Message) {
+        let header = &message.header;
+        let will_be_repeated =
+            header.kind == Kind::Ordinary(Pass::Repeat) && header.stamp.step >= self.0.boundary;
+        if header.turn < self.0.turn && !will_be_repeated {
+            lock(&self.0.messages).push(message.clone());
+        }
+    }
+}
+
+impl Endpoint {
+    /// What is open now, between two steps.
+    pub fn capture(&mut self) -> Open {
+        assert!(!self.in_step);
+        let messages = self.matcher.messages.iter().chain(&self.repeated).chain(&self.cotangents);
+        let open = Open(Arc::new(Captured {
+            turn: self.turn,
+            boundary: self.boundary,
+            recorded: self.record.as_ref().map_or(0, |record| record.end()),
+            receives: self.matcher.receives.clone(),
+            sums: self.sums.clone(),
+            messages: Mutex::new(messages.cloned().collect()),
+        }));
+        self.incomplete.push_back(open.clone());
+        open
+    }
+
+    /// Goes back to a boundary, to repeat the steps after it.
+    pub fn restore(&mut self, open: &Open) {
+        assert!(!self.in_step);
+        let Captured { boundary, receives, sums, messages, .. } = &*open.0;
+        (self.boundary, self.restored) = (*boundary, (self.turn, *boundary));
+        self.sums.retain(|sum| !sum.is_repeat);
+        self.sums.extend(sums.iter().map(|sum| OpenSum { is_repeat: true, ..sum.clone() }));
+        self.repeated.clear();
+        let matched = receives.iter().filter_map(|receive| receive.matched.as_ref());
+        for message in lock(messages).iter().chain(matched) {
+            if let Kind::Ordinary(Pass::First | Pass::Repeat) = message.header.kind {
+                let mut message = message.clone();
+                message.header.kind = Kind::Ordinary(Pass::Repeat);
+                self.repeated.push(message);
+            }
+        }
+    }
+
+    /// Whether all that crossed the boundary has arrived. It soon has, once every rank is past it.
+    pub fn is_complete(&mut self, open: &Open) -> bool {
+        let is_settled = self.exchange.settled() >= open.turn();
+        // A blocked rank's mail cannot help it, or it would have been woken.
+        if is_settled && !self.incomplete.is_empty() {
+            self.absorb(true);
+        }
+        is_settled
+    }
+
+    /// Writes the record of the steps that have ended, for [`resume`](Self::resume).
+    pub fn save_record(&self, out: &mut dyn io::Write) -> io::Result<()> {
+        self.record.as_ref().map_or(Ok(()), |record| record.save(out))
+    }
+
+    /// Puts a new endpoint where the old one was when it captured `open`, in either pass. `record`
+    /// may have been saved at any later time.
+    pub fn resume(&mut self, open: &Open, record: &[u8]) -> io::Result<()> {
+        assert!(self.turn == 0 && !self.in_step);
+        let Captured { boundary, recorded, receives, sums, messages, .. } = &*open.0;
+        if let Some(ours) = &mut self.record {
+            ours.load(record, *recorded)?;
+        }
+        let mut receives = receives.clone();
+        receives.iter_mut().flat_map(|r| &mut r.matched).for_each(|m| m.header.turn = 0);
+        (self.boundary, self.sums) = (*boundary, sums.clone());
+        self.matcher = Matcher::with_receives(receives);
+        for mut message in lock(messages).iter().cloned() {
+            message.header.turn = 0;
+            self.file(message);
+        }
+        Ok(())
+    }
+
+    /// The record as text, with each pattern of messages beside its transpose.
+    pub fn describe_record(&self) -> io::Result<String> {
+        self.record.as_ref().map_or(Ok(String::new()), |record| record.describe())
+    }
+}

@@ -1,0 +1,238 @@
+//! Why a job stops early: a model's own mistake, or a machine's fault.
+
+use crate::Worker;
+use ebbtide_ir::{DType, Rank, Site};
+use serde::{Deserialize, Serialize};
+use std::fmt;
+
+/// How many ranks a message names before it gives a count instead.
+const NAMED: usize = 8;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Halt {
+    /// Every worker is told the same one, on every run.
+    Model(Box<Error>),
+    /// What a rank passed to [`Endpoint::fail`](crate::Endpoint::fail). Every worker is told.
+    Failed(Vec<u8>),
+    /// Only the worker that saw it is told. Running again may succeed.
+    Fault(Fault),
+}
+
+impl From<Error> for Halt {
+    fn from(error: Error) -> Self {
+        Self::Model(Box::new(error))
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, thiserror::Error)]
+pub enum Fault {
+    #[error("the link to worker {} failed: {cause}", peer.0)]
+    Link { peer: Worker, cause: String },
+    #[error("the record of messages could not be kept on disk: {0}")]
+    Disk(String),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, thiserror::Error)]
+pub enum Error {
+    #[error("deadlock:{}", Chain(.0))]
+    Deadlock(Vec<Stuck>),
+    #[error("mismatched collectives:{}", Lines(.0))]
+    Mismatch(Vec<UnfinishedSum>),
+    #[error("{sent} sent a message with tag {tag} that rank {} never received", destination.0)]
+    Unreceived { sent: Place, destination: Rank, tag: i64 },
+    #[error(
+        "rank {} has left more than {limit} bytes of messages unreceived; \
+         {sent} sent the oldest, with tag {tag}", destination.0
+    )]
+    Backlog { sent: Place, destination: Rank, tag: i64, limit: usize },
+    #[error("truncated receive: {at} has room for {room} elements, but {sent} sent {count}")]
+    Truncated { at: Place, room: usize, sent: Place, count: usize },
+    #[error("{at} expects {expected:?} elements, but {sent} sent {found:?} elements")]
+    WrongType { at: Place, expected: DType, sent: Place, found: DType },
+    #[error("{stops} stops its time loop, but rank {} goes on", goes_on.0)]
+    Disagreement { stops: Place, goes_on: Rank },
+    #[error("{at} {misuse}")]
+    Misuse { at: Place, misuse: Misuse },
+}
+
+/// A mistake that one rank can see by itself.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, thiserror::Error)]
+pub enum Misuse {
+    #[error("names rank {peer}, but the job has {ranks} ranks")]
+    Peer { peer: i64, ranks: usize },
+    #[error("uses the negative tag {0}")]
+    Tag(i64),
+    #[error("sends {count} elements, where 0 to {most} are possible")]
+    Count { count: i64, most: usize },
+    #[error("uses a request that is not open: it was waited for already, or never made")]
+    Request,
+    #[error("waits for a request that was posted with another communicator or tag")]
+    Channel,
+    #[error("starts a sum over a group that it is not in, or that repeats a rank")]
+    Group,
+    #[error("asks for {asked} totals of a sum, where {possible} are possible")]
+    Totals { asked: usize, possible: usize },
+    #[error("makes more than {0} messages or requests in one step")]
+    TooMany(u32),
+    #[error("communicates differently when its step is repeated")]
+    Diverged,
+}
+
+/// Where and when a rank did something.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Place {
+    pub rank: Rank,
+    /// The step within its time loop, if it was in one.
+    pub step: Option<u64>,
+    /// The model's `file:line`.
+    pub line: String,
+    /// Only the rank's own worker can turn this into `line`.
+    pub(crate) site: Site,
+}
+
+/// A rank that cannot move.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Stuck {
+    pub at: Place,
+    pub awaits: Awaited,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Awaited {
+    /// `None` stands for any.
+    Message {
+        source: Option<Rank>,
+        tag: Option<i64>,
+    },
+    /// One of several requests, whose named sources these are.
+    OneOf(Vec<Rank>),
+    /// A sum that these ranks have not started.
+    Sum(Vec<Rank>),
+    Cotangent(Rank),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct UnfinishedSum {
+    /// The lowest rank that started it.
+    pub started: Place,
+    pub totals: usize,
+    pub missing: Vec<Rank>,
+}
+
+impl Place {
+    pub(crate) fn new(rank: Rank, step: Option<u32>, site: Site) -> Self {
+        Self { rank, step: step.map(u64::from), line: String::new(), site }
+    }
+}
+
+impl Error {
+    /// The place to look at first.
+    pub fn place(&self) -> Place {
+        self.clone().places_mut().swap_remove(0).clone()
+    }
+
+    pub(crate) fn places_mut(&mut self) -> Vec<&mut Place> {
+        match self {
+            Self::Deadlock(ranks) => ranks.iter_mut().map(|rank| &mut rank.at).collect(),
+            Self::Mismatch(sums) => sums.iter_mut().map(|sum| &mut sum.started).collect(),
+            Self::Unreceived { sent, .. } | Self::Backlog { sent, .. } => vec![sent],
+            Self::Truncated { at, sent, .. } | Self::WrongType { at, sent, .. } => vec![at, sent],
+            Self::Disagreement { stops: at, .. } | Self::Misuse { at, .. } => vec![at],
+        }
+    }
+}
+
+impl Awaited {
+    fn first_rank(&self) -> Option<Rank> {
+        match self {
+            Self::Message { source, .. } => *source,
+            Self::OneOf(ranks) | Self::Sum(ranks) => ranks.first().copied(),
+            Self::Cotangent(rank) => Some(*rank),
+        }
+    }
+}
+
+impl fmt::Display for Place {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "rank {}", self.rank.0)?;
+        if let Some(step) = self.step {
+            write!(f, " in step {step}")?;
+        }
+        write!(f, " at {}", self.line)
+    }
+}
+
+impl fmt::Display for Stuck {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} waits for ", self.at)?;
+        match &self.awaits {
+            Awaited::Message { source, tag } => {
+                match source {
+                    Some(source) => write!(f, "a message from rank {}", source.0)?,
+                    None => write!(f, "a message from any rank")?,
+                }
+                tag.map_or(Ok(()), |tag| write!(f, " with tag {tag}"))
+            }
+            Awaited::OneOf(ranks) if ranks.is_empty() => write!(f, "one of several requests"),
+            Awaited::OneOf(ranks) => write!(f, "one of several requests, from {}", Ranks(ranks)),
+            Awaited::Sum(ranks) => write!(f, "{} to join a collective", Ranks(ranks)),
+            Awaited::Cotangent(rank) => write!(f, "an adjoint message from rank {}", rank.0),
+        }
+    }
+}
+
+impl fmt::Display for UnfinishedSum {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (started, totals, missing) = (&self.started, self.totals, Ranks(&self.missing));
+        write!(f, "{started} starts a collective of length {totals} without {missing}")
+    }
+}
+
+struct Ranks<'a>(&'a [Rank]);
+
+impl fmt::Display for Ranks<'_> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let named: Vec<_> = self.0.iter().take(NAMED).map(|rank| rank.0.to_string()).collect();
+        write!(f, "rank{} {}", if named.len() == 1 { "" } else { "s" }, named.join(", "))?;
+        if self.0.len() > NAMED {
+            write!(f, " and {} more", self.0.len() - NAMED)?;
+        }
+        Ok(())
+    }
+}
+
+struct Lines<'a, T>(&'a [T]);
+
+impl<T: fmt::Display> fmt::Display for Lines<'_, T> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.iter().take(NAMED).try_for_each(|line| write!(f, "\n  {line}"))?;
+        if self.0.len() > NAMED {
+            write!(f, "\n  and {} more", self.0.len() - NAMED)?;
+        }
+        Ok(())
+    }
+}
+
+/// Follows who waits for whom, and shows the end of that chain first: the cause is there.
+struct Chain<'a>(&'a [Stuck]);
+
+impl fmt::Display for Chain<'_> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let mut rest: Vec<&Stuck> = self.0.iter().collect();
+        let mut chain: Vec<&Stuck> = Vec::new();
+        let mut next = rest.first().map(|stuck| stuck.at.rank);
+        while let Some(index) = rest.iter().position(|stuck| Some(stuck.at.rank) == next) {
+            next = rest[index].awaits.first_rank();
+            chain.push(rest.remove(index));
+        }
+        let cycle = chain.iter().position(|stuck| Some(stuck.at.rank) == next);
+        let cause = cycle.unwrap_or(chain.len().saturating_sub(1));
+        chain.rotate_left(cause);
+        chain.extend(rest);
+        Lines(&chain).fmt(f)?;
+        match next {
+            Some(rank) if cycle.is_none() => write!(f, "\n  rank {} has ended that step", rank.0),
+            _ => Ok(()),
+        }
+    }
+}

@@ -1,0 +1,241 @@
+//! What the ranks of one worker share.
+
+mod census;
+mod inquiry;
+mod mailbox;
+mod sums;
+mod tally;
+mod tree;
+
+pub(crate) use census::Signal;
+pub(crate) use mailbox::{Choice, Trigger, Waiting};
+pub(crate) use sums::{Contribution, Outcome, SumKey};
+pub(crate) use tally::Closure;
+
+use crate::frame::Frame;
+use crate::message::Message;
+use crate::{Endpoint, Fault, Halt, RecordLimits, lock};
+use census::Census;
+use ebbtide_ir::{Array, Rank};
+use mailbox::Mailbox;
+use serde::{Deserialize, Serialize};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
+use std::sync::{Arc, Mutex};
+use sums::Sums;
+use tally::Tally;
+use tree::Tree;
+
+/// A process that runs some of a job's ranks. Workers are numbered from zero.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Worker(pub u32);
+
+/// Whatever runs the ranks. Both calls come from any thread, and must not call back.
+pub trait Host: Send + Sync {
+    /// The rank's pending call is worth another try. That call may not have returned yet.
+    fn wake(&self, rank: Rank);
+    /// The job cannot finish. This comes at most once.
+    fn halt(&self, halt: Halt);
+}
+
+/// Ordered streams of bytes to the other workers, which pass them to [`Exchange::receive`].
+pub trait Transport: Send + Sync {
+    /// Lets `write` append to the stream for a worker. It never waits for the network.
+    fn queue(&self, to: Worker, write: &mut dyn FnMut(&mut Vec<u8>));
+    /// Starts what has been queued on its way.
+    fn flush(&self);
+}
+
+/// Apart from `worker` and the disk, all the workers of a job must have the same configuration.
+#[derive(Clone)]
+pub struct Config {
+    /// The worker of each rank. Every worker holds at least one.
+    pub placement: Arc<[Worker]>,
+    pub worker: Worker,
+    /// How many turns can be under way at once, and so how many steps' messages a rank may hold.
+    pub window: u32,
+    /// What a rank may hold in messages that it has left unreceived for longer than the window.
+    pub backlog_bytes: usize,
+    /// `None` for a run that repeats nothing.
+    pub record: Option<RecordLimits>,
+}
+
+impl Config {
+    /// A plain run with all its ranks in this worker.
+    pub fn local(ranks: usize) -> Self {
+        Self {
+            placement: vec![Worker(0); ranks].into(),
+            worker: Worker(0),
+            window: 8,
+            backlog_bytes: 1 << 24,
+            record: None,
+        }
+    }
+}
+
+pub struct Exchange {
+    pub(crate) config: Config,
+    host: Arc<dyn Host>,
+    transport: Option<Arc<dyn Transport>>,
+    tree: Tree,
+    /// The ranks of this worker, in order.
+    local: Vec<Rank>,
+    /// Indexed by rank; only those of this worker have one.
+    mailboxes: Vec<Option<Box<Mailbox>>>,
+    tallies: Box<[Tally]>,
+    settled: AtomicU64,
+    /// The ranks that wait for `settled` to grow.
+    held_back: Mutex<Vec<Rank>>,
+    sums: Mutex<Sums>,
+    /// Held while frames are delivered, so that a census sees all of a frame's effects or none.
+    census: Mutex<Census>,
+    halted: AtomicBool,
+}
+
+impl Exchange {
+    /// `transport` may be `None` if this is the job's only worker.
+    pub fn new(
+        config: Config,
+        host: Arc<dyn Host>,
+        transport: Option<Arc<dyn Transport>>,
+    ) -> Arc<Self> {
+        assert!(config.window >= 1, "at least one turn must be able to run");
+        let is_here = |worker: &Worker| *worker == config.worker;
+        assert!(transport.is_some() || config.placement.iter().all(is_here));
+        let tree = Tree::new(config.placement.iter().copied(), config.worker);
+        let ranks = (0..).map(Rank).zip(config.placement.iter());
+        Arc::new(Self {
+            host,
+            transport,
+            local: ranks.filter(|(_, worker)| is_here(worker)).map(|(rank, _)| rank).collect(),
+            mailboxes: config.placement.iter().map(|w| is_here(w).then(Box::default)).collect(),
+            // Another worker may have heard of a whole window's settlements before this one.
+            tallies: (0..2 * config.window + 2).map(|_| Tally::default()).collect(),
+            settled: AtomicU64::new(0),
+            held_back: Mutex::default(),
+            sums: Mutex::default(),
+            census: Mutex::new(Census::new(&tree)),
+            halted: AtomicBool::new(false),
+            tree,
+            config,
+        })
+    }
+
+    /// The one endpoint of a rank of this worker. `sites` are its source lines, for errors.
+    pub fn endpoint(self: &Arc<Self>, rank: Rank, sites: &[Arc<str>]) -> Endpoint {
+        self.mailbox(rank).sites.set(sites.into()).expect("a rank has one endpoint");
+        Endpoint::new(self.clone(), rank)
+    }
+
+    /// How many turns every rank has ended, with all their messages and sums delivered.
+    pub fn settled(&self) -> u64 {
+        self.settled.load(SeqCst)
+    }
+
+    /// Takes the whole frames at the front of a worker's stream, and returns their length.
+    pub fn receive(&self, from: Worker, bytes: &[u8]) -> usize {
+        let mut rest = bytes;
+        if let Err(cause) = self.receive_frames(from, &mut rest) {
+            self.fault(Fault::Link { peer: from, cause });
+            return bytes.len();
+        }
+        bytes.len() - rest.len()
+    }
+
+    /// Stops this worker, unless it has stopped already.
+    pub fn fault(&self, fault: Fault) {
+        self.halt(Halt::Fault(fault));
+    }
+
+    fn receive_frames(&self, from: Worker, bytes: &mut &[u8]) -> Result<(), String> {
+        let frames = std::iter::from_fn(|| Frame::decode(bytes).transpose());
+        let frames: Vec<_> = frames.collect::<Result<_, _>>()?;
+        let mut census = lock(&self.census);
+        for (frame, payload) in frames {
+            match frame {
+                Frame::Signal(signal) => self.hear(&mut census, from, signal)?,
+                frame => self.accept(&mut census, from, frame, payload)?,
+            }
+        }
+        self.review(census);
+        Ok(())
+    }
+
+    /// Delivers a counted frame. One from a round that has not begun here waits for the news,
+    /// which comes by another road, and so does all that follows it on its link.
+    fn accept(
+        &self,
+        census: &mut Census,
+        from: Worker,
+        frame: Frame,
+        payload: Array,
+    ) -> Result<(), String> {
+        let (turn, round) = frame.moment().expect("signals are not counted");
+        let tally = self.checked_tally(turn)?;
+        if round > tally.closure().round || census.early.iter().any(|early| early.0 == from) {
+            census.early.push((from, frame, payload));
+            return Ok(());
+        }
+        tally.count_received(from, self.config.worker);
+        match frame {
+            Frame::Message { destination, header } => {
+                let placed = |rank: Rank| self.config.placement.get(rank.0 as usize).copied();
+                let ends = (placed(header.stamp.source), placed(destination));
+                if ends != (Some(from), Some(self.config.worker)) {
+                    return Err("a message is between other workers' ranks".into());
+                }
+                self.deliver(destination, Message { header, payload });
+                Ok(())
+            }
+            Frame::Partial { key, totals, .. } => self.add_partial(key, totals),
+            Frame::Total { key, .. } => self.take_total(key, payload),
+            Frame::Signal(_) => unreachable!(),
+        }
+    }
+
+    /// Returns whether the message awaits a [`flush`](Self::flush).
+    pub(crate) fn send(&self, destination: Rank, message: Message) -> bool {
+        let worker = self.config.placement[destination.0 as usize];
+        if worker == self.config.worker {
+            self.deliver(destination, message);
+            return false;
+        }
+        let Message { header, payload } = message;
+        self.queue(worker, &Frame::Message { destination, header }, &payload);
+        true
+    }
+
+    fn queue(&self, to: Worker, frame: &Frame, payload: &[f64]) {
+        if let Some((turn, _)) = frame.moment() {
+            self.tally(turn).count_sent(self.config.worker, to);
+        }
+        let transport = self.transport.as_ref().expect("there are other workers");
+        transport.queue(to, &mut |bytes| frame.encode(payload, bytes));
+    }
+
+    pub(crate) fn flush(&self) {
+        if let Some(transport) = &self.transport {
+            transport.flush();
+        }
+    }
+
+    fn halt(&self, halt: Halt) {
+        if !self.halted.swap(true, SeqCst) {
+            self.host.halt(halt);
+        }
+    }
+
+    fn mailbox(&self, rank: Rank) -> &Mailbox {
+        self.mailboxes[rank.0 as usize].as_ref().expect("the rank is in this worker")
+    }
+
+    fn tally(&self, turn: u64) -> &Tally {
+        &self.tallies[(turn % self.tallies.len() as u64) as usize]
+    }
+
+    fn checked_tally(&self, turn: u64) -> Result<&Tally, String> {
+        match turn.checked_sub(self.settled()) {
+            Some(ahead) if ahead < self.tallies.len() as u64 => Ok(self.tally(turn)),
+            _ => Err(format!("a frame is for turn {turn}, which is not under way")),
+        }
+    }
+}

@@ -1,0 +1,28 @@
+//! The tree over which workers combine things.
+
+use super::Worker;
+
+/// A hop between machines costs as much as handling dozens of small frames, so the tree is wide:
+/// two levels reach a thousand workers.
+const FAN_OUT: usize = 32;
+
+/// One worker's place in a tree.
+#[derive(Clone, Debug)]
+pub(super) struct Tree {
+    pub parent: Option<Worker>,
+    pub children: Vec<Worker>,
+}
+
+impl Tree {
+    /// `workers` may be in any order and hold repeats. The lowest is the root.
+    pub fn new(workers: impl Iterator<Item = Worker>, here: Worker) -> Self {
+        let mut workers: Vec<_> = workers.collect();
+        workers.sort_unstable();
+        workers.dedup();
+        let index = workers.binary_search(&here).expect("a worker holds at least one rank");
+        Self {
+            parent: index.checked_sub(1).map(|before| workers[before / FAN_OUT]),
+            children: workers.into_iter().skip(index * FAN_OUT + 1).take(FAN_OUT).collect(),
+        }
+    }
+}

@@ -1,0 +1,78 @@
+//! What workers say to each other, as bytes.
+//!
+//! A frame is its length (four bytes, little-endian), a [`Frame`] in postcard's encoding, and then
+//! the elements of its payload, eight little-endian bytes each.
+
+use crate::exchange::{Signal, SumKey};
+use crate::message::{Header, MOST_ELEMENTS};
+use ebbtide_ir::{Array, ExactSum, Rank};
+use serde::{Deserialize, Serialize};
+
+/// Room for the largest message and its header.
+const MOST_FRAME_BYTES: usize = 8 * MOST_ELEMENTS + 1024;
+const LENGTH_BYTES: usize = 4;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Frame {
+    Message {
+        destination: Rank,
+        header: Header,
+    },
+    /// A subtree's share of a sum, on its way to the root.
+    Partial {
+        key: SumKey,
+        round: u32,
+        totals: Vec<ExactSum>,
+    },
+    /// A sum's result, on its way back.
+    Total {
+        key: SumKey,
+        round: u32,
+    },
+    Signal(Signal),
+}
+
+impl Frame {
+    /// The turn and round of a frame that can wake a rank. Such frames are counted.
+    pub fn moment(&self) -> Option<(u64, u32)> {
+        match self {
+            Self::Message { header, .. } => Some((header.turn, header.stamp.round)),
+            Self::Partial { key, round, .. } | Self::Total { key, round } => {
+                Some((key.turn, *round))
+            }
+            Self::Signal(_) => None,
+        }
+    }
+
+    pub fn encode(&self, payload: &[f64], bytes: &mut Vec<u8>) {
+        let start = bytes.len();
+        bytes.extend([0; LENGTH_BYTES]);
+        postcard::to_io(self, &mut *bytes).expect("a frame can be written to memory");
+        bytes.extend(payload.iter().flat_map(|element| element.to_le_bytes()));
+        let length = (bytes.len() - start - LENGTH_BYTES) as u32;
+        bytes[start..][..LENGTH_BYTES].copy_from_slice(&length.to_le_bytes());
+    }
+
+    /// Takes one frame and its payload off the front of `bytes`, if a whole one is there.
+    pub fn decode(bytes: &mut &[u8]) -> Result<Option<(Self, Array)>, String> {
+        let Some((length, rest)) = bytes.split_first_chunk::<LENGTH_BYTES>() else {
+            return Ok(None);
+        };
+        let length = u32::from_le_bytes(*length) as usize;
+        if length > MOST_FRAME_BYTES {
+            return Err(format!("a frame of {length} bytes is over {MOST_FRAME_BYTES}"));
+        }
+        let Some((body, rest)) = rest.split_at_checked(length) else { return Ok(None) };
+        let (frame, elements) = postcard::take_from_bytes(body)
+            .map_err(|error| format!("a frame is malformed: {error}"))?;
+        let (elements, []) = elements.as_chunks() else {
+            return Err("a frame ends within a number".into());
+        };
+        let mut payload = Array::scratch(elements.len());
+        for (element, bytes) in payload.make_mut().iter_mut().zip(elements) {
+            *element = f64::from_le_bytes(*bytes);
+        }
+        *bytes = rest;
+        Ok(Some((frame, payload)))
+    }
+}

@@ -1,0 +1,24 @@
+//! Messages between ranks, matched the same way on every run.
+//!
+//! A worker process has one [`Exchange`], and each of its ranks an [`Endpoint`]. All ranks follow
+//! one schedule, and a position in it is a *turn*: one step, run for the first time, repeated or
+//! reversed. Nothing here blocks, reads a clock or knows what an array means. Bytes leave through
+//! a [`Transport`], and long records through a [`Disk`].
+
+mod endpoint;
+mod error;
+mod exchange;
+mod frame;
+mod message;
+mod record;
+
+pub use endpoint::{Endpoint, Found, Open, Outgoing, Received, Step};
+pub use error::*;
+pub use exchange::{Config, Exchange, Host, Transport, Worker};
+pub use message::{MOST_ELEMENTS, MOST_TOTALS, Pass, Ticket};
+pub use record::{Disk, EVENT_BYTES, FileDisk, RecordLimits};
+
+/// Locks a mutex. One that is poisoned means that the worker is already going down.
+fn lock<T>(mutex: &std::sync::Mutex<T>) -> std::sync::MutexGuard<'_, T> {
+    mutex.lock().expect("another thread of this worker panicked")
+}

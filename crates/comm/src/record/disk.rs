@@ -1,0 +1,51 @@
+//! Where the older parts of long records go.
+
+use crate::lock;
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
+use std::sync::{Mutex, OnceLock};
+
+/// Scratch space that lasts as long as the worker. The record checks what it reads back.
+pub trait Disk: Send + Sync {
+    /// Stores the bytes, and returns where.
+    fn append(&self, bytes: &[u8]) -> io::Result<u64>;
+    fn read(&self, offset: u64, bytes: &mut [u8]) -> io::Result<()>;
+}
+
+/// One file without a name, so that no crash can leave it behind. It is made on first use.
+pub struct FileDisk {
+    dir: PathBuf,
+    file: OnceLock<File>,
+    end: Mutex<u64>,
+}
+
+impl FileDisk {
+    pub fn new(dir: impl Into<PathBuf>) -> Self {
+        Self { dir: dir.into(), file: OnceLock::new(), end: Mutex::new(0) }
+    }
+
+    fn file(&self) -> io::Result<&File> {
+        match self.file.get() {
+            Some(file) => Ok(file),
+            None => tempfile::tempfile_in(&self.dir).map(|file| self.file.get_or_init(|| file)),
+        }
+    }
+}
+
+impl Disk for FileDisk {
+    fn append(&self, bytes: &[u8]) -> io::Result<u64> {
+        let offset = {
+            let mut end = lock(&self.end);
+            *end += bytes.len() as u64;
+            *end - bytes.len() as u64
+        };
+        self.file()?.write_all_at(bytes, offset)?;
+        Ok(offset)
+    }
+
+    fn read(&self, offset: u64, bytes: &mut [u8]) -> io::Result<()> {
+        self.file()?.read_exact_at(bytes, offset)
+    }
+}

@@ -1,0 +1,261 @@
+//! What one rank's first pass did with messages, step by step.
+//!
+//! Steps with the same events share one pattern, and neighbouring steps with the same pattern share
+//! one run. When the patterns and runs outgrow half the record's memory, they go to disk as a
+//! chapter; the other half holds the chapter that is being replayed.
+
+mod disk;
+mod text;
+
+pub use disk::{Disk, FileDisk};
+
+use crate::Found;
+use ebbtide_ir::{Context, Rank};
+use serde::{Deserialize, Serialize};
+use std::collections::HashMap;
+use std::io;
+use std::sync::Arc;
+
+/// The version of a saved record's format.
+const VERSION: u8 = 1;
+/// A pattern's entries in its chapter's list and index, with their spare capacity.
+const PATTERN_BYTES: usize = 112;
+
+/// The memory for each send, wait, choice, probe or sum of one step, beyond [`RecordLimits::bytes`].
+/// A step's events are held while they are noted, and can take both chapters past their share.
+pub const EVENT_BYTES: usize = 4 * size_of::<Event>();
+
+#[derive(Clone)]
+pub struct RecordLimits {
+    /// The memory that one rank's record may take.
+    pub bytes: usize,
+    pub disk: Arc<dyn Disk>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) enum Event {
+    /// Its sequence number is its position among the step's sends.
+    Sent {
+        to: Rank,
+        tag: i64,
+        count: u32,
+    },
+    /// `age` counts the steps since it was sent, so that a pattern can repeat.
+    Received {
+        from: Rank,
+        age: u32,
+        sequence: u32,
+        tag: i64,
+        count: u32,
+    },
+    Chose(i64),
+    Probed(Option<Found>),
+    Summed(Context),
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct Chapter {
+    patterns: Vec<Arc<[Event]>>,
+    runs: Vec<Run>,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Run {
+    first: u64,
+    steps: u32,
+    pattern: u32,
+}
+
+impl Run {
+    fn end(&self) -> u64 {
+        self.first + u64::from(self.steps)
+    }
+}
+
+impl Chapter {
+    fn events(&self, step: u64) -> Option<&Arc<[Event]>> {
+        let run = self.runs.get(self.runs.partition_point(|run| run.end() <= step))?;
+        self.patterns.get(run.pattern as usize).filter(|_| run.first <= step)
+    }
+}
+
+/// A chapter on disk.
+struct Spilled {
+    /// The step after its last.
+    end: u64,
+    offset: u64,
+    len: usize,
+    checksum: blake3::Hash,
+}
+
+pub(crate) struct Record {
+    limits: RecordLimits,
+    spilled: Vec<Spilled>,
+    /// The chapter that is being written, with the position of each of its patterns.
+    latest: Chapter,
+    positions: HashMap<Arc<[Event]>, u32>,
+    latest_bytes: usize,
+    /// The events of the step that is being recorded.
+    noted: Vec<Event>,
+    /// The spilled chapter that was last needed.
+    reopened: Chapter,
+    /// The step that is being replayed, how far it has come, and how many sums it has passed.
+    replayed: Arc<[Event]>,
+    cursor: usize,
+    sums_passed: u32,
+}
+
+impl Record {
+    pub fn new(limits: RecordLimits) -> Self {
+        Self {
+            limits,
+            spilled: Vec::new(),
+            latest: Chapter::default(),
+            positions: HashMap::new(),
+            latest_bytes: 0,
+            noted: Vec::new(),
+            reopened: Chapter::default(),
+            replayed: Arc::default(),
+            cursor: 0,
+            sums_passed: 0,
+        }
+    }
+
+    pub fn push(&mut self, event: Event) {
+        self.noted.push(event);
+    }
+
+    /// Files what has been pushed as the events of `step`, which is later than all before it.
+    pub fn end_step(&mut self, step: u64) -> io::Result<()> {
+        let Chapter { patterns, runs } = &mut self.latest;
+        match runs.last_mut() {
+            Some(run) if run.end() == step && *patterns[run.pattern as usize] == self.noted => {
+                run.steps += 1;
+            }
+            _ => {
+                let pattern = self.positions.get(&self.noted[..]).copied().unwrap_or_else(|| {
+                    let (events, position) = (Arc::from(&self.noted[..]), patterns.len() as u32);
+                    self.latest_bytes += PATTERN_BYTES + size_of_val(&self.noted[..]);
+                    self.positions.insert(Arc::clone(&events), position);
+                    patterns.push(events);
+                    position
+                });
+                runs.push(Run { first: step, steps: 1, pattern });
+                self.latest_bytes += 2 * size_of::<Run>();
+            }
+        }
+        self.noted.clear();
+        if self.latest_bytes > self.limits.bytes / 2 { self.spill() } else { Ok(()) }
+    }
+
+    /// The step after the last that has been recorded.
+    pub fn end(&self) -> u64 {
+        let spilled = self.spilled.last().map_or(0, |chapter| chapter.end);
+        self.latest.runs.last().map_or(spilled, Run::end)
+    }
+
+    /// Starts to replay a step.
+    pub fn replay(&mut self, step: u64) -> io::Result<()> {
+        let chapter = match self.spilled.get(self.spilled.partition_point(|c| c.end <= step)) {
+            None => &self.latest,
+            Some(spilled) => {
+                if self.reopened.events(step).is_none() {
+                    self.reopened = Chapter::default();
+                    self.reopened = self.read(spilled)?;
+                }
+                &self.reopened
+            }
+        };
+        let events = chapter.events(step).ok_or_else(|| damaged("it lacks a step"))?;
+        (self.replayed, self.cursor, self.sums_passed) = (events.clone(), 0, 0);
+        Ok(())
+    }
+
+    /// The next event that is not a sum: a repeated step may leave those out.
+    pub fn peek(&self) -> Option<Event> {
+        self.replayed[self.cursor..].iter().copied().find(|e| !matches!(e, Event::Summed(_)))
+    }
+
+    pub fn next(&mut self) -> Option<Event> {
+        std::iter::from_fn(|| self.advance()).find(|event| !matches!(event, Event::Summed(_)))
+    }
+
+    /// The position among the step's sums of the next one in this context.
+    pub fn next_sum(&mut self, context: Context) -> Option<u32> {
+        loop {
+            let Event::Summed(recorded) = self.advance()? else { return None };
+            if recorded == context {
+                return Some(self.sums_passed - 1);
+            }
+        }
+    }
+
+    pub fn is_replayed(&self) -> bool {
+        self.peek().is_none()
+    }
+
+    pub fn save(&self, out: &mut dyn io::Write) -> io::Result<()> {
+        out.write_all(&[VERSION])?;
+        self.chapters().try_for_each(|chapter| out.write_all(&encode(&chapter?)))
+    }
+
+    /// Fills an empty record with the steps before `end` of a saved one, whatever its limits were.
+    pub fn load(&mut self, saved: &[u8], end: u64) -> io::Result<()> {
+        let [VERSION, rest @ ..] = saved else { return Err(damaged("its version is unknown")) };
+        let mut rest = rest;
+        while !rest.is_empty() {
+            let chapter: Chapter;
+            (chapter, rest) = postcard::take_from_bytes(rest).map_err(damaged)?;
+            for run in &chapter.runs {
+                let events = chapter.patterns.get(run.pattern as usize);
+                let events = events.ok_or_else(|| damaged("it lacks a pattern"))?;
+                for step in run.first..end.min(run.first.saturating_add(run.steps.into())) {
+                    self.noted.extend_from_slice(events);
+                    self.end_step(step)?;
+                }
+            }
+        }
+        if self.end() == end { Ok(()) } else { Err(damaged("it ends too soon")) }
+    }
+
+    fn advance(&mut self) -> Option<Event> {
+        let event = *self.replayed.get(self.cursor)?;
+        self.cursor += 1;
+        self.sums_passed += u32::from(matches!(event, Event::Summed(_)));
+        Some(event)
+    }
+
+    fn chapters(&self) -> impl Iterator<Item = io::Result<Chapter>> {
+        self.spilled.iter().map(|spilled| self.read(spilled)).chain([Ok(self.latest.clone())])
+    }
+
+    fn spill(&mut self) -> io::Result<()> {
+        let (bytes, end) = (encode(&self.latest), self.end());
+        let offset = self.limits.disk.append(&bytes)?;
+        self.spilled.push(Spilled {
+            end,
+            offset,
+            len: bytes.len(),
+            checksum: blake3::hash(&bytes),
+        });
+        (self.latest, self.positions, self.latest_bytes) = Default::default();
+        Ok(())
+    }
+
+    fn read(&self, spilled: &Spilled) -> io::Result<Chapter> {
+        let mut bytes = vec![0; spilled.len];
+        self.limits.disk.read(spilled.offset, &mut bytes)?;
+        if blake3::hash(&bytes) != spilled.checksum {
+            return Err(damaged("its checksum is wrong"));
+        }
+        postcard::from_bytes(&bytes).map_err(damaged)
+    }
+}
+
+fn encode(chapter: &Chapter) -> Vec<u8> {
+    postcard::to_stdvec(chapter).expect("a chapter can be written to memory")
+}
+
+fn damaged(why: impl std::fmt::Display) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, format!("the record is damaged: {why}"))
+}
