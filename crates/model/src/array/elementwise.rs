@@ -1,0 +1,159 @@
+//! Functions of single elements.
+
+use super::Handle;
+use crate::trace::{emit, emit_as};
+use crate::{Traced, constant};
+use ebbtide_ir::{Binary, DType, Op, Type, Unary};
+use std::f64::consts::{LN_2, LN_10};
+
+/// NumPy's `where`. The side that is not chosen cannot spoil a value or a gradient.
+#[track_caller]
+pub fn select(condition: impl Into<Traced>, a: impl Into<Traced>, b: impl Into<Traced>) -> Traced {
+    let (condition, a, b) = (condition.into(), a.into(), b.into());
+    match condition.0 {
+        Handle::Number(truth, DType::Bool) if a.ty() == b.ty() => [b, a][truth as usize],
+        _ => emit(Op::Select, &[condition, a, b]),
+    }
+}
+
+macro_rules! unary {
+    ($($name:ident $op:ident),+) => {$(
+        #[track_caller]
+        pub fn $name(self) -> Traced {
+            self.unary(Unary::$op)
+        }
+    )+};
+}
+
+macro_rules! binary {
+    ($($name:ident $op:ident),+) => {$(
+        #[track_caller]
+        pub fn $name(self, other: impl Into<Traced>) -> Traced {
+            self.binary(Binary::$op, other)
+        }
+    )+};
+}
+
+/// Functions that are written in terms of the IR's own.
+macro_rules! derived {
+    ($($name:ident($x:ident $(, $other:ident)*) => $formula:expr;)+) => {$(
+        #[track_caller]
+        pub fn $name(self $(, $other: impl Into<Traced>)*) -> Traced {
+            let $x = self;
+            $(let $other: Traced = $other.into();)*
+            $formula
+        }
+    )+};
+}
+
+impl Traced {
+    #[track_caller]
+    pub fn unary(self, f: Unary) -> Traced {
+        match (f, self.0) {
+            (Unary::Not, Handle::Number(truth, DType::Bool)) => (truth == 0.0).into(),
+            _ => emit(Op::Unary(f), &[self]),
+        }
+    }
+
+    #[track_caller]
+    pub fn binary(self, f: Binary, other: impl Into<Traced>) -> Traced {
+        let other = other.into();
+        match fold(f, self.0, other.0) {
+            Some(known) => known,
+            None => emit(Op::Binary(f), &[self, other]),
+        }
+    }
+
+    /// As NumPy's `astype`: floats are cut towards zero, and any number but zero is true.
+    #[track_caller]
+    pub fn cast(self, dtype: DType) -> Traced {
+        let cast = Op::Unary(Unary::Cast);
+        match (self.dtype(), dtype, self.known()) {
+            (from, to, _) if from == to => self,
+            (_, DType::Bool, _) => self.ne(0),
+            (_, DType::Int, Some(number)) => constant(dtype, &[], &[number.trunc()]),
+            (_, DType::Float, Some(number)) => number.into(),
+            (DType::Float, ..) => emit_as(cast, &[self.trunc()], &Type::scalar(dtype)),
+            _ => emit_as(cast, &[self], &Type::scalar(dtype)),
+        }
+    }
+
+    /// The same values, with no derivative.
+    #[track_caller]
+    pub fn stop_gradient(self) -> Traced {
+        emit(Op::StopGradient, &[self])
+    }
+
+    /// Small whole powers become products, and the power 0.5 a square root.
+    #[track_caller]
+    pub fn pow(self, exponent: impl Into<Traced>) -> Traced {
+        let exponent = exponent.into();
+        let dtype = self.dtype().join(exponent.dtype()).join(DType::Int);
+        let x = self.cast(dtype);
+        match exponent.known() {
+            Some(0.5) => x.sqrt(),
+            Some(1.0) => x,
+            Some(2.0) => x * x,
+            Some(3.0) => x * x * x,
+            Some(4.0) => x.pow(2).pow(2),
+            Some(n @ (-2.0 | -1.0)) => 1.0 / x.pow(-n),
+            _ if dtype == DType::Int => x.binary(Binary::Pow, exponent).round().cast(dtype),
+            _ => x.binary(Binary::Pow, exponent),
+        }
+    }
+
+    unary!(abs Abs, sign Sign, floor Floor, ceil Ceil, trunc Trunc, round Round, sqrt Sqrt);
+    unary!(cbrt Cbrt, exp Exp, expm1 Expm1, log Log, log1p Log1p);
+    unary!(sin Sin, cos Cos, tanh Tanh, arctan Atan);
+    binary!(minimum Min, maximum Max, arctan2 Atan2);
+    binary!(lt Less, le LessEqual, eq Equal, ne NotEqual);
+
+    derived! {
+        gt(x, y) => y.lt(x);
+        ge(x, y) => y.le(x);
+        isnan(x) => x.ne(x);
+        isinf(x) => x.abs().eq(f64::INFINITY);
+        isfinite(x) => x.abs().lt(f64::INFINITY);
+        clip(x, low, high) => high.minimum(low.maximum(x));
+        floor_divide(x, y) => {
+            let remainder = x % y;
+            ((x - remainder) / y).round().cast(remainder.dtype())
+        };
+        hypot(x, y) => (x * x + y * y).sqrt();
+        exp2(x) => Traced::from(2.0).pow(x);
+        log2(x) => x.log() / LN_2;
+        log10(x) => x.log() / LN_10;
+        tan(x) => x.sin() / x.cos();
+        sinh(x) => 0.5 * (x.expm1() - (-x).expm1());
+        cosh(x) => 0.5 * (x.exp() + (-x).exp());
+        arcsin(x) => x.arctan2(((1.0 - x) * (1.0 + x)).sqrt());
+        arccos(x) => ((1.0 - x) * (1.0 + x)).sqrt().arctan2(x);
+        arcsinh(x) => {
+            // Worked out for the positive side, where nothing cancels. `abs` would put a kink at 0.
+            let sign = select(x.lt(0), -1.0, 1.0);
+            sign * (sign * x + x * x / (1.0 + (1.0 + x * x).sqrt())).log1p()
+        };
+        arccosh(x) => (x - 1.0 + (x - 1.0).sqrt() * (x + 1.0).sqrt()).log1p();
+        arctanh(x) => 0.5 * (x.log1p() - (-x).log1p());
+    }
+}
+
+/// Does whole-number arithmetic while tracing, so that peers and tags made from ranks stay known.
+fn fold(f: Binary, a: Handle, b: Handle) -> Option<Traced> {
+    use DType::{Bool, Int};
+    let (Handle::Number(a, a_type), Handle::Number(b, b_type)) = (a, b) else { return None };
+    let whole = |x: f64| Int.holds(x).then_some(Traced(Handle::Number(x + 0.0, Int)));
+    match (f, a_type.join(b_type)) {
+        (Binary::Add, Int) => whole(a + b),
+        (Binary::Sub, Int) => whole(a - b),
+        (Binary::Mul, Int) => whole(a * b),
+        (Binary::Mod, Int) if b > 0.0 => whole(a.rem_euclid(b)),
+        (Binary::Less, _) => Some((a < b).into()),
+        (Binary::LessEqual, _) => Some((a <= b).into()),
+        (Binary::Equal, _) => Some((a == b).into()),
+        (Binary::NotEqual, _) => Some((a != b).into()),
+        (Binary::And, Bool) => Some((a * b > 0.0).into()),
+        (Binary::Or, Bool) => Some((a + b > 0.0).into()),
+        _ => None,
+    }
+}

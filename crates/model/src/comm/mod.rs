@@ -1,0 +1,303 @@
+//! Communicators, in the style of mpi4py. Peers, tags, roots and counts may all be traced.
+
+mod collective;
+mod nonblocking;
+mod request;
+
+pub use collective::Located;
+pub use request::{Received, Request, waitall, waitany, waitsome};
+
+use crate::error::ensure;
+use crate::trace::{self, Calls, emit, emit_all, emit_as};
+use crate::{Traced, check, constant};
+use ebbtide_ir::{ANY, Channel, Context, DType, Group, NOBODY, Op, Rank, Type};
+use request::Pending;
+use std::sync::Arc;
+
+/// A group of ranks with a private space of messages.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Comm {
+    context: Context,
+    group: Group,
+    rank: usize,
+    size: usize,
+}
+
+/// The envelope of a message that has not been received yet.
+#[derive(Clone, Copy, Debug)]
+pub struct Probed {
+    pub found: Traced,
+    pub source: Traced,
+    pub tag: Traced,
+    pub count: Traced,
+}
+
+/// A persistent send: an envelope that is used many times.
+#[derive(Clone, Debug)]
+pub struct Sender {
+    comm: Comm,
+    destination: Traced,
+    tag: Traced,
+}
+
+/// A persistent receive.
+#[derive(Clone, Debug)]
+pub struct Receiver {
+    comm: Comm,
+    room: Type,
+    source: Traced,
+    tag: Traced,
+}
+
+impl Sender {
+    #[track_caller]
+    pub fn start(&self, x: impl Into<Traced>) -> Request {
+        self.comm.isend(x, self.destination, self.tag)
+    }
+}
+
+impl Receiver {
+    #[track_caller]
+    pub fn start(&self) -> Request {
+        self.comm.irecv(&self.room, self.source, self.tag)
+    }
+}
+
+impl Comm {
+    pub(crate) fn world(rank: usize, size: usize) -> Self {
+        Self { context: Context(0), group: Group::All, rank, size }.registered()
+    }
+
+    pub fn rank(&self) -> usize {
+        self.rank
+    }
+
+    pub fn size(&self) -> usize {
+        self.size
+    }
+
+    /// Never blocks. To `NOBODY` it sends nothing.
+    #[track_caller]
+    pub fn send(
+        &self,
+        x: impl Into<Traced>,
+        destination: impl Into<Traced>,
+        tag: impl Into<Traced>,
+    ) {
+        let x = x.into();
+        self.send_first(x, x.size(), destination, tag);
+    }
+
+    /// Sends only the first `count` elements, in row-major order.
+    #[track_caller]
+    pub fn send_first(
+        &self,
+        x: impl Into<Traced>,
+        count: impl Into<Traced>,
+        destination: impl Into<Traced>,
+        tag: impl Into<Traced>,
+    ) {
+        let (destination, tag) = (self.world_rank(destination.into(), false), tag.into());
+        if !is_nobody(destination) {
+            emit(Op::Send(self.channel(tag, false)), &[x.into(), destination, tag, count.into()]);
+        }
+    }
+
+    /// The same as [`send`](Self::send), with a request that is already complete.
+    #[track_caller]
+    pub fn isend(
+        &self,
+        x: impl Into<Traced>,
+        destination: impl Into<Traced>,
+        tag: impl Into<Traced>,
+    ) -> Request {
+        self.send(x, destination, tag);
+        Request::sent()
+    }
+
+    /// Receives a message into `room`, and pads it with zeros. The source and tag may be `ANY`.
+    #[track_caller]
+    pub fn recv(&self, room: &Type, source: impl Into<Traced>, tag: impl Into<Traced>) -> Received {
+        self.irecv(room, source, tag).wait()
+    }
+
+    /// From `NOBODY` it gives a request that completes at once, with zeros.
+    #[track_caller]
+    pub fn irecv(&self, room: &Type, source: impl Into<Traced>, tag: impl Into<Traced>) -> Request {
+        let (source, tag) = (self.world_rank(source.into(), true), tag.into());
+        let (channel, payload) = (self.channel(tag, true), room.clone());
+        let handle = match is_nobody(source) {
+            true => source,
+            false => emit(Op::Post { channel, payload }, &[source, tag]),
+        };
+        Request::new(handle, Pending::Message { comm: self.clone(), channel, room: room.clone() })
+    }
+
+    /// Sends `x`, and receives an array of its type.
+    #[track_caller]
+    pub fn sendrecv(
+        &self,
+        x: impl Into<Traced>,
+        destination: impl Into<Traced>,
+        source: impl Into<Traced>,
+        tag: impl Into<Traced>,
+    ) -> Received {
+        let (x, tag) = (x.into(), tag.into());
+        self.send(x, destination, tag);
+        self.recv(&x.ty(), source, tag)
+    }
+
+    pub fn send_init(&self, destination: impl Into<Traced>, tag: impl Into<Traced>) -> Sender {
+        Sender { comm: self.clone(), destination: destination.into(), tag: tag.into() }
+    }
+
+    pub fn recv_init(
+        &self,
+        room: &Type,
+        source: impl Into<Traced>,
+        tag: impl Into<Traced>,
+    ) -> Receiver {
+        Receiver { comm: self.clone(), room: room.clone(), source: source.into(), tag: tag.into() }
+    }
+
+    /// Waits for a matching message, and leaves it to be received.
+    #[track_caller]
+    pub fn probe(&self, source: impl Into<Traced>, tag: impl Into<Traced>) -> Probed {
+        self.look(source.into(), tag.into(), true)
+    }
+
+    /// Finds nothing only if no rank can move until it has answered.
+    #[track_caller]
+    pub fn iprobe(&self, source: impl Into<Traced>, tag: impl Into<Traced>) -> Probed {
+        self.look(source.into(), tag.into(), false)
+    }
+
+    #[track_caller]
+    fn look(&self, source: Traced, tag: Traced, blocking: bool) -> Probed {
+        let op = Op::Probe { channel: self.channel(tag, true), blocking };
+        let outs = emit_all(op, &[self.world_rank(source, true), tag], None);
+        Probed { found: outs[0], source: self.own_rank(outs[1]), tag: outs[2], count: outs[3] }
+    }
+
+    /// A communicator of the same ranks whose messages never meet this one's.
+    #[track_caller]
+    pub fn dup(&self) -> Comm {
+        self.collective("dup".into()).registered()
+    }
+
+    /// Gives the ranks of each colour a communicator, in the order of their keys and then of their
+    /// ranks. Ranks learn each other's colours while tracing, so the model may be called again.
+    #[track_caller]
+    pub fn split(&self, color: Option<i64>, key: i64) -> Option<Comm> {
+        let call = self.collective("split".into()).context;
+        trace::announce(call, self.rank, (color, key));
+        let color = color?;
+        let wishes = trace::notices::<(Option<i64>, i64)>(call, 0..self.size);
+        let mut ranks: Vec<_> = (0..self.size).filter(|&r| wishes[r].0 == Some(color)).collect();
+        ranks.sort_by_key(|&rank| wishes[rank].1);
+        let comm = Comm {
+            context: derive(call, color as u64),
+            group: Group::Only(ranks.iter().map(|&rank| self.member(rank)).collect()),
+            rank: ranks.iter().position(|&rank| rank == self.rank).expect("has its own colour"),
+            size: ranks.len(),
+        };
+        Some(comm.registered())
+    }
+
+    /// Enters this rank as a member, so that a collective that it leaves out is noticed.
+    fn registered(self) -> Self {
+        trace::with(|recorder| recorder.calls.insert(self.context, Calls::new()));
+        self
+    }
+
+    /// Notes a call that all ranks must make alike, and gives it a space of messages of its own.
+    #[track_caller]
+    pub(crate) fn collective(&self, call: String) -> Comm {
+        let context = self.next_context();
+        trace::with(|recorder| {
+            let site = recorder.site();
+            recorder.calls.entry(self.context).or_default().push((call, site));
+        });
+        Comm { context, ..self.clone() }
+    }
+
+    fn next_context(&self) -> Context {
+        let made = trace::with(|recorder| recorder.calls.get(&self.context).map_or(0, Vec::len));
+        derive(self.context, made as u64)
+    }
+
+    /// Marks the result of this collective call as the same on all its ranks.
+    pub(crate) fn replicated(&self, x: Traced, part: u64) -> Traced {
+        let copy = emit_as(Op::Reshape, &[x], &x.ty());
+        trace::with(|recorder| {
+            let value = recorder.value(copy);
+            recorder.replicated.insert(value, derive(self.context, part));
+        });
+        copy
+    }
+
+    #[track_caller]
+    fn channel(&self, tag: Traced, may_be_any: bool) -> Channel {
+        let tag = tag.known().filter(|&tag| !may_be_any || tag != ANY as f64).map(|tag| {
+            let most = u32::MAX;
+            ensure!((0.0..=most.into()).contains(&tag), Bounds, "tag {tag} is not in 0 to {most}");
+            tag as u32
+        });
+        Channel { context: self.context, tag }
+    }
+
+    fn member(&self, rank: usize) -> Rank {
+        match &self.group {
+            Group::All => Rank(rank as u32),
+            Group::Only(members) => members[rank],
+        }
+    }
+
+    /// The job's number for a rank of this communicator.
+    #[track_caller]
+    fn world_rank(&self, peer: Traced, may_be_any: bool) -> Traced {
+        let (ty, size) = (peer.ty(), self.size);
+        ensure!(ty == Type::scalar(DType::Int), DType, "a rank must be one integer, not {ty}");
+        match (peer.known().map(|peer| peer as i64), &self.group) {
+            (Some(NOBODY), _) | (None, Group::All) => peer,
+            (Some(ANY), _) if may_be_any => peer,
+            (Some(rank), _) => {
+                let exists = (0..size as i64).contains(&rank);
+                ensure!(exists, Bounds, "there is no rank {rank} in a communicator of {size}");
+                i64::from(self.member(rank as usize).0).into()
+            }
+            (None, Group::Only(members)) => {
+                let message = format!("there is no such rank in a communicator of {size}");
+                check(peer.ge(NOBODY) & peer.lt(size), &message);
+                translate(members.iter().map(|member| member.0.into()), peer)
+            }
+        }
+    }
+
+    /// This communicator's number for a rank of the job.
+    fn own_rank(&self, peer: Traced) -> Traced {
+        let Group::Only(members) = &self.group else { return peer };
+        let mut ranks =
+            vec![0.0; members.iter().map(|rank| rank.0 as usize + 1).max().unwrap_or(0)];
+        members
+            .iter()
+            .zip(0..)
+            .for_each(|(member, rank)| ranks[member.0 as usize] = f64::from(rank));
+        translate(ranks.into_iter(), peer)
+    }
+}
+
+/// Looks a rank up in a table, and passes `NOBODY` and `ANY` through.
+fn translate(table: impl Iterator<Item = f64>, peer: Traced) -> Traced {
+    let table: Arc<[f64]> = [NOBODY as f64, ANY as f64].into_iter().chain(table).collect();
+    constant(DType::Int, &[table.len()], &table).gather(peer - NOBODY, 0)
+}
+
+fn is_nobody(peer: Traced) -> bool {
+    peer.known() == Some(NOBODY as f64)
+}
+
+fn derive(parent: Context, child: u64) -> Context {
+    let hash = blake3::hash([parent.0.to_le_bytes(), child.to_le_bytes()].as_flattened());
+    Context(u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash is longer")))
+}

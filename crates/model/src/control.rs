@@ -1,0 +1,103 @@
+//! Loops, branches and custom derivatives. Each body is traced once.
+
+use crate::state::{flatten, flatten_like, refill};
+use crate::trace::{block, emit, emit_all, keeping_site};
+use crate::{State, Traced};
+use ebbtide_ir::{DType, Op, Type};
+
+fn types(arrays: &[Traced]) -> Vec<Type> {
+    arrays.iter().map(|x| x.ty()).collect()
+}
+
+/// Takes `steps` time steps. `step` maps the state and the step's number, from 0, to the next
+/// state. Every rank must run the same time loops, and they are where checkpoints are taken.
+#[track_caller]
+pub fn time_loop<S: State>(steps: u64, initial: S, step: impl FnOnce(S, Traced) -> S) -> S {
+    time_loop_until(steps, initial, |state, n| (step(state, n), false.into()))
+}
+
+/// A time loop of at most `steps` steps. It ends after the first step that also returns true,
+/// which all ranks must agree on.
+#[track_caller]
+pub fn time_loop_until<S: State>(
+    steps: u64,
+    initial: S,
+    step: impl FnOnce(S, Traced) -> (S, Traced),
+) -> S {
+    let arrays = flatten(&initial);
+    let body = block(&types(&arrays), |params| {
+        let n = emit(Op::Step, &[]);
+        let (next, stop) = keeping_site(|| step(refill(&initial, params), n));
+        [vec![!stop], flatten_like(&initial, &next)].concat()
+    });
+    refill(&initial, &emit_all(Op::TimeLoop { steps, body }, &arrays, None))
+}
+
+/// Repeats `body` within a step while `go_on` holds. Both also get the number of turns taken so
+/// far. Going on after `most` turns fails the job.
+#[track_caller]
+pub fn while_loop<S: State>(
+    most: u64,
+    initial: S,
+    mut go_on: impl FnMut(&S, Traced) -> Traced,
+    body: impl FnOnce(S, Traced) -> S,
+) -> S {
+    let arrays = flatten(&initial);
+    let begin = keeping_site(|| go_on(&initial, 0.into()));
+    let params = [vec![Type::scalar(DType::Int)], types(&arrays)].concat();
+    let body = block(&params, |params| {
+        let next = keeping_site(|| body(refill(&initial, &params[1..]), params[0]));
+        let next = flatten_like(&initial, &next);
+        [vec![go_on(&refill(&initial, &next), params[0] + 1)], next].concat()
+    });
+    refill(&initial, &emit_all(Op::Repeat { most, body }, &[vec![begin], arrays].concat(), None))
+}
+
+/// Repeats `body` within a step, as a faster component sub-cycles. It gets the turn's number.
+#[track_caller]
+pub fn for_loop<S: State>(turns: u64, initial: S, body: impl FnOnce(S, Traced) -> S) -> S {
+    while_loop(turns, initial, |_, taken| taken.lt(turns), body)
+}
+
+/// Runs one branch or the other, by a single boolean.
+#[track_caller]
+pub fn when<S: State>(
+    condition: impl Into<Traced>,
+    then: impl FnOnce() -> S,
+    otherwise: impl FnOnce() -> S,
+) -> S {
+    let condition = condition.into();
+    let mut form = None;
+    let then = block(&[], |_| flatten(form.insert(then())));
+    let form = form.expect("the branch was traced");
+    let otherwise = block(&[], |_| flatten_like(&form, &keeping_site(otherwise)));
+    refill(&form, &emit_all(Op::When { then, otherwise }, &[condition], None))
+}
+
+/// Runs `body` for its effects, if the condition holds.
+#[track_caller]
+pub fn only_when(condition: impl Into<Traced>, body: impl FnOnce()) {
+    when(condition, body, || ());
+}
+
+/// Computes `forward(x)` with a derivative of the model's own. `reverse` maps `x`, the result and
+/// the result's cotangent to the cotangent of `x`. Nothing else that `forward` uses gets one.
+#[track_caller]
+pub fn custom<X: State, Y: State>(
+    x: X,
+    forward: impl FnOnce(X) -> Y,
+    reverse: impl FnOnce(X, Y, Y) -> X,
+) -> Y {
+    let args = flatten(&x);
+    let (x_types, mut y) = (types(&args), None);
+    let forward = block(&x_types, |params| flatten(y.insert(forward(refill(&x, params)))));
+    let y = y.expect("the function was traced");
+    let y_types = types(&flatten(&y));
+    let reverse = block(&[&x_types[..], &y_types, &y_types].concat(), |params| {
+        let (given, rest) = params.split_at(x_types.len());
+        let (results, cotangents) = rest.split_at(y_types.len());
+        let back = || reverse(refill(&x, given), refill(&y, results), refill(&y, cotangents));
+        flatten_like(&x, &keeping_site(back))
+    });
+    refill(&y, &emit_all(Op::Custom { forward, reverse }, &args, None))
+}

@@ -1,0 +1,167 @@
+//! Sampling a field at scattered places.
+
+use super::{Grid, Point};
+use crate::array::whole;
+use crate::error::{ensure, fail};
+use crate::{Traced, constant, record_part};
+use ebbtide_ir::{ANY, DType, Pick, Type};
+
+/// Places on a grid, each sampled by the rank that has its cell.
+#[derive(Clone, Debug)]
+pub struct Gauges {
+    grid: Grid,
+    /// For each gauge, the cell at or before it.
+    cells: Vec<[usize; 2]>,
+    /// For each gauge, how far it is towards the next row and column. `None` if all are on cells.
+    fractions: Option<Vec<[f64; 2]>>,
+    /// For each rank, its gauges.
+    owned: Vec<Vec<usize>>,
+}
+
+impl Grid {
+    /// Gauges on the cells with these rows and columns.
+    #[track_caller]
+    pub fn gauges(&self, cells: &[[usize; 2]]) -> Gauges {
+        let (mut owned, [ny, nx]) = (vec![Vec::new(); self.comm.size()], self.shape);
+        for (gauge, &[y, x]) in cells.iter().enumerate() {
+            match self.owner(y, x) {
+                Some(rank) => owned[rank].push(gauge),
+                None if y < ny && x < nx => fail!(Bounds, "gauge {gauge} at ({y}, {x}) is on land"),
+                None => self.refuse_gauge(gauge, [y as f64, x as f64]),
+            }
+        }
+        Gauges { grid: self.clone(), cells: cells.to_vec(), fractions: None, owned }
+    }
+
+    /// Gauges that interpolate a field of the given points bilinearly. Positions are `[y, x]` in
+    /// cells, with the first cell's centre at 0. Between the outermost points and the edge of the
+    /// grid, the field is taken to be level.
+    #[track_caller]
+    pub fn bilinear_gauges(&self, positions: &[[f64; 2]], point: Point) -> Gauges {
+        ensure!(self.width > 0, Bounds, "bilinear gauges need a grid with a halo");
+        let (mut cells, mut fractions) = (Vec::new(), Vec::new());
+        for (gauge, &position) in positions.iter().enumerate() {
+            let place = [0, 1].map(|axis| {
+                let (extent, given) = (self.shape[axis] as f64, position[axis]);
+                let place = given - 0.5 * point.offset()[axis] as f64;
+                match self.periodic[axis] {
+                    true => given.is_finite().then(|| place.rem_euclid(extent) % extent),
+                    false => (-0.5..=extent - 0.5)
+                        .contains(&given)
+                        .then(|| place.clamp(0.0, extent - 1.0)),
+                }
+            });
+            let [Some(y), Some(x)] = place else { self.refuse_gauge(gauge, position) };
+            cells.push([y as usize, x as usize]);
+            fractions.push([y.fract(), x.fract()]);
+        }
+        Gauges { fractions: Some(fractions), ..self.gauges(&cells) }
+    }
+
+    #[track_caller]
+    fn refuse_gauge(&self, gauge: usize, [y, x]: [f64; 2]) -> ! {
+        let [ny, nx] = self.shape;
+        fail!(Bounds, "gauge {gauge} at ({y}, {x}) is outside the grid of {ny} x {nx} cells")
+    }
+}
+
+impl Gauges {
+    pub fn count(&self) -> usize {
+        self.cells.len()
+    }
+
+    /// The numbers of a rank's gauges, in order.
+    pub fn owned_by(&self, rank: usize) -> &[usize] {
+        self.owned.get(rank).map_or(&[], Vec::as_slice)
+    }
+
+    pub fn own(&self) -> &[usize] {
+        self.owned_by(self.grid.comm.rank())
+    }
+
+    /// A field's values at this rank's gauges, along a last axis that replaces y and x. Bilinear
+    /// gauges exchange a field that is not padded, so then every rank must call this.
+    #[track_caller]
+    pub fn sample(&self, field: Traced) -> Traced {
+        let padded = self.grid.is_padded(field);
+        let Some(fractions) = &self.fractions else { return self.pick(field, |_| [0, 0]) };
+        let field = if padded { field } else { self.grid.exchange(&[field])[0] };
+        // A neighbour with no weight is not read, since it may be a NaN on land.
+        let corner = |y: usize, x: usize| {
+            self.pick(field, |g| {
+                [y * fractions[g][0].ceil() as usize, x * fractions[g][1].ceil() as usize]
+            })
+        };
+        let blend = |axis: usize, before: Traced, after: Traced| {
+            let weights: Vec<_> = self.own().iter().map(|&gauge| fractions[gauge][axis]).collect();
+            before + Traced::from(&weights[..]) * (after - before)
+        };
+        blend(0, blend(1, corner(0, 0), corner(0, 1)), blend(1, corner(1, 0), corner(1, 1)))
+    }
+
+    fn pick(&self, field: Traced, offset: impl Fn(usize) -> [usize; 2]) -> Traced {
+        let (shape, tile) = (field.shape(), self.grid.tile());
+        let (layers, &[rows, columns]) = shape.split_last_chunk().expect("a field has two axes");
+        let margin = (rows - tile.y.len()) / 2;
+        let position = |&gauge: &usize| {
+            let ([y, x], [down, along]) = (self.cells[gauge], offset(gauge));
+            (y - tile.y.start + margin + down) * columns + x - tile.x.start + margin + along
+        };
+        let positions: Vec<_> = self.own().iter().map(position).collect();
+        let cells = field.reshape(&[layers, &[rows * columns]].concat());
+        cells.gather(positions[..].into(), layers.len())
+    }
+
+    /// A field's values at all the gauges, on rank 0. Other ranks get `None`.
+    #[track_caller]
+    pub fn collect(&self, field: Traced) -> Option<Traced> {
+        self.collect_samples(self.sample(field))
+    }
+
+    /// Brings each rank's samples to rank 0, which takes them from any source.
+    #[track_caller]
+    pub fn collect_samples(&self, samples: Traced) -> Option<Traced> {
+        let layers = self.layers(samples);
+        let room = |gauges: usize| Type::new(samples.dtype(), &[&[gauges], &layers[..]].concat());
+        let call = self.grid.comm.collective(format!("collect of {}", room(self.count())));
+        let rows = samples.moveaxis(-1, 0);
+        if call.rank() > 0 {
+            if !self.own().is_empty() {
+                call.send(rows, 0, 0);
+            }
+            return None;
+        }
+        // Messages are padded to one size, and the padding lands in a spare row.
+        let (spare, others) = (self.count(), &self.owned[1..]);
+        let most = others.iter().map(Vec::len).max().unwrap_or(0);
+        let padded = |own: &Vec<usize>| {
+            Vec::from_iter((0..most).map(|i| *own.get(i).unwrap_or(&spare) as f64))
+        };
+        let places: Vec<_> = self.owned.iter().flat_map(padded).collect();
+        let places = constant(DType::Int, &[call.size(), most], &places);
+        let all = constant(samples.dtype(), &room(spare + 1).shape, &[0.0]);
+        let mut all = all.scatter(self.own().into(), 0, rows, false);
+        for _ in others.iter().filter(|own| !own.is_empty()) {
+            let message = call.recv(&room(most), ANY, 0);
+            all = all.scatter(places.gather(message.source, 0), 0, message.data, false);
+        }
+        Some(all.narrow(0, 0..spare).moveaxis(0, -1))
+    }
+
+    /// Writes this rank's samples to an output that has all the gauges.
+    #[track_caller]
+    pub fn record(&self, name: &str, samples: Traced) {
+        let layers = self.layers(samples);
+        let place = [whole(&layers), vec![Pick::List(self.own().into())]].concat();
+        record_part(name, &[&layers[..], &[self.count()]].concat(), &place, samples);
+    }
+
+    #[track_caller]
+    fn layers(&self, samples: Traced) -> Vec<usize> {
+        let (ty, own) = (samples.ty(), self.own().len());
+        match ty.shape.split_last() {
+            Some((&last, layers)) if last == own => layers.to_vec(),
+            _ => fail!(Shape, "expected a last axis with this rank's {own} gauges, not {ty}"),
+        }
+    }
+}

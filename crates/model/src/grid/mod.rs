@@ -1,0 +1,309 @@
+//! A rectangular grid, divided into one tile for each rank.
+//!
+//! Fields are arrays whose last two axes are y and x. A field is either a *tile*, with this rank's
+//! cells, or *padded*, with a halo round them. Past an edge that is not periodic, halos hold zero.
+
+mod gauges;
+mod halo;
+mod tiling;
+
+pub use gauges::Gauges;
+pub use tiling::Tile;
+
+use crate::array::whole;
+use crate::error::ensure;
+use crate::{Comm, Input, Located, Traced, arange, record_part, trace};
+use ebbtide_ir::{MAX_ELEMENTS, Pick, ShapeText};
+use halo::Halo;
+use std::sync::Arc;
+
+#[derive(Clone, Copy, Debug)]
+pub struct GridOptions<'a> {
+    /// How many cells a padded field has past each edge of its tile.
+    pub halo: usize,
+    /// Whether y and x wrap round.
+    pub periodic: [bool; 2],
+    /// Marks the cells that matter, in row-major order. Land further than `halo` from them may
+    /// then belong to no rank: halos hold zero there, sums leave it out and records hold NaN.
+    pub wet: Option<&'a [bool]>,
+}
+
+impl Default for GridOptions<'_> {
+    fn default() -> Self {
+        Self { halo: 1, periodic: [false; 2], wet: None }
+    }
+}
+
+/// Where in its cell a field's value sits. Every field has one value for each cell.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Point {
+    #[default]
+    Centre,
+    /// The face towards greater x, where a C grid has `u`.
+    East,
+    /// The face towards greater y, where a C grid has `v`.
+    North,
+    /// The corner between those faces.
+    Corner,
+}
+
+impl Point {
+    /// In half cells along y and x.
+    fn offset(self) -> [isize; 2] {
+        let (north, east) = (Self::North, Self::East);
+        [north, east].map(|face| isize::from(self == face || self == Self::Corner))
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct Grid {
+    comm: Comm,
+    shape: [usize; 2],
+    periodic: [bool; 2],
+    width: usize,
+    tiles: Arc<Vec<Tile>>,
+    halo: Arc<Halo>,
+}
+
+impl Grid {
+    /// `shape` is the number of cells along y and x.
+    #[track_caller]
+    pub fn new(comm: &Comm, shape: [usize; 2], options: GridOptions) -> Self {
+        let (GridOptions { halo: width, periodic, wet }, [ny, nx]) = (options, shape);
+        let (ranks, cells) = (comm.size(), ny.saturating_mul(nx));
+        ensure!(cells <= MAX_ELEMENTS, Limit, "a grid may have at most {MAX_ELEMENTS} cells");
+        ensure!(
+            ranks <= cells,
+            Limit,
+            "a grid of {ny} x {nx} cells can hold at most {cells} ranks, not {ranks}"
+        );
+        let widest = ny.max(nx).max(8);
+        ensure!(width <= widest, Limit, "a halo of {width} is wider than the grid of {ny} x {nx}");
+        let marks = wet.map_or(cells, <[bool]>::len);
+        ensure!(marks == cells, Shape, "{marks} cells are marked wet or dry, of {ny} x {nx}");
+
+        let mut call = format!("Grid of {ny} x {nx}, halo {width}, periodic {periodic:?}");
+        if let Some(wet) = wet {
+            let mask = blake3::hash(&Vec::from_iter(wet.iter().map(|&wet| u8::from(wet))));
+            call += &format!(", mask {:.16}", mask.to_hex());
+        }
+        let tiles = trace::memo(blake3::hash(format!("{call} on {ranks}").as_bytes()), || {
+            let wet = wet.map(|wet| tiling::WetCells::new(shape, periodic, width, wet));
+            wet.map_or_else(
+                || tiling::cover(shape, ranks),
+                |wet| tiling::cover_wet(shape, ranks, &wet),
+            )
+        });
+        comm.collective(call);
+        let halo = Arc::new(Halo::plan(&tiles, comm.rank(), shape, periodic, width));
+        Self { comm: comm.clone(), shape, periodic, width, tiles, halo }
+    }
+
+    pub fn comm(&self) -> &Comm {
+        &self.comm
+    }
+
+    pub fn shape(&self) -> [usize; 2] {
+        self.shape
+    }
+
+    pub fn halo(&self) -> usize {
+        self.width
+    }
+
+    /// Every rank's tile.
+    pub fn tiles(&self) -> &[Tile] {
+        &self.tiles
+    }
+
+    pub fn tile(&self) -> Tile {
+        self.tiles[self.comm.rank()].clone()
+    }
+
+    pub fn tile_shape(&self) -> [usize; 2] {
+        self.tile().shape()
+    }
+
+    pub fn padded_shape(&self) -> [usize; 2] {
+        self.tile_shape().map(|extent| extent + 2 * self.width)
+    }
+
+    /// The rank that has a cell, unless it is outside the grid or was dropped as land.
+    pub fn owner(&self, y: usize, x: usize) -> Option<usize> {
+        self.tiles.iter().position(|tile| tile.contains(y, x))
+    }
+
+    /// This rank's tile of a global field.
+    #[track_caller]
+    pub fn read(&self, input: &Input) -> Traced {
+        self.read_region(input, None, None)
+    }
+
+    /// This rank's tile of a global field with its halo, which is `fill` outside the domain.
+    #[track_caller]
+    pub fn read_padded(&self, input: &Input, fill: impl Into<Traced>) -> Traced {
+        self.read_region(input, None, Some(fill.into()))
+    }
+
+    /// This rank's tile of `input[record]`.
+    #[track_caller]
+    pub fn read_record(&self, input: &Input, record: impl Into<Traced>) -> Traced {
+        self.read_region(input, Some(record.into()), None)
+    }
+
+    /// The general read: of one record if it is given, and padded if a fill is.
+    #[track_caller]
+    pub fn read_region(
+        &self,
+        input: &Input,
+        record: Option<Traced>,
+        fill: Option<Traced>,
+    ) -> Traced {
+        let shape = input.shape().get(usize::from(record.is_some())..).unwrap_or_default();
+        let (name, given, wanted) =
+            (input.name(), ShapeText(input.shape()), ShapeText(&self.shape));
+        let fits = shape.ends_with(&self.shape);
+        ensure!(fits, Shape, "input `{name}` has shape {given}, which does not end in {wanted}");
+        let (mut picks, mut outside) = (whole(&shape[..shape.len() - 2]), Vec::new());
+        let (tile, width) = (self.tile(), fill.map_or(0, |_| self.width));
+        for (axis, own) in [tile.y, tile.x].into_iter().enumerate() {
+            let extent = self.shape[axis];
+            let past = (width.saturating_sub(own.start), (own.end + width).saturating_sub(extent));
+            if self.periodic[axis] && past != (0, 0) {
+                let wrap = |cell: usize| (cell + extent * width - width) % extent;
+                picks.push(Pick::List((own.start..own.end + 2 * width).map(wrap).collect()));
+                outside.push((0, 0));
+            } else {
+                picks.push((own.start + past.0 - width..own.end + width - past.1).into());
+                outside.push(past);
+            }
+        }
+        let cells = input.read_picks(record, &picks);
+        match fill {
+            Some(fill) => cells.pad(&outside, fill),
+            None => cells,
+        }
+    }
+
+    /// Pads each field's tile with its neighbours' cells, corners included. A field that is padded
+    /// already gets a new halo.
+    #[track_caller]
+    pub fn exchange(&self, fields: &[Traced]) -> Vec<Traced> {
+        let (mut padded, mut calls) = (Vec::new(), Vec::new());
+        for &field in fields {
+            let tile = self.interior(field);
+            let (ty, width) = (tile.ty(), self.width);
+            let layers = ShapeText(&ty.shape[..ty.shape.len() - 2]);
+            calls.push(self.comm.collective(format!("exchange of {} layers {layers}", ty.dtype)));
+            padded.push(tile.pad(&[(width, width); 2], 0));
+        }
+        self.halo.exchange(&calls, padded)
+    }
+
+    /// For each cell of the tile, a padded field's value `y` and `x` cells on.
+    #[track_caller]
+    pub fn at(&self, padded: Traced, y: isize, x: isize) -> Traced {
+        let width = self.width;
+        let (given, wanted) = (padded.shape(), self.padded_shape());
+        ensure!(
+            given.ends_with(&wanted),
+            Shape,
+            "expected a padded field, whose shape ends in {}, not {}; exchange it first",
+            ShapeText(&wanted),
+            ShapeText(&given)
+        );
+        let reach = y.unsigned_abs().max(x.unsigned_abs());
+        ensure!(reach <= width, Bounds, "a halo of {width} does not reach {reach} cells");
+        padded.window(&[y, x].map(|cells| cells + width as isize), &self.tile_shape())
+    }
+
+    /// This rank's own cells of a field, padded or not.
+    #[track_caller]
+    pub fn interior(&self, field: Traced) -> Traced {
+        if self.is_padded(field) { self.at(field, 0, 0) } else { field }
+    }
+
+    #[track_caller]
+    fn is_padded(&self, field: Traced) -> bool {
+        let (shape, tile, padded) = (field.shape(), self.tile_shape(), self.padded_shape());
+        ensure!(
+            shape.ends_with(&tile) || shape.ends_with(&padded),
+            Shape,
+            "a field's shape must end in {}, or {} with its halo, but it is {}",
+            ShapeText(&tile),
+            ShapeText(&padded),
+            ShapeText(&shape)
+        );
+        shape.ends_with(&padded)
+    }
+
+    /// A padded field's tile, averaged from one kind of point to another.
+    #[track_caller]
+    pub fn average(&self, padded: Traced, from: Point, to: Point) -> Traced {
+        let [y, x] = [0, 1].map(|axis| to.offset()[axis] - from.offset()[axis]);
+        let here = self.at(padded, 0, 0);
+        match (y, x) {
+            (0, 0) => here,
+            (0, _) | (_, 0) => 0.5 * (here + self.at(padded, y, x)),
+            _ => {
+                0.25 * (here
+                    + self.at(padded, 0, x)
+                    + self.at(padded, y, 0)
+                    + self.at(padded, y, x))
+            }
+        }
+    }
+
+    /// The difference of a padded field across each `to` point, which is half a cell from a `from`
+    /// point along one axis.
+    #[track_caller]
+    pub fn difference(&self, padded: Traced, from: Point, to: Point) -> Traced {
+        let [y, x] = [0, 1].map(|axis| to.offset()[axis] - from.offset()[axis]);
+        ensure!((y == 0) != (x == 0), Bounds, "{from:?} and {to:?} must differ along one axis");
+        self.at(padded, y.max(0), x.max(0)) - self.at(padded, y.min(0), x.min(0))
+    }
+
+    /// The global row and column numbers of the tile's cells, as a column and a row.
+    #[track_caller]
+    pub fn indices(&self) -> [Traced; 2] {
+        let Tile { y, x } = self.tile();
+        [(arange(y.len()) + y.start).expand_dims(1), arange(x.len()) + x.start]
+    }
+
+    /// The exact sum of a field over the whole grid, each cell counted once.
+    #[track_caller]
+    pub fn sum(&self, field: Traced) -> Traced {
+        self.comm.sum(self.interior(field))
+    }
+
+    /// A field's least value and its row-major position in the global field. Ties go to the first.
+    #[track_caller]
+    pub fn min(&self, field: Traced) -> Located {
+        let tile = self.interior(field);
+        self.comm.min_of_all(tile, self.positions(tile))
+    }
+
+    /// As [`min`](Self::min), for the greatest.
+    #[track_caller]
+    pub fn max(&self, field: Traced) -> Located {
+        let tile = self.interior(field);
+        self.comm.max_of_all(tile, self.positions(tile))
+    }
+
+    fn positions(&self, tile: Traced) -> Traced {
+        let (shape, [y, x], [ny, nx]) = (tile.shape(), self.indices(), self.shape);
+        let layers = &shape[..shape.len() - 2];
+        let layer = arange(layers.iter().product()).reshape(&[layers, &[1, 1]].concat());
+        (layer * ny + y) * nx + x
+    }
+
+    /// Writes this rank's cells of a global output.
+    #[track_caller]
+    pub fn record(&self, name: &str, field: Traced) {
+        let (tile, Tile { y, x }) = (self.interior(field), self.tile());
+        let shape = tile.shape();
+        let layers = &shape[..shape.len() - 2];
+        let place = [whole(layers), vec![y.into(), x.into()]].concat();
+        record_part(name, &[layers, &self.shape].concat(), &place, tile);
+    }
+}

@@ -1,0 +1,208 @@
+//! A job's inputs: named global arrays, which a model reads as it runs or while it is traced.
+
+use crate::array::Access;
+use crate::error::{Cause, Error, ensure, fail, raise};
+use crate::trace;
+use crate::{Index, Traced};
+use ebbtide_ir::{DType, Pick, Program, ShapeText, Type};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+/// In [`Program::shaped_by`], the hash of an input that the model looked for and did not find.
+pub const ABSENT: [u8; 32] = [0; 32];
+
+/// Where a model's inputs come from while it is traced.
+pub trait Dataset: Send + Sync {
+    fn names(&self) -> Vec<String>;
+    fn ty(&self, name: &str) -> Option<Type>;
+    /// Asked at most once in a trace, and only of inputs that shape the program.
+    fn values(&self, name: &str) -> Result<Arc<[f64]>, Cause>;
+}
+
+/// A dataset in memory.
+#[derive(Clone, Debug, Default)]
+pub struct Arrays(pub BTreeMap<String, (Type, Arc<[f64]>)>);
+
+impl Arrays {
+    /// Adds an array of floats, in row-major order.
+    pub fn with(mut self, name: &str, shape: &[usize], values: impl Into<Arc<[f64]>>) -> Self {
+        self.0.insert(name.into(), (Type::new(DType::Float, shape), values.into()));
+        self
+    }
+}
+
+impl Dataset for Arrays {
+    fn names(&self) -> Vec<String> {
+        self.0.keys().cloned().collect()
+    }
+
+    fn ty(&self, name: &str) -> Option<Type> {
+        self.0.get(name).map(|(ty, _)| ty.clone())
+    }
+
+    fn values(&self, name: &str) -> Result<Arc<[f64]>, Cause> {
+        Ok(self.0.get(name).ok_or_else(|| format!("there is no input `{name}`"))?.1.clone())
+    }
+}
+
+/// How a model has used its inputs so far.
+#[derive(Default)]
+pub(crate) struct Usage {
+    /// `None` for an input that is not there.
+    types: BTreeMap<Arc<str>, Option<Type>>,
+    shaping: BTreeMap<Arc<str>, Arc<[f64]>>,
+    default_wrt: Vec<Arc<str>>,
+}
+
+impl Usage {
+    /// A program with all but its ranks.
+    pub fn describe(&self) -> Program {
+        let mut program = Program { default_wrt: self.default_wrt.clone(), ..Program::default() };
+        for (name, ty) in &self.types {
+            let Some(ty) = ty else {
+                program.shaped_by.insert(name.clone(), ABSENT);
+                continue;
+            };
+            program.inputs.insert(name.clone(), ty.clone());
+            if let Some(values) = self.shaping.get(name) {
+                program.shaped_by.insert(name.clone(), shaping_hash(&ty.shape, values));
+            }
+        }
+        program
+    }
+}
+
+/// What [`Program::shaped_by`] holds for an input.
+pub fn shaping_hash(shape: &[usize], values: &[f64]) -> [u8; 32] {
+    let mut bytes = ShapeText(shape).to_string().into_bytes();
+    let canonical = |x: &f64| if x.is_nan() { f64::NAN } else { *x };
+    bytes.extend(values.iter().map(canonical).flat_map(f64::to_le_bytes));
+    blake3::hash(&bytes).into()
+}
+
+/// Refuses to run a program on inputs other than those that shaped it, or to differentiate it for
+/// one of those, since part of the derivative would be missing.
+pub fn check_shaping(
+    program: &Program,
+    dataset: &dyn Dataset,
+    wrt: &[impl AsRef<str>],
+) -> Result<(), Error> {
+    for (name, traced_with) in &program.shaped_by {
+        let now = match dataset.ty(name) {
+            Some(ty) => shaping_hash(&ty.shape, &dataset.values(name).map_err(Error::Foreign)?),
+            None => ABSENT,
+        };
+        if now != *traced_with {
+            return Err(Error::Job(format!(
+                "input `{name}` shaped this program and has changed since; trace the model again"
+            )));
+        }
+        if now != ABSENT && wrt.iter().any(|wanted| wanted.as_ref() == &**name) {
+            return Err(Error::Job(format!(
+                "the model takes the plain values of input `{name}`, so its gradient would be \
+                 incomplete; read it as a traced array instead"
+            )));
+        }
+    }
+    Ok(())
+}
+
+/// One of the job's global arrays.
+#[derive(Clone, Debug)]
+pub struct Input {
+    name: Arc<str>,
+    ty: Type,
+}
+
+#[track_caller]
+fn find(name: &str) -> Option<Type> {
+    let job = trace::with(|recorder| recorder.job.clone());
+    job.usage().types.entry(name.into()).or_insert_with(|| job.dataset.ty(name)).clone()
+}
+
+#[track_caller]
+pub fn input(name: &str) -> Input {
+    let Some(ty) = find(name) else {
+        let names = trace::with(|recorder| recorder.job.clone()).dataset.names().join(", ");
+        fail!(Bounds, "the model needs an input `{name}`, but the inputs are: {names}")
+    };
+    Input { name: name.into(), ty }
+}
+
+#[track_caller]
+pub fn has_input(name: &str) -> bool {
+    find(name).is_some()
+}
+
+/// Names the inputs to differentiate for when a job names none.
+#[track_caller]
+pub fn default_wrt(names: &[impl AsRef<str>]) {
+    let names = names.iter().map(|name| name.as_ref().into()).collect();
+    trace::with(|recorder| recorder.job.usage().default_wrt = names);
+}
+
+impl Input {
+    pub fn name(&self) -> &str {
+        &self.name
+    }
+
+    pub fn shape(&self) -> &[usize] {
+        &self.ty.shape
+    }
+
+    pub fn dtype(&self) -> DType {
+        self.ty.dtype
+    }
+
+    /// The plain values, for masks, meshes and whatever else shapes the program. The program then
+    /// holds only for these values, and has no gradient for them.
+    #[track_caller]
+    pub fn values(&self) -> Arc<[f64]> {
+        let job = trace::with(|recorder| recorder.job.clone());
+        let fetch = || job.dataset.values(&self.name).unwrap_or_else(|cause| raise(cause));
+        let values = job.usage().shaping.entry(self.name.clone()).or_insert_with(fetch).clone();
+        let (name, ty, count) = (&self.name, &self.ty, values.len());
+        ensure!(count == ty.elements(), Shape, "input `{name}` is {ty}, but has {count} values");
+        values
+    }
+
+    #[track_caller]
+    pub fn read(&self) -> Traced {
+        self.read_part(&[])
+    }
+
+    /// Reads only what the index needs. A traced first index streams one record at a time.
+    #[track_caller]
+    pub fn read_part(&self, index: &[Index]) -> Traced {
+        match index {
+            [Index::Array(record), rest @ ..] if record.shape().is_empty() => {
+                self.read_record(*record, rest)
+            }
+            _ => self.read_indexed(None, index),
+        }
+    }
+
+    /// Reads part of `input[record]`, so that a long series need not fit in memory.
+    #[track_caller]
+    pub fn read_record(&self, record: impl Into<Traced>, index: &[Index]) -> Traced {
+        ensure!(!self.shape().is_empty(), Shape, "input `{}` has no records", self.name);
+        self.read_indexed(Some(record.into()), index)
+    }
+
+    /// Reads the outer product of one pick for each axis, of the whole input or of one record.
+    #[track_caller]
+    pub fn read_picks(&self, record: Option<Traced>, picks: &[Pick]) -> Traced {
+        trace::with(|recorder| {
+            let record = record.map(|record| recorder.value(record));
+            let value = recorder.build(|b| b.read(&self.name, &self.ty, picks, record));
+            recorder.handle(value)
+        })
+    }
+
+    #[track_caller]
+    fn read_indexed(&self, record: Option<Traced>, index: &[Index]) -> Traced {
+        let access = Access::new(&self.shape()[usize::from(record.is_some())..], index);
+        let picks: Vec<_> = access.region.iter().copied().map(Pick::Span).collect();
+        access.finish(self.read_picks(record, &picks))
+    }
+}

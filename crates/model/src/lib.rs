@@ -1,0 +1,26 @@
+//! The library that models are written in, in the style of NumPy and mpi4py.
+//!
+//! A model is a function that [`trace`] calls once for each rank. Its arrays are [`Traced`]
+//! handles: using one computes nothing, but adds an instruction to the rank's program. A mistake
+//! ends the trace with an [`Error`] that names the model's own line.
+
+mod array;
+mod comm;
+mod control;
+mod error;
+mod grid;
+mod input;
+mod output;
+mod state;
+mod trace;
+
+pub use array::*;
+pub use comm::*;
+pub use control::*;
+pub use ebbtide_ir::{ANY, Binary, DType, NOBODY, Pick, Reduction, Span, Type, Unary};
+pub use error::{Cause, Error, raise};
+pub use grid::*;
+pub use input::*;
+pub use output::*;
+pub use state::{Carried, State};
+pub use trace::{attempt, trace, trace_serially};

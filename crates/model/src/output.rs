@@ -1,0 +1,34 @@
+//! What a model gives back: its misfit, its records and its checks.
+
+use crate::Traced;
+use crate::array::whole;
+use crate::trace::emit_effect;
+use ebbtide_ir::{Op, Pick};
+
+/// Adds every element to the job's misfit. A value that several ranks compute alike from the same
+/// inputs or collectives, such as a global sum, counts once.
+#[track_caller]
+pub fn add_misfit(x: impl Into<Traced>) {
+    emit_effect(Op::AddMisfit, &[x.into()]);
+}
+
+/// Fails the job, naming the step, rank and line, unless every element is true.
+#[track_caller]
+pub fn check(condition: impl Into<Traced>, message: &str) {
+    emit_effect(Op::Check { message: message.into() }, &[condition.into()]);
+}
+
+/// Writes a whole output, or in a time loop its next row. Of several ranks, the lowest wins.
+#[track_caller]
+pub fn record(name: &str, x: impl Into<Traced>) {
+    let x = x.into();
+    let shape = x.shape();
+    record_part(name, &shape, &whole(&shape), x);
+}
+
+/// Writes this rank's part of an output with the given global shape.
+#[track_caller]
+pub fn record_part(name: &str, shape: &[usize], place: &[Pick], x: impl Into<Traced>) {
+    let op = Op::Record { output: name.into(), shape: shape.into(), selection: place.into() };
+    emit_effect(op, &[x.into()]);
+}

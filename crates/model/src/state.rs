@@ -1,0 +1,122 @@
+//! What loops carry and branches return: any nest of arrays and requests.
+
+use crate::error::ensure;
+use crate::{Request, Traced};
+
+/// Implement this for a struct of your own, to carry it.
+pub trait State: Clone {
+    /// Visits every array and request, always in the same order.
+    fn visit(&mut self, visitor: &mut dyn FnMut(&mut Carried));
+}
+
+/// One part of a state.
+#[derive(Clone, Debug)]
+pub enum Carried {
+    Array(Traced),
+    Request(Request),
+}
+
+impl Carried {
+    fn arrays(&mut self) -> Vec<&mut Traced> {
+        match self {
+            Self::Array(x) => vec![x],
+            Self::Request(request) => request.handles().collect(),
+        }
+    }
+
+    fn kind(&self) -> String {
+        match self {
+            Self::Array(_) => "an array".into(),
+            Self::Request(request) => request.kind(),
+        }
+    }
+}
+
+impl State for Carried {
+    fn visit(&mut self, visitor: &mut dyn FnMut(&mut Carried)) {
+        visitor(self);
+    }
+}
+
+macro_rules! leaf {
+    ($type:ty, $variant:ident) => {
+        impl State for $type {
+            fn visit(&mut self, visitor: &mut dyn FnMut(&mut Carried)) {
+                let mut carried = Carried::$variant(Clone::clone(self));
+                visitor(&mut carried);
+                if let Carried::$variant(visited) = carried {
+                    *self = visited;
+                }
+            }
+        }
+    };
+}
+leaf!(Traced, Array);
+leaf!(Request, Request);
+
+impl State for () {
+    fn visit(&mut self, _: &mut dyn FnMut(&mut Carried)) {}
+}
+
+impl<S: State> State for Vec<S> {
+    fn visit(&mut self, visitor: &mut dyn FnMut(&mut Carried)) {
+        self.iter_mut().for_each(|part| part.visit(visitor));
+    }
+}
+
+impl<S: State, const N: usize> State for [S; N] {
+    fn visit(&mut self, visitor: &mut dyn FnMut(&mut Carried)) {
+        self.iter_mut().for_each(|part| part.visit(visitor));
+    }
+}
+
+macro_rules! tuple {
+    ($($part:ident $position:tt),+) => {
+        impl<$($part: State),+> State for ($($part,)+) {
+            fn visit(&mut self, visitor: &mut dyn FnMut(&mut Carried)) {
+                $(self.$position.visit(visitor);)+
+            }
+        }
+    };
+}
+tuple!(A 0, B 1);
+tuple!(A 0, B 1, C 2);
+tuple!(A 0, B 1, C 2, D 3);
+tuple!(A 0, B 1, C 2, D 3, E 4);
+tuple!(A 0, B 1, C 2, D 3, E 4, F 5);
+
+pub(crate) fn flatten(state: &impl State) -> Vec<Traced> {
+    let mut arrays = Vec::new();
+    state.clone().visit(&mut |part| arrays.extend(part.arrays().into_iter().map(|x| *x)));
+    arrays
+}
+
+/// A state of the same form with other arrays.
+pub(crate) fn refill<S: State>(form: &S, arrays: &[Traced]) -> S {
+    let (mut state, mut arrays) = (form.clone(), arrays.iter());
+    state.visit(&mut |part| {
+        part.arrays().into_iter().zip(&mut arrays).for_each(|(old, new)| *old = *new);
+    });
+    state
+}
+
+/// The arrays of a state that takes the place of `form`. A number may stand for an array, and an
+/// integer for a float. The builder rejects any other change of type.
+pub(crate) fn flatten_like<S: State>(form: &S, state: &S) -> Vec<Traced> {
+    let kinds = |state: &S| {
+        let mut kinds = Vec::new();
+        state.clone().visit(&mut |part| kinds.push(part.kind()));
+        kinds
+    };
+    let (wanted, given) = (kinds(form), kinds(state));
+    let (m, n) = (wanted.len(), given.len());
+    ensure!(m == n, Shape, "expected {m} arrays or requests from this loop or branch, found {n}");
+    for (i, (a, b)) in wanted.iter().zip(&given).enumerate() {
+        ensure!(a == b, Shape, "item {i} of this loop or branch is {a}, and then {b}");
+    }
+    let conform = |(old, new): (Traced, Traced)| {
+        let new = new.cast(old.dtype().join(new.dtype()));
+        if new.known().is_some() { new.broadcast_to(&old.shape()) } else { new }
+    };
+    flatten(form).into_iter().zip(flatten(state)).map(conform).collect()
+}

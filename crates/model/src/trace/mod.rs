@@ -1,0 +1,145 @@
+//! Tracing a model once for each rank, into a program.
+
+mod agreement;
+mod recorder;
+mod replicated;
+
+pub(crate) use agreement::Calls;
+pub use recorder::attempt;
+pub(crate) use recorder::{block, emit, emit_all, emit_as, emit_effect, keeping_site, with};
+
+use crate::error::{Error, fail};
+use crate::input::Usage;
+use crate::{Comm, Dataset};
+use ebbtide_ir::{Context, MAX_RANKS, Program};
+use rayon::prelude::*;
+use recorder::Recorder;
+use std::any::Any;
+use std::collections::HashMap;
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
+
+type Shared = Arc<dyn Any + Send + Sync>;
+
+/// What the traces of all ranks have in common.
+pub(crate) struct Job {
+    pub dataset: Arc<dyn Dataset>,
+    usage: Mutex<Usage>,
+    /// Costly results that every rank needs, such as a mesh's partition.
+    memos: Mutex<HashMap<blake3::Hash, Arc<OnceLock<Shared>>>>,
+    /// What ranks have told each other, by collective call and by rank within it.
+    notices: Mutex<HashMap<(Context, usize), Shared>>,
+}
+
+impl Job {
+    pub fn usage(&self) -> MutexGuard<'_, Usage> {
+        lock(&self.usage)
+    }
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+/// Traces `model` for every rank, on all cores.
+pub fn trace(
+    ranks: usize,
+    dataset: Arc<dyn Dataset>,
+    model: impl Fn(&Comm) + Sync,
+) -> Result<Program, Error> {
+    trace_in_rounds(ranks, dataset, |job, pending| {
+        let traces: Vec<_> =
+            pending.par_iter().map(|&rank| trace_rank(job, rank, ranks, &model)).collect();
+        traces.into_iter().collect()
+    })
+}
+
+/// Traces `model` for every rank in turn, on this thread.
+pub fn trace_serially(
+    ranks: usize,
+    dataset: Arc<dyn Dataset>,
+    mut model: impl FnMut(&Comm),
+) -> Result<Program, Error> {
+    trace_in_rounds(ranks, dataset, |job, pending| {
+        pending.iter().map(|&rank| trace_rank(job, rank, ranks, &mut model)).collect()
+    })
+}
+
+fn trace_rank(
+    job: &Arc<Job>,
+    rank: usize,
+    ranks: usize,
+    model: impl FnOnce(&Comm),
+) -> Result<Recorder, Error> {
+    match Recorder::record(job.clone(), rank, || model(&Comm::world(rank, ranks))) {
+        (recorder, Err(error)) if !recorder.stalled => Err(error),
+        (recorder, _) => Ok(recorder),
+    }
+}
+
+/// A rank that asks for a notice that has not been given yet is traced again in the next round.
+fn trace_in_rounds(
+    ranks: usize,
+    dataset: Arc<dyn Dataset>,
+    mut round: impl FnMut(&Arc<Job>, &[usize]) -> Result<Vec<Recorder>, Error>,
+) -> Result<Program, Error> {
+    if !(1..=MAX_RANKS).contains(&ranks) {
+        return Err(Error::Job(format!("a job has 1 to {MAX_RANKS} ranks, not {ranks}")));
+    }
+    let (usage, memos, notices) = Default::default();
+    let job = Arc::new(Job { dataset, usage, memos, notices });
+    let (mut traces, mut stalled) = (Vec::new(), Vec::<Recorder>::new());
+    let mut pending: Vec<_> = (0..ranks).collect();
+    while !pending.is_empty() {
+        let notices = lock(&job.notices).len();
+        let finished: Vec<_>;
+        (stalled, finished) = round(&job, &pending)?.into_iter().partition(|trace| trace.stalled);
+        traces.extend(finished);
+        pending = stalled.iter().map(|trace| trace.rank).collect();
+        if lock(&job.notices).len() == notices {
+            break;
+        }
+    }
+    let stuck = stalled.first().map(|trace| (trace.rank, trace.site()));
+    traces.extend(stalled);
+    traces.sort_by_key(|trace| trace.rank);
+    agreement::check(&traces)?;
+    if let Some((rank, site)) = stuck {
+        return Err(Error::Job(format!("{site}: rank {rank} waits for a call that no rank makes")));
+    }
+    assemble(&job, traces)
+}
+
+fn assemble(job: &Job, traces: Vec<Recorder>) -> Result<Program, Error> {
+    let mut program = job.usage().describe();
+    let mut marks = Vec::new();
+    for trace in traces {
+        program.ranks.push(trace.builder.finish().map_err(|error| Error::Job(error.to_string()))?);
+        marks.push(trace.replicated);
+    }
+    replicated::count_once(&mut program.ranks, &marks)?;
+    Ok(program)
+}
+
+/// Computes a value once for the whole job. `key` must cover all that it depends on.
+#[track_caller]
+pub(crate) fn memo<T: Any + Send + Sync>(key: blake3::Hash, make: impl FnOnce() -> T) -> Arc<T> {
+    let cell = with(|recorder| lock(&recorder.job.memos).entry(key).or_default().clone());
+    cell.get_or_init(|| Arc::new(make())).clone().downcast().expect("a key names one type")
+}
+
+/// Tells the other ranks of a collective call something that they need in order to be traced.
+pub(crate) fn announce(call: Context, rank: usize, notice: impl Any + Send + Sync) {
+    with(|recorder| lock(&recorder.job.notices).insert((call, rank), Arc::new(notice)));
+}
+
+/// What `ranks` have announced. If one has not yet, this trace ends, to be started again later.
+pub(crate) fn notices<T: Any + Clone>(call: Context, ranks: std::ops::Range<usize>) -> Vec<T> {
+    let found: Option<_> = with(|recorder| {
+        let notices = lock(&recorder.job.notices);
+        ranks.map(|rank| notices.get(&(call, rank))?.downcast_ref().cloned()).collect()
+    });
+    found.unwrap_or_else(|| {
+        with(|recorder| recorder.stalled = true);
+        fail!(Malformed, "this rank will be traced again once the others have reached this call")
+    })
+}

@@ -1,0 +1,189 @@
+//! The trace of one rank, which the thread that runs the model holds.
+
+use super::Job;
+use super::agreement::Calls;
+use crate::Traced;
+use crate::array::Handle;
+use crate::error::{Error, catch, throw};
+use ebbtide_ir::{Block, Builder, Built, Context, Op, Problem, Type, Value};
+use std::cell::RefCell;
+use std::collections::{BTreeMap, HashMap};
+use std::panic::Location;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
+
+thread_local!(static CURRENT: RefCell<Option<Recorder>> = const { RefCell::new(None) });
+
+pub(crate) struct Recorder {
+    pub job: Arc<Job>,
+    pub rank: usize,
+    pub builder: Builder,
+    /// The collective calls made on each communicator.
+    pub calls: BTreeMap<Context, Calls>,
+    /// The results that a collective made the same on all its ranks.
+    pub replicated: HashMap<Value, Context>,
+    /// Whether the model stopped for something that a rank not yet traced will say.
+    pub stalled: bool,
+    /// Tells this trace's handles from any other's.
+    serial: u32,
+    caller: Option<&'static Location<'static>>,
+    /// Whether another language names the source positions, through [`attempt`].
+    foreign_sites: bool,
+}
+
+impl Recorder {
+    /// Runs a model with a new recorder as this thread's.
+    pub fn record(job: Arc<Job>, rank: usize, model: impl FnOnce()) -> (Self, Result<(), Error>) {
+        struct Restore(Option<Recorder>);
+        impl Drop for Restore {
+            fn drop(&mut self) {
+                CURRENT.set(self.0.take());
+            }
+        }
+        static SERIALS: AtomicU32 = AtomicU32::new(0);
+        let _outer = Restore(CURRENT.replace(Some(Self {
+            job,
+            rank,
+            builder: Builder::new(),
+            calls: BTreeMap::new(),
+            replicated: HashMap::new(),
+            stalled: false,
+            serial: SERIALS.fetch_add(1, Ordering::Relaxed),
+            caller: None,
+            foreign_sites: false,
+        })));
+        let outcome = catch(model);
+        (CURRENT.take().expect("set above"), outcome)
+    }
+
+    pub fn site(&self) -> Arc<str> {
+        self.builder.tables().sites[self.builder.site().0 as usize].clone()
+    }
+
+    pub fn error(&self, problem: Problem) -> Error {
+        Error::Model { site: self.site(), rank: self.rank, problem }
+    }
+
+    /// Calls the builder, and turns its refusal into the model's error.
+    pub fn build<T>(&mut self, call: impl FnOnce(&mut Builder) -> Built<T>) -> T {
+        call(&mut self.builder).unwrap_or_else(|error| throw(self.error(error.problem)))
+    }
+
+    pub fn handle(&self, value: Value) -> Traced {
+        Traced(Handle::Value { trace: self.serial, value })
+    }
+
+    pub fn value(&mut self, x: Traced) -> Value {
+        match x.0 {
+            Handle::Number(number, dtype) => {
+                self.build(|builder| builder.constant(&Type::scalar(dtype), &[number]))
+            }
+            Handle::Value { trace, value } if trace == self.serial => value,
+            Handle::Value { .. } => throw(
+                self.error(Problem::Malformed(
+                    "this array was kept from the trace of another rank or model; \
+                 ranks share arrays only by messages"
+                        .into(),
+                )),
+            ),
+        }
+    }
+
+    fn values(&mut self, arrays: &[Traced]) -> Vec<Value> {
+        arrays.iter().map(|&x| self.value(x)).collect()
+    }
+
+    /// Keeps the position of the latest call that came from outside this library.
+    fn called_from(&mut self, caller: &'static Location<'static>) {
+        let library = file!().split_at(file!().len() - "trace/recorder.rs".len()).0;
+        if !self.foreign_sites && self.caller != Some(caller) && !caller.file().starts_with(library)
+        {
+            self.caller = Some(caller);
+            self.builder.set_site(&format!("{}:{}", caller.file(), caller.line()));
+        }
+    }
+}
+
+const NOT_TRACING: &str = "traced arrays can be used only while their model is being traced";
+
+#[track_caller]
+pub(crate) fn with<T>(access: impl FnOnce(&mut Recorder) -> T) -> T {
+    let caller = Location::caller();
+    CURRENT.with_borrow_mut(|recorder| {
+        let recorder = recorder.as_mut().expect(NOT_TRACING);
+        recorder.called_from(caller);
+        access(recorder)
+    })
+}
+
+/// For bindings to other languages: makes calls to this library on behalf of the source position
+/// `site`, and returns their mistake instead of unwinding.
+pub fn attempt<T>(site: &str, calls: impl FnOnce() -> T) -> Result<T, Error> {
+    if CURRENT.with_borrow(Option::is_none) {
+        return Err(Error::Job(NOT_TRACING.into()));
+    }
+    let (outer, depth) = with(|recorder| {
+        let outer = recorder.builder.site();
+        recorder.foreign_sites = true;
+        recorder.builder.set_site(site);
+        (outer, recorder.builder.depth())
+    });
+    let outcome = catch(calls);
+    with(|recorder| {
+        while recorder.builder.depth() > depth {
+            recorder.build(|builder| builder.close(&[]));
+        }
+        recorder.builder.use_site(outer);
+    });
+    outcome
+}
+
+/// Adds an instruction. `stated` is the first output's type, for the operations that need it.
+#[track_caller]
+pub(crate) fn emit_all(op: Op, args: &[Traced], stated: Option<&Type>) -> Vec<Traced> {
+    with(|recorder| {
+        let args = recorder.values(args);
+        let outs = recorder.build(|builder| builder.infer(op, &args, stated).map(<[_]>::to_vec));
+        outs.into_iter().map(|out| recorder.handle(out)).collect()
+    })
+}
+
+#[track_caller]
+pub(crate) fn emit(op: Op, args: &[Traced]) -> Traced {
+    emit_all(op, args, None)[0]
+}
+
+#[track_caller]
+pub(crate) fn emit_as(op: Op, args: &[Traced], ty: &Type) -> Traced {
+    emit_all(op, args, Some(ty))[0]
+}
+
+#[track_caller]
+pub(crate) fn emit_effect(op: Op, args: &[Traced]) {
+    emit_all(op, args, None);
+}
+
+/// Traces `body` into a block of its own.
+#[track_caller]
+pub(crate) fn block(params: &[Type], body: impl FnOnce(&[Traced]) -> Vec<Traced>) -> Box<Block> {
+    let params: Vec<_> = with(|recorder| {
+        recorder.builder.open(params).into_iter().map(|param| recorder.handle(param)).collect()
+    });
+    let results = keeping_site(|| body(&params));
+    with(|recorder| {
+        let results = recorder.values(&results);
+        Box::new(recorder.build(|builder| builder.close(&results)))
+    })
+}
+
+/// Calls back into the model, and then returns to the line that gave the callback.
+#[track_caller]
+pub(crate) fn keeping_site<T>(callback: impl FnOnce() -> T) -> T {
+    let (site, caller) = with(|recorder| (recorder.builder.site(), recorder.caller));
+    let result = callback();
+    with(|recorder| {
+        recorder.builder.use_site(site);
+        recorder.caller = caller;
+    });
+    result
+}
