@@ -95,7 +95,7 @@ impl fmt::Display for Outcome {
         let stats = &self.stats;
         writeln!(f, "misfit      {:?}", self.misfit)?;
         for (name, gradient) in &self.gradient {
-            let norm = gradient.elements.iter().fold(0.0, |norm, &x| x.hypot(norm));
+            let norm = crate::check::norm(gradient.elements.iter().copied());
             writeln!(f, "gradient    {name} {:?}, norm {norm:.6e}", gradient.shape)?;
         }
         for (name, output) in &self.outputs {

@@ -30,6 +30,11 @@ pub enum Command {
         #[command(flatten)]
         job: Job,
     },
+    /// Test a gradient against finite differences, and against one rank
+    Check {
+        #[command(flatten)]
+        job: Job,
+    },
     /// Save a traced model as a program, which runs without Python
     Trace {
         #[command(flatten)]
@@ -132,7 +137,7 @@ pub enum Command {
     Worker,
 }
 
-#[derive(Args)]
+#[derive(Args, Clone)]
 pub struct Model {
     /// `coastal`, `file.py:function`, or a program that `trace` saved
     pub model: String,

@@ -3,7 +3,7 @@
 use crate::arguments::{Asking, Job};
 use crate::clusters::connect;
 use crate::output::{Destination, print, print_outcome};
-use crate::{meter, run};
+use crate::run;
 use ebbtide::{JobId, Progress, Result};
 use serde_json::json;
 use std::path::Path;
@@ -27,7 +27,7 @@ pub fn status(id: Option<JobId>, asking: &Asking) -> Result<()> {
 
 pub fn wait(id: JobId, asking: &Asking) -> Result<()> {
     let client = connect(asking)?;
-    print_progress(asking, &meter::watching(|watch| client.wait(id, watch))?)
+    print_progress(asking, &ebbtide::watching(|watch| client.wait(id, watch))?)
 }
 
 pub fn result(id: JobId, out: &Path, inputs: Option<&Path>, asking: &Asking) -> Result<()> {

@@ -4,7 +4,6 @@ mod arguments;
 mod clusters;
 mod demo;
 mod jobs;
-mod meter;
 mod output;
 mod python;
 mod run;
@@ -45,6 +44,7 @@ fn dispatch(command: Command) -> Result<()> {
         Command::Gradient { job, out } => run::gradient(&job, &out),
         Command::Forward { job, out } => run::forward(&job, &out),
         Command::Plan { job } => run::plan(&job),
+        Command::Check { job } => run::check(&job),
         Command::Trace { model, out } => run::trace(&model, &out),
         Command::Demo { full, out, dir } => demo::run(full, &out, dir),
         Command::Submit { job } => jobs::submit(&job),

@@ -2,10 +2,11 @@
 
 use crate::arguments::{Job, Model};
 use crate::output::{Destination, has_suffix, print, print_outcome, spare};
-use crate::{clusters, meter, python};
+use crate::{clusters, python};
 use ebbtide::files::Reservation;
 use ebbtide::{Client, Error, Options, Outcome, Problem, Result, Watch};
 use serde_json::json;
+use std::num::NonZeroUsize;
 use std::path::Path;
 use std::time::Instant;
 
@@ -40,7 +41,7 @@ fn run(
     let destination = Destination::new(out, Some(&job.model.inputs))?;
     let (client, problem) = connect_and_load(job)?;
     destination.reserve(gradient_len(&problem) + problem.recorded_len())?;
-    let mut outcome = meter::watching(|watch| compute(&client, &problem, &job.options, watch))?;
+    let mut outcome = ebbtide::watching(|watch| compute(&client, &problem, &job.options, watch))?;
     destination.save(&outcome)?;
     outcome.stats.total_s = started.elapsed().as_secs_f64();
     print_outcome(job.asking.json, &outcome)
@@ -61,14 +62,23 @@ pub fn plan(job: &Job) -> Result<()> {
             ("delays", options.delays.is_some()),
         ],
     );
-    let plan = ebbtide::plan(&load(&job.model, &options.wrt)?, options)?;
+    let plan = ebbtide::plan(&load(&job.model)?, options)?;
     print(job.asking.json, &plan, json!(plan))
+}
+
+pub fn check(job: &Job) -> Result<()> {
+    let (client, problem) = connect_and_load(job)?;
+    let serial = Model { ranks: Some(NonZeroUsize::MIN), ..job.model.clone() };
+    let one_rank = || load(&serial);
+    let check = ebbtide::watching(|watch| client.check(&problem, one_rank, &job.options, watch))?;
+    print(job.asking.json, &check, json!(check))?;
+    if check.verdict.passed() { Ok(()) } else { Err(Error::Model("the check did not pass".into())) }
 }
 
 pub fn trace(model: &Model, out: &Path) -> Result<()> {
     spare(&model.inputs, out)?;
     Reservation::new(out)?;
-    ebbtide::save_program(&load(model, &[])?.program, out)
+    ebbtide::save_program(&load(model)?.program, out)
 }
 
 /// A script may give one set of options to several commands, but is told of those that do nothing.
@@ -79,10 +89,10 @@ fn note_unused(what: &str, options: &[(&str, bool)]) {
 }
 
 pub fn connect_and_load(job: &Job) -> Result<(Client, Problem)> {
-    Ok((clusters::connect(&job.asking)?, load(&job.model, &job.options.wrt)?))
+    Ok((clusters::connect(&job.asking)?, load(&job.model)?))
 }
 
-pub fn load(model: &Model, wrt: &[String]) -> Result<Problem> {
+pub fn load(model: &Model) -> Result<Problem> {
     let Model { model, inputs, ranks } = model;
     inputs.metadata().map_err(Error::io("read", inputs))?;
     let (path, asked) = (Path::new(model), ranks.map(usize::from));
@@ -102,10 +112,8 @@ pub fn load(model: &Model, wrt: &[String]) -> Result<Problem> {
         let why = || format!("--ranks is needed, since {model} is not a saved program");
         asked.ok_or_else(|| Error::Input(why()))?
     };
-    let (ranks, wrt) = (ranks.to_string(), wrt.join(","));
-    let mut arguments =
-        vec![model.as_ref(), inputs.as_ref(), ranks.as_ref(), "/dev/stdout".as_ref()];
-    arguments.extend((!wrt.is_empty()).then_some(std::ffi::OsStr::new(&wrt)));
+    let ranks = ranks.to_string();
+    let arguments = [model.as_ref(), inputs.as_ref(), ranks.as_ref(), "/dev/stdout".as_ref()];
     let traced = python::run("trace", &arguments, &[])?;
     Problem::read(&traced[..]).map_err(Error::io("read the trace of", path))
 }

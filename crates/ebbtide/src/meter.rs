@@ -1,6 +1,6 @@
 //! Progress on standard error: one live line on a terminal, and a line now and then in a log.
 
-use ebbtide::{Progress, Watch};
+use crate::{Progress, Watch};
 use std::io::{IsTerminal, Write, stderr};
 use std::ops::ControlFlow;
 use std::time::{Duration, Instant};

@@ -1,0 +1,182 @@
+//! Tests a gradient against plain runs of its model, and against the same model on one rank.
+
+mod sweep;
+
+pub use sweep::{Step, Sweep};
+
+use crate::{Client, Error, Options, Outcome, Problem, Result, Tensor, Watch};
+use serde::Serialize;
+use std::collections::BTreeMap;
+use std::fmt;
+use std::sync::Arc;
+
+/// Sums in another order, and iterative solvers, differ by less than this between rank counts.
+const RANK_TOLERANCE: f64 = 1e-8;
+
+/// From the best news to the worst.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Verdict {
+    Right,
+    Kink,
+    Jump,
+    Inconclusive,
+    DependsOnRanks,
+    Wrong,
+}
+
+impl Verdict {
+    /// Whether the gradient is as good as the model allows.
+    pub fn passed(self) -> bool {
+        self <= Self::Kink
+    }
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Check {
+    pub verdict: Verdict,
+    pub misfit: f64,
+    /// For each input, a sweep along one random direction.
+    pub inputs: BTreeMap<Arc<str>, Sweep>,
+    pub one_rank: OneRank,
+}
+
+#[derive(Clone, Debug, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum OneRank {
+    /// The worst relative L2 difference, over the misfit and the gradients.
+    Difference(f64),
+    /// Why there was no comparison.
+    Skipped(String),
+}
+
+impl Client {
+    /// Runs the gradient, and about twenty plain runs for each of its inputs. `one_rank` traces the
+    /// same model for a single rank; if it fails, or that run does, the check says so and goes on.
+    pub fn check(
+        &self,
+        problem: &Problem,
+        one_rank: impl FnOnce() -> Result<Problem>,
+        options: &Options,
+        watch: Watch,
+    ) -> Result<Check> {
+        let outcome = self.gradient(problem, options, watch)?;
+        let (mut moved, mut inputs) = (problem.clone(), BTreeMap::new());
+        for (name, gradient) in &outcome.gradient {
+            let start = &problem.inputs[name];
+            let direction = direction(&start.elements);
+            let terms = || direction.iter().zip(&gradient.elements).map(|(d, g)| d * g);
+            let claim =
+                sweep::Claim { misfit: outcome.misfit, slope: terms().sum(), size: norm(terms()) };
+            let sweep = sweep::sweep(claim, |step| {
+                let elements =
+                    start.elements.iter().zip(&direction).map(|(x, d)| x + step * d).collect();
+                moved.inputs.insert(name.clone(), Tensor { shape: start.shape.clone(), elements });
+                match self.forward(&moved, options, watch) {
+                    Ok(plain) => Ok(Some(plain.misfit).filter(|misfit| misfit.is_finite())),
+                    Err(Error::Model(_)) => Ok(None),
+                    Err(error) => Err(error),
+                }
+            })?;
+            moved.inputs.insert(name.clone(), start.clone());
+            inputs.insert(name.clone(), sweep);
+        }
+
+        let alone = Options { memory: None, machines: None, ..options.clone() };
+        let one_rank = match problem.program.ranks.len() {
+            1 => OneRank::Skipped("the model already runs on one rank".into()),
+            _ => match one_rank().and_then(|problem| self.gradient(&problem, &alone, watch)) {
+                Ok(serial) => OneRank::Difference(difference(&outcome, &serial)),
+                Err(Error::Input(why) | Error::Model(why) | Error::Refused(why)) => {
+                    OneRank::Skipped(why)
+                }
+                Err(error) => return Err(error),
+            },
+        };
+        let ranks = match one_rank {
+            OneRank::Difference(difference) if difference > RANK_TOLERANCE => {
+                Verdict::DependsOnRanks
+            }
+            _ => Verdict::Right,
+        };
+        let verdict = inputs.values().map(|sweep| sweep.verdict).fold(ranks, Verdict::max);
+        Ok(Check { verdict, misfit: outcome.misfit, inputs, one_rank })
+    }
+}
+
+pub(crate) fn norm(elements: impl IntoIterator<Item = f64>) -> f64 {
+    elements.into_iter().fold(0.0, f64::hypot)
+}
+
+/// Moves each element by about its own size, so that steps mean the same in any units and a small
+/// step changes no sign. It is random, since the gradient's own direction hides what it leaves out.
+fn direction(start: &[f64]) -> Vec<f64> {
+    let finite = start.iter().copied().filter(|x| x.is_finite());
+    let typical = match norm(finite) {
+        0.0 => 1.0,
+        norm => norm / (start.len() as f64).sqrt(),
+    };
+    let mut random = fastrand::Rng::with_seed(0);
+    let mut towards = |&x: &f64| {
+        let size = if x == 0.0 {
+            typical
+        } else if x.is_finite() {
+            x.abs()
+        } else {
+            0.0
+        };
+        size * (0.5 + 0.5 * random.f64()) * if random.bool() { 1.0 } else { -1.0 }
+    };
+    start.iter().map(&mut towards).collect()
+}
+
+fn difference(parallel: &Outcome, serial: &Outcome) -> f64 {
+    let relative = |a: &[f64], b: &[f64]| {
+        let size = norm(a.iter().copied()).max(norm(b.iter().copied()));
+        norm(a.iter().zip(b).map(|(a, b)| a - b)) / size.max(f64::MIN_POSITIVE)
+    };
+    let gradients = parallel.gradient.values().zip(serial.gradient.values());
+    let misfits = relative(&[parallel.misfit], &[serial.misfit]);
+    gradients.map(|(a, b)| relative(&a.elements, &b.elements)).fold(misfits, f64::max)
+}
+
+impl fmt::Display for Verdict {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str(match self {
+            Self::Right => "right. Differences of the misfit agree with the gradient.",
+            Self::Kink => {
+                "a kink, not a bug. The misfit has a different slope on either side of this point, \
+                 so the gradient here is a convention."
+            }
+            Self::Jump => {
+                "a jump. The misfit is not continuous at this point, so it has no gradient."
+            }
+            Self::Inconclusive => {
+                "inconclusive. No step size gives a steady slope: the model fails or is too rough \
+                 nearby, or the misfit hardly changes. Try a shorter run, or another point."
+            }
+            Self::DependsOnRanks => {
+                "the answer depends on the rank count. Look at the model's halos, and at what each \
+                 rank adds to the misfit."
+            }
+            Self::Wrong => {
+                "wrong. Differences of the misfit settle on another slope. Unless the model means \
+                 to, with stop_gradient or a custom rule, this is a bug."
+            }
+        })
+    }
+}
+
+impl fmt::Display for Check {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        writeln!(f, "misfit {:?}\n", self.misfit)?;
+        for (name, sweep) in &self.inputs {
+            writeln!(f, "{name}, along a random direction:\n{sweep}\n{name}: {}\n", sweep.verdict)?;
+        }
+        match &self.one_rank {
+            OneRank::Difference(difference) => writeln!(f, "one rank differs by {difference:.1e}")?,
+            OneRank::Skipped(why) => writeln!(f, "not compared with one rank: {why}")?,
+        }
+        write!(f, "verdict: {}", self.verdict)
+    }
+}
