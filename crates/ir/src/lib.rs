@@ -5,6 +5,7 @@
 
 mod array;
 mod builder;
+mod encoding;
 mod eval;
 mod exact_sum;
 pub mod math;
@@ -14,8 +15,10 @@ mod problem;
 mod program;
 mod selection;
 mod sweeps;
+mod text;
 mod types;
 mod typing;
+mod verify;
 mod walk;
 
 pub use array::{Array, SLACK};
@@ -28,8 +31,10 @@ pub use problem::*;
 pub use program::*;
 pub use selection::*;
 pub use sweeps::*;
+pub use text::ParseError;
 pub use types::*;
 pub use typing::{joint_shape, output_types};
+pub use verify::VerifyError;
 
 /// The text of [`math`], for compiled kernels to include.
 pub const MATH_SOURCE: &str = include_str!("math.rs");

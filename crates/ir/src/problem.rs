@@ -1,6 +1,6 @@
 //! What can be wrong with a program before it runs, and the limits on its size.
 
-use crate::{DType, Type};
+use crate::Type;
 use std::fmt;
 
 pub const MAX_RANKS: usize = 1 << 16;
@@ -12,6 +12,8 @@ pub const MAX_ELEMENTS: usize = 1 << 40;
 pub const MAX_STEPS: u64 = 1 << 31;
 /// How deeply a traced program may nest its blocks.
 pub const MAX_DEPTH: usize = 32;
+/// Passes may add blocks of their own.
+pub(crate) const MAX_LOWERED_DEPTH: usize = 3 * MAX_DEPTH;
 /// The most values in one rank's program.
 pub const MAX_VALUES: usize = 1 << 24;
 /// The greatest magnitude of an `Int`. 2^53 itself is left out, because 2^53 + 1 rounds to it.
@@ -62,16 +64,6 @@ impl fmt::Display for ShapeText<'_> {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         let extents: Vec<_> = self.0.iter().map(usize::to_string).collect();
         write!(f, "({}{})", extents.join(", "), if extents.len() == 1 { "," } else { "" })
-    }
-}
-
-impl fmt::Display for DType {
-    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        f.write_str(match self {
-            Self::Float => "float",
-            Self::Int => "int",
-            Self::Bool => "bool",
-        })
     }
 }
 

@@ -30,6 +30,7 @@ pub struct Inst {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Block {
     pub params: Vec<Value>,
+    #[serde(deserialize_with = "crate::encoding::decode_insts")]
     pub insts: Vec<Inst>,
     pub results: Vec<Value>,
 }

@@ -6,6 +6,8 @@ use std::sync::Arc;
 /// What an element means. Every element is stored as an `f64`, so that kernels, messages and
 /// snapshots have one representation to handle.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(strum::Display, strum::EnumString)]
+#[strum(serialize_all = "snake_case")]
 pub enum DType {
     Float,
     /// A whole number of magnitude below 2^53.

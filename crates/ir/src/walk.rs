@@ -1,7 +1,7 @@
 //! The small questions and rewrites that every pass needs.
 
 use crate::{Block, DType, Inst, Op, Tables, Unary, Value};
-use std::collections::HashSet;
+use rustc_hash::FxHashSet;
 use std::sync::Arc;
 
 impl Op {
@@ -126,7 +126,7 @@ impl Block {
 
     /// The values of outer blocks that this one uses, each once, in order of first use.
     pub fn captures(&self) -> Vec<Value> {
-        fn collect(block: &Block, seen: &mut HashSet<Value>, found: &mut Vec<Value>) {
+        fn collect(block: &Block, seen: &mut FxHashSet<Value>, found: &mut Vec<Value>) {
             seen.extend(&block.params);
             for inst in &block.insts {
                 found.extend(inst.args.iter().filter(|&&value| seen.insert(value)));
@@ -136,7 +136,7 @@ impl Block {
             found.extend(block.results.iter().filter(|&&value| seen.insert(value)));
         }
         let mut found = Vec::new();
-        collect(self, &mut HashSet::new(), &mut found);
+        collect(self, &mut FxHashSet::default(), &mut found);
         found
     }
 

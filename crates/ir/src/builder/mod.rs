@@ -10,7 +10,7 @@ pub use ops::{Probed, Received, Request};
 use crate::problem::require;
 use crate::typing::{check_outputs, output_types};
 use crate::*;
-use std::collections::HashMap;
+use rustc_hash::FxHashMap;
 use std::sync::Arc;
 
 /// A mistake in a model, found while it is traced.
@@ -33,8 +33,8 @@ pub struct Builder {
     is_open: Vec<bool>,
     /// By value, the serial number of the block that defines it.
     homes: Vec<usize>,
-    constants: HashMap<Value, Arc<[f64]>>,
-    site_numbers: HashMap<Arc<str>, Site>,
+    constants: FxHashMap<Value, Arc<[f64]>>,
+    site_numbers: FxHashMap<Arc<str>, Site>,
     site: Site,
 }
 
@@ -58,7 +58,7 @@ impl Builder {
             open: vec![(Block::default(), 0)],
             is_open: vec![true],
             homes: vec![0; tables.types.len()],
-            constants: HashMap::new(),
+            constants: FxHashMap::default(),
             site_numbers: tables.sites.iter().cloned().zip((0..).map(Site)).collect(),
             site: Site(0),
             tables,

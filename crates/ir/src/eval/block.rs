@@ -2,7 +2,7 @@
 
 use super::{EvalError, Prepared};
 use crate::{Array, Block, Op, Site, Tables, Value};
-use std::collections::HashMap;
+use rustc_hash::FxHashMap;
 use std::mem::take;
 
 #[derive(Clone, Copy, Debug, PartialEq, thiserror::Error)]
@@ -89,7 +89,7 @@ fn flatten(
     tables: &Tables,
     steps: &mut Vec<Step>,
 ) -> Vec<usize> {
-    let mut slots: HashMap<Value, usize> = block.params.iter().copied().zip(params).collect();
+    let mut slots: FxHashMap<Value, usize> = block.params.iter().copied().zip(params).collect();
     for inst in &block.insts {
         let args = inst.args.iter().map(|arg| slots[arg]);
         if let Op::Fused(fused) = &inst.op {

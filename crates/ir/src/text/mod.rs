@@ -1,0 +1,110 @@
+//! The text form, which `docs/ir.md` describes. `Display` prints it, and `FromStr` reads a
+//! [`Program`] back. With `{:#}`, long lists are cut short, for people rather than the parser.
+
+mod parse;
+mod print;
+mod syntax;
+
+pub use parse::ParseError;
+
+use crate::*;
+use parse::Parser;
+use print::Printer;
+use std::fmt::{self, Display, Formatter};
+use syntax::Syntax;
+
+impl Display for Program {
+    fn fmt(&self, f: &mut Formatter) -> fmt::Result {
+        for (name, ty) in &self.inputs {
+            writeln!(f, "input {name:?}: {ty}")?;
+        }
+        for (name, &hash) in &self.shaped_by {
+            writeln!(f, "shaped_by {name:?}: {}", blake3::Hash::from(hash))?;
+        }
+        for name in &self.default_wrt {
+            writeln!(f, "wrt {name:?}")?;
+        }
+        self.ranks.iter().enumerate().try_for_each(|(index, rank)| {
+            write!(f, "\nrank {index} ")?;
+            rank.fmt(f)
+        })
+    }
+}
+
+impl Display for RankProgram {
+    fn fmt(&self, f: &mut Formatter) -> fmt::Result {
+        self.main.display(&self.tables).fmt(f)?;
+        writeln!(f)
+    }
+}
+
+impl Display for Sweeps {
+    fn fmt(&self, f: &mut Formatter) -> fmt::Result {
+        let to = &mut Printer::new(f, &self.tables);
+        for (index, phase) in self.phases.iter().enumerate() {
+            match phase.steps {
+                Some(steps) => write!(to, "phase {index}: {steps} steps")?,
+                None => write!(to, "phase {index}: once")?,
+            }
+            to.indented(|to| {
+                let block = |to: &mut Printer, name: &str, block: &Block| {
+                    to.line(name).and_then(|()| block.print(to))
+                };
+                to.line("initial ").and_then(|()| to.list("(", &phase.initial, ")"))?;
+                block(to, "first ", &phase.first)?;
+                block(to, "lagging ", &phase.lagging)?;
+                to.line("finals ").and_then(|()| to.parameters(&phase.finals))?;
+                let Some(reverse) = &phase.reverse else { return Ok(()) };
+                to.line(&format!("kept {}", reverse.kept))?;
+                block(to, "again ", &reverse.again)?;
+                block(to, "reverse start ", &reverse.start)?;
+                block(to, "reverse step ", &reverse.step)?;
+                to.line("reverse finals ").and_then(|()| to.parameters(&reverse.finals))
+            })?;
+            writeln!(to)?;
+        }
+        Ok(())
+    }
+}
+
+impl Block {
+    pub fn display(&self, tables: &Tables) -> impl Display {
+        fmt::from_fn(move |f| self.print(&mut Printer::new(f, tables)))
+    }
+}
+
+impl Display for Value {
+    fn fmt(&self, f: &mut Formatter) -> fmt::Result {
+        write!(f, "v{}", self.0)
+    }
+}
+
+impl std::str::FromStr for Program {
+    type Err = ParseError;
+
+    /// Checks only the syntax: [`Program::verify`] checks the rest.
+    fn from_str(text: &str) -> Result<Self, ParseError> {
+        let (from, mut program) = (&mut Parser::new(text), Self::default());
+        while !from.at_end() {
+            match from.word()? {
+                "input" => {
+                    let name = Syntax::parse(from)?;
+                    program.inputs.insert(name, from.after(":")?);
+                }
+                "shaped_by" => {
+                    let name = Syntax::parse(from)?;
+                    from.expect(":")?;
+                    program.shaped_by.insert(name, from.parsed::<blake3::Hash>("a hash")?.into());
+                }
+                "wrt" => program.default_wrt.push(Syntax::parse(from)?),
+                "rank" => {
+                    from.expect(&program.ranks.len().to_string())?;
+                    let main = Block::parse(from)?;
+                    program.ranks.push(RankProgram { main, tables: from.take_tables() });
+                }
+                _ => return Err(from.expected("`input`, `shaped_by`, `wrt` or `rank`")),
+            }
+        }
+        Ok(program)
+    }
+}

@@ -1,0 +1,177 @@
+//! The rules of a traced program.
+
+use super::VerifyError;
+use super::scope::{Rules, Scopes};
+use crate::problem::require;
+use crate::typing::{check_access, check_size, list};
+use crate::*;
+use rayon::prelude::*;
+use rustc_hash::FxHashMap;
+use std::collections::BTreeMap;
+
+impl Program {
+    /// Reports the first fault of the lowest rank that has one.
+    pub fn verify(&self) -> Result<(), VerifyError> {
+        let ranks = self.ranks.len();
+        let allowed = (1..=MAX_RANKS).contains(&ranks);
+        require!(allowed, Limit, "a job has from 1 to {MAX_RANKS} ranks, not {ranks}");
+        self.inputs.values().try_for_each(|ty| check_size(&ty.shape))?;
+
+        let checked: Vec<_> = (0..ranks).into_par_iter().map(|r| self.verify_rank(r)).collect();
+        let (mut loops, mut outputs) = (None, BTreeMap::new());
+        for (index, checked) in checked.into_iter().enumerate() {
+            let on_rank = |error| VerifyError { rank: Some(Rank(index as u32)), ..error };
+            let at = |site: Option<Site>, message| {
+                let site = site.map(|site| self.ranks[index].tables.sites[site.0 as usize].clone());
+                on_rank(VerifyError { rank: None, site, problem: Problem::Malformed(message) })
+            };
+            let rank = checked.map_err(on_rank)?;
+
+            let steps: Vec<_> = rank.loops.iter().map(|&(steps, _)| steps).collect();
+            let first: &Vec<u64> = loops.get_or_insert_with(|| steps.clone());
+            if steps != *first {
+                let odd =
+                    rank.loops.iter().enumerate().find(|(i, own)| first.get(*i) != Some(&own.0));
+                let (own, first) = (list(steps), list(first));
+                let message = format!(
+                    "time loops have [{own}] steps, but on rank 0 they have [{first}]; \
+                     all ranks must run the same time loops"
+                );
+                return Err(at(odd.map(|(_, own)| own.1), message));
+            }
+            for (name, output, site) in rank.outputs {
+                let first = *outputs.entry(name).or_insert(output);
+                if output != first {
+                    let message = format!("`{name}` is recorded {output}, but elsewhere {first}");
+                    return Err(at(Some(site), message));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn verify_rank(&self, index: usize) -> Result<Traced<'_>, VerifyError> {
+        let RankProgram { tables, main } = &self.ranks[index];
+        let values = tables.types.len();
+        require!(values <= MAX_VALUES, Limit, "a rank may have at most {MAX_VALUES} values");
+        let closed = main.params.is_empty() && main.results.is_empty();
+        require!(closed, Malformed, "a rank's main block has no parameters or results");
+        let rules = Traced {
+            program: self,
+            rank: Rank(index as u32),
+            tables,
+            numbers: FxHashMap::default(),
+            loops: Vec::new(),
+            steps: 0,
+            outputs: Vec::new(),
+        };
+        let mut scopes = Scopes::new(tables, rules)?;
+        scopes.block(main)?;
+        Ok(scopes.rules)
+    }
+}
+
+struct Traced<'a> {
+    program: &'a Program,
+    rank: Rank,
+    tables: &'a Tables,
+    /// The integer constants, any of which may be a tag.
+    numbers: FxHashMap<Value, f64>,
+    loops: Vec<(u64, Site)>,
+    steps: u64,
+    outputs: Vec<(&'a str, Output<'a>, Site)>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+struct Output<'a> {
+    shape: &'a [usize],
+    in_time_loop: bool,
+}
+
+impl std::fmt::Display for Output<'_> {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        let side = if self.in_time_loop { "inside" } else { "outside" };
+        write!(f, "with shape {} {side} a time loop", ShapeText(self.shape))
+    }
+}
+
+impl<'a> Rules<'a> for Traced<'a> {
+    const REDEFINES: bool = false;
+    const MAX_DEPTH: usize = MAX_DEPTH;
+
+    fn check(&mut self, inst: &'a Inst, within: &[(&Op, usize)]) -> Result<(), Problem> {
+        let in_time_loop = matches!(within.first(), Some((Op::TimeLoop { .. }, _)));
+        let in_rule = || within.iter().any(|place| matches!(place, (Op::Custom { .. }, 1)));
+        let refuse = |place| Err(Problem::Malformed(format!("`{}` {place}", inst.op.name())));
+        match &inst.op {
+            Op::AddGradient { .. }
+            | Op::CountKinks
+            | Op::SendAdjoint
+            | Op::ReceiveAdjoint
+            | Op::Fused(_) => return refuse("cannot be in a traced program"),
+            Op::Binary(Binary::Scale) if !in_rule() => return refuse("is only for custom rules"),
+            Op::AddMisfit | Op::Record { .. } if in_rule() => {
+                return refuse("cannot be in a custom rule, which runs only in reverse");
+            }
+            Op::Step if !in_time_loop => return refuse("has no meaning outside a time loop"),
+            Op::TimeLoop { .. } if !within.is_empty() => return Err(Problem::nested_time_loop()),
+            Op::TimeLoop { steps, .. } => {
+                self.loops.push((*steps, inst.site));
+                self.steps += steps;
+                require!(
+                    self.steps <= MAX_STEPS,
+                    Limit,
+                    "a job may have {MAX_STEPS} steps at most"
+                );
+            }
+            Op::Const(numbers) if numbers.len() == 1 && self.dtype(inst) == DType::Int => {
+                self.numbers.insert(inst.outs[0], numbers[0]);
+            }
+            Op::Read { input, selection } => {
+                let Some(ty) = self.program.inputs.get(input) else {
+                    return Err(Problem::Malformed(format!("there is no input `{input}`")));
+                };
+                let (held, read) = (ty.dtype, self.dtype(inst));
+                require!(held == read, DType, "input `{input}` holds {held}, not {read}");
+                check_access(input, ty, selection, !inst.args.is_empty())?;
+            }
+            Op::Record { output, shape, .. } => {
+                self.outputs.push((output, Output { shape, in_time_loop }, inst.site));
+            }
+            Op::Send(channel) => self.check_tag(channel, inst.args[2])?,
+            Op::Post { channel, .. } | Op::Probe { channel, .. } => {
+                self.check_tag(channel, inst.args[1])?;
+            }
+            Op::StartSum { group: Group::Only(members), .. } => self.check_group(members)?,
+            _ => {}
+        }
+        Ok(())
+    }
+}
+
+impl Traced<'_> {
+    fn dtype(&self, inst: &Inst) -> DType {
+        self.tables[inst.outs[0]].dtype
+    }
+
+    fn check_tag(&self, channel: &Channel, tag: Value) -> Result<(), Problem> {
+        let Some(stated) = channel.tag else { return Ok(()) };
+        let agrees = self.numbers.get(&tag) == Some(&stated.into());
+        require!(agrees, Malformed, "the channel has tag {stated}, but {tag} is not that constant");
+        Ok(())
+    }
+
+    fn check_group(&self, members: &[Rank]) -> Result<(), Problem> {
+        let mut unseen = vec![true; self.program.ranks.len()];
+        for &Rank(member) in members {
+            let fresh = unseen.get_mut(member as usize).is_some_and(std::mem::take);
+            require!(
+                fresh,
+                Malformed,
+                "a group names rank {member} twice, or it is not in the job"
+            );
+        }
+        require!(members.contains(&self.rank), Malformed, "a rank sums in a group that lacks it");
+        Ok(())
+    }
+}

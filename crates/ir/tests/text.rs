@@ -1,0 +1,111 @@
+//! The text and binary forms.
+
+use ebbtide_ir::*;
+
+const EVERYTHING: &str = include_str!("programs/everything.ir");
+
+fn parse(text: &str) -> Program {
+    text.parse().unwrap()
+}
+
+#[test]
+fn both_forms_round_trip() {
+    let program = parse(EVERYTHING);
+    program.verify().unwrap();
+    assert_eq!(program.to_string(), EVERYTHING);
+    let bytes = postcard::to_stdvec(&program).unwrap();
+    assert_eq!(postcard::from_bytes::<Program>(&bytes).unwrap(), program);
+}
+
+#[test]
+fn operations_that_only_passes_make_round_trip() {
+    let text = r#"
+rank 0 {
+    at "model.py:1"
+    v0: float[2] = receive_adjoint(v9)
+    v3: float[2] = fused(v0) kernel=4 scratch=128 (v1: float[2]) {
+        v2: float[2] = neg(v1)
+        yield v2
+    }
+    send_adjoint(v3, v9)
+    add_gradient(v3) input="x" selection=[0:2]
+    count_kinks(v8)
+}
+"#;
+    assert_eq!(parse(text).to_string(), text);
+}
+
+#[test]
+fn the_alternate_form_cuts_long_lists() {
+    let program = parse("rank 0 { v0: int[9] = const [1, 2, 3, 4, 5, 6, 7, 8, 9] }");
+    assert!(format!("{program:#}").contains("7.0, 8.0, ... 9 in all]"));
+}
+
+#[test]
+fn a_syntax_error_names_its_line() {
+    let error = "rank 0 { ; a comment\n\n  v0: float = gamma }".parse::<Program>().unwrap_err();
+    assert_eq!(error.to_string(), "line 3: expected an operation, not `gamma`");
+}
+
+#[test]
+fn the_hash_follows_everything_but_source_positions() {
+    let hash = |from, to| parse(&EVERYTHING.replacen(from, to, 1)).content_hash();
+    let original = parse(EVERYTHING).content_hash();
+    assert_eq!(hash("model.py:7", "other.py:70"), original);
+    for (from, to) in [
+        ("-0.0", "0.0"),
+        ("steps=10", "steps=11"),
+        ("most=5", "most=6"),
+        ("yield v39", "yield v38"),
+        ("scale(", "mul("),
+        ("float[4, 3] = broadcast", "float[5, 3] = broadcast"),
+        (": 01", ": 02"),
+        ("float[10, 4]", "float[11, 4]"),
+    ] {
+        assert_ne!(hash(from, to), original, "{to}");
+    }
+}
+
+#[test]
+fn deep_nesting_is_refused_before_it_overflows_the_stack() {
+    let text = format!("rank 0 {{ {}", "time_loop steps=1 body={".repeat(100_000));
+    assert!(text.parse::<Program>().unwrap_err().expected.contains("nested"));
+
+    let encode = |text| postcard::to_stdvec(&parse(text).ranks[0].main).unwrap();
+    let level = &encode("rank 0 { time_loop steps=1 body={} }")[..4];
+    let error = postcard::from_bytes::<Block>(&level.repeat(100_000)).unwrap_err();
+    assert_eq!(error, postcard::Error::SerdeDeCustom);
+}
+
+/// Whatever survives damage and the verifier must also be safe to interpret.
+#[test]
+fn damaged_programs_cause_no_panic() {
+    let mut rng = fastrand::Rng::with_seed(1);
+    let intact = postcard::to_stdvec(&parse(EVERYTHING)).unwrap();
+    let (mut refused, mut ran) = (0, 0);
+    for _ in 0..15_000 {
+        let mut bytes = intact.clone();
+        let place = rng.usize(..bytes.len());
+        match rng.u8(..3) {
+            0 => bytes[place] = rng.u8(..8),
+            1 => bytes[place] = rng.u8(..),
+            _ => drop(bytes.splice(place..place, vec![0xff; rng.usize(1..10)])),
+        }
+        let Ok(program) = postcard::from_bytes::<Program>(&bytes) else { continue };
+        let _ = program.to_string().parse::<Program>();
+        if program.verify().is_err() {
+            refused += 1;
+            continue;
+        }
+        let RankProgram { tables, main } = &program.ranks[0];
+        for inst in main.insts.iter().filter(|inst| inst.op.is_pure()) {
+            let prepared = Prepared::new(inst, tables);
+            if inst.args.iter().chain(&inst.outs).all(|&value| tables[value].elements() < 1 << 16) {
+                let zeros = |&arg| Array::filled(tables[arg].elements(), 0.0);
+                let out = prepared.eval(&mut inst.args.iter().map(zeros).collect::<Vec<_>>());
+                ran += usize::from(out.is_ok());
+            }
+        }
+    }
+    assert!(refused > 1000 && ran > 1000, "{refused} refused, {ran} ran");
+}
