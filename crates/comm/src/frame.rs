@@ -11,6 +11,10 @@ use serde::{Deserialize, Serialize};
 /// Room for the largest message and its header.
 const MOST_FRAME_BYTES: usize = 8 * MOST_ELEMENTS + 1024;
 const LENGTH_BYTES: usize = 4;
+/// Workers refuse each other unless they agree on this.
+pub(crate) const PROTOCOL_VERSION: u32 = 1;
+/// A frame of no length, which only shows that its link is alive.
+pub(crate) const PING: [u8; LENGTH_BYTES] = [0; LENGTH_BYTES];
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Frame {
@@ -44,17 +48,20 @@ impl Frame {
         }
     }
 
-    pub fn encode(&self, payload: &[f64], bytes: &mut Vec<u8>) {
+    pub fn encode(&self, payload: &Array, bytes: &mut Vec<u8>) {
         let start = bytes.len();
         bytes.extend([0; LENGTH_BYTES]);
         postcard::to_io(self, &mut *bytes).expect("a frame can be written to memory");
-        bytes.extend(payload.iter().flat_map(|element| element.to_le_bytes()));
+        bytes.extend_from_slice(payload.as_bytes());
         let length = (bytes.len() - start - LENGTH_BYTES) as u32;
         bytes[start..][..LENGTH_BYTES].copy_from_slice(&length.to_le_bytes());
     }
 
     /// Takes one frame and its payload off the front of `bytes`, if a whole one is there.
     pub fn decode(bytes: &mut &[u8]) -> Result<Option<(Self, Array)>, String> {
+        while let Some(rest) = bytes.strip_prefix(&PING) {
+            *bytes = rest;
+        }
         let Some((length, rest)) = bytes.split_first_chunk::<LENGTH_BYTES>() else {
             return Ok(None);
         };
@@ -65,13 +72,7 @@ impl Frame {
         let Some((body, rest)) = rest.split_at_checked(length) else { return Ok(None) };
         let (frame, elements) = postcard::take_from_bytes(body)
             .map_err(|error| format!("a frame is malformed: {error}"))?;
-        let (elements, []) = elements.as_chunks() else {
-            return Err("a frame ends within a number".into());
-        };
-        let mut payload = Array::scratch(elements.len());
-        for (element, bytes) in payload.make_mut().iter_mut().zip(elements) {
-            *element = f64::from_le_bytes(*bytes);
-        }
+        let payload = Array::from_bytes(elements).ok_or("a frame ends within a number")?;
         *bytes = rest;
         Ok(Some((frame, payload)))
     }

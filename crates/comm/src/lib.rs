@@ -11,6 +11,9 @@ mod exchange;
 mod frame;
 mod message;
 mod record;
+pub mod tcp;
+#[doc(hidden)]
+pub mod testing;
 
 pub use endpoint::{Endpoint, Found, Open, Outgoing, Received, Step};
 pub use error::*;

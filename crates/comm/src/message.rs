@@ -90,7 +90,7 @@ impl Message {
     }
 
     pub fn bytes(&self) -> usize {
-        size_of::<Self>() + size_of_val(&*self.payload)
+        size_of::<Self>() + Array::footprint(self.payload.len())
     }
 }
 

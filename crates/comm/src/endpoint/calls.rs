@@ -16,7 +16,7 @@ use std::task::{Poll, ready};
 pub(super) const MOST_STEPS: u64 = 1 << 26;
 const MOST_A_STEP: u32 = 1 << 25;
 const SUM: i64 = 1;
-const REVERSED: i64 = 2;
+pub(super) const REVERSED: i64 = 2;
 
 pub struct Outgoing {
     pub context: Context,

@@ -53,6 +53,8 @@ pub(super) struct Matcher {
     closed_before: (u64, u32),
     /// How many receives are open choices. With none, no receive wants any of `messages`.
     open_choices: usize,
+    /// In tests, every message counts as closed, and the first to have come is taken.
+    pub in_arrival_order: bool,
 }
 
 impl Matcher {
@@ -76,6 +78,9 @@ impl Matcher {
             receive.matched = Some(message);
         } else {
             self.messages.push(message);
+            if self.in_arrival_order {
+                self.match_all();
+            }
         }
     }
 
@@ -88,7 +93,7 @@ impl Matcher {
     }
 
     pub fn is_closed(&self, stamp: &Stamp) -> bool {
-        (stamp.step, stamp.round) < self.closed_before
+        self.in_arrival_order || (stamp.step, stamp.round) < self.closed_before
     }
 
     pub fn position(&self, request: i64) -> Option<usize> {
@@ -143,9 +148,9 @@ impl Matcher {
     fn candidate(&self, pattern: &Pattern, earlier: usize) -> Option<usize> {
         let headers = self.messages.iter().map(|message| &message.header).enumerate();
         let mut fitting = headers.filter(|(_, header)| pattern.fits(header));
-        let (index, header) = match pattern.source {
-            Some(_) => fitting.next(),
-            None => fitting.filter(|(_, h)| self.is_closed(&h.stamp)).min_by_key(|(_, h)| h.stamp),
+        let (index, header) = match pattern.source.is_some() || self.in_arrival_order {
+            true => fitting.next(),
+            false => fitting.filter(|(_, h)| self.is_closed(&h.stamp)).min_by_key(|(_, h)| h.stamp),
         }?;
         let is_contested =
             self.has_open_choices() && self.receives[..earlier].iter().any(|r| r.wants(header));

@@ -10,6 +10,7 @@ pub use open::Open;
 use crate::exchange::{Choice, Closure, Exchange, Trigger, Waiting};
 use crate::message::{Kind, Message};
 use crate::record::Record;
+use crate::testing::{Dice, Disturbance};
 use crate::{Awaited, Error, Fault, Halt, Misuse, Pass, Place};
 use ebbtide_ir::{Context, Rank, Site};
 use matcher::Matcher;
@@ -46,6 +47,8 @@ pub struct Endpoint {
     is_finishing: bool,
     must_flush: bool,
     made: Made,
+    /// In tests, what makes the rank dawdle.
+    dice: Option<Dice>,
 
     /// Messages of turns that this rank has not begun.
     early: Vec<Message>,
@@ -96,6 +99,7 @@ impl Endpoint {
             is_finishing: false,
             must_flush: false,
             made: Made::default(),
+            dice: None,
             early: Vec::new(),
             matcher: Matcher::default(),
             repeated: Vec::new(),
@@ -111,6 +115,10 @@ impl Endpoint {
     /// Is pending while the step would be more than a window ahead of the slowest rank.
     pub fn begin_step(&mut self, step: Step) -> Poll<()> {
         assert!(!self.in_step && step.number < calls::MOST_STEPS);
+        if let Some(&Disturbance { delays, arrival_order }) = self.exchange.disturbance.get() {
+            self.matcher.in_arrival_order = arrival_order;
+            self.dice = self.dice.take().or(delays.map(|seed| Dice::new(seed, self.rank.0.into())));
+        }
         let window = u64::from(self.exchange.config.window);
         ready!(self.await_settled((self.turn + 1).saturating_sub(window)));
         if step.pass == Pass::Repeat {
@@ -234,6 +242,7 @@ impl Endpoint {
         mut call: impl FnMut(&mut Self) -> Result<T, Obstacle>,
     ) -> Poll<T> {
         ready!(self.resume_call());
+        ready!(self.dawdle());
         loop {
             let Obstacle { mut trigger, mut choice, awaits } = match call(self) {
                 Ok(result) => {
@@ -257,6 +266,17 @@ impl Endpoint {
             }
             self.absorb(true);
         }
+    }
+
+    fn dawdle(&mut self) -> Poll<()> {
+        let Some(dice) = &mut self.dice else { return Poll::Ready(()) };
+        match dice.below(32) {
+            0 => std::thread::sleep(dice.delay()),
+            1..8 => {}
+            _ => return Poll::Ready(()),
+        }
+        self.exchange.host.wake(self.rank);
+        Poll::Pending
     }
 
     /// Takes in new messages and closures. Returns whether the rank is awake.

@@ -1,6 +1,7 @@
 //! The requests and messages that are open at a step boundary: a rank's share of a snapshot.
 
 use super::Endpoint;
+use super::calls::REVERSED;
 use super::matcher::{Matcher, Receive};
 use crate::exchange::Outcome;
 use crate::message::{Kind, Message};
@@ -105,7 +106,8 @@ impl Endpoint {
         let Captured { boundary, receives, sums, messages, .. } = &*open.0;
         (self.boundary, self.restored) = (*boundary, (self.turn, *boundary));
         self.sums.retain(|sum| !sum.is_repeat);
-        self.sums.extend(sums.iter().map(|sum| OpenSum { is_repeat: true, ..sum.clone() }));
+        let forward = sums.iter().filter(|sum| sum.request & REVERSED == 0);
+        self.sums.extend(forward.map(|sum| OpenSum { is_repeat: true, ..sum.clone() }));
         self.repeated.clear();
         let matched = receives.iter().filter_map(|receive| receive.matched.as_ref());
         for message in lock(messages).iter().chain(matched) {

@@ -319,6 +319,6 @@ impl Exchange {
     }
 
     pub(super) fn signal(&self, to: Worker, signal: Signal) {
-        self.queue(to, &Frame::Signal(signal), &[]);
+        self.queue(to, &Frame::Signal(signal), &Array::default());
     }
 }

@@ -10,17 +10,18 @@ mod tree;
 pub(crate) use census::Signal;
 pub(crate) use mailbox::{Choice, Trigger, Waiting};
 pub(crate) use sums::{Contribution, Outcome, SumKey};
-pub(crate) use tally::Closure;
+pub(crate) use tally::{Closure, scramble};
 
 use crate::frame::Frame;
 use crate::message::Message;
+use crate::testing::Disturbance;
 use crate::{Endpoint, Fault, Halt, RecordLimits, lock};
 use census::Census;
 use ebbtide_ir::{Array, Rank};
 use mailbox::Mailbox;
 use serde::{Deserialize, Serialize};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, OnceLock};
 use sums::Sums;
 use tally::Tally;
 use tree::Tree;
@@ -74,7 +75,7 @@ impl Config {
 
 pub struct Exchange {
     pub(crate) config: Config,
-    host: Arc<dyn Host>,
+    pub(crate) host: Arc<dyn Host>,
     transport: Option<Arc<dyn Transport>>,
     tree: Tree,
     /// The ranks of this worker, in order.
@@ -89,6 +90,7 @@ pub struct Exchange {
     /// Held while frames are delivered, so that a census sees all of a frame's effects or none.
     census: Mutex<Census>,
     halted: AtomicBool,
+    pub(crate) disturbance: OnceLock<Disturbance>,
 }
 
 impl Exchange {
@@ -115,6 +117,7 @@ impl Exchange {
             sums: Mutex::default(),
             census: Mutex::new(Census::new(&tree)),
             halted: AtomicBool::new(false),
+            disturbance: OnceLock::new(),
             tree,
             config,
         })
@@ -124,6 +127,12 @@ impl Exchange {
     pub fn endpoint(self: &Arc<Self>, rank: Rank, sites: &[Arc<str>]) -> Endpoint {
         self.mailbox(rank).sites.set(sites.into()).expect("a rank has one endpoint");
         Endpoint::new(self.clone(), rank)
+    }
+
+    /// For tests only, before any rank has begun.
+    #[doc(hidden)]
+    pub fn disturb(&self, disturbance: Disturbance) {
+        self.disturbance.set(disturbance).expect("a worker is disturbed in one way");
     }
 
     /// How many turns every rank has ended, with all their messages and sums delivered.
@@ -204,7 +213,7 @@ impl Exchange {
         true
     }
 
-    fn queue(&self, to: Worker, frame: &Frame, payload: &[f64]) {
+    fn queue(&self, to: Worker, frame: &Frame, payload: &Array) {
         if let Some((turn, _)) = frame.moment() {
             self.tally(turn).count_sent(self.config.worker, to);
         }

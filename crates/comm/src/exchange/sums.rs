@@ -178,7 +178,7 @@ impl Exchange {
         let totals = std::mem::take(&mut sum.totals);
         if let Some(parent) = tree.parent {
             let round = self.closure(key.turn).round;
-            self.queue(parent, &Frame::Partial { key, round, totals }, &[]);
+            self.queue(parent, &Frame::Partial { key, round, totals }, &Array::default());
         } else {
             let rounded: Vec<f64> = totals.iter().map(ExactSum::round).collect();
             self.complete(sums, key, rounded[..].into());

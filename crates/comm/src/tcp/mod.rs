@@ -1,0 +1,124 @@
+//! The transport between processes: one TLS connection for each pair of workers that talk.
+//!
+//! A rank's thread writes to the socket itself, which saves waking another thread on every
+//! exchange. One thread for each worker does the rest: it dials, answers, reads everything as it
+//! comes, finishes the writes that would have blocked, and watches for silence.
+
+mod switchboard;
+mod wire;
+
+use crate::{Exchange, Transport, Worker, lock};
+use rustls::pki_types::ServerName;
+use std::io;
+use std::net::{SocketAddr, TcpListener};
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::{Arc, Mutex, OnceLock, Weak};
+use std::time::Duration;
+use switchboard::Switchboard;
+use wire::Wire;
+
+pub struct Config {
+    /// A connection from any other job or epoch is refused.
+    pub job: [u8; 32],
+    pub epoch: u64,
+    pub worker: Worker,
+    /// Bound before its address was given to the others.
+    pub listener: TcpListener,
+    /// Every worker's address, in order.
+    pub peers: Vec<SocketAddr>,
+    pub client: Arc<rustls::ClientConfig>,
+    /// A caller that shows no certificate is refused, whatever this allows.
+    pub server: Arc<rustls::ServerConfig>,
+    pub server_name: ServerName<'static>,
+    /// A link that is silent for this long has failed. Healthy links are never silent.
+    pub stall: Duration,
+}
+
+/// Dropping it cuts its links, which the other ends take for a fault. So keep it until every
+/// worker of the job is done.
+pub struct Network(Arc<Shared>);
+
+struct Shared {
+    links: Box<[Link]>,
+    /// The workers whose queues have filled since they were last written.
+    unwritten: Mutex<Vec<Worker>>,
+    to_dial: Mutex<Vec<Worker>>,
+    exchange: OnceLock<Weak<Exchange>>,
+    waker: mio::Waker,
+    is_dropped: AtomicBool,
+}
+
+#[derive(Default)]
+struct Link {
+    queue: Mutex<Vec<u8>>,
+    /// Set once both ends have agreed to use this connection.
+    wire: OnceLock<Arc<Wire>>,
+}
+
+impl Network {
+    /// Answers other workers from now on, and holds what they send until [`start`](Self::start).
+    pub fn new(config: Config) -> io::Result<Arc<Self>> {
+        let poll = mio::Poll::new()?;
+        let shared = Arc::new(Shared {
+            links: config.peers.iter().map(|_| Link::default()).collect(),
+            unwritten: Mutex::default(),
+            to_dial: Mutex::default(),
+            exchange: OnceLock::new(),
+            waker: mio::Waker::new(poll.registry(), switchboard::WAKER)?,
+            is_dropped: AtomicBool::new(false),
+        });
+        let switchboard = Switchboard::new(config, poll, shared.clone())?;
+        std::thread::Builder::new().name("network".into()).spawn(|| switchboard.run())?;
+        Ok(Arc::new(Self(shared)))
+    }
+
+    pub fn start(&self, exchange: &Arc<Exchange>) {
+        self.0.exchange.set(Arc::downgrade(exchange)).expect("a network serves one exchange");
+        self.0.wake();
+    }
+}
+
+impl Drop for Network {
+    fn drop(&mut self) {
+        self.0.is_dropped.store(true, SeqCst);
+        self.0.wake();
+    }
+}
+
+impl Transport for Network {
+    fn queue(&self, to: Worker, write: &mut dyn FnMut(&mut Vec<u8>)) {
+        let mut queue = lock(&self.0.link(to).queue);
+        if queue.is_empty() {
+            lock(&self.0.unwritten).push(to);
+        }
+        write(&mut queue);
+    }
+
+    fn flush(&self) {
+        let next = || lock(&self.0.unwritten).pop();
+        while let Some(worker) = next() {
+            if !self.0.link(worker).write() {
+                lock(&self.0.to_dial).push(worker);
+                self.0.wake();
+            }
+        }
+    }
+}
+
+impl Shared {
+    fn link(&self, worker: Worker) -> &Link {
+        &self.links[worker.0 as usize]
+    }
+
+    fn wake(&self) {
+        self.waker.wake().expect("an event counter can be written");
+    }
+}
+
+impl Link {
+    /// Writes as much as the socket takes. Returns whether there is a connection.
+    fn write(&self) -> bool {
+        // A broken socket also fails its next read, which is where it gets reported.
+        self.wire.get().map(|wire| wire.write(&self.queue)).is_some()
+    }
+}

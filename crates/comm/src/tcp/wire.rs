@@ -1,0 +1,79 @@
+//! One TLS connection over a socket that never blocks.
+
+use crate::lock;
+use mio::net::TcpStream;
+use std::io::{self, ErrorKind, Read, Write};
+use std::sync::Mutex;
+
+/// How much is encrypted ahead of the socket, and how large an idle buffer may stay.
+pub(super) const BATCH_BYTES: usize = 256 << 10;
+
+pub(super) struct Wire {
+    socket: TcpStream,
+    state: Mutex<State>,
+}
+
+struct State {
+    tls: rustls::Connection,
+    /// What was taken from the link's queue, and how much of it has been encrypted.
+    taken: Vec<u8>,
+    encrypted: usize,
+}
+
+impl Wire {
+    pub fn new(socket: TcpStream, mut tls: rustls::Connection) -> io::Result<Self> {
+        socket.set_nodelay(true)?;
+        tls.set_buffer_limit(Some(BATCH_BYTES));
+        Ok(Self { socket, state: Mutex::new(State { tls, taken: Vec::new(), encrypted: 0 }) })
+    }
+
+    /// Whether the other end has shown a certificate that this end accepts.
+    pub fn is_authenticated(&self) -> bool {
+        lock(&self.state).tls.peer_certificates().is_some()
+    }
+
+    /// Empties `queue` into the socket, until that would block.
+    pub fn write(&self, queue: &Mutex<Vec<u8>>) -> io::Result<()> {
+        let State { tls, taken, encrypted } = &mut *lock(&self.state);
+        loop {
+            while tls.wants_write() {
+                match tls.write_tls(&mut &self.socket) {
+                    Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(()),
+                    Err(error) if error.kind() != ErrorKind::Interrupted => return Err(error),
+                    _ => {}
+                }
+            }
+            if *encrypted == taken.len() {
+                *encrypted = 0;
+                taken.clear();
+                taken.shrink_to(BATCH_BYTES);
+                std::mem::swap(taken, &mut lock(queue));
+            }
+            match tls.writer().write(&taken[*encrypted..])? {
+                0 => return Ok(()),
+                count => *encrypted += count,
+            }
+        }
+    }
+
+    /// Reads the socket once, through `buffer`, and appends the plain text to `plain`. Returns how
+    /// many bytes the socket gave.
+    pub fn read(&self, buffer: &mut [u8], plain: &mut Vec<u8>) -> io::Result<usize> {
+        let count = match (&self.socket).read(buffer) {
+            Ok(0) => return Err(io::Error::other("the other end closed it")),
+            Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(0),
+            result => result?,
+        };
+        let (tls, mut rest) = (&mut lock(&self.state).tls, &buffer[..count]);
+        while !rest.is_empty() {
+            if tls.read_tls(&mut rest)? == 0 {
+                return Err(io::Error::other("the other end closed it"));
+            }
+            let ready = tls.process_new_packets().map_err(io::Error::other)?;
+            let start = plain.len();
+            plain.resize(start + ready.plaintext_bytes_to_read(), 0);
+            tls.reader().read_exact(&mut plain[start..])?;
+        }
+        Ok(count)
+    }
+}

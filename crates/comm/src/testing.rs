@@ -1,0 +1,148 @@
+//! Ways to disturb a run, for tests only.
+
+use crate::exchange::scramble;
+use crate::{Exchange, Transport, Worker};
+use std::collections::BTreeMap;
+use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
+use std::sync::{Arc, OnceLock, Weak};
+use std::time::{Duration, Instant};
+
+const MOST_DELAY_MICROSECONDS: u64 = 400;
+const NUDGE_PERIOD: Duration = Duration::from_millis(20);
+
+/// What [`Exchange::disturb`] does to a worker's ranks.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Disturbance {
+    /// A seed for making ranks dawdle and give way at random, which reorders messages even within
+    /// one thread.
+    pub delays: Option<u64>,
+    /// Open choices take whatever came first, so that runs differ.
+    pub arrival_order: bool,
+}
+
+/// A seeded stream of random numbers.
+#[derive(Clone, Debug)]
+pub struct Dice(u64);
+
+impl Dice {
+    pub fn new(seed: u64, stream: u64) -> Self {
+        Self(scramble(scramble(seed) ^ stream))
+    }
+
+    pub fn below(&mut self, bound: u64) -> u64 {
+        self.0 = scramble(self.0);
+        self.0 % bound
+    }
+
+    /// Mostly short, and now and then long.
+    pub(crate) fn delay(&mut self) -> Duration {
+        Duration::from_micros(self.below(MOST_DELAY_MICROSECONDS) >> self.below(8))
+    }
+}
+
+/// Holds back what goes through another transport, for a random time and in order on each link.
+pub struct Delayed(Sender<(Worker, Vec<u8>)>);
+
+impl Delayed {
+    pub fn new(inner: Arc<dyn Transport>, seed: u64) -> Arc<Self> {
+        let (sender, receiver) = channel();
+        let pass_on = move |to, bytes: Vec<u8>| {
+            inner.queue(to, &mut |queue| queue.extend(&bytes));
+            inner.flush();
+        };
+        std::thread::spawn(move || relay(&receiver, Some(seed), pass_on, || ()));
+        Arc::new(Self(sender))
+    }
+}
+
+impl Transport for Delayed {
+    fn queue(&self, to: Worker, write: &mut dyn FnMut(&mut Vec<u8>)) {
+        self.0.send((to, written(write))).expect("the relay outlives its senders");
+    }
+
+    fn flush(&self) {}
+}
+
+/// A network in memory, for several workers in one process.
+pub struct Loopback {
+    sender: Sender<((Worker, Worker), Vec<u8>)>,
+    exchanges: Arc<[OnceLock<Weak<Exchange>>]>,
+}
+
+struct Port(Worker, Sender<((Worker, Worker), Vec<u8>)>);
+
+impl Loopback {
+    pub fn new(workers: usize, delays: Option<u64>) -> Self {
+        let (sender, receiver) = channel();
+        let exchanges: Arc<[OnceLock<Weak<Exchange>>]> = vec![OnceLock::new(); workers].into();
+        let shared = exchanges.clone();
+        std::thread::spawn(move || {
+            let pass_on = |(from, to): (Worker, Worker), bytes: Vec<u8>| {
+                shared[to.0 as usize].wait().upgrade().map(|to| to.receive(from, &bytes));
+            };
+            let nudge = || shared.iter().filter_map(|e| e.get()?.upgrade()).for_each(|e| e.nudge());
+            relay(&receiver, delays, pass_on, nudge);
+        });
+        Self { sender, exchanges }
+    }
+
+    pub fn transport(&self, worker: Worker) -> Arc<dyn Transport> {
+        Arc::new(Port(worker, self.sender.clone()))
+    }
+
+    /// Every worker's exchange must be started.
+    pub fn start(&self, exchange: &Arc<Exchange>) {
+        let slot = &self.exchanges[exchange.config.worker.0 as usize];
+        slot.set(Arc::downgrade(exchange)).expect("a worker has one exchange");
+    }
+}
+
+impl Transport for Port {
+    fn queue(&self, to: Worker, write: &mut dyn FnMut(&mut Vec<u8>)) {
+        self.1.send(((self.0, to), written(write))).expect("the relay outlives its senders");
+    }
+
+    fn flush(&self) {}
+}
+
+fn written(write: &mut dyn FnMut(&mut Vec<u8>)) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    write(&mut bytes);
+    bytes
+}
+
+/// Passes bytes on, each link's in order, until all the senders have gone.
+fn relay<Link: Copy + Ord>(
+    receiver: &Receiver<(Link, Vec<u8>)>,
+    delays: Option<u64>,
+    pass_on: impl Fn(Link, Vec<u8>),
+    nudge: impl Fn(),
+) {
+    let mut dice = delays.map(|seed| Dice::new(seed, u64::MAX));
+    let (mut held, mut last_due) = (BTreeMap::new(), BTreeMap::new());
+    let mut next_nudge = Instant::now();
+    for count in 0u64.. {
+        while let Some(((_, _), (link, bytes))) = (held.first_entry())
+            .filter(|first| *first.key() < (Instant::now(), u64::MAX))
+            .map(|first| first.remove_entry())
+        {
+            pass_on(link, bytes);
+        }
+        if Instant::now() >= next_nudge {
+            nudge();
+            next_nudge = Instant::now() + NUDGE_PERIOD;
+        }
+        let wake = held.keys().next().map_or(next_nudge, |(due, _)| next_nudge.min(*due));
+        match receiver.recv_timeout(wake.duration_since(Instant::now())) {
+            Ok((link, bytes)) => {
+                let due = Instant::now() + dice.as_mut().map_or(Duration::ZERO, Dice::delay);
+                let last = last_due.entry(link).or_insert(due);
+                *last = due.max(*last);
+                held.insert((*last, count), (link, bytes));
+            }
+            Err(RecvTimeoutError::Timeout) => {}
+            Err(RecvTimeoutError::Disconnected) => break,
+        }
+    }
+    held.into_values().for_each(|(link, bytes)| pass_on(link, bytes));
+}
