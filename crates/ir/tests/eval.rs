@@ -86,7 +86,7 @@ fn an_unshared_base_is_updated_in_place_and_a_shared_one_is_kept() {
         "(v0: float[2, 2]) {
             v1: float[1, 2] = slice(v0) [0:1, 0:2]
             v2: float[2, 2] = update(v0, v1) region=[1:2, 0:2] add=true
-            v4: float[4] = fused(v2) kernel=0 scratch=0 (v2: float[2, 2]) {
+            v4: float[4] = fused(v2) kernel=0 scratch=0 numbers=[] lengths=[] (v2: float[2, 2]) {
                 v3: float[4] = reshape(v2)
                 yield v3
             }

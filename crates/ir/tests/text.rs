@@ -23,7 +23,7 @@ fn operations_that_only_passes_make_round_trip() {
 rank 0 {
     at "model.py:1"
     v0: float[2] = receive_adjoint(v9)
-    v3: float[2] = fused(v0) kernel=4 scratch=128 (v1: float[2]) {
+    v3: float[2] = fused(v0) kernel=4 scratch=128 numbers=[] lengths=[] (v1: float[2]) {
         v2: float[2] = neg(v1)
         yield v2
     }

@@ -107,7 +107,7 @@ fn what_only_passes_may_make() {
         r#"
         add_gradient(v0) input="x" selection=[0:4, 0:3] ; error: cannot be in a traced program
         count_kinks(v3) ; error: cannot be in a traced program
-        fused kernel=0 scratch=0 {} ; error: cannot be in a traced program
+        fused kernel=0 scratch=0 numbers=[] lengths=[] {} ; error: cannot be in a traced program
         v9: float[4] = scale(v1, v1) ; error: only for custom rules
         "#,
     );
@@ -186,7 +186,7 @@ fn the_blocks_of_a_phase_must_fit_together() {
     good.verify().unwrap();
     assert!(good.to_string().contains("\n    reverse step (v3: float) {\n"));
 
-    let kernel = "(v3: float) { v4: float = fused kernel=0 scratch=0 { yield v3 }  yield v4 }";
+    let kernel = "(v3: float) { v4: float = fused kernel=0 scratch=0 numbers=[] lengths=[] { yield v3 }  yield v4 }";
     for (sweeps, message) in [
         (sweeps(first, "{ yield v1 }", step), "v1 is not defined here"),
         (sweeps(first, "{ yield v50 }", step), "v50 is not defined here"),

@@ -211,13 +211,17 @@ impl Syntax for Box<Block> {
 
 impl Syntax for Arc<Fused> {
     fn print(&self, to: &mut Printer) -> Result {
-        write!(to, "kernel={} scratch={} ", self.kernel, self.scratch)?;
-        self.body.print(to)
+        write!(to, "kernel={} scratch={} numbers=", self.kernel, self.scratch)?;
+        to.data(&self.numbers)?;
+        write!(to, " lengths=").and_then(|()| to.data(&self.lengths))?;
+        write!(to, " ").and_then(|()| self.body.print(to))
     }
 
     fn parse(from: &mut Parser) -> Parsed<Self> {
         let (kernel, scratch) = (from.after("kernel=")?, from.after("scratch=")?);
-        Ok(Self::new(Fused { kernel, scratch, body: Block::parse(from)? }))
+        let numbers = from.after::<Arc<[_]>>("numbers=")?.to_vec();
+        let lengths = from.after::<Arc<[_]>>("lengths=")?.to_vec();
+        Ok(Self::new(Fused { kernel, scratch, numbers, lengths, body: Block::parse(from)? }))
     }
 }
 
