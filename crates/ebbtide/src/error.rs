@@ -53,3 +53,9 @@ impl From<ebbtide_cluster::Error> for Error {
         }
     }
 }
+
+impl From<ebbtide_model::Error> for Error {
+    fn from(error: ebbtide_model::Error) -> Self {
+        Self::Input(error.to_string())
+    }
+}

@@ -1,4 +1,23 @@
 //! Gradients of simulations whose processes talk only by messages.
+//!
+//! A model is a function in the style of NumPy and MPI. [`Problem::trace`] calls it once for each
+//! rank, and a [`Client`] runs the traced program on a cluster, which may be this machine alone.
+//!
+//! ```no_run
+//! use ebbtide::{Arrays, Client, Index, Options, Problem, add_misfit, input, time_loop, watching};
+//!
+//! let inputs = Arrays::default().with("start", &[4], [1.0, 2.0, 3.0, 4.0]);
+//! let problem = Problem::trace(4, inputs, |comm| {
+//!     let mine = input("start").read_part(&[Index::At(comm.rank() as isize)]);
+//!     add_misfit(time_loop(100, mine, |u, _| u / (1.0 + comm.sum(u))));
+//! })?;
+//!
+//! let client = Client::embedded(".venv/bin/ebbtide".as_ref(), None)?;
+//! let options = Options { wrt: vec!["start".into()], ..Options::default() };
+//! let outcome = watching(|watch| client.gradient(&problem, &options, watch))?;
+//! println!("{:?}", outcome.gradient["start"].elements);
+//! # Ok::<(), ebbtide::Error>(())
+//! ```
 
 pub mod check;
 mod client;
@@ -14,6 +33,7 @@ pub use client::{Client, Watch, plan};
 pub use ebbtide_cluster::{JobId, Vectors, Verified};
 pub use ebbtide_ir as ir;
 pub use ebbtide_ir::Program;
+pub use ebbtide_model::{Error as TraceError, *};
 pub use ebbtide_runtime::{Plan, Tensor};
 pub use error::{Error, Result};
 pub use meter::watching;

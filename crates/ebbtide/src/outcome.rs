@@ -2,8 +2,8 @@
 
 use crate::files::{npz, sealed::Format};
 use crate::{JobId, Result, Tensor, Tensors};
-use bytesize::ByteSize;
 use ebbtide_cluster::Saved;
+use ebbtide_schedule::Size;
 use serde::{Deserialize, Serialize};
 use std::fmt;
 use std::io::{self, Read, Write};
@@ -110,7 +110,7 @@ impl fmt::Display for Outcome {
             let repeated = stats.recomputed_steps;
             writeln!(f, "reverse     {:.3} s, {repeated} steps repeated", stats.reverse_s)?;
         }
-        writeln!(f, "memory      {} in the fullest rank", ByteSize(stats.peak_rank_bytes))?;
+        writeln!(f, "memory      {} in the fullest rank", Size(stats.peak_rank_bytes))?;
         writeln!(f, "machines    {}, with {} recoveries", stats.machines, stats.recoveries)?;
         let source = if stats.reused { ", for a result that was already saved" } else { "" };
         write!(f, "wait        {:.3} s{source}", stats.total_s)

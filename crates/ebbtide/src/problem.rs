@@ -3,6 +3,7 @@
 use crate::files::{npz, sealed::Format, write_whole};
 use crate::{Error, Options, Program, Result, Tensor};
 use ebbtide_ir::{Block, Inst, Op, Type};
+use ebbtide_model::{Arrays, Comm, check_shaping};
 use ebbtide_runtime::{Goal, Inputs};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -25,6 +26,15 @@ pub struct Problem {
 }
 
 impl Problem {
+    /// Calls `model` once for each rank.
+    pub fn trace(ranks: usize, inputs: Arrays, model: impl Fn(&Comm) + Sync) -> Result<Self> {
+        let program = ebbtide_model::trace(ranks, Arc::new(inputs.clone()), model)?;
+        let tensor = |(name, (ty, values)): (String, (Type, Arc<[f64]>))| {
+            (name.into(), Tensor { shape: ty.shape.to_vec(), elements: values.to_vec() })
+        };
+        Ok(Self { program: Arc::new(program), inputs: inputs.0.into_iter().map(tensor).collect() })
+    }
+
     /// Takes the arrays that the program needs from an `.npz` archive.
     pub fn from_npz(program: Program, path: &Path) -> Result<Self> {
         let names = program.inputs.keys().chain(program.shaped_by.keys());
@@ -32,12 +42,22 @@ impl Problem {
         Ok(Self { program: Arc::new(program), inputs })
     }
 
-    /// The inputs that a gradient with these options is for.
-    pub fn wrt(&self, options: &Options) -> Vec<Arc<str>> {
-        match &options.wrt[..] {
-            [] => self.program.default_wrt.clone(),
-            names => names.iter().map(|name| name.as_str().into()).collect(),
+    fn wrt<'a>(&'a self, goal: &'a Goal) -> &'a [Arc<str>] {
+        match goal {
+            Goal::Forward => &[],
+            Goal::Gradient { wrt } if wrt.is_empty() => &self.program.default_wrt,
+            Goal::Gradient { wrt } => wrt,
         }
+    }
+
+    /// The elements of a gradient with these options.
+    pub fn gradient_len(&self, options: &Options) -> usize {
+        let goal = options.gradient_goal();
+        self.wrt(&goal)
+            .iter()
+            .filter_map(|name| self.program.inputs.get(name))
+            .map(Type::elements)
+            .sum()
     }
 
     /// The elements that the model is sure to record.
@@ -66,16 +86,21 @@ impl Problem {
     }
 
     /// The inputs that the ranks read, once it is sure that they suit the program.
-    pub(crate) fn checked_inputs(&self, _goal: &Goal) -> Result<Inputs> {
+    pub(crate) fn checked_inputs(&self, goal: &Goal) -> Result<Inputs> {
         let checked = |(name, ty): (&Arc<str>, &Type)| match self.inputs.get(name) {
-            None => Err(Error::Input(format!("the input '{name}' is missing"))),
+            None => Err(Error::Input(format!("the input `{name}` is missing"))),
             Some(input) if input.shape != *ty.shape => Err(Error::Input(format!(
-                "the input '{name}' has shape {:?}, but the program was traced for {:?}",
+                "the input `{name}` has shape {:?}, but the program was traced for {:?}",
                 input.shape, ty.shape
             ))),
             Some(input) => Ok((name.clone(), input.clone().into())),
         };
-        self.program.inputs.iter().map(checked).collect()
+        let inputs = self.program.inputs.iter().map(checked).collect::<Result<_>>()?;
+        let shaping = (self.program.shaped_by.keys())
+            .filter_map(|name| self.inputs.get_key_value(name))
+            .fold(Arrays::default(), |all, (name, x)| all.with(name, &x.shape, &x.elements[..]));
+        check_shaping(&self.program, &shaping, self.wrt(goal))?;
+        Ok(inputs)
     }
 
     pub fn write(&self, to: impl Write) -> io::Result<()> {

@@ -18,7 +18,7 @@ pub fn read<'a>(path: &Path, names: impl IntoIterator<Item = &'a str>) -> Result
                 Err(ZipError::FileNotFound) => continue,
                 entry => BufReader::new(entry?),
             };
-            let named = |why| io::Error::other(format!("the array '{name}': {why}"));
+            let named = |why| io::Error::other(format!("the array `{name}`: {why}"));
             let array = NpyFile::new(&mut entry).and_then(decode).map_err(named)?;
             // An entry's checksum is tested only when its end is read.
             io::copy(&mut entry, &mut io::sink()).map_err(named)?;

@@ -9,6 +9,7 @@ use std::os::unix::process::CommandExt;
 use std::process::{Command, Stdio};
 
 /// Runs a task of the Python package with `input` on its standard input, and gives its output.
+/// A task that fails writes the reason there instead.
 pub fn run(task: &str, arguments: &[&OsStr], input: &[u8]) -> Result<Vec<u8>> {
     let beside = executable()?.with_file_name("python");
     let python = if beside.exists() { beside } else { "python3".into() };
@@ -24,8 +25,13 @@ pub fn run(task: &str, arguments: &[&OsStr], input: &[u8]) -> Result<Vec<u8>> {
     // If Python stops reading, it has failed, and says why itself.
     let _ = child.stdin.take().expect("it is piped").write_all(input);
     let output = child.wait_with_output().map_err(Error::io("wait for", &python))?;
-    if !output.status.success() {
-        return Err(Error::Input(format!("could not {task} ({})", output.status)));
+    match output.status.code() {
+        Some(0) => Ok(output.stdout),
+        Some(1) if !output.stdout.is_empty() => {
+            Err(Error::Input(String::from_utf8_lossy(&output.stdout).trim_end().to_owned()))
+        }
+        _ => {
+            Err(Error::Input(format!("{} could not {task} ({})", python.display(), output.status)))
+        }
     }
-    Ok(output.stdout)
 }

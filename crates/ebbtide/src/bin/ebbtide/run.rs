@@ -11,11 +11,7 @@ use std::path::Path;
 use std::time::Instant;
 
 pub fn gradient(job: &Job, out: &Path) -> Result<()> {
-    let gradient_len = |problem: &Problem| {
-        let wrt = problem.wrt(&job.options);
-        wrt.iter().filter_map(|name| problem.inputs.get(name)).map(|x| x.elements.len()).sum()
-    };
-    run(job, out, gradient_len, Client::gradient)
+    run(job, out, |problem| problem.gradient_len(&job.options), Client::gradient)
 }
 
 pub fn forward(job: &Job, out: &Path) -> Result<()> {
