@@ -1,0 +1,34 @@
+import pytest
+from harness import Desk, ask, ebbtide
+
+
+@pytest.fixture(scope="session")
+def store(tmp_path_factory):
+    """Shared, so that kernels are compiled once. Jobs pass --fresh."""
+    return tmp_path_factory.mktemp("store")
+
+
+@pytest.fixture
+def desk(tmp_path, store):
+    return Desk(tmp_path, store)
+
+
+@pytest.fixture(scope="module")
+def shared_desk(tmp_path_factory, store):
+    return Desk(tmp_path_factory.mktemp("desk"), store)
+
+
+@pytest.fixture
+def empty_desk(tmp_path, tmp_path_factory):
+    """With a store of its own."""
+    return Desk(tmp_path, tmp_path_factory.mktemp("store"))
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("cluster")
+    try:
+        ask("up", nodes=3, dir=folder)
+        yield folder
+    finally:
+        ebbtide("down", dir=folder)

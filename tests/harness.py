@@ -1,0 +1,178 @@
+"""Runs the installed command as a user would, and watches its processes from outside."""
+
+import json
+import subprocess
+import sys
+import time
+from contextlib import suppress
+from dataclasses import dataclass
+from pathlib import Path
+
+import numpy as np
+import psutil
+
+EXECUTABLE = Path(sys.executable).with_name("ebbtide")
+MODELS = Path(__file__).with_name("small_models.py")
+GRADIENTS = ("gradient_depth", "gradient_log_drag", "gradient_log_mix")
+PATIENCE_S = 600
+
+
+def words(*arguments, **options):
+    """`ranks_per_process=2, json=True` becomes `--ranks-per-process 2 --json`."""
+    line = [str(argument) for argument in arguments]
+    for name, value in options.items():
+        if value is not None and value is not False:
+            line += ["--" + name.replace("_", "-")] + ([] if value is True else [str(value)])
+    return line
+
+
+def start(*arguments, executable=EXECUTABLE, **options):
+    return subprocess.Popen(
+        words(executable, *arguments, **options),
+        stdout=subprocess.PIPE,
+        stderr=subprocess.PIPE,
+        text=True,
+        process_group=0,
+    )
+
+
+def finish(process):
+    try:
+        stdout, stderr = process.communicate(timeout=PATIENCE_S)
+    finally:
+        process.kill()
+    return subprocess.CompletedProcess(process.args, process.returncode, stdout, stderr)
+
+
+def ebbtide(*arguments, **options):
+    return finish(start(*arguments, **options))
+
+
+def parsed(done):
+    assert done.returncode == 0, done.stderr
+    return json.loads(done.stdout)
+
+
+def ask(*arguments, **options):
+    """The one JSON object of a command that must succeed."""
+    return parsed(ebbtide(*arguments, json=True, **options))
+
+
+@dataclass
+class Run:
+    report: dict
+    arrays: dict
+
+    @property
+    def checksum(self):
+        return self.report["checksum"]
+
+    def bits(self):
+        return {name: array.tobytes() for name, array in self.arrays.items()}
+
+
+@dataclass
+class Desk:
+    """A folder for a test's files, and a store for its jobs."""
+
+    folder: Path
+    store: Path
+
+    @property
+    def out(self):
+        return self.folder / "result.npz"
+
+    def save(self, arrays, name="inputs.npz"):
+        np.savez(self.folder / name, **arrays)
+        return self.folder / name
+
+    def start(self, command, model, inputs, **options):
+        place = {} if "cluster" in options else {"dir": self.store}
+        defaults = {"out": self.out, "fresh": True, "json": True, **place}
+        return start(command, model, inputs, **defaults | options)
+
+    def collect(self, process):
+        """The result of a run that must have computed it."""
+        report = parsed(finish(process))
+        assert not report["reused"]
+        assert report["steps"] > 0
+        with np.load(self.out) as saved:
+            arrays = dict(saved)
+        self.out.unlink()
+        return Run(report, arrays)
+
+    def gradient(self, inputs, model="coastal", **options):
+        return self.collect(self.start("gradient", model, inputs, **options))
+
+    def forward(self, inputs, model="coastal", **options):
+        return self.collect(self.start("forward", model, inputs, **options))
+
+    def failure(self, inputs, model="coastal", status=1, **options):
+        """The message of a gradient that must fail, and leave nothing behind."""
+        before = set(self.folder.rglob("*"))
+        done = finish(self.start("gradient", model, inputs, **options))
+        assert (done.returncode, done.stdout) == (status, ""), done.stderr
+        assert "panicked" not in done.stderr
+        assert set(self.folder.rglob("*")) == before
+        return done.stderr
+
+
+def relative_error(found, expected):
+    assert np.shape(found) == np.shape(expected)
+    return np.linalg.norm(found - expected) / np.linalg.norm(expected)
+
+
+def eventually(look, what):
+    """Waits for `look` to give something true, and returns it."""
+    deadline = time.monotonic() + PATIENCE_S
+    while not (found := look()):
+        assert time.monotonic() < deadline, f"gave up waiting for {what}"
+        time.sleep(0.02)
+    return found
+
+
+def alive(process):
+    with suppress(psutil.NoSuchProcess):
+        return process.is_running() and process.status() != psutil.STATUS_ZOMBIE
+    return False
+
+
+def running(role, candidates):
+    """Those of the processes that are an `ebbtide ROLE`."""
+    found = []
+    for process in candidates:
+        with suppress(psutil.Error):
+            if process.cmdline()[1:2] == [role]:
+                found.append(process)
+    return found
+
+
+def nodes(store):
+    """The node processes that keep their data in or under `store`."""
+    found = []
+    for node in running("node", psutil.process_iter()):
+        with suppress(psutil.Error):
+            if any(Path(word).is_relative_to(store) for word in node.cmdline()):
+                found.append(node)
+    return found
+
+
+def descendants(processes):
+    found = []
+    for process in processes:
+        with suppress(psutil.Error):
+            found += process.children(recursive=True)
+    return found
+
+
+def workers(store):
+    return running("worker", descendants(nodes(store)))
+
+
+def most_workers(process, store):
+    """The most worker processes that were alive at once while a command ran."""
+    most = 0
+    while process.poll() is None:
+        most = max(most, len(workers(store)))
+        time.sleep(0.02)
+    return most

@@ -1,0 +1,65 @@
+"""Models with answers that can be worked out by hand."""
+
+import numpy as np
+
+import ebbtide as eb
+
+
+def share(comm, values):
+    """This rank's run of a one-dimensional input."""
+    first, last = (len(values) * rank // comm.size for rank in (comm.rank, comm.rank + 1))
+    return values[first:last]
+
+
+def squares(comm, inputs):
+    """Every rank holds the total, and adds it: it must count once."""
+    eb.add_misfit(comm.sum(share(comm, inputs["x"]) ** 2))
+
+
+def decay(comm, inputs):
+    """After n steps, x has become x / (1 + n x)."""
+    steps = int(inputs["steps"])
+    eb.add_misfit(eb.time_loop(lambda u, n: u / (1 + u), share(comm, inputs["x"]), steps=steps))
+
+
+def steep(comm, inputs):
+    """Takes a logarithm of almost nothing at step 2, if x is 0: its slope overflows."""
+
+    def step(x, n):
+        eb.when(n == 2, lambda: eb.add_misfit(np.log(x + 1e-320)))
+        return x
+
+    eb.time_loop(step, share(comm, inputs["x"]), steps=5)
+
+
+def ring(comm, inputs):
+    """Passes squares round the ranks."""
+
+    def step(x, n):
+        comm.send(x * x, (comm.rank + 1) % comm.size, tag=7)
+        return comm.recv(x.shape, (comm.rank - 1) % comm.size, tag=7).data
+
+    eb.add_misfit(eb.time_loop(step, share(comm, inputs["x"]), steps=3))
+
+
+def faint(comm, inputs):
+    eb.add_misfit(1 + 1e-11 * share(comm, inputs["x"]))
+
+
+def sharp(comm, inputs):
+    eb.add_misfit(np.exp(1000 * share(comm, inputs["x"])))
+
+
+def one_percent_off(comm, inputs):
+    x = share(comm, inputs["x"])
+    eb.add_misfit(np.exp(0.99 * x + 0.01 * eb.stop_gradient(x)))
+
+
+def hinge(comm, inputs):
+    eb.add_misfit(np.maximum(share(comm, inputs["x"]), 0))
+
+
+def forgotten_halo(comm, inputs):
+    """Each rank takes differences within its own run only."""
+    x = share(comm, inputs["x"])
+    eb.add_misfit((x[1:] - x[:-1]) ** 2)

@@ -1,0 +1,74 @@
+"""P2: the same inputs and rank count give the same bits, however the job is run."""
+
+from pathlib import Path
+
+import pytest
+from cases import coastal
+from harness import ask, most_workers
+
+RANKS = 12
+NEEDS = {"sse2": "sse2", "avx2": "avx2", "avx512": "avx512vl"}
+
+
+@pytest.fixture(scope="module")
+def inputs(shared_desk):
+    return shared_desk.save(coastal(nx=61, ny=43, steps=100, seed=4))
+
+
+@pytest.fixture(scope="module")
+def usual(shared_desk, inputs):
+    return shared_desk.gradient(inputs, ranks=RANKS)
+
+
+@pytest.mark.parametrize(
+    "options",
+    [
+        {"threads": 1},
+        {"threads": 5},
+        {"ranks_per_process": 1},
+        {"ranks_per_process": 5, "threads": 3},
+        {"delays": 1},
+        {"delays": 2, "threads": 1},
+        {"delays": 3, "ranks_per_process": 4},
+        {"interpret": True},
+        {"disk": 0},
+    ],
+    ids=str,
+)
+def test_settings_change_no_bit(desk, inputs, usual, options):
+    run = desk.gradient(inputs, ranks=RANKS, **options)
+    assert (run.checksum, run.bits()) == (usual.checksum, usual.bits())
+
+
+@pytest.mark.parametrize("vectors", NEEDS)
+def test_vector_widths_change_no_bit(desk, inputs, usual, vectors):
+    if NEEDS[vectors] in Path("/proc/cpuinfo").read_text().split():
+        assert desk.gradient(inputs, ranks=RANKS, vectors=vectors).bits() == usual.bits()
+    else:
+        assert vectors in desk.failure(inputs, status=2, ranks=RANKS, vectors=vectors).lower()
+
+
+@pytest.mark.parametrize("machines", [1, 2, 3])
+def test_machines_change_no_bit(desk, inputs, usual, cluster, machines):
+    run = desk.gradient(inputs, ranks=RANKS, cluster=cluster, machines=machines, delays=machines)
+    assert run.report["machines"] == machines
+    assert run.bits() == usual.bits()
+
+
+def test_budgets_change_no_bit(desk, inputs, usual):
+    budget, repeated = ask("plan", "coastal", inputs, ranks=RANKS)["rank_bytes"], []
+    for _ in range(3):
+        budget = budget * 3 // 4
+        run = desk.gradient(inputs, ranks=RANKS, memory=budget, max_recompute=100)
+        assert run.bits() == usual.bits()
+        repeated.append(run.report["recomputed_steps"])
+    assert usual.report["recomputed_steps"] < repeated[0] < repeated[1] < repeated[2]
+
+
+def test_512_processes_give_the_bits_of_one(desk):
+    inputs = desk.save(coastal(nx=96, ny=64, steps=20, seed=5))
+    packed = desk.gradient(inputs, ranks=512)
+    process = desk.start("gradient", "coastal", inputs, ranks=512, ranks_per_process=1)
+    most = most_workers(process, desk.store)
+    assert desk.collect(process).bits() == packed.bits()
+    assert most == 512

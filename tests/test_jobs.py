@@ -1,0 +1,61 @@
+"""Jobs outlive their clients."""
+
+import numpy as np
+import pytest
+from cases import coastal, endless
+from harness import ask, ebbtide, eventually, workers
+
+
+@pytest.fixture(params=["embedded", "cluster"])
+def place(request, tmp_path_factory):
+    if request.param == "embedded":
+        return {"dir": tmp_path_factory.mktemp("store")}
+    return {"cluster": request.getfixturevalue("cluster")}
+
+
+def test_submit_wait_result_verify(desk, place):
+    inputs = desk.save(coastal())
+    direct = desk.gradient(inputs, ranks=4)
+    job = ask("submit", "coastal", inputs, ranks=4, **place)["job"]
+    assert ask("submit", "coastal", inputs, ranks=4, **place)["job"] == job
+    assert ask("wait", job, **place)["stage"] == "saved"
+    assert ask("status", job, **place)["stage"] == "saved"
+    assert job in [listed["job"] for listed in ask("status", **place)["jobs"]]
+    assert ask("result", job, out=desk.out, **place)["checksum"] == direct.checksum
+    assert {name: x.tobytes() for name, x in np.load(desk.out).items()} == direct.bits()
+    verified = ask("verify", job, **place)
+    assert verified["checksum"] == direct.checksum
+    assert verified["copies"] >= (2 if "cluster" in place else 1)
+
+
+def test_cancel(desk, place):
+    (folder,) = place.values()
+    job = ask("submit", "coastal", desk.save(endless()), ranks=2, **place)["job"]
+    try:
+        eventually(lambda: ask("status", job, **place)["forward_steps"], "the job to run")
+        assert workers(folder)
+        assert ebbtide("result", job, out=desk.out, **place).returncode == 1
+    finally:
+        cancelled = ask("cancel", job, **place)
+    assert cancelled["stage"] == "cancelled"
+    eventually(lambda: not workers(folder), "the workers to end")
+    waited = ebbtide("wait", job, **place)
+    assert (waited.returncode, waited.stderr) == (1, "error: cancelled\n")
+    assert not desk.out.exists()
+
+
+def test_waiting_gives_a_models_failure(desk, cluster):
+    inputs = desk.save(coastal() | {"dt": 1e5})
+    job = ask("submit", "coastal", inputs, ranks=2, cluster=cluster)["job"]
+    waited = ebbtide("wait", job, cluster=cluster)
+    assert waited.returncode == 1
+    assert "step" in waited.stderr
+    status = ask("status", job, cluster=cluster)
+    assert (status["stage"], status["recoveries"]) == ("failed", 0)
+
+
+@pytest.mark.parametrize("command", ["status", "wait", "cancel", "verify"])
+def test_an_unknown_job_is_named(cluster, command):
+    done = ebbtide(command, "ab" * 16, cluster=cluster)
+    assert done.returncode == 1
+    assert "ab" * 16 in done.stderr

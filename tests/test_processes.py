@@ -1,0 +1,79 @@
+"""Clusters start and stop on command, and an interrupted run leaves nothing running."""
+
+import os
+import signal
+
+import psutil
+import pytest
+from cases import coastal, endless
+from harness import alive, ask, descendants, ebbtide, eventually, finish, nodes, workers
+
+
+def read_until(stream, word):
+    while word not in (line := stream.readline()):
+        assert line, f"the command ended without saying '{word}'"
+    return line
+
+
+def assert_all_end(processes):
+    psutil.wait_procs(processes, timeout=10)
+    assert [process for process in processes if alive(process)] == []
+
+
+@pytest.mark.parametrize(
+    ("send", "number"),
+    [(os.killpg, signal.SIGINT), (os.kill, signal.SIGINT), (os.kill, signal.SIGKILL)],
+    ids=["Ctrl-C", "interrupt", "kill"],
+)
+def test_an_interrupted_run_leaves_no_process_and_no_file(empty_desk, send, number):
+    desk = empty_desk
+    inputs = desk.save(endless())
+    client = desk.start("gradient", "coastal", inputs, ranks=4, ranks_per_process=2, threads=2)
+    try:
+        assert "step" in read_until(client.stderr, " left")
+        assert len(workers(desk.store)) == 2
+        started = nodes(desk.store) + descendants(nodes(desk.store))
+    finally:
+        send(client.pid, number)
+    assert finish(client).returncode != 0
+    assert_all_end(started)
+    assert list(desk.folder.iterdir()) == [inputs]
+
+
+def test_an_interrupted_trace_leaves_no_process(empty_desk):
+    desk = empty_desk
+    model = desk.folder / "slow.py"
+    model.write_text("def model(comm, inputs):\n    print('tracing', flush=True)\n    while 1: 0\n")
+    client = desk.start("gradient", f"{model}:model", desk.save({"x": 1.0}), ranks=1)
+    try:
+        read_until(client.stderr, "tracing")
+        started = descendants([psutil.Process(client.pid)]) + nodes(desk.store)
+    finally:
+        client.send_signal(signal.SIGINT)
+    assert finish(client).returncode != 0
+    assert started
+    assert_all_end(started)
+
+
+def test_up_and_down(desk):
+    inputs, folder = desk.save(coastal()), desk.folder / "cluster"
+    try:
+        listed = ask("up", nodes=3, dir=folder)["nodes"]
+        started = [psutil.Process(node["pid"]) for node in listed]
+        assert {node.pid for node in nodes(folder)} == {node.pid for node in started}
+        assert len({node["dir"] for node in listed if os.path.isdir(node["dir"])}) == 3
+        run = desk.gradient(inputs, ranks=6, cluster=folder, machines=3)
+        assert run.report["machines"] == 3
+        eventually(lambda: not workers(folder), "the job's workers to end")
+    finally:
+        stopped = ebbtide("down", dir=folder)
+    assert stopped.returncode == 0
+    assert not any(alive(node) for node in started)
+    assert str(folder) in desk.failure(inputs, ranks=6, cluster=folder)
+
+    try:
+        ask("up", nodes=3, dir=folder)
+        kept = ask("gradient", "coastal", inputs, ranks=6, cluster=folder, out=desk.out)
+        assert (kept["reused"], kept["checksum"]) == (True, run.checksum)
+    finally:
+        ebbtide("down", dir=folder)
