@@ -102,7 +102,9 @@ fn damaged_programs_cause_no_panic() {
             let prepared = Prepared::new(inst, tables);
             if inst.args.iter().chain(&inst.outs).all(|&value| tables[value].elements() < 1 << 16) {
                 let zeros = |&arg| Array::filled(tables[arg].elements(), 0.0);
-                let out = prepared.eval(&mut inst.args.iter().map(zeros).collect::<Vec<_>>());
+                let args: Vec<_> = inst.args.iter().map(zeros).collect();
+                let base = args.first().cloned().unwrap_or_default();
+                let out = prepared.eval(base, &Vec::from_iter(&args));
                 ran += usize::from(out.is_ok());
             }
         }

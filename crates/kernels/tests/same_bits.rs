@@ -103,8 +103,7 @@ fn run_compiled(sweeps: &Sweeps, library: &Library, args: &[Array]) -> (Vec<Arra
     block.params.iter().zip(args).for_each(|(param, arg)| held[param.0 as usize] = arg.clone());
     let mut calls = 0;
     for inst in &block.insts {
-        let mut args: Vec<Array> =
-            inst.args.iter().map(|arg| held[arg.0 as usize].clone()).collect();
+        let args: Vec<Array> = inst.args.iter().map(|arg| held[arg.0 as usize].clone()).collect();
         let outs = if let Op::Fused(call) = &inst.op {
             // Poison shows any cell that a kernel fails to write, or reads before writing.
             let poison = |&out: &Value| Array::filled(sweeps.tables[out].elements(), 1e300);
@@ -115,7 +114,8 @@ fn run_compiled(sweeps: &Sweeps, library: &Library, args: &[Array]) -> (Vec<Arra
             calls += 1;
             outs
         } else {
-            vec![Prepared::new(inst, &sweeps.tables).eval(&mut args).unwrap()]
+            let base = args.first().cloned().unwrap_or_default();
+            vec![Prepared::new(inst, &sweeps.tables).eval(base, &Vec::from_iter(&args)).unwrap()]
         };
         inst.outs.iter().zip(outs).for_each(|(out, array)| held[out.0 as usize] = array);
     }

@@ -3,6 +3,7 @@
 use super::{EvalError, Prepared};
 use crate::{Array, Block, Op, Site, Tables, Value};
 use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
 use std::mem::take;
 
 #[derive(Clone, Copy, Debug, PartialEq, thiserror::Error)]
@@ -68,13 +69,19 @@ impl PreparedBlock {
     }
 
     pub fn eval(&self, args: Vec<Array>) -> Result<Vec<Array>, BlockError> {
-        let (mut slots, mut args) = (args, Vec::new());
+        let mut slots = args;
         slots.reserve(self.steps.len());
         for step in &self.steps {
-            args.extend(step.args.iter().map(|arg| arg.fetch(&mut slots)));
-            let out = step.prepared.eval(&mut args);
+            let base = match step.prepared.takes_first() {
+                true => step.args[0].fetch(&mut slots),
+                false => Array::default(),
+            };
+            let args: SmallVec<[_; 4]> = step.args.iter().map(|arg| &slots[arg.slot]).collect();
+            let out = step.prepared.eval(base, &{ args });
             let out = out.map_err(|error| BlockError { site: step.site, error })?;
-            args.clear();
+            for arg in step.args.iter().filter(|arg| arg.is_last) {
+                slots[arg.slot] = Array::default();
+            }
             slots.push(if step.is_used { out } else { Array::default() });
         }
         Ok(self.results.iter().map(|result| result.fetch(&mut slots)).collect())

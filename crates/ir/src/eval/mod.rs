@@ -10,7 +10,6 @@ pub use block::{BlockError, PreparedBlock};
 
 use crate::*;
 use along::{Along, Systems};
-use std::mem::take;
 use strided::{Nest, View};
 
 /// How a pure instruction can fail.
@@ -116,17 +115,18 @@ impl Prepared {
         Self { work, len: out.elements(), checked }
     }
 
-    /// Whether `eval` takes its first argument to make the output from. It then copies only if
-    /// something else holds that array too.
+    /// Whether the output is made from the first argument, which is copied only if something else
+    /// holds it too.
     pub fn takes_first(&self) -> bool {
         matches!(self.work, Work::Keep | Work::Update { .. } | Work::Scatter { .. })
     }
 
-    /// The output. If [`Self::takes_first`], it leaves `args[0]` empty.
-    pub fn eval(&self, args: &mut [Array]) -> Result<Array, EvalError> {
+    /// The output. If [`Self::takes_first`], `base` is the first argument and `args[0]` is ignored.
+    /// Otherwise `base` is.
+    pub fn eval(&self, base: Array, args: &[&Array]) -> Result<Array, EvalError> {
         let mut out = match &self.work {
             Work::Constant(array) => return Ok(array.clone()),
-            _ if self.takes_first() => take(&mut args[0]),
+            _ if self.takes_first() => base,
             _ => Array::scratch(self.len),
         };
         if !matches!(self.work, Work::Keep) {
@@ -147,30 +147,30 @@ impl Prepared {
         Ok(out)
     }
 
-    fn write(&self, out: &mut [f64], args: &[Array]) -> Result<(), EvalError> {
+    fn write(&self, out: &mut [f64], args: &[&Array]) -> Result<(), EvalError> {
         // An integer that grows too large on the way to a result must not come back in range.
         let sticky = |x: f64| if x.abs() <= MAX_INT { x } else { f64::NAN };
         let whole = self.checked.is_some();
         match &self.work {
             Work::Constant(_) | Work::Keep => {}
             Work::Fill(x) => out.fill(*x),
-            Work::Unary(f) => elementwise::unary(*f, out, &args[0]),
-            Work::Binary(f, nest) => elementwise::binary(*f, nest, out, &args[0], &args[1]),
-            Work::Select(nest) => elementwise::select(nest, out, &args[0], &args[1], &args[2]),
+            Work::Unary(f) => elementwise::unary(*f, out, args[0]),
+            Work::Binary(f, nest) => elementwise::binary(*f, nest, out, args[0], args[1]),
+            Work::Select(nest) => elementwise::select(nest, out, args[0], args[1], args[2]),
             Work::Copy { nest, zero_first } => {
                 if *zero_first {
                     out.fill(0.0);
                 }
-                nest.copy(out, &args[0]);
+                nest.copy(out, args[0]);
             }
-            Work::Update { nest, add: false } => nest.copy(out, &args[1]),
-            Work::Update { nest, add: true } => nest.transfer(out, &args[1], |y, x| y + x),
+            Work::Update { nest, add: false } => nest.copy(out, args[1]),
+            Work::Update { nest, add: true } => nest.transfer(out, args[1], |y, x| y + x),
             Work::Gather(along) => {
-                along.check_indices(&args[1])?;
-                along.gather(out, &args[0], &args[1]);
+                along.check_indices(args[1])?;
+                along.gather(out, args[0], args[1]);
             }
             Work::Scatter { along, add } => {
-                let (indices, part) = (&*args[1], &*args[2]);
+                let (indices, part) = (&**args[1], &**args[2]);
                 along.check_indices(indices)?;
                 match add {
                     false => along.scatter(out, indices, part, |_, x| x),
@@ -179,7 +179,7 @@ impl Prepared {
                 }
             }
             Work::Reduce(along, kind) => {
-                let x = &*args[0];
+                let x = &**args[0];
                 match kind {
                     Reduction::Sum if whole => along.fold(out, x, 0.0, |y, x| sticky(y + x)),
                     Reduction::Sum => along.fold(out, x, 0.0, |y, x| y + x),
@@ -188,8 +188,8 @@ impl Prepared {
                     Reduction::Max => along.fold(out, x, f64::NEG_INFINITY, elementwise::max),
                 }
             }
-            Work::Cumsum { along, reverse } => along.cumsum(out, &args[0], *reverse),
-            Work::Tridiagonal(systems) => systems.solve(out, std::array::from_fn(|i| &*args[i])),
+            Work::Cumsum { along, reverse } => along.cumsum(out, args[0], *reverse),
+            Work::Tridiagonal(systems) => systems.solve(out, std::array::from_fn(|i| &**args[i])),
         }
         Ok(())
     }
