@@ -154,11 +154,15 @@ lanewise! {
     op_expm1(x) = math::expm1;
     op_log(x) = math::log;
     op_log1p(x) = math::log1p;
-    op_sin(x) = math::sin;
-    op_cos(x) = math::cos;
     op_tanh(x) = math::tanh;
     op_atan(x) = math::atan;
     op_pow(a, b) = math::pow;
     op_atan2(a, b) = math::atan2;
-    op_mod(a, b) = math::modulo;
+}
+
+// These have a rare slow path, which the lanes take together.
+functions! {
+    op_sin(x: V) -> V = core::mem::transmute(math::sin_lanes(lanes(x)));
+    op_cos(x: V) -> V = core::mem::transmute(math::cos_lanes(lanes(x)));
+    op_mod(a: V, b: V) -> V = core::mem::transmute(math::modulo_lanes(lanes(a), lanes(b)));
 }
