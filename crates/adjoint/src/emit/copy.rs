@@ -59,6 +59,14 @@ impl Emitter {
         }
     }
 
+    /// Opens a block with copies of another's parameters.
+    pub fn open_like(&mut self, block: &Block, runs: Runs, names: &mut Names, types: Types) {
+        self.open(runs);
+        for &param in &block.params {
+            names.bind(&[param], &[self.param(self.original_type(param, types))]);
+        }
+    }
+
     /// `initial` is what a loop's parameters start from.
     fn nested(
         &mut self,
@@ -68,10 +76,7 @@ impl Emitter {
         names: &mut Names,
         types: Types,
     ) -> Box<Block> {
-        self.open(runs);
-        for &param in &block.params {
-            names.bind(&[param], &[self.param(self.original_type(param, types))]);
-        }
+        self.open_like(block, runs, names, types);
         // State that a loop only hands on is what it started as.
         let state = block.params.iter().rev().zip(block.results.iter().skip(1).rev());
         for ((param, next), &initial) in state.zip(initial.iter().rev()) {

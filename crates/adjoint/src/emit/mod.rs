@@ -6,6 +6,7 @@
 mod copy;
 mod expression;
 mod light;
+mod ops;
 
 pub use copy::Names;
 

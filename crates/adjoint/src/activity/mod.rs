@@ -1,0 +1,202 @@
+//! Finds what derivatives flow through.
+//!
+//! A value is *active* if it varies with the inputs asked for, and the misfit varies with it. Both
+//! questions are answered over all ranks at once, so that the two ends of a message, and all the
+//! members of a sum, agree on whether it has an adjoint.
+
+mod channels;
+
+pub use channels::Channels;
+
+use crate::graph::{Graph, Node, Shared};
+use crate::lower::Simplified;
+use ebbtide_ir::{Binary, Block, Context, DType, Inst, Op, Tables, Unary, Value};
+use rayon::prelude::*;
+
+/// One rank's share of the answer.
+pub struct Activity<'a> {
+    active: Graph,
+    channels: &'a Channels,
+}
+
+impl<'a> Activity<'a> {
+    pub fn of_ranks(ranks: &[Simplified], channels: &'a Channels, wrt: &[&str]) -> Vec<Self> {
+        let flows: Vec<_> = ranks.par_iter().map(|rank| Flow::new(rank, channels, wrt)).collect();
+        let mut varied: Vec<_> = flows.par_iter().map(Flow::downstream).collect();
+        Graph::search_together(&mut varied);
+        let upstream = |(flow, varied): (Flow, Graph)| flow.upstream(&varied);
+        let mut active: Vec<_> = flows.into_par_iter().zip(varied).map(upstream).collect();
+        Graph::search_together(&mut active);
+        active.into_iter().map(|active| Self { active, channels }).collect()
+    }
+
+    pub fn value(&self, value: Value) -> bool {
+        self.active.reached(value)
+    }
+
+    /// Whether an instruction of the given phase has a transpose.
+    pub fn inst(&self, inst: &Inst, phase: usize) -> bool {
+        let shared = |node: Shared| self.active.reached(node);
+        inst.outs.iter().any(|&out| self.value(out))
+            || match &inst.op {
+                Op::AddMisfit => self.value(inst.args[0]),
+                Op::Send(c) | Op::Wait(c) => shared(self.channels.messages(*c, phase)),
+                Op::FinishSum { context } => shared(Shared::Total(*context)),
+                Op::Custom { .. } => contexts(inst).into_iter().any(|c| shared(Shared::Rule(c))),
+                Op::Repeat { body, .. } | Op::TimeLoop { body, .. } => self.block(body, phase),
+                op => op.blocks().any(|block| self.block(block, phase)),
+            }
+    }
+
+    /// Whether each phase has anything to transpose on this rank.
+    pub fn phases(&self, main: &Block) -> Vec<bool> {
+        let mut phases = vec![false];
+        for inst in &main.insts {
+            let stretch = phases.len() - 1;
+            match inst.op {
+                Op::TimeLoop { .. } => phases.extend([self.inst(inst, stretch + 1), false]),
+                _ => phases[stretch] = phases[stretch] || self.inst(inst, stretch),
+            }
+        }
+        phases
+    }
+
+    fn block(&self, block: &Block, phase: usize) -> bool {
+        block.insts.iter().any(|inst| self.inst(inst, phase))
+    }
+}
+
+/// The paths along which a small change travels on one rank.
+struct Flow<'a> {
+    edges: Vec<(Node, Node)>,
+    misfits: Vec<Value>,
+    tables: &'a Tables,
+    channels: &'a Channels,
+    wrt: &'a [&'a str],
+    phase: usize,
+}
+
+impl<'a> Flow<'a> {
+    fn new(rank: &'a Simplified, channels: &'a Channels, wrt: &'a [&'a str]) -> Self {
+        let tables = &rank.emitter.tables;
+        let mut flow = Self { edges: vec![], misfits: vec![], tables, channels, wrt, phase: 0 };
+        flow.block(&rank.main);
+        flow
+    }
+
+    fn downstream(&self) -> Graph {
+        let mut graph = Graph::default();
+        self.edges.iter().for_each(|&(from, to)| graph.link(from, to));
+        graph
+    }
+
+    fn upstream(self, varied: &Graph) -> Graph {
+        let mut graph = Graph::default();
+        let seeds = self.misfits.into_iter().map(|misfit| (misfit.into(), Node::Source));
+        for (from, to) in self.edges.into_iter().chain(seeds) {
+            if varied.reached(from) {
+                graph.link(to, from);
+            }
+        }
+        graph
+    }
+
+    fn block(&mut self, block: &Block) {
+        block.insts.iter().for_each(|inst| self.inst(inst));
+    }
+
+    fn inst(&mut self, inst: &Inst) {
+        let Inst { op, args, outs, .. } = inst;
+        match op {
+            Op::Read { input, .. } if self.wrt.contains(&&**input) => self.feed(Node::Source, outs),
+            Op::AddMisfit => self.misfits.push(args[0]),
+            Op::Send(channel) => self.link(args[0], self.channels.messages(*channel, self.phase)),
+            Op::Wait(channel) => self.feed(self.channels.messages(*channel, self.phase), outs),
+            // A sum's request is active too: its cotangent is the request of the adjoint sum.
+            Op::StartSum { context, .. } => {
+                self.link(args[0], Shared::Sum(*context));
+                self.link(Shared::Sum(*context), outs[0]);
+            }
+            Op::FinishSum { context } => {
+                self.link(args[0], Shared::Total(*context));
+                self.feed(Shared::Total(*context), outs);
+            }
+            Op::When { .. } => op.blocks().for_each(|branch| {
+                self.block(branch);
+                self.pairs(&branch.results, outs);
+            }),
+            Op::Repeat { body, .. } => self.looped(body, &args[1..], &body.params[1..], outs),
+            Op::TimeLoop { body, .. } => {
+                self.phase += 1;
+                self.looped(body, args, &body.params, outs);
+                self.phase += 1;
+            }
+            Op::Custom { .. } => {
+                let rule = Node::Inst(self.edges.len() as u32);
+                args.iter().for_each(|&arg| self.link(arg, rule));
+                self.feed(rule, outs);
+                for context in contexts(inst) {
+                    self.link(rule, Shared::Rule(context));
+                    self.link(Shared::Rule(context), rule);
+                }
+            }
+            _ => {
+                for &position in differentiable(inst, self.tables) {
+                    self.link(args[position], outs[0]);
+                }
+            }
+        }
+    }
+
+    fn looped(&mut self, body: &Block, initial: &[Value], state: &[Value], outs: &[Value]) {
+        self.block(body);
+        self.pairs(initial, state);
+        self.pairs(&body.results[1..], state);
+        self.pairs(state, outs);
+    }
+
+    fn link(&mut self, from: impl Into<Node>, to: impl Into<Node>) {
+        self.edges.push((from.into(), to.into()));
+    }
+
+    /// Links to those of the values that are real numbers.
+    fn feed(&mut self, from: impl Into<Node> + Copy, values: &[Value]) {
+        let real = values.iter().filter(|&&value| self.tables[value].dtype == DType::Float);
+        self.edges.extend(real.map(|&value| (from.into(), value.into())));
+    }
+
+    fn pairs(&mut self, from: &[Value], to: &[Value]) {
+        from.iter().zip(to).for_each(|(&from, &to)| self.link(from, to));
+    }
+}
+
+/// The positions of the arguments that an array operation has a derivative for.
+fn differentiable(inst: &Inst, tables: &Tables) -> &'static [usize] {
+    use {Binary::*, Unary::*};
+    match inst.op {
+        Op::Unary(Cast) if tables[inst.args[0]] != tables[inst.outs[0]] => &[],
+        Op::Unary(Sign | Floor | Ceil | Trunc | Round | Not) => &[],
+        Op::Binary(Less | LessEqual | Equal | NotEqual | And | Or) => &[],
+        Op::Unary(_) | Op::Broadcast | Op::Reshape | Op::Transpose { .. } => &[0],
+        Op::Window { .. } | Op::Slice(_) | Op::Gather { .. } => &[0],
+        Op::Reduce { .. } | Op::Cumsum { .. } => &[0],
+        Op::Binary(_) | Op::Update { .. } => &[0, 1],
+        Op::Select => &[1, 2],
+        Op::Scatter { .. } => &[0, 2],
+        Op::Tridiagonal { .. } => &[0, 1, 2, 3],
+        _ => &[],
+    }
+}
+
+/// The contexts in which a custom function or its rule communicates.
+fn contexts(custom: &Inst) -> Vec<Context> {
+    let mut contexts = Vec::new();
+    for block in custom.op.blocks() {
+        block.visit(&mut |inst| match inst.op {
+            Op::Send(channel) | Op::Wait(channel) => contexts.push(channel.context),
+            Op::StartSum { context, .. } => contexts.push(context),
+            _ => {}
+        });
+    }
+    contexts
+}

@@ -1,0 +1,100 @@
+//! Shorthands for the instructions that rules are written in.
+
+use super::Emitter;
+use ebbtide_ir::{Binary, DType, Op, Reduction, Type, Unary, Value, output_types};
+use std::sync::Arc;
+
+impl Emitter {
+    pub fn shape(&self, x: Value) -> Arc<[usize]> {
+        self.tables[x].shape.clone()
+    }
+
+    pub fn float(&mut self, x: f64) -> Value {
+        self.constant(DType::Float, x)
+    }
+
+    pub fn int(&mut self, n: i64) -> Value {
+        self.constant(DType::Int, n as f64)
+    }
+
+    pub fn full(&mut self, ty: Type, x: f64) -> Value {
+        self.expression(Op::Const([x].into()), Vec::new(), ty)
+    }
+
+    /// The type of a value's cotangent.
+    pub fn floats(&self, like: Value) -> Type {
+        self.tables[like].with_dtype(DType::Float)
+    }
+
+    /// Any pure operation whose type follows from its arguments.
+    pub fn apply(&mut self, op: Op, args: &[Value]) -> Value {
+        let ty = output_types(&op, args, None, &self.tables).expect("rules keep types").remove(0);
+        self.expression(op, args.to_vec(), ty)
+    }
+
+    pub fn unary(&mut self, f: Unary, x: Value) -> Value {
+        self.apply(Op::Unary(f), &[x])
+    }
+
+    pub fn binary(&mut self, f: Binary, a: Value, b: Value) -> Value {
+        self.apply(Op::Binary(f), &[a, b])
+    }
+
+    /// `f(a, number)`.
+    pub fn with_number(&mut self, f: Binary, a: Value, number: f64) -> Value {
+        let b = self.float(number);
+        self.binary(f, a, b)
+    }
+
+    pub fn reciprocal(&mut self, x: Value) -> Value {
+        let one = self.float(1.0);
+        self.binary(Binary::Div, one, x)
+    }
+
+    pub fn select(&mut self, condition: Value, a: Value, b: Value) -> Value {
+        self.apply(Op::Select, &[condition, a, b])
+    }
+
+    /// `x` where the condition holds, and zero elsewhere.
+    pub fn only_where(&mut self, condition: Value, x: Value) -> Value {
+        let zero = self.float(0.0);
+        self.select(condition, x, zero)
+    }
+
+    pub fn cast(&mut self, x: Value, dtype: DType) -> Value {
+        self.expression(Op::Unary(Unary::Cast), vec![x], self.tables[x].with_dtype(dtype))
+    }
+
+    pub fn reduce(&mut self, kind: Reduction, x: Value, axis: usize) -> Value {
+        self.apply(Op::Reduce { kind, axis }, &[x])
+    }
+
+    pub fn broadcast(&mut self, x: Value, shape: &[usize]) -> Value {
+        if *self.tables[x].shape == *shape { x } else { self.shaped(Op::Broadcast, x, shape) }
+    }
+
+    pub fn reshape(&mut self, x: Value, shape: &[usize]) -> Value {
+        if *self.tables[x].shape == *shape { x } else { self.shaped(Op::Reshape, x, shape) }
+    }
+
+    pub fn window(&mut self, x: Value, offset: Arc<[isize]>, shape: &[usize]) -> Value {
+        let is_whole = *self.tables[x].shape == *shape && offset.iter().all(|&shift| shift == 0);
+        if is_whole { x } else { self.shaped(Op::Window { offset }, x, shape) }
+    }
+
+    /// Undoes a broadcast from `shape`, by reducing along the axes that it stretched.
+    pub fn unbroadcast(&mut self, kind: Reduction, mut x: Value, shape: &[usize]) -> Value {
+        let wide = self.shape(x);
+        let added = wide.len() - shape.len();
+        for (axis, &extent) in wide.iter().enumerate() {
+            if extent != axis.checked_sub(added).map_or(1, |axis| shape[axis]) {
+                x = self.reduce(kind, x, axis);
+            }
+        }
+        self.reshape(x, shape)
+    }
+
+    fn shaped(&mut self, op: Op, x: Value, shape: &[usize]) -> Value {
+        self.expression(op, vec![x], Type::new(self.tables[x].dtype, shape))
+    }
+}

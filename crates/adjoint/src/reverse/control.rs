@@ -1,0 +1,125 @@
+//! The transposes of branches, loops and custom functions.
+
+use super::Reverser;
+use crate::emit::Runs;
+use ebbtide_ir::{Binary, Block, DType, Inst, Op, Type, Value};
+
+/// Something whose cotangent a reversed loop carries, under its four forward names. For an outer
+/// value that the body reads, they are all the same.
+pub struct Carried {
+    /// Before the first turn.
+    pub first: Value,
+    pub param: Value,
+    pub result: Value,
+    /// After the last turn.
+    pub last: Value,
+}
+
+impl<'a> Reverser<'a> {
+    /// Running cotangents pass through the reversed branches, so that one that has nothing to add
+    /// hands them on untouched, and the other can add in place.
+    pub fn when(&mut self, inst: &Inst, branches: [&'a Block; 2]) {
+        let targets = self.active_captures(branches);
+        let seeds: Vec<_> = inst.outs.iter().map(|&out| self.take(out)).collect();
+        let running: Vec<_> = targets.iter().map(|&target| self.take_plain(target)).collect();
+        let outer = std::mem::take(&mut self.cotangents);
+        let [(mut then, if_so), (mut otherwise, if_not)] = branches.map(|branch| {
+            self.e.open(Runs::AtMostOnce);
+            let running = running.iter().map(|running| running.map(Into::into));
+            let results = branch.results.iter().zip(seeds.iter().copied());
+            for (&target, term) in targets.iter().zip(running).chain(results) {
+                term.into_iter().for_each(|term| self.add(target, term));
+            }
+            self.block(branch);
+            let after: Vec<_> = targets.iter().map(|&target| self.take_plain(target)).collect();
+            self.cotangents = Default::default();
+            (self.e.close(Vec::new()), after)
+        });
+        self.cotangents = outer;
+
+        self.e.site = inst.site;
+        let mut changed = Vec::new();
+        for ((target, if_so), if_not) in targets.into_iter().zip(if_so).zip(if_not) {
+            if if_so == if_not {
+                if_so.into_iter().for_each(|same| self.add(target, same.into()));
+            } else {
+                then.results.push(self.or_zeros(if_so.map(Into::into), target));
+                otherwise.results.push(self.or_zeros(if_not.map(Into::into), target));
+                changed.push(target);
+            }
+        }
+        let op = Op::When { then: then.into(), otherwise: otherwise.into() };
+        let outs = self.e.push(op, self.primal.all(&inst.args), None);
+        changed.into_iter().zip(outs).for_each(|(target, out)| self.add(target, out.into()));
+    }
+
+    /// Runs the turns backwards, each from the state that replay saved for it.
+    pub fn repeat(&mut self, inst: &Inst, most: u64, body: &'a Block) {
+        let (index, state) = (body.params[0], &body.params[1..]);
+        let carried = self.carried(body, &inst.args[1..], state, &inst.outs);
+        let (turns, zero, one) = (self.kept.of(index), self.e.int(0), self.e.int(1));
+        let mut args = vec![self.e.binary(Binary::Less, zero, turns)];
+        args.extend(carried.iter().map(|item| self.take_or_zeros(item.last)));
+
+        self.e.open(Runs::AnyNumber);
+        let done = self.e.param(Type::scalar(DType::Int));
+        let done = self.e.binary(Binary::Add, done, one);
+        let turn = self.e.binary(Binary::Sub, turns, done);
+        let mut results = vec![self.e.binary(Binary::Less, done, turns)];
+        self.lazily(|this| {
+            let states = this.unstack(&this.histories.all(state), turn);
+            this.primal.bind(&body.params, &[vec![turn], states].concat());
+        });
+        results.extend(self.at_turn(body, turn, |this| this.turn(body, &carried)));
+        let body = self.e.close(results).into();
+
+        self.e.site = inst.site;
+        let outs = self.e.push(Op::Repeat { most, body }, args, None);
+        carried.iter().zip(outs).for_each(|(item, out)| self.add(item.first, out.into()));
+    }
+
+    pub fn custom(&mut self, inst: &Inst, reverse: &Block) {
+        let mut given = [self.primal.all(&inst.args), self.primal.all(&inst.outs)].concat();
+        for &out in &inst.outs {
+            let cotangent = self.take_plain(out);
+            given.push(cotangent.unwrap_or_else(|| self.e.full(self.e.tables[out].clone(), 0.0)));
+        }
+        self.primal.bind(&reverse.params, &given);
+        let cotangents = self.e.inline(reverse, &mut self.primal, None);
+        for (&arg, cotangent) in inst.args.iter().zip(cotangents) {
+            if self.e.tables[arg].dtype == DType::Float {
+                self.add(arg, cotangent.into());
+            }
+        }
+    }
+
+    /// A loop's active state, then the active outer values that it reads.
+    pub fn carried(
+        &self,
+        body: &Block,
+        initial: &[Value],
+        state: &[Value],
+        outs: &[Value],
+    ) -> Vec<Carried> {
+        let active = (0..state.len()).filter(|&i| self.activity.value(state[i]));
+        let state = active.map(|i| [initial[i], state[i], body.results[i + 1], outs[i]]);
+        let outer = self.active_captures([body]).into_iter().map(|value| [value; 4]);
+        let name =
+            |[first, param, result, last]: [Value; 4]| Carried { first, param, result, last };
+        state.chain(outer).map(name).collect()
+    }
+
+    /// Reverses one turn of a loop. The open block gains the cotangents after it as parameters, and
+    /// those before it are returned.
+    pub fn turn(&mut self, body: &'a Block, carried: &[Carried]) -> Vec<Value> {
+        let outer = std::mem::take(&mut self.cotangents);
+        for item in carried {
+            let after = self.e.param(self.e.floats(item.param));
+            self.add(item.result, after.into());
+        }
+        self.block(body);
+        let before = carried.iter().map(|item| self.take_or_zeros(item.param)).collect();
+        self.cotangents = outer;
+        before
+    }
+}

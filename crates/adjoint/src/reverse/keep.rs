@@ -1,0 +1,172 @@
+//! Makes the forward step hand out what its reverse cannot work out alone.
+//!
+//! That is whatever came from other ranks, and how many turns each reversed inner loop took. A
+//! value from inside a loop is handed out as a stack, with a row for each turn.
+
+use super::Reverser;
+use crate::Error;
+use crate::activity::Activity;
+use crate::emit::{Names, Runs};
+use crate::lower::Simplified;
+use ebbtide_ir::{Binary, Block, DType, Inst, MAX_AXES, MAX_ELEMENTS, Op, Type, Value};
+
+impl Reverser<'_> {
+    /// Whether an instruction's outputs are kept, rather than computed again.
+    pub fn is_kept(&self, inst: &Inst) -> bool {
+        match &inst.op {
+            Op::When { .. } => false,
+            Op::Repeat { .. } if self.activity.inst(inst, self.phase) => false,
+            Op::Custom { forward, .. } => forward.insts.iter().any(crate::communicates),
+            _ => crate::communicates(inst),
+        }
+    }
+
+    /// The values of a block that can be kept. A loop's index stands for its count of turns.
+    pub fn kept_in(&self, block: &Block) -> Vec<Value> {
+        let mut kept = Vec::new();
+        for inst in &block.insts {
+            match &inst.op {
+                _ if self.is_kept(inst) => kept.extend(&inst.outs),
+                Op::When { .. } => kept.extend(inst.op.blocks().flat_map(|b| self.kept_in(b))),
+                Op::Repeat { body, .. } if self.activity.inst(inst, self.phase) => {
+                    kept.push(body.params[0]);
+                    kept.extend(self.kept_in(body));
+                }
+                _ => {}
+            }
+        }
+        kept
+    }
+
+    /// A copy of the step, and its values that hold everything in `kept_in`.
+    pub fn keeping_step(&mut self, body: &Block, runs: Runs) -> (Block, Vec<Value>) {
+        let names = &mut Names::default();
+        self.e.open_like(body, runs, names, None);
+        let kept = self.keeping(body, names);
+        (self.e.close(names.all(&body.results)), kept)
+    }
+
+    fn keeping(&mut self, block: &Block, names: &mut Names) -> Vec<Value> {
+        let mut kept = Vec::new();
+        for inst in &block.insts {
+            let mut args = names.all(&inst.args);
+            let op = match &inst.op {
+                Op::When { then, otherwise } => self.keeping_when([then, otherwise], names),
+                &Op::Repeat { most, ref body } if self.activity.inst(inst, self.phase) => {
+                    self.e.open_like(body, Runs::AnyNumber, names, None);
+                    let inner = self.keeping(body, names);
+                    let (index, one) = (names.of(body.params[0]), self.e.int(1));
+                    self.e.param(Type::scalar(DType::Int));
+                    let mut results = names.all(&body.results);
+                    results.push(self.e.binary(Binary::Add, index, one));
+                    args.push(self.e.int(0));
+                    self.close_stacking(most, index, &inner, results, &mut args)
+                }
+                _ => {
+                    self.e.copy(inst, names, None);
+                    kept.extend(names.all(if self.is_kept(inst) { &inst.outs } else { &[] }));
+                    continue;
+                }
+            };
+            self.e.site = inst.site;
+            let outs = self.e.push(op, args, None);
+            names.bind(&inst.outs, &outs);
+            kept.extend(&outs[inst.outs.len()..]);
+        }
+        kept
+    }
+
+    /// Each branch gives zeros for what the other keeps. They are fixed, and so cost nothing.
+    fn keeping_when(&mut self, branches: [&Block; 2], names: &mut Names) -> Op {
+        let [(mut then, if_so), (mut otherwise, if_not)] = branches.map(|branch| {
+            self.e.open(Runs::AtMostOnce);
+            let kept = self.keeping(branch, names);
+            (self.e.close(names.all(&branch.results)), kept)
+        });
+        let mut zeros = |values: &[Value]| {
+            Vec::from_iter(values.iter().map(|&like| self.e.full(self.e.tables[like].clone(), 0.0)))
+        };
+        then.results.extend([if_so.clone(), zeros(&if_not)].concat());
+        otherwise.results.extend([zeros(&if_so), if_not].concat());
+        Op::When { then: then.into(), otherwise: otherwise.into() }
+    }
+
+    /// Closes an inner loop's body, adding to its state a stack for each of `values`.
+    pub fn close_stacking(
+        &mut self,
+        most: u64,
+        index: Value,
+        values: &[Value],
+        mut results: Vec<Value>,
+        args: &mut Vec<Value>,
+    ) -> Op {
+        let mut types = Vec::new();
+        for &value in values {
+            let Type { dtype, shape } = &self.e.tables[value];
+            let ty = Type::new(*dtype, &[&[most as usize], &shape[..]].concat());
+            let stack = self.e.param(ty.clone());
+            results.push(self.e.apply(Op::Scatter { axis: 0, add: false }, &[stack, index, value]));
+            types.push(ty);
+        }
+        let body = self.e.close(results).into();
+        args.extend(types.into_iter().map(|ty| self.e.full(ty, 0.0)));
+        Op::Repeat { most, body }
+    }
+
+    pub fn unstack(&mut self, stacks: &[Value], turn: Value) -> Vec<Value> {
+        stacks.iter().map(|&stack| self.e.apply(Op::Gather { axis: 0 }, &[stack, turn])).collect()
+    }
+
+    /// Does some work with the kept values of a loop's body narrowed to one turn.
+    pub fn at_turn<T>(
+        &mut self,
+        body: &Block,
+        turn: Value,
+        work: impl FnOnce(&mut Self) -> T,
+    ) -> T {
+        let values = self.kept_in(body);
+        let stacks = self.kept.all(&values);
+        self.lazily(|this| {
+            let rows = this.unstack(&stacks, turn);
+            this.kept.bind(&values, &rows);
+        });
+        let result = work(self);
+        self.kept.bind(&values, &stacks);
+        result
+    }
+}
+
+/// Refuses the inner loops whose stacks would pass the limits on an array.
+pub fn check_stacks(rank: &Simplified, activity: &Activity) -> Result<(), Error> {
+    let tables = &rank.emitter.tables;
+    // Each entry: a block, its phase, and the reversed loops around it with their turns in all.
+    let mut pending = vec![(&rank.main, 0, 0, 1.0)];
+    while let Some((block, mut phase, depth, turns)) = pending.pop() {
+        for inst in &block.insts {
+            let fits = |&value: &Value| {
+                let shape = &tables[value].shape;
+                let elements: f64 = shape.iter().map(|&extent| extent.max(1) as f64).product();
+                shape.len() + depth <= MAX_AXES && elements * turns <= MAX_ELEMENTS as f64
+            };
+            if !(inst.outs.iter().all(fits)) {
+                return Err(Error::LoopTooLong {
+                    site: tables.sites[inst.site.0 as usize].clone(),
+                });
+            }
+            match &inst.op {
+                Op::TimeLoop { body, .. } => {
+                    pending.push((body, phase + 1, depth, turns));
+                    phase += 2;
+                }
+                Op::When { .. } => {
+                    pending.extend(inst.op.blocks().map(|b| (b, phase, depth, turns)))
+                }
+                Op::Repeat { most, body } if activity.inst(inst, phase) => {
+                    pending.push((body, phase, depth + 1, turns * (*most).max(1) as f64));
+                }
+                _ => {}
+            }
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,182 @@
+//! Counts the points where a slope is infinite though the value is finite, as for `sqrt` at 0.
+//!
+//! There the rule that zero times anything is zero decides the derivative, and users are told.
+
+use super::Reverser;
+use ebbtide_ir::{Binary, Block, DType, Inst, Op, Reduction, Unary, Value};
+use rustc_hash::FxHashMap;
+use {Binary::*, Unary::*};
+
+/// How many operations back a proof of a sign may look.
+const SIGN_DEPTH: usize = 8;
+/// How many operations on a `where` is looked for.
+const MASK_DEPTH: usize = 64;
+
+/// What is known about one block.
+pub struct Kinks<'a> {
+    block: &'a Block,
+    /// Each value's users, once they are needed. `None` stands for the block's results.
+    users: FxHashMap<Value, Vec<Option<&'a Inst>>>,
+    masks: FxHashMap<Value, Mask>,
+}
+
+/// The cells of a value that no `where` or trim throws away. `None` is all of them.
+type Mask = Option<Value>;
+
+impl<'a> Kinks<'a> {
+    pub fn new(block: &'a Block) -> Self {
+        Self { block, users: FxHashMap::default(), masks: FxHashMap::default() }
+    }
+
+    fn users(&mut self, value: Value) -> Vec<Option<&'a Inst>> {
+        if self.users.is_empty() {
+            let uses = self.block.insts.iter().flat_map(|i| i.uses().map(move |v| (v, Some(i))));
+            for (value, user) in uses.chain(self.block.results.iter().map(|&v| (v, None))) {
+                self.users.entry(value).or_default().push(user);
+            }
+        }
+        self.users.get(&value).cloned().unwrap_or_default()
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Least {
+    Unknown,
+    Zero,
+    Positive,
+}
+
+impl<'a> Reverser<'a> {
+    pub fn count_kinks(&mut self, inst: &Inst, kinks: &mut Kinks<'a>) {
+        let zeros = match inst.op {
+            Op::Unary(Sqrt | Cbrt) => &inst.args[..],
+            Op::Binary(Pow) if self.activity.value(inst.args[0]) => &inst.args[..1],
+            Op::Binary(Atan2) => &inst.args[..],
+            _ => return,
+        };
+        let is_positive = |&x: &Value| self.least(x, SIGN_DEPTH) == Least::Positive;
+        let y = inst.outs[0];
+        if !self.has_cotangent(y) || zeros.iter().any(is_positive) {
+            return;
+        }
+        let mut conditions = Vec::new();
+        if inst.op == Op::Binary(Pow) {
+            if self.e.literal(inst.args[1]).is_some_and(|power| power <= 0.0 || power >= 1.0) {
+                return;
+            }
+            conditions.push(self.e.with_number(Less, self.primal.of(inst.args[1]), 1.0));
+        }
+        for &x in zeros {
+            conditions.push(self.e.with_number(Equal, self.primal.of(x), 0.0));
+        }
+        if let [x] = *zeros {
+            conditions.extend(self.varying_cells(x));
+        }
+        conditions.extend(self.mask(y, kinks, MASK_DEPTH));
+        let points = conditions.into_iter().reduce(|a, b| self.e.binary(And, a, b));
+        self.e.push(Op::CountKinks, Vec::from_iter(points), None);
+    }
+
+    /// Leaves out the cells that `where` or `maximum` filled with something inactive.
+    fn varying_cells(&mut self, x: Value) -> Mask {
+        let Inst { op, args, .. } = self.definitions.get(&x)?;
+        let primal = self.primal.all(args);
+        match (op, &args.iter().map(|&arg| self.activity.value(arg)).collect::<Vec<_>>()[..]) {
+            (Op::Select, [_, true, false]) => Some(primal[0]),
+            (Op::Select, [_, false, true]) => Some(self.e.unary(Not, primal[0])),
+            (Op::Binary(Max), [true, false]) => {
+                Some(self.e.binary(LessEqual, primal[1], primal[0]))
+            }
+            (Op::Binary(Max), [false, true]) => {
+                Some(self.e.binary(LessEqual, primal[0], primal[1]))
+            }
+            _ => None,
+        }
+    }
+
+    /// The result broadcasts to the value.
+    fn mask(&mut self, value: Value, kinks: &mut Kinks<'a>, depth: usize) -> Mask {
+        if let Some(&known) = kinks.masks.get(&value) {
+            return known;
+        }
+        let mut mask = None;
+        for user in kinks.users(value) {
+            let used = match user {
+                Some(inst) if !self.activity.inst(inst, self.phase) => continue,
+                Some(inst) if depth > 0 => self.used_by(inst, value, kinks, depth - 1),
+                Some(_) => None,
+                // Later phases are out of sight, but what they threw away has no cotangent.
+                None => self.seeds.get(&value).map(|&g| self.e.with_number(NotEqual, g, 0.0)),
+            };
+            mask = used.map(|used| mask.map_or(used, |mask| self.e.binary(Or, mask, used)));
+            if mask.is_none() {
+                break;
+            }
+        }
+        kinks.masks.insert(value, mask);
+        mask
+    }
+
+    fn used_by(&mut self, user: &Inst, value: Value, kinks: &mut Kinks<'a>, depth: usize) -> Mask {
+        let Inst { op, args, outs, .. } = user;
+        let mut beyond = |this: &mut Self| this.mask(outs[0], kinks, depth);
+        let shape = self.e.shape(value);
+        let used = match op {
+            Op::Select if args[1] != args[2] => {
+                let condition = self.primal.of(args[0]);
+                let chosen =
+                    if value == args[1] { condition } else { self.e.unary(Not, condition) };
+                beyond(self).map_or(chosen, |mask| self.e.binary(And, mask, chosen))
+            }
+            Op::Unary(_) | Op::Binary(_) | Op::Select | Op::Broadcast => beyond(self)?,
+            Op::Reduce { .. } => return beyond(self),
+            Op::Window { offset } if self.e.tables[outs[0]].elements() < shape.iter().product() => {
+                let mask = beyond(self).unwrap_or(self.e.constant(DType::Bool, 1.0));
+                let mask = self.e.broadcast(mask, &self.e.shape(outs[0]));
+                return Some(self.e.window(mask, super::recover::opposite(offset), &shape));
+            }
+            &Op::Tridiagonal { axis } | &Op::Cumsum { axis, .. } => {
+                let mask = beyond(self)?;
+                let mask = self.e.broadcast(mask, &self.e.shape(outs[0]));
+                self.e.reduce(Reduction::Max, mask, axis)
+            }
+            _ => return None,
+        };
+        if self.e.shape(outs[0]) == shape {
+            return Some(used);
+        }
+        let used = self.e.broadcast(used, &self.e.shape(outs[0]));
+        Some(self.e.unbroadcast(Reduction::Max, used, &shape))
+    }
+
+    /// A lower bound that the way a value is written proves, as for a sum of squares.
+    fn least(&self, value: Value, depth: usize) -> Least {
+        match self.e.literal(value) {
+            Some(x) if x > 0.0 => return Least::Positive,
+            Some(0.0) => return Least::Zero,
+            _ => {}
+        }
+        let Some(Inst { op, args, .. }) = self.definitions.get(&value).filter(|_| depth > 0) else {
+            return Least::Unknown;
+        };
+        let of = |position: usize| self.least(args[position], depth - 1);
+        match op {
+            Op::Unary(Exp) => Least::Positive,
+            Op::Unary(Abs | Sqrt) => of(0).max(Least::Zero),
+            Op::Binary(Mul) if args[0] == args[1] => of(0).max(Least::Zero),
+            Op::Binary(Pow) if self.e.literal(args[1]).is_some_and(|power| power % 2.0 == 0.0) => {
+                of(0).max(Least::Zero)
+            }
+            Op::Binary(Pow) | Op::Broadcast | Op::Reshape | Op::Slice(_) => of(0),
+            Op::Binary(Mul | Div | Min) => of(0).min(of(1)),
+            Op::Binary(Max) => of(0).max(of(1)),
+            Op::Binary(Add) => match (of(0), of(1)) {
+                (Least::Unknown, _) | (_, Least::Unknown) => Least::Unknown,
+                (a, b) => a.max(b),
+            },
+            Op::Select => of(1).min(of(2)),
+            Op::Window { .. } | Op::Reduce { kind: Reduction::Sum, .. } => of(0).min(Least::Zero),
+            _ => Least::Unknown,
+        }
+    }
+}

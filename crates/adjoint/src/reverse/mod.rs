@@ -1,0 +1,219 @@
+//! Builds the reverse of each phase.
+//!
+//! A block is reversed by writing it out again without its communication ([`replay`]), and then
+//! transposing its instructions, last first ([`rules`], [`messages`], [`control`]). Pruning leaves
+//! only the forward values that the rules used, and [`delay`] moves each to its first use.
+
+mod control;
+mod cotangents;
+mod delay;
+mod keep;
+mod kinks;
+mod messages;
+mod recover;
+mod replay;
+mod rules;
+
+pub use keep::check_stacks;
+
+use crate::activity::Activity;
+use crate::emit::{Emitter, Names, Runs};
+use crate::prune::prune;
+use control::Carried;
+use cotangents::Cotangents;
+use ebbtide_ir::{Block, Context, Group, Inst, Op, Phase, Reverse, Value};
+use recover::Recoveries;
+use rustc_hash::{FxHashMap, FxHashSet};
+
+/// What one rank carries from each phase to the one before it.
+pub struct RankReverser<'a> {
+    activity: &'a Activity<'a>,
+    /// For each fixed value, the fixed values that add up to its cotangent so far.
+    running: FxHashMap<Value, Vec<Value>>,
+    /// The group and the number of totals of each sum.
+    sums: FxHashMap<Context, (Group, usize)>,
+}
+
+impl<'a> RankReverser<'a> {
+    pub fn new(activity: &'a Activity<'a>, main: &Block) -> Self {
+        let mut sums = FxHashMap::default();
+        main.visit(&mut |inst| {
+            if let Op::StartSum { context, group, totals } = &inst.op {
+                sums.insert(*context, (group.clone(), *totals));
+            }
+        });
+        Self { activity, running: FxHashMap::default(), sums }
+    }
+
+    /// Gives a phase its reverse, once the later ones have theirs. Returns the instructions that
+    /// were hoisted out of it.
+    pub fn reverse(&mut self, e: &mut Emitter, position: usize, phase: &mut Phase) -> Vec<Inst> {
+        let body = std::mem::take(&mut phase.first);
+        let runs = phase.steps.map_or(Runs::AtMostOnce, Runs::steps);
+        let is_loop = phase.steps.is_some();
+        if is_loop {
+            e.open(Runs::AtMostOnce);
+        }
+        let mut reverser = Reverser::new(e, self, position, &body);
+        let (mut first, kept) = reverser.keeping_step(&body, runs);
+        let (start, mut step, carried) = reverser.reverse_step(&body, phase, runs, &kept);
+        let replayed = reverser.replayed;
+
+        // The step was offered everything that came from other ranks. Keep what it took.
+        prune(&mut step);
+        let mut params = std::mem::take(&mut step.params);
+        let used = FxHashSet::from_iter(step.captures());
+        let states = body.params.len() + phase.finals.len();
+        let offered = params.splice(states..states + kept.len(), []).zip(kept);
+        let (taken, kept): (Vec<_>, Vec<_>) = offered.filter(|(p, _)| used.contains(p)).unzip();
+        params.splice(states..states, taken);
+        step.params = params;
+        delay::delay(&mut step, &replayed);
+
+        first.results.extend(&kept);
+        let again = Block { results: first.results[1..].to_vec(), ..first.clone() };
+        let hoisted = if is_loop { e.close(Vec::new()).insts } else { Vec::new() };
+        let finals: Vec<_> = carried.iter().map(|&target| e.value(e.floats(target))).collect();
+        for (target, &cotangent) in carried.into_iter().zip(&finals) {
+            self.running.entry(target).or_default().push(cotangent);
+        }
+        phase.first = first;
+        phase.reverse = Some(Reverse { kept: kept.len(), again, start, step, finals });
+        hoisted
+    }
+}
+
+/// The work on one phase. Values have their forward names, except as arguments to the emitter.
+struct Reverser<'a> {
+    e: &'a mut Emitter,
+    activity: &'a Activity<'a>,
+    running: &'a mut FxHashMap<Value, Vec<Value>>,
+    sums: &'a FxHashMap<Context, (Group, usize)>,
+    phase: usize,
+    definitions: FxHashMap<Value, &'a Inst>,
+    /// What the reverse step calls each forward value.
+    primal: Names,
+    /// What it calls each value that the forward step kept.
+    kept: Names,
+    /// What it calls the history of each state of an inner loop.
+    histories: Names,
+    recoveries: Recoveries,
+    /// The values that replay has defined.
+    replayed: FxHashSet<Value>,
+    /// Those of the block being transposed.
+    cotangents: Cotangents,
+    /// The request behind each cotangent that stands for one.
+    requests: FxHashMap<Value, Value>,
+    /// The cotangents of a stretch's results.
+    seeds: FxHashMap<Value, Value>,
+}
+
+impl<'a> Reverser<'a> {
+    fn new(e: &'a mut Emitter, rank: &'a mut RankReverser, phase: usize, body: &'a Block) -> Self {
+        let mut definitions = FxHashMap::default();
+        body.visit(&mut |inst| definitions.extend(inst.outs.iter().map(|&out| (out, inst))));
+        Self {
+            e,
+            activity: rank.activity,
+            running: &mut rank.running,
+            sums: &rank.sums,
+            phase,
+            definitions,
+            primal: Names::default(),
+            kept: Names::default(),
+            histories: Names::default(),
+            recoveries: Recoveries::default(),
+            replayed: FxHashSet::default(),
+            cotangents: Cotangents::default(),
+            requests: FxHashMap::default(),
+            seeds: FxHashMap::default(),
+        }
+    }
+
+    /// `start`, `step`, and the fixed values whose cotangents the step ends with.
+    fn reverse_step(
+        &mut self,
+        body: &'a Block,
+        phase: &Phase,
+        runs: Runs,
+        kept: &[Value],
+    ) -> (Block, Block, Vec<Value>) {
+        if phase.steps.is_none() {
+            self.open_step(body, runs, kept);
+            let (results, targets) = self.stretch(body);
+            return (Block::default(), self.e.close(results), targets);
+        }
+        let carried = self.carried(body, &phase.initial, &body.params, &phase.finals);
+        self.e.open(Runs::AtMostOnce);
+        carried.iter().for_each(|item| self.resume(item.last));
+        let adjoint_state = carried.iter().map(|item| self.take_or_zeros(item.last)).collect();
+        let start = self.e.close(adjoint_state);
+
+        self.open_step(body, runs, kept);
+        let results = self.turn(body, &carried);
+        let targets = carried.iter().map(|&Carried { first, .. }| first).collect();
+        (start, self.e.close(results), targets)
+    }
+
+    /// Opens the reverse step, with its parameters up to the adjoint state.
+    fn open_step(&mut self, body: &'a Block, runs: Runs, kept: &[Value]) {
+        self.e.open(runs);
+        let [state, next, kept] = [&body.params[..], &body.results[1..], kept].map(|values| {
+            Vec::from_iter(values.iter().map(|&value| self.e.param(self.e.tables[value].clone())))
+        });
+        self.primal.bind(&body.params, &state);
+        self.kept.bind(&self.kept_in(body), &kept);
+        self.recoveries = Recoveries::new(body, &next, &self.definitions, &self.e.tables);
+    }
+
+    fn stretch(&mut self, body: &'a Block) -> (Vec<Value>, Vec<Value>) {
+        for &result in &body.results {
+            self.resume(result);
+            if let Some(cotangent) = self.take_plain(result) {
+                self.seeds.insert(result, cotangent);
+                self.add(result, cotangent.into());
+            }
+        }
+        let fixed = self.active_captures([body]);
+        fixed.iter().for_each(|&value| self.resume(value));
+        self.block(body);
+        fixed.into_iter().filter_map(|value| Some((self.take_plain(value)?, value))).unzip()
+    }
+
+    /// Takes over what later phases found of a fixed value's cotangent.
+    fn resume(&mut self, value: Value) {
+        let terms = self.running.remove(&value).unwrap_or_default();
+        terms.into_iter().for_each(|term| self.add(value, term.into()));
+    }
+
+    /// Turns the cotangents of a block's results into those of its parameters and captures.
+    fn block(&mut self, block: &'a Block) {
+        self.replay(block);
+        let mut kinks = kinks::Kinks::new(block);
+        for inst in block.insts.iter().rev() {
+            if !self.activity.inst(inst, self.phase) {
+                continue;
+            }
+            self.e.site = inst.site;
+            if inst.op.communicates() || inst.op.blocks().next().is_some() {
+                self.settle();
+            }
+            match &inst.op {
+                Op::When { then, otherwise } => self.when(inst, [then, otherwise]),
+                Op::Repeat { most, body } => self.repeat(inst, *most, body),
+                Op::Custom { reverse, .. } => self.custom(inst, reverse),
+                op if op.communicates() => self.message(inst),
+                _ => {
+                    self.count_kinks(inst, &mut kinks);
+                    self.rule(inst);
+                }
+            }
+        }
+    }
+
+    fn active_captures<const N: usize>(&self, blocks: [&Block; N]) -> Vec<Value> {
+        let mut seen = FxHashSet::default();
+        let captures = blocks.into_iter().flat_map(Block::captures);
+        captures.filter(|&value| self.activity.value(value) && seen.insert(value)).collect()
+    }
+}
