@@ -10,7 +10,9 @@ mod control;
 mod error;
 mod grid;
 mod input;
+mod mesh;
 mod output;
+mod solve;
 mod state;
 mod trace;
 
@@ -21,6 +23,8 @@ pub use ebbtide_ir::{ANY, Binary, DType, NOBODY, Pick, Reduction, Span, Type, Un
 pub use error::{Cause, Error, raise};
 pub use grid::*;
 pub use input::*;
+pub use mesh::Mesh;
 pub use output::*;
+pub use solve::*;
 pub use state::{Carried, State};
 pub use trace::{attempt, trace, trace_serially};

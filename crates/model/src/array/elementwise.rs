@@ -120,6 +120,17 @@ impl Traced {
             ((x - remainder) / y).round().cast(remainder.dtype())
         };
         hypot(x, y) => (x * x + y * y).sqrt();
+        xor(x, y) => (x | y) & !(x & y);
+        fmin(x, y) => select(x.isnan(), y, select(y.isnan(), x, x.minimum(y)));
+        fmax(x, y) => select(x.isnan(), y, select(y.isnan(), x, x.maximum(y)));
+        signbit(x) => x.lt(0) | (1.0 / x.stop_gradient()).lt(0);
+        copysign(x, y) => select(x.signbit().eq(y.signbit()), x, -x).cast(DType::Float);
+        heaviside(x, at_zero) => select(x.eq(0), at_zero, select(x.isnan(), f64::NAN, x.gt(0)));
+        logaddexp(x, y) => {
+            // No `max` or `abs`, whose kinks would cancel but be counted.
+            let (low, high) = (select(x.lt(y), x, y), select(x.lt(y), y, x));
+            high + select(high.isinf(), 0.0, (low - high).exp().log1p())
+        };
         exp2(x) => Traced::from(2.0).pow(x);
         log2(x) => x.log() / LN_2;
         log10(x) => x.log() / LN_10;

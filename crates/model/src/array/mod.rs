@@ -4,13 +4,15 @@ mod elementwise;
 mod index;
 mod operators;
 mod reduce;
+mod search;
 mod shape;
 
 pub use elementwise::select;
 pub(crate) use index::Access;
 pub use index::Index;
 pub use reduce::tridiagonal;
-pub use shape::{concatenate, stack};
+pub use search::{Side, interpolate_in_time};
+pub use shape::{Continuation, concatenate, stack};
 
 use crate::error::ensure;
 use crate::trace::{self, emit_as};

@@ -4,7 +4,7 @@ use super::resized;
 use crate::error::ensure;
 use crate::trace::emit;
 use crate::{Traced, arange, select};
-use ebbtide_ir::{DType, Op, Reduction};
+use ebbtide_ir::{DType, Op, Reduction, ShapeText};
 
 /// Solves tridiagonal systems along an axis of `rhs`, to which the three bands broadcast. The
 /// first `lower` and the last `upper` are not used.
@@ -50,14 +50,26 @@ impl Traced {
 
     reductions!(sum sum_along Sum, prod prod_along Product, min min_along Min, max max_along Max);
 
+    /// The mean over the given axes.
     #[track_caller]
-    pub fn mean(self) -> Traced {
-        self.sum() / self.size()
+    pub fn mean_over(self, axes: &[isize], keepdims: bool) -> Traced {
+        self.reduce(Reduction::Sum, axes, keepdims) / self.count_over(axes)
+    }
+
+    /// The variance over the given axes, with `ddof` taken from the count.
+    #[track_caller]
+    pub fn var_over(self, axes: &[isize], ddof: f64, keepdims: bool) -> Traced {
+        let squares = (self - self.mean_over(axes, true)).pow(2);
+        squares.reduce(Reduction::Sum, axes, keepdims) / (self.count_over(axes) as f64 - ddof)
+    }
+
+    fn count_over(self, axes: &[isize]) -> usize {
+        axes.iter().map(|&axis| self.shape()[self.axis(axis)]).product()
     }
 
     #[track_caller]
-    pub fn mean_along(self, axis: isize) -> Traced {
-        self.sum_along(axis) / self.shape()[self.axis(axis)]
+    pub fn mean(self) -> Traced {
+        self.sum() / self.size()
     }
 
     #[track_caller]
@@ -94,6 +106,30 @@ impl Traced {
     #[track_caller]
     pub fn cumsum(self, axis: isize) -> Traced {
         emit(Op::Cumsum { axis: self.axis(axis), reverse: false }, &[self])
+    }
+
+    /// Running products that include each element, in log n passes.
+    #[track_caller]
+    pub fn cumprod(self, axis: isize) -> Traced {
+        let mut x = self.cast(self.dtype().join(DType::Int)).moveaxis(axis, -1);
+        let extent = self.shape()[self.axis(axis)];
+        for distance in (0..extent.next_power_of_two().ilog2()).map(|level| 1 << level) {
+            x *= x.narrow(-1, 0..extent - distance).pad(&[(distance, 0)], 1);
+        }
+        x.moveaxis(-1, axis)
+    }
+
+    /// NumPy's `matmul`, for small matrices: it holds all the products at once.
+    #[track_caller]
+    pub fn matmul(self, other: Traced) -> Traced {
+        let (a, b) = (self.shape(), other.shape());
+        let fits = !a.is_empty() && a.last() == b.get(b.len().saturating_sub(2));
+        ensure!(fits, Shape, "shapes {} and {} cannot be multiplied", ShapeText(&a), ShapeText(&b));
+        match (a.len(), b.len()) {
+            (_, 1) => (self * other).sum_along(-1),
+            (1, _) => (self.expand_dims(-1) * other).sum_along(-2),
+            _ => (self.expand_dims(-1) * other.expand_dims(-3)).sum_along(-2),
+        }
     }
 
     /// Running sums from the far end of the axis.

@@ -6,6 +6,15 @@ use crate::trace::{emit, emit_as};
 use crate::{Index, Traced, constant, full};
 use ebbtide_ir::{Op, ShapeText, Span, Type};
 
+/// How [`Traced::extend`] continues an array past its edges, as NumPy's modes of `pad` do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Continuation {
+    Edge,
+    Wrap,
+    Reflect,
+    Symmetric,
+}
+
 impl Traced {
     #[track_caller]
     fn shaped(self, op: Op, shape: &[usize]) -> Traced {
@@ -97,6 +106,28 @@ impl Traced {
             return padded;
         }
         crate::select(full(old, true).window(&offset, &new), padded, fill)
+    }
+
+    /// Adds `(before, after)` cells to each of the last axes, copied from the array itself.
+    #[track_caller]
+    pub fn extend(mut self, widths: &[(usize, usize)], how: Continuation) -> Traced {
+        for (axis, &(before, after)) in (-(widths.len() as isize)..0).zip(widths) {
+            let n = self.shape()[self.axis(axis)] as isize;
+            ensure!(n > 0, Shape, "an empty axis has no cells to be padded with");
+            let bounce = |i: isize, period: isize, mirror: isize| {
+                let i = i.rem_euclid(period.max(1));
+                if i < n { i } else { mirror - i }
+            };
+            let source = |i: isize| match how {
+                Continuation::Edge => i.clamp(0, n - 1),
+                Continuation::Wrap => i.rem_euclid(n),
+                Continuation::Reflect => bounce(i, 2 * n - 2, 2 * n - 2),
+                Continuation::Symmetric => bounce(i, 2 * n, 2 * n - 1),
+            } as usize;
+            let cells: Vec<_> = (-(before as isize)..n + after as isize).map(source).collect();
+            self = self.gather(cells[..].into(), self.axis(axis));
+        }
+        self
     }
 
     /// The cells `range` of one axis.

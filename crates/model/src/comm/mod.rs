@@ -206,7 +206,10 @@ impl Comm {
 
     /// Enters this rank as a member, so that a collective that it leaves out is noticed.
     fn registered(self) -> Self {
-        trace::with(|recorder| recorder.calls.insert(self.context, Calls::new()));
+        trace::with(|recorder| {
+            recorder.communicators.push(self.context);
+            recorder.calls.insert(self.context, Calls::new());
+        });
         self
     }
 

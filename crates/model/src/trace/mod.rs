@@ -1,6 +1,7 @@
 //! Tracing a model once for each rank, into a program.
 
 mod agreement;
+mod origin;
 mod recorder;
 mod replicated;
 
@@ -111,12 +112,16 @@ fn trace_in_rounds(
 
 fn assemble(job: &Job, traces: Vec<Recorder>) -> Result<Program, Error> {
     let mut program = job.usage().describe();
-    let mut marks = Vec::new();
+    let (mut marks, mut members) = (Vec::new(), HashMap::<_, Vec<_>>::new());
     for trace in traces {
+        trace
+            .communicators
+            .iter()
+            .for_each(|&comm| members.entry(comm).or_default().push(trace.rank));
         program.ranks.push(trace.builder.finish().map_err(|error| Error::Job(error.to_string()))?);
         marks.push(trace.replicated);
     }
-    replicated::count_once(&mut program.ranks, &marks)?;
+    replicated::count_once(&mut program.ranks, &marks, &members.into_values().collect())?;
     Ok(program)
 }
 

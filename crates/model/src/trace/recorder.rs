@@ -18,6 +18,8 @@ pub(crate) struct Recorder {
     pub job: Arc<Job>,
     pub rank: usize,
     pub builder: Builder,
+    /// The communicators that the model was given, or made.
+    pub communicators: Vec<Context>,
     /// The collective calls made on each communicator.
     pub calls: BTreeMap<Context, Calls>,
     /// The results that a collective made the same on all its ranks.
@@ -45,6 +47,7 @@ impl Recorder {
             job,
             rank,
             builder: Builder::new(),
+            communicators: Vec::new(),
             calls: BTreeMap::new(),
             replicated: HashMap::new(),
             stalled: false,

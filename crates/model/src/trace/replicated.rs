@@ -1,183 +1,196 @@
-//! Counts a misfit term once when several ranks add the very same value.
+//! Leaves to one rank what all the ranks of a communicator do alike.
 //!
-//! A value's fingerprint is a hash of how it is computed from constants, parts of inputs and the
-//! results of collectives. Two ranks that add values with one fingerprint add one value twice,
-//! which would make the misfit grow with the rank count. All but the lowest rank's are dropped.
+//! If each of them adds the very same term to the misfit, such as a global sum or a prior, the
+//! misfit would grow with the rank count. The term is kept on the lowest rank only. A record that
+//! a lower rank always overwrites is dropped too, which only saves work.
 
+use super::origin::{Basis, Fingerprint, Origin, Origins, hash};
 use crate::Error;
-use ebbtide_ir::{Block, Context, Inst, Op, RankProgram, Value};
+use ebbtide_ir::*;
 use rayon::prelude::*;
-use std::collections::HashMap;
-use std::hash::{DefaultHasher, Hash, Hasher};
+use std::collections::{BTreeSet, HashMap, HashSet};
 
-#[derive(Clone, Copy, Default)]
-struct Origin {
-    fingerprint: u64,
-    /// Depends on a message meant for this rank alone.
-    private: bool,
-    /// Depends on an input or a collective.
-    has_data: bool,
-    /// Depends on an array that was filled from one number, as a rank's tile may be.
-    filled: bool,
-}
+/// A hash of what is done and when, and how many times the rank has done the same before.
+type Key = (u64, usize);
 
-const PRIVATE: Origin = Origin { fingerprint: 0, private: true, has_data: false, filled: false };
+/// How many additions and scalings of one misfit term are looked through.
+const MOST_PARTS: usize = 1024;
 
-impl Origin {
-    fn join(self, other: Self) -> Self {
-        if self.private || other.private {
-            return PRIVATE;
-        }
-        Self {
-            fingerprint: hash((self.fingerprint, other.fingerprint)),
-            private: false,
-            has_data: self.has_data || other.has_data,
-            filled: self.filled || other.filled,
-        }
-    }
-
-    fn of(source: impl Hash) -> Self {
-        Self { fingerprint: hash(source), ..Self::default() }
-    }
-}
-
-fn hash(item: impl Hash) -> u64 {
-    let mut hasher = DefaultHasher::new();
-    item.hash(&mut hasher);
-    hasher.finish()
-}
-
+/// `groups` holds the ranks of each communicator, in ascending order.
 pub(super) fn count_once(
     ranks: &mut [RankProgram],
-    marks: &[HashMap<Value, Context>],
+    replicated: &[HashMap<Value, Context>],
+    groups: &BTreeSet<Vec<usize>>,
 ) -> Result<(), Error> {
-    let terms: Vec<_> = ranks.par_iter().zip(marks).map(|(rank, m)| terms(rank, m)).collect();
-    let mut lowest = HashMap::new();
-    for (rank, (program, terms)) in ranks.iter_mut().zip(terms).enumerate() {
-        let (mut repeats, mut dropped) = (HashMap::new(), Vec::new());
-        for (origin, site) in terms {
-            let repeat = repeats.entry(origin.fingerprint).and_modify(|n| *n += 1).or_insert(0);
-            let first = *lowest.entry((origin.fingerprint, *repeat)).or_insert(rank);
-            let is_copy = first != rank && origin.has_data && !origin.private;
-            if is_copy && origin.filled {
-                return Err(Error::Job(format!(
-                    "{}: ranks {first} and {rank} add the same value to the misfit, and it is not \
-                     clear whether it should count once or for each; add it on one rank only, or \
-                     add its sum over the ranks",
-                    program.tables.sites[site]
-                )));
+    let mut parts = 0;
+    for rank in &*ranks {
+        rank.main.visit(&mut |inst| {
+            if matches!(inst.op, Op::TimeLoop { .. } | Op::Repeat { .. }) {
+                parts = parts.max(inst.outs.len());
             }
-            dropped.push(is_copy);
-        }
-        drop_terms(&mut program.main, &mut dropped.into_iter());
+        });
     }
-    Ok(())
-}
+    let survey = |(rank, replicated): (&mut RankProgram, _)| {
+        let origins = Origins::new(rank, replicated, parts + 2).into_values_and_occasions();
+        let deeds = Pruner::run(rank, &origins, &HashSet::new());
+        (origins, deeds)
+    };
+    let (origins, deeds): (Vec<_>, Vec<_>) =
+        ranks.par_iter_mut().zip(replicated).map(survey).unzip();
 
-fn drop_terms(block: &mut Block, dropped: &mut impl Iterator<Item = bool>) {
-    block.insts.retain_mut(|inst| {
-        inst.op.blocks_mut().for_each(|block| drop_terms(block, dropped));
-        inst.op != Op::AddMisfit || dropped.next() == Some(false)
-    });
-}
-
-/// The origin and site of each of a rank's misfit terms, in the program's order.
-fn terms(program: &RankProgram, marks: &HashMap<Value, Context>) -> Vec<(Origin, usize)> {
-    let origins = vec![Origin::default(); program.tables.types.len()];
-    let mut walk = Walk { program, marks, origins, terms: Vec::new(), time_loops: 0 };
-    walk.block(&program.main, &[], Origin::default());
-    walk.terms
-}
-
-struct Walk<'a> {
-    program: &'a RankProgram,
-    marks: &'a HashMap<Value, Context>,
-    origins: Vec<Origin>,
-    terms: Vec<(Origin, usize)>,
-    time_loops: usize,
-}
-
-impl Walk<'_> {
-    fn of(&self, values: &[Value]) -> Vec<Origin> {
-        values.iter().map(|value| self.origins[value.0 as usize]).collect()
+    let mut doers = HashMap::<Key, Vec<usize>>::new();
+    for (rank, deeds) in deeds.iter().enumerate() {
+        deeds.iter().for_each(|deed| doers.entry(deed.key).or_default().push(rank));
     }
+    let alike = |doers: &Vec<usize>| {
+        let covered =
+            groups.iter().filter(|group| group.iter().all(|r| doers.binary_search(r).is_ok()));
+        covered.flat_map(|group| group[1..].iter().copied()).collect::<HashSet<_>>()
+    };
+    let copiers: HashMap<_, _> = doers.iter().map(|(key, doers)| (key, alike(doers))).collect();
 
-    /// `control` is the origin of whatever decides when the block runs.
-    fn block(&mut self, block: &Block, params: &[Origin], control: Origin) -> Vec<Origin> {
-        for (param, origin) in block.params.iter().zip(params) {
-            self.origins[param.0 as usize] = *origin;
-        }
-        for inst in &block.insts {
-            for (out, origin) in inst.outs.iter().zip(self.inst(inst, control)) {
-                self.origins[out.0 as usize] = match self.marks.get(out) {
-                    Some(context) => Origin { has_data: true, ..Origin::of(context) },
-                    None => origin,
+    let prune =
+        |(rank, ((program, origins), deeds)): (usize, ((&mut RankProgram, _), &Vec<Deed>))| {
+            let mut copies = HashSet::new();
+            for Deed { key, term, site } in deeds {
+                let is_copy = match term {
+                    None => doers[key][0] != rank,
+                    Some(_) if !copiers[key].contains(&rank) => false,
+                    Some(Fingerprint { filled: false, .. }) => true,
+                    Some(Fingerprint { basis: Basis::Collectives, .. }) => {
+                        return Some(ambiguous(&program.tables.sites[site.0 as usize]));
+                    }
+                    Some(_) => false,
                 };
+                copies.extend(is_copy.then_some(*key));
             }
-        }
-        self.of(&block.results)
-    }
-
-    fn inst(&mut self, inst: &Inst, control: Origin) -> Vec<Origin> {
-        let args = self.of(&inst.args);
-        let own = match &inst.op {
-            Op::AddMisfit => {
-                let control = Origin { filled: false, has_data: false, ..control };
-                self.terms.push((args[0].join(control), inst.site.0 as usize));
-                return Vec::new();
-            }
-            Op::When { then, otherwise } => {
-                let then = self.block(then, &[], control.join(args[0]));
-                let otherwise = self.block(otherwise, &[], args[0].join(control));
-                return then.iter().zip(otherwise).map(|(a, b)| a.join(b).join(args[0])).collect();
-            }
-            Op::TimeLoop { body, .. } => {
-                self.time_loops += 1;
-                return self.looped(body, &args, Origin::of(self.time_loops));
-            }
-            Op::Repeat { most, body } => {
-                let state = [&[Origin::of(most)], &args[1..]].concat();
-                return self.looped(body, &state, control.join(args[0])).split_off(1);
-            }
-            Op::Custom { forward, reverse } => {
-                let results = self.block(forward, &args, control);
-                self.block(reverse, &[], PRIVATE);
-                return results;
-            }
-            op if op.communicates() || args.iter().any(|arg| arg.private) => PRIVATE,
-            _ if inst.outs.is_empty() => return Vec::new(),
-            op => self.operation(op, inst.outs[0]),
+            Pruner::run(program, origins, &copies);
+            None
         };
-        vec![args.into_iter().fold(own, Origin::join); inst.outs.len()]
+    let each = ranks.par_iter_mut().zip(&origins).zip(&deeds).enumerate();
+    each.filter_map(prune).find_first(|_| true).map_or(Ok(()), Err)
+}
+
+fn ambiguous(site: &str) -> Error {
+    Error::Job(format!(
+        "{site}: every rank adds the same array to the misfit, and it could be one shared array or \
+         each rank's own; add it on one rank only, or add its sum over the ranks"
+    ))
+}
+
+/// A record, or a term of the misfit, that other ranks might have too.
+struct Deed {
+    key: Key,
+    term: Option<Fingerprint>,
+    site: Site,
+}
+
+/// Lists a rank's deeds, and takes out those that are `copies`.
+struct Pruner<'a> {
+    tables: &'a mut Tables,
+    values: &'a [Origin],
+    occasions: std::slice::Iter<'a, Origin>,
+    copies: &'a HashSet<Key>,
+    /// The instructions that a misfit term can be taken apart at.
+    linear: HashMap<Value, Inst>,
+    repeats: HashMap<u64, usize>,
+    deeds: Vec<Deed>,
+    site: Site,
+    parts_left: usize,
+}
+
+impl<'a> Pruner<'a> {
+    fn run(
+        RankProgram { tables, main }: &'a mut RankProgram,
+        (values, occasions): &'a (Vec<Origin>, Vec<Origin>),
+        copies: &'a HashSet<Key>,
+    ) -> Vec<Deed> {
+        let (linear, repeats, deeds, site, parts_left) = Default::default();
+        let occasions = occasions.iter();
+        let mut pruner =
+            Self { tables, values, occasions, copies, linear, repeats, deeds, site, parts_left };
+        pruner.block(main);
+        pruner.deeds
     }
 
-    fn operation(&self, op: &Op, out: Value) -> Origin {
-        let ty = &self.program.tables[out];
-        match op {
-            Op::Const(numbers) => Origin {
-                filled: numbers.len() < ty.elements(),
-                ..Origin::of((ty, numbers.iter().map(|x| x.to_bits()).collect::<Vec<_>>()))
-            },
-            Op::Read { input, selection } => {
-                Origin { has_data: true, ..Origin::of((input, selection)) }
+    fn block(&mut self, block: &mut Block) {
+        for mut inst in std::mem::take(&mut block.insts) {
+            inst.op.blocks_mut().for_each(|nested| self.block(nested));
+            if matches!(inst.op, Op::AddMisfit | Op::Record { .. })
+                && let Some(&Some(occasion)) = self.occasions.next()
+            {
+                (self.site, self.parts_left) = (inst.site, MOST_PARTS);
+                let rest = match inst.op {
+                    Op::AddMisfit => self.strip(inst.args[0], occasion.hash, &mut block.insts),
+                    _ => (!self.is_copy(None, occasion.hash)).then_some(inst.args[0]),
+                };
+                let Some(rest) = rest else { continue };
+                inst.args[0] = rest;
+            } else if self.is_linear(&inst) {
+                self.linear.insert(inst.outs[0], inst.clone());
             }
-            Op::Unary(_) | Op::Binary(_) | Op::Select => Origin::of((op.name(), ty)),
-            _ => Origin { filled: *op == Op::Broadcast, ..Origin::of((format!("{op:?}"), ty)) },
+            block.insts.push(inst);
         }
     }
 
-    /// One part of the state reaches any other that it can within as many turns as there are
-    /// parts. `state` is the body's parameters, and the result is what they end as.
-    fn looped(&mut self, body: &Block, state: &[Origin], mut control: Origin) -> Vec<Origin> {
-        let (mut state, terms) = (state.to_vec(), self.terms.len());
-        for _ in 0..state.len() + 2 {
-            self.terms.truncate(terms);
-            let results = self.block(body, &state, control);
-            control = control.join(Origin { filled: false, has_data: false, ..results[0] });
-            for (part, next) in state.iter_mut().rev().zip(results[1..].iter().rev()) {
-                *part = part.join(*next).join(control);
-            }
+    fn is_copy(&mut self, term: Option<Fingerprint>, circumstances: u64) -> bool {
+        let deed = hash((term.map(|term| term.hash), circumstances));
+        let key = (deed, *self.repeats.entry(deed).and_modify(|n| *n += 1).or_insert(0));
+        self.deeds.push(Deed { key, term, site: self.site });
+        self.copies.contains(&key)
+    }
+
+    fn constant(&self, value: Value) -> Option<u64> {
+        let origin = self.values[value.0 as usize]?;
+        (origin.basis == Basis::Constants).then_some(origin.hash)
+    }
+
+    /// Sums of scalars, and scalars times constants, as in `0.5 * (own + prior)`.
+    fn is_linear(&self, inst: &Inst) -> bool {
+        let linear = match inst.op {
+            Op::Unary(Unary::Neg) | Op::Binary(Binary::Add | Binary::Sub) => true,
+            Op::Binary(Binary::Mul) => inst.args.iter().any(|&arg| self.constant(arg).is_some()),
+            Op::Binary(Binary::Div) => self.constant(inst.args[1]).is_some(),
+            _ => false,
+        };
+        linear && self.tables[inst.outs[0]] == Type::scalar(DType::Float)
+    }
+
+    /// What is left of a term without its copied parts, if anything. `weight` is a hash of the
+    /// term's occasion and of its factor in the misfit. New instructions go to `insts`.
+    fn strip(&mut self, term: Value, weight: u64, insts: &mut Vec<Inst>) -> Option<Value> {
+        let origin = self.values[term.0 as usize];
+        if self.constant(term).is_some() {
+            return Some(term);
         }
-        state
+        let is_copy = origin.is_some() && self.is_copy(origin, weight);
+        let Some(mut inst) = self.linear.get(&term).filter(|_| self.parts_left > 0).cloned() else {
+            return (!is_copy).then_some(term);
+        };
+        self.parts_left -= 1;
+        let factors: Vec<_> = inst.args.iter().filter_map(|&arg| self.constant(arg)).collect();
+        let mut parts = Vec::new();
+        for (position, &arg) in inst.args.iter().enumerate().rev() {
+            let weight = match (&inst.op, position) {
+                (Op::Binary(Binary::Add), _) | (Op::Binary(Binary::Sub), 0) => weight,
+                (Op::Binary(Binary::Sub) | Op::Unary(_), _) => !weight,
+                (op, _) => hash((weight, op.name(), &factors)),
+            };
+            parts.insert(0, self.strip(arg, weight, insts));
+        }
+        (inst.op, inst.args) = match (inst.op, &parts[..]) {
+            _ if is_copy => return None,
+            _ if parts.iter().zip(&inst.args).all(|(new, old)| *new == Some(*old)) => {
+                return Some(term);
+            }
+            (Op::Binary(Binary::Add), &[None, rest]) => return rest,
+            (Op::Binary(Binary::Add | Binary::Sub), &[rest, None]) => return rest,
+            (Op::Binary(Binary::Sub), &[None, rest]) => (Op::Unary(Unary::Neg), vec![rest?]),
+            (op, _) => (op, parts.iter().copied().collect::<Option<_>>()?),
+        };
+        let types = output_types(&inst.op, &inst.args, None, self.tables).expect("scalars");
+        let rest = self.tables.new_value(types[0].clone());
+        insts.push(Inst { outs: vec![rest], ..inst });
+        Some(rest)
     }
 }

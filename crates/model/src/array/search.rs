@@ -1,0 +1,137 @@
+//! Sorting, searching and interpolation.
+
+use crate::error::ensure;
+use crate::{Traced, arange, check, full, select};
+use ebbtide_ir::{DType, ShapeText};
+
+/// Which side of its equals a value is placed on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Side {
+    Left,
+    Right,
+}
+
+/// Whether `a` sorts strictly before `b`. NaNs go last.
+fn precedes(a: Traced, b: Traced) -> Traced {
+    a.lt(b) | b.isnan() & !a.isnan()
+}
+
+/// A series at `time`, linear between the records on either side of it. `times` ascends, and
+/// `read` gives the record with a traced number, so only two records are held at once.
+#[track_caller]
+pub fn interpolate_in_time(
+    times: Traced,
+    time: impl Into<Traced>,
+    mut read: impl FnMut(Traced) -> Traced,
+) -> Traced {
+    let (time, count) = (time.into(), times.length());
+    ensure!(count > 1 && time.shape().is_empty(), Shape, "expected several times, and one to find");
+    check(times.diff(0).gt(0), "the times of a series must ascend");
+    let covered = time.ge(times.take(0, 0)) & time.le(times.take(-1, 0));
+    check(covered, "the time is outside those of the series");
+    let (record, weight) = times.interval(time);
+    blend(read(record), read(record + 1), weight)
+}
+
+/// Exact at both ends, where the other end may be a NaN.
+fn blend(before: Traced, after: Traced, weight: Traced) -> Traced {
+    let known = |x: Traced, unused: f64| select(weight.eq(unused) & x.isnan(), 0.0, x);
+    (1.0 - weight) * known(before, 1.0) + weight * known(after, 0.0)
+}
+
+impl Traced {
+    #[track_caller]
+    fn length(self) -> usize {
+        let shape = self.shape();
+        ensure!(shape.len() == 1, Shape, "expected one axis, not shape {}", ShapeText(&shape));
+        shape[0]
+    }
+
+    /// Where each of `values` would go in this ascending array.
+    #[track_caller]
+    pub fn searchsorted(self, values: impl Into<Traced>, side: Side) -> Traced {
+        let (values, count) = (values.into(), self.length());
+        let mut passed = full(&values.shape(), 0);
+        for stride in (0..usize::BITS - count.leading_zeros()).rev().map(|level| 1usize << level) {
+            let further = (passed + stride).minimum(count);
+            let last = self.gather(further - 1, 0);
+            let passes = match side {
+                Side::Left => precedes(last, values),
+                Side::Right => !precedes(values, last),
+            };
+            passed = select(passes, further, passed);
+        }
+        passed
+    }
+
+    /// The interval of this ascending array that is nearest to each `x`, and how far along it is.
+    fn interval(self, x: Traced) -> (Traced, Traced) {
+        let start = (self.searchsorted(x, Side::Right) - 1).clip(0, self.length() - 2);
+        let (low, high) = (self.gather(start, 0), self.gather(start + 1, 0));
+        (start, (x - low) / (high - low))
+    }
+
+    /// NumPy's `interp`: the line through `(knots, values)` at these points, level past its ends.
+    #[track_caller]
+    pub fn interp(self, knots: Traced, values: Traced) -> Traced {
+        let (count, given) = (knots.length(), values.length());
+        ensure!(count == given && count > 0, Shape, "{count} knots were given {given} values");
+        let (first, last) = (values.take(0, 0).cast(DType::Float), values.take(-1, 0));
+        if count == 1 {
+            return first.broadcast_to(&self.shape());
+        }
+        check(knots.diff(0).ge(0), "the knots of an interpolation must ascend");
+        let (start, weight) = knots.interval(self);
+        let inside = blend(values.gather(start, 0), values.gather(start + 1, 0), weight);
+        let inside = select(self.eq(knots.take(-1, 0)) & weight.isnan(), last, inside);
+        select(self.lt(knots.take(0, 0)), first, select(self.gt(knots.take(-1, 0)), last, inside))
+    }
+
+    /// This array between its cells, at fractional positions along its last two axes. Derivatives
+    /// reach the positions too. A position outside the array fails the job.
+    #[track_caller]
+    pub fn bilinear(self, y: impl Into<Traced>, x: impl Into<Traced>) -> Traced {
+        let shape = self.shape();
+        let (ny, nx) = (shape[self.axis(-2)], shape[self.axis(-1)]);
+        let split = |position: Traced, extent: usize| {
+            let inside = position.ge(0) & position.le(extent as f64 - 1.0);
+            check(inside, "a position to interpolate at is outside the array");
+            let cell = position.cast(DType::Int).minimum(extent.saturating_sub(2));
+            (cell, position - cell, usize::from(extent > 1))
+        };
+        let ((row, up, rows), (column, along, columns)) =
+            (split(y.into(), ny), split(x.into(), nx));
+        let (layers, first) = (&shape[..shape.len() - 2], row * nx + column);
+        let cells = self.reshape(&[layers, &[ny * nx]].concat());
+        let at = |offset: usize| cells.gather(first + offset, layers.len());
+        let line = |offset: usize| blend(at(offset), at(offset + columns), along);
+        blend(line(0), line(rows * nx), up)
+    }
+
+    /// The positions that sort an axis. Equal elements keep their order, and NaNs go last.
+    #[track_caller]
+    pub fn argsort(self, axis: isize) -> Traced {
+        let mut keys = self.stop_gradient().moveaxis(axis, -1);
+        let (last, count) = (keys.axis(-1), self.shape()[self.axis(axis)]);
+        let mut order = arange(count).broadcast_to(&keys.shape());
+        // A bitonic network whose comparisons all ascend, so that it takes any length.
+        let merges = (0..count.next_power_of_two().ilog2()).map(|level| {
+            [(2usize << level) - 1].into_iter().chain((0..level).rev().map(|bit| 1 << bit))
+        });
+        for flip in merges.flatten() {
+            let partners = (0..count).map(|i| if i ^ flip < count { i ^ flip } else { i });
+            let partners = Traced::from(&Vec::from_iter(partners)[..]);
+            let (other_keys, others) = (keys.gather(partners, last), order.gather(partners, last));
+            let other_first =
+                precedes(other_keys, keys) | !precedes(keys, other_keys) & others.lt(order);
+            let swap = other_first.eq(arange(count).lt(partners));
+            (keys, order) = (select(swap, other_keys, keys), select(swap, others, order));
+        }
+        order.moveaxis(-1, axis)
+    }
+
+    #[track_caller]
+    pub fn sort(self, axis: isize) -> Traced {
+        self.take_along_axis(self.argsort(axis), axis)
+    }
+}
