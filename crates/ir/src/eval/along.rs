@@ -93,6 +93,16 @@ impl Along {
         }
         let slab = x.len() / self.outer;
         for (out, x) in out.chunks_exact_mut(slab).zip(x.chunks_exact(slab)) {
+            if self.inner == 1 {
+                let (pairs, mut sum) = (out.iter_mut().zip(x), 0.0);
+                let add = |(y, x): (&mut f64, &f64)| (*y, sum) = (sum + x, sum + x);
+                if reverse {
+                    pairs.rev().for_each(add)
+                } else {
+                    pairs.for_each(add)
+                }
+                continue;
+            }
             let rows = out.chunks_exact_mut(self.inner).zip(x.chunks_exact(self.inner));
             if reverse { running_sums(rows.rev()) } else { running_sums(rows) }
         }

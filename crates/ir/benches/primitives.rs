@@ -1,0 +1,79 @@
+//! Times the interpreter on a tile's small instructions, exact sums, and the verifier.
+
+use ebbtide_ir::*;
+use std::hint::black_box;
+use std::time::Instant;
+
+/// The best of several batches, since other work on the machine can only add time.
+fn time(name: &str, calls: u32, mut call: impl FnMut()) {
+    let batch = |_| {
+        let start = Instant::now();
+        (0..calls).for_each(|_| call());
+        start.elapsed().as_secs_f64() * 1e9 / f64::from(calls)
+    };
+    println!("{:12.0} ns  {name}", (0..9).map(batch).fold(f64::INFINITY, f64::min));
+}
+
+const PARAMETERS: &str = "v0: float[16, 34, 66], v1: float[16, 1, 64], v2: float[16, 32, 1],
+    v3: float, v4: int[64], v5: float[2048], v6: float[16, 32, 2], v7: bool[34, 66]";
+
+const INSTRUCTIONS: &str = "\
+v9: float[16, 1, 64] = slice(v0) [0:16, 1:2, 1:65]
+v9: float[16, 32, 1] = slice(v0) [0:16, 1:33, 1:2]
+v9: float[16, 32, 2] = slice(v0) [0:16, 1:33, 1:3]
+v9: float[16, 34, 66] = update(v0, v1) region=[0:16, 0:1, 1:65] add=false
+v9: float[16, 34, 66] = update(v0, v2) region=[0:16, 1:33, 0:1] add=false
+v9: float[16, 34, 66] = update(v0, v2) region=[0:16, 1:33, 0:1] add=true
+v9: float[16, 34, 66] = update(v0, v3) region=[0:16, 1:33, 0:1] add=false
+v9: float = mul(v3, v3)
+v9: float[64] = gather(v5, v4) axis=0
+v9: float[2048] = mul(v5, v5)
+v9: float[2048] = exp(v5)
+v9: float[2048] = log(v5)
+v9: float[2048] = sin(v5)
+v9: float[2048] = pow(v5, v5)
+v9: float[16, 34, 66] = select(v7, v0, v3)
+v9: float[16, 34, 66] = window(v0) offset=[0, 1, 1]
+v9: float[16, 34, 66] = cumsum(v0) axis=2 reverse=false
+v9: float[16, 34, 66] = tridiagonal(v3, v0, v3, v0) axis=0";
+
+fn main() {
+    let mut rng = fastrand::Rng::with_seed(1);
+    for line in INSTRUCTIONS.lines() {
+        let program: Program = format!("rank 0 ({PARAMETERS}) {{ {line} }}").parse().unwrap();
+        let RankProgram { tables, main } = &program.ranks[0];
+        let prepared = Prepared::new(&main.insts[0], tables);
+        let random = |&arg: &Value| {
+            let mut array = Array::scratch(tables[arg].elements());
+            array.make_mut().fill_with(|| f64::from(rng.u8(1..100)));
+            array
+        };
+        let args: Vec<_> = main.insts[0].args.iter().map(random).collect();
+        let (mut base, args) = (args[0].clone(), Vec::from_iter(&args));
+        time(line, 1000, || {
+            base = prepared.eval(std::mem::take(&mut base), black_box(&args)).unwrap();
+        });
+    }
+
+    let terms: Vec<_> = (0..2048).map(|_| rng.f64() * 100.0 - 50.0).collect();
+    time("an exact sum of 2048 terms", 1000, || {
+        let mut sum = ExactSum::default();
+        sum.add_slice(black_box(&terms));
+        black_box(sum.round());
+    });
+
+    let rank = || {
+        let mut b = Builder::new();
+        let mut x = b.zeros(&Type::new(DType::Float, &[16, 34, 66])).unwrap();
+        for _ in 0..333 {
+            let region = [(0..16).into(), (1..2).into(), (1..65).into()];
+            let strip = b.slice(x, &region).unwrap();
+            x = b.update(x, &region, strip, true).unwrap();
+            x = b.binary(Binary::Mul, x, x).unwrap();
+        }
+        b.finish().unwrap()
+    };
+    let program = Program { ranks: (0..4096).map(|_| rank()).collect(), ..Program::default() };
+    time("verifying 4096 ranks of 1000 instructions", 1, || program.verify().unwrap());
+    time("hashing them", 1, || _ = black_box(program.content_hash()));
+}
