@@ -109,7 +109,7 @@ pub fn load(model: &Model) -> Result<Problem> {
         asked.ok_or_else(|| Error::Input(why()))?
     };
     let ranks = ranks.to_string();
-    let arguments = [model.as_ref(), inputs.as_ref(), ranks.as_ref(), "/dev/stdout".as_ref()];
+    let arguments = [model.as_ref(), inputs.as_ref(), ranks.as_ref()];
     let traced = python::run("trace", &arguments, &[])?;
     Problem::read(&traced[..]).map_err(Error::io("read the trace of", path))
 }

@@ -1,0 +1,49 @@
+//! `ebbtide._native`: the modelling library and the client, as the Python package calls them.
+//!
+//! Nothing here is public. The documented interface, with its defaults, is in `python/ebbtide`.
+
+mod array;
+mod comm;
+mod control;
+mod errors;
+mod grid;
+mod mesh;
+mod operand;
+mod run;
+mod site;
+mod trace;
+
+#[pyo3::pymodule]
+mod _native {
+    #[pymodule_export]
+    use crate::array::{
+        add_at, along, bilinear, binary, broadcast_to, cast, concatenate, extend, get, interp, pad,
+        reduce, reshape, roll, searchsorted, select, set, shift, transpose, tridiagonal, unary,
+        var,
+    };
+    #[pymodule_export]
+    use crate::comm::wait_among;
+    #[pymodule_export]
+    use crate::control::{
+        conjugate_gradient, custom, interpolate_in_time, linear_solve, time_loop, when, while_loop,
+    };
+    #[pymodule_export]
+    use crate::grid::Grid;
+    #[pymodule_export]
+    use crate::mesh::Mesh;
+    #[pymodule_export]
+    use crate::run::{Client, Options, Outcome, Problem, Program, plan};
+    #[pymodule_export]
+    use crate::site::trace_error;
+    #[pymodule_export]
+    use crate::trace::{
+        Input, add_misfit, check, default_wrt, has_input, record, record_part, trace,
+    };
+
+    #[pymodule_export]
+    const VERSION: &str = env!("CARGO_PKG_VERSION");
+    #[pymodule_export]
+    const ANY: i64 = ebbtide_model::ANY;
+    #[pymodule_export]
+    const NOBODY: i64 = ebbtide_model::NOBODY;
+}

@@ -1,0 +1,230 @@
+//! Programs, jobs and their results.
+
+use crate::errors::{InputError, from_job};
+use crate::operand::Plain;
+use clap::{Args, FromArgMatches};
+use ebbtide::{Progress, Tensor, Tensors, Watch};
+use numpy::{PyArray1, PyArrayDyn, PyArrayMethods};
+use pyo3::prelude::*;
+use std::collections::BTreeMap;
+use std::ops::ControlFlow;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+/// A summary to print, and the same facts as JSON.
+pub type Report = (String, String);
+
+pub fn report(facts: &(impl std::fmt::Display + serde::Serialize)) -> Report {
+    (facts.to_string(), serde_json::to_string(facts).expect("reports have string keys"))
+}
+
+#[pyclass(frozen)]
+pub struct Program(pub Arc<ebbtide::Program>);
+
+#[pymethods]
+impl Program {
+    #[staticmethod]
+    fn load(path: PathBuf) -> PyResult<Self> {
+        Ok(Self(Arc::new(ebbtide::load_program(&path).map_err(from_job)?)))
+    }
+
+    fn save(&self, path: PathBuf) -> PyResult<()> {
+        ebbtide::save_program(&self.0, &path).map_err(from_job)
+    }
+
+    #[getter]
+    fn ranks(&self) -> usize {
+        self.0.ranks.len()
+    }
+
+    #[getter]
+    fn inputs(&self) -> Vec<(&str, &[usize])> {
+        self.0.inputs.iter().map(|(name, ty)| (&**name, &*ty.shape)).collect()
+    }
+
+    #[getter]
+    fn shaped_by(&self) -> Vec<&str> {
+        self.0.shaped_by.keys().map(|name| &**name).collect()
+    }
+
+    #[getter]
+    fn default_wrt(&self) -> Vec<&str> {
+        self.0.default_wrt.iter().map(|name| &**name).collect()
+    }
+
+    fn text(&self, rank: usize) -> PyResult<String> {
+        let absent = || InputError::new_err(format!("there is no rank {rank} of {}", self.ranks()));
+        Ok(self.0.ranks.get(rank).ok_or_else(absent)?.to_string())
+    }
+}
+
+#[pyclass(frozen)]
+pub struct Problem(pub ebbtide::Problem);
+
+#[pymethods]
+impl Problem {
+    #[new]
+    fn new(program: &Program, arrays: BTreeMap<String, Plain>) -> Self {
+        let tensor = |Plain { shape, elements, .. }| Tensor { shape, elements };
+        let inputs = arrays.into_iter().map(|(name, array)| (name.into(), tensor(array))).collect();
+        Self(ebbtide::Problem { program: program.0.clone(), inputs })
+    }
+
+    fn to_bytes(&self) -> PyResult<Vec<u8>> {
+        let mut bytes = Vec::new();
+        self.0.write(&mut bytes)?;
+        Ok(bytes)
+    }
+}
+
+#[pyclass(frozen)]
+pub struct Options(pub ebbtide::Options);
+
+#[pymethods]
+impl Options {
+    #[new]
+    fn new(flags: Vec<String>) -> PyResult<Self> {
+        let parser = ebbtide::Options::augment_args(clap::Command::new("").no_binary_name(true));
+        let matches = parser.try_get_matches_from(flags);
+        matches.and_then(|matches| ebbtide::Options::from_arg_matches(&matches)).map(Self).map_err(
+            |error| {
+                let with_usage = error.to_string();
+                let cause = with_usage.split("\n\n").next().unwrap_or_default();
+                InputError::new_err(cause.trim_start_matches("error: ").to_owned())
+            },
+        )
+    }
+}
+
+#[pyfunction]
+pub fn plan(py: Python, problem: &Problem, options: &Options) -> PyResult<Report> {
+    Ok(report(&py.detach(|| ebbtide::plan(&problem.0, &options.0)).map_err(from_job)?))
+}
+
+/// Whether to show progress on standard error, or a function to give it to.
+#[derive(FromPyObject)]
+pub enum Watcher {
+    Show(bool),
+    Call(Py<PyAny>),
+}
+
+impl Watcher {
+    /// Waits with other Python threads free to run, and stops waiting on Ctrl-C.
+    pub fn wait<T: Send>(
+        &self,
+        py: Python,
+        wait: impl FnOnce(Watch) -> ebbtide::Result<T> + Send,
+    ) -> PyResult<T> {
+        let mut interruption = None;
+        let follow = |show: Watch| {
+            wait(&mut |progress| {
+                interruption = Python::attach(|py| self.tell(py, progress)).err();
+                if interruption.is_some() { ControlFlow::Break(()) } else { show(progress) }
+            })
+        };
+        let answer = py.detach(|| match self {
+            Self::Show(true) => ebbtide::watching(follow),
+            _ => follow(&mut |_| ControlFlow::Continue(())),
+        });
+        interruption.map_or_else(|| answer.map_err(from_job), Err)
+    }
+
+    fn tell(&self, py: Python, progress: &Progress) -> PyResult<()> {
+        if let Self::Call(function) = self {
+            function.call1(py, report(progress))?;
+        }
+        py.check_signals()
+    }
+}
+
+#[pyclass(frozen)]
+pub struct Client(pub ebbtide::Client);
+
+#[pymethods]
+impl Client {
+    #[staticmethod]
+    fn embedded(py: Python, executable: PathBuf, dir: Option<PathBuf>) -> PyResult<Self> {
+        let client = py.detach(|| ebbtide::Client::embedded(&executable, dir.as_deref()));
+        client.map(Self).map_err(from_job)
+    }
+
+    #[staticmethod]
+    fn connect(py: Python, cluster: PathBuf) -> PyResult<Self> {
+        py.detach(|| ebbtide::Client::connect(&cluster)).map(Self).map_err(from_job)
+    }
+
+    fn gradient(
+        &self,
+        py: Python,
+        problem: &Problem,
+        options: &Options,
+        watcher: Watcher,
+    ) -> PyResult<Outcome> {
+        watcher.wait(py, |watch| self.0.gradient(&problem.0, &options.0, watch)).map(Outcome)
+    }
+
+    fn forward(
+        &self,
+        py: Python,
+        problem: &Problem,
+        options: &Options,
+        watcher: Watcher,
+    ) -> PyResult<Outcome> {
+        watcher.wait(py, |watch| self.0.forward(&problem.0, &options.0, watch)).map(Outcome)
+    }
+}
+
+#[pyclass(frozen)]
+pub struct Outcome(pub ebbtide::Outcome);
+
+type Arrays<'py> = Vec<(String, Bound<'py, PyArrayDyn<f64>>)>;
+
+fn to_numpy<'py>(py: Python<'py>, tensors: &Tensors) -> PyResult<Arrays<'py>> {
+    let array = |x: &Tensor| PyArray1::from_slice(py, &x.elements).reshape(&x.shape[..]);
+    tensors.iter().map(|(name, x)| Ok((name.to_string(), array(x)?))).collect()
+}
+
+#[pymethods]
+impl Outcome {
+    #[staticmethod]
+    fn from_bytes(bytes: &[u8]) -> PyResult<Self> {
+        Ok(Self(ebbtide::Outcome::read(bytes)?))
+    }
+
+    #[getter]
+    fn misfit(&self) -> f64 {
+        self.0.misfit
+    }
+
+    #[getter]
+    fn checksum(&self) -> &str {
+        &self.0.checksum
+    }
+
+    #[getter]
+    fn kinks(&self) -> u64 {
+        self.0.kinks
+    }
+
+    #[getter]
+    fn stats(&self) -> Report {
+        let figures = serde_json::to_string(&self.0.stats).expect("its keys are strings");
+        (format!("{:?}", self.0.stats), figures)
+    }
+
+    fn gradient<'py>(&self, py: Python<'py>) -> PyResult<Arrays<'py>> {
+        to_numpy(py, &self.0.gradient)
+    }
+
+    fn outputs<'py>(&self, py: Python<'py>) -> PyResult<Arrays<'py>> {
+        to_numpy(py, &self.0.outputs)
+    }
+
+    fn save_npz(&self, path: PathBuf) -> PyResult<()> {
+        self.0.save_npz(&path).map_err(from_job)
+    }
+
+    fn __str__(&self) -> String {
+        self.0.to_string()
+    }
+}

@@ -1,0 +1,58 @@
+//! The model's current line, and the way into and out of the modelling library.
+
+use crate::errors::{TraceError, from_trace};
+use crate::operand::Export;
+use pyo3::intern;
+use pyo3::prelude::*;
+use pyo3::sync::PyOnceLock;
+use pyo3::types::PyString;
+use std::path::MAIN_SEPARATOR;
+
+pub type Answer = PyResult<Py<PyAny>>;
+
+/// Runs library code on behalf of the model's current line.
+pub fn attempt<T>(py: Python, call: impl FnOnce() -> T) -> PyResult<T> {
+    ebbtide_model::attempt(&site(py)?, call).map_err(from_trace)
+}
+
+/// As [`attempt`], for code that gives traced values.
+pub fn traced<T: Export>(py: Python, call: impl FnOnce() -> T) -> Answer {
+    attempt(py, || call().export(py))?
+}
+
+/// Passes a Python exception up through the library, to be raised again by [`attempt`].
+pub fn or_raise<T>(result: PyResult<T>) -> T {
+    result.unwrap_or_else(|exception| ebbtide_model::raise(exception))
+}
+
+#[pyfunction]
+pub fn trace_error(py: Python, message: &str) -> PyResult<PyErr> {
+    Ok(TraceError::new_err(format!("{}: {message}", site(py)?)))
+}
+
+/// `file:line` of the innermost frame outside the tracing layer and NumPy. The file's folder is
+/// left out, so that a job is the same job wherever its model is kept.
+fn site(py: Python) -> PyResult<String> {
+    static GET_FRAME: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
+    static LIBRARIES: PyOnceLock<Vec<String>> = PyOnceLock::new();
+    let libraries = LIBRARIES.get_or_try_init(py, || {
+        py.import("ebbtide.tracing")?.getattr("LIBRARY_PATHS")?.extract()
+    })?;
+    let mut frame = GET_FRAME.import(py, "sys", "_getframe")?.call0()?;
+    while !frame.is_none() {
+        let file = frame.getattr(intern!(py, "f_code"))?.getattr(intern!(py, "co_filename"))?;
+        let file = file.cast::<PyString>()?.to_string_lossy();
+        if !libraries.iter().any(|library| file.starts_with(library)) {
+            let line: u32 = frame.getattr(intern!(py, "f_lineno"))?.extract()?;
+            let name = file.rsplit(MAIN_SEPARATOR).next().unwrap_or_default();
+            return Ok(format!("{name}:{line}"));
+        }
+        frame = frame.getattr(intern!(py, "f_back"))?;
+    }
+    Ok("python".into())
+}
+
+/// For a name that the Python layer should never have given.
+pub fn unknown(name: &str) -> ! {
+    ebbtide_model::raise(format!("the native layer has nothing named `{name}`"))
+}

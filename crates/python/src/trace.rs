@@ -1,0 +1,103 @@
+//! Tracing a Python model, and its inputs and outputs.
+
+use crate::comm::Comm;
+use crate::errors::from_trace;
+use crate::operand::{self, Operand, Plain, Subscript};
+use crate::run::Program;
+use crate::site::{Answer, attempt, or_raise, traced};
+use ebbtide_model::{self as model, Cause, DType, Pick, Type};
+use pyo3::prelude::*;
+use std::sync::Arc;
+
+/// An `ebbtide.files.Dataset`, which has loaded any array that the library asks about.
+struct Dataset {
+    arrays: Py<PyAny>,
+    names: Vec<String>,
+}
+
+impl model::Dataset for Dataset {
+    fn names(&self) -> Vec<String> {
+        self.names.clone()
+    }
+
+    fn ty(&self, name: &str) -> Option<Type> {
+        let ty = |py: Python| {
+            let array = self.arrays.bind(py).get_item(name)?;
+            let dtype = operand::dtype(array.getattr("dtype")?.str()?.to_str()?)?;
+            Ok(Type::new(dtype, &array.getattr("shape")?.extract::<Vec<usize>>()?))
+        };
+        self.names.iter().any(|known| known == name).then(|| or_raise(Python::attach(ty)))
+    }
+
+    fn values(&self, name: &str) -> Result<Arc<[f64]>, Cause> {
+        let flat = |py: Python| self.arrays.call_method1(py, "flat", (name,))?.extract::<Plain>(py);
+        Ok(Python::attach(flat)?.elements.into())
+    }
+}
+
+#[pyfunction]
+pub fn trace(ranks: usize, dataset: Bound<PyAny>, model: Bound<PyAny>) -> PyResult<Program> {
+    let names = dataset.getattr("names")?.extract()?;
+    let dataset = Arc::new(Dataset { arrays: dataset.unbind(), names });
+    let program = model::trace_serially(ranks, dataset, |comm| {
+        or_raise(model.call1((Comm(comm.clone()),)));
+    });
+    Ok(Program(Arc::new(program.map_err(from_trace)?)))
+}
+
+#[pyclass(frozen)]
+pub struct Input(pub model::Input);
+
+#[pymethods]
+impl Input {
+    #[new]
+    fn new(py: Python, name: &str) -> PyResult<Self> {
+        attempt(py, || Self(model::input(name)))
+    }
+
+    fn read(&self, py: Python, index: Subscript) -> Answer {
+        traced(py, || self.0.read_part(&index.get()))
+    }
+
+    /// Notes that the model has taken the plain values.
+    fn shape_program(&self, py: Python) -> Answer {
+        traced(py, || drop(self.0.values()))
+    }
+}
+
+#[pyfunction]
+pub fn has_input(py: Python, name: &str) -> PyResult<bool> {
+    attempt(py, || model::has_input(name))
+}
+
+#[pyfunction]
+pub fn default_wrt(py: Python, names: Vec<String>) -> Answer {
+    traced(py, || model::default_wrt(&names))
+}
+
+#[pyfunction]
+pub fn add_misfit(py: Python, x: Operand) -> Answer {
+    traced(py, || model::add_misfit(x))
+}
+
+#[pyfunction]
+pub fn check(py: Python, condition: Operand, message: &str) -> Answer {
+    traced(py, || model::check(condition.get().cast(DType::Bool), message))
+}
+
+#[pyfunction]
+pub fn record(py: Python, name: &str, x: Operand) -> Answer {
+    traced(py, || model::record(name, x))
+}
+
+#[pyfunction]
+pub fn record_part(
+    py: Python,
+    name: &str,
+    x: Operand,
+    shape: Vec<usize>,
+    place: Vec<Vec<usize>>,
+) -> Answer {
+    let place: Vec<_> = place.into_iter().map(|indices| Pick::List(indices.into())).collect();
+    traced(py, || model::record_part(name, &shape, &place, x))
+}

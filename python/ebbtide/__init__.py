@@ -1,0 +1,94 @@
+"""Gradients of simulations whose processes talk only by messages.
+
+A model is a function `model(comm, inputs)`, written with NumPy and the names here. `gradient`
+traces it once for each rank, and runs it forward and in reverse.
+"""
+
+from ebbtide import _native
+from ebbtide.errors import Error, InputError, Refused, RunError, TraceError
+from ebbtide.program import TracedModel, load, trace
+from ebbtide.results import Report, Result
+from ebbtide.run import Cluster, forward, gradient, plan
+from ebbtide.tracing import numpy_math, numpy_shapes  # noqa: F401 (they register themselves)
+from ebbtide.tracing.array import Array, asarray, full, ones, zeros
+from ebbtide.tracing.comm import ANY_SOURCE, ANY_TAG, MAX, MIN, PROC_NULL, PROD, SUM, Comm
+from ebbtide.tracing.control import (
+    add_misfit,
+    check,
+    custom_gradient,
+    for_loop,
+    record,
+    stop_gradient,
+    time_loop,
+    when,
+    while_loop,
+)
+from ebbtide.tracing.grid import Gauges, Grid
+from ebbtide.tracing.inputs import Input, Inputs, default_wrt
+from ebbtide.tracing.mesh import Mesh
+from ebbtide.tracing.numerics import (
+    bilinear,
+    conjugate_gradient,
+    interpolate_in_time,
+    linear_solve,
+    shift,
+    tridiagonal,
+)
+from ebbtide.tracing.request import Request, Status, waitall, waitany, waitsome
+
+__version__: str = _native.VERSION
+__all__ = [
+    "ANY_SOURCE",
+    "ANY_TAG",
+    "MAX",
+    "MIN",
+    "PROC_NULL",
+    "PROD",
+    "SUM",
+    "Array",
+    "Cluster",
+    "Comm",
+    "Error",
+    "Gauges",
+    "Grid",
+    "Input",
+    "InputError",
+    "Inputs",
+    "Mesh",
+    "Refused",
+    "Report",
+    "Request",
+    "Result",
+    "RunError",
+    "Status",
+    "TraceError",
+    "TracedModel",
+    "add_misfit",
+    "asarray",
+    "bilinear",
+    "check",
+    "conjugate_gradient",
+    "custom_gradient",
+    "default_wrt",
+    "for_loop",
+    "forward",
+    "full",
+    "gradient",
+    "interpolate_in_time",
+    "linear_solve",
+    "load",
+    "ones",
+    "plan",
+    "record",
+    "shift",
+    "stop_gradient",
+    "time_loop",
+    "trace",
+    "tridiagonal",
+    "waitall",
+    "waitany",
+    "waitsome",
+    "when",
+    "while_loop",
+    "zeros",
+]

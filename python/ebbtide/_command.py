@@ -1,0 +1,69 @@
+"""The tasks that the native `ebbtide` command starts Python for."""
+
+import os
+import sys
+import traceback
+from collections.abc import Callable
+from pathlib import Path
+
+import numpy as np
+
+from ebbtide import _native
+from ebbtide.errors import Error
+from ebbtide.files import Dataset, write_whole
+from ebbtide.results import Result
+from ebbtide.run import problem
+
+
+def trace(model: str, inputs: str, ranks: str) -> bytes:
+    return problem(model, Dataset(inputs), int(ranks)).to_bytes()
+
+
+def save(result: str, inputs: str, out: str) -> None:
+    Result(_native.Outcome.from_bytes(Path(result).read_bytes()), Dataset(inputs)).save(out)
+
+
+def demo_inputs(out: str, size: str = "") -> None:
+    from ebbtide.models.coastal_inputs import Case, make_inputs
+
+    case = Case() if size == "--full" else Case(nx=128, ny=96, nz=8, steps=2000, gauges=40)
+    write_whole(Path(out), lambda to: np.savez(to, **make_inputs(case)))
+
+
+def demo_maps(inputs: str, result: str, picture: str) -> None:
+    from ebbtide.models.coastal_maps import draw
+
+    write_whole(Path(picture), draw(Dataset(inputs), Dataset(result)).savefig)
+
+
+def explain(error: Exception) -> str:
+    """A slip in the user's Python is shown with their own lines, and none of ours."""
+    if isinstance(error, Error):
+        return str(error)
+    report = traceback.TracebackException.from_exception(error)
+    ours = str(Path(__file__).parent) + os.sep
+    theirs = [frame for frame in report.stack if not frame.filename.startswith((ours, "<frozen"))]
+    if theirs or isinstance(error, SyntaxError):
+        report.stack = traceback.StackSummary.from_list(theirs)
+    return "".join(report.format()).rstrip()
+
+
+def main() -> int:
+    """Standard output carries the task's answer, or why it failed."""
+    tasks: dict[str, Callable[..., bytes | None]]
+    tasks = {"trace": trace, "save": save, "demo-inputs": demo_inputs, "demo-maps": demo_maps}
+    task, *arguments = sys.argv[1:]
+    with os.fdopen(os.dup(sys.stdout.fileno()), "wb") as answer:
+        os.dup2(sys.stderr.fileno(), sys.stdout.fileno())  # for whatever a model prints
+        try:
+            answer.write(tasks[task](*arguments) or b"")
+        except Exception as error:
+            answer.write(explain(error).encode(errors="replace"))
+            return 1
+        except KeyboardInterrupt:
+            return 130
+    return 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,226 @@
+"""A hydrostatic coastal model on a C grid with equal sigma layers, scored against gauges.
+
+Arrays are [layer, y, x], with layer 0 on top. `u` sits on a cell's east face and `v` on its north
+face. Salt is held as its difference from the ocean's. The state keeps its halos, so each half of a
+step works on whole padded arrays, and trims them before it mixes the columns.
+
+For speed, constants and 2-D factors are always combined before they meet a 3-D field.
+"""
+
+from typing import Any, NamedTuple
+
+import numpy as np
+
+import ebbtide as eb
+
+GRAVITY, CORIOLIS, HALINE, OCEAN_SALT = 9.81, 1e-4, 7.6e-4, 35.0
+WIND_X, WIND_Y = 5e-5, -2e-5  # kinematic stress, m2/s2
+VISCOSITY = 0.02  # in cells squared for each step
+SIGMA_ETA, SIGMA_SALT = 0.05, 0.5  # the gauges' standard errors
+DOMAIN_LENGTH, SECONDS_PER_METRE = 102400.0, 0.02  # these give `dx` and `dt` their defaults
+
+# The maps that the model reads, each with a harmless value to stand in on land.
+MAPS = {
+    "depth": 1.0,
+    "log_drag": 0.0,
+    "log_mix": 0.0,
+    "sponge": 0.0,
+    "river": 0.0,
+    "surface_salt": OCEAN_SALT,
+}
+
+
+class State(NamedTuple):
+    eta: eb.Array
+    u: eb.Array
+    v: eb.Array
+    salt: eb.Array
+
+
+def coastal(comm: eb.Comm, inputs: eb.Inputs) -> None:
+    """Runs one step for each value of `tide`, and adds the misfit at the gauges."""
+    eb.default_wrt("depth", "log_drag", "log_mix")
+    if comm.rank == 0:
+        check_inputs(inputs)
+    sea = Sea(comm, inputs)
+    grid, every = sea.grid, int(inputs["observe_every"])
+    gauges = grid.gauges(inputs["gauge_y"], inputs["gauge_x"])
+
+    def observe(state: State, record: eb.Array) -> None:
+        mine = np.stack([gauges.sample(state.eta), gauges.sample(state.salt[0]) + OCEAN_SALT])
+        modelled = gauges.collect(mine)
+        if modelled is not None:
+            for row, (name, sigma) in enumerate([("eta", SIGMA_ETA), ("salt", SIGMA_SALT)]):
+                observed = inputs["observed_" + name][record]
+                error = np.where(np.isnan(observed), 0.0, modelled[row] - observed)
+                eb.add_misfit(0.5 / sigma**2 * error**2)
+
+    def step(state: State, n: eb.Array) -> State:
+        u, v = grid.exchange(*sea.momentum(state))
+        eta, salt = sea.transport(State(state.eta, u, v, state.salt), inputs["tide"][n])
+        padded_eta, padded_salt = grid.exchange(eta, salt)
+        state = State(padded_eta, u, v, padded_salt)
+        eb.when(n % every == every - 1, lambda: observe(state, n // every))
+
+        volume = comm.sum(eta) * sea.dx**2
+        eb.check(np.isfinite(volume), "the water's volume is not finite: try a smaller `dt`")
+        eb.record("volume", volume)
+        return state
+
+    final = eb.time_loop(step, sea.at_rest(), steps=len(inputs["tide"]))
+    if inputs.get("final_fields", False):
+        for name, field in final._replace(salt=final.salt + OCEAN_SALT)._asdict().items():
+            grid.record(name, grid.interior(field))
+
+
+class Sea:
+    """One rank's tile: its fixed maps, with halos, and the physics that acts on it."""
+
+    def __init__(self, comm: eb.Comm, inputs: eb.Inputs) -> None:
+        shape = inputs["mask"].shape
+        self.grid = grid = eb.Grid(comm, shape, halo=1, wet=inputs["mask"])
+        self.nz = int(inputs["nz"])
+        self.dx = float(inputs.get("dx", DOMAIN_LENGTH / max(shape)))
+        self.dt = float(inputs.get("dt", SECONDS_PER_METRE * self.dx))
+        self.layer = np.arange(self.nz, dtype=float)[:, None, None]
+
+        wet = grid.read_padded(inputs["mask"]) > 0
+        maps = {}
+        for name, on_land in MAPS.items():
+            maps[name] = np.where(wet, grid.read_padded(inputs[name]), on_land)
+            finite = np.isfinite(grid.interior(maps[name]))
+            eb.check(finite, f"`{name}` is NaN or infinite in a wet cell")
+        eb.check(grid.interior(maps["depth"]) > 0, "`depth` is not positive in a wet cell")
+        self.wet = wet.astype(float)
+        self.depth, self.surface_salt = maps["depth"], maps["surface_salt"]
+        self.sponge, self.river = maps["sponge"], maps["river"]
+        self.drag, self.mix = np.exp(maps["log_drag"]), np.exp(maps["log_mix"])
+
+    def at_rest(self) -> State:
+        salt = (self.surface_salt - OCEAN_SALT) * (1 - 0.3 * (self.layer + 0.5) / self.nz)
+        return State(np.zeros_like(self.depth), np.zeros_like(salt), np.zeros_like(salt), salt)
+
+    def momentum(self, state: State) -> tuple[eb.Array, eb.Array]:
+        """The new velocities on the tile's own faces."""
+        eta, u, v, salt = state
+        dt, inside = self.dt, self.grid.interior
+        dz = (self.depth + eta) * (1 / self.nz)
+
+        # Every change of velocity is divided by `unit`, which leaves advection with no factor.
+        unit = 0.5 * dt / self.dx
+        buoyancy = GRAVITY * HALINE
+        salt_above = np.cumsum(salt, axis=0) - 0.5 * salt
+        pressure = 2 * GRAVITY * eta + (2 * buoyancy * dz) * salt_above
+
+        def advance(own: Any, other: Any, x: int, y: int, turn: float, wind: float) -> eb.Array:
+            """One velocity component, whose faces lie in direction (x, y)."""
+
+            def both(a: eb.Array) -> eb.Array:
+                return a + eb.shift(a, y, x)
+
+            def across(a: eb.Array) -> eb.Array:
+                return eb.shift(a, y, x) - a
+
+            ahead, behind = eb.shift(own, y, x), eb.shift(own, -y, -x)
+            left, right = eb.shift(own, x, y), eb.shift(own, -x, -y)
+            pair = both(other)
+            cross = 0.25 * (pair + eb.shift(pair, -x, -y))
+            slope = buoyancy * across(eta) - (self.layer + 0.5) * (buoyancy * across(dz))
+            pushed = (
+                own * ((1 - 4 * VISCOSITY) / unit - ahead + behind)
+                + cross * (turn * dt / unit - left + right)
+                + (VISCOSITY / unit) * (ahead + behind + left + right)
+                - (across(pressure) + both(salt) * slope)
+            )
+
+            inverse_dz = inside(2 / both(dz))
+            pushed = inside(pushed).at[0].add((wind * dt / unit) * inverse_dz)
+            speed = np.sqrt(inside(own)[-1] ** 2 + inside(cross)[-1] ** 2 + 1e-4)
+            friction = inside(0.5 * dt * both(self.drag)) * speed * inverse_dz
+            coupling = inside(0.5 * dt * both(self.mix)) * inverse_dz**2
+            is_open = inside(unit * self.wet * eb.shift(self.wet, y, x))
+            return mix_columns(is_open * pushed, 1.0, coupling, friction)
+
+        return advance(u, v, 1, 0, CORIOLIS, WIND_X), advance(v, u, 0, 1, -CORIOLIS, WIND_Y)
+
+    def transport(self, state: State, tide: eb.Array) -> tuple[eb.Array, eb.Array]:
+        """The new sea level and salt in the tile's own cells."""
+        eta, u, v, salt = state
+        dt, nz, inside = self.dt, self.nz, self.grid.interior
+        dz = (self.depth + eta) * (1 / nz)
+
+        def net_outflow(east: eb.Array, north: eb.Array) -> eb.Array:
+            return east - eb.shift(east, 0, -1) + north - eb.shift(north, -1, 0)
+
+        def upwind(flow: eb.Array, *toward: int) -> eb.Array:
+            return flow * np.where(flow > 0, salt, eb.shift(salt, *toward))
+
+        # Flows are in metres of a cell's thickness for each step.
+        east = (0.5 * dt / self.dx) * (dz + eb.shift(dz, 0, 1)) * u
+        north = (0.5 * dt / self.dx) * (dz + eb.shift(dz, 1, 0)) * v
+        lost_above = np.cumsum(net_outflow(east, north), axis=0)
+        lost = lost_above[-1]
+        sinking = (self.layer + 1) / nz * lost - lost_above
+        salt_down = upwind(sinking, 1, 0, 0)
+        salt_out = net_outflow(upwind(east, 0, 1), upwind(north, 1, 0))
+        content = dz * salt - salt_out - salt_down + eb.shift(salt_down, -1, 0, 0)
+
+        free_eta = eta - lost
+        new_dz = (self.depth + free_eta) * (1 / nz)
+        forced = (1 - self.sponge - self.river) * content - (OCEAN_SALT * self.river) * new_dz
+        new_salt = mix_columns(inside(forced), inside(new_dz), inside(dt * self.mix / new_dz))
+        return inside(free_eta + self.sponge * (tide - free_eta)), new_salt
+
+
+def mix_columns(rhs: eb.Array, weight: Any, coupling: eb.Array, bed: Any = None) -> eb.Array:
+    """Backward-Euler vertical mixing. In each layer it solves
+
+    weight * x + coupling * (x - x_above) + coupling * (x - x_below) = rhs,
+
+    with no flux through the surface, and a loss of `bed * x` through the bed.
+    """
+    off = -coupling
+    diagonal = np.broadcast_to(weight + 2 * coupling, rhs.shape)
+    diagonal = diagonal.at[0].add(off).at[-1].add(off if bed is None else off + bed)
+    return eb.tridiagonal(off, diagonal, off, rhs, axis=0)
+
+
+def check_inputs(inputs: eb.Inputs) -> None:
+    """Refuses inputs that do not fit together, naming the cause."""
+
+    def require(holds: Any, otherwise: str) -> None:
+        if not holds:
+            raise eb.InputError(otherwise)
+
+    def require_shape(name: str, shape: tuple[int, ...], reason: str) -> None:
+        given = inputs[name].shape
+        require(given == shape, f"`{name}` has shape {given}, but must have {shape}: {reason}")
+
+    mask = np.asarray(inputs["mask"])
+    require(mask.ndim == 2, f"`mask` has shape {mask.shape}, but must have the axes (y, x)")
+    is_binary = np.isin(np.nan_to_num(mask), (0, 1)).all()
+    require(is_binary, "`mask` must be 1 in wet cells, and 0 or NaN on land")
+    for name in MAPS:
+        require_shape(name, mask.shape, "that is the shape of `mask`")
+
+    for name in ("nz", "observe_every", *(name for name in ("dx", "dt") if name in inputs)):
+        require_shape(name, (), "it is one number")
+        value = float(inputs[name])
+        require(0 < value < np.inf, f"`{name}` must be positive, not {value}")
+
+    require(inputs["tide"].ndim == 1, "`tide` must have one axis, with a value for each step")
+    steps, gauges = len(inputs["tide"]), inputs["gauge_y"].size
+    stated = int(inputs.get("steps", steps))
+    require(stated == steps, f"`steps` is {stated}, but `tide` has values for {steps} steps")
+    eb.check(np.isfinite(inputs["tide"]), "`tide` is NaN or infinite")
+    for name in ("gauge_y", "gauge_x"):
+        require_shape(name, (gauges,), "one index for each gauge")
+    rows, columns = np.asarray(inputs["gauge_y"]), np.asarray(inputs["gauge_x"])
+    for gauge, (y, x) in enumerate(zip(rows, columns, strict=True)):
+        place = f"gauge {gauge}, at row {y} and column {x},"
+        on_grid = 0 <= y < mask.shape[0] and 0 <= x < mask.shape[1]
+        require(on_grid, f"{place} is off the grid of {mask.shape[0]} x {mask.shape[1]} cells")
+        require(mask[int(y), int(x)] > 0, f"{place} is on land")
+    for name in ("observed_eta", "observed_salt"):
+        shape = (steps // int(inputs["observe_every"]), gauges)
+        require_shape(name, shape, "a row for every `observe_every` steps, a column for each gauge")

@@ -1,0 +1,114 @@
+"""From a model, as a function or by name, to the program that runs."""
+
+import os
+import sys
+import types
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+from ebbtide import _native
+from ebbtide.errors import InputError
+from ebbtide.files import Dataset, Source
+from ebbtide.tracing.array import refuse
+from ebbtide.tracing.comm import Comm
+from ebbtide.tracing.inputs import Inputs
+
+
+class TracedModel:
+    """A model traced for some rank count. It runs with any inputs of the same shapes, as long as
+    those that shaped it keep their values."""
+
+    def __init__(self, program: Any) -> None:
+        self._program = program
+        self.ranks: int = program.ranks
+        #: The shapes of the inputs that ranks read while they run.
+        self.inputs: dict[str, tuple[int, ...]] = {
+            name: tuple(shape) for name, shape in program.inputs
+        }
+        #: The inputs that were read as plain NumPy, or looked for and found absent.
+        self.shaped_by: list[str] = program.shaped_by
+        self.default_wrt: list[str] = program.default_wrt
+
+    def save(self, path: str | os.PathLike[str]) -> None:
+        """Writes a program file, which serves as a model here and on the command line."""
+        self._program.save(path)
+
+    def text(self, rank: int = 0) -> str:
+        """One rank's instructions."""
+        return self._program.text(rank)
+
+    def __repr__(self) -> str:
+        read = ", ".join(f"{name} {list(shape)}" for name, shape in self.inputs.items())
+        rows = {
+            "ranks": self.ranks,
+            "inputs": read,
+            "shaped by": ", ".join(self.shaped_by),
+            "wrt": ", ".join(self.default_wrt),
+        }
+        return "\n".join(f"{label:<12}{text}" for label, text in rows.items() if text)
+
+
+Model = Callable[[Comm, Inputs], Any] | TracedModel | str | os.PathLike[str]
+
+
+def trace(model: Model, inputs: Source, *, ranks: int | None = None) -> TracedModel:
+    """Traces a model once for each rank, so that many jobs can share the work.
+
+    `model` is a function, `"coastal"`, `"file.py:function"`, or the path of a saved program.
+    """
+    return traced(model, Dataset(inputs), ranks)
+
+
+def load(path: str | os.PathLike[str]) -> TracedModel:
+    """Reads a program file."""
+    return TracedModel(_native.Program.load(path))
+
+
+def traced(model: Model, dataset: Dataset, ranks: int | None) -> TracedModel:
+    found = _find(os.fspath(model)) if isinstance(model, str | os.PathLike) else model
+    if isinstance(found, TracedModel):
+        if ranks not in (None, found.ranks):
+            raise InputError(f"the model was traced for {found.ranks} ranks, not {ranks}")
+        return found
+    if ranks is not None and ranks < 1:
+        raise InputError(f"`ranks` is {ranks}, but must be 1 or more")
+
+    def trace_rank(comm: Any) -> None:
+        if found(Comm(comm), Inputs(dataset)) is not None:
+            refuse("a model returns nothing: it calls `eb.add_misfit(x)` and `eb.record(name, x)`")
+
+    return TracedModel(_native.trace(1 if ranks is None else ranks, dataset, trace_rank))
+
+
+def _find(name: str) -> Callable[[Comm, Inputs], Any] | TracedModel:
+    from ebbtide import models
+
+    if name in models.__all__:
+        return getattr(models, name)
+    file, _, function = name.rpartition(":")
+    if file.endswith(".py"):
+        found = getattr(_run_file(Path(file)), function, None)
+        if not callable(found):
+            raise InputError(f"{file} has no function named `{function}`")
+        return found
+    if name.endswith(".py") or not os.path.isfile(name):
+        raise InputError(
+            f"`{name}` is no model. Give {', '.join(models.__all__)}, file.py:function, "
+            "or the path of a saved program"
+        )
+    return load(name)
+
+
+def _run_file(path: Path) -> Any:
+    """Runs a file afresh, as a module that can import its neighbours."""
+    if not path.is_file():
+        raise InputError(f"{path} does not exist")
+    folder = str(path.resolve().parent)
+    if folder not in sys.path:
+        sys.path.insert(0, folder)
+    module = sys.modules["__model__"] = types.ModuleType("__model__")
+    module.__file__ = str(path)
+    # Cached bytecode is passed over: it can miss an edit made within the same second.
+    exec(compile(path.read_bytes(), path, "exec", dont_inherit=True), vars(module))
+    return module

@@ -1,0 +1,172 @@
+"""Running a model: its gradient, a plain forward run, or only the plan."""
+
+import os
+import shutil
+import sysconfig
+from collections.abc import Callable, Iterable
+from contextlib import AbstractContextManager, nullcontext
+from pathlib import Path
+from typing import Any, TypedDict, Unpack
+
+from ebbtide import _native
+from ebbtide.errors import Error, InputError
+from ebbtide.files import Dataset, Source
+from ebbtide.program import Model, traced
+from ebbtide.results import Report, Result
+
+Place = str | os.PathLike[str]
+Progress = bool | Callable[[Report], object]
+
+
+class Options(TypedDict, total=False):
+    """The command line's options, as keywords. Only `wrt` can change a bit of the answer."""
+
+    wrt: str | Iterable[str] | None
+    memory: str | int | None
+    max_recompute: float | None
+    disk: str | int | None
+    machines: int | None
+    threads: int | None
+    ranks_per_process: int | None
+    fresh: bool
+    interpret: bool
+    vectors: str | None
+    delays: int | None
+
+
+class Cluster:
+    """A connection that many jobs can share, which saves starting a cluster for each.
+
+    `Cluster(path)` reaches a running cluster through its folder or a user's file. `Cluster()`
+    starts one on this machine, keeps its data in `dir`, and ends it when closed.
+    """
+
+    def __init__(self, path: Place | None = None, *, dir: Place | None = None) -> None:
+        if path is not None and dir is not None:
+            raise InputError("`dir` is for the embedded cluster, so it cannot go with `cluster`")
+        self._open_client = (
+            _native.Client.embedded(_command(), dir)
+            if path is None
+            else _native.Client.connect(path)
+        )
+
+    @property
+    def _client(self) -> Any:
+        if self._open_client is None:
+            raise Error("this cluster connection is closed")
+        return self._open_client
+
+    def close(self) -> None:
+        self._open_client = None
+
+    def __enter__(self) -> "Cluster":
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.close()
+
+
+def gradient(
+    model: Model,
+    inputs: Source,
+    *,
+    ranks: int | None = None,
+    cluster: Cluster | Place | None = None,
+    dir: Place | None = None,
+    progress: Progress = True,
+    **options: Unpack[Options],
+) -> Result:
+    """The misfit, and its gradient for the inputs that `wrt` names.
+
+    `model` is a function, a `TracedModel`, `"coastal"`, `"file.py:function"` or a program file.
+    `inputs` is a dict, an xarray dataset, or an `.npz`, NetCDF or Zarr file. `progress` is shown
+    on standard error, or given to a function about ten times a second.
+    """
+    return _run("gradient", model, inputs, ranks, cluster, dir, progress, options)
+
+
+def forward(
+    model: Model,
+    inputs: Source,
+    *,
+    ranks: int | None = None,
+    cluster: Cluster | Place | None = None,
+    dir: Place | None = None,
+    progress: Progress = True,
+    **options: Unpack[Options],
+) -> Result:
+    """The misfit and the recorded outputs of a plain run. Arguments are those of `gradient`."""
+    return _run("forward", model, inputs, ranks, cluster, dir, progress, options)
+
+
+def plan(
+    model: Model, inputs: Source, *, ranks: int | None = None, **options: Unpack[Options]
+) -> Report:
+    """The schedule that `gradient` would follow, and its cost. Raises `Refused` if none fits."""
+    parsed = parse(options)
+    return Report(*_native.plan(problem(model, Dataset(inputs), ranks), parsed))
+
+
+def _run(
+    goal: str,
+    model: Model,
+    inputs: Source,
+    ranks: int | None,
+    cluster: Cluster | Place | None,
+    dir: Place | None,
+    progress: Progress,
+    options: Options,
+) -> Result:
+    parsed, dataset = parse(options), Dataset(inputs)
+    job = problem(model, dataset, ranks)
+    with connected(cluster, dir) as connection:
+        outcome = getattr(connection._client, goal)(job, parsed, watcher(progress))
+    return Result(outcome, dataset)
+
+
+def connected(
+    cluster: Cluster | Place | None, dir: Place | None
+) -> AbstractContextManager[Cluster]:
+    """A connection for one call. One that the caller made is left open."""
+    if not isinstance(cluster, Cluster):
+        return Cluster(cluster, dir=dir)
+    if dir is not None:
+        raise InputError("give `dir` to `eb.Cluster`, not to a job on it")
+    return nullcontext(cluster)
+
+
+def watcher(progress: Progress) -> Any:
+    return (lambda *report: progress(Report(*report))) if callable(progress) else bool(progress)
+
+
+def problem(model: Model, dataset: Dataset, ranks: int | None) -> Any:
+    """The program with the values of the inputs that it needs."""
+    program = traced(model, dataset, ranks)
+    present = (name for name in program.shaped_by if name in dataset.names)
+    arrays = {name: dataset.flat(name) for name in {*program.inputs, *present}}
+    return _native.Problem(program._program, arrays)
+
+
+def parse(options: Options) -> Any:
+    """Reads keywords as the command line reads its flags, so that the two cannot differ."""
+    flags = []
+    for name, value in options.items():
+        if name not in Options.__annotations__:
+            known = ", ".join(Options.__annotations__)
+            raise TypeError(f"there is no option named `{name}`, only {known}")
+        flag = "--" + name.replace("_", "-")
+        if value is True:
+            flags.append(flag)
+        elif isinstance(value, Iterable) and not isinstance(value, str):
+            flags += [f"{flag}={each}" for each in value]
+        elif value is not None and value is not False:
+            flags.append(f"{flag}={value}")
+    return _native.Options(flags)
+
+
+def _command() -> Path:
+    """The `ebbtide` command, which is also a cluster's node and its workers."""
+    found = shutil.which("ebbtide", path=sysconfig.get_path("scripts")) or shutil.which("ebbtide")
+    if found is None:
+        raise Error("the `ebbtide` command is not installed beside this Python, nor on the PATH")
+    return Path(found)

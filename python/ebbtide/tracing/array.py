@@ -1,0 +1,296 @@
+"""Traced arrays: they have a shape and a type, but no numbers until the job runs."""
+
+import math
+import operator
+from collections.abc import Callable, Iterator
+from typing import Any, NoReturn, TypeVar
+
+import numpy as np
+
+from ebbtide import _native
+
+Axes = int | tuple[int, ...] | None
+Function = TypeVar("Function", bound=Callable[..., Any])
+# NumPy's functions and their traced forms. `numpy_math` and `numpy_shapes` fill it.
+FUNCTIONS: dict[Any, Callable[..., Any]] = {}
+
+
+def implements(*functions: Any) -> Callable[[Function], Function]:
+    def register(traced: Function) -> Function:
+        FUNCTIONS.update(dict.fromkeys(functions, traced))
+        return traced
+
+    return register
+
+
+def refuse(message: str) -> NoReturn:
+    """Raises a `TraceError` that names the model's current line."""
+    raise _native.trace_error(message)
+
+
+def _operator(ufunc: np.ufunc) -> Callable[["Operand", Any], "Array"]:
+    name = ufunc.__name__
+    return lambda self, other: _native.binary(name, self, other)
+
+
+def _reflected(ufunc: np.ufunc) -> Callable[["Operand", Any], "Array"]:
+    name = ufunc.__name__
+    return lambda self, other: _native.binary(name, other, self)
+
+
+def _in_place(symbol: str) -> Callable[["Operand", Any], "Array"]:
+    def rebind_scalar(self: "Operand", other: Any) -> "Array":
+        if self.shape:
+            refuse(
+                f"`x {symbol}= y` changes an array under all its names, and a traced array never "
+                f"changes. Write `x = x {symbol} y`; for a part, `x = x.at[index].add(y)`"
+            )
+        return NotImplemented  # Python then rebinds the name, as it does for a NumPy scalar.
+
+    return rebind_scalar
+
+
+def _method(function: Any) -> Callable[..., "Array"]:
+    return lambda self, *args, **options: function(self, *args, **options)
+
+
+class Operand:
+    """NumPy's interface, for whatever stands for a traced value."""
+
+    __slots__ = ()
+
+    @property
+    def shape(self) -> tuple[int, ...]:
+        raise NotImplementedError
+
+    @property
+    def dtype(self) -> np.dtype[Any]:
+        raise NotImplementedError
+
+    @property
+    def ndim(self) -> int:
+        return len(self.shape)
+
+    @property
+    def size(self) -> int:
+        return math.prod(self.shape)
+
+    @property
+    def T(self) -> "Array":
+        return self.transpose()
+
+    @property
+    def at(self) -> "Updater":
+        """`x.at[index].set(y)` and `x.at[index].add(y)` give a changed copy, at no copy's cost."""
+        return Updater(self)
+
+    def __len__(self) -> int:
+        if not self.shape:
+            raise TypeError("a scalar has no length")
+        return self.shape[0]
+
+    def __iter__(self) -> Iterator["Array"]:
+        return (self[i] for i in range(len(self)))
+
+    def __getitem__(self, index: Any) -> "Array":
+        return _native.get(self, index)
+
+    def __setitem__(self, index: Any, value: Any) -> NoReturn:
+        refuse("a traced array cannot be changed in place. Write `x = x.at[index].set(y)`")
+
+    __add__, __radd__, __iadd__ = _operator(np.add), _reflected(np.add), _in_place("+")
+    __sub__, __rsub__, __isub__ = _operator(np.subtract), _reflected(np.subtract), _in_place("-")
+    __mul__, __rmul__, __imul__ = _operator(np.multiply), _reflected(np.multiply), _in_place("*")
+    __truediv__, __rtruediv__ = _operator(np.divide), _reflected(np.divide)
+    __floordiv__, __rfloordiv__ = _operator(np.floor_divide), _reflected(np.floor_divide)
+    __itruediv__, __ifloordiv__ = _in_place("/"), _in_place("//")
+    __mod__, __rmod__, __imod__ = _operator(np.mod), _reflected(np.mod), _in_place("%")
+    __pow__, __rpow__, __ipow__ = _operator(np.power), _reflected(np.power), _in_place("**")
+    __matmul__, __rmatmul__ = _operator(np.matmul), _reflected(np.matmul)
+    __and__, __rand__ = _operator(np.bitwise_and), _reflected(np.bitwise_and)
+    __or__, __ror__ = _operator(np.bitwise_or), _reflected(np.bitwise_or)
+    __xor__, __rxor__ = _operator(np.bitwise_xor), _reflected(np.bitwise_xor)
+    __imatmul__, __iand__, __ior__, __ixor__ = map(_in_place, "@&|^")
+    __lt__, __le__ = _operator(np.less), _operator(np.less_equal)
+    __gt__, __ge__ = _operator(np.greater), _operator(np.greater_equal)
+    __eq__, __ne__ = _operator(np.equal), _operator(np.not_equal)  # type: ignore[assignment]
+
+    def __divmod__(self, other: Any) -> tuple["Array", "Array"]:
+        return self // other, self % other
+
+    def __neg__(self) -> "Array":
+        return _native.unary("negative", self)
+
+    def __pos__(self) -> "Array":
+        return _native.unary("positive", self)
+
+    def __abs__(self) -> "Array":
+        return _native.unary("absolute", self)
+
+    def __invert__(self) -> "Array":
+        return _native.unary("invert", self)
+
+    sum, prod, mean, var, std = map(_method, (np.sum, np.prod, np.mean, np.var, np.std))
+    min, max, argmin, argmax = map(_method, (np.min, np.max, np.argmin, np.argmax))
+    any, all, cumsum, cumprod = map(_method, (np.any, np.all, np.cumsum, np.cumprod))
+    clip, round, dot, take, repeat = map(_method, (np.clip, np.round, np.dot, np.take, np.repeat))
+    ravel, flatten, copy = map(_method, (np.ravel, np.ravel, np.copy))
+    squeeze, swapaxes = map(_method, (np.squeeze, np.swapaxes))
+
+    def astype(self, dtype: Any) -> "Array":
+        return FUNCTIONS[np.astype](self, dtype)
+
+    def reshape(self, *shape: Any) -> "Array":
+        return FUNCTIONS[np.reshape](self, shape[0] if len(shape) == 1 else shape)
+
+    def transpose(self, *axes: Any) -> "Array":
+        return FUNCTIONS[np.transpose](self, axes[0] if len(axes) == 1 else axes or None)
+
+    def __array_ufunc__(self, ufunc: np.ufunc, method: str, *args: Any, **options: Any) -> Any:
+        if "out" in options or method == "at":
+            refuse(
+                "a traced value cannot be stored into an existing array. "
+                "Write `x = x + y`, or `x = eb.asarray(x).at[index].add(y)`"
+            )
+        if method != "__call__":
+            self._lacks(f"{ufunc.__name__}.{method}")
+        if options:
+            self._lacks(f"{ufunc.__name__}({', '.join(name + '=...' for name in options)})")
+        if ufunc not in FUNCTIONS:
+            self._lacks(ufunc.__name__)
+        return FUNCTIONS[ufunc](*args)
+
+    def __array_function__(self, function: Any, types: Any, args: Any, options: Any) -> Any:
+        name = f"{function.__module__}.{function.__name__}".removeprefix("numpy.")
+        if function not in FUNCTIONS:
+            self._lacks(name)
+        try:
+            return FUNCTIONS[function](*args, **options)
+        except (TypeError, ValueError) as error:
+            cause = error
+        refuse(f"`np.{name}` cannot be traced with these arguments: {cause}")
+
+    def _lacks(self, name: str) -> NoReturn:
+        refuse(f"`np.{name}` cannot be traced. docs/models.md lists the functions that can")
+
+
+class Array(Operand):
+    """An array of float64, int64 or bool that a model computes. NumPy's functions accept it."""
+
+    __slots__ = ("_handle",)
+
+    def __init__(self, handle: Any) -> None:
+        self._handle = handle
+
+    def __repr__(self) -> str:
+        return f"<traced {self.dtype} {self.shape}>"
+
+    @property
+    def shape(self) -> tuple[int, ...]:
+        return self._handle.shape
+
+    @property
+    def dtype(self) -> np.dtype[Any]:
+        return np.dtype(self._handle.dtype)
+
+    def __bool__(self) -> NoReturn:
+        refuse(
+            "a traced value is not known until the job runs, so `if`, `while`, `and`, `or`, `min` "
+            "and `max` cannot test it. Use `np.where(test, a, b)` for values, `eb.when(test, ...)` "
+            "for actions, `eb.while_loop` to repeat, `&` and `|` for logic, or `np.minimum`"
+        )
+
+    def __float__(self) -> NoReturn:
+        refuse(
+            "a traced value cannot become a Python number, since it is not known until the job "
+            "runs. Use NumPy's functions (`np.sqrt`, not `math.sqrt`), `x.astype(int)` to round, "
+            "and `eb.record(name, x)` to see it"
+        )
+
+    __int__ = __complex__ = item = __float__
+
+    def __index__(self) -> NoReturn:
+        refuse(
+            "a traced integer cannot set a size, a slice or a `range`, or index a list. Use "
+            "`eb.asarray(table)[i]` to look up, `x[i + np.arange(length)]` for a moving slice, "
+            "or `eb.while_loop` to repeat"
+        )
+
+    def __array__(self, *args: Any, **options: Any) -> NoReturn:
+        refuse(
+            "a traced array cannot become a plain NumPy array, since its numbers are not known "
+            "until the job runs. Use `np.stack` in place of `np.array`, `eb.asarray(table)[i]` to "
+            "index a plain array, `eb.asarray(x).at[index].set(y)` to write into one, and "
+            "`eb.record(name, x)` to see the numbers"
+        )
+
+    tolist = __array__
+
+
+class Updater:
+    """`x.at`, and `x.at[index]`."""
+
+    def __init__(self, array: Operand, index: Any = ...) -> None:
+        self._array, self._index = array, index
+
+    def __getitem__(self, index: Any) -> "Updater":
+        return Updater(self._array, index)
+
+    def set(self, value: Any) -> Array:
+        """The array with this part replaced. Where an index repeats, the last value stays."""
+        return _native.set(self._array, self._index, value)
+
+    def add(self, value: Any) -> Array:
+        """The array with `value` added to this part. An index that repeats adds each time."""
+        return _native.add_at(self._array, self._index, value)
+
+
+def element_type(dtype: Any) -> str:
+    """The name of one of the three types that traced arrays have."""
+    name = np.dtype(dtype).name
+    if name not in ("float64", "int64", "bool"):
+        refuse(f"traced arrays hold float64, int64 or bool, not {name}")
+    return name
+
+
+def as_shape(shape: Any) -> tuple[int, ...]:
+    return tuple(map(operator.index, shape if isinstance(shape, tuple | list) else [shape]))
+
+
+def asarray(values: Any) -> Array:
+    """Numbers, a NumPy array, an input or a list of traced values, as a traced array."""
+    return _native.unary("positive", values)
+
+
+def full(shape: Any, fill: Any, dtype: Any = None) -> Array:
+    """A traced array of one value. Unlike NumPy's, it takes `.at[index].set(...)`."""
+    fill = fill if dtype is None else _native.cast(fill, element_type(dtype))
+    return _native.broadcast_to(fill, as_shape(shape))
+
+
+def zeros(shape: Any, dtype: Any = float) -> Array:
+    return full(shape, 0, dtype)
+
+
+def ones(shape: Any, dtype: Any = float) -> Array:
+    return full(shape, 1, dtype)
+
+
+def from_plain(values: Any) -> Any:
+    """What the native layer takes in place of a list or a NumPy value."""
+    if isinstance(values, list | tuple) and _holds_traced(values):
+        return FUNCTIONS[np.stack](values)
+    if np.ma.is_masked(values):
+        refuse("a masked array would lose its mask. Use its `.filled(np.nan)`")
+    array = np.asarray(values)
+    kind = {"f": "float64", "i": "int64", "u": "int64", "b": "bool"}.get(array.dtype.kind)
+    if kind is None:
+        given = array.dtype if isinstance(values, np.ndarray) else type(values).__name__
+        refuse(f"an array of real numbers is needed here, not {given}")
+    return kind, array.shape, np.ascontiguousarray(array, np.float64).ravel()
+
+
+def _holds_traced(values: Any) -> bool:
+    if isinstance(values, list | tuple):
+        return any(map(_holds_traced, values))
+    return isinstance(values, Operand)

@@ -1,0 +1,153 @@
+"""A rectangular grid, divided into one tile for each rank."""
+
+from typing import Any, Literal
+
+import numpy as np
+
+from ebbtide import _native
+from ebbtide.tracing.array import Array, as_shape, refuse
+from ebbtide.tracing.comm import Comm
+from ebbtide.tracing.inputs import native_input
+
+Point = Literal["centre", "east", "north", "corner"]
+
+
+class Grid:
+    """Fields are arrays whose last two axes are y and x. A field is either a *tile*, with this
+    rank's cells, or *padded*, with `halo` more on each side.
+
+    `periodic` says whether y and x wrap round; past any other edge, halos hold zero. With `wet`,
+    a mask that is positive in the cells that matter, ranks share out only those: land further than
+    `halo` from them may belong to no rank.
+    """
+
+    def __init__(
+        self,
+        comm: Comm,
+        shape: tuple[int, ...],
+        *,
+        halo: int = 1,
+        periodic: bool | tuple[bool, bool] = False,
+        wet: Any = None,
+    ) -> None:
+        self.comm, self.shape, self.halo = comm, as_shape(shape), halo
+        if len(self.shape) != 2:
+            refuse(f"a grid's shape is (ny, nx), not {self.shape}. For layers, give `shape[-2:]`")
+        if wet is not None and np.shape(wet) != self.shape:
+            refuse(f"`wet` has shape {np.shape(wet)}, but the grid has {self.shape}")
+        marks = None if wet is None else (np.asarray(wet) > 0).ravel()
+        wraps = (periodic, periodic) if isinstance(periodic, bool) else periodic
+        self._grid = _native.Grid(comm._comm, self.shape, halo, wraps, marks)
+        #: This rank's rows and columns, as slices of a global field.
+        self.tile = self.tile_of(comm.rank)
+        self.tile_shape = tuple(cells.stop - cells.start for cells in self.tile)
+        self.padded_shape = tuple(cells + 2 * halo for cells in self.tile_shape)
+
+    def __repr__(self) -> str:
+        y, x = (f"{cells.start}:{cells.stop}" for cells in self.tile)
+        return f"<tile [{y}, {x}] of a grid of {self.shape}, with a halo of {self.halo}>"
+
+    def tile_of(self, rank: int) -> tuple[slice, slice]:
+        y, x = self._grid.tile(rank) or refuse(f"there is no rank {rank} of {self.comm.size}")
+        return slice(*y), slice(*x)
+
+    def owner(self, y: int, x: int) -> int | None:
+        """The rank that has a cell, unless it is off the grid or was dropped as land."""
+        return None if min(y, x) < 0 else self._grid.owner(y, x)
+
+    def indices(self) -> tuple[Array, Array]:
+        """The global row and column numbers of the tile's cells, which broadcast to the tile."""
+        return self._grid.indices()
+
+    def read(self, input: Any, record: Any = None) -> Array:
+        """This rank's tile of an input, or of `input[record]`, which streams long forcing."""
+        return self._grid.read(native_input(input), record, None)
+
+    def read_padded(self, input: Any, record: Any = None, *, fill: Any = 0) -> Array:
+        """As `read`, with the halo, which is `fill` outside the domain. It sends no messages."""
+        return self._grid.read(native_input(input), record, fill)
+
+    def exchange(self, *fields: Any) -> Any:
+        """Each field padded with its neighbours' cells, corners included: one array for one field,
+        or a tuple for several. A field that is padded already gets a new halo."""
+        padded = self._grid.exchange(fields)
+        return padded[0] if len(padded) == 1 else padded
+
+    def at(self, padded: Any, *, y: int = 0, x: int = 0) -> Array:
+        """For each cell of the tile, a padded field's value `y` rows and `x` columns on."""
+        return self._grid.at(padded, y, x)
+
+    def interior(self, field: Any) -> Array:
+        """This rank's own cells of a field, padded or not."""
+        return self._grid.apply("interior", field)
+
+    def average(self, padded: Any, source: Point, to: Point) -> Array:
+        """A padded field's tile, averaged from one point of each cell to another."""
+        return self._grid.average(padded, source, to)
+
+    def difference(self, padded: Any, source: Point, to: Point) -> Array:
+        """A padded field's difference across each `to` point, half a cell from a `source` point."""
+        return self._grid.difference(padded, source, to)
+
+    def sum(self, field: Any) -> Array:
+        """The exact sum over the whole grid, with each cell counted once."""
+        return self._grid.apply("sum", field)
+
+    def min(self, field: Any) -> Array:
+        """The least value on the whole grid. In a tie, the first cell gets the derivative."""
+        return self.minloc(field)[0]
+
+    def max(self, field: Any) -> Array:
+        return self.maxloc(field)[0]
+
+    def minloc(self, field: Any) -> tuple[Array, Array]:
+        """The least value, and its row-major position in the global field."""
+        return self._grid.apply("min", field)
+
+    def maxloc(self, field: Any) -> tuple[Array, Array]:
+        return self._grid.apply("max", field)
+
+    def record(self, name: str, field: Any) -> None:
+        """Writes this rank's cells of a global output."""
+        self._grid.record(name, field)
+
+    def gauges(self, y: Any, x: Any) -> "Gauges":
+        """Gauges on the cells with these rows and columns, which shape the program."""
+        y, x = _positions(y, x)
+        for gauge in np.flatnonzero((y < 0) | (x < 0) | (y % 1 != 0) | (x % 1 != 0)):
+            refuse(f"gauge {gauge}, at row {y[gauge]} and column {x[gauge]}, is on no cell")
+        return Gauges(self._grid.gauges(y.astype(int).tolist(), x.astype(int).tolist()))
+
+    def bilinear_gauges(self, y: Any, x: Any, on: Point = "centre") -> "Gauges":
+        """Gauges that interpolate. Positions are in cells, with the first cell's centre at 0."""
+        y, x = _positions(y, x)
+        return Gauges(self._grid.bilinear_gauges(y.tolist(), x.tolist(), on))
+
+
+class Gauges:
+    """Places on a grid, each sampled by the rank that has its cell."""
+
+    def __init__(self, gauges: Any) -> None:
+        self._gauges = gauges
+        #: The numbers of this rank's gauges.
+        self.own = np.array(gauges.own, dtype=int)
+
+    def sample(self, field: Any) -> Array:
+        """A field's values at this rank's gauges, along a last axis that replaces y and x."""
+        return self._gauges.sample(field)
+
+    def collect(self, samples: Any) -> Array | None:
+        """The samples of all gauges, on rank 0, which takes one message from each rank that has
+        any. Other ranks get `None`."""
+        return self._gauges.collect(samples)
+
+    def record(self, name: str, samples: Any) -> None:
+        """Writes this rank's samples to an output that has all the gauges."""
+        self._gauges.record(name, samples)
+
+
+def _positions(y: Any, x: Any) -> tuple[Any, Any]:
+    y, x = np.atleast_1d(np.asarray(y)), np.atleast_1d(np.asarray(x))
+    if y.ndim != 1 or y.shape != x.shape:
+        refuse(f"gauges need one row and one column each, but have shapes {y.shape} and {x.shape}")
+    return y, x

@@ -1,0 +1,106 @@
+"""A job's named global arrays, as a model sees them."""
+
+from collections.abc import Iterator, Mapping
+from typing import Any, NoReturn
+
+import numpy as np
+from numpy.typing import NDArray
+
+from ebbtide import _native
+from ebbtide.files import Dataset
+from ebbtide.tracing.array import Array, Operand, refuse
+
+
+class Input(Operand):
+    """A global array. What a model takes from it decides how it is read:
+
+    - Indexing it, or computing with it, reads it while the job runs, so it can have a gradient.
+      A traced first index, as in `inputs["wind"][n]`, streams one record at a time.
+    - `np.asarray`, `int`, `float` and `bool` read it now, to shape the program. The program is
+      then valid only for these values.
+    """
+
+    __slots__ = ("_dataset", "_input", "name")
+
+    def __init__(self, name: str, dataset: Dataset) -> None:
+        self.name, self._dataset, self._input = name, dataset, _native.Input(name)
+
+    def __repr__(self) -> str:
+        return f"<input {self.name!r}: {self.dtype} {self.shape}>"
+
+    @property
+    def _handle(self) -> Any:
+        return self[...]._handle
+
+    @property
+    def shape(self) -> tuple[int, ...]:
+        return self._dataset[self.name].shape
+
+    @property
+    def dtype(self) -> np.dtype[Any]:
+        return self._dataset[self.name].dtype
+
+    def __getitem__(self, index: Any) -> Array:
+        return self._input.read(index)
+
+    def __array__(self, dtype: Any = None, copy: bool | None = None) -> NDArray[Any]:
+        self._input.shape_program()
+        return np.array(self._dataset[self.name], dtype, copy=copy)
+
+    def __float__(self) -> float:
+        if self.size != 1:
+            refuse(f"the input `{self.name}` must be one number, but has shape {self.shape}")
+        return float(np.asarray(self).item())
+
+    def __index__(self) -> int:
+        if not float(self).is_integer():
+            refuse(f"the input `{self.name}` must be a whole number, but is {float(self)}")
+        return int(float(self))
+
+    def __bool__(self) -> bool:
+        return bool(float(self))
+
+    def _lacks(self, name: str) -> NoReturn:
+        refuse(
+            f"`np.{name}` cannot be traced. If `{self.name}` only shapes the model, and needs no "
+            f"gradient, read it as plain NumPy: `np.asarray(inputs[{self.name!r}])`"
+        )
+
+
+class Inputs(Mapping[str, Input]):
+    """The second argument of a model. `in` and `get` serve optional inputs."""
+
+    def __init__(self, dataset: Dataset) -> None:
+        self._dataset = dataset
+
+    def __getitem__(self, name: str) -> Input:
+        self._dataset[name]  # An array that is missing, or cannot be loaded, says so here.
+        return Input(name, self._dataset)
+
+    def __contains__(self, name: object) -> bool:
+        if isinstance(name, str) and name in self._dataset.names:
+            self._dataset[name]  # One that cannot be loaded must not pass for absent.
+        return _native.has_input(name)
+
+    def get(self, name: str, default: Any = None) -> Any:
+        return self[name] if name in self else default  # noqa: SIM401 (this is `get`)
+
+    def __iter__(self) -> Iterator[str]:
+        return iter(self._dataset.names)
+
+    def __len__(self) -> int:
+        return len(self._dataset.names)
+
+
+def default_wrt(*names: str) -> None:
+    """Names the inputs to differentiate for when a job names none."""
+    _native.default_wrt(names)
+
+
+def native_input(input: Any) -> Any:
+    if not isinstance(input, Input):
+        refuse(
+            'only a whole input can be read by tile, as in `read(inputs["depth"])`. Compute with '
+            'it afterwards, and give a record as a second argument: `read(inputs["wind"], n)`'
+        )
+    return input._input

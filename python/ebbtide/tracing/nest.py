@@ -1,0 +1,38 @@
+"""State as any nest of tuples, lists and dicts, and the flat lists that the engine carries."""
+
+from collections.abc import Iterable, Iterator
+from typing import Any
+
+
+def leaves(nest: Any) -> list[Any]:
+    """The arrays and requests of a nest, in a fixed order. `None` holds nothing."""
+    if isinstance(nest, dict):
+        nest = [nest[key] for key in sorted(nest, key=repr)]
+    if isinstance(nest, tuple | list):
+        return [leaf for branch in nest for leaf in leaves(branch)]
+    return [] if nest is None else [nest]
+
+
+def rebuild(like: Any, new_leaves: Iterable[Any]) -> Any:
+    """A nest with the structure of `like`, around other leaves."""
+    return _rebuild(like, iter(new_leaves))
+
+
+def _rebuild(like: Any, supply: Iterator[Any]) -> Any:
+    if isinstance(like, dict):
+        branches = {key: _rebuild(like[key], supply) for key in sorted(like, key=repr)}
+        return {key: branches[key] for key in like}
+    if isinstance(like, tuple | list):
+        make = getattr(like, "_make", type(like))  # a named tuple keeps its names
+        return make([_rebuild(branch, supply) for branch in like])
+    return None if like is None else next(supply)
+
+
+def outline(nest: Any) -> str:
+    """The structure as text, such as `(x, {'u': x})`. Tuples and lists read alike."""
+    if isinstance(nest, dict):
+        items = (f"{key!r}: {outline(nest[key])}" for key in sorted(nest, key=repr))
+        return "{" + ", ".join(items) + "}"
+    if isinstance(nest, tuple | list):
+        return "(" + ", ".join(map(outline, nest)) + ")"
+    return "None" if nest is None else "x"

@@ -1,0 +1,64 @@
+"""What ocean codes need beyond NumPy: stencils, interpolation and solves."""
+
+from collections.abc import Callable
+from typing import Any
+
+from ebbtide import _native
+from ebbtide.tracing.array import Array
+from ebbtide.tracing.comm import Comm
+
+Mapping = Callable[[Array], Any]
+
+
+def shift(x: Any, *offset: int) -> Array:
+    """`y[i] = x[i + offset]` along the last axes, with zeros past the edges.
+
+    Stencils made of shifts and slices are fused into one kernel, and copy nothing.
+    """
+    return _native.shift(x, offset)
+
+
+def bilinear(field: Any, y: Any, x: Any) -> Array:
+    """A field at fractional positions along its last two axes. Derivatives reach the positions
+    too. A position outside the array fails the job."""
+    return _native.bilinear(field, y, x)
+
+
+def interpolate_in_time(times: Any, time: Any, read: Mapping) -> Array:
+    """A series at `time`, linear between the two records around it. `times` ascends, and
+    `read(record)` gives one record, so a long series is never held whole."""
+    return _native.interpolate_in_time(times, time, read)
+
+
+def tridiagonal(lower: Any, diagonal: Any, upper: Any, rhs: Any, axis: int = 0) -> Array:
+    """Solves tridiagonal systems along an axis of `rhs`, without pivoting.
+
+    The three bands broadcast to `rhs`. The first `lower` and the last `upper` are not used.
+    """
+    return _native.tridiagonal((lower, diagonal, upper, rhs), axis)
+
+
+def linear_solve(apply: Mapping, b: Any, solve: Mapping, solve_transposed: Mapping) -> Array:
+    """The `x` for which `apply(x)` equals `b`, by a solver of your own.
+
+    It is differentiated through that equation, so derivatives reach all that `apply` uses. `solve`
+    and `solve_transposed` map a right-hand side to its solution, and are never differentiated.
+    """
+    return _native.linear_solve(b, (apply, solve, solve_transposed))
+
+
+def conjugate_gradient(
+    comm: Comm,
+    apply: Mapping,
+    b: Any,
+    *,
+    precondition: Mapping = lambda residual: residual,
+    tolerance: float = 1e-12,
+    most: int = 1000,
+) -> Array:
+    """`linear_solve` for a symmetric positive definite matrix whose rows are spread over `comm`.
+
+    `b` holds this rank's own rows. It stops when the residual's norm is `tolerance` times that of
+    `b`, and fails the job if that takes more than `most` iterations.
+    """
+    return _native.conjugate_gradient(comm._comm, b, (apply, precondition), tolerance, most)

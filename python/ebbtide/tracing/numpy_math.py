@@ -1,0 +1,250 @@
+"""NumPy's arithmetic, reductions and products, spelt with the library's functions."""
+
+import math
+from functools import partial
+from typing import Any
+
+import numpy as np
+from numpy.lib.array_utils import normalize_axis_tuple
+
+from ebbtide import _native
+from ebbtide.tracing.array import FUNCTIONS, Array, Axes, asarray, implements, refuse, zeros
+from ebbtide.tracing.numpy_shapes import (
+    along,
+    astype,
+    broadcast_to,
+    concatenate,
+    diagonal,
+    ravel,
+    reshape,
+    take,
+)
+
+NATIVE_UFUNCS = """
+positive negative absolute sign floor ceil trunc rint sqrt cbrt exp exp2 expm1 log log2 log10 log1p
+sin cos tan sinh cosh tanh arcsin arccos arctan arcsinh arccosh arctanh isnan isinf isfinite invert
+add subtract multiply divide floor_divide remainder power minimum maximum arctan2 hypot
+less less_equal greater greater_equal equal not_equal bitwise_and bitwise_or bitwise_xor
+signbit fmin fmax copysign heaviside logaddexp matmul
+"""
+for _name in NATIVE_UFUNCS.split():
+    _ufunc = getattr(np, _name)
+    FUNCTIONS[_ufunc] = partial(_native.unary if _ufunc.nin == 1 else _native.binary, _name)
+
+
+def _truth(x: Any) -> Array:
+    return astype(x, bool)
+
+
+def _real(x: Any) -> Array:
+    return astype(x, float)
+
+
+FUNCTIONS |= {
+    np.square: lambda x: x * x,
+    np.reciprocal: lambda x: astype(1 / x, x.dtype),
+    np.fabs: lambda x: abs(_real(x)),
+    np.float_power: lambda a, b: _real(a) ** b,
+    np.deg2rad: lambda x: x * (math.pi / 180),
+    np.radians: np.deg2rad,
+    np.rad2deg: lambda x: x * (180 / math.pi),
+    np.degrees: np.rad2deg,
+    np.logical_not: lambda x: ~_truth(x),
+    np.logical_and: lambda a, b: _truth(a) & _truth(b),
+    np.logical_or: lambda a, b: _truth(a) | _truth(b),
+    np.logical_xor: lambda a, b: _truth(a) ^ _truth(b),
+    np.ptp: lambda a, axis=None: np.max(a, axis) - np.min(a, axis),
+    np.outer: lambda a, b: ravel(a)[:, None] * ravel(b),
+    np.trace: lambda a, offset=0: diagonal(a, offset).sum(-1),
+}
+
+
+@implements(np.where)
+def where(condition: Any, *choices: Any) -> Array:
+    if len(choices) != 2:
+        refuse("`np.where(condition)` has no fixed size. Use `np.where(condition, a, b)`")
+    return _native.select(condition, *choices)
+
+
+@implements(np.select)
+def select(condlist: Any, choicelist: Any, default: Any = 0) -> Array:
+    for condition, choice in reversed(list(zip(condlist, choicelist, strict=True))):
+        default = where(condition, choice, default)
+    return default
+
+
+@implements(np.clip)
+def clip(a: Any, a_min: Any = None, a_max: Any = None, *, min: Any = None, max: Any = None) -> Any:
+    for function, *bounds in [(np.maximum, a_min, min), (np.minimum, a_max, max)]:
+        for bound in bounds:
+            a = a if bound is None else function(a, bound)
+    return asarray(a)
+
+
+@implements(np.round, np.around)
+def round_to(a: Any, decimals: int = 0) -> Array:
+    scale = 10.0 ** abs(decimals)
+    rounded = np.rint(a * scale) / scale if decimals > 0 else np.rint(a / scale) * scale
+    return astype(rounded, a.dtype)
+
+
+@implements(np.isclose)
+def isclose(a: Any, b: Any, rtol: float = 1e-5, atol: float = 1e-8) -> Array:
+    a, b = asarray(a), asarray(b)
+    return (abs(a - b) <= atol + rtol * abs(b)) & np.isfinite(b) | (a == b)
+
+
+@implements(np.nan_to_num)
+def nan_to_num(x: Any, *, nan: Any = 0.0, posinf: Any = None, neginf: Any = None) -> Array:
+    greatest = np.finfo(float).max
+    x = where(x == np.inf, greatest if posinf is None else posinf, x)
+    x = where(x == -np.inf, -greatest if neginf is None else neginf, x)
+    return where(np.isnan(x), nan, x)
+
+
+def _reduce(name: str, a: Any, axis: Axes = None, *, keepdims: bool = False) -> Array:
+    a = asarray(a)
+    if axis is not None:
+        return _native.reduce(name, a, normalize_axis_tuple(axis, a.ndim), keepdims)
+    # Flattened, so that elements that tie for the least or the greatest get equal shares.
+    whole = _native.reduce(name, ravel(a), [0], False)
+    return reshape(whole, (1,) * a.ndim) if keepdims else whole
+
+
+total, mean = partial(_reduce, "sum"), partial(_reduce, "mean")
+FUNCTIONS |= {np.sum: total, np.mean: mean, np.prod: partial(_reduce, "prod")}
+FUNCTIONS |= dict.fromkeys([np.min, np.amin], partial(_reduce, "min"))
+FUNCTIONS |= dict.fromkeys([np.max, np.amax], partial(_reduce, "max"))
+
+
+@implements(np.count_nonzero)
+def count_nonzero(a: Any, axis: Axes = None, *, keepdims: bool = False) -> Array:
+    return total(_truth(a), axis, keepdims=keepdims)
+
+
+FUNCTIONS |= {
+    np.any: lambda a, axis=None, *, keepdims=False: count_nonzero(a, axis, keepdims=keepdims) > 0,
+    np.all: lambda a, axis=None, *, keepdims=False: ~np.any(~_truth(a), axis, keepdims=keepdims),
+    np.argmin: lambda a, axis=None: _native.along("argmin", *along(a, axis)),
+    np.argmax: lambda a, axis=None: _native.along("argmax", *along(a, axis)),
+    np.cumsum: lambda a, axis=None: _native.along("cumsum", *along(a, axis)),
+    np.cumprod: lambda a, axis=None: _native.along("cumprod", *along(a, axis)),
+    np.sort: lambda a, axis=-1: _native.along("sort", *along(a, axis)),
+    np.argsort: lambda a, axis=-1: _native.along("argsort", *along(a, axis)),
+}
+
+
+@implements(np.var)
+def var(a: Any, axis: Axes = None, *, ddof: float = 0, keepdims: bool = False) -> Array:
+    axes = range(a.ndim) if axis is None else normalize_axis_tuple(axis, a.ndim)
+    return _native.var(a, list(axes), ddof, keepdims)
+
+
+@implements(np.std)
+def std(a: Any, axis: Axes = None, *, ddof: float = 0, keepdims: bool = False) -> Any:
+    return np.sqrt(var(a, axis, ddof=ddof, keepdims=keepdims))
+
+
+@implements(np.average)
+def average(a: Any, axis: int | None = None, weights: Any = None) -> Array:
+    a = asarray(a)
+    if weights is None:
+        return mean(a, axis)
+    weights = asarray(weights)
+    if weights.shape != a.shape and axis is not None:
+        weights = _lined_up(weights, a, axis)
+    return total(a * weights, axis) / total(broadcast_to(weights, a.shape), axis)
+
+
+def _lined_up(line: Array, a: Array, axis: int) -> Array:
+    """A 1-D array, turned to lie along an axis of `a`."""
+    return reshape(line, [len(line) if i == axis % a.ndim else 1 for i in range(a.ndim)])
+
+
+@implements(np.nansum)
+def nansum(a: Any, axis: Axes = None, *, keepdims: bool = False) -> Array:
+    return total(where(np.isnan(a), 0, a), axis, keepdims=keepdims)
+
+
+@implements(np.nanmean)
+def nanmean(a: Any, axis: Axes = None, *, keepdims: bool = False) -> Array:
+    return nansum(a, axis, keepdims=keepdims) / total(~np.isnan(a), axis, keepdims=keepdims)
+
+
+@implements(np.linalg.norm)
+def norm(x: Any, *, axis: Axes = None, keepdims: bool = False) -> Any:
+    return np.sqrt(total(_real(x) ** 2, axis, keepdims=keepdims))
+
+
+@implements(np.diff)
+def diff(a: Any, n: int = 1, axis: int = -1, prepend: Any = None, append: Any = None) -> Array:
+    a, axis = along(a, axis)
+    edge = (*a.shape[:axis], 1, *a.shape[axis + 1 :])
+    parts = [asarray(part) for part in (prepend, a, append) if part is not None]
+    a = concatenate([part if part.ndim else broadcast_to(part, edge) for part in parts], axis)
+    for _ in range(n):
+        a = astype(_native.along("diff", a, axis), a.dtype)
+    return a
+
+
+@implements(np.gradient)
+def gradient(f: Any, *spacing: Any, axis: Axes = None) -> Any:
+    axes = range(f.ndim) if axis is None else normalize_axis_tuple(axis, f.ndim)
+    spacing = spacing if len(spacing) > 1 else (spacing or (1.0,)) * len(axes)
+    slopes = []
+    for each, dx in zip(axes, spacing, strict=True):
+        if np.ndim(dx):
+            refuse("`np.gradient` is traced only with even spacing. Use `np.diff`")
+        steps = diff(_real(f), 1, each)
+        centred = 0.5 * (take(f, slice(2, None), each) - take(f, slice(-2), each))
+        ends = take(steps, slice(1), each), take(steps, slice(-1, None), each)
+        slopes.append(concatenate([ends[0], centred, ends[1]], each) / dx)
+    return slopes[0] if len(slopes) == 1 else tuple(slopes)
+
+
+@implements(np.trapezoid)
+def trapezoid(y: Any, x: Any = None, dx: Any = 1.0, axis: int = -1) -> Array:
+    y = asarray(y)
+    if x is not None:
+        x = asarray(x)
+        dx = diff(_lined_up(x, y, axis) if x.ndim == 1 else x, 1, axis)
+    return total(0.5 * dx * (take(y, slice(1, None), axis) + take(y, slice(-1), axis)), axis)
+
+
+@implements(np.polyval)
+def polyval(p: Any, x: Any) -> Array:
+    value = zeros(np.shape(x), int)
+    for coefficient in p:
+        value = value * x + coefficient
+    return value
+
+
+@implements(np.dot)
+def dot(a: Any, b: Any) -> Array:
+    a, b = asarray(a), asarray(b)
+    if b.ndim > 2:
+        refuse("`np.dot` is traced only with a second array of up to two axes. Use `a @ b`")
+    return a @ b if a.ndim and b.ndim else a * b
+
+
+@implements(np.bincount)
+def bincount(x: Any, weights: Any = None, minlength: int = 0) -> Array:
+    if not minlength:
+        refuse("`np.bincount` needs `minlength`, which fixes its size")
+    counts = zeros(minlength, int if weights is None else float)
+    return counts.at[x].add(1 if weights is None else weights)
+
+
+@implements(np.searchsorted)
+def searchsorted(a: Any, v: Any, side: str = "left") -> Array:
+    if side not in ("left", "right"):
+        refuse(f"`side` is 'left' or 'right', not {side!r}")
+    return _native.searchsorted(a, v, side == "right")
+
+
+@implements(np.interp)
+def interp(x: Any, xp: Any, fp: Any, left: Any = None, right: Any = None) -> Array:
+    x, xp = asarray(x), asarray(xp)
+    y = _native.interp(x, xp, fp)
+    y = y if left is None else where(x < xp[0], left, y)
+    return y if right is None else where(x > xp[-1], right, y)
