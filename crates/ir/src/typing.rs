@@ -267,7 +267,7 @@ fn binary(f: Binary, a: &Type, b: &Type) -> Result<DType, Problem> {
 fn reduced(x: &Type, kind: Reduction, axis: usize) -> Result<Type, Problem> {
     has_axis(x, axis)?;
     let extreme = matches!(kind, Reduction::Min | Reduction::Max);
-    let defined = !extreme || x.dtype == Float || x.shape[axis] > 0;
+    let defined = !extreme || x.dtype != Int || x.shape[axis] > 0;
     require!(defined, Shape, "an empty axis of {x} has no least or greatest element");
     let shape = [&x.shape[..axis], &[1], &x.shape[axis + 1..]].concat();
     Ok(Type::new(if extreme { x.dtype } else { x.dtype.join(Int) }, &shape))

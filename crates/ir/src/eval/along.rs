@@ -70,15 +70,15 @@ impl Along {
         }
     }
 
-    pub fn fold(self, out: &mut [f64], x: &[f64], identity: f64, f: impl Fn(f64, f64) -> f64) {
-        out.fill(identity);
+    /// Starts from what `out` holds.
+    pub fn fold(self, out: &mut [f64], x: &[f64], f: impl Fn(f64, f64) -> f64) {
         if x.is_empty() {
             return;
         }
         let slabs = x.chunks_exact(self.extent * self.inner);
         for (out, x) in out.chunks_exact_mut(self.inner).zip(slabs) {
             if let [y] = out {
-                *y = x.iter().fold(identity, |y, &x| f(y, x));
+                *y = x.iter().fold(*y, |y, &x| f(y, x));
                 continue;
             }
             for row in x.chunks_exact(self.inner) {

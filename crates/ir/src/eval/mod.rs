@@ -55,7 +55,11 @@ enum Work {
         along: Along,
         add: bool,
     },
-    Reduce(Along, Reduction),
+    Reduce {
+        along: Along,
+        kind: Reduction,
+        identity: f64,
+    },
     Cumsum {
         along: Along,
         reverse: bool,
@@ -101,7 +105,15 @@ impl Prepared {
             }
             &Op::Gather { axis } => Work::Gather(Along::new(shape(0), axis)),
             &Op::Scatter { axis, add } => Work::Scatter { along: Along::new(shape(0), axis), add },
-            &Op::Reduce { kind, axis } => Work::Reduce(Along::new(shape(0), axis), kind),
+            &Op::Reduce { kind, axis } => {
+                let identity = match (kind, out.dtype) {
+                    (Reduction::Sum, _) | (Reduction::Max, DType::Bool) => 0.0,
+                    (Reduction::Product, _) | (Reduction::Min, DType::Bool) => 1.0,
+                    (Reduction::Min, _) => f64::INFINITY,
+                    (Reduction::Max, _) => f64::NEG_INFINITY,
+                };
+                Work::Reduce { along: Along::new(shape(0), axis), kind, identity }
+            }
             &Op::Cumsum { axis, reverse } => {
                 Work::Cumsum { along: Along::new(shape(0), axis), reverse }
             }
@@ -178,14 +190,15 @@ impl Prepared {
                     true => along.scatter(out, indices, part, |y, x| y + x),
                 }
             }
-            Work::Reduce(along, kind) => {
+            Work::Reduce { along, kind, identity } => {
                 let x = &**args[0];
+                out.fill(*identity);
                 match kind {
-                    Reduction::Sum if whole => along.fold(out, x, 0.0, |y, x| sticky(y + x)),
-                    Reduction::Sum => along.fold(out, x, 0.0, |y, x| y + x),
-                    Reduction::Product => along.fold(out, x, 1.0, |y, x| y * x),
-                    Reduction::Min => along.fold(out, x, f64::INFINITY, elementwise::min),
-                    Reduction::Max => along.fold(out, x, f64::NEG_INFINITY, elementwise::max),
+                    Reduction::Sum if whole => along.fold(out, x, |y, x| sticky(y + x)),
+                    Reduction::Sum => along.fold(out, x, |y, x| y + x),
+                    Reduction::Product => along.fold(out, x, |y, x| y * x),
+                    Reduction::Min => along.fold(out, x, elementwise::min),
+                    Reduction::Max => along.fold(out, x, elementwise::max),
                 }
             }
             Work::Cumsum { along, reverse } => along.cumsum(out, args[0], *reverse),
