@@ -1,6 +1,7 @@
 //! The ways in which a job can fail, told apart by what a caller should do about them.
 
 use ebbtide_ir::Rank;
+use ebbtide_schedule::Refusal;
 use serde::{Deserialize, Serialize};
 use std::fmt;
 
@@ -22,15 +23,10 @@ pub enum Error {
     Cancelled,
 }
 
-/// Why no schedule fits, and what would.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, thiserror::Error)]
-#[error("a budget of {given_bytes} bytes a rank is too small")]
-pub struct Refusal {
-    pub given_bytes: u64,
-    /// The least budget that stays within `max_recompute`.
-    pub least_bytes: u64,
-    /// The least budget that any schedule fits.
-    pub least_at_all_bytes: u64,
+impl Error {
+    pub(crate) fn invalid(why: impl ToString) -> Self {
+        Self::Invalid(why.to_string())
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, thiserror::Error)]

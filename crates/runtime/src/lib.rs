@@ -2,17 +2,22 @@
 //!
 //! [`prepare`] turns a program into a [`Job`], once. Each [`Worker`] runs some of its ranks and
 //! gives a [`Share`], and [`merge`] makes the [`Outcome`]. [`run`] does all three in one process.
+//! This crate knows nothing of consensus, and opens no sockets.
 
+mod code;
 mod error;
-mod graph;
 mod inputs;
-mod job;
+mod local;
 mod outcome;
+mod planning;
+mod rank;
+mod scheduler;
 mod worker;
 
+pub use ebbtide_schedule::{Refusal, Size};
 pub use error::*;
-pub use graph::*;
 pub use inputs::*;
-pub use job::*;
+pub use local::*;
 pub use outcome::*;
+pub use planning::*;
 pub use worker::*;

@@ -1,13 +1,19 @@
 //! Merging workers' shares into a job's result.
 
-use crate::{Error, Plan, Tensor};
+use crate::rank::Contribution;
+use crate::{Error, ModelFailure, Plan, Tensor};
+use ebbtide_ir::{ExactSum, Rank, add_selected, write_selected};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-/// What one worker's ranks produced.
+/// What one worker's ranks produced, or that the model failed.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Share {}
+pub struct Share {
+    pub(crate) contributions: Vec<Contribution>,
+    pub(crate) failure: Option<ModelFailure>,
+    pub(crate) statistics: Statistics,
+}
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Outcome {
@@ -29,19 +35,116 @@ pub struct Statistics {
     pub recomputed_steps: u64,
     /// The most that any rank held, as measured.
     pub peak_rank_bytes: u64,
+    pub time: Breakdown,
+}
+
+/// Where the threads' time went, in seconds summed over all of them.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Breakdown {
+    pub kernels_s: f64,
+    /// Interpreted instructions, messages, checksums, and kernels too small to time.
+    pub other_s: f64,
+    /// With no rank that could move.
+    pub waiting_s: f64,
+    pub slowest_rank: u32,
+    /// That rank's part of the first two.
+    pub slowest_rank_s: f64,
+}
+
+impl Statistics {
+    /// Adds another rank's or another worker's.
+    pub(crate) fn include(&mut self, other: &Self) {
+        self.forward_s = self.forward_s.max(other.forward_s);
+        self.reverse_s = self.reverse_s.max(other.reverse_s);
+        self.steps = self.steps.max(other.steps);
+        self.recomputed_steps = self.recomputed_steps.max(other.recomputed_steps);
+        self.peak_rank_bytes = self.peak_rank_bytes.max(other.peak_rank_bytes);
+        let (time, other) = (&mut self.time, &other.time);
+        time.kernels_s += other.kernels_s;
+        time.other_s += other.other_s;
+        time.waiting_s += other.waiting_s;
+        if other.slowest_rank_s > time.slowest_rank_s {
+            (time.slowest_rank, time.slowest_rank_s) = (other.slowest_rank, other.slowest_rank_s);
+        }
+    }
 }
 
 impl Outcome {
     /// BLAKE3 of the misfit and the gradients' values, in name order, in hexadecimal.
     pub fn checksum(&self) -> String {
-        let gradients = self.gradients.values().flat_map(|gradient| &gradient.elements);
-        let bytes: Vec<u8> =
-            [&self.misfit].into_iter().chain(gradients).flat_map(|x| x.to_le_bytes()).collect();
-        blake3::hash(&bytes).to_hex().to_string()
+        let mut hasher = blake3::Hasher::new();
+        hasher.update(&self.misfit.to_le_bytes());
+        for gradient in self.gradients.values() {
+            hasher.update(bytemuck::cast_slice(&gradient.elements));
+        }
+        hasher.finalize().to_hex().to_string()
     }
 }
 
-/// Merges every worker's share, in any order, adding in rank order.
-pub fn merge(_plan: &Plan, _shares: Vec<Share>) -> Result<Outcome, Error> {
-    todo!()
+/// Merges every worker's share, in any order. A model's failure comes out here.
+pub fn merge(plan: &Plan, shares: Vec<Share>) -> Result<Outcome, Error> {
+    if let Some(failure) = shares.iter().find_map(|share| share.failure.clone()) {
+        return Err(failure.into());
+    }
+    let mut outcome = Outcome::default();
+    shares.iter().for_each(|share| outcome.statistics.include(&share.statistics));
+    let mut ranks: Vec<Contribution> = shares.into_iter().flat_map(|s| s.contributions).collect();
+    ranks.sort_by_key(|contribution| contribution.rank);
+    if !ranks.iter().map(|contribution| contribution.rank.0).eq(0..plan.ranks) {
+        return Err(Error::Machine("the workers' shares do not hold every rank once".into()));
+    }
+
+    let mut misfit = ExactSum::default();
+    for contribution in &ranks {
+        misfit.merge(&contribution.misfit);
+        outcome.kinks += contribution.kinks;
+    }
+    outcome.misfit = misfit.round();
+    if !outcome.misfit.is_finite() {
+        return Err(overflow("the misfit"));
+    }
+    for name in &plan.wrt {
+        outcome.gradients.insert(name.clone(), gradient(plan, name, &ranks)?);
+    }
+    outcome.outputs =
+        plan.outputs.keys().map(|name| (name.clone(), output(plan, name, &ranks))).collect();
+    Ok(outcome)
+}
+
+fn overflow(what: &str) -> Error {
+    let message = format!("{what} is not finite: its terms are, but their sum overflows");
+    ModelFailure { message, rank: Rank(0), step: None, site: None }.into()
+}
+
+/// Adds in rank order, onto +0.
+fn gradient(plan: &Plan, name: &str, ranks: &[Contribution]) -> Result<Tensor, Error> {
+    let ty = &plan.inputs[name];
+    let mut elements = vec![0.0; ty.elements()];
+    for (entry, picks) in ranks.iter().flat_map(|rank| rank.writes(name, true)) {
+        let shape = &ty.shape[usize::from(entry.row.is_some())..];
+        let start = entry.row.unwrap_or(0) as usize * shape.iter().product::<usize>();
+        add_selected(&mut elements[start..], shape, picks, &entry.elements);
+    }
+    match elements.iter().all(|x| x.is_finite()) {
+        true => Ok(Tensor { shape: ty.shape.to_vec(), elements }),
+        false => Err(overflow(&format!("the gradient for `{name}`"))),
+    }
+}
+
+/// The lowest rank writes last, and so wins.
+fn output(plan: &Plan, name: &str, ranks: &[Contribution]) -> Tensor {
+    let output = &plan.outputs[name];
+    let writes = || ranks.iter().rev().flat_map(|rank| rank.writes(name, false));
+    let rows: BTreeSet<u64> = writes().filter_map(|(entry, _)| entry.row).collect();
+    let rows: Vec<u64> = rows.into_iter().collect();
+    let shape: Vec<usize> =
+        output.has_rows.then_some(rows.len()).into_iter().chain(output.shape.to_vec()).collect();
+    let mut elements = vec![f64::NAN; shape.iter().product()];
+    for (entry, picks) in writes() {
+        let row = rows.partition_point(|&row| Some(row) < entry.row);
+        let start = row * output.shape.iter().product::<usize>();
+        write_selected(&mut elements[start..], &output.shape, picks, &entry.elements);
+    }
+    elements.iter_mut().filter(|x| x.is_nan()).for_each(|x| *x = f64::NAN);
+    Tensor { shape, elements }
 }

@@ -1,9 +1,23 @@
-//! Running one worker's ranks.
+//! Running one worker's share of the ranks.
 
-use crate::{Error, Inputs, Options, Outcome, Piece, Plan, Share};
-use ebbtide_ir::Program;
+use crate::planning::account::RECORD_BYTES;
+use crate::rank::{self, Counters, Ending, Surroundings};
+use crate::scheduler::{Scheduler, Seat};
+use crate::{Breakdown, Error, Graph, Inputs, Load, Piece, Plan, Share, Statistics};
+use ebbtide_comm::{self as comm, Disk, Exchange, RecordLimits, Transport};
+use ebbtide_ir::{Meter, Rank};
+use ebbtide_kernels::Library;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use std::ops::ControlFlow;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::pin::Pin;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::task::{Context, Poll, Waker};
+use std::time::{Duration, Instant};
+
+const WATCH_EVERY: Duration = Duration::from_millis(100);
 
 /// How far a worker's slowest rank has come.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -15,41 +29,231 @@ pub struct Progress {
     pub fraction: f64,
 }
 
-pub struct Worker {}
+/// A worker's place in its job, and what it runs on.
+pub struct Setup {
+    /// The worker of each rank. Every worker holds at least one.
+    pub placement: Arc<[comm::Worker]>,
+    pub worker: comm::Worker,
+    /// `None` if this is the only worker.
+    pub transport: Option<Arc<dyn Transport>>,
+    /// Built from [`Job::source`](crate::Job::source).
+    pub library: Arc<Library>,
+    /// Where long records and outputs go.
+    pub disk: Arc<dyn Disk>,
+    pub threads: usize,
+}
+
+pub struct Worker {
+    around: Arc<Surroundings>,
+    exchange: Arc<Exchange>,
+    tasks: Vec<Mutex<Task>>,
+    counters: Vec<Arc<Counters>>,
+    started: Instant,
+}
+
+#[repr(align(128))]
+struct Task {
+    rank: Rank,
+    future: Pin<Box<dyn Future<Output = Ending> + Send>>,
+    ending: Option<Ending>,
+    meter: Meter,
+    busy: Duration,
+}
 
 impl Worker {
-    pub fn new(_plan: &Plan, _pieces: Vec<Piece>, _inputs: &Inputs) -> Result<Self, Error> {
-        todo!()
+    /// `pieces` are those of the ranks that the placement gives this worker.
+    pub fn new(
+        plan: &Plan,
+        mut pieces: Vec<Piece>,
+        inputs: &Inputs,
+        setup: Setup,
+    ) -> Result<Self, Error> {
+        plan.check_inputs(inputs)?;
+        pieces.sort_by_key(|piece| piece.rank);
+        let placed =
+            (0..).zip(setup.placement.iter()).filter(|(_, worker)| **worker == setup.worker);
+        if pieces.is_empty()
+            || setup.placement.len() != plan.ranks as usize
+            || !placed.map(|(rank, _)| Rank(rank)).eq(pieces.iter().map(|piece| piece.rank))
+        {
+            return Err(Error::invalid("a worker's pieces are not the ranks that it was given"));
+        }
+        let Setup { placement, worker, transport, library, disk, threads } = setup;
+        let threads = threads.clamp(1, pieces.len());
+        let scheduler = Arc::new(Scheduler::new(seats(&pieces, threads), threads));
+        let config = comm::Config {
+            window: plan.window,
+            backlog_bytes: plan.backlog_bytes as usize,
+            record: (plan.phases.iter().any(|phase| phase.schedule.steps > 0))
+                .then(|| RecordLimits { bytes: RECORD_BYTES, disk: disk.clone() }),
+            placement,
+            worker,
+        };
+        let exchange = Exchange::new(config, scheduler.clone(), transport);
+        let (plan, inputs) = (plan.clone(), inputs.clone());
+        let around = Arc::new(Surroundings { plan, inputs, library, disk, scheduler });
+        let counters: Vec<Arc<Counters>> = pieces.iter().map(|_| Arc::default()).collect();
+        let tasks = pieces.into_iter().zip(&counters).map(|(piece, counters)| {
+            let (rank, endpoint) =
+                (piece.rank, exchange.endpoint(piece.rank, &piece.sweeps.tables.sites));
+            let future = Box::pin(rank::run(piece, endpoint, around.clone(), counters.clone()));
+            Mutex::new(Task {
+                rank,
+                future,
+                ending: None,
+                meter: Meter::default(),
+                busy: Duration::ZERO,
+            })
+        });
+        Ok(Self { tasks: tasks.collect(), around, exchange, counters, started: Instant::now() })
+    }
+
+    /// Where the transport delivers what other workers send.
+    pub fn exchange(&self) -> &Arc<Exchange> {
+        &self.exchange
     }
 
     /// Runs the ranks to their end. `watch` is called on the calling thread about ten times a
     /// second, and cancels the run by breaking.
     pub fn run(
-        self,
-        _threads: usize,
-        _watch: impl FnMut(Progress) -> ControlFlow<()>,
+        mut self,
+        mut watch: impl FnMut(Progress) -> ControlFlow<()>,
     ) -> Result<Share, Error> {
-        todo!()
+        self.started = Instant::now();
+        let (this, scheduler) = (&self, &*self.around.scheduler);
+        std::thread::scope(|scope| {
+            for lane in 0..scheduler.threads() {
+                scope.spawn(move || scheduler.serve(lane, |task| this.poll(task)));
+            }
+            while !scheduler.await_finish(WATCH_EVERY) {
+                this.exchange.nudge();
+                if watch(this.progress()).is_break() {
+                    scheduler.halt(Error::Cancelled);
+                }
+            }
+        });
+        self.finish()
+    }
+
+    /// For a simulation, instead of [`Worker::run`]: moves one rank, picked by `choice`, by at
+    /// most one step, on this thread. Says whether any could move. Where there are several
+    /// workers, nudge the exchange now and then.
+    pub fn step(&self, choice: u64) -> bool {
+        self.around.scheduler.is_stepwise.store(true, Relaxed);
+        self.around.scheduler.serve_once(choice, |task| self.poll(task))
+    }
+
+    pub fn is_finished(&self) -> bool {
+        self.around.scheduler.is_finished()
+    }
+
+    pub fn progress(&self) -> Progress {
+        let counts = self
+            .counters
+            .iter()
+            .map(|c| [&c.forward, &c.recomputed, &c.reversed].map(|n| n.load(Relaxed)));
+        let done = counts.min().unwrap_or_default();
+        let [forward_steps, recomputed_steps, reversed_steps] = done;
+        Progress {
+            forward_steps,
+            recomputed_steps,
+            reversed_steps,
+            fraction: self.around.plan.fraction(done),
+        }
+    }
+
+    /// What the ranks made. A worker that has not finished counts as cancelled.
+    pub fn finish(self) -> Result<Share, Error> {
+        let mut share = Share::default();
+        match self.around.scheduler.why_halted().cloned() {
+            Some(Error::Model(failure)) => share.failure = Some(failure),
+            // A link may close, or a cancellation come, after the last rank is done.
+            _ if self.tasks.iter().all(|task| task.lock().is_complete()) => {}
+            why => return Err(why.unwrap_or(Error::Cancelled)),
+        }
+        let (progress, total_s) = (self.progress(), self.started.elapsed().as_secs_f64());
+        let mut turned = self.started;
+        for task in self.tasks {
+            let Task { rank, ending: Some(ending), meter, busy, .. } = task.into_inner() else {
+                continue;
+            };
+            let (busy_s, kernels_s) = (busy.as_secs_f64(), ending.times.kernels.as_secs_f64());
+            let time = Breakdown {
+                kernels_s,
+                other_s: busy_s - kernels_s,
+                waiting_s: -busy_s,
+                slowest_rank: rank.0,
+                slowest_rank_s: busy_s,
+            };
+            share.statistics.include(&Statistics {
+                peak_rank_bytes: meter.peak as u64,
+                time,
+                ..Statistics::default()
+            });
+            share.contributions.extend(ending.contribution);
+            turned = turned.max(ending.times.turned.unwrap_or(turned));
+        }
+        let statistics = &mut share.statistics;
+        statistics.time.waiting_s += total_s * self.around.scheduler.threads() as f64;
+        statistics.forward_s = (turned - self.started).as_secs_f64();
+        if !self.around.plan.wrt.is_empty() {
+            statistics.reverse_s = total_s - statistics.forward_s;
+        }
+        (statistics.steps, statistics.recomputed_steps) =
+            (progress.forward_steps, progress.recomputed_steps);
+        Ok(share)
+    }
+
+    fn poll(&self, task: usize) -> Poll<()> {
+        let task = &mut *self.tasks[task].lock();
+        let (started, outer) = (Instant::now(), task.meter.install());
+        let poll = || task.future.as_mut().poll(&mut Context::from_waker(Waker::noop()));
+        let polled = catch_unwind(AssertUnwindSafe(poll));
+        task.meter = outer.install();
+        task.busy += started.elapsed();
+        match polled {
+            Ok(polled) => polled.map(|ending| task.ending = Some(ending)),
+            // The other ranks would wait for this one for ever.
+            Err(panic) => {
+                let why = panic
+                    .downcast_ref::<String>()
+                    .map(String::as_str)
+                    .or(panic.downcast_ref().copied());
+                let why = format!(
+                    "rank {} crashed: {}",
+                    task.rank.0,
+                    why.unwrap_or("see the worker's log")
+                );
+                self.around.scheduler.halt(Error::Machine(why));
+                Poll::Ready(())
+            }
+        }
     }
 }
 
-/// How to run a whole job inside this process.
-#[derive(Clone, Debug, Default)]
-pub struct Local {
-    /// Threads for each worker. With `None`, the cores are shared out.
-    pub threads: Option<usize>,
-    /// Simulated workers, between which messages travel as bytes. Zero means one.
-    pub workers: usize,
-    /// Delays messages at random, from this seed.
-    pub delays: Option<u64>,
+impl Task {
+    fn is_complete(&self) -> bool {
+        self.ending.as_ref().is_some_and(|ending| ending.contribution.is_some())
+    }
 }
 
-/// Prepares a job, runs it inside this process, and merges the result.
-pub fn run(
-    _program: &Program,
-    _inputs: &Inputs,
-    _options: &Options,
-    _local: &Local,
-) -> Result<Outcome, Error> {
-    todo!()
+/// Gives each thread a compact block of the worker's part of the graph.
+fn seats(pieces: &[Piece], threads: usize) -> Vec<Seat> {
+    let task = |peer: u32| pieces.binary_search_by_key(&peer, |piece| piece.rank.0).ok();
+    let inner = |Piece { load, .. }: &Piece| Load {
+        edges: load
+            .edges
+            .iter()
+            .filter_map(|&(peer, bytes)| Some((task(peer)? as u32, bytes)))
+            .collect(),
+        ..*load
+    };
+    let graph = Graph { ranks: pieces.iter().map(inner).collect() };
+    let homes = graph.partition(&vec![1.0; threads]);
+    let seat = |((piece, inner), home): ((&Piece, &Load), usize)| Seat {
+        rank: piece.rank,
+        home,
+        feeds_other_workers: inner.edges.len() < piece.load.edges.len(),
+    };
+    pieces.iter().zip(&graph.ranks).zip(homes).map(seat).collect()
 }

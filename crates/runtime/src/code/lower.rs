@@ -1,0 +1,279 @@
+//! Lowers one block. It is walked backwards, so that the first sight of a value is its last use.
+
+use super::{Code, Instruction, Kind, Message, Operand, Operands, Target};
+use ebbtide_ir::{Array, Block, Inst, Op, Prepared, Site, Tables, Value};
+use rustc_hash::{FxHashMap, FxHashSet};
+
+/// What all of a rank's blocks share.
+#[derive(Default)]
+pub struct Frame {
+    /// Each slot's first contents: a constant, or nothing.
+    pub slots: Vec<Array>,
+    pub fixed: FxHashMap<Value, u32>,
+    pub targets: Vec<Target>,
+    pub kernel_calls: usize,
+    scalars: FxHashMap<u64, u32>,
+}
+
+impl Frame {
+    pub fn new_slot(&mut self, contents: Array) -> u32 {
+        self.slots.push(contents);
+        self.slots.len() as u32 - 1
+    }
+
+    fn constant(&mut self, numbers: &[f64]) -> u32 {
+        let [number] = numbers else { return self.new_slot(numbers.into()) };
+        let known = self.scalars.get(&number.to_bits()).copied();
+        let slot = known.unwrap_or_else(|| self.new_slot(numbers.into()));
+        self.scalars.insert(number.to_bits(), slot);
+        slot
+    }
+}
+
+pub fn bytes(tables: &Tables, value: Value) -> u64 {
+    Array::footprint(tables[value].elements()) as u64
+}
+
+/// The first `lent` parameters stay in their slots, because the caller needs them afterwards.
+pub fn lower(block: &Block, lent: usize, tables: &Tables, frame: &mut Frame) -> Code {
+    let mut lasting = FxHashMap::default();
+    lasting.extend(block.params[..lent].iter().map(|&p| (p, frame.new_slot(Array::default()))));
+    let (locals, live, code) = Default::default();
+    let mut lowering = Lowering { tables, frame, lasting, locals, live, code };
+    lowering.hoist_constants(block);
+
+    lowering.code.results = lowering.read(&block.results);
+    lowering.note_peak(block.results.iter().map(|&value| lowering.copy_bytes(value)).sum());
+    lowering.insts(&block.insts);
+    lowering.note_peak(lowering.dead_bytes(&block.params));
+    lowering.code.params = lowering.write(&block.params);
+    let mut code = lowering.code;
+    code.instructions.reverse();
+    code.instructions.shrink_to_fit();
+    code
+}
+
+/// The values that a later instruction will read, and the bytes that they take.
+#[derive(Clone, Default)]
+struct Live {
+    values: FxHashSet<Value>,
+    bytes: u64,
+}
+
+struct Lowering<'a> {
+    tables: &'a Tables,
+    frame: &'a mut Frame,
+    /// Constants and lent parameters. Like fixed values, they never die in this block.
+    lasting: FxHashMap<Value, u32>,
+    locals: FxHashMap<Value, u32>,
+    live: Live,
+    /// Its instructions are in reverse order until the end.
+    code: Code,
+}
+
+impl Lowering<'_> {
+    /// Written-out constants take their memory anyway, so they get slots and no instructions.
+    fn hoist_constants(&mut self, block: &Block) {
+        for inst in &block.insts {
+            match &inst.op {
+                Op::Const(numbers) if numbers.len() == self.tables[inst.outs[0]].elements() => {
+                    self.lasting.insert(inst.outs[0], self.frame.constant(numbers));
+                }
+                Op::Fused(_) => {}
+                op => op.blocks().for_each(|nested| self.hoist_constants(nested)),
+            }
+        }
+    }
+
+    fn insts(&mut self, insts: &[Inst]) {
+        for inst in insts.iter().rev() {
+            match &inst.op {
+                Op::Const(_) if self.lasting.contains_key(&inst.outs[0]) => {}
+                Op::When { then, otherwise } => self.when(inst, then, otherwise),
+                Op::Repeat { most, body } => self.repeat(inst, *most, body),
+                _ => {
+                    let kind = self.kind(inst);
+                    self.emit(kind, &inst.args, &inst.outs, inst.site);
+                }
+            }
+        }
+    }
+
+    fn when(&mut self, inst: &Inst, then: &Block, otherwise: &Block) {
+        let (after, end) = (self.live.clone(), self.here());
+        let mut used: Vec<Value> = inst.uses().skip(1).collect();
+        used.sort();
+        used.dedup();
+        let branch = |this: &mut Self, block: &Block| {
+            this.live = after.clone();
+            this.assign(&block.results, &inst.outs, inst.site);
+            this.insts(&block.insts);
+            this.discard(&used, inst.site);
+        };
+        branch(self, otherwise);
+        self.push(Kind::Skip(self.here() - end), inst.site);
+        let second = self.here() - 1;
+        branch(self, then);
+        self.emit(Kind::SkipUnless(self.here() - second), &inst.args, &[], inst.site);
+    }
+
+    fn repeat(&mut self, inst: &Inst, most: u64, body: &Block) {
+        let (index, state) = (body.params[0], &body.params[1..]);
+        let captures = body.captures();
+        self.discard(&captures, inst.site);
+        self.assign(state, &inst.outs, inst.site);
+        let end = self.here();
+        self.push(Kind::Back(0), inst.site);
+
+        // `go_on` travels in the index's slot, which is dead whenever a turn ends.
+        self.read(&[index]);
+        self.assign(&body.results, &body.params, inst.site);
+        self.insts(&body.insts);
+        self.discard(state, inst.site);
+        let counter = self.frame.new_slot(Array::default()) as usize;
+        let turn = Kind::Turn { most, counter, skip: self.here() - end };
+        self.emit(turn, &[index], &[index], inst.site);
+        self.code.instructions[end].kind = Kind::Back(self.here() - end);
+        self.assign(&inst.args, &body.params, inst.site);
+    }
+
+    fn kind(&mut self, inst: &Inst) -> Kind {
+        let len = |value: &Value| self.tables[*value].elements();
+        let mut target = |name: &_, selection: &_, is_gradient| {
+            let (name, selection) = (Clone::clone(name), Clone::clone(selection));
+            self.frame.targets.push(Target { name, selection, is_gradient });
+            Kind::Write(self.frame.targets.len() - 1)
+        };
+        match &inst.op {
+            Op::Fused(call) => {
+                let (number, lens) = (self.frame.kernel_calls, inst.outs.iter().map(len).collect());
+                self.frame.kernel_calls += 1;
+                Kind::Kernel { call: call.clone(), number, lens }
+            }
+            Op::Step => Kind::Step,
+            Op::Read { input, selection } => Kind::Read {
+                input: input.clone(),
+                selection: selection.clone(),
+                len: len(&inst.outs[0]),
+            },
+            Op::AddGradient { input, selection } => target(input, selection, true),
+            Op::Record { output, selection, .. } => target(output, selection, false),
+            Op::AddMisfit => Kind::AddMisfit,
+            Op::Check { message } => Kind::Check(message.clone()),
+            Op::CountKinks => Kind::CountKinks,
+            op if op.communicates() => Kind::Message(self.message(inst)),
+            _ => Kind::Pure(Prepared::new(inst, self.tables)),
+        }
+    }
+
+    fn message(&self, inst: &Inst) -> Message {
+        let out = || &self.tables[inst.outs[0]];
+        match inst.op {
+            Op::Send(channel) => {
+                Message::Send { context: channel.context, dtype: self.tables[inst.args[0]].dtype }
+            }
+            Op::Post { channel, .. } => Message::Post(channel.context),
+            Op::Wait(channel) => Message::Wait(channel, out().clone()),
+            Op::Choose { blocking } => Message::Choose { blocking },
+            Op::Probe { channel, blocking } => {
+                Message::Probe { context: channel.context, blocking }
+            }
+            Op::StartSum { context, ref group, totals } => {
+                Message::StartSum { context, group: group.clone(), totals }
+            }
+            Op::FinishSum { .. } => Message::FinishSum { totals: out().elements() },
+            Op::SendAdjoint => Message::SendAdjoint,
+            Op::ReceiveAdjoint => Message::ReceiveAdjoint { len: out().elements() },
+            ref op => unreachable!("`{}` does not communicate", op.name()),
+        }
+    }
+
+    /// Drops those of `values` that the code after this point does not read.
+    fn discard(&mut self, values: &[Value], site: Site) {
+        let unread = |value: &Value| self.is_local(*value) && !self.live.values.contains(value);
+        let unread: Vec<Value> = values.iter().copied().filter(unread).collect();
+        self.assign(&unread, &[], site);
+    }
+
+    fn assign(&mut self, from: &[Value], to: &[Value], site: Site) {
+        if !from.is_empty() {
+            self.emit(Kind::Move, from, to, site);
+        }
+    }
+
+    fn emit(&mut self, kind: Kind, args: &[Value], outs: &[Value], site: Site) {
+        let after = self.live.bytes;
+        let made: u64 = outs.iter().map(|&value| bytes(self.tables, value)).sum();
+        let outs = self.write(outs);
+        let args = self.read(args);
+        let first_dies = self.code[args].first().is_some_and(|first| first.dies());
+        // Each live value is charged as if it had its own buffer, so sharing can only save.
+        self.note_peak(match &kind {
+            Kind::Move => 0,
+            Kind::Pure(prepared) if prepared.takes_first() && first_dies => 0,
+            Kind::Kernel { call, .. } => made + Array::footprint(call.scratch) as u64,
+            _ => made,
+        });
+        self.code.peak_bytes = self.code.peak_bytes.max(after);
+        self.code.instructions.push(Instruction { kind, args, outs, site });
+    }
+
+    fn push(&mut self, kind: Kind, site: Site) {
+        self.emit(kind, &[], &[], site);
+    }
+
+    fn here(&self) -> usize {
+        self.code.instructions.len()
+    }
+
+    fn note_peak(&mut self, extra: u64) {
+        self.code.peak_bytes = self.code.peak_bytes.max(self.live.bytes + extra);
+    }
+
+    fn dead_bytes(&self, values: &[Value]) -> u64 {
+        let dead = values.iter().filter(|&&v| self.is_local(v) && !self.live.values.contains(&v));
+        dead.map(|&value| bytes(self.tables, value)).sum()
+    }
+
+    /// A result that outlasts the block is shared with it, and may be copied by the next step.
+    fn copy_bytes(&self, value: Value) -> u64 {
+        if self.is_local(value) { 0 } else { bytes(self.tables, value) }
+    }
+
+    fn is_local(&self, value: Value) -> bool {
+        !self.lasting.contains_key(&value) && !self.frame.fixed.contains_key(&value)
+    }
+
+    fn read(&mut self, values: &[Value]) -> Operands {
+        self.operands(values, |live, value, bytes| {
+            let dies = live.values.insert(value);
+            live.bytes += if dies { bytes } else { 0 };
+            dies
+        })
+    }
+
+    fn write(&mut self, values: &[Value]) -> Operands {
+        self.operands(values, |live, value, bytes| {
+            let is_read = live.values.remove(&value);
+            live.bytes -= if is_read { bytes } else { 0 };
+            !is_read
+        })
+    }
+
+    fn operands(&mut self, values: &[Value], dies: fn(&mut Live, Value, u64) -> bool) -> Operands {
+        let start = self.code.operands.len();
+        for &value in values.iter().rev() {
+            let operand = match self.lasting.get(&value).or(self.frame.fixed.get(&value)) {
+                Some(&slot) => Operand::new(slot, false),
+                None => {
+                    let new = || self.frame.new_slot(Array::default());
+                    let slot = *self.locals.entry(value).or_insert_with(new);
+                    Operand::new(slot, dies(&mut self.live, value, bytes(self.tables, value)))
+                }
+            };
+            self.code.operands.push(operand);
+        }
+        self.code.operands[start..].reverse();
+        Operands { start: start as u32, end: self.code.operands.len() as u32 }
+    }
+}

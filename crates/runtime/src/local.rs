@@ -1,0 +1,99 @@
+//! A whole job inside this process.
+
+use crate::{Error, Inputs, Job, Options, Outcome, Setup, Worker, merge, prepare};
+use ebbtide_comm::testing::{Disturbance, Loopback};
+use ebbtide_comm::{self as comm, FileDisk};
+use ebbtide_ir::Program;
+use ebbtide_kernels::{Isa, Library};
+use std::ops::ControlFlow;
+use std::path::PathBuf;
+use std::sync::{Arc, OnceLock};
+
+/// How to run a whole job inside this process.
+#[derive(Clone, Debug, Default)]
+pub struct Local {
+    /// Threads for each worker. With `None`, the cores are shared out.
+    pub threads: Option<usize>,
+    /// Simulated workers, between which messages travel as bytes. Zero means one.
+    pub workers: usize,
+    /// Delays messages at random, from this seed.
+    pub delays: Option<u64>,
+    /// For tests of the record: open receives take whatever comes first, so that runs differ.
+    pub arrival_order: bool,
+    /// With `None`, the widest that the processor has.
+    pub vectors: Option<Isa>,
+    /// Where compiled kernels are kept. With `None`, they are built afresh.
+    pub cache: Option<PathBuf>,
+}
+
+/// Prepares a job, runs it inside this process, and merges the result.
+pub fn run(
+    program: &Program,
+    inputs: &Inputs,
+    options: &Options,
+    local: &Local,
+) -> Result<Outcome, Error> {
+    local.run(&prepare(program, options)?, inputs)
+}
+
+impl Local {
+    pub fn run(&self, job: &Job, inputs: &Inputs) -> Result<Outcome, Error> {
+        let workers = self.workers(job, inputs)?;
+        let fault = OnceLock::new();
+        let watch = |_| {
+            if fault.get().is_some() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+        };
+        let shares = std::thread::scope(|scope| {
+            let run = |worker: Worker| worker.run(watch).map_err(|error| _ = fault.set(error)).ok();
+            let threads: Vec<_> =
+                workers.into_iter().map(|w| scope.spawn(move || run(w))).collect();
+            threads
+                .into_iter()
+                .filter_map(|thread| thread.join().expect("a worker panicked"))
+                .collect()
+        });
+        fault.into_inner().map_or_else(|| merge(&job.plan, shares), Err)
+    }
+
+    /// The job's workers, joined by a network in memory.
+    pub fn workers(&self, job: &Job, inputs: &Inputs) -> Result<Vec<Worker>, Error> {
+        job.plan.check_inputs(inputs)?;
+        let count = self.workers.clamp(1, job.pieces.len());
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        let parts = job.graph.partition(&vec![1.0; count]);
+        let placement: Arc<[comm::Worker]> =
+            parts.iter().map(|&part| comm::Worker(part as u32)).collect();
+        let library =
+            Arc::new(self.library(job).map_err(|error| Error::Machine(error.to_string()))?);
+        let network = (count > 1).then(|| Loopback::new(count, self.delays));
+        let workers = (0..count as u32).map(comm::Worker).map(|worker| {
+            let own = job.pieces.iter().zip(&*placement).filter(|(_, place)| **place == worker);
+            let setup = Setup {
+                placement: placement.clone(),
+                worker,
+                transport: network.as_ref().map(|network| network.transport(worker)),
+                library: library.clone(),
+                disk: Arc::new(FileDisk::new(std::env::temp_dir())),
+                threads: self.threads.unwrap_or(cores / count),
+            };
+            let worker = Worker::new(
+                &job.plan,
+                own.map(|(piece, _)| piece.clone()).collect(),
+                inputs,
+                setup,
+            )?;
+            worker
+                .exchange()
+                .disturb(Disturbance { delays: self.delays, arrival_order: self.arrival_order });
+            network.iter().for_each(|network| network.start(worker.exchange()));
+            Ok(worker)
+        });
+        workers.collect()
+    }
+
+    fn library(&self, job: &Job) -> Result<Library, Box<dyn std::error::Error>> {
+        let scratch = tempfile::tempdir()?;
+        let cache = self.cache.as_deref().unwrap_or(scratch.path());
+        Ok(job.source.build(self.vectors.unwrap_or_else(Isa::best), cache)?.load(cache)?)
+    }
+}

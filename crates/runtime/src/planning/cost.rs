@@ -1,0 +1,89 @@
+//! A static model of time, in nanoseconds. Only its ratios are used.
+
+use ebbtide_ir::{Binary, Block, Inst, Op, Sweeps, Tables, Unary, Value};
+use serde::{Deserialize, Serialize};
+
+const STEP: f64 = 200.0;
+const INSTRUCTION: f64 = 25.0;
+const MESSAGE: f64 = 200.0;
+/// One addition, on one element.
+const OPERATION: f64 = 0.025;
+/// Reading or writing one element of an array.
+const ACCESS: f64 = 0.25;
+
+/// The time of one step, in each way that it can run.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct StepCosts {
+    pub first: f64,
+    pub again: f64,
+    pub reverse: f64,
+}
+
+impl StepCosts {
+    pub fn of_phases(sweeps: &Sweeps) -> Vec<Self> {
+        let time = |block| time(block, &sweeps.tables);
+        let phases = sweeps.phases.iter().map(|phase| Self {
+            first: STEP + time(&phase.first) + time(&phase.lagging),
+            again: phase.reverse.as_ref().map_or(0.0, |reverse| STEP + time(&reverse.again)),
+            reverse: phase.reverse.as_ref().map_or(0.0, |reverse| STEP + time(&reverse.step)),
+        });
+        phases.collect()
+    }
+}
+
+impl std::iter::Sum for StepCosts {
+    fn sum<I: Iterator<Item = Self>>(costs: I) -> Self {
+        costs.fold(Self::default(), |a, b| Self {
+            first: a.first + b.first,
+            again: a.again + b.again,
+            reverse: a.reverse + b.reverse,
+        })
+    }
+}
+
+/// Visits each instruction with how often it is expected to run: either branch half the time, and
+/// a loop to its bound.
+pub fn visit_expected<'a>(block: &'a Block, times: f64, visit: &mut impl FnMut(&'a Inst, f64)) {
+    for inst in &block.insts {
+        match &inst.op {
+            Op::When { .. } => inst.op.blocks().for_each(|b| visit_expected(b, times / 2.0, visit)),
+            Op::Repeat { most: turns, body } | Op::TimeLoop { steps: turns, body } => {
+                visit_expected(body, times * *turns as f64, visit);
+            }
+            Op::Custom { forward, .. } => visit_expected(forward, times, visit),
+            _ => visit(inst, times),
+        }
+    }
+}
+
+fn time(block: &Block, tables: &Tables) -> f64 {
+    let elements =
+        |values: &[Value]| values.iter().map(|&v| tables[v].elements() as f64).sum::<f64>();
+    let mut total = 0.0;
+    visit_expected(block, 1.0, &mut |inst, times| {
+        let touched = match inst.op {
+            Op::Const(_) | Op::Reshape => return,
+            Op::Update { .. } | Op::Scatter { .. } => 2.0 * elements(&inst.args[1..]),
+            Op::Slice(_) | Op::Gather { .. } => 2.0 * elements(&inst.outs),
+            _ => elements(&inst.args) + elements(&inst.outs),
+        };
+        let fixed = if inst.op.communicates() { MESSAGE } else { INSTRUCTION };
+        total += times * (fixed + touched * ACCESS + operations(inst, tables) * OPERATION);
+    });
+    total
+}
+
+fn operations(inst: &Inst, tables: &Tables) -> f64 {
+    use Unary::{Atan, Cbrt, Cos, Exp, Expm1, Log, Log1p, Sin, Sqrt, Tanh};
+    let each = match &inst.op {
+        Op::Fused(call) => return call.body.insts.iter().map(|i| operations(i, tables)).sum(),
+        Op::Reduce { .. } => return tables[inst.args[0]].elements() as f64,
+        Op::Binary(Binary::Pow | Binary::Atan2) => 80.0,
+        Op::Unary(Cbrt | Exp | Expm1 | Log | Log1p | Sin | Cos | Tanh | Atan) => 40.0,
+        Op::Tridiagonal { .. } => 24.0,
+        Op::Unary(Sqrt) | Op::Binary(Binary::Div | Binary::Mod) => 12.0,
+        Op::Unary(_) | Op::Binary(_) | Op::Select | Op::Cumsum { .. } | Op::Window { .. } => 1.0,
+        _ => return 0.0,
+    };
+    each * tables[inst.outs[0]].elements() as f64
+}

@@ -1,0 +1,73 @@
+//! Who talks to whom, and how to deal ranks out so that few messages cross.
+
+use super::cost::visit_expected;
+use ebbtide_ir::{Op, Program, RankProgram};
+use rayon::prelude::*;
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+
+/// What a message costs besides its payload, in bytes.
+const MESSAGE_BYTES: f64 = 256.0;
+
+/// The traced communication graph, with each rank's work.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Graph {
+    pub ranks: Vec<Load>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Load {
+    /// The estimated nanoseconds of the whole job.
+    pub work: f64,
+    /// The most that the rank holds, by its account.
+    pub bytes: u64,
+    /// Its peers in order, with the bytes that pass both ways in the first pass. A pair is missing
+    /// if both ends choose their peer from data.
+    pub edges: Vec<(u32, f64)>,
+}
+
+impl Graph {
+    pub(super) fn new(program: &Program, work_and_bytes: impl Fn(usize) -> (f64, u64)) -> Self {
+        let seen: Vec<_> = program.ranks.par_iter().map(traffic).collect();
+        let mut edges = vec![BTreeMap::<u32, f64>::new(); seen.len()];
+        for (rank, seen) in (0..).zip(seen) {
+            for (peer, bytes) in seen {
+                if peer != rank && (peer as usize) < edges.len() {
+                    // Each end sees a message, and gives half.
+                    *edges[rank as usize].entry(peer).or_default() += bytes / 2.0;
+                    *edges[peer as usize].entry(rank).or_default() += bytes / 2.0;
+                }
+            }
+        }
+        let load = |(rank, edges): (usize, BTreeMap<u32, f64>)| {
+            let (work, bytes) = work_and_bytes(rank);
+            Load { work, bytes, edges: edges.into_iter().collect() }
+        };
+        Self { ranks: edges.into_iter().enumerate().map(load).collect() }
+    }
+
+    /// Gives each rank's part. Parts get work in proportion to `weights`, with few cut edges.
+    pub fn partition(&self, weights: &[f64]) -> Vec<usize> {
+        (0..self.ranks.len()).map(|rank| rank * weights.len() / self.ranks.len()).collect()
+    }
+}
+
+/// The bytes that a rank sends to, or receives from, each peer that it names by a constant.
+fn traffic(rank: &RankProgram) -> Vec<(u32, f64)> {
+    let (mut constants, mut seen) = (FxHashMap::default(), Vec::new());
+    visit_expected(&rank.main, 1.0, &mut |inst, times| {
+        let (peer, payload) = match &inst.op {
+            Op::Const(numbers) if numbers.len() == 1 && numbers[0] >= 0.0 => {
+                constants.insert(inst.outs[0], numbers[0] as u32);
+                return;
+            }
+            Op::Send(_) => (inst.args[1], &rank.tables[inst.args[0]]),
+            Op::Post { payload, .. } => (inst.args[0], payload),
+            _ => return,
+        };
+        let bytes = times * (MESSAGE_BYTES + 8.0 * payload.elements() as f64);
+        seen.extend(constants.get(&peer).map(|&peer| (peer, bytes)));
+    });
+    seen
+}

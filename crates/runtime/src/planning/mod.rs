@@ -1,0 +1,180 @@
+//! What is done once for a job: verify, differentiate, fuse and plan.
+
+pub(crate) mod account;
+mod cost;
+mod graph;
+mod plan;
+
+pub use graph::{Graph, Load};
+pub use plan::{Output, PhasePlan, Plan};
+
+use crate::Error;
+use account::Account;
+use cost::StepCosts;
+use ebbtide_ir::{Op, Program, Rank, Sweeps};
+use ebbtide_schedule::{Limits, Need, Phase, peak_bytes};
+use rayon::prelude::*;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+/// Changes whenever the same program and inputs may give other bits.
+pub const NUMERICS_VERSION: u32 = 1;
+
+/// The steps that requests can be numbered for.
+const MOST_STEPS: u64 = 1 << 26;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Goal {
+    /// A plain run: no record, no snapshots.
+    Forward,
+    /// With no names, the program's own default.
+    Gradient { wrt: Vec<Arc<str>> },
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Options {
+    pub goal: Goal,
+    /// Each rank's budget. With `None`, only the machines' memory limits the job.
+    pub rank_bytes: Option<u64>,
+    /// The memory that the machines have for all the ranks together. With `None`, most of what
+    /// this machine has free.
+    pub machine_bytes: Option<u64>,
+    /// The most steps to repeat, for each step of the run.
+    pub max_recompute: f64,
+    /// Whether pure stretches become compiled kernels. The bits are the same either way.
+    pub compiled: bool,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self {
+            goal: Goal::Gradient { wrt: Vec::new() },
+            rank_bytes: None,
+            machine_bytes: None,
+            max_recompute: 2.0,
+            compiled: true,
+        }
+    }
+}
+
+/// A program that is ready to run, on any placement and with any values of its inputs.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Job {
+    /// What every worker needs.
+    pub plan: Plan,
+    /// What each rank's worker needs, in rank order.
+    pub pieces: Vec<Piece>,
+    pub graph: Graph,
+    /// The kernels, to be built for each kind of processor. Empty if the job is interpreted.
+    pub source: ebbtide_kernels::Source,
+}
+
+/// One rank's part of a job.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Piece {
+    pub rank: Rank,
+    pub sweeps: Sweeps,
+    pub(crate) load: Load,
+}
+
+pub fn prepare(program: &Program, options: &Options) -> Result<Job, Error> {
+    if options.max_recompute.is_nan() || options.max_recompute < 0.0 {
+        let given = options.max_recompute;
+        return Err(Error::Invalid(format!("max_recompute must be 0 or more, not {given}")));
+    }
+    program.verify().map_err(Error::invalid)?;
+    let wrt = wrt(program, &options.goal)?;
+    let mut ranks = ebbtide_adjoint::differentiate(program, &wrt).map_err(Error::invalid)?;
+    let source =
+        if options.compiled { ebbtide_kernels::fuse(&mut ranks) } else { Default::default() };
+    let faulty =
+        |error| Error::Invalid(format!("Ebbtide made a faulty program of this model: {error}"));
+    ranks.par_iter().try_for_each(Sweeps::verify).map_err(faulty)?;
+
+    let (accounts, costs): (Vec<Account>, Vec<Vec<StepCosts>>) =
+        ranks.par_iter().map(|sweeps| (Account::new(sweeps), StepCosts::of_phases(sweeps))).unzip();
+    let messages = account::Messages::new(&accounts);
+    let needs: Vec<Vec<Need>> = accounts.iter().map(|account| account.needs(messages)).collect();
+    let cost = |p: usize| costs.iter().map(|rank| rank[p]).sum::<StepCosts>();
+    let outline = |(p, phase): (usize, &ebbtide_ir::Phase)| Phase {
+        steps: phase.steps.unwrap_or(1),
+        reversed: phase.reverse.is_some(),
+        step_cost: cost(p).again,
+    };
+    let outlines: Vec<Phase> = ranks[0].phases.iter().enumerate().map(outline).collect();
+    if outlines.iter().map(|phase| phase.steps + 1).sum::<u64>() >= MOST_STEPS {
+        return Err(Error::Invalid(format!("a job must have fewer than {MOST_STEPS} steps")));
+    }
+    let limits = Limits {
+        rank_bytes: options.rank_bytes,
+        machine_bytes: options.machine_bytes.unwrap_or_else(spare_memory),
+        max_recompute: options.max_recompute,
+    };
+    let schedules = ebbtide_schedule::plan(&outlines, &needs, limits)?;
+
+    let mut offset = 0;
+    let phases = schedules.iter().enumerate().map(|(p, &schedule)| {
+        let (steps, is_loop) = (outlines[p].steps, ranks[0].phases[p].steps.is_some());
+        offset += steps + 1;
+        PhasePlan { steps, is_loop, schedule, offset: offset - steps - 1, costs: cost(p) }
+    });
+    let phases: Vec<PhasePlan> = phases.collect();
+    let graph = Graph::new(program, |rank| {
+        let work = phases
+            .iter()
+            .zip(&costs[rank])
+            .map(|(phase, costs)| phase.work(costs).iter().sum::<f64>());
+        (work.sum(), peak_bytes(&needs[rank], &schedules))
+    });
+    let plan = Plan::new(program, wrt, phases, messages, options.rank_bytes, &graph);
+    let piece = |((rank, sweeps), load): ((u32, Sweeps), &Load)| Piece {
+        rank: Rank(rank),
+        sweeps,
+        load: load.clone(),
+    };
+    let pieces = (0..).zip(ranks).zip(&graph.ranks).map(piece).collect();
+    Ok(Job { plan, pieces, graph, source })
+}
+
+fn wrt(program: &Program, goal: &Goal) -> Result<Vec<Arc<str>>, Error> {
+    let mut wrt = match goal {
+        Goal::Forward => return Ok(Vec::new()),
+        Goal::Gradient { wrt } if wrt.is_empty() => program.default_wrt.clone(),
+        Goal::Gradient { wrt } => wrt.clone(),
+    };
+    if wrt.is_empty() {
+        let read: Vec<&str> = program.inputs.keys().map(|name| &**name).collect();
+        return Err(Error::Invalid(format!(
+            "name the inputs to differentiate for with `wrt`, since the model has no default; it reads: {}",
+            read.join(", ")
+        )));
+    }
+    wrt.sort();
+    wrt.dedup();
+    Ok(wrt)
+}
+
+fn outputs(program: &Program) -> BTreeMap<Arc<str>, Output> {
+    let mut outputs = BTreeMap::new();
+    for top in program.ranks.iter().flat_map(|rank| &rank.main.insts) {
+        let mut note = |inst: &ebbtide_ir::Inst| {
+            if let Op::Record { output, shape, .. } = &inst.op {
+                let has_rows = matches!(top.op, Op::TimeLoop { .. });
+                outputs.insert(output.clone(), Output { shape: shape.clone(), has_rows });
+            }
+        };
+        note(top);
+        top.op.blocks().for_each(|block| block.visit(&mut note));
+    }
+    outputs
+}
+
+/// Four fifths of what this machine has free, or of what its control group allows.
+pub fn spare_memory() -> u64 {
+    let mut system = sysinfo::System::new();
+    system.refresh_memory();
+    let allowed =
+        system.cgroup_limits().map(|limits| limits.total_memory.saturating_sub(limits.rss));
+    system.available_memory().min(allowed.unwrap_or(u64::MAX)) / 5 * 4
+}

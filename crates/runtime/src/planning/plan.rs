@@ -1,0 +1,162 @@
+//! The schedule that all ranks follow, and what it costs.
+
+use super::Graph;
+use super::account::Messages;
+use super::cost::StepCosts;
+use crate::{Error, Inputs};
+use ebbtide_comm::{Pass, Step};
+use ebbtide_ir::{Program, ShapeText, Type};
+use ebbtide_schedule::{Schedule, Size};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::fmt;
+use std::sync::Arc;
+
+/// The reverse pass that a schedule aims to stay within, in forward runs.
+const REVERSE_AIM: f64 = 5.0;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Plan {
+    pub ranks: u32,
+    /// The inputs that get gradients. Empty for a plain run.
+    pub wrt: Vec<Arc<str>>,
+    /// The greatest number of steps of all the time loops.
+    pub steps: u64,
+    /// The most states that any loop stores, its first among them.
+    pub snapshots: u64,
+    pub recomputed_steps: u64,
+    /// The reverse pass with its recomputation, in forward runs, by a static cost model.
+    pub reverse_estimate: f64,
+    /// Each rank's budget, or with none given what the fullest rank takes.
+    pub budget_bytes: u64,
+    /// What the fullest rank will hold at most.
+    pub rank_bytes: u64,
+    /// What all the ranks together will hold at most.
+    pub total_bytes: u64,
+    pub phases: Vec<PhasePlan>,
+    /// How many steps can be under way at once.
+    pub window: u32,
+    /// What a rank may hold in messages that it leaves unreceived for longer than that.
+    pub backlog_bytes: u64,
+    pub inputs: BTreeMap<Arc<str>, Type>,
+    pub outputs: BTreeMap<Arc<str>, Output>,
+}
+
+/// A time loop, or the stretch before, between or after loops, which has one step.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct PhasePlan {
+    pub steps: u64,
+    pub is_loop: bool,
+    /// It has no steps if the phase is not reversed.
+    pub schedule: Schedule,
+    /// The number of its first step over the whole run. One number is left spare after its last.
+    pub offset: u64,
+    /// For all the ranks together.
+    pub(crate) costs: StepCosts,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Output {
+    pub shape: Arc<[usize]>,
+    /// Whether it is written in a time loop, and so has a row for each step that wrote it.
+    pub has_rows: bool,
+}
+
+impl PhasePlan {
+    pub(crate) fn step(&self, n: u64, pass: Pass) -> Step {
+        Step { number: self.offset + n, in_loop: self.is_loop.then_some(n), pass }
+    }
+
+    /// The cost of the first pass, of the repeats, and of the reversal.
+    pub(super) fn work(&self, costs: &StepCosts) -> [f64; 3] {
+        [
+            costs.first * self.steps as f64,
+            costs.again * self.schedule.repeats() as f64,
+            costs.reverse * self.schedule.steps as f64,
+        ]
+    }
+}
+
+impl Plan {
+    pub(super) fn new(
+        program: &Program,
+        wrt: Vec<Arc<str>>,
+        phases: Vec<PhasePlan>,
+        messages: Messages,
+        budget_bytes: Option<u64>,
+        graph: &Graph,
+    ) -> Self {
+        let loops = || phases.iter().filter(|phase| phase.is_loop);
+        let reversed = loops().map(|phase| phase.schedule).filter(|schedule| schedule.steps > 0);
+        let [first, again, reverse] = work(&phases);
+        let bytes = || graph.ranks.iter().map(|load| load.bytes);
+        let rank_bytes = bytes().max().unwrap_or(0);
+        Self {
+            ranks: program.ranks.len() as u32,
+            wrt,
+            steps: loops().map(|phase| phase.steps).sum(),
+            snapshots: reversed.map(|schedule| schedule.snapshots).max().unwrap_or(0),
+            recomputed_steps: loops().map(|phase| phase.schedule.repeats()).sum(),
+            reverse_estimate: (again + reverse) / first,
+            budget_bytes: budget_bytes.unwrap_or(rank_bytes),
+            rank_bytes,
+            total_bytes: bytes().sum(),
+            window: messages.window,
+            backlog_bytes: messages.backlog_bytes,
+            inputs: program.inputs.clone(),
+            outputs: super::outputs(program),
+            phases,
+        }
+    }
+
+    /// Refuses inputs that are missing, or not of the shapes that the model was traced for.
+    pub fn check_inputs(&self, inputs: &Inputs) -> Result<(), Error> {
+        self.inputs.iter().try_for_each(|(name, ty)| match inputs.get(name) {
+            None => Err(Error::Invalid(format!("the input `{name}` is missing"))),
+            Some(input) if input.shape != *ty.shape => Err(Error::Invalid(format!(
+                "the input `{name}` has shape {}, but the model was traced for {}",
+                ShapeText(&input.shape),
+                ShapeText(&ty.shape)
+            ))),
+            Some(_) => Ok(()),
+        })
+    }
+
+    /// The part of the job that is done after so many first, repeated and reversed steps.
+    pub(crate) fn fraction(&self, done: [u64; 3]) -> f64 {
+        let reversed = self.phases.iter().filter(|phase| phase.is_loop).map(|p| p.schedule.steps);
+        let (all, work) = ([self.steps, self.recomputed_steps, reversed.sum()], work(&self.phases));
+        let part = |kind: usize| (done[kind] as f64 / all[kind].max(1) as f64).min(1.0);
+        (0..3).map(|kind| part(kind) * work[kind]).sum::<f64>() / work.iter().sum::<f64>()
+    }
+}
+
+fn work(phases: &[PhasePlan]) -> [f64; 3] {
+    std::array::from_fn(|kind| phases.iter().map(|phase| phase.work(&phase.costs)[kind]).sum())
+}
+
+impl fmt::Display for Plan {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let Self { ranks, steps, recomputed_steps, reverse_estimate, .. } = *self;
+        let [fullest, budget, total] =
+            [self.rank_bytes, self.budget_bytes, self.total_bytes].map(Size);
+        writeln!(f, "ranks       {ranks}")?;
+        writeln!(f, "steps       {steps}")?;
+        write!(f, "memory      {fullest} of {budget} on the fullest rank, {total} in all")?;
+        if self.wrt.is_empty() {
+            return Ok(());
+        }
+        let each = recomputed_steps as f64 / steps.max(1) as f64;
+        writeln!(f, "\ngradient    {}", self.wrt.join(", "))?;
+        writeln!(f, "snapshots   {}", self.snapshots)?;
+        writeln!(f, "recomputed  {recomputed_steps} steps, {each:.2} for each step of the run")?;
+        write!(f, "reverse     about {reverse_estimate:.1} forward runs")?;
+        if reverse_estimate > REVERSE_AIM {
+            write!(f, ", which is more than {REVERSE_AIM}")?;
+            if recomputed_steps > 0 {
+                write!(f, "; more memory would shorten it")?;
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,114 @@
+//! What a rank has added to the misfit, the gradients and the outputs.
+//!
+//! Each target has one open row. A write to another row closes it, and closed rows go to disk, so
+//! that neither a long output nor the gradient of streamed forcing grows in memory.
+
+use ebbtide_comm::Disk;
+use ebbtide_ir::{Array, ExactSum};
+use serde::{Deserialize, Serialize};
+use std::io;
+
+/// Closed rows go to disk when they take this much.
+pub const LOG_BYTES: usize = 16 << 10;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Entry {
+    pub target: usize,
+    /// A gradient's record, or an output's step over the whole run.
+    pub row: Option<u64>,
+    pub elements: Array,
+    /// The number of its last write, among all the rank's.
+    order: u64,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Ledger {
+    pub misfit: ExactSum,
+    pub kinks: u64,
+    writes: u64,
+    open: Vec<Option<Entry>>,
+    closed: Vec<Entry>,
+    closed_bytes: usize,
+    /// The newest page on disk. Each page starts with the one before it.
+    #[serde(skip)]
+    spilled: Option<Page>,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Page {
+    offset: u64,
+    len: usize,
+    checksum: [u8; 32],
+}
+
+impl Ledger {
+    pub fn new(targets: usize) -> Self {
+        Self { open: vec![None; targets], ..Self::default() }
+    }
+
+    /// Writes over a target's row, or adds to it.
+    pub fn write(
+        &mut self,
+        (target, row): (usize, Option<u64>),
+        mut elements: Array,
+        adds: bool,
+        disk: &dyn Disk,
+    ) -> io::Result<()> {
+        match self.open[target].take() {
+            Some(old) if old.row != row => self.close(old, disk)?,
+            Some(Entry { elements: mut sums, .. }) if adds => {
+                sums.make_mut().iter_mut().zip(&*elements).for_each(|(sum, x)| *sum += x);
+                elements = sums;
+            }
+            _ => {}
+        }
+        self.writes += 1;
+        self.open[target] = Some(Entry { target, row, elements, order: self.writes });
+        Ok(())
+    }
+
+    pub fn close(&mut self, entry: Entry, disk: &dyn Disk) -> io::Result<()> {
+        self.closed_bytes += size_of::<Entry>() + Array::footprint(entry.elements.len());
+        self.closed.push(entry);
+        if self.closed_bytes >= LOG_BYTES {
+            let bytes =
+                postcard::to_stdvec(&(self.spilled, &self.closed)).map_err(io::Error::other)?;
+            let (offset, checksum) = (disk.append(&bytes)?, blake3::hash(&bytes).into());
+            self.spilled = Some(Page { offset, len: bytes.len(), checksum });
+            self.closed.clear();
+            self.closed_bytes = 0;
+        }
+        Ok(())
+    }
+
+    /// Reads back the rows that are on disk, a page at a time.
+    pub fn spilled(
+        &self,
+        disk: &dyn Disk,
+        mut visit: impl FnMut(Entry) -> io::Result<()>,
+    ) -> io::Result<()> {
+        let mut next = self.spilled;
+        while let Some(Page { offset, len, checksum }) = next {
+            let mut bytes = vec![0; len];
+            disk.read(offset, &mut bytes)?;
+            if blake3::hash(&bytes) != checksum {
+                return Err(io::Error::other("the disk gave back other bytes than were written"));
+            }
+            let entries: Vec<Entry>;
+            (next, entries) = postcard::from_bytes(&bytes).map_err(io::Error::other)?;
+            entries.into_iter().try_for_each(&mut visit)?;
+        }
+        Ok(())
+    }
+
+    pub fn entries(&self, disk: &dyn Disk) -> io::Result<Vec<Entry>> {
+        let mut entries: Vec<Entry> =
+            self.open.iter().flatten().chain(&self.closed).cloned().collect();
+        self.spilled(disk, |entry| {
+            entries.push(entry);
+            Ok(())
+        })?;
+        entries.sort_by_key(|entry| entry.order);
+        Ok(entries)
+    }
+}

@@ -1,0 +1,112 @@
+//! A rank's messages. A payload changes owner, so that each rank's meter stays true.
+
+use super::machine::Slots;
+use crate::code::{Message, Operand};
+use ebbtide_comm::{Endpoint, Outgoing, Ticket};
+use ebbtide_ir::{Array, Meter, NOBODY, Site};
+use std::task::{Poll, ready};
+
+pub struct Link(pub Endpoint);
+
+impl Link {
+    /// What the endpoint makes or frees belongs to messages in flight, and not to this rank.
+    #[inline]
+    pub fn with<T>(&mut self, call: impl FnOnce(&mut Endpoint) -> T) -> T {
+        unmetered(|| call(&mut self.0))
+    }
+
+    /// Changes nothing if it is pending, unless the rank has failed for good.
+    pub fn perform(
+        &mut self,
+        message: &Message,
+        args: &[Operand],
+        outs: &[Operand],
+        slots: &mut Slots,
+        site: Site,
+    ) -> Poll<()> {
+        let int = |slots: &Slots, arg: usize| slots[args[arg]][0] as i64;
+        let give = |slots: &mut Slots, outs: &[Operand], numbers: &[i64]| {
+            outs.iter().zip(numbers).for_each(|(&out, &n)| slots.put_numbers(out, &[n as f64]));
+        };
+        match *message {
+            Message::Send { context, dtype } => {
+                let [destination, tag, count] = [1, 2, 3].map(|arg| int(slots, arg));
+                let payload = disown(slots.fetch(args[0]));
+                let outgoing = Outgoing { context, payload, dtype, destination, tag, count };
+                let ticket = ready!(self.with(|e| e.send(outgoing, site)));
+                slots.put_numbers(outs[0], &ticket.to_array());
+            }
+            Message::Post(context) => {
+                let request = self.with(|e| e.post(context, int(slots, 0), int(slots, 1), site));
+                give(slots, outs, &[ready!(request)]);
+            }
+            Message::Wait(channel, ref ty) => {
+                let got = ready!(self.with(|e| e.wait(int(slots, 0), channel, ty, site)));
+                slots.put(outs[0], adopt(got.payload));
+                give(slots, &outs[1..], &[got.ticket.peer, got.tag, got.ticket.count]);
+                slots.put_numbers(outs[4], &got.ticket.to_array());
+            }
+            Message::Choose { blocking } => {
+                let requests: Vec<i64> = (0..args.len()).map(|arg| int(slots, arg)).collect();
+                give(slots, outs, &[ready!(self.with(|e| e.choose(&requests, blocking, site)))]);
+            }
+            Message::Probe { context, blocking } => {
+                let (source, tag) = (int(slots, 0), int(slots, 1));
+                let found = ready!(self.with(|e| e.probe(context, source, tag, blocking, site)));
+                give(
+                    slots,
+                    outs,
+                    &found.map_or([0, NOBODY, 0, 0], |f| [1, f.source, f.tag, f.count]),
+                );
+            }
+            Message::StartSum { context, ref group, totals } => {
+                let terms = &slots[args[0]];
+                let request = self.with(|e| e.start_sum(context, group, totals, terms, site));
+                give(slots, outs, &[ready!(request)]);
+            }
+            Message::FinishSum { totals } => {
+                let totals = ready!(self.with(|e| e.finish_sum(int(slots, 0), totals, site)));
+                slots.put(outs[0], adopt(totals));
+            }
+            Message::SendAdjoint => {
+                let ticket = Ticket::from_slice(&slots[args[1]]);
+                let cotangent = disown(slots.fetch(args[0]));
+                ready!(self.with(|e| e.send_adjoint(cotangent, ticket, site)));
+            }
+            Message::ReceiveAdjoint { len } => {
+                let ticket = Ticket::from_slice(&slots[args[0]]);
+                let cotangent = ready!(self.with(|e| e.receive_adjoint(ticket, len, site)));
+                slots.put(outs[0], adopt(cotangent));
+            }
+        }
+        Poll::Ready(())
+    }
+}
+
+#[inline]
+pub fn unmetered<T>(work: impl FnOnce() -> T) -> T {
+    let meter = Meter::default().install();
+    let result = work();
+    meter.install();
+    result
+}
+
+#[inline]
+fn charge(bytes: isize) {
+    Meter::default().install().plus(bytes).install();
+}
+
+/// Takes an array off this rank's meter. If the rank still needs it, a copy goes instead.
+fn disown(array: Array) -> Array {
+    if array.is_shared() {
+        return unmetered(|| Array::from(&*array));
+    }
+    charge(-(Array::footprint(array.len()) as isize));
+    array
+}
+
+fn adopt(mut array: Array) -> Array {
+    unmetered(|| _ = array.make_mut());
+    charge(Array::footprint(array.len()) as isize);
+    array
+}

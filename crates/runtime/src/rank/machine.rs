@@ -1,0 +1,287 @@
+//! Runs lowered blocks. It can pause at any message, and go on from there.
+
+use super::ledger::Ledger;
+use super::link::Link;
+use super::{Stop, Surroundings, Times};
+use crate::ModelFailure;
+use crate::code::{Code, Instruction, Kind, Operand, Target};
+use ebbtide_comm::{Endpoint, Step};
+use ebbtide_ir::{Array, Fused, Pick, Rank, Site, Tables, selection_runs};
+use smallvec::SmallVec;
+use std::cell::RefCell;
+use std::fmt::Display;
+use std::future::poll_fn;
+use std::mem::take;
+use std::sync::Arc;
+use std::task::{Poll, ready};
+use std::time::Instant;
+
+/// Reading the clock would be a noticeable part of a kernel with fewer elements than this.
+const TIMED_ELEMENTS: usize = 256;
+
+thread_local! {
+    /// Kernels' working memory belongs to the thread, so that it stays in the cache.
+    static SCRATCH: RefCell<Vec<f64>> = const { RefCell::new(Vec::new()) };
+}
+
+pub struct Slots(pub Vec<Array>);
+
+impl std::ops::Index<Operand> for Slots {
+    type Output = Array;
+
+    #[inline]
+    fn index(&self, operand: Operand) -> &Array {
+        &self.0[operand.slot()]
+    }
+}
+
+impl Slots {
+    #[inline]
+    pub fn fetch(&mut self, operand: Operand) -> Array {
+        let slot = &mut self.0[operand.slot()];
+        if operand.dies() { take(slot) } else { slot.clone() }
+    }
+
+    #[inline]
+    pub fn put(&mut self, operand: Operand, array: Array) {
+        if !operand.dies() {
+            self.0[operand.slot()] = array;
+        }
+    }
+
+    #[inline]
+    pub fn put_numbers(&mut self, operand: Operand, numbers: &[f64]) {
+        if !operand.dies() {
+            self.0[operand.slot()] = numbers.into();
+        }
+    }
+
+    pub fn clear(&mut self, slots: impl IntoIterator<Item = usize>) {
+        slots.into_iter().for_each(|slot| self.0[slot] = Array::default());
+    }
+
+    fn put_all(&mut self, operands: &[Operand], arrays: &mut Vec<Array>) {
+        arrays.drain(..).zip(operands).for_each(|(array, &operand)| self.put(operand, array));
+    }
+}
+
+pub struct Machine {
+    pub around: Arc<Surroundings>,
+    pub rank: Rank,
+    pub tables: Tables,
+    pub targets: Vec<Target>,
+    pub slots: Slots,
+    pub link: Link,
+    pub ledger: Ledger,
+    /// The step that the running block belongs to.
+    pub step: Step,
+    /// For each kernel call, the flag that the library keeps there.
+    pub careful: Vec<bool>,
+    pub times: Times,
+    /// An empty buffer for arrays on their way between slots.
+    pub staged: Vec<Array>,
+}
+
+impl Machine {
+    /// Replaces a block's arguments by its results.
+    pub async fn call(&mut self, code: &Code, values: &mut Vec<Array>) -> Result<(), Stop> {
+        self.slots.put_all(&code[code.params], values);
+        let mut next = 0;
+        poll_fn(|_| self.resume(code, &mut next)).await?;
+        values.extend(code[code.results].iter().map(|&result| self.slots.fetch(result)));
+        Ok(())
+    }
+
+    /// Repeats a call to the endpoint until it is ready.
+    pub async fn until(
+        &mut self,
+        mut call: impl FnMut(&mut Endpoint) -> Poll<()>,
+    ) -> Result<(), Stop> {
+        poll_fn(|_| {
+            self.heed_halt()?;
+            self.link.with(&mut call).map(Ok)
+        })
+        .await
+    }
+
+    fn heed_halt(&self) -> Result<(), Stop> {
+        if self.around.scheduler.is_halted() { Err(Stop::Halted) } else { Ok(()) }
+    }
+
+    fn resume(&mut self, code: &Code, next: &mut usize) -> Poll<Result<(), Stop>> {
+        self.heed_halt()?;
+        while let Some(Instruction { kind, args, outs, site }) = code.instructions.get(*next) {
+            let (args, outs, site) = (&code[*args], &code[*outs], *site);
+            let slots = &mut self.slots;
+            match kind {
+                Kind::Pure(prepared) => {
+                    let base = if prepared.takes_first() {
+                        slots.fetch(args[0])
+                    } else {
+                        Array::default()
+                    };
+                    let mut lent = [&slots[outs[0]]; 4];
+                    lent.iter_mut().zip(args).for_each(|(lent, &arg)| *lent = &slots[arg]);
+                    let out =
+                        prepared.eval(base, &lent).map_err(|error| self.failure(error, site))?;
+                    self.slots.put(outs[0], out);
+                }
+                Kind::Message(message) => {
+                    ready!(self.link.perform(message, args, outs, slots, site))
+                }
+                Kind::Kernel { call, number, lens } => self.kernel(call, *number, lens, args, outs),
+                Kind::Step => slots.put_numbers(outs[0], &[self.step.in_loop.unwrap_or(0) as f64]),
+                // In these two an output may take the slot of an argument, so they clear their own.
+                Kind::Move => {
+                    self.staged.extend(args.iter().map(|&arg| slots.fetch(arg)));
+                    slots.put_all(outs, &mut self.staged);
+                    *next += 1;
+                    continue;
+                }
+                &Kind::Turn { most, counter, skip } => {
+                    let turns = take(&mut slots.0[counter]).first().map_or(0.0, |&turns| turns);
+                    if slots.fetch(args[0])[0] == 0.0 {
+                        *next += skip;
+                    } else if turns < most as f64 {
+                        slots.put_numbers(outs[0], &[turns]);
+                        slots.0[counter] = Array::scalar(turns + 1.0);
+                    } else {
+                        let message =
+                            format!("an inner loop has not stopped after its {most} turns");
+                        return Poll::Ready(Err(self.failure(message, site)));
+                    }
+                    *next += 1;
+                    continue;
+                }
+                Kind::Skip(count) => *next += count,
+                Kind::SkipUnless(count) => {
+                    *next += if slots[args[0]][0] == 0.0 { *count } else { 0 }
+                }
+                Kind::Back(count) => {
+                    self.heed_halt()?;
+                    *next -= count - 1;
+                    continue;
+                }
+                Kind::Read { input, selection, len } => {
+                    let part = self.read(input, selection, *len, args.first().copied(), site)?;
+                    self.slots.put(outs[0], part);
+                }
+                Kind::Write(target) => self.write(*target, args, site)?,
+                Kind::AddMisfit => {
+                    self.require_finite(args[0], "the misfit", site)?;
+                    self.ledger.misfit.add_slice(&self.slots[args[0]]);
+                }
+                Kind::Check(message) => {
+                    if slots[args[0]].contains(&0.0) {
+                        return Poll::Ready(Err(self.failure(message, site)));
+                    }
+                }
+                Kind::CountKinks => {
+                    self.ledger.kinks +=
+                        slots[args[0]].iter().filter(|&&x| x != 0.0).count() as u64;
+                }
+            }
+            self.slots.clear(args.iter().filter(|arg| arg.dies()).map(|arg| arg.slot()));
+            *next += 1;
+        }
+        Poll::Ready(Ok(()))
+    }
+
+    fn kernel(
+        &mut self,
+        call: &Fused,
+        number: usize,
+        lens: &[usize],
+        args: &[Operand],
+        outs: &[Operand],
+    ) {
+        self.link.with(Endpoint::flush);
+        let started = call.lengths.iter().any(|&len| len >= TIMED_ELEMENTS).then(Instant::now);
+        self.staged.extend(lens.iter().map(|&len| Array::scratch(len)));
+        let inputs: SmallVec<[&Array; 64]> = args.iter().map(|&arg| &self.slots[arg]).collect();
+        SCRATCH.with_borrow_mut(|scratch| {
+            if scratch.len() < call.scratch {
+                *scratch = vec![0.0; call.scratch];
+            }
+            self.around.library.run(
+                call,
+                &inputs,
+                &mut self.staged,
+                scratch,
+                &mut self.careful[number],
+            )
+        });
+        drop(inputs);
+        self.slots.put_all(outs, &mut self.staged);
+        self.times.kernels += started.map(|started| started.elapsed()).unwrap_or_default();
+    }
+
+    fn read(
+        &self,
+        name: &str,
+        picks: &[Pick],
+        len: usize,
+        record: Option<Operand>,
+        site: Site,
+    ) -> Result<Array, Stop> {
+        let input = &self.around.inputs[name];
+        let shape = &input.shape[usize::from(record.is_some())..];
+        let record = self.record(name, record, site)?.unwrap_or(0);
+        let start = record as usize * shape.iter().product::<usize>();
+        let (mut part, mut outcome) = (Array::scratch(len), Ok(()));
+        let elements = part.make_mut();
+        selection_runs(shape, picks, |far, near, len| {
+            if outcome.is_ok() {
+                outcome = input.source.read(start + far, &mut elements[near..][..len]);
+            }
+        });
+        outcome
+            .map_err(|error| Stop::Machine(format!("cannot read the input `{name}`: {error}")))?;
+        let dtype = self.around.plan.inputs[name].dtype;
+        match part.iter().find(|&&x| !dtype.holds(x)) {
+            Some(x) => Err(self
+                .failure(format!("the input `{name}` was traced as {dtype}, but holds {x}"), site)),
+            None => Ok(part),
+        }
+    }
+
+    fn record(&self, name: &str, record: Option<Operand>, site: Site) -> Result<Option<u64>, Stop> {
+        let Some(record) = record.map(|record| self.slots[record][0]) else { return Ok(None) };
+        let records = self.around.inputs[name].shape[0];
+        if !(0.0..records as f64).contains(&record) {
+            let message =
+                format!("record {record} is out of bounds for `{name}`, which has {records}");
+            return Err(self.failure(message, site));
+        }
+        Ok(Some(record as u64))
+    }
+
+    fn write(&mut self, target: usize, args: &[Operand], site: Site) -> Result<(), Stop> {
+        let Target { ref name, is_gradient, .. } = self.targets[target];
+        let row = if is_gradient {
+            self.require_finite(args[0], format_args!("the gradient for `{name}`"), site)?;
+            self.record(name, args.get(1).copied(), site)?
+        } else {
+            self.step.in_loop.map(|_| self.step.number)
+        };
+        let elements = self.slots.fetch(args[0]);
+        Ok(self.ledger.write((target, row), elements, is_gradient, &*self.around.disk)?)
+    }
+
+    fn require_finite(&self, terms: Operand, what: impl Display, site: Site) -> Result<(), Stop> {
+        match self.slots[terms].iter().find(|x| !x.is_finite()) {
+            Some(x) => Err(self.failure(format!("{what} is not finite: a term is {x}"), site)),
+            None => Ok(()),
+        }
+    }
+
+    #[cold]
+    fn failure(&self, message: impl ToString, site: Site) -> Stop {
+        Stop::Model(Box::new(ModelFailure {
+            message: message.to_string(),
+            rank: self.rank,
+            step: self.step.in_loop,
+            site: self.tables.sites.get(site.0 as usize).map(ToString::to_string),
+        }))
+    }
+}

@@ -1,0 +1,281 @@
+//! Decides which rank each thread runs next.
+//!
+//! Every rank has a home thread, whose queue it joins when it is woken. A thread takes the rank
+//! that was woken last, because that one's neighbour has only just run, but first any that feed
+//! other workers. A thread with nothing to do borrows from a busy one, then spins, then sleeps.
+
+use crate::{Error, ModelFailure};
+use ebbtide_comm::{Halt, Host};
+use ebbtide_ir::Rank;
+use parking_lot::{Condvar, Mutex};
+use std::collections::VecDeque;
+use std::future::poll_fn;
+use std::sync::OnceLock;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU8, AtomicUsize};
+use std::task::Poll;
+use std::thread::{self, Thread};
+use std::time::{Duration, Instant};
+
+/// About what going to sleep and being woken would cost.
+const SPIN: Duration = Duration::from_micros(200);
+
+/// A task is waiting when neither is set. It is in a queue when only `WOKEN` is.
+const WOKEN: u8 = 1;
+const RUNNING: u8 = 2;
+
+/// Where one of the worker's ranks runs. Tasks are numbered in rank order.
+pub struct Seat {
+    pub rank: Rank,
+    pub home: usize,
+    pub feeds_other_workers: bool,
+}
+
+#[derive(Default)]
+#[repr(align(128))]
+struct Lane {
+    /// The urgent tasks, and the others. Each is in the order of waking.
+    queues: Mutex<[VecDeque<usize>; 2]>,
+    queued: AtomicUsize,
+    is_busy: AtomicBool,
+    is_asleep: AtomicBool,
+    thread: OnceLock<Thread>,
+}
+
+#[repr(align(128))]
+struct Apart<T>(T);
+
+pub struct Scheduler {
+    seats: Vec<Seat>,
+    states: Vec<Apart<AtomicU8>>,
+    lanes: Vec<Lane>,
+    spinning: Apart<AtomicUsize>,
+    sleeping: Apart<AtomicUsize>,
+    unfinished: AtomicUsize,
+    finished: (Mutex<()>, Condvar),
+    halt: OnceLock<Error>,
+    /// Whether ranks pause before every step, for a simulation to act in between.
+    pub is_stepwise: AtomicBool,
+}
+
+impl Scheduler {
+    pub fn new(seats: Vec<Seat>, threads: usize) -> Self {
+        let scheduler = Self {
+            states: seats.iter().map(|_| Apart(AtomicU8::new(0))).collect(),
+            lanes: (0..threads).map(|_| Lane::default()).collect(),
+            spinning: Apart(0.into()),
+            sleeping: Apart(0.into()),
+            unfinished: seats.len().into(),
+            finished: Default::default(),
+            halt: OnceLock::new(),
+            is_stepwise: false.into(),
+            seats,
+        };
+        scheduler.wake_all();
+        scheduler
+    }
+
+    pub fn threads(&self) -> usize {
+        self.lanes.len()
+    }
+
+    /// Stops every rank. Only the first reason counts.
+    pub fn halt(&self, why: Error) {
+        if self.halt.set(why).is_ok() {
+            self.wake_all();
+        }
+    }
+
+    #[inline]
+    pub fn is_halted(&self) -> bool {
+        self.why_halted().is_some()
+    }
+
+    #[inline]
+    pub fn why_halted(&self) -> Option<&Error> {
+        self.halt.get()
+    }
+
+    pub fn is_finished(&self) -> bool {
+        self.unfinished.load(SeqCst) == 0
+    }
+
+    /// Says whether every task ended within the time.
+    pub fn await_finish(&self, time: Duration) -> bool {
+        let (lock, signal) = &self.finished;
+        signal.wait_while_for(&mut lock.lock(), |()| !self.is_finished(), time);
+        self.is_finished()
+    }
+
+    pub async fn offer_pause(&self, rank: Rank) {
+        let mut pauses = self.is_stepwise.load(Relaxed);
+        poll_fn(|_| match std::mem::take(&mut pauses) {
+            true => {
+                self.wake(rank);
+                Poll::Pending
+            }
+            false => Poll::Ready(()),
+        })
+        .await;
+    }
+
+    pub fn wake_all(&self) {
+        (0..self.seats.len()).for_each(|task| self.wake_task(task));
+    }
+
+    /// One thread's work, until every task has ended.
+    pub fn serve(&self, lane: usize, mut poll: impl FnMut(usize) -> Poll<()>) {
+        let own = &self.lanes[lane];
+        own.thread.get_or_init(thread::current);
+        while let Some(task) = self.find(lane).or_else(|| self.await_work(lane)) {
+            if !own.is_busy.load(Relaxed) {
+                own.is_busy.store(true, SeqCst);
+            }
+            if own.queued.load(SeqCst) > 0 {
+                self.call_for_help();
+            }
+            self.run(task, &mut poll);
+        }
+    }
+
+    /// Runs one of the tasks that can move, chosen by `choice`. Says whether there was one.
+    pub fn serve_once(&self, choice: u64, mut poll: impl FnMut(usize) -> Poll<()>) -> bool {
+        let mut index = self.lanes.iter().map(|lane| lane.queued.load(SeqCst) as u64).sum();
+        index = choice.checked_rem(index).unwrap_or(0);
+        let chosen =
+            self.lanes.iter().flat_map(|lane| [(lane, 0), (lane, 1)]).find_map(|(lane, class)| {
+                lane.take(|queues| {
+                    let task = queues[class].remove(index as usize);
+                    index = index.saturating_sub(queues[class].len() as u64);
+                    task
+                })
+            });
+        chosen.map(|task| self.run(task, &mut poll)).is_some()
+    }
+
+    fn run(&self, task: usize, poll: &mut impl FnMut(usize) -> Poll<()>) {
+        let state = &self.states[task].0;
+        state.swap(RUNNING, SeqCst);
+        if poll(task).is_pending() {
+            if state.fetch_and(!RUNNING, SeqCst) & WOKEN != 0 {
+                self.enqueue(task);
+            }
+        } else if self.unfinished.fetch_sub(1, SeqCst) == 1 {
+            // An ended task stays marked as running, so nothing queues it again.
+            self.lanes.iter().for_each(|lane| _ = self.rouse(lane));
+            let _held = self.finished.0.lock();
+            self.finished.1.notify_all();
+        }
+    }
+
+    fn wake_task(&self, task: usize) {
+        if self.states[task].0.fetch_or(WOKEN, SeqCst) == 0 {
+            self.enqueue(task);
+        }
+    }
+
+    fn enqueue(&self, task: usize) {
+        let seat = &self.seats[task];
+        let lane = &self.lanes[seat.home];
+        let mut queues = lane.queues.lock();
+        queues[usize::from(!seat.feeds_other_workers)].push_back(task);
+        lane.queued.fetch_add(1, SeqCst);
+        drop(queues);
+        if !self.rouse(lane) && lane.is_busy.load(SeqCst) {
+            self.call_for_help();
+        }
+    }
+
+    /// A task is waiting behind another, so some thread should be looking for work.
+    fn call_for_help(&self) {
+        if self.sleeping.0.load(SeqCst) > 0 && self.spinning.0.load(SeqCst) == 0 {
+            self.lanes.iter().any(|lane| self.rouse(lane));
+        }
+    }
+
+    /// Wakes a lane's thread if it sleeps, and counts it as spinning from now on.
+    fn rouse(&self, lane: &Lane) -> bool {
+        let slept = lane.is_asleep.load(SeqCst) && lane.is_asleep.swap(false, SeqCst);
+        if slept {
+            self.spinning.0.fetch_add(1, SeqCst);
+            self.sleeping.0.fetch_sub(1, SeqCst);
+            lane.thread.get().expect("a sleeping thread has started").unpark();
+        }
+        slept
+    }
+
+    fn find(&self, lane: usize) -> Option<usize> {
+        self.lanes[lane].take(|[urgent, rest]| urgent.pop_front().or_else(|| rest.pop_back()))
+    }
+
+    /// Takes the task that has waited longest behind another, from the nearest thread.
+    fn borrow(&self, lane: usize) -> Option<usize> {
+        let others = self.lanes[lane + 1..].iter().chain(&self.lanes[..lane]);
+        let mut busy = others.filter(|other| other.is_busy.load(Relaxed));
+        busy.find_map(|other| {
+            other.take(|[urgent, rest]| urgent.pop_front().or_else(|| rest.pop_front()))
+        })
+    }
+
+    fn await_work(&self, lane: usize) -> Option<usize> {
+        let own = &self.lanes[lane];
+        own.is_busy.store(false, SeqCst);
+        self.spinning.0.fetch_add(1, SeqCst);
+        let mut since = Instant::now();
+        let found = loop {
+            let found = self.find(lane).or_else(|| self.borrow(lane));
+            if found.is_some() || self.is_finished() {
+                break found;
+            }
+            if since.elapsed() < SPIN {
+                // Where threads outnumber cores, this hands the core to one that has work.
+                thread::yield_now();
+                continue;
+            }
+            self.spinning.0.fetch_sub(1, SeqCst);
+            self.sleeping.0.fetch_add(1, SeqCst);
+            own.is_asleep.store(true, SeqCst);
+            if own.queued.load(SeqCst) > 0 || self.is_finished() {
+                self.rouse(own);
+            }
+            while own.is_asleep.load(SeqCst) {
+                thread::park();
+            }
+            since = Instant::now();
+        };
+        self.spinning.0.fetch_sub(1, SeqCst);
+        found
+    }
+}
+
+impl Lane {
+    fn take(&self, pop: impl FnOnce(&mut [VecDeque<usize>; 2]) -> Option<usize>) -> Option<usize> {
+        if self.queued.load(SeqCst) == 0 {
+            return None;
+        }
+        let mut queues = self.queues.lock();
+        pop(&mut queues).inspect(|_| _ = self.queued.fetch_sub(1, SeqCst))
+    }
+}
+
+impl Host for Scheduler {
+    fn wake(&self, rank: Rank) {
+        let task = self.seats.binary_search_by_key(&rank, |seat| seat.rank);
+        self.wake_task(task.expect("the rank is in this worker"));
+    }
+
+    fn halt(&self, halt: Halt) {
+        self.halt(match halt {
+            Halt::Model(error) => {
+                let place = error.place();
+                let (message, site) = (error.to_string(), Some(place.line));
+                ModelFailure { message, rank: place.rank, step: place.step, site }.into()
+            }
+            Halt::Failed(reason) => postcard::from_bytes(&reason).map_or_else(
+                |error| Error::Machine(format!("another worker's failure is unreadable: {error}")),
+                Error::Model,
+            ),
+            Halt::Fault(fault) => Error::Machine(fault.to_string()),
+        });
+    }
+}
