@@ -8,8 +8,9 @@ from harness import GRADIENTS, relative_error
 
 @pytest.mark.parametrize("case", CASES)
 def test_every_rank_count_matches_the_oracle_and_one_rank(desk, case):
-    inputs, right = desk.save(CASES[case]()), expected(case)
+    inputs, right = desk.save(CASES[case]() | {"final_fields": 1}), expected(case)
     runs = {ranks: desk.gradient(inputs, ranks=ranks).arrays for ranks in (1, 2, 7, 16, 64)}
+    assert runs[1].keys() >= {"eta", "u", "v", "salt"}
     for ranks, run in runs.items():
         for name in ("misfit", "volume", *GRADIENTS):
             assert relative_error(run[name], right[name]) < 1e-10, (ranks, name)

@@ -25,16 +25,11 @@ pub enum Verdict {
     Wrong,
 }
 
-impl Verdict {
-    /// Whether the gradient is as good as the model allows.
-    pub fn passed(self) -> bool {
-        self <= Self::Kink
-    }
-}
-
 #[derive(Clone, Debug, Serialize)]
 pub struct Check {
     pub verdict: Verdict,
+    /// Whether the gradient is as good as the model allows: right, or a convention at a kink.
+    pub passed: bool,
     pub misfit: f64,
     /// For each input, a sweep along one random direction.
     pub inputs: BTreeMap<Arc<str>, Sweep>,
@@ -100,7 +95,7 @@ impl Client {
             _ => Verdict::Right,
         };
         let verdict = inputs.values().map(|sweep| sweep.verdict).fold(ranks, Verdict::max);
-        Ok(Check { verdict, misfit: outcome.misfit, inputs, one_rank })
+        Ok(Check { verdict, passed: verdict <= Verdict::Kink, misfit: outcome.misfit, inputs, one_rank })
     }
 }
 

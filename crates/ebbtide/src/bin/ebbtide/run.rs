@@ -68,7 +68,7 @@ pub fn check(job: &Job) -> Result<()> {
     let one_rank = || load(&serial);
     let check = ebbtide::watching(|watch| client.check(&problem, one_rank, &job.options, watch))?;
     print(job.asking.json, &check, json!(check))?;
-    if check.verdict.passed() { Ok(()) } else { Err(Error::Model("the check did not pass".into())) }
+    if check.passed { Ok(()) } else { Err(Error::Model("the check did not pass".into())) }
 }
 
 pub fn trace(model: &Model, out: &Path) -> Result<()> {
