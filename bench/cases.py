@@ -11,7 +11,6 @@ from pathlib import Path
 from typing import Any
 
 import numpy as np
-
 from ebbtide.models.coastal_inputs import Case
 
 ANSWERS = Path(__file__).with_name("answers")

@@ -1,8 +1,7 @@
 """Models with answers that can be worked out by hand."""
 
-import numpy as np
-
 import ebbtide as eb
+import numpy as np
 
 
 def share(comm, values):

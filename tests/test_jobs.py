@@ -1,5 +1,6 @@
 """Jobs outlive their clients."""
 
+import ebbtide as eb
 import numpy as np
 import pytest
 from cases import coastal, endless
@@ -59,3 +60,20 @@ def test_an_unknown_job_is_named(cluster, command):
     done = ebbtide(command, "ab" * 16, cluster=cluster)
     assert done.returncode == 1
     assert "ab" * 16 in done.stderr
+
+
+def test_from_python(desk, place):
+    inputs = coastal(seed=7)
+    direct = desk.gradient(desk.save(inputs), ranks=4)
+    submitted = eb.submit("coastal", inputs, ranks=4, **place)
+    job = eb.Job(submitted.id, **place)
+    result = job.result()
+    assert result.checksum == job.verify().checksum == direct.checksum
+    assert result.gradient["depth"].values.tobytes() == direct.bits()["gradient_depth"]
+    assert job.status().stage == "saved"
+    assert job.id in [listed.job for listed in eb.list_jobs(**place)]
+
+    unwanted = eb.submit("coastal", endless(), ranks=1, **place)
+    assert unwanted.cancel().stage == "cancelled"
+    with pytest.raises(eb.Error, match="cancelled"):
+        unwanted.result()

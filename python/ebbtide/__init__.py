@@ -6,6 +6,7 @@ traces it once for each rank, and runs it forward and in reverse.
 
 from ebbtide import _native
 from ebbtide.errors import Error, InputError, Refused, RunError, TraceError
+from ebbtide.jobs import Job, list_jobs, submit
 from ebbtide.program import TracedModel, load, trace
 from ebbtide.results import Report, Result
 from ebbtide.run import Cluster, forward, gradient, plan
@@ -35,6 +36,7 @@ from ebbtide.tracing.numerics import (
     tridiagonal,
 )
 from ebbtide.tracing.request import Request, Status, waitall, waitany, waitsome
+from ebbtide.trust import check_gradient
 
 __version__: str = _native.VERSION
 __all__ = [
@@ -54,6 +56,7 @@ __all__ = [
     "Input",
     "InputError",
     "Inputs",
+    "Job",
     "Mesh",
     "Refused",
     "Report",
@@ -67,6 +70,7 @@ __all__ = [
     "asarray",
     "bilinear",
     "check",
+    "check_gradient",
     "conjugate_gradient",
     "custom_gradient",
     "default_wrt",
@@ -76,12 +80,14 @@ __all__ = [
     "gradient",
     "interpolate_in_time",
     "linear_solve",
+    "list_jobs",
     "load",
     "ones",
     "plan",
     "record",
     "shift",
     "stop_gradient",
+    "submit",
     "time_loop",
     "trace",
     "tridiagonal",

@@ -69,7 +69,8 @@ impl Client {
 
     /// Reads every copy of a saved result against its checksum.
     pub fn verify(&self, job: JobId) -> Result<Verified> {
-        Ok(self.0.verify(job)?)
+        let ebbtide_cluster::Verified { checksum, copies, .. } = self.0.verify(job)?;
+        Ok(Verified { checksum, copies })
     }
 
     fn run(

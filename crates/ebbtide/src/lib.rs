@@ -30,7 +30,7 @@ mod problem;
 mod progress;
 
 pub use client::{Client, Watch, plan};
-pub use ebbtide_cluster::{JobId, Vectors, Verified};
+pub use ebbtide_cluster::{JobId, Vectors};
 pub use ebbtide_ir as ir;
 pub use ebbtide_ir::Program;
 pub use ebbtide_model::{Error as TraceError, *};
@@ -38,6 +38,6 @@ pub use ebbtide_runtime::{Plan, Tensor};
 pub use error::{Error, Result};
 pub use meter::watching;
 pub use options::{Options, parse_size};
-pub use outcome::{Outcome, Stats};
+pub use outcome::{Outcome, Stats, Verified};
 pub use problem::{Problem, Tensors, load_program, save_program};
 pub use progress::Progress;

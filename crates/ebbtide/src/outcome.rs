@@ -116,3 +116,17 @@ impl fmt::Display for Outcome {
         write!(f, "wait        {:.3} s{source}", stats.total_s)
     }
 }
+
+/// A saved result that has been read back.
+#[derive(Clone, Debug, Serialize)]
+pub struct Verified {
+    pub checksum: String,
+    /// The copies that are sound.
+    pub copies: usize,
+}
+
+impl fmt::Display for Verified {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "checksum {}, sound copies: {}", self.checksum, self.copies)
+    }
+}

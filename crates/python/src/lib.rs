@@ -7,11 +7,13 @@ mod comm;
 mod control;
 mod errors;
 mod grid;
+mod jobs;
 mod mesh;
 mod operand;
 mod run;
 mod site;
 mod trace;
+mod trust;
 
 #[pyo3::pymodule]
 mod _native {
@@ -30,6 +32,8 @@ mod _native {
     #[pymodule_export]
     use crate::grid::Grid;
     #[pymodule_export]
+    use crate::jobs::{cancel, list_jobs, result, status, submit, verify, wait_for_job};
+    #[pymodule_export]
     use crate::mesh::Mesh;
     #[pymodule_export]
     use crate::run::{Client, Options, Outcome, Problem, Program, plan};
@@ -39,6 +43,8 @@ mod _native {
     use crate::trace::{
         Input, add_misfit, check, default_wrt, has_input, record, record_part, trace,
     };
+    #[pymodule_export]
+    use crate::trust::check_gradient;
 
     #[pymodule_export]
     const VERSION: &str = env!("CARGO_PKG_VERSION");

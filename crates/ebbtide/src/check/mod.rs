@@ -95,7 +95,13 @@ impl Client {
             _ => Verdict::Right,
         };
         let verdict = inputs.values().map(|sweep| sweep.verdict).fold(ranks, Verdict::max);
-        Ok(Check { verdict, passed: verdict <= Verdict::Kink, misfit: outcome.misfit, inputs, one_rank })
+        Ok(Check {
+            verdict,
+            passed: verdict <= Verdict::Kink,
+            misfit: outcome.misfit,
+            inputs,
+            one_rank,
+        })
     }
 }
 

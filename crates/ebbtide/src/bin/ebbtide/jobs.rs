@@ -43,8 +43,7 @@ pub fn cancel(id: JobId, asking: &Asking) -> Result<()> {
 
 pub fn verify(id: JobId, asking: &Asking) -> Result<()> {
     let verified = connect(asking)?.verify(id)?;
-    let text = format!("checksum {}, sound copies: {}", verified.checksum, verified.copies);
-    print(asking.json, text, json!(verified))
+    print(asking.json, &verified, json!(verified))
 }
 
 fn line(progress: &Progress) -> String {

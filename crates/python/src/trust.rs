@@ -1,0 +1,27 @@
+//! Checking a gradient, and showing how it is computed.
+
+use crate::run::{Client, Options, Problem, Report, Watcher, report};
+use pyo3::prelude::*;
+
+/// The model traced for one rank, or why it could not be.
+#[derive(FromPyObject)]
+pub enum OneRank {
+    Traced(Py<Problem>),
+    Failed(String),
+}
+
+#[pyfunction]
+pub fn check_gradient(
+    py: Python,
+    client: &Client,
+    problem: &Problem,
+    one_rank: OneRank,
+    options: &Options,
+    watcher: Watcher,
+) -> PyResult<Report> {
+    let one_rank = || match one_rank {
+        OneRank::Traced(problem) => Ok(problem.get().0.clone()),
+        OneRank::Failed(why) => Err(ebbtide::Error::Input(why)),
+    };
+    Ok(report(&watcher.wait(py, |watch| client.0.check(&problem.0, one_rank, &options.0, watch))?))
+}

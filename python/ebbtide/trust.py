@@ -1,0 +1,36 @@
+"""Checking a gradient, and seeing how it is computed."""
+
+from typing import Unpack
+
+from ebbtide import _native
+from ebbtide.files import Dataset, Source
+from ebbtide.program import Model
+from ebbtide.results import Report
+from ebbtide.run import Cluster, Options, Place, Progress, connected, parse, problem, watcher
+
+
+def check_gradient(
+    model: Model,
+    inputs: Source,
+    *,
+    ranks: int | None = None,
+    cluster: Cluster | Place | None = None,
+    dir: Place | None = None,
+    progress: Progress = True,
+    **options: Unpack[Options],
+) -> Report:
+    """Tests the gradient against finite differences over a sweep of steps, and against one rank.
+
+    The report prints its tables, and has `verdict`, `passed`, `inputs` and `one_rank`. It takes
+    about twenty plain runs for each input. Arguments are those of `gradient`.
+    """
+    parsed, dataset = parse(options), Dataset(inputs)
+    job = problem(model, dataset, ranks)
+    try:
+        one_rank = problem(model, dataset, 1)
+    except Exception as error:
+        # A model may need several ranks, and may say so in any way.
+        one_rank = str(error)
+    with connected(cluster, dir) as connection:
+        client, watch = connection._client, watcher(progress)
+        return Report(*_native.check_gradient(client, job, one_rank, parsed, watch))
