@@ -36,7 +36,7 @@ def ring(comm, inputs):
 
     def step(x, n):
         comm.send(x * x, (comm.rank + 1) % comm.size, tag=7)
-        return comm.recv(x.shape, (comm.rank - 1) % comm.size, tag=7).data
+        return comm.recv(x.shape, (comm.rank - 1) % comm.size, tag=7)
 
     eb.add_misfit(eb.time_loop(step, share(comm, inputs["x"]), steps=3))
 

@@ -70,7 +70,7 @@ def test_an_infinite_gradient_names_its_step_and_rank(desk):
         ({"memory": "plenty"}, "plenty"),
         ({"threads": 0}, "threads"),
         ({"ranks_per_process": 0}, "ranks-per-process"),
-        ({"max_recompute": "nan"}, "max-recompute"),
+        ({"max_recompute": "nan"}, "recompute"),
         ({"model": "tidal"}, "tidal"),
         ({"model": "absent.py:model"}, "absent.py"),
         ({"model": f"{MODELS}:absent"}, "absent"),

@@ -62,7 +62,9 @@ def test_inspect(desk):
     shown = ask("inspect", *job, ranks=3, rank=1, wrt="x")
     assert re.search(r"send #0 to rank 2, tag 7, count 2 +\| receive .* rank 2", shown["record"])
     assert re.search(r"receive #0 from rank 0, .*\| send adjoint .* rank 0", shown["record"])
-    assert re.search(r"\bsend\b.*\n(.*\n)*.*receive_adjoint|receive_adjoint", shown["program"])
+    forward, adjoint = zip(*re.findall(r"(.*) \|(.*)", shown["program"]), strict=True)
+    assert "= send(" in "".join(forward)
+    assert "= receive_adjoint(" in "".join(adjoint)
     assert "reverse 2 to 0" in shown["schedule"]
     assert eb.inspect(small_models.ring, inputs, ranks=3, rank=1, wrt="x").record == shown["record"]
     assert "rank 3" in ebbtide("inspect", *job, ranks=3, rank=3, wrt="x").stderr

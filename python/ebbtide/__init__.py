@@ -36,7 +36,7 @@ from ebbtide.tracing.numerics import (
     tridiagonal,
 )
 from ebbtide.tracing.request import Request, Status, waitall, waitany, waitsome
-from ebbtide.trust import check_gradient
+from ebbtide.trust import check_gradient, inspect
 
 __version__: str = _native.VERSION
 __all__ = [
@@ -78,6 +78,7 @@ __all__ = [
     "forward",
     "full",
     "gradient",
+    "inspect",
     "interpolate_in_time",
     "linear_solve",
     "list_jobs",

@@ -34,3 +34,17 @@ def check_gradient(
     with connected(cluster, dir) as connection:
         client, watch = connection._client, watcher(progress)
         return Report(*_native.check_gradient(client, job, one_rank, parsed, watch))
+
+
+def inspect(
+    model: Model,
+    inputs: Source,
+    *,
+    ranks: int | None = None,
+    rank: int = 0,
+    **options: Unpack[Options],
+) -> Report:
+    """One rank's `program` beside its adjoint, its `record` of messages beside their transpose,
+    and the `schedule`. Peers may depend on data, so this runs the model on this machine."""
+    parsed = parse(options)
+    return Report(*_native.inspect(problem(model, Dataset(inputs), ranks), parsed, rank))

@@ -97,7 +97,7 @@ fn with_submission<T>(
     Ok(send(&Submission {
         program: &problem.program,
         inputs: &problem.checked_inputs(&goal)?,
-        options: options.planning(goal)?,
+        options: options.planning(goal),
         layout: options.layout()?,
         fresh: options.fresh,
     })?)
@@ -107,5 +107,5 @@ fn with_submission<T>(
 pub fn plan(problem: &Problem, options: &Options) -> Result<Plan> {
     let goal = options.gradient_goal();
     problem.checked_inputs(&goal)?;
-    Ok(ebbtide_runtime::prepare(&problem.program, &options.planning(goal)?)?.plan)
+    Ok(ebbtide_runtime::prepare(&problem.program, &options.planning(goal))?.plan)
 }

@@ -10,7 +10,7 @@ pub struct Options {
     /// The inputs to differentiate for [default: the model's own choice]
     #[arg(long, value_name = "A,B", value_delimiter = ',')]
     pub wrt: Vec<String>,
-    /// Each rank's memory budget [default: an equal share of the machines']
+    /// Each rank's memory budget [default: as much as helps, of what the machines have]
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
     pub memory: Option<u64>,
     /// The most steps to repeat for each step of the run [default: 2]
@@ -47,16 +47,11 @@ impl Options {
         Goal::Gradient { wrt: self.wrt.iter().map(|name| name.as_str().into()).collect() }
     }
 
-    pub(crate) fn planning(&self, goal: Goal) -> Result<ebbtide_runtime::Options> {
+    pub(crate) fn planning(&self, goal: Goal) -> ebbtide_runtime::Options {
         let default = ebbtide_runtime::Options::default();
         let max_recompute = self.max_recompute.unwrap_or(default.max_recompute);
-        if max_recompute.is_nan() || max_recompute < 0.0 {
-            return Err(Error::Input(format!(
-                "max-recompute is {max_recompute}, but must be 0 or more"
-            )));
-        }
         let (rank_bytes, compiled) = (self.memory, !self.interpret);
-        Ok(ebbtide_runtime::Options { goal, rank_bytes, max_recompute, compiled, ..default })
+        ebbtide_runtime::Options { goal, rank_bytes, max_recompute, compiled, ..default }
     }
 
     pub(crate) fn layout(&self) -> Result<Layout> {

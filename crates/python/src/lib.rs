@@ -44,7 +44,7 @@ mod _native {
         Input, add_misfit, check, default_wrt, has_input, record, record_part, trace,
     };
     #[pymodule_export]
-    use crate::trust::check_gradient;
+    use crate::trust::{check_gradient, inspect};
 
     #[pymodule_export]
     const VERSION: &str = env!("CARGO_PKG_VERSION");

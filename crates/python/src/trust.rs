@@ -25,3 +25,9 @@ pub fn check_gradient(
     };
     Ok(report(&watcher.wait(py, |watch| client.0.check(&problem.0, one_rank, &options.0, watch))?))
 }
+
+#[pyfunction]
+pub fn inspect(py: Python, problem: &Problem, options: &Options, rank: u32) -> PyResult<Report> {
+    let inspection = py.detach(|| ebbtide::inspect(&problem.0, &options.0, rank));
+    Ok(report(&inspection.map_err(crate::errors::from_job)?))
+}

@@ -3,7 +3,7 @@
 use crate::{Error, Inputs, Job, Options, Outcome, Setup, Worker, merge, prepare};
 use ebbtide_comm::testing::{Disturbance, Loopback};
 use ebbtide_comm::{self as comm, FileDisk};
-use ebbtide_ir::Program;
+use ebbtide_ir::{Program, Rank};
 use ebbtide_kernels::{Isa, Library};
 use std::ops::ControlFlow;
 use std::path::PathBuf;
@@ -38,7 +38,19 @@ pub fn run(
 
 impl Local {
     pub fn run(&self, job: &Job, inputs: &Inputs) -> Result<Outcome, Error> {
-        let workers = self.workers(job, inputs)?;
+        Self::run_workers(job, self.workers(job, inputs)?)
+    }
+
+    /// Runs a gradient, and gives one rank's communication record beside its transpose.
+    pub fn record(&self, job: &Job, inputs: &Inputs, rank: Rank) -> Result<String, Error> {
+        let (workers, (reply, replies)) = (self.workers(job, inputs)?, std::sync::mpsc::channel());
+        workers.iter().for_each(|worker| _ = worker.around.inspected.set((rank, reply.clone())));
+        Self::run_workers(job, workers)?;
+        let record = replies.try_recv().map_err(|_| Error::invalid("the job has no such rank"))?;
+        record.map_err(|error| Error::Machine(error.to_string()))
+    }
+
+    fn run_workers(job: &Job, workers: Vec<Worker>) -> Result<Outcome, Error> {
         let fault = OnceLock::new();
         let watch = |_| {
             if fault.get().is_some() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }

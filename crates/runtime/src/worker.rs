@@ -44,7 +44,7 @@ pub struct Setup {
 }
 
 pub struct Worker {
-    around: Arc<Surroundings>,
+    pub(crate) around: Arc<Surroundings>,
     exchange: Arc<Exchange>,
     tasks: Vec<Mutex<Task>>,
     counters: Vec<Arc<Counters>>,
@@ -91,7 +91,14 @@ impl Worker {
         };
         let exchange = Exchange::new(config, scheduler.clone(), transport);
         let (plan, inputs) = (plan.clone(), inputs.clone());
-        let around = Arc::new(Surroundings { plan, inputs, library, disk, scheduler });
+        let around = Arc::new(Surroundings {
+            plan,
+            inputs,
+            library,
+            disk,
+            scheduler,
+            inspected: Default::default(),
+        });
         let counters: Vec<Arc<Counters>> = pieces.iter().map(|_| Arc::default()).collect();
         let tasks = pieces.into_iter().zip(&counters).map(|(piece, counters)| {
             let (rank, endpoint) =

@@ -17,8 +17,9 @@ use ebbtide_comm::Disk;
 use ebbtide_ir::{ExactSum, Pick, Rank};
 use ebbtide_kernels::Library;
 use serde::{Deserialize, Serialize};
-use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
+use std::sync::mpsc::Sender;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 /// What all the ranks of a worker use.
@@ -28,6 +29,8 @@ pub struct Surroundings {
     pub library: Arc<Library>,
     pub disk: Arc<dyn Disk>,
     pub scheduler: Arc<Scheduler>,
+    /// A rank that is asked for its record as text, and where to send it.
+    pub inspected: OnceLock<(Rank, Sender<std::io::Result<String>>)>,
 }
 
 /// The steps of time loops that a rank has run, for whoever watches it.

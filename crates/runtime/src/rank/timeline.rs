@@ -73,6 +73,9 @@ pub async fn run(
     let mut timeline = Timeline { machine, counters, lagging: VecDeque::new() };
     let ended = timeline.sweep(&phases, &around.plan.phases).await;
     let mut machine = timeline.machine;
+    if let Some((_, reply)) = around.inspected.get().filter(|(rank, _)| *rank == machine.rank) {
+        _ = reply.send(machine.link.with(|endpoint| endpoint.describe_record()));
+    }
     let contribution = match ended.and_then(|()| contribution(&mut machine)) {
         Ok(contribution) => Some(contribution),
         Err(Stop::Halted) => None,

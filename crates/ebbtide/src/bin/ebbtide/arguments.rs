@@ -35,6 +35,14 @@ pub enum Command {
         #[command(flatten)]
         job: Job,
     },
+    /// Show a rank's program beside its adjoint, its messages beside theirs, and the schedule
+    Inspect {
+        #[command(flatten)]
+        job: Job,
+        /// The rank to show
+        #[arg(long, value_name = "R", default_value_t = 0)]
+        rank: u32,
+    },
     /// Save a traced model as a program, which runs without Python
     Trace {
         #[command(flatten)]

@@ -45,6 +45,7 @@ fn dispatch(command: Command) -> Result<()> {
         Command::Forward { job, out } => run::forward(&job, &out),
         Command::Plan { job } => run::plan(&job),
         Command::Check { job } => run::check(&job),
+        Command::Inspect { job, rank } => run::inspect(&job, rank),
         Command::Trace { model, out } => run::trace(&model, &out),
         Command::Demo { full, out, dir } => demo::run(full, &out, dir),
         Command::Submit { job } => jobs::submit(&job),

@@ -44,22 +44,31 @@ fn run(
 }
 
 pub fn plan(job: &Job) -> Result<()> {
-    let options = &job.options;
+    let Options { threads, delays, .. } = job.options;
+    let running = [("threads", threads.is_some()), ("delays", delays.is_some())];
     note_unused(
         "a plan, which is made for this machine",
-        &[
-            ("cluster", job.asking.cluster.is_some()),
-            ("dir", job.asking.dir.is_some()),
-            ("machines", options.machines.is_some()),
-            ("threads", options.threads.is_some()),
-            ("ranks-per-process", options.ranks_per_process.is_some()),
-            ("fresh", options.fresh),
-            ("vectors", options.vectors.is_some()),
-            ("delays", options.delays.is_some()),
-        ],
+        &[&cluster_options(job)[..], &running].concat(),
     );
-    let plan = ebbtide::plan(&load(&job.model)?, options)?;
+    let plan = ebbtide::plan(&load(&job.model)?, &job.options)?;
     print(job.asking.json, &plan, json!(plan))
+}
+
+pub fn inspect(job: &Job, rank: u32) -> Result<()> {
+    note_unused("an inspection, which runs in this process", &cluster_options(job));
+    let inspection = ebbtide::inspect(&load(&job.model)?, &job.options, rank)?;
+    print(job.asking.json, &inspection, json!(inspection))
+}
+
+fn cluster_options(Job { options, asking, .. }: &Job) -> [(&str, bool); 6] {
+    [
+        ("cluster", asking.cluster.is_some()),
+        ("dir", asking.dir.is_some()),
+        ("machines", options.machines.is_some()),
+        ("ranks-per-process", options.ranks_per_process.is_some()),
+        ("fresh", options.fresh),
+        ("vectors", options.vectors.is_some()),
+    ]
 }
 
 pub fn check(job: &Job) -> Result<()> {

@@ -1,0 +1,150 @@
+//! Shows how one rank's part of a gradient is computed.
+
+use crate::{Error, Options, Problem, Result};
+use ebbtide_ir::{Block, Rank, Sweeps};
+use ebbtide_runtime::{Local, Plan, prepare};
+use ebbtide_schedule::{Action, Cursor, Schedule};
+use serde::Serialize;
+use std::fmt;
+
+/// The widest that the left column gets. A longer line goes on below.
+const COLUMN: usize = 72;
+/// How much of a schedule is shown before the rest is left out.
+const MOST_ITEMS: usize = 24;
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Inspection {
+    pub rank: u32,
+    /// Each phase's instructions beside their adjoint, before kernels are fused.
+    pub program: String,
+    /// The messages of a real run beside their transpose.
+    pub record: String,
+    pub schedule: String,
+}
+
+/// Peers may depend on data, so this runs the gradient, on the threads of this process.
+pub fn inspect(problem: &Problem, options: &Options, rank: u32) -> Result<Inspection> {
+    let ranks = problem.program.ranks.len();
+    if rank as usize >= ranks {
+        return Err(Error::Input(format!(
+            "there is no rank {rank}: the model has {ranks}, from 0"
+        )));
+    }
+    let goal = options.gradient_goal();
+    let inputs = problem.checked_inputs(&goal)?;
+    let job = prepare(&problem.program, &options.planning(goal))?;
+    let unfused = ebbtide_adjoint::differentiate(&problem.program, &job.plan.wrt)
+        .map_err(|error| Error::Input(error.to_string()))?;
+    let layout = options.layout()?;
+    let local = Local { threads: layout.threads, delays: layout.delays, ..Local::default() };
+    Ok(Inspection {
+        rank,
+        program: program(&unfused[rank as usize], &job.plan),
+        record: local.record(&job, &inputs, Rank(rank))?,
+        schedule: schedule(&job.plan),
+    })
+}
+
+fn program(sweeps: &Sweeps, plan: &Plan) -> String {
+    let named = |blocks: &[(&str, &Block)]| -> String {
+        let busy = blocks.iter().filter(|(_, block)| !block.insts.is_empty());
+        busy.map(|(name, block)| format!("{name} {:#}\n", block.display(&sweeps.tables))).collect()
+    };
+    let phases =
+        sweeps.phases.iter().zip(&plan.phases).enumerate().map(|(index, (phase, planned))| {
+            let when = match phase.steps {
+                Some(steps) => format!(
+                    "a time loop of {steps} steps, from step {} of the record",
+                    planned.offset
+                ),
+                None => format!("once, as step {} of the record", planned.offset),
+            };
+            let forward =
+                named(&[("forward", &phase.first), ("once its sums are done", &phase.lagging)]);
+            let adjoint =
+                phase.reverse.as_ref().map_or("no derivative flows here".into(), |reverse| {
+                    named(&[
+                        ("before the last step's adjoint", &reverse.start),
+                        ("adjoint", &reverse.step),
+                    ])
+                });
+            format!("phase {index}: {when}\n{}", beside(&forward, &adjoint))
+        });
+    Vec::from_iter(phases).join("\n")
+}
+
+fn beside(left: &str, right: &str) -> String {
+    let lines: Vec<Vec<char>> = left.lines().map(|line| line.chars().collect()).collect();
+    let left: Vec<String> =
+        lines.iter().flat_map(|line| line.chunks(COLUMN)).map(String::from_iter).collect();
+    let right: Vec<&str> = right.lines().collect();
+    let width = lines.iter().map(Vec::len).max().unwrap_or(0).min(COLUMN);
+    let row = |index| {
+        let (left, right) =
+            (left.get(index).map_or("", String::as_str), right.get(index).unwrap_or(&""));
+        format!("{left:width$} | {right}").trim_end().to_owned() + "\n"
+    };
+    (0..left.len().max(right.len())).map(row).collect()
+}
+
+fn schedule(plan: &Plan) -> String {
+    let reversed = plan
+        .phases
+        .iter()
+        .enumerate()
+        .filter(|(_, phase)| phase.is_loop && phase.schedule.steps > 0);
+    let loops =
+        reversed.map(|(index, phase)| format!("\nphase {index}:\n{}", walk(phase.schedule)));
+    format!("{plan}\n{}", String::from_iter(loops))
+}
+
+/// A loop's schedule in words, if it runs all its steps. State `n` is the one before step `n`.
+fn walk(schedule: Schedule) -> String {
+    let mut cursor = Cursor::new(schedule);
+    let stored = (0..schedule.steps).filter(|&state| cursor.stores(state) || state == 0);
+    let stored: Vec<u64> = stored.collect();
+    let stored = stored.chunk_by(|a, b| a + 1 == *b).map(|run| span(run[0], run[run.len() - 1]));
+    let stored = shortened(stored, ", ");
+
+    cursor.turn(schedule.steps, Vec::new());
+    let mut actions = cursor.peekable();
+    let moves = std::iter::from_fn(|| {
+        Some(match actions.next()? {
+            Action::Load(state) => format!("load state {state}"),
+            Action::Advance { from, to } if to == from + 1 => {
+                let single = |action: &Action| matches!(action, Action::Advance { from, to } if *to == from + 1);
+                let more = std::iter::from_fn(|| actions.next_if(single)).count() as u64;
+                format!("repeat {}, storing every state", span(from, from + more))
+            }
+            Action::Advance { from, to } => {
+                format!("repeat {}, and store state {to}", span(from, to - 1))
+            }
+            Action::Reverse(step) => {
+                let reverses = |action: &Action| matches!(action, Action::Reverse(_));
+                let more = std::iter::from_fn(|| actions.next_if(reverses)).count() as u64;
+                format!("reverse {}", span(step, step - more))
+            }
+        })
+    });
+    format!("  the first pass stores states {stored}\n  {}\n", shortened(moves, "\n  "))
+}
+
+fn span(first: u64, last: u64) -> String {
+    if first == last { first.to_string() } else { format!("{first} to {last}") }
+}
+
+fn shortened(mut items: impl Iterator<Item = String>, separator: &str) -> String {
+    let mut shown: Vec<_> = items.by_ref().take(MOST_ITEMS).collect();
+    shown.extend(items.next().map(|_| format!("and {} more", 1 + items.count())));
+    shown.join(separator)
+}
+
+impl fmt::Display for Inspection {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let Self { rank, program, record, schedule } = self;
+        let record = if record.is_empty() { "no messages or sums\n" } else { record };
+        writeln!(f, "# The program of rank {rank}, beside its adjoint\n\n{program}")?;
+        writeln!(f, "# The record of rank {rank}, beside its transpose\n\n{record}")?;
+        write!(f, "# The schedule\n\n{}", schedule.trim_end())
+    }
+}
