@@ -84,7 +84,7 @@ class Dataset:
         if kind is np.int64 and array.size and max(int(array.max()), -int(array.min())) > 2**53:
             raise InputError(f"the input `{name}` holds integers beyond 2**53")
         self._check_axis_order(name, getattr(given, "dims", ()))
-        view = np.asarray(array, kind, order="C").view()
+        view: NDArray[Any] = np.asarray(array, kind, order="C").view()
         view.flags.writeable = False
         return view
 
@@ -105,7 +105,7 @@ def _open(path: Path) -> Mapping[Any, Any]:
         raise InputError(f"{path} does not exist")
     try:
         if kind == "npz":
-            return np.lib.npyio.NpzFile(path)
+            return np.load(path)
         import xarray
 
         # Times stay numbers in the file's own units, since a model computes with numbers.

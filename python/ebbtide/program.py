@@ -8,7 +8,7 @@ from pathlib import Path
 from typing import Any
 
 from ebbtide import _native
-from ebbtide.errors import InputError
+from ebbtide.errors import InputError, TraceError
 from ebbtide.files import Dataset, Source
 from ebbtide.tracing.array import refuse
 from ebbtide.tracing.comm import Comm
@@ -75,7 +75,14 @@ def traced(model: Model, dataset: Dataset, ranks: int | None) -> TracedModel:
         raise InputError(f"`ranks` is {ranks}, but must be 1 or more")
 
     def trace_rank(comm: Any) -> None:
-        if found(Comm(comm), Inputs(dataset)) is not None:
+        try:
+            returned = found(Comm(comm), Inputs(dataset))
+        except ValueError as error:
+            # NumPy puts a vaguer message of its own in front of ours.
+            if isinstance(error.__cause__, TraceError):
+                raise error.__cause__.with_traceback(error.__traceback__) from None
+            raise
+        if returned is not None:
             refuse("a model returns nothing: it calls `eb.add_misfit(x)` and `eb.record(name, x)`")
 
     return TracedModel(_native.trace(1 if ranks is None else ranks, dataset, trace_rank))

@@ -30,11 +30,14 @@ MAPS = {
 }
 
 
+Field = Any  # a traced array, which NumPy's own annotations do not know
+
+
 class State(NamedTuple):
-    eta: eb.Array
-    u: eb.Array
-    v: eb.Array
-    salt: eb.Array
+    eta: Field
+    u: Field
+    v: Field
+    salt: Field
 
 
 def coastal(comm: eb.Comm, inputs: eb.Inputs) -> None:
@@ -46,8 +49,10 @@ def coastal(comm: eb.Comm, inputs: eb.Inputs) -> None:
     grid, every = sea.grid, int(inputs["observe_every"])
     gauges = grid.gauges(inputs["gauge_y"], inputs["gauge_x"])
 
-    def observe(state: State, record: eb.Array) -> None:
-        mine = np.stack([gauges.sample(state.eta), gauges.sample(state.salt[0]) + OCEAN_SALT])
+    def observe(state: State, record: Field) -> None:
+        mine: Field = np.stack(
+            [gauges.sample(state.eta), gauges.sample(state.salt[0]) + OCEAN_SALT]
+        )
         modelled = gauges.collect(mine)
         if modelled is not None:
             for row, (name, sigma) in enumerate([("eta", SIGMA_ETA), ("salt", SIGMA_SALT)]):
@@ -55,7 +60,7 @@ def coastal(comm: eb.Comm, inputs: eb.Inputs) -> None:
                 error = np.where(np.isnan(observed), 0.0, modelled[row] - observed)
                 eb.add_misfit(0.5 / sigma**2 * error**2)
 
-    def step(state: State, n: eb.Array) -> State:
+    def step(state: State, n: Field) -> State:
         u, v = grid.exchange(*sea.momentum(state))
         eta, salt = sea.transport(State(state.eta, u, v, state.salt), inputs["tide"][n])
         padded_eta, padded_salt = grid.exchange(eta, salt)
@@ -100,7 +105,7 @@ class Sea:
         salt = (self.surface_salt - OCEAN_SALT) * (1 - 0.3 * (self.layer + 0.5) / self.nz)
         return State(np.zeros_like(self.depth), np.zeros_like(salt), np.zeros_like(salt), salt)
 
-    def momentum(self, state: State) -> tuple[eb.Array, eb.Array]:
+    def momentum(self, state: State) -> tuple[Field, Field]:
         """The new velocities on the tile's own faces."""
         eta, u, v, salt = state
         dt, inside = self.dt, self.grid.interior
@@ -112,13 +117,13 @@ class Sea:
         salt_above = np.cumsum(salt, axis=0) - 0.5 * salt
         pressure = 2 * GRAVITY * eta + (2 * buoyancy * dz) * salt_above
 
-        def advance(own: Any, other: Any, x: int, y: int, turn: float, wind: float) -> eb.Array:
+        def advance(own: Any, other: Any, x: int, y: int, turn: float, wind: float) -> Field:
             """One velocity component, whose faces lie in direction (x, y)."""
 
-            def both(a: eb.Array) -> eb.Array:
+            def both(a: Field) -> Field:
                 return a + eb.shift(a, y, x)
 
-            def across(a: eb.Array) -> eb.Array:
+            def across(a: Field) -> Field:
                 return eb.shift(a, y, x) - a
 
             ahead, behind = eb.shift(own, y, x), eb.shift(own, -y, -x)
@@ -143,16 +148,16 @@ class Sea:
 
         return advance(u, v, 1, 0, CORIOLIS, WIND_X), advance(v, u, 0, 1, -CORIOLIS, WIND_Y)
 
-    def transport(self, state: State, tide: eb.Array) -> tuple[eb.Array, eb.Array]:
+    def transport(self, state: State, tide: Field) -> tuple[Field, Field]:
         """The new sea level and salt in the tile's own cells."""
         eta, u, v, salt = state
         dt, nz, inside = self.dt, self.nz, self.grid.interior
         dz = (self.depth + eta) * (1 / nz)
 
-        def net_outflow(east: eb.Array, north: eb.Array) -> eb.Array:
+        def net_outflow(east: Field, north: Field) -> Field:
             return east - eb.shift(east, 0, -1) + north - eb.shift(north, -1, 0)
 
-        def upwind(flow: eb.Array, *toward: int) -> eb.Array:
+        def upwind(flow: Field, *toward: int) -> Field:
             return flow * np.where(flow > 0, salt, eb.shift(salt, *toward))
 
         # Flows are in metres of a cell's thickness for each step.
@@ -172,7 +177,7 @@ class Sea:
         return inside(free_eta + self.sponge * (tide - free_eta)), new_salt
 
 
-def mix_columns(rhs: eb.Array, weight: Any, coupling: eb.Array, bed: Any = None) -> eb.Array:
+def mix_columns(rhs: Field, weight: Any, coupling: Field, bed: Any = None) -> Field:
     """Backward-Euler vertical mixing. In each layer it solves
 
     weight * x + coupling * (x - x_above) + coupling * (x - x_below) = rhs,
@@ -180,7 +185,7 @@ def mix_columns(rhs: eb.Array, weight: Any, coupling: eb.Array, bed: Any = None)
     with no flux through the surface, and a loss of `bed * x` through the bed.
     """
     off = -coupling
-    diagonal = np.broadcast_to(weight + 2 * coupling, rhs.shape)
+    diagonal: Field = np.broadcast_to(weight + 2 * coupling, rhs.shape)
     diagonal = diagonal.at[0].add(off).at[-1].add(off if bed is None else off + bed)
     return eb.tridiagonal(off, diagonal, off, rhs, axis=0)
 

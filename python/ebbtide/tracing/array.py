@@ -54,6 +54,10 @@ def _method(function: Any) -> Callable[..., "Array"]:
     return lambda self, *args, **options: function(self, *args, **options)
 
 
+def _missing(name: str) -> Callable[..., NoReturn]:
+    return lambda self, *args, **options: self._lacks(f"ndarray.{name}")
+
+
 class Operand:
     """NumPy's interface, for whatever stands for a traced value."""
 
@@ -137,14 +141,18 @@ class Operand:
     ravel, flatten, copy = map(_method, (np.ravel, np.ravel, np.copy))
     squeeze, swapaxes = map(_method, (np.squeeze, np.swapaxes))
 
+    nonzero, sort, fill, put, view, resize = map(
+        _missing, ["nonzero", "sort", "fill", "put", "view", "resize"]
+    )
+
     def astype(self, dtype: Any) -> "Array":
         return FUNCTIONS[np.astype](self, dtype)
 
     def reshape(self, *shape: Any) -> "Array":
-        return FUNCTIONS[np.reshape](self, shape[0] if len(shape) == 1 else shape)
+        return _method(np.reshape)(self, shape[0] if len(shape) == 1 else shape)
 
     def transpose(self, *axes: Any) -> "Array":
-        return FUNCTIONS[np.transpose](self, axes[0] if len(axes) == 1 else axes or None)
+        return _method(np.transpose)(self, axes[0] if len(axes) == 1 else axes or None)
 
     def __array_ufunc__(self, ufunc: np.ufunc, method: str, *args: Any, **options: Any) -> Any:
         if "out" in options or method == "at":
@@ -204,7 +212,8 @@ class Array(Operand):
         refuse(
             "a traced value cannot become a Python number, since it is not known until the job "
             "runs. Use NumPy's functions (`np.sqrt`, not `math.sqrt`), `x.astype(int)` to round, "
-            "and `eb.record(name, x)` to see it"
+            "`eb.asarray(x).at[index].set(y)` to write it into a plain array, and "
+            "`eb.record(name, x)` to see it"
         )
 
     __int__ = __complex__ = item = __float__
@@ -254,7 +263,10 @@ def element_type(dtype: Any) -> str:
 
 
 def as_shape(shape: Any) -> tuple[int, ...]:
-    return tuple(map(operator.index, shape if isinstance(shape, tuple | list) else [shape]))
+    extents = tuple(map(operator.index, shape if isinstance(shape, tuple | list) else [shape]))
+    if any(extent < 0 for extent in extents):
+        refuse(f"a shape cannot be negative, as {extents} is")
+    return extents
 
 
 def asarray(values: Any) -> Array:

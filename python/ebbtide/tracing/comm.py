@@ -28,7 +28,13 @@ class Op(Enum):
 SUM, PROD, MIN, MAX = Op
 
 
-def _started(collective: Callable[..., Any]) -> Callable[..., Request]:
+def _name(op: Op) -> str:
+    if not isinstance(op, Op):
+        refuse(f"`op` is eb.SUM, eb.PROD, eb.MIN or eb.MAX, not {op!r}")
+    return op.value
+
+
+def _started(collective: Any) -> Callable[..., Request]:
     return lambda self, *args, **options: collective(_Starting(self._comm), *args, **options)
 
 
@@ -126,24 +132,24 @@ class Comm:
 
     def reduce(self, x: Any, op: Op = SUM, root: Any = 0) -> Array | None:
         """As `allreduce`, on the root. Other ranks get `None`, or zeros if the root is traced."""
-        return self._collective("reduce", x, op=Op(op).value, root=root)
+        return self._collective("reduce", x, op=_name(op), root=root)
 
     def allreduce(self, x: Any, op: Op = SUM) -> Array:
         """Combines the ranks' arrays element by element. In a tie for the least or the greatest,
         the lowest rank gets the derivative."""
-        return self._collective("allreduce", x, op=Op(op).value)
+        return self._collective("allreduce", x, op=_name(op))
 
     def reduce_scatter(self, x: Any, counts: Counts, op: Op = SUM) -> Array:
         """As `allreduce`, but each rank gets only its `counts` rows."""
-        return self._collective("reduce_scatter", x, op=Op(op).value, counts=list(counts))
+        return self._collective("reduce_scatter", x, op=_name(op), counts=list(counts))
 
     def scan(self, x: Any, op: Op = SUM) -> Array:
         """Combines the arrays of the ranks up to and including this one."""
-        return self._collective("scan", x, op=Op(op).value)
+        return self._collective("scan", x, op=_name(op))
 
     def exscan(self, x: Any, op: Op = SUM) -> Array:
         """Combines the arrays of the ranks before this one. Rank 0 gets the identity of `op`."""
-        return self._collective("exscan", x, op=Op(op).value)
+        return self._collective("exscan", x, op=_name(op))
 
     def gather(self, x: Any, root: Any = 0) -> Array | None:
         """The ranks' arrays stacked, on the root. Other ranks get what `reduce` gives them."""

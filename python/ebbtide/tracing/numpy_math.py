@@ -122,9 +122,17 @@ def count_nonzero(a: Any, axis: Axes = None, *, keepdims: bool = False) -> Array
     return total(_truth(a), axis, keepdims=keepdims)
 
 
+@implements(np.any)
+def any_true(a: Any, axis: Axes = None, *, keepdims: bool = False) -> Array:
+    return count_nonzero(a, axis, keepdims=keepdims) > 0
+
+
+@implements(np.all)
+def all_true(a: Any, axis: Axes = None, *, keepdims: bool = False) -> Array:
+    return ~any_true(~_truth(a), axis, keepdims=keepdims)
+
+
 FUNCTIONS |= {
-    np.any: lambda a, axis=None, *, keepdims=False: count_nonzero(a, axis, keepdims=keepdims) > 0,
-    np.all: lambda a, axis=None, *, keepdims=False: ~np.any(~_truth(a), axis, keepdims=keepdims),
     np.argmin: lambda a, axis=None: _native.along("argmin", *along(a, axis)),
     np.argmax: lambda a, axis=None: _native.along("argmax", *along(a, axis)),
     np.cumsum: lambda a, axis=None: _native.along("cumsum", *along(a, axis)),

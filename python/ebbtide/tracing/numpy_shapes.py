@@ -3,6 +3,7 @@
 Where a function only rearranges, NumPy itself works out the shape or the indices.
 """
 
+from functools import partial
 from typing import Any
 
 import numpy as np
@@ -32,25 +33,21 @@ def _stand_in(a: Any) -> Any:
     return np.broadcast_to(False, shape_of(a))
 
 
-def _by_shape(function: Any) -> None:
-    FUNCTIONS[function] = lambda a, *args, **options: function(_stand_in(a), *args, **options)
+def _measuring(function: Any) -> Any:
+    return lambda a, *args, **options: function(_stand_in(a), *args, **options)
 
 
-def _reshaping(function: Any) -> None:
-    FUNCTIONS[function] = lambda a, *args, **options: _native.reshape(
-        a, function(_stand_in(a), *args, **options).shape
-    )
+def _reshaping(function: Any) -> Any:
+    return lambda a, *args, **options: reshape(a, function(_stand_in(a), *args, **options).shape)
 
 
-for _function in (np.shape, np.ndim, np.size):
-    _by_shape(_function)
-for _function in (np.squeeze, np.expand_dims):
-    _reshaping(_function)
+FUNCTIONS |= {function: _measuring(function) for function in (np.shape, np.ndim, np.size)}
+FUNCTIONS |= {function: _reshaping(function) for function in (np.squeeze, np.expand_dims)}
 
 
 @implements(np.reshape)
 def reshape(a: Any, shape: Any) -> Array:
-    return _native.reshape(a, _stand_in(a).reshape(as_shape(shape)).shape)
+    return _native.reshape(a, _stand_in(a).reshape(shape).shape)
 
 
 @implements(np.ravel)
@@ -198,18 +195,12 @@ def take_along_axis(arr: Any, indices: Any, axis: int | None = -1) -> Array:
     return arr[tuple(index)]
 
 
-def _splitting(function: Any) -> None:
-    def split(ary: Any, indices_or_sections: Any, axis: int = 0) -> list[Array]:
-        pieces = function(np.arange(ary.shape[axis]), indices_or_sections)
-        return [
-            take(ary, slice(*p[[0, -1]] + [0, 1]) if len(p) else slice(0), axis) for p in pieces
-        ]
-
-    FUNCTIONS[function] = split
+def _split(function: Any, ary: Any, indices_or_sections: Any, axis: int = 0) -> list[Array]:
+    pieces = function(np.arange(ary.shape[axis]), indices_or_sections)
+    return [take(ary, slice(p[0], p[-1] + 1) if len(p) else slice(0), axis) for p in pieces]
 
 
-_splitting(np.split)
-_splitting(np.array_split)
+FUNCTIONS |= {function: partial(_split, function) for function in (np.split, np.array_split)}
 
 
 @implements(np.repeat)

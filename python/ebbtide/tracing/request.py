@@ -49,7 +49,9 @@ class Persistent:
         self.start = start
 
 
-def waitall(requests: Sequence[Request], statuses: Sequence[Status] | None = None) -> list[Array]:
+def waitall(
+    requests: Sequence[Request], statuses: Sequence[Status | None] | None = None
+) -> list[Array]:
     """What each request received."""
     pairs = zip(requests, statuses or [None] * len(requests), strict=True)
     return [request.wait(status) for request, status in pairs]
@@ -62,7 +64,7 @@ def waitany(requests: Sequence[Request], status: Status | None = None) -> tuple[
 
 
 def waitsome(
-    requests: Sequence[Request], statuses: Sequence[Status] | None = None
+    requests: Sequence[Request], statuses: Sequence[Status | None] | None = None
 ) -> tuple[Array, list[Array]]:
     """Completes all the open requests that can be, and at least one. Gives a boolean array that
     marks them, and each request's data, which is zeros for the others."""

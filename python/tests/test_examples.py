@@ -1,0 +1,51 @@
+"""Each example against its serial JAX version."""
+
+import importlib
+from functools import cache
+
+import ebbtide as eb
+import numpy as np
+import pytest
+from matplotlib.figure import Figure
+from serial import jitted
+
+TOLERANCES = {"drifters": 1e-10, "groundwater": 1e-8, "flood": 1e-10, "coupled": 1e-10}
+
+
+@cache
+def serial_answer(name):
+    example, serial = (importlib.import_module(module) for module in (name, f"serial.{name}"))
+    inputs = example.make_inputs()
+    wrt = eb.trace(getattr(example, name), inputs).default_wrt
+    return example, inputs, *jitted(serial.misfit, inputs, wrt)[1]()
+
+
+@pytest.mark.parametrize("ranks", [1, 3, 16])
+@pytest.mark.parametrize("name", TOLERANCES)
+def test_an_example_matches_its_serial_version(gradient, name, ranks):
+    example, inputs, misfit, gradients = serial_answer(name)
+    result = gradient(getattr(example, name), inputs, ranks=ranks)
+    assert result.misfit == pytest.approx(float(misfit), rel=TOLERANCES[name])
+    assert result.gradient.keys() == gradients.keys()
+    for parameter, expected in gradients.items():
+        error = np.linalg.norm(result.gradient[parameter].values - expected)
+        assert error < TOLERANCES[name] * np.linalg.norm(expected), parameter
+
+    figure = Figure()
+    example.draw(figure, inputs, result)
+    assert all(axes.has_data() for axes in figure.axes)
+
+
+def test_drifters_change_owner_and_crowd_on_one_rank(forward):
+    example, inputs, *_ = serial_answer("drifters")
+    owners = forward(example.drifters, inputs, ranks=16).outputs["ends"].values[2].astype(int)
+    first_owners = inputs["release_column"] * 16 // len(inputs["stream"])
+    assert np.mean(owners != first_owners) > 0.1
+    assert np.bincount(owners).max() > 0.6 * len(owners)
+
+
+def test_the_flood_wets_part_of_the_valley_and_changes_its_time_step(forward):
+    example, inputs, *_ = serial_answer("flood")
+    outputs = forward(example.flood, inputs, ranks=3).outputs
+    assert 0.1 < np.mean(outputs["peak"].values > example.DRY) < 0.9
+    assert outputs["dt"].max() > 2 * outputs["dt"].min()
