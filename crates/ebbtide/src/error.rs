@@ -36,7 +36,7 @@ impl From<ebbtide_runtime::Error> for Error {
             Invalid(_) => Self::Input(message),
             Refused(_) => Self::Refused(message),
             Model(_) => Self::Model(message),
-            Machine(_) => Self::Cluster(message),
+            Machine(_) | Link { .. } => Self::Cluster(message),
             Cancelled => Self::Cancelled,
         }
     }
@@ -49,7 +49,7 @@ impl From<ebbtide_cluster::Error> for Error {
             Job(error) => error.into(),
             Refused(message) => Self::Refused(message),
             Rejected(message) => Self::Input(message),
-            Unavailable(message) => Self::Cluster(message),
+            Lost(message) | Unavailable(message) => Self::Cluster(message),
         }
     }
 }

@@ -16,9 +16,12 @@ pub enum Error {
     /// The model failed by itself, and would fail again.
     #[error(transparent)]
     Model(#[from] ModelFailure),
-    /// A machine, a disk or a link failed. Another attempt may succeed.
+    /// A machine or a disk failed. Another attempt may succeed.
     #[error("{0}")]
     Machine(String),
+    /// Another attempt may succeed, above all one that does without this link.
+    #[error("the link to worker {peer} failed: {cause}")]
+    Link { peer: u32, cause: String },
     #[error("the job was cancelled")]
     Cancelled,
 }

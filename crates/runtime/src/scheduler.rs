@@ -275,6 +275,9 @@ impl Host for Scheduler {
                 |error| Error::Machine(format!("another worker's failure is unreadable: {error}")),
                 Error::Model,
             ),
+            Halt::Fault(ebbtide_comm::Fault::Link { peer, cause }) => {
+                Error::Link { peer: peer.0, cause }
+            }
             Halt::Fault(fault) => Error::Machine(fault.to_string()),
         });
     }

@@ -1,0 +1,249 @@
+//! Submitting jobs and getting their results.
+
+mod embedded;
+mod link;
+
+use crate::credentials::Credentials;
+use crate::error::At;
+use crate::system::{CHECKSUM_HEADER, random};
+use crate::{
+    Error, InputSpec, JobId, Layout, Machine, Result, Saved, Spec, Stage, Status, Upload, Verified,
+    limits, wire,
+};
+use bytes::Bytes;
+use ebbtide_ir::Program;
+use ebbtide_runtime::{Input, Inputs, Options};
+use ebbtide_store::Hash;
+use embedded::Embedded;
+use futures::stream::{self, StreamExt, TryStreamExt};
+use hyper::Method;
+use link::Link;
+use rayon::prelude::*;
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::ops::ControlFlow;
+use std::path::Path;
+use std::time::Duration;
+
+/// How long a cluster may be out of reach: long enough for an election,
+const PATIENCE: Duration = Duration::from_secs(10);
+/// and, once it has a job of ours, for its machines to boot again.
+const LONG_PATIENCE: Duration = Duration::from_secs(1800);
+const WATCH_INTERVAL: Duration = Duration::from_millis(100);
+const UPLOADS_AT_ONCE: usize = 4;
+
+pub struct Submission<'a> {
+    pub program: &'a Program,
+    pub inputs: &'a Inputs,
+    pub options: Options,
+    pub layout: Layout,
+    /// Computes again, even if a result is saved.
+    pub fresh: bool,
+}
+
+/// Is told how a job stands about ten times a second, and ends the wait by breaking.
+pub type Watch<'a> = &'a mut dyn FnMut(&Status) -> ControlFlow<()>;
+
+/// Its calls block, and must not be made from asynchronous code.
+pub struct Client {
+    runtime: tokio::runtime::Runtime,
+    link: Link,
+}
+
+/// A submission, encoded.
+struct Parcel {
+    spec: Spec,
+    contents: BTreeMap<Hash, Bytes>,
+}
+
+impl Client {
+    /// `path` is a cluster's folder, or a file from `init` or `grant`.
+    pub fn connect(path: &Path) -> Result<Self> {
+        Credentials::read(path)?;
+        Self::new(Link::new(std::path::absolute(path).at(path.display())?, None))
+    }
+
+    /// Uses the node in `dir`, starting it from the `ebbtide` command if there is none.
+    pub fn embedded(executable: &Path, dir: Option<&Path>) -> Result<Self> {
+        let embedded = Embedded::attach(executable, dir)?;
+        Self::new(Link::new(embedded.folder.path().into(), Some(embedded)))
+    }
+
+    fn new(link: Link) -> Result<Self> {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
+        Ok(Self { runtime: runtime.at("cannot start the client")?, link })
+    }
+
+    /// Submits a job, or attaches to it, and waits for its result. If the wait ends early, the job
+    /// goes on, except on the embedded cluster, where it rests until it is asked for again.
+    pub fn run(&self, submission: &Submission, watch: Watch) -> Result<Saved> {
+        let mut parcel = self.pack(submission, self.link.embedded.is_none())?;
+        let mut run = |parcel: &Parcel| {
+            let status = self.runtime.block_on(self.post(parcel))?;
+            let (job, reused) = (status.job, status.stage == Stage::Saved);
+            match self.follow(status, watch)?.stage {
+                Stage::Failed(error) => Err(error),
+                _ => Ok(Saved { reused, ..self.fetch(job, LONG_PATIENCE)? }),
+            }
+        };
+        match run(&parcel) {
+            // The store has lost the inputs or the result, and we have all it takes to replace them.
+            Err(Error::Lost(_)) => {
+                parcel.spec.fresh = Some(random());
+                run(&parcel)
+            }
+            result => result,
+        }
+    }
+
+    /// The job goes on after this client has gone.
+    pub fn submit(&self, submission: &Submission) -> Result<JobId> {
+        Ok(self.runtime.block_on(self.post(&self.pack(submission, true)?))?.job)
+    }
+
+    pub fn status(&self, job: JobId) -> Result<Status> {
+        self.runtime.block_on(self.link.get(&format!("/v1/jobs/{job}"), PATIENCE))
+    }
+
+    /// Those that are unfinished or failed, and the latest that are saved, oldest first.
+    pub fn jobs(&self) -> Result<Vec<Status>> {
+        self.runtime.block_on(self.link.get("/v1/jobs", PATIENCE))
+    }
+
+    pub fn machines(&self) -> Result<Vec<Machine>> {
+        self.runtime.block_on(self.link.get("/v1/machines", PATIENCE))
+    }
+
+    /// Returns once the job is saved or has failed.
+    pub fn wait(&self, job: JobId, watch: Watch) -> Result<Status> {
+        self.follow(self.status(job)?, watch)
+    }
+
+    pub fn result(&self, job: JobId) -> Result<Saved> {
+        self.fetch(job, PATIENCE)
+    }
+
+    /// The job's checkpoints are kept for a week, in case it is submitted again.
+    pub fn cancel(&self, job: JobId) -> Result<Status> {
+        let path = format!("/v1/jobs/{job}");
+        self.runtime.block_on(self.link.send(Method::DELETE, &path, &(), PATIENCE))
+    }
+
+    pub fn verify(&self, job: JobId) -> Result<Verified> {
+        let path = format!("/v1/jobs/{job}/copies");
+        let copies = self.runtime.block_on(self.link.get(&path, PATIENCE))?;
+        Ok(Verified { checksum: self.result(job)?.outcome.checksum(), copies })
+    }
+
+    fn pack(&self, submission: &Submission, detached: bool) -> Result<Parcel> {
+        let Submission { program, inputs, options, layout, fresh } = submission;
+        if let (Some(machines @ 2..), Some(_)) = (layout.machines, &self.link.embedded) {
+            return Err(Error::Refused(format!(
+                "{machines} machines were asked for, and the embedded cluster has one; \
+                 `ebbtide up --nodes {machines}` starts more"
+            )));
+        }
+        let named = |bytes: Bytes| (Upload::of(&bytes), bytes);
+        let encode = |(name, input)| Ok((name, input, named(elements(name, input)?)));
+        let inputs: Vec<(&std::sync::Arc<str>, &Input)> = inputs.iter().collect();
+        let (encoded, inputs) = rayon::join(
+            || named(wire::encode(program)),
+            || inputs.into_par_iter().map(|(n, i)| encode((&**n, i))).collect::<Result<Vec<_>>>(),
+        );
+        let inputs = inputs?;
+        let describe = |(name, input, (upload, _)): &(&str, &Input, (Upload, Bytes))| {
+            ((*name).into(), InputSpec { shape: input.shape.clone(), upload: *upload })
+        };
+        let spec = Spec {
+            program: encoded.0,
+            ranks: program.ranks.len() as u32,
+            inputs: inputs.iter().map(describe).collect(),
+            // JSON has no infinity.
+            options: Options {
+                max_recompute: options.max_recompute.min(f64::MAX),
+                ..options.clone()
+            },
+            layout: layout.clone(),
+            fresh: fresh.then(random),
+            detached,
+        };
+        spec.check()?;
+        let contents = inputs.into_iter().map(|(_, _, named)| named).chain([encoded]);
+        Ok(Parcel {
+            spec,
+            contents: contents.map(|(upload, bytes)| (upload.hash, bytes)).collect(),
+        })
+    }
+
+    /// Uploads only what the cluster lacks.
+    async fn post(&self, Parcel { spec, contents }: &Parcel) -> Result<Status> {
+        let uploads =
+            contents.iter().map(|(&hash, bytes)| Upload { hash, len: bytes.len() as u64 });
+        let uploads: Vec<_> = uploads.collect();
+        let missing: Vec<Upload> =
+            self.link.send(Method::POST, "/v1/uploads", &uploads, PATIENCE).await?;
+        let missing = contents.iter().filter(|(hash, _)| missing.iter().any(|m| m.hash == **hash));
+        let puts = stream::iter(missing).map(|(hash, bytes)| async move {
+            let path = format!("/v1/uploads/{hash}");
+            self.link.request(Method::PUT, &path, bytes.clone(), LONG_PATIENCE).await.map(drop)
+        });
+        puts.buffer_unordered(UPLOADS_AT_ONCE).try_collect::<()>().await?;
+        self.link.send(Method::POST, "/v1/jobs", spec, LONG_PATIENCE).await
+    }
+
+    fn follow(&self, status: Status, watch: Watch) -> Result<Status> {
+        let path = format!("/v1/jobs/{}?wait_ms=200", status.job);
+        let latest = RefCell::new(status);
+        let poll = async {
+            while !latest.borrow().stage.is_final() {
+                latest.replace(self.link.get(&path, LONG_PATIENCE).await?);
+            }
+            Ok(latest.borrow().clone())
+        };
+        let tell = async {
+            loop {
+                let mut status = latest.borrow().clone();
+                status.note = self.link.trouble.lock().unwrap().clone().or(status.note);
+                if watch(&status).is_break() {
+                    return Err(Error::CANCELLED);
+                }
+                tokio::time::sleep(WATCH_INTERVAL).await;
+            }
+        };
+        self.runtime.block_on(async {
+            tokio::select! {
+                biased;
+                ended = poll => ended,
+                broken_off = tell => broken_off,
+            }
+        })
+    }
+
+    fn fetch(&self, job: JobId, patience: Duration) -> Result<Saved> {
+        let path = format!("/v1/jobs/{job}/result");
+        let request = self.link.request(Method::GET, &path, Bytes::new(), patience);
+        let response = self.runtime.block_on(request)?;
+        let checksum = Hash::of(response.body()).to_string();
+        if response.headers().get(CHECKSUM_HEADER).is_none_or(|sent| *sent != checksum) {
+            return Err(Error::Unavailable(format!("the result of job {job} arrived damaged")));
+        }
+        let saved = wire::decode(response.body());
+        saved.map_err(|error| Error::Lost(format!("the saved result of job {job}: {error}")))
+    }
+}
+
+fn elements(name: &str, input: &Input) -> Result<Bytes> {
+    /// Lends floats as their bytes, with no copy.
+    struct Floats(Vec<f64>);
+    impl AsRef<[u8]> for Floats {
+        fn as_ref(&self) -> &[u8] {
+            bytemuck::cast_slice(&self.0)
+        }
+    }
+    let len = input.shape.iter().fold(1u64, |len, &extent| len.saturating_mul(extent as u64));
+    limits::check(&format!("bytes in input {name:?}"), len.saturating_mul(8), limits::BLOB_BYTES)?;
+    let mut elements = vec![0.0; len as usize];
+    let read = input.source.read(0, &mut elements);
+    read.map_err(|error| Error::Rejected(format!("cannot read input {name:?}: {error}")))?;
+    Ok(Bytes::from_owner(Floats(elements)))
+}

@@ -1,0 +1,289 @@
+//! What nodes ask of the leader.
+
+use super::ledger::{
+    Applied, Checkpoint, Command, Epoch, Job, Ledger, Member, NodeId, Seat, Stamp, State,
+};
+use super::raft::LogId;
+use super::{Controller, Raft};
+use crate::credentials::ADMIN;
+use crate::{Error, JobId, Result, Spec, Stage, Status, Upload, wire};
+use bytes::Bytes;
+use ebbtide_runtime::Progress;
+use ebbtide_store::{Blob, Group};
+use openraft::async_runtime::WatchReceiver;
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+use tokio::time::timeout;
+
+/// How many of the saved jobs a listing shows.
+const SAVED_LISTED: usize = 100;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Ask {
+    /// Answered by the leader alone.
+    Ping,
+    /// Gives a [`View`], as soon as there is news for the node.
+    Beat(Beat),
+    Commit(Command),
+    Fates(Vec<Group>),
+    Pinned(Upload),
+    /// Whether any job is to go on with no client.
+    AnyDetached,
+    /// Gives a [`Status`] once the job has ended, or after `hold`.
+    Status {
+        user: String,
+        job: JobId,
+        hold: Duration,
+    },
+    Jobs {
+        user: String,
+    },
+    /// Gives the result's blob, or `None` if the ledger has never heard of the job.
+    Result {
+        user: String,
+        job: JobId,
+    },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Beat {
+    pub member: Member,
+    /// Whether the node wants to stop, and so to be given no more work.
+    pub leaving: bool,
+    pub roster_stamp: Stamp,
+    /// The epochs that it takes part in, with the headway of those that it leads.
+    pub epochs: BTreeMap<Stamp, Option<Headway>>,
+    pub hold: Duration,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Headway {
+    pub stage: Stage,
+    pub progress: Progress,
+    pub steps: u64,
+    pub note: Option<String>,
+}
+
+/// What the ledger means for one node.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct View {
+    pub stamp: Stamp,
+    pub committed: Option<LogId>,
+    /// The controllers, with their addresses.
+    pub voters: BTreeMap<NodeId, String>,
+    /// Left out if the node has it.
+    pub roster: Option<Roster>,
+    pub duties: BTreeMap<Stamp, Duty>,
+    /// Whether any job runs, anywhere.
+    pub busy: bool,
+    /// Whether any job runs on a node that is leaving.
+    pub handing_over: bool,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Roster {
+    pub stamp: Stamp,
+    pub members: Vec<Member>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Duty {
+    /// Also stands for an epoch that the node is known to lead already.
+    Follow,
+    Lead(Box<Charge>),
+}
+
+/// All that the lead of an epoch needs to know.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Charge {
+    pub job: JobId,
+    pub spec: Spec,
+    /// The inputs in name order, then the program.
+    pub blobs: Vec<Blob>,
+    pub seats: Vec<Seat>,
+    pub resume: Option<Checkpoint>,
+    pub recoveries: u32,
+    /// The epochs that have ended since the last checkpoint.
+    pub setbacks: usize,
+}
+
+impl Controller {
+    pub async fn answer(&self, ask: Ask) -> Result<Bytes> {
+        self.confirm_lead().await?;
+        Ok(match ask {
+            Ask::Ping => wire::encode(&()),
+            Ask::Beat(beat) => wire::encode(&self.beat(beat).await?),
+            Ask::Commit(command) => {
+                let applied = self.commit(command).await?;
+                if let Applied::Submitted(job) = applied {
+                    self.attend(job);
+                }
+                wire::encode(&applied)
+            }
+            Ask::Fates(groups) => wire::encode(&self.ledger.borrow().fates(&groups)),
+            Ask::Pinned(upload) => wire::encode(&self.ledger.borrow().pinned(upload)),
+            Ask::AnyDetached => {
+                let detached = |job: &Job| job.is_live() && job.spec.detached;
+                wire::encode(&self.ledger.borrow().jobs.values().any(detached))
+            }
+            Ask::Status { user, job, hold } => {
+                self.status(&self.ledger.borrow(), &user, job)?;
+                if !hold.is_zero() {
+                    self.attend(job);
+                    self.hold(hold, |ledger| !ledger.jobs.get(&job).is_some_and(Job::is_live))
+                        .await;
+                }
+                wire::encode(&self.status(&self.ledger.borrow(), &user, job)?)
+            }
+            Ask::Jobs { user } => {
+                let ledger = self.ledger.borrow();
+                let saved = ledger.saved.iter().filter(|(_, r)| may_see(&user, &r.owners));
+                let mut saved: Vec<_> = saved.map(|(id, r)| (r.result.group.lease, id)).collect();
+                saved.sort();
+                let mut jobs = saved.split_off(saved.len().saturating_sub(SAVED_LISTED));
+                jobs.extend(ledger.jobs.iter().map(|(id, job)| (job.submitted, id)));
+                jobs.sort();
+                let jobs = jobs.iter().filter_map(|(_, id)| self.status(&ledger, &user, **id).ok());
+                wire::encode(&jobs.collect::<Vec<_>>())
+            }
+            Ask::Result { user, job } => wire::encode(&self.result(&user, job)?),
+        })
+    }
+
+    async fn hold(&self, at_most: Duration, until: impl FnMut(&Ledger) -> bool) {
+        _ = timeout(at_most, self.ledger.subscribe().wait_for(until)).await;
+    }
+
+    async fn beat(&self, beat: Beat) -> Result<View> {
+        let boot = beat.member.boot;
+        if self.hearsay.lock().unwrap().hear(&beat) {
+            self.news.notify_one();
+        }
+        if self.ledger.borrow().members.get(&beat.member.id) != Some(&beat.member) {
+            tracing::info!("node {} is up", beat.member.address);
+            self.commit(Command::Join(beat.member.clone())).await?;
+        }
+        let seated = |epoch: &&Epoch| epoch.seats.iter().any(|seat| seat.boot == boot);
+        let news = |ledger: &Ledger| {
+            let epochs: BTreeSet<_> =
+                ledger.epochs().filter(seated).map(|epoch| &epoch.id).collect();
+            ledger.members_stamp != beat.roster_stamp || !epochs.into_iter().eq(beat.epochs.keys())
+        };
+        self.hold(beat.hold, news).await;
+
+        let (committed, voters) = standing(self.raft()?);
+        let ledger = self.ledger.borrow();
+        let duties = ledger.jobs.iter().filter_map(|(&id, job)| {
+            let epoch = job.epoch().filter(seated)?;
+            let leads = epoch.seats[0].boot == boot && !beat.epochs.contains_key(&epoch.id);
+            Some((epoch.id, if leads { charge(&ledger, id, job, epoch) } else { Duty::Follow }))
+        });
+        let roster = || Roster {
+            stamp: ledger.members_stamp,
+            members: ledger.members.values().cloned().collect(),
+        };
+        let hearsay = self.hearsay.lock().unwrap();
+        Ok(View {
+            stamp: ledger.stamp,
+            committed,
+            voters,
+            roster: (ledger.members_stamp != beat.roster_stamp).then(roster),
+            duties: duties.collect(),
+            busy: ledger.epochs().next().is_some(),
+            handing_over: ledger
+                .epochs()
+                .flat_map(|e| &e.seats)
+                .any(|s| hearsay.is_leaving(s.boot)),
+        })
+    }
+
+    fn attend(&self, job: JobId) {
+        if self.hearsay.lock().unwrap().attend(job) {
+            self.news.notify_one();
+        }
+    }
+
+    fn result(&self, user: &str, job: JobId) -> Result<Option<Blob>> {
+        let ledger = self.ledger.borrow();
+        if !ledger.jobs.contains_key(&job) && !ledger.saved.contains_key(&job) {
+            return Ok(None);
+        }
+        match self.status(&ledger, user, job)?.stage {
+            Stage::Saved => Ok(Some(ledger.saved[&job].result)),
+            Stage::Failed(error) if !error.is_transient() => Err(error),
+            Stage::Failed(error) => Err(Error::Rejected(format!("job {job} failed: {error}"))),
+            _ => Err(Error::Rejected(format!("job {job} has not finished"))),
+        }
+    }
+
+    fn status(&self, ledger: &Ledger, user: &str, id: JobId) -> Result<Status> {
+        if let Some(receipt) = ledger.saved.get(&id).filter(|r| may_see(user, &r.owners)) {
+            let steps = receipt.steps;
+            return Ok(Status {
+                job: id,
+                stage: Stage::Saved,
+                progress: Progress { forward_steps: steps, fraction: 1.0, ..Progress::default() },
+                steps,
+                machines: receipt.machines,
+                nodes: Vec::new(),
+                recoveries: receipt.recoveries,
+                checkpoint: None,
+                resumed_from: receipt.resumed_from,
+                note: None,
+            });
+        }
+        let job = ledger.jobs.get(&id).filter(|job| may_see(user, &job.owners));
+        let job = job.ok_or_else(|| Error::no_job(id))?;
+        let hearsay = self.hearsay.lock().unwrap();
+        let headway = job.epoch().and_then(|epoch| hearsay.headway.get(&epoch.id));
+        let seats = job.epoch().map_or(&[][..], |epoch| &epoch.seats);
+        let checkpoint = job.checkpoints.last().map(|checkpoint| checkpoint.progress);
+        let setback = job.setbacks.last().map(|setback| setback.reason.clone());
+        let (stage, note) = match &job.state {
+            State::Queued => (Stage::Queued, hearsay.waits.get(&id).cloned().or(setback)),
+            State::Running(_) => match headway {
+                Some(headway) => (headway.stage.clone(), headway.note.clone().or(setback)),
+                None => (Stage::Starting, setback),
+            },
+            State::Failed(error) => (Stage::Failed(error.clone()), None),
+        };
+        Ok(Status {
+            job: id,
+            stage,
+            progress: headway.map(|headway| headway.progress).or(checkpoint).unwrap_or_default(),
+            steps: headway.map_or(0, |headway| headway.steps),
+            machines: seats.len(),
+            nodes: seats.iter().map(|seat| seat.address.clone()).collect(),
+            recoveries: job.epochs.saturating_sub(1),
+            checkpoint,
+            resumed_from: job.epoch().and_then(|epoch| Some(epoch.resume?.progress)),
+            note,
+        })
+    }
+}
+
+fn may_see(user: &str, owners: &BTreeSet<String>) -> bool {
+    user == ADMIN || owners.contains(user)
+}
+
+fn standing(raft: &Raft) -> (Option<LogId>, BTreeMap<NodeId, String>) {
+    let metrics = raft.metrics();
+    let metrics = metrics.borrow_watched();
+    let group = metrics.membership_config.membership();
+    let voters = group.voter_ids().filter_map(|id| Some((id, group.get_node(&id)?.addr.clone())));
+    (metrics.last_applied, voters.collect())
+}
+
+fn charge(ledger: &Ledger, id: JobId, job: &Job, epoch: &Epoch) -> Duty {
+    let blob = |upload| ledger.pinned(upload).expect("a live job's uploads stay pinned");
+    Duty::Lead(Box::new(Charge {
+        job: id,
+        spec: job.spec.clone(),
+        blobs: job.spec.uploads().map(blob).collect(),
+        seats: epoch.seats.clone(),
+        resume: epoch.resume,
+        recoveries: job.epochs - 1,
+        setbacks: job.setbacks.len(),
+    }))
+}

@@ -1,0 +1,446 @@
+//! The facts that the controllers agree on, and the commands that change them.
+//!
+//! Applying a command reads no clock and draws no random number, so every controller that applies
+//! the same log holds the same ledger.
+
+use crate::{Capacity, Error, JobId, Result, Spec, Upload, limits, wire};
+use ebbtide_runtime::Progress;
+use ebbtide_store::{Blob, Fate, Group, Hash};
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+/// Microseconds since 1970, nudged forward so that it grows with every command. Epochs and leases
+/// are stamps, so none is ever used twice, even by a lone controller that has lost its disk.
+pub type Stamp = u64;
+/// Kept with a node's Raft log: a node that loses its log is a new node.
+pub type NodeId = u64;
+/// Drawn whenever a node starts.
+pub type Boot = u64;
+
+/// The serial of an epoch's result. Its checkpoints count up from 1.
+pub const RESULT_SERIAL: u64 = u64::MAX;
+pub const DURABLE_COPIES: usize = 3;
+pub const CHECKPOINT_COPIES: usize = 2;
+const CHECKPOINTS_KEPT: usize = 2;
+
+const UPLOADS_KEPT: Duration = Duration::from_secs(3600);
+const ABSENT_MEMBERS_KEPT: Duration = Duration::from_secs(24 * 3600);
+const STOPPED_JOBS_KEPT: Duration = Duration::from_secs(7 * 24 * 3600);
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Ledger {
+    pub stamp: Stamp,
+    pub members: BTreeMap<NodeId, Member>,
+    /// When `members` last changed.
+    pub members_stamp: Stamp,
+    /// The jobs that have no result.
+    pub jobs: BTreeMap<JobId, Job>,
+    pub saved: BTreeMap<JobId, Receipt>,
+    saved_by_identity: BTreeMap<Hash, JobId>,
+    pins: BTreeMap<Hash, Pin>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Member {
+    pub id: NodeId,
+    pub boot: Boot,
+    pub address: String,
+    pub capacity: Capacity,
+    pub down_since: Option<Stamp>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Job {
+    pub spec: Spec,
+    identity: Hash,
+    pub owners: BTreeSet<String>,
+    pub submitted: Stamp,
+    /// When it was last submitted or stopped running.
+    pub changed: Stamp,
+    pub state: State,
+    /// The epochs that it has begun.
+    pub epochs: u32,
+    /// Oldest first.
+    pub checkpoints: Vec<Checkpoint>,
+    /// What has interrupted it since its last checkpoint.
+    pub setbacks: Vec<Setback>,
+    /// Pairs of nodes that it should not use together, as accuser and accused.
+    pub blames: Vec<(Boot, Boot)>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum State {
+    Queued,
+    Running(Epoch),
+    Failed(Error),
+}
+
+/// One attempt at a job, on fixed machines.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Epoch {
+    pub id: Stamp,
+    /// The first is the lead, which drives the others.
+    pub seats: Vec<Seat>,
+    pub resume: Option<Checkpoint>,
+    last_serial: u64,
+}
+
+/// The part of a machine that an epoch holds.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Seat {
+    pub boot: Boot,
+    pub address: String,
+    pub share: Capacity,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Checkpoint {
+    /// Lists every rank's blob. They are all in its group.
+    pub manifest: Blob,
+    pub progress: Progress,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Setback {
+    pub reason: String,
+    pub cause: Cause,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Cause {
+    /// A node went away, or asked to.
+    Departure,
+    /// A worker died or hung, and its node did not.
+    Crash,
+    /// One node cannot reach another, or is held up by it. A node may blame itself.
+    Blame { by: Boot, on: Boot },
+    /// No whole copy of the checkpoint was found.
+    LostCheckpoint,
+    /// Too few machines, or too few copies of the inputs, are up.
+    Shortage,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Receipt {
+    pub owners: BTreeSet<String>,
+    pub result: Blob,
+    pub steps: u64,
+    pub machines: usize,
+    pub recoveries: u32,
+    pub resumed_from: Option<Progress>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Pin {
+    group: Group,
+    used: Stamp,
+    submitted: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Command {
+    Join(Member),
+    Down(Boot),
+    /// Keeps uploads for a while, whether or not their bytes have come yet.
+    Pin(Vec<Upload>),
+    /// The blobs are those that the submitting node found whole.
+    Submit {
+        user: String,
+        spec: Box<Spec>,
+        blobs: Vec<Blob>,
+    },
+    /// Fails a job that no epoch could: by a user's wish, or for want of machines.
+    Stop(JobId, Error),
+    Begin(JobId, Vec<Seat>),
+    /// Refused unless the epoch is the job's current one. This is the fence.
+    Report(JobId, Stamp, Report),
+    Expire,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Report {
+    Checkpoint(Checkpoint),
+    Saved {
+        result: Blob,
+        steps: u64,
+    },
+    Failed(Error),
+    Interrupted(Setback),
+    /// No client waits for the job, and it was not meant to outlive them.
+    Unattended,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Applied {
+    Done,
+    Pinned(Vec<Blob>),
+    Submitted(JobId),
+}
+
+impl Job {
+    pub fn epoch(&self) -> Option<&Epoch> {
+        match &self.state {
+            State::Running(epoch) => Some(epoch),
+            _ => None,
+        }
+    }
+
+    pub fn is_live(&self) -> bool {
+        !matches!(self.state, State::Failed(_))
+    }
+
+    fn stop(&mut self, state: State, now: Stamp) {
+        if let State::Failed(Error::Job(ebbtide_runtime::Error::Model(_))) = state {
+            self.checkpoints.clear();
+        }
+        (self.state, self.changed) = (state, now);
+    }
+
+    fn interrupt(&mut self, setback: Setback, now: Stamp) {
+        /// A worker that dies this often with no progress will never get through.
+        const MOST_CRASHES: usize = 20;
+        /// Bounds the record of a job that waits long for its machines.
+        const REMEMBERED: usize = 64;
+        match setback.cause {
+            Cause::Blame { by, on } => self.blames.push((by, on)),
+            Cause::LostCheckpoint => _ = self.checkpoints.pop(),
+            _ => {}
+        }
+        let crashes = self.setbacks.iter().filter(|earlier| earlier.cause == Cause::Crash).count();
+        let state = if setback.cause == Cause::Crash && crashes + 1 >= MOST_CRASHES {
+            let reason = format!("gave up after {MOST_CRASHES} attempts: {}", setback.reason);
+            State::Failed(Error::Unavailable(reason))
+        } else {
+            State::Queued
+        };
+        self.setbacks.push(setback);
+        keep_last(&mut self.setbacks, REMEMBERED);
+        keep_last(&mut self.blames, REMEMBERED);
+        self.stop(state, now);
+    }
+}
+
+impl Ledger {
+    pub fn apply(&mut self, wall_clock: Stamp, command: Command) -> Result<Applied> {
+        self.stamp = wall_clock.max(self.stamp + 1);
+        let now = self.stamp;
+        match command {
+            Command::Join(member) => self.join(member),
+            Command::Down(boot) => self.take_down(|m| m.boot == boot, "stopped answering"),
+            Command::Pin(uploads) => return Ok(Applied::Pinned(self.pin(&uploads))),
+            Command::Submit { user, spec, blobs } => {
+                return self.submit(user, *spec, &blobs).map(Applied::Submitted);
+            }
+            Command::Stop(id, error) => {
+                if let Some(job) = self.jobs.get_mut(&id).filter(|job| job.is_live()) {
+                    job.stop(State::Failed(error), now);
+                }
+            }
+            Command::Begin(id, seats) => self.begin(id, seats)?,
+            Command::Report(id, epoch, report) => self.report(id, epoch, report)?,
+            Command::Expire => self.expire(),
+        }
+        Ok(Applied::Done)
+    }
+
+    pub fn up(&self) -> impl Iterator<Item = &Member> {
+        self.members.values().filter(|member| member.down_since.is_none())
+    }
+
+    pub fn epochs(&self) -> impl Iterator<Item = &Epoch> {
+        self.jobs.values().filter_map(Job::epoch)
+    }
+
+    pub fn pinned(&self, upload: Upload) -> Option<Blob> {
+        let Upload { hash, len } = upload;
+        self.pins.get(&hash).map(|pin| Blob { group: pin.group, hash, len })
+    }
+
+    /// A group that is dead stays dead, so a node may act on this answer however late it comes.
+    pub fn fates(&self, groups: &[Group]) -> Vec<(Group, Fate)> {
+        let running: BTreeMap<_, _> = self.epochs().map(|e| (e.id, e.last_serial)).collect();
+        let checkpoints = self.jobs.values().flat_map(|job| &job.checkpoints);
+        let checkpoints =
+            checkpoints.map(|c| (c.manifest.group, Fate::Kept { copies: CHECKPOINT_COPIES }));
+        let durable = Fate::Kept { copies: DURABLE_COPIES };
+        let pins = self.pins.values();
+        let pins = pins.map(|pin| (pin.group, if pin.submitted { durable } else { Fate::Open }));
+        let known: BTreeMap<_, _> = checkpoints.chain(pins).collect();
+        let fate = |group: Group| match known.get(&group) {
+            Some(&fate) => fate,
+            None if group.lease > self.stamp => Fate::Open,
+            None if running.get(&group.lease).is_some_and(|&last| group.serial > last) => {
+                Fate::Open
+            }
+            // Even a result that this ledger does not know: an earlier one may have reported it.
+            None if group.serial == RESULT_SERIAL => durable,
+            None => Fate::Dead,
+        };
+        groups.iter().map(|&group| (group, fate(group))).collect()
+    }
+
+    fn join(&mut self, member: Member) {
+        if self.members.get(&member.id) == Some(&member) {
+            return;
+        }
+        let replaced = |old: &Member| old.id == member.id || old.address == member.address;
+        self.take_down(replaced, "restarted");
+        self.members.retain(|_, old| !replaced(old));
+        self.members.insert(member.id, member);
+    }
+
+    fn take_down(&mut self, gone: impl Fn(&Member) -> bool, how: &str) {
+        self.members_stamp = self.stamp;
+        for member in self.members.values_mut().filter(|member| gone(member)) {
+            member.down_since.get_or_insert(self.stamp);
+            for job in self.jobs.values_mut() {
+                if job.epoch().is_some_and(|e| e.seats.iter().any(|s| s.boot == member.boot)) {
+                    let reason = format!("node {} {how}", member.address);
+                    job.interrupt(Setback { reason, cause: Cause::Departure }, self.stamp);
+                }
+            }
+        }
+    }
+
+    fn pin(&mut self, uploads: &[Upload]) -> Vec<Blob> {
+        let now = self.stamp;
+        let pin = |(serial, &Upload { hash, len }): (u64, &Upload)| {
+            let group = Group { lease: now, serial };
+            let pin = self.pins.entry(hash).or_insert(Pin { group, used: now, submitted: false });
+            pin.used = now;
+            Blob { group: pin.group, hash, len }
+        };
+        (0..).zip(uploads).map(pin).collect()
+    }
+
+    fn submit(&mut self, user: String, spec: Spec, blobs: &[Blob]) -> Result<JobId> {
+        let (identity, now) = (spec.identity(), self.stamp);
+        let own_id = match spec.fresh {
+            Some(nonce) => Hash::of(&wire::encode(&(identity, nonce))).into(),
+            None => identity.into(),
+        };
+        let earlier = self.saved_by_identity.get(&identity).filter(|_| spec.fresh.is_none());
+        let id = earlier.copied().or_else(|| self.twin(identity, &spec)).unwrap_or(own_id);
+        if let Some(receipt) = self.saved.get_mut(&id) {
+            receipt.owners.insert(user);
+            return Ok(id);
+        }
+        if !spec.uploads().all(|upload| self.pinned(upload).is_some_and(|b| blobs.contains(&b))) {
+            return Err(Error::unavailable("the uploads expired before the job was submitted"));
+        }
+        let live = self.jobs.values().filter(|job| job.is_live()).count();
+        limits::check("unfinished jobs", live as u64 + 1, limits::UNFINISHED_JOBS)?;
+        for upload in spec.uploads() {
+            self.pins.entry(upload.hash).and_modify(|pin| pin.submitted = true);
+        }
+        let job = self.jobs.entry(id).or_insert_with(|| Job {
+            spec: spec.clone(),
+            identity,
+            owners: BTreeSet::new(),
+            submitted: now,
+            changed: now,
+            state: State::Queued,
+            epochs: 0,
+            checkpoints: Vec::new(),
+            setbacks: Vec::new(),
+            blames: Vec::new(),
+        });
+        job.owners.insert(user);
+        let detached = spec.detached || (job.is_live() && job.spec.detached);
+        if !job.is_live() {
+            (job.submitted, job.setbacks, job.blames) = (now, Vec::new(), Vec::new());
+            job.epochs = if job.checkpoints.is_empty() { 0 } else { job.epochs };
+        }
+        if job.epoch().is_none() {
+            job.spec = spec;
+            job.stop(State::Queued, now);
+        }
+        job.spec.detached = detached;
+        Ok(id)
+    }
+
+    /// The unfinished job that a submission continues. A fresh one is asked for to see how its own
+    /// settings fare, so it continues only a job that has those too.
+    fn twin(&self, identity: Hash, spec: &Spec) -> Option<JobId> {
+        let alike = |job: &Job| job.spec.options == spec.options && job.spec.layout == spec.layout;
+        let twins = self.jobs.iter().filter(|(_, job)| job.identity == identity);
+        let twins = twins.filter(|(_, job)| spec.fresh.is_none() || alike(job));
+        let best = twins.max_by_key(|(_, job)| (job.is_live(), job.checkpoints.len(), job.changed));
+        best.map(|(&id, _)| id)
+    }
+
+    fn begin(&mut self, id: JobId, seats: Vec<Seat>) -> Result<()> {
+        let all_up = seats.iter().all(|seat| self.up().any(|member| member.boot == seat.boot));
+        match self.jobs.get_mut(&id) {
+            Some(job @ Job { state: State::Queued, .. }) if all_up => {
+                let resume = job.checkpoints.last().copied();
+                job.state = State::Running(Epoch { id: self.stamp, seats, resume, last_serial: 0 });
+                job.epochs += 1;
+                Ok(())
+            }
+            _ => Err(Error::Rejected("the job or its machines have changed".into())),
+        }
+    }
+
+    fn report(&mut self, id: JobId, epoch: Stamp, report: Report) -> Result<()> {
+        let now = self.stamp;
+        let ended = || Error::Rejected(format!("epoch {epoch} has ended"));
+        let job = self.jobs.get_mut(&id).ok_or_else(ended)?;
+        let current = match &mut job.state {
+            State::Running(current) if current.id == epoch => current,
+            _ => return Err(ended()),
+        };
+        match report {
+            Report::Checkpoint(checkpoint) => {
+                if checkpoint.manifest.group.serial > current.last_serial {
+                    current.last_serial = checkpoint.manifest.group.serial;
+                    job.checkpoints.push(checkpoint);
+                    keep_last(&mut job.checkpoints, CHECKPOINTS_KEPT);
+                    job.setbacks.clear();
+                }
+            }
+            Report::Saved { result, steps } => {
+                let receipt = Receipt {
+                    result,
+                    steps,
+                    machines: current.seats.len(),
+                    resumed_from: current.resume.map(|checkpoint| checkpoint.progress),
+                    recoveries: job.epochs - 1,
+                    owners: std::mem::take(&mut job.owners),
+                };
+                for upload in job.spec.uploads() {
+                    self.pins.entry(upload.hash).and_modify(|pin| pin.used = now);
+                }
+                self.saved_by_identity.insert(job.identity, id);
+                self.saved.insert(id, receipt);
+                self.jobs.remove(&id);
+            }
+            Report::Failed(error) => job.stop(State::Failed(error), now),
+            Report::Interrupted(setback) => job.interrupt(setback, now),
+            Report::Unattended => job.stop(State::Queued, now),
+        }
+        Ok(())
+    }
+
+    fn expire(&mut self) {
+        let now = self.stamp;
+        let within = |since: Stamp, time: Duration| u128::from(now - since) < time.as_micros();
+        self.jobs.retain(|_, job| {
+            let wanted = job.epoch().is_some() || (job.is_live() && job.spec.detached);
+            wanted || within(job.changed, STOPPED_JOBS_KEPT)
+        });
+        let live = self.jobs.values().filter(|job| job.is_live());
+        let needed: BTreeSet<_> = live.flat_map(|job| job.spec.uploads()).map(|u| u.hash).collect();
+        self.pins.retain(|hash, pin| needed.contains(hash) || within(pin.used, UPLOADS_KEPT));
+        let members = self.members.len();
+        self.members.retain(|_, m| m.down_since.is_none_or(|t| within(t, ABSENT_MEMBERS_KEPT)));
+        if self.members.len() != members {
+            self.members_stamp = now;
+        }
+    }
+}
+
+fn keep_last<T>(items: &mut Vec<T>, count: usize) {
+    items.drain(..items.len().saturating_sub(count));
+}

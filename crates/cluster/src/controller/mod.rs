@@ -1,0 +1,188 @@
+//! The controllers: a Raft group that keeps the [`Ledger`], and whose leader schedules jobs.
+//!
+//! Every node with a log runs Raft, and most are never spoken to. That lets the leader make any of
+//! them a voter when one is lost.
+
+mod answers;
+pub mod ledger;
+mod log;
+mod placement;
+mod raft;
+mod rejoin;
+mod schedule;
+
+pub use answers::{Ask, Beat, Charge, Duty, Headway, Roster, View};
+pub use log::Log;
+pub use placement::overhead_bytes;
+pub use raft::Message;
+pub use rejoin::{Memento, Survey, Testimony};
+
+use crate::node::Calls;
+use crate::{Error, Host, Result};
+use bytes::Bytes;
+use ledger::{Applied, Command, Ledger, NodeId};
+use openraft::storage::RaftLogStorage;
+use openraft::{BasicNode, ReadPolicy};
+use raft::{LogId, Proposal, Raft};
+use schedule::Hearsay;
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex, OnceLock};
+use std::time::Duration;
+use tokio::sync::{Notify, watch};
+use tokio::time::{Instant, sleep, timeout};
+
+/// How long a restarted node waits for every controller, before it settles for most of them.
+const REJOIN_GRACE: Duration = Duration::from_secs(3);
+const SURVEY_INTERVAL: Duration = Duration::from_millis(100);
+/// How long the leader waits for a majority.
+const QUORUM_PATIENCE: Duration = Duration::from_secs(5);
+
+pub struct Controller {
+    pub log: Log,
+    host: Arc<dyn Host>,
+    /// How many voters to keep.
+    voters: usize,
+    raft: OnceLock<Raft>,
+    /// No vote goes to a log that ends before this.
+    floor: Mutex<Option<LogId>>,
+    ledger: watch::Sender<Ledger>,
+    hearsay: Mutex<Hearsay>,
+    /// Wakes the scheduler when the hearsay changes in a way that could start a job.
+    news: Notify,
+}
+
+impl Controller {
+    pub fn new(log: Log, host: Arc<dyn Host>, voters: usize) -> Self {
+        Self {
+            log,
+            host,
+            voters,
+            raft: OnceLock::new(),
+            floor: Mutex::default(),
+            ledger: watch::Sender::default(),
+            hearsay: Mutex::default(),
+            news: Notify::new(),
+        }
+    }
+
+    /// Returns only when the log can no longer be written.
+    pub async fn run(&self, calls: &Calls, founder: bool, memento: impl Fn() -> Memento) -> Error {
+        let raft = match self.start(calls, &memento).await {
+            Ok(raft) => raft,
+            Err(error) => return error,
+        };
+        let work = async {
+            if founder {
+                self.found(raft, calls, &memento).await;
+            }
+            self.catch_up(raft, calls, &memento).await;
+            futures::join!(self.schedule(raft), self.replace_voters(raft))
+        };
+        let wait = raft.wait(None);
+        tokio::select! {
+            biased;
+            stopped = wait.metrics(|metrics| metrics.running_state.is_err(), "a fatal error") => {
+                Error::Unavailable(match stopped.map(|metrics| metrics.running_state) {
+                    Ok(Err(fatal)) => format!("the controller stopped: {fatal}"),
+                    _ => "the controller stopped".into(),
+                })
+            }
+            (never, ()) = work => match never {},
+        }
+    }
+
+    async fn start(&self, calls: &Calls, memento: impl Fn() -> Memento) -> Result<&Raft> {
+        if self.voters > 1 && !self.log.is_new {
+            let survey = survey(calls, memento).await;
+            *self.floor.lock().unwrap() = survey.floor();
+            let vote = survey.vote_for(self.log.id());
+            if let Some(vote) = vote.filter(|&vote| self.log.vote().is_none_or(|own| own < vote)) {
+                self.log.clone().save_vote(&vote).await.map_err(Error::unavailable)?;
+            }
+        }
+        let raft = raft::start(self.log.clone(), self.ledger.clone(), calls.clone()).await?;
+        Ok(self.raft.get_or_init(|| raft))
+    }
+
+    /// Makes the first log, unless there has ever been one.
+    async fn found(&self, raft: &Raft, calls: &Calls, memento: impl Fn() -> Memento) {
+        while self.log.last().is_none() {
+            let founders = match self.voters {
+                1 => Some([(self.log.id(), calls.address().to_owned())].into()),
+                _ => Survey::take(calls, memento()).await.founders(),
+            };
+            let Some(founders) = founders else {
+                sleep(SURVEY_INTERVAL).await;
+                continue;
+            };
+            let voters: BTreeMap<_, _> =
+                founders.into_iter().map(|(id, address)| (id, BasicNode::new(address))).collect();
+            // It fails only if a leader has reached this node first, or the log cannot be written.
+            _ = raft.initialize(voters).await;
+            return;
+        }
+    }
+
+    async fn catch_up(&self, raft: &Raft, calls: &Calls, memento: impl Fn() -> Memento) {
+        while self.log.last() < *self.floor.lock().unwrap() {
+            sleep(10 * SURVEY_INTERVAL).await;
+            // The floor may rest on an entry that was never committed, and whose holder has died.
+            let floor = survey(calls, &memento).await.floor();
+            let mut old = self.floor.lock().unwrap();
+            *old = floor.min(*old);
+        }
+        raft.runtime_config().elect(true);
+        if !raft.is_leader() && raft.voter_ids().eq([self.log.id()]) {
+            _ = raft.trigger().elect(false).await;
+        }
+    }
+
+    pub async fn receive(&self, to: NodeId, message: Message) -> Result<Bytes> {
+        if to != self.log.id() {
+            return Err(Error::unavailable("that controller's log is gone"));
+        }
+        if let Message::Vote(request) | Message::PreVote(request) = &message
+            && request.last_log_id < *self.floor.lock().unwrap()
+        {
+            return Err(Error::unavailable("the candidate may lack committed entries"));
+        }
+        raft::receive(self.raft()?, message).await
+    }
+
+    fn raft(&self) -> Result<&Raft> {
+        self.raft.get().ok_or_else(|| Error::unavailable("the controller is starting"))
+    }
+
+    /// Succeeds if this node leads, and its ledger holds all that was committed before the call.
+    async fn confirm_lead(&self) -> Result<()> {
+        let raft = self.raft()?;
+        with_quorum(raft.ensure_linearizable(ReadPolicy::ReadIndex)).await?;
+        let term = self.log.vote();
+        let mut hearsay = self.hearsay.lock().unwrap();
+        if hearsay.term != term {
+            *hearsay = Hearsay::new(term);
+        }
+        Ok(())
+    }
+
+    async fn commit(&self, command: Command) -> Result<Applied> {
+        let wall_clock = self.host.wall_clock().as_micros() as u64;
+        with_quorum(self.raft()?.client_write(Proposal { wall_clock, command })).await?.data
+    }
+}
+
+async fn survey(calls: &Calls, memento: impl Fn() -> Memento) -> Survey {
+    let start = Instant::now();
+    loop {
+        let survey = Survey::take(calls, memento()).await;
+        if survey.heard_all() || (survey.heard_most() && start.elapsed() > REJOIN_GRACE) {
+            return survey;
+        }
+        sleep(SURVEY_INTERVAL).await;
+    }
+}
+
+async fn with_quorum<T, E>(step: impl Future<Output = Result<T, E>>) -> Result<T> {
+    let done = timeout(QUORUM_PATIENCE, step).await.ok().and_then(Result::ok);
+    done.ok_or_else(|| Error::unavailable("the controllers have no leader"))
+}

@@ -1,0 +1,98 @@
+//! Coming back with a disk that may be old.
+//!
+//! Raft trusts a voter to remember its votes and its log. A lost or damaged log is easy: its node
+//! draws a new id, and the leader replaces the old one. An old disk looks like a plain restart, so
+//! every restart is treated as one: the node asks the others how far things had got, takes on the
+//! highest vote, and helps to elect nobody, itself included, whose log falls short.
+
+use super::ledger::NodeId;
+use super::raft::{LogId, Vote};
+use crate::node::{Calls, Request};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+/// How many nodes other than the controllers are asked.
+const WITNESSES: usize = 16;
+const PATIENCE: Duration = Duration::from_secs(1);
+
+/// What every node, controller or not, keeps on its disk about the cluster.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Memento {
+    /// The newest entry that it has heard to be committed.
+    pub committed: Option<LogId>,
+    pub controllers: Vec<String>,
+    pub members: Vec<String>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Testimony {
+    pub id: NodeId,
+    pub vote: Option<Vote>,
+    pub last_entry: Option<LogId>,
+    pub memento: Memento,
+}
+
+/// The testimonies of the nodes that answered, by address.
+pub struct Survey {
+    pub controllers: Vec<String>,
+    heard: BTreeMap<String, Testimony>,
+}
+
+impl Survey {
+    pub async fn take(calls: &Calls, mut memento: Memento) -> Self {
+        loop {
+            let others = memento.members.iter().filter(|m| !memento.controllers.contains(m));
+            let asks =
+                memento.controllers.iter().chain(others.take(WITNESSES)).map(|address| async {
+                    let testimony =
+                        calls.call::<Testimony>(address, Request::Testify, PATIENCE).await;
+                    Some((address.clone(), testimony.ok()?))
+                });
+            let asks: Vec<_> = asks.collect();
+            let heard: BTreeMap<_, _> =
+                futures::future::join_all(asks).await.into_iter().flatten().collect();
+            let newest = heard.values().map(|t| &t.memento).max_by_key(|m| m.committed);
+            match newest.filter(|newest| newest.committed > memento.committed) {
+                Some(newest) if newest.controllers != memento.controllers => {
+                    memento = newest.clone()
+                }
+                _ => return Self { controllers: memento.controllers, heard },
+            }
+        }
+    }
+
+    fn of_controllers(&self) -> impl Iterator<Item = &Testimony> {
+        self.controllers.iter().filter_map(|address| self.heard.get(address))
+    }
+
+    /// Whatever a majority once held is then in the answers.
+    pub fn heard_all(&self) -> bool {
+        self.of_controllers().count() == self.controllers.len()
+    }
+
+    pub fn heard_most(&self) -> bool {
+        2 * self.of_controllers().count() > self.controllers.len()
+    }
+
+    /// The least log that may hold every committed entry.
+    pub fn floor(&self) -> Option<LogId> {
+        let committed = self.heard.values().map(|testimony| testimony.memento.committed);
+        self.of_controllers().map(|testimony| testimony.last_entry).chain(committed).max()?
+    }
+
+    /// A vote that is no lower than any that node `me` may have cast and forgotten.
+    pub fn vote_for(&self, me: NodeId) -> Option<Vote> {
+        let votes = self.of_controllers().filter_map(|testimony| testimony.vote);
+        let (term, node) = votes.map(|vote| (vote.leader_id.term, vote.leader_id.node_id)).max()?;
+        // It must not lead again in a term whose entries it may have forgotten.
+        Some(Vote::new(term + u64::from(node == me), node))
+    }
+
+    /// The controllers' ids, if they have all answered and nobody has ever seen a log.
+    pub fn founders(&self) -> Option<BTreeMap<NodeId, String>> {
+        let ids = self.of_controllers().map(|testimony| testimony.id);
+        (self.heard_all() && self.floor().is_none())
+            .then(|| ids.zip(self.controllers.iter().cloned()).collect())
+    }
+}

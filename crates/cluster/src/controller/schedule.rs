@@ -1,0 +1,257 @@
+//! The leader's own work: noticing silent nodes, starting epochs, and keeping up the voters.
+
+use super::ledger::{Boot, Cause, Command, Job, Ledger, NodeId, Report, Stamp, State};
+use super::placement::{Offer, place};
+use super::raft::{Raft, Vote};
+use super::{Beat, Controller, Headway, with_quorum};
+use crate::{Error, JobId};
+use openraft::async_runtime::WatchReceiver;
+use openraft::{BasicNode, ChangeMembers};
+use std::collections::{BTreeMap, BTreeSet};
+use std::convert::Infallible;
+use std::time::Duration;
+use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
+
+/// The leader counts time in ticks that it has lived through, so that its own pause, or a jump of
+/// its clock, does not make everyone else look dead.
+type Ticks = u64;
+const TICK: Duration = Duration::from_millis(100);
+
+/// A node that is silent for this long is given no new work,
+const DOUBTFUL: Ticks = 20;
+/// after this long loses what it has,
+const DOWN: Ticks = 40;
+/// and after this long its vote.
+const REPLACED: Ticks = 150;
+const UNATTENDED: Ticks = 50;
+/// How long a job that names its number of machines waits for them to come up.
+const MACHINES_AWAITED: Ticks = 100;
+/// Once a job has waited this long for room, no later job passes it.
+const PASSED_OVER: Ticks = 600;
+const LONGEST_BACKOFF: Ticks = 30;
+const EXPIRY_INTERVAL: Ticks = 6000;
+
+/// What the leader has heard in this term. The next leader hears it afresh.
+#[derive(Default)]
+pub struct Hearsay {
+    pub term: Option<Vote>,
+    now: Ticks,
+    heard: BTreeMap<Boot, Ticks>,
+    leaving: BTreeSet<Boot>,
+    attended: BTreeMap<JobId, Ticks>,
+    /// Since when each job has been queued, by the stamp at which it was.
+    queued: BTreeMap<(JobId, Stamp), Ticks>,
+    next_expiry: Ticks,
+    pub headway: BTreeMap<Stamp, Headway>,
+    /// Why each queued job is not running.
+    pub waits: BTreeMap<JobId, String>,
+}
+
+impl Hearsay {
+    pub fn new(term: Option<Vote>) -> Self {
+        Self { term, ..Self::default() }
+    }
+
+    /// Tells whether the node is newly fit for work.
+    pub fn hear(&mut self, beat: &Beat) -> bool {
+        let was_fit = self.is_fit(beat.member.boot);
+        self.heard.insert(beat.member.boot, self.now);
+        self.leaving.extend(beat.leaving.then_some(beat.member.boot));
+        self.headway.extend(beat.epochs.iter().filter_map(|(&id, way)| Some((id, way.clone()?))));
+        !was_fit
+    }
+
+    /// Tells whether nobody was waiting for the job before.
+    pub fn attend(&mut self, job: JobId) -> bool {
+        self.attended.insert(job, self.now).is_none()
+    }
+
+    pub fn is_leaving(&self, boot: Boot) -> bool {
+        self.leaving.contains(&boot)
+    }
+
+    fn silence(&self, boot: Boot) -> Ticks {
+        self.now - self.heard.get(&boot).unwrap_or(&0)
+    }
+
+    fn is_fit(&self, boot: Boot) -> bool {
+        self.heard.contains_key(&boot) && self.silence(boot) < DOUBTFUL && !self.is_leaving(boot)
+    }
+
+    fn forget_the_past(&mut self, ledger: &Ledger) {
+        let (now, epochs) = (self.now, ledger.epochs().map(|e| e.id).collect::<BTreeSet<_>>());
+        self.headway.retain(|id, _| epochs.contains(id));
+        self.attended.retain(|_, seen| now - *seen < UNATTENDED);
+        self.queued
+            .retain(|(id, stamp), _| ledger.jobs.get(id).is_some_and(|j| j.changed == *stamp));
+        self.waits.clear();
+    }
+
+    /// The next thing to do. Each command is applied before the next is chosen.
+    fn decide(&mut self, ledger: &Ledger) -> Option<Command> {
+        self.forget_the_past(ledger);
+        if let Some(member) = ledger.up().find(|member| self.silence(member.boot) > DOWN) {
+            tracing::warn!("node {} is down", member.address);
+            return Some(Command::Down(member.boot));
+        }
+        let wanted = |id, job: &Job| job.spec.detached || self.attended.contains_key(id);
+        let mut queue = Vec::new();
+        for (id, job) in &ledger.jobs {
+            match &job.state {
+                State::Running(epoch) if !wanted(id, job) && self.now > UNATTENDED => {
+                    return Some(Command::Report(*id, epoch.id, Report::Unattended));
+                }
+                State::Queued if wanted(id, job) => queue.push((*id, job)),
+                State::Queued => {
+                    _ = self.waits.insert(*id, "paused until a client waits for it".into())
+                }
+                _ => {}
+            }
+        }
+        queue.sort_by_key(|(_, job)| job.submitted);
+        if let Some(command) = self.start_one(ledger, &queue) {
+            return Some(command);
+        }
+        (self.now >= self.next_expiry).then(|| {
+            self.next_expiry = self.now + EXPIRY_INTERVAL;
+            Command::Expire
+        })
+    }
+
+    fn start_one(&mut self, ledger: &Ledger, queue: &[(JobId, &Job)]) -> Option<Command> {
+        if queue.is_empty() {
+            return None;
+        }
+        let offers = self.offers(ledger);
+        // A new leader has yet to hear from the nodes, and would squeeze jobs onto the first.
+        let unheard = ledger.up().any(|member| !self.heard.contains_key(&member.boot));
+        let mut held_back = unheard && self.now < DOUBTFUL;
+        for &(id, job) in queue {
+            let waited = self.now - *self.queued.entry((id, job.changed)).or_insert(self.now);
+            if waited < backoff(job) {
+                continue;
+            }
+            let machines = job.spec.layout.machines.unwrap_or(1).min(job.spec.ranks as usize);
+            if machines > offers.len() && job.epochs == 0 {
+                let short =
+                    format!("{machines} machines were asked for, and {} are up", offers.len());
+                if waited < MACHINES_AWAITED {
+                    self.waits.insert(id, short);
+                    continue;
+                } else if machines > ledger.members.len() {
+                    return Some(Command::Stop(id, Error::Refused(short)));
+                }
+            }
+            if !held_back && let Some(seats) = place(job, &offers) {
+                return Some(Command::Begin(id, seats));
+            }
+            self.waits.insert(id, "waiting for cores or memory to come free".into());
+            held_back |= waited > PASSED_OVER;
+        }
+        None
+    }
+
+    fn offers<'a>(&self, ledger: &'a Ledger) -> Vec<Offer<'a>> {
+        let fit = ledger.up().filter(|member| self.is_fit(member.boot));
+        let offer = |member| Offer { member, free: member.capacity };
+        let mut offers: BTreeMap<_, _> = fit.map(|member| (member.boot, offer(member))).collect();
+        for seat in ledger.epochs().flat_map(|epoch| &epoch.seats) {
+            if let Some(Offer { free, .. }) = offers.get_mut(&seat.boot) {
+                free.cores = free.cores.saturating_sub(seat.share.cores);
+                free.memory_bytes = free.memory_bytes.saturating_sub(seat.share.memory_bytes);
+            }
+        }
+        offers.into_values().collect()
+    }
+
+    /// The voters that there should be, with their addresses.
+    fn voters(
+        &self,
+        ledger: &Ledger,
+        current: &BTreeSet<NodeId>,
+        count: usize,
+    ) -> BTreeSet<NodeId> {
+        let lost = |id: &NodeId| match ledger.members.get(id) {
+            Some(member) => self.silence(member.boot) > REPLACED,
+            None => self.now > DOWN,
+        };
+        let spares = ledger.up().filter(|m| !current.contains(&m.id) && self.is_fit(m.boot));
+        let (lost, sound): (Vec<NodeId>, Vec<NodeId>) = current.iter().partition(|id| lost(id));
+        sound.into_iter().chain(spares.map(|member| member.id)).chain(lost).take(count).collect()
+    }
+}
+
+/// The first setback is retried at once.
+fn backoff(job: &Job) -> Ticks {
+    match job.setbacks.last().map(|setback| setback.cause) {
+        None | Some(Cause::Departure) => 0,
+        Some(_) => ((1 << (job.setbacks.len() - 1).min(16)) - 1).min(LONGEST_BACKOFF),
+    }
+}
+
+impl Controller {
+    pub(super) async fn schedule(&self, raft: &Raft) -> Infallible {
+        let mut ledger = self.ledger.subscribe();
+        let mut ticks = interval(TICK);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        loop {
+            let ticked = tokio::select! {
+                biased;
+                _ = ticks.tick() => true,
+                _ = ledger.changed() => false,
+                () = self.news.notified() => false,
+            };
+            if !raft.is_leader() || self.confirm_lead().await.is_err() {
+                continue;
+            }
+            let command = {
+                let ledger = ledger.borrow_and_update();
+                let mut hearsay = self.hearsay.lock().unwrap();
+                hearsay.now += Ticks::from(ticked);
+                hearsay.decide(&ledger)
+            };
+            if let Some(command) = command {
+                // What was refused, or lost with the lead, is decided again.
+                _ = self.commit(command).await;
+            }
+        }
+    }
+
+    pub(super) async fn replace_voters(&self, raft: &Raft) {
+        /// How long a new voter may take to copy the ledger.
+        const CATCHING_UP: Duration = Duration::from_secs(30);
+        if self.voters == 1 {
+            return;
+        }
+        loop {
+            sleep(5 * TICK).await;
+            if !raft.is_leader() || self.confirm_lead().await.is_err() {
+                continue;
+            }
+            let group = raft.metrics().borrow_watched().membership_config.membership().clone();
+            let configs = group.get_joint_config();
+            let current = configs.last().cloned().unwrap_or_default();
+            let (wanted, newcomers) = {
+                let ledger = self.ledger.borrow();
+                let wanted = self.hearsay.lock().unwrap().voters(&ledger, &current, self.voters);
+                let address = |id: &NodeId| (*id, BasicNode::new(&ledger.members[id].address));
+                let newcomers: Vec<_> = wanted.difference(&current).map(address).collect();
+                (wanted, newcomers)
+            };
+            if configs.len() > 1 {
+                // An earlier leader left a change half done.
+                _ = with_quorum(raft.change_membership(current, false)).await;
+            } else if wanted != current {
+                let learn = |(id, node)| timeout(CATCHING_UP, raft.add_learner(id, node, true));
+                let learnt = futures::future::join_all(newcomers.into_iter().map(learn)).await;
+                if learnt.iter().all(|learnt| matches!(learnt, Ok(Ok(_)))) {
+                    tracing::info!("replacing a lost controller");
+                    _ = with_quorum(raft.change_membership(wanted, false)).await;
+                }
+            } else if group.non_write_voter_ids().next().is_some() {
+                let leftovers = ChangeMembers::RemoveNodes(group.non_write_voter_ids().collect());
+                _ = with_quorum(raft.change_membership(leftovers, false)).await;
+            }
+        }
+    }
+}

@@ -1,0 +1,78 @@
+//! Failures, told apart by what a caller should do about them.
+
+use serde::{Deserialize, Serialize};
+use std::fmt::Display;
+use std::io;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, thiserror::Error)]
+pub enum Error {
+    /// The job itself is wrong, was refused, failed or was cancelled.
+    #[error(transparent)]
+    Job(ebbtide_runtime::Error),
+    /// The cluster has not the machines or the disk for the job.
+    #[error("{0}")]
+    Refused(String),
+    /// The request is wrong, or is not allowed.
+    #[error("{0}")]
+    Rejected(String),
+    /// Every copy of something stored is damaged or gone.
+    #[error("{0}")]
+    Lost(String),
+    /// A node, a disk or a link failed. Another attempt may succeed.
+    #[error("{0}")]
+    Unavailable(String),
+}
+
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+impl Error {
+    pub(crate) const CANCELLED: Self = Self::Job(ebbtide_runtime::Error::Cancelled);
+
+    pub(crate) fn unavailable(reason: impl Display) -> Self {
+        Self::Unavailable(reason.to_string())
+    }
+
+    pub(crate) fn no_job(job: crate::JobId) -> Self {
+        Self::Rejected(format!("there is no job {job} of yours on this cluster"))
+    }
+
+    pub(crate) fn is_transient(&self) -> bool {
+        matches!(self, Self::Unavailable(_))
+    }
+}
+
+impl From<ebbtide_runtime::Error> for Error {
+    fn from(error: ebbtide_runtime::Error) -> Self {
+        match error {
+            ebbtide_runtime::Error::Machine(reason) => Self::Unavailable(reason),
+            ebbtide_runtime::Error::Link { .. } => Self::unavailable(error),
+            own => Self::Job(own),
+        }
+    }
+}
+
+impl From<ebbtide_store::Error> for Error {
+    fn from(error: ebbtide_store::Error) -> Self {
+        match error {
+            ebbtide_store::Error::Full(_) => Self::Refused(error.to_string()),
+            ebbtide_store::Error::Lost(_) => Self::Lost(error.to_string()),
+            ebbtide_store::Error::Unavailable(reason) => Self::Unavailable(reason),
+        }
+    }
+}
+
+/// Says which file or address an I/O error is about.
+pub(crate) trait At<T> {
+    fn at(self, place: impl Display) -> Result<T>;
+}
+
+impl<T, E: Into<io::Error>> At<T> for Result<T, E> {
+    fn at(self, place: impl Display) -> Result<T> {
+        self.map_err(Into::into).map_err(|error| match error.kind() {
+            io::ErrorKind::StorageFull
+            | io::ErrorKind::QuotaExceeded
+            | io::ErrorKind::FileTooLarge => ebbtide_store::Error::Full(place.to_string()).into(),
+            _ => Error::Unavailable(format!("{place}: {error}")),
+        })
+    }
+}

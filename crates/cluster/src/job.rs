@@ -1,0 +1,245 @@
+//! A job as its user sees it: what is asked for, and how it stands.
+
+use crate::{Error, Result, limits, wire};
+use ebbtide_kernels::Isa;
+use ebbtide_runtime::{Options, Outcome, Progress};
+use ebbtide_store::Hash;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::fmt;
+use std::str::FromStr;
+use std::sync::Arc;
+
+/// Written as sixteen hexadecimal digits.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(into = "String", try_from = "String")]
+pub struct JobId(u64);
+
+impl JobId {
+    /// The name under which the store finds the job's result, with no controller.
+    pub(crate) fn label(self) -> Hash {
+        Hash::of(format!("result of {self}").as_bytes())
+    }
+}
+
+impl From<Hash> for JobId {
+    fn from(hash: Hash) -> Self {
+        Self(u64::from_be_bytes(std::array::from_fn(|i| hash.0[i])))
+    }
+}
+
+impl fmt::Display for JobId {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "{:016x}", self.0)
+    }
+}
+
+impl FromStr for JobId {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let id = u64::from_str_radix(text, 16).ok().filter(|_| text.len() == 16);
+        id.map(Self).ok_or_else(|| {
+            Error::Rejected(format!("{text:?} is not a job's id, which has 16 hexadecimal digits"))
+        })
+    }
+}
+
+impl From<JobId> for String {
+    fn from(id: JobId) -> Self {
+        id.to_string()
+    }
+}
+
+impl TryFrom<String> for JobId {
+    type Error = Error;
+
+    fn try_from(text: String) -> Result<Self> {
+        text.parse()
+    }
+}
+
+/// A width of vector instructions.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Serialize,
+    Deserialize,
+    clap::ValueEnum
+)]
+pub enum Vectors {
+    Sse2,
+    Avx2,
+    Avx512,
+}
+
+impl From<Isa> for Vectors {
+    fn from(isa: Isa) -> Self {
+        match isa {
+            Isa::Sse2 => Self::Sse2,
+            Isa::Avx2 => Self::Avx2,
+            Isa::Avx512 => Self::Avx512,
+        }
+    }
+}
+
+impl From<Vectors> for Isa {
+    fn from(vectors: Vectors) -> Self {
+        match vectors {
+            Vectors::Sse2 => Self::Sse2,
+            Vectors::Avx2 => Self::Avx2,
+            Vectors::Avx512 => Self::Avx512,
+        }
+    }
+}
+
+/// How a job is laid out on the machines. None of it changes a bit of the result.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Layout {
+    /// With `None`, the fewest that give every rank a core and its memory.
+    pub machines: Option<usize>,
+    /// On each machine. With `None`, one for each core that the job is given.
+    pub threads: Option<usize>,
+    /// With `None`, one worker process on each machine.
+    pub ranks_per_process: Option<usize>,
+    /// The widest vectors to use.
+    pub vectors: Option<Vectors>,
+    /// Delays messages at random, from this seed.
+    pub delays: Option<u64>,
+}
+
+/// Names bytes that a client has uploaded, or is about to.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Upload {
+    pub hash: Hash,
+    pub len: u64,
+}
+
+impl Upload {
+    pub fn of(bytes: &[u8]) -> Self {
+        Self { hash: Hash::of(bytes), len: bytes.len() as u64 }
+    }
+}
+
+/// An input's elements are uploaded as little-endian `f64`, in row-major order.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct InputSpec {
+    pub shape: Vec<usize>,
+    pub upload: Upload,
+}
+
+/// A submission, as it travels.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Spec {
+    pub program: Upload,
+    pub ranks: u32,
+    pub inputs: BTreeMap<Arc<str>, InputSpec>,
+    pub options: Options,
+    pub layout: Layout,
+    /// Computes again even if a result is saved. A client repeats the same number when it retries.
+    pub fresh: Option<u64>,
+    /// Whether the job goes on while no client waits for it.
+    pub detached: bool,
+}
+
+impl Spec {
+    /// The hash of all that decides the result.
+    pub fn identity(&self) -> Hash {
+        let version = ebbtide_runtime::NUMERICS_VERSION;
+        Hash::of(&wire::encode(&(
+            version,
+            self.program,
+            self.ranks,
+            &self.inputs,
+            &self.options.goal,
+        )))
+    }
+
+    pub fn uploads(&self) -> impl Iterator<Item = Upload> {
+        self.inputs.values().map(|input| input.upload).chain([self.program])
+    }
+
+    pub(crate) fn check(&self) -> Result<()> {
+        limits::check("ranks", self.ranks.into(), limits::RANKS)?;
+        limits::check("inputs", self.inputs.len() as u64, limits::INPUTS)?;
+        limits::check("threads", self.layout.threads.unwrap_or(0) as u64, limits::THREADS)?;
+        let counts = [
+            ("ranks", Some(self.ranks as usize)),
+            ("machines", self.layout.machines),
+            ("threads", self.layout.threads),
+            ("ranks per process", self.layout.ranks_per_process),
+        ];
+        if let Some((name, _)) = counts.iter().find(|(_, count)| *count == Some(0)) {
+            return Err(Error::Rejected(format!("the number of {name} must be at least 1")));
+        }
+        for (name, InputSpec { shape, upload }) in &self.inputs {
+            if shape.iter().try_fold(8u64, |n, &len| n.checked_mul(len as u64)) != Some(upload.len)
+            {
+                let reason = format!("input {name:?} has {} bytes for shape {shape:?}", upload.len);
+                return Err(Error::Rejected(reason));
+            }
+        }
+        Ok(())
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Stage {
+    Queued,
+    /// Preparing, compiling, or delivering inputs and checkpoints.
+    Starting,
+    Running,
+    Saving,
+    Saved,
+    Failed(Error),
+}
+
+impl Stage {
+    pub fn is_final(&self) -> bool {
+        matches!(self, Self::Saved | Self::Failed(_))
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Status {
+    pub job: JobId,
+    pub stage: Stage,
+    pub progress: Progress,
+    /// The steps of all the time loops, once they are known.
+    pub steps: u64,
+    pub machines: usize,
+    /// The addresses of the nodes that run it now, its lead first.
+    pub nodes: Vec<String>,
+    /// How often it has started again after an interruption.
+    pub recoveries: u32,
+    /// Where the newest committed checkpoint stands.
+    pub checkpoint: Option<Progress>,
+    /// Where the checkpoint stood that the latest start went on from.
+    pub resumed_from: Option<Progress>,
+    /// What it waits for, or what interrupted it.
+    pub note: Option<String>,
+}
+
+/// A result, in the form in which it is stored: it describes itself.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Saved {
+    pub job: JobId,
+    pub outcome: Outcome,
+    pub machines: usize,
+    pub recoveries: u32,
+    /// Whether it was there before it was asked for, so that nothing ran.
+    #[serde(skip)]
+    pub reused: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Verified {
+    pub checksum: String,
+    /// The whole copies of the result's rarest part.
+    pub copies: usize,
+}

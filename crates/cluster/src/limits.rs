@@ -1,0 +1,21 @@
+//! The sizes past which a request is refused.
+
+use crate::{Error, Result};
+
+pub const RANKS: u64 = 65_536;
+pub const INPUTS: u64 = 1024;
+/// A program, an input or a result.
+pub const BLOB_BYTES: u64 = 2 << 30;
+/// Any other body of an HTTP request.
+pub const REQUEST_BYTES: u64 = 1 << 20;
+/// A message between nodes, or between a node and its worker.
+pub const FRAME_BYTES: u64 = 3 << 30;
+pub const UNFINISHED_JOBS: u64 = 10_000;
+pub const THREADS: u64 = 4096;
+
+pub(crate) fn check(what: &str, amount: u64, limit: u64) -> Result<()> {
+    if amount > limit {
+        return Err(Error::Refused(format!("{what}: {amount} is past the limit of {limit}")));
+    }
+    Ok(())
+}

@@ -1,0 +1,91 @@
+//! Requests between nodes.
+
+use super::Node;
+use super::crew::Task;
+use crate::controller::ledger::{NodeId, Stamp};
+use crate::controller::{Ask, Message};
+use crate::error::At;
+use crate::{Error, Host, Result, wire};
+use async_trait::async_trait;
+use bytes::Bytes;
+use ebbtide_store as store;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+/// A chunk may queue behind many others, on the link and on the disk.
+const SHELF_PATIENCE: Duration = Duration::from_secs(30);
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Request {
+    Raft(NodeId, Message),
+    Testify,
+    Leader(Ask),
+    Shelf(store::Request),
+    /// The lead numbers the tasks that must not be done twice.
+    Crew {
+        epoch: Stamp,
+        turn: Option<u64>,
+        task: Task,
+    },
+}
+
+/// Reaches any node, this one included.
+#[derive(Clone)]
+pub struct Calls {
+    pub(super) node: Weak<Node>,
+    pub(super) host: Arc<dyn Host>,
+    pub(super) address: String,
+}
+
+impl Calls {
+    pub fn address(&self) -> &str {
+        &self.address
+    }
+
+    pub async fn call<T: DeserializeOwned>(
+        &self,
+        address: &str,
+        request: Request,
+        patience: Duration,
+    ) -> Result<T> {
+        let reply = tokio::time::timeout(patience, self.send(address, request)).await;
+        let silent = |_| Error::Unavailable(format!("node {address} does not answer"));
+        wire::decode(&reply.map_err(silent)??)
+    }
+
+    /// Boxed, because handling a request may send another.
+    fn send<'a>(
+        &'a self,
+        address: &'a str,
+        request: Request,
+    ) -> futures::future::BoxFuture<'a, Result<Bytes>> {
+        Box::pin(async move {
+            if address == self.address
+                && let Some(node) = self.node.upgrade()
+            {
+                return node.handle(request).await;
+            }
+            let reply = self.host.call(address, wire::encode(&request)).await;
+            wire::decode(&reply.at(format_args!("node {address}"))?)?
+        })
+    }
+}
+
+#[async_trait]
+impl store::Peers for Calls {
+    fn nodes(&self) -> Vec<String> {
+        self.node.upgrade().map_or_else(Vec::new, |node| node.shelves())
+    }
+
+    async fn ask(&self, address: &str, request: store::Request) -> store::Result<store::Reply> {
+        if address == self.address
+            && let Some(node) = self.node.upgrade()
+        {
+            return node.shelf.serve(request);
+        }
+        let reply = self.call(address, Request::Shelf(request), SHELF_PATIENCE).await;
+        reply.map_err(|error| store::Error::Unavailable(error.to_string()))?
+    }
+}

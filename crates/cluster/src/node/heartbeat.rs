@@ -1,0 +1,181 @@
+//! Keeping in touch with the leader, and doing as its ledger says.
+
+use super::crew::Crew;
+use super::{Node, Request};
+use crate::controller::{Ask, Beat, Duty, Survey, View};
+use crate::{Error, Result};
+use futures::future::select_ok;
+use serde::de::DeserializeOwned;
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::time::{Instant, sleep, timeout};
+
+/// How long the leader may sit on a heartbeat that it has no news for.
+const IDLE_HOLD: Duration = Duration::from_secs(1);
+/// Shorter, because a lead's heartbeat carries its job's progress.
+const LEADING_HOLD: Duration = Duration::from_millis(200);
+const LEADER_PATIENCE: Duration = Duration::from_millis(1500);
+/// How long a request waits for there to be a leader, and for its answer.
+const ELECTION_PATIENCE: Duration = Duration::from_secs(6);
+/// Slurm sends SIGKILL 30 s after SIGTERM.
+const HANDOVER_LIMIT: Duration = Duration::from_secs(25);
+
+impl Node {
+    pub(super) async fn beat(self: Arc<Self>) {
+        let mut pause = Backoff::default();
+        loop {
+            let beat = {
+                let known = self.known.borrow();
+                let epochs = known.crews.iter().map(|(&id, crew)| (id, crew.headway()));
+                let leads = known.crews.values().any(|crew| crew.headway().is_some());
+                Beat {
+                    member: self.me.clone(),
+                    leaving: *self.leaving.borrow(),
+                    roster_stamp: known.roster.stamp,
+                    epochs: epochs.collect(),
+                    hold: if leads || *self.leaving.borrow() { LEADING_HOLD } else { IDLE_HOLD },
+                }
+            };
+            let patience = beat.hold + LEADER_PATIENCE;
+            match self.try_leader(Ask::Beat(beat), patience).await {
+                Ok(view) => {
+                    self.obey(view);
+                    pause = Backoff::default();
+                }
+                Err(_) => pause.wait().await,
+            }
+        }
+    }
+
+    /// Ends the epochs that are over before it begins the new ones, whose memory they hold.
+    fn obey(self: &Arc<Self>, mut view: View) {
+        self.known.send_modify(|known| {
+            // A lone controller that has lost its disk starts afresh, perhaps with a slow clock.
+            if view.stamp < known.view.stamp && self.founders.len() > 1 {
+                return;
+            }
+            if let Some(roster) = view.roster.take() {
+                known.memento.members = roster.members.iter().map(|m| m.address.clone()).collect();
+                known.roster = roster;
+            }
+            known.memento.committed = view.committed;
+            if self.founders.len() > 1 {
+                let addresses: BTreeSet<_> = view.voters.values().cloned().collect();
+                known.memento.controllers = addresses.into_iter().collect();
+            }
+            for (_, crew) in known.crews.extract_if(.., |id, _| !view.duties.contains_key(id)) {
+                crew.ended.cancel();
+            }
+            for (id, duty) in std::mem::take(&mut view.duties) {
+                let crew = known.crews.entry(id).or_insert_with(|| Arc::new(Crew::new(id)));
+                if let Duty::Lead(charge) = duty {
+                    self.lead(crew, *charge);
+                }
+            }
+            (known.view, known.heard) = (view, Some(Instant::now()));
+        });
+    }
+
+    /// Waits until the leader has taken this node in.
+    pub(crate) async fn joined(&self) {
+        _ = self.known.subscribe().wait_for(|known| known.heard.is_some()).await;
+    }
+
+    /// Whether any job is to go on with no client.
+    pub(crate) async fn has_detached_jobs(&self) -> Result<bool> {
+        self.ask_leader(Ask::AnyDetached).await
+    }
+
+    /// Has the jobs on this node take a checkpoint and move on. Returns when it may stop.
+    pub async fn leave(&self) {
+        /// Nodes that are told to leave together need each other's disks and votes until the last
+        /// checkpoint is committed. This is time for the leader to hear from them all.
+        const LINGER: Duration = Duration::from_secs(2);
+        self.leaving.send_replace(true);
+        let start = Instant::now();
+        let free = || {
+            let known = self.known.borrow();
+            let lingered = start.elapsed() > LINGER;
+            let forsaken = known.heard.is_none_or(|heard| heard.elapsed() > ELECTION_PATIENCE);
+            let needed = known.view.busy && (known.view.handing_over || !lingered);
+            forsaken || (known.crews.is_empty() && !needed)
+        };
+        while !free() && start.elapsed() < HANDOVER_LIMIT {
+            sleep(LEADING_HOLD).await;
+        }
+        if start.elapsed() >= LEADING_HOLD && self.controller.is_some() {
+            // The others have yet to hear that they may go.
+            sleep(2 * LEADING_HOLD).await;
+        }
+    }
+
+    /// The leader may get the request more than once.
+    pub(super) async fn ask_leader<T: DeserializeOwned>(&self, ask: Ask) -> Result<T> {
+        let persist = async {
+            let mut pause = Backoff::default();
+            loop {
+                match self.try_leader(ask.clone(), ELECTION_PATIENCE).await {
+                    Err(error) if error.is_transient() => pause.wait().await,
+                    answer => return answer,
+                }
+            }
+        };
+        timeout(ELECTION_PATIENCE, persist).await.unwrap_or_else(|_| Err(no_leader()))
+    }
+
+    async fn try_leader<T: DeserializeOwned>(&self, ask: Ask, patience: Duration) -> Result<T> {
+        let known = self.leader.lock().unwrap().clone();
+        let leader = match known {
+            Some(leader) => leader,
+            None => self.find_leader().await?,
+        };
+        let answer = self.calls.call(&leader, Request::Leader(ask), patience).await;
+        let failed = answer.as_ref().is_err_and(Error::is_transient);
+        *self.leader.lock().unwrap() = (!failed).then_some(leader);
+        answer
+    }
+
+    async fn find_leader(&self) -> Result<String> {
+        let memento = self.memento();
+        let usual = memento.controllers.iter().chain(&self.founders).cloned().collect();
+        let successors = async {
+            // The controllers may all have been replaced while this node was away.
+            sleep(LEADER_PATIENCE / 10).await;
+            let controllers = Survey::take(&self.calls, memento.clone()).await.controllers;
+            self.first_to_lead(controllers.into_iter().collect()).await
+        };
+        if self.founders.len() == 1 {
+            return self.first_to_lead(usual).await;
+        }
+        let searches: [futures::future::BoxFuture<_>; 2] =
+            [Box::pin(self.first_to_lead(usual)), Box::pin(successors)];
+        Ok(select_ok(searches).await?.0)
+    }
+
+    async fn first_to_lead(&self, candidates: BTreeSet<String>) -> Result<String> {
+        let pings = candidates.into_iter().map(|address| {
+            Box::pin(async move {
+                let ping = Request::Leader(Ask::Ping);
+                self.calls.call(&address, ping, LEADER_PATIENCE / 2).await.map(|()| address)
+            })
+        });
+        let pings: Vec<_> = pings.collect();
+        select_ok(pings).await.map(|(leader, _)| leader).map_err(|_| no_leader())
+    }
+}
+
+fn no_leader() -> Error {
+    Error::unavailable("no leader can be reached: most of the controllers must be up")
+}
+
+/// Pauses that start short, because a cluster of one has its leader within milliseconds.
+#[derive(Default)]
+pub(super) struct Backoff(Duration);
+
+impl Backoff {
+    pub async fn wait(&mut self) {
+        self.0 = (self.0 * 3 / 2).clamp(Duration::from_millis(2), Duration::from_millis(200));
+        sleep(self.0).await;
+    }
+}

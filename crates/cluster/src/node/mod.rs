@@ -1,0 +1,198 @@
+//! One machine of a cluster.
+
+mod calls;
+mod crew;
+mod heartbeat;
+mod hired;
+mod lead;
+mod service;
+
+pub(crate) use calls::{Calls, Request};
+
+use crate::controller::ledger::{Member, Stamp};
+use crate::controller::{Ask, Controller, Memento, Roster, Testimony, View};
+use crate::{Error, Host, Result, Setup, wire};
+use bytes::Bytes;
+use crew::Crew;
+use ebbtide_store::{Copies, Disk, Fate, Group, Shelf, Store, Upkeep};
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+use tokio::sync::watch;
+use tokio::time::sleep;
+
+const MEMENTO_FILE: &str = "memento";
+const UPKEEP_INTERVAL: Duration = Duration::from_secs(2);
+
+pub struct Node {
+    host: Arc<dyn Host>,
+    me: Member,
+    founders: Vec<String>,
+    calls: Calls,
+    disk: Arc<dyn Disk>,
+    shared_disk: bool,
+    shelf: Arc<Shelf>,
+    store: Store,
+    controller: Option<Controller>,
+    /// The leader, as last known.
+    leader: Mutex<Option<String>>,
+    known: watch::Sender<Known>,
+    leaving: watch::Sender<bool>,
+    prepared: lead::PreparedJobs,
+}
+
+/// What this node has heard from the leader.
+#[derive(Default)]
+struct Known {
+    view: View,
+    /// When the view came.
+    heard: Option<tokio::time::Instant>,
+    roster: Roster,
+    memento: Memento,
+    crews: BTreeMap<Stamp, Arc<Crew>>,
+}
+
+impl Node {
+    pub fn new(setup: Setup) -> Arc<Self> {
+        let Setup { host, address, capacity, founders, disk, shared_disk, place, log } = setup;
+        let kept = disk.read(MEMENTO_FILE).ok().flatten().and_then(|kept| wire::unseal(&kept).ok());
+        let memento =
+            kept.unwrap_or_else(|| Memento { controllers: founders.clone(), ..Memento::default() });
+        let boot = host.random();
+        let id = log.as_ref().map_or(boot, |log| log.id());
+        Arc::new_cyclic(|node| {
+            let calls = Calls { node: node.clone(), host: host.clone(), address: address.clone() };
+            Self {
+                controller: log.map(|log| Controller::new(log, host.clone(), founders.len())),
+                store: Store::new(Arc::new(calls.clone()), address.clone()),
+                shelf: Arc::new(Shelf::new(disk.clone(), place)),
+                me: Member { id, boot, address, capacity, down_since: None },
+                known: watch::Sender::new(Known { memento, ..Known::default() }),
+                leader: Mutex::default(),
+                leaving: watch::Sender::new(false),
+                prepared: Default::default(),
+                host,
+                founders,
+                calls,
+                disk,
+                shared_disk,
+            }
+        })
+    }
+
+    /// Returns only if the node cannot go on.
+    pub async fn run(self: &Arc<Self>) -> Error {
+        let control = async {
+            let Some(controller) = &self.controller else { return std::future::pending().await };
+            let founder = self.founders.first() == Some(&self.me.address);
+            controller.run(&self.calls, founder, || self.memento()).await
+        };
+        // Tasks of their own, so that a slow disk holds up no heartbeat.
+        let mut chores = tokio::task::JoinSet::new();
+        chores.spawn(self.clone().beat());
+        if !self.shared_disk {
+            chores.spawn(self.clone().remember());
+        }
+        if !self.shared_disk || self.controller.is_some() {
+            chores.spawn(self.clone().keep_shelf());
+        }
+        tokio::select! {
+            biased;
+            error = control => error,
+            Some(Err(panic)) = chores.join_next() => Error::unavailable(panic),
+        }
+    }
+
+    /// Answers another node.
+    pub async fn serve(&self, request: Bytes) -> Bytes {
+        wire::encode(&async { self.handle(wire::decode(&request)?).await }.await)
+    }
+
+    async fn handle(&self, request: Request) -> Result<Bytes> {
+        let controller = || {
+            self.controller.as_ref().ok_or_else(|| Error::unavailable("this node is no controller"))
+        };
+        match request {
+            Request::Raft(to, message) => controller()?.receive(to, message).await,
+            Request::Leader(ask) => controller()?.answer(ask).await,
+            Request::Testify => {
+                let log = &controller()?.log;
+                let (vote, last_entry, memento) = (log.vote(), log.last(), self.memento());
+                Ok(wire::encode(&Testimony { id: log.id(), vote, last_entry, memento }))
+            }
+            Request::Shelf(request) => Ok(wire::encode(&self.shelf.serve(request))),
+            Request::Crew { epoch, turn, task } => self.work(epoch, turn, task).await,
+        }
+    }
+
+    fn memento(&self) -> Memento {
+        self.known.borrow().memento.clone()
+    }
+
+    /// The nodes that hold chunks now. Until the leader says, all that ever did.
+    fn shelves(&self) -> Vec<String> {
+        let known = self.known.borrow();
+        let up = known.roster.members.iter().filter(|member| member.down_since.is_none());
+        let mut nodes: Vec<_> = match known.heard {
+            _ if self.shared_disk => Vec::new(),
+            Some(_) => up.map(|member| member.address.clone()).collect(),
+            None => known.memento.members.clone(),
+        };
+        if !nodes.contains(&self.me.address) {
+            nodes.push(self.me.address.clone());
+        }
+        nodes
+    }
+
+    /// From three nodes on, two copies come before any promise, however many nodes are down.
+    fn copies(&self, wanted: usize) -> Copies {
+        let nodes = self.known.borrow().memento.members.len().max(self.founders.len());
+        let up = self.shelves().len();
+        let required = if !self.shared_disk && nodes >= 3 { 2 } else { up.min(2) };
+        Copies { required, wanted }
+    }
+
+    fn some_are_down(&self) -> bool {
+        let down = |member: &Member| member.down_since.is_some();
+        !self.shared_disk && self.known.borrow().roster.members.iter().any(down)
+    }
+
+    async fn remember(self: Arc<Self>) {
+        let mut kept = self.memento();
+        loop {
+            sleep(Duration::from_millis(500)).await;
+            let memento = self.memento();
+            let write = || self.disk.write(MEMENTO_FILE, &wire::seal(&memento));
+            if memento != kept && ebbtide_store::blocking(write).is_ok() {
+                kept = memento;
+            }
+        }
+    }
+
+    async fn keep_shelf(self: Arc<Self>) {
+        let mut upkeep = Upkeep::new(self.shelf.clone(), self.store.clone());
+        let mut roster_stamp = 0;
+        self.joined().await;
+        loop {
+            let stamp = self.known.borrow().roster.stamp;
+            if std::mem::replace(&mut roster_stamp, stamp) != stamp {
+                upkeep.nodes_changed();
+            }
+            if let Ok(fates) = self.fates().await
+                && let Err(error) = upkeep.tend(&fates).await
+            {
+                tracing::warn!("upkeep of the store: {error}");
+            }
+            sleep(UPKEEP_INTERVAL).await;
+        }
+    }
+
+    async fn fates(&self) -> Result<Vec<(Group, Fate)>> {
+        self.ask_leader(Ask::Fates(self.shelf.groups()?)).await
+    }
+
+    /// Deletes what is dead, as a node does before it stops.
+    pub(crate) async fn clean(&self) -> Result<()> {
+        Ok(self.shelf.clean(&self.fates().await?)?)
+    }
+}

@@ -1,0 +1,137 @@
+//! What any node does for users. The HTTP interface is a thin layer over this.
+
+use super::Node;
+use crate::controller::Ask;
+use crate::controller::ledger::{Applied, Command, DURABLE_COPIES, Member};
+use crate::credentials::ADMIN;
+use crate::{Error, JobId, Machine, Result, Spec, Status, Upload, limits};
+use bytes::Bytes;
+use ebbtide_store::{Blob, Hash, blocking};
+use futures::stream::{self, StreamExt};
+use std::time::Duration;
+use tokio::time::timeout;
+
+/// The longest that a request for a job's status is held.
+const LONGEST_HOLD: Duration = Duration::from_secs(2);
+/// How long a node that has only just started makes a request wait.
+const JOIN_PATIENCE: Duration = Duration::from_secs(6);
+
+impl Node {
+    /// Keeps room for uploads, and gives those whose bytes are still needed.
+    pub async fn reserve(&self, uploads: Vec<Upload>) -> Result<Vec<Upload>> {
+        Ok(self.pin(uploads).await?.1)
+    }
+
+    pub async fn upload(&self, hash: Hash, bytes: Bytes) -> Result<()> {
+        self.ready().await?;
+        let upload = blocking(|| Upload::of(&bytes));
+        if upload.hash != hash {
+            return Err(Error::Rejected(format!("the upload does not have the hash {hash}")));
+        }
+        let blob: Option<Blob> = self.ask_leader(Ask::Pinned(upload)).await?;
+        let blob = blob.ok_or_else(|| Error::Rejected("the upload was not reserved".into()))?;
+        self.store.put(blob.group, bytes, self.copies(DURABLE_COPIES)).await?;
+        Ok(())
+    }
+
+    /// Once this returns, the job and its inputs are as safe as a result.
+    pub async fn submit(&self, user: &str, spec: Spec) -> Result<Status> {
+        spec.check()?;
+        let (blobs, missing) = self.pin(spec.uploads().collect()).await?;
+        if let Some(Upload { hash, .. }) = missing.first() {
+            return Err(Error::Lost(format!("upload {hash} is not in the store")));
+        }
+        let command = Command::Submit { user: user.into(), spec: Box::new(spec), blobs };
+        match self.ask_leader(Ask::Commit(command)).await? {
+            Applied::Submitted(job) => self.status(user, job, Duration::ZERO).await,
+            other => unreachable!("a submission gave {other:?}"),
+        }
+    }
+
+    /// Answers as soon as the job has ended, or after `hold`. Holding counts as waiting for it.
+    pub async fn status(&self, user: &str, job: JobId, hold: Duration) -> Result<Status> {
+        self.ask_leader(Ask::Status { user: user.into(), job, hold: hold.min(LONGEST_HOLD) }).await
+    }
+
+    pub async fn jobs(&self, user: &str) -> Result<Vec<Status>> {
+        self.ask_leader(Ask::Jobs { user: user.into() }).await
+    }
+
+    pub async fn cancel(&self, user: &str, job: JobId) -> Result<Status> {
+        self.status(user, job, Duration::ZERO).await?;
+        self.ask_leader::<Applied>(Ask::Commit(Command::Stop(job, Error::CANCELLED))).await?;
+        self.status(user, job, Duration::ZERO).await
+    }
+
+    /// The result as it is stored, checked against the hash that comes with it.
+    pub async fn result(&self, user: &str, job: JobId) -> Result<(Hash, Bytes)> {
+        let blob = self.result_blob(user, job).await?;
+        let bytes = self.store.get(blob).await.map_err(|error| match error.into() {
+            Error::Lost(_) if self.some_are_down() => {
+                Error::Unavailable(format!("the nodes that hold the result of job {job} are down"))
+            }
+            Error::Lost(_) => Error::Lost(format!("the saved result of job {job} is damaged")),
+            other => other,
+        })?;
+        Ok((blob.hash, bytes))
+    }
+
+    /// Reads every copy of the result, and counts those of its rarest chunk.
+    pub async fn copies_of_result(&self, user: &str, job: JobId) -> Result<usize> {
+        Ok(self.store.copies(self.result_blob(user, job).await?, DURABLE_COPIES).await)
+    }
+
+    /// As this node last heard of them.
+    pub async fn machines(&self) -> Result<Vec<Machine>> {
+        self.ready().await?;
+        let known = self.known.borrow();
+        let machine = |member: &Member| Machine {
+            address: member.address.clone(),
+            capacity: member.capacity,
+            up: member.down_since.is_none(),
+            controller: known.view.voters.contains_key(&member.id),
+            leader: self.leader.lock().unwrap().as_ref() == Some(&member.address),
+        };
+        Ok(known.roster.members.iter().map(machine).collect())
+    }
+
+    /// A result outlives the controllers that knew of it. They alone know whose it is, so without
+    /// them only the administrator may have it.
+    async fn result_blob(&self, user: &str, job: JobId) -> Result<Blob> {
+        let error = match self.ask_leader(Ask::Result { user: user.into(), job }).await {
+            Ok(Some(blob)) => return self.ready().await.map(|()| blob),
+            Ok(None) => Error::no_job(job),
+            Err(error) if error.is_transient() => error,
+            Err(error) => return Err(error),
+        };
+        if user != ADMIN {
+            return Err(error);
+        }
+        self.store.find(job.label()).await.or(Err(error))
+    }
+
+    /// Gives the uploads' blobs, and the uploads that have too few whole copies.
+    async fn pin(&self, uploads: Vec<Upload>) -> Result<(Vec<Blob>, Vec<Upload>)> {
+        limits::check("uploads", uploads.len() as u64, limits::INPUTS + 1)?;
+        for upload in &uploads {
+            limits::check("bytes in a program or an input", upload.len, limits::BLOB_BYTES)?;
+        }
+        self.ready().await?;
+        let blobs = match self.ask_leader(Ask::Commit(Command::Pin(uploads))).await? {
+            Applied::Pinned(blobs) => blobs,
+            other => unreachable!("pinning gave {other:?}"),
+        };
+        let required = self.copies(DURABLE_COPIES).required;
+        let checks = blobs.iter().map(|&blob @ Blob { hash, len, .. }| async move {
+            (self.store.copies(blob, required).await < required).then_some(Upload { hash, len })
+        });
+        let checks = stream::iter(checks.collect::<Vec<_>>()).buffered(4);
+        let missing = checks.collect::<Vec<_>>().await.into_iter().flatten().collect();
+        Ok((blobs, missing))
+    }
+
+    async fn ready(&self) -> Result<()> {
+        let joined = timeout(JOIN_PATIENCE, self.joined()).await;
+        joined.map_err(|_| Error::unavailable("the node has not found the leader"))
+    }
+}

@@ -1,0 +1,141 @@
+//! The HTTP interface, which `docs/cluster.md` describes.
+
+use crate::credentials::Credentials;
+use crate::{Error, JobId, Node, Result, Spec, Status, Upload, limits};
+use axum::body::{Body, HttpBody};
+use axum::extract::{Path, Query, Request, State};
+use axum::http::{StatusCode, header};
+use axum::middleware::{self, Next};
+use axum::response::{IntoResponse, Response};
+use axum::routing::{get, post, put};
+use axum::{Extension, Json, Router};
+use bytes::Bytes;
+use ebbtide_store::Hash;
+use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::service::TowerToHyperService;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::io::{AsyncRead, AsyncWrite};
+
+/// Carries the BLAKE3 hash of a result's body.
+pub const CHECKSUM_HEADER: &str = "ebbtide-checksum";
+
+/// The body of every response that is not a success.
+#[derive(Serialize, Deserialize)]
+pub struct Failure {
+    pub message: String,
+    pub error: Error,
+}
+
+#[derive(Clone)]
+struct User(String);
+
+#[derive(Deserialize)]
+struct Wait {
+    #[serde(default)]
+    wait_ms: u64,
+}
+
+type Served = State<Arc<Node>>;
+type By = Extension<User>;
+
+pub fn routes(node: Arc<Node>, credentials: Credentials) -> Router {
+    Router::new()
+        .route("/v1/uploads", post(reserve))
+        .route("/v1/uploads/{hash}", put(upload))
+        .route("/v1/jobs", get(jobs).post(submit))
+        .route("/v1/jobs/{job}", get(status).delete(cancel))
+        .route("/v1/jobs/{job}/result", get(result))
+        .route("/v1/jobs/{job}/copies", get(copies))
+        .route("/v1/machines", get(machines))
+        .layer(middleware::from_fn_with_state(Arc::new(credentials), admit))
+        .with_state(node)
+}
+
+pub async fn serve(
+    stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+    routes: Router,
+) -> io::Result<()> {
+    let mut server = hyper::server::conn::http1::Builder::new();
+    let service = TowerToHyperService::new(routes);
+    let served = server.timer(TokioTimer::new()).serve_connection(TokioIo::new(stream), service);
+    served.await.map_err(io::Error::other)
+}
+
+async fn admit(State(keys): State<Arc<Credentials>>, mut request: Request, next: Next) -> Response {
+    let header = request.headers().get(header::AUTHORIZATION).and_then(|value| value.to_str().ok());
+    let Some(user) = header.and_then(|header| keys.admit(header.strip_prefix("Bearer ")?)) else {
+        let error = Error::Rejected("the token is missing, or not of this cluster".into());
+        return (StatusCode::UNAUTHORIZED, error).into_response();
+    };
+    request.extensions_mut().insert(User(user));
+    next.run(request).await
+}
+
+impl IntoResponse for Error {
+    fn into_response(self) -> Response {
+        let code = match self {
+            Self::Job(_) | Self::Refused(_) => StatusCode::UNPROCESSABLE_ENTITY,
+            Self::Rejected(_) => StatusCode::BAD_REQUEST,
+            Self::Lost(_) => StatusCode::GONE,
+            Self::Unavailable(_) => StatusCode::SERVICE_UNAVAILABLE,
+        };
+        (code, Json(Failure { message: self.to_string(), error: self })).into_response()
+    }
+}
+
+async fn read(body: Body, limit: u64) -> Result<Bytes> {
+    limits::check("bytes in a request", body.size_hint().lower(), limit)?;
+    let bytes = axum::body::to_bytes(body, limit as usize).await;
+    bytes.map_err(|error| Error::Rejected(format!("cannot read the request: {error}")))
+}
+
+async fn parse<T: DeserializeOwned>(body: Body) -> Result<T> {
+    let parsed = serde_json::from_slice(&read(body, limits::REQUEST_BYTES).await?);
+    parsed.map_err(|error| Error::Rejected(format!("cannot parse the request: {error}")))
+}
+
+async fn reserve(node: Served, body: Body) -> Result<Json<Vec<Upload>>> {
+    node.reserve(parse(body).await?).await.map(Json)
+}
+
+async fn upload(node: Served, Path(hash): Path<Hash>, body: Body) -> Result<Json<()>> {
+    node.upload(hash, read(body, limits::BLOB_BYTES).await?).await.map(Json)
+}
+
+async fn submit(node: Served, Extension(user): By, body: Body) -> Result<Json<Status>> {
+    node.submit(&user.0, parse::<Spec>(body).await?).await.map(Json)
+}
+
+async fn jobs(node: Served, Extension(user): By) -> Result<Json<Vec<Status>>> {
+    node.jobs(&user.0).await.map(Json)
+}
+
+async fn status(
+    node: Served,
+    Extension(user): By,
+    Path(job): Path<JobId>,
+    Query(Wait { wait_ms }): Query<Wait>,
+) -> Result<Json<Status>> {
+    node.status(&user.0, job, Duration::from_millis(wait_ms)).await.map(Json)
+}
+
+async fn cancel(node: Served, Extension(user): By, Path(job): Path<JobId>) -> Result<Json<Status>> {
+    node.cancel(&user.0, job).await.map(Json)
+}
+
+async fn result(node: Served, Extension(user): By, Path(job): Path<JobId>) -> Result<Response> {
+    let (hash, bytes) = node.result(&user.0, job).await?;
+    Ok(([(CHECKSUM_HEADER, hash.to_string())], bytes).into_response())
+}
+
+async fn copies(node: Served, Extension(user): By, Path(job): Path<JobId>) -> Result<Json<usize>> {
+    node.copies_of_result(&user.0, job).await.map(Json)
+}
+
+async fn machines(node: Served) -> Result<Json<Vec<crate::Machine>>> {
+    node.machines().await.map(Json)
+}

@@ -1,0 +1,188 @@
+//! Nodes in the background of this machine.
+
+use super::{Folder, machine, random};
+use crate::credentials::{Credentials, FILE_NAME};
+use crate::error::At;
+use crate::{Error, Result, limits};
+use rustix::process::{Signal, kill_process};
+use serde::Serialize;
+use std::io::{BufRead, BufReader, Write};
+use std::net::{Ipv4Addr, TcpListener};
+use std::os::fd::OwnedFd;
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+use std::sync::mpsc;
+use std::time::{Duration, Instant};
+
+/// Below the ports that the system hands out, so that a node finds its own free when it returns.
+const PORTS: std::ops::Range<u64> = 10_000..32_000;
+const MOST_NODES: u64 = 1000;
+const START_PATIENCE: Duration = Duration::from_secs(60);
+/// Longer than a node takes to hand over its jobs.
+const STOP_PATIENCE: Duration = Duration::from_secs(30);
+
+#[derive(Clone, Debug, Serialize)]
+pub struct LocalNode {
+    pub pid: u32,
+    pub dir: PathBuf,
+    pub address: String,
+}
+
+/// Starts the nodes of the cluster in `dir` that are not running, and returns once all have joined.
+/// They share the machine's memory, and `threads` cores.
+pub fn up(
+    executable: &Path,
+    dir: &Path,
+    nodes: usize,
+    threads: Option<usize>,
+) -> Result<Vec<LocalNode>> {
+    limits::check("nodes", nodes as u64, MOST_NODES)?;
+    let root = Folder::create(dir)?;
+    if root.has_log() {
+        return Err(Error::Rejected(format!("{root} is the folder of a single node")));
+    }
+    let mut places =
+        (0..nodes).map(|index| Place::new(&root, index)).collect::<Result<Vec<_>>>()?;
+    let file = root.path().join(FILE_NAME);
+    if !file.exists() {
+        let controllers = [5, 3, 1].into_iter().find(|&count| count <= nodes).unwrap_or(0);
+        let addresses = places[..controllers].iter().map(|place| place.address.clone());
+        Credentials::generate(addresses.collect())?.write(&file)?;
+    }
+    let controllers = Credentials::read(&file)?.addresses.len();
+    if nodes <= controllers / 2 {
+        let reason = format!("the cluster in {root} has {controllers} controllers, and needs most");
+        return Err(Error::Rejected(reason));
+    }
+    let whole = machine();
+    let cores = threads.unwrap_or(whole.cores);
+    let mut starting = Vec::new();
+    for (index, place) in places.iter_mut().enumerate() {
+        let Some(listener) = place.listener.take() else { continue };
+        let threads = (cores / nodes + usize::from(index < cores % nodes)).max(1);
+        let mut command = Command::new(executable);
+        command.arg("node").arg("--cluster").arg(&file);
+        command.args(["--threads", &threads.to_string()]);
+        command.args(["--memory", &(whole.memory_bytes / nodes as u64).to_string()]);
+        starting.push(start_node(command, &place.folder, listener)?);
+    }
+    let deadline = Instant::now() + START_PATIENCE;
+    starting.into_iter().try_for_each(|node| node.joined(deadline))?;
+    places.into_iter().map(Place::describe).collect()
+}
+
+/// Stops the nodes in `dir`. Their jobs take a checkpoint, and go on when they are next up.
+pub fn down(dir: &Path) -> Result<()> {
+    Credentials::read(dir)?;
+    let entries = std::fs::read_dir(dir).at(dir.display())?.flatten();
+    let nodes = entries.filter(|entry| entry.file_name().to_string_lossy().starts_with("node"));
+    let paths = nodes.map(|entry| entry.path()).filter(|path| path.is_dir()).chain([dir.into()]);
+    let folders = paths.map(|path| Folder::create(&path)).collect::<Result<Vec<_>>>()?;
+    for signals in [&[Signal::TERM, Signal::CONT][..], &[Signal::KILL]] {
+        for pid in folders.iter().filter_map(Folder::owner) {
+            signals.iter().for_each(|&signal| _ = kill_process(pid, signal));
+        }
+        let start = Instant::now();
+        while folders.iter().any(Folder::is_taken) && start.elapsed() < STOP_PATIENCE {
+            std::thread::sleep(Duration::from_millis(10));
+        }
+    }
+    match folders.iter().find(|folder| folder.is_taken()) {
+        Some(folder) => Err(Error::Unavailable(format!("the node in {folder} will not stop"))),
+        None => Ok(()),
+    }
+}
+
+pub(super) fn node_folder(root: &Path, index: usize) -> PathBuf {
+    root.join(format!("node{index}"))
+}
+
+struct Place {
+    folder: Folder,
+    address: String,
+    /// `None` if the node is running.
+    listener: Option<TcpListener>,
+}
+
+impl Place {
+    fn new(root: &Folder, index: usize) -> Result<Self> {
+        let folder = Folder::create(&node_folder(root.path(), index))?;
+        // Beside the node's folder, so that the node keeps its address if it loses its disk.
+        let note = folder.path().with_extension("address");
+        let (address, listener) = match std::fs::read_to_string(&note) {
+            Ok(address) if folder.is_taken() => (address, None),
+            Ok(address) => {
+                let listener = persistently(|| TcpListener::bind(&address));
+                let listener = listener.at(format_args!("cannot listen on {address}"))?;
+                (address, Some(listener))
+            }
+            Err(_) => {
+                let port = || (PORTS.start + random() % (PORTS.end - PORTS.start)) as u16;
+                let listener = persistently(|| TcpListener::bind((Ipv4Addr::LOCALHOST, port())));
+                let listener = listener.at("cannot listen")?;
+                let address = listener.local_addr().at("cannot listen")?.to_string();
+                std::fs::write(&note, &address).at(note.display())?;
+                (address, Some(listener))
+            }
+        };
+        Ok(Self { folder, address, listener })
+    }
+
+    fn describe(self) -> Result<LocalNode> {
+        let stopped = || Error::Unavailable(format!("the node in {} has stopped", self.folder));
+        let pid = self.folder.owner().ok_or_else(stopped)?.as_raw_pid() as u32;
+        Ok(LocalNode { pid, dir: self.folder.path().into(), address: self.address })
+    }
+}
+
+/// A node that was killed a moment ago may still have its port.
+fn persistently<T>(attempt: impl Fn() -> std::io::Result<T>) -> std::io::Result<T> {
+    let retry = |_| {
+        std::thread::sleep(Duration::from_millis(10));
+        attempt().ok()
+    };
+    attempt().or_else(|error| (0..200).find_map(retry).ok_or(error))
+}
+
+pub struct Starting {
+    announcement: mpsc::Receiver<Result<()>>,
+    folder: String,
+}
+
+/// `command` ends in `node` and any options. The node gets its own process group, so that Ctrl-C
+/// in this terminal does not reach it.
+pub fn start_node(mut command: Command, folder: &Folder, port: TcpListener) -> Result<Starting> {
+    let address = port.local_addr().at("cannot listen")?;
+    command.arg("--managed").arg("--dir").arg(folder.path()).arg(format!("--address={address}"));
+    command.stdin(OwnedFd::from(port)).stdout(Stdio::piped()).stderr(folder.messages()?);
+    let name = command.get_program().display().to_string();
+    let child = command.process_group(0).spawn();
+    let child = child.map_err(|error| Error::Rejected(format!("cannot start {name}: {error}")))?;
+    let (announce, announcement) = mpsc::channel();
+    std::thread::spawn(move || attend(child, announce));
+    Ok(Starting { announcement, folder: folder.to_string() })
+}
+
+fn attend(mut child: Child, announce: mpsc::Sender<Result<()>>) {
+    let line = child.stdout.take().and_then(|out| BufReader::new(out).lines().next()?.ok());
+    if let Some(announcement) = line.and_then(|line| serde_json::from_str(&line).ok()) {
+        _ = announce.send(announcement);
+    }
+    drop(announce);
+    _ = child.wait();
+}
+
+impl Starting {
+    pub fn joined(self, deadline: Instant) -> Result<()> {
+        let time = deadline.saturating_duration_since(Instant::now());
+        self.announcement.recv_timeout(time).unwrap_or_else(|_| {
+            Err(Error::Unavailable(format!("a node did not start: see {}/node.log", self.folder)))
+        })
+    }
+}
+
+/// Tells whoever started this node, if they still listen.
+pub(super) fn announce(started: &Result<()>) {
+    _ = writeln!(std::io::stdout(), "{}", serde_json::json!(started));
+}

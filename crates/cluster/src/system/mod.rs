@@ -1,0 +1,326 @@
+//! A node as a real process: its options, its folder, its signals and its [`Host`].
+
+mod folder;
+mod http;
+mod local;
+mod network;
+mod processes;
+
+pub(crate) use folder::Folder;
+pub(crate) use http::{CHECKSUM_HEADER, Failure};
+pub(crate) use local::start_node;
+pub use local::{LocalNode, down, up};
+pub(crate) use network::dial;
+
+use crate::credentials::{Credentials, port_of};
+use crate::error::At;
+use crate::worker::Settings;
+use crate::{Capacity, Error, Host, Node, Result, ScratchFile, Setup, WorkerLink};
+use async_trait::async_trait;
+use bytes::Bytes;
+use ebbtide_store::FileDisk;
+use std::fs::File;
+use std::io::{self, Write};
+use std::net::{IpAddr, Ipv4Addr, TcpListener};
+use std::num::NonZeroUsize;
+use std::ops::RangeInclusive;
+use std::os::fd::{AsFd, AsRawFd};
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::time::{sleep, timeout};
+use tracing_subscriber::prelude::*;
+
+const DEFAULT_PORT: u16 = 7400;
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
+
+#[derive(Debug, clap::Args)]
+pub struct NodeOptions {
+    /// Where the node keeps its data. Without --cluster, all nodes that are given this folder, on
+    /// a shared file system, form a cluster
+    #[arg(long)]
+    pub dir: PathBuf,
+    /// The file that `ebbtide init` wrote
+    #[arg(long, value_name = "FILE")]
+    pub cluster: Option<PathBuf>,
+    /// How others reach this node [default: its host name, and port 7400 with --cluster]
+    #[arg(long, value_name = "HOST:PORT")]
+    pub address: Option<String>,
+    /// The interface to listen on [default: all, unless --address is a loopback address]
+    #[arg(long, value_name = "IP")]
+    pub listen: Option<IpAddr>,
+    /// The ports that workers may listen on, one for each process [default: any]
+    #[arg(long, value_name = "FIRST-LAST", value_parser = parse_ports)]
+    pub worker_ports: Option<RangeInclusive<u16>>,
+    /// The cores to give to jobs [default: all]
+    #[arg(long, value_name = "N")]
+    pub threads: Option<NonZeroUsize>,
+    /// The memory to give to jobs [default: four fifths of what is free]
+    #[arg(long, value_name = "SIZE")]
+    pub memory: Option<bytesize::ByteSize>,
+    /// Takes its listener from standard input, and says on standard output how its start went
+    #[arg(long, hide = true)]
+    pub managed: bool,
+    /// Stops with the last of its clients
+    #[arg(long, hide = true)]
+    pub embedded: bool,
+}
+
+fn parse_ports(text: &str) -> Result<RangeInclusive<u16>, &'static str> {
+    let ends = text.split_once('-').and_then(|(a, b)| Some(a.parse().ok()?..=b.parse().ok()?));
+    ends.filter(|ports| !ports.is_empty()).ok_or("expected a range such as 7401-7999")
+}
+
+/// Runs until it is told to stop, by SIGTERM or SIGINT, and has handed over its jobs.
+pub fn run_node(options: NodeOptions) -> Result<()> {
+    let ours =
+        tracing_subscriber::filter::Targets::new().with_target("ebbtide", tracing::Level::INFO);
+    let format = tracing_subscriber::fmt::layer().with_target(false).with_writer(io::stderr);
+    _ = tracing_subscriber::registry()
+        .with(format.log_internal_errors(false))
+        .with(ours)
+        .try_init();
+    let stopped = Process::new(&options).and_then(|process| process.run());
+    if options.managed {
+        local::announce(&stopped);
+    }
+    stopped
+}
+
+/// What this machine has to offer, as one node.
+pub(crate) fn machine() -> Capacity {
+    Capacity {
+        cores: std::thread::available_parallelism().map_or(1, usize::from),
+        memory_bytes: ebbtide_runtime::spare_memory(),
+        vectors: ebbtide_kernels::Isa::best().into(),
+    }
+}
+
+pub(crate) fn random() -> u64 {
+    getrandom::u64().expect("the system has random numbers")
+}
+
+struct Process<'a> {
+    options: &'a NodeOptions,
+    folder: Folder,
+    listener: TcpListener,
+    address: String,
+}
+
+/// Why one life of a node has ended.
+enum End {
+    Stop,
+    /// Another node, or this one, has become the controller of the shared folder.
+    Succession,
+    Failed(Error),
+}
+
+impl<'a> Process<'a> {
+    fn new(options: &'a NodeOptions) -> Result<Self> {
+        rustix::process::umask(rustix::fs::Mode::RWXG | rustix::fs::Mode::RWXO);
+        processes::raise_file_limit();
+        let address = options.address.clone().unwrap_or_else(|| {
+            let port = if options.cluster.is_some() { DEFAULT_PORT } else { 0 };
+            format!("{}:{port}", rustix::system::uname().nodename().to_string_lossy())
+        });
+        let port = port_of(&address)?;
+        let host = &address[..address.rfind(':').unwrap_or(0)];
+        let listener = if options.managed {
+            io::stdin().as_fd().try_clone_to_owned().map(TcpListener::from)
+        } else {
+            let named = if host == "localhost" {
+                Some(Ipv4Addr::LOCALHOST.into())
+            } else {
+                host.parse().ok()
+            };
+            let ip = options.listen.or(named.filter(IpAddr::is_loopback));
+            TcpListener::bind((ip.unwrap_or(Ipv4Addr::UNSPECIFIED.into()), port))
+        };
+        let listener = listener.at(format_args!("cannot listen on port {port}"))?;
+        let address = format!("{host}:{}", listener.local_addr().at(&address)?.port());
+        Ok(Self { options, folder: Folder::create(&options.dir)?, listener, address })
+    }
+
+    fn run(&self) -> Result<()> {
+        let mut lock = None;
+        loop {
+            if lock.is_none() {
+                lock = self.folder.take()?;
+            }
+            let credentials = match (&self.options.cluster, &lock) {
+                (Some(file), Some(_)) => self.folder.enrol(Credentials::read(file)?)?,
+                (Some(_), None) => {
+                    return Err(Error::Rejected(format!("another node is using {}", self.folder)));
+                }
+                (None, Some(_)) => self.folder.publish(&self.address)?,
+                (None, None) if self.options.embedded => return Ok(()),
+                (None, None) => match Credentials::read(self.folder.path()) {
+                    Ok(credentials) => credentials,
+                    Err(_) => {
+                        std::thread::sleep(POLL_INTERVAL);
+                        continue;
+                    }
+                },
+            };
+            let runtime = tokio::runtime::Builder::new_multi_thread()
+                .worker_threads(machine().cores.clamp(2, 8))
+                .enable_all()
+                .build();
+            let runtime = runtime.at("cannot start threads")?;
+            let end = runtime.block_on(self.live(credentials, &mut lock));
+            runtime.shutdown_timeout(Duration::from_secs(5));
+            match end? {
+                End::Stop => return Ok(()),
+                End::Succession => {}
+                End::Failed(error) if self.options.embedded => return Err(error),
+                End::Failed(error) => {
+                    // A disk that is full may not stay so.
+                    tracing::error!("{error}; starting again");
+                    std::thread::sleep(10 * POLL_INTERVAL);
+                }
+            }
+        }
+    }
+
+    async fn live(&self, credentials: Credentials, lock: &mut Option<File>) -> Result<End> {
+        let mut terminate = signal(SignalKind::terminate()).at("SIGTERM")?;
+        let mut interrupt = signal(SignalKind::interrupt()).at("SIGINT")?;
+        let node = match self.assemble(&credentials, lock.is_some()) {
+            Err(full @ Error::Refused(_)) if !self.options.managed => return Ok(End::Failed(full)),
+            node => node?,
+        };
+        let listener = self.listener.try_clone().at(&self.address)?;
+        tokio::spawn(network::accept(listener, &credentials, node.clone())?);
+        tracing::info!("listening as {}", self.address);
+        let duties = async {
+            if self.options.managed {
+                node.joined().await;
+                local::announce(&Ok(()));
+            }
+            match lock {
+                None => self.await_succession(&credentials, lock).await,
+                Some(_) if self.options.embedded => self.outlive_clients(&node).await,
+                Some(_) => std::future::pending().await,
+            }
+        };
+        let signalled = async {
+            tokio::select! {
+                _ = terminate.recv() => {}
+                _ = interrupt.recv() => {}
+            }
+            tracing::info!("handing over, then stopping");
+            node.leave().await;
+        };
+        tokio::select! {
+            error = node.run() => Ok(End::Failed(error)),
+            end = duties => end,
+            () = signalled => Ok(End::Stop),
+        }
+    }
+
+    fn assemble(&self, credentials: &Credentials, has_log: bool) -> Result<Arc<Node>> {
+        let (options, machine) = (self.options, machine());
+        let settings = Settings {
+            credentials: credentials.clone(),
+            ip: self.listener.local_addr().at(&self.address)?.ip(),
+            ports: options.worker_ports.clone(),
+            scratch: self.folder.part("scratch")?,
+            kernels: self.folder.part("kernels")?,
+        };
+        let host = System {
+            network: network::Pool::new(credentials)?,
+            scratch: settings.scratch.clone(),
+            processes: processes::Launcher::new(&settings),
+        };
+        let store = self.folder.part("store")?;
+        Ok(Node::new(Setup {
+            host: Arc::new(host),
+            address: self.address.clone(),
+            capacity: Capacity {
+                cores: options.threads.map_or(machine.cores, usize::from),
+                memory_bytes: options.memory.map_or(machine.memory_bytes, |size| size.as_u64()),
+                ..machine
+            },
+            founders: credentials.addresses.clone(),
+            disk: Arc::new(FileDisk::open(&store).at(store.display())?),
+            shared_disk: options.cluster.is_none(),
+            place: format!("{} on {}", self.folder, self.address),
+            log: has_log.then(|| self.folder.open_log()).transpose()?,
+        }))
+    }
+
+    async fn await_succession(&self, old: &Credentials, lock: &mut Option<File>) -> Result<End> {
+        while lock.is_none() && Credentials::read(self.folder.path()).is_ok_and(|now| now == *old) {
+            sleep(POLL_INTERVAL).await;
+            *lock = self.folder.try_take()?;
+        }
+        Ok(End::Succession)
+    }
+
+    /// Each client holds a shared lock, which the system takes back however the client ends.
+    async fn outlive_clients(&self, node: &Node) -> Result<End> {
+        loop {
+            let (clients, (locked, alone)) =
+                (self.folder.clients()?, tokio::sync::oneshot::channel());
+            std::thread::spawn(move || locked.send(clients.lock().map(|()| clients)));
+            let alone = alone.await.map_err(Error::unavailable)?.at(&self.folder)?;
+            if node.has_detached_jobs().await != Ok(true) {
+                _ = timeout(Duration::from_secs(1), node.clean()).await;
+                // Keeps new clients waiting until this process is gone.
+                std::mem::forget(alone);
+                return Ok(End::Stop);
+            }
+            drop(alone);
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+}
+
+struct System {
+    network: network::Pool,
+    processes: processes::Launcher,
+    scratch: PathBuf,
+}
+
+#[async_trait]
+impl Host for System {
+    async fn call(&self, address: &str, request: Bytes) -> io::Result<Bytes> {
+        self.network.call(address, &request).await
+    }
+
+    fn start_worker(&self) -> io::Result<WorkerLink> {
+        self.processes.start()
+    }
+
+    fn scratch_file(&self) -> Result<Box<dyn ScratchFile>> {
+        Ok(Box::new(Unnamed(tempfile::tempfile_in(&self.scratch).at(self.scratch.display())?)))
+    }
+
+    fn wall_clock(&self) -> Duration {
+        SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
+    }
+
+    fn random(&self) -> u64 {
+        random()
+    }
+}
+
+/// Has no name in any folder, so that not even a crash leaves it behind.
+struct Unnamed(File);
+
+impl Write for Unnamed {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.0.write(bytes)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.0.flush()
+    }
+}
+
+impl ScratchFile for Unnamed {
+    fn path(&self) -> PathBuf {
+        format!("/proc/{}/fd/{}", std::process::id(), self.0.as_raw_fd()).into()
+    }
+}

@@ -1,0 +1,117 @@
+//! A node's port, which speaks TLS to other nodes and to users alike.
+
+use super::http;
+use crate::credentials::{Credentials, NODE_PROTOCOL, server_name};
+use crate::error::At;
+use crate::wire::{read_frame, write_frame};
+use crate::{Node, Result};
+use bytes::Bytes;
+use std::collections::HashMap;
+use std::io;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+use tokio::io::BufReader;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::time::{sleep, timeout};
+use tokio_rustls::{TlsAcceptor, TlsConnector, client};
+
+const HANDSHAKE_PATIENCE: Duration = Duration::from_secs(10);
+/// A connection that brings no request for this long is closed.
+const IDLE_LIMIT: Duration = Duration::from_secs(600);
+const IDLE_FOR_EACH_PEER: usize = 16;
+
+pub type Connection = client::TlsStream<BufReader<TcpStream>>;
+
+pub async fn dial(tls: &TlsConnector, address: &str) -> io::Result<Connection> {
+    let connect =
+        async { tls.connect(server_name(), tuned(TcpStream::connect(address).await?)?).await };
+    timeout(HANDSHAKE_PATIENCE, connect).await?
+}
+
+fn tuned(stream: TcpStream) -> io::Result<BufReader<TcpStream>> {
+    stream.set_nodelay(true)?;
+    // rustls reads 4 KiB at a time.
+    Ok(BufReader::with_capacity(64 << 10, stream))
+}
+
+/// Each request has a connection to itself, so a heartbeat never waits behind a chunk.
+pub struct Pool {
+    tls: TlsConnector,
+    idle: Mutex<HashMap<String, Vec<Connection>>>,
+}
+
+impl Pool {
+    pub fn new(credentials: &Credentials) -> Result<Self> {
+        Ok(Self { tls: credentials.node_tls(&[NODE_PROTOCOL])?.into(), idle: Mutex::default() })
+    }
+
+    pub async fn call(&self, address: &str, request: &[u8]) -> io::Result<Bytes> {
+        let idle = self.idle.lock().unwrap().get_mut(address).and_then(Vec::pop);
+        if let Some(connection) = idle {
+            match self.exchange(address, connection, request).await {
+                Ok(reply) => return Ok(reply),
+                // The other end may have restarted, and then the rest are dead too.
+                Err(_) => _ = self.idle.lock().unwrap().remove(address),
+            }
+        }
+        self.exchange(address, dial(&self.tls, address).await?, request).await
+    }
+
+    async fn exchange(
+        &self,
+        address: &str,
+        mut connection: Connection,
+        request: &[u8],
+    ) -> io::Result<Bytes> {
+        write_frame(&mut connection, request).await?;
+        let reply = read_frame(&mut connection).await?;
+        let mut idle = self.idle.lock().unwrap();
+        let idle = idle.entry(address.to_owned()).or_default();
+        if idle.len() < IDLE_FOR_EACH_PEER {
+            idle.push(connection);
+        }
+        Ok(reply)
+    }
+}
+
+pub fn accept(
+    listener: std::net::TcpListener,
+    credentials: &Credentials,
+    node: Arc<Node>,
+) -> Result<impl Future<Output = ()> + use<>> {
+    let tls = TlsAcceptor::from(credentials.node_server_tls()?);
+    let routes = http::routes(node.clone(), credentials.clone());
+    listener.set_nonblocking(true).at("the node's port")?;
+    let listener = TcpListener::from_std(listener).at("the node's port")?;
+    Ok(async move {
+        loop {
+            match listener.accept().await {
+                Ok((stream, _)) => {
+                    tokio::spawn(answer(stream, tls.clone(), node.clone(), routes.clone()));
+                }
+                // Out of file descriptors, most likely.
+                Err(_) => sleep(Duration::from_millis(50)).await,
+            }
+        }
+    })
+}
+
+async fn answer(
+    stream: TcpStream,
+    tls: TlsAcceptor,
+    node: Arc<Node>,
+    routes: axum::Router,
+) -> io::Result<()> {
+    let mut stream = timeout(HANDSHAKE_PATIENCE, tls.accept(tuned(stream)?)).await??;
+    let session = stream.get_ref().1;
+    if session.alpn_protocol() != Some(NODE_PROTOCOL) {
+        return http::serve(stream, routes).await;
+    }
+    if session.peer_certificates().is_none() {
+        return Err(io::ErrorKind::PermissionDenied.into());
+    }
+    loop {
+        let request = timeout(IDLE_LIMIT, read_frame(&mut stream)).await??;
+        write_frame(&mut stream, &node.serve(request).await).await?;
+    }
+}

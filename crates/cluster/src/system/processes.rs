@@ -1,0 +1,113 @@
+//! Workers as processes: this same program again, with a socket for its standard input.
+
+use crate::wire::{self, read_frame, write_frame};
+use crate::worker::{Event, Order, Settings};
+use crate::{Error, WorkerLink};
+use bytes::Bytes;
+use ebbtide_store::blocking;
+use rustix::process::{Pid, Resource, Signal};
+use std::io;
+use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixStream;
+use std::process::Stdio;
+use tokio::process::{Child, Command};
+use tokio::sync::{mpsc, oneshot};
+
+type Birth = (UnixStream, oneshot::Sender<io::Result<Worker>>);
+
+pub struct Launcher {
+    births: std::sync::mpsc::Sender<Birth>,
+    settings: Bytes,
+}
+
+/// Dropping it kills the process, and any compiler that it has started.
+struct Worker(Child);
+
+impl Drop for Worker {
+    fn drop(&mut self) {
+        // The process has not been reaped, so no other group can have its id.
+        if let Some(pid) = self.0.id().and_then(|pid| Pid::from_raw(pid as i32)) {
+            _ = rustix::process::kill_process_group(pid, Signal::KILL);
+        }
+    }
+}
+
+impl Launcher {
+    pub fn new(settings: &Settings) -> Self {
+        let (births, queue) = std::sync::mpsc::channel::<Birth>();
+        let runtime = tokio::runtime::Handle::current();
+        // A worker is killed when the thread that started it ends, so one lasting thread does that.
+        std::thread::spawn(move || {
+            let _context = runtime.enter();
+            queue.into_iter().for_each(|(socket, born)| _ = born.send(spawn(socket)));
+        });
+        Self { births, settings: wire::encode(settings) }
+    }
+
+    pub fn start(&self) -> io::Result<WorkerLink> {
+        let (ours, theirs) = UnixStream::pair()?;
+        ours.set_nonblocking(true)?;
+        let socket = tokio::net::UnixStream::from_std(ours)?;
+        let (born, birth) = oneshot::channel();
+        self.births.send((theirs, born)).map_err(|_| io::Error::other("the node is stopping"))?;
+        let ((orders, to_send), (received, events)) = (mpsc::unbounded_channel(), mpsc::channel(1));
+        let settings = self.settings.clone();
+        tokio::spawn(async move {
+            match birth.await {
+                Ok(Ok(_worker)) => relay(socket, settings, to_send, received).await,
+                Ok(Err(error)) => {
+                    let error = Error::Unavailable(format!("cannot start a worker: {error}"));
+                    _ = received.send(Event::Failed(error)).await;
+                }
+                Err(_) => {}
+            }
+        });
+        Ok(WorkerLink { orders, events })
+    }
+}
+
+fn spawn(socket: UnixStream) -> io::Result<Worker> {
+    // Through /proc, so that it is this very build even if the file has been replaced.
+    let mut command = Command::new("/proc/self/exe");
+    command.arg0(std::env::args_os().next().unwrap_or_default()).arg("worker");
+    command.stdin(OwnedFd::from(socket)).stdout(Stdio::null()).kill_on_drop(true);
+    command.spawn().map(Worker)
+}
+
+/// Returns when either side has gone.
+async fn relay(
+    socket: tokio::net::UnixStream,
+    settings: Bytes,
+    mut orders: mpsc::UnboundedReceiver<Order>,
+    events: mpsc::Sender<Event>,
+) {
+    let (mut from, mut to) = socket.into_split();
+    let send = async {
+        write_frame(&mut to, &settings).await?;
+        while let Some(order) = orders.recv().await {
+            write_frame(&mut to, &wire::encode(&order)).await?;
+        }
+        io::Result::Ok(())
+    };
+    let receive = async {
+        while let Ok(frame) = read_frame(&mut from).await {
+            let decode = || wire::decode(&frame).unwrap_or_else(Event::Failed);
+            let event = if frame.len() > 16 << 20 { blocking(decode) } else { decode() };
+            if events.send(event).await.is_err() {
+                break;
+            }
+        }
+    };
+    tokio::select! {
+        Ok(()) = send => {}
+        () = receive => {}
+        () = events.closed() => {}
+    }
+}
+
+/// A node has a socket for each of its workers, and a worker one for each of its peers.
+pub fn raise_file_limit() {
+    let mut limit = rustix::process::getrlimit(Resource::Nofile);
+    limit.current = limit.maximum;
+    _ = rustix::process::setrlimit(Resource::Nofile, limit);
+}

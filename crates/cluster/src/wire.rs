@@ -1,0 +1,61 @@
+//! How values are encoded, for sending and for keeping.
+
+use crate::{Error, Result, limits};
+use bytes::Bytes;
+use ebbtide_store::Hash;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use std::io;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+
+/// Starts every encoded value. Raise it whenever a type that is sent or kept changes.
+const FORMAT: u8 = 1;
+
+pub fn encode<T: Serialize + ?Sized>(value: &T) -> Bytes {
+    postcard::to_extend(value, vec![FORMAT]).expect("every type here can be encoded").into()
+}
+
+pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
+    let unreadable = |why: String| Error::Rejected(format!("unreadable data: {why}"));
+    match bytes.split_first() {
+        Some((&FORMAT, body)) => postcard::from_bytes(body).map_err(|e| unreadable(e.to_string())),
+        _ => Err(unreadable(format!("it is not in format {FORMAT}, which this version reads"))),
+    }
+}
+
+/// Encodes a value for a disk, behind its checksum.
+pub fn seal(value: &impl Serialize) -> Vec<u8> {
+    let bytes = encode(value);
+    [&Hash::of(&bytes).0[..], &bytes].concat()
+}
+
+pub fn unseal<T: DeserializeOwned>(sealed: &[u8]) -> Result<T> {
+    match sealed.split_first_chunk() {
+        Some((&hash, bytes)) if Hash::of(bytes) == Hash(hash) => decode(bytes),
+        _ => Err(Error::Lost("a checksum is wrong".into())),
+    }
+}
+
+/// The length of the frame that `header` starts.
+pub fn frame_len(header: [u8; 8]) -> io::Result<usize> {
+    let len = u64::from_le_bytes(header);
+    limits::check("bytes in a frame", len, limits::FRAME_BYTES).map_err(io::Error::other)?;
+    Ok(len as usize)
+}
+
+pub fn frame_header(frame: &[u8]) -> [u8; 8] {
+    (frame.len() as u64).to_le_bytes()
+}
+
+pub async fn read_frame(from: &mut (impl AsyncRead + Unpin)) -> io::Result<Bytes> {
+    let mut header = [0; 8];
+    from.read_exact(&mut header).await?;
+    let mut frame = vec![0; frame_len(header)?];
+    from.read_exact(&mut frame).await?;
+    Ok(frame.into())
+}
+
+pub async fn write_frame(to: &mut (impl AsyncWrite + Unpin), frame: &[u8]) -> io::Result<()> {
+    to.write_all_buf(&mut bytes::Buf::chain(&frame_header(frame)[..], frame)).await?;
+    to.flush().await
+}

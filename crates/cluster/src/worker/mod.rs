@@ -1,0 +1,143 @@
+//! The process in which a job's code runs. It does what its node orders, and dies with it.
+
+mod prepare;
+mod protocol;
+mod ranks;
+
+pub use protocol::*;
+
+use crate::credentials::Credentials;
+use crate::error::At;
+use crate::{Error, Result, Saved, wire};
+use ebbtide_runtime::Progress;
+use rustix::process::{Signal, getpid, kill_process_group};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use std::io::{self, Read, Write};
+use std::net::IpAddr;
+use std::ops::RangeInclusive;
+use std::os::fd::AsFd;
+use std::os::unix::net::UnixStream;
+use std::path::PathBuf;
+use std::sync::{Arc, Mutex, mpsc};
+use std::time::Duration;
+
+const PULSE_INTERVAL: Duration = Duration::from_millis(200);
+
+/// The first thing that a worker is sent.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Settings {
+    pub credentials: Credentials,
+    pub ip: IpAddr,
+    pub ports: Option<RangeInclusive<u16>>,
+    pub scratch: PathBuf,
+    pub kernels: PathBuf,
+}
+
+/// The worker's end of its socket.
+struct Line {
+    socket: Mutex<UnixStream>,
+    progress: Mutex<Progress>,
+}
+
+/// What `ebbtide worker` does.
+pub fn run_worker() -> ! {
+    for signal in [libc::SIGTERM, libc::SIGINT] {
+        // Slurm and terminals signal every process, and the node needs us for a last checkpoint.
+        // SAFETY: ignoring a signal installs no handler.
+        unsafe { libc::signal(signal, libc::SIG_IGN) };
+    }
+    _ = rustix::thread::set_name(c"ebbtide");
+    let socket = io::stdin().as_fd().try_clone_to_owned().map(UnixStream::from);
+    let ends = socket.and_then(|socket| Ok((socket.local_addr().and(socket.try_clone())?, socket)));
+    let Ok((mut from_node, to_node)) = ends else {
+        eprintln!("a worker can only be started by a node");
+        std::process::exit(1)
+    };
+    let line = Arc::new(Line { socket: Mutex::new(to_node), progress: Mutex::default() });
+    let reporter = line.clone();
+    std::panic::set_hook(Box::new(move |panic| {
+        // A bug would only strike again, so it is not retried.
+        reporter.send(&Event::Failed(Error::Rejected(format!("internal error: {panic}"))));
+        loop {
+            std::thread::park();
+        }
+    }));
+    let pulse = line.clone();
+    std::thread::spawn(move || {
+        loop {
+            std::thread::sleep(PULSE_INTERVAL);
+            let progress = *pulse.progress.lock().unwrap();
+            pulse.send(&Event::Pulse(progress));
+        }
+    });
+    let (settings, (order, orders)) = (receive(&mut from_node), mpsc::channel());
+    std::thread::spawn(move || while order.send(receive(&mut from_node)).is_ok() {});
+    if let Err(error) = obey(&settings, &line, &orders) {
+        line.send(&Event::Failed(error));
+    }
+    loop {
+        std::thread::park();
+    }
+}
+
+fn obey(settings: &Settings, line: &Arc<Line>, orders: &mpsc::Receiver<Order>) -> Result<()> {
+    match orders.recv().map_err(Error::unavailable)? {
+        Order::Prepare(preparation) => {
+            // A group of its own, so that its compilers die with it.
+            rustix::process::setpgid(None, None).at("cannot make a process group")?;
+            line.send(&Event::Prepared(prepare::prepare(preparation, &settings.kernels)?));
+        }
+        Order::Listen(index) => {
+            // A worker that is stopped would never see its socket close.
+            _ = rustix::process::set_parent_process_death_signal(Some(Signal::KILL));
+            ranks::run(settings, index, line, orders)?;
+        }
+        Order::Merge(Merging { job, plan, shares, machines, recoveries }) => {
+            use rayon::prelude::*;
+            let shares = shares.into_par_iter().map(|share| wire::decode(&share));
+            let outcome =
+                ebbtide_runtime::merge(&wire::decode(&plan)?, shares.collect::<Result<_>>()?)?;
+            let saved = Saved { job, outcome, machines, recoveries, reused: false };
+            let saved = wire::encode(&saved);
+            crate::limits::check(
+                "bytes in a result",
+                saved.len() as u64,
+                crate::limits::BLOB_BYTES,
+            )?;
+            line.send(&Event::Done(saved));
+        }
+        _ => return Err(out_of_turn()),
+    }
+    Ok(())
+}
+
+impl Line {
+    fn send(&self, event: &Event) {
+        let frame = wire::encode(event);
+        let mut socket = self.socket.lock().unwrap();
+        let sent = socket.write_all(&wire::frame_header(&frame)).and(socket.write_all(&frame));
+        sent.unwrap_or_else(|_| die());
+    }
+}
+
+fn receive<T: DeserializeOwned>(socket: &mut UnixStream) -> T {
+    let mut read = || {
+        let mut header = [0; 8];
+        socket.read_exact(&mut header).ok()?;
+        let mut frame = vec![0; wire::frame_len(header).ok()?];
+        socket.read_exact(&mut frame).ok()?;
+        wire::decode(&frame).ok()
+    };
+    read().unwrap_or_else(|| die())
+}
+
+fn die() -> ! {
+    _ = kill_process_group(getpid(), Signal::KILL);
+    // SAFETY: `_exit` may be called from any thread, and runs no handlers that others could race.
+    unsafe { libc::_exit(1) }
+}
+
+fn out_of_turn() -> Error {
+    Error::unavailable("a worker was given an order out of turn")
+}

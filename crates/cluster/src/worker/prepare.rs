@@ -1,0 +1,64 @@
+//! What is done once for all of an epoch's machines: plan, compile and deal out the ranks.
+
+use super::{Part, Preparation, Prepared};
+use crate::{Capacity, Error, Result, Vectors, wire};
+use bytes::Bytes;
+use ebbtide_ir::Program;
+use ebbtide_runtime::{Graph, Job, Size};
+use rayon::prelude::*;
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
+
+pub fn prepare(preparation: Preparation, cache: &Path) -> Result<Prepared> {
+    let Preparation { program, ranks, options, layout, seats } = preparation;
+    let program: Program = wire::decode(&program)?;
+    if program.ranks.len() != ranks as usize {
+        return Err(Error::Rejected(format!("the program does not have {ranks} ranks")));
+    }
+    let job = ebbtide_runtime::prepare(&program, &options)?;
+    let widths: BTreeSet<Vectors> = seats.iter().map(|seat| seat.vectors).collect();
+    let compile = |vectors: Vectors| Ok((vectors, compile(&job, vectors, cache)?));
+    let (kernels, pieces) = rayon::join(
+        || widths.into_par_iter().map(compile).collect::<Result<BTreeMap<_, _>>>(),
+        || job.pieces.par_iter().map(wire::encode).collect::<Vec<_>>(),
+    );
+    let weights: Vec<_> = seats.iter().map(|seat| seat.cores as f64).collect();
+    let dealt = within_memory(&job.graph, &job.graph.partition(&weights), &seats)?;
+    let mut workers = Vec::new();
+    for (seat, ranks) in dealt.iter().enumerate() {
+        let groups = ranks.chunks(layout.ranks_per_process.unwrap_or(usize::MAX));
+        let threads = layout.threads.unwrap_or(seats[seat].cores).div_ceil(groups.len().max(1));
+        workers.extend(groups.map(|ranks| Part {
+            seat,
+            threads: threads.min(ranks.len()),
+            pieces: ranks.iter().map(|&rank| (rank, pieces[rank as usize].clone())).collect(),
+        }));
+    }
+    let (plan, steps) = (wire::encode(&job.plan), job.plan.steps);
+    // The process is about to be killed, and freeing half a million values takes time.
+    std::mem::forget((program, job));
+    Ok(Prepared { plan, steps, kernels: kernels?, workers })
+}
+
+fn compile(job: &Job, vectors: Vectors, cache: &Path) -> Result<Bytes> {
+    let binary = job.source.build(vectors.into(), cache).map_err(super::ranks::from_kernels)?;
+    Ok(wire::encode(&binary))
+}
+
+/// Each seat's ranks, in order. Those that overfill a seat's memory go where there is most room.
+fn within_memory(graph: &Graph, parts: &[usize], seats: &[Capacity]) -> Result<Vec<Vec<u32>>> {
+    let mut room: Vec<u64> = seats.iter().map(|seat| seat.memory_bytes).collect();
+    let mut dealt = vec![Vec::new(); seats.len()];
+    let mut largest_first: Vec<_> = graph.ranks.iter().map(|load| load.bytes).enumerate().collect();
+    largest_first.sort_by_key(|&(_, bytes)| std::cmp::Reverse(bytes));
+    for (rank, bytes) in largest_first {
+        let roomiest = || (0..seats.len()).max_by_key(|&seat| room[seat]).unwrap_or(0);
+        let seat = if room[parts[rank]] >= bytes { parts[rank] } else { roomiest() };
+        room[seat] = room[seat].checked_sub(bytes).ok_or_else(|| {
+            Error::Refused(format!("no machine has room for rank {rank}'s {}", Size(bytes)))
+        })?;
+        dealt[seat].push(rank as u32);
+    }
+    dealt.iter_mut().for_each(|ranks| ranks.sort());
+    Ok(dealt)
+}

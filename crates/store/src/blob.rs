@@ -1,0 +1,122 @@
+//! The names of blobs and their chunks, and the form in which a chunk is kept and sent.
+
+use bytes::{BufMut, Bytes};
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
+use std::fmt;
+use std::str::FromStr;
+
+pub const CHUNK_BYTES: usize = 2 << 20;
+
+/// Starts every chunk. The digit is the version of the format.
+const MAGIC: &[u8; 8] = b"ebbchnk1";
+const HEADER_BYTES: usize = MAGIC.len() + blake3::OUT_LEN;
+
+/// A BLAKE3 hash.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Hash(pub [u8; 32]);
+
+impl Hash {
+    pub fn of(bytes: &[u8]) -> Self {
+        Self(blake3::hash(bytes).into())
+    }
+}
+
+impl fmt::Display for Hash {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str(&blake3::Hash::from(self.0).to_hex())
+    }
+}
+
+impl FromStr for Hash {
+    type Err = blake3::HexError;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        Ok(Self(blake3::Hash::from_hex(text)?.into()))
+    }
+}
+
+impl Serialize for Hash {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_str(self)
+    }
+}
+
+impl<'de> Deserialize<'de> for Hash {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        String::deserialize(deserializer)?.parse().map_err(de::Error::custom)
+    }
+}
+
+/// Blobs that are kept or deleted together. Whoever hands out groups never revives one that it has
+/// declared dead, so deleting a group cannot race with a writer of the same bytes: that writer has
+/// another group.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Group {
+    pub lease: u64,
+    pub serial: u64,
+}
+
+impl Group {
+    pub(crate) fn folder(self) -> String {
+        format!("{:x}-{:x}", self.lease, self.serial)
+    }
+
+    pub(crate) fn from_folder(name: &str) -> Option<Self> {
+        let (lease, serial) = name.split_once('-')?;
+        let number = |text| u64::from_str_radix(text, 16).ok();
+        Some(Self { lease: number(lease)?, serial: number(serial)? })
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Blob {
+    pub group: Group,
+    pub hash: Hash,
+    pub len: u64,
+}
+
+impl Blob {
+    /// An empty blob has one chunk too.
+    pub fn chunks(self) -> impl Iterator<Item = ChunkId> {
+        let count = self.len.div_ceil(CHUNK_BYTES as u64).max(1);
+        (0..count).map(move |index| ChunkId { group: self.group, name: self.hash, index })
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ChunkId {
+    pub group: Group,
+    /// The hash of the chunk's blob, or the name of a label.
+    pub name: Hash,
+    pub index: u64,
+}
+
+impl ChunkId {
+    pub(crate) fn path(self) -> String {
+        format!("{}/{}-{}", self.group.folder(), self.name, self.index)
+    }
+
+    pub(crate) fn from_file(group: Group, file: &str) -> Option<Self> {
+        let (name, index) = file.split_once('-')?;
+        Some(Self { group, name: name.parse().ok()?, index: index.parse().ok()? })
+    }
+
+    /// The checksum covers the name too, so a whole chunk in the wrong place counts as damaged.
+    fn checksum(self, payload: &[u8]) -> [u8; 32] {
+        let key = blake3::hash(self.path().as_bytes());
+        blake3::keyed_hash(key.as_bytes(), payload).into()
+    }
+
+    pub(crate) fn seal(self, payload: &[u8]) -> Bytes {
+        let mut sealed = Vec::with_capacity(HEADER_BYTES + payload.len());
+        sealed.put_slice(MAGIC);
+        sealed.put_slice(&self.checksum(payload));
+        sealed.put_slice(payload);
+        sealed.into()
+    }
+
+    pub(crate) fn unseal(self, sealed: &Bytes) -> Option<Bytes> {
+        let (checksum, payload) = sealed.strip_prefix(MAGIC)?.split_first_chunk()?;
+        (*checksum == self.checksum(payload)).then(|| sealed.slice(HEADER_BYTES..))
+    }
+}

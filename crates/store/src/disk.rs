@@ -1,0 +1,91 @@
+//! The little that the store asks of a disk.
+
+use bytes::Bytes;
+use std::fs::{self, File};
+use std::io::{self, ErrorKind, Write};
+use std::path::{Path, PathBuf};
+use tokio::runtime::{Handle, RuntimeFlavor};
+
+/// Files in folders one level deep, named `folder/file` or `file`.
+pub trait Disk: Send + Sync {
+    /// Once this returns, the whole file survives a power cut. Until then, the old one does.
+    fn write(&self, path: &str, bytes: &[u8]) -> io::Result<()>;
+    fn read(&self, path: &str) -> io::Result<Option<Bytes>>;
+    /// The names in a folder, sorted; `""` is the top. A missing folder is empty.
+    fn list(&self, folder: &str) -> io::Result<Vec<String>>;
+    /// Removes a file or a folder, if it is there.
+    fn remove(&self, path: &str) -> io::Result<()>;
+    fn free_bytes(&self) -> io::Result<u64>;
+}
+
+/// Runs slow work without holding up other tasks. A simulation has one thread, and runs it in line.
+pub fn blocking<T>(work: impl FnOnce() -> T) -> T {
+    match Handle::try_current().map(|runtime| runtime.runtime_flavor()) {
+        Ok(RuntimeFlavor::MultiThread) => tokio::task::block_in_place(work),
+        _ => work(),
+    }
+}
+
+pub struct FileDisk {
+    root: PathBuf,
+}
+
+impl FileDisk {
+    pub fn open(root: &Path) -> io::Result<Self> {
+        let root = std::path::absolute(root)?;
+        if !root.exists() {
+            fs::create_dir_all(&root)?;
+            root.parent().map_or(Ok(()), sync_folder)?;
+        }
+        Ok(Self { root })
+    }
+}
+
+impl Disk for FileDisk {
+    fn write(&self, path: &str, bytes: &[u8]) -> io::Result<()> {
+        let path = self.root.join(path);
+        let folder = path.parent().unwrap_or(&self.root);
+        fs::create_dir_all(folder)?;
+        let mut file = tempfile::NamedTempFile::new_in(folder)?;
+        file.as_file_mut().write_all(bytes)?;
+        file.as_file().sync_data()?;
+        file.persist(&path)?;
+        sync_folder(folder)?;
+        // Even a folder that was there may have been made a moment ago, by another writer.
+        sync_folder(&self.root)
+    }
+
+    fn read(&self, path: &str) -> io::Result<Option<Bytes>> {
+        Ok(if_present(fs::read(self.root.join(path)))?.map(Bytes::from))
+    }
+
+    fn list(&self, folder: &str) -> io::Result<Vec<String>> {
+        let entries = if_present(fs::read_dir(self.root.join(folder)))?.into_iter().flatten();
+        let names = entries.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()));
+        let mut names = names.collect::<io::Result<Vec<_>>>()?;
+        names.sort();
+        Ok(names)
+    }
+
+    fn remove(&self, path: &str) -> io::Result<()> {
+        let path = self.root.join(path);
+        let removed = if path.is_dir() { fs::remove_dir_all(path) } else { fs::remove_file(path) };
+        if_present(removed).map(drop)
+    }
+
+    fn free_bytes(&self) -> io::Result<u64> {
+        let space = rustix::fs::statvfs(&self.root)?;
+        Ok(space.f_bavail.saturating_mul(space.f_frsize))
+    }
+}
+
+fn sync_folder(folder: &Path) -> io::Result<()> {
+    File::open(folder)?.sync_all()
+}
+
+fn if_present<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        other => other.map(Some),
+    }
+}

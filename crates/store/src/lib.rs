@@ -1,0 +1,32 @@
+//! Immutable, checksummed blobs, in chunks that are copied across machines.
+//!
+//! A [`Shelf`] holds one node's chunks on its [`Disk`]. A [`Store`] spreads blobs over the shelves
+//! of its [`Peers`], and [`Upkeep`] cleans, scrubs and repairs. No table says where a chunk is: its
+//! name ranks the nodes, and readers ask in that order. This crate knows nothing of jobs.
+
+mod blob;
+mod disk;
+mod replicas;
+mod shelf;
+mod upkeep;
+
+pub use blob::{Blob, CHUNK_BYTES, ChunkId, Group, Hash};
+pub use disk::{Disk, FileDisk, blocking};
+pub use replicas::{Copies, Peers, Store};
+pub use shelf::{Reply, Request, Shelf};
+pub use upkeep::{Fate, Upkeep};
+
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, thiserror::Error)]
+pub enum Error {
+    #[error("the disk is full ({0})")]
+    Full(String),
+    /// Every node that is up has answered, and none has a whole copy.
+    #[error("no undamaged copy is left of {0}")]
+    Lost(String),
+    #[error("{0}")]
+    Unavailable(String),
+}
+
+pub type Result<T, E = Error> = std::result::Result<T, E>;

@@ -1,0 +1,176 @@
+//! Spreading blobs over the nodes' shelves, and reading them back.
+
+use crate::{Blob, CHUNK_BYTES, ChunkId, Error, Group, Hash, Reply, Request, Result, blocking};
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::stream::{self, FuturesUnordered, StreamExt, TryStreamExt};
+use std::sync::Arc;
+use std::time::Duration;
+
+/// Chunks of one blob that are in flight together.
+const CHUNKS_AT_ONCE: usize = 8;
+/// After this long without an answer, one more node is asked as well.
+const PATIENCE: Duration = Duration::from_secs(1);
+
+#[async_trait]
+pub trait Peers: Send + Sync {
+    /// The nodes that are thought to be up. Each has a disk of its own.
+    fn nodes(&self) -> Vec<String>;
+    /// Reaches a node's [`Shelf`](crate::Shelf). Fails in the end if the node does not answer.
+    async fn ask(&self, node: &str, request: Request) -> Result<Reply>;
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Copies {
+    /// Synced before a write returns.
+    pub required: usize,
+    /// Started at once, and finished in the background.
+    pub wanted: usize,
+}
+
+#[derive(Clone)]
+pub struct Store {
+    pub(crate) peers: Arc<dyn Peers>,
+    /// This node, which reads from its own shelf where it can.
+    pub(crate) me: String,
+}
+
+impl Store {
+    pub fn new(peers: Arc<dyn Peers>, me: String) -> Self {
+        Self { peers, me }
+    }
+
+    pub async fn put(&self, group: Group, bytes: Bytes, copies: Copies) -> Result<Blob> {
+        let blob = Blob { group, hash: blocking(|| Hash::of(&bytes)), len: bytes.len() as u64 };
+        let writes = blob.chunks().map(|id| {
+            let start = id.index as usize * CHUNK_BYTES;
+            self.put_chunk(id, bytes.slice(start..bytes.len().min(start + CHUNK_BYTES)), copies)
+        });
+        let writes = stream::iter(writes.collect::<Vec<_>>()).buffer_unordered(CHUNKS_AT_ONCE);
+        writes.try_collect::<()>().await?;
+        Ok(blob)
+    }
+
+    pub async fn get(&self, blob: Blob) -> Result<Bytes> {
+        let mut whole = Vec::with_capacity(blob.len as usize);
+        let append = |payload: &[u8]| {
+            whole.extend_from_slice(payload);
+            Ok::<_, Error>(())
+        };
+        self.read(blob, append).await?;
+        Ok(whole.into())
+    }
+
+    /// Hands over a blob chunk by chunk. It is whole only if this succeeds.
+    pub async fn read<E: From<Error>>(
+        &self,
+        blob: Blob,
+        mut take: impl FnMut(&[u8]) -> Result<(), E>,
+    ) -> Result<(), E> {
+        let reads: Vec<_> = blob.chunks().map(|id| self.get_chunk(id)).collect();
+        let mut reads = stream::iter(reads).buffered(CHUNKS_AT_ONCE);
+        let mut hasher = blake3::Hasher::new();
+        while let Some(payload) = reads.try_next().await? {
+            hasher.update(&payload);
+            take(&payload)?;
+        }
+        if hasher.finalize() != blob.hash.0 {
+            return Err(Error::Lost(format!("blob {}", blob.hash)).into());
+        }
+        Ok(())
+    }
+
+    /// Counts the whole copies of the blob's rarest chunk, up to `enough`, by reading them.
+    pub async fn copies(&self, blob: Blob, enough: usize) -> usize {
+        let counts = blob.chunks().map(|id| async move {
+            let copies = Copies { required: enough, wanted: enough };
+            self.gather(self.ranked(id), Request::Check(id), copies).await.0.len()
+        });
+        let counts = stream::iter(counts.collect::<Vec<_>>()).buffer_unordered(CHUNKS_AT_ONCE);
+        counts.fold(enough, async |least, count| least.min(count)).await
+    }
+
+    /// Makes a blob findable by a name alone, for as long as its group is kept.
+    pub async fn label(&self, blob: Blob, name: Hash, copies: Copies) -> Result<()> {
+        let payload = postcard::to_stdvec(&blob).expect("a blob's name can be encoded");
+        self.put_chunk(ChunkId { group: blob.group, name, index: 0 }, payload.into(), copies).await
+    }
+
+    /// Searches every shelf for a label, which is slow.
+    pub async fn find(&self, name: Hash) -> Result<Blob> {
+        let payload = self.fetch(self.peers.nodes(), Request::Find(name), name).await?;
+        postcard::from_bytes(&payload).map_err(|_| Error::Lost(format!("label {name}")))
+    }
+
+    /// The nodes in the order in which they should hold a chunk (rendezvous hashing).
+    pub(crate) fn ranked(&self, id: ChunkId) -> Vec<String> {
+        let key = blake3::hash(id.path().as_bytes());
+        let mut nodes = self.peers.nodes();
+        nodes.sort_by_cached_key(|node| {
+            *blake3::keyed_hash(key.as_bytes(), node.as_bytes()).as_bytes()
+        });
+        nodes
+    }
+
+    async fn put_chunk(&self, id: ChunkId, payload: Bytes, copies: Copies) -> Result<()> {
+        let request = Request::Put(id, id.seal(&payload));
+        let (made, error) = self.gather(self.ranked(id), request, copies).await;
+        if made.len() >= copies.required {
+            return Ok(());
+        }
+        Err(error.unwrap_or_else(|| {
+            Error::Unavailable(format!("too few nodes are up to hold {} copies", copies.required))
+        }))
+    }
+
+    pub(crate) async fn get_chunk(&self, id: ChunkId) -> Result<Bytes> {
+        let mut nodes = self.ranked(id);
+        if let Some(place) = nodes.iter().take(3).position(|node| *node == self.me) {
+            nodes[..=place].rotate_right(1);
+        }
+        self.fetch(nodes, Request::Get(id), id.name).await
+    }
+
+    async fn fetch(&self, nodes: Vec<String>, request: Request, name: Hash) -> Result<Bytes> {
+        let (mut found, error) =
+            self.gather(nodes, request, Copies { required: 1, wanted: 1 }).await;
+        match found.pop() {
+            Some(Reply::Chunk(id, sealed)) => id
+                .unseal(&sealed)
+                .ok_or_else(|| Error::Unavailable("a chunk arrived damaged".into())),
+            _ => Err(error.unwrap_or_else(|| Error::Lost(format!("blob {name}")))),
+        }
+    }
+
+    /// Asks nodes in order until enough have said yes or none is left. A node that is slow, fails or
+    /// lacks the chunk brings in the next. Gives the replies, and the failure that says the most.
+    async fn gather(
+        &self,
+        nodes: Vec<String>,
+        request: Request,
+        copies: Copies,
+    ) -> (Vec<Reply>, Option<Error>) {
+        // Each is a task, so that the copies that are only wanted go on after this returns.
+        let mut asks = nodes.into_iter().map(|node| {
+            let (peers, request) = (self.peers.clone(), request.clone());
+            tokio::spawn(async move { peers.ask(&node, request).await })
+        });
+        let mut open: FuturesUnordered<_> = asks.by_ref().take(copies.wanted).collect();
+        let (mut replies, mut failure) = (Vec::new(), None);
+        while replies.len() < copies.required {
+            match tokio::time::timeout(PATIENCE, open.next()).await {
+                Ok(None) => break,
+                Ok(Some(Ok(Ok(Reply::Missing)))) | Err(_) => {}
+                Ok(Some(Ok(Ok(reply)))) => {
+                    replies.push(reply);
+                    continue;
+                }
+                Ok(Some(Ok(Err(error @ Error::Full(_))))) => _ = failure.get_or_insert(error),
+                Ok(Some(Ok(Err(error)))) => failure = Some(error),
+                Ok(Some(Err(ended))) => failure = Some(Error::Unavailable(ended.to_string())),
+            }
+            open.extend(asks.next());
+        }
+        (replies, failure)
+    }
+}

@@ -1,0 +1,112 @@
+//! One node's chunks.
+
+use crate::{ChunkId, Disk, Error, Group, Hash, Result, blocking};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
+use std::io::{self, ErrorKind};
+use std::sync::{Arc, Mutex};
+
+/// Left free, so that a full store does not stop the node's other, small writes.
+const RESERVE_BYTES: u64 = 16 << 20;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Request {
+    Put(ChunkId, Bytes),
+    Get(ChunkId),
+    /// Reads the chunk, but does not send it.
+    Check(ChunkId),
+    List(Group),
+    /// Looks in every group for the first chunk with this name.
+    Find(Hash),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Reply {
+    Whole,
+    Chunk(ChunkId, Bytes),
+    Listing(Vec<ChunkId>),
+    Missing,
+}
+
+pub struct Shelf {
+    disk: Arc<dyn Disk>,
+    /// Names the disk in messages.
+    place: String,
+    /// Chunks that were found damaged and removed, for repair to fetch again.
+    damaged: Mutex<BTreeSet<ChunkId>>,
+}
+
+impl Shelf {
+    pub fn new(disk: Arc<dyn Disk>, place: String) -> Self {
+        Self { disk, place, damaged: Mutex::default() }
+    }
+
+    pub fn serve(&self, request: Request) -> Result<Reply> {
+        let found = |id, sealed: Option<Bytes>| sealed.map(|sealed| Reply::Chunk(id, sealed));
+        let reply = match request {
+            Request::Put(id, sealed) => self.put(id, &sealed).map(|()| Some(Reply::Whole))?,
+            Request::Get(id) => found(id, self.get(id)?),
+            Request::Check(id) => self.get(id)?.map(|_| Reply::Whole),
+            Request::List(group) => Some(Reply::Listing(self.chunks(group)?)),
+            Request::Find(name) => {
+                let ids = self.groups()?.into_iter().map(|group| ChunkId { group, name, index: 0 });
+                ids.rev().find_map(|id| found(id, self.get(id).ok()?))
+            }
+        };
+        Ok(reply.unwrap_or(Reply::Missing))
+    }
+
+    pub(crate) fn put(&self, id: ChunkId, sealed: &Bytes) -> Result<()> {
+        self.with_disk(|disk| {
+            id.unseal(sealed).ok_or_else(|| io::Error::other("a chunk arrived damaged"))?;
+            if disk.free_bytes()? < RESERVE_BYTES + sealed.len() as u64 {
+                return Err(ErrorKind::StorageFull.into());
+            }
+            disk.write(&id.path(), sealed)
+        })
+    }
+
+    /// A damaged chunk is never returned.
+    pub(crate) fn get(&self, id: ChunkId) -> Result<Option<Bytes>> {
+        self.with_disk(|disk| match disk.read(&id.path())? {
+            Some(sealed) if id.unseal(&sealed).is_none() => {
+                self.note_damaged(id);
+                disk.remove(&id.path()).map(|()| None)
+            }
+            whole => Ok(whole),
+        })
+    }
+
+    pub fn groups(&self) -> Result<Vec<Group>> {
+        let folders = self.with_disk(|disk| disk.list(""))?;
+        Ok(folders.iter().filter_map(|name| Group::from_folder(name)).collect())
+    }
+
+    pub(crate) fn chunks(&self, group: Group) -> Result<Vec<ChunkId>> {
+        let files = self.with_disk(|disk| disk.list(&group.folder()))?;
+        Ok(files.iter().filter_map(|name| ChunkId::from_file(group, name)).collect())
+    }
+
+    pub(crate) fn remove(&self, group: Group) -> Result<()> {
+        self.damaged.lock().unwrap().retain(|id| id.group != group);
+        self.with_disk(|disk| disk.remove(&group.folder()))
+    }
+
+    pub(crate) fn note_damaged(&self, id: ChunkId) {
+        self.damaged.lock().unwrap().insert(id);
+    }
+
+    pub(crate) fn take_damaged(&self) -> BTreeSet<ChunkId> {
+        std::mem::take(&mut self.damaged.lock().unwrap())
+    }
+
+    fn with_disk<T>(&self, work: impl FnOnce(&dyn Disk) -> io::Result<T>) -> Result<T> {
+        blocking(|| work(&*self.disk)).map_err(|error| match error.kind() {
+            ErrorKind::StorageFull | ErrorKind::QuotaExceeded | ErrorKind::FileTooLarge => {
+                Error::Full(self.place.clone())
+            }
+            _ => Error::Unavailable(format!("{}: {error}", self.place)),
+        })
+    }
+}
