@@ -18,7 +18,7 @@ pub mod testing;
 pub use endpoint::{Endpoint, Found, Open, Outgoing, Received, Step};
 pub use error::*;
 pub use exchange::{Config, Exchange, Host, Transport, Worker};
-pub use message::{MOST_ELEMENTS, MOST_TOTALS, Pass, Ticket};
+pub use message::{MOST_ELEMENTS, MOST_STEPS, MOST_TOTALS, Pass, Ticket};
 pub use record::{Disk, EVENT_BYTES, FileDisk, RecordLimits};
 
 /// Locks a mutex. One that is poisoned means that the worker is already going down.

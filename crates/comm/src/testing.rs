@@ -1,8 +1,12 @@
 //! Ways to disturb a run, for tests only.
 
 use crate::exchange::scramble;
-use crate::{Exchange, Transport, Worker};
+use crate::{Exchange, Transport, Worker, tcp};
+use rustls::pki_types::{PrivateKeyDer, ServerName};
+use rustls::server::WebPkiClientVerifier;
+use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use std::collections::BTreeMap;
+use std::net::TcpListener;
 use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::{Duration, Instant};
@@ -103,6 +107,49 @@ impl Transport for Port {
     }
 
     fn flush(&self) {}
+}
+
+/// Listeners on the loopback interface for a job's workers, with a certificate that only they trust.
+pub fn sockets(workers: usize) -> Vec<tcp::Config> {
+    try_sockets(workers).expect("a test can open sockets and make a certificate")
+}
+
+fn try_sockets(workers: usize) -> Result<Vec<tcp::Config>, Box<dyn std::error::Error>> {
+    let identity = rcgen::generate_simple_self_signed(["worker".to_owned()])?;
+    let chain = vec![identity.cert.der().clone()];
+    let key = PrivateKeyDer::Pkcs8(identity.signing_key.serialize_der().into());
+    let mut roots = RootCertStore::empty();
+    roots.add(chain[0].clone())?;
+    #[expect(deprecated, reason = "it lacks only post-quantum algorithms")]
+    let provider = Arc::new(rustls::crypto::ring::default_provider());
+    let callers =
+        WebPkiClientVerifier::builder_with_provider(roots.clone().into(), provider.clone());
+    let server = ServerConfig::builder_with_provider(provider.clone())
+        .with_safe_default_protocol_versions()?
+        .with_client_cert_verifier(callers.build()?)
+        .with_single_cert(chain.clone(), key.clone_key())?;
+    let client = ClientConfig::builder_with_provider(provider)
+        .with_safe_default_protocol_versions()?
+        .with_root_certificates(roots)
+        .with_client_auth_cert(chain, key)?;
+
+    let listeners = (0..workers).map(|_| TcpListener::bind("127.0.0.1:0"));
+    let listeners = listeners.collect::<Result<Vec<_>, _>>()?;
+    let peers = listeners.iter().map(TcpListener::local_addr).collect::<Result<Vec<_>, _>>()?;
+    let (client, server, server_name) =
+        (Arc::new(client), Arc::new(server), ServerName::try_from("worker")?);
+    let configs = (0..).map(Worker).zip(listeners).map(|(worker, listener)| tcp::Config {
+        job: [0; 32],
+        epoch: 0,
+        worker,
+        listener,
+        peers: peers.clone(),
+        client: client.clone(),
+        server: server.clone(),
+        server_name: server_name.clone(),
+        stall: Duration::from_secs(30),
+    });
+    Ok(configs.collect())
 }
 
 fn written(write: &mut dyn FnMut(&mut Vec<u8>)) -> Vec<u8> {

@@ -60,6 +60,7 @@ pub struct Endpoint {
     record: Option<Record>,
     /// An empty buffer, to swap with the mailbox's.
     spare: Vec<Message>,
+    peak_message_bytes: usize,
 
     /// The step that comes next, going forward.
     boundary: u64,
@@ -106,6 +107,7 @@ impl Endpoint {
             cotangents: Vec::new(),
             sums: Vec::new(),
             spare: Vec::new(),
+            peak_message_bytes: 0,
             boundary: 0,
             restored: (0, 0),
             incomplete: VecDeque::new(),
@@ -114,7 +116,7 @@ impl Endpoint {
 
     /// Is pending while the step would be more than a window ahead of the slowest rank.
     pub fn begin_step(&mut self, step: Step) -> Poll<()> {
-        assert!(!self.in_step && step.number < calls::MOST_STEPS);
+        assert!(!self.in_step && step.number < crate::MOST_STEPS);
         if let Some(&Disturbance { delays, arrival_order }) = self.exchange.disturbance.get() {
             self.matcher.in_arrival_order = arrival_order;
             self.dice = self.dice.take().or(delays.map(|seed| Dice::new(seed, self.rank.0.into())));
@@ -192,6 +194,11 @@ impl Endpoint {
         if std::mem::take(&mut self.must_flush) {
             self.exchange.flush();
         }
+    }
+
+    /// The most memory that waiting messages have taken, plus the most that the record has.
+    pub fn peak_bytes(&self) -> usize {
+        self.peak_message_bytes + self.record.as_ref().map_or(0, Record::peak_bytes)
     }
 
     fn end_turn(&mut self, stops: Option<Place>) {
@@ -287,7 +294,12 @@ impl Endpoint {
         if !awake && !even_if_blocked {
             return false;
         }
-        self.sort_mail();
+        if !self.spare.is_empty() {
+            self.sort_mail();
+            let held = self.early.iter().chain(&self.repeated).chain(&self.cotangents);
+            let bytes = held.chain(self.matcher.unreceived()).map(Message::bytes).sum();
+            self.peak_message_bytes = self.peak_message_bytes.max(bytes);
+        }
         while self.incomplete.pop_front_if(|open| Some(open.turn()) <= settled).is_some() {}
         if self.in_step && self.blocked_in.is_some() {
             self.closure = self.exchange.closure(self.turn);

@@ -148,6 +148,11 @@ impl Record {
         if self.latest_bytes > self.limits.bytes / 2 { self.spill() } else { Ok(()) }
     }
 
+    pub fn peak_bytes(&self) -> usize {
+        let chapters = if self.spilled.is_empty() { self.latest_bytes } else { self.limits.bytes };
+        chapters + self.noted.capacity() * size_of::<Event>() + size_of_val(&self.spilled[..])
+    }
+
     /// The step after the last that has been recorded.
     pub fn end(&self) -> u64 {
         let spilled = self.spilled.last().map_or(0, |chapter| chapter.end);

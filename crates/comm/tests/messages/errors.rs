@@ -1,0 +1,200 @@
+//! A model's mistakes end the job with the same message on every worker and in every run.
+
+use crate::rank::Rank;
+use crate::simulation::{Simulation, always, first_pass};
+use ebbtide_comm::{Halt, Pass};
+use ebbtide_ir::{ANY, DType, Group};
+
+fn text(halt: Halt) -> String {
+    let Halt::Model(error) = halt else { panic!("{halt:?}") };
+    error.to_string()
+}
+
+/// The error of a program that runs in step 3, between steps that do nothing.
+fn error(ranks: usize, program: impl AsyncFn(&mut Rank)) -> String {
+    let outcome = always(ranks, async |rank| {
+        for number in 1..8 {
+            rank.next_step(number).await;
+            if number == 3 {
+                program(rank).await;
+            }
+        }
+    });
+    text(outcome.unwrap_err())
+}
+
+#[test]
+fn a_deadlock_shows_its_cycle_first() {
+    let error = error(4, async |rank| _ = rank.receive([1, 2, 1, ANY][rank.me as usize], 7).await);
+    assert_eq!(
+        error,
+        "deadlock:
+  rank 1 in step 3 at rank1.py:1 waits for a message from rank 2 with tag 7
+  rank 2 in step 3 at rank2.py:1 waits for a message from rank 1 with tag 7
+  rank 0 in step 3 at rank0.py:1 waits for a message from rank 1 with tag 7
+  rank 3 in step 3 at rank3.py:1 waits for a message from any rank with tag 7"
+    );
+}
+
+#[test]
+fn a_message_cannot_come_from_a_later_step() {
+    let outcome = always(2, async |rank| {
+        if rank.me == 0 {
+            rank.receive(1, ANY).await;
+        }
+        rank.next_step(1).await;
+        rank.send(0, 0, &[]).await;
+    });
+    assert_eq!(
+        text(outcome.unwrap_err()),
+        "deadlock:
+  rank 0 in step 0 at rank0.py:1 waits for a message from rank 1
+  rank 1 has ended that step"
+    );
+}
+
+#[test]
+fn a_deadlock_of_many_ranks_stays_short() {
+    let error = error(80, async |rank| _ = rank.receive((rank.me + 1) % 80, 0).await);
+    assert!(error.lines().count() == 10 && error.ends_with("and 72 more"), "{error}");
+}
+
+#[test]
+fn a_deadlock_names_the_ranks_that_a_collective_lacks() {
+    let error = error(3, async |rank| match rank.me {
+        1 => _ = rank.receive(0, 0).await,
+        _ => _ = rank.sum(0, &[]).await,
+    });
+    let first = "rank 0 in step 3 at rank0.py:1 waits for rank 1 to join a collective";
+    assert_eq!(error.lines().nth(1).unwrap().trim(), first);
+}
+
+#[test]
+fn collectives_of_different_lengths_are_mismatched() {
+    let error = error(3, async |rank| _ = rank.sum(1 + rank.me as usize / 2, &[1.0; 2]).await);
+    assert_eq!(
+        error,
+        "mismatched collectives:
+  rank 0 in step 3 at rank0.py:1 starts a collective of length 1 without rank 2
+  rank 2 in step 3 at rank2.py:1 starts a collective of length 2 without ranks 0, 1"
+    );
+}
+
+#[test]
+fn a_collective_that_one_rank_skips_is_found_even_if_nobody_waits() {
+    let error = error(3, async |rank| {
+        if rank.me > 0 {
+            rank.start_sum(&Group::All, 1, &[1.0]).await;
+        }
+    });
+    let line = "rank 1 in step 3 at rank1.py:1 starts a collective of length 1 without rank 0";
+    assert_eq!(error, format!("mismatched collectives:\n  {line}"));
+}
+
+#[test]
+fn a_message_that_is_never_received_names_its_sender() {
+    for is_posted in [false, true] {
+        let error = error(3, async |rank| match rank.me {
+            0 if is_posted => _ = rank.post(1, 4).await,
+            0 => {}
+            _ => _ = rank.send(0, 4, &[]).await,
+        });
+        let sender = "rank 1 in step 3 at rank1.py:1";
+        assert_eq!(error, format!("{sender} sent a message with tag 4 that rank 0 never received"));
+    }
+}
+
+#[test]
+fn a_receive_must_fit_its_message() {
+    let receive_as = |dtype, room| {
+        error(2, async |rank| {
+            rank.send(1 - rank.me, 0, &[1.0, 2.0]).await;
+            rank.line = 2;
+            let request = rank.post(1 - rank.me, 0).await;
+            rank.wait_as(request, dtype, room).await;
+        })
+    };
+    let (at, sent) = ("rank 0 in step 3 at rank0.py:2", "rank 1 in step 3 at rank1.py:1");
+    assert_eq!(
+        receive_as(DType::Float, 1),
+        format!("truncated receive: {at} has room for 1 elements, but {sent} sent 2")
+    );
+    assert_eq!(
+        receive_as(DType::Int, 2),
+        format!("{at} expects Int elements, but {sent} sent Float elements")
+    );
+}
+
+#[test]
+fn bad_arguments_are_named() {
+    let check = |error: String, ending: &str| {
+        assert_eq!(error, format!("rank 0 in step 3 at rank0.py:1 {ending}"));
+    };
+    check(error(2, async |r| _ = r.send(2, 0, &[]).await), "names rank 2, but the job has 2 ranks");
+    check(error(2, async |r| _ = r.post(-3, 0).await), "names rank -3, but the job has 2 ranks");
+    check(error(2, async |r| _ = r.send(0, ANY, &[]).await), "uses the negative tag -1");
+    let stale = "uses a request that is not open: it was waited for already, or never made";
+    check(error(2, async |r| _ = r.wait(12).await), stale);
+    check(error(2, async |r| _ = r.finish_sum(13, 1).await), stale);
+    let others = Group::Only([ebbtide_ir::Rank(1)].into());
+    check(
+        error(2, async |r| _ = r.start_sum(&others, 0, &[]).await),
+        "starts a sum over a group that it is not in, or that repeats a rank",
+    );
+}
+
+#[test]
+fn ranks_must_agree_on_when_a_loop_stops() {
+    let error = error(3, async |rank| {
+        if rank.me > 0 {
+            rank.call(|e, site| e.end_step(Some(site))).await;
+            rank.begin(4, Pass::First).await;
+            rank.send(99, 0, &[]).await;
+        }
+    });
+    assert_eq!(error, "rank 1 in step 3 at rank1.py:1 stops its time loop, but rank 0 goes on");
+}
+
+#[test]
+fn the_lowest_rank_of_the_earliest_step_has_its_failure_reported() {
+    let outcome = always(4, async |rank| {
+        for number in 1..[4, 3, 2, 2][rank.me as usize] {
+            rank.next_step(number).await;
+        }
+        rank.endpoint.fail(vec![rank.me as u8]);
+    });
+    assert_eq!(outcome, Err(Halt::Failed(vec![2])));
+}
+
+#[test]
+fn messages_that_pile_up_unreceived_stop_the_job() {
+    let mut simulation = Simulation::new(2, 0);
+    simulation.config.backlog_bytes = 10_000;
+    let leak = async |rank: &mut Rank| {
+        for number in 1..1000 {
+            rank.send(0, 3, &[0.0; 100]).await;
+            rank.next_step(number).await;
+        }
+    };
+    let error = text(simulation.run(async |rank| first_pass(rank, leak).await).unwrap_err());
+    assert!(error.starts_with("rank 0 has left more than 10000 bytes"), "{error}");
+}
+
+#[test]
+fn a_repeat_that_strays_from_the_record_is_caught() {
+    for strays_by_omission in [false, true] {
+        let outcome = Simulation::new(1, 0).run(async |rank| {
+            let start = rank.endpoint.capture();
+            first_pass(rank, async |rank| {
+                rank.send(0, 0, &[]).await;
+                rank.receive(0, 0).await;
+            })
+            .await;
+            rank.endpoint.restore(&start);
+            rank.begin(0, Pass::Repeat).await;
+            rank.send(0, i64::from(!strays_by_omission), &[]).await;
+            rank.end().await;
+        });
+        assert!(text(outcome.unwrap_err()).ends_with("differently when its step is repeated"));
+    }
+}
