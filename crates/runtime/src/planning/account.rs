@@ -147,22 +147,29 @@ fn lasting(sweeps: &Sweeps, code: &RankCode) -> f64 {
     let constants: usize = code.slots.iter().map(|array| Array::footprint(array.len())).sum();
     let mut total =
         TASK_BYTES + (constants + (sweeps.tables.types.len() + code.slots.len()) * 24) as f64;
-    let mut has_rows = false;
+    let mut longest_row = None;
     for phase in &sweeps.phases {
         let reverse = phase.reverse.iter().flat_map(|r| [&r.again, &r.start, &r.step]);
         for block in [&phase.first, &phase.lagging].into_iter().chain(reverse) {
-            block.visit(&mut |inst| {
-                total += INSTRUCTION_BYTES;
-                if let Op::AddGradient { .. } | Op::Record { .. } = inst.op {
-                    let may_close = phase.steps.is_some() || inst.args.len() > 1;
-                    total +=
-                        bytes(&sweeps.tables, inst.args[0]) * if may_close { 4.0 } else { 2.0 };
-                    has_rows |= may_close;
-                }
-            });
+            for top in &block.insts {
+                let is_once = phase.steps.is_none() && top.op.blocks().next().is_none();
+                let mut count = |inst: &Inst| {
+                    total += INSTRUCTION_BYTES;
+                    if let Op::AddGradient { .. } | Op::Record { .. } = inst.op {
+                        let row = bytes(&sweeps.tables, inst.args[0]);
+                        total += if is_once { row } else { 2.0 * row };
+                        if !is_once {
+                            longest_row = Some(row.max(longest_row.unwrap_or(0.0)));
+                        }
+                    }
+                };
+                count(top);
+                top.op.blocks().for_each(|nested| nested.visit(&mut count));
+            }
         }
     }
-    total + if has_rows { 3.0 * LOG_BYTES as f64 } else { 0.0 }
+    // A page of closed rows, the same as bytes, and a checkpoint's older page.
+    total + longest_row.map_or(0.0, |row| 3.0 * LOG_BYTES as f64 + 2.0 * row)
 }
 
 /// What an instruction takes out of the rank's mail.

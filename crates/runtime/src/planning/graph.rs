@@ -1,4 +1,4 @@
-//! Who talks to whom, and how to deal ranks out so that few messages cross.
+//! Who talks to whom, and how much.
 
 use super::cost::visit_expected;
 use ebbtide_ir::{Op, Program, RankProgram};
@@ -45,11 +45,6 @@ impl Graph {
             Load { work, bytes, edges: edges.into_iter().collect() }
         };
         Self { ranks: edges.into_iter().enumerate().map(load).collect() }
-    }
-
-    /// Gives each rank's part. Parts get work in proportion to `weights`, with few cut edges.
-    pub fn partition(&self, weights: &[f64]) -> Vec<usize> {
-        (0..self.ranks.len()).map(|rank| rank * weights.len() / self.ranks.len()).collect()
     }
 }
 

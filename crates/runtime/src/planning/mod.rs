@@ -3,6 +3,7 @@
 pub(crate) mod account;
 mod cost;
 mod graph;
+mod partition;
 mod plan;
 
 pub use graph::{Graph, Load};

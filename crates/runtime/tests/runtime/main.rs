@@ -1,0 +1,87 @@
+//! Whole jobs, run in this process.
+
+mod failures;
+mod models;
+mod results;
+mod schedules;
+
+use ebbtide_ir::Program;
+use ebbtide_model::{Arrays, Comm, trace};
+use ebbtide_runtime::*;
+use std::sync::Arc;
+
+pub struct Case {
+    program: Program,
+    inputs: Inputs,
+    options: Options,
+}
+
+impl Case {
+    /// An interpreted job that differentiates for every input, and may repeat any number of steps.
+    fn new(
+        ranks: usize,
+        arrays: &[(&str, &[usize], &[f64])],
+        model: impl Fn(&Comm) + Sync,
+    ) -> Self {
+        let dataset = arrays.iter().fold(Arrays::default(), |all, &(n, s, x)| all.with(n, s, x));
+        let tensor =
+            |shape: &[usize], x: &[f64]| Tensor { shape: shape.into(), elements: x.into() };
+        let program = trace(ranks, Arc::new(dataset), model).unwrap();
+        let options = Options {
+            goal: Goal::Gradient { wrt: program.inputs.keys().cloned().collect() },
+            machine_bytes: Some(1 << 32),
+            max_recompute: f64::INFINITY,
+            compiled: false,
+            ..Options::default()
+        };
+        let inputs = arrays.iter().map(|&(n, s, x)| (n.into(), tensor(s, x).into())).collect();
+        Self { program, inputs, options }
+    }
+
+    fn compiled(self) -> Self {
+        Self { options: Options { compiled: true, ..self.options }, ..self }
+    }
+
+    fn prepare(&self, rank_bytes: Option<u64>) -> Result<Job, Error> {
+        prepare(&self.program, &Options { rank_bytes, ..self.options.clone() })
+    }
+
+    /// The job with the least budget that gives it this many snapshots, or all that it can use.
+    fn with_snapshots(&self, snapshots: u64) -> Job {
+        let mut job = self.prepare(None).unwrap();
+        let (wanted, mut low) = (snapshots.min(job.plan.snapshots), 0);
+        while low + 64 < job.plan.rank_bytes {
+            let middle = low.midpoint(job.plan.rank_bytes);
+            match self.prepare(Some(middle)) {
+                Ok(smaller) if smaller.plan.snapshots >= wanted => job = smaller,
+                _ => low = middle,
+            }
+        }
+        job
+    }
+
+    fn run(&self, job: &Job, local: &Local) -> Result<Outcome, Error> {
+        let cache = Some(env!("CARGO_TARGET_TMPDIR").into());
+        Local { cache, threads: local.threads.or(Some(2)), ..local.clone() }.run(job, &self.inputs)
+    }
+
+    fn outcome(&self) -> Result<Outcome, Error> {
+        self.run(&self.prepare(None)?, &Local::default())
+    }
+
+    fn failure(&self, local: &Local) -> ModelFailure {
+        match self.run(&self.prepare(None).unwrap(), local) {
+            Err(Error::Model(failure)) => failure,
+            other => panic!("the model should have failed: {other:?}"),
+        }
+    }
+}
+
+/// Everything in an outcome that must not depend on how the job was run.
+fn bits(outcome: &Outcome) -> (String, String, u64) {
+    (outcome.checksum(), format!("{:?}", outcome.outputs), outcome.kinks)
+}
+
+fn assert_close(found: f64, expected: f64, tolerance: f64) {
+    assert!((found - expected).abs() <= tolerance * expected.abs(), "{found} is not {expected}");
+}
