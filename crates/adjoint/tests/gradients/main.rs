@@ -1,0 +1,9 @@
+//! Models are traced, differentiated and run on the real runtime.
+
+mod case;
+mod control;
+mod messages;
+mod random;
+mod rules;
+mod structure;
+mod traps;

@@ -1,0 +1,187 @@
+//! Derivatives that cross ranks.
+
+use crate::case::*;
+use ebbtide_model::*;
+
+/// Each rank has two elements of `x`.
+fn ring(ranks: usize, model: impl Fn(&Comm, Traced) + Sync) -> Case {
+    with("x", &[ranks, 2], &random(2 * ranks, 3)).with("p", &[], &[0.7]).on(ranks, |comm| {
+        model(comm, input("x").read_part(index![comm.rank()]));
+    })
+}
+
+fn next(comm: &Comm) -> usize {
+    (comm.rank() + 1) % comm.size()
+}
+
+fn previous(comm: &Comm) -> usize {
+    (comm.rank() + comm.size() - 1) % comm.size()
+}
+
+fn pass_on(comm: &Comm, x: Traced, tag: usize) -> Traced {
+    comm.send(x, next(comm), tag);
+    comm.recv(&x.ty(), previous(comm), tag).data
+}
+
+#[track_caller]
+fn right_on_any_schedule(case: Case) {
+    assert_eq!(case.expect_differences().checksum(), case.frugal_gradient().checksum());
+}
+
+#[test]
+fn a_ring_of_one_rank_or_several() {
+    for ranks in [1, 2, 5] {
+        right_on_any_schedule(ring(ranks, |comm, x| {
+            let last = time_loop(9, x, |x, _| (x * pass_on(comm, x, 0)).sin() + read("p") * x);
+            add_misfit(last * last);
+        }));
+    }
+}
+
+#[test]
+fn requests_waited_for_out_of_order_keep_their_cotangents() {
+    let case = with("x", &[2], &[2.0, 3.0]).on(2, |comm| {
+        if comm.rank() == 0 {
+            (0..2).for_each(|i| comm.send(read("x").get(index![i]), 1, 0));
+        } else {
+            let [a, b] = [(); 2].map(|()| comm.irecv(&floats(&[]), 0, 0));
+            add_misfit(10.0 * b.wait().data + a.wait().data);
+        }
+    });
+    case.expect(32.0, &[("x", &[1.0, 10.0])]);
+}
+
+#[test]
+fn one_channel_carries_active_inactive_and_unused_messages() {
+    right_on_any_schedule(ring(3, |comm, x| {
+        let last = time_loop(3, x, |x, n| {
+            let constant = pass_on(comm, n + comm.rank(), 0);
+            pass_on(comm, x.exp(), 0);
+            pass_on(comm, x, 0).sin() * constant
+        });
+        add_misfit(last);
+    }));
+}
+
+#[test]
+fn wildcards_and_counts_that_depend_on_data() {
+    right_on_any_schedule(ring(4, |comm, x| {
+        let last = time_loop(6, x, |x, n| {
+            let root = n % 4;
+            comm.send_first(x * x, 1 + (n + comm.rank()) % 2, root, comm.rank());
+            let collect = |x: Traced, _| (0.5 * x + comm.recv(&x.ty(), ANY, ANY).data).sin();
+            when(root.eq(comm.rank()), || for_loop(4, x, collect), || x)
+        });
+        add_misfit(last);
+    }));
+}
+
+#[test]
+fn a_receive_stays_open_across_steps_and_phases() {
+    right_on_any_schedule(ring(3, |comm, x| {
+        let post = |x: Traced| {
+            comm.send(x * read("p"), next(comm), 0);
+            comm.irecv(&x.ty(), previous(comm), 0)
+        };
+        let step = |(x, open): (Traced, Request), _| {
+            let x = (x + open.wait().data).sin();
+            (x, post(x))
+        };
+        let (x, open) = time_loop(4, time_loop(5, (x, post(x)), step), step);
+        add_misfit(x * open.wait().data);
+    }));
+}
+
+#[test]
+fn a_message_is_received_in_a_later_phase() {
+    right_on_any_schedule(ring(2, |comm, x| {
+        let sent = time_loop(3, x, |x, _| {
+            comm.send(x, next(comm), 0);
+            x.sin()
+        });
+        let receive = |y: Traced, _| y * comm.recv(&y.ty(), previous(comm), 0).data;
+        add_misfit(time_loop(3, sent.stop_gradient() * 0.0 + 1.0, receive));
+    }));
+}
+
+#[test]
+fn sums_feed_back_though_only_one_rank_reads_them() {
+    right_on_any_schedule(ring(3, |comm, x| {
+        let last = time_loop(8, x, |x, _| {
+            let total = comm.sum(if comm.rank() == 1 { x.stop_gradient() * 0.0 } else { x * x });
+            let each = comm.allreduce(x, Reduction::Sum);
+            let rows = comm.sums(stack(&[x, x.exp(), x * x], 0), 1);
+            if comm.rank() == 2 { (x * total + each * rows.sum()).sin() } else { x * read("p") }
+        });
+        add_misfit(last);
+    }));
+}
+
+#[test]
+fn a_sum_is_finished_after_a_message_or_in_another_phase() {
+    right_on_any_schedule(ring(2, |comm, x| {
+        let open = comm.isum(x * x);
+        let (x, open) = time_loop(3, (x, open), |(x, open), _| {
+            let sum = comm.isum(x);
+            let x = if comm.rank() == 0 {
+                let x = x * sum.wait().data;
+                comm.send(x, 1, 0);
+                x
+            } else {
+                comm.recv(&x.ty(), 0, 0).data * sum.wait().data + x
+            };
+            (x.sin(), open)
+        });
+        add_misfit(x * open.wait().data);
+    }));
+}
+
+#[test]
+fn messages_and_sums_in_inner_loops_and_branches() {
+    right_on_any_schedule(ring(3, |comm, x| {
+        let last = time_loop(5, x, |x, n| {
+            let turn = |y: Traced, i: Traced| {
+                let y = when((i % 2).eq(0), || y * pass_on(comm, y.cos(), 1), || y + x);
+                (y * comm.sum(y * y)).sin()
+            };
+            while_loop(4, x, |_, i| i.lt(n), turn)
+        });
+        add_misfit(last);
+    }));
+}
+
+#[test]
+fn a_custom_rule_that_communicates_runs_on_every_rank() {
+    let case = with("x", &[], &[3.0]).on(2, |comm| {
+        let room = floats(&[]);
+        if comm.rank() == 0 {
+            let back = |_, (), ()| 2.0 * comm.recv(&room, 1, 1).data;
+            custom(read("x"), |x| comm.send(x, 1, 0), back);
+        } else {
+            let y = custom((), |()| comm.recv(&room, 0, 0).data, |(), _, g| comm.send(g, 0, 1));
+            add_misfit(y * y);
+        }
+    });
+    case.expect(9.0, &[("x", &[12.0])]);
+}
+
+#[test]
+fn halos_on_any_tiling() {
+    let case = |ranks| {
+        with("x", &[2, 6, 7], &random(84, 1)).on(ranks, |comm| {
+            let options = GridOptions { periodic: [false, true], ..GridOptions::default() };
+            let grid = Grid::new(comm, [6, 7], options);
+            let start = grid.read_padded(&input("x"), 0.0);
+            let last = time_loop(4, start, |x, _| {
+                let around = x.shift(&[1, 1]) * x.shift(&[0, -1]) + x.shift(&[-1, 0]);
+                let mixed = tridiagonal(-0.3, 2.0 + x * x, -0.3, around, 0);
+                grid.exchange(&[grid.interior(mixed)])[0]
+            });
+            add_misfit(grid.interior(last).pow(2));
+        })
+    };
+    let serial = case(1).expect_differences();
+    for ranks in [2, 6, 9] {
+        case(ranks).expect(serial.misfit, &[("x", &serial.gradients["x"].elements)]);
+    }
+}

@@ -1,0 +1,157 @@
+//! What the sweeps hold: the work that must be saved, and not only the answer.
+
+use crate::case::*;
+use ebbtide_ir::{Block, Op, Sweeps};
+use ebbtide_model::*;
+
+fn count(block: &Block, name: &str) -> usize {
+    let mut found = 0;
+    block.visit(&mut |inst| found += usize::from(inst.op.name() == name));
+    found
+}
+
+fn reversed(rank: &Sweeps) -> Vec<bool> {
+    rank.phases.iter().map(|phase| phase.reverse.is_some()).collect()
+}
+
+/// The last rank's program and its sweeps, without source lines.
+fn listing(case: &Case) -> String {
+    let rank = case.program.ranks.last().unwrap();
+    let text = format!("{rank}\n{}", case.sweeps().last().unwrap());
+    Vec::from_iter(text.lines().filter(|line| !line.trim_start().starts_with("at "))).join("\n")
+}
+
+#[test]
+fn listing_of_a_decay() {
+    insta::assert_snapshot!(listing(&with("p", &[4], &[1.0; 4]).serial(|| {
+        let p = read("p");
+        add_misfit(time_loop(10, p, |u, _| u - 0.1 * p.exp() * u * u));
+    })));
+}
+
+#[test]
+fn listing_of_a_halo_exchange_with_a_check() {
+    insta::assert_snapshot!(listing(&with("x", &[2, 4, 20], &[1.0; 160]).on(2, |comm| {
+        let grid = Grid::new(comm, [4, 20], GridOptions::default());
+        let last = time_loop(10, grid.read_padded(&input("x"), 0.0), |x, _| {
+            let solved = tridiagonal(-0.1, 1.2 + grid.interior(x), -0.1, grid.at(x, 0, 1), 0);
+            let x = grid.exchange(&[solved])[0];
+            check(comm.sum(solved).isfinite(), "the run blew up");
+            x
+        });
+        add_misfit(grid.interior(last));
+    })));
+}
+
+#[test]
+fn listing_of_a_gauge() {
+    insta::assert_snapshot!(listing(&with("x", &[8, 8], &[1.0; 64]).serial(|| {
+        time_loop(10, read("x"), |x, n| {
+            let x = x.shift(&[0, 1]);
+            only_when((n % 5).eq(0), || add_misfit(x.ravel().take(n, 0).pow(2)));
+            x
+        });
+    })));
+}
+
+#[test]
+fn a_plain_run_has_no_reverse() {
+    let case = with("p", &[], &[1.0]).serial(|| add_misfit(time_loop(3, read("p"), |u, _| u * u)));
+    let ranks = ebbtide_adjoint::differentiate(&case.program, &[] as &[&str]).unwrap();
+    assert_eq!(reversed(&ranks[0]), [false; 3]);
+}
+
+#[test]
+fn a_spin_up_is_not_reversed_though_it_shares_its_tags() {
+    let case = with("p", &[], &[0.5]).on(2, |comm| {
+        let step = |u: Traced, _| {
+            comm.send(u, 1 - comm.rank(), 0);
+            read("p") * comm.recv(&u.ty(), 1 - comm.rank(), 0).data
+        };
+        let spun = time_loop(2, Traced::from(comm.rank() as f64), step).stop_gradient();
+        add_misfit(time_loop(1, spun, step));
+    });
+    for rank in case.sweeps() {
+        assert_eq!(reversed(&rank), [true, false, false, true, true]);
+    }
+    case.expect(0.125, &[("p", &[0.25])]);
+}
+
+#[test]
+fn only_active_channels_have_adjoint_messages() {
+    let case = with("p", &[], &[0.5]).on(2, |comm| {
+        let swap = |x: Traced, tag: usize| {
+            comm.send(x, 1 - comm.rank(), tag);
+            comm.recv(&x.ty(), 1 - comm.rank(), tag).data
+        };
+        add_misfit(time_loop(2, read("p"), |u, n| {
+            record("watched", swap(u, 0));
+            swap(u, 1) + swap(n * 1.0, 2)
+        }));
+    });
+    let reverse = case.sweeps()[0].phases[1].reverse.clone().unwrap();
+    assert_eq!(["send_adjoint", "receive_adjoint"].map(|op| count(&reverse.step, op)), [1, 1]);
+    assert_eq!((count(&reverse.again, "send"), count(&reverse.again, "record")), (3, 0));
+    assert_eq!(reverse.kept, 2);
+}
+
+#[test]
+fn hoisting_leaves_in_the_loop_what_is_cheaper_than_memory() {
+    let case = with("p", &[4, 5], &[1.0; 20]).serial(|| {
+        let layers = arange(3).reshape(&[3, 1, 1]) * 0.5;
+        add_misfit(time_loop(2, full(&[3, 4, 5], 1.0), |u, _| {
+            let p = read("p");
+            u * (p.exp() * layers) + p.shift(&[0, 1]) * u + (p * layers).sin()
+        }));
+    });
+    let first = &case.sweeps()[0].phases[1].first;
+    let found = ["read", "const", "exp", "sin", "window", "mul"].map(|op| count(first, op));
+    assert_eq!(found, [0, 0, 0, 0, 1, 3]);
+    case.expect_differences();
+}
+
+#[test]
+fn a_sum_lags_unless_it_orders_a_choice_or_feeds_the_state() {
+    let lags = |body: fn(&Comm, Traced) -> Traced| {
+        let case = with("p", &[], &[0.5]).on(1, |comm| {
+            add_misfit(time_loop(3, read("p"), |u, _| body(comm, u)));
+        });
+        case.expect_differences();
+        let phase = case.sweeps()[0].phases[1].clone();
+        let again = &phase.reverse.as_ref().unwrap().again;
+        (count(&phase.lagging, "finish_sum"), count(again, "start_sum"))
+    };
+    fn watch(comm: &Comm, u: Traced) -> Traced {
+        record("total", 2.0 * comm.sum(u));
+        u
+    }
+    fn choose(comm: &Comm, u: Traced) -> Traced {
+        comm.send(u, 0, 0);
+        comm.recv(&u.ty(), ANY, 0).data
+    }
+    assert_eq!(lags(|comm, u| watch(comm, choose(comm, u))), (1, 0));
+    assert_eq!(lags(|comm, u| choose(comm, watch(comm, u))), (1, 0));
+    assert_eq!(lags(|comm, u| choose(comm, watch(comm, choose(comm, u)))), (0, 0));
+    assert_eq!(lags(|comm, u| u * comm.sum(u)), (0, 1));
+}
+
+#[test]
+fn a_positive_argument_needs_no_count_of_kinks() {
+    let case = with("u", &[], &[0.0]).serial(|| add_misfit((read("u").pow(2) + 1e-4).sqrt()));
+    assert_eq!(count(&case.sweeps()[0].phases[0].reverse.as_ref().unwrap().step, "count_kinks"), 0);
+}
+
+#[test]
+fn the_reverse_grows_no_faster_than_the_model() {
+    let size = |parts: usize| {
+        let case = with("x", &[2], &[0.5; 2]).serial(|| {
+            let part = |x: Traced, n: Traced, i| when(n.eq(i), || x.sin(), || x).cos();
+            add_misfit(time_loop(2, read("x"), |x, n| (0..parts).fold(x, |x, i| part(x, n, i))));
+        });
+        let mut size = 0;
+        let reverse = case.sweeps()[0].phases[1].reverse.clone().unwrap();
+        reverse.step.visit(&mut |inst| size += usize::from(!matches!(inst.op, Op::Const(_))));
+        size
+    };
+    assert!(size(5000) < 11 * size(500));
+}
