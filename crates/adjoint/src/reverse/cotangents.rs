@@ -3,7 +3,7 @@
 //! A cotangent is a list of terms until something reads it. No terms is a zero that costs nothing.
 
 use super::Reverser;
-use ebbtide_ir::{Binary, Op, Reduction, Unary, Value};
+use ebbtide_ir::{Binary, Inst, Op, Reduction, Unary, Value};
 use rustc_hash::FxHashMap;
 
 /// `by * value`, not yet multiplied out. Signs end up in subtractions, a chain of constant factors
@@ -35,8 +35,12 @@ impl Scaled {
     }
 }
 
-/// An addition to a few cells, made in place: the operation, and its arguments after the base.
-pub type Patch = (Op, Vec<Value>);
+/// An addition to a few cells, made in place by an `Update` or a `Scatter`.
+pub struct Patch {
+    pub op: Op,
+    pub indices: Option<Value>,
+    pub part: Scaled,
+}
 
 #[derive(Default)]
 struct Terms {
@@ -80,11 +84,15 @@ impl Reverser<'_> {
         if patches.is_empty() {
             return total;
         }
-        let mut base = self.or_zeros(total, target);
-        for (op, args) in patches {
-            base = self.e.apply(op, &[&[base], &args[..]].concat());
+        let mut base = match total {
+            Some(total) => self.signed(total),
+            None => self.or_zeros(None, target).into(),
+        };
+        for Patch { op, indices, part } in patches {
+            let part = self.plain(Scaled { by: part.by * base.by, ..part });
+            base.value = self.e.apply(op, &[&[base.value], indices.as_slice(), &[part]].concat());
         }
-        Some(base.into())
+        Some(base)
     }
 
     pub fn take_plain(&mut self, target: Value) -> Option<Value> {
@@ -104,8 +112,20 @@ impl Reverser<'_> {
     }
 
     /// Adds up all dense terms now. A kernel ends at a message or a branch, and would otherwise
-    /// have to store each of them.
-    pub fn settle(&mut self) {
+    /// have to store each of them. For the same reason, a shifted field hands its terms on to the
+    /// field, if `is_local` says that the shift belongs to this block.
+    pub fn settle(&mut self, is_local: impl Fn(Value) -> bool) {
+        let mut position = 0;
+        while let Some(&target) = self.cotangents.unsettled.get(position) {
+            position += 1;
+            if let Some(&inst @ Inst { op: Op::Window { .. }, args, .. }) =
+                self.definitions.get(&target)
+                && is_local(target)
+                && self.e.tables[target].elements() <= self.e.tables[args[0]].elements()
+            {
+                self.rule(inst);
+            }
+        }
         for target in std::mem::take(&mut self.cotangents.unsettled) {
             let Some(mut terms) = self.cotangents.terms.remove(&target) else { continue };
             terms.dense = Vec::from_iter(self.total(target, terms.dense));

@@ -189,6 +189,7 @@ impl<'a> Reverser<'a> {
     /// Turns the cotangents of a block's results into those of its parameters and captures.
     fn block(&mut self, block: &'a Block) {
         self.replay(block);
+        let local: FxHashSet<_> = block.insts.iter().flat_map(|inst| &inst.outs).collect();
         let mut kinks = kinks::Kinks::new(block);
         for inst in block.insts.iter().rev() {
             if !self.activity.inst(inst, self.phase) {
@@ -196,7 +197,7 @@ impl<'a> Reverser<'a> {
             }
             self.e.site = inst.site;
             if inst.op.communicates() || inst.op.blocks().next().is_some() {
-                self.settle();
+                self.settle(|value| local.contains(&value));
             }
             match &inst.op {
                 Op::When { then, otherwise } => self.when(inst, [then, otherwise]),

@@ -1,7 +1,7 @@
 //! The transpose of each array operation. Throughout, `y` is its output and `g` is `y`'s cotangent.
 
 use super::Reverser;
-use super::cotangents::Scaled;
+use super::cotangents::{Patch, Scaled};
 use super::recover::{is_padding, opposite};
 use ebbtide_ir::{Binary, DType, Inst, Op, Reduction, Region, Type, Unary, Value};
 use {Binary::*, Unary::*};
@@ -48,13 +48,12 @@ impl Reverser<'_> {
             }
             Op::Window { ref offset } => g.on(self.e.window(g.value, opposite(offset), &shape)),
             Op::Slice(ref region) => {
-                let part = self.plain(g);
-                return self
-                    .patch(x, (Op::Update { region: region.clone(), add: true }, vec![part]));
+                let op = Op::Update { region: region.clone(), add: true };
+                return self.patch(x, Patch { op, indices: None, part: g });
             }
             Op::Gather { axis } => {
-                let args = vec![self.primal.of(args[1]), self.plain(g)];
-                return self.patch(x, (Op::Scatter { axis, add: true }, args));
+                let (op, indices) = (Op::Scatter { axis, add: true }, self.primal.of(args[1]));
+                return self.patch(x, Patch { op, indices: Some(indices), part: g });
             }
             Op::Update { ref region, add } => self.update(args, region, add, g),
             Op::Scatter { axis, add } => self.scatter(args, axis, add, g),
@@ -267,8 +266,14 @@ impl Reverser<'_> {
 
         self.add(args[3], z);
         let y = self.output(y);
-        for (&band, shift) in args.iter().zip(-1..=1) {
-            let x = self.shifted(y, from_end, shift);
+        let [before, after] = [-1, 1].map(|shift| self.shifted(y, from_end, shift));
+        let mut bands = vec![(args[1], y)];
+        if args[0] == args[2] {
+            bands.push((args[0], self.e.binary(Add, before, after)));
+        } else {
+            bands.extend([(args[0], before), (args[2], after)]);
+        }
+        for (band, x) in bands {
             let term = self.times(z, x);
             self.add(band, -term);
         }

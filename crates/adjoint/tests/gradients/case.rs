@@ -103,7 +103,8 @@ impl Case {
     }
 
     fn run(&self, goal: Goal, rank_bytes: Option<u64>) -> Result<Outcome, Error> {
-        let inputs: Inputs = self.inputs.iter().map(|(k, x)| (k.clone(), x.clone().into())).collect();
+        let inputs: Inputs =
+            self.inputs.iter().map(|(k, x)| (k.clone(), x.clone().into())).collect();
         let max_recompute = if rank_bytes.is_some() { 1e9 } else { 2.0 };
         let options =
             Options { goal, rank_bytes, max_recompute, compiled: false, ..Options::default() };

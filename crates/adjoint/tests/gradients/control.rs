@@ -10,10 +10,11 @@ fn inputs() -> Case {
 #[test]
 fn a_parameter_a_start_and_streamed_forcing() {
     let forcing = [1.0, 2.0, 3.0, 4.0];
-    let case = with("p", &[], &[2.0]).with("x", &[], &[3.0]).with("f", &[4], &forcing).serial(|| {
-        let step = |x, n: Traced| read("p") * x + input("f").read_record(n, &[]);
-        add_misfit(time_loop(3, read("x"), step));
-    });
+    let case =
+        with("p", &[], &[2.0]).with("x", &[], &[3.0]).with("f", &[4], &forcing).serial(|| {
+            let step = |x, n: Traced| read("p") * x + input("f").read_record(n, &[]);
+            add_misfit(time_loop(3, read("x"), step));
+        });
     case.expect(35.0, &[("p", &[42.0]), ("x", &[8.0]), ("f", &[4.0, 2.0, 1.0, 0.0])]);
 }
 

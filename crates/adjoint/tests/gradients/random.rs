@@ -14,7 +14,8 @@ struct Author<'a> {
 
 impl Author<'_> {
     fn pick(&mut self, values: &[Traced]) -> Traced {
-        values[values.len() - 1 - self.rng.usize(..values.len()).min(self.rng.usize(..values.len()))]
+        values
+            [values.len() - 1 - self.rng.usize(..values.len()).min(self.rng.usize(..values.len()))]
     }
 
     /// Writes a few statements on top of the values in scope, and returns two.

@@ -47,7 +47,8 @@ fn functions_of_one_number() {
         (Unary::Cos, |x| -x.sin()),
         (Unary::Tanh, |x| x.cosh().powi(-2)),
     ];
-    for (f, slope) in slopes.into_iter().chain([(Unary::Atan, (|x| 1.0 / (1.0 + x * x)) as Slope)]) {
+    for (f, slope) in slopes.into_iter().chain([(Unary::Atan, (|x| 1.0 / (1.0 + x * x)) as Slope)])
+    {
         let x = [0.3, 2.7, if matches!(f, Unary::Sqrt | Unary::Log) { 9.0 } else { -0.6 }];
         let case = with("x", &[3], &x).serial(|| add_misfit(-3.0 * read("x").unary(f)));
         assert_close(&case.gradient().gradients["x"].elements, &x.map(|x| -3.0 * slope(x)));
@@ -193,7 +194,9 @@ fn constant_factors_do_not_overflow_on_their_own() {
     with("x", &[], &[1e-300])
         .serial(|| add_misfit(read("x") * 1e-200 * 1e300 * 1e200))
         .expect(0.0, &[("x", &[1e-200 * 1e300 * 1e200])]);
-    with("x", &[], &[2.0]).serial(|| add_misfit(read("x") - read("x"))).expect(0.0, &[("x", &[0.0])]);
+    with("x", &[], &[2.0])
+        .serial(|| add_misfit(read("x") - read("x")))
+        .expect(0.0, &[("x", &[0.0])]);
 }
 
 #[test]

@@ -23,15 +23,16 @@ fn listing(case: &Case) -> String {
 
 #[test]
 fn listing_of_a_decay() {
-    insta::assert_snapshot!(listing(&with("p", &[4], &[1.0; 4]).serial(|| {
+    let case = with("p", &[4], &[1.0; 4]).serial(|| {
         let p = read("p");
         add_misfit(time_loop(10, p, |u, _| u - 0.1 * p.exp() * u * u));
-    })));
+    });
+    insta::assert_snapshot!(listing(&case));
 }
 
 #[test]
 fn listing_of_a_halo_exchange_with_a_check() {
-    insta::assert_snapshot!(listing(&with("x", &[2, 4, 20], &[1.0; 160]).on(2, |comm| {
+    let case = with("x", &[2, 4, 20], &[1.0; 160]).on(2, |comm| {
         let grid = Grid::new(comm, [4, 20], GridOptions::default());
         let last = time_loop(10, grid.read_padded(&input("x"), 0.0), |x, _| {
             let solved = tridiagonal(-0.1, 1.2 + grid.interior(x), -0.1, grid.at(x, 0, 1), 0);
@@ -40,18 +41,20 @@ fn listing_of_a_halo_exchange_with_a_check() {
             x
         });
         add_misfit(grid.interior(last));
-    })));
+    });
+    insta::assert_snapshot!(listing(&case));
 }
 
 #[test]
 fn listing_of_a_gauge() {
-    insta::assert_snapshot!(listing(&with("x", &[8, 8], &[1.0; 64]).serial(|| {
+    let case = with("x", &[8, 8], &[1.0; 64]).serial(|| {
         time_loop(10, read("x"), |x, n| {
             let x = x.shift(&[0, 1]);
             only_when((n % 5).eq(0), || add_misfit(x.ravel().take(n, 0).pow(2)));
             x
         });
-    })));
+    });
+    insta::assert_snapshot!(listing(&case));
 }
 
 #[test]

@@ -106,6 +106,35 @@ fn initialisation_is_reversed() {
 }
 
 #[test]
+fn a_solve_feels_its_matrix_and_works_from_rest() {
+    let solve = |b: [f64; 2]| {
+        with("p", &[], &[1.0]).with("b", &[2], &b).on(2, |comm| {
+            let other = 1 - comm.rank();
+            let diagonal = if comm.rank() == 0 { 2.0 + read("p") } else { 2.0.into() };
+            let apply = |x: Traced| {
+                comm.send(x, other, 0);
+                diagonal * x - comm.recv(&x.ty(), other, 0).data
+            };
+            let x = ConjugateGradient::default().solve(comm, apply, share(comm, "b"));
+            if comm.rank() == 0 {
+                add_misfit(x);
+            }
+        })
+    };
+    solve([1.0, 0.0]).expect(0.4, &[("p", &[-0.16]), ("b", &[0.4, 0.2])]);
+    solve([0.0, 0.0]).expect(0.0, &[("p", &[0.0]), ("b", &[0.4, 0.2])]);
+}
+
+#[test]
+fn a_coefficient_that_follows_the_state_is_recomputed() {
+    let case = with("x", &[4], &[0.1, 0.5, 0.2, 0.9]).serial(|| {
+        let step = |x: Traced, _| tridiagonal(-0.1 * x, 1.0 + 0.2 * x, -0.1 * x, x + 0.01, 0);
+        add_misfit(time_loop(60, read("x"), step).pow(2));
+    });
+    assert_eq!(case.expect_differences().checksum(), case.frugal_gradient().checksum());
+}
+
+#[test]
 fn drag_at_rest_has_no_slope() {
     let drag = |u, v| {
         with("c", &[], &[1.0]).with("u", &[], &[u]).with("v", &[], &[v]).serial(|| {
