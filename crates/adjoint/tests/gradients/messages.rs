@@ -111,7 +111,11 @@ fn sums_feed_back_though_only_one_rank_reads_them() {
             let total = comm.sum(if comm.rank() == 1 { x.stop_gradient() * 0.0 } else { x * x });
             let each = comm.allreduce(x, Reduction::Sum);
             let rows = comm.sums(stack(&[x, x.exp(), x * x], 0), 1);
-            if comm.rank() == 2 { (x * total + each * rows.sum()).sin() } else { x * read("p") }
+            if comm.rank() == 2 {
+                (x * total + 0.05 * each * rows.sum()).tanh()
+            } else {
+                x * read("p")
+            }
         });
         add_misfit(last);
     }));
@@ -142,7 +146,7 @@ fn messages_and_sums_in_inner_loops_and_branches() {
         let last = time_loop(5, x, |x, n| {
             let turn = |y: Traced, i: Traced| {
                 let y = when((i % 2).eq(0), || y * pass_on(comm, y.cos(), 1), || y + x);
-                (y * comm.sum(y * y)).sin()
+                0.5 * (y + 0.1 * comm.sum(y * y)).sin()
             };
             while_loop(4, x, |_, i| i.lt(n), turn)
         });

@@ -190,13 +190,11 @@ fn a_column_of_nans_that_nothing_reads_poisons_nothing() {
 }
 
 #[test]
-fn constant_factors_do_not_overflow_on_their_own() {
-    with("x", &[], &[1e-300])
-        .serial(|| add_misfit(read("x") * 1e-200 * 1e300 * 1e200))
-        .expect(0.0, &[("x", &[1e-200 * 1e300 * 1e200])]);
-    with("x", &[], &[2.0])
-        .serial(|| add_misfit(read("x") - read("x")))
-        .expect(0.0, &[("x", &[0.0])]);
+fn constant_factors_may_cancel_but_not_underflow() {
+    let inputs = || with("x", &[], &[1e300]).with("w", &[], &[1e300]);
+    let tiny = inputs().serial(|| add_misfit(read("x") * 1e-200 * 1e-200 * read("w"))).gradient();
+    assert_close(&[tiny.gradients["x"].elements[0] * 1e100], &[1.0]);
+    inputs().serial(|| add_misfit(read("x") - read("x"))).expect(0.0, &[("x", &[0.0])]);
 }
 
 #[test]

@@ -150,7 +150,7 @@ fn drag_at_rest_has_no_slope() {
 fn an_infinite_slope_is_an_error() {
     let case = with("p", &[], &[0.0]).serial(|| add_misfit(read("p").sqrt()));
     let error = case.try_gradient().unwrap_err().to_string();
-    assert!(error.contains("traps.rs"), "{error}");
+    assert!(error.contains("not finite"), "{error}");
 }
 
 #[test]
