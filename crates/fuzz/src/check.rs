@@ -1,0 +1,165 @@
+//! Runs one random program in several ways, and compares the results.
+
+use crate::reference::{self, Answer};
+use crate::{Case, generate};
+use ebbtide_kernels::Isa;
+use ebbtide_runtime::{Error, Goal, Inputs, Job, Local, Options, Outcome, prepare};
+use fastrand::Rng;
+use std::path::Path;
+use std::sync::mpsc;
+use std::time::Duration;
+
+/// How far a derivative may be from the tape's, as a part of the sum of its terms' magnitudes.
+const TOLERANCE: f64 = 1e-11;
+/// A run takes seconds at most, so one that takes this long will never end.
+const HUNG: Duration = Duration::from_secs(120);
+
+/// What was checked, so that a suite of empty programs cannot pass.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Tally {
+    pub programs: u64,
+    pub nonzero_gradients: u64,
+    pub with_open_choices: u64,
+    /// The programs whose repeated steps differed between two budgets.
+    pub rescheduled: u64,
+    /// The programs in which matching in arrival order changed the misfit.
+    pub rematched: u64,
+}
+
+impl std::iter::Sum for Tally {
+    fn sum<I: Iterator<Item = Self>>(tallies: I) -> Self {
+        tallies.fold(Self::default(), |a, b| Self {
+            programs: a.programs + b.programs,
+            nonzero_gradients: a.nonzero_gradients + b.nonzero_gradients,
+            with_open_choices: a.with_open_choices + b.with_open_choices,
+            rescheduled: a.rescheduled + b.rescheduled,
+            rematched: a.rematched + b.rematched,
+        })
+    }
+}
+
+type Checked<T> = Result<T, String>;
+
+/// With a folder for kernels, the program is also compiled, for a random vector width.
+pub fn check(seed: u64, kernels: Option<&Path>) -> Checked<Tally> {
+    let (case, mut rng) = (generate(seed), Rng::with_seed(!seed));
+    let inputs: Inputs = case.inputs.iter().map(|(k, v)| (k.clone(), v.clone().into())).collect();
+    let plain = Options {
+        compiled: false,
+        max_recompute: f64::INFINITY,
+        machine_bytes: Some(u64::MAX >> 8),
+        ..Options::default()
+    };
+    let calm = Local { threads: Some(1), cache: kernels.map(Path::to_owned), ..Local::default() };
+    let plan =
+        |options: &Options| prepare(&case.program, options).map_err(|e| format!("plan: {e}"));
+    let run = |what: &str, job: &Job, local: &Local| {
+        let outcome = run_to_end(job, &inputs, local).map_err(|e| format!("{what}: {e}"))?;
+        let (held, planned) = (outcome.statistics.peak_rank_bytes, job.plan.rank_bytes);
+        ensure(held <= planned, || format!("{what}: a rank held {held} bytes of {planned}"))?;
+        Checked::Ok(outcome)
+    };
+    let stormy = |rng: &mut Rng| Local {
+        threads: Some(rng.usize(1..=3)),
+        workers: rng.usize(1..=4),
+        delays: Some(rng.u64(..)),
+        ..calm.clone()
+    };
+
+    let roomy = plan(&plain)?;
+    let first = run("interpreted", &roomy, &calm)?;
+    agrees_with_tape(&case, &first).map_err(|e| format!("against the tape: {e}"))?;
+    let same = |what: &str, job: &Job, local: &Local| {
+        let outcome = run(what, job, local)?;
+        same_bits(&first, &outcome, !job.plan.wrt.is_empty())
+            .map_err(|e| format!("{what}: {e}"))?;
+        Checked::Ok(outcome.statistics.recomputed_steps)
+    };
+
+    same("forward", &plan(&Options { goal: Goal::Forward, ..plain.clone() })?, &stormy(&mut rng))?;
+    let least = match prepare(&case.program, &Options { rank_bytes: Some(1), ..plain.clone() }) {
+        Err(Error::Refused(refusal)) => refusal.least_at_all_bytes,
+        _ => return Err("a budget of one byte was not refused".into()),
+    };
+    let budget = least + roomy.plan.rank_bytes.saturating_sub(least) / 3 * rng.u64(..3);
+    let tight = plan(&Options { rank_bytes: Some(budget), ..plain.clone() })?;
+    ensure(tight.plan.rank_bytes <= budget, || "the plan is over its budget".into())?;
+    let recomputed = same("on a tight budget", &tight, &stormy(&mut rng))?;
+
+    let with_open_choices = first.outputs.keys().any(|name| name.starts_with("choice"));
+    let mut rematched = false;
+    if with_open_choices {
+        let local = Local { arrival_order: true, ..stormy(&mut rng) };
+        let other = run("in arrival order", &tight, &local)?;
+        agrees_with_tape(&case, &other).map_err(|e| format!("in arrival order: {e}"))?;
+        rematched = other.misfit != first.misfit;
+    }
+    if kernels.is_some() {
+        let vectors = Some([Isa::Sse2, Isa::Avx2, Isa::Avx512][rng.usize(..3)].min(Isa::best()));
+        let compiled = plan(&Options { compiled: true, ..plain })?;
+        same("compiled", &compiled, &Local { vectors, ..stormy(&mut rng) })?;
+    }
+
+    let is_nonzero = first.gradients.values().flat_map(|g| &g.elements).any(|&x| x != 0.0);
+    Ok(Tally {
+        programs: 1,
+        nonzero_gradients: is_nonzero.into(),
+        with_open_choices: with_open_choices.into(),
+        rescheduled: (recomputed != first.statistics.recomputed_steps).into(),
+        rematched: rematched.into(),
+    })
+}
+
+fn run_to_end(job: &Job, inputs: &Inputs, local: &Local) -> Checked<Outcome> {
+    let ((to, from), owned) = (mpsc::channel(), (local.clone(), job.clone(), inputs.clone()));
+    std::thread::spawn(move || to.send(owned.0.run(&owned.1, &owned.2)));
+    let ended = from.recv_timeout(HUNG).map_err(|why| format!("{why}, with {local:?}"))?;
+    ended.map_err(|error| error.to_string())
+}
+
+fn agrees_with_tape(case: &Case, outcome: &Outcome) -> Checked<()> {
+    let Answer { misfit, gradients, outputs } =
+        reference::answer(case, &outcome.outputs).ok_or("the recorded choices are not legal")?;
+    same_numbers("the misfit", &[outcome.misfit], &[misfit])?;
+    for (name, found) in &outcome.outputs {
+        let unwritten = vec![f64::NAN; found.elements.len()];
+        same_numbers(name, &found.elements, outputs.get(name).unwrap_or(&unwritten))?;
+    }
+    ensure(outputs.keys().all(|name| outcome.outputs.contains_key(name)), || {
+        "a lost output".into()
+    })?;
+    for (name, wanted) in &gradients {
+        let found = outcome.gradients.get(name).map_or(&[][..], |found| &found.elements);
+        ensure(found.len() == wanted.len(), || format!("no whole gradient for {name}"))?;
+        for (index, (found, wanted)) in found.iter().zip(wanted).enumerate() {
+            let is_close = (found - wanted.value).abs() <= TOLERANCE * wanted.scale;
+            ensure(is_close, || format!("d/d{name}[{index}] is {found:e}, not {wanted:?}"))?;
+        }
+    }
+    Ok(())
+}
+
+fn same_bits(wanted: &Outcome, found: &Outcome, has_gradient: bool) -> Checked<()> {
+    let arrays = |outcome: &Outcome| {
+        let gradients = outcome.gradients.clone().into_iter().filter(|_| has_gradient);
+        Vec::from_iter(outcome.outputs.clone().into_iter().chain(gradients))
+    };
+    same_numbers("the misfit", &[found.misfit], &[wanted.misfit])?;
+    ensure(!has_gradient || found.kinks == wanted.kinks, || "the count of kinks differs".into())?;
+    let (wanted, found) = (arrays(wanted), arrays(found));
+    ensure(wanted.len() == found.len(), || "the results have other names".into())?;
+    let mut pairs = wanted.iter().zip(&found);
+    pairs.try_for_each(|((name, a), (_, b))| same_numbers(name, &b.elements, &a.elements))
+}
+
+fn same_numbers(name: &str, found: &[f64], wanted: &[f64]) -> Checked<()> {
+    let (m, n) = (found.len(), wanted.len());
+    ensure(m == n, || format!("{name} has {m} elements, not {n}"))?;
+    found.iter().zip(wanted).enumerate().try_for_each(|(index, (a, b))| {
+        ensure(a.to_bits() == b.to_bits(), || format!("{name}[{index}] is {a:e}, not {b:e}"))
+    })
+}
+
+fn ensure(holds: bool, why: impl FnOnce() -> String) -> Checked<()> {
+    if holds { Ok(()) } else { Err(why()) }
+}

@@ -1,0 +1,9 @@
+//! Seeded random programs, and what must hold for each of them. `docs/random-programs.md` says how
+//! to run more of them, and how to look into a failure.
+
+mod check;
+mod generate;
+mod reference;
+
+pub use check::{Tally, check};
+pub use generate::{Case, generate};

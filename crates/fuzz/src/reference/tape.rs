@@ -1,0 +1,61 @@
+//! A scalar tape: every operation on a number is written down with its partial derivatives.
+
+/// A number, and its place on the tape unless it is a constant.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Number {
+    pub value: f64,
+    node: Option<u32>,
+}
+
+impl From<f64> for Number {
+    fn from(value: f64) -> Self {
+        Self { value, node: None }
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Derivative {
+    pub value: f64,
+    /// The sum of its terms' magnitudes, to which any method's rounding error is proportional.
+    pub scale: f64,
+}
+
+#[derive(Default)]
+pub struct Tape {
+    nodes: u32,
+    /// `(result, argument, partial derivative)`, in order.
+    edges: Vec<(u32, u32, f64)>,
+}
+
+impl Tape {
+    pub fn variable(&mut self, value: f64) -> Number {
+        self.nodes += 1;
+        Number { value, node: Some(self.nodes - 1) }
+    }
+
+    pub fn push(
+        &mut self,
+        value: f64,
+        partials: impl IntoIterator<Item = (Number, f64)>,
+    ) -> Number {
+        let (result, before) = (self.nodes, self.edges.len());
+        let edge = |(argument, partial): (Number, f64)| Some((result, argument.node?, partial));
+        self.edges.extend(partials.into_iter().filter_map(edge));
+        if self.edges.len() == before { value.into() } else { self.variable(value) }
+    }
+
+    /// The derivative of `y` by any number. An exact zero times anything is zero.
+    pub fn gradient(&self, y: Number) -> impl Fn(Number) -> Derivative {
+        let mut adjoints = vec![Derivative::default(); self.nodes as usize];
+        if let Some(node) = y.node {
+            adjoints[node as usize] = Derivative { value: 1.0, scale: 1.0 };
+        }
+        for &(result, argument, partial) in self.edges.iter().rev() {
+            let (from, to) = (adjoints[result as usize], &mut adjoints[argument as usize]);
+            let times = |a: f64, b: f64| if a == 0.0 || b == 0.0 { 0.0 } else { a * b };
+            to.value += times(from.value, partial);
+            to.scale += times(from.scale, partial.abs());
+        }
+        move |x| x.node.map_or_else(Derivative::default, |node| adjoints[node as usize])
+    }
+}
