@@ -116,7 +116,7 @@ def draw(figure, inputs, result):
     flow, sensitivity = figure.subplots(1, 2)
     x, y, owner = result.outputs["ends"].values
     flow.contour(inputs["stream"], 14, colors="0.8", linewidths=0.7, linestyles="solid")
-    flow.scatter(*inputs["start"], s=6, c="0.5", marker="+", linewidths=0.6)
+    flow.scatter(*inputs["start"], s=16, c="0.4", marker="+", linewidths=0.6)
     flow.scatter(x % size, y % size, s=12, c=owner, cmap="tab10", zorder=2)
     flow.set(title="Releases (+), and ends coloured by rank", aspect=1)
     show_gradient(sensitivity, result.gradient["stream"], "Gradient for the stream function")

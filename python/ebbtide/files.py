@@ -109,7 +109,9 @@ def _open(path: Path) -> Mapping[Any, Any]:
         import xarray
 
         # Times stay numbers in the file's own units, since a model computes with numbers.
-        return xarray.open_dataset(path, engine=kind, decode_times=False, decode_timedelta=False)
+        options: Any = {"decode_times": False, "decode_timedelta": False}
+        options |= {"consolidated": False} if kind == "zarr" else {}
+        return xarray.open_dataset(path, engine=kind, **options)
     except Exception as error:
         raise InputError(f"{path} cannot be read: {error}") from error
 

@@ -4,6 +4,7 @@ import json
 import os
 from functools import cached_property
 from pathlib import Path
+from types import SimpleNamespace
 from typing import TYPE_CHECKING, Any
 
 from numpy.typing import NDArray
@@ -16,8 +17,7 @@ if TYPE_CHECKING:
 
 
 class Report:
-    """A plan, a job's progress or its statistics: it prints as a summary, and has its figures as
-    attributes. `vars(report)` lists them."""
+    """A plan or a job's progress. It prints as a summary, and `vars(report)` lists its figures."""
 
     __slots__ = ("__dict__", "_summary")
 
@@ -44,7 +44,7 @@ class Result:
         self.checksum: str = outcome.checksum
         #: The number of points at which a derivative was a convention.
         self.kinks: int = outcome.kinks
-        self.stats = Report(*outcome.stats)
+        self.stats = SimpleNamespace(**json.loads(outcome.stats))
 
     def __repr__(self) -> str:
         return str(self._outcome)

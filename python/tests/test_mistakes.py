@@ -57,6 +57,7 @@ MISTAKES = {
     "eb.time_loop(lambda s, n: (s, s), x, 3)": "structure x, not (x, x)",
     "eb.time_loop(lambda s, n: None, {'u': x}, 3)": "structure {'u': x}, not None",
     "eb.time_loop(lambda s, n: s[1:], x, 3)": "[3]",
+    "eb.time_loop(lambda s, n: s + x[0], 0, 3)": "item 0 is int, then float",
     "eb.time_loop(lambda s, n: s, x, 1e3)": "must be an integer",
     "eb.when(n > 0, lambda: x)": "`otherwise` must return",
     "kept = []; eb.time_loop(lambda s, n: kept.append(s + 1) or s, x, 3); kept[0] + 1": "loop",

@@ -46,7 +46,7 @@ np.clip(a, -1, 1); a.clip(None, p); np.clip(a, min=0); np.clip(i, 0, 2); np.iscl
 a[1]; a[-1, 2]; a[..., 1]; a[1, 2, 3]; a[:, None]; a[::-1, 1:, ::2]; a[:, 5:9]; a[-2:, :-1]; a[()]
 a[k]; a[:, k]; a[k, k - 1]; v[i]; b[:, i]; a[:, j, i]; a[k, :, i]; a[[0, 2], :, [1, 3]]; v[j]
 a[np.int64(1)]; b[np.array([True, False, True, True])]; a[:, np.eye(4, 5, dtype=bool)]; v[[]]
-b[np.ix_([0, 2], [1, 3])]; v[k + np.arange(2)]; v[np.int64(1) : np.int64(4)]; list(b)[2]; a[-k]
+b[np.ix_([0, 2], [1, 3])]; v[k + np.arange(2)]; v[np.int64(1) : np.int64(4)]; list(b)[2]; a[:, -k]
 np.take(a, i, axis=2); b.take(i); np.take_along_axis(b, j, axis=1); np.repeat(b, 2, axis=0)
 v.repeat([1, 0, 2, 1, 1]); np.tile(v, (2, 2)); np.delete(b, 1, axis=0); np.diagonal(b); np.trace(b)
 a.reshape(-1, 5); a.reshape((5, 12)); np.reshape(a, 60); a.flatten(); a.T; a.transpose(1, 0, 2)

@@ -206,10 +206,10 @@ impl Outcome {
         self.0.kinks
     }
 
+    /// As JSON.
     #[getter]
-    fn stats(&self) -> Report {
-        let figures = serde_json::to_string(&self.0.stats).expect("its keys are strings");
-        (format!("{:?}", self.0.stats), figures)
+    fn stats(&self) -> String {
+        serde_json::to_string(&self.0.stats).expect("its keys are strings")
     }
 
     fn gradient<'py>(&self, py: Python<'py>) -> PyResult<Arrays<'py>> {

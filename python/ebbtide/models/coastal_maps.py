@@ -21,7 +21,7 @@ def draw(inputs: Dataset, result: Dataset) -> Figure:
         gradient = result["gradient_" + name]
         # Sensitivity spans decades, from the gauges' own cells to the open shelf.
         typical, most = np.percentile(np.abs(gradient[wet]), [50, 99.9])
-        scale = SymLogNorm(typical or 1.0, vmin=-most, vmax=most)
+        scale = SymLogNorm(10 ** np.floor(np.log10(typical or 1.0)), vmin=-most, vmax=most)
         maps.append((f"Gradient for {title}", gradient, "RdBu_r", scale))
 
     for axes, (title, field, colours, norm) in zip(figure.subplots(2, 2).flat, maps, strict=True):
