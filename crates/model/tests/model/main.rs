@@ -1,0 +1,12 @@
+//! Models run through the whole engine in this process, against plain serial code.
+
+mod arrays;
+mod collectives;
+mod control;
+mod grid;
+mod harness;
+mod mesh;
+mod messages;
+mod mistakes;
+mod replicated;
+mod traps;

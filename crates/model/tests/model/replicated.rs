@@ -1,0 +1,87 @@
+//! Which terms of the misfit count once, and which for each rank.
+
+use crate::harness::*;
+
+/// `x` is 1, 2, 3, and each of three ranks has one element as its own.
+#[track_caller]
+fn assert_scores(misfit: f64, slopes: [f64; 3], model: impl Fn(&Comm, Traced) + Sync) {
+    let outcome = gradient(3, &x(&[3], &[1.0, 2.0, 3.0]), |comm| model(comm, own_row(comm)));
+    assert_result(&outcome, misfit, &slopes);
+}
+
+fn first() -> Traced {
+    input("x").read_part(index![0])
+}
+
+#[test]
+fn results_of_collectives_count_once() {
+    assert_scores(36.0, [12.0; 3], |comm, own| add_misfit(comm.sum(own).pow(2)));
+    assert_scores(2.0, [0.0, 1.0, 0.0], |comm, own| add_misfit(comm.bcast(own, 1)));
+    assert_scores(6.0, [1.0; 3], |comm, own| add_misfit(comm.allgather(own)));
+    assert_scores(12.0, [2.0; 3], |comm, own| {
+        let total = comm.sum(own);
+        (0..2).for_each(|_| add_misfit(total));
+    });
+}
+
+#[test]
+fn a_prior_counts_once_even_inside_a_sum() {
+    assert_scores(1.0, [2.0, 0.0, 0.0], |_, _| add_misfit(first().pow(2)));
+    assert_scores(7.5, [2.0, 2.0, 3.0], |_, own| add_misfit(0.5 * (own * own + first().pow(2))));
+    assert_scores(-4.0, [-0.5, -1.5, -2.5], |comm, own| {
+        add_misfit((comm.sum(own) - own * own) / 2)
+    });
+}
+
+#[test]
+fn shared_state_counts_once_whatever_else_is_carried() {
+    assert_scores(12.0, [2.0; 3], |comm, own| {
+        let state = vec![0.0.into(); 2 + comm.rank()];
+        let state = time_loop(3, state, |mut state: Vec<Traced>, _| {
+            (state[0], state[1]) = (state[0] + comm.sum(own), state[0]);
+            state
+        });
+        add_misfit(state[1]);
+    });
+    assert_scores(12.0, [2.0; 3], |comm, own| {
+        let one = |i: usize| arange(3).eq(i) * own;
+        let step = |sums: Traced, _| sums + comm.allreduce(one(comm.rank()), Reduction::Sum);
+        add_misfit(time_loop(2, zeros(&[3]), step));
+    });
+}
+
+#[test]
+fn terms_that_only_look_alike_count_for_each_rank() {
+    assert_scores(6.0, [6.0, 0.0, 0.0], |_, _| add_misfit(zeros(&[2]) + first()));
+    assert_scores(30.0, [5.0; 3], |comm, own| add_misfit(comm.sum(own) * (1 + comm.rank().min(1))));
+    assert_scores(3.0, [3.0, 0.0, 0.0], |comm, _| add_misfit(comm.sum(first())));
+    assert_scores(18.0, [3.0; 3], |comm, own| {
+        time_loop(3, (), |(), n| {
+            let total = comm.sum(own);
+            only_when(n.eq(comm.rank()), || add_misfit(total));
+        });
+    });
+    // The ranks' own data reach the scored part of the state only in the third step.
+    assert_scores(9.0, [4.0, 1.0, 1.0], |_, own| {
+        add_misfit(time_loop(3, [first(); 3], |[a, b, c], _| [b, c, own + a])[0]);
+    });
+}
+
+#[test]
+fn a_term_that_could_be_either_is_refused() {
+    assert_fails(2, &x(&[2], &[1.0, 2.0]), &["replicated.rs", "one rank only"], |comm| {
+        add_misfit(full(&[4], comm.sum(own_row(comm))));
+    });
+}
+
+#[test]
+fn the_lowest_rank_records() {
+    let outcome = forward(3, &x(&[3], &[1.0, 2.0, 3.0]), |comm| {
+        time_loop(3, (), |(), n| {
+            record("lowest", own_row(comm));
+            only_when(n.eq(comm.rank()), || record("in_turn", own_row(comm)));
+        });
+    });
+    assert_eq!(outcome.outputs["lowest"].elements, [1.0; 3]);
+    assert_eq!(outcome.outputs["in_turn"].elements, [1.0, 2.0, 3.0]);
+}
