@@ -77,7 +77,7 @@ pub fn output_types(
             has_axis(x, *axis)?;
             x.with_dtype(x.dtype.join(Int))
         }
-        (Op::Tridiagonal { axis }, [lower, diagonal, upper, rhs]) => {
+        (Op::Tridiagonal { axis, .. }, [lower, diagonal, upper, rhs]) => {
             has_axis(rhs, *axis)?;
             [lower, diagonal, upper].iter().try_for_each(|band| broadcasts_to(band, rhs))?;
             rhs.with_dtype(Float)

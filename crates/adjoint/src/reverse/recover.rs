@@ -78,7 +78,7 @@ impl Place {
 
 /// The rule for a solve needs all of a column, if it needs any.
 fn keeps_whole_systems(inst: Option<&&Inst>, trim: &[isize], out: Value, tables: &Tables) -> bool {
-    let Some(Inst { op: Op::Tridiagonal { axis }, outs, .. }) = inst else { return true };
+    let Some(Inst { op: Op::Tridiagonal { axis, .. }, outs, .. }) = inst else { return true };
     trim[*axis] == 0 && tables[out].shape[*axis] == tables[outs[0]].shape[*axis]
 }
 

@@ -61,7 +61,7 @@ impl Reverser<'_> {
             Op::Cumsum { axis, reverse } => {
                 g.on(self.e.apply(Op::Cumsum { axis, reverse: !reverse }, &[g.value]))
             }
-            Op::Tridiagonal { axis } => return self.tridiagonal(args, axis, y, g),
+            Op::Tridiagonal { axis, .. } => return self.tridiagonal(args, axis, y, g),
             _ => unreachable!("`{}` is never active", op.name()),
         };
         self.add(x, term);
@@ -256,14 +256,8 @@ impl Reverser<'_> {
         let lower = self.moved_band(args[2], from_end, -1);
         let upper = self.moved_band(args[0], from_end, 1);
         let system = [lower, self.primal.of(args[1]), upper, g.value];
-        let z = self.e.apply(Op::Tridiagonal { axis }, &system);
-
         // A column with no cotangent gives none, though its coefficients be NaN, as on land.
-        let size = self.e.unary(Abs, g.value);
-        let size = self.e.reduce(Reduction::Sum, size, axis);
-        let matters = self.e.with_number(NotEqual, size, 0.0);
-        let z = g.on(self.e.only_where(matters, z));
-
+        let z = g.on(self.e.apply(Op::Tridiagonal { axis, scaled: true }, &system));
         self.add(args[3], z);
         let y = self.output(y);
         let [before, after] = [-1, 1].map(|shift| self.shifted(y, from_end, shift));

@@ -127,7 +127,7 @@ impl Builder {
 
     /// `bands` are the lower, main and upper diagonals.
     pub fn tridiagonal(&mut self, bands: [Value; 3], rhs: Value, axis: usize) -> Built<Value> {
-        self.value(Op::Tridiagonal { axis }, &[bands[0], bands[1], bands[2], rhs])
+        self.value(Op::Tridiagonal { axis, scaled: false }, &[bands[0], bands[1], bands[2], rhs])
     }
 
     pub fn stop_gradient(&mut self, x: Value) -> Built<Value> {

@@ -130,19 +130,21 @@ pub struct Systems {
     /// Both index the lower, main and upper diagonals, and the right side.
     across: Nest<4>,
     along: Axis<4>,
+    scaled: bool,
 }
 
 impl Systems {
-    pub fn new(args: [&Type; 4], axis: usize) -> Self {
+    pub fn new(args: [&Type; 4], axis: usize, scaled: bool) -> Self {
         let mut shape = args[3].shape.to_vec();
         let views = args.map(|arg| View::broadcast(&arg.shape, shape.len()));
         let along = Axis { len: shape[axis], strides: views.each_ref().map(|v| v.strides[axis]) };
         shape[axis] = shape[axis].min(1);
-        Self { across: Nest::new(&shape, views), along }
+        Self { across: Nest::new(&shape, views), along, scaled }
     }
 
     pub fn solve(&self, out: &mut [f64], [lower, diagonal, upper, rhs]: [&[f64]; 4]) {
         const WIDTH: usize = 16;
+        let times = |a, b| if self.scaled { super::elementwise::scale(a, b) } else { a * b };
         let (row, along) = (self.across.row, self.along);
         let mut ratios = Array::scratch(along.len * row.len.min(WIDTH));
         let ratios = ratios.make_mut();
@@ -160,14 +162,14 @@ impl Systems {
                         let lower = if k == 0 { 0.0 } else { lower[l] };
                         let upper = if k + 1 == along.len { 0.0 } else { upper[u] };
                         let p = 1.0 / (diagonal[m] - lower * c[j]);
-                        (c[j], d[j]) = (upper * p, (rhs[i] - lower * d[j]) * p);
+                        (c[j], d[j]) = (upper * p, times(rhs[i] - times(lower, d[j]), p));
                         (ratios[k * width + j], out[i]) = (c[j], d[j]);
                     }
                 }
                 for k in (0..along.len).rev() {
                     for j in 0..width {
                         let [.., i] = at(k, j);
-                        x[j] = out[i] - ratios[k * width + j] * x[j];
+                        x[j] = out[i] - times(ratios[k * width + j], x[j]);
                         out[i] = x[j];
                     }
                 }

@@ -59,7 +59,7 @@ pub fn binary(f: Binary, nest: &Nest<3>, out: &mut [f64], a: &[f64], b: &[f64]) 
         Binary::Sub => rows.map(|a, b| a - b),
         Binary::Mul => rows.map(|a, b| a * b),
         Binary::Div => rows.map(|a, b| a / b),
-        Binary::Scale => rows.map(|a, b| if a == 0.0 || b == 0.0 { 0.0 } else { a * b }),
+        Binary::Scale => rows.map(scale),
         Binary::Min => rows.map(min),
         Binary::Max => rows.map(max),
         Binary::Pow => rows.map(math::pow),
@@ -119,4 +119,9 @@ pub fn select(nest: &Nest<4>, out: &mut [f64], condition: &[f64], a: &[f64], b: 
             }),
         }
     });
+}
+
+#[inline]
+pub fn scale(a: f64, b: f64) -> f64 {
+    if a == 0.0 || b == 0.0 { 0.0 } else { a * b }
 }

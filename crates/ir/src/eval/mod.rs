@@ -117,9 +117,9 @@ impl Prepared {
             &Op::Cumsum { axis, reverse } => {
                 Work::Cumsum { along: Along::new(shape(0), axis), reverse }
             }
-            &Op::Tridiagonal { axis } => {
+            &Op::Tridiagonal { axis, scaled } => {
                 let args = std::array::from_fn(|arg| &tables[inst.args[arg]]);
-                Work::Tridiagonal(Systems::new(args, axis).into())
+                Work::Tridiagonal(Systems::new(args, axis, scaled).into())
             }
             op => panic!("`{}` is not a single pure operation", op.name()),
         };

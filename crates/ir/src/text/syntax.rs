@@ -107,7 +107,7 @@ operations! {
     "scatter" Scatter { axis, add },
     "reduce" Reduce { kind, axis },
     "cumsum" Cumsum { axis, reverse },
-    "tridiagonal" Tridiagonal { axis },
+    "tridiagonal" Tridiagonal { axis, scaled },
     "stop_gradient" StopGradient,
     "read" Read { input, selection },
     "add_gradient" AddGradient { input, selection },

@@ -56,7 +56,7 @@ pub fn role(inst: &Inst, tables: &Tables) -> Role {
         Op::Update { region, .. } if is_one_layer(region) => Role::Work,
         Op::Reduce { kind: Reduction::Sum, axis }
         | Op::Cumsum { axis, .. }
-        | Op::Tridiagonal { axis }
+        | Op::Tridiagonal { axis, .. }
             if is_layers(*axis) =>
         {
             Role::Work

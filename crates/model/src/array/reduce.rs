@@ -16,7 +16,7 @@ pub fn tridiagonal(
     rhs: Traced,
     axis: isize,
 ) -> Traced {
-    let op = Op::Tridiagonal { axis: rhs.axis(axis) };
+    let op = Op::Tridiagonal { axis: rhs.axis(axis), scaled: false };
     emit(op, &[lower.into(), diagonal.into(), upper.into(), rhs])
 }
 
