@@ -35,7 +35,7 @@ v9: float[2048] = pow(v5, v5)
 v9: float[16, 34, 66] = select(v7, v0, v3)
 v9: float[16, 34, 66] = window(v0) offset=[0, 1, 1]
 v9: float[16, 34, 66] = cumsum(v0) axis=2 reverse=false
-v9: float[16, 34, 66] = tridiagonal(v3, v0, v3, v0) axis=0";
+v9: float[16, 34, 66] = tridiagonal(v3, v0, v3, v0) axis=0 scaled=false";
 
 fn main() {
     let mut rng = fastrand::Rng::with_seed(1);

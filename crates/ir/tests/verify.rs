@@ -47,7 +47,7 @@ fn shapes_and_element_types() {
         v9: bool = update(v3, v3) region=[] add=true ; error: cannot hold int
         v9: float[4] = gather(v1, v1) axis=0 ; error: indices must be integers
         v9: float[4] = scatter(v1, v2, v1) axis=0 add=true ; error: a place of shape ()
-        v9: float[4, 3] = tridiagonal(v1, v0, v0, v0) axis=0 ; error: cannot be broadcast
+        v9: float[4, 3] = tridiagonal(v1, v0, v0, v0) axis=0 scaled=false ; error: cannot be broadcast
         v9: float[3] = const [1, 2] ; error: 2 numbers do not fill
         v9: int = const [0.5] ; error: does not fit type int
         v9: float[4] = neg(v1, v1) ; error: needs other arguments
