@@ -12,7 +12,6 @@ use std::sync::{Arc, OnceLock, Weak};
 use std::time::{Duration, Instant};
 
 const MOST_DELAY_MICROSECONDS: u64 = 400;
-const NUDGE_PERIOD: Duration = Duration::from_millis(20);
 
 /// What [`Exchange::disturb`] does to a worker's ranks.
 #[derive(Clone, Copy, Debug, Default)]
@@ -54,7 +53,7 @@ impl Delayed {
             inner.queue(to, &mut |queue| queue.extend(&bytes));
             inner.flush();
         };
-        std::thread::spawn(move || relay(&receiver, Some(seed), pass_on, || ()));
+        std::thread::spawn(move || relay(&receiver, Some(seed), pass_on));
         Arc::new(Self(sender))
     }
 }
@@ -67,46 +66,71 @@ impl Transport for Delayed {
     fn flush(&self) {}
 }
 
-/// A network in memory, for several workers in one process.
-pub struct Loopback {
-    sender: Sender<((Worker, Worker), Vec<u8>)>,
-    exchanges: Arc<[OnceLock<Weak<Exchange>>]>,
+/// A network for several workers in one process.
+pub struct Loopback(Medium);
+
+enum Medium {
+    Memory(Sender<((Worker, Worker), Vec<u8>)>, Arc<[OnceLock<Weak<Exchange>>]>),
+    Sockets(Vec<Arc<tcp::Network>>, Option<u64>),
 }
 
-struct Port(Worker, Sender<((Worker, Worker), Vec<u8>)>);
+/// One worker's way into a loopback, which stays whole while any worker has one.
+struct Port(Worker, Arc<Loopback>);
 
 impl Loopback {
-    pub fn new(workers: usize, delays: Option<u64>) -> Self {
+    pub fn new(workers: usize, delays: Option<u64>, over_sockets: bool) -> Arc<Self> {
+        if over_sockets {
+            let open = |config| tcp::Network::new(config).expect("a test can open sockets");
+            let networks = sockets(workers).into_iter().map(open).collect();
+            return Arc::new(Self(Medium::Sockets(networks, delays)));
+        }
         let (sender, receiver) = channel();
         let exchanges: Arc<[OnceLock<Weak<Exchange>>]> = vec![OnceLock::new(); workers].into();
         let shared = exchanges.clone();
-        std::thread::spawn(move || {
-            let pass_on = |(from, to): (Worker, Worker), bytes: Vec<u8>| {
-                shared[to.0 as usize].wait().upgrade().map(|to| to.receive(from, &bytes));
-            };
-            let nudge = || shared.iter().filter_map(|e| e.get()?.upgrade()).for_each(|e| e.nudge());
-            relay(&receiver, delays, pass_on, nudge);
-        });
-        Self { sender, exchanges }
+        let pass_on = move |(from, to): (Worker, Worker), bytes: Vec<u8>| {
+            shared[to.0 as usize].wait().upgrade().map(|to| to.receive(from, &bytes));
+        };
+        std::thread::spawn(move || relay(&receiver, delays, pass_on));
+        Arc::new(Self(Medium::Memory(sender, exchanges)))
     }
 
-    pub fn transport(&self, worker: Worker) -> Arc<dyn Transport> {
-        Arc::new(Port(worker, self.sender.clone()))
+    pub fn transport(self: &Arc<Self>, worker: Worker) -> Arc<dyn Transport> {
+        let port = Arc::new(Port(worker, self.clone()));
+        match self.0 {
+            Medium::Sockets(_, Some(seed)) => Delayed::new(port, seed),
+            _ => port,
+        }
     }
 
     /// Every worker's exchange must be started.
     pub fn start(&self, exchange: &Arc<Exchange>) {
-        let slot = &self.exchanges[exchange.config.worker.0 as usize];
-        slot.set(Arc::downgrade(exchange)).expect("a worker has one exchange");
+        let worker = exchange.config.worker.0 as usize;
+        match &self.0 {
+            Medium::Memory(_, exchanges) => {
+                exchanges[worker].set(Arc::downgrade(exchange)).expect("a worker starts once");
+            }
+            Medium::Sockets(networks, _) => networks[worker].start(exchange),
+        }
     }
 }
 
 impl Transport for Port {
     fn queue(&self, to: Worker, write: &mut dyn FnMut(&mut Vec<u8>)) {
-        self.1.send(((self.0, to), written(write))).expect("the relay outlives its senders");
+        match &self.1.0 {
+            Medium::Memory(sender, _) => {
+                sender
+                    .send(((self.0, to), written(write)))
+                    .expect("the relay outlives its senders");
+            }
+            Medium::Sockets(networks, _) => networks[self.0.0 as usize].queue(to, write),
+        }
     }
 
-    fn flush(&self) {}
+    fn flush(&self) {
+        if let Medium::Sockets(networks, _) = &self.1.0 {
+            networks[self.0.0 as usize].flush();
+        }
+    }
 }
 
 /// Listeners on the loopback interface for a job's workers, with a certificate that only they trust.
@@ -163,24 +187,20 @@ fn relay<Link: Copy + Ord>(
     receiver: &Receiver<(Link, Vec<u8>)>,
     delays: Option<u64>,
     pass_on: impl Fn(Link, Vec<u8>),
-    nudge: impl Fn(),
 ) {
     let mut dice = delays.map(|seed| Dice::new(seed, u64::MAX));
     let (mut held, mut last_due) = (BTreeMap::new(), BTreeMap::new());
-    let mut next_nudge = Instant::now();
     for count in 0u64.. {
-        while let Some(((_, _), (link, bytes))) = (held.first_entry())
-            .filter(|first| *first.key() < (Instant::now(), u64::MAX))
-            .map(|first| first.remove_entry())
+        while let Some(first) = held.first_entry().filter(|e| *e.key() < (Instant::now(), u64::MAX))
         {
+            let (link, bytes) = first.remove();
             pass_on(link, bytes);
         }
-        if Instant::now() >= next_nudge {
-            nudge();
-            next_nudge = Instant::now() + NUDGE_PERIOD;
-        }
-        let wake = held.keys().next().map_or(next_nudge, |(due, _)| next_nudge.min(*due));
-        match receiver.recv_timeout(wake.duration_since(Instant::now())) {
+        let wait = held
+            .keys()
+            .next()
+            .map_or(Duration::MAX, |(due, _): &(Instant, _)| *due - Instant::now());
+        match receiver.recv_timeout(wait) {
             Ok((link, bytes)) => {
                 let due = Instant::now() + dice.as_mut().map_or(Duration::ZERO, Dice::delay);
                 let last = last_due.entry(link).or_insert(due);

@@ -16,6 +16,8 @@ pub struct Local {
     pub threads: Option<usize>,
     /// Simulated workers, between which messages travel as bytes. Zero means one.
     pub workers: usize,
+    /// Joins those workers by real sockets on the loopback interface.
+    pub sockets: bool,
     /// Delays messages at random, from this seed.
     pub delays: Option<u64>,
     /// For tests of the record: open receives take whatever comes first, so that runs differ.
@@ -67,7 +69,7 @@ impl Local {
         fault.into_inner().map_or_else(|| merge(&job.plan, shares), Err)
     }
 
-    /// The job's workers, joined by a network in memory.
+    /// The job's workers, joined by a network of their own.
     pub fn workers(&self, job: &Job, inputs: &Inputs) -> Result<Vec<Worker>, Error> {
         job.plan.check_inputs(inputs)?;
         let count = self.workers.clamp(1, job.pieces.len());
@@ -77,7 +79,7 @@ impl Local {
             parts.iter().map(|&part| comm::Worker(part as u32)).collect();
         let library =
             Arc::new(self.library(job).map_err(|error| Error::Machine(error.to_string()))?);
-        let network = (count > 1).then(|| Loopback::new(count, self.delays));
+        let network = (count > 1).then(|| Loopback::new(count, self.delays, self.sockets));
         let workers = (0..count as u32).map(comm::Worker).map(|worker| {
             let own = job.pieces.iter().zip(&*placement).filter(|(_, place)| **place == worker);
             let setup = Setup {

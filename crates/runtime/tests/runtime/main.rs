@@ -1,7 +1,9 @@
 //! Whole jobs, run in this process.
 
 mod failures;
+mod messages;
 mod models;
+mod record;
 mod results;
 mod schedules;
 
