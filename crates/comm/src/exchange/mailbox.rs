@@ -109,10 +109,12 @@ impl Exchange {
 
     /// Blocks a rank, unless it has mail or `has_come` holds. Returns whether it did.
     pub(crate) fn block(&self, rank: Rank, waiting: Waiting, has_come: impl Fn() -> bool) -> bool {
+        let mut inbox = lock(&self.mailbox(rank).inbox);
+        // Under the inbox's lock, or a settlement too small to help could take the rank off the
+        // list just before it blocks, and no later one would wake it.
         if waiting.trigger == Trigger::Settlement {
             lock(&self.held_back).push(rank);
         }
-        let mut inbox = lock(&self.mailbox(rank).inbox);
         if waiting.trigger != Trigger::Nothing && (!inbox.messages.is_empty() || has_come()) {
             return false;
         }
