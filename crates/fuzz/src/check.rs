@@ -112,7 +112,7 @@ pub fn check(seed: u64, kernels: Option<&Path>) -> Checked<Tally> {
 
 fn run_to_end(job: &Job, inputs: &Inputs, local: &Local) -> Checked<Outcome> {
     let ((to, from), owned) = (mpsc::channel(), (local.clone(), job.clone(), inputs.clone()));
-    std::thread::spawn(move || to.send(owned.0.run(&owned.1, &owned.2)));
+    std::thread::spawn(move || _ = to.send(owned.0.run(&owned.1, &owned.2)));
     let ended = from.recv_timeout(HUNG).map_err(|why| format!("{why}, with {local:?}"))?;
     ended.map_err(|error| error.to_string())
 }

@@ -81,7 +81,7 @@ pub fn evaluate(op: &Op, args: &[Argument], out: &Type, tape: &mut Tape) -> Vec<
             }
             y
         }
-        Op::Tridiagonal { axis } => {
+        Op::Tridiagonal { axis, .. } => {
             let bands = std::array::from_fn(|arg| tabulate(shape, |i| broadcast(args[arg], i)));
             let mut y = args[3].1.to_vec();
             lines(shape, *axis).iter().for_each(|line| solve(line, &bands, &mut y, tape));
