@@ -78,10 +78,10 @@ pub fn fuse(ranks: &mut [Sweeps]) -> Source {
             if wanted {
                 // A module each, so that the compiler builds them side by side.
                 source.text += &format!(
-                    "mod {name}{index} {{\nuse crate::{{*, {product} as op_scale}};\n#[no_mangle]\n\
+                    "mod {name}{index} {{\nuse crate::{{*, {product} as op_scale}};\nconst QUICK: bool = {};\n#[no_mangle]\n\
                      unsafe extern \"C\" fn {name}{index}(arrays: *const *mut f64, scratch: *mut f64, \
                      numbers: *const f64) -> bool {{\n{}}}}}\n",
-                    code.text
+                    name == "quick" && std::env::var("K_NOSPLIT").is_err(), code.text
                 );
             }
         }

@@ -2,7 +2,7 @@
 //! become offsets on the loads.
 
 use crate::frame::{Bounds, Offset};
-use crate::graph::Pointwise;
+use crate::graph::{Graph, Pointwise};
 use ebbtide_ir::Binary;
 use rustc_hash::FxHashMap;
 
@@ -13,6 +13,16 @@ pub enum Buffer {
     /// The last few rows of this node of the graph.
     Ring(usize),
     Output(usize),
+}
+
+impl Buffer {
+    /// The node of the graph whose value it holds.
+    pub fn node(self, graph: &Graph) -> usize {
+        match self {
+            Self::Input(id) | Self::Ring(id) => id,
+            Self::Output(index) => graph.outputs[index],
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]

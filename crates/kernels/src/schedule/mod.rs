@@ -33,6 +33,7 @@ pub fn schedule(graph: &Graph, regions: &Regions) -> Layout {
         for &arg in &node.args {
             neighbours[arg].push(id);
             stored[arg] |= storable[arg] && node.offset() != [0, 0];
+            stored[id] |= storable[id] && node.layers == 1 && graph.nodes[arg].layers > 1;
         }
     }
 
@@ -86,7 +87,7 @@ fn cost(layout: &Layout) -> usize {
     layout.stages.iter().map(stage_cost).sum()
 }
 
-fn stage_cost(Stage { column, passes, .. }: &Stage) -> usize {
+fn stage_cost(Stage { bounds, column, passes, .. }: &Stage) -> usize {
     let [k_store, k_load, k_row, k_pass, k_stage] = *KNOBS;
     let mut total = k_stage + passes.passes.iter().map(|pass| k_pass * pass.layers).sum::<usize>();
     let (mut fetched, mut rows) = (FxHashSet::default(), FxHashSet::default());
@@ -115,7 +116,9 @@ fn stage_cost(Stage { column, passes, .. }: &Stage) -> usize {
         }
         total += each * step.layers;
     }
-    total
+    // A margin is a good part of a small tile, where it also spills into one more vector.
+    let [rows, columns] = [0, 1].map(|axis| (bounds.low[axis] + bounds.high[axis]).min(8) as usize);
+    total * (34 - rows) * (36 - 2 * columns)
 }
 
 fn pointwise_cost(op: Pointwise) -> usize {

@@ -101,17 +101,25 @@ impl Layout {
     }
 }
 
-/// The first stage that can compute each node: a stored value can be read at an offset only once
-/// its own stage has finished the row.
+/// The first stage that can compute each node. A stored value can be read at an offset only once
+/// its own stage has finished the row. Work without layers gets stages of its own, the even ones,
+/// since it often covers more cells and would drag the costly work over those too.
 fn levels(graph: &Graph, stored: &[bool]) -> Vec<usize> {
-    let (mut in_place, mut at_offset) = (Vec::<usize>::new(), Vec::<usize>::new());
+    let count = graph.nodes.len();
+    let (mut in_place, mut at_offset) = (vec![0; count], vec![0; count]);
+    let (mut is_layered, mut levels) = (vec![false; count], vec![0; count]);
     for (id, node) in graph.nodes.iter().enumerate() {
         let latest = |levels: &[usize]| node.args.iter().map(|&arg| levels[arg]).max().unwrap_or(0);
-        let level = latest(if node.offset() == [0, 0] { &in_place } else { &at_offset });
-        in_place.push(level);
-        at_offset.push(if stored[id] { level + 1 } else { latest(&at_offset) });
+        let earliest = latest(if node.offset() == [0, 0] { &in_place } else { &at_offset });
+        let brings_layers = |&arg: &usize| is_layered[arg] && !(stored[arg] && graph.nodes[arg].layers == 1);
+        is_layered[id] = node.layers > 1 || node.args.iter().any(brings_layers);
+        levels[id] = earliest + usize::from((earliest % 2 == 1) != is_layered[id]);
+        (in_place[id], at_offset[id]) = match stored[id] {
+            true => (levels[id], levels[id] + 1),
+            false => (earliest, latest(&at_offset)),
+        };
     }
-    in_place
+    levels
 }
 
 /// Turns nodes of the graph, at offsets, into the steps of one stage's column.

@@ -44,6 +44,34 @@ pub unsafe fn prefetch(address: *mut f64) {
     _mm_prefetch::<_MM_HINT_T1>(address.cast())
 }
 
+/// Asks for the rows before `end`, in every layer.
+#[inline(never)]
+pub unsafe fn prefetch_rows(array: *mut f64, [layers, rows, columns]: [isize; 3], end: isize) {
+    for layer in 0..layers {
+        for line in 0..(end.min(rows) * columns + 15) / 8 {
+            prefetch(at(array, layer * rows * columns + 8 * line));
+        }
+    }
+}
+
+/// Moves through one row of every layer in address order, a vector at a time.
+pub struct Ahead {
+    pub offset: isize,
+    column: isize,
+}
+
+impl Ahead {
+    pub const START: Self = Self { offset: 0, column: 0 };
+
+    #[inline(always)]
+    pub fn advance(&mut self, columns: isize, layer_stride: isize) {
+        let wraps = self.column >= columns;
+        let back = if wraps { self.column } else { 0 };
+        self.offset += LANES - back + core::hint::select_unpredictable(wraps, layer_stride, 0);
+        self.column += LANES - back;
+    }
+}
+
 #[inline(always)]
 pub unsafe fn truth(value: V) -> M {
     op_notequal(value, splat(0.0))
@@ -166,3 +194,7 @@ functions! {
     op_cos(x: V) -> V = core::mem::transmute(math::cos_lanes(lanes(x)));
     op_mod(a: V, b: V) -> V = core::mem::transmute(math::modulo_lanes(lanes(a), lanes(b)));
 }
+
+/// The precompiled `core` refers to this wherever it could unwind, which kernels never do.
+#[no_mangle]
+extern "C" fn rust_eh_personality() {}

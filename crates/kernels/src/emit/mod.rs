@@ -1,5 +1,8 @@
 //! Writes a scheduled kernel as Rust. Only numbers and our own names reach the text.
 
+mod prefetch;
+
+use prefetch::Prefetches;
 use crate::frame::{Bounds, Offset};
 use crate::graph::{EXTENT_NAMES, Graph, Pointwise};
 use crate::schedule::column::{Action, Buffer, Layer};
@@ -58,12 +61,14 @@ pub fn emit(graph: &Graph, regions: &Regions, layout: &Layout, numbers: &[Option
         ring_lines += ring.rows * graph.nodes[id].layers;
     }
 
+    let prefetches = Prefetches::plan(graph, layout);
+    text += &prefetches.before_walk;
     let leads = layout.stages.iter().map(|stage| stage.lead);
     let (first, last) = (leads.clone().max().unwrap_or(0), leads.min().unwrap_or(0));
     line!(text, "let mut watch = splat(0.0);\nfor walk in {}..ny + {} {{", -first, -last);
     let mut column_elements = 0;
-    for stage in &layout.stages {
-        let mut writer = StageWriter::new(graph, regions, layout, stage);
+    for index in 0..layout.stages.len() {
+        let mut writer = StageWriter::new(graph, regions, layout, &prefetches, index);
         column_elements = column_elements.max(writer.assign_slots());
         text += &writer.write();
     }
@@ -91,6 +96,8 @@ struct StageWriter<'a> {
     graph: &'a Graph,
     regions: &'a Regions,
     layout: &'a Layout,
+    prefetches: &'a Prefetches,
+    index: usize,
     stage: &'a Stage,
     /// The pointers to rows, and the lane masks, that the body uses.
     rows: BTreeMap<(Buffer, i32), usize>,
@@ -99,14 +106,14 @@ struct StageWriter<'a> {
     slots: BTreeMap<usize, usize>,
     /// The steps that the current pass already has in variables.
     in_scope: BTreeSet<usize>,
-    prefetched: BTreeSet<Buffer>,
     body: String,
 }
 
 impl<'a> StageWriter<'a> {
-    fn new(graph: &'a Graph, regions: &'a Regions, layout: &'a Layout, stage: &'a Stage) -> Self {
-        let (rows, masks, slots, in_scope, prefetched, body) = Default::default();
-        Self { graph, regions, layout, stage, rows, masks, slots, in_scope, prefetched, body }
+    fn new(graph: &'a Graph, regions: &'a Regions, layout: &'a Layout, prefetches: &'a Prefetches, index: usize) -> Self {
+ let stage = &layout.stages[index];
+        let (rows, masks, slots, in_scope, body) = Default::default();
+        Self { graph, regions, layout, prefetches, index, stage, rows, masks, slots, in_scope, body }
     }
 
     /// Returns the elements used. A slot is reused once its last reader's pass is over.
@@ -149,7 +156,20 @@ impl<'a> StageWriter<'a> {
         for (&(buffer, down), index) in &self.rows {
             line!(text, "let row{index} = {};", self.row(buffer, down));
         }
+        text.extend(self.prefetches.before_row.get(&self.index).cloned());
         line!(text, "let mut i = {};\nwhile i < nx - {} {{", bounds.low[1], bounds.high[1]);
+        // Most vectors lie inside every mask, and get a copy of the body without them.
+        let inner = self.masks.keys().copied().reduce(Bounds::overlap).unwrap_or(*bounds);
+        let Bounds { low, high } = inner.overlap(*bounds);
+        let (rows, columns) = (
+            format!("{} <= j && j < ny - {}", low[0], high[0]),
+            format!("{} <= i && i + LANES <= nx - {}", low[1], high[1]),
+        );
+        if !self.masks.is_empty() {
+            line!(text, "if QUICK && {rows} && {columns} {{");
+            self.masks.values().for_each(|index| line!(text, "let cells{index} = lanes_below(LANES);"));
+            line!(text, "{}i += LANES;\ncontinue;\n}}", self.body);
+        }
         for (cells, index) in &self.masks {
             line!(text, "let cells{index} = {};", self.lanes_within(*cells));
         }
@@ -171,6 +191,7 @@ impl<'a> StageWriter<'a> {
         }
         let order = if passes.passes[pass].reverse == Some(true) { ".rev()" } else { "" };
         line!(self.body, "for k in (0..{}isize){order} {{", passes.passes[pass].layers);
+        self.body.extend(self.prefetches.in_pass.get(&(self.index, pass)).cloned());
         steps.iter().for_each(|&id| self.step(id));
         self.body += "}\n";
         self.in_scope.retain(|&id| column.steps[id].layers == 1);
@@ -263,9 +284,6 @@ impl<'a> StageWriter<'a> {
 
     fn load(&mut self, buffer: Buffer, offset: Offset, layer: Layer) -> String {
         let (bounds, layers) = self.shape(buffer);
-        if let (Buffer::Input(_), Layer::Down(_)) = (buffer, layer) {
-            self.prefetch(buffer);
-        }
         let read = if bounds.is_broadcast(1) { "load_one" } else { "load" };
         at_layer(layer, layers, |k| format!("{read}({})", self.address(buffer, offset, k)))
     }
@@ -276,48 +294,16 @@ impl<'a> StageWriter<'a> {
         let Buffer::Output(index) = buffer else {
             return line!(self.body, "store({address}, {value});");
         };
-        if layered {
-            self.prefetch(buffer);
-        }
         let cells = self.mask(self.written(index));
         line!(self.body, "output({address}, {cells}, {value}, &mut watch);");
     }
 
-    /// Asks for the next row of a layered array. A row has a short run of cells in every layer,
-    /// which is more streams than the processor follows by itself.
-    fn prefetch(&mut self, buffer: Buffer) {
-        let rows_used = |stage: &Stage| {
-            let rows = stage.column.steps.iter().filter_map(|step| match step.action {
-                Action::Load { buffer: read, offset, layer: Layer::Down(_) } if read == buffer => {
-                    Some(offset[0])
-                }
-                Action::Store(written) if written == buffer => Some(0),
-                _ => None,
-            });
-            rows.max().map(|row| row + stage.lead)
-        };
-        let front = self.layout.stages.iter().filter_map(rows_used).max();
-        let leader = self.layout.stages.iter().find(|stage| rows_used(stage) == front);
-        let bounds = self.shape(buffer).0;
-        if leader.is_some_and(|leader| std::ptr::eq(leader, self.stage))
-            && !(bounds.is_broadcast(0) || bounds.is_broadcast(1))
-            && let Some(front) = front
-            && self.prefetched.insert(buffer)
-        {
-            let address = self.address(buffer, [front - self.stage.lead, 0], "k");
-            line!(self.body, "prefetch(at({address}, {}));", span(bounds, 1));
-        }
-    }
-
     /// The cells that a buffer holds, and its layers.
     fn shape(&self, buffer: Buffer) -> (Bounds, usize) {
-        let nodes = &self.graph.nodes;
+        let node = &self.graph.nodes[buffer.node(self.graph)];
         match buffer {
-            Buffer::Input(id) => (nodes[id].bounds, nodes[id].layers),
-            Buffer::Output(index) => self.shape(Buffer::Input(self.graph.outputs[index])),
-            Buffer::Ring(id) => {
-                (self.layout.stages[self.layout.rings[&id].stage].bounds, nodes[id].layers)
-            }
+            Buffer::Ring(id) => (self.layout.stages[self.layout.rings[&id].stage].bounds, node.layers),
+            _ => (node.bounds, node.layers),
         }
     }
 
