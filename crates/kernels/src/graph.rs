@@ -45,7 +45,9 @@ pub enum Kind {
     Cumsum {
         reverse: bool,
     },
-    Tridiagonal,
+    Tridiagonal {
+        scaled: bool,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -114,18 +116,22 @@ impl Graph {
             }
             Op::Reduce { .. } => Kind::Sum,
             Op::Cumsum { reverse, .. } => Kind::Cumsum { reverse: *reverse },
-            Op::Tridiagonal { .. } => Kind::Tridiagonal,
+            Op::Tridiagonal { scaled, .. } => Kind::Tridiagonal { scaled: *scaled },
             other => unreachable!("{other:?} is not fusable"),
         }
     }
 
-    /// For each node, whether it depends on a [`Binary::Scale`].
+    /// For each node, whether it depends on a product in which zero times anything is zero.
     pub fn scaled(&self) -> Vec<bool> {
         let mut scaled = Vec::with_capacity(self.nodes.len());
         for node in &self.nodes {
             let inherited = node.args.iter().any(|&arg| scaled[arg]);
-            scaled
-                .push(inherited || node.kind == Kind::Pointwise(Pointwise::Binary(Binary::Scale)));
+            let is_guarded = matches!(
+                node.kind,
+                Kind::Pointwise(Pointwise::Binary(Binary::Scale))
+                    | Kind::Tridiagonal { scaled: true }
+            );
+            scaled.push(inherited || is_guarded);
         }
         scaled
     }

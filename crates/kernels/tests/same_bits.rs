@@ -64,7 +64,11 @@ fn stencil(seed: u64, [ny, nx]: [usize; 2], scaled: bool) -> Sweeps {
             }
             12 => b.reduce(Reduction::Sum, x, 0),
             13 => b.cumsum(x, 0, rng.bool()),
-            14 if !scaled => b.tridiagonal([y, z, w], x, 0),
+            14 if scaled => {
+                let args = [values[2], values[1], values[4], x];
+                b.infer(Op::Tridiagonal { axis: 0, scaled }, &args, None).map(|outs| outs[0])
+            }
+            14 => b.tridiagonal([y, z, w], x, 0),
             15 => b.slice(x, &layer(&mut rng)),
             16 => {
                 let part = b.slice(x, &layer(&mut rng)).unwrap();

@@ -2,13 +2,13 @@
 
 mod prefetch;
 
-use prefetch::Prefetches;
 use crate::frame::{Bounds, Offset};
 use crate::graph::{EXTENT_NAMES, Graph, Pointwise};
 use crate::schedule::column::{Action, Buffer, Layer};
 use crate::schedule::regions::Regions;
 use crate::schedule::stages::{Layout, Stage};
 use ebbtide_ir::{Binary, SLACK, Unary};
+use prefetch::Prefetches;
 use std::collections::{BTreeMap, BTreeSet};
 
 /// The lanes of the widest vector, which scratch memory is sized and aligned for.
@@ -110,10 +110,28 @@ struct StageWriter<'a> {
 }
 
 impl<'a> StageWriter<'a> {
-    fn new(graph: &'a Graph, regions: &'a Regions, layout: &'a Layout, prefetches: &'a Prefetches, index: usize) -> Self {
- let stage = &layout.stages[index];
+    fn new(
+        graph: &'a Graph,
+        regions: &'a Regions,
+        layout: &'a Layout,
+        prefetches: &'a Prefetches,
+        index: usize,
+    ) -> Self {
+        let stage = &layout.stages[index];
         let (rows, masks, slots, in_scope, body) = Default::default();
-        Self { graph, regions, layout, prefetches, index, stage, rows, masks, slots, in_scope, body }
+        Self {
+            graph,
+            regions,
+            layout,
+            prefetches,
+            index,
+            stage,
+            rows,
+            masks,
+            slots,
+            in_scope,
+            body,
+        }
     }
 
     /// Returns the elements used. A slot is reused once its last reader's pass is over.
@@ -167,7 +185,9 @@ impl<'a> StageWriter<'a> {
         );
         if !self.masks.is_empty() {
             line!(text, "if QUICK && {rows} && {columns} {{");
-            self.masks.values().for_each(|index| line!(text, "let cells{index} = lanes_below(LANES);"));
+            self.masks
+                .values()
+                .for_each(|index| line!(text, "let cells{index} = lanes_below(LANES);"));
             line!(text, "{}i += LANES;\ncontinue;\n}}", self.body);
         }
         for (cells, index) in &self.masks {
@@ -229,8 +249,12 @@ impl<'a> StageWriter<'a> {
             }
             Action::Sum | Action::Cumsum { .. } => format!("accumulate(&mut carry{id}, {all})"),
             Action::Pivot => format!("pivot(&mut carry{id}, {all})"),
-            Action::Eliminate => format!("eliminate(&mut carry{id}, {all})"),
-            Action::Substitute => format!("substitute(&mut carry{id}, {all})"),
+            Action::Eliminate { scaled } => {
+                format!("eliminate(&mut carry{id}, {all}, {})", product(scaled))
+            }
+            Action::Substitute { scaled } => {
+                format!("substitute(&mut carry{id}, {all}, {})", product(scaled))
+            }
         };
         line!(self.body, "let v{id} = {value};");
         self.in_scope.insert(id);
@@ -302,7 +326,9 @@ impl<'a> StageWriter<'a> {
     fn shape(&self, buffer: Buffer) -> (Bounds, usize) {
         let node = &self.graph.nodes[buffer.node(self.graph)];
         match buffer {
-            Buffer::Ring(id) => (self.layout.stages[self.layout.rings[&id].stage].bounds, node.layers),
+            Buffer::Ring(id) => {
+                (self.layout.stages[self.layout.rings[&id].stage].bounds, node.layers)
+            }
             _ => (node.bounds, node.layers),
         }
     }
@@ -399,6 +425,10 @@ fn is_test(op: Pointwise) -> bool {
         Pointwise::Unary(Unary::Not)
             | Pointwise::Binary(Less | LessEqual | Equal | NotEqual | And | Or)
     )
+}
+
+fn product(scaled: bool) -> String {
+    function(if scaled { Binary::Scale } else { Binary::Mul })
 }
 
 /// The prelude names its functions after the operations.

@@ -59,9 +59,13 @@ pub enum Action {
     /// `(lower, diagonal, upper) -> p` of the tridiagonal solve.
     Pivot,
     /// `(lower, p, rhs) -> d`.
-    Eliminate,
+    Eliminate {
+        scaled: bool,
+    },
     /// `(c, d) -> x`.
-    Substitute,
+    Substitute {
+        scaled: bool,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -171,6 +175,7 @@ impl Column {
     pub fn tridiagonal(
         &mut self,
         [lower, diagonal, upper, rhs]: [usize; 4],
+        scaled: bool,
         layers: usize,
     ) -> usize {
         let zero = self.zero();
@@ -178,8 +183,8 @@ impl Column {
         let upper = self.in_layers([0, layers as i32 - 1], upper, zero, layers);
         let pivot = self.push(Action::Pivot, &[lower, diagonal, upper], layers);
         let factor = self.binary(Binary::Mul, upper, pivot);
-        let value = self.push(Action::Eliminate, &[lower, pivot, rhs], layers);
-        self.push(Action::Substitute, &[factor, value], layers)
+        let value = self.push(Action::Eliminate { scaled }, &[lower, pivot, rhs], layers);
+        self.push(Action::Substitute { scaled }, &[factor, value], layers)
     }
 
     /// Builds `x` again, from loads at another layer.

@@ -101,7 +101,7 @@ fn stage_cost(Stage { bounds, column, passes, .. }: &Stage) -> usize {
             Action::Store(Buffer::Ring(_)) => k_store,
             Action::Store(_) | Action::Sum | Action::Cumsum { .. } => 2,
             Action::Pivot => 24,
-            Action::Eliminate | Action::Substitute => 6,
+            Action::Eliminate { .. } | Action::Substitute { .. } => 6,
             Action::Pointwise(op) => pointwise_cost(op),
         };
         for arg in step.args().filter(|&arg| column.height(arg) > 1) {

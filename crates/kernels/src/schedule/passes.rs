@@ -25,9 +25,9 @@ impl Step {
 
     fn direction(&self) -> Option<bool> {
         match self.action {
-            Action::Sum | Action::Pivot | Action::Eliminate => Some(false),
+            Action::Sum | Action::Pivot | Action::Eliminate { .. } => Some(false),
             Action::Cumsum { reverse } => Some(reverse),
-            Action::Substitute => Some(true),
+            Action::Substitute { .. } => Some(true),
             _ => None,
         }
     }

@@ -111,7 +111,8 @@ fn levels(graph: &Graph, stored: &[bool]) -> Vec<usize> {
     for (id, node) in graph.nodes.iter().enumerate() {
         let latest = |levels: &[usize]| node.args.iter().map(|&arg| levels[arg]).max().unwrap_or(0);
         let earliest = latest(if node.offset() == [0, 0] { &in_place } else { &at_offset });
-        let brings_layers = |&arg: &usize| is_layered[arg] && !(stored[arg] && graph.nodes[arg].layers == 1);
+        let brings_layers =
+            |&arg: &usize| is_layered[arg] && !(stored[arg] && graph.nodes[arg].layers == 1);
         is_layered[id] = node.layers > 1 || node.args.iter().any(brings_layers);
         levels[id] = earliest + usize::from((earliest % 2 == 1) != is_layered[id]);
         (in_place[id], at_offset[id]) = match stored[id] {
@@ -192,7 +193,7 @@ impl Expansion<'_> {
                 column.push(Action::Sum, &args[..1], self.graph.nodes[node.args[0]].layers)
             }
             Kind::Cumsum { reverse } => column.push(Action::Cumsum { reverse }, &args[..1], layers),
-            Kind::Tridiagonal => column.tridiagonal(args, layers),
+            Kind::Tridiagonal { scaled } => column.tridiagonal(args, scaled, layers),
         })
     }
 }

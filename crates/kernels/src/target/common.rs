@@ -140,15 +140,17 @@ pub unsafe fn pivot(c: &mut V, lower: V, diagonal: V, upper: V) -> V {
     p
 }
 
+type Product = unsafe fn(V, V) -> V;
+
 #[inline(always)]
-pub unsafe fn eliminate(d: &mut V, lower: V, p: V, rhs: V) -> V {
-    *d = op_mul(op_sub(rhs, op_mul(lower, *d)), p);
+pub unsafe fn eliminate(d: &mut V, lower: V, p: V, rhs: V, times: Product) -> V {
+    *d = times(op_sub(rhs, times(lower, *d)), p);
     *d
 }
 
 #[inline(always)]
-pub unsafe fn substitute(x: &mut V, c: V, d: V) -> V {
-    *x = op_sub(d, op_mul(c, *x));
+pub unsafe fn substitute(x: &mut V, c: V, d: V, times: Product) -> V {
+    *x = op_sub(d, times(c, *x));
     *x
 }
 
