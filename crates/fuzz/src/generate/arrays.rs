@@ -1,6 +1,6 @@
 //! Random arithmetic, arranged so that values and derivatives stay finite.
 
-use super::{Author, INPUTS, STEPS};
+use super::{Author, INPUTS, RECORDS};
 use ebbtide_ir::{Binary::*, Unary::*, *};
 
 impl Author {
@@ -10,7 +10,8 @@ impl Author {
             let y = match self.own.u8(..32) {
                 0..8 => self.combine(x)?,
                 8..11 => self.function(x)?,
-                11..14 => self.choice(x)?,
+                11 | 12 => self.choice(x)?,
+                13 => self.over_land(x)?,
                 14..19 => self.stencil(x)?,
                 19..23 if !self.shape(x).is_empty() => self.along_an_axis(x)?,
                 19..27 => self.rearrange(x)?,
@@ -37,7 +38,7 @@ impl Author {
         match self.own.u8(..12) {
             0 => self.positive(b).and_then(|b| self.b.binary(Div, a, b)),
             1 => {
-                let (base, power) = (self.positive(a)?, self.b.unary(Sin, b)?);
+                let (base, power) = (self.positive(a)?, self.b.unary(Cos, b)?);
                 self.b.binary(Pow, base, power)
             }
             2 => {
@@ -90,7 +91,7 @@ impl Author {
     fn choice(&mut self, x: Value) -> Built<Value> {
         let shape = self.shape(x);
         let other = self.like(&shape)?;
-        let (condition, taken) = match self.own.u8(..4) {
+        let (condition, taken) = match self.own.u8(..3) {
             0 => {
                 let least = self.b.float(0.1);
                 let risky = match self.own.usize(..3) {
@@ -98,10 +99,6 @@ impl Author {
                     index => self.b.unary([Log, Sqrt][index], x)?,
                 };
                 (self.b.binary(Less, least, x)?, self.b.binary(Mul, risky, other)?)
-            }
-            1 => {
-                let holed = self.read_input(INPUTS[2], &shape)?;
-                (self.b.binary(Equal, holed, holed)?, self.b.binary(Mul, holed, x)?)
             }
             _ => {
                 let (left, right) = (self.like(&shape)?, self.with(x, LessEqual, 0.25)?);
@@ -120,13 +117,37 @@ impl Author {
         self.b.select(opposite, other, taken)
     }
 
+    /// Lets NaNs spread through a few operations before they are masked.
+    fn over_land(&mut self, x: Value) -> Built<Value> {
+        let mut x = self.with_holes(x)?;
+        for _ in 0..self.own.u8(..4) {
+            x = match self.own.u8(..5) {
+                0 => self.function(x)?,
+                1 => self.stencil(x)?,
+                2 if !self.shape(x).is_empty() => self.along_an_axis(x)?,
+                _ => self.combine(x)?,
+            };
+        }
+        self.without_holes(x)
+    }
+
+    pub fn with_holes(&mut self, x: Value) -> Built<Value> {
+        let holed = self.read_input(INPUTS[2], &self.shape(x))?;
+        self.b.binary([Add, Mul][self.own.usize(..2)], holed, x)
+    }
+
+    pub fn without_holes(&mut self, x: Value) -> Built<Value> {
+        let (is_number, filler) = (self.b.binary(Equal, x, x)?, self.like(&self.shape(x))?);
+        self.b.select(is_number, x, filler)
+    }
+
     /// A shift, a trim or a pad, often beside the array that it came from.
     fn stencil(&mut self, x: Value) -> Built<Value> {
         let shape = self.shape(x);
         let offset: Vec<_> =
             shape.iter().map(|_| self.own.isize(-2..=2) / self.own.isize(1..3)).collect();
         if self.own.u8(..3) == 0 {
-            let resize = |&n: &usize| n.saturating_add_signed(self.own.isize(-1..=2)).clamp(1, 22);
+            let resize = |&n: &usize| n.saturating_add_signed(self.own.isize(-1..=2)).max(1);
             let resized: Vec<_> = shape.iter().map(resize).collect();
             return self.b.window(x, &offset, &resized);
         }
@@ -147,7 +168,8 @@ impl Author {
             2 | 3 => {
                 let lower = self.like(&shape).and_then(|band| self.b.unary(Sin, band))?;
                 let upper = if self.own.bool() { lower } else { self.numbers(&shape)? };
-                let diagonal = self.like(&shape).and_then(|band| self.positive(band))?;
+                let diagonal = if self.own.bool() { x } else { self.like(&shape)? };
+                let diagonal = self.positive(diagonal)?;
                 let diagonal = self.with(diagonal, Add, 2.0)?;
                 self.b.tridiagonal([lower, diagonal, upper], x, axis)
             }
@@ -218,8 +240,8 @@ impl Author {
     fn read_input(&mut self, (name, whole): (&str, &[usize]), shape: &[usize]) -> Built<Value> {
         let record = match self.step {
             _ if name != "forcing" => None,
-            Some(step) => Some(step),
-            None => Some(self.b.int(self.own.i64(..).rem_euclid(STEPS as i64))?),
+            Some(step) => Some(self.with_int(step, Mod, RECORDS)?),
+            None => Some(self.b.int(self.own.i64(0..RECORDS as i64))?),
         };
         let axes = &whole[usize::from(record.is_some())..];
         let counts = shape.iter().rev().copied().chain(std::iter::repeat(1));

@@ -1,35 +1,68 @@
 //! Random loops and branches.
 
-use super::{Author, STEPS};
+use super::Author;
 use ebbtide_ir::{Binary::*, *};
 use std::mem::{replace, take};
 
 impl Author {
     pub fn time_loop(&mut self) -> Built<()> {
-        let (steps, stops_early) = (self.shared.usize(..=STEPS), self.shared.u8(..5) == 0);
-        let relay = self.start_relay()?;
+        // The longer loops let a rank run as far ahead as it may.
+        let most = [3, 9, 9, 24][self.shared.usize(..4)];
+        let (steps, stops_early) = (self.shared.u64(..=most), self.shared.u8(..5) == 0);
+        let mut relay = self.start_relay()?;
         self.finish_all()?;
-        let mut state = self.state()?;
-        let arrays = state.len();
-        state.extend(relay.as_ref().and_then(|relay| relay.request()));
+        let (arrays, odd) = (self.state()?, self.odd_state()?);
+        let state = [&[odd], &arrays[..], &relay.requests()].concat();
 
         let body = self.block(&state, |author, given| {
+            let (odd, (arrays, requests)) = (given[0], given[1..].split_at(arrays.len()));
             author.step = Some(author.b.step());
-            author.pool.extend(&given[..arrays]);
+            author.pool.extend(arrays);
+            author.use_odd_state(odd)?;
             author.statements(2)?;
-            let carried = author.continue_relay(relay.as_ref(), given.get(arrays).copied())?;
+            author.end_relay(&relay, requests)?;
+            author.begin_relay(&mut relay)?;
             author.statements(4)?;
             let go_on = match stops_early {
                 true => author.shared_number(6).and_then(|n| author.with_int(n, NotEqual, 0))?,
                 false => author.b.bool(true),
             };
-            Ok([vec![go_on], author.next_state(&given[..arrays])?, Vec::from_iter(carried)]
-                .concat())
+            let first = vec![go_on, author.next_odd_state(odd)?];
+            Ok([first, author.next_state(arrays)?, relay.requests()].concat())
         })?;
         self.step = None;
-        let last = self.b.time_loop(steps as u64, &state, body)?;
-        last[..arrays].iter().for_each(|&x| self.keep(x));
-        self.end_relay(relay.as_ref(), last.get(arrays).copied())
+        let last = self.b.time_loop(steps, &state, body)?;
+        let (arrays, requests) = last[1..].split_at(arrays.len());
+        arrays.iter().for_each(|&x| self.keep(x));
+        self.use_odd_state(last[0])?;
+        self.end_relay(&relay, requests)
+    }
+
+    /// A part of the state that the pool cannot hold: integers, truths, or an array with NaNs.
+    fn odd_state(&mut self) -> Built<Value> {
+        let x = self.pick();
+        match self.own.u8(..3) {
+            0 => self.index(x, 5),
+            1 => self.with(x, Less, 0.0),
+            _ => self.with_holes(x),
+        }
+    }
+
+    fn use_odd_state(&mut self, odd: Value) -> Built<()> {
+        if self.own.u8(..3) == 0 {
+            let x = self.b.cast(odd, DType::Float).and_then(|x| self.without_holes(x))?;
+            self.keep(x);
+        }
+        Ok(())
+    }
+
+    fn next_odd_state(&mut self, odd: Value) -> Built<Value> {
+        let x = self.like(&self.shape(odd))?;
+        match self.b.type_of(odd).dtype {
+            DType::Float => self.mix(odd, x),
+            DType::Int => self.b.binary(Add, odd, x).and_then(|x| self.index(x, 5)),
+            DType::Bool => self.with(x, Less, 0.1).and_then(|x| self.b.binary(NotEqual, odd, x)),
+        }
     }
 
     /// A branch that all ranks take alike, so it may communicate.

@@ -4,28 +4,36 @@
 use super::{Author, choice_name};
 use ebbtide_ir::{Binary::*, *};
 
+#[derive(Clone)]
 pub enum Pending {
-    Receive(Request),
+    /// With `holed`, the payload may hold NaNs.
+    Receive { request: Request, holed: bool },
     /// With `only_reported`, nothing but checks and misfits reads the totals, so they may lag.
-    Sum {
-        context: Context,
-        request: Value,
-        totals: Type,
-        only_reported: bool,
-    },
+    Sum { context: Context, request: Value, totals: Type, only_reported: bool },
 }
 
-/// A ring whose messages, requests, or both, stay open from one step to the next.
+/// A ring of messages and a sum, any part of which may stay open from one step to the next.
 pub struct Relay {
     context: Context,
     payload: Type,
     sends_early: bool,
-    posted_early: Option<Request>,
+    posts_early: bool,
+    sums_early: bool,
+    open: Vec<Pending>,
+}
+
+impl Pending {
+    fn request(&mut self) -> &mut Value {
+        match self {
+            Self::Receive { request, .. } => &mut request.value,
+            Self::Sum { request, .. } => request,
+        }
+    }
 }
 
 impl Relay {
-    pub fn request(&self) -> Option<Value> {
-        self.posted_early.as_ref().map(|request| request.value)
+    pub fn requests(&mut self) -> Vec<Value> {
+        self.open.iter_mut().map(|pending| *pending.request()).collect()
     }
 }
 
@@ -51,20 +59,41 @@ impl Author {
             let sources = sources.collect::<Built<_>>()?;
             (self.b.int(destinations[self.rank])?, sources)
         };
+        let holed = self.shared.u8(..5) == 0 && payload.dtype == DType::Float;
+        let send = |author: &mut Self| {
+            if !holed {
+                return author.send(context, &payload, destination, tag);
+            }
+            let x = author.exactly(&payload.shape).and_then(|x| author.with_holes(x))?;
+            author.b.send(context, x, destination, tag, None).map(drop)
+        };
         let sends_first = self.own.bool();
         if sends_first {
-            self.send(context, &payload, destination, tag)?;
+            send(self)?;
         }
         for source in sources {
             let request = self.b.post(context, &payload, source, tag)?;
-            self.pending.push(Pending::Receive(request));
+            self.pending.push(Pending::Receive { request, holed });
         }
-        if sends_first { Ok(()) } else { self.send(context, &payload, destination, tag) }
+        if sends_first { Ok(()) } else { send(self) }
     }
 
     pub fn sum(&mut self) -> Built<()> {
         let (context, totals) = (Context(self.fresh()), self.shared.usize(1..4));
         let (colours, only_reported) = (self.shared.usize(1..4), self.shared.bool());
+        let sum = self.start_sum(context, colours, totals, only_reported)?;
+        self.pending.push(sum);
+        Ok(())
+    }
+
+    /// Ranks sum with those that have the same remainder by `colours`.
+    fn start_sum(
+        &mut self,
+        context: Context,
+        colours: usize,
+        totals: usize,
+        only_reported: bool,
+    ) -> Built<Pending> {
         let peers = (0..self.ranks).filter(|rank| rank % colours == self.rank % colours);
         let peers = peers.map(|rank| Rank(rank as u32)).collect();
         let group = if colours == 1 { Group::All } else { Group::Only(peers) };
@@ -72,8 +101,7 @@ impl Author {
         let x = if totals == 1 { self.pick() } else { self.exactly(&[totals, terms])? };
         let request = self.b.start_sum(context, group, x, totals)?;
         let totals = Type::new(DType::Float, &[totals]);
-        self.pending.push(Pending::Sum { context, request, totals, only_reported });
-        Ok(())
+        Ok(Pending::Sum { context, request, totals, only_reported })
     }
 
     /// Receives whose order is open, and changes the answer.
@@ -135,44 +163,38 @@ impl Author {
         Ok(())
     }
 
-    pub fn start_relay(&mut self) -> Built<Option<Relay>> {
-        let (sends_early, posts_early) = (self.shared.u8(..4) == 0, self.shared.u8(..4) == 0);
-        let (context, payload) = (Context(self.fresh()), self.payload_type());
-        let mut relay = Relay { context, payload, sends_early, posted_early: None };
-        if sends_early {
-            self.relay_send(&relay)?;
-        }
-        if posts_early {
-            relay.posted_early = Some(self.relay_post(&relay)?);
-        }
-        Ok((sends_early || posts_early).then_some(relay))
+    pub fn start_relay(&mut self) -> Built<Relay> {
+        let [sends_early, posts_early, sums_early] = [4, 4, 6].map(|n| self.shared.u8(..n) == 0);
+        let (context, payload, open) = (Context(self.fresh()), self.payload_type(), Vec::new());
+        let mut relay = Relay { context, payload, sends_early, posts_early, sums_early, open };
+        self.begin_relay(&mut relay).map(|()| relay)
     }
 
-    /// Returns the request to carry into the next step.
-    pub fn continue_relay(
-        &mut self,
-        relay: Option<&Relay>,
-        carried: Option<Value>,
-    ) -> Built<Option<Value>> {
-        let Some(relay) = relay else { return Ok(None) };
-        self.end_relay(Some(relay), carried)?;
+    /// Does what comes before a step boundary.
+    pub fn begin_relay(&mut self, relay: &mut Relay) -> Built<()> {
+        relay.open.clear();
         if relay.sends_early {
             self.relay_send(relay)?;
         }
-        carried.map(|_| Ok(self.relay_post(relay)?.value)).transpose()
+        if relay.posts_early {
+            relay.open.push(self.relay_post(relay)?);
+        }
+        if relay.sums_early {
+            relay.open.push(self.start_sum(relay.context, 1, 2, false)?);
+        }
+        Ok(())
     }
 
-    /// Does whatever was not done early, and takes the message.
-    pub fn end_relay(&mut self, relay: Option<&Relay>, carried: Option<Value>) -> Built<()> {
-        let Some(relay) = relay else { return Ok(()) };
-        if !relay.sends_early {
-            self.relay_send(relay)?;
+    /// Does the rest, with the requests that came across the boundary.
+    pub fn end_relay(&mut self, relay: &Relay, requests: &[Value]) -> Built<()> {
+        let mut open = relay.open.clone();
+        open.iter_mut().zip(requests).for_each(|(pending, &value)| *pending.request() = value);
+        match (relay.sends_early, relay.posts_early) {
+            (true, false) => open.push(self.relay_post(relay)?),
+            (false, true) => self.relay_send(relay)?,
+            _ => {}
         }
-        let request = match relay.posted_early.clone().zip(carried) {
-            Some((request, value)) => Request { value, ..request },
-            None => self.relay_post(relay)?,
-        };
-        self.finish(Pending::Receive(request))
+        open.into_iter().try_for_each(|pending| self.finish(pending))
     }
 
     fn relay_send(&mut self, relay: &Relay) -> Built<()> {
@@ -181,10 +203,11 @@ impl Author {
         self.send(relay.context, &relay.payload, next, one)
     }
 
-    fn relay_post(&mut self, relay: &Relay) -> Built<Request> {
+    fn relay_post(&mut self, relay: &Relay) -> Built<Pending> {
         let one = self.b.int(1)?;
         let previous = self.around(Sub, one)?;
-        self.b.post(relay.context, &relay.payload, previous, one)
+        let request = self.b.post(relay.context, &relay.payload, previous, one)?;
+        Ok(Pending::Receive { request, holed: false })
     }
 
     /// An integer in `0..count` on which all ranks agree: from the step, or from a global sum.
@@ -215,10 +238,11 @@ impl Author {
 
     fn finish(&mut self, pending: Pending) -> Built<()> {
         let x = match pending {
-            Pending::Receive(request) => {
+            Pending::Receive { request, holed } => {
                 let received = self.b.wait(&request)?;
                 let weight = self.b.unary(Unary::Cos, received.count)?;
-                self.b.binary(Mul, received.payload, weight)?
+                let x = self.b.binary(Mul, received.payload, weight)?;
+                if holed { self.without_holes(x)? } else { x }
             }
             Pending::Sum { context, request, totals, only_reported } => {
                 let totals = self.b.finish_sum(context, request, &totals)?;

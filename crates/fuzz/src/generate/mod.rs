@@ -14,15 +14,14 @@ use fastrand::Rng;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-/// The most steps of one time loop.
-const STEPS: usize = 9;
-/// `holed` has NaNs, as land does, and `forcing` has a record for each step.
+const RECORDS: usize = 9;
+/// `holed` has NaNs, as land does, and `forcing` is read a record at a time.
 const INPUTS: [(&str, &[usize]); 5] = [
     ("field", &[5, 12, 40]),
     ("surface", &[12, 40]),
     ("holed", &[12, 40]),
     ("scalar", &[]),
-    ("forcing", &[STEPS, 12, 40]),
+    ("forcing", &[RECORDS, 12, 40]),
 ];
 
 pub struct Case {
@@ -35,7 +34,7 @@ pub fn generate(seed: u64) -> Case {
     let ranks = [1, 1, 2, 2, 3, 3, 4, 5, 7][rng.usize(..9)];
     // Ranks with the same arithmetic share kernels, though their extents differ.
     let (shared, own, alike) = (rng.fork(), rng.fork(), rng.u8(..3) > 0);
-    let (layers, widest) = (rng.usize(1..=4), [3, 9, 20][rng.usize(..3)]);
+    let (layers, widest) = (rng.usize(1..=5), [3, 3, 9, 9, 20, 36][rng.usize(..6)]);
     let write = |rank| {
         let extents = [layers, rng.usize(1..=6), rng.usize(1..=widest)];
         let own = if alike { own.clone() } else { rng.fork() };
