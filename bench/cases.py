@@ -11,6 +11,7 @@ from pathlib import Path
 from typing import Any
 
 import numpy as np
+
 from ebbtide.models.coastal_inputs import Case
 
 ANSWERS = Path(__file__).with_name("answers")

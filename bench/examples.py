@@ -18,11 +18,12 @@ from pathlib import Path
 from statistics import median
 from typing import Any
 
-import ebbtide as eb
 import numpy as np
 
+import ebbtide as eb
+
 # For each example and size: the arguments of its `make_inputs`.
-SIZES = {
+SIZES: dict[str, dict[str, tuple[int, ...]]] = {
     "drifters": {"small": (64, 400, 2000), "large": (512, 200_000, 200)},
     "groundwater": {"small": (16, 200), "large": (160, 10)},
     "flood": {"small": (48, 1000), "large": (512, 300)},

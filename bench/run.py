@@ -13,9 +13,10 @@ from typing import Any
 
 import numpy as np
 from cases import ANSWERS, BENCHMARKS, Benchmark, worst_error
-from ebbtide.models.coastal_inputs import make_inputs
 from peers import Peers
 from timing import ebbtide
+
+from ebbtide.models.coastal_inputs import make_inputs
 
 MIB = 2**20
 

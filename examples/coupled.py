@@ -7,9 +7,10 @@ by latitude. On one rank, that rank plays both parts, and sends to itself.
     python examples/coupled.py
 """
 
-import ebbtide as eb
 import numpy as np
 from pictures import run_and_draw, show_gradient
+
+import ebbtide as eb
 
 SUB_STEPS = 4
 AIR_MIXING, COOLING = 0.2, 0.004  # in each sub-step

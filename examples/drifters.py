@@ -7,88 +7,81 @@ leave go to a neighbour in a message whose length depends on the data, taken fro
     python examples/drifters.py
 """
 
-import ebbtide as eb
 import numpy as np
 from pictures import run_and_draw, show_gradient
 
+import ebbtide as eb
+
 OBSERVE_EVERY = 10
-X, Y, NAME = range(3)  # the rows of a rank's slots; NAME counts from 1, and is 0 in an empty slot
 
 
 def drifters(comm, inputs):
     eb.default_wrt("stream", "start")
     (ny, nx), total = inputs["stream"].shape, inputs["start"].shape[1]
-    edges = np.arange(comm.size + 1) * nx // comm.size
-    west, east = edges[comm.rank : comm.rank + 2]
-    neighbours = sorted({(comm.rank + side) % comm.size for side in (-1, 1)} - {comm.rank})
+    west, east = (nx * rank // comm.size for rank in (comm.rank, comm.rank + 1))
 
-    # Velocities at this strip's nodes, the far edge's included.
+    # Velocities at this strip's nodes, those of the far edges included.
     stream = inputs["stream"][:, np.arange(west - 1, east + 2) % nx]
-    u = 0.5 * (np.roll(stream, 1, axis=0) - np.roll(stream, -1, axis=0))[:, 1:-1]
-    v = 0.5 * (stream[:, 2:] - stream[:, :-2])
+    stream = np.pad(stream, ((1, 2), (0, 0)), mode="wrap")
+    u = 0.5 * (stream[:-2, 1:-1] - stream[2:, 1:-1])
+    v = 0.5 * (stream[1:-1, 2:] - stream[1:-1, :-2])
 
     # Sizes are fixed while tracing, from the column in which each drifter is released.
     released = np.asarray(inputs["release_column"])
     mine = np.flatnonzero((west <= released) & (released < east))
     nearby = np.count_nonzero((west - nx / 16 <= released) & (released < east + nx / 16))
-    packet = total // 32 + 8
-    capacity = min(nearby + total // 8, total) + packet
-    slots = eb.zeros((3, capacity)).at[:NAME, : len(mine)].set(inputs["start"][:, mine])
-    slots = slots.at[NAME, : len(mine)].set(mine + 1.0)
+    packet = total // nx + 8
+    capacity = min(nearby + total // 32, total) + 2 * packet
 
-    def move(slots, tide):
-        x, y, name = slots
-        left, below = np.floor(x), np.floor(y)
-        i = np.where(name > 0, left % nx - west, 0).astype(int)
-        j = (below % ny).astype(int)
-        above = (j + 1) % ny
+    def move(x, y, name, tide):
+        place = np.where(name > 0, y % ny, 0.0), np.where(name > 0, (x - west) % nx, 0.0)
+        return x + tide * eb.bilinear(u, *place), y + tide * eb.bilinear(v, *place), name
 
-        def at_drifters(field):
-            south = field[j, i] + (x - left) * (field[j, i + 1] - field[j, i])
-            north = field[above, i] + (x - left) * (field[above, i + 1] - field[above, i])
-            return south + (y - below) * (north - south)
+    def first(wanted, chosen):
+        """The first `wanted` slots that are chosen, and how many are chosen in all."""
+        so_far = np.cumsum(chosen)
+        return np.minimum(np.searchsorted(so_far, np.arange(wanted) + 1), len(chosen) - 1), so_far[
+            -1
+        ]
 
-        return np.stack([x + tide * at_drifters(u), y + tide * at_drifters(v), name])
+    def hand_over(x, y, name):
+        leaving = (name > 0) & ((x - west) % nx >= east - west)
+        slots, count = first(packet, leaving)
+        eb.check(count <= packet, "too many drifters left in one step")
+        leavers = np.column_stack([x[slots], y[slots], name[slots]])
+        eastward = (leavers[:, 0] - (west + east) / 2) % nx < nx / 2
+        for side, going in [(1, eastward), (-1, ~eastward)]:
+            rows, sent = first(packet, going & (np.arange(packet) < count))
+            comm.send(leavers[rows], dest=(comm.rank + side) % comm.size, count=3 * sent)
 
-    def first_few(chosen):
-        """The first `packet` slots that are chosen, and how many are chosen in all."""
-        so_far = np.cumsum(chosen.astype(int))
-        found = np.searchsorted(so_far, np.arange(packet) + 1)
-        return np.minimum(found, capacity - 1), so_far[-1]
+        name = np.where(leaving, 0.0, name)
+        slots, count = first(2 * packet, name == 0)
+        eb.check(count >= 2 * packet, "too many drifters on one rank")
+        # The zeros that pad a message are empty slots.
+        arrivals = np.concatenate([comm.recv((packet, 3), eb.ANY_SOURCE) for _ in range(2)])
+        return [old.at[slots].set(new) for old, new in zip((x, y, name), arrivals.T, strict=True)]
 
-    def hand_over(slots):
-        column = np.floor(slots[X]) % nx
-        for neighbour in neighbours:
-            theirs = (edges[neighbour] <= column) & (column < edges[neighbour + 1])
-            leaving = theirs & (slots[NAME] > 0)
-            where, count = first_few(leaving)
-            comm.send(slots[:, where].T, dest=neighbour, count=3 * count)
-            slots = slots.at[NAME].set(np.where(leaving, 0.0, slots[NAME]))
-        at_home = (west <= column) & (column < east)
-        eb.check(at_home | (slots[NAME] == 0), "a drifter crossed a whole strip in one step")
-        for _ in neighbours:
-            arrivals = comm.recv((packet, 3), source=eb.ANY_SOURCE)  # zeros pad it: empty slots
-            where, count = first_few(slots[NAME] == 0)
-            eb.check(count >= packet, "too many drifters on one rank")
-            slots = slots.at[:, where].set(arrivals.T)
-        return slots
+    def number(name):
+        return np.maximum(name - 1, 0).astype(int)
 
-    def names(slots):
-        return np.maximum(slots[NAME] - 1, 0).astype(int)
+    def observe(x, y, name, record):
+        seen_x, seen_y = inputs["tracks"][record][:, number(name)]
+        eb.add_misfit(np.where(name > 0, 0.5 * ((x - seen_x) ** 2 + (y - seen_y) ** 2), 0.0))
 
-    def observe(slots, record):
-        error = slots[:NAME] - inputs["tracks"][record][:, names(slots)]
-        eb.add_misfit(np.where(slots[NAME] > 0, 0.5 * error**2, 0.0))
+    def step(state, n):
+        state = move(*state, inputs["tide"][n])
+        state = hand_over(*state) if comm.size > 1 else state
+        eb.when((n + 1) % OBSERVE_EVERY == 0, lambda: observe(*state, n // OBSERVE_EVERY))
+        return state
 
-    def step(slots, n):
-        slots = move(slots, inputs["tide"][n])
-        slots = hand_over(slots) if neighbours else slots
-        eb.when((n + 1) % OBSERVE_EVERY == 0, lambda: observe(slots, n // OBSERVE_EVERY))
-        return slots
-
-    slots = eb.time_loop(step, slots, steps=len(inputs["tide"]))
-    ends = np.where(slots[NAME] > 0, slots.at[NAME].set(comm.rank), 0.0)
-    eb.record("ends", comm.allreduce(eb.zeros((3, total)).at[:, names(slots)].add(ends)))
+    # Names count from 1, and an empty slot has the name 0.
+    start = [*inputs["start"][:, mine], eb.asarray(mine + 1.0)]
+    start = [np.pad(row, (0, capacity - len(mine))) for row in start]
+    x, y, name = eb.time_loop(step, start, steps=len(inputs["tide"]))
+    ends = np.where(name > 0, np.stack([x, y, np.full_like(x, comm.rank)]), 0.0)
+    ends = comm.reduce(eb.zeros((3, total)).at[:, number(name)].add(ends), root=0)
+    if comm.rank == 0:
+        eb.record("ends", ends)
 
 
 def make_inputs(size=64, count=400, steps=200):

@@ -7,9 +7,10 @@ the time at which the inflow is looked up.
     python examples/flood.py
 """
 
-import ebbtide as eb
 import numpy as np
 from pictures import run_and_draw, show_gradient
+
+import ebbtide as eb
 
 GRAVITY, DX = 9.81, 10.0
 COURANT = 0.5

@@ -7,9 +7,10 @@ includes the matrix's own dependence on the conductivity.
     python examples/groundwater.py
 """
 
-import ebbtide as eb
 import numpy as np
 from pictures import gradient_colours, run_and_draw
+
+import ebbtide as eb
 
 DT, TOLERANCE = 1.0, 1e-11
 

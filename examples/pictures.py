@@ -2,8 +2,9 @@
 
 import sys
 
-import ebbtide as eb
 import numpy as np
+
+import ebbtide as eb
 
 
 def run_and_draw(model, inputs, draw, ranks):

@@ -1,7 +1,8 @@
 """Models with answers that can be worked out by hand."""
 
-import ebbtide as eb
 import numpy as np
+
+import ebbtide as eb
 
 
 def share(comm, values):

@@ -1,10 +1,11 @@
 """Jobs outlive their clients."""
 
-import ebbtide as eb
 import numpy as np
 import pytest
 from cases import coastal, endless
 from harness import ask, ebbtide, eventually, workers
+
+import ebbtide as eb
 
 
 @pytest.fixture(params=["embedded", "cluster"])

@@ -1,11 +1,12 @@
 """Faults that other adjoint tools have had, which only a whole system can show."""
 
-import ebbtide as eb
 import numpy as np
 import psutil
 import pytest
 import small_models
 from harness import MODELS, eventually, nodes, workers
+
+import ebbtide as eb
 
 
 @pytest.mark.parametrize("ranks", [1, 2, 3, 5, 12])

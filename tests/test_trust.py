@@ -3,12 +3,13 @@
 import json
 import re
 
-import ebbtide as eb
 import numpy as np
 import pytest
 import small_models
 from cases import coastal
 from harness import MODELS, ask, ebbtide
+
+import ebbtide as eb
 
 
 @pytest.mark.parametrize(

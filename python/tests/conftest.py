@@ -1,5 +1,6 @@
-import ebbtide as eb
 import pytest
+
+import ebbtide as eb
 
 
 @pytest.fixture(scope="session")

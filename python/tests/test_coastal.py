@@ -1,8 +1,9 @@
 """The coastal model's own behaviour. The end-to-end tests compare it with its oracle."""
 
-import ebbtide as eb
 import numpy as np
 import pytest
+
+import ebbtide as eb
 from ebbtide.files import Dataset
 from ebbtide.models import coastal
 from ebbtide.models.coastal_inputs import Case, make_inputs

@@ -3,11 +3,12 @@
 import importlib
 from functools import cache
 
-import ebbtide as eb
 import numpy as np
 import pytest
 from matplotlib.figure import Figure
 from serial import jitted
+
+import ebbtide as eb
 
 TOLERANCES = {"drifters": 1e-10, "groundwater": 1e-8, "flood": 1e-10, "coupled": 1e-10}
 

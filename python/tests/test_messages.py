@@ -1,8 +1,9 @@
 """Every message and collective reaches the library with the meaning that mpi4py gives it."""
 
-import ebbtide as eb
 import numpy as np
 import pytest
+
+import ebbtide as eb
 
 RANKS, ROOT, COUNTS = 4, 2, [3, 0, 1, 2]
 X = np.random.default_rng(0).uniform(0.5, 1.5, (RANKS, 6))

@@ -2,9 +2,10 @@
 
 import math
 
-import ebbtide as eb
 import numpy as np
 import pytest
+
+import ebbtide as eb
 
 INPUTS = {"x": np.arange(4.0), "field": np.ones((4, 6)), "half": 0.5}
 MISTAKES = {

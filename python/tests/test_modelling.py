@@ -2,10 +2,11 @@
 
 from typing import NamedTuple
 
-import ebbtide as eb
 import numpy as np
 import pytest
 from numpy.testing import assert_allclose, assert_array_equal
+
+import ebbtide as eb
 
 FIELD = np.random.default_rng(0).uniform(1, 2, (6, 9))
 

@@ -1,8 +1,9 @@
 """Traced NumPy against NumPy itself, and its derivatives against central differences."""
 
-import ebbtide as eb
 import numpy as np
 import pytest
+
+import ebbtide as eb
 from ebbtide.tracing.array import FUNCTIONS
 
 rng = np.random.default_rng(1)

@@ -5,12 +5,13 @@ import signal
 import subprocess
 import sys
 
-import ebbtide as eb
 import numpy as np
 import pytest
 import xarray as xr
-from ebbtide.files import write_whole
 from numpy.testing import assert_allclose, assert_array_equal
+
+import ebbtide as eb
+from ebbtide.files import write_whole
 
 DEPTH = np.arange(1.0, 13.0).reshape(3, 4)
 COORDS = {"lat": ("lat", [50.0, 49.0, 48.0], {"units": "degrees_north"}), "lon": [1, 2, 3, 4]}

@@ -201,8 +201,11 @@ impl Input {
 
     #[track_caller]
     fn read_indexed(&self, record: Option<Traced>, index: &[Index]) -> Traced {
-        let access = Access::new(&self.shape()[usize::from(record.is_some())..], index);
-        let picks: Vec<_> = access.region.iter().copied().map(Pick::Span).collect();
+        // A record counts as a position, since that decides where NumPy puts looked-up axes.
+        let records = usize::from(record.is_some());
+        let shape = [&[1][..records], &self.shape()[records..]].concat();
+        let access = Access::new(&shape, &[&[Index::At(0)][..records], index].concat());
+        let picks: Vec<_> = access.region[records..].iter().copied().map(Pick::Span).collect();
         access.finish(self.read_picks(record, &picks))
     }
 }
