@@ -26,6 +26,12 @@ A tree cannot serve the non-blocking forms. Forwarding at the start blocks there
 yet. So they send directly, at O(P) messages, except for sums, which the engine carries by itself.
 For the same reason `barrier` is a tree of empty messages and not a sum, which may be deferred.
 
+A request that is carried in a loop's state must share its context with the one that replaces it.
+The first attempt gave all like non-blocking calls one context. That is right for messages, whose
+adjoints match by identity. For sums, a test in which ranks wait in different orders got a wrong
+gradient with a right misfit, since reversed sums match by order. Now only sums that do replace each
+other are given one context, after tracing.
+
 `split` needs the other ranks' colours while tracing. A thread for each rank would have to hand
 Python's lock between thousands of threads. Instead a rank that lacks an answer stops, and is traced
 again when the others have given theirs: one more partial trace for each `split`.

@@ -1,7 +1,7 @@
 //! Loops, branches and custom derivatives. Each body is traced once.
 
-use crate::state::{flatten, flatten_like, refill};
-use crate::trace::{block, emit, emit_all, keeping_site};
+use crate::state::{conform, flatten, flatten_like, refill};
+use crate::trace::{block, continue_block, emit, emit_all, keeping_site};
 use crate::{State, Traced};
 use ebbtide_ir::{DType, Op, Type};
 
@@ -30,7 +30,7 @@ pub fn time_loop_until<S: State>(
         let (next, stop) = keeping_site(|| step(refill(&initial, params), n));
         [vec![!stop], flatten_like(&initial, &next)].concat()
     });
-    refill(&initial, &emit_all(Op::TimeLoop { steps, body }, &arrays, None))
+    refill(&initial, &emit_all(Op::TimeLoop { steps, body: body.into() }, &arrays, None))
 }
 
 /// Repeats `body` within a step while `go_on` holds. Both also get the number of turns taken so
@@ -50,7 +50,10 @@ pub fn while_loop<S: State>(
         let next = flatten_like(&initial, &next);
         [vec![go_on(&refill(&initial, &next), params[0] + 1)], next].concat()
     });
-    refill(&initial, &emit_all(Op::Repeat { most, body }, &[vec![begin], arrays].concat(), None))
+    refill(
+        &initial,
+        &emit_all(Op::Repeat { most, body: body.into() }, &[vec![begin], arrays].concat(), None),
+    )
 }
 
 /// Repeats `body` within a step, as a faster component sub-cycles. It gets the turn's number.
@@ -70,8 +73,19 @@ pub fn when<S: State>(
     let mut form = None;
     let then = block(&[], |_| flatten(form.insert(then())));
     let form = form.expect("the branch was traced");
-    let otherwise = block(&[], |_| flatten_like(&form, &keeping_site(otherwise)));
-    refill(&form, &emit_all(Op::When { then, otherwise }, &[condition], None))
+    let (first, mut last) = (flatten(&form), Vec::new());
+    let otherwise = block(&[], |_| {
+        last = flatten_like(&form, &keeping_site(otherwise));
+        last.clone()
+    });
+    // The first branch may have given a plain number where the second gives more.
+    let then = continue_block(then, || {
+        first.iter().zip(last).map(|(&x, like)| conform(x, like)).collect()
+    });
+    refill(
+        &form,
+        &emit_all(Op::When { then: then.into(), otherwise: otherwise.into() }, &[condition], None),
+    )
 }
 
 /// Runs `body` for its effects, if the condition holds.
@@ -99,5 +113,8 @@ pub fn custom<X: State, Y: State>(
         let back = || reverse(refill(&x, given), refill(&y, results), refill(&y, cotangents));
         flatten_like(&x, &keeping_site(back))
     });
-    refill(&y, &emit_all(Op::Custom { forward, reverse }, &args, None))
+    refill(
+        &y,
+        &emit_all(Op::Custom { forward: forward.into(), reverse: reverse.into() }, &args, None),
+    )
 }

@@ -1,7 +1,8 @@
 //! What loops carry and branches return: any nest of arrays and requests.
 
 use crate::error::ensure;
-use crate::{Request, Traced};
+use crate::{Request, Traced, trace};
+use ebbtide_ir::Context;
 
 /// Implement this for a struct of your own, to carry it.
 pub trait State: Clone {
@@ -21,6 +22,13 @@ impl Carried {
         match self {
             Self::Array(x) => vec![x],
             Self::Request(request) => request.handles().collect(),
+        }
+    }
+
+    fn sum(&self) -> Option<Context> {
+        match self {
+            Self::Array(_) => None,
+            Self::Request(request) => request.sum(),
         }
     }
 
@@ -85,10 +93,14 @@ tuple!(A 0, B 1, C 2, D 3);
 tuple!(A 0, B 1, C 2, D 3, E 4);
 tuple!(A 0, B 1, C 2, D 3, E 4, F 5);
 
+fn parts(state: &impl State) -> Vec<Carried> {
+    let mut parts = Vec::new();
+    state.clone().visit(&mut |part| parts.push(part.clone()));
+    parts
+}
+
 pub(crate) fn flatten(state: &impl State) -> Vec<Traced> {
-    let mut arrays = Vec::new();
-    state.clone().visit(&mut |part| arrays.extend(part.arrays().into_iter().map(|x| *x)));
-    arrays
+    parts(state).iter_mut().flat_map(Carried::arrays).map(|x| *x).collect()
 }
 
 /// A state of the same form with other arrays.
@@ -100,23 +112,32 @@ pub(crate) fn refill<S: State>(form: &S, arrays: &[Traced]) -> S {
     state
 }
 
-/// The arrays of a state that takes the place of `form`. A number may stand for an array, and an
-/// integer for a float. The builder rejects any other change of type.
+/// The arrays of a state that takes the place of `form`. The builder rejects any change of type
+/// that [`conform`] does not mend.
 pub(crate) fn flatten_like<S: State>(form: &S, state: &S) -> Vec<Traced> {
-    let kinds = |state: &S| {
-        let mut kinds = Vec::new();
-        state.clone().visit(&mut |part| kinds.push(part.kind()));
-        kinds
-    };
-    let (wanted, given) = (kinds(form), kinds(state));
+    let (wanted, given) = (parts(form), parts(state));
     let (m, n) = (wanted.len(), given.len());
     ensure!(m == n, Shape, "expected {m} arrays or requests from this loop or branch, found {n}");
-    for (i, (a, b)) in wanted.iter().zip(&given).enumerate() {
+    for (i, (old, new)) in wanted.iter().zip(&given).enumerate() {
+        let (a, b) = (old.kind(), new.kind());
         ensure!(a == b, Shape, "item {i} of this loop or branch is {a}, and then {b}");
+        if let (Some(old), Some(new)) = (old.sum(), new.sum())
+            && old != new
+        {
+            let moved = wanted.iter().any(|part| part.sum() == Some(new));
+            ensure!(
+                !moved,
+                Malformed,
+                "an open sum must keep its place in the state, not move to item {i}"
+            );
+            trace::with(|recorder| recorder.relays.push([old, new]));
+        }
     }
-    let conform = |(old, new): (Traced, Traced)| {
-        let new = new.cast(old.dtype().join(new.dtype()));
-        if new.known().is_some() { new.broadcast_to(&old.shape()) } else { new }
-    };
-    flatten(form).into_iter().zip(flatten(state)).map(conform).collect()
+    flatten(state).into_iter().zip(flatten(form)).map(|(x, like)| conform(x, like)).collect()
+}
+
+/// Lets a number stand for an array, and an integer for a float.
+pub(crate) fn conform(x: Traced, like: Traced) -> Traced {
+    let x = x.cast(like.dtype().join(x.dtype()));
+    if x.known().is_some() { x.broadcast_to(&like.shape()) } else { x }
 }

@@ -39,13 +39,13 @@ impl Comm {
     #[track_caller]
     pub fn root_type(&self, root: usize) -> Type {
         self.world_rank(root.into(), false);
-        trace::notices::<Type>(self.next_context(), root..root + 1).remove(0)
+        trace::notices::<Type>(self.next_call(), root..root + 1).remove(0)
     }
 
     /// The sum of all elements on all ranks, rounded once, so the same however they are divided.
     #[track_caller]
     pub fn sum(&self, x: impl Into<Traced>) -> Traced {
-        self.isum(x).wait().data
+        self.sums(x.into(), 0)
     }
 
     /// The sums over all ranks and over all but the first `axes` axes, in one exchange.
@@ -53,21 +53,17 @@ impl Comm {
     pub fn sums(&self, x: Traced, axes: usize) -> Traced {
         let shape = x.shape();
         ensure!(axes <= shape.len(), Shape, "shape {} has no {axes} axes", ShapeText(&shape));
-        self.start_sum("sum", x, &shape[..axes]).wait().data
+        self.start_sum(x, &shape[..axes]).wait().data
     }
 
     #[track_caller]
-    pub fn isum(&self, x: impl Into<Traced>) -> Request {
-        self.start_sum("sum", x.into(), &[])
-    }
-
-    #[track_caller]
-    pub(super) fn start_sum(&self, name: &str, x: Traced, shape: &[usize]) -> Request {
+    pub(super) fn start_sum(&self, x: Traced, shape: &[usize]) -> Request {
         let totals = Type::new(x.dtype().join(DType::Int), shape);
-        let call = self.collective(format!("{name} into {totals}"));
+        let call = self.collective(format!("sum into {totals}"));
         let (context, group) = (call.context, self.group.clone());
         let handle = emit(Op::StartSum { context, group, totals: totals.elements() }, &[x]);
-        let request = Request::new(handle, Pending::Sum { context, totals });
+        let request =
+            Request::new(handle, Pending::Sum { context, recurring: call.recurring, totals });
         Request::joined([request], move |totals| call.replicated(totals[0], 0))
     }
 
@@ -77,7 +73,7 @@ impl Comm {
     pub fn allreduce(&self, x: impl Into<Traced>, kind: Reduction) -> Traced {
         let x = x.into();
         if kind == Reduction::Sum {
-            return self.start_sum("allreduce", x, &x.shape()).wait().data;
+            return self.sums(x, x.shape().len());
         }
         let call = self.collective(format!("allreduce by {kind:?} of {}", x.ty()));
         call.all_fold([operand(x, kind)], |[lower], [higher]| [combine(kind, lower, higher)])[0]
@@ -299,7 +295,7 @@ impl Comm {
 
     pub(super) fn offer_type(&self, x: Traced, root: Traced) {
         if root.known() == Some(self.rank as f64) {
-            trace::announce(self.context, self.rank, x.ty());
+            trace::announce(self.id, self.rank, x.ty());
         }
     }
 
@@ -362,7 +358,7 @@ impl Comm {
         if let Some(parent) = self.parent() {
             own.iter().enumerate().for_each(|(i, &x)| self.send(x, parent, i));
         }
-        std::array::from_fn(|i| self.replicated(self.spread(own[i], 0.into(), N + i), i as u64))
+        std::array::from_fn(|i| self.replicated(self.spread(own[i], 0.into(), N + i), i as u8))
     }
 
     fn join_on_first(&self, x: Traced, counts: &[usize]) -> Option<Traced> {

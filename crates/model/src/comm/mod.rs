@@ -17,7 +17,12 @@ use std::sync::Arc;
 /// A group of ranks with a private space of messages.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Comm {
+    /// Names the communicator, or the one collective call that it was made for.
+    id: Context,
+    /// Where its messages travel.
     context: Context,
+    /// A context that all of a communicator's calls with the same arguments share.
+    recurring: Context,
     group: Group,
     rank: usize,
     size: usize,
@@ -65,7 +70,8 @@ impl Receiver {
 
 impl Comm {
     pub(crate) fn world(rank: usize, size: usize) -> Self {
-        Self { context: Context(0), group: Group::All, rank, size }.registered()
+        let id = Context(0);
+        Self { id, context: id, recurring: id, group: Group::All, rank, size }.registered()
     }
 
     pub fn rank(&self) -> usize {
@@ -189,14 +195,17 @@ impl Comm {
     /// ranks. Ranks learn each other's colours while tracing, so the model may be called again.
     #[track_caller]
     pub fn split(&self, color: Option<i64>, key: i64) -> Option<Comm> {
-        let call = self.collective("split".into()).context;
+        let call = self.collective("split".into()).id;
         trace::announce(call, self.rank, (color, key));
         let color = color?;
         let wishes = trace::notices::<(Option<i64>, i64)>(call, 0..self.size);
         let mut ranks: Vec<_> = (0..self.size).filter(|&r| wishes[r].0 == Some(color)).collect();
         ranks.sort_by_key(|&rank| wishes[rank].1);
+        let id = derive(call, color.to_le_bytes());
         let comm = Comm {
-            context: derive(call, color as u64),
+            id,
+            context: id,
+            recurring: id,
             group: Group::Only(ranks.iter().map(|&rank| self.member(rank)).collect()),
             rank: ranks.iter().position(|&rank| rank == self.rank).expect("has its own colour"),
             size: ranks.len(),
@@ -207,8 +216,8 @@ impl Comm {
     /// Enters this rank as a member, so that a collective that it leaves out is noticed.
     fn registered(self) -> Self {
         trace::with(|recorder| {
-            recorder.communicators.push(self.context);
-            recorder.calls.insert(self.context, Calls::new());
+            recorder.communicators.push(self.id);
+            recorder.calls.insert(self.id, Calls::new());
         });
         self
     }
@@ -216,25 +225,28 @@ impl Comm {
     /// Notes a call that all ranks must make alike, and gives it a space of messages of its own.
     #[track_caller]
     pub(crate) fn collective(&self, call: String) -> Comm {
-        let context = self.next_context();
-        trace::with(|recorder| {
-            let site = recorder.site();
-            recorder.calls.entry(self.context).or_default().push((call, site));
-        });
-        Comm { context, ..self.clone() }
+        let (id, recurring) = (self.next_call(), derive(self.context, &call));
+        agree(self.id, call);
+        Comm { id, context: id, recurring, ..self.clone() }
     }
 
-    fn next_context(&self) -> Context {
-        let made = trace::with(|recorder| recorder.calls.get(&self.context).map_or(0, Vec::len));
-        derive(self.context, made as u64)
+    /// Moves a non-blocking call to its shared context, so that its request can take the place of
+    /// a like one in a loop's state. Ranks start such calls in one order, so they still match.
+    fn carriable(self) -> Comm {
+        Comm { context: self.recurring, ..self }
+    }
+
+    fn next_call(&self) -> Context {
+        let made = trace::with(|recorder| recorder.calls.get(&self.id).map_or(0, Vec::len));
+        derive(self.id, made.to_le_bytes())
     }
 
     /// Marks the result of this collective call as the same on all its ranks.
-    pub(crate) fn replicated(&self, x: Traced, part: u64) -> Traced {
+    pub(crate) fn replicated(&self, x: Traced, part: u8) -> Traced {
         let copy = emit_as(Op::Reshape, &[x], &x.ty());
         trace::with(|recorder| {
             let value = recorder.value(copy);
-            recorder.replicated.insert(value, derive(self.context, part));
+            recorder.hints.replicated.insert(value, derive(self.id, [part]));
         });
         copy
     }
@@ -300,7 +312,17 @@ fn is_nobody(peer: Traced) -> bool {
     peer.known() == Some(NOBODY as f64)
 }
 
-fn derive(parent: Context, child: u64) -> Context {
-    let hash = blake3::hash([parent.0.to_le_bytes(), child.to_le_bytes()].as_flattened());
+/// Notes the next thing that all the ranks with this `id` must do alike.
+#[track_caller]
+fn agree(id: Context, call: String) {
+    trace::with(|recorder| {
+        let site = recorder.site();
+        recorder.calls.entry(id).or_default().push((call, site));
+    });
+}
+
+fn derive(parent: Context, child: impl AsRef<[u8]>) -> Context {
+    let hash =
+        blake3::Hasher::new().update(&parent.0.to_le_bytes()).update(child.as_ref()).finalize();
     Context(u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash is longer")))
 }

@@ -2,7 +2,7 @@
 //! its own, so nothing is forwarded: sums use the engine's tree, and the rest go direct.
 
 use super::collective::{combine, identity, operand, rows, with_rows};
-use super::{Comm, Request};
+use super::{Comm, Request, agree, derive};
 use crate::error::ensure;
 use crate::{Traced, concatenate, index, select, zeros};
 use ebbtide_ir::{NOBODY, Reduction, Type};
@@ -12,26 +12,31 @@ impl Comm {
     #[track_caller]
     pub fn ibarrier(&self) -> Request {
         let (nothing, all) = (zeros(&[0]), 0..self.size);
-        let call = self.collective("ibarrier".into());
+        let call = self.collective("ibarrier".into()).carriable();
         Request::joined(call.trade(nothing, all.clone(), all), |_| zeros(&[0]))
     }
 
     #[track_caller]
     pub fn ibcast(&self, x: impl Into<Traced>, root: impl Into<Traced>) -> Request {
         let (x, root) = (x.into(), root.into());
-        let call = self.rooted(format!("ibcast of {}", x.ty()), root);
+        let call = self.rooted(format!("ibcast of {}", x.ty()), root).carriable();
         call.offer_type(x, root);
         call.send_from(root, |_| x);
         Request::joined([call.irecv(&x.ty(), root, 0)], move |data| call.replicated(data[0], 0))
     }
 
     #[track_caller]
+    pub fn isum(&self, x: impl Into<Traced>) -> Request {
+        self.start_sum(x.into(), &[])
+    }
+
+    #[track_caller]
     pub fn iallreduce(&self, x: impl Into<Traced>, kind: Reduction) -> Request {
         let (x, all) = (operand(x.into(), kind), 0..self.size);
         if kind == Reduction::Sum {
-            return self.start_sum("iallreduce", x, &x.shape());
+            return self.start_sum(x, &x.shape());
         }
-        let call = self.collective(format!("iallreduce by {kind:?} of {}", x.ty()));
+        let call = self.collective(format!("iallreduce by {kind:?} of {}", x.ty())).carriable();
         let (requests, fold) = (call.trade(x, all.clone(), all), folding(kind, x.ty()));
         Request::joined(requests, move |data| call.replicated(fold(data), 0))
     }
@@ -46,13 +51,16 @@ impl Comm {
     ) -> Request {
         let (x, root) = (x.into(), root.into());
         let call = self.rooted(format!("ireduce by {kind:?} of {}", x.ty()), root);
+        // The request remembers its root, so it can stand for another only if that is known.
+        let call = if root.known().is_some() { call.carriable() } else { call };
         let is_root = root.eq(self.rank);
         call.iallreduce(x, kind).map(move |result| select(is_root, result, false))
     }
 
     #[track_caller]
     pub fn ireduce_scatter(&self, x: Traced, kind: Reduction, counts: &[usize]) -> Request {
-        let call = self.uneven("ireduce_scatter", x, counts, counts.iter().sum(), 0.into());
+        let call =
+            self.uneven("ireduce_scatter", x, counts, counts.iter().sum(), 0.into()).carriable();
         let own = rows(counts, self.rank..self.rank + 1);
         call.iallreduce(x, kind).map(move |result| result.narrow(0, own.clone()))
     }
@@ -60,7 +68,7 @@ impl Comm {
     #[track_caller]
     pub fn iscan(&self, x: impl Into<Traced>, kind: Reduction) -> Request {
         let x = operand(x.into(), kind);
-        let call = self.collective(format!("iscan by {kind:?} of {}", x.ty()));
+        let call = self.collective(format!("iscan by {kind:?} of {}", x.ty())).carriable();
         let requests = call.trade(x, self.rank..self.size, 0..self.rank + 1);
         Request::joined(requests, folding(kind, x.ty()))
     }
@@ -68,7 +76,7 @@ impl Comm {
     #[track_caller]
     pub fn iexscan(&self, x: impl Into<Traced>, kind: Reduction) -> Request {
         let x = operand(x.into(), kind);
-        let call = self.collective(format!("iexscan by {kind:?} of {}", x.ty()));
+        let call = self.collective(format!("iexscan by {kind:?} of {}", x.ty())).carriable();
         let requests = call.trade(x, self.rank + 1..self.size, 0..self.rank);
         Request::joined(requests, folding(kind, x.ty()))
     }
@@ -82,7 +90,7 @@ impl Comm {
     #[track_caller]
     pub fn igatherv(&self, x: Traced, counts: &[usize], root: impl Into<Traced>) -> Request {
         let root = root.into();
-        let call = self.uneven("igather", x, counts, self.own(counts), root);
+        let call = self.uneven("igather", x, counts, self.own(counts), root).carriable();
         call.send(x, root, 0);
         if root.known().is_some_and(|root| root != self.rank as f64) {
             return call.irecv(&with_rows(&x.ty(), counts.iter().sum()), NOBODY, 0);
@@ -98,7 +106,7 @@ impl Comm {
 
     #[track_caller]
     pub fn iallgatherv(&self, x: Traced, counts: &[usize]) -> Request {
-        let call = self.uneven("iallgather", x, counts, self.own(counts), 0.into());
+        let call = self.uneven("iallgather", x, counts, self.own(counts), 0.into()).carriable();
         (0..self.size).for_each(|rank| call.send(x, rank, 0));
         call.receive_rows(&x.ty(), counts, Traced::from).map(move |all| call.replicated(all, 0))
     }
@@ -111,7 +119,7 @@ impl Comm {
     #[track_caller]
     pub fn iscatterv(&self, x: Traced, counts: &[usize], root: impl Into<Traced>) -> Request {
         let root = root.into();
-        let call = self.uneven("iscatter", x, counts, counts.iter().sum(), root);
+        let call = self.uneven("iscatter", x, counts, counts.iter().sum(), root).carriable();
         call.offer_type(x, root);
         call.send_from(root, |rank| x.narrow(0, rows(counts, rank..rank + 1)));
         call.irecv(&with_rows(&x.ty(), self.own(counts)), root, 0)
@@ -128,9 +136,18 @@ impl Comm {
         let (given, size) = (received.len(), self.size);
         ensure!(given == size, Shape, "{given} counts were given for {size} ranks");
         let row = Type::new(ty.dtype, &ty.shape[1..]);
-        let call = self.collective(format!("alltoall of rows of {row}"));
-        let mut start = 0;
+        let call = self.collective(format!("alltoall of rows of {row}")).carriable();
+        let (mut start, own) = (0, self.rank);
+        ensure!(
+            sent[own] == received[own],
+            Shape,
+            "a rank must take as many rows as it gives itself"
+        );
         for (rank, count) in sent.iter().enumerate() {
+            for (from, to, rows) in [(own, rank, count), (rank, own, &received[rank])] {
+                let pair = derive(call.id, [from, to].map(usize::to_le_bytes).as_flattened());
+                agree(pair, format!("alltoall with {rows} rows from rank {from} to rank {to}"));
+            }
             call.send(x.narrow(0, start..start + count), rank, 0);
             start += count;
         }

@@ -96,7 +96,10 @@ impl Grid {
         });
         comm.collective(call);
         let halo = Arc::new(Halo::plan(&tiles, comm.rank(), shape, periodic, width));
-        Self { comm: comm.clone(), shape, periodic, width, tiles, halo }
+        let grid = Self { comm: comm.clone(), shape, periodic, width, tiles, halo };
+        let shapes = [grid.tile_shape(), grid.padded_shape()];
+        trace::with(|recorder| recorder.hints.tiles.extend(shapes));
+        grid
     }
 
     pub fn comm(&self) -> &Comm {

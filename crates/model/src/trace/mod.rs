@@ -3,11 +3,14 @@
 mod agreement;
 mod origin;
 mod recorder;
+mod relay;
 mod replicated;
 
 pub(crate) use agreement::Calls;
 pub use recorder::attempt;
-pub(crate) use recorder::{block, emit, emit_all, emit_as, emit_effect, keeping_site, with};
+pub(crate) use recorder::{
+    block, continue_block, emit, emit_all, emit_as, emit_effect, keeping_site, with,
+};
 
 use crate::error::{Error, fail};
 use crate::input::Usage;
@@ -112,16 +115,19 @@ fn trace_in_rounds(
 
 fn assemble(job: &Job, traces: Vec<Recorder>) -> Result<Program, Error> {
     let mut program = job.usage().describe();
-    let (mut marks, mut members) = (Vec::new(), HashMap::<_, Vec<_>>::new());
+    let (mut hints, mut members) = (Vec::new(), HashMap::<_, Vec<_>>::new());
+    let mut relays = Vec::new();
     for trace in traces {
+        relays.extend(trace.relays);
         trace
             .communicators
             .iter()
             .for_each(|&comm| members.entry(comm).or_default().push(trace.rank));
         program.ranks.push(trace.builder.finish().map_err(|error| Error::Job(error.to_string()))?);
-        marks.push(trace.replicated);
+        hints.push(trace.hints);
     }
-    replicated::count_once(&mut program.ranks, &marks, &members.into_values().collect())?;
+    relay::unite(&mut program.ranks, relays.into_iter());
+    replicated::count_once(&mut program.ranks, &hints, &members.into_values().collect())?;
     Ok(program)
 }
 

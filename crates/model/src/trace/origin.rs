@@ -14,7 +14,8 @@ pub(super) type Origin = Option<Fingerprint>;
 pub(super) struct Fingerprint {
     pub hash: u64,
     pub basis: Basis,
-    /// Whether its size goes back to an array filled with one number, as a rank's tile may.
+    /// Whether its size goes back to a constant that may be each rank's own part of a whole: one
+    /// that is filled with one number, or has the shape of a tile.
     pub filled: bool,
 }
 
@@ -47,13 +48,24 @@ impl Fingerprint {
     }
 }
 
+/// What the library knows of one rank's values beyond their instructions.
+#[derive(Default)]
+pub(crate) struct Hints {
+    /// The results that a collective call made the same on all its ranks.
+    pub replicated: HashMap<Value, Context>,
+    /// The shapes of the rank's tiles.
+    pub tiles: Vec<[usize; 2]>,
+}
+
 /// The origins of one rank's values.
 pub(super) struct Origins<'a> {
     tables: &'a Tables,
-    replicated: &'a HashMap<Value, Context>,
+    hints: &'a Hints,
     turns: usize,
     time_loops: usize,
     values: Vec<Origin>,
+    /// By value, whether its origin is final. Most are after a loop's first turns.
+    settled: Vec<bool>,
     /// For each misfit term and record, in the program's order: the origin of all that decides
     /// when it happens and where it goes.
     occasions: Vec<Origin>,
@@ -62,14 +74,10 @@ pub(super) struct Origins<'a> {
 impl<'a> Origins<'a> {
     /// A change in one part of a loop's state reaches any other within as many turns as there are
     /// parts. `turns` must be more than that, and the same for all ranks.
-    pub fn new(
-        rank: &'a RankProgram,
-        replicated: &'a HashMap<Value, Context>,
-        turns: usize,
-    ) -> Self {
+    pub fn new(rank: &'a RankProgram, hints: &'a Hints, turns: usize) -> Self {
         let (tables, values) = (&rank.tables, vec![None; rank.tables.types.len()]);
-        let mut origins =
-            Self { tables, replicated, turns, time_loops: 0, values, occasions: vec![] };
+        let (settled, occasions) = (vec![false; values.len()], Vec::new());
+        let mut origins = Self { tables, hints, turns, time_loops: 0, values, settled, occasions };
         origins.block(&rank.main, &[], leaf((), Basis::Constants));
         origins
     }
@@ -87,10 +95,17 @@ impl<'a> Origins<'a> {
             self.values[param.0 as usize] = *origin;
         }
         for inst in &block.insts {
+            let settled = |value: &Value| self.settled[value.0 as usize];
+            let is_plain = inst.op.blocks().next().is_none();
+            if is_plain && inst.outs.first().is_some_and(settled) {
+                continue;
+            }
+            let is_invariant = is_plain && inst.args.iter().all(settled);
             for (out, origin) in inst.outs.iter().zip(self.inst(inst, occasion)) {
-                let context = self.replicated.get(out);
-                self.values[out.0 as usize] =
-                    context.map_or(origin, |c| leaf(c, Basis::Collectives));
+                let call = self.hints.replicated.get(out);
+                let origin = call.map_or(origin, |call| leaf(call, Basis::Collectives));
+                self.values[out.0 as usize] = origin;
+                self.settled[out.0 as usize] = is_invariant || origin.is_none();
             }
         }
         self.of(&block.results)
@@ -110,11 +125,11 @@ impl<'a> Origins<'a> {
             }
             Op::TimeLoop { body, .. } => {
                 self.time_loops += 1;
-                return self.looped(body, args, leaf(self.time_loops, Basis::Constants));
+                return self.looped(body, args, leaf(self.time_loops, Basis::Constants), false);
             }
             Op::Repeat { body, .. } => {
                 let params = [&[leaf("turn", Basis::Constants)], &args[1..]].concat();
-                return self.looped(body, params, join(occasion, args[0])).split_off(1);
+                return self.looped(body, params, join(occasion, args[0]), true).split_off(1);
             }
             Op::Custom { forward, reverse } => {
                 let results = self.block(forward, &args, occasion);
@@ -134,7 +149,8 @@ impl<'a> Origins<'a> {
         match &inst.op {
             Op::Const(numbers) => {
                 let bits: Vec<_> = numbers.iter().map(|number| number.to_bits()).collect();
-                let filled = !ty.shape.is_empty() && bits.iter().all(|&b| b == bits[0]);
+                let is_tile = self.hints.tiles.iter().any(|tile| ty.shape.ends_with(tile));
+                let filled = is_tile || !ty.shape.is_empty() && bits.iter().all(|&b| b == bits[0]);
                 Some(leaf((ty, bits), constants)?.filled_if(filled))
             }
             Op::Read { input, selection } => from(leaf((input, selection), Basis::Inputs)),
@@ -148,22 +164,31 @@ impl<'a> Origins<'a> {
                 let result = from(leaf((op.name(), ty), constants))?;
                 Some(result.filled_if(result.filled && !inst.args.iter().zip(args).any(sets_shape)))
             }
-            op => from(leaf((format!("{op:?}"), ty), constants)),
+            op => {
+                let result = from(leaf((format!("{op:?}"), ty), constants))?;
+                let sized_like =
+                    if matches!(op, Op::Tridiagonal { .. }) { args.last() } else { args.first() };
+                Some(result.filled_if(sized_like.copied().flatten().is_some_and(|arg| arg.filled)))
+            }
         }
     }
 
-    /// What the body's parameters end as.
+    /// What the body's parameters end as. All ranks leave a time loop together, but each decides
+    /// for itself when an inner loop ends.
     fn looped(
         &mut self,
         body: &Block,
         mut params: Vec<Origin>,
         mut occasion: Origin,
+        is_inner: bool,
     ) -> Vec<Origin> {
         let occasions = self.occasions.len();
         for _ in 0..self.turns {
             self.occasions.truncate(occasions);
             let results = self.block(body, &params, occasion);
-            occasion = join(occasion, results[0]);
+            if is_inner {
+                occasion = join(occasion, results[0]);
+            }
             for (param, next) in params.iter_mut().rev().zip(results[1..].iter().rev()) {
                 *param = either(*param, *next, occasion);
             }

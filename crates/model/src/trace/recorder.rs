@@ -2,12 +2,13 @@
 
 use super::Job;
 use super::agreement::Calls;
+use super::origin::Hints;
 use crate::Traced;
 use crate::array::Handle;
 use crate::error::{Error, catch, throw};
 use ebbtide_ir::{Block, Builder, Built, Context, Op, Problem, Type, Value};
 use std::cell::RefCell;
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 use std::panic::Location;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
@@ -22,8 +23,9 @@ pub(crate) struct Recorder {
     pub communicators: Vec<Context>,
     /// The collective calls made on each communicator.
     pub calls: BTreeMap<Context, Calls>,
-    /// The results that a collective made the same on all its ranks.
-    pub replicated: HashMap<Value, Context>,
+    pub hints: Hints,
+    /// Pairs of sums, one of which took the other's place in a state.
+    pub relays: Vec<[Context; 2]>,
     /// Whether the model stopped for something that a rank not yet traced will say.
     pub stalled: bool,
     /// Tells this trace's handles from any other's.
@@ -49,7 +51,8 @@ impl Recorder {
             builder: Builder::new(),
             communicators: Vec::new(),
             calls: BTreeMap::new(),
-            replicated: HashMap::new(),
+            hints: Hints::default(),
+            relays: Vec::new(),
             stalled: false,
             serial: SERIALS.fetch_add(1, Ordering::Relaxed),
             caller: None,
@@ -168,14 +171,22 @@ pub(crate) fn emit_effect(op: Op, args: &[Traced]) {
 
 /// Traces `body` into a block of its own.
 #[track_caller]
-pub(crate) fn block(params: &[Type], body: impl FnOnce(&[Traced]) -> Vec<Traced>) -> Box<Block> {
+pub(crate) fn block(params: &[Type], body: impl FnOnce(&[Traced]) -> Vec<Traced>) -> Block {
     let params: Vec<_> = with(|recorder| {
         recorder.builder.open(params).into_iter().map(|param| recorder.handle(param)).collect()
     });
     let results = keeping_site(|| body(&params));
     with(|recorder| {
         let results = recorder.values(&results);
-        Box::new(recorder.build(|builder| builder.close(&results)))
+        recorder.build(|builder| builder.close(&results))
+    })
+}
+
+/// Adds to a finished block that has no parameters, and gives it new results.
+pub(crate) fn continue_block(finished: Block, rest: impl FnOnce() -> Vec<Traced>) -> Block {
+    block(&[], |_| {
+        with(|recorder| finished.insts.into_iter().for_each(|inst| recorder.builder.append(inst)));
+        rest()
     })
 }
 

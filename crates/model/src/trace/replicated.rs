@@ -4,7 +4,7 @@
 //! misfit would grow with the rank count. The term is kept on the lowest rank only. A record that
 //! a lower rank always overwrites is dropped too, which only saves work.
 
-use super::origin::{Basis, Fingerprint, Origin, Origins, hash};
+use super::origin::{Basis, Fingerprint, Hints, Origin, Origins, hash};
 use crate::Error;
 use ebbtide_ir::*;
 use rayon::prelude::*;
@@ -19,7 +19,7 @@ const MOST_PARTS: usize = 1024;
 /// `groups` holds the ranks of each communicator, in ascending order.
 pub(super) fn count_once(
     ranks: &mut [RankProgram],
-    replicated: &[HashMap<Value, Context>],
+    hints: &[Hints],
     groups: &BTreeSet<Vec<usize>>,
 ) -> Result<(), Error> {
     let mut parts = 0;
@@ -30,13 +30,12 @@ pub(super) fn count_once(
             }
         });
     }
-    let survey = |(rank, replicated): (&mut RankProgram, _)| {
-        let origins = Origins::new(rank, replicated, parts + 2).into_values_and_occasions();
+    let survey = |(rank, hints): (&mut RankProgram, _)| {
+        let origins = Origins::new(rank, hints, parts + 2).into_values_and_occasions();
         let deeds = Pruner::run(rank, &origins, &HashSet::new());
         (origins, deeds)
     };
-    let (origins, deeds): (Vec<_>, Vec<_>) =
-        ranks.par_iter_mut().zip(replicated).map(survey).unzip();
+    let (origins, deeds): (Vec<_>, Vec<_>) = ranks.par_iter_mut().zip(hints).map(survey).unzip();
 
     let mut doers = HashMap::<Key, Vec<usize>>::new();
     for (rank, deeds) in deeds.iter().enumerate() {

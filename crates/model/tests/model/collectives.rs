@@ -325,3 +325,55 @@ fn non_blocking_collectives_can_be_polled() {
         );
     }
 }
+
+#[test]
+fn non_blocking_collectives_stay_open_across_steps() {
+    for kind in [Sum, Max] {
+        let expected = |rows: Rows, rank: usize| {
+            let mut u: Vec<_> = rows.iter().map(|row| row[0]).collect();
+            for _ in 0..5 {
+                let all = fold(&Vec::from_iter(u.chunks(1)), kind)[0];
+                let first = u[0];
+                u.iter_mut().for_each(|u| *u = *u * (0.05 * all).cos() + 0.1 * first);
+            }
+            vec![u[rank]]
+        };
+        assert_gives(
+            |_| 1,
+            expected,
+            |comm, u| {
+                let start = |u| (u, [comm.iallreduce(u, kind), comm.ibcast(u, 0)]);
+                let finish = |(u, [all, first]): (Traced, [Request; 2])| {
+                    u * (0.05 * all.wait().data).cos() + 0.1 * first.wait().data
+                };
+                finish(time_loop(4, start(u), |state, _| start(finish(state))))
+            },
+        );
+    }
+}
+
+#[test]
+fn like_non_blocking_collectives_may_be_waited_for_out_of_order() {
+    for kind in [Sum, Max] {
+        let expected = |rows: Rows, _| fold(rows, kind);
+        assert_gives(
+            |_| 2,
+            expected,
+            |comm, x| {
+                let requests = [0, 1].map(|i| comm.iallreduce(x.get(index![i]), kind));
+                let mut results = [0, 1].map(|i| requests[(i + comm.rank()) % 2].wait().data);
+                results.rotate_left(comm.rank() % 2);
+                stack(&results, 0)
+            },
+        );
+    }
+}
+
+/// The reverse of a sum is a sum, which all ranks must start in one step.
+#[test]
+fn finishing_a_sum_in_different_steps_is_an_error_and_no_gradient() {
+    assert_fails(2, &x(&[2], &[2.0, 3.0]), &["mismatched collectives", "step 1"], |comm| {
+        let request = comm.isum(own_row(comm));
+        time_loop(2, (), |(), n| only_when(n.eq(comm.rank()), || add_misfit(request.wait().data)));
+    });
+}

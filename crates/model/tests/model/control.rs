@@ -134,3 +134,15 @@ fn conjugate_gradients_take_any_scale() {
         assert_result(&outcome, 0.75 * scale, &[0.25 * scale; 2]);
     }
 }
+
+#[test]
+fn either_branch_may_give_a_plain_number() {
+    let outcome = gradient(1, &x(&[2], &[2.0, 3.0]), |_| {
+        let x = input("x").read();
+        time_loop(3, (), |(), n| {
+            let (a, b) = when(n.eq(0), || (1.into(), x * x), || (x, Traced::from(0)));
+            add_misfit(a + b);
+        });
+    });
+    assert_result(&outcome, 25.0, &[6.0, 8.0]);
+}

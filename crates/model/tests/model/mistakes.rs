@@ -36,6 +36,9 @@ fn arrays() {
 
 #[test]
 fn loops() {
+    assert_fails(1, &x(&[], &[1.0]), &["must keep its place"], |comm| {
+        time_loop(2, [comm.isum(1.0), comm.isum(2.0)], |[a, b], _| [b, a]);
+    });
     assert_rejects!(1, "must keep its shapes", |_| _ = time_loop(2, whole(), |u, _| u.ravel()));
     assert_rejects!(1, "expected 1 arrays", |_| _ = for_loop(2, vec![whole()], |_, _| vec![]));
     assert_rejects!(1, "time loop", |_| time_loop(2, (), |(), _| time_loop(2, (), |(), _| ())));
@@ -61,6 +64,8 @@ fn messages() {
 
 #[test]
 fn mismatched_collectives() {
+    let rows = |c: &Comm| _ = c.alltoallv(zeros(&[2]), &[1, 1], &[1 + c.rank(), 1]);
+    assert_fails(2, &x(&[], &[1.0]), &["1 rows from rank 0 to rank 1", "2 rows from"], rows);
     assert_rejects!(3, "rank 1 calls bcast of float with root 1", |c| _ = c.bcast(1.0, c.rank()));
     assert_rejects!(3, "rank 2 makes no more", |c| _ = (c.rank() < 2).then(|| c.sum(1.0)));
     assert_rejects!(3, "float[1]", |c| _ = c.allreduce(zeros(&[c.rank()]), Reduction::Max));

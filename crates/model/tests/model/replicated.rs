@@ -85,3 +85,20 @@ fn the_lowest_rank_records() {
     assert_eq!(outcome.outputs["lowest"].elements, [1.0; 3]);
     assert_eq!(outcome.outputs["in_turn"].elements, [1.0, 2.0, 3.0]);
 }
+
+#[test]
+fn a_constant_with_the_shape_of_a_tile_is_each_ranks_own() {
+    assert_scores(9.0, [9.0, 0.0, 0.0], |comm, _| {
+        let grid = Grid::new(comm, [3, 2], GridOptions::default());
+        add_misfit(first() * constant(DType::Float, &grid.tile_shape(), &[1.0, 2.0]));
+    });
+}
+
+#[test]
+fn indexing_does_not_make_a_prior_a_tile() {
+    assert_scores(7.0, [0.0, 2.0, 1.0], |_, _| {
+        let all = input("x").read();
+        add_misfit(all.set(index![..1], zeros(&[1])));
+        add_misfit(all.take(&[1usize][..], 0));
+    });
+}
