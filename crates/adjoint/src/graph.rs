@@ -19,10 +19,7 @@ pub enum Node {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Shared {
-    /// A sum, as ranks start it.
     Sum(Context),
-    /// A sum, as ranks finish it.
-    Total(Context),
     /// The messages of a channel, from the given phase until it is next known to be empty.
     Messages(Channel, usize),
     /// The custom rules that communicate in a context.

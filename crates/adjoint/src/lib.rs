@@ -32,6 +32,11 @@ pub enum Error {
          lower its greatest count, or give it a custom rule"
     )]
     LoopTooLong { site: Arc<str> },
+    #[error(
+        "{site}: the request of a sum that is differentiated may only be waited for, carried in a \
+         state, or chosen among requests for as many totals"
+    )]
+    RequestMisused { site: Arc<str> },
 }
 
 /// Each rank's sweeps for the gradient of the misfit with respect to the inputs named in `wrt`.
@@ -67,7 +72,7 @@ fn with_reverses(ranks: Vec<Simplified>, wrt: &[&str]) -> Result<Vec<Sweeps>, Er
     let channels = Channels::new(&ranks);
     let activities = Activity::of_ranks(&ranks, &channels, wrt);
     let each = || ranks.par_iter().zip(&activities);
-    if let Some(error) = each().find_map_first(|(r, a)| reverse::check_stacks(r, a).err()) {
+    if let Some(error) = each().find_map_first(|(r, a)| reverse::check_limits(r, a).err()) {
         return Err(error);
     }
     // All ranks follow one schedule, so a phase that one of them reverses is reversed by all.
@@ -76,7 +81,7 @@ fn with_reverses(ranks: Vec<Simplified>, wrt: &[&str]) -> Result<Vec<Sweeps>, Er
     let is_reversed = phases.reduce_with(either).unwrap_or_default();
 
     let lower = |(rank, activity): (Simplified, Activity)| {
-        let mut reverser = RankReverser::new(&activity, &rank.main);
+        let mut reverser = RankReverser::new(&activity);
         lower::lower(rank, |emitter, position, phase| match is_reversed[position] {
             true => reverser.reverse(emitter, position, phase),
             false => Vec::new(),

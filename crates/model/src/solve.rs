@@ -16,7 +16,8 @@ pub fn linear_solve(
     solve_transposed: impl FnOnce(Traced) -> Traced,
 ) -> Traced {
     let b = b.cast(DType::Float);
-    let solution = keeping_site(|| solve(b.stop_gradient())).stop_gradient();
+    // Inside `custom`, the solver's messages have no adjoints even if they share `apply`'s tags.
+    let solution = keeping_site(|| custom((), |()| solve(b), |(), _, _| ())).stop_gradient();
     let image = keeping_site(|| apply(solution));
     let (given, wanted) = (image.ty(), b.ty());
     ensure!(given == wanted, Shape, "the matrix gives {given}, but the right side is {wanted}");

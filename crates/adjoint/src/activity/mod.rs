@@ -12,10 +12,13 @@ use crate::graph::{Graph, Node, Shared};
 use crate::lower::Simplified;
 use ebbtide_ir::{Binary, Block, Context, DType, Inst, Op, Tables, Unary, Value};
 use rayon::prelude::*;
+use rustc_hash::FxHashMap;
 
 /// One rank's share of the answer.
 pub struct Activity<'a> {
     active: Graph,
+    /// For each active request, how many totals its sum has, unless it is that of several.
+    totals: FxHashMap<Value, Option<usize>>,
     channels: &'a Channels,
 }
 
@@ -24,10 +27,17 @@ impl<'a> Activity<'a> {
         let flows: Vec<_> = ranks.par_iter().map(|rank| Flow::new(rank, channels, wrt)).collect();
         let mut varied: Vec<_> = flows.par_iter().map(Flow::downstream).collect();
         Graph::search_together(&mut varied);
-        let upstream = |(flow, varied): (Flow, Graph)| flow.upstream(&varied);
-        let mut active: Vec<_> = flows.into_par_iter().zip(varied).map(upstream).collect();
+        let upstream = |(flow, varied): (&Flow, Graph)| flow.upstream(&varied);
+        let mut active: Vec<_> = flows.par_iter().zip(varied).map(upstream).collect();
         Graph::search_together(&mut active);
-        active.into_iter().map(|active| Self { active, channels }).collect()
+        let share =
+            |(flow, active): (Flow, _)| Self { totals: flow.totals(&active), active, channels };
+        flows.into_par_iter().zip(active).map(share).collect()
+    }
+
+    /// The request of a sum can be active too. Its cotangent is that of the totals.
+    pub fn totals(&self, request: Value) -> Option<usize> {
+        *self.totals.get(&request)?
     }
 
     pub fn value(&self, value: Value) -> bool {
@@ -41,7 +51,7 @@ impl<'a> Activity<'a> {
             || match &inst.op {
                 Op::AddMisfit => self.value(inst.args[0]),
                 Op::Send(c) | Op::Wait(c) => shared(self.channels.messages(*c, phase)),
-                Op::FinishSum { context } => shared(Shared::Total(*context)),
+                Op::StartSum { context, .. } => shared(Shared::Sum(*context)),
                 Op::Custom { .. } => contexts(inst).into_iter().any(|c| shared(Shared::Rule(c))),
                 Op::Repeat { body, .. } | Op::TimeLoop { body, .. } => self.block(body, phase),
                 op => op.blocks().any(|block| self.block(block, phase)),
@@ -70,6 +80,8 @@ impl<'a> Activity<'a> {
 struct Flow<'a> {
     edges: Vec<(Node, Node)>,
     misfits: Vec<Value>,
+    /// The request of each sum, with its number of totals.
+    sums: Vec<(Value, usize)>,
     tables: &'a Tables,
     channels: &'a Channels,
     wrt: &'a [&'a str],
@@ -79,7 +91,8 @@ struct Flow<'a> {
 impl<'a> Flow<'a> {
     fn new(rank: &'a Simplified, channels: &'a Channels, wrt: &'a [&'a str]) -> Self {
         let tables = &rank.emitter.tables;
-        let mut flow = Self { edges: vec![], misfits: vec![], tables, channels, wrt, phase: 0 };
+        let (edges, misfits, sums) = Default::default();
+        let mut flow = Self { edges, misfits, sums, tables, channels, wrt, phase: 0 };
         flow.block(&rank.main);
         flow
     }
@@ -90,15 +103,38 @@ impl<'a> Flow<'a> {
         graph
     }
 
-    fn upstream(self, varied: &Graph) -> Graph {
+    fn upstream(&self, varied: &Graph) -> Graph {
         let mut graph = Graph::default();
-        let seeds = self.misfits.into_iter().map(|misfit| (misfit.into(), Node::Source));
-        for (from, to) in self.edges.into_iter().chain(seeds) {
+        let seeds = self.misfits.iter().map(|&misfit| (misfit.into(), Node::Source));
+        for (from, to) in self.edges.iter().copied().chain(seeds) {
             if varied.reached(from) {
                 graph.link(to, from);
             }
         }
         graph
+    }
+
+    /// Follows requests through branches and states.
+    fn totals(self, active: &Graph) -> FxHashMap<Value, Option<usize>> {
+        let mut onward = FxHashMap::<Value, Vec<Value>>::default();
+        for edge in self.edges {
+            if let (Node::Value(from), Node::Value(to)) = edge
+                && self.tables[to].dtype != DType::Float
+                && active.reached(to)
+            {
+                onward.entry(from).or_default().push(to);
+            }
+        }
+        let mut totals = FxHashMap::default();
+        let mut pending = Vec::from_iter(self.sums.into_iter().map(|(sum, n)| (sum, Some(n))));
+        while let Some((request, count)) = pending.pop() {
+            let old = totals.get(&request).copied();
+            let new = count.filter(|_| old.is_none_or(|old| old == count));
+            if totals.insert(request, new) != Some(new) {
+                pending.extend(onward.get(&request).into_iter().flatten().map(|&to| (to, new)));
+            }
+        }
+        totals
     }
 
     fn block(&mut self, block: &Block) {
@@ -112,15 +148,12 @@ impl<'a> Flow<'a> {
             Op::AddMisfit => self.misfits.push(args[0]),
             Op::Send(channel) => self.link(args[0], self.channels.messages(*channel, self.phase)),
             Op::Wait(channel) => self.feed(self.channels.messages(*channel, self.phase), outs),
-            // A sum's request is active too: its cotangent is the request of the adjoint sum.
-            Op::StartSum { context, .. } => {
+            Op::StartSum { context, totals, .. } => {
                 self.link(args[0], Shared::Sum(*context));
                 self.link(Shared::Sum(*context), outs[0]);
+                self.sums.push((outs[0], *totals));
             }
-            Op::FinishSum { context } => {
-                self.link(args[0], Shared::Total(*context));
-                self.feed(Shared::Total(*context), outs);
-            }
+            Op::FinishSum { .. } => self.feed(args[0], outs),
             Op::When { .. } => op.blocks().for_each(|branch| {
                 self.block(branch);
                 self.pairs(&branch.results, outs);

@@ -59,7 +59,7 @@ impl<'a> Reverser<'a> {
         let carried = self.carried(body, &inst.args[1..], state, &inst.outs);
         let (turns, zero, one) = (self.kept.of(index), self.e.int(0), self.e.int(1));
         let mut args = vec![self.e.binary(Binary::Less, zero, turns)];
-        args.extend(carried.iter().map(|item| self.take_or_zeros(item.last)));
+        args.extend(carried.iter().map(|item| self.after_loop(item)));
 
         self.e.open(Runs::AnyNumber);
         let done = self.e.param(Type::scalar(DType::Int));
@@ -109,12 +109,18 @@ impl<'a> Reverser<'a> {
         state.chain(outer).map(name).collect()
     }
 
+    /// The cotangent that a reversed loop starts from.
+    pub fn after_loop(&mut self, item: &Carried) -> Value {
+        let cotangent = self.take(item.last);
+        self.or_zeros(cotangent, item.param)
+    }
+
     /// Reverses one turn of a loop. The open block gains the cotangents after it as parameters, and
     /// those before it are returned.
     pub fn turn(&mut self, body: &'a Block, carried: &[Carried]) -> Vec<Value> {
         let outer = std::mem::take(&mut self.cotangents);
         for item in carried {
-            let after = self.e.param(self.e.floats(item.param));
+            let after = self.e.param(self.cotangent_type(item.param));
             self.add(item.result, after.into());
         }
         self.block(body);

@@ -4,11 +4,8 @@
 //! value from inside a loop is handed out as a stack, with a row for each turn.
 
 use super::Reverser;
-use crate::Error;
-use crate::activity::Activity;
 use crate::emit::{Names, Runs};
-use crate::lower::Simplified;
-use ebbtide_ir::{Binary, Block, DType, Inst, MAX_AXES, MAX_ELEMENTS, Op, Type, Value};
+use ebbtide_ir::{Binary, Block, DType, Inst, Op, Type, Value};
 
 impl Reverser<'_> {
     /// Whether an instruction's outputs are kept, rather than computed again.
@@ -134,39 +131,4 @@ impl Reverser<'_> {
         self.kept.bind(&values, &stacks);
         result
     }
-}
-
-/// Refuses the inner loops whose stacks would pass the limits on an array.
-pub fn check_stacks(rank: &Simplified, activity: &Activity) -> Result<(), Error> {
-    let tables = &rank.emitter.tables;
-    // Each entry: a block, its phase, and the reversed loops around it with their turns in all.
-    let mut pending = vec![(&rank.main, 0, 0, 1.0)];
-    while let Some((block, mut phase, depth, turns)) = pending.pop() {
-        for inst in &block.insts {
-            let fits = |&value: &Value| {
-                let shape = &tables[value].shape;
-                let elements: f64 = shape.iter().map(|&extent| extent.max(1) as f64).product();
-                shape.len() + depth <= MAX_AXES && elements * turns <= MAX_ELEMENTS as f64
-            };
-            if !(inst.outs.iter().all(fits)) {
-                return Err(Error::LoopTooLong {
-                    site: tables.sites[inst.site.0 as usize].clone(),
-                });
-            }
-            match &inst.op {
-                Op::TimeLoop { body, .. } => {
-                    pending.push((body, phase + 1, depth, turns));
-                    phase += 2;
-                }
-                Op::When { .. } => {
-                    pending.extend(inst.op.blocks().map(|b| (b, phase, depth, turns)))
-                }
-                Op::Repeat { most, body } if activity.inst(inst, phase) => {
-                    pending.push((body, phase, depth + 1, turns * (*most).max(1) as f64));
-                }
-                _ => {}
-            }
-        }
-    }
-    Ok(())
 }

@@ -3,8 +3,8 @@
 //! Each is written even where the cotangent is zero or unwanted, since another rank expects it.
 
 use super::Reverser;
-use crate::emit::Runs;
-use ebbtide_ir::{Binary, Context, DType, Inst, NOBODY, Op, Type, Value};
+use ebbtide_ir::{Block, Context, DType, Inst, Op, Type, Value};
+use std::collections::BTreeMap;
 
 impl Reverser<'_> {
     pub fn message(&mut self, inst: &Inst) {
@@ -19,46 +19,47 @@ impl Reverser<'_> {
                 let args = vec![self.take_or_zeros(outs[0]), self.primal.of(outs[4])];
                 self.e.push(Op::SendAdjoint, args, None);
             }
-            Op::FinishSum { context } => self.start_adjoint_sum(context, args[0], outs[0]),
+            Op::FinishSum { .. } => {
+                let Some(g) = self.take(outs[0]) else { return };
+                let flat = self.e.reshape(g.value, &self.cotangent_type(args[0]).shape);
+                self.add(args[0], g.on(flat));
+            }
             Op::StartSum { context, totals, .. } => {
-                self.finish_adjoint_sum(context, totals, args[0], outs[0]);
+                self.finish_sum(context, totals, args[0], outs[0])
             }
             _ => unreachable!("`{}` is never active", op.name()),
         }
     }
 
-    /// Every rank got the totals, so their cotangents are summed in turn.
-    ///
-    /// The new request goes back to the `StartSum` along the path that the old one came by, through
-    /// branches and states, as its cotangent. It is counted from `NOBODY`, so that zero is none.
-    fn start_adjoint_sum(&mut self, context: Context, forward_request: Value, out: Value) {
-        let (group, totals) = self.sums[&context].clone();
-        let op = Op::StartSum { context: adjoint(context), group, totals };
-        let args = vec![self.take_or_zeros(out)];
-        let source = self.definitions.get(&forward_request).map(|inst| &inst.op);
-        let request = if matches!(source, Some(Op::StartSum { .. })) {
-            self.e.push(op, args, None)[0]
-        } else {
-            let nobody = self.e.int(NOBODY);
-            let is_real = self.e.binary(Binary::NotEqual, self.primal.of(forward_request), nobody);
-            self.e.open(Runs::AtMostOnce);
-            let started = self.e.push(op, args, None);
-            let then = self.e.close(started).into();
-            self.e.open(Runs::AtMostOnce);
-            let otherwise = self.e.close(vec![nobody]).into();
-            self.e.push(Op::When { then, otherwise }, vec![is_real], None)[0]
-        };
-        let cotangent = self.e.with_number(Binary::Sub, request, NOBODY as f64);
-        self.requests.insert(cotangent, request);
-        self.add(forward_request, cotangent.into());
+    /// Every rank got a sum's totals, so their cotangents are summed in turn. Ranks may have waited
+    /// for them in different steps, but all started in the same one. So the cotangents travel back
+    /// with the request, and the adjoint sum runs in the block that started the forward one.
+    pub fn start_sum(&mut self, forward: &Inst) {
+        let Op::StartSum { context, ref group, totals } = forward.op else { return };
+        let op = Op::StartSum { context: adjoint(context), group: group.clone(), totals };
+        self.e.site = forward.site;
+        let args = vec![self.take_or_zeros(forward.outs[0])];
+        self.adjoint_sums.bind(&forward.outs, &self.e.push(op, args, None));
     }
 
-    fn finish_adjoint_sum(&mut self, context: Context, totals: usize, x: Value, out: Value) {
-        let Some(cotangent) = self.take_plain(out) else { return };
-        let request = self.requests.get(&cotangent).copied().unwrap_or_else(|| {
-            let request = self.e.with_number(Binary::Add, cotangent, NOBODY as f64);
-            self.e.cast(request, DType::Int)
-        });
+    /// A block's active sums, by the position of their request's first use. Each adjoint sum starts
+    /// as soon as that is transposed, since another rank may need it before it answers a message.
+    pub fn sums_by_first_use<'b>(&self, block: &'b Block) -> Vec<(usize, &'b Inst)> {
+        let (mut unused, mut sums) = (BTreeMap::new(), Vec::new());
+        for (position, inst) in block.insts.iter().enumerate() {
+            if !unused.is_empty() && self.activity.inst(inst, self.phase) {
+                sums.extend(inst.uses().filter_map(|v| Some((position, unused.remove(&v)?))));
+            }
+            if matches!(inst.op, Op::StartSum { .. }) && self.activity.inst(inst, self.phase) {
+                unused.insert(inst.outs[0], inst);
+            }
+        }
+        sums.extend(unused.into_values().map(|sum| (block.insts.len(), sum)));
+        sums
+    }
+
+    fn finish_sum(&mut self, context: Context, totals: usize, x: Value, request: Value) {
+        let request = self.adjoint_sums.of(request);
         let shape = self.e.shape(x);
         let run = self.e.tables[x].elements().checked_div(totals).unwrap_or(0);
         let (narrow, wide) = match (totals, run) {

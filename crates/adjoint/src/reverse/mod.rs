@@ -9,19 +9,20 @@ mod cotangents;
 mod delay;
 mod keep;
 mod kinks;
+mod limits;
 mod messages;
 mod recover;
 mod replay;
 mod rules;
 
-pub use keep::check_stacks;
+pub use limits::check_limits;
 
 use crate::activity::Activity;
 use crate::emit::{Emitter, Names, Runs};
 use crate::prune::prune;
 use control::Carried;
 use cotangents::Cotangents;
-use ebbtide_ir::{Block, Context, Group, Inst, Op, Phase, Reverse, Value};
+use ebbtide_ir::{Block, Inst, Op, Phase, Reverse, Value};
 use recover::Recoveries;
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -30,19 +31,11 @@ pub struct RankReverser<'a> {
     activity: &'a Activity<'a>,
     /// For each fixed value, the fixed values that add up to its cotangent so far.
     running: FxHashMap<Value, Vec<Value>>,
-    /// The group and the number of totals of each sum.
-    sums: FxHashMap<Context, (Group, usize)>,
 }
 
 impl<'a> RankReverser<'a> {
-    pub fn new(activity: &'a Activity<'a>, main: &Block) -> Self {
-        let mut sums = FxHashMap::default();
-        main.visit(&mut |inst| {
-            if let Op::StartSum { context, group, totals } = &inst.op {
-                sums.insert(*context, (group.clone(), *totals));
-            }
-        });
-        Self { activity, running: FxHashMap::default(), sums }
+    pub fn new(activity: &'a Activity<'a>) -> Self {
+        Self { activity, running: FxHashMap::default() }
     }
 
     /// Gives a phase its reverse, once the later ones have theirs. Returns the instructions that
@@ -73,7 +66,8 @@ impl<'a> RankReverser<'a> {
         first.results.extend(&kept);
         let again = Block { results: first.results[1..].to_vec(), ..first.clone() };
         let hoisted = if is_loop { e.close(Vec::new()).insts } else { Vec::new() };
-        let finals: Vec<_> = carried.iter().map(|&target| e.value(e.floats(target))).collect();
+        let types = Vec::from_iter(step.results.iter().map(|&last| e.tables[last].clone()));
+        let finals: Vec<_> = types.into_iter().map(|ty| e.value(ty)).collect();
         for (target, &cotangent) in carried.into_iter().zip(&finals) {
             self.running.entry(target).or_default().push(cotangent);
         }
@@ -88,7 +82,6 @@ struct Reverser<'a> {
     e: &'a mut Emitter,
     activity: &'a Activity<'a>,
     running: &'a mut FxHashMap<Value, Vec<Value>>,
-    sums: &'a FxHashMap<Context, (Group, usize)>,
     phase: usize,
     definitions: FxHashMap<Value, &'a Inst>,
     /// What the reverse step calls each forward value.
@@ -102,8 +95,8 @@ struct Reverser<'a> {
     replayed: FxHashSet<Value>,
     /// Those of the block being transposed.
     cotangents: Cotangents,
-    /// The request behind each cotangent that stands for one.
-    requests: FxHashMap<Value, Value>,
+    /// For the request of a sum, that of its adjoint.
+    adjoint_sums: Names,
     /// The cotangents of a stretch's results.
     seeds: FxHashMap<Value, Value>,
 }
@@ -116,7 +109,6 @@ impl<'a> Reverser<'a> {
             e,
             activity: rank.activity,
             running: &mut rank.running,
-            sums: &rank.sums,
             phase,
             definitions,
             primal: Names::default(),
@@ -125,7 +117,7 @@ impl<'a> Reverser<'a> {
             recoveries: Recoveries::default(),
             replayed: FxHashSet::default(),
             cotangents: Cotangents::default(),
-            requests: FxHashMap::default(),
+            adjoint_sums: Names::default(),
             seeds: FxHashMap::default(),
         }
     }
@@ -146,7 +138,7 @@ impl<'a> Reverser<'a> {
         let carried = self.carried(body, &phase.initial, &body.params, &phase.finals);
         self.e.open(Runs::AtMostOnce);
         carried.iter().for_each(|item| self.resume(item.last));
-        let adjoint_state = carried.iter().map(|item| self.take_or_zeros(item.last)).collect();
+        let adjoint_state = carried.iter().map(|item| self.after_loop(item)).collect();
         let start = self.e.close(adjoint_state);
 
         self.open_step(body, runs, kept);
@@ -191,7 +183,11 @@ impl<'a> Reverser<'a> {
         self.replay(block);
         let local: FxHashSet<_> = block.insts.iter().flat_map(|inst| &inst.outs).collect();
         let mut kinks = kinks::Kinks::new(block);
-        for inst in block.insts.iter().rev() {
+        let mut sums = self.sums_by_first_use(block);
+        for (position, inst) in block.insts.iter().enumerate().rev() {
+            while let Some((_, sum)) = sums.pop_if(|(first_use, _)| *first_use > position) {
+                self.start_sum(sum);
+            }
             if !self.activity.inst(inst, self.phase) {
                 continue;
             }

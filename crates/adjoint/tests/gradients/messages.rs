@@ -189,3 +189,43 @@ fn halos_on_any_tiling() {
         case(ranks).expect(serial.misfit, &[("x", &serial.gradients["x"].elements)]);
     }
 }
+
+#[test]
+fn ranks_finish_a_sum_in_different_steps() {
+    right_on_any_schedule(ring(3, |comm, x| {
+        let open = comm.isum(x * x);
+        let last = time_loop(5, x, |x, n| {
+            when(n.eq(2 * comm.rank()), || x * open.wait().data, || x.sin())
+        });
+        add_misfit(last);
+    }));
+}
+
+#[test]
+fn a_sum_is_polled_by_some_ranks_and_never_awaited_by_another() {
+    right_on_any_schedule(ring(3, |comm, x| {
+        let last = time_loop(3, x, |x, _| {
+            let mut open = comm.iallreduce(x * x, Reduction::Sum);
+            if comm.rank() == 2 {
+                return x.cos();
+            }
+            let (_, early) = open.test();
+            (x + 0.3 * early.data + 0.3 * open.wait().data).sin()
+        });
+        add_misfit(last);
+    }));
+}
+
+#[test]
+fn a_sum_is_started_only_after_a_message_from_a_rank_that_has_started() {
+    right_on_any_schedule(ring(2, |comm, x| {
+        let y = if comm.rank() == 0 {
+            let open = comm.isum(x * x);
+            comm.send(x, 1, 0);
+            open.wait().data
+        } else {
+            comm.sum(x * comm.recv(&x.ty(), 0, 0).data)
+        };
+        add_misfit(x * y);
+    }));
+}

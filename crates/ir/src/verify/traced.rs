@@ -115,6 +115,9 @@ impl<'a> Rules<'a> for Traced<'a> {
             Op::AddMisfit | Op::Record { .. } if in_rule() => {
                 return refuse("cannot be in a custom rule, which runs only in reverse");
             }
+            Op::AddMisfit if within.iter().any(|(op, _)| matches!(op, Op::Custom { .. })) => {
+                return refuse("cannot be in a custom function, which hides it from the gradient");
+            }
             Op::Step if !in_time_loop => return refuse("has no meaning outside a time loop"),
             Op::TimeLoop { .. } if !within.is_empty() => return Err(Problem::nested_time_loop()),
             Op::TimeLoop { steps, .. } => {
