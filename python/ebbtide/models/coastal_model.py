@@ -75,7 +75,8 @@ def coastal(comm: eb.Comm, inputs: eb.Inputs) -> None:
     final = eb.time_loop(step, sea.at_rest(), steps=len(inputs["tide"]))
     if inputs.get("final_fields", False):
         for name, field in final._replace(salt=final.salt + OCEAN_SALT)._asdict().items():
-            grid.record(name, grid.interior(field))
+            # No rank holds a tile of land, so all land is NaN, whatever the tiling.
+            grid.record(name, grid.interior(np.where(sea.wet > 0, field, np.nan)))
 
 
 class Sea:
@@ -219,7 +220,7 @@ def check_inputs(inputs: eb.Inputs) -> None:
     require(stated == steps, f"`steps` is {stated}, but `tide` has values for {steps} steps")
     eb.check(np.isfinite(inputs["tide"]), "`tide` is NaN or infinite")
     for name in ("gauge_y", "gauge_x"):
-        require_shape(name, (gauges,), "one index for each gauge")
+        require_shape(name, (gauges,), "one index for each gauge of `gauge_y`")
     rows, columns = np.asarray(inputs["gauge_y"]), np.asarray(inputs["gauge_x"])
     for gauge, (y, x) in enumerate(zip(rows, columns, strict=True)):
         place = f"gauge {gauge}, at row {y} and column {x},"

@@ -143,6 +143,9 @@ impl Client {
                  `ebbtide up --nodes {machines}` starts more"
             )));
         }
+        if options.max_recompute.is_nan() {
+            return Err(Error::Rejected("max_recompute must be a number".into()));
+        }
         let named = |bytes: Bytes| (Upload::of(&bytes), bytes);
         let encode = |(name, input)| Ok((name, input, named(elements(name, input)?)));
         let inputs: Vec<(&std::sync::Arc<str>, &Input)> = inputs.iter().collect();
