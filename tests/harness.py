@@ -14,7 +14,7 @@ import psutil
 EXECUTABLE = Path(sys.executable).with_name("ebbtide")
 MODELS = Path(__file__).with_name("small_models.py")
 GRADIENTS = ("gradient_depth", "gradient_log_drag", "gradient_log_mix")
-PATIENCE_S = 600
+PATIENCE_S = 240
 
 
 def words(*arguments, **options):
@@ -94,11 +94,11 @@ class Desk:
     def collect(self, process):
         """The result of a run that must have computed it."""
         report = parsed(finish(process))
-        assert not report["reused"]
-        assert report["steps"] > 0
         with np.load(self.out) as saved:
             arrays = dict(saved)
         self.out.unlink()
+        assert not report["reused"]
+        assert report["steps"] == len(arrays.get("volume", ()))
         return Run(report, arrays)
 
     def gradient(self, inputs, model="coastal", **options):
@@ -119,7 +119,7 @@ class Desk:
 
 def relative_error(found, expected):
     assert np.shape(found) == np.shape(expected)
-    return np.linalg.norm(found - expected) / np.linalg.norm(expected)
+    return np.linalg.norm(found - expected) / max(np.linalg.norm(expected), 1e-300)
 
 
 def eventually(look, what):

@@ -23,11 +23,11 @@ def decay(comm, inputs):
 
 
 def steep(comm, inputs):
-    """Takes a logarithm of almost nothing at step 2, if x is 0: its slope overflows."""
+    """Takes a logarithm of almost nothing at step 2, if x starts at 2: its slope overflows."""
 
     def step(x, n):
         eb.when(n == 2, lambda: eb.add_misfit(np.log(x + 1e-320)))
-        return x
+        return x - 1
 
     eb.time_loop(step, share(comm, inputs["x"]), steps=5)
 

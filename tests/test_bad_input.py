@@ -38,7 +38,7 @@ def test_a_nan_in_a_wet_cell(desk, name):
 
 def test_more_ranks_than_the_grid_can_hold(desk):
     message = desk.failure(desk.save(coastal(nx=8, ny=6, gauges=3)), ranks=49)
-    assert "49 ranks" in message
+    assert "at most 48 ranks, not 49" in message
 
 
 def test_a_gauge_off_the_grid(desk):
@@ -54,7 +54,7 @@ def test_a_run_that_blows_up_names_its_step_and_rank(desk):
 
 
 def test_an_infinite_gradient_names_its_step_and_rank(desk):
-    inputs = desk.save({"x": np.array([1.0, 2.0, 3.0, 0.0])})
+    inputs = desk.save({"x": np.array([5.0, 6.0, 7.0, 2.0])})
     message = desk.failure(inputs, f"{MODELS}:steep", ranks=4, wrt="x")
     assert "rank 3" in message
     assert "step 2" in message
@@ -69,7 +69,7 @@ def test_an_infinite_gradient_names_its_step_and_rank(desk):
         ({"ranks": None}, "--ranks"),
         ({"memory": "plenty"}, "plenty"),
         ({"threads": 0}, "threads"),
-        ({"ranks_per_process": 0}, "ranks-per-process"),
+        ({"ranks_per_process": 0}, "ranks per process"),
         ({"max_recompute": "nan"}, "recompute"),
         ({"model": "tidal"}, "tidal"),
         ({"model": "absent.py:model"}, "absent.py"),

@@ -51,3 +51,12 @@ def test_a_run_follows_its_plan(desk, inputs, memory):
     report = desk.gradient(inputs, ranks=4, memory=memory).report
     assert (report["steps"], report["recomputed_steps"]) == (STEPS, plan["recomputed_steps"])
     assert 0 < report["peak_rank_bytes"] <= plan["rank_bytes"] <= plan["budget_bytes"]
+
+
+def test_a_plan_keeps_within_the_clusters_memory(desk, cluster):
+    sizes = [m["capacity"]["memory_bytes"] for m in ask("machines", cluster=cluster)["machines"]]
+    job = "coastal", desk.save(coastal(nx=96, ny=96, nz=100, steps=100_000, gauges=1))
+    options = {"ranks": 4, "memory": "1TiB", "max_recompute": "inf", "cluster": cluster}
+    one, three = (ask("plan", *job, machines=n, **options)["total_bytes"] for n in (1, 3))
+    assert one <= min(sizes)
+    assert one <= three <= sum(sizes)

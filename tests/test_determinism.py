@@ -42,10 +42,9 @@ def test_settings_change_no_bit(desk, inputs, usual, options):
 
 @pytest.mark.parametrize("vectors", NEEDS)
 def test_vector_widths_change_no_bit(desk, inputs, usual, vectors):
-    if NEEDS[vectors] in Path("/proc/cpuinfo").read_text().split():
-        assert desk.gradient(inputs, ranks=RANKS, vectors=vectors).bits() == usual.bits()
-    else:
-        assert vectors in desk.failure(inputs, status=2, ranks=RANKS, vectors=vectors).lower()
+    if NEEDS[vectors] not in Path("/proc/cpuinfo").read_text().split():
+        pytest.skip(f"this processor has no {vectors}")
+    assert desk.gradient(inputs, ranks=RANKS, vectors=vectors).bits() == usual.bits()
 
 
 @pytest.mark.parametrize("machines", [1, 2, 3])

@@ -58,9 +58,9 @@ def test_waiting_gives_a_models_failure(desk, cluster):
 
 @pytest.mark.parametrize("command", ["status", "wait", "cancel", "verify"])
 def test_an_unknown_job_is_named(cluster, command):
-    done = ebbtide(command, "ab" * 16, cluster=cluster)
+    done = ebbtide(command, "ab" * 8, cluster=cluster)
     assert done.returncode == 1
-    assert "ab" * 16 in done.stderr
+    assert "ab" * 8 in done.stderr
 
 
 def test_from_python(desk, place):

@@ -62,6 +62,8 @@ def test_up_and_down(desk):
         started = [psutil.Process(node["pid"]) for node in listed]
         assert {node.pid for node in nodes(folder)} == {node.pid for node in started}
         assert len({node["dir"] for node in listed if os.path.isdir(node["dir"])}) == 3
+        machines = ask("machines", cluster=folder)["machines"]
+        assert {m["address"] for m in machines if m["up"]} == {node["address"] for node in listed}
         run = desk.gradient(inputs, ranks=6, cluster=folder, machines=3)
         assert run.report["machines"] == 3
         eventually(lambda: not workers(folder), "the job's workers to end")
@@ -69,7 +71,7 @@ def test_up_and_down(desk):
         stopped = ebbtide("down", dir=folder)
     assert stopped.returncode == 0
     assert not any(alive(node) for node in started)
-    assert str(folder) in desk.failure(inputs, ranks=6, cluster=folder)
+    assert "cannot use the cluster" in desk.failure(inputs, ranks=6, cluster=folder)
 
     try:
         ask("up", nodes=3, dir=folder)

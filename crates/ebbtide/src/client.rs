@@ -1,7 +1,7 @@
 //! Running jobs on a cluster.
 
 use crate::progress::Pace;
-use crate::{JobId, Options, Outcome, Plan, Problem, Progress, Result, Verified};
+use crate::{JobId, Machine, Options, Outcome, Plan, Problem, Progress, Result, Verified};
 use ebbtide_cluster::Submission;
 use ebbtide_runtime::Goal;
 use std::ops::ControlFlow;
@@ -33,6 +33,19 @@ impl Client {
     /// A plain run: no record, no snapshots.
     pub fn forward(&self, problem: &Problem, options: &Options, watch: Watch) -> Result<Outcome> {
         self.run(problem, options, Goal::Forward, watch)
+    }
+
+    /// The schedule that a gradient would follow on this cluster if it were idle, or the refusal.
+    pub fn plan(&self, problem: &Problem, options: &Options) -> Result<Plan> {
+        let up = self.machines()?.into_iter().filter(|machine| machine.up);
+        let mut sizes: Vec<u64> = up.map(|machine| machine.capacity.memory_bytes).collect();
+        sizes.sort();
+        let taken = sizes.iter().take(options.machines.unwrap_or(usize::MAX));
+        plan_within(Some(taken.sum()), problem, options)
+    }
+
+    pub fn machines(&self) -> Result<Vec<Machine>> {
+        Ok(self.0.machines()?)
     }
 
     /// Queues a gradient, which goes on after this client has gone.
@@ -98,14 +111,19 @@ fn with_submission<T>(
         program: &problem.program,
         inputs: &problem.checked_inputs(&goal)?,
         options: options.planning(goal),
-        layout: options.layout()?,
+        layout: options.layout(),
         fresh: options.fresh,
     })?)
 }
 
 /// The schedule that a gradient would follow on this machine, or the refusal.
 pub fn plan(problem: &Problem, options: &Options) -> Result<Plan> {
+    plan_within(None, problem, options)
+}
+
+fn plan_within(machine_bytes: Option<u64>, problem: &Problem, options: &Options) -> Result<Plan> {
     let goal = options.gradient_goal();
     problem.checked_inputs(&goal)?;
-    Ok(ebbtide_runtime::prepare(&problem.program, &options.planning(goal))?.plan)
+    let planning = ebbtide_runtime::Options { machine_bytes, ..options.planning(goal) };
+    Ok(ebbtide_runtime::prepare(&problem.program, &planning)?.plan)
 }

@@ -34,7 +34,7 @@ pub struct Options {
     /// Run the plain interpreter in place of compiled kernels
     #[arg(long, conflicts_with = "vectors")]
     pub interpret: bool,
-    /// The kernels' vector instructions [default: the widest at hand]
+    /// The widest vector instructions to use [default: the widest at hand]
     #[arg(long, value_name = "WIDTH")]
     pub vectors: Option<Vectors>,
     /// Delay messages at random, to show that no bit changes
@@ -54,17 +54,9 @@ impl Options {
         ebbtide_runtime::Options { goal, rank_bytes, max_recompute, compiled, ..default }
     }
 
-    pub(crate) fn layout(&self) -> Result<Layout> {
+    pub(crate) fn layout(&self) -> Layout {
         let Self { machines, threads, ranks_per_process, vectors, delays, .. } = *self;
-        let counts = [
-            ("machines", machines),
-            ("threads", threads),
-            ("ranks-per-process", ranks_per_process),
-        ];
-        match counts.iter().find(|(_, count)| *count == Some(0)) {
-            Some((name, _)) => Err(Error::Input(format!("{name} is 0, but must be 1 or more"))),
-            None => Ok(Layout { machines, threads, ranks_per_process, vectors, delays }),
-        }
+        Layout { machines, threads, ranks_per_process, vectors, delays }
     }
 }
 

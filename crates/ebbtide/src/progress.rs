@@ -8,7 +8,6 @@ use std::time::Instant;
 
 #[derive(Clone, Debug, Serialize)]
 pub struct Progress {
-    #[serde(serialize_with = "as_text")]
     pub job: JobId,
     /// One of `queued`, `starting`, `forward`, `reverse`, `saving`, `saved`, `cancelled`, `failed`.
     pub stage: &'static str,
@@ -21,13 +20,15 @@ pub struct Progress {
     /// Known once the job has been watched for a moment.
     pub seconds_left: Option<f64>,
     pub machines: usize,
+    /// The addresses of the nodes that run it now, its lead first.
+    pub nodes: Vec<String>,
     pub recoveries: u32,
+    /// The step counts at the newest committed checkpoint.
+    pub checkpoint: Option<ebbtide_runtime::Progress>,
+    /// The step counts from which its latest start went on.
+    pub resumed_from: Option<ebbtide_runtime::Progress>,
     /// What the job is waiting for, or why it failed.
     pub note: Option<String>,
-}
-
-fn as_text<S: serde::Serializer>(job: &JobId, serializer: S) -> Result<S::Ok, S::Error> {
-    serializer.collect_str(job)
 }
 
 impl From<&Status> for Progress {
@@ -57,7 +58,10 @@ impl From<&Status> for Progress {
             fraction: status.progress.fraction,
             seconds_left: None,
             machines: status.machines,
+            nodes: status.nodes.clone(),
             recoveries: status.recoveries,
+            checkpoint: status.checkpoint,
+            resumed_from: status.resumed_from,
             note,
         }
     }

@@ -59,7 +59,7 @@ pub enum Command {
         /// The folder for the inputs, the gradient and the picture
         #[arg(long, value_name = "DIR", default_value = "out")]
         out: PathBuf,
-        /// Where the embedded cluster keeps its data [default: ~/.cache/ebbtide]
+        /// Where the embedded cluster keeps its data [default: in ~/.cache/ebbtide]
         #[arg(long)]
         dir: Option<PathBuf>,
     },
@@ -123,6 +123,11 @@ pub enum Command {
         #[arg(long)]
         dir: PathBuf,
     },
+    /// List a cluster's machines
+    Machines {
+        #[command(flatten)]
+        asking: Asking,
+    },
     /// Write the file that every node of a real cluster gets
     Init {
         file: PathBuf,
@@ -172,7 +177,7 @@ pub struct Asking {
     /// A running cluster [default: an embedded one on this machine]
     #[arg(long, value_name = "DIR|FILE")]
     pub cluster: Option<PathBuf>,
-    /// Where the embedded cluster keeps its data [default: ~/.cache/ebbtide]
+    /// Where the embedded cluster keeps its data [default: in ~/.cache/ebbtide]
     #[arg(long, conflicts_with = "cluster")]
     pub dir: Option<PathBuf>,
     /// Print one JSON object

@@ -2,7 +2,8 @@
 
 use crate::arguments::Asking;
 use crate::output::print;
-use ebbtide::{Client, Error, Result};
+use ebbtide::{Client, Error, Machine, Result};
+use ebbtide_schedule::Size;
 use serde_json::json;
 use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
@@ -30,4 +31,23 @@ pub fn up(
     });
     let text = format!("{}Run jobs with --cluster {}", String::from_iter(lines), dir.display());
     print(json, text, json!({ "nodes": nodes }))
+}
+
+pub fn machines(asking: &Asking) -> Result<()> {
+    let machines = connect(asking)?.machines()?;
+    let line = |Machine { address, capacity, up, controller, leader, .. }: &Machine| {
+        let state = if *up { "up" } else { "down" };
+        let role = if *leader {
+            "leader"
+        } else if *controller {
+            "controller"
+        } else {
+            "node"
+        };
+        let (cores, memory, vectors) =
+            (capacity.cores, Size(capacity.memory_bytes), capacity.vectors);
+        format!("{address:24} {state:4}  {role:10} {cores:4} cores {memory:>10}  {vectors:?}")
+    };
+    let text = Vec::from_iter(machines.iter().map(line)).join("\n");
+    print(asking.json, text, json!({ "machines": machines }))
 }

@@ -11,7 +11,7 @@ use std::path::Path;
 pub fn submit(job: &Job) -> Result<()> {
     let (client, problem) = run::connect_and_load(job)?;
     let id = client.submit(&problem, &job.options)?;
-    print(job.asking.json, id, json!({ "job": id.to_string() }))
+    print(job.asking.json, id, json!({ "job": id }))
 }
 
 pub fn status(id: Option<JobId>, asking: &Asking) -> Result<()> {

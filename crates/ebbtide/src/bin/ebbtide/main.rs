@@ -58,6 +58,7 @@ fn dispatch(command: Command) -> Result<()> {
         Command::Verify { id, asking } => jobs::verify(id, &asking),
         Command::Up { nodes, dir, threads, json } => clusters::up(&dir, nodes, threads, json),
         Command::Down { dir } => Ok(ebbtide_cluster::down(&dir)?),
+        Command::Machines { asking } => clusters::machines(&asking),
         Command::Init { file, controllers } => Ok(ebbtide_cluster::init(&file, &controllers)?),
         Command::Grant { user, cluster, out } => Ok(ebbtide_cluster::grant(&cluster, &user, &out)?),
         Command::Node(options) => Ok(ebbtide_cluster::run_node(options)?),

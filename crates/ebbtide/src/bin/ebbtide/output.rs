@@ -29,7 +29,7 @@ pub fn print_outcome(json: bool, outcome: &Outcome) -> Result<()> {
         "peak_rank_bytes": stats.peak_rank_bytes,
         "machines": stats.machines,
         "recoveries": stats.recoveries,
-        "job": outcome.job.to_string(),
+        "job": outcome.job,
         "steps": stats.steps,
         "kinks": outcome.kinks,
         "reused": stats.reused,

@@ -44,27 +44,33 @@ fn run(
 }
 
 pub fn plan(job: &Job) -> Result<()> {
-    let Options { threads, delays, .. } = job.options;
-    let running = [("threads", threads.is_some()), ("delays", delays.is_some())];
-    note_unused(
-        "a plan, which is made for this machine",
-        &[&cluster_options(job)[..], &running].concat(),
-    );
-    let plan = ebbtide::plan(&load(&job.model)?, &job.options)?;
-    print(job.asking.json, &plan, json!(plan))
+    let Job { model, options, asking } = job;
+    let running = [
+        ("machines", options.machines.is_some() && asking.cluster.is_none()),
+        ("threads", options.threads.is_some()),
+        ("delays", options.delays.is_some()),
+    ];
+    note_unused("a plan", &[&worker_options(job)[..], &running].concat());
+    let plan = match &asking.cluster {
+        Some(cluster) => Client::connect(cluster)?.plan(&load(model)?, options)?,
+        None => ebbtide::plan(&load(model)?, options)?,
+    };
+    print(asking.json, &plan, json!(plan))
 }
 
 pub fn inspect(job: &Job, rank: u32) -> Result<()> {
-    note_unused("an inspection, which runs in this process", &cluster_options(job));
-    let inspection = ebbtide::inspect(&load(&job.model)?, &job.options, rank)?;
-    print(job.asking.json, &inspection, json!(inspection))
+    let Job { model, options, asking } = job;
+    let elsewhere =
+        [("cluster", asking.cluster.is_some()), ("machines", options.machines.is_some())];
+    note_unused("an inspection", &[&worker_options(job)[..], &elsewhere].concat());
+    let inspection = ebbtide::inspect(&load(model)?, options, rank)?;
+    print(asking.json, &inspection, json!(inspection))
 }
 
-fn cluster_options(Job { options, asking, .. }: &Job) -> [(&str, bool); 6] {
+/// The options that matter only where worker processes run, and whether each was given.
+fn worker_options(Job { options, asking, .. }: &Job) -> [(&str, bool); 4] {
     [
-        ("cluster", asking.cluster.is_some()),
         ("dir", asking.dir.is_some()),
-        ("machines", options.machines.is_some()),
         ("ranks-per-process", options.ranks_per_process.is_some()),
         ("fresh", options.fresh),
         ("vectors", options.vectors.is_some()),
