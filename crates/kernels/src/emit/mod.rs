@@ -360,13 +360,15 @@ impl<'a> StageWriter<'a> {
         };
         let reach = self.stage.bounds.moved(offset);
         let overhang = (bounds.low[1] - reach.low[1]).max(bounds.high[1] - reach.high[1]);
-        let mut column = format!("(i + {})", offset[1] - bounds.low[1]);
-        if bounds.is_broadcast(1) {
-            column = "0".into();
+        let shift = offset[1] - bounds.low[1];
+        let (column, shift) = if bounds.is_broadcast(1) {
+            ("0".into(), 0)
         } else if overhang > (SLACK - WIDEST) as i32 {
-            column = format!("{column}.min({width}).max(-LANES)");
-        }
-        format!("at(row{row}, {k} * {stride} + {column})")
+            (format!("(i + {shift}).min({width}).max(-LANES)"), 0)
+        } else {
+            ("i".into(), shift)
+        };
+        format!("at(at(row{row}, index({k} * {stride} + {column})), {shift})")
     }
 
     fn mask(&mut self, cells: Bounds) -> String {

@@ -24,6 +24,16 @@ pub fn at(start: *mut f64, elements: isize) -> *mut f64 {
     start.wrapping_offset(elements)
 }
 
+/// Hides how an index was made. Arrays then share it, where the optimiser would give each of them
+/// a running pointer, and soon run out of registers.
+#[inline(always)]
+pub fn index(mut elements: isize) -> isize {
+    unsafe {
+        core::arch::asm!("/* {0} */", inout(reg) elements, options(pure, nomem, nostack, preserves_flags));
+    }
+    elements
+}
+
 #[inline(always)]
 pub unsafe fn load(from: *mut f64) -> V {
     from.cast::<V>().read_unaligned()
@@ -65,10 +75,13 @@ impl Ahead {
 
     #[inline(always)]
     pub fn advance(&mut self, columns: isize, layer_stride: isize) {
-        let wraps = self.column >= columns;
-        let back = if wraps { self.column } else { 0 };
-        self.offset += LANES - back + core::hint::select_unpredictable(wraps, layer_stride, 0);
-        self.column += LANES - back;
+        if self.column >= columns {
+            core::hint::cold_path();
+            self.offset = index(self.offset + layer_stride - self.column);
+            self.column = 0;
+        }
+        self.offset += LANES;
+        self.column += LANES;
     }
 }
 
