@@ -36,7 +36,7 @@ impl From<ebbtide_runtime::Error> for Error {
             Invalid(_) => Self::Input(message),
             Refused(_) => Self::Refused(message),
             Model(_) => Self::Model(message),
-            Machine(_) | Link { .. } => Self::Cluster(message),
+            Machine(_) | Link { .. } | Checkpoint { .. } => Self::Cluster(message),
             Cancelled => Self::Cancelled,
         }
     }

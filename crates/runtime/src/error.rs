@@ -1,5 +1,6 @@
 //! The ways in which a job can fail, told apart by what a caller should do about them.
 
+use crate::Boundary;
 use ebbtide_ir::Rank;
 use ebbtide_schedule::Refusal;
 use serde::{Deserialize, Serialize};
@@ -22,6 +23,9 @@ pub enum Error {
     /// Another attempt may succeed, above all one that does without this link.
     #[error("the link to worker {peer} failed: {cause}")]
     Link { peer: u32, cause: String },
+    /// Another attempt may succeed if it does without this checkpoint.
+    #[error("a checkpoint cannot be used: {cause}")]
+    Checkpoint { boundary: Boundary, cause: String },
     #[error("the job was cancelled")]
     Cancelled,
 }

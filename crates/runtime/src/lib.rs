@@ -4,16 +4,19 @@
 //! gives a [`Share`], and [`merge`] makes the [`Outcome`]. [`run`] does all three in one process.
 //! This crate knows nothing of consensus, and opens no sockets.
 
+mod checkpoint;
 mod code;
 mod error;
 mod inputs;
 mod local;
+mod origin;
 mod outcome;
 mod planning;
 mod rank;
 mod scheduler;
 mod worker;
 
+pub use checkpoint::*;
 pub use ebbtide_schedule::{Refusal, Size};
 pub use error::*;
 pub use inputs::*;

@@ -1,5 +1,6 @@
 //! Merging workers' shares into a job's result.
 
+use crate::origin::{Origin, Symptom};
 use crate::rank::Contribution;
 use crate::{Error, ModelFailure, Plan, Tensor};
 use ebbtide_ir::{ExactSum, Rank, add_selected, write_selected};
@@ -12,6 +13,8 @@ use std::sync::Arc;
 pub struct Share {
     pub(crate) contributions: Vec<Contribution>,
     pub(crate) failure: Option<ModelFailure>,
+    pub(crate) symptoms: Vec<Symptom>,
+    pub(crate) origins: Vec<Origin>,
     pub(crate) statistics: Statistics,
 }
 
@@ -46,8 +49,10 @@ pub struct Breakdown {
     pub other_s: f64,
     /// With no rank that could move.
     pub waiting_s: f64,
+    /// The part of `kernels_s` that went to repeated steps.
+    pub recomputing_s: f64,
     pub slowest_rank: u32,
-    /// That rank's part of the first two.
+    /// That rank's part of `kernels_s` and `other_s`.
     pub slowest_rank_s: f64,
 }
 
@@ -63,6 +68,7 @@ impl Statistics {
         time.kernels_s += other.kernels_s;
         time.other_s += other.other_s;
         time.waiting_s += other.waiting_s;
+        time.recomputing_s += other.recomputing_s;
         if other.slowest_rank_s > time.slowest_rank_s {
             (time.slowest_rank, time.slowest_rank_s) = (other.slowest_rank, other.slowest_rank_s);
         }
@@ -84,7 +90,10 @@ impl Outcome {
 /// Merges every worker's share, in any order. A model's failure comes out here.
 pub fn merge(plan: &Plan, shares: Vec<Share>) -> Result<Outcome, Error> {
     if let Some(failure) = shares.iter().find_map(|share| share.failure.clone()) {
-        return Err(failure.into());
+        let mut symptoms = shares.iter().flat_map(|share| &share.symptoms);
+        let origins = shares.iter().flat_map(|share| &share.origins);
+        let symptom = symptoms.find(|symptom| symptom.failure == failure);
+        return Err(symptom.map_or(failure, |symptom| symptom.explain(origins)).into());
     }
     let mut outcome = Outcome::default();
     shares.iter().for_each(|share| outcome.statistics.include(&share.statistics));

@@ -107,11 +107,11 @@ impl Scheduler {
         self.is_finished()
     }
 
-    pub async fn offer_pause(&self, rank: Rank) {
+    pub async fn offer_pause(&self, task: usize) {
         let mut pauses = self.is_stepwise.load(Relaxed);
         poll_fn(|_| match std::mem::take(&mut pauses) {
             true => {
-                self.wake(rank);
+                self.wake_task(task);
                 Poll::Pending
             }
             false => Poll::Ready(()),

@@ -3,7 +3,9 @@
 use crate::planning::account::RECORD_BYTES;
 use crate::rank::{self, Counters, Ending, Surroundings};
 use crate::scheduler::{Scheduler, Seat};
-use crate::{Breakdown, Error, Graph, Inputs, Load, Piece, Plan, Share, Statistics};
+use crate::{
+    Breakdown, Checkpoints, Error, Graph, Inputs, Load, Piece, Plan, Resume, Share, Statistics,
+};
 use ebbtide_comm::{self as comm, Disk, Exchange, RecordLimits, Transport};
 use ebbtide_ir::{Meter, Rank};
 use ebbtide_kernels::Library;
@@ -27,6 +29,8 @@ pub struct Progress {
     pub reversed_steps: u64,
     /// The estimated part of the whole job that is done, from 0 to 1.
     pub fraction: f64,
+    /// The time that all the worker's ranks have been running for, together.
+    pub busy_s: f64,
 }
 
 /// A worker's place in its job, and what it runs on.
@@ -47,7 +51,6 @@ pub struct Worker {
     pub(crate) around: Arc<Surroundings>,
     exchange: Arc<Exchange>,
     tasks: Vec<Mutex<Task>>,
-    counters: Vec<Arc<Counters>>,
     started: Instant,
 }
 
@@ -57,7 +60,6 @@ struct Task {
     future: Pin<Box<dyn Future<Output = Ending> + Send>>,
     ending: Option<Ending>,
     meter: Meter,
-    busy: Duration,
 }
 
 impl Worker {
@@ -95,24 +97,30 @@ impl Worker {
             plan,
             inputs,
             library,
+            counters: pieces.iter().map(|_| Counters::default()).collect(),
+            checkpoints: Arc::new(Checkpoints::new(scheduler.clone(), disk.clone(), pieces.len())),
             disk,
             scheduler,
+            resume: Default::default(),
             inspected: Default::default(),
         });
-        let counters: Vec<Arc<Counters>> = pieces.iter().map(|_| Arc::default()).collect();
-        let tasks = pieces.into_iter().zip(&counters).map(|(piece, counters)| {
+        let tasks = pieces.into_iter().enumerate().map(|(task, piece)| {
             let (rank, endpoint) =
                 (piece.rank, exchange.endpoint(piece.rank, &piece.sweeps.tables.sites));
-            let future = Box::pin(rank::run(piece, endpoint, around.clone(), counters.clone()));
-            Mutex::new(Task {
-                rank,
-                future,
-                ending: None,
-                meter: Meter::default(),
-                busy: Duration::ZERO,
-            })
+            let future = Box::pin(rank::run(task, piece, endpoint, around.clone()));
+            Mutex::new(Task { rank, future, ending: None, meter: Meter::default() })
         });
-        Ok(Self { tasks: tasks.collect(), around, exchange, counters, started: Instant::now() })
+        Ok(Self { tasks: tasks.collect(), around, exchange, started: Instant::now() })
+    }
+
+    /// Makes the ranks start from a checkpoint. Call it once, before they run.
+    pub fn resume(&self, resume: Resume) {
+        assert!(self.around.resume.set(resume).is_ok(), "a worker starts only once");
+    }
+
+    /// The handle through which other threads take checkpoints while the ranks run.
+    pub fn checkpoints(&self) -> Arc<Checkpoints> {
+        self.around.checkpoints.clone()
     }
 
     /// Where the transport delivers what other workers send.
@@ -155,18 +163,10 @@ impl Worker {
     }
 
     pub fn progress(&self) -> Progress {
-        let counts = self
-            .counters
-            .iter()
-            .map(|c| [&c.forward, &c.recomputed, &c.reversed].map(|n| n.load(Relaxed)));
-        let done = counts.min().unwrap_or_default();
-        let [forward_steps, recomputed_steps, reversed_steps] = done;
-        Progress {
-            forward_steps,
-            recomputed_steps,
-            reversed_steps,
-            fraction: self.around.plan.fraction(done),
-        }
+        let counters = || self.around.counters.iter();
+        let steps = counters().map(|counters| counters.steps.each_ref().map(|n| n.load(Relaxed)));
+        let busy_s = counters().map(Counters::busy_s).sum();
+        Progress { busy_s, ..self.around.plan.progress(steps.min().unwrap_or_default()) }
     }
 
     /// What the ranks made. A worker that has not finished counts as cancelled.
@@ -180,24 +180,29 @@ impl Worker {
         }
         let (progress, total_s) = (self.progress(), self.started.elapsed().as_secs_f64());
         let mut turned = self.started;
-        for task in self.tasks {
-            let Task { rank, ending: Some(ending), meter, busy, .. } = task.into_inner() else {
+        for (task, counters) in self.tasks.into_iter().zip(&self.around.counters) {
+            let Task { rank, ending: Some(ending), meter, .. } = task.into_inner() else {
                 continue;
             };
-            let (busy_s, kernels_s) = (busy.as_secs_f64(), ending.times.kernels.as_secs_f64());
+            let (busy_s, kernels_s) =
+                (counters.busy_s(), ending.times.kernels.iter().sum::<Duration>().as_secs_f64());
             let time = Breakdown {
                 kernels_s,
                 other_s: busy_s - kernels_s,
                 waiting_s: -busy_s,
+                recomputing_s: ending.times.kernels[comm::Pass::Repeat as usize].as_secs_f64(),
                 slowest_rank: rank.0,
                 slowest_rank_s: busy_s,
             };
+            let peak_rank_bytes = meter.peak as u64 + ending.message_bytes as u64;
             share.statistics.include(&Statistics {
-                peak_rank_bytes: meter.peak as u64,
+                peak_rank_bytes,
                 time,
                 ..Statistics::default()
             });
             share.contributions.extend(ending.contribution);
+            share.symptoms.extend(ending.symptom);
+            share.origins.extend(ending.origins);
             turned = turned.max(ending.times.turned.unwrap_or(turned));
         }
         let statistics = &mut share.statistics;
@@ -212,12 +217,12 @@ impl Worker {
     }
 
     fn poll(&self, task: usize) -> Poll<()> {
-        let task = &mut *self.tasks[task].lock();
+        let (busy_ns, task) = (&self.around.counters[task].busy_ns, &mut *self.tasks[task].lock());
         let (started, outer) = (Instant::now(), task.meter.install());
         let poll = || task.future.as_mut().poll(&mut Context::from_waker(Waker::noop()));
         let polled = catch_unwind(AssertUnwindSafe(poll));
         task.meter = outer.install();
-        task.busy += started.elapsed();
+        busy_ns.store(busy_ns.load(Relaxed) + started.elapsed().as_nanos() as u64, Relaxed);
         match polled {
             Ok(polled) => polled.map(|ending| task.ending = Some(ending)),
             // The other ranks would wait for this one for ever.

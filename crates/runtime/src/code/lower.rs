@@ -1,7 +1,7 @@
 //! Lowers one block. It is walked backwards, so that the first sight of a value is its last use.
 
 use super::{Code, Instruction, Kind, Message, Operand, Operands, Target};
-use ebbtide_ir::{Array, Block, Inst, Op, Prepared, Site, Tables, Value};
+use ebbtide_ir::{Array, Block, DType, Inst, Op, Prepared, Site, Tables, Value};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 /// What all of a rank's blocks share.
@@ -11,7 +11,7 @@ pub struct Frame {
     pub slots: Vec<Array>,
     pub fixed: FxHashMap<Value, u32>,
     pub targets: Vec<Target>,
-    pub kernel_calls: usize,
+    pub watched: Vec<Inst>,
     scalars: FxHashMap<u64, u32>,
 }
 
@@ -19,6 +19,11 @@ impl Frame {
     pub fn new_slot(&mut self, contents: Array) -> u32 {
         self.slots.push(contents);
         self.slots.len() as u32 - 1
+    }
+
+    fn watch(&mut self, inst: &Inst) -> usize {
+        self.watched.push(inst.clone());
+        self.watched.len() - 1
     }
 
     fn constant(&mut self, numbers: &[f64]) -> u32 {
@@ -32,6 +37,11 @@ impl Frame {
 
 pub fn bytes(tables: &Tables, value: Value) -> u64 {
     Array::footprint(tables[value].elements()) as u64
+}
+
+/// The most that interpreting a self-contained block holds at once.
+pub fn peak_bytes(block: &Block, tables: &Tables) -> u64 {
+    lower(block, 0, tables, &mut Frame::default()).peak_bytes
 }
 
 /// The first `lent` parameters stay in their slots, because the caller needs them afterwards.
@@ -138,23 +148,19 @@ impl Lowering<'_> {
     }
 
     fn kind(&mut self, inst: &Inst) -> Kind {
-        let len = |value: &Value| self.tables[*value].elements();
         let mut target = |name: &_, selection: &_, is_gradient| {
             let (name, selection) = (Clone::clone(name), Clone::clone(selection));
             self.frame.targets.push(Target { name, selection, is_gradient });
             Kind::Write(self.frame.targets.len() - 1)
         };
         match &inst.op {
-            Op::Fused(call) => {
-                let (number, lens) = (self.frame.kernel_calls, inst.outs.iter().map(len).collect());
-                self.frame.kernel_calls += 1;
-                Kind::Kernel { call: call.clone(), number, lens }
-            }
+            Op::Fused(call) => Kind::Kernel { call: call.clone(), watched: self.frame.watch(inst) },
             Op::Step => Kind::Step,
             Op::Read { input, selection } => Kind::Read {
                 input: input.clone(),
                 selection: selection.clone(),
-                len: len(&inst.outs[0]),
+                len: self.tables[inst.outs[0]].elements(),
+                watched: self.frame.watch(inst),
             },
             Op::AddGradient { input, selection } => target(input, selection, true),
             Op::Record { output, selection, .. } => target(output, selection, false),
@@ -162,7 +168,21 @@ impl Lowering<'_> {
             Op::Check { message } => Kind::Check(message.clone()),
             Op::CountKinks => Kind::CountKinks,
             op if op.communicates() => Kind::Message(self.message(inst)),
-            _ => Kind::Pure(Prepared::new(inst, self.tables)),
+            op => {
+                let prepared = Prepared::new(inst, self.tables);
+                let computes = matches!(
+                    op,
+                    Op::Unary(_)
+                        | Op::Binary(_)
+                        | Op::Reduce { .. }
+                        | Op::Cumsum { .. }
+                        | Op::Tridiagonal { .. }
+                );
+                let may_overflow = computes
+                    && !prepared.takes_first()
+                    && self.tables[inst.outs[0]].dtype == DType::Float;
+                Kind::Pure { prepared, watched: may_overflow.then(|| self.frame.watch(inst)) }
+            }
         }
     }
 
@@ -210,7 +230,7 @@ impl Lowering<'_> {
         // Each live value is charged as if it had its own buffer, so sharing can only save.
         self.note_peak(match &kind {
             Kind::Move => 0,
-            Kind::Pure(prepared) if prepared.takes_first() && first_dies => 0,
+            Kind::Pure { prepared, .. } if prepared.takes_first() && first_dies => 0,
             Kind::Kernel { call, .. } => made + Array::footprint(call.scratch) as u64,
             _ => made,
         });

@@ -4,6 +4,7 @@
 mod lower;
 mod timeline;
 
+pub use lower::peak_bytes;
 pub use timeline::{Pass, PhaseCode, RankCode, ReverseCode};
 
 use ebbtide_ir::{Channel, Context, DType, Fused, Group, Prepared, Selection, Site, Type};
@@ -64,12 +65,14 @@ pub struct Instruction {
 
 #[derive(Debug)]
 pub enum Kind {
-    Pure(Prepared),
-    /// `number` counts the rank's kernel calls, and `lens` are the outputs' lengths.
+    /// `watched` is an index into [`RankCode::watched`], here and below.
+    Pure {
+        prepared: Prepared,
+        watched: Option<usize>,
+    },
     Kernel {
         call: Arc<Fused>,
-        number: usize,
-        lens: Box<[usize]>,
+        watched: usize,
     },
     Step,
 
@@ -92,6 +95,7 @@ pub enum Kind {
         input: Arc<str>,
         selection: Selection,
         len: usize,
+        watched: usize,
     },
     /// Adds to a gradient or writes an output: an index into [`RankCode::targets`].
     Write(usize),

@@ -2,7 +2,7 @@
 
 use super::lower::{Frame, bytes, lower};
 use super::{Code, Target};
-use ebbtide_ir::{Array, Block, Site, Sweeps, Value};
+use ebbtide_ir::{Array, Block, Inst, Site, Sweeps, Value};
 use rustc_hash::FxHashMap;
 
 pub struct RankCode {
@@ -10,7 +10,10 @@ pub struct RankCode {
     /// Each slot's first contents: a constant, or nothing.
     pub slots: Vec<Array>,
     pub targets: Vec<Target>,
-    pub kernel_calls: usize,
+    /// The instructions that can make a NaN or an infinity.
+    pub watched: Vec<Inst>,
+    /// How many slots, from the first, hold fixed values.
+    pub fixed: usize,
 }
 
 pub struct PhaseCode {
@@ -73,10 +76,8 @@ impl RankCode {
             if let Some(reverse) = &phase.reverse {
                 let pass = backwards(p);
                 made.extend(reverse.finals.iter().map(|&value| (value, pass)));
-                used(
-                    &[&phase.initial, &phase.finals, &reverse.start.captures()[..]].concat(),
-                    2 * pass,
-                );
+                used(&[&phase.finals, &reverse.start.captures()[..]].concat(), 2 * pass);
+                used(&phase.initial, 2 * pass + 1);
                 used(&[reverse.again.captures(), reverse.step.captures()].concat(), 2 * pass + 1);
             }
         }
@@ -112,7 +113,7 @@ impl RankCode {
             }
         });
         let phases = phases.collect();
-        let Frame { slots, targets, kernel_calls, .. } = frame;
-        Self { phases, slots, targets, kernel_calls }
+        let Frame { slots, targets, watched, .. } = frame;
+        Self { phases, slots, targets, watched, fixed: made.len() }
     }
 }

@@ -12,6 +12,7 @@ pub use plan::{Output, PhasePlan, Plan};
 use crate::Error;
 use account::Account;
 use cost::StepCosts;
+use ebbtide_comm::MOST_STEPS;
 use ebbtide_ir::{Op, Program, Rank, Sweeps};
 use ebbtide_schedule::{Limits, Need, Phase, peak_bytes};
 use rayon::prelude::*;
@@ -21,9 +22,6 @@ use std::sync::Arc;
 
 /// Changes whenever the same program and inputs may give other bits.
 pub const NUMERICS_VERSION: u32 = 1;
-
-/// The steps that requests can be numbered for.
-const MOST_STEPS: u64 = 1 << 26;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Goal {
@@ -77,6 +75,8 @@ pub struct Piece {
     pub rank: Rank,
     pub sweeps: Sweeps,
     pub(crate) load: Load,
+    /// Tells whether a checkpoint was written by this very program.
+    pub(crate) fingerprint: [u8; 32],
 }
 
 pub fn prepare(program: &Program, options: &Options) -> Result<Job, Error> {
@@ -129,12 +129,13 @@ pub fn prepare(program: &Program, options: &Options) -> Result<Job, Error> {
         (work.sum(), peak_bytes(&needs[rank], &schedules))
     });
     let plan = Plan::new(program, wrt, phases, messages, options.rank_bytes, &graph);
-    let piece = |((rank, sweeps), load): ((u32, Sweeps), &Load)| Piece {
-        rank: Rank(rank),
-        sweeps,
-        load: load.clone(),
-    };
-    let pieces = (0..).zip(ranks).zip(&graph.ranks).map(piece).collect();
+    let pieces =
+        ranks.into_par_iter().zip(&graph.ranks).enumerate().map(|(rank, (sweeps, load))| {
+            let code = postcard::to_stdvec(&(rank, &sweeps.phases, &sweeps.tables.types));
+            let fingerprint = blake3::hash(&code.expect("memory can be written")).into();
+            Piece { rank: Rank(rank as u32), sweeps, load: load.clone(), fingerprint }
+        });
+    let pieces = pieces.collect();
     Ok(Job { plan, pieces, graph, source })
 }
 

@@ -3,7 +3,7 @@
 use super::Graph;
 use super::account::Messages;
 use super::cost::StepCosts;
-use crate::{Error, Inputs};
+use crate::{Boundary, Error, Inputs, Progress};
 use ebbtide_comm::{Pass, Step};
 use ebbtide_ir::{Program, ShapeText, Type};
 use ebbtide_schedule::{Schedule, Size};
@@ -122,12 +122,43 @@ impl Plan {
         })
     }
 
-    /// The part of the job that is done after so many first, repeated and reversed steps.
-    pub(crate) fn fraction(&self, done: [u64; 3]) -> f64 {
-        let reversed = self.phases.iter().filter(|phase| phase.is_loop).map(|p| p.schedule.steps);
-        let (all, work) = ([self.steps, self.recomputed_steps, reversed.sum()], work(&self.phases));
-        let part = |kind: usize| (done[kind] as f64 / all[kind].max(1) as f64).min(1.0);
-        (0..3).map(|kind| part(kind) * work[kind]).sum::<f64>() / work.iter().sum::<f64>()
+    /// Boundaries of one stage have the same [`Part::Fixed`](crate::Part::Fixed).
+    pub fn stage(&self, boundary: Boundary) -> usize {
+        let phase = self.phases.partition_point(|phase| phase.offset <= boundary.step());
+        2 * phase + usize::from(boundary.is_reverse())
+    }
+
+    /// How far a job has come at a boundary, if its loops run to their ends.
+    pub fn progress_at(&self, boundary: Boundary) -> Progress {
+        let before =
+            |phase: &PhasePlan, step: u64| step.saturating_sub(phase.offset).min(phase.steps);
+        let loops = || self.phases.iter().filter(|phase| phase.is_loop);
+        if !boundary.is_reverse() {
+            return self.progress([
+                loops().map(|phase| before(phase, boundary.step())).sum(),
+                0,
+                0,
+            ]);
+        }
+        let after = |phase: &PhasePlan| {
+            phase.schedule.steps.saturating_sub(before(phase, boundary.step() + 1))
+        };
+        self.progress([self.steps, 0, loops().map(after).sum()])
+    }
+
+    /// After so many first, repeated and reversed steps.
+    pub(crate) fn progress(
+        &self,
+        [forward_steps, recomputed_steps, reversed_steps]: [u64; 3],
+    ) -> Progress {
+        let loops = self.phases.iter().filter(|phase| phase.is_loop);
+        let part = |done: u64, all: u64| done as f64 / all.max(1) as f64;
+        let reversed = part(reversed_steps, loops.map(|phase| phase.schedule.steps).sum());
+        // Repeats go by the reversal, since a resumed job makes more of them than were planned.
+        let [first, again, reverse] = work(&self.phases);
+        let done = first * part(forward_steps, self.steps) + (again + reverse) * reversed;
+        let fraction = done / (first + again + reverse);
+        Progress { forward_steps, recomputed_steps, reversed_steps, fraction, busy_s: 0.0 }
     }
 }
 

@@ -2,13 +2,33 @@
 
 use super::machine::Slots;
 use crate::code::{Message, Operand};
-use ebbtide_comm::{Endpoint, Outgoing, Ticket};
+use ebbtide_comm::{Endpoint, Open, Outgoing, Ticket};
 use ebbtide_ir::{Array, Meter, NOBODY, Site};
+use serde::{Deserialize, Serialize};
 use std::task::{Poll, ready};
 
 pub struct Link(pub Endpoint);
 
+/// The messages and requests that cross a state, if steps may be repeated from it.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Crossing(pub Option<Open>);
+
+impl Drop for Crossing {
+    fn drop(&mut self) {
+        unmetered(|| self.0 = None);
+    }
+}
+
 impl Link {
+    pub fn capture(&mut self, may_repeat: bool) -> Crossing {
+        Crossing(may_repeat.then(|| self.with(Endpoint::capture)))
+    }
+
+    pub fn restore(&mut self, crossing: &Crossing) {
+        let open = crossing.0.as_ref().expect("steps are repeated only from where they may be");
+        self.with(|endpoint| endpoint.restore(open));
+    }
+
     /// What the endpoint makes or frees belongs to messages in flight, and not to this rank.
     #[inline]
     pub fn with<T>(&mut self, call: impl FnOnce(&mut Endpoint) -> T) -> T {

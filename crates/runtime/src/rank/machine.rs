@@ -2,11 +2,13 @@
 
 use super::ledger::Ledger;
 use super::link::Link;
+use super::watch::Watch;
 use super::{Stop, Surroundings, Times};
-use crate::ModelFailure;
 use crate::code::{Code, Instruction, Kind, Operand, Target};
-use ebbtide_comm::{Endpoint, Step};
-use ebbtide_ir::{Array, Fused, Pick, Rank, Site, Tables, selection_runs};
+use crate::origin::Symptom;
+use crate::{Boundary, ModelFailure};
+use ebbtide_comm::{Endpoint, Pass, Step};
+use ebbtide_ir::{Array, Fused, Inst, Pick, Rank, Site, Tables, selection_runs};
 use smallvec::SmallVec;
 use std::cell::RefCell;
 use std::fmt::Display;
@@ -75,7 +77,9 @@ pub struct Machine {
     pub ledger: Ledger,
     /// The step that the running block belongs to.
     pub step: Step,
-    /// For each kernel call, the flag that the library keeps there.
+    pub watched: Vec<Inst>,
+    pub watch: Watch,
+    /// For each watched instruction that is a kernel, the flag that the library keeps there.
     pub careful: Vec<bool>,
     pub times: Times,
     /// An empty buffer for arrays on their way between slots.
@@ -104,7 +108,7 @@ impl Machine {
         .await
     }
 
-    fn heed_halt(&self) -> Result<(), Stop> {
+    pub fn heed_halt(&self) -> Result<(), Stop> {
         if self.around.scheduler.is_halted() { Err(Stop::Halted) } else { Ok(()) }
     }
 
@@ -114,7 +118,7 @@ impl Machine {
             let (args, outs, site) = (&code[*args], &code[*outs], *site);
             let slots = &mut self.slots;
             match kind {
-                Kind::Pure(prepared) => {
+                Kind::Pure { prepared, watched } => {
                     let base = if prepared.takes_first() {
                         slots.fetch(args[0])
                     } else {
@@ -124,12 +128,15 @@ impl Machine {
                     lent.iter_mut().zip(args).for_each(|(lent, &arg)| *lent = &slots[arg]);
                     let out =
                         prepared.eval(base, &lent).map_err(|error| self.failure(error, site))?;
-                    self.slots.put(outs[0], out);
+                    match *watched {
+                        Some(watched) => self.put_watched(watched, args, outs, out),
+                        None => self.slots.put(outs[0], out),
+                    }
                 }
                 Kind::Message(message) => {
                     ready!(self.link.perform(message, args, outs, slots, site))
                 }
-                Kind::Kernel { call, number, lens } => self.kernel(call, *number, lens, args, outs),
+                Kind::Kernel { call, watched } => self.kernel(call, *watched, args, outs),
                 Kind::Step => slots.put_numbers(outs[0], &[self.step.in_loop.unwrap_or(0) as f64]),
                 // In these two an output may take the slot of an argument, so they clear their own.
                 Kind::Move => {
@@ -162,9 +169,9 @@ impl Machine {
                     *next -= count - 1;
                     continue;
                 }
-                Kind::Read { input, selection, len } => {
+                Kind::Read { input, selection, len, watched } => {
                     let part = self.read(input, selection, *len, args.first().copied(), site)?;
-                    self.slots.put(outs[0], part);
+                    self.put_watched(*watched, args, outs, part);
                 }
                 Kind::Write(target) => self.write(*target, args, site)?,
                 Kind::AddMisfit => {
@@ -187,33 +194,33 @@ impl Machine {
         Poll::Ready(Ok(()))
     }
 
-    fn kernel(
-        &mut self,
-        call: &Fused,
-        number: usize,
-        lens: &[usize],
-        args: &[Operand],
-        outs: &[Operand],
-    ) {
+    fn put_watched(&mut self, watched: usize, args: &[Operand], outs: &[Operand], out: Array) {
+        self.staged.push(out);
+        self.look(watched, args, true);
+        self.slots.put_all(outs, &mut self.staged);
+    }
+
+    fn kernel(&mut self, call: &Fused, watched: usize, args: &[Operand], outs: &[Operand]) {
         self.link.with(Endpoint::flush);
         let started = call.lengths.iter().any(|&len| len >= TIMED_ELEMENTS).then(Instant::now);
-        self.staged.extend(lens.iter().map(|&len| Array::scratch(len)));
-        let inputs: SmallVec<[&Array; 64]> = args.iter().map(|&arg| &self.slots[arg]).collect();
-        SCRATCH.with_borrow_mut(|scratch| {
+        self.staged.extend(call.lengths[args.len()..].iter().map(|&len| Array::scratch(len)));
+        let is_finite = SCRATCH.with_borrow_mut(|scratch| {
             if scratch.len() < call.scratch {
                 *scratch = vec![0.0; call.scratch];
             }
+            let inputs: SmallVec<[&Array; 64]> = args.iter().map(|&arg| &self.slots[arg]).collect();
             self.around.library.run(
                 call,
                 &inputs,
                 &mut self.staged,
                 scratch,
-                &mut self.careful[number],
+                &mut self.careful[watched],
             )
         });
-        drop(inputs);
+        self.times.kernels[self.step.pass as usize] +=
+            started.map(|started| started.elapsed()).unwrap_or_default();
+        self.look(watched, args, !is_finite);
         self.slots.put_all(outs, &mut self.staged);
-        self.times.kernels += started.map(|started| started.elapsed()).unwrap_or_default();
     }
 
     fn read(
@@ -236,7 +243,7 @@ impl Machine {
             }
         });
         outcome
-            .map_err(|error| Stop::Machine(format!("cannot read the input `{name}`: {error}")))?;
+            .map_err(|error| Stop::machine(format!("cannot read the input `{name}`: {error}")))?;
         let dtype = self.around.plan.inputs[name].dtype;
         match part.iter().find(|&&x| !dtype.holds(x)) {
             Some(x) => Err(self
@@ -270,18 +277,31 @@ impl Machine {
 
     fn require_finite(&self, terms: Operand, what: impl Display, site: Site) -> Result<(), Stop> {
         match self.slots[terms].iter().find(|x| !x.is_finite()) {
-            Some(x) => Err(self.failure(format!("{what} is not finite: a term is {x}"), site)),
+            Some(x) => Err(self.stop(format!("{what} is not finite: a term is {x}"), site, true)),
             None => Ok(()),
         }
     }
 
-    #[cold]
     fn failure(&self, message: impl ToString, site: Site) -> Stop {
-        Stop::Model(Box::new(ModelFailure {
-            message: message.to_string(),
-            rank: self.rank,
-            step: self.step.in_loop,
-            site: self.tables.sites.get(site.0 as usize).map(ToString::to_string),
-        }))
+        self.stop(message.to_string(), site, false)
+    }
+
+    #[cold]
+    fn stop(&self, message: String, site: Site, is_non_finite: bool) -> Stop {
+        let failure = self.place(message, site);
+        Stop::Model(Box::new(Symptom { failure, moment: self.moment(), is_non_finite }))
+    }
+
+    pub fn place(&self, message: String, site: Site) -> ModelFailure {
+        let site = self.tables.sites.get(site.0 as usize).map(ToString::to_string);
+        ModelFailure { message, rank: self.rank, step: self.step.in_loop, site }
+    }
+
+    /// The boundary before the running step.
+    pub fn moment(&self) -> Boundary {
+        match self.step.pass {
+            Pass::First | Pass::Repeat => Boundary::forward(self.step.number),
+            Pass::Reverse => Boundary::reverse(self.step.number),
+        }
     }
 }

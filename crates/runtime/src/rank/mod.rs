@@ -2,25 +2,37 @@
 //! `ledger` keeps what the rank adds to the result.
 
 mod checksum;
+mod durable;
 mod ledger;
 mod link;
 mod machine;
+mod saved;
 mod timeline;
+mod watch;
 
 pub use ledger::{Entry, LOG_BYTES};
-pub use timeline::{SNAPSHOT_BYTES, run};
+pub use saved::Saved;
+pub use timeline::SNAPSHOT_BYTES;
 
-use crate::code::Target;
+use crate::code::{RankCode, Target};
+use crate::origin::{Origin, Symptom};
 use crate::scheduler::Scheduler;
-use crate::{Inputs, ModelFailure, Plan};
-use ebbtide_comm::Disk;
+use crate::{Checkpoints, Error, Inputs, Piece, Plan, Resume};
+use durable::Durable;
+use ebbtide_comm::{Disk, Endpoint, Pass, Step};
 use ebbtide_ir::{ExactSum, Pick, Rank};
 use ebbtide_kernels::Library;
+use ledger::Ledger;
+use link::{Link, unmetered};
+use machine::{Machine, Slots};
 use serde::{Deserialize, Serialize};
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::mpsc::Sender;
 use std::sync::{Arc, OnceLock};
+use std::task::Poll;
 use std::time::{Duration, Instant};
+use timeline::Timeline;
+use watch::Watch;
 
 /// What all the ranks of a worker use.
 pub struct Surroundings {
@@ -29,17 +41,26 @@ pub struct Surroundings {
     pub library: Arc<Library>,
     pub disk: Arc<dyn Disk>,
     pub scheduler: Arc<Scheduler>,
+    pub counters: Vec<Counters>,
+    pub checkpoints: Arc<Checkpoints>,
+    pub resume: OnceLock<Resume>,
     /// A rank that is asked for its record as text, and where to send it.
     pub inspected: OnceLock<(Rank, Sender<std::io::Result<String>>)>,
 }
 
-/// The steps of time loops that a rank has run, for whoever watches it.
+/// What a rank has done so far, for whoever watches it.
 #[derive(Default)]
 #[repr(align(128))]
 pub struct Counters {
-    pub forward: AtomicU64,
-    pub recomputed: AtomicU64,
-    pub reversed: AtomicU64,
+    /// The steps of time loops, by [`Pass`].
+    pub steps: [AtomicU64; 3],
+    pub busy_ns: AtomicU64,
+}
+
+impl Counters {
+    pub fn busy_s(&self) -> f64 {
+        self.busy_ns.load(Relaxed) as f64 * 1e-9
+    }
 }
 
 /// What a rank adds to the result.
@@ -57,12 +78,17 @@ pub struct Contribution {
 pub struct Ending {
     /// `None` if it was stopped on the way.
     pub contribution: Option<Contribution>,
+    pub symptom: Option<Symptom>,
+    pub origins: Vec<Origin>,
     pub times: Times,
+    /// The most that its messages and their record took.
+    pub message_bytes: usize,
 }
 
 #[derive(Clone, Copy, Default)]
 pub struct Times {
-    pub kernels: Duration,
+    /// By [`Pass`].
+    pub kernels: [Duration; 3],
     /// When the first pass ended.
     pub turned: Option<Instant>,
 }
@@ -71,13 +97,19 @@ pub struct Times {
 enum Stop {
     /// The whole worker has been stopped.
     Halted,
-    Model(Box<ModelFailure>),
-    Machine(String),
+    Model(Box<Symptom>),
+    Fault(Box<Error>),
+}
+
+impl Stop {
+    fn machine(why: String) -> Self {
+        Self::Fault(Box::new(Error::Machine(why)))
+    }
 }
 
 impl From<std::io::Error> for Stop {
     fn from(error: std::io::Error) -> Self {
-        Self::Machine(format!("cannot keep a rank's outputs on disk: {error}"))
+        Self::machine(format!("cannot keep a rank's outputs on disk: {error}"))
     }
 }
 
@@ -90,4 +122,57 @@ impl Contribution {
                 .then_some((entry, &*target.selection))
         })
     }
+}
+
+/// The task of one rank. It is pending whenever its endpoint is, and needs no waker.
+pub async fn run(
+    task: usize,
+    piece: Piece,
+    endpoint: Endpoint,
+    around: Arc<Surroundings>,
+) -> Ending {
+    let RankCode { phases, slots, targets, watched, fixed } = RankCode::new(&piece.sweeps);
+    drop(piece.sweeps.phases);
+    let machine = Machine {
+        around: around.clone(),
+        rank: piece.rank,
+        tables: piece.sweeps.tables,
+        ledger: Ledger::new(targets.len()),
+        targets,
+        slots: Slots(slots),
+        link: Link(endpoint),
+        step: Step { number: 0, in_loop: None, pass: Pass::First },
+        watch: Watch::new(watched.len()),
+        careful: vec![false; watched.len()],
+        watched,
+        times: Times::default(),
+        staged: Vec::new(),
+    };
+    let durable = Durable { fingerprint: piece.fingerprint, fixed, ..Durable::default() };
+    let mut timeline =
+        Timeline { machine, task, trails: Vec::new(), lagging: Default::default(), durable };
+    let ended = timeline.sweep(&phases, &around.plan.phases).await;
+    let mut machine = timeline.machine;
+    if let Some((_, reply)) = around.inspected.get().filter(|(rank, _)| *rank == machine.rank) {
+        _ = reply.send(machine.link.with(|endpoint| endpoint.describe_record()));
+    }
+    let (mut contribution, mut symptom) = (None, None);
+    // Rows that come back from disk belong to the job's result.
+    match ended.and_then(|()| Ok(unmetered(|| machine.ledger.entries(&*around.disk))?)) {
+        Ok(entries) => {
+            let Machine { rank, ledger: Ledger { misfit, kinks, .. }, targets, .. } = machine;
+            contribution = Some(Contribution { rank, misfit, kinks, targets, entries });
+        }
+        Err(Stop::Halted) => {}
+        Err(Stop::Fault(error)) => around.scheduler.halt(*error),
+        Err(Stop::Model(own)) => {
+            // The ranks agree on which failure came first, and then every worker is halted.
+            let reason = postcard::to_stdvec(&own.failure).expect("memory can be written");
+            machine.link.with(|endpoint| endpoint.fail(reason));
+            _ = machine.until(|_| Poll::Pending).await;
+            symptom = Some(*own);
+        }
+    }
+    let (origins, message_bytes) = (machine.watch.origins, machine.link.0.peak_bytes());
+    Ending { contribution, symptom, origins, times: machine.times, message_bytes }
 }

@@ -1,146 +1,103 @@
 //! Takes one rank through the plan: every phase forwards, then the reversed ones backwards.
 
 use super::checksum::checksum;
-use super::ledger::Ledger;
-use super::link::{Link, unmetered};
-use super::machine::{Machine, Slots};
-use super::{Contribution, Counters, Ending, Stop, Surroundings, Times};
-use crate::code::{self, PhaseCode, RankCode, ReverseCode};
-use crate::{Error, PhasePlan, Piece};
-use ebbtide_comm::{Endpoint, Open, Pass, Step};
+use super::durable::{Durable, Resumed};
+use super::link::Crossing;
+use super::machine::Machine;
+use super::{Counters, Stop};
+use crate::code::{self, PhaseCode, ReverseCode};
+use crate::{Boundary, PhasePlan};
+use ebbtide_comm::{Endpoint, Pass, Step};
 use ebbtide_ir::{Array, Site};
 use ebbtide_schedule::{Action, Cursor};
 use std::collections::VecDeque;
 use std::mem::take;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::task::Poll;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
 /// What a snapshot takes besides its arrays, the references to them, and its messages.
 pub const SNAPSHOT_BYTES: usize = 1024;
 
 /// A state, by reference, with what the step that made it kept.
-struct Snapshot {
-    values: Vec<Array>,
-    /// The messages and requests that cross it, if steps may be repeated from here.
-    open: Option<Open>,
+pub struct Snapshot {
+    pub values: Vec<Array>,
+    pub crossing: Crossing,
 }
 
 /// What the first pass leaves for a phase's reversal.
-struct Trail {
-    /// How many steps have run.
-    steps: u64,
-    /// What the last of them kept.
-    kept: Vec<Array>,
-    cursor: Cursor,
-    /// The first has no values: those are fixed.
-    snapshots: Vec<Snapshot>,
+pub struct Trail {
+    /// The steps that have run and are not yet reversed.
+    pub steps: u64,
+    /// What the last step kept.
+    pub kept: Vec<Array>,
+    pub cursor: Cursor,
+    /// The first has no values until the reversal: those are fixed.
+    pub snapshots: Vec<Snapshot>,
     /// Checksums of the first pass: of each stored state, and of the state before it, which is
     /// the last that the stretch before it recomputes.
-    witnesses: Vec<(u64, u64)>,
+    pub witnesses: Vec<(u64, u64)>,
 }
 
-struct Timeline {
-    machine: Machine,
-    counters: Arc<Counters>,
-    /// The steps whose lagging blocks have not run, with their arguments.
-    lagging: VecDeque<(Step, Vec<Array>)>,
-}
-
-/// The task of one rank. It is pending whenever its endpoint is, and needs no waker.
-pub async fn run(
-    piece: Piece,
-    endpoint: Endpoint,
-    around: Arc<Surroundings>,
-    counters: Arc<Counters>,
-) -> Ending {
-    let RankCode { phases, slots, targets, kernel_calls, .. } = RankCode::new(&piece.sweeps);
-    drop(piece.sweeps.phases);
-    let machine = Machine {
-        around: around.clone(),
-        rank: piece.rank,
-        tables: piece.sweeps.tables,
-        ledger: Ledger::new(targets.len()),
-        targets,
-        slots: Slots(slots),
-        link: Link(endpoint),
-        step: Step { number: 0, in_loop: None, pass: Pass::First },
-        careful: vec![false; kernel_calls],
-        times: Times::default(),
-        staged: Vec::new(),
-    };
-    let mut timeline = Timeline { machine, counters, lagging: VecDeque::new() };
-    let ended = timeline.sweep(&phases, &around.plan.phases).await;
-    let mut machine = timeline.machine;
-    if let Some((_, reply)) = around.inspected.get().filter(|(rank, _)| *rank == machine.rank) {
-        _ = reply.send(machine.link.with(|endpoint| endpoint.describe_record()));
+impl Trail {
+    pub fn new(plan: &PhasePlan, crossing: Crossing) -> Self {
+        Self {
+            steps: 0,
+            kept: Vec::new(),
+            cursor: Cursor::new(plan.schedule),
+            snapshots: vec![Snapshot { values: Vec::new(), crossing }],
+            witnesses: Vec::new(),
+        }
     }
-    let contribution = match ended.and_then(|()| contribution(&mut machine)) {
-        Ok(contribution) => Some(contribution),
-        Err(Stop::Halted) => None,
-        Err(Stop::Machine(why)) => {
-            around.scheduler.halt(Error::Machine(why));
-            None
-        }
-        Err(Stop::Model(failure)) => {
-            // The ranks agree on which failure came first, and then every worker is halted.
-            let reason = postcard::to_stdvec(&failure).expect("memory can be written");
-            machine.link.with(|endpoint| endpoint.fail(reason));
-            _ = machine.until(|_| Poll::Pending).await;
-            None
-        }
-    };
-    Ending { contribution, times: machine.times }
 }
 
-fn contribution(machine: &mut Machine) -> Result<Contribution, Stop> {
-    let Machine { rank, ledger, targets, around, .. } = machine;
-    // Rows that come back from disk belong to the job's result.
-    let entries = unmetered(|| ledger.entries(&*around.disk))?;
-    let (misfit, kinks) = (take(&mut ledger.misfit), ledger.kinks);
-    Ok(Contribution { rank: *rank, misfit, kinks, targets: take(targets), entries })
+pub struct Timeline {
+    pub machine: Machine,
+    /// The rank's number among those of its worker.
+    pub task: usize,
+    /// One for each phase that has begun and is not yet reversed.
+    pub trails: Vec<Trail>,
+    /// The steps whose lagging blocks have not run, with their arguments.
+    pub lagging: VecDeque<(Step, Vec<Array>)>,
+    pub durable: Durable,
 }
 
 impl Timeline {
-    async fn sweep(&mut self, phases: &[PhaseCode], plans: &[PhasePlan]) -> Result<(), Stop> {
-        let mut trails = Vec::new();
-        for (phase, plan) in phases.iter().zip(plans) {
-            trails.push(self.flood(phase, plan).await?);
-        }
-        self.machine.until(Endpoint::finish_pass).await?;
-        self.machine.times.turned = Some(Instant::now());
-        for ((phase, plan), trail) in phases.iter().zip(plans).zip(trails).rev() {
-            if let Some(reverse) = &phase.reverse {
-                self.ebb(phase, reverse, plan, trail).await?;
+    pub async fn sweep(&mut self, phases: &[PhaseCode], plans: &[PhasePlan]) -> Result<(), Stop> {
+        let from = self.machine.around.resume.get().map(|resume| resume.from);
+        let mut resumed = from.map(|from| self.resume(from, plans)).transpose()?;
+        if !from.is_some_and(Boundary::is_reverse) {
+            for p in self.trails.len().saturating_sub(1)..phases.len() {
+                self.flood(&phases[p], &plans[p], resumed.take()).await?;
             }
+            self.machine.until(Endpoint::finish_pass).await?;
+            self.machine.times.turned = Some(Instant::now());
+        }
+        for p in (0..self.trails.len()).rev() {
+            if let Some(reverse) = &phases[p].reverse {
+                self.ebb(&phases[p], reverse, &plans[p], resumed.take()).await?;
+            }
+            self.trails.pop();
         }
         self.machine.until(Endpoint::finish_pass).await
     }
 
     /// The first pass over a phase.
-    async fn flood(&mut self, phase: &PhaseCode, plan: &PhasePlan) -> Result<Trail, Stop> {
+    async fn flood(
+        &mut self,
+        phase: &PhaseCode,
+        plan: &PhasePlan,
+        resumed: Option<Resumed>,
+    ) -> Result<(), Stop> {
         let (states, made) = (phase.initial.len(), phase.pass.finals.len() + phase.kept());
-        let repeats = phase.reverse.is_some() && plan.is_loop;
-        let mut trail = Trail {
-            steps: 0,
-            kept: Vec::new(),
-            cursor: Cursor::new(plan.schedule),
-            snapshots: vec![self.snapshot(Vec::new(), repeats)],
-            witnesses: Vec::new(),
-        };
-        let mut values = self.fixed(&phase.initial);
-        self.machine.slots.clear(phase.pass.unneeded[0].iter().copied());
-
-        let mut goes_on = true;
-        while goes_on && trail.steps < plan.steps {
-            let n = trail.steps;
-            let is_stored = trail.cursor.stores(n);
+        let mut values = resumed.map_or_else(|| self.enter(phase, plan), |(values, _)| values);
+        for n in self.trail().steps..plan.steps {
+            self.pass(Boundary::forward(plan.offset + n), phase, &values, &[]).await?;
+            let is_stored = self.trail().cursor.stores(n);
             if is_stored {
-                trail.snapshots.push(self.snapshot(values.clone(), n + 1 < plan.steps));
+                self.push(values.clone(), n + 1 < plan.steps);
             }
-            if is_stored || n > 0 && trail.cursor.wanted() == Some(n + 1) {
-                trail.witnesses.push((n, checksum(&values)));
+            if is_stored || n > 0 && self.trail().cursor.wanted() == Some(n + 1) {
+                self.trail().witnesses.push((n, checksum(&values)));
             }
             values.truncate(states);
 
@@ -150,111 +107,151 @@ impl Timeline {
             self.catch_up(phase, self.machine.around.plan.window as usize - 1).await?;
             self.machine.step = step;
             self.machine.call(&phase.first, &mut values).await?;
-            goes_on = values.remove(0)[0] != 0.0;
+            let stops = values.remove(0)[0] == 0.0 && plan.is_loop;
+            self.machine.watch.end_step(&values);
             if phase.lagging.instructions.is_empty() {
                 values.truncate(made);
             } else {
                 self.lagging.push_back((step, values.split_off(made)));
             }
-            let stops = (plan.is_loop && !goes_on).then_some(phase.test_site);
-            self.end(stops, |counters| &counters.forward).await?;
-            trail.steps += 1;
+            self.end(stops.then_some(phase.test_site)).await?;
+            self.trail().steps += 1;
+            if stops {
+                break;
+            }
         }
         self.catch_up(phase, 0).await?;
-        trail.kept = values.split_off(phase.pass.finals.len());
+        self.trail().kept = values.split_off(phase.pass.finals.len());
         self.conclude(&phase.pass, values);
-        Ok(trail)
+        Ok(())
     }
 
-    /// Reverses a phase.
+    /// Starts a phase's trail, and gives its first state.
+    fn enter(&mut self, phase: &PhaseCode, plan: &PhasePlan) -> Vec<Array> {
+        let crossing = self.machine.link.capture(phase.reverse.is_some() && plan.is_loop);
+        self.trails.push(Trail::new(plan, crossing));
+        let values = self.fixed(&phase.initial);
+        self.machine.slots.clear(phase.pass.unneeded[0].iter().copied());
+        values
+    }
+
+    /// Reverses a phase. `next` is always the state after the step that is reversed next.
     async fn ebb(
         &mut self,
         phase: &PhaseCode,
         code: &ReverseCode,
         plan: &PhasePlan,
-        mut trail: Trail,
+        resumed: Option<Resumed>,
     ) -> Result<(), Stop> {
-        let states = phase.initial.len();
-        trail.snapshots[0].values = self.fixed(&phase.initial);
-        let mut next = self.fixed(&phase.pass.finals);
-        next.append(&mut trail.kept);
-        let mut adjoint = Vec::new();
-        self.begin(Step { in_loop: None, ..plan.step(trail.steps, Pass::Reverse) }).await?;
-        self.machine.call(&code.start, &mut adjoint).await?;
-        self.machine.until(|endpoint| endpoint.end_step(None)).await?;
-        self.machine.slots.clear(code.pass.unneeded[0].iter().copied());
+        let (mut next, mut adjoint) = match resumed {
+            Some(resumed) => resumed,
+            None => self.turn(phase, code, plan).await?,
+        };
+        let (initial, loadable) = (self.fixed(&phase.initial), self.loadable(plan));
+        let (states, trail) = (initial.len(), self.trail());
+        trail.snapshots[0].values = initial;
+        trail.cursor.turn(trail.steps, loadable);
 
-        trail.cursor.turn(trail.steps, Vec::new());
-        let (mut values, mut is_at_top) = (Vec::new(), false);
-        let mut end = trail.steps;
-        for action in trail.cursor {
-            match action {
-                Action::Advance { from, to } => {
-                    let top = trail.snapshots.last().expect("the cursor's stack is not empty");
-                    if let Some(open) = top.open.as_ref().filter(|_| !is_at_top) {
-                        self.machine.link.with(|endpoint| endpoint.restore(open));
-                    }
-                    let mut values = top.values[..states].to_vec();
-                    for n in from..to {
-                        values.truncate(states);
-                        self.begin(plan.step(n, Pass::Repeat)).await?;
-                        self.machine.call(&code.again, &mut values).await?;
-                        self.end(None, |counters| &counters.recomputed).await?;
-                    }
-                    trail.snapshots.push(self.snapshot(values, to + 1 < end));
-                }
-                Action::Load(_) => unreachable!(),
-                Action::Reverse(n) => {
-                    let top = trail.snapshots.pop().expect("the cursor's stack is not empty");
-                    unmetered(|| drop(top.open));
-                    self.begin(plan.step(n, Pass::Reverse)).await?;
-                    values.extend_from_slice(&top.values[..states]);
-                    values.append(&mut next);
-                    values.append(&mut adjoint);
-                    self.machine.call(&code.step, &mut values).await?;
-                    std::mem::swap(&mut adjoint, &mut values);
-                    let lent = &code.step[code.step.params][..states];
-                    self.machine.slots.clear(lent.iter().map(|param| param.slot()));
-                    (next, end) = (top.values, n);
-                    // The step has just brought the state into the cache.
-                    let witness = trail.witnesses.pop_if(|(state, _)| *state == n);
-                    if witness.is_some_and(|(_, first)| first != checksum(&next)) {
-                        return Err(Stop::Machine(format!(
-                            "the state of rank {} before step {n} is not what the first pass made; \
-                             this machine's memory may be faulty",
-                            self.machine.rank.0
-                        )));
-                    }
-                    self.end(None, |counters| &counters.reversed).await?;
-                }
+        let mut values = Vec::new();
+        for n in (0..trail.steps).rev() {
+            self.pass(Boundary::reverse(plan.offset + n), phase, &next, &adjoint).await?;
+            let state = self.recover(code, plan, states).await?;
+            self.begin(plan.step(n, Pass::Reverse)).await?;
+            values.extend_from_slice(&state[..states]);
+            values.append(&mut next);
+            values.append(&mut adjoint);
+            self.machine.call(&code.step, &mut values).await?;
+            std::mem::swap(&mut adjoint, &mut values);
+            self.machine.watch.end_step(&adjoint);
+            let lent = &code.step[code.step.params][..states];
+            self.machine.slots.clear(lent.iter().map(|param| param.slot()));
+            next = state;
+
+            // The step has just brought the state into the cache.
+            let witness = self.trail().witnesses.pop_if(|(state, _)| *state == n);
+            if witness.is_some_and(|(_, first)| first != checksum(&next)) {
+                return Err(Stop::machine(format!(
+                    "the state of rank {} before step {n} is not what the first pass made; \
+                     this machine's memory may be faulty",
+                    self.machine.rank.0
+                )));
             }
-            is_at_top = matches!(action, Action::Advance { .. });
+            self.end(None).await?;
+            self.trail().steps = n;
         }
         self.conclude(&code.pass, adjoint);
         Ok(())
     }
 
-    async fn begin(&mut self, step: Step) -> Result<(), Stop> {
-        self.machine.step = step;
-        self.machine.around.scheduler.offer_pause(self.machine.rank).await;
-        self.machine.until(|endpoint| endpoint.begin_step(step)).await
+    /// Gives a phase's last state and its first adjoint state.
+    async fn turn(
+        &mut self,
+        phase: &PhaseCode,
+        code: &ReverseCode,
+        plan: &PhasePlan,
+    ) -> Result<Resumed, Stop> {
+        let (mut next, mut adjoint) = (self.fixed(&phase.pass.finals), Vec::new());
+        next.append(&mut take(&mut self.trail().kept));
+        self.begin(Step { in_loop: None, ..plan.step(plan.steps, Pass::Reverse) }).await?;
+        self.machine.call(&code.start, &mut adjoint).await?;
+        self.end(None).await?;
+        self.machine.slots.clear(code.pass.unneeded[0].iter().copied());
+        Ok((next, adjoint))
     }
 
-    async fn end(
+    /// Follows the schedule as far as the state before the step that is reversed next.
+    async fn recover(
         &mut self,
-        stops: Option<Site>,
-        counter: fn(&Counters) -> &AtomicU64,
-    ) -> Result<(), Stop> {
-        if self.machine.step.in_loop.is_some() {
-            let counter = counter(&self.counters);
-            counter.store(counter.load(Relaxed) + 1, Relaxed);
+        code: &ReverseCode,
+        plan: &PhasePlan,
+        states: usize,
+    ) -> Result<Vec<Array>, Stop> {
+        let mut is_at_top = false;
+        loop {
+            let trail = self.trails.last_mut().expect("a phase is under way");
+            let (top, end) = (trail.snapshots.len() - 1, trail.steps);
+            match trail.cursor.next().expect("a step is left") {
+                Action::Reverse(_) => return Ok(trail.snapshots.remove(top).values),
+                Action::Load(n) => {
+                    let snapshot = self.load(Boundary::forward(plan.offset + n))?;
+                    self.trail().snapshots.push(snapshot);
+                }
+                Action::Advance { from, to } => {
+                    if !std::mem::replace(&mut is_at_top, true) {
+                        self.machine.link.restore(&trail.snapshots[top].crossing);
+                    }
+                    let mut values = trail.snapshots[top].values[..states].to_vec();
+                    for n in from..to {
+                        values.truncate(states);
+                        self.begin(plan.step(n, Pass::Repeat)).await?;
+                        self.machine.call(&code.again, &mut values).await?;
+                        self.end(None).await?;
+                    }
+                    self.push(values, to + 1 < end);
+                }
+            }
+        }
+    }
+
+    async fn begin(&mut self, step: Step) -> Result<(), Stop> {
+        self.machine.step = step;
+        self.machine.around.scheduler.offer_pause(self.task).await;
+        self.machine.until(|endpoint| endpoint.begin_step(step)).await?;
+        self.tend_saves();
+        Ok(())
+    }
+
+    async fn end(&mut self, stops: Option<Site>) -> Result<(), Stop> {
+        if let Step { in_loop: Some(_), pass, .. } = self.machine.step {
+            let count = &self.counters().steps[pass as usize];
+            count.store(count.load(Relaxed) + 1, Relaxed);
         }
         self.machine.until(|endpoint| endpoint.end_step(stops)).await
     }
 
     /// Runs lagging blocks until at most `behind` are left. The lag is fixed, so that the same
     /// failure comes first on every run.
-    async fn catch_up(&mut self, phase: &PhaseCode, behind: usize) -> Result<(), Stop> {
+    pub async fn catch_up(&mut self, phase: &PhaseCode, behind: usize) -> Result<(), Stop> {
         while self.lagging.len() > behind
             && let Some((step, mut deferred)) = self.lagging.pop_front()
         {
@@ -264,8 +261,17 @@ impl Timeline {
         Ok(())
     }
 
-    fn snapshot(&mut self, values: Vec<Array>, may_repeat: bool) -> Snapshot {
-        Snapshot { values, open: may_repeat.then(|| self.machine.link.with(Endpoint::capture)) }
+    pub fn counters(&self) -> &Counters {
+        &self.machine.around.counters[self.task]
+    }
+
+    fn trail(&mut self) -> &mut Trail {
+        self.trails.last_mut().expect("a phase is under way")
+    }
+
+    fn push(&mut self, values: Vec<Array>, may_repeat: bool) {
+        let crossing = self.machine.link.capture(may_repeat);
+        self.trail().snapshots.push(Snapshot { values, crossing });
     }
 
     fn fixed(&self, slots: &[usize]) -> Vec<Array> {

@@ -1,8 +1,10 @@
 //! Whole jobs, run in this process.
 
+mod checkpoints;
 mod failures;
 mod messages;
 mod models;
+mod non_finite;
 mod record;
 mod results;
 mod schedules;

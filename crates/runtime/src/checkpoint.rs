@@ -1,0 +1,228 @@
+//! Durable checkpoints: agreeing on a boundary, and handing over what each rank holds there.
+//!
+//! Whoever runs the workers asks each to [`propose`](Checkpoints::propose), and gives all of them
+//! the latest answer to [`decide`](Checkpoints::decide). Ranks wait only between those two calls.
+//! At the boundary each rank takes references to its arrays and goes on, and another thread
+//! [`take`](Checkpoints::take)s them to be written. A checkpoint that has every rank can be resumed
+//! from, on any placement and under any budget.
+
+use crate::rank::Saved;
+use crate::scheduler::Scheduler;
+use ebbtide_comm::Disk;
+use ebbtide_ir::Rank;
+use parking_lot::{Condvar, Mutex};
+use serde::{Deserialize, Serialize};
+use std::collections::VecDeque;
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::task::Poll;
+use std::time::{Duration, Instant};
+
+/// The share of a worker's time that checkpoints may take.
+const OVERHEAD: f64 = 0.02;
+const LEAST_INTERVAL: Duration = Duration::from_secs(5);
+
+/// A moment between two steps that all ranks pass, whatever the schedule. Later ones are greater.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Boundary(pub u64);
+
+impl Boundary {
+    const END: u64 = 2 * ebbtide_comm::MOST_STEPS;
+
+    /// Before the first pass runs this step, numbered over the whole run.
+    pub(crate) fn forward(step: u64) -> Self {
+        Self(step)
+    }
+
+    /// Before this step is reversed, and before anything is recomputed for it.
+    pub(crate) fn reverse(step: u64) -> Self {
+        Self(Self::END - step)
+    }
+
+    pub fn is_reverse(self) -> bool {
+        self.0 > Self::END / 2
+    }
+
+    pub(crate) fn step(self) -> u64 {
+        if self.is_reverse() { Self::END - self.0 } else { self.0 }
+    }
+}
+
+/// A rank's checkpoint is stored in two parts, so that the first need not be written every time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Part {
+    /// The values that do not change with time. It serves every boundary of one
+    /// [`stage`](crate::Plan::stage).
+    Fixed,
+    Moving,
+}
+
+/// One rank's share of a checkpoint. It counts against the rank's budget until it is dropped.
+pub struct Checkpoint {
+    pub rank: Rank,
+    pub boundary: Boundary,
+    saved: Arc<Saved>,
+    owner: Arc<Checkpoints>,
+}
+
+impl Checkpoint {
+    /// Streams a part out in many small writes, so `out` should buffer.
+    pub fn write(&self, part: Part, out: &mut dyn io::Write) -> io::Result<()> {
+        let started = Instant::now();
+        let written = self.saved.write(part, &*self.owner.disk, out);
+        self.owner.round.lock().cost += started.elapsed() / self.owner.scheduler.threads() as u32;
+        written
+    }
+}
+
+impl Drop for Checkpoint {
+    fn drop(&mut self) {
+        let mut round = self.owner.round.lock();
+        (round.unwritten, round.ended) = (round.unwritten - 1, Instant::now());
+    }
+}
+
+/// Where a new epoch's ranks find what an earlier one wrote. It is read from their own threads.
+pub trait CheckpointSource: Send + Sync {
+    fn read(&self, boundary: Boundary, rank: Rank, part: Part) -> io::Result<Vec<u8>>;
+}
+
+/// All of a job's workers must be given the same boundaries.
+#[derive(Clone)]
+pub struct Resume {
+    pub from: Boundary,
+    /// Older checkpoints of the first pass. The reverse pass reads them as it comes to them,
+    /// instead of recomputing from the start.
+    pub earlier: Vec<Boundary>,
+    pub source: Arc<dyn CheckpointSource>,
+}
+
+/// One worker's side of taking checkpoints.
+pub struct Checkpoints {
+    scheduler: Arc<Scheduler>,
+    disk: Arc<dyn Disk>,
+    /// For each rank, one more than the last boundary that it reached.
+    reached: Vec<Reached>,
+    /// Whether ranks must look at the round before they pass a boundary.
+    is_open: AtomicBool,
+    round: Mutex<Round>,
+    has_ready: Condvar,
+}
+
+#[derive(Default)]
+#[repr(align(128))]
+struct Reached(AtomicU64);
+
+struct Round {
+    order: Order,
+    /// The ranks that have yet to reach the chosen boundary.
+    coming: usize,
+    /// The ranks whose shares have yet to be dropped.
+    unwritten: usize,
+    ready: VecDeque<(Rank, Boundary, Arc<Saved>)>,
+    started: Instant,
+    ended: Instant,
+    /// The time that the last checkpoint took away from each thread.
+    cost: Duration,
+}
+
+#[derive(Clone, Copy)]
+enum Order {
+    None,
+    HoldAt(Boundary),
+    SaveFrom(Boundary),
+}
+
+impl Checkpoints {
+    pub(crate) fn new(scheduler: Arc<Scheduler>, disk: Arc<dyn Disk>, ranks: usize) -> Self {
+        let (order, ready, now, cost) =
+            (Order::None, VecDeque::new(), Instant::now(), Duration::ZERO);
+        let round = Round { order, coming: 0, unwritten: 0, ready, started: now, ended: now, cost };
+        let reached = (0..ranks).map(|_| Reached::default()).collect();
+        Self {
+            scheduler,
+            disk,
+            reached,
+            is_open: false.into(),
+            round: round.into(),
+            has_ready: Condvar::new(),
+        }
+    }
+
+    /// Whether enough time has passed, by what the last checkpoint cost. The disk also gets to
+    /// rest for as long as it worked.
+    pub fn is_due(&self) -> bool {
+        let round = self.round.lock();
+        let rest =
+            round.cost.div_f64(OVERHEAD).max(round.ended - round.started).max(LEAST_INTERVAL);
+        round.unwritten == 0 && round.ended.elapsed() >= rest
+    }
+
+    /// The earliest boundary that this worker can still save. Its ranks stop there until
+    /// [`decide`](Self::decide). `None` while the last checkpoint is under way, since the budget
+    /// has room for only one.
+    pub fn propose(&self) -> Option<Boundary> {
+        let mut round = self.round.lock();
+        if round.unwritten > 0 {
+            return None;
+        }
+        // A rank notes its boundary and then reads the flag, so it is seen here or it sees this.
+        self.is_open.store(true, SeqCst);
+        let earliest = Boundary(self.reached.iter().map(|reached| reached.0.load(SeqCst)).max()?);
+        (round.order, round.started) = (Order::HoldAt(earliest), Instant::now());
+        Some(earliest)
+    }
+
+    /// Lets the ranks go on, to save the first boundary that is not before the given one. That
+    /// must be no earlier than any worker's proposal. `None` calls the checkpoint off.
+    pub fn decide(&self, from: Option<Boundary>) {
+        let mut round = self.round.lock();
+        let Order::HoldAt(proposed) = round.order else { return };
+        assert!(from.is_none_or(|from| from >= proposed), "some rank has passed that boundary");
+        round.order = from.map_or(Order::None, Order::SaveFrom);
+        let ranks = if from.is_some() { self.reached.len() } else { 0 };
+        (round.coming, round.unwritten, round.cost) = (ranks, ranks, round.started.elapsed());
+        self.is_open.store(from.is_some(), SeqCst);
+        drop(round);
+        self.scheduler.wake_all();
+    }
+
+    /// The next rank's share, if one is ready within the time. A rank that fails a check before
+    /// the boundary gives none, and a job may end before its ranks give any.
+    pub fn take(self: &Arc<Self>, within: Duration) -> Option<Checkpoint> {
+        let mut round = self.round.lock();
+        self.has_ready.wait_while_for(&mut round, |round| round.ready.is_empty(), within);
+        let (rank, boundary, saved) = round.ready.pop_front()?;
+        Some(Checkpoint { rank, boundary, saved, owner: self.clone() })
+    }
+
+    /// Whether a rank must save the boundary that it has reached, given the last one that it saved.
+    pub(crate) fn ask(
+        &self,
+        task: usize,
+        boundary: Boundary,
+        saved: Option<Boundary>,
+    ) -> Poll<bool> {
+        self.reached[task].0.store(boundary.0 + 1, SeqCst);
+        if !self.is_open.load(SeqCst) {
+            return Poll::Ready(false);
+        }
+        let mut round = self.round.lock();
+        match round.order {
+            Order::HoldAt(at) if boundary >= at => Poll::Pending,
+            Order::SaveFrom(from) if boundary >= from && saved < Some(from) => {
+                round.coming -= 1;
+                self.is_open.store(round.coming > 0, SeqCst);
+                Poll::Ready(true)
+            }
+            _ => Poll::Ready(false),
+        }
+    }
+
+    pub(crate) fn hand_over(&self, rank: Rank, boundary: Boundary, saved: Arc<Saved>) {
+        self.round.lock().ready.push_back((rank, boundary, saved));
+        self.has_ready.notify_one();
+    }
+}

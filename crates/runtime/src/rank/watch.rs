@@ -1,0 +1,131 @@
+//! Notes where NaNs and infinities first appear on a rank, in case they later fail the job.
+
+use super::link::unmetered;
+use super::machine::Machine;
+use crate::code::{Operand, peak_bytes};
+use crate::origin::{Origin, trace};
+use ebbtide_ir::{Array, Block, Inst, Op, ShapeText, Site};
+
+/// After this many looks, a rank's values count as too unruly to be worth more.
+const MOST_LOOKS: usize = 64;
+/// The most that interpreting a kernel again may take, for a moment and outside the budget.
+const MOST_TRACE_BYTES: u64 = 64 << 20;
+
+#[derive(Default)]
+pub struct Watch {
+    pub origins: Vec<Origin>,
+    /// For each watched instruction that has run, the most such values that it has made.
+    most: Vec<Option<usize>>,
+    /// How many the state held when they were last counted.
+    in_state: usize,
+    /// The origins from here on are of the step under way, if more such values appeared in it.
+    rose_at: Option<usize>,
+    looks: usize,
+}
+
+impl Watch {
+    pub fn new(instructions: usize) -> Self {
+        Self { most: vec![None; instructions], ..Self::default() }
+    }
+
+    pub fn end_step(&mut self, state: &[Array]) {
+        if let Some(first) = self.rose_at.take() {
+            let before = std::mem::replace(&mut self.in_state, count(state));
+            self.origins[first..]
+                .iter_mut()
+                .for_each(|o| o.is_lasting = !o.is_new || self.in_state > before);
+        }
+    }
+}
+
+#[multiversion::multiversion(targets("x86_64+avx512f", "x86_64+avx2"))]
+fn count(arrays: &[Array]) -> usize {
+    let mut count = 0;
+    for array in arrays {
+        for x in array.iter() {
+            count += usize::from(!x.is_finite());
+        }
+    }
+    count
+}
+
+impl Machine {
+    /// Looks at the staged outputs of an instruction, whose arguments are still in their slots.
+    #[inline]
+    pub fn look(&mut self, number: usize, args: &[Operand], may_be_infinite: bool) {
+        if self.step.pass == ebbtide_comm::Pass::Repeat {
+            return;
+        }
+        let found = if may_be_infinite { count(&self.staged) } else { 0 };
+        let most = self.watch.most[number];
+        self.watch.most[number] = most.max(Some(found));
+        if found > most.unwrap_or(0) {
+            self.investigate(number, args, most.is_some());
+        }
+    }
+
+    #[cold]
+    fn investigate(&mut self, number: usize, args: &[Operand], is_new: bool) {
+        self.watch.rose_at.get_or_insert(self.watch.origins.len());
+        let args: Vec<&Array> = args.iter().map(|&arg| &self.slots[arg]).collect();
+        // What is there from the first step, in the arguments too, is most likely land.
+        let is_land = !is_new && args.iter().any(|arg| count(std::slice::from_ref(arg)) > 0);
+        if is_land || self.watch.looks >= MOST_LOOKS {
+            return;
+        }
+        self.watch.looks += 1;
+        if let Some((what, site)) = unmetered(|| self.describe(&self.watched[number], &args)) {
+            let (birth, moment) = (self.place(what, site), self.moment());
+            self.watch.origins.push(Origin { birth, moment, is_new, is_lasting: false });
+        }
+    }
+
+    fn describe(&self, inst: &Inst, args: &[&Array]) -> Option<(String, Site)> {
+        let mut outputs = inst.outs.iter().zip(&self.staged);
+        let (out, cell, value) = outputs.find_map(|(out, array)| {
+            array.iter().position(|x| !x.is_finite()).map(|cell| (*out, cell, array[cell]))
+        })?;
+        let in_cell = |shape: &[usize], index: Vec<usize>| match shape {
+            [] => String::new(),
+            _ => {
+                format!(" in cell {} of an array of shape {}", ShapeText(&index), ShapeText(shape))
+            }
+        };
+        let local =
+            |out, cell| in_cell(&self.tables[out].shape, unravel(cell, &self.tables[out].shape));
+        let whose = if self.moment().is_reverse() { "the derivative" } else { "the model" };
+        match &inst.op {
+            Op::Read { input, selection } => {
+                let near = unravel(cell, &self.tables[out].shape);
+                let far = selection.iter().zip(near).map(|(pick, position)| pick.index(position));
+                let index = args.iter().map(|record| record[0] as usize).chain(far).collect();
+                let cell = in_cell(&self.around.inputs[input].shape, index);
+                Some((format!("the input `{input}` gave {value}{cell}"), inst.site))
+            }
+            Op::Fused(call) if 3 * peak_bytes(&call.body, &self.tables) > MOST_TRACE_BYTES => {
+                Some((
+                    format!("{whose} gave {value}{}, at or near this line", local(out, cell)),
+                    inst.site,
+                ))
+            }
+            op => {
+                let alone = Block {
+                    params: inst.args.clone(),
+                    insts: vec![inst.clone()],
+                    results: vec![out],
+                };
+                let birth = trace(op.blocks().next().unwrap_or(&alone), args, &self.tables)?;
+                let (name, cell) = (birth.inst.op.name(), local(birth.inst.outs[0], birth.cell));
+                Some((format!("`{name}` in {whose} gave {}{cell}", birth.value), birth.inst.site))
+            }
+        }
+    }
+}
+
+fn unravel(mut cell: usize, shape: &[usize]) -> Vec<usize> {
+    let mut index = vec![0; shape.len()];
+    for (position, extent) in index.iter_mut().zip(shape).rev() {
+        (*position, cell) = (cell % extent, cell / extent);
+    }
+    index
+}

@@ -1,0 +1,221 @@
+//! A job that resumes from any boundary, in any way, gives the bits of an unbroken run.
+
+use crate::models::{heat, relay};
+use crate::*;
+use ebbtide_comm::testing::Dice;
+use ebbtide_ir::Rank;
+use ebbtide_model::*;
+use ebbtide_runtime::Error;
+use std::collections::{BTreeMap, HashMap};
+use std::io;
+use std::ops::ControlFlow;
+use std::sync::Mutex;
+use std::time::Duration;
+
+/// Keeps only the first fixed part of each stage, as a store would.
+struct Shelf {
+    plan: Plan,
+    fixed: Mutex<HashMap<(usize, Rank), Vec<u8>>>,
+    moving: Mutex<BTreeMap<Boundary, BTreeMap<Rank, Vec<u8>>>>,
+}
+
+impl Shelf {
+    fn new(plan: &Plan) -> Arc<Self> {
+        Arc::new(Self { plan: plan.clone(), fixed: Mutex::default(), moving: Mutex::default() })
+    }
+
+    /// Stores what is ready, and asks for the next checkpoint if the last is done.
+    fn tend(&self, workers: &[Arc<Checkpoints>]) {
+        for checkpoint in workers.iter().flat_map(|w| std::iter::from_fn(|| w.take(Duration::ZERO)))
+        {
+            let [fixed, moving] = [Part::Fixed, Part::Moving].map(|part| {
+                let mut bytes = Vec::new();
+                checkpoint.write(part, &mut bytes).unwrap();
+                bytes
+            });
+            let Checkpoint { rank, boundary, .. } = checkpoint;
+            self.fixed.lock().unwrap().entry((self.plan.stage(boundary), rank)).or_insert(fixed);
+            self.moving.lock().unwrap().entry(boundary).or_default().insert(rank, moving);
+        }
+        let proposals: Vec<_> = workers.iter().map(|worker| worker.propose()).collect();
+        let latest = proposals.into_iter().try_fold(Boundary(0), |a, b| Some(a.max(b?)));
+        workers.iter().for_each(|worker| worker.decide(latest));
+    }
+
+    fn complete(&self) -> Vec<Boundary> {
+        let moving = self.moving.lock().unwrap();
+        moving
+            .iter()
+            .filter(|(_, ranks)| ranks.len() == self.plan.ranks as usize)
+            .map(|(b, _)| *b)
+            .collect()
+    }
+
+    fn resume(self: &Arc<Self>, from: Boundary) -> Resume {
+        let earlier =
+            self.complete().into_iter().filter(|b| *b < from && !b.is_reverse()).collect();
+        Resume { from, earlier, source: self.clone() }
+    }
+}
+
+impl CheckpointSource for Shelf {
+    fn read(&self, boundary: Boundary, rank: Rank, part: Part) -> io::Result<Vec<u8>> {
+        Ok(match part {
+            Part::Fixed => self.fixed.lock().unwrap()[&(self.plan.stage(boundary), rank)].clone(),
+            Part::Moving => self.moving.lock().unwrap()[&boundary][&rank].clone(),
+        })
+    }
+}
+
+impl Case {
+    /// Runs on real threads, with checkpoints one after another.
+    fn run_saving(
+        &self,
+        job: &Job,
+        local: &Local,
+        resume: Option<Resume>,
+        shelf: &Shelf,
+    ) -> Result<Outcome, Error> {
+        let workers = Local { threads: Some(2), ..local.clone() }.workers(job, &self.inputs)?;
+        let handles: Vec<_> = workers.iter().map(Worker::checkpoints).collect();
+        resume.iter().for_each(|resume| workers.iter().for_each(|w| w.resume(resume.clone())));
+        std::thread::scope(|scope| {
+            let run = |worker: Worker| scope.spawn(|| worker.run(|_| ControlFlow::Continue(())));
+            let threads: Vec<_> = workers.into_iter().map(run).collect();
+            while !threads.iter().all(|thread| thread.is_finished()) {
+                shelf.tend(&handles);
+                std::thread::sleep(Duration::from_micros(100));
+            }
+            merge(
+                &job.plan,
+                threads.into_iter().map(|t| t.join().unwrap()).collect::<Result<_, _>>()?,
+            )
+        })
+    }
+
+    /// Runs in a seeded order, and starts checkpoints after this many moves.
+    fn simulate(
+        &self,
+        job: &Job,
+        wait: u64,
+        resume: Option<Resume>,
+        shelf: &Shelf,
+    ) -> Result<Outcome, Error> {
+        let worker = Local::default().workers(job, &self.inputs)?.remove(0);
+        resume.into_iter().for_each(|resume| worker.resume(resume));
+        let mut dice = Dice::new(wait, 0);
+        for moves in 0.. {
+            if moves >= wait {
+                shelf.tend(&[worker.checkpoints()]);
+            }
+            if !worker.step(dice.below(100)) {
+                break;
+            }
+        }
+        merge(&job.plan, vec![worker.finish()?])
+    }
+}
+
+#[test]
+fn initialisation_is_reversed_from_every_boundary() {
+    let case = Case::new(1, &[("p", &[], &[2.0])], |_| {
+        let p = input("p").read();
+        add_misfit(time_loop(9, p * p, |u, _| u / (1.0 + u)));
+    });
+    let (job, expected) = (case.with_snapshots(3), case.outcome().unwrap());
+    assert_close(expected.gradients["p"].elements[0], 4.0 / 1369.0, 1e-14);
+    let shelf = Shelf::new(&job.plan);
+    (0..60).for_each(|wait| _ = case.simulate(&job, wait, None, &shelf).unwrap());
+    let boundaries = shelf.complete();
+    let reversed = boundaries
+        .iter()
+        .filter(|b| b.is_reverse())
+        .map(|&b| job.plan.progress_at(b).reversed_steps);
+    assert!(reversed.eq([0].into_iter().chain(0..=9)));
+    for from in boundaries {
+        let resumed = case.simulate(&job, u64::MAX, Some(shelf.resume(from)), &shelf).unwrap();
+        assert_eq!(bits(&resumed), bits(&expected));
+    }
+}
+
+#[test]
+fn any_placement_and_budget_can_resume_and_save_again() {
+    for case in [heat(4, [40, 30], 25), relay(4, 30)] {
+        let jobs = [1, 2, 4, 9].map(|snapshots| case.with_snapshots(snapshots));
+        let (shelf, expected) = (Shelf::new(&jobs[0].plan), bits(&case.outcome().unwrap()));
+        assert_eq!(bits(&case.simulate(&jobs[2], 0, None, &shelf).unwrap()), expected);
+        let mut dice = Dice::new(1, 0);
+        for (turn, from) in shelf.complete().into_iter().enumerate() {
+            let job = &jobs[dice.below(4) as usize];
+            let local = Local { workers: 1 + turn % 3, ..Local::default() };
+            let outcome = case.run_saving(job, &local, Some(shelf.resume(from)), &shelf).unwrap();
+            assert_eq!(bits(&outcome), expected, "from {from:?}");
+            assert!(outcome.statistics.peak_rank_bytes <= job.plan.rank_bytes);
+        }
+        // These were written by resumed runs, or are resumed with no older ones to help.
+        let boundaries = shelf.complete();
+        assert!(boundaries.iter().filter(|boundary| boundary.is_reverse()).count() >= 10);
+        for &from in boundaries.iter().step_by(3) {
+            let resume = Resume { earlier: Vec::new(), ..shelf.resume(from) };
+            assert_eq!(
+                bits(&case.simulate(&jobs[3], u64::MAX, Some(resume), &shelf).unwrap()),
+                expected
+            );
+        }
+    }
+}
+
+#[test]
+fn older_checkpoints_save_the_reverse_pass_its_recomputation() {
+    let case = relay(2, 200);
+    let job = case.with_snapshots(30);
+    let shelf = Shelf::new(&job.plan);
+    case.simulate(&job, 0, None, &shelf).unwrap();
+    let from = shelf.complete().into_iter().find(|boundary| boundary.is_reverse()).unwrap();
+    let repeats = |resume| {
+        case.simulate(&job, u64::MAX, Some(resume), &shelf).unwrap().statistics.recomputed_steps
+    };
+    let (helped, bare) =
+        (repeats(shelf.resume(from)), repeats(Resume { earlier: vec![], ..shelf.resume(from) }));
+    assert!(helped < 200 && bare > 300, "{helped} and {bare}");
+}
+
+#[test]
+fn no_checkpoint_is_complete_past_a_check_that_fails() {
+    let case = Case::new(3, &[("x", &[], &[1.0])], |comm| {
+        add_misfit(time_loop(100, input("x").read(), |x, _| {
+            let total = comm.sum(x);
+            if comm.rank() == 2 {
+                check(total.lt(3.0 * 1000.0), "too much");
+            }
+            2.0 * x
+        }));
+    });
+    let job = case.prepare(None).unwrap();
+    let shelf = Shelf::new(&job.plan);
+    for wait in 0..120 {
+        let failed = case.simulate(&job, wait, None, &shelf);
+        assert!(matches!(failed, Err(Error::Model(ModelFailure { step: Some(10), .. }))));
+    }
+    let last = job.plan.progress_at(shelf.complete().pop().unwrap()).forward_steps;
+    assert!((8..=10).contains(&last), "{last}");
+}
+
+#[test]
+fn a_checkpoint_of_another_program_or_cut_short_is_named() {
+    let (case, other) = (relay(2, 20), relay(2, 21));
+    let job = case.prepare(None).unwrap();
+    let shelf = Shelf::new(&job.plan);
+    case.simulate(&job, 9, None, &shelf).unwrap();
+    let from = shelf.complete()[0];
+    let is_named =
+        |result| matches!(result, Err(Error::Checkpoint { boundary, .. }) if boundary == from);
+    assert!(is_named(other.simulate(
+        &other.prepare(None).unwrap(),
+        u64::MAX,
+        Some(shelf.resume(from)),
+        &shelf
+    )));
+    shelf.moving.lock().unwrap().get_mut(&from).unwrap().get_mut(&Rank(1)).unwrap().pop();
+    assert!(is_named(case.simulate(&job, u64::MAX, Some(shelf.resume(from)), &shelf)));
+}
