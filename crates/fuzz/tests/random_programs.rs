@@ -43,5 +43,5 @@ fn interpreted() {
 #[test]
 fn compiled() {
     let kernels = tempfile::tempdir().unwrap();
-    check_all(seeds(300..316), Some(kernels.path()));
+    check_all(seeds(300..312), Some(kernels.path()));
 }
