@@ -10,7 +10,7 @@ use std::sync::mpsc;
 use std::time::Duration;
 
 /// How far a derivative may be from the tape's, as a part of the sum of its terms' magnitudes.
-const TOLERANCE: f64 = 1e-11;
+const TOLERANCE: f64 = 1e-13;
 /// A run takes seconds at most, so one that takes this long will never end.
 const HUNG: Duration = Duration::from_secs(120);
 

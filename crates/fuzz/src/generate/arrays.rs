@@ -144,8 +144,13 @@ impl Author {
     /// A shift, a trim or a pad, often beside the array that it came from.
     fn stencil(&mut self, x: Value) -> Built<Value> {
         let shape = self.shape(x);
-        let offset: Vec<_> =
-            shape.iter().map(|_| self.own.isize(-2..=2) / self.own.isize(1..3)).collect();
+        let reach = match self.own.u8(..40) {
+            0 => 1 << 32,
+            1..4 => 4,
+            _ => 1,
+        };
+        let shift = |_| reach * (self.own.isize(-2..=2) / self.own.isize(1..3));
+        let offset: Vec<_> = shape.iter().map(shift).collect();
         if self.own.u8(..3) == 0 {
             let resize = |&n: &usize| n.saturating_add_signed(self.own.isize(-1..=2)).max(1);
             let resized: Vec<_> = shape.iter().map(resize).collect();
@@ -200,7 +205,11 @@ impl Author {
             region = shape.iter().map(|&extent| (0..extent).into()).collect();
             region[0] = (layer..layer + 1).into();
         }
-        match self.own.u8(..8) {
+        match self.own.u8(..9) {
+            8 if shape.len() < 4 => {
+                let taller = [&[self.own.usize(1..3)], &*shape].concat();
+                self.b.broadcast(x, &taller)
+            }
             0 => {
                 let mut order: Vec<_> = (0..shape.len()).collect();
                 self.own.shuffle(&mut order);

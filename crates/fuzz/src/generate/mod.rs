@@ -36,7 +36,8 @@ pub fn generate(seed: u64) -> Case {
     let (shared, own, alike) = (rng.fork(), rng.fork(), rng.u8(..3) > 0);
     let (layers, widest) = (rng.usize(1..=5), [3, 3, 9, 9, 20, 36][rng.usize(..6)]);
     let write = |rank| {
-        let extents = [layers, rng.usize(1..=6), rng.usize(1..=widest)];
+        let rows = if rng.u8(..30) == 0 { 0 } else { rng.usize(1..=6) };
+        let extents = [layers, rows, rng.usize(1..=widest)];
         let own = if alike { own.clone() } else { rng.fork() };
         let author =
             Author { shared: shared.clone(), own, rank, ranks, extents, ..Author::default() };
