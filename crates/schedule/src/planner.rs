@@ -1,9 +1,12 @@
-//! Choosing the schedules that repeat the least work and fit in memory.
+//! Choosing the cheapest schedules that fit in memory.
 
 use crate::binomial::least;
 use crate::{Schedule, Size};
 use serde::{Deserialize, Serialize};
 use std::fmt;
+
+/// Snapshots that take no more than this, on all the ranks together, cost nothing.
+const FREE_BYTES: u64 = 16 << 20;
 
 /// A time loop, or a stretch of one step.
 #[derive(Clone, Copy, Debug)]
@@ -33,6 +36,8 @@ pub struct Limits {
     pub machine_bytes: u64,
     /// The most steps to repeat, for each step of the run.
     pub max_recompute: f64,
+    /// The cost of using a byte for the first time, in the unit of [`Phase::step_cost`].
+    pub byte_cost: f64,
 }
 
 /// Why no schedule fits, and what would.
@@ -108,8 +113,23 @@ pub fn plan(
     let quick = |plan: &Vec<Schedule>| recompute(plan) <= limits.max_recompute;
     let rank_bytes = limits.rank_bytes.unwrap_or(u64::MAX);
     let found = within(rank_bytes, limits.machine_bytes);
-    if let Some(plan) = found.clone().filter(quick) {
-        return Ok(plan);
+    if let Some(mut best) = found.clone().filter(quick) {
+        // Fresh memory takes time too. Shrink it for as long as the repeats alone cost less.
+        let bare = together.iter().map(|need| need.first.max(need.reverse)).max().unwrap_or(0);
+        let free = bare.saturating_add(FREE_BYTES);
+        let paid = |plan: &[Schedule]| peak_bytes(&together, plan).saturating_sub(free);
+        let total = |plan: &[Schedule]| cost(phases, plan) + paid(plan) as f64 * limits.byte_cost;
+        let mut last = paid(&best);
+        while last > 0
+            && let Some(plan) = within(rank_bytes, free + last - last.div_ceil(32)).filter(quick)
+            && cost(phases, &plan) < total(&best)
+        {
+            last = paid(&plan);
+            if total(&plan) < total(&best) {
+                best = plan;
+            }
+        }
+        return Ok(best);
     }
 
     let of_machines =
@@ -137,6 +157,11 @@ pub fn peak_bytes(needs: &[Need], schedules: &[Schedule]) -> u64 {
     peak
 }
 
+fn cost(phases: &[Phase], plan: &[Schedule]) -> f64 {
+    let costs = phases.iter().zip(plan);
+    costs.map(|(phase, schedule)| schedule.repeats() as f64 * phase.step_cost).sum()
+}
+
 struct Planner<'a> {
     phases: &'a [Phase],
     /// Needs, each with the bytes that it must fit in.
@@ -155,19 +180,22 @@ impl Planner<'_> {
         }
         let mut best = self.grant(&wishes)?;
         loop {
-            let before = self.cost(&best);
+            let before = cost(self.phases, &best);
             for &p in &loops {
                 let (most, now) = (self.storable(p), best[p].stored);
                 let moves = (0..=most.ilog2() + 1).map(|power| 1 << power);
                 for wish in moves.flat_map(|by: u64| [now + by, now.saturating_sub(by)]) {
                     let kept = std::mem::replace(&mut wishes[p], wish);
-                    match self.grant(&wishes).filter(|plan| self.cost(plan) < self.cost(&best)) {
+                    match self
+                        .grant(&wishes)
+                        .filter(|plan| cost(self.phases, plan) < cost(self.phases, &best))
+                    {
                         Some(plan) => best = plan,
                         None => wishes[p] = kept,
                     }
                 }
             }
-            if self.cost(&best) == before {
+            if cost(self.phases, &best) == before {
                 return Some(best);
             }
         }
@@ -175,11 +203,6 @@ impl Planner<'_> {
 
     fn storable(&self, p: usize) -> u64 {
         if self.phases[p].reversed { self.phases[p].steps.saturating_sub(1) } else { 0 }
-    }
-
-    fn cost(&self, plan: &[Schedule]) -> f64 {
-        let costs = self.phases.iter().zip(plan);
-        costs.map(|(phase, schedule)| schedule.repeats() as f64 * phase.step_cost.max(1.0)).sum()
     }
 
     /// The schedules that store as nearly what is wished as memory allows, if any fit.

@@ -126,7 +126,12 @@ fn long_loops_are_walked_lazily() {
 const NEED: Need = Need { first: 300, reverse: 700, snapshot: 100 };
 
 fn limits(rank_bytes: u64) -> Limits {
-    Limits { rank_bytes: Some(rank_bytes), machine_bytes: u64::MAX, max_recompute: 2.0 }
+    Limits {
+        rank_bytes: Some(rank_bytes),
+        machine_bytes: u64::MAX,
+        max_recompute: 2.0,
+        byte_cost: 0.0,
+    }
 }
 
 fn looping(steps: u64) -> Phase {
@@ -158,6 +163,20 @@ fn the_machines_bound_a_generous_budget() {
     assert_eq!(peak_bytes(&ranks[0], &on(50_000).unwrap()), 5000);
     assert!(on(10_000).unwrap_err().of_machines);
     assert_eq!(on(1 << 40).unwrap()[0].repeats(), 0);
+}
+
+#[test]
+fn memory_is_left_unused_where_it_costs_more_than_the_steps_it_saves() {
+    let ranks = [vec![Need { snapshot: 1 << 20, ..NEED }]];
+    let snapshots = |steps_for_a_snapshot: f64, max_recompute| {
+        let byte_cost = steps_for_a_snapshot / f64::from(1 << 20);
+        let limits = Limits { byte_cost, max_recompute, ..limits(1 << 40) };
+        plan(&[looping(1000)], &ranks, limits).unwrap()[0].snapshots
+    };
+    // From 44 snapshots on, each saves one step. Just below that, each saves about 45.
+    assert_eq!(snapshots(0.9, 2.0), 999);
+    assert!((43..=45).contains(&snapshots(3.0, 2.0)));
+    assert!((499..=520).contains(&snapshots(3.0, 0.5)));
 }
 
 #[test]

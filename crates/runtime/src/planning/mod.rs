@@ -14,7 +14,7 @@ use account::Account;
 use cost::StepCosts;
 use ebbtide_comm::MOST_STEPS;
 use ebbtide_ir::{Op, Program, Rank, Sweeps};
-use ebbtide_schedule::{Limits, Need, Phase, peak_bytes};
+use ebbtide_schedule::{Limits, Need, Phase, Refusal, Schedule, peak_bytes};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -34,7 +34,8 @@ pub enum Goal {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Options {
     pub goal: Goal,
-    /// Each rank's budget. With `None`, only the machines' memory limits the job.
+    /// Each rank's budget. With `None`, the job takes at most half of `machine_bytes`, unless it
+    /// cannot do with less.
     pub rank_bytes: Option<u64>,
     /// The memory that the machines have for all the ranks together. With `None`, most of what
     /// this machine has free.
@@ -43,6 +44,9 @@ pub struct Options {
     pub max_recompute: f64,
     /// Whether pure stretches become compiled kernels. The bits are the same either way.
     pub compiled: bool,
+    /// Whether messages will cross a network. A repeated step then costs far more than its
+    /// arithmetic, so the plan uses all the memory that it may.
+    pub networked: bool,
 }
 
 impl Default for Options {
@@ -53,6 +57,7 @@ impl Default for Options {
             machine_bytes: None,
             max_recompute: 2.0,
             compiled: true,
+            networked: false,
         }
     }
 }
@@ -107,12 +112,7 @@ pub fn prepare(program: &Program, options: &Options) -> Result<Job, Error> {
     if outlines.iter().map(|phase| phase.steps + 1).sum::<u64>() >= MOST_STEPS {
         return Err(Error::Invalid(format!("a job must have fewer than {MOST_STEPS} steps")));
     }
-    let limits = Limits {
-        rank_bytes: options.rank_bytes,
-        machine_bytes: options.machine_bytes.unwrap_or_else(spare_memory),
-        max_recompute: options.max_recompute,
-    };
-    let schedules = ebbtide_schedule::plan(&outlines, &needs, limits)?;
+    let schedules = schedules(&outlines, &needs, options)?;
 
     let mut offset = 0;
     let phases = schedules.iter().enumerate().map(|(p, &schedule)| {
@@ -137,6 +137,24 @@ pub fn prepare(program: &Program, options: &Options) -> Result<Job, Error> {
         });
     let pieces = pieces.collect();
     Ok(Job { plan, pieces, graph, source })
+}
+
+fn schedules(
+    phases: &[Phase],
+    needs: &[Vec<Need>],
+    options: &Options,
+) -> Result<Vec<Schedule>, Refusal> {
+    let Options { rank_bytes, max_recompute, .. } = *options;
+    let byte_cost = if options.networked { 0.0 } else { cost::FRESH_BYTE };
+    let within = |machine_bytes| {
+        let limits = Limits { rank_bytes, machine_bytes, max_recompute, byte_cost };
+        ebbtide_schedule::plan(phases, needs, limits)
+    };
+    let all = options.machine_bytes.unwrap_or_else(spare_memory);
+    match rank_bytes {
+        Some(_) => within(all),
+        None => within(all / 2).or_else(|refusal| within(refusal.least_bytes.min(all))),
+    }
 }
 
 fn wrt(program: &Program, goal: &Goal) -> Result<Vec<Arc<str>>, Error> {

@@ -36,6 +36,7 @@ impl Case {
             machine_bytes: Some(1 << 32),
             max_recompute: f64::INFINITY,
             compiled: false,
+            networked: true,
             ..Options::default()
         };
         let inputs = arrays.iter().map(|&(n, s, x)| (n.into(), tensor(s, x).into())).collect();
