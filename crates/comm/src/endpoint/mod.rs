@@ -166,6 +166,7 @@ impl Endpoint {
     /// come this far without an error, and has received all that was sent to it.
     pub fn finish_pass(&mut self) -> Poll<()> {
         if !self.is_finishing {
+            self.exchange.hasten(self.turn + 1);
             ready!(self.await_settled(self.turn));
             self.absorb(true);
             if let Some(message) = self.matcher.unreceived().min_by_key(|m| m.header.stamp) {

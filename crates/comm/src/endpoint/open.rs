@@ -121,6 +121,7 @@ impl Endpoint {
 
     /// Whether all that crossed the boundary has arrived. It soon has, once every rank is past it.
     pub fn is_complete(&mut self, open: &Open) -> bool {
+        self.exchange.hasten(open.turn());
         let is_settled = self.exchange.settled() >= open.turn();
         // A blocked rank's mail cannot help it, or it would have been woken.
         if is_settled && !self.incomplete.is_empty() {

@@ -16,12 +16,14 @@ use serde::{Deserialize, Serialize};
 use std::sync::MutexGuard;
 use std::sync::atomic::Ordering::SeqCst;
 
+const REPORTS_A_WINDOW: u32 = 4;
+
 /// What travels along the tree.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Signal {
     /// Upwards, whenever it changes.
     Report(Report),
-    /// In every direction: standstills in the turns before this one are wanted.
+    /// In every direction: all news of the turns before this one is wanted at once.
     Demand(u64),
     /// Downwards: the turns before this one are over.
     Settle(u64),
@@ -66,7 +68,7 @@ pub(super) struct Census {
     /// The latest report of each child.
     reports: Vec<Report>,
     reported: Report,
-    /// Standstills and open sums are reported in the turns before this one.
+    /// All news of the turns before this one is reported at once, standstills included.
     demanded: u64,
     settled_when_nudged: Option<u64>,
     /// Counted frames that have overtaken the news of a closure.
@@ -146,6 +148,15 @@ impl Exchange {
         }
     }
 
+    /// Has the turns before this one settled as soon as they can be.
+    pub(crate) fn hasten(&self, before: u64) {
+        let mut census = lock(&self.census);
+        if before > census.demanded {
+            self.demand(&mut census, before, None);
+            self.review(census);
+        }
+    }
+
     /// Passes on, or at the root acts on, whatever has changed.
     pub(super) fn review(&self, mut census: MutexGuard<Census>) {
         while census.inquiry.is_none() {
@@ -168,7 +179,16 @@ impl Exchange {
         self.flush();
     }
 
+    /// Unless they are demanded, turns are reported a few at a time, which spares most frames.
     fn own_report(&self, census: &mut Census) -> Report {
+        let mut report = self.observe(census);
+        let batch = u64::from(self.config.window / REPORTS_A_WINDOW).max(1);
+        let due = census.demanded.max(report.position() / batch * batch);
+        report.ended.truncate(due.saturating_sub(report.first) as usize);
+        report
+    }
+
+    fn observe(&self, census: &mut Census) -> Report {
         let mut report = Report { first: self.settled(), ..Report::default() };
         loop {
             let (turn, ranks) = (report.position(), self.local.len());

@@ -2,9 +2,9 @@
 
 use super::Worker;
 
-/// A hop between machines costs as much as handling dozens of small frames, so the tree is wide:
-/// two levels reach a thousand workers.
-const FAN_OUT: usize = 32;
+/// Each child costs its parent a read and a write for every sum, which hold up the parent's own
+/// messages. Each level costs a crossing of the network, but only when someone is waiting.
+const FAN_OUT: usize = 8;
 
 /// One worker's place in a tree.
 #[derive(Clone, Debug)]

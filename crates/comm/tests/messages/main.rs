@@ -1,5 +1,6 @@
 //! Ranks written as small async functions, run by a seeded simulation or on threads and sockets.
 
+mod cost;
 mod errors;
 mod matching;
 mod network;

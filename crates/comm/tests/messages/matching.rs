@@ -1,8 +1,8 @@
 //! The rules, one small program each. Every program runs under many placements and timings.
 
 use crate::rank::Rank;
-use crate::simulation::{Simulation, always, first_pass};
-use ebbtide_comm::{Found, Pass, Ticket, Worker};
+use crate::simulation::{Simulation, always};
+use ebbtide_comm::{Found, Pass, Ticket};
 use ebbtide_ir::{ANY, Group, NOBODY};
 use std::cell::RefCell;
 use std::mem::replace;
@@ -163,22 +163,4 @@ fn ranks_run_a_window_ahead_and_no_further() {
         leads.push((lead.unwrap().into_iter().max().unwrap(), window));
     }
     assert!(leads.iter().all(|(lead, window)| lead == window), "{leads:?}");
-}
-
-#[test]
-fn steps_without_open_choices_cost_a_few_frames_for_each_worker() {
-    let (ranks, steps) = (8, 100);
-    let mut simulation = Simulation::new(ranks, 0);
-    simulation.config.placement = (0..ranks as u32).map(Worker).collect();
-    simulation.is_impatient = false;
-    let ring = async |rank: &mut Rank| {
-        for number in 1..=steps {
-            rank.send((rank.me + 1) % 8, 0, &[]).await;
-            rank.receive((rank.me + 7) % 8, 0).await;
-            rank.next_step(number).await;
-        }
-    };
-    simulation.run(async |rank| first_pass(rank, ring).await).unwrap();
-    // One message, and at most one report and one settlement.
-    assert!(simulation.frames <= 3 * ranks * steps as usize, "{}", simulation.frames);
 }

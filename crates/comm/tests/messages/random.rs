@@ -23,7 +23,7 @@ fn every_run_matches_as_the_rules_say_and_reverses() {
     let (mut finished, mut deadlocked) = (0, 0);
     for seed in seeds(400) {
         // Now and then there are enough workers for a tree of three levels.
-        let ranks = if seed % 100 == 99 { 36 } else { 1 + seed as usize % 7 };
+        let ranks = if seed % 40 == 39 { 12 } else { 1 + seed as usize % 7 };
         let script = Script::random(ranks, seed);
         let runs = (4 * seed..4 * seed + 4).map(|run_seed| {
             run(&script, Simulation::new(ranks, run_seed), run_seed).map(|all| digests(&all))

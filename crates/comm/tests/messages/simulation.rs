@@ -75,6 +75,8 @@ pub struct Simulation {
     pub patience: usize,
     /// How many frames the last run sent.
     pub frames: usize,
+    /// If set, ranks take no time and every link takes the same, and this counts those times.
+    pub hops: Option<usize>,
 }
 
 impl Simulation {
@@ -88,7 +90,7 @@ impl Simulation {
         let bytes = 1 << (4 + dice.below(14));
         let config = Config {
             placement: placement.into(),
-            window: 1 << dice.below(4),
+            window: 1 << dice.below(5),
             record: Some(RecordLimits { bytes, disk: Arc::new(MemoryDisk::default()) }),
             ..Config::local(ranks)
         };
@@ -101,6 +103,7 @@ impl Simulation {
             damage: |_, _| (),
             patience: 10_000_000,
             frames: 0,
+            hops: None,
         }
     }
 
@@ -132,6 +135,14 @@ impl Simulation {
             .collect();
         let mut results: Vec<Option<T>> = tasks.iter().map(|_| None).collect();
         let mut runnable: BTreeSet<usize> = (0..tasks.len()).collect();
+        let mut poll = |rank: usize, results: &mut [Option<T>]| {
+            let mut context = Context::from_waker(Waker::noop());
+            if results[rank].is_none()
+                && let Poll::Ready(result) = tasks[rank].as_mut().poll(&mut context)
+            {
+                results[rank] = Some(result);
+            }
+        };
         // For each link: the bytes in flight, and how many of them have arrived.
         let mut links: BTreeMap<(usize, usize), (Vec<u8>, usize)> = BTreeMap::new();
         let (salt, mut idle_nudges) = (self.dice.below(u64::MAX), 0);
@@ -157,6 +168,16 @@ impl Simulation {
                 continue;
             }
             idle_nudges = 0;
+            if let Some(hops) = &mut self.hops {
+                std::mem::take(&mut runnable).into_iter().for_each(|rank| poll(rank, &mut results));
+                if actors.iter().all(|actor| links.contains_key(actor)) {
+                    for ((from, to), (bytes, _)) in std::mem::take(&mut links) {
+                        workers[to].0.receive(Worker(from as u32), &bytes);
+                    }
+                    *hops += 1;
+                }
+                continue;
+            }
 
             // Some ranks and links are far slower than others for the whole run.
             let slowness = |(a, b): (usize, usize)| Dice::new(salt, (a << 20 ^ b) as u64).below(8);
@@ -165,7 +186,7 @@ impl Simulation {
                 actor = *actors.iter().min_by_key(|actor| slowness(**actor)).unwrap();
             }
             match self.dice.below(16) {
-                0 => actor = (self.dice.below(tasks.len() as u64) as usize, usize::MAX),
+                0 => actor = (self.dice.below(results.len() as u64) as usize, usize::MAX),
                 1 if self.is_impatient => {
                     workers[self.dice.below(workers.len() as u64) as usize].0.nudge();
                 }
@@ -178,12 +199,7 @@ impl Simulation {
                 *arrived -= taken;
             } else {
                 runnable.remove(&actor.0);
-                if results[actor.0].is_none()
-                    && let Poll::Ready(result) =
-                        tasks[actor.0].as_mut().poll(&mut Context::from_waker(Waker::noop()))
-                {
-                    results[actor.0] = Some(result);
-                }
+                poll(actor.0, &mut results);
             }
         }
 
