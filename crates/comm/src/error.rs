@@ -41,7 +41,7 @@ pub enum Error {
     #[error("{sent} sent a message with tag {tag} that rank {} never received", destination.0)]
     Unreceived { sent: Place, destination: Rank, tag: i64 },
     #[error(
-        "rank {} has left more than {limit} bytes of messages unreceived; \
+        "rank {} has left more than {limit} bytes of messages unreceived for many steps; \
          {sent} sent the oldest, with tag {tag}", destination.0
     )]
     Backlog { sent: Place, destination: Rank, tag: i64, limit: usize },
@@ -68,6 +68,8 @@ pub enum Misuse {
     Request,
     #[error("waits for a request that was posted with another communicator or tag")]
     Channel,
+    #[error("has left more than {0} requests open for many steps; wait for each one")]
+    Abandoned(usize),
     #[error("starts a sum over a group that it is not in, or that repeats a rank")]
     Group,
     #[error("asks for {asked} totals of a sum, where {possible} are possible")]

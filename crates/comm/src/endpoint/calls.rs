@@ -27,6 +27,20 @@ pub struct Outgoing {
     pub count: i64,
 }
 
+/// What a wait was traced to receive.
+#[derive(Clone, Copy, Debug)]
+pub struct Expected {
+    channel: Channel,
+    dtype: DType,
+    room: usize,
+}
+
+impl Expected {
+    pub fn new(channel: Channel, payload: &Type) -> Self {
+        Self { channel, dtype: payload.dtype, room: payload.elements() }
+    }
+}
+
 pub struct Received {
     /// Padded with zeros to the receive's length.
     pub payload: Array,
@@ -88,19 +102,13 @@ impl Endpoint {
         let request = ready!(self.request(self.made.receives, site));
         self.made.receives += 1;
         if self.step.pass != Pass::Repeat {
-            self.matcher.post(request, pattern);
+            self.matcher.post(request, pattern, site);
         }
         Poll::Ready(request)
     }
 
-    pub fn wait(
-        &mut self,
-        request: i64,
-        channel: Channel,
-        ty: &Type,
-        site: Site,
-    ) -> Poll<Received> {
-        let room = ty.elements();
+    pub fn wait(&mut self, request: i64, expected: Expected, site: Site) -> Poll<Received> {
+        let Expected { channel, room, .. } = expected;
         if request == NOBODY {
             let payload = Array::filled(room, 0.0);
             return Poll::Ready(Received { payload, tag: 0, ticket: Ticket::NONE });
@@ -115,11 +123,11 @@ impl Endpoint {
         if context != channel.context || channel.tag.is_some_and(|known| tag != i64::from(known)) {
             return self.misuse(Misuse::Channel, site);
         }
-        if count > room || dtype != ty.dtype {
+        if count > room || dtype != expected.dtype {
             let (at, sent) = (self.place(site), message.origin());
             return self.stop(Into::into(match count > room {
                 true => Error::Truncated { at, room, sent, count },
-                false => Error::WrongType { at, expected: ty.dtype, sent, found: dtype },
+                false => Error::WrongType { at, expected: expected.dtype, sent, found: dtype },
             }));
         }
         let Stamp { source, sequence, step, .. } = stamp;
@@ -298,7 +306,7 @@ impl Endpoint {
         let part = Contribution { key, group, elements, place: self.place(site) };
         let (outcome, must_flush) = self.exchange.contribute(part);
         self.must_flush |= must_flush;
-        self.sums.push(OpenSum { request, step: self.step.number, outcome, is_repeat });
+        self.sums.push(OpenSum { request, site, outcome, is_repeat });
         Poll::Ready(request)
     }
 
@@ -372,7 +380,7 @@ impl Endpoint {
     /// For an open request: when it completed, if it has.
     fn completion(&self, request: i64) -> Option<Option<Stamp>> {
         if let Some(sum) = self.open_sum(request) {
-            let (step, source) = (sum.step, Rank(u32::MAX));
+            let (step, source) = (step_of(request), Rank(u32::MAX));
             let round = sum.outcome.result.get().map(|(_, round)| *round);
             return Some(round.map(|round| Stamp { step, round, source, sequence: 0 }));
         }
@@ -444,6 +452,11 @@ impl Endpoint {
         let flag = if self.step.pass == Pass::Reverse { REVERSED } else { 0 };
         self.ordinal(made, site).map(|ordinal| (number + i64::from(ordinal)) << 2 | flag)
     }
+}
+
+/// The step that made a request.
+pub(super) fn step_of(request: i64) -> u64 {
+    (request >> 2) as u64 / u64::from(MOST_A_STEP)
 }
 
 fn take(messages: &mut Vec<Message>, source: Rank, step: u64, sequence: u32) -> Option<Message> {

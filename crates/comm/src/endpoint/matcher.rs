@@ -6,7 +6,7 @@
 //! wait until the message's round has closed, for only then can no lesser one come.
 
 use crate::message::{Header, Message, Stamp};
-use ebbtide_ir::{Context, Rank};
+use ebbtide_ir::{Context, Rank, Site};
 use serde::{Deserialize, Serialize};
 
 /// The messages that a receive or probe accepts. `None` stands for any.
@@ -29,6 +29,7 @@ impl Pattern {
 pub(super) struct Receive {
     pub request: i64,
     pub pattern: Pattern,
+    pub site: Site,
     pub matched: Option<Message>,
 }
 
@@ -63,8 +64,8 @@ impl Matcher {
         Self { receives, open_choices, ..Self::default() }
     }
 
-    pub fn post(&mut self, request: i64, pattern: Pattern) {
-        self.receives.push(Receive { request, pattern, matched: None });
+    pub fn post(&mut self, request: i64, pattern: Pattern, site: Site) {
+        self.receives.push(Receive { request, pattern, site, matched: None });
         self.open_choices += usize::from(pattern.source.is_none());
         self.try_match(self.receives.len() - 1);
     }

@@ -4,16 +4,17 @@ mod calls;
 mod matcher;
 mod open;
 
-pub use calls::{Found, Outgoing, Received};
+pub use calls::{Expected, Found, Outgoing, Received};
 pub use open::Open;
 
-use crate::exchange::{Choice, Closure, Exchange, Trigger, Waiting};
+use crate::exchange::{Choice, Closure, Config, Exchange, Trigger, Waiting};
 use crate::message::{Kind, Message};
 use crate::record::Record;
 use crate::testing::{Dice, Disturbance};
 use crate::{Awaited, Error, Fault, Halt, Misuse, Pass, Place};
+use calls::step_of;
 use ebbtide_ir::{Context, Rank, Site};
-use matcher::Matcher;
+use matcher::{Matcher, Receive};
 use open::OpenSum;
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -149,6 +150,7 @@ impl Endpoint {
                     return self.fail_on_disk(&error);
                 }
                 ready!(self.check_backlog());
+                ready!(self.check_abandoned());
             }
             (Pass::Repeat, Some(record)) if !record.is_replayed() => {
                 return self.misuse(Misuse::Diverged, Site::default());
@@ -210,7 +212,7 @@ impl Endpoint {
 
     /// Only messages that are sure to have arrived count, so that timing cannot change the answer.
     fn check_backlog(&mut self) -> Poll<()> {
-        let (window, limit) = (self.exchange.config.window, self.exchange.config.backlog_bytes);
+        let Config { window, backlog_bytes: limit, .. } = self.exchange.config;
         let is_old = |m: &&Message| m.header.turn + u64::from(window) <= self.turn;
         let old = || self.matcher.unreceived().filter(is_old);
         if old().map(Message::bytes).sum::<usize>() <= limit {
@@ -219,6 +221,19 @@ impl Endpoint {
         let oldest = old().min_by_key(|m| m.header.stamp).expect("some message is over the limit");
         let (sent, tag) = (oldest.origin(), oldest.header.tag);
         self.stop(Error::Backlog { sent, destination: self.rank, tag, limit }.into())
+    }
+
+    /// A model that keeps dropping its requests would otherwise fill the memory with them.
+    fn check_abandoned(&mut self) -> Poll<()> {
+        let Config { window, backlog_bytes, .. } = self.exchange.config;
+        let most = backlog_bytes / size_of::<Receive>();
+        let receives = self.matcher.receives.iter().map(|receive| (receive.request, receive.site));
+        let mut old = (receives.chain(self.sums.iter().map(|sum| (sum.request, sum.site))))
+            .filter(|(request, _)| step_of(*request) + u64::from(window) < self.step.number);
+        match old.nth(most) {
+            Some((_, site)) => self.misuse(Misuse::Abandoned(most), site),
+            None => Poll::Ready(()),
+        }
     }
 
     fn await_settled(&mut self, turns: u64) -> Poll<()> {

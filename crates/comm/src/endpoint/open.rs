@@ -6,7 +6,7 @@ use super::matcher::{Matcher, Receive};
 use crate::exchange::Outcome;
 use crate::message::{Kind, Message};
 use crate::{Pass, lock};
-use ebbtide_ir::Array;
+use ebbtide_ir::{Array, Site};
 use serde::{Deserialize, Serialize};
 use std::io;
 use std::sync::{Arc, Mutex};
@@ -33,7 +33,7 @@ struct Captured {
 #[serde(from = "StoredSum", into = "StoredSum")]
 pub(super) struct OpenSum {
     pub request: i64,
-    pub step: u64,
+    pub site: Site,
     pub outcome: Arc<Outcome>,
     /// A restore replaces the sums of repeated steps, and leaves those that checks still await.
     pub is_repeat: bool,
@@ -42,22 +42,22 @@ pub(super) struct OpenSum {
 #[derive(Serialize, Deserialize)]
 struct StoredSum {
     request: i64,
-    step: u64,
+    site: Site,
     is_repeat: bool,
     result: (Array, u32),
 }
 
 impl From<OpenSum> for StoredSum {
-    fn from(OpenSum { request, step, outcome, is_repeat }: OpenSum) -> Self {
+    fn from(OpenSum { request, site, outcome, is_repeat }: OpenSum) -> Self {
         let result = outcome.result.get().expect("only a complete capture is stored").clone();
-        Self { request, step, is_repeat, result }
+        Self { request, site, is_repeat, result }
     }
 }
 
 impl From<StoredSum> for OpenSum {
-    fn from(StoredSum { request, step, is_repeat, result }: StoredSum) -> Self {
+    fn from(StoredSum { request, site, is_repeat, result }: StoredSum) -> Self {
         let outcome = Arc::new(Outcome { result: result.into(), ..Outcome::default() });
-        Self { request, step, outcome, is_repeat }
+        Self { request, site, outcome, is_repeat }
     }
 }
 

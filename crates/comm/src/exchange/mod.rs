@@ -54,7 +54,7 @@ pub struct Config {
     pub worker: Worker,
     /// How many turns can be under way at once, and so how many steps' messages a rank may hold.
     pub window: u32,
-    /// What a rank may hold in messages that it has left unreceived for longer than the window.
+    /// What a rank may hold in messages, and again in requests, that are older than the window.
     pub backlog_bytes: usize,
     /// `None` for a run that repeats nothing.
     pub record: Option<RecordLimits>,

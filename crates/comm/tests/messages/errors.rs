@@ -166,18 +166,26 @@ fn the_lowest_rank_of_the_earliest_step_has_its_failure_reported() {
     assert_eq!(outcome, Err(Halt::Failed(vec![2])));
 }
 
-#[test]
-fn messages_that_pile_up_unreceived_stop_the_job() {
+/// The error of a program that does the same in each of many steps.
+fn leak(each_step: impl AsyncFn(&mut Rank)) -> String {
     let mut simulation = Simulation::new(2, 0);
     simulation.config.backlog_bytes = 10_000;
-    let leak = async |rank: &mut Rank| {
+    let steps = async |rank: &mut Rank| {
         for number in 1..1000 {
-            rank.send(0, 3, &[0.0; 100]).await;
+            each_step(rank).await;
             rank.next_step(number).await;
         }
     };
-    let error = text(simulation.run(async |rank| first_pass(rank, leak).await).unwrap_err());
-    assert!(error.starts_with("rank 0 has left more than 10000 bytes"), "{error}");
+    text(simulation.run(async |rank| first_pass(rank, steps).await).unwrap_err())
+}
+
+#[test]
+fn messages_or_requests_that_pile_up_stop_the_job() {
+    let messages = leak(async |rank| _ = rank.send(0, 3, &[0.0; 100]).await);
+    assert!(messages.starts_with("rank 0 has left more than 10000 bytes"), "{messages}");
+    let receives = leak(async |rank| _ = rank.post(0, 3).await);
+    let sums = leak(async |rank| _ = rank.start_sum(&Group::All, 0, &[]).await);
+    assert!(receives.contains("requests open for many steps") && sums == receives, "{sums}");
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! An endpoint whose calls can be awaited.
 
-use ebbtide_comm::{Endpoint, Found, Outgoing, Pass, Received, Step, Ticket};
+use ebbtide_comm::{Endpoint, Expected, Found, Outgoing, Pass, Received, Step, Ticket};
 use ebbtide_ir::{Channel, Context, DType, Group, Site, Type};
 use std::sync::Arc;
 use std::task::Poll;
@@ -61,7 +61,8 @@ impl Rank {
 
     pub async fn wait_as(&mut self, request: i64, dtype: DType, room: usize) -> Received {
         let channel = Channel { context: self.context, tag: None };
-        self.call(|e, site| e.wait(request, channel, &Type::new(dtype, &[room]), site)).await
+        let expected = Expected::new(channel, &Type::new(dtype, &[room]));
+        self.call(|e, site| e.wait(request, expected, site)).await
     }
 
     pub async fn wait(&mut self, request: i64) -> Received {

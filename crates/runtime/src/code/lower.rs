@@ -1,6 +1,7 @@
 //! Lowers one block. It is walked backwards, so that the first sight of a value is its last use.
 
 use super::{Code, Instruction, Kind, Message, Operand, Operands, Target};
+use ebbtide_comm::Expected;
 use ebbtide_ir::{Array, Block, DType, Inst, Op, Prepared, Site, Tables, Value};
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -193,7 +194,7 @@ impl Lowering<'_> {
                 Message::Send { context: channel.context, dtype: self.tables[inst.args[0]].dtype }
             }
             Op::Post { channel, .. } => Message::Post(channel.context),
-            Op::Wait(channel) => Message::Wait(channel, out().clone()),
+            Op::Wait(channel) => Message::Wait(Expected::new(channel, out())),
             Op::Choose { blocking } => Message::Choose { blocking },
             Op::Probe { channel, blocking } => {
                 Message::Probe { context: channel.context, blocking }

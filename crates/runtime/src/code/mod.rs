@@ -7,7 +7,8 @@ mod timeline;
 pub use lower::peak_bytes;
 pub use timeline::{Pass, PhaseCode, RankCode, ReverseCode};
 
-use ebbtide_ir::{Channel, Context, DType, Fused, Group, Prepared, Selection, Site, Type};
+use ebbtide_comm::Expected;
+use ebbtide_ir::{Context, DType, Fused, Group, Prepared, Selection, Site};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -110,7 +111,7 @@ pub enum Kind {
 pub enum Message {
     Send { context: Context, dtype: DType },
     Post(Context),
-    Wait(Channel, Type),
+    Wait(Expected),
     Choose { blocking: bool },
     Probe { context: Context, blocking: bool },
     StartSum { context: Context, group: Group, totals: usize },

@@ -60,8 +60,8 @@ impl Link {
                 let request = self.with(|e| e.post(context, int(slots, 0), int(slots, 1), site));
                 give(slots, outs, &[ready!(request)]);
             }
-            Message::Wait(channel, ref ty) => {
-                let got = ready!(self.with(|e| e.wait(int(slots, 0), channel, ty, site)));
+            Message::Wait(expected) => {
+                let got = ready!(self.with(|e| e.wait(int(slots, 0), expected, site)));
                 slots.put(outs[0], adopt(got.payload));
                 give(slots, &outs[1..], &[got.ticket.peer, got.tag, got.ticket.count]);
                 slots.put_numbers(outs[4], &got.ticket.to_array());
