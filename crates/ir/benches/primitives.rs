@@ -1,6 +1,7 @@
 //! Times the interpreter on a tile's small instructions, exact sums, and the verifier.
 
 use ebbtide_ir::*;
+use std::collections::VecDeque;
 use std::hint::black_box;
 use std::time::Instant;
 
@@ -53,6 +54,14 @@ fn main() {
         time(line, 1000, || {
             base = prepared.eval(std::mem::take(&mut base), black_box(&args)).unwrap();
         });
+        if prepared.takes_first() {
+            // Other ranks run between a tile's kernel and the arrival of its halos.
+            let mut bases: VecDeque<_> = (0..400).map(|_| Array::from(&*base)).collect();
+            time("    the same, out of the core's cache", 400, || {
+                let base = bases.pop_front().unwrap();
+                bases.push_back(prepared.eval(base, &args).unwrap());
+            });
+        }
     }
 
     let terms: Vec<_> = (0..2048).map(|_| rng.f64() * 100.0 - 50.0).collect();

@@ -175,8 +175,8 @@ impl Prepared {
                 }
                 nest.copy(out, args[0]);
             }
-            Work::Update { nest, add: false } => nest.copy(out, args[1]),
-            Work::Update { nest, add: true } => nest.transfer(out, args[1], |y, x| y + x),
+            Work::Update { nest, add: false } => nest.overwrite(out, args[1]),
+            Work::Update { nest, add: true } => nest.add(out, args[1]),
             Work::Gather(along) => {
                 along.check_indices(args[1])?;
                 along.gather(out, args[0], args[1]);

@@ -108,18 +108,41 @@ pub fn moved<const N: usize>(at: [usize; N], strides: [isize; N], steps: isize) 
 }
 
 impl Nest<2> {
-    /// Sets each element of `to` to `combine(itself, the element of from)`.
+    /// Fills an array that was just made.
+    pub fn copy(&self, to: &mut [f64], from: &[f64]) {
+        self.transfer(to, from, |_, x| x, |_| ());
+    }
+
+    /// Writes over part of an array, which has often left the cache by the time its halo arrives.
+    pub fn overwrite(&self, to: &mut [f64], from: &[f64]) {
+        self.transfer(to, from, |_, x| x, prefetch);
+    }
+
+    pub fn add(&self, to: &mut [f64], from: &[f64]) {
+        self.transfer(to, from, |y, x| y + x, |_| ());
+    }
+
+    /// Sets each element of `to` to `combine(itself, the element of from)`, having called `touch`
+    /// on its cache line.
     #[inline(always)]
-    pub fn transfer(&self, to: &mut [f64], from: &[f64], combine: impl Fn(f64, f64) -> f64) {
+    fn transfer(
+        &self,
+        to: &mut [f64],
+        from: &[f64],
+        combine: impl Fn(f64, f64) -> f64,
+        touch: impl Fn(&f64),
+    ) {
         let Axis { len, strides } = self.row;
         match strides {
             [1, 1] => self.for_each_row(|[i, j]| {
-                let pairs = to[i..][..len].iter_mut().zip(&from[j..][..len]);
-                pairs.for_each(|(y, &x)| *y = combine(*y, x));
+                let (row, from) = (&mut to[i..][..len], &from[j..][..len]);
+                row.iter().step_by(8).for_each(&touch);
+                row.iter_mut().zip(from).for_each(|(y, &x)| *y = combine(*y, x));
             }),
             [1, 0] => self.for_each_row(|[i, j]| {
-                let x = from[j];
-                to[i..][..len].iter_mut().for_each(|y| *y = combine(*y, x));
+                let (row, x) = (&mut to[i..][..len], from[j]);
+                row.iter().step_by(8).for_each(&touch);
+                row.iter_mut().for_each(|y| *y = combine(*y, x));
             }),
             _ => self.for_each_row(|first| {
                 let ends = [first, moved(first, strides, len as isize - 1)];
@@ -128,13 +151,18 @@ impl Nest<2> {
                     let [i, j] = moved(first, strides, step);
                     // SAFETY: `i` and `j` lie between the row's ends, which were just checked.
                     let (y, x) = unsafe { (to.get_unchecked_mut(i), from.get_unchecked(j)) };
+                    touch(y);
                     *y = combine(*y, *x);
                 }
             }),
         }
     }
+}
 
-    pub fn copy(&self, to: &mut [f64], from: &[f64]) {
-        self.transfer(to, from, |_, x| x);
-    }
+/// Stores that miss the cache wait for their lines one after another, but prefetches overlap.
+#[inline(always)]
+fn prefetch(element: &f64) {
+    use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
+    // SAFETY: every x86-64 processor has SSE, and a prefetch cannot fault.
+    unsafe { _mm_prefetch::<_MM_HINT_T0>(std::ptr::from_ref(element).cast()) }
 }
