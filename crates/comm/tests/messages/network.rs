@@ -8,13 +8,15 @@ use crate::simulation::{Simulation, first_pass};
 use ebbtide_comm::tcp::{self, Network};
 use ebbtide_comm::testing::{Delayed, Disturbance, sockets};
 use ebbtide_comm::{Config, Exchange, Fault, Halt, Host, Transport, Worker};
-use ebbtide_ir::DType;
+use ebbtide_ir::{ANY, DType};
 use std::io::{Read, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, Condvar, Mutex};
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
+
+const HUNG: Duration = Duration::from_secs(60);
 
 /// Wakes the thread of each rank, or all of them at the first halt.
 struct Alarm {
@@ -44,7 +46,9 @@ impl Alarm {
             {
                 return Ok(result);
             }
-            *condition.wait_while(is_woken.lock().unwrap(), |woken| !*woken).unwrap() = false;
+            let waited =
+                condition.wait_timeout_while(is_woken.lock().unwrap(), HUNG, |woken| !*woken);
+            assert!(std::mem::take(&mut *waited.unwrap().0), "rank {me} was never woken");
             self.halt.lock().unwrap().clone().map_or(Ok(()), Err)?;
         }
     }
@@ -140,6 +144,30 @@ fn random_programs_match_as_the_rules_say() {
             run(config, sockets(workers), delays, async |r| script.run(r, seed, None).await);
         assert!(!matches!(outcome, Err(Halt::Fault(_))), "seed {seed}: {:?}", outcome.err());
         assert_eq!(outcome.ok().map(|all| digests(&all)), oracle::digests(&script), "seed {seed}");
+    }
+}
+
+/// The simulation switches ranks only between calls, so races within a call need real threads.
+#[test]
+fn no_wake_up_is_lost_when_ranks_race_through_short_steps() {
+    let race = async |rank: &mut Rank| {
+        for number in 1..20_000 {
+            match number % 64 {
+                0 => _ = rank.sum(0, &[]).await,
+                1 => {
+                    rank.send((rank.me + 1) % 4, 0, &[]).await;
+                    rank.receive(ANY, 0).await;
+                }
+                _ => {}
+            }
+            rank.next_step(number).await;
+        }
+    };
+    for (workers, window) in [(1, 1), (1, 2), (1, 3), (2, 8)] {
+        let placement = (0..4).map(|rank| Worker(rank % workers)).collect();
+        let (config, sockets) =
+            (Config { placement, window, ..apart(0) }, sockets(workers as usize));
+        run(config, sockets, None, async |rank| first_pass(rank, race).await).unwrap();
     }
 }
 
