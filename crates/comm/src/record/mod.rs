@@ -5,6 +5,7 @@
 //! chapter; the other half holds the chapter that is being replayed.
 
 mod disk;
+mod shelf;
 mod text;
 
 pub use disk::{Disk, FileDisk};
@@ -12,6 +13,7 @@ pub use disk::{Disk, FileDisk};
 use crate::Found;
 use ebbtide_ir::{Context, Rank};
 use serde::{Deserialize, Serialize};
+use shelf::{INDEX_BYTES, Shelf};
 use std::collections::HashMap;
 use std::io;
 use std::sync::Arc;
@@ -73,31 +75,26 @@ impl Run {
 }
 
 impl Chapter {
+    fn end(&self) -> u64 {
+        self.runs.last().map_or(0, Run::end)
+    }
+
     fn events(&self, step: u64) -> Option<&Arc<[Event]>> {
         let run = self.runs.get(self.runs.partition_point(|run| run.end() <= step))?;
         self.patterns.get(run.pattern as usize).filter(|_| run.first <= step)
     }
 }
 
-/// A chapter on disk.
-struct Spilled {
-    /// The step after its last.
-    end: u64,
-    offset: u64,
-    len: usize,
-    checksum: blake3::Hash,
-}
-
 pub(crate) struct Record {
-    limits: RecordLimits,
-    spilled: Vec<Spilled>,
+    most_bytes: usize,
+    shelf: Shelf,
     /// The chapter that is being written, with the position of each of its patterns.
     latest: Chapter,
     positions: HashMap<Arc<[Event]>, u32>,
     latest_bytes: usize,
     /// The events of the step that is being recorded.
     noted: Vec<Event>,
-    /// The spilled chapter that was last needed.
+    /// The shelved chapter that was last needed.
     reopened: Chapter,
     /// The step that is being replayed, how far it has come, and how many sums it has passed.
     replayed: Arc<[Event]>,
@@ -108,8 +105,8 @@ pub(crate) struct Record {
 impl Record {
     pub fn new(limits: RecordLimits) -> Self {
         Self {
-            limits,
-            spilled: Vec::new(),
+            most_bytes: limits.bytes,
+            shelf: Shelf::new(limits.disk),
             latest: Chapter::default(),
             positions: HashMap::new(),
             latest_bytes: 0,
@@ -145,32 +142,32 @@ impl Record {
             }
         }
         self.noted.clear();
-        if self.latest_bytes > self.limits.bytes / 2 { self.spill() } else { Ok(()) }
+        if 2 * self.latest_bytes + INDEX_BYTES > self.most_bytes {
+            self.shelf.put(&self.latest)?;
+            (self.latest, self.positions, self.latest_bytes) = Default::default();
+        }
+        Ok(())
     }
 
     pub fn peak_bytes(&self) -> usize {
-        let chapters = if self.spilled.is_empty() { self.latest_bytes } else { self.limits.bytes };
-        chapters + self.noted.capacity() * size_of::<Event>() + size_of_val(&self.spilled[..])
+        let chapters = if self.shelf.end() == 0 { self.latest_bytes } else { self.most_bytes };
+        chapters + self.noted.capacity() * size_of::<Event>()
     }
 
     /// The step after the last that has been recorded.
     pub fn end(&self) -> u64 {
-        let spilled = self.spilled.last().map_or(0, |chapter| chapter.end);
-        self.latest.runs.last().map_or(spilled, Run::end)
+        self.latest.end().max(self.shelf.end())
     }
 
     /// Starts to replay a step.
     pub fn replay(&mut self, step: u64) -> io::Result<()> {
-        let chapter = match self.spilled.get(self.spilled.partition_point(|c| c.end <= step)) {
-            None => &self.latest,
-            Some(spilled) => {
-                if self.reopened.events(step).is_none() {
-                    self.reopened = Chapter::default();
-                    self.reopened = self.read(spilled)?;
-                }
-                &self.reopened
-            }
-        };
+        let is_shelved = step < self.shelf.end();
+        if is_shelved && self.reopened.events(step).is_none() {
+            // The old one goes first, so that the two are never in memory together.
+            self.reopened = Chapter::default();
+            self.reopened = self.shelf.get(step)?;
+        }
+        let chapter = if is_shelved { &self.reopened } else { &self.latest };
         let events = chapter.events(step).ok_or_else(|| damaged("it lacks a step"))?;
         (self.replayed, self.cursor, self.sums_passed) = (events.clone(), 0, 0);
         Ok(())
@@ -231,34 +228,12 @@ impl Record {
     }
 
     fn chapters(&self) -> impl Iterator<Item = io::Result<Chapter>> {
-        self.spilled.iter().map(|spilled| self.read(spilled)).chain([Ok(self.latest.clone())])
-    }
-
-    fn spill(&mut self) -> io::Result<()> {
-        let (bytes, end) = (encode(&self.latest), self.end());
-        let offset = self.limits.disk.append(&bytes)?;
-        self.spilled.push(Spilled {
-            end,
-            offset,
-            len: bytes.len(),
-            checksum: blake3::hash(&bytes),
-        });
-        (self.latest, self.positions, self.latest_bytes) = Default::default();
-        Ok(())
-    }
-
-    fn read(&self, spilled: &Spilled) -> io::Result<Chapter> {
-        let mut bytes = vec![0; spilled.len];
-        self.limits.disk.read(spilled.offset, &mut bytes)?;
-        if blake3::hash(&bytes) != spilled.checksum {
-            return Err(damaged("its checksum is wrong"));
-        }
-        postcard::from_bytes(&bytes).map_err(damaged)
+        self.shelf.chapters().chain([Ok(self.latest.clone())])
     }
 }
 
-fn encode(chapter: &Chapter) -> Vec<u8> {
-    postcard::to_stdvec(chapter).expect("a chapter can be written to memory")
+fn encode(contents: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(contents).expect("memory can be written")
 }
 
 fn damaged(why: impl std::fmt::Display) -> io::Error {

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 fn simulation(ranks: usize, disk: Arc<dyn Disk>) -> Simulation {
     let mut simulation = Simulation::new(ranks, 0);
-    simulation.config.record = Some(RecordLimits { bytes: 4096, disk });
+    simulation.config.record = Some(RecordLimits { bytes: 6000, disk });
     simulation
 }
 
