@@ -7,7 +7,7 @@ use crate::script::Script;
 use crate::simulation::{Simulation, first_pass};
 use ebbtide_comm::tcp::{self, Network};
 use ebbtide_comm::testing::{Delayed, Disturbance, sockets};
-use ebbtide_comm::{Config, Exchange, Fault, Halt, Host, Transport, Worker};
+use ebbtide_comm::{Config, Exchange, Fault, Halt, Host, Pass, Transport, Worker};
 use ebbtide_ir::{ANY, DType};
 use std::io::{Read, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
@@ -151,7 +151,7 @@ fn random_programs_match_as_the_rules_say() {
 #[test]
 fn no_wake_up_is_lost_when_ranks_race_through_short_steps() {
     let race = async |rank: &mut Rank| {
-        for number in 1..20_000 {
+        for number in 1..30_000 {
             match number % 64 {
                 0 => _ = rank.sum(0, &[]).await,
                 1 => {
@@ -160,10 +160,15 @@ fn no_wake_up_is_lost_when_ranks_race_through_short_steps() {
                 }
                 _ => {}
             }
-            rank.next_step(number).await;
+            rank.end().await;
+            // Only this waits for several settlements at once.
+            if number % 4 == 0 {
+                rank.finish().await;
+            }
+            rank.begin(number, Pass::First).await;
         }
     };
-    for (workers, window) in [(1, 1), (1, 2), (1, 3), (2, 8)] {
+    for (workers, window) in [(1, 1), (1, 4), (1, 8), (2, 8)] {
         let placement = (0..4).map(|rank| Worker(rank % workers)).collect();
         let (config, sockets) =
             (Config { placement, window, ..apart(0) }, sockets(workers as usize));
