@@ -42,7 +42,7 @@ def ebbtide(cores: list[int], *arguments: object) -> dict[str, Any]:
 
 
 def note_peak(process: psutil.Process, peaks: dict[int, tuple[bool, int]]) -> None:
-    with suppress(psutil.Error, OSError, IndexError):
+    with suppress(psutil.Error, OSError, IndexError, ValueError):
         executable, role = process.cmdline()[:2]
         status = Path(f"/proc/{process.pid}/status").read_text()
         if Path(executable).name == EXECUTABLE.name:

@@ -171,8 +171,8 @@ def workers(store):
 
 def most_workers(process, store):
     """The most worker processes that were alive at once while a command ran."""
-    most = 0
-    while process.poll() is None:
+    most, deadline = 0, time.monotonic() + PATIENCE_S
+    while process.poll() is None and time.monotonic() < deadline:
         most = max(most, len(workers(store)))
-        time.sleep(0.02)
+        time.sleep(0.1)
     return most
