@@ -70,6 +70,12 @@ pub(crate) unsafe fn give(block: NonNull<u8>, bytes: usize) {
     }
 }
 
+/// For the start of a job. The blocks that the last one left are in no order, and reusing a few
+/// from all over the heap would leave no room between them for larger ones.
+pub fn tidy_pool() {
+    heap().merge_depot();
+}
+
 struct Cache {
     bins: Bins,
     bytes: usize,
@@ -153,11 +159,15 @@ impl Heap {
     fn take(&mut self, bytes: usize) -> usize {
         let free = self.depot.get_mut(&bytes).and_then(Vec::pop).or_else(|| self.best_fit(bytes));
         free.unwrap_or_else(|| {
-            for (bytes, bin) in std::mem::take(&mut self.depot) {
-                bin.into_iter().for_each(|start| self.release(start, bytes));
-            }
+            self.merge_depot();
             self.best_fit(bytes).unwrap_or_else(|| self.take_fresh(bytes))
         })
+    }
+
+    fn merge_depot(&mut self) {
+        for (bytes, bin) in std::mem::take(&mut self.depot) {
+            bin.into_iter().for_each(|start| self.release(start, bytes));
+        }
     }
 
     fn best_fit(&mut self, bytes: usize) -> Option<usize> {

@@ -80,6 +80,7 @@ impl Worker {
         {
             return Err(Error::invalid("a worker's pieces are not the ranks that it was given"));
         }
+        ebbtide_ir::tidy_pool();
         let Setup { placement, worker, transport, library, disk, threads } = setup;
         let threads = threads.clamp(1, pieces.len());
         let scheduler = Arc::new(Scheduler::new(seats(&pieces, threads), threads));

@@ -126,6 +126,7 @@ impl Lead {
         };
         let seats: Vec<_> = seats.iter().map(|seat| for_ranks(seat.share)).collect();
         let (mut options, layout) = (spec.options.clone(), spec.layout.clone());
+        options.networked = seats.len() > 1;
         options.machine_bytes =
             Some(options.machine_bytes.unwrap_or(u64::MAX).min(own_bytes * ranks));
 
