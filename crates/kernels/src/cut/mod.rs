@@ -244,7 +244,8 @@ impl<'a> Cutter<'a> {
         for &arg in &inst.args {
             if inner.contains_key(&arg) {
                 continue;
-            } else if let Some(&number) = self.literals.get(&arg) {
+            }
+            if let Some(&number) = self.literals.get(&arg) {
                 let literal = Inst {
                     op: Op::Const([number].into()),
                     args: vec![],
