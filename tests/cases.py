@@ -9,6 +9,10 @@ def coastal(nx=37, ny=29, nz=3, steps=60, gauges=24, observe_every=10, seed=0):
     return make_inputs(Case(nx, ny, nz, steps, gauges, observe_every, seed))
 
 
+# Given no budget, an endless job might store states until it had most of the machine's memory.
+FRUGAL = {"memory": "32MiB", "max_recompute": 100}
+
+
 def endless():
     """A job that is still running when a test comes to interrupt it."""
     return coastal(nx=96, ny=96, steps=1_000_000, gauges=2, observe_every=1000)

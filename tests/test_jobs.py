@@ -2,7 +2,7 @@
 
 import numpy as np
 import pytest
-from cases import coastal, endless
+from cases import FRUGAL, coastal, endless
 from harness import ask, ebbtide, eventually, workers
 
 import ebbtide as eb
@@ -32,7 +32,7 @@ def test_submit_wait_result_verify(desk, place):
 
 def test_cancel(desk, place):
     (folder,) = place.values()
-    job = ask("submit", "coastal", desk.save(endless()), ranks=2, **place)["job"]
+    job = ask("submit", "coastal", desk.save(endless()), ranks=2, **place, **FRUGAL)["job"]
     try:
         eventually(lambda: ask("status", job, **place)["forward_steps"], "the job to run")
         assert workers(folder)
@@ -74,7 +74,7 @@ def test_from_python(desk, place):
     assert job.status().stage == "saved"
     assert job.id in [listed.job for listed in eb.list_jobs(**place)]
 
-    unwanted = eb.submit("coastal", endless(), ranks=1, **place)
+    unwanted = eb.submit("coastal", endless(), ranks=1, **place, **FRUGAL)
     assert unwanted.cancel().stage == "cancelled"
     with pytest.raises(eb.Error, match="cancelled"):
         unwanted.result()

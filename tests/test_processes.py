@@ -5,7 +5,7 @@ import signal
 
 import psutil
 import pytest
-from cases import coastal, endless
+from cases import FRUGAL, coastal, endless
 from harness import alive, ask, descendants, ebbtide, eventually, finish, nodes, workers
 
 
@@ -28,7 +28,7 @@ def assert_all_end(processes):
 def test_an_interrupted_run_leaves_no_process_and_no_file(empty_desk, send, number):
     desk = empty_desk
     inputs = desk.save(endless())
-    client = desk.start("gradient", "coastal", inputs, ranks=4, ranks_per_process=2, threads=2)
+    client = desk.start("gradient", "coastal", inputs, ranks=4, ranks_per_process=2, **FRUGAL)
     try:
         assert "step" in read_until(client.stderr, " left")
         assert len(workers(desk.store)) == 2
