@@ -45,7 +45,9 @@ impl From<ebbtide_runtime::Error> for Error {
     fn from(error: ebbtide_runtime::Error) -> Self {
         match error {
             ebbtide_runtime::Error::Machine(reason) => Self::Unavailable(reason),
-            ebbtide_runtime::Error::Link { .. } => Self::unavailable(error),
+            ebbtide_runtime::Error::Link { .. } | ebbtide_runtime::Error::Checkpoint { .. } => {
+                Self::unavailable(error)
+            }
             own => Self::Job(own),
         }
     }

@@ -16,7 +16,7 @@ mod job;
 pub mod limits;
 mod node;
 mod system;
-mod wire;
+pub mod wire;
 pub mod worker;
 
 pub use client::{Client, Submission, Watch};

@@ -22,7 +22,7 @@ use std::time::{Duration, Instant};
 
 /// The share of a worker's time that checkpoints may take.
 const OVERHEAD: f64 = 0.02;
-const LEAST_INTERVAL: Duration = Duration::from_secs(5);
+const LEAST_INTERVAL: Duration = Duration::from_secs(2);
 
 /// A moment between two steps that all ranks pass, whatever the schedule. Later ones are greater.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

@@ -76,6 +76,11 @@ pub struct Blob {
 }
 
 impl Blob {
+    /// Where the blob's label of this name is kept.
+    pub fn label(self, name: Hash) -> ChunkId {
+        ChunkId { group: self.group, name, index: 0 }
+    }
+
     /// An empty blob has one chunk too.
     pub fn chunks(self) -> impl Iterator<Item = ChunkId> {
         let count = self.len.div_ceil(CHUNK_BYTES as u64).max(1);

@@ -80,9 +80,9 @@ impl Store {
         Ok(())
     }
 
-    /// Counts the whole copies of the blob's rarest chunk, up to `enough`, by reading them.
-    pub async fn copies(&self, blob: Blob, enough: usize) -> usize {
-        let counts = blob.chunks().map(|id| async move {
+    /// Counts the whole copies of the rarest chunk, up to `enough`, by reading them.
+    pub async fn copies(&self, chunks: impl Iterator<Item = ChunkId>, enough: usize) -> usize {
+        let counts = chunks.map(|id| async move {
             let copies = Copies { required: enough, wanted: enough };
             self.gather(self.ranked(id), Request::Check(id), copies).await.0.len()
         });
@@ -93,7 +93,7 @@ impl Store {
     /// Makes a blob findable by a name alone, for as long as its group is kept.
     pub async fn label(&self, blob: Blob, name: Hash, copies: Copies) -> Result<()> {
         let payload = postcard::to_stdvec(&blob).expect("a blob's name can be encoded");
-        self.put_chunk(ChunkId { group: blob.group, name, index: 0 }, payload.into(), copies).await
+        self.put_chunk(blob.label(name), payload.into(), copies).await
     }
 
     /// Searches every shelf for a label, which is slow.

@@ -102,10 +102,12 @@ pub struct Charge {
     /// The inputs in name order, then the program.
     pub blobs: Vec<Blob>,
     pub seats: Vec<Seat>,
-    pub resume: Option<Checkpoint>,
+    pub resume: Vec<Checkpoint>,
     pub recoveries: u32,
     /// The epochs that have ended since the last checkpoint.
     pub setbacks: usize,
+    /// How often the job has shunned a machine or a link.
+    pub blames: usize,
 }
 
 impl Controller {
@@ -238,7 +240,7 @@ impl Controller {
         let hearsay = self.hearsay.lock().unwrap();
         let headway = job.epoch().and_then(|epoch| hearsay.headway.get(&epoch.id));
         let seats = job.epoch().map_or(&[][..], |epoch| &epoch.seats);
-        let checkpoint = job.checkpoints.last().map(|checkpoint| checkpoint.progress);
+        let checkpoint = job.checkpoints.last().map(|checkpoint| checkpoint.reached.progress);
         let setback = job.setbacks.last().map(|setback| setback.reason.clone());
         let (stage, note) = match &job.state {
             State::Queued => (Stage::Queued, hearsay.waits.get(&id).cloned().or(setback)),
@@ -257,7 +259,7 @@ impl Controller {
             nodes: seats.iter().map(|seat| seat.address.clone()).collect(),
             recoveries: job.epochs.saturating_sub(1),
             checkpoint,
-            resumed_from: job.epoch().and_then(|epoch| Some(epoch.resume?.progress)),
+            resumed_from: job.epoch().and_then(Epoch::resumed_from),
             note,
         })
     }
@@ -282,8 +284,9 @@ fn charge(ledger: &Ledger, id: JobId, job: &Job, epoch: &Epoch) -> Duty {
         spec: job.spec.clone(),
         blobs: job.spec.uploads().map(blob).collect(),
         seats: epoch.seats.clone(),
-        resume: epoch.resume,
+        resume: epoch.resume.clone(),
         recoveries: job.epochs - 1,
         setbacks: job.setbacks.len(),
+        blames: job.blames.len(),
     }))
 }

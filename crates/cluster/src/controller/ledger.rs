@@ -3,8 +3,9 @@
 //! Applying a command reads no clock and draws no random number, so every controller that applies
 //! the same log holds the same ledger.
 
+use crate::worker::Reached;
 use crate::{Capacity, Error, JobId, Result, Spec, Upload, limits, wire};
-use ebbtide_runtime::Progress;
+use ebbtide_runtime::{Boundary, Progress};
 use ebbtide_store::{Blob, Fate, Group, Hash};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -22,7 +23,10 @@ pub type Boot = u64;
 pub const RESULT_SERIAL: u64 = u64::MAX;
 pub const DURABLE_COPIES: usize = 3;
 pub const CHECKPOINT_COPIES: usize = 2;
-const CHECKPOINTS_KEPT: usize = 2;
+/// The newest, and one to fall back to.
+const LATEST_KEPT: usize = 2;
+/// Older ones of the first pass, from which a resumed reverse pass recomputes.
+const ANCHORS_KEPT: usize = 14;
 
 const UPLOADS_KEPT: Duration = Duration::from_secs(3600);
 const ABSENT_MEMBERS_KEPT: Duration = Duration::from_secs(24 * 3600);
@@ -82,7 +86,8 @@ pub struct Epoch {
     pub id: Stamp,
     /// The first is the lead, which drives the others.
     pub seats: Vec<Seat>,
-    pub resume: Option<Checkpoint>,
+    /// The job's checkpoints when it began, which its ranks may read at any time.
+    pub resume: Vec<Checkpoint>,
     last_serial: u64,
 }
 
@@ -96,9 +101,11 @@ pub struct Seat {
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Checkpoint {
-    /// Lists every rank's blob. They are all in its group.
+    /// Lists every rank's blobs. The moving parts are in its group.
     pub manifest: Blob,
-    pub progress: Progress,
+    /// The fixed parts, which an epoch's checkpoints of one stage share.
+    pub fixed: Group,
+    pub reached: Reached,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -116,7 +123,7 @@ pub enum Cause {
     /// One node cannot reach another, or is held up by it. A node may blame itself.
     Blame { by: Boot, on: Boot },
     /// No whole copy of the checkpoint was found.
-    LostCheckpoint,
+    LostCheckpoint(Boundary),
     /// Too few machines, or too few copies of the inputs, are up.
     Shortage,
 }
@@ -160,7 +167,11 @@ pub enum Command {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Report {
+    /// The memory that each seat needs, now that the job has been planned.
+    Planned(Vec<u64>),
     Checkpoint(Checkpoint),
+    /// The disks are full: all checkpoints but the newest may go.
+    Shed,
     Saved {
         result: Blob,
         steps: u64,
@@ -178,6 +189,12 @@ pub enum Applied {
     Submitted(JobId),
 }
 
+impl Epoch {
+    pub fn resumed_from(&self) -> Option<Progress> {
+        self.resume.last().map(|checkpoint| checkpoint.reached.progress)
+    }
+}
+
 impl Job {
     pub fn epoch(&self) -> Option<&Epoch> {
         match &self.state {
@@ -188,6 +205,24 @@ impl Job {
 
     pub fn is_live(&self) -> bool {
         !matches!(self.state, State::Failed(_))
+    }
+
+    fn keep(&mut self, checkpoint: Checkpoint) {
+        let (kept, count) = (&mut self.checkpoints, |c: &Checkpoint| c.reached.boundary);
+        if kept.last().is_none_or(|last| count(last) < count(&checkpoint)) {
+            self.setbacks.clear();
+        }
+        kept.retain(|older| count(older) < count(&checkpoint));
+        kept.push(checkpoint);
+        let latest = kept.split_off(kept.len().saturating_sub(LATEST_KEPT));
+        kept.retain(|older| !count(older).is_reverse());
+        if kept.len() > ANCHORS_KEPT {
+            // The one that leaves the least gap.
+            let step = |i: Option<usize>| i.map_or(0, |i| count(&kept[i]).0);
+            let gap = |&i: &usize| step(Some(i + 1)) - step(i.checked_sub(1));
+            kept.remove((0..kept.len() - 1).min_by_key(gap).unwrap_or(0));
+        }
+        kept.extend(latest);
     }
 
     fn stop(&mut self, state: State, now: Stamp) {
@@ -204,7 +239,7 @@ impl Job {
         const REMEMBERED: usize = 64;
         match setback.cause {
             Cause::Blame { by, on } => self.blames.push((by, on)),
-            Cause::LostCheckpoint => _ = self.checkpoints.pop(),
+            Cause::LostCheckpoint(at) => self.checkpoints.retain(|c| c.reached.boundary != at),
             _ => {}
         }
         let crashes = self.setbacks.iter().filter(|earlier| earlier.cause == Cause::Crash).count();
@@ -261,8 +296,10 @@ impl Ledger {
     pub fn fates(&self, groups: &[Group]) -> Vec<(Group, Fate)> {
         let running: BTreeMap<_, _> = self.epochs().map(|e| (e.id, e.last_serial)).collect();
         let checkpoints = self.jobs.values().flat_map(|job| &job.checkpoints);
+        let checkpoints = checkpoints.chain(self.epochs().flat_map(|epoch| &epoch.resume));
+        let checkpoints = checkpoints.flat_map(|c| [c.manifest.group, c.fixed]);
         let checkpoints =
-            checkpoints.map(|c| (c.manifest.group, Fate::Kept { copies: CHECKPOINT_COPIES }));
+            checkpoints.map(|group| (group, Fate::Kept { copies: CHECKPOINT_COPIES }));
         let durable = Fate::Kept { copies: DURABLE_COPIES };
         let pins = self.pins.values();
         let pins = pins.map(|pin| (pin.group, if pin.submitted { durable } else { Fate::Open }));
@@ -374,7 +411,7 @@ impl Ledger {
         let all_up = seats.iter().all(|seat| self.up().any(|member| member.boot == seat.boot));
         match self.jobs.get_mut(&id) {
             Some(job @ Job { state: State::Queued, .. }) if all_up => {
-                let resume = job.checkpoints.last().copied();
+                let resume = job.checkpoints.clone();
                 job.state = State::Running(Epoch { id: self.stamp, seats, resume, last_serial: 0 });
                 job.epochs += 1;
                 Ok(())
@@ -395,17 +432,21 @@ impl Ledger {
             Report::Checkpoint(checkpoint) => {
                 if checkpoint.manifest.group.serial > current.last_serial {
                     current.last_serial = checkpoint.manifest.group.serial;
-                    job.checkpoints.push(checkpoint);
-                    keep_last(&mut job.checkpoints, CHECKPOINTS_KEPT);
-                    job.setbacks.clear();
+                    job.keep(checkpoint);
                 }
             }
+            Report::Planned(bytes) => {
+                for (Seat { share, .. }, bytes) in current.seats.iter_mut().zip(bytes) {
+                    share.memory_bytes = share.memory_bytes.min(bytes);
+                }
+            }
+            Report::Shed => keep_last(&mut job.checkpoints, 1),
             Report::Saved { result, steps } => {
                 let receipt = Receipt {
                     result,
                     steps,
                     machines: current.seats.len(),
-                    resumed_from: current.resume.map(|checkpoint| checkpoint.progress),
+                    resumed_from: current.resumed_from(),
                     recoveries: job.epochs - 1,
                     owners: std::mem::take(&mut job.owners),
                 };

@@ -13,7 +13,7 @@ mod schedule;
 
 pub use answers::{Ask, Beat, Charge, Duty, Headway, Roster, View};
 pub use log::Log;
-pub use placement::overhead_bytes;
+pub use placement::{PROCESS_BYTES, overhead_bytes};
 pub use raft::Message;
 pub use rejoin::{Memento, Survey, Testimony};
 

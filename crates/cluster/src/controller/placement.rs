@@ -5,7 +5,7 @@ use crate::{Capacity, Spec};
 use std::cmp::Reverse;
 
 /// What a worker process holds besides its ranks.
-const PROCESS_BYTES: u64 = 8 << 20;
+pub const PROCESS_BYTES: u64 = 8 << 20;
 
 /// A machine that can be given work, and what running epochs have left of it.
 pub struct Offer<'a> {
@@ -18,7 +18,8 @@ pub fn overhead_bytes(spec: &Spec) -> u64 {
     spec.layout.ranks_per_process.map_or(0, |ranks| PROCESS_BYTES / ranks as u64)
 }
 
-/// Gives the job what it would get of an idle cluster, or nothing until that much is free.
+/// Gives the job what it would get of an idle cluster, or nothing until that much is free. It holds
+/// all of its machines' free memory until it has been planned, and then gives back the rest.
 pub fn place(job: &Job, offers: &[Offer]) -> Option<Vec<Seat>> {
     let spec = &job.spec;
     let usable = |capacity: Capacity| Capacity {
@@ -43,7 +44,14 @@ pub fn place(job: &Job, offers: &[Offer]) -> Option<Vec<Seat>> {
     // The smallest machines set the bar when the count is fixed, so that any will do.
     let fixed = spec.layout.machines.is_some();
     let (cores, memory) = total(if fixed { &idle[idle.len() - count..] } else { &idle[..count] });
-    let need = |machines| (cores.min(ranks), memory.min(wish(machines).1));
+    let cores = cores.min(ranks);
+    // With no budget, a job waits for half of the memory that goes with its cores.
+    let of_core =
+        |offer: &&Offer| offer.member.capacity.memory_bytes / offer.member.capacity.cores as u64;
+    let modest = offers.iter().map(of_core).min()? * cores as u64 / 2;
+    let need = |machines| {
+        (cores, memory.min(spec.options.rank_bytes.map_or(modest, |_| wish(machines).1)))
+    };
 
     let offers: Vec<_> = offers.into_iter().filter(|offer| offer.free.cores > 0).collect();
     let free: Vec<_> = offers.iter().map(|offer| usable(offer.free)).collect();
@@ -51,24 +59,10 @@ pub fn place(job: &Job, offers: &[Offer]) -> Option<Vec<Seat>> {
     let free = free.get(..count).filter(|free| covers(free, need(count)))?;
 
     let cores = deal(ranks as u64, free.iter().map(|free| free.cores as u64));
-    let all_cores: u64 = cores.iter().sum();
-    let fair = offers.iter().zip(free).zip(&cores).map(|((offer, free), &cores)| {
-        let whole = offer.member.capacity;
-        let fair = match spec.options.rank_bytes {
-            // Ranks are dealt by work, so a machine may get more than its cores' share of them.
-            Some(_) => (wish(count).1 / all_cores).saturating_mul(cores).saturating_mul(5) / 4,
-            None if offer.free == whole && free.cores as u64 == cores => whole.memory_bytes,
-            None => whole.memory_bytes / whole.cores as u64 * cores,
-        };
-        fair.min(free.memory_bytes)
-    });
-    let fair: Vec<u64> = fair.collect();
-    let short = need(count).1.saturating_sub(fair.iter().sum());
-    let extra = deal(short, free.iter().zip(&fair).map(|(free, fair)| free.memory_bytes - fair));
     let seat = |i: usize| Seat {
         boot: offers[i].member.boot,
         address: offers[i].member.address.clone(),
-        share: Capacity { cores: cores[i] as usize, memory_bytes: fair[i] + extra[i], ..free[i] },
+        share: Capacity { cores: cores[i] as usize, ..free[i] },
     };
     Some((0..count).map(seat).collect())
 }

@@ -1,23 +1,25 @@
 //! One node's workers in one epoch, and the tasks that the epoch's lead gives them.
 
 use super::Node;
+use super::checkpoints::{Capture, Stored};
 use super::hired::{Hired, Trouble};
 use crate::controller::Headway;
-use crate::controller::ledger::{CHECKPOINT_COPIES, Cause, Stamp};
+use crate::controller::ledger::{Cause, Checkpoint, Stamp};
 use crate::error::At;
-use crate::worker::{Arrays, Assignment, Briefing, Event, Order, Part, Position};
+use crate::worker::{Arrays, Assignment, Briefing, Event, Order, Portion, Pulse};
 use crate::{Error, Result, ScratchFile, wire};
 use bytes::Bytes;
 use ebbtide_runtime::Progress;
-use ebbtide_store::{Blob, Group, blocking};
+use ebbtide_store::{Blob, blocking};
 use futures::future::try_join_all;
 use futures::stream::{self, StreamExt, TryStreamExt};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
-use tokio::sync::{Semaphore, mpsc, watch};
+use tokio::sync::{mpsc, watch};
+use tokio::task::JoinSet;
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
@@ -25,7 +27,7 @@ use tokio_util::sync::CancellationToken;
 const NEWS_PATIENCE: Duration = Duration::from_secs(5);
 const REPORT_INTERVAL: Duration = Duration::from_millis(200);
 /// Blobs that one node reads or writes together.
-const BLOBS_AT_ONCE: usize = 8;
+pub const BLOBS_AT_ONCE: usize = 8;
 
 /// Each is answered by a `Result<_, Trouble>`. They come in this order, but for `Report`.
 #[derive(Debug, Serialize, Deserialize)]
@@ -39,10 +41,10 @@ pub enum Task {
     /// Starts this many workers, and gives their ports.
     Hire(usize),
     Start(Box<Start>),
-    /// Gives the earliest position that all the workers can still capture, if any.
+    /// Gives the earliest boundary that all the workers can still capture, if any.
     Propose,
-    /// Stores a checkpoint under this serial, and gives [`Captured`] or why it could not.
-    Capture(Option<Position>, u64),
+    /// Stores a checkpoint, and gives what it wrote or why it could not.
+    Capture(Capture),
     /// Gives the workers' shares.
     Collect,
 }
@@ -51,9 +53,8 @@ pub enum Task {
 pub struct Start {
     pub briefing: Briefing,
     /// By worker.
-    pub parts: BTreeMap<u32, Part>,
-    /// By rank.
-    pub resume: BTreeMap<u32, Blob>,
+    pub portions: BTreeMap<u32, Portion>,
+    pub resume: Vec<Checkpoint>,
     /// Whether to stop hoping that the checkpoint's holders will come back.
     pub impatient: bool,
 }
@@ -62,15 +63,12 @@ pub struct Start {
 pub struct Standing {
     /// That of the slowest worker.
     pub progress: Option<Progress>,
+    /// The time that all its ranks have been running for.
+    pub busy_s: f64,
+    /// Whether every worker would have a checkpoint.
+    pub due: bool,
     pub done: bool,
     pub leaving: bool,
-}
-
-#[derive(Debug, Serialize, Deserialize)]
-pub struct Captured {
-    pub ranks: BTreeMap<u32, Blob>,
-    /// By worker. `None` for one whose ranks never got there.
-    pub reached: Vec<Option<Progress>>,
 }
 
 pub struct Crew {
@@ -82,12 +80,14 @@ pub struct Crew {
     /// The number of the last task.
     turn: AtomicU64,
     inputs: Mutex<Arrays<Box<dyn ScratchFile>>>,
-    hands: tokio::sync::Mutex<Vec<Hand>>,
+    /// Set when the workers start.
+    stored: Arc<OnceLock<Stored>>,
+    pub hands: tokio::sync::Mutex<Vec<Hand>>,
     state: watch::Sender<State>,
 }
 
 /// A worker whose pulses, end and failure go to the crew's [`State`].
-struct Hand {
+pub struct Hand {
     orders: mpsc::UnboundedSender<Order>,
     answers: mpsc::Receiver<Event>,
 }
@@ -95,14 +95,14 @@ struct Hand {
 #[derive(Default)]
 struct State {
     hired: bool,
-    progress: Vec<Progress>,
+    pulses: Vec<Pulse>,
     shares: Vec<Bytes>,
     trouble: Option<Trouble>,
 }
 
 impl State {
     fn is_done(&self) -> bool {
-        self.hired && self.shares.len() == self.progress.len()
+        self.hired && self.shares.len() == self.pulses.len()
     }
 }
 
@@ -141,12 +141,6 @@ impl Node {
             other => Trouble::Fatal(other),
         }
     }
-
-    pub(super) fn missing_checkpoint(&self, error: Error, impatient: bool) -> Trouble {
-        let lost = impatient || (matches!(error, Error::Lost(_)) && !self.some_are_down());
-        let cause = if lost { Cause::LostCheckpoint } else { Cause::Shortage };
-        Trouble::setback(cause, format_args!("cannot read the checkpoint: {error}"))
-    }
 }
 
 impl Crew {
@@ -157,6 +151,7 @@ impl Crew {
             headway: Mutex::default(),
             turn: AtomicU64::new(0),
             inputs: Mutex::default(),
+            stored: Arc::default(),
             hands: Default::default(),
             state: watch::Sender::default(),
         }
@@ -173,7 +168,7 @@ impl Crew {
             Task::Hire(count) => wire::encode(&self.hire(node, count).await),
             Task::Start(start) => wire::encode(&self.start(node, *start).await),
             Task::Propose => wire::encode(&self.propose().await),
-            Task::Capture(at, serial) => wire::encode(&self.capture(node, at, serial).await),
+            Task::Capture(capture) => wire::encode(&self.capture(node, capture).await),
             Task::Collect => wire::encode(&Ok::<_, Trouble>(&self.state.borrow().shares)),
         }
     }
@@ -188,8 +183,14 @@ impl Crew {
         }
         let state = self.state.borrow();
         state.trouble.clone().map_or(Ok(()), Err)?;
-        let progress = slowest(state.progress.iter().copied());
-        Ok(Standing { progress, done: state.is_done(), leaving: *node.leaving.borrow() })
+        let progress = state.pulses.iter().map(|pulse| pulse.progress);
+        Ok(Standing {
+            progress: slowest(progress.clone()),
+            busy_s: progress.map(|progress| progress.busy_s).sum(),
+            due: state.hired && state.pulses.iter().all(|pulse| pulse.due),
+            done: state.is_done(),
+            leaving: *node.leaving.borrow(),
+        })
     }
 
     /// Puts each input in a file, once for all the workers on this machine.
@@ -209,13 +210,13 @@ impl Crew {
     async fn hire(&self, node: &Node, count: usize) -> Result<Vec<u16>, Trouble> {
         let mut hands = self.hands.lock().await;
         self.state.send_modify(|state| {
-            (state.hired, state.progress) = (true, vec![Progress::default(); count]);
+            (state.hired, state.pulses) = (true, vec![Pulse::default(); count]);
         });
         for index in 0..count {
             let hired = Hired::start(&*node.host, Order::Listen(index))?;
             let (answer, answers) = mpsc::channel(1);
             hands.push(Hand { orders: hired.0.orders.clone(), answers });
-            let follow = follow(hired, index, self.state.clone(), answer);
+            let follow = follow(hired, index, self.state.clone(), self.stored.clone(), answer);
             tokio::spawn(self.ended.clone().run_until_cancelled_owned(follow));
         }
         try_join_all(hands.iter_mut().map(|hand| async {
@@ -228,81 +229,28 @@ impl Crew {
     }
 
     async fn start(&self, node: &Node, start: Start) -> Result<(), Trouble> {
-        let Start { briefing, parts, resume, impatient } = start;
-        let reads = resume
-            .into_iter()
-            .map(|(rank, blob)| async move { Ok((rank, node.store.get(blob).await?)) });
-        let reads = stream::iter(reads.collect::<Vec<_>>()).buffer_unordered(BLOBS_AT_ONCE);
-        let states: Result<BTreeMap<_, _>> = reads.try_collect().await;
-        let mut states = states.map_err(|error| node.missing_checkpoint(error, impatient))?;
+        let Start { briefing, portions, resume, impatient } = start;
+        self.stored.get_or_init(|| Stored::new(node.calls.node.clone(), resume, impatient));
         let hands = self.hands.lock().await;
         let inputs = self.inputs.lock().unwrap();
         let inputs =
             inputs.iter().map(|(name, (shape, file))| (name.clone(), (shape.clone(), file.path())));
         let inputs: BTreeMap<_, _> = inputs.collect();
-        for (hand, (worker, part)) in hands.iter().zip(parts) {
-            let resume = part.pieces.keys().filter_map(|rank| states.remove_entry(rank)).collect();
+        for (hand, (worker, portion)) in hands.iter().zip(portions) {
             let (briefing, inputs) = (briefing.clone(), inputs.clone());
-            hand.order(Order::Run(Box::new(Assignment { briefing, worker, part, inputs, resume })));
+            hand.order(Order::Run(Box::new(Assignment { briefing, worker, portion, inputs })));
         }
         Ok(())
-    }
-
-    async fn propose(&self) -> Result<Option<Position>, Trouble> {
-        let mut hands = self.hands.lock().await;
-        let proposals = try_join_all(hands.iter_mut().map(|hand| async {
-            hand.order(Order::Propose);
-            match hand.answer().await {
-                Event::Proposed(position) => Ok(position),
-                _ => Err(Trouble::out_of_turn()),
-            }
-        }));
-        Ok(latest(proposals.await?))
-    }
-
-    /// A failure of the store spoils the checkpoint, not the epoch.
-    async fn capture(
-        &self,
-        node: &Node,
-        position: Option<Position>,
-        serial: u64,
-    ) -> Result<Result<Captured>, Trouble> {
-        let mut hands = self.hands.lock().await;
-        hands.iter().for_each(|hand| hand.order(Order::Capture(position)));
-        if position.is_none() {
-            return Ok(Ok(Captured { ranks: BTreeMap::new(), reached: vec![None] }));
-        }
-        let (group, copies) = (Group { lease: self.epoch, serial }, node.copies(CHECKPOINT_COPIES));
-        let (room, writes) = (Arc::new(Semaphore::new(BLOBS_AT_ONCE)), Mutex::new(Vec::new()));
-        let reached = try_join_all(hands.iter_mut().map(|hand| async {
-            loop {
-                let (rank, state) = match hand.answer().await {
-                    Event::Rank(rank, state) => (rank, state),
-                    Event::Captured(progress) => return Ok(progress),
-                    _ => return Err(Trouble::out_of_turn()),
-                };
-                let (store, turn) = (node.store.clone(), room.clone().acquire_owned().await);
-                writes.lock().unwrap().push(tokio::spawn(async move {
-                    let _turn = turn;
-                    Ok((rank, store.put(group, state, copies).await?))
-                }));
-            }
-        }));
-        let reached = reached.await?;
-        let written =
-            try_join_all(writes.into_inner().unwrap()).await.map_err(Error::unavailable)?;
-        let ranks: Result<_> = written.into_iter().collect();
-        Ok(ranks.map(|ranks| Captured { ranks, reached }))
     }
 }
 
 impl Hand {
-    fn order(&self, order: Order) {
+    pub fn order(&self, order: Order) {
         _ = self.orders.send(order);
     }
 
     /// Never returns for a worker that has failed: the lead learns of that from its reports.
-    async fn answer(&mut self) -> Event {
+    pub async fn answer(&mut self) -> Event {
         match self.answers.recv().await {
             Some(event) => event,
             None => std::future::pending().await,
@@ -314,14 +262,29 @@ async fn follow(
     mut hired: Hired,
     index: usize,
     state: watch::Sender<State>,
+    stored: Arc<OnceLock<Stored>>,
     answers: mpsc::Sender<Event>,
 ) {
+    let (orders, mut reads) = (hired.0.orders.clone(), JoinSet::new());
     let trouble = loop {
-        match hired.event().await {
-            Ok(Event::Pulse(progress)) => {
+        let event = tokio::select! {
+            biased;
+            Some(Ok(Err(trouble))) = reads.join_next() => break trouble,
+            event = hired.event() => event,
+        };
+        match event {
+            Ok(Event::Pulse(pulse)) => {
                 state.send_if_modified(|state| {
-                    state.progress[index] = progress;
+                    state.pulses[index] = pulse;
                     false
+                });
+            }
+            Ok(Event::Need(need)) => {
+                let (stored, orders) = (stored.clone(), orders.clone());
+                reads.spawn(async move {
+                    let bytes = stored.get().ok_or_else(Trouble::out_of_turn)?.read(need).await?;
+                    _ = orders.send(Order::Supply(need, bytes));
+                    Ok(())
                 });
             }
             Ok(Event::Done(share)) => state.send_modify(|state| state.shares.push(share)),
@@ -341,9 +304,4 @@ async fn follow(
 
 pub fn slowest(all: impl IntoIterator<Item = Progress>) -> Option<Progress> {
     all.into_iter().min_by(|a, b| a.fraction.total_cmp(&b.fraction))
-}
-
-/// The position that suits all proposals.
-pub fn latest(proposals: Vec<Option<Position>>) -> Option<Position> {
-    proposals.into_iter().try_fold(0, |latest, proposal| Some(latest.max(proposal?)))
 }

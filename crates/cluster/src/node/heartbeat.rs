@@ -23,7 +23,7 @@ const HANDOVER_LIMIT: Duration = Duration::from_secs(25);
 
 impl Node {
     pub(super) async fn beat(self: Arc<Self>) {
-        let mut pause = Backoff::default();
+        let (mut pause, mut leaving) = (Backoff::default(), self.leaving.subscribe());
         loop {
             let beat = {
                 let known = self.known.borrow();
@@ -38,7 +38,12 @@ impl Node {
                 }
             };
             let patience = beat.hold + LEADER_PATIENCE;
-            match self.try_leader(Ask::Beat(beat), patience).await {
+            let answer = tokio::select! {
+                biased;
+                _ = leaving.changed() => continue,
+                answer = self.try_leader(Ask::Beat(beat), patience) => answer,
+            };
+            match answer {
                 Ok(view) => {
                     self.obey(view);
                     pause = Backoff::default();

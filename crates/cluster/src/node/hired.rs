@@ -63,6 +63,9 @@ impl Hired {
                 Ok(Some(Event::LinkFailed(peer, reason))) => {
                     return Err(Trouble::Link { peer, reason });
                 }
+                Ok(Some(Event::BadCheckpoint(at, reason))) => {
+                    return Err(Trouble::setback(Cause::LostCheckpoint(at), reason));
+                }
                 Ok(Some(event)) => return Ok(event),
                 Ok(None) => return Err(Trouble::setback(Cause::Crash, "a worker died")),
                 Err(_) => {}

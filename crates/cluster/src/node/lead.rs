@@ -1,15 +1,15 @@
 //! Leading one epoch of a job, from its program to its saved result.
 
-use super::crew::{Captured, Crew, Standing, Start, Task, latest, slowest};
+use super::crew::{Crew, Standing, Start, Task, slowest};
 use super::heartbeat::Backoff;
 use super::hired::{Hired, Trouble};
 use super::{Node, Request};
 use crate::controller::ledger::{
-    Applied, CHECKPOINT_COPIES, Cause, Checkpoint, Command, DURABLE_COPIES, RESULT_SERIAL, Report,
+    Applied, Cause, Command, DURABLE_COPIES, RESULT_SERIAL, Report, Seat,
 };
-use crate::controller::{Ask, Charge, Headway, overhead_bytes};
+use crate::controller::{Ask, Charge, Headway, PROCESS_BYTES, overhead_bytes};
 use crate::worker::{Briefing, Event, Merging, Order, Preparation, Prepared};
-use crate::{Capacity, Error, Result, Stage, wire};
+use crate::{Capacity, Error, Result, Stage, limits, wire};
 use bytes::Bytes;
 use ebbtide_store::{Blob, Group, Hash};
 use futures::future::try_join_all;
@@ -31,30 +31,30 @@ const ECHO: Duration = Duration::from_millis(400);
 /// After this many epochs have failed to read a checkpoint, its holders are given up on.
 const PATIENT_SETBACKS: usize = 8;
 
-/// A checkpoint starts this many times its own duration after the last, and not sooner than that.
-const CHECKPOINT_SPACING: u32 = 8;
-const LEAST_CHECKPOINT_INTERVAL: Duration = Duration::from_secs(2);
+/// Time for every node to delete what has been shed.
+const SHEDDING: Duration = Duration::from_secs(5);
 
 /// The last few that this node led, by all that went into them. A calibration asks for the same
 /// again and again.
 pub type PreparedJobs = Mutex<VecDeque<(Hash, Arc<Prepared>)>>;
 const PREPARED_KEPT: usize = 4;
 
-struct Lead {
-    node: Arc<Node>,
+pub struct Lead {
+    pub node: Arc<Node>,
     crew: Arc<Crew>,
-    charge: Charge,
+    pub charge: Charge,
     /// The tasks that have been given out.
     turns: AtomicU64,
     /// By seat.
-    standings: watch::Sender<Vec<Standing>>,
+    pub standings: watch::Sender<Vec<Standing>>,
     /// Each worker's seat, once they are placed.
     seats_of_workers: Mutex<Vec<usize>>,
 }
 
 impl Node {
     pub(super) fn lead(self: &Arc<Self>, crew: &Arc<Crew>, charge: Charge) {
-        let progress = charge.resume.map(|checkpoint| checkpoint.progress).unwrap_or_default();
+        let progress =
+            charge.resume.last().map(|checkpoint| checkpoint.reached.progress).unwrap_or_default();
         let headway = Headway { stage: Stage::Starting, progress, steps: 0, note: None };
         if crew.headway.lock().unwrap().replace(headway).is_some() {
             return;
@@ -92,12 +92,12 @@ impl Lead {
     async fn attempt(&self) -> Result<Report, Trouble> {
         let compute = async {
             let (prepared, ()) = futures::try_join!(self.prepare(), self.deliver_inputs())?;
-            self.start(&prepared).await?;
+            futures::join!(self.start(&prepared), self.give_back_memory(&prepared)).0?;
             let mut standings = self.standings.subscribe();
             tokio::select! {
                 biased;
                 _ = standings.wait_for(|all| all.iter().all(|standing| standing.done)) => {}
-                trouble = self.keep_checkpoints() => return Err(trouble),
+                trouble = self.keep_checkpoints(self.find_straggler(&prepared)) => return Err(trouble),
             }
             self.tell(|headway| headway.stage = Stage::Saving);
             let shares = self.ask_all::<Vec<Bytes>>(|_| Task::Collect).await?;
@@ -113,7 +113,7 @@ impl Lead {
     }
 
     async fn prepare(&self) -> Result<Arc<Prepared>, Trouble> {
-        let Charge { spec, blobs, seats, recoveries, .. } = &self.charge;
+        let Charge { spec, blobs, seats, .. } = &self.charge;
         let ranks = u64::from(spec.ranks);
         // A machine takes whole ranks, so each but one may be left with room for almost another.
         let all: u64 = seats.iter().map(|seat| seat.share.memory_bytes).sum();
@@ -142,10 +142,10 @@ impl Lead {
         let prepared = match Hired::start(&*self.node.host, order)?.answer().await {
             Ok(Event::Prepared(prepared)) => Arc::new(prepared),
             Ok(_) => return Err(Trouble::out_of_turn()),
-            Err(Trouble::Fatal(
-                refusal @ (Error::Job(ebbtide_runtime::Error::Refused(_)) | Error::Refused(_)),
-            )) if *recoveries > 0 && self.node.some_are_down() => {
-                let reason = format!("waiting for lost machines to return: {refusal}");
+            Err(Trouble::Fatal(refusal))
+                if is_for_want_of_memory(&refusal) && self.is_cramped() =>
+            {
+                let reason = format!("waiting for more memory: {refusal}");
                 return Err(Trouble::setback(Cause::Shortage, reason));
             }
             Err(trouble) => return Err(trouble),
@@ -154,6 +154,25 @@ impl Lead {
         kept.truncate(PREPARED_KEPT - 1);
         kept.push_front((key, prepared.clone()));
         Ok(prepared)
+    }
+
+    /// Whether the job may be given more memory later: when machines return, or other jobs end.
+    fn is_cramped(&self) -> bool {
+        let known = self.node.known.borrow();
+        let is_shared = |seat: &Seat| {
+            let member = known.roster.members.iter().find(|member| member.boot == seat.boot);
+            member.is_some_and(|member| seat.share.memory_bytes < member.capacity.memory_bytes)
+        };
+        let some_are_down = known.roster.members.iter().any(|member| member.down_since.is_some());
+        self.charge.seats.iter().any(is_shared) || (self.charge.recoveries > 0 && some_are_down)
+    }
+
+    async fn give_back_memory(&self, prepared: &Prepared) {
+        let mut bytes = vec![0; self.charge.seats.len()];
+        for portion in &prepared.workers {
+            bytes[portion.seat] += portion.bytes + PROCESS_BYTES;
+        }
+        self.report(Report::Planned(bytes)).await;
     }
 
     async fn deliver_inputs(&self) -> Result<(), Trouble> {
@@ -167,21 +186,16 @@ impl Lead {
     async fn start(&self, prepared: &Prepared) -> Result<(), Trouble> {
         let Charge { job, spec, seats, .. } = &self.charge;
         let impatient = self.charge.setbacks >= PATIENT_SETBACKS;
-        let mut states = BTreeMap::<u32, Blob>::new();
-        if let Some(checkpoint) = self.charge.resume {
-            let manifest = self.node.store.get(checkpoint.manifest).await.map_err(Error::from);
-            let manifest = manifest.and_then(|manifest| wire::decode(&manifest));
-            states = manifest.map_err(|error| self.node.missing_checkpoint(error, impatient))?;
-        }
+        let resume = &self.charge.resume;
         let mut placement = vec![0; spec.ranks as usize];
-        let mut parts = vec![BTreeMap::new(); seats.len()];
-        for (worker, part) in (0..).zip(&prepared.workers) {
-            part.pieces.keys().for_each(|&rank| placement[rank as usize] = worker);
-            parts[part.seat].insert(worker, part.clone());
+        let mut portions = vec![BTreeMap::new(); seats.len()];
+        for (worker, portion) in (0..).zip(&prepared.workers) {
+            portion.pieces.keys().for_each(|&rank| placement[rank as usize] = worker);
+            portions[portion.seat].insert(worker, portion.clone());
         }
         *self.seats_of_workers.lock().unwrap() = prepared.workers.iter().map(|w| w.seat).collect();
 
-        let ports = self.ask_all::<Vec<u16>>(|seat| Task::Hire(parts[seat].len())).await?;
+        let ports = self.ask_all::<Vec<u16>>(|seat| Task::Hire(portions[seat].len())).await?;
         let peers = seats.iter().zip(ports).flat_map(|(seat, ports)| {
             let host = seat.address.rsplit_once(':').map_or(&*seat.address, |(host, _)| host);
             ports.into_iter().map(move |port| format!("{host}:{port}"))
@@ -196,10 +210,10 @@ impl Lead {
                 placement: placement.clone(),
                 peers: peers.clone(),
                 delays: spec.layout.delays,
+                resume: resume.iter().map(|checkpoint| checkpoint.reached.boundary).collect(),
             };
-            let ranks = parts[seat].values().flat_map(|part| part.pieces.keys());
-            let resume = ranks.filter_map(|&rank| Some((rank, *states.get(&rank)?))).collect();
-            Task::Start(Box::new(Start { briefing, parts: parts[seat].clone(), resume, impatient }))
+            let (portions, resume) = (portions[seat].clone(), resume.clone());
+            Task::Start(Box::new(Start { briefing, portions, resume, impatient }))
         };
         self.ask_all::<()>(start).await?;
         self.tell(|headway| (headway.stage, headway.steps) = (Stage::Running, prepared.steps));
@@ -258,53 +272,6 @@ impl Lead {
         }
     }
 
-    /// Returns only when the epoch cannot go on, or a node wants to leave it.
-    async fn keep_checkpoints(&self) -> Trouble {
-        let mut standings = self.standings.subscribe();
-        let mut interval = LEAST_CHECKPOINT_INTERVAL;
-        for serial in 1.. {
-            let leaver = async {
-                let all =
-                    standings.wait_for(|all| all.iter().any(|standing| standing.leaving)).await;
-                all.ok()?.iter().position(|standing| standing.leaving)
-            };
-            let leaver = timeout(interval, leaver).await.ok().flatten();
-            let start = Instant::now();
-            match self.checkpoint(serial).await {
-                Ok(taken) => {
-                    let note = taken.err().map(|why| format!("no checkpoint was taken: {why}"));
-                    self.tell(|headway| headway.note = note);
-                }
-                Err(trouble) => return trouble,
-            }
-            interval = LEAST_CHECKPOINT_INTERVAL.max(CHECKPOINT_SPACING * start.elapsed());
-            if let Some(seat) = leaver {
-                let reason = format!("node {} was stopped", self.charge.seats[seat].address);
-                return Trouble::setback(Cause::Departure, reason);
-            }
-        }
-        unreachable!("serials do not run out")
-    }
-
-    async fn checkpoint(&self, serial: u64) -> Result<Result<()>, Trouble> {
-        let position = latest(self.ask_all(|_| Task::Propose).await?);
-        let captured =
-            self.ask_all::<Result<Captured>>(|_| Task::Capture(position, serial)).await?;
-        let commit = async {
-            let captured = captured.into_iter().collect::<Result<Vec<_>>>()?;
-            let reached: Option<Vec<_>> =
-                captured.iter().flat_map(|crew| crew.reached.clone()).collect();
-            let Some(progress) = reached.and_then(slowest) else { return Ok(()) };
-            let ranks: BTreeMap<_, _> = captured.into_iter().flat_map(|crew| crew.ranks).collect();
-            assert_eq!(ranks.len(), self.charge.spec.ranks as usize, "a checkpoint lacks a rank");
-            let (group, copies) = (self.group(serial), self.node.copies(CHECKPOINT_COPIES));
-            let manifest = self.node.store.put(group, wire::encode(&ranks), copies).await?;
-            self.report(Report::Checkpoint(Checkpoint { manifest, progress })).await;
-            Ok(())
-        };
-        Ok(commit.await)
-    }
-
     async fn merge(&self, prepared: &Prepared, shares: Vec<Bytes>) -> Result<Bytes, Trouble> {
         let Charge { job, recoveries, ref seats, .. } = self.charge;
         let plan = prepared.plan.clone();
@@ -317,7 +284,8 @@ impl Lead {
 
     /// Waits for as long as it takes for enough nodes to be up.
     async fn save(&self, result: Bytes) -> Result<Blob> {
-        let (store, mut pause) = (&self.node.store, Backoff::default());
+        limits::check("bytes in a result", result.len() as u64, limits::BLOB_BYTES)?;
+        let (store, mut pause, mut shed) = (&self.node.store, Backoff::default(), false);
         loop {
             let copies = self.node.copies(DURABLE_COPIES);
             let write = async {
@@ -327,6 +295,10 @@ impl Lead {
             };
             match write.await {
                 Err(Error::Unavailable(why)) => self.tell(|headway| headway.note = Some(why)),
+                Err(Error::Refused(_)) if !std::mem::replace(&mut shed, true) => {
+                    self.report(Report::Shed).await;
+                    sleep(SHEDDING).await;
+                }
                 saved => return saved,
             }
             pause.wait().await;
@@ -334,12 +306,12 @@ impl Lead {
     }
 
     /// Returns once the ledger has the report, or has refused it because the epoch is over.
-    async fn report(&self, report: Report) {
+    pub async fn report(&self, report: Report) {
         let ask = Ask::Commit(Command::Report(self.charge.job, self.crew.epoch, report));
         while self.node.ask_leader::<Applied>(ask.clone()).await.is_err_and(|e| e.is_transient()) {}
     }
 
-    async fn ask_all<T: DeserializeOwned>(
+    pub async fn ask_all<T: DeserializeOwned>(
         &self,
         task: impl Fn(usize) -> Task,
     ) -> Result<Vec<T>, Trouble> {
@@ -379,12 +351,19 @@ impl Lead {
         Trouble::setback(cause, format_args!("from {} to {}: {reason}", by.address, on.address))
     }
 
-    fn group(&self, serial: u64) -> Group {
+    pub fn group(&self, serial: u64) -> Group {
         Group { lease: self.crew.epoch, serial }
     }
 
-    fn tell(&self, change: impl FnOnce(&mut Headway)) {
+    pub fn tell(&self, change: impl FnOnce(&mut Headway)) {
         self.crew.headway.lock().unwrap().as_mut().map(change);
+    }
+}
+
+fn is_for_want_of_memory(error: &Error) -> bool {
+    match error {
+        Error::Job(ebbtide_runtime::Error::Refused(refusal)) => refusal.of_machines,
+        other => matches!(other, Error::Refused(_)),
     }
 }
 

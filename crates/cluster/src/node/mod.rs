@@ -1,11 +1,13 @@
 //! One machine of a cluster.
 
 mod calls;
+mod checkpoints;
 mod crew;
 mod heartbeat;
 mod hired;
 mod lead;
 mod service;
+mod stragglers;
 
 pub(crate) use calls::{Calls, Request};
 

@@ -78,7 +78,8 @@ impl Node {
 
     /// Reads every copy of the result, and counts those of its rarest chunk.
     pub async fn copies_of_result(&self, user: &str, job: JobId) -> Result<usize> {
-        Ok(self.store.copies(self.result_blob(user, job).await?, DURABLE_COPIES).await)
+        let blob = self.result_blob(user, job).await?;
+        Ok(self.store.copies(blob.chunks().chain([blob.label(job.label())]), DURABLE_COPIES).await)
     }
 
     /// As this node last heard of them.
@@ -123,7 +124,8 @@ impl Node {
         };
         let required = self.copies(DURABLE_COPIES).required;
         let checks = blobs.iter().map(|&blob @ Blob { hash, len, .. }| async move {
-            (self.store.copies(blob, required).await < required).then_some(Upload { hash, len })
+            (self.store.copies(blob.chunks(), required).await < required)
+                .then_some(Upload { hash, len })
         });
         let checks = stream::iter(checks.collect::<Vec<_>>()).buffered(4);
         let missing = checks.collect::<Vec<_>>().await.into_iter().flatten().collect();

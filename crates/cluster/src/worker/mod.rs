@@ -3,16 +3,24 @@
 mod prepare;
 mod protocol;
 mod ranks;
+mod saver;
 
+pub use prepare::prepare;
 pub use protocol::*;
+pub use ranks::{Tools, enlist};
+pub use saver::Saver;
 
 use crate::credentials::Credentials;
 use crate::error::At;
 use crate::{Error, Result, Saved, wire};
-use ebbtide_runtime::Progress;
+use bytes::Bytes;
+use ebbtide_ir::Rank;
+use ebbtide_runtime::{Boundary, CheckpointSource, Part, Share};
+use rayon::prelude::*;
 use rustix::process::{Signal, getpid, kill_process_group};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use std::collections::HashMap;
 use std::io::{self, Read, Write};
 use std::net::IpAddr;
 use std::ops::RangeInclusive;
@@ -37,7 +45,9 @@ pub(crate) struct Settings {
 /// The worker's end of its socket.
 struct Line {
     socket: Mutex<UnixStream>,
-    progress: Mutex<Progress>,
+    pulse: Mutex<Pulse>,
+    /// The ranks that wait for a part of a checkpoint.
+    needy: Mutex<HashMap<Need, mpsc::Sender<Bytes>>>,
 }
 
 /// What `ebbtide worker` does.
@@ -54,7 +64,11 @@ pub fn run_worker() -> ! {
         eprintln!("a worker can only be started by a node");
         std::process::exit(1)
     };
-    let line = Arc::new(Line { socket: Mutex::new(to_node), progress: Mutex::default() });
+    let line = Arc::new(Line {
+        socket: Mutex::new(to_node),
+        pulse: Mutex::default(),
+        needy: Mutex::default(),
+    });
     let reporter = line.clone();
     std::panic::set_hook(Box::new(move |panic| {
         // A bug would only strike again, so it is not retried.
@@ -63,17 +77,26 @@ pub fn run_worker() -> ! {
             std::thread::park();
         }
     }));
-    let pulse = line.clone();
+    let heart = line.clone();
     std::thread::spawn(move || {
         loop {
             std::thread::sleep(PULSE_INTERVAL);
-            let progress = *pulse.progress.lock().unwrap();
-            pulse.send(&Event::Pulse(progress));
+            let pulse = *heart.pulse.lock().unwrap();
+            heart.send(&Event::Pulse(pulse));
         }
     });
-    let (settings, (order, orders)) = (receive(&mut from_node), mpsc::channel());
-    std::thread::spawn(move || while order.send(receive(&mut from_node)).is_ok() {});
-    if let Err(error) = obey(&settings, &line, &orders) {
+    let (settings, (order, orders), ear) = (receive(&mut from_node), mpsc::channel(), line.clone());
+    std::thread::spawn(move || {
+        loop {
+            match receive(&mut from_node) {
+                Order::Supply(need, bytes) => {
+                    _ = ear.needy.lock().unwrap().remove(&need).map(|rank| rank.send(bytes));
+                }
+                other => _ = order.send(other),
+            }
+        }
+    });
+    if let Err(error) = obey(&settings, &line, orders) {
         line.send(&Event::Failed(error));
     }
     loop {
@@ -81,35 +104,52 @@ pub fn run_worker() -> ! {
     }
 }
 
-fn obey(settings: &Settings, line: &Arc<Line>, orders: &mpsc::Receiver<Order>) -> Result<()> {
+fn obey(settings: &Settings, line: &Arc<Line>, orders: mpsc::Receiver<Order>) -> Result<()> {
     match orders.recv().map_err(Error::unavailable)? {
         Order::Prepare(preparation) => {
             // A group of its own, so that its compilers die with it.
             rustix::process::setpgid(None, None).at("cannot make a process group")?;
-            line.send(&Event::Prepared(prepare::prepare(preparation, &settings.kernels)?));
+            line.send(&Event::Prepared(prepare(preparation, &settings.kernels)?));
         }
         Order::Listen(index) => {
             // A worker that is stopped would never see its socket close.
             _ = rustix::process::set_parent_process_death_signal(Some(Signal::KILL));
             ranks::run(settings, index, line, orders)?;
         }
-        Order::Merge(Merging { job, plan, shares, machines, recoveries }) => {
-            use rayon::prelude::*;
-            let shares = shares.into_par_iter().map(|share| wire::decode(&share));
-            let outcome =
-                ebbtide_runtime::merge(&wire::decode(&plan)?, shares.collect::<Result<_>>()?)?;
-            let saved = Saved { job, outcome, machines, recoveries, reused: false };
-            let saved = wire::encode(&saved);
-            crate::limits::check(
-                "bytes in a result",
-                saved.len() as u64,
-                crate::limits::BLOB_BYTES,
-            )?;
-            line.send(&Event::Done(saved));
-        }
+        Order::Merge(merging) => line.send(&Event::Done(wire::encode(&merge(merging)?))),
         _ => return Err(out_of_turn()),
     }
     Ok(())
+}
+
+pub fn merge(merging: Merging) -> Result<Saved> {
+    let Merging { job, plan, shares, machines, recoveries } = merging;
+    let shares = shares.into_par_iter().map(|share| wire::decode(&share)).collect::<Result<_>>()?;
+    let outcome = ebbtide_runtime::merge(&wire::decode(&plan)?, shares)?;
+    Ok(Saved { job, outcome, machines, recoveries, reused: false })
+}
+
+impl Event {
+    /// How a worker tells that its ranks have stopped.
+    pub fn ending(ending: Result<Share, ebbtide_runtime::Error>) -> Self {
+        use ebbtide_runtime::Error::{Checkpoint, Link};
+        match ending {
+            Ok(share) => Self::Done(wire::encode(&share)),
+            Err(Link { peer, cause }) => Self::LinkFailed(peer, cause),
+            Err(Checkpoint { boundary, cause }) => Self::BadCheckpoint(boundary, cause),
+            Err(error) => Self::Failed(error.into()),
+        }
+    }
+}
+
+impl CheckpointSource for Line {
+    /// If the node cannot supply it, the node ends this process.
+    fn read(&self, boundary: Boundary, rank: Rank, part: Part) -> io::Result<Vec<u8>> {
+        let (need, (supply, supplied)) = (Need { boundary, rank: rank.0, part }, mpsc::channel());
+        self.needy.lock().unwrap().insert(need, supply);
+        self.send(&Event::Need(need));
+        supplied.recv().map(Vec::from).map_err(io::Error::other)
+    }
 }
 
 impl Line {

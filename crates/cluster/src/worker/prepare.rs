@@ -1,6 +1,6 @@
 //! What is done once for all of an epoch's machines: plan, compile and deal out the ranks.
 
-use super::{Part, Preparation, Prepared};
+use super::{Portion, Preparation, Prepared};
 use crate::{Capacity, Error, Result, Vectors, wire};
 use bytes::Bytes;
 use ebbtide_ir::Program;
@@ -28,7 +28,9 @@ pub fn prepare(preparation: Preparation, cache: &Path) -> Result<Prepared> {
     for (seat, ranks) in dealt.iter().enumerate() {
         let groups = ranks.chunks(layout.ranks_per_process.unwrap_or(usize::MAX));
         let threads = layout.threads.unwrap_or(seats[seat].cores).div_ceil(groups.len().max(1));
-        workers.extend(groups.map(|ranks| Part {
+        workers.extend(groups.map(|ranks| Portion {
+            bytes: ranks.iter().map(|&rank| job.graph.ranks[rank as usize].bytes).sum(),
+            work: ranks.iter().map(|&rank| job.graph.ranks[rank as usize].work).sum(),
             seat,
             threads: threads.min(ranks.len()),
             pieces: ranks.iter().map(|&rank| (rank, pieces[rank as usize].clone())).collect(),

@@ -3,7 +3,7 @@
 
 use crate::{Capacity, Error, JobId, Layout, Vectors};
 use bytes::Bytes;
-use ebbtide_runtime::{Options, Progress};
+use ebbtide_runtime::{Boundary, Options, Part, Progress};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::path::PathBuf;
@@ -11,9 +11,6 @@ use std::sync::Arc;
 
 /// By name, the shapes of a job's inputs and where their elements are.
 pub type Arrays<Place> = BTreeMap<Arc<str>, (Vec<usize>, Place)>;
-
-/// A step boundary that all ranks pass, counted along the epoch's schedule.
-pub type Position = u64;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Order {
@@ -25,9 +22,11 @@ pub enum Order {
     Run(Box<Assignment>),
     /// Answered by [`Event::Proposed`]. No rank passes the proposal until the next order.
     Propose,
-    /// Answered by an [`Event::Rank`] for each rank, then [`Event::Captured`]. `None` only lets the
-    /// ranks go on, and is not answered.
-    Capture(Option<Position>),
+    /// Answered by [`Event::Piece`]s, then [`Event::Captured`]. With no boundary it only lets the
+    /// ranks go on, and is not answered. The fixed parts of `stored_stage` are not sent again.
+    Capture { from: Option<Boundary>, stored_stage: Option<usize> },
+    /// The answer to an [`Event::Need`].
+    Supply(Need, Bytes),
     /// Answered by [`Event::Done`] with the result as it is stored.
     Merge(Merging),
 }
@@ -35,18 +34,44 @@ pub enum Order {
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Event {
     /// Sent several times a second, whatever the worker is doing.
-    Pulse(Progress),
+    Pulse(Pulse),
     Prepared(Prepared),
     Listening(u16),
-    /// The earliest position that can still be captured, if any.
-    Proposed(Option<Position>),
-    Rank(u32, Bytes),
+    /// The earliest boundary that can still be captured, if any.
+    Proposed(Option<Boundary>),
+    /// The next bytes of a rank's part of a checkpoint.
+    Piece(u32, Part, Bytes),
     /// With `None` the ranks never got there, and what they sent is no checkpoint.
-    Captured(Option<Progress>),
+    Captured(Option<Reached>),
+    Need(Need),
     Done(Bytes),
     Failed(Error),
     /// The link to this worker broke or stalled.
     LinkFailed(u32, String),
+    BadCheckpoint(Boundary, String),
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Pulse {
+    pub progress: Progress,
+    /// Whether a checkpoint is worth its cost by now.
+    pub due: bool,
+}
+
+/// Where a checkpoint stands.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Reached {
+    pub boundary: Boundary,
+    pub stage: usize,
+    pub progress: Progress,
+}
+
+/// A rank's part of a stored checkpoint.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Need {
+    pub boundary: Boundary,
+    pub rank: u32,
+    pub part: Part,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -65,14 +90,18 @@ pub struct Prepared {
     pub steps: u64,
     pub kernels: BTreeMap<Vectors, Bytes>,
     /// In the order of their seats.
-    pub workers: Vec<Part>,
+    pub workers: Vec<Portion>,
 }
 
-/// One worker's part of a job.
+/// One worker's portion of a job.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Part {
+pub struct Portion {
     pub seat: usize,
     pub threads: usize,
+    /// The estimated nanoseconds of its ranks, for the whole job.
+    pub work: f64,
+    /// The most that its ranks will hold.
+    pub bytes: u64,
     pub pieces: BTreeMap<u32, Bytes>,
 }
 
@@ -88,17 +117,17 @@ pub struct Briefing {
     /// Each worker's `host:port`.
     pub peers: Vec<String>,
     pub delays: Option<u64>,
+    /// The stored checkpoints, in order. The ranks go on from the last.
+    pub resume: Vec<Boundary>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Assignment {
     pub briefing: Briefing,
     pub worker: u32,
-    pub part: Part,
+    pub portion: Portion,
     /// Each input's shape, and the file that holds its elements.
     pub inputs: Arrays<PathBuf>,
-    /// Each rank's state at the checkpoint to go on from. Empty to start from the inputs.
-    pub resume: BTreeMap<u32, Bytes>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -1,13 +1,13 @@
 //! Running one worker's ranks.
 
-use super::{Assignment, Event, Line, Order, Settings, out_of_turn};
+use super::{Assignment, Event, Line, Order, PULSE_INTERVAL, Pulse, Saver, Settings, out_of_turn};
 use crate::credentials::server_name;
 use crate::error::At;
 use crate::{Error, Result, wire};
 use ebbtide_comm::testing::{Delayed, Disturbance};
 use ebbtide_comm::{self as comm, Transport, tcp};
-use ebbtide_kernels::Binary;
-use ebbtide_runtime::{Input, Inputs, Setup, Source, Worker};
+use ebbtide_kernels::{Binary, Library};
+use ebbtide_runtime::{CheckpointSource, Input, Inputs, Plan, Resume, Setup, Source, Worker};
 use rayon::prelude::*;
 use std::collections::HashMap;
 use std::fs::File;
@@ -15,26 +15,62 @@ use std::io;
 use std::net::{SocketAddr, TcpListener, ToSocketAddrs};
 use std::ops::ControlFlow;
 use std::os::unix::fs::FileExt;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 /// Longer than it takes to notice a dead worker or node, so that it catches only cuts.
 const STALL: Duration = Duration::from_secs(8);
 
-pub fn run(
+/// What a worker's ranks reach the world through.
+pub struct Tools {
+    pub inputs: Inputs,
+    pub transport: Arc<dyn Transport>,
+    pub disk: Arc<dyn comm::Disk>,
+    pub library: Arc<Library>,
+    pub checkpoints: Arc<dyn CheckpointSource>,
+}
+
+pub fn enlist(assignment: Assignment, tools: Tools) -> Result<(Worker, Saver)> {
+    let Assignment { briefing, worker, portion, .. } = assignment;
+    let Tools { inputs, transport, disk, library, checkpoints } = tools;
+    let plan: Plan = wire::decode(&briefing.plan)?;
+    let pieces = portion.pieces.into_par_iter().map(|(_, piece)| wire::decode(&piece));
+    let pieces = pieces.collect::<Result<Vec<_>>>()?;
+    let setup = Setup {
+        placement: briefing.placement.into_iter().map(comm::Worker).collect(),
+        worker: comm::Worker(worker),
+        transport: (briefing.peers.len() > 1).then_some(transport),
+        library,
+        disk,
+        threads: portion.threads,
+    };
+    let count = pieces.len();
+    let ranks = Worker::new(&plan, pieces, &inputs, setup)?;
+    if let Some((&from, earlier)) = briefing.resume.split_last() {
+        let earlier = earlier.iter().copied().filter(|boundary| !boundary.is_reverse()).collect();
+        ranks.resume(Resume { from, earlier, source: checkpoints });
+    }
+    let saver = Saver::new(ranks.checkpoints(), plan, count);
+    Ok((ranks, saver))
+}
+
+pub(super) fn run(
     settings: &Settings,
     index: usize,
     line: &Arc<Line>,
-    orders: &mpsc::Receiver<Order>,
+    orders: mpsc::Receiver<Order>,
 ) -> Result<()> {
     let listener = listen(settings, index)?;
     line.send(&Event::Listening(listener.local_addr().at("a worker's port")?.port()));
     let Ok(Order::Run(assignment)) = orders.recv() else { return Err(out_of_turn()) };
-    let Assignment { briefing, worker, part, inputs, resume: _ } = *assignment;
+    let Assignment { briefing, worker, portion, inputs } = &*assignment;
+    let threads = rayon::ThreadPoolBuilder::new().num_threads(portion.threads);
+    threads.build_global().map_err(Error::unavailable)?;
     let network = tcp::Network::new(tcp::Config {
         job: briefing.job.label().0,
         epoch: briefing.epoch,
-        worker: comm::Worker(worker),
+        worker: comm::Worker(*worker),
         listener,
         peers: resolve(&briefing.peers)?,
         client: settings.credentials.node_tls(&[])?,
@@ -42,58 +78,46 @@ pub fn run(
         server_name: server_name(),
         stall: STALL,
     });
-    let network = network.at("a worker's network")?;
-    let open = |(name, (shape, path)): (_, (_, std::path::PathBuf))| {
-        let source = Arc::new(InputFile(File::open(&path).at(path.display())?));
-        Ok((name, Input { shape, source }))
-    };
-    let inputs = inputs.into_iter().map(open).collect::<Result<Inputs>>()?;
-    rayon::ThreadPoolBuilder::new()
-        .num_threads(part.threads)
-        .build_global()
-        .map_err(Error::unavailable)?;
-    let pieces = part.pieces.into_par_iter().map(|(_, piece)| wire::decode(&piece));
-    let pieces = pieces.collect::<Result<Vec<_>>>()?;
+    let (network, delays) = (network.at("a worker's network")?, briefing.delays);
+    let inputs = inputs.iter().map(|(name, (shape, path))| {
+        let source = Arc::new(InputFile(File::open(path).at(path.display())?));
+        Ok((name.clone(), Input { shape: shape.clone(), source }))
+    });
     let kernels: Binary = wire::decode(&briefing.kernels)?;
-    let transport: Arc<dyn Transport> = match briefing.delays {
-        Some(seed) => Delayed::new(network.clone(), seed.wrapping_add(worker.into())),
-        None => network.clone(),
-    };
-    let setup = Setup {
-        placement: briefing.placement.into_iter().map(comm::Worker).collect(),
-        worker: comm::Worker(worker),
-        transport: (briefing.peers.len() > 1).then_some(transport),
-        library: Arc::new(kernels.load(&settings.scratch).map_err(from_kernels)?),
+    let tools = Tools {
+        inputs: inputs.collect::<Result<_>>()?,
+        transport: match delays {
+            Some(seed) => Delayed::new(network.clone(), seed.wrapping_add((*worker).into())),
+            None => network.clone(),
+        },
         disk: Arc::new(comm::FileDisk::new(settings.scratch.clone())),
-        threads: part.threads,
+        library: Arc::new(kernels.load(&settings.scratch).map_err(from_kernels)?),
+        checkpoints: line.clone(),
     };
-    let ranks = Worker::new(&wire::decode(&briefing.plan)?, pieces, &inputs, setup)?;
-    ranks.exchange().disturb(Disturbance { delays: briefing.delays, arrival_order: false });
-    let exchange = ranks.exchange().clone();
+    let (ranks, mut saver) = enlist(*assignment, tools)?;
+    let (exchange, checkpoints) = (ranks.exchange().clone(), ranks.checkpoints());
+    exchange.disturb(Disturbance { delays, arrival_order: false });
     network.start(&exchange);
-    let share = ranks.run(|progress| {
-        *line.progress.lock().unwrap() = progress;
-        answer(line, orders.try_iter());
-        ControlFlow::Continue(())
+    let finished = &AtomicBool::new(false);
+    // The saver never returns, so the network stays up for the workers that are not done.
+    std::thread::scope(|scope| {
+        scope.spawn(move || {
+            for order in orders {
+                saver.obey(order, &mut |event| line.send(&event));
+                while saver.is_busy() {
+                    let finished = finished.load(SeqCst);
+                    saver.work(PULSE_INTERVAL, finished, &mut |event| line.send(&event));
+                }
+            }
+        });
+        let ending = ranks.run(|progress| {
+            *line.pulse.lock().unwrap() = Pulse { progress, due: checkpoints.is_due() };
+            ControlFlow::Continue(())
+        });
+        finished.store(true, SeqCst);
+        line.send(&Event::ending(ending));
     });
-    line.send(&match share {
-        Ok(share) => Event::Done(wire::encode(&share)),
-        Err(ebbtide_runtime::Error::Link { peer, cause }) => Event::LinkFailed(peer, cause),
-        Err(error) => Event::Failed(error.into()),
-    });
-    // The network stays up, for the workers that are not done.
-    answer(line, orders.iter());
     Ok(())
-}
-
-fn answer(line: &Line, orders: impl Iterator<Item = Order>) {
-    for order in orders {
-        match order {
-            Order::Propose => line.send(&Event::Proposed(None)),
-            Order::Capture(None) => {}
-            _ => line.send(&Event::Captured(None)),
-        }
-    }
 }
 
 pub fn from_kernels(error: ebbtide_kernels::Error) -> Error {

@@ -1,0 +1,243 @@
+//! Durable checkpoints: how an epoch's lead takes them, and how its nodes write and read them.
+
+use super::Node;
+use super::crew::{BLOBS_AT_ONCE, Crew, Standing, Task};
+use super::hired::Trouble;
+use super::lead::Lead;
+use crate::controller::ledger::{CHECKPOINT_COPIES, Cause, Checkpoint, Report};
+use crate::worker::{Event, Need, Order, Reached};
+use crate::{Error, Result, wire};
+use bytes::Bytes;
+use ebbtide_runtime::{Boundary, Part};
+use ebbtide_store::{Blob, Group};
+use futures::future::try_join_all;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::pin::pin;
+use std::sync::{Arc, Mutex, Weak};
+use std::time::Duration;
+use tokio::sync::{OnceCell, Semaphore};
+
+/// Time for the workers' pulses to stop saying that a checkpoint is due.
+const SETTLING: Duration = Duration::from_secs(1);
+
+/// The pieces of one part, by rank.
+type Pieces = BTreeMap<u32, Vec<Blob>>;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+struct Manifest {
+    fixed: Pieces,
+    moving: Pieces,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Capture {
+    from: Option<Boundary>,
+    stored_stage: Option<usize>,
+    fixed: Group,
+    moving: Group,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Captured {
+    written: Manifest,
+    /// By worker.
+    reached: Vec<Option<Reached>>,
+}
+
+/// The fixed parts of the epoch's last committed checkpoint, which the next may share.
+struct Fixed {
+    stage: usize,
+    group: Group,
+    pieces: Pieces,
+}
+
+impl Lead {
+    /// Returns only when the epoch cannot go on. If a node wants to leave, or `slow` gives a
+    /// reason to end the epoch, it takes a last checkpoint first.
+    pub async fn keep_checkpoints(&self, slow: impl Future<Output = Trouble>) -> Trouble {
+        let (mut standings, mut leavers) = (self.standings.subscribe(), self.standings.subscribe());
+        let mut last_call = pin!(async {
+            let leaver = |all: &Vec<Standing>| all.iter().position(|standing| standing.leaving);
+            let seat = tokio::select! {
+                biased;
+                Ok(all) = leavers.wait_for(|all| leaver(all).is_some()) => leaver(&all),
+                trouble = slow => return trouble,
+            };
+            let address = &self.charge.seats[seat.unwrap_or(0)].address;
+            Trouble::setback(Cause::Departure, format_args!("node {address} was stopped"))
+        });
+        let mut fixed = None;
+        for number in 1.. {
+            let due = async {
+                tokio::time::sleep(SETTLING).await;
+                _ = standings.wait_for(|all| all.iter().all(|standing| standing.due)).await;
+            };
+            let ending = tokio::select! {
+                biased;
+                trouble = &mut last_call => Some(trouble),
+                () = due => None,
+            };
+            let spoilt = match self.checkpoint(number, &mut fixed).await {
+                Ok(taken) => taken.err(),
+                Err(trouble) => return trouble,
+            };
+            if let Some(Error::Refused(_)) = spoilt {
+                self.report(Report::Shed).await;
+            }
+            self.tell(|headway| headway.note = spoilt.map(|why| format!("no checkpoint: {why}")));
+            if let Some(trouble) = ending {
+                return trouble;
+            }
+        }
+        unreachable!("numbers do not run out")
+    }
+
+    /// A failure of the store spoils the checkpoint, not the epoch.
+    async fn checkpoint(
+        &self,
+        number: u64,
+        fixed: &mut Option<Fixed>,
+    ) -> Result<Result<()>, Trouble> {
+        let capture = Capture {
+            from: latest(self.ask_all(|_| Task::Propose).await?),
+            stored_stage: fixed.as_ref().map(|fixed| fixed.stage),
+            fixed: self.group(2 * number - 1),
+            moving: self.group(2 * number),
+        };
+        let captured = self.ask_all::<Result<Captured>>(|_| Task::Capture(capture)).await?;
+        Ok(async {
+            self.commit(capture, captured.into_iter().collect::<Result<_>>()?, fixed).await
+        }
+        .await)
+    }
+
+    async fn commit(
+        &self,
+        capture: Capture,
+        captured: Vec<Captured>,
+        stored: &mut Option<Fixed>,
+    ) -> Result<()> {
+        let mut all = captured.iter().flat_map(|crew| &crew.reached);
+        let Some(&Some(reached)) = all.next() else { return Ok(()) };
+        if !all.all(|other| *other == Some(reached)) {
+            return Ok(());
+        }
+        let mut manifest = Manifest::default();
+        for Captured { written, .. } in captured {
+            manifest.fixed.extend(written.fixed);
+            manifest.moving.extend(written.moving);
+        }
+        let shared = stored.as_ref().filter(|stored| stored.stage == reached.stage);
+        let fixed = shared.map_or(capture.fixed, |shared| shared.group);
+        manifest.fixed = shared.map_or(manifest.fixed, |shared| shared.pieces.clone());
+        let ranks = self.charge.spec.ranks as usize;
+        assert!(
+            manifest.fixed.len() == ranks && manifest.moving.len() == ranks,
+            "a rank is missing"
+        );
+        let copies = self.node.copies(CHECKPOINT_COPIES);
+        let blob = self.node.store.put(capture.moving, wire::encode(&manifest), copies).await?;
+        self.report(Report::Checkpoint(Checkpoint { manifest: blob, fixed, reached })).await;
+        *stored = Some(Fixed { stage: reached.stage, group: fixed, pieces: manifest.fixed });
+        Ok(())
+    }
+}
+
+impl Crew {
+    pub(super) async fn propose(&self) -> Result<Option<Boundary>, Trouble> {
+        let mut hands = self.hands.lock().await;
+        let proposals = try_join_all(hands.iter_mut().map(|hand| async {
+            hand.order(Order::Propose);
+            match hand.answer().await {
+                Event::Proposed(boundary) => Ok(boundary),
+                _ => Err(Trouble::out_of_turn()),
+            }
+        }));
+        Ok(latest(proposals.await?))
+    }
+
+    pub(super) async fn capture(
+        &self,
+        node: &Node,
+        capture: Capture,
+    ) -> Result<Result<Captured>, Trouble> {
+        let Capture { from, stored_stage, fixed, moving } = capture;
+        let mut hands = self.hands.lock().await;
+        hands.iter().for_each(|hand| hand.order(Order::Capture { from, stored_stage }));
+        if from.is_none() {
+            return Ok(Ok(Captured { written: Manifest::default(), reached: vec![None] }));
+        }
+        let copies = node.copies(CHECKPOINT_COPIES);
+        let (room, writes) = (Arc::new(Semaphore::new(BLOBS_AT_ONCE)), Mutex::new(Vec::new()));
+        let reached = try_join_all(hands.iter_mut().map(|hand| async {
+            loop {
+                let (rank, part, piece) = match hand.answer().await {
+                    Event::Piece(rank, part, piece) => (rank, part, piece),
+                    Event::Captured(reached) => return Ok(reached),
+                    _ => return Err(Trouble::out_of_turn()),
+                };
+                let (store, turn) = (node.store.clone(), room.clone().acquire_owned().await);
+                let group = if part == Part::Fixed { fixed } else { moving };
+                writes.lock().unwrap().push(tokio::spawn(async move {
+                    let _turn = turn;
+                    (rank, part, store.put(group, piece, copies).await)
+                }));
+            }
+        }));
+        let (reached, mut written) = (reached.await?, Manifest::default());
+        let writes = try_join_all(writes.into_inner().unwrap()).await;
+        let listed =
+            writes.map_err(Error::unavailable)?.into_iter().try_for_each(|(rank, part, blob)| {
+                let pieces =
+                    if part == Part::Fixed { &mut written.fixed } else { &mut written.moving };
+                pieces.entry(rank).or_default().push(blob?);
+                Ok(())
+            });
+        Ok(listed.map(|()| Captured { written, reached }))
+    }
+}
+
+/// The boundary that suits all proposals.
+fn latest(proposals: Vec<Option<Boundary>>) -> Option<Boundary> {
+    proposals.into_iter().try_fold(Boundary(0), |latest, proposal| Some(latest.max(proposal?)))
+}
+
+/// The checkpoints that an epoch began with, read as its ranks come to need them.
+pub struct Stored {
+    node: Weak<Node>,
+    manifests: BTreeMap<Boundary, (Blob, OnceCell<Manifest>)>,
+    impatient: bool,
+    room: Semaphore,
+}
+
+impl Stored {
+    pub fn new(node: Weak<Node>, checkpoints: Vec<Checkpoint>, impatient: bool) -> Self {
+        let entry = |c: Checkpoint| (c.reached.boundary, (c.manifest, OnceCell::new()));
+        let manifests = checkpoints.into_iter().map(entry).collect();
+        Self { node, manifests, impatient, room: Semaphore::new(BLOBS_AT_ONCE) }
+    }
+
+    pub async fn read(&self, need: Need) -> Result<Bytes, Trouble> {
+        let node = self.node.upgrade().ok_or_else(Trouble::out_of_turn)?;
+        let (blob, manifest) =
+            self.manifests.get(&need.boundary).ok_or_else(Trouble::out_of_turn)?;
+        let read = async {
+            let _turn = self.room.acquire().await;
+            let fetch = async || wire::decode(&node.store.get(*blob).await?);
+            let manifest = manifest.get_or_try_init(fetch).await?;
+            let pieces = if need.part == Part::Fixed { &manifest.fixed } else { &manifest.moving };
+            let mut whole = Vec::new();
+            for &piece in pieces.get(&need.rank).into_iter().flatten() {
+                whole.extend_from_slice(&node.store.get(piece).await?);
+            }
+            Ok(whole.into())
+        };
+        read.await.map_err(|error: Error| {
+            // A holder that is down may be only a moment from coming back.
+            let lost = self.impatient || !(error.is_transient() || node.some_are_down());
+            let cause = if lost { Cause::LostCheckpoint(need.boundary) } else { Cause::Shortage };
+            Trouble::setback(cause, format_args!("cannot read a checkpoint: {error}"))
+        })
+    }
+}

@@ -1,0 +1,270 @@
+//! One run: a storm of faults, then calm, in which everything must finish and heal.
+
+use crate::chance;
+use crate::disk::{Contents, Disk};
+use crate::users::{Excuses, User};
+use crate::world::{World, now, tell};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+const STORM: Duration = Duration::from_secs(50);
+const CALM: Duration = Duration::from_secs(180);
+const RESULT_FOLDER_END: &str = "-ffffffffffffffff/";
+
+#[derive(Clone, Copy, Debug)]
+enum Fault {
+    Crash(usize),
+    Leave(usize),
+    PowerCut,
+    Pause(usize),
+    KillWorker,
+    PauseWorker,
+    Isolate(usize),
+    Cut(usize, usize),
+    OneWayCut(usize, usize),
+    FullDisk(usize),
+    ClockJump(usize),
+    Flaky,
+    /// These destroy data, so in one run they all hit the same machine.
+    Loss(Loss),
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Loss {
+    Wipe,
+    FlipInStore,
+    FlipInLog,
+    OldDisk,
+    OldDiskInPowerCut,
+}
+
+struct Storm {
+    world: World,
+    excuses: Arc<Excuses>,
+    /// `None` where the promises do not cover the loss of a disk.
+    victim: Option<usize>,
+    backups: Vec<Contents>,
+    /// Each with the time at which it ends.
+    active: Vec<(Fault, Duration)>,
+}
+
+pub fn simulate() {
+    let shapes = [(1, 1), (3, 1), (3, 3), (3, 3), (4, 3), (5, 3), (5, 5), (6, 5)];
+    let (machines, controllers) = shapes[chance::below(shapes.len())];
+    let at_once = 1 + chance::below(3);
+    tell(format_args!("{machines} machines, {controllers} controllers, {at_once} faults at once"));
+    let first = usize::from(controllers == 1);
+    let mut storm = Storm {
+        world: World::new(machines, controllers),
+        excuses: Arc::default(),
+        victim: (machines > 1 && !chance::one_in(3))
+            .then(|| first + chance::below(machines - first)),
+        backups: Vec::new(),
+        active: Vec::new(),
+    };
+    let user = User {
+        network: storm.world.network.clone(),
+        disks: storm.world.machines.iter().map(|machine| machine.disk.clone()).collect(),
+        excuses: storm.excuses.clone(),
+    };
+    let users = (0..3).map(|_| storm.world.outside.spawn(user.clone().work_until(STORM)));
+    let users: Vec<_> = users.collect();
+
+    while now() < STORM {
+        storm.pass(chance::millis(100..5000));
+        if storm.active.len() < at_once {
+            let fault = storm.choose();
+            storm.begin(fault);
+        }
+    }
+    storm.pass_until("the faults end", |storm| storm.active.is_empty());
+    let promises = storm.complete("P4: the jobs finish", futures::future::join_all(users));
+    let promises: Vec<_> = promises.into_iter().flat_map(Result::unwrap).collect();
+    let (repairman, kept) = (user.clone(), promises.clone());
+    storm.complete("repair", async move { repairman.await_repair(&kept, controllers).await });
+    storm.pass_until("clean-up", |storm| {
+        let workers = storm.world.network.shared().workers.running.len();
+        let uploads = storm.excuses.uploads.lock().unwrap();
+        let is_kept = |path: &String| {
+            let is_upload = uploads.iter().any(|hash| path.contains(hash));
+            is_upload || path.contains(RESULT_FOLDER_END) || !path.contains('/')
+        };
+        let is_clean = |disk: &Disk| disk.state().contents.files.keys().all(is_kept);
+        workers == 0 && user.disks.iter().all(is_clean)
+    });
+    if machines >= 3 {
+        storm.pass(Duration::from_secs(5));
+        let first = chance::below(machines);
+        for machine in [first, (first + 1 + chance::below(machines - 1)) % machines] {
+            tell(format_args!("machine {machine} is destroyed"));
+            storm.world.cut_power(machine);
+            storm.active.push((Fault::Crash(machine), Duration::MAX));
+        }
+        storm.complete("P3: results outlive any two machines", async move {
+            let reads = promises.iter().map(|(job, checksum)| user.result("admin", *job, checksum));
+            futures::future::join_all(reads).await;
+        });
+    }
+}
+
+impl Storm {
+    fn choose(&self) -> Fault {
+        let count = self.world.machines.len();
+        let one = chance::below(count);
+        let other = (one + 1 + chance::below(count.max(2) - 1)) % count;
+        let losses = [
+            Loss::Wipe,
+            Loss::FlipInStore,
+            Loss::FlipInLog,
+            Loss::OldDisk,
+            Loss::OldDiskInPowerCut,
+        ];
+        match chance::below(18) {
+            0..=2 => Fault::Crash(one),
+            3 => Fault::Leave(one),
+            4 => Fault::PowerCut,
+            5 | 6 => Fault::Pause(one),
+            7 => Fault::KillWorker,
+            8 => Fault::PauseWorker,
+            9 if count > 1 => Fault::Isolate(one),
+            10 if count > 1 => Fault::Cut(one, other),
+            11 if count > 1 => Fault::OneWayCut(one, other),
+            12 => Fault::FullDisk(one),
+            13 => Fault::ClockJump(one),
+            14 => Fault::Flaky,
+            _ if self.victim.is_some() => Fault::Loss(losses[chance::below(losses.len())]),
+            _ => Fault::Crash(one),
+        }
+    }
+
+    fn begin(&mut self, fault: Fault) {
+        if matches!(fault, Fault::Loss(_)) || !self.active.is_empty() {
+            self.excuses.lost_checkpoint.store(true, Relaxed);
+        }
+        let mut lasts = chance::millis(200..14_000);
+        tell(format_args!("{fault:?} for {lasts:?}"));
+        let network = self.world.network.clone();
+        let everyone = 0..self.world.machines.len();
+        match fault {
+            Fault::Crash(machine) => self.world.cut_power(machine),
+            Fault::Leave(machine) => self.world.ask_to_leave(machine),
+            Fault::PowerCut => everyone.for_each(|machine| self.world.cut_power(machine)),
+            Fault::KillWorker | Fault::PauseWorker => {
+                let running = &mut network.shared().workers.running;
+                let which = chance::below(running.len().max(1));
+                match (running.values_mut().nth(which), fault) {
+                    (Some(worker), Fault::KillWorker) => worker.doomed = true,
+                    (Some(worker), _) => worker.frozen_turns = lasts.as_millis() as u32 / 100,
+                    (None, _) => {}
+                }
+                lasts = Duration::ZERO;
+            }
+            Fault::FullDisk(_) => self.excuses.full_disk.store(true, Relaxed),
+            Fault::ClockJump(machine) => {
+                let error_s = (chance::below(7200) as i64 - 3600) * [1, 48][chance::below(2)];
+                (network.shared().clock_errors_s[machine], lasts) = (error_s, Duration::ZERO);
+            }
+            Fault::Loss(loss) => return self.lose(loss),
+            _ => {}
+        }
+        self.active.push((fault, now() + lasts));
+    }
+
+    fn lose(&mut self, loss: Loss) {
+        let victim = self.victim.unwrap();
+        let disk = self.world.machines[victim].disk.clone();
+        if let Loss::FlipInStore = loss {
+            return disk.state().contents.damage_file(|_| true);
+        }
+        // A log that has silently gone back is made good by the other controllers, so that is
+        // promised only if they are there. Damage to the newest commit can have that effect too.
+        let silent = !matches!(loss, Loss::Wipe);
+        if silent {
+            self.pass_until("the faults end", |storm| storm.active.is_empty());
+            self.pass(Duration::from_secs(1));
+        }
+        match loss {
+            Loss::OldDiskInPowerCut => {
+                (0..self.world.machines.len()).for_each(|machine| self.world.cut_power(machine));
+            }
+            _ => self.world.cut_power(victim),
+        }
+        tell(format_args!("machine {victim} suffers {loss:?}"));
+        let mut state = disk.state();
+        match loss {
+            Loss::FlipInLog => state.contents.damage_log(),
+            Loss::Wipe => state.contents = Contents::default(),
+            _ => state.contents = self.backups[chance::below(self.backups.len())].clone(),
+        }
+        state.contents.lose_power();
+        drop(state);
+        if silent {
+            self.pass(Duration::from_secs(8));
+        }
+    }
+
+    /// Lets time pass. A node that no fault keeps down is started again, as by a service manager.
+    fn pass(&mut self, time: Duration) {
+        if let Some(victim) = self.victim.filter(|_| now() < STORM) {
+            self.backups.push(self.world.machines[victim].disk.state().contents.clone());
+        }
+        let end = now() + time;
+        while now() < end {
+            self.active.retain(|&(_, end)| now() < end);
+            self.apply();
+            self.world.tick();
+        }
+    }
+
+    fn apply(&mut self) {
+        let count = self.world.machines.len();
+        let (mut down, mut paused, mut full) =
+            (vec![false; count], vec![false; count], vec![false; count]);
+        let network = self.world.network.clone();
+        let mut shared = network.shared();
+        (shared.cuts, shared.flaky) = Default::default();
+        for &(fault, _) in &self.active {
+            match fault {
+                Fault::Crash(machine) | Fault::Leave(machine) => down[machine] = true,
+                Fault::PowerCut => down.fill(true),
+                Fault::Pause(machine) => paused[machine] = true,
+                Fault::Isolate(a) => shared
+                    .cuts
+                    .extend((0..count).filter(|&b| b != a).flat_map(|b| [(a, b), (b, a)])),
+                Fault::Cut(a, b) => shared.cuts.extend([(a, b), (b, a)]),
+                Fault::OneWayCut(a, b) => _ = shared.cuts.insert((a, b)),
+                Fault::FullDisk(machine) => full[machine] = true,
+                Fault::Flaky => shared.flaky = true,
+                _ => {}
+            }
+        }
+        drop(shared);
+        for machine in 0..count {
+            self.world.machines[machine].paused = paused[machine];
+            self.world.machines[machine].disk.state().full = full[machine];
+            if !down[machine] && !self.world.is_running(machine) && chance::one_in(20) {
+                self.world.start(machine);
+            }
+        }
+    }
+
+    fn pass_until(&mut self, goal: &str, reached: impl Fn(&Self) -> bool) {
+        let start = now();
+        while !reached(self) {
+            assert!(now() < start + CALM, "{goal}: not within {CALM:?}");
+            self.pass(Duration::from_millis(500));
+        }
+        tell(format_args!("done: {goal}"));
+    }
+
+    fn complete<T: Send + 'static>(
+        &mut self,
+        goal: &str,
+        task: impl Future<Output = T> + Send + 'static,
+    ) -> T {
+        let task = self.world.outside.spawn(task);
+        self.pass_until(goal, |_| task.is_finished());
+        self.world.outside.block_on(task).unwrap()
+    }
+}

@@ -1,0 +1,71 @@
+//! A seeded simulation of whole clusters under faults.
+//!
+//! The controllers, the store, the nodes and the runtime are the real ones. Simulated are the clock,
+//! the network, the disks and the processes. TLS, HTTP and compiled kernels take no part.
+//!
+//! `EBBTIDE_SEEDS=0..10000 cargo test --release -p ebbtide-cluster --test simulation` runs more, and
+//! `EBBTIDE_SEED=7 cargo test ... -- --ignored --nocapture` tells the story of one.
+
+mod chance;
+mod disk;
+mod faults;
+mod users;
+mod worker;
+mod world;
+
+use rayon::prelude::*;
+use std::process::{Command, Output};
+
+const SEED: &str = "EBBTIDE_SEED";
+
+/// Each seed gets a process, because libraries keep global counters that feed their own dice.
+fn run(seed: u64) -> Output {
+    let mut command = Command::new(std::env::current_exe().unwrap());
+    command.args(["--exact", "one_seed", "--ignored", "--nocapture", "--quiet"]);
+    command.env(SEED, seed.to_string()).env("RAYON_NUM_THREADS", "1").output().unwrap()
+}
+
+#[test]
+#[ignore = "the other tests run it, once for each seed"]
+fn one_seed() {
+    let seed = std::env::var(SEED).map_or(0, |seed| seed.parse().unwrap());
+    // A panic in a task would otherwise pass for a crash.
+    std::panic::set_hook(Box::new(|panic| {
+        eprintln!("{panic}");
+        std::process::exit(1);
+    }));
+    std::thread::spawn(move || {
+        chance::seed(seed);
+        world::tell_of_nodes();
+        faults::simulate();
+    })
+    .join()
+    .unwrap();
+}
+
+#[test]
+fn the_promises_hold() {
+    let seeds = std::env::var("EBBTIDE_SEEDS").unwrap_or("0..200".into());
+    let (first, end) = seeds.split_once("..").expect("a range such as 0..100");
+    let seeds = first.parse::<u64>().unwrap()..end.parse().unwrap();
+    let failure = |seed| {
+        let output = run(seed);
+        let why = String::from_utf8_lossy(&output.stderr).replace('\n', " ");
+        (!output.status.success()).then(|| format!("{SEED}={seed}: {why}"))
+    };
+    let failures: Vec<_> = seeds.into_par_iter().filter_map(failure).collect();
+    assert!(failures.is_empty(), "{} seeds failed:\n{}", failures.len(), failures.join("\n"));
+}
+
+#[test]
+fn a_seed_tells_the_same_story_every_time() {
+    let story = |seed| {
+        let output = String::from_utf8(run(seed).stdout).unwrap();
+        output.lines().filter(|line| line.starts_with('[')).map(String::from).collect::<Vec<_>>()
+    };
+    for seed in 0..4 {
+        let first = story(seed);
+        assert!(first.len() > 10);
+        assert_eq!(first, story(seed));
+    }
+}

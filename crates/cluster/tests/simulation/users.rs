@@ -1,0 +1,244 @@
+//! Users, who check everything that they are told against the promises.
+
+use crate::chance;
+use crate::disk::Disk;
+use crate::world::{Network, now, tell};
+use bytes::Bytes;
+use ebbtide_cluster::*;
+use ebbtide_model::{ANY, Arrays, Index, Traced, add_misfit, check, input, time_loop, trace};
+use ebbtide_runtime::{self as runtime, Goal, Local, Options, Tensor};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+use tokio::time::{sleep, timeout};
+
+const RANKS: usize = 6;
+const STEPS: u64 = 24;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Plan {
+    Wait,
+    Cancel,
+    /// The inputs make the model fail its own check.
+    Fail,
+}
+
+/// What the users are allowed to know of the faults, to judge what they see.
+#[derive(Default)]
+pub struct Excuses {
+    pub full_disk: AtomicBool,
+    /// Every copy of some checkpoint may have been out of reach.
+    pub lost_checkpoint: AtomicBool,
+    /// The hashes of uploads, which stay in the store for an hour.
+    pub uploads: Mutex<Vec<String>>,
+}
+
+#[derive(Clone)]
+pub struct User {
+    pub network: Network,
+    pub disks: Vec<Disk>,
+    pub excuses: Arc<Excuses>,
+}
+
+/// A result that a user has been given, and its checksum.
+pub type Promise = (JobId, String);
+
+struct Work {
+    spec: Spec,
+    uploads: [Bytes; 2],
+    expected: Result<String, runtime::Error>,
+}
+
+/// All jobs have the same program, so that only their inputs tell their results apart.
+fn work(plan: Plan) -> Work {
+    let x: Vec<_> = (0..RANKS).map(|_| chance::below(1000) as f64 / 1000.0).collect();
+    let x = [&x[..], &[if plan == Plan::Fail { STEPS / 2 } else { STEPS } as f64]].concat();
+    let shape = vec![x.len()];
+    let program = trace(RANKS, Arc::new(Arrays::default().with("x", &shape, &x[..])), |comm| {
+        let read = |index: usize| input("x").read_part(&[Index::At(index as isize)]);
+        let (x, last_good_step) = (read(comm.rank()), read(RANKS));
+        // A message crosses every step boundary, and so every checkpoint.
+        let pass_on = |x: Traced| {
+            comm.send(x, (comm.rank() + 1) % RANKS, 0);
+            comm.irecv(&x.ty(), ANY, 0)
+        };
+        let (end, last) = time_loop(STEPS, (x, pass_on(x)), |(u, request), n| {
+            check(last_good_step.gt(n), "the model has had enough");
+            let u = u + 0.1 * x * (u * request.wait().data).sin();
+            (u, pass_on(u))
+        });
+        add_misfit(end * last.wait().data);
+    });
+    let program = program.unwrap();
+    let options = Options {
+        goal: Goal::Gradient { wrt: vec!["x".into()] },
+        machine_bytes: Some(1 << 30),
+        compiled: false,
+        ..Options::default()
+    };
+    let uploads = [wire::encode(&program), x.iter().flat_map(|x| x.to_le_bytes()).collect()];
+    let inputs = [("x".into(), Tensor { shape: shape.clone(), elements: x }.into())].into();
+    let local = Local { threads: Some(1), ..Local::default() };
+    let expected = runtime::run(&program, &inputs, &options, &local).map(|o| o.checksum());
+    let spec = Spec {
+        program: Upload::of(&uploads[0]),
+        ranks: RANKS as u32,
+        inputs: [("x".into(), InputSpec { shape, upload: Upload::of(&uploads[1]) })].into(),
+        options,
+        layout: Layout {
+            threads: Some(2),
+            ranks_per_process: chance::one_in(3).then_some(1),
+            ..Layout::default()
+        },
+        fresh: chance::one_in(2).then(chance::any),
+        detached: true,
+    };
+    Work { spec, uploads, expected }
+}
+
+impl User {
+    /// Asks one node after another, for as long as none can answer.
+    async fn ask<T: Send + 'static, F: Future<Output = Result<T>> + Send + 'static>(
+        &self,
+        request: impl FnOnce(Arc<Node>) -> F + Clone + Send + 'static,
+    ) -> Result<T> {
+        loop {
+            let visit = self.network.visit(None, chance::below(self.disks.len()), request.clone());
+            match timeout(Duration::from_secs(20), visit).await {
+                Ok(Ok(Err(Error::Unavailable(_))) | Err(_)) | Err(_) => {
+                    sleep(chance::millis(0..300)).await
+                }
+                Ok(Ok(answer)) => return answer,
+            }
+        }
+    }
+
+    async fn submit(&self, work: &Work) -> JobId {
+        loop {
+            let (spec, uploads) = (work.spec.clone(), work.uploads.clone());
+            let submit = async move |node: Arc<Node>| {
+                let missing = node.reserve(spec.uploads().collect()).await?;
+                for bytes in uploads.into_iter().filter(|b| missing.contains(&Upload::of(b))) {
+                    node.upload(Upload::of(&bytes).hash, bytes).await?;
+                }
+                node.submit("user", spec).await
+            };
+            match self.ask(submit).await {
+                Ok(status) => return status.job,
+                Err(error) => tell(format_args!("a submission failed: {error}")),
+            }
+            sleep(Duration::from_secs(1)).await;
+        }
+    }
+
+    async fn status(&self, job: JobId) -> Status {
+        let hold = Duration::from_millis(400);
+        let status = self.ask(async move |node: Arc<Node>| node.status("user", job, hold).await);
+        status.await.expect("P4: a job that was accepted is never forgotten")
+    }
+
+    pub async fn work_until(self, end: Duration) -> Vec<Promise> {
+        let mut promises = Vec::new();
+        while now() < end {
+            sleep(chance::millis(0..8000)).await;
+            let plan = [Plan::Wait, Plan::Wait, Plan::Cancel, Plan::Fail][chance::below(4)];
+            promises.extend(self.pursue(plan).await);
+        }
+        promises
+    }
+
+    /// Returns once the job has ended as it should.
+    async fn pursue(&self, plan: Plan) -> Option<Promise> {
+        let work = work(plan);
+        let hashes = work.spec.uploads().map(|upload| upload.hash.to_string());
+        self.excuses.uploads.lock().unwrap().extend(hashes);
+        let job = self.submit(&work).await;
+        tell(format_args!("job {job} is accepted; its user will {plan:?}"));
+        if plan == Plan::Cancel {
+            sleep(chance::millis(0..12_000)).await;
+            let cancel = self.ask(async move |node: Arc<Node>| node.cancel("user", job).await);
+            if let cancelled @ Stage::Failed(_) = cancel.await.unwrap().stage {
+                sleep(Duration::from_secs(8)).await;
+                assert_eq!(self.status(job).await.stage, cancelled, "a cancelled job stays so");
+                // Asking again takes it up where it was.
+                assert_eq!(self.submit(&work).await, job);
+            }
+        }
+        let mut before = self.status(job).await;
+        loop {
+            let status = self.status(job).await;
+            self.check_resumption(&before, &status);
+            match (&status.stage, &work.expected) {
+                (Stage::Saved, Ok(checksum)) => {
+                    self.check_result(&status, checksum).await;
+                    return Some((job, checksum.clone()));
+                }
+                (Stage::Failed(Error::Job(error)), Err(expected)) if error == expected => {
+                    return None;
+                }
+                (Stage::Failed(Error::Refused(_)), _) if self.excuses.full_disk.load(Relaxed) => {
+                    self.submit(&work).await;
+                }
+                // A cancellation that was sent twice.
+                (Stage::Failed(Error::Job(runtime::Error::Cancelled)), _)
+                    if plan == Plan::Cancel =>
+                {
+                    self.submit(&work).await;
+                }
+                (stage, expected) => assert!(!stage.is_final(), "P4: {stage:?}, not {expected:?}"),
+            }
+            before = status;
+        }
+    }
+
+    fn check_resumption(&self, before: &Status, now: &Status) {
+        let done = |progress: Option<runtime::Progress>| progress.map_or(0.0, |p| p.fraction);
+        let began = now.recoveries > before.recoveries && !now.nodes.is_empty();
+        if began || now.checkpoint != before.checkpoint {
+            let (kept, from) = (done(now.checkpoint), done(now.resumed_from));
+            tell(format_args!(
+                "job {}: epoch {} from {from:.2}, kept {kept:.2}",
+                now.job, now.recoveries
+            ));
+        }
+        if began && !self.excuses.lost_checkpoint.load(Relaxed) {
+            let resumed = done(now.resumed_from) >= done(before.checkpoint);
+            assert!(resumed, "P4: a job resumes from its last checkpoint");
+        }
+    }
+
+    async fn check_result(&self, status: &Status, checksum: &str) {
+        // The store names a chunk after its blob's hash, so the disks show when the copies came.
+        let written: Vec<_> = self.disks.iter().map(|disk| disk.state().history.clone()).collect();
+        let (hash, saved) = self.result("user", status.job, checksum).await;
+        let copies = written.iter().filter(|files| files.iter().any(|f| f.contains(&hash))).count();
+        let promised = if self.disks.len() >= 3 { 2 } else { 1 };
+        assert!(copies >= promised, "P3: saved with {copies} copies");
+        assert_eq!(saved.recoveries, status.recoveries, "only the last epoch may save a result");
+        tell(format_args!("job {} is saved after {} recoveries", status.job, status.recoveries));
+    }
+
+    pub async fn result(&self, user: &'static str, job: JobId, checksum: &str) -> (String, Saved) {
+        let result = self.ask(async move |node: Arc<Node>| node.result(user, job).await).await;
+        let (hash, bytes) = result.expect("P3: a saved result is never lost");
+        let saved: Saved = wire::decode(&bytes).unwrap();
+        assert_eq!(saved.outcome.checksum(), checksum, "P2: no fault changes a bit");
+        (hash.to_string(), saved)
+    }
+
+    /// Returns once every result has all its copies, and every controller is on a live node.
+    pub async fn await_repair(&self, promises: &[Promise], controllers: usize) {
+        for &(job, _) in promises {
+            let copies = async move |node: Arc<Node>| node.copies_of_result("user", job).await;
+            while self.ask(copies).await.unwrap() < self.disks.len().min(3) {
+                sleep(Duration::from_secs(1)).await;
+            }
+        }
+        let machines = async || self.ask(async |node: Arc<Node>| node.machines().await).await;
+        while machines().await.unwrap().iter().filter(|m| m.up && m.controller).count()
+            != controllers
+        {
+            sleep(Duration::from_secs(1)).await;
+        }
+    }
+}

@@ -1,0 +1,286 @@
+//! Workers as tasks, which move their real ranks a little in every turn.
+
+use crate::chance;
+use crate::world::{Network, machine_at};
+use bytes::Bytes;
+use ebbtide_cluster::worker::{self, Assignment, Event, Need, Order, Pulse, Tools};
+use ebbtide_cluster::{Result, ScratchFile, WorkerLink, wire};
+use ebbtide_comm::{self as comm, Fault, Transport};
+use ebbtide_ir::Rank;
+use ebbtide_runtime::{Boundary, CheckpointSource, Part, Tensor};
+use std::collections::{BTreeMap, HashMap};
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+use tokio::sync::mpsc;
+use tokio::time::sleep;
+
+const TURN: Duration = Duration::from_millis(100);
+const MOVES_A_RANK_A_TURN: usize = 2;
+const TURNS_BETWEEN_CHECKPOINTS: u32 = 15;
+const TURNS_UNTIL_STALLED: u32 = 80;
+
+#[derive(Default)]
+pub struct Workers {
+    /// By port.
+    pub running: BTreeMap<u16, Presence>,
+    ports: u16,
+    files: Vec<Vec<u8>>,
+}
+
+pub struct Presence {
+    machine: usize,
+    /// How many turns it has lived, which its peers take for pings.
+    turns: u32,
+    /// What it has sent, by worker.
+    streams: BTreeMap<u32, Vec<u8>>,
+    pub doomed: bool,
+    pub frozen_turns: u32,
+}
+
+struct File(Network, usize);
+
+pub fn scratch_file(network: &Network) -> Box<dyn ScratchFile> {
+    let files = &mut network.shared().workers.files;
+    files.push(Vec::new());
+    Box::new(File(network.clone(), files.len() - 1))
+}
+
+impl Write for File {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.0.shared().workers.files[self.1].write(bytes)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+impl ScratchFile for File {
+    fn path(&self) -> PathBuf {
+        self.1.to_string().into()
+    }
+}
+
+/// A worker's place on the network, for as long as it lives.
+struct Port(Network, u16);
+
+impl Port {
+    fn with<T>(&self, act: impl FnOnce(&mut Presence) -> T) -> T {
+        act(self.0.shared().workers.running.get_mut(&self.1).unwrap())
+    }
+}
+
+impl Drop for Port {
+    fn drop(&mut self) {
+        self.0.shared().workers.running.remove(&self.1);
+    }
+}
+
+impl Transport for Port {
+    fn queue(&self, to: comm::Worker, write: &mut dyn FnMut(&mut Vec<u8>)) {
+        self.with(|me| write(me.streams.entry(to.0).or_default()));
+    }
+
+    fn flush(&self) {}
+}
+
+/// Ranks read checkpoints without yielding, so here they are fetched before the ranks start.
+struct Fetched(HashMap<Need, Bytes>);
+
+impl CheckpointSource for Fetched {
+    fn read(&self, boundary: Boundary, rank: Rank, part: Part) -> io::Result<Vec<u8>> {
+        Ok(self.0[&Need { boundary, rank: rank.0, part }].to_vec())
+    }
+}
+
+#[derive(Default)]
+struct Scratch(Mutex<Vec<u8>>);
+
+impl comm::Disk for Scratch {
+    fn append(&self, bytes: &[u8]) -> io::Result<u64> {
+        let mut all = self.0.lock().unwrap();
+        all.extend(bytes);
+        Ok((all.len() - bytes.len()) as u64)
+    }
+
+    fn read(&self, offset: u64, bytes: &mut [u8]) -> io::Result<()> {
+        bytes.copy_from_slice(&self.0.lock().unwrap()[offset as usize..][..bytes.len()]);
+        Ok(())
+    }
+}
+
+struct Line {
+    orders: mpsc::UnboundedReceiver<Order>,
+    events: mpsc::Sender<Event>,
+}
+
+pub fn start(network: Network, machine: usize) -> WorkerLink {
+    let ((to_worker, orders), (events, from_worker)) =
+        (mpsc::unbounded_channel(), mpsc::channel(1));
+    let node = events.clone();
+    tokio::spawn(async move {
+        tokio::select! {
+            biased;
+            () = node.closed() => {}
+            _ = live(network, machine, Line { orders, events }) => {}
+        }
+    });
+    WorkerLink { orders: to_worker, events: from_worker }
+}
+
+async fn live(network: Network, machine: usize, mut line: Line) -> Option<()> {
+    let answer: Result<Event> = match line.orders.recv().await? {
+        Order::Prepare(order) => worker::prepare(order, Path::new("")).map(Event::Prepared),
+        Order::Merge(order) => worker::merge(order).map(|mut saved| {
+            // They hold real times, which would make the result's hash differ from run to run.
+            saved.outcome.statistics = Default::default();
+            Event::Done(wire::encode(&saved))
+        }),
+        Order::Listen(_) => return run(network, machine, line).await,
+        order => panic!("a worker's first order was {order:?}"),
+    };
+    sleep(chance::millis(0..500)).await;
+    line.events.send(answer.unwrap_or_else(Event::Failed)).await.ok()
+}
+
+async fn run(network: Network, machine: usize, mut line: Line) -> Option<()> {
+    let port = {
+        let workers = &mut network.shared().workers;
+        let (turns, streams) = Default::default();
+        workers.ports += 1;
+        let presence = Presence { machine, turns, streams, doomed: false, frozen_turns: 0 };
+        workers.running.insert(workers.ports, presence);
+        Arc::new(Port(network.clone(), workers.ports))
+    };
+    line.events.send(Event::Listening(port.1)).await.ok()?;
+    let Order::Run(assignment) = line.next_order().await? else { panic!("an order out of turn") };
+    let (me, count) = (assignment.worker, assignment.portion.pieces.len());
+    let mut peers: Vec<_> = (0..).zip(&assignment.briefing.peers).map(Peer::new).collect();
+    peers.remove(me as usize);
+    let tools = Tools {
+        inputs: inputs(&network, &assignment),
+        transport: port.clone(),
+        disk: Arc::new(Scratch::default()),
+        library: Arc::default(),
+        checkpoints: Arc::new(line.fetch(&assignment).await?),
+    };
+    let (ranks, mut saver) = worker::enlist(*assignment, tools).unwrap();
+    let (exchange, mut ranks) = (ranks.exchange().clone(), Some(ranks));
+    let (mut pulse, mut rested, mut events) = (Pulse::default(), 0, Vec::new());
+    loop {
+        sleep(TURN * (1 + port.with(|me| std::mem::take(&mut me.frozen_turns)))).await;
+        if port.with(|me| (me.turns += 1, me.doomed).1) {
+            return None;
+        }
+        for peer in &mut peers {
+            match peer.listen(&network, machine, me) {
+                Ok(bytes) => assert_eq!(exchange.receive(peer.worker, &bytes), bytes.len()),
+                Err(cause) => {
+                    exchange.fault(Fault::Link { peer: peer.worker, cause: cause.into() })
+                }
+            }
+        }
+        while !saver.is_busy()
+            && let Ok(order) = line.orders.try_recv()
+        {
+            saver.obey(order, &mut |event| events.push(event));
+            rested = 0;
+        }
+        if let Some(running) = &ranks {
+            (0..MOVES_A_RANK_A_TURN * count).for_each(|_| _ = running.step(chance::any()));
+            exchange.nudge();
+            pulse.progress = ebbtide_runtime::Progress { busy_s: 0.0, ..running.progress() };
+        }
+        if let Some(finished) = ranks.take_if(|ranks| ranks.is_finished()) {
+            events.push(Event::ending(finished.finish()));
+        }
+        if saver.is_busy() {
+            saver.work(Duration::ZERO, ranks.is_none(), &mut |event| events.push(event));
+        }
+        rested += 1;
+        events.push(Event::Pulse(Pulse { due: rested > TURNS_BETWEEN_CHECKPOINTS, ..pulse }));
+        for event in events.drain(..) {
+            line.events.send(event).await.ok()?;
+        }
+    }
+}
+
+impl Line {
+    async fn next_order(&mut self) -> Option<Order> {
+        loop {
+            match tokio::time::timeout(5 * TURN, self.orders.recv()).await {
+                Ok(order) => return order,
+                Err(_) => self.events.send(Event::Pulse(Pulse::default())).await.ok()?,
+            }
+        }
+    }
+
+    /// It declines to take a checkpoint meanwhile.
+    async fn fetch(&mut self, assignment: &Assignment) -> Option<Fetched> {
+        let resume = &assignment.briefing.resume;
+        let mut needs = 0;
+        for (&boundary, part) in resume
+            .iter()
+            .map(|at| (at, Part::Moving))
+            .chain(resume.last().map(|at| (at, Part::Fixed)))
+        {
+            for &rank in assignment.portion.pieces.keys() {
+                self.events.send(Event::Need(Need { boundary, rank, part })).await.ok()?;
+                needs += 1;
+            }
+        }
+        let mut fetched = HashMap::new();
+        while fetched.len() < needs {
+            match self.next_order().await? {
+                Order::Supply(need, bytes) => _ = fetched.insert(need, bytes),
+                Order::Propose => self.events.send(Event::Proposed(None)).await.ok()?,
+                _ => {}
+            }
+        }
+        Some(Fetched(fetched))
+    }
+}
+
+fn inputs(network: &Network, assignment: &Assignment) -> ebbtide_runtime::Inputs {
+    let files = &network.shared().workers.files;
+    let inputs = assignment.inputs.iter().map(|(name, (shape, path))| {
+        let (bytes, _) = files[path.to_str().unwrap().parse::<usize>().unwrap()].as_chunks();
+        let elements = bytes.iter().copied().map(f64::from_le_bytes).collect();
+        (name.clone(), Tensor { shape: shape.clone(), elements }.into())
+    });
+    inputs.collect()
+}
+
+struct Peer {
+    worker: comm::Worker,
+    machine: usize,
+    port: u16,
+    turns_seen: u32,
+    silent_turns: u32,
+}
+
+impl Peer {
+    fn new((worker, address): (u32, &String)) -> Self {
+        let port = address.split(':').nth(1).unwrap().parse().unwrap();
+        let (worker, machine) = (comm::Worker(worker), machine_at(address));
+        Self { worker, machine, port, turns_seen: 0, silent_turns: 0 }
+    }
+
+    fn listen(&mut self, network: &Network, here: usize, me: u32) -> Result<Vec<u8>, &'static str> {
+        let mut shared = network.shared();
+        let is_cut = shared.cuts.contains(&(self.machine, here));
+        self.silent_turns += 1;
+        match shared.workers.running.get_mut(&self.port).filter(|_| !is_cut) {
+            Some(peer) if peer.turns != self.turns_seen => {
+                assert_eq!(peer.machine, self.machine);
+                (self.turns_seen, self.silent_turns) = (peer.turns, 0);
+                Ok(peer.streams.remove(&me).unwrap_or_default())
+            }
+            None if !is_cut && chance::one_in(3) => Err("it was closed"),
+            _ if self.silent_turns > TURNS_UNTIL_STALLED => Err("it stalled"),
+            _ => Ok(Vec::new()),
+        }
+    }
+}

@@ -1,0 +1,272 @@
+//! Machines that each have a clock of their own, and the network between them.
+
+use crate::chance;
+use crate::disk::Disk;
+use crate::worker::{self, Workers};
+use async_trait::async_trait;
+use bytes::Bytes;
+use ebbtide_cluster::{Capacity, Host, Log, Node, ScratchFile, Setup, Vectors, WorkerLink};
+use std::collections::BTreeSet;
+use std::io::{self, ErrorKind};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+use tokio::runtime::Runtime;
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::sleep;
+
+/// Machines take turns at living this long.
+pub const TICK: Duration = Duration::from_millis(20);
+
+static NOW_MS: AtomicU64 = AtomicU64::new(0);
+
+pub fn now() -> Duration {
+    Duration::from_millis(NOW_MS.load(Relaxed))
+}
+
+pub fn tell(what: impl std::fmt::Display) {
+    println!("[{:7.2}] {what}", now().as_secs_f64());
+}
+
+/// Adds the nodes' own messages to the story.
+pub fn tell_of_nodes() {
+    use tracing_subscriber::{filter::Targets, fmt, prelude::*};
+    let clock: fn(&mut fmt::format::Writer) -> std::fmt::Result =
+        |out| write!(out, "[{:7.2}]", now().as_secs_f64());
+    let format = fmt::layer().with_timer(clock).with_target(false);
+    let ours = Targets::new().with_target("ebbtide", tracing::Level::INFO);
+    tracing_subscriber::registry().with(format).with(ours).init();
+}
+
+/// Work for a node, to be started on its machine.
+type Errand = Box<dyn FnOnce(Arc<Node>) + Send>;
+
+#[derive(Default)]
+pub struct Shared {
+    /// By machine, while its node runs.
+    doors: Vec<Option<mpsc::UnboundedSender<Errand>>>,
+    /// From the first machine to the second, nothing gets through.
+    pub cuts: BTreeSet<(usize, usize)>,
+    /// Whether connections break, and requests come late or twice.
+    pub flaky: bool,
+    pub clock_errors_s: Vec<i64>,
+    pub workers: Workers,
+}
+
+#[derive(Clone, Default)]
+pub struct Network(Arc<Mutex<Shared>>);
+
+impl Network {
+    pub fn shared(&self) -> MutexGuard<'_, Shared> {
+        self.0.lock().unwrap()
+    }
+
+    /// Has machine `to` do something, and gives what came of it. Users come `from` nowhere.
+    pub async fn visit<T: Send + 'static, F: Future<Output = T> + Send + 'static>(
+        &self,
+        from: Option<usize>,
+        to: usize,
+        errand: impl FnOnce(Arc<Node>) -> F + Send + 'static,
+    ) -> io::Result<T> {
+        self.travel(from.map(|from| (from, to))).await?;
+        let (reply, replied) = oneshot::channel();
+        let errand: Errand = Box::new(move |node| {
+            tokio::spawn(async move { _ = reply.send(errand(node).await) });
+        });
+        _ = self.shared().doors[to].as_ref().map(|door| door.send(errand));
+        let Ok(reply) = replied.await else {
+            // A dead process refuses at once, and a dead machine says nothing.
+            sleep(chance::millis(0..2) * 10_000).await;
+            return Err(ErrorKind::ConnectionRefused.into());
+        };
+        self.travel(from.map(|from| (to, from))).await.map(|()| reply)
+    }
+
+    /// As with TCP, what was sent during a cut arrives when it heals.
+    async fn travel(&self, link: Option<(usize, usize)>) -> io::Result<()> {
+        let flaky = self.shared().flaky;
+        if flaky && chance::one_in(20) {
+            sleep(chance::millis(0..600)).await;
+        }
+        while link.is_some_and(|link| self.shared().cuts.contains(&link)) {
+            sleep(Duration::from_millis(300)).await;
+        }
+        if flaky && chance::one_in(300) { Err(ErrorKind::ConnectionReset.into()) } else { Ok(()) }
+    }
+}
+
+pub fn address(machine: usize) -> String {
+    format!("{machine}:1")
+}
+
+pub fn machine_at(address: &str) -> usize {
+    address.split(':').next().unwrap().parse().unwrap()
+}
+
+struct Surroundings {
+    network: Network,
+    machine: usize,
+}
+
+#[async_trait]
+impl Host for Surroundings {
+    async fn call(&self, address: &str, request: Bytes) -> io::Result<Bytes> {
+        let call = || {
+            let request = request.clone();
+            let serve = |node: Arc<Node>| async move { node.serve(request).await };
+            self.network.visit(Some(self.machine), machine_at(address), serve)
+        };
+        // The real host tries again when an old connection breaks.
+        match call().await {
+            Err(error) if error.kind() == ErrorKind::ConnectionReset => call().await,
+            reply => reply,
+        }
+    }
+
+    fn start_worker(&self) -> io::Result<WorkerLink> {
+        Ok(worker::start(self.network.clone(), self.machine))
+    }
+
+    fn scratch_file(&self) -> ebbtide_cluster::Result<Box<dyn ScratchFile>> {
+        Ok(worker::scratch_file(&self.network))
+    }
+
+    fn wall_clock(&self) -> Duration {
+        let error_s = self.network.shared().clock_errors_s[self.machine];
+        now() + Duration::from_secs((1_800_000_000 + error_s) as u64)
+    }
+
+    fn random(&self) -> u64 {
+        chance::any()
+    }
+}
+
+#[derive(Default)]
+pub struct Machine {
+    pub disk: Disk,
+    pub paused: bool,
+    process: Option<Process>,
+}
+
+struct Process {
+    runtime: Runtime,
+    /// When it last lived.
+    seen: Duration,
+    node: Arc<Node>,
+    life: tokio::task::JoinHandle<()>,
+}
+
+pub struct World {
+    pub network: Network,
+    pub machines: Vec<Machine>,
+    pub controllers: usize,
+    /// Where the users live, out of harm's way.
+    pub outside: Runtime,
+}
+
+fn runtime() -> Runtime {
+    tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build().unwrap()
+}
+
+impl World {
+    pub fn new(machines: usize, controllers: usize) -> Self {
+        let network = Network::default();
+        network.shared().doors = vec![None; machines];
+        network.shared().clock_errors_s = vec![0; machines];
+        let machines = std::iter::repeat_with(Machine::default).take(machines).collect();
+        Self { network, machines, controllers, outside: runtime() }
+    }
+
+    pub fn is_running(&self, machine: usize) -> bool {
+        self.machines[machine].process.is_some()
+    }
+
+    /// Does nothing if the node runs, or cannot write its log.
+    pub fn start(&mut self, machine: usize) {
+        if self.is_running(machine) {
+            return;
+        }
+        let disk = self.machines[machine].disk.clone();
+        let mut log = quietly(|| Log::open(disk.clone(), chance::any()));
+        if let Err(error) = &log
+            && error.kind() == ErrorKind::InvalidData
+        {
+            tell(format_args!("machine {machine}: {error}"));
+            disk.state().contents.forget_log();
+            log = Log::open(disk.clone(), chance::any());
+        }
+        let Ok(log) = log else { return };
+        let runtime = runtime();
+        let node = Node::new(Setup {
+            host: Arc::new(Surroundings { network: self.network.clone(), machine }),
+            address: address(machine),
+            capacity: Capacity { cores: 4, memory_bytes: 1 << 30, vectors: Vectors::Sse2 },
+            founders: (0..self.controllers).map(address).collect(),
+            disk: Arc::new(disk),
+            shared_disk: false,
+            place: format!("machine {machine}"),
+            log: Some(log),
+        });
+        let (door, mut errands) = mpsc::unbounded_channel::<Errand>();
+        self.network.shared().doors[machine] = Some(door);
+        let (host, liver) = (node.clone(), node.clone());
+        runtime.spawn(async move {
+            while let Some(errand) = errands.recv().await {
+                errand(host.clone());
+            }
+        });
+        let life = runtime.spawn(async move { tell(liver.run().await) });
+        self.machines[machine].process = Some(Process { runtime, seen: now(), node, life });
+    }
+
+    pub fn cut_power(&mut self, machine: usize) {
+        self.network.shared().doors[machine] = None;
+        let Machine { disk, process, paused } = &mut self.machines[machine];
+        disk.state().off = true;
+        (*process, *paused) = (None, false);
+        let mut disk = disk.state();
+        disk.off = false;
+        disk.contents.lose_power();
+    }
+
+    /// As SIGTERM does. The node is stopped once it has handed over its jobs.
+    pub fn ask_to_leave(&mut self, machine: usize) {
+        if let Some(Process { runtime, node, life, .. }) = &self.machines[machine].process {
+            let (node, life) = (node.clone(), life.abort_handle());
+            runtime.spawn(async move {
+                node.leave().await;
+                life.abort();
+            });
+        }
+    }
+
+    pub fn tick(&mut self) {
+        NOW_MS.fetch_add(TICK.as_millis() as u64, Relaxed);
+        for machine in 0..self.machines.len() {
+            let Machine { process: Some(process), paused: false, .. } = &mut self.machines[machine]
+            else {
+                continue;
+            };
+            let missed = (now() - std::mem::replace(&mut process.seen, now())).saturating_sub(TICK);
+            process.runtime.block_on(async {
+                if !missed.is_zero() {
+                    tokio::time::advance(missed).await;
+                }
+                sleep(TICK).await;
+            });
+            if process.life.is_finished() {
+                self.cut_power(machine);
+            }
+        }
+        self.outside.block_on(async { sleep(TICK).await });
+    }
+}
+
+/// redb may panic on a damaged file, which the log turns into an error.
+fn quietly<T>(work: impl FnOnce() -> T) -> T {
+    let hook = std::panic::take_hook();
+    std::panic::set_hook(Box::new(|_| {}));
+    let result = work();
+    std::panic::set_hook(hook);
+    result
+}

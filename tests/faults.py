@@ -1,0 +1,131 @@
+"""A local cluster, a job on it, and ways to hurt both."""
+
+import json
+import shutil
+import signal
+import time
+from contextlib import suppress
+from pathlib import Path
+
+import psutil
+from cases import coastal
+from harness import alive, ask, ebbtide, eventually, running
+
+RANKS = 6
+# Small, so that the reverse sweep recomputes.
+BUDGET = {"memory": "3MiB", "max_recompute": 6}
+
+
+def lasting():
+    """Each sweep takes long enough for several checkpoints."""
+    return coastal(nx=72, ny=48, steps=40_000, gauges=4, observe_every=500)
+
+
+def place(progress):
+    """Orders the moments of a job."""
+    return (progress["forward_steps"], progress["reversed_steps"]) if progress else (0, 0)
+
+
+def send(processes, number):
+    for process in processes:
+        with suppress(psutil.NoSuchProcess):
+            process.send_signal(number)
+
+
+def flip_a_bit(file):
+    content = bytearray(file.read_bytes())
+    content[len(content) // 2] ^= 1
+    file.write_bytes(content)
+
+
+class Node:
+    def __init__(self, pid, dir, address):
+        self.process, self.dir, self.address = psutil.Process(pid), Path(dir), address
+
+    def workers(self):
+        return running("worker", self.process.children())
+
+    def signal(self, number):
+        """Hits the whole machine, as it were."""
+        send([*self.workers(), self.process], number)
+
+    def kill(self):
+        self.signal(signal.SIGKILL)
+        eventually(lambda: not alive(self.process), "the node to die")
+
+    def destroy(self):
+        self.kill()
+        shutil.rmtree(self.dir)
+
+
+class Cluster:
+    def __init__(self, folder, size):
+        self.folder, self.size = folder, size
+        self.up()
+
+    def up(self):
+        """Starts the nodes that are not running."""
+        started = ask("up", nodes=self.size, dir=self.folder, threads=self.size)["nodes"]
+        self.nodes = {node["address"]: Node(**node) for node in started}
+
+    def down(self):
+        assert ebbtide("down", dir=self.folder).returncode == 0
+
+    def ask(self, *arguments, **options):
+        return ask(*arguments, cluster=self.folder, **options)
+
+    def machines(self):
+        return self.ask("machines")["machines"]
+
+    def leader(self):
+        led = eventually(lambda: [m for m in self.machines() if m["leader"]], "a leader")
+        return self.nodes[led[0]["address"]]
+
+    def submit(self, inputs, **options):
+        options = {"ranks": RANKS, "fresh": True} | BUDGET | options
+        return Job(self.ask("submit", "coastal", inputs, **options)["job"], cluster=self.folder)
+
+
+class Job:
+    def __init__(self, id, **where):
+        self.id, self.where = id, where
+
+    def status(self):
+        return ask("status", self.id, **self.where)
+
+    def until(self, condition, what):
+        """The first status that meets the condition, which must come before the job ends."""
+
+        def look():
+            status = self.status()
+            if condition(status):
+                return status
+            assert status["stage"] not in ("saved", "failed"), f"{json.dumps(status)} before {what}"
+            time.sleep(0.05)
+
+        return eventually(look, what)
+
+    def checkpointed(self, sweep):
+        """Waits for this epoch to commit a checkpoint in the sweep."""
+
+        def reached(status):
+            kept = place(status["checkpoint"])
+            in_sweep = status["stage"] == sweep and (kept[1] > 0) == (sweep == "reverse")
+            return in_sweep and kept > place(status["resumed_from"])
+
+        return self.until(reached, f"a checkpoint in the {sweep} sweep")
+
+    def resumed(self, before):
+        """Waits for a later epoch to run, which must have started from the newest checkpoint."""
+
+        def runs(status):
+            later = status["recoveries"] > before["recoveries"]
+            return later and status["stage"] in ("forward", "reverse")
+
+        after = self.until(runs, "a recovery")
+        assert place(after["resumed_from"]) >= place(before["checkpoint"]) > (0, 0)
+        return after
+
+    def checksum(self):
+        assert ask("wait", self.id, **self.where)["stage"] == "saved"
+        return ask("verify", self.id, **self.where)["checksum"]
