@@ -171,11 +171,14 @@ impl Input {
         self.read_part(&[])
     }
 
-    /// Reads only what the index needs. A traced first index streams one record at a time.
+    /// Reads only what the index needs. A traced first index streams one record at a time, but any
+    /// other traced index needs its whole axis.
     #[track_caller]
     pub fn read_part(&self, index: &[Index]) -> Traced {
         match index {
-            [Index::Array(record), rest @ ..] if record.shape().is_empty() => {
+            [Index::Array(record), rest @ ..]
+                if record.shape().is_empty() && record.known().is_none() =>
+            {
                 self.read_record(*record, rest)
             }
             _ => self.read_indexed(None, index),
@@ -204,8 +207,9 @@ impl Input {
         // A record counts as a position, since that decides where NumPy puts looked-up axes.
         let records = usize::from(record.is_some());
         let shape = [&[1][..records], &self.shape()[records..]].concat();
-        let access = Access::new(&shape, &[&[Index::At(0)][..records], index].concat());
-        let picks: Vec<_> = access.region[records..].iter().copied().map(Pick::Span).collect();
-        access.finish(self.read_picks(record, &picks))
+        let (access, picks) =
+            Access::to_input(&shape, &[&[Index::At(0)][..records], index].concat());
+
+        access.finish(self.read_picks(record, &picks[records..]))
     }
 }

@@ -3,8 +3,9 @@
 use super::resized;
 use crate::error::{ensure, fail};
 use crate::trace::emit;
-use crate::{Traced, check, select};
-use ebbtide_ir::{DType, Op, ShapeText, Span};
+use crate::{Traced, check, constant, select};
+use ebbtide_ir::{DType, Op, Pick, ShapeText, Span};
+use std::collections::BTreeSet;
 use std::ops::{Range, RangeFrom, RangeFull, RangeTo};
 
 /// A slice that trims no more than this from each end is a stencil's, and is fused with it.
@@ -81,7 +82,7 @@ impl From<Traced> for Index {
 
 /// An index worked out for one shape: a box to cut, and then what to look up in it.
 pub(crate) struct Access {
-    pub region: Vec<Span>,
+    region: Vec<Span>,
     /// The box's shape, without the axes of single positions and with the new ones.
     shape: Vec<usize>,
     lookup: Option<Lookup>,
@@ -98,7 +99,34 @@ struct Lookup {
 
 impl Access {
     #[track_caller]
-    pub fn new(extents: &[usize], index: &[Index]) -> Self {
+    fn new(extents: &[usize], index: &[Index]) -> Self {
+        Self::with_lookups(extents, index, |_, indices, extent| (indices, extent))
+    }
+
+    /// An access to a global array, and the least part of it to read.
+    #[track_caller]
+    pub fn to_input(extents: &[usize], index: &[Index]) -> (Self, Vec<Pick>) {
+        let mut lists = Vec::new();
+        let access = Self::with_lookups(extents, index, |axis, indices, extent| {
+            let Some(wanted) = known_positions(indices, extent) else { return (indices, extent) };
+            let list = Vec::from_iter(BTreeSet::from_iter(wanted.iter().copied()));
+            let places = wanted.iter().map(|position| list.partition_point(|p| p < position));
+            let narrowed = (same_shape(indices, places), list.len());
+            lists.push((axis, Pick::List(list.into())));
+            narrowed
+        });
+        let mut picks = Vec::from_iter(access.region.iter().copied().map(Pick::Span));
+        lists.into_iter().for_each(|(axis, list)| picks[axis] = list);
+        (access, picks)
+    }
+
+    /// `narrow` gets each index array with its axis and that axis's extent, and may replace both.
+    #[track_caller]
+    fn with_lookups(
+        extents: &[usize],
+        index: &[Index],
+        mut narrow: impl FnMut(usize, Traced, usize) -> (Traced, usize),
+    ) -> Self {
         let takes_axis = |item: &&Index| !matches!(item, Index::NewAxis | Index::Ellipsis);
         let (given, text) = (index.iter().filter(takes_axis).count(), ShapeText(extents));
         ensure!(given <= extents.len(), Bounds, "{given} indices are too many for shape {text}");
@@ -109,12 +137,13 @@ impl Access {
         for &item in index.iter().chain(&[Index::Ellipsis][ellipses..]) {
             let (axis, extent) = (region.len(), extents.get(region.len()).map_or(0, |n| *n));
             match item {
-                Index::At(position) => region.push(single(position, axis, extent)),
+                Index::At(at) => region.push(Span { start: position(at, extent), step: 1, len: 1 }),
                 Index::Range { start, stop, step } => {
                     region.push(span(start, stop, step, extent));
                     shape.push(region[axis].len);
                 }
                 Index::Array(indices) => {
+                    let (indices, extent) = narrow(axis, indices, extent);
                     arrays.push((shape.len(), indices));
                     region.push((0..extent).into());
                     shape.push(extent);
@@ -157,7 +186,7 @@ impl Lookup {
         let mut merged = None;
         for &(axis, indices) in arrays {
             let (indices, extent) = (from_start(indices, shape[axis]), shape[axis]);
-            if arrays.len() > 1 {
+            if arrays.len() > 1 && known_positions(indices, extent).is_none() {
                 let message = format!("an index is out of bounds for an axis of size {extent}");
                 check(indices.ge(0) & indices.lt(extent), &message);
             }
@@ -177,8 +206,23 @@ impl Lookup {
     }
 }
 
+/// The positions that a constant array of integers stands for.
+#[track_caller]
+fn known_positions(indices: Traced, extent: usize) -> Option<Vec<usize>> {
+    let numbers = indices.constants().filter(|_| indices.dtype() == DType::Int)?;
+    Some(numbers.iter().map(|&number| position(number as isize, extent)).collect())
+}
+
+fn same_shape(indices: Traced, positions: impl IntoIterator<Item = usize>) -> Traced {
+    let numbers: Vec<_> = positions.into_iter().map(|position| position as f64).collect();
+    constant(DType::Int, &indices.shape(), &numbers)
+}
+
 #[track_caller]
 fn from_start(indices: Traced, extent: usize) -> Traced {
+    if let Some(positions) = known_positions(indices, extent) {
+        return same_shape(indices, positions);
+    }
     match indices.dtype() {
         DType::Int => select(indices.lt(0), indices + extent, indices),
         DType::Float => fail!(DType, "indices must be integers, not floats"),
@@ -187,10 +231,10 @@ fn from_start(indices: Traced, extent: usize) -> Traced {
 }
 
 #[track_caller]
-fn single(position: isize, axis: usize, extent: usize) -> Span {
-    let inside = (-(extent as isize)..extent as isize).contains(&position);
-    ensure!(inside, Bounds, "index {position} is out of bounds for axis {axis} with size {extent}");
-    Span { start: position.rem_euclid(extent as isize) as usize, step: 1, len: 1 }
+fn position(index: isize, extent: usize) -> usize {
+    let inside = (-(extent as isize)..extent as isize).contains(&index);
+    ensure!(inside, Bounds, "index {index} is out of bounds for an axis of size {extent}");
+    index.rem_euclid(extent as isize) as usize
 }
 
 /// A slice with Python's defaults and clamping.

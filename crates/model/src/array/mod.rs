@@ -69,6 +69,17 @@ impl Traced {
         }
     }
 
+    /// The numbers of a constant: one for each element, or one for all.
+    fn constants(self) -> Option<Vec<f64>> {
+        match self.0 {
+            Handle::Number(number, _) => Some(vec![number]),
+            Handle::Value { .. } => trace::with(|recorder| {
+                let value = recorder.value(self);
+                recorder.builder.known(value).map(<[f64]>::to_vec)
+            }),
+        }
+    }
+
     /// The position of an axis that may be counted from the end.
     #[track_caller]
     pub(crate) fn axis(self, axis: isize) -> usize {

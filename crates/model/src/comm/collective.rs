@@ -438,7 +438,7 @@ pub(super) fn identity(kind: Reduction, ty: &Type) -> Traced {
 }
 
 /// The lesser of two values with their indices. A NaN is the least of all.
-fn least([a, i]: [Traced; 2], [b, j]: [Traced; 2]) -> [Traced; 2] {
+pub(super) fn least([a, i]: [Traced; 2], [b, j]: [Traced; 2]) -> [Traced; 2] {
     let tie = a.eq(b) | a.isnan() & b.isnan();
     let second_wins = select(tie, j.lt(i), b.lt(a) | b.isnan());
     [select(second_wins, b, a), select(second_wins, j, i)]

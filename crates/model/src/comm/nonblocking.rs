@@ -1,10 +1,10 @@
 //! Non-blocking collectives. A rank must not need another to reach its `wait` before it can finish
 //! its own, so nothing is forwarded: sums use the engine's tree, and the rest go direct.
 
-use super::collective::{combine, identity, operand, rows, with_rows};
+use super::collective::{combine, identity, least, operand, rows, with_rows};
 use super::{Comm, Request, agree, derive};
 use crate::error::ensure;
-use crate::{Traced, concatenate, index, select, zeros};
+use crate::{Traced, concatenate, index, select, stack, zeros};
 use ebbtide_ir::{NOBODY, Reduction, Type};
 use std::ops::Range;
 
@@ -63,6 +63,29 @@ impl Comm {
             self.uneven("ireduce_scatter", x, counts, counts.iter().sum(), 0.into()).carriable();
         let own = rows(counts, self.rank..self.rank + 1);
         call.iallreduce(x, kind).map(move |result| result.narrow(0, own.clone()))
+    }
+
+    /// As [`minloc`](Self::minloc). The data are the values stacked on their indices.
+    #[track_caller]
+    pub fn iminloc(&self, value: impl Into<Traced>, index: impl Into<Traced>) -> Request {
+        self.extreme("iminloc", 1, value.into(), index.into())
+    }
+
+    /// As [`iminloc`](Self::iminloc), for the greatest.
+    #[track_caller]
+    pub fn imaxloc(&self, value: impl Into<Traced>, index: impl Into<Traced>) -> Request {
+        self.extreme("imaxloc", -1, value.into(), index.into())
+    }
+
+    #[track_caller]
+    fn extreme(&self, name: &str, sign: i64, value: Traced, index: Traced) -> Request {
+        let pair = stack(&[sign * value, index.broadcast_to(&value.shape())], 0);
+        let call = self.collective(format!("{name} of {}", pair.ty())).carriable();
+        Request::joined(call.trade(pair, 0..self.size, 0..self.size), move |pairs| {
+            let pairs = pairs.iter().map(|pair| [0, 1].map(|row| pair.get(index![row])));
+            let [value, index] = pairs.reduce(least).expect("a communicator has a rank");
+            call.replicated(stack(&[sign * value, index], 0), 0)
+        })
     }
 
     #[track_caller]

@@ -22,15 +22,10 @@ impl Grid {
     /// Gauges on the cells with these rows and columns.
     #[track_caller]
     pub fn gauges(&self, cells: &[[usize; 2]]) -> Gauges {
-        let (mut owned, [ny, nx]) = (vec![Vec::new(); self.comm.size()], self.shape);
-        for (gauge, &[y, x]) in cells.iter().enumerate() {
-            match self.owner(y, x) {
-                Some(rank) => owned[rank].push(gauge),
-                None if y < ny && x < nx => fail!(Bounds, "gauge {gauge} at ({y}, {x}) is on land"),
-                None => self.refuse_gauge(gauge, [y as f64, x as f64]),
-            }
+        for (gauge, &cell) in cells.iter().enumerate() {
+            self.check_gauge(gauge, cell.map(|i| i as f64), cell);
         }
-        Gauges { grid: self.clone(), cells: cells.to_vec(), fractions: None, owned }
+        self.place_gauges(cells.to_vec(), None)
     }
 
     /// Gauges that interpolate a field of the given points bilinearly. Positions are `[y, x]` in
@@ -52,10 +47,28 @@ impl Grid {
                 }
             });
             let [Some(y), Some(x)] = place else { self.refuse_gauge(gauge, position) };
+            let nearest = [y.round() as usize % self.shape[0], x.round() as usize % self.shape[1]];
+            self.check_gauge(gauge, position, nearest);
             cells.push([y as usize, x as usize]);
             fractions.push([y.fract(), x.fract()]);
         }
-        Gauges { fractions: Some(fractions), ..self.gauges(&cells) }
+        self.place_gauges(cells, Some(fractions))
+    }
+
+    fn place_gauges(&self, cells: Vec<[usize; 2]>, fractions: Option<Vec<[f64; 2]>>) -> Gauges {
+        let mut owned = vec![Vec::new(); self.comm.size()];
+        for (gauge, &[y, x]) in cells.iter().enumerate() {
+            owned[self.owner(y, x).expect("cells near water have owners")].push(gauge);
+        }
+        Gauges { grid: self.clone(), cells, fractions, owned }
+    }
+
+    #[track_caller]
+    fn check_gauge(&self, gauge: usize, position @ [y, x]: [f64; 2], [row, column]: [usize; 2]) {
+        if row >= self.shape[0] || column >= self.shape[1] {
+            self.refuse_gauge(gauge, position)
+        }
+        ensure!(self.is_wet(row, column), Bounds, "gauge {gauge} at ({y}, {x}) is on land");
     }
 
     #[track_caller]

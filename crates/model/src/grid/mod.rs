@@ -12,8 +12,8 @@ pub use tiling::Tile;
 
 use crate::array::whole;
 use crate::error::ensure;
-use crate::{Comm, Input, Located, Traced, arange, record_part, trace};
-use ebbtide_ir::{MAX_ELEMENTS, Pick, ShapeText};
+use crate::{Comm, Input, Located, Traced, arange, constant, record_part, select, trace};
+use ebbtide_ir::{DType, MAX_ELEMENTS, Pick, ShapeText};
 use halo::Halo;
 use std::sync::Arc;
 
@@ -24,7 +24,8 @@ pub struct GridOptions<'a> {
     /// Whether y and x wrap round.
     pub periodic: [bool; 2],
     /// Marks the cells that matter, in row-major order. Land further than `halo` from them may
-    /// then belong to no rank: halos hold zero there, sums leave it out and records hold NaN.
+    /// then belong to no rank, and halos hold zero there. So that the tiling does not show, all land
+    /// is left out of sums and extremes, and is NaN in records.
     pub wet: Option<&'a [bool]>,
 }
 
@@ -55,13 +56,20 @@ impl Point {
     }
 }
 
+/// What all the ranks of a grid share.
+#[derive(Debug)]
+struct Layout {
+    tiles: Vec<Tile>,
+    wet: Option<Vec<bool>>,
+}
+
 #[derive(Clone, Debug)]
 pub struct Grid {
     comm: Comm,
     shape: [usize; 2],
     periodic: [bool; 2],
     width: usize,
-    tiles: Arc<Vec<Tile>>,
+    layout: Arc<Layout>,
     halo: Arc<Halo>,
 }
 
@@ -87,16 +95,16 @@ impl Grid {
             let mask = blake3::hash(&Vec::from_iter(wet.iter().map(|&wet| u8::from(wet))));
             call += &format!(", mask {:.16}", mask.to_hex());
         }
-        let tiles = trace::memo(blake3::hash(format!("{call} on {ranks}").as_bytes()), || {
-            let wet = wet.map(|wet| tiling::WetCells::new(shape, periodic, width, wet));
-            wet.map_or_else(
-                || tiling::cover(shape, ranks),
-                |wet| tiling::cover_wet(shape, ranks, &wet),
-            )
+        let layout = trace::memo(blake3::hash(format!("{call} on {ranks}").as_bytes()), || {
+            let tiles = match wet.map(|wet| tiling::WetCells::new(shape, periodic, width, wet)) {
+                Some(wet) => tiling::cover_wet(shape, ranks, &wet),
+                None => tiling::cover(shape, ranks),
+            };
+            Layout { tiles, wet: wet.map(<[bool]>::to_vec) }
         });
         comm.collective(call);
-        let halo = Arc::new(Halo::plan(&tiles, comm.rank(), shape, periodic, width));
-        let grid = Self { comm: comm.clone(), shape, periodic, width, tiles, halo };
+        let halo = Arc::new(Halo::plan(&layout.tiles, comm.rank(), shape, periodic, width));
+        let grid = Self { comm: comm.clone(), shape, periodic, width, layout, halo };
         let shapes = [grid.tile_shape(), grid.padded_shape()];
         trace::with(|recorder| recorder.hints.tiles.extend(shapes));
         grid
@@ -116,11 +124,11 @@ impl Grid {
 
     /// Every rank's tile.
     pub fn tiles(&self) -> &[Tile] {
-        &self.tiles
+        &self.layout.tiles
     }
 
     pub fn tile(&self) -> Tile {
-        self.tiles[self.comm.rank()].clone()
+        self.tiles()[self.comm.rank()].clone()
     }
 
     pub fn tile_shape(&self) -> [usize; 2] {
@@ -133,7 +141,7 @@ impl Grid {
 
     /// The rank that has a cell, unless it is outside the grid or was dropped as land.
     pub fn owner(&self, y: usize, x: usize) -> Option<usize> {
-        self.tiles.iter().position(|tile| tile.contains(y, x))
+        self.tiles().iter().position(|tile| tile.contains(y, x))
     }
 
     /// This rank's tile of a global field.
@@ -276,21 +284,36 @@ impl Grid {
     /// The exact sum of a field over the whole grid, each cell counted once.
     #[track_caller]
     pub fn sum(&self, field: Traced) -> Traced {
-        self.comm.sum(self.interior(field))
+        self.comm.sum(self.in_water(field, 0))
     }
 
     /// A field's least value and its row-major position in the global field. Ties go to the first.
     #[track_caller]
     pub fn min(&self, field: Traced) -> Located {
-        let tile = self.interior(field);
+        let tile = self.in_water(field, f64::INFINITY);
         self.comm.min_of_all(tile, self.positions(tile))
     }
 
     /// As [`min`](Self::min), for the greatest.
     #[track_caller]
     pub fn max(&self, field: Traced) -> Located {
-        let tile = self.interior(field);
+        let tile = self.in_water(field, f64::NEG_INFINITY);
         self.comm.max_of_all(tile, self.positions(tile))
+    }
+
+    fn is_wet(&self, y: usize, x: usize) -> bool {
+        self.layout.wet.as_ref().is_none_or(|wet| wet[y * self.shape[1] + x])
+    }
+
+    /// A field's tile, with another value on land.
+    #[track_caller]
+    fn in_water(&self, field: Traced, on_land: impl Into<Traced>) -> Traced {
+        let (tile, Tile { y, x }) = (self.interior(field), self.tile());
+        if self.layout.wet.is_none() {
+            return tile;
+        }
+        let wet = y.flat_map(|y| x.clone().map(move |x| f64::from(self.is_wet(y, x))));
+        select(constant(DType::Bool, &self.tile_shape(), &Vec::from_iter(wet)), tile, on_land)
     }
 
     fn positions(&self, tile: Traced) -> Traced {
@@ -303,7 +326,7 @@ impl Grid {
     /// Writes this rank's cells of a global output.
     #[track_caller]
     pub fn record(&self, name: &str, field: Traced) {
-        let (tile, Tile { y, x }) = (self.interior(field), self.tile());
+        let (tile, Tile { y, x }) = (self.in_water(field, f64::NAN), self.tile());
         let shape = tile.shape();
         let layers = &shape[..shape.len() - 2];
         let place = [whole(layers), vec![y.into(), x.into()]].concat();

@@ -232,3 +232,13 @@ fn interpolation() {
     assert_maps(&[2, 3], &[], between, |x| x.bilinear(x.get(index![0, 1]), x.get(index![0, 0])));
     assert_picks(&[2, 3], &[], &[5], |x| x.bilinear(1.0, 2.0));
 }
+
+#[test]
+fn constant_indices_read_only_their_part_of_an_input() {
+    let part =
+        || input("x").read_part(index![ints(&[3], &[-1.0, 0.0, 3.0]), .., ints(&[1], &[1.0])]);
+    assert_picks(&[4, 2, 2], &[3, 2], &[13, 15, 1, 3, 13, 15], |_| part());
+    let data = std::sync::Arc::new(x(&[4, 2, 2], &numbers(16)));
+    let program = trace(1, data, |_| add_misfit(part())).unwrap();
+    assert!(program.ranks[0].tables.types.iter().all(|ty| ty.elements() <= 6));
+}

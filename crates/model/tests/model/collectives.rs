@@ -229,6 +229,11 @@ fn ties_go_to_the_lowest_global_index_for_every_rank_count() {
     let outcome =
         gradient(7, &x(&[7], &values), |comm| add_misfit(comm.allreduce(own_row(comm), Min)));
     assert_result(&outcome, 1.0, &[0.0, 1.0, 0.0, 0.0, 0.0, 0.0, 0.0]);
+    let outcome = gradient(7, &x(&[7], &values), |comm| {
+        let (own, index) = (own_row(comm), 60 - 10 * comm.rank());
+        add_misfit(comm.iminloc(own, index).wait().data + comm.imaxloc(own, index).wait().data);
+    });
+    assert_result(&outcome, 35.0, &[0.0, 0.0, 0.0, 0.0, 1.0, 1.0, 0.0]);
 }
 
 #[test]
@@ -369,11 +374,14 @@ fn like_non_blocking_collectives_may_be_waited_for_out_of_order() {
     }
 }
 
-/// The reverse of a sum is a sum, which all ranks must start in one step.
 #[test]
-fn finishing_a_sum_in_different_steps_is_an_error_and_no_gradient() {
-    assert_fails(2, &x(&[2], &[2.0, 3.0]), &["mismatched collectives", "step 1"], |comm| {
-        let request = comm.isum(own_row(comm));
-        time_loop(2, (), |(), n| only_when(n.eq(comm.rank()), || add_misfit(request.wait().data)));
+fn ranks_may_finish_a_sum_in_different_steps() {
+    let outcome = gradient(2, &x(&[2], &[2.0, 3.0]), |comm| {
+        let own = own_row(comm);
+        let request = comm.isum(own * own);
+        time_loop(2, (), |(), n| {
+            only_when(n.eq(comm.rank()), || add_misfit(own * request.wait().data));
+        });
     });
+    assert_result(&outcome, 65.0, &[33.0, 43.0]);
 }

@@ -165,6 +165,32 @@ fn dropping_land_changes_nothing_in_the_water() {
     for ranks in RANKS {
         let outcome = run(ranks, Some(&wet[..]));
         assert_result(&outcome, whole.misfit, &whole.gradients["x"].elements);
-        assert!(ranks < 16 || outcome.outputs["u"].elements[575].is_nan());
+        let in_water = wet.iter().zip(&whole.outputs["u"].elements);
+        let expected = in_water.map(|(&wet, &u)| if wet { u } else { f64::NAN });
+        assert_close(&outcome.outputs["u"].elements, &Vec::from_iter(expected), 0.0);
+    }
+}
+
+#[test]
+fn land_has_no_part_in_sums_extremes_or_gauges() {
+    let wet = Vec::from_iter((0..64).map(|cell| cell < 2));
+    let grid = |comm: &Comm| {
+        Grid::new(comm, [8, 8], GridOptions { wet: Some(&wet), ..Default::default() })
+    };
+    let data = x(&[8, 8], &numbers(64));
+    for ranks in RANKS {
+        assert_like_serial(
+            ranks,
+            &data,
+            |x| 3.0 * x[0] + 4.0 * x[1],
+            |comm| {
+                let grid = grid(comm);
+                let field = grid.read(&input("x"));
+                add_misfit(grid.sum(field) + 2 * grid.max(field).value + 3 * grid.min(field).value);
+            },
+        );
+        assert_fails(ranks, &data, &["gauge 0 at (0, 2) is on land"], |comm| {
+            _ = grid(comm).gauges(&[[0, 2]])
+        });
     }
 }

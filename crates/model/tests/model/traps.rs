@@ -177,3 +177,10 @@ fn the_branch_not_chosen_does_not_leak() {
     });
     assert_result(&outcome, 4.0, &[0.0, 4.0]);
 }
+
+#[test]
+fn an_infinite_derivative_is_reported_with_its_step() {
+    assert_fails(1, &x(&[], &[3.0]), &["step 3", "rank 0"], |_| {
+        time_loop(4, (), |(), n| add_misfit((input("x").read() - n).sqrt()));
+    });
+}
