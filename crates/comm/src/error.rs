@@ -34,8 +34,9 @@ pub enum Fault {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, thiserror::Error)]
 pub enum Error {
-    #[error("deadlock:{}", Chain(.0))]
-    Deadlock(Vec<Stuck>),
+    /// The likely cause comes first. `ended` is a rank that it waits for in vain.
+    #[error("deadlock:{}{}", Lines(stuck), Lines(ended.as_slice()))]
+    Deadlock { stuck: Vec<Stuck>, ended: Option<Ended> },
     #[error("mismatched collectives:{}", Lines(.0))]
     Mismatch(Vec<UnfinishedSum>),
     #[error("{sent} sent a message with tag {tag} that rank {} never received", destination.0)]
@@ -92,6 +93,10 @@ pub struct Place {
     pub(crate) site: Site,
 }
 
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, thiserror::Error)]
+#[error("rank {} has ended that step", .0.0)]
+pub struct Ended(pub Rank);
+
 /// A rank that cannot move.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Stuck {
@@ -128,6 +133,21 @@ impl Place {
 }
 
 impl Error {
+    /// Follows who waits for whom from the first rank. The cause is where that chain ends.
+    pub(crate) fn deadlock(mut rest: Vec<Stuck>) -> Self {
+        let mut stuck: Vec<Stuck> = Vec::new();
+        let mut next = rest.first().map(|first| first.at.rank);
+        while let Some(index) = rest.iter().position(|other| Some(other.at.rank) == next) {
+            next = rest[index].awaits.first_rank();
+            stuck.push(rest.remove(index));
+        }
+        let cycle = stuck.iter().position(|other| Some(other.at.rank) == next);
+        let cause = cycle.unwrap_or(stuck.len().saturating_sub(1));
+        stuck.rotate_left(cause);
+        stuck.extend(rest);
+        Self::Deadlock { stuck, ended: next.filter(|_| cycle.is_none()).map(Ended) }
+    }
+
     /// The place to look at first.
     pub fn place(&self) -> Place {
         self.clone().places_mut().swap_remove(0).clone()
@@ -135,7 +155,7 @@ impl Error {
 
     pub(crate) fn places_mut(&mut self) -> Vec<&mut Place> {
         match self {
-            Self::Deadlock(ranks) => ranks.iter_mut().map(|rank| &mut rank.at).collect(),
+            Self::Deadlock { stuck, .. } => stuck.iter_mut().map(|stuck| &mut stuck.at).collect(),
             Self::Mismatch(sums) => sums.iter_mut().map(|sum| &mut sum.started).collect(),
             Self::Unreceived { sent, .. } | Self::Backlog { sent, .. } => vec![sent],
             Self::Truncated { at, sent, .. } | Self::WrongType { at, sent, .. } => vec![at, sent],
@@ -212,29 +232,5 @@ impl<T: fmt::Display> fmt::Display for Lines<'_, T> {
             write!(f, "\n  and {} more", self.0.len() - NAMED)?;
         }
         Ok(())
-    }
-}
-
-/// Follows who waits for whom, and shows the end of that chain first: the cause is there.
-struct Chain<'a>(&'a [Stuck]);
-
-impl fmt::Display for Chain<'_> {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let mut rest: Vec<&Stuck> = self.0.iter().collect();
-        let mut chain: Vec<&Stuck> = Vec::new();
-        let mut next = rest.first().map(|stuck| stuck.at.rank);
-        while let Some(index) = rest.iter().position(|stuck| Some(stuck.at.rank) == next) {
-            next = rest[index].awaits.first_rank();
-            chain.push(rest.remove(index));
-        }
-        let cycle = chain.iter().position(|stuck| Some(stuck.at.rank) == next);
-        let cause = cycle.unwrap_or(chain.len().saturating_sub(1));
-        chain.rotate_left(cause);
-        chain.extend(rest);
-        Lines(&chain).fmt(f)?;
-        match next {
-            Some(rank) if cycle.is_none() => write!(f, "\n  rank {} has ended that step", rank.0),
-            _ => Ok(()),
-        }
     }
 }

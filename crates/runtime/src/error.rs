@@ -48,6 +48,10 @@ pub struct ModelFailure {
 
 impl fmt::Display for ModelFailure {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        // An error about messages names its own places.
+        if self.site.as_ref().is_some_and(|site| self.message.contains(&format!(" at {site}"))) {
+            return f.write_str(&self.message);
+        }
         write!(f, "{} (rank {}", self.message, self.rank.0)?;
         if let Some(step) = self.step {
             write!(f, ", step {step}")?;

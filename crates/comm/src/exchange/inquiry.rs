@@ -110,7 +110,7 @@ impl Exchange {
         if stuck.iter().all(|stuck| matches!(stuck.awaits, Awaited::Sum(_))) {
             Error::Mismatch(sums)
         } else {
-            Error::Deadlock(stuck)
+            Error::deadlock(stuck)
         }
     }
 }

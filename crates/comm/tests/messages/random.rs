@@ -33,7 +33,7 @@ fn every_run_matches_as_the_rules_say_and_reverses() {
         assert_eq!(runs[0].clone().ok(), oracle::digests(&script), "seed {seed}");
         match &runs[0] {
             Ok(_) => finished += 1,
-            Err(Halt::Model(error)) if matches!(**error, Error::Deadlock(_)) => deadlocked += 1,
+            Err(Halt::Model(error)) if matches!(**error, Error::Deadlock { .. }) => deadlocked += 1,
             Err(other) => panic!("seed {seed}: {other:?}"),
         }
     }
