@@ -1,7 +1,7 @@
 //! Runs one random program in several ways, and compares the results.
 
 use crate::reference::{self, Answer};
-use crate::{Case, generate};
+use crate::{Case, crashes, generate};
 use ebbtide_kernels::Isa;
 use ebbtide_runtime::{Error, Goal, Inputs, Job, Local, Options, Outcome, prepare};
 use fastrand::Rng;
@@ -24,6 +24,7 @@ pub struct Tally {
     pub rescheduled: u64,
     /// The programs in which matching in arrival order changed the misfit.
     pub rematched: u64,
+    pub resumed_in_reverse: u64,
 }
 
 impl std::iter::Sum for Tally {
@@ -34,6 +35,7 @@ impl std::iter::Sum for Tally {
             with_open_choices: a.with_open_choices + b.with_open_choices,
             rescheduled: a.rescheduled + b.rescheduled,
             rematched: a.rematched + b.rematched,
+            resumed_in_reverse: a.resumed_in_reverse + b.resumed_in_reverse,
         })
     }
 }
@@ -54,7 +56,9 @@ pub fn check(seed: u64, kernels: Option<&Path>) -> Checked<Tally> {
     let plan =
         |options: &Options| prepare(&case.program, options).map_err(|e| format!("plan: {e}"));
     let run = |what: &str, job: &Job, local: &Local| {
-        let outcome = run_to_end(job, &inputs, local).map_err(|e| format!("{what}: {e}"))?;
+        let owned = (local.clone(), job.clone(), inputs.clone());
+        let outcome = unless_hung(move || owned.0.run(&owned.1, &owned.2));
+        let outcome = outcome.map_err(|e| format!("{what}: {e}, with {local:?}"))?;
         let (held, planned) = (outcome.statistics.peak_rank_bytes, job.plan.rank_bytes);
         ensure(held <= planned, || format!("{what}: a rank held {held} bytes of {planned}"))?;
         Checked::Ok(outcome)
@@ -63,6 +67,7 @@ pub fn check(seed: u64, kernels: Option<&Path>) -> Checked<Tally> {
         threads: Some(rng.usize(1..=3)),
         workers: rng.usize(1..=4),
         delays: Some(rng.u64(..)),
+        sockets: rng.u8(..16) == 0,
         ..calm.clone()
     };
 
@@ -100,6 +105,10 @@ pub fn check(seed: u64, kernels: Option<&Path>) -> Checked<Tally> {
         same("compiled", &compiled, &Local { vectors, ..stormy(&mut rng) })?;
     }
 
+    let resumed_in_reverse = unless_hung(move || crashes::run(&[roomy, tight], &inputs, seed))
+        .and_then(|(outcome, in_reverse)| same_bits(&first, &outcome, true).map(|()| in_reverse))
+        .map_err(|e| format!("through crashes: {e}"))?;
+
     let is_nonzero = first.gradients.values().flat_map(|g| &g.elements).any(|&x| x != 0.0);
     Ok(Tally {
         programs: 1,
@@ -107,14 +116,16 @@ pub fn check(seed: u64, kernels: Option<&Path>) -> Checked<Tally> {
         with_open_choices: with_open_choices.into(),
         rescheduled: (recomputed != first.statistics.recomputed_steps).into(),
         rematched: rematched.into(),
+        resumed_in_reverse: resumed_in_reverse.into(),
     })
 }
 
-fn run_to_end(job: &Job, inputs: &Inputs, local: &Local) -> Checked<Outcome> {
-    let ((to, from), owned) = (mpsc::channel(), (local.clone(), job.clone(), inputs.clone()));
-    std::thread::spawn(move || _ = to.send(owned.0.run(&owned.1, &owned.2)));
-    let ended = from.recv_timeout(HUNG).map_err(|why| format!("{why}, with {local:?}"))?;
-    ended.map_err(|error| error.to_string())
+fn unless_hung<T: Send + 'static>(
+    run: impl FnOnce() -> Result<T, Error> + Send + 'static,
+) -> Checked<T> {
+    let (to, from) = mpsc::channel();
+    std::thread::spawn(move || _ = to.send(run()));
+    from.recv_timeout(HUNG).map_err(|why| why.to_string())?.map_err(|error| error.to_string())
 }
 
 fn agrees_with_tape(case: &Case, outcome: &Outcome) -> Checked<()> {

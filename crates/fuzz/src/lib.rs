@@ -2,6 +2,7 @@
 //! to run more of them, and how to look into a failure.
 
 mod check;
+mod crashes;
 mod generate;
 mod reference;
 

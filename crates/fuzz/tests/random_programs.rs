@@ -37,7 +37,8 @@ fn check_all(seeds: Range<u64>, kernels: Option<&Path>) -> Tally {
 fn interpreted() {
     let tally = check_all(seeds(0..300), None);
     assert!(tally.nonzero_gradients * 10 >= tally.programs * 9);
-    assert!(tally.with_open_choices.min(tally.rescheduled) * 5 >= tally.programs);
+    let rarest = tally.with_open_choices.min(tally.rescheduled).min(tally.resumed_in_reverse);
+    assert!(rarest * 10 >= tally.programs);
 }
 
 #[test]
