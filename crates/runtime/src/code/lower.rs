@@ -64,6 +64,29 @@ pub fn lower(block: &Block, lent: usize, tables: &Tables, frame: &mut Frame) -> 
     code
 }
 
+/// Delays each `Update` until after the receives that follow it. A rank then writes all its halos
+/// at once, just before the kernel that needs them, and touches no large array while it waits.
+fn receives_first(insts: &[Inst]) -> Vec<&Inst> {
+    let (mut ordered, mut delayed) = (Vec::with_capacity(insts.len()), Vec::new());
+    let mut unmade = FxHashSet::default();
+    for inst in insts {
+        match inst.op {
+            Op::Update { .. } => {
+                delayed.push(inst);
+                unmade.insert(inst.outs[0]);
+            }
+            Op::Post { .. } | Op::Wait(_) | Op::ReceiveAdjoint | Op::Const(_)
+                if !inst.args.iter().any(|arg| unmade.contains(arg)) => ordered.push(inst),
+            _ => {
+                ordered.extend(delayed.drain(..).chain([inst]));
+                unmade.clear();
+            }
+        }
+    }
+    ordered.extend(delayed);
+    ordered
+}
+
 /// The values that a later instruction will read, and the bytes that they take.
 #[derive(Clone, Default)]
 struct Live {
@@ -97,7 +120,7 @@ impl Lowering<'_> {
     }
 
     fn insts(&mut self, insts: &[Inst]) {
-        for inst in insts.iter().rev() {
+        for inst in receives_first(insts).into_iter().rev() {
             match &inst.op {
                 Op::Const(_) if self.lasting.contains_key(&inst.outs[0]) => {}
                 Op::When { then, otherwise } => self.when(inst, then, otherwise),
