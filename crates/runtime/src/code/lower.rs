@@ -76,7 +76,10 @@ fn receives_first(insts: &[Inst]) -> Vec<&Inst> {
                 unmade.insert(inst.outs[0]);
             }
             Op::Post { .. } | Op::Wait(_) | Op::ReceiveAdjoint | Op::Const(_)
-                if !inst.args.iter().any(|arg| unmade.contains(arg)) => ordered.push(inst),
+                if !inst.args.iter().any(|arg| unmade.contains(arg)) =>
+            {
+                ordered.push(inst)
+            }
             _ => {
                 ordered.extend(delayed.drain(..).chain([inst]));
                 unmade.clear();
