@@ -14,7 +14,7 @@ pub enum Halt {
     Model(Box<Error>),
     /// What a rank passed to [`Endpoint::fail`](crate::Endpoint::fail). Every worker is told.
     Failed(Vec<u8>),
-    /// Only the worker that saw it is told. Running again may succeed.
+    /// Other workers may not be told. Running again may succeed.
     Fault(Fault),
 }
 

@@ -74,12 +74,7 @@ impl Endpoint {
         let sequence = ready!(self.ordinal(self.made.messages, site));
         self.made.messages += 1;
         let event = Event::Sent { to: peer, tag, count: count as u32 };
-        match self.replay() {
-            Some(recorded) if recorded != Some(event) => {
-                return self.misuse(Misuse::Diverged, site);
-            }
-            _ => self.note(event),
-        }
+        ready!(self.note_or_check(event, site));
         let (kind, step) = (Kind::Ordinary(self.step.pass), self.step.number);
         let header = Header { context, tag, dtype, ..self.header(kind, step, sequence, site) };
         let payload = resized(payload, count as usize);
@@ -133,12 +128,7 @@ impl Endpoint {
         let Stamp { source, sequence, step, .. } = stamp;
         let age = self.step.number.wrapping_sub(step) as u32;
         let event = Event::Received { from: source, age, sequence, tag, count: count as u32 };
-        match self.replay() {
-            Some(recorded) if recorded != Some(event) => {
-                return self.misuse(Misuse::Diverged, site);
-            }
-            _ => self.note(event),
-        }
+        ready!(self.note_or_check(event, site));
         let (peer, sequence) = (source.0.into(), sequence.into());
         let ticket = Ticket { peer, step: step as i64, sequence, count: count as i64 };
         Poll::Ready(Received { payload: resized(message.payload, room), tag, ticket })
@@ -310,11 +300,6 @@ impl Endpoint {
         Poll::Ready(request)
     }
 
-    /// Whether [`finish_sum`](Self::finish_sum) would be ready. The answer depends on timing.
-    pub fn sum_is_ready(&self, request: i64) -> bool {
-        self.open_sum(request).is_none_or(|sum| sum.outcome.result.get().is_some())
-    }
-
     /// May be called in any later step, or between steps.
     pub fn finish_sum(&mut self, request: i64, totals: usize, site: Site) -> Poll<Array> {
         ready!(self.resume_call());
@@ -402,6 +387,14 @@ impl Endpoint {
     fn replay(&mut self) -> Option<Option<Event>> {
         let record = self.record.as_mut().filter(|_| self.step.pass == Pass::Repeat);
         record.map(Record::next)
+    }
+
+    fn note_or_check(&mut self, event: Event, site: Site) -> Poll<()> {
+        self.note(event);
+        match self.replay() {
+            Some(recorded) if recorded != Some(event) => self.misuse(Misuse::Diverged, site),
+            _ => Poll::Ready(()),
+        }
     }
 
     fn note(&mut self, event: Event) {

@@ -62,12 +62,6 @@ impl From<StoredSum> for OpenSum {
 }
 
 impl Open {
-    /// The memory that its messages hold, so far.
-    pub fn bytes(&self) -> usize {
-        let matched = self.0.receives.iter().filter_map(|receive| receive.matched.as_ref());
-        lock(&self.0.messages).iter().chain(matched).map(Message::bytes).sum()
-    }
-
     pub(super) fn turn(&self) -> u64 {
         self.0.turn
     }

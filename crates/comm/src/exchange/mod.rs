@@ -60,19 +60,6 @@ pub struct Config {
     pub record: Option<RecordLimits>,
 }
 
-impl Config {
-    /// A plain run with all its ranks in this worker.
-    pub fn local(ranks: usize) -> Self {
-        Self {
-            placement: vec![Worker(0); ranks].into(),
-            worker: Worker(0),
-            window: 8,
-            backlog_bytes: 1 << 24,
-            record: None,
-        }
-    }
-}
-
 pub struct Exchange {
     pub(crate) config: Config,
     pub(crate) host: Arc<dyn Host>,
@@ -136,7 +123,7 @@ impl Exchange {
     }
 
     /// How many turns every rank has ended, with all their messages and sums delivered.
-    pub fn settled(&self) -> u64 {
+    pub(crate) fn settled(&self) -> u64 {
         self.settled.load(SeqCst)
     }
 

@@ -85,7 +85,8 @@ fn run<T: Send>(
 }
 
 fn apart(ranks: u32) -> Config {
-    Config { placement: (0..ranks).map(Worker).collect(), ..Config::local(0) }
+    let placement = (0..ranks).map(Worker).collect();
+    Config { placement, worker: Worker(0), window: 8, backlog_bytes: 1 << 24, record: None }
 }
 
 /// Two ranks trade messages until the job halts, and call `midway` once they are going.

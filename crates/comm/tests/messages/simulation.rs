@@ -92,7 +92,8 @@ impl Simulation {
             placement: placement.into(),
             window: 1 << dice.below(5),
             record: Some(RecordLimits { bytes, disk: Arc::new(MemoryDisk::default()) }),
-            ..Config::local(ranks)
+            worker: Worker(0),
+            backlog_bytes: 1 << 24,
         };
         let is_impatient = dice.below(2) == 0;
         Self {
