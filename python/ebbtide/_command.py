@@ -15,8 +15,8 @@ from ebbtide.results import Result
 from ebbtide.run import problem
 
 
-def trace(model: str, inputs: str, ranks: str) -> bytes:
-    return problem(model, Dataset(inputs), int(ranks)).to_bytes()
+def trace(model: str, inputs: str, ranks: str, *wrt: str) -> bytes:
+    return problem(model, Dataset(inputs), int(ranks), wrt).to_bytes()
 
 
 def save(result: str, inputs: str, out: str) -> None:

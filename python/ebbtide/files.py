@@ -3,7 +3,7 @@
 import os
 import shutil
 import tempfile
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -47,6 +47,11 @@ class Dataset:
             self._loaded[name] = self._load(name)
         return self._loaded[name]
 
+    def widen(self, names: Iterable[str]) -> None:
+        """Only floats have gradients, yet a file may well hold its depths in whole metres."""
+        whole = [name for name in names if name in self.names and self[name].dtype == np.int64]
+        self._loaded |= {name: _frozen(self[name], np.float64) for name in whole}
+
     def flat(self, name: str) -> tuple[str, tuple[int, ...], NDArray[np.float64]]:
         """The element type, shape and elements, as the native layer takes them."""
         array = self[name]
@@ -84,9 +89,7 @@ class Dataset:
         if kind is np.int64 and array.size and max(int(array.max()), -int(array.min())) > 2**53:
             raise InputError(f"the input `{name}` holds integers beyond 2**53")
         self._check_axis_order(name, getattr(given, "dims", ()))
-        view: NDArray[Any] = np.asarray(array, kind, order="C").view()
-        view.flags.writeable = False
-        return view
+        return _frozen(array, kind)
 
     def _check_axis_order(self, name: str, dims: tuple[Any, ...]) -> None:
         """On a square grid, a transposed field would otherwise pass for a good one."""
@@ -97,6 +100,12 @@ class Dataset:
                     "put them in one order, as `dataset.transpose(...)` does"
                 )
         self._axes[name] = dims
+
+
+def _frozen(array: Any, dtype: Any) -> NDArray[Any]:
+    view: NDArray[Any] = np.asarray(array, dtype, order="C").view()
+    view.flags.writeable = False
+    return view
 
 
 def _open(path: Path) -> Mapping[Any, Any]:

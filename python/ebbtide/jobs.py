@@ -66,7 +66,8 @@ def submit(
     **options: Unpack[Options],
 ) -> Job:
     """Queues a gradient and returns at once. Arguments are those of `gradient`."""
-    parsed, job = parse(options), problem(model, Dataset(inputs), ranks)
+    parsed = parse(options)
+    job = problem(model, Dataset(inputs), ranks, parsed.wrt)
     with connected(cluster, dir) as connection:
         id = _native.submit(connection._client, job, parsed)
     return Job(id, cluster=cluster, dir=dir, inputs=inputs)

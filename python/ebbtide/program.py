@@ -3,16 +3,18 @@
 import os
 import sys
 import types
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from pathlib import Path
 from typing import Any
+
+import numpy as np
 
 from ebbtide import _native
 from ebbtide.errors import InputError, TraceError
 from ebbtide.files import Dataset, Source
 from ebbtide.tracing.array import refuse
 from ebbtide.tracing.comm import Comm
-from ebbtide.tracing.inputs import Inputs
+from ebbtide.tracing.inputs import TRACING, Inputs
 
 
 class TracedModel:
@@ -57,7 +59,7 @@ def trace(model: Model, inputs: Source, *, ranks: int | None = None) -> TracedMo
 
     `model` is a function, `"coastal"`, `"file.py:function"`, or the path of a saved program.
     """
-    return traced(model, Dataset(inputs), ranks)
+    return traced(model, Dataset(inputs), ranks, wrt=())
 
 
 def load(path: str | os.PathLike[str]) -> TracedModel:
@@ -65,14 +67,15 @@ def load(path: str | os.PathLike[str]) -> TracedModel:
     return TracedModel(_native.Program.load(path))
 
 
-def traced(model: Model, dataset: Dataset, ranks: int | None) -> TracedModel:
+def traced(model: Model, dataset: Dataset, ranks: int | None, wrt: Iterable[str]) -> TracedModel:
     found = _find(os.fspath(model)) if isinstance(model, str | os.PathLike) else model
     if isinstance(found, TracedModel):
         if ranks not in (None, found.ranks):
             raise InputError(f"the model was traced for {found.ranks} ranks, not {ranks}")
         return found
-    if ranks is not None and ranks < 1:
-        raise InputError(f"`ranks` is {ranks}, but must be 1 or more")
+    count = 1 if ranks is None else ranks
+    if not isinstance(count, int | np.integer) or count < 1:
+        raise InputError(f"`ranks` is {ranks!r}, but must be an integer, 1 or more")
 
     def trace_rank(comm: Any) -> None:
         try:
@@ -85,7 +88,12 @@ def traced(model: Model, dataset: Dataset, ranks: int | None) -> TracedModel:
         if returned is not None:
             refuse("a model returns nothing: it calls `eb.add_misfit(x)` and `eb.record(name, x)`")
 
-    return TracedModel(_native.trace(1 if ranks is None else ranks, dataset, trace_rank))
+    dataset.widen(wrt)
+    token = TRACING.set(dataset)
+    try:
+        return TracedModel(_native.trace(count, dataset, trace_rank))
+    finally:
+        TRACING.reset(token)
 
 
 def _find(name: str) -> Callable[[Comm, Inputs], Any] | TracedModel:

@@ -104,7 +104,7 @@ def plan(
 ) -> Report:
     """The schedule that `gradient` would follow, and its cost. Raises `Refused` if none fits."""
     parsed = parse(options)
-    return Report(*_native.plan(problem(model, Dataset(inputs), ranks), parsed))
+    return Report(*_native.plan(problem(model, Dataset(inputs), ranks, parsed.wrt), parsed))
 
 
 def _run(
@@ -118,7 +118,7 @@ def _run(
     options: Options,
 ) -> Result:
     parsed, dataset = parse(options), Dataset(inputs)
-    job = problem(model, dataset, ranks)
+    job = problem(model, dataset, ranks, parsed.wrt)
     with connected(cluster, dir) as connection:
         outcome = getattr(connection._client, goal)(job, parsed, watcher(progress))
     return Result(outcome, dataset)
@@ -139,9 +139,9 @@ def watcher(progress: Progress) -> Any:
     return (lambda *report: progress(Report(*report))) if callable(progress) else bool(progress)
 
 
-def problem(model: Model, dataset: Dataset, ranks: int | None) -> Any:
+def problem(model: Model, dataset: Dataset, ranks: int | None, wrt: Iterable[str]) -> Any:
     """The program with the values of the inputs that it needs."""
-    program = traced(model, dataset, ranks)
+    program = traced(model, dataset, ranks, wrt)
     present = (name for name in program.shaped_by if name in dataset.names)
     arrays = {name: dataset.flat(name) for name in {*program.inputs, *present}}
     return _native.Problem(program._program, arrays)

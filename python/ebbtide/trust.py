@@ -25,9 +25,9 @@ def check_gradient(
     about twenty plain runs for each input. Arguments are those of `gradient`.
     """
     parsed, dataset = parse(options), Dataset(inputs)
-    job = problem(model, dataset, ranks)
+    job = problem(model, dataset, ranks, parsed.wrt)
     try:
-        one_rank = problem(model, dataset, 1)
+        one_rank = problem(model, dataset, 1, parsed.wrt)
     except Exception as error:
         # A model may need several ranks, and may say so in any way.
         one_rank = str(error)
@@ -47,4 +47,5 @@ def inspect(
     """One rank's `program` beside its adjoint, its `record` of messages beside their transpose,
     and the `schedule`. Peers may depend on data, so this runs the model on this machine."""
     parsed = parse(options)
-    return Report(*_native.inspect(problem(model, Dataset(inputs), ranks), parsed, rank))
+    job = problem(model, Dataset(inputs), ranks, parsed.wrt)
+    return Report(*_native.inspect(job, parsed, rank))

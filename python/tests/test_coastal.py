@@ -60,6 +60,7 @@ def on_land():
         ({"gauge_x": np.r_[INPUTS["gauge_x"][:-1], np.nan]}, "gauge 8, .* is off the grid"),
         ({"mask": INPUTS["mask"] / 2}, "`mask` must be 1 in wet cells"),
         ({"nz": 0}, "`nz` must be positive"),
+        ({"nz": 10**6}, "`nz` must be at most"),
         ({"nz": 2.5}, "`nz` must be a whole number"),
         ({"dt": np.nan}, "`dt` must be positive"),
         ({"dt": "ten"}, "`dt` must hold real numbers"),

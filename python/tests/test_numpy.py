@@ -70,6 +70,7 @@ b @ v; v @ v; v @ b.T; a @ b.T; np.dot(b, v); b.dot(p.T); np.dot(s, v); np.outer
 np.ones((2, 4)) @ b; np.matmul(b, p.T); np.polyval([1.0, -2.0, 0.5], b); np.polyval(v, p)
 np.interp(b, knots, v); np.interp(s, [0, 1, 2], [5, 3, 4]); np.interp(a, knots, v, left=9, right=-9)
 np.searchsorted(knots, b); np.searchsorted(np.array([0, 1, 1, 3]), j, side="right")
+np.linspace(s, 2, 4); np.linspace(v, b, 3, endpoint=False); round(s[()]); round(s[()], 0)
 np.sort(v); np.sort(b, axis=0); np.argsort(v); np.sort(odd); np.bincount(j[0], v, minlength=4)
 """
 CASES = [

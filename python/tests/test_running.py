@@ -119,6 +119,14 @@ def test_a_truncated_file_is_named(tmp_path, suffix):
         eb.trace(model, path)
 
 
+@pytest.mark.parametrize("name", ["depth", "offset"])
+def test_whole_numbers_have_gradients(gradient, name):
+    floats = PLAIN | {"offset": 2.0}
+    whole = floats | {name: np.asarray(floats[name], np.int16)}
+    wrt = None if name == "depth" else name
+    assert gradient(model, whole, wrt=wrt).checksum == gradient(model, floats, wrt=wrt).checksum
+
+
 def test_a_masked_value_is_missing(forward):
     masked = np.ma.masked_equal(DEPTH.astype(int), 5)
     seen = forward(lambda comm, inputs: eb.record("x", inputs["x"]), {"x": masked}).outputs["x"]

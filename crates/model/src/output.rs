@@ -2,6 +2,7 @@
 
 use crate::Traced;
 use crate::array::whole;
+use crate::error::ensure;
 use crate::trace::emit_effect;
 use ebbtide_ir::{Op, Pick};
 
@@ -29,6 +30,10 @@ pub fn record(name: &str, x: impl Into<Traced>) {
 /// Writes this rank's part of an output with the given global shape.
 #[track_caller]
 pub fn record_part(name: &str, shape: &[usize], place: &[Pick], x: impl Into<Traced>) {
+    let plain = !name.is_empty() && !name.contains(|c: char| c == '/' || c.is_control());
+    ensure!(plain, Malformed, "{name:?} cannot name an array in a result's file");
+    let taken = name == "misfit" || name.starts_with("gradient_");
+    ensure!(!taken, Malformed, "a result's file keeps `misfit` and `gradient_...` for itself");
     let op = Op::Record { output: name.into(), shape: shape.into(), selection: place.into() };
     emit_effect(op, &[x.into()]);
 }

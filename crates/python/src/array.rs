@@ -184,15 +184,24 @@ pub fn tridiagonal(py: Python, system: [Operand; 4], axis: isize) -> Answer {
 
 #[pyfunction]
 pub fn get(py: Python, x: Operand, index: Subscript) -> Answer {
-    traced(py, || x.get().get(&index.get()))
+    traced(py, || {
+        let x = x.get();
+        x.get(&index.of(&x.shape()))
+    })
 }
 
 #[pyfunction]
 pub fn set(py: Python, x: Operand, index: Subscript, part: Operand) -> Answer {
-    traced(py, || x.get().set(&index.get(), part))
+    traced(py, || {
+        let x = x.get();
+        x.set(&index.of(&x.shape()), part)
+    })
 }
 
 #[pyfunction]
 pub fn add_at(py: Python, x: Operand, index: Subscript, part: Operand) -> Answer {
-    traced(py, || x.get().add_at(&index.get(), part))
+    traced(py, || {
+        let x = x.get();
+        x.add_at(&index.of(&x.shape()), part)
+    })
 }

@@ -2,7 +2,7 @@
 
 use crate::comm::Comm;
 use crate::operand::{Export, Operand};
-use crate::site::{Answer, attempt, traced, unknown};
+use crate::site::{Answer, attempt, refuse, traced, unknown};
 use crate::trace::Input;
 use ebbtide_model::{self as model, GridOptions, Point, Traced};
 use numpy::PyReadonlyArray1;
@@ -14,9 +14,7 @@ fn point(name: &str) -> Point {
         "east" => Point::East,
         "north" => Point::North,
         "corner" => Point::Corner,
-        _ => model::raise(crate::errors::TraceError::new_err(format!(
-            "a cell's points are 'centre', 'east', 'north' and 'corner', not '{name}'"
-        ))),
+        _ => refuse(&format!("a cell's points are centre, east, north and corner, not '{name}'")),
     }
 }
 

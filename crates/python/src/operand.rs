@@ -1,5 +1,6 @@
 //! Values on their way between Python and the modelling library.
 
+use crate::site::refuse;
 use ebbtide_model::{
     Carried, DType, Index, Located, Probed, Received, Request, Traced, Type, constant,
 };
@@ -110,7 +111,14 @@ impl From<Operand> for Traced {
 }
 
 /// What stands between square brackets.
-pub struct Subscript(Vec<Result<Index, Operand>>);
+pub struct Subscript(Vec<Item>);
+
+enum Item {
+    Basic(Index),
+    Positions(Operand),
+    /// The positions along one axis of a plain boolean mask, and the mask's length there.
+    Masked(Operand, usize),
+}
 
 impl<'py> FromPyObject<'_, 'py> for Subscript {
     type Error = PyErr;
@@ -128,43 +136,58 @@ impl<'py> FromPyObject<'_, 'py> for Subscript {
 impl Subscript {
     fn push(&mut self, item: &Bound<PyAny>) -> PyResult<()> {
         let py = item.py();
-        let index = if item.is_none() {
-            Index::NewAxis
+        let parsed = if item.is_none() {
+            Item::Basic(Index::NewAxis)
         } else if item.is(py.Ellipsis()) {
-            Index::Ellipsis
+            Item::Basic(Index::Ellipsis)
         } else if item.is_instance_of::<PySlice>() {
             let part = |name| item.getattr(name)?.extract::<Option<isize>>();
             let (start, stop) = (part(intern!(py, "start"))?, part(intern!(py, "stop"))?);
-            Index::Range { start, stop, step: part(intern!(py, "step"))?.unwrap_or(1) }
+            Item::Basic(Index::Range { start, stop, step: part(intern!(py, "step"))?.unwrap_or(1) })
         } else if item.is_exact_instance_of::<PyInt>() {
-            Index::At(item.extract()?)
+            Item::Basic(Index::At(item.extract()?))
         } else {
             match item.extract()? {
-                Operand::Plain(Plain { dtype: DType::Int, shape, elements })
-                    if shape.is_empty() =>
-                {
-                    Index::At(elements[0] as isize)
-                }
-                Operand::Plain(Plain { dtype: DType::Bool, .. }) => {
+                Operand::Plain(mask) if mask.dtype == DType::Bool && !mask.shape.is_empty() => {
                     let positions = py.import("numpy")?.call_method1("nonzero", (item,))?;
-                    return positions.try_iter()?.try_for_each(|along| self.push(&along?));
-                }
-                Operand::Plain(plain) if plain.elements.is_empty() => {
-                    self.0.push(Err(Operand::Plain(Plain { dtype: DType::Int, ..plain })));
+                    let positions = positions.extract::<Vec<Operand>>()?.into_iter();
+                    self.0.extend(positions.zip(mask.shape).map(|(x, len)| Item::Masked(x, len)));
                     return Ok(());
                 }
-                indices => {
-                    self.0.push(Err(indices));
-                    return Ok(());
+                Operand::Plain(one) if one.dtype == DType::Int && one.shape.is_empty() => {
+                    Item::Basic(Index::At(one.elements[0] as isize))
                 }
+                Operand::Plain(none) if none.elements.is_empty() => {
+                    Item::Positions(Operand::Plain(Plain { dtype: DType::Int, ..none }))
+                }
+                positions => Item::Positions(positions),
             }
         };
-        self.0.push(Ok(index));
+        self.0.push(parsed);
         Ok(())
     }
 
-    pub fn get(self) -> Vec<Index> {
-        self.0.into_iter().map(|item| item.unwrap_or_else(|x| Index::Array(x.get()))).collect()
+    /// The index for an array of this shape.
+    pub fn of(&self, shape: &[usize]) -> Vec<Index> {
+        let takes_axis =
+            |item: &&Item| !matches!(item, Item::Basic(Index::NewAxis | Index::Ellipsis));
+        let spare = shape.len().saturating_sub(self.0.iter().filter(takes_axis).count());
+        let mut axis = 0;
+        let index = |item: &Item| {
+            let extent = shape.get(axis).copied();
+            axis += usize::from(takes_axis(&item));
+            match item {
+                Item::Basic(index) => {
+                    axis += if matches!(index, Index::Ellipsis) { spare } else { 0 };
+                    *index
+                }
+                Item::Masked(_, len) if extent.is_some_and(|extent| extent != *len) => {
+                    refuse(&format!("a mask of length {len} does not fit its axis of {shape:?}"))
+                }
+                Item::Positions(x) | Item::Masked(x, _) => Index::Array(x.get()),
+            }
+        };
+        self.0.iter().map(index).collect()
     }
 }
 

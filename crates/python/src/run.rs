@@ -82,6 +82,11 @@ pub struct Options(pub ebbtide::Options);
 
 #[pymethods]
 impl Options {
+    #[getter]
+    fn wrt(&self) -> &[String] {
+        &self.0.wrt
+    }
+
     #[new]
     fn new(flags: Vec<String>) -> PyResult<Self> {
         let parser = ebbtide::Options::augment_args(clap::Command::new("").no_binary_name(true));

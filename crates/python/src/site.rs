@@ -30,6 +30,11 @@ pub fn trace_error(py: Python, message: &str) -> PyResult<PyErr> {
     Ok(TraceError::new_err(format!("{}: {message}", site(py)?)))
 }
 
+/// Ends an [`attempt`] with a mistake of the model's that only this layer can see.
+pub fn refuse(message: &str) -> ! {
+    ebbtide_model::raise(or_raise(Python::attach(|py| trace_error(py, message))))
+}
+
 /// `file:line` of the innermost frame outside the tracing layer and NumPy. The file's folder is
 /// left out, so that a job is the same job wherever its model is kept.
 fn site(py: Python) -> PyResult<String> {

@@ -56,7 +56,7 @@ impl Input {
     }
 
     fn read(&self, py: Python, index: Subscript) -> Answer {
-        traced(py, || self.0.read_part(&index.get()))
+        traced(py, || self.0.read_part(&index.of(self.0.shape())))
     }
 
     /// Notes that the model has taken the plain values.

@@ -18,6 +18,7 @@ WIND_X, WIND_Y = 5e-5, -2e-5  # kinematic stress, m2/s2
 VISCOSITY = 0.02  # in cells squared for each step
 SIGMA_ETA, SIGMA_SALT = 0.05, 0.5  # the gauges' standard errors
 DOMAIN_LENGTH, SECONDS_PER_METRE = 102400.0, 0.02  # these give `dx` and `dt` their defaults
+MOST_LAYERS = 1000
 
 # The maps that the model reads, each with a harmless value to stand in on land.
 MAPS = {
@@ -91,12 +92,13 @@ class Sea:
         self.layer = np.arange(self.nz, dtype=float)[:, None, None]
 
         wet = grid.read_padded(inputs["mask"]) > 0
-        maps = {}
+        y, x = grid.tile
+        maps, place = {}, f"a wet cell of [{y.start}:{y.stop}, {x.start}:{x.stop}]"
         for name, on_land in MAPS.items():
             maps[name] = np.where(wet, grid.read_padded(inputs[name]), on_land)
             finite = np.isfinite(grid.interior(maps[name]))
-            eb.check(finite, f"`{name}` is NaN or infinite in a wet cell")
-        eb.check(grid.interior(maps["depth"]) > 0, "`depth` is not positive in a wet cell")
+            eb.check(finite, f"`{name}` is NaN or infinite in {place}")
+        eb.check(grid.interior(maps["depth"]) > 0, f"`depth` is not positive in {place}")
         self.wet = wet.astype(float)
         self.depth, self.surface_salt = maps["depth"], maps["surface_salt"]
         self.sponge, self.river = maps["sponge"], maps["river"]
@@ -213,6 +215,7 @@ def check_inputs(inputs: eb.Inputs) -> None:
         require_shape(name, (), "it is one number")
         value = float(inputs[name])
         require(0 < value < np.inf, f"`{name}` must be positive, not {value}")
+    require(int(inputs["nz"]) <= MOST_LAYERS, f"`nz` must be at most {MOST_LAYERS}")
 
     require(inputs["tide"].ndim == 1, "`tide` must have one axis, with a value for each step")
     steps, gauges = len(inputs["tide"]), inputs["gauge_y"].size

@@ -122,6 +122,9 @@ class Operand:
     def __divmod__(self, other: Any) -> tuple["Array", "Array"]:
         return self // other, self % other
 
+    def __round__(self, decimals: int | None = None) -> "Array":
+        return self.round().astype(int) if decimals is None else self.round(decimals)
+
     def __neg__(self) -> "Array":
         return _native.unary("negative", self)
 
@@ -205,7 +208,8 @@ class Array(Operand):
         refuse(
             "a traced value is not known until the job runs, so `if`, `while`, `and`, `or`, `min` "
             "and `max` cannot test it. Use `np.where(test, a, b)` for values, `eb.when(test, ...)` "
-            "for actions, `eb.while_loop` to repeat, `&` and `|` for logic, or `np.minimum`"
+            "for actions, `eb.while_loop` to repeat, `&` and `|` for logic, or `np.minimum`. "
+            'An input that shapes the model is read as `int(inputs["nz"])`'
         )
 
     def __float__(self) -> NoReturn:
@@ -217,6 +221,9 @@ class Array(Operand):
         )
 
     __int__ = __complex__ = item = __float__
+
+    def __format__(self, spec: str) -> str:
+        return format(float(self), spec) if spec else repr(self)
 
     def __index__(self) -> NoReturn:
         refuse(

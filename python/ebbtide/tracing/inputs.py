@@ -1,6 +1,7 @@
 """A job's named global arrays, as a model sees them."""
 
 from collections.abc import Iterator, Mapping
+from contextvars import ContextVar
 from typing import Any, NoReturn
 
 import numpy as np
@@ -9,6 +10,8 @@ from numpy.typing import NDArray
 from ebbtide import _native
 from ebbtide.files import Dataset
 from ebbtide.tracing.array import Array, Operand, refuse
+
+TRACING: ContextVar[Dataset] = ContextVar("the inputs of the model being traced")
 
 
 class Input(Operand):
@@ -93,8 +96,9 @@ class Inputs(Mapping[str, Input]):
 
 
 def default_wrt(*names: str) -> None:
-    """Names the inputs to differentiate for when a job names none."""
+    """Names the inputs to differentiate for when a job names none. Call it before using them."""
     _native.default_wrt(names)
+    TRACING.get().widen(names)
 
 
 def native_input(input: Any) -> Any:

@@ -219,6 +219,13 @@ def trapezoid(y: Any, x: Any = None, dx: Any = 1.0, axis: int = -1) -> Array:
     return total(0.5 * dx * (take(y, slice(1, None), axis) + take(y, slice(-1), axis)), axis)
 
 
+@implements(np.linspace)
+def linspace(start: Any, stop: Any, num: int = 50, endpoint: bool = True) -> Array:
+    start, stop = asarray(start), asarray(stop)
+    parts = np.linspace(0, 1, num, endpoint).reshape(-1, *(1,) * max(start.ndim, stop.ndim))
+    return start * (1 - parts) + stop * parts
+
+
 @implements(np.polyval)
 def polyval(p: Any, x: Any) -> Array:
     value = zeros(np.shape(x), int)

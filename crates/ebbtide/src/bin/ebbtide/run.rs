@@ -52,8 +52,8 @@ pub fn plan(job: &Job) -> Result<()> {
     ];
     note_unused("a plan", &[&worker_options(job)[..], &running].concat());
     let plan = match &asking.cluster {
-        Some(cluster) => Client::connect(cluster)?.plan(&load(model)?, options)?,
-        None => ebbtide::plan(&load(model)?, options)?,
+        Some(cluster) => Client::connect(cluster)?.plan(&load(model, &options.wrt)?, options)?,
+        None => ebbtide::plan(&load(model, &options.wrt)?, options)?,
     };
     print(asking.json, &plan, json!(plan))
 }
@@ -63,7 +63,7 @@ pub fn inspect(job: &Job, rank: u32) -> Result<()> {
     let elsewhere =
         [("cluster", asking.cluster.is_some()), ("machines", options.machines.is_some())];
     note_unused("an inspection", &[&worker_options(job)[..], &elsewhere].concat());
-    let inspection = ebbtide::inspect(&load(model)?, options, rank)?;
+    let inspection = ebbtide::inspect(&load(model, &options.wrt)?, options, rank)?;
     print(asking.json, &inspection, json!(inspection))
 }
 
@@ -80,7 +80,7 @@ fn worker_options(Job { options, asking, .. }: &Job) -> [(&str, bool); 4] {
 pub fn check(job: &Job) -> Result<()> {
     let (client, problem) = connect_and_load(job)?;
     let serial = Model { ranks: Some(NonZeroUsize::MIN), ..job.model.clone() };
-    let one_rank = || load(&serial);
+    let one_rank = || load(&serial, &job.options.wrt);
     let check = ebbtide::watching(|watch| client.check(&problem, one_rank, &job.options, watch))?;
     print(job.asking.json, &check, json!(check))?;
     if check.passed { Ok(()) } else { Err(Error::Model("the check did not pass".into())) }
@@ -89,7 +89,7 @@ pub fn check(job: &Job) -> Result<()> {
 pub fn trace(model: &Model, out: &Path) -> Result<()> {
     spare(&model.inputs, out)?;
     Reservation::new(out)?;
-    ebbtide::save_program(&load(model)?.program, out)
+    ebbtide::save_program(&load(model, &[])?.program, out)
 }
 
 /// A script may give one set of options to several commands, but is told of those that do nothing.
@@ -100,10 +100,11 @@ fn note_unused(what: &str, options: &[(&str, bool)]) {
 }
 
 pub fn connect_and_load(job: &Job) -> Result<(Client, Problem)> {
-    Ok((clusters::connect(&job.asking)?, load(&job.model)?))
+    Ok((clusters::connect(&job.asking)?, load(&job.model, &job.options.wrt)?))
 }
 
-pub fn load(model: &Model) -> Result<Problem> {
+/// Inputs in `wrt` are traced as floats, even if their file holds whole numbers.
+pub fn load(model: &Model, wrt: &[String]) -> Result<Problem> {
     let Model { model, inputs, ranks } = model;
     inputs.metadata().map_err(Error::io("read", inputs))?;
     let (path, asked) = (Path::new(model), ranks.map(usize::from));
@@ -124,7 +125,8 @@ pub fn load(model: &Model) -> Result<Problem> {
         asked.ok_or_else(|| Error::Input(why()))?
     };
     let ranks = ranks.to_string();
-    let arguments = [model.as_ref(), inputs.as_ref(), ranks.as_ref()];
+    let mut arguments = vec![model.as_ref(), inputs.as_ref(), ranks.as_ref()];
+    arguments.extend(wrt.iter().map(std::ffi::OsStr::new));
     let traced = python::run("trace", &arguments, &[])?;
     Problem::read(&traced[..]).map_err(Error::io("read the trace of", path))
 }
