@@ -98,3 +98,8 @@ fn contains(inst: &Inst, test: &impl Fn(&Op) -> bool) -> bool {
 fn communicates(inst: &Inst) -> bool {
     contains(inst, &Op::communicates)
 }
+
+fn handles_messages(inst: &Inst) -> bool {
+    let is_sum = |op: &Op| matches!(op, Op::StartSum { .. } | Op::FinishSum { .. });
+    contains(inst, &|op| op.communicates() && !is_sum(op))
+}

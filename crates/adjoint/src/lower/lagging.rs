@@ -1,7 +1,7 @@
 //! Lets a step go on without waiting for the sums that only checks, records and misfits read.
 
 use super::Simplified;
-use ebbtide_ir::{Block, Context, Inst, Op, Phase, Tables, Value};
+use ebbtide_ir::{Block, Context, Op, Phase, Tables, Value};
 use rustc_hash::FxHashSet;
 
 /// The most elements that a step may leave behind for its lagging block. Whole fields would fill
@@ -78,13 +78,8 @@ fn sums_that_can_wait(step: &Block, after_choices: &FxHashSet<Context>) -> FxHas
             can_wait.insert(inst.outs[0]);
         } else if is_urgent || crate::communicates(inst) {
             urgent.extend(inst.uses());
-            messages_follow |= handles_messages(inst);
+            messages_follow |= crate::handles_messages(inst);
         }
     }
     can_wait
-}
-
-fn handles_messages(inst: &Inst) -> bool {
-    let is_sum = |op: &Op| matches!(op, Op::StartSum { .. } | Op::FinishSum { .. });
-    crate::contains(inst, &|op| op.communicates() && !is_sum(op))
 }

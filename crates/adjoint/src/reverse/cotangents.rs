@@ -5,6 +5,7 @@
 use super::Reverser;
 use ebbtide_ir::{Binary, DType, Inst, Op, Reduction, Type, Unary, Value};
 use rustc_hash::FxHashMap;
+use std::collections::hash_map::Entry;
 
 /// `by * value`, not yet multiplied out. Signs end up in subtractions, a chain of constant factors
 /// in one product, and a factor on a sum over layers is applied after the sum.
@@ -82,6 +83,19 @@ impl Reverser<'_> {
     /// Whether a cotangent is zero but for a few cells.
     pub fn is_sparse(&self, target: Value) -> bool {
         self.cotangents.terms.get(&target).is_some_and(|terms| terms.dense.is_empty())
+    }
+
+    /// Adds a multiple of one cotangent to another, term by term. Returns false if it cannot.
+    pub fn hand_on(&mut self, from: Value, to: Value, factor: f64) -> bool {
+        let Entry::Occupied(terms) = self.cotangents.terms.entry(from) else { return true };
+        if !terms.get().patches.is_empty() {
+            return false;
+        }
+        for term in terms.remove().dense {
+            let term = self.times_number(term, factor);
+            self.add(to, term);
+        }
+        true
     }
 
     /// Removes a cotangent and adds it up. `None` is zero.

@@ -1,11 +1,37 @@
 //! Makes the forward step hand out what its reverse cannot work out alone.
 //!
 //! That is whatever came from other ranks, and how many turns each reversed inner loop took. A
-//! value from inside a loop is handed out as a stack, with a row for each turn.
+//! value from inside a loop is handed out as a stack, with a row for each turn. Single numbers that
+//! took a pass over an array to find are kept too.
 
 use super::Reverser;
 use crate::emit::{Names, Runs};
-use ebbtide_ir::{Binary, Block, DType, Inst, Op, Type, Value};
+use ebbtide_ir::{Binary, Block, DType, Inst, Op, Tables, Type, Value};
+use rustc_hash::FxHashSet;
+
+/// The single numbers that a step takes from computed arrays on its way to the next state, such as
+/// the greatest speed. A repeated step finds them anyway.
+pub fn summaries(body: &Block, tables: &Tables) -> FxHashSet<Value> {
+    let made: FxHashSet<_> = body.insts.iter().flat_map(|inst| &inst.outs).collect();
+    let mut needed = FxHashSet::from_iter(body.results[1..].iter().copied());
+    let mut summaries = FxHashSet::default();
+    for inst in body.insts.iter().rev() {
+        if !(crate::handles_messages(inst) || inst.outs.iter().any(|out| needed.contains(out))) {
+            continue;
+        }
+        needed.extend(inst.uses());
+        let is_costly = match inst.op {
+            Op::Reduce { .. } => true,
+            Op::Gather { .. } | Op::Slice(_) => made.contains(&inst.args[0]),
+            _ => false,
+        };
+        if is_costly && tables[inst.outs[0]].elements() == 1 && tables[inst.args[0]].elements() > 1
+        {
+            summaries.insert(inst.outs[0]);
+        }
+    }
+    summaries
+}
 
 impl Reverser<'_> {
     /// Whether an instruction's outputs are kept, rather than computed again.
@@ -14,6 +40,7 @@ impl Reverser<'_> {
             Op::When { .. } => false,
             Op::Repeat { .. } if self.activity.inst(inst, self.phase) => false,
             Op::Custom { forward, .. } => forward.insts.iter().any(crate::communicates),
+            _ if inst.outs.first().is_some_and(|out| self.summaries.contains(out)) => true,
             _ => crate::communicates(inst),
         }
     }

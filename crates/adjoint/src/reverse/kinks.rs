@@ -174,9 +174,20 @@ impl<'a> Reverser<'a> {
                 (Least::Unknown, _) | (_, Least::Unknown) => Least::Unknown,
                 (a, b) => a.max(b),
             },
+            Op::Select if self.implies_positive(args[0], args[1], depth - 1) => of(2),
             Op::Select => of(1).min(of(2)),
             Op::Window { .. } | Op::Reduce { kind: Reduction::Sum, .. } => of(0).min(Least::Zero),
             _ => Least::Unknown,
         }
+    }
+
+    /// Whether a condition holds only where `x` is positive, as `wet & (x > 0.01)` does.
+    fn implies_positive(&self, condition: Value, x: Value, depth: usize) -> bool {
+        let definition = self.definitions.get(&condition).filter(|_| depth > 0);
+        definition.is_some_and(|Inst { op, args, .. }| match op {
+            Op::Binary(Less) => args[1] == x && self.least(args[0], depth - 1) >= Least::Zero,
+            Op::Binary(And) => args.iter().any(|&part| self.implies_positive(part, x, depth - 1)),
+            _ => false,
+        })
     }
 }

@@ -52,15 +52,8 @@ impl<'a> RankReverser<'a> {
         let (start, mut step, carried) = reverser.reverse_step(&body, phase, runs, &kept);
         let replayed = reverser.replayed;
 
-        // The step was offered everything that came from other ranks. Keep what it took.
         prune(&mut step);
-        let mut params = std::mem::take(&mut step.params);
-        let used = FxHashSet::from_iter(step.captures());
-        let states = body.params.len() + phase.finals.len();
-        let offered = params.splice(states..states + kept.len(), []).zip(kept);
-        let (taken, kept): (Vec<_>, Vec<_>) = offered.filter(|(p, _)| used.contains(p)).unzip();
-        params.splice(states..states, taken);
-        step.params = params;
+        let kept = drop_unused(&mut step, body.params.len() + phase.finals.len(), kept);
         delay::delay(&mut step, &replayed);
 
         first.results.extend(&kept);
@@ -77,6 +70,18 @@ impl<'a> RankReverser<'a> {
     }
 }
 
+/// The step is offered all that could be kept, as its parameters from `start` on. Removes those that
+/// it did not use, and returns the forward values behind the others.
+fn drop_unused(step: &mut Block, start: usize, kept: Vec<Value>) -> Vec<Value> {
+    let mut params = std::mem::take(&mut step.params);
+    let used = FxHashSet::from_iter(step.captures());
+    let offered = params.drain(start..start + kept.len()).zip(kept);
+    let (taken, kept): (Vec<_>, _) = offered.filter(|(param, _)| used.contains(param)).unzip();
+    params.splice(start..start, taken);
+    step.params = params;
+    kept
+}
+
 /// The work on one phase. Values have their forward names, except as arguments to the emitter.
 struct Reverser<'a> {
     e: &'a mut Emitter,
@@ -84,6 +89,7 @@ struct Reverser<'a> {
     running: &'a mut FxHashMap<Value, Vec<Value>>,
     phase: usize,
     definitions: FxHashMap<Value, &'a Inst>,
+    summaries: FxHashSet<Value>,
     /// What the reverse step calls each forward value.
     primal: Names,
     /// What it calls each value that the forward step kept.
@@ -106,6 +112,7 @@ impl<'a> Reverser<'a> {
         let mut definitions = FxHashMap::default();
         body.visit(&mut |inst| definitions.extend(inst.outs.iter().map(|&out| (out, inst))));
         Self {
+            summaries: keep::summaries(body, &e.tables),
             e,
             activity: rank.activity,
             running: &mut rank.running,

@@ -31,8 +31,9 @@ impl Recoveries {
     pub fn new(body: &Block, next: &[Value], definitions: &Definitions, tables: &Tables) -> Self {
         let mut found = Self::default();
         for (&result, &state) in body.results[1..].iter().zip(next) {
-            let offset = vec![0; tables[result].shape.len()].into();
-            found.exact.insert(result, Place { state, offset });
+            let whole = Place { state, offset: vec![0; tables[result].shape.len()].into() };
+            let aliases = std::iter::successors(Some(result), |&x| passed_on(x, definitions));
+            found.exact.extend(aliases.map(|alias| (alias, whole.clone())));
             if let Some(padded) = Padded::behind(result, definitions)
                 && padded.holds_field(tables)
             {
@@ -73,6 +74,19 @@ impl Recoveries {
 impl Place {
     fn read(&self, like: Value, e: &mut Emitter) -> Value {
         e.window(self.state, self.offset.clone(), &e.shape(like))
+    }
+}
+
+/// The value that only gets a different derivative to become this one, as in a linear solve.
+fn passed_on(value: Value, definitions: &Definitions) -> Option<Value> {
+    let Inst { op, args, outs, .. } = definitions.get(&value)?;
+    match op {
+        Op::StopGradient => Some(args[0]),
+        Op::Custom { forward, .. } => {
+            let result = forward.results[outs.iter().position(|&out| out == value)?];
+            Some(args[forward.params.iter().position(|&param| param == result)?])
+        }
+        _ => None,
     }
 }
 

@@ -20,6 +20,12 @@ impl Reverser<'_> {
                 self.add(outs[0], running.on(lent));
             }
         }
+        if let Some((x, factor)) = self.scalar_multiple(inst)
+            && self.hand_on(outs[0], x, factor)
+        {
+            // Fields that use `dt`, `-dt` and `0.5 * dt` are then added up before one reduction.
+            return;
+        }
         let Some(mut g) = self.take(outs[0]) else { return };
         let (y, out_shape) = (outs[0], self.e.shape(outs[0]));
         let is_wide = |&&x: &&Value| self.activity.value(x) && self.e.tables[x].shape == out_shape;
@@ -65,6 +71,18 @@ impl Reverser<'_> {
             _ => unreachable!("`{}` is never active", op.name()),
         };
         self.add(x, term);
+    }
+
+    /// The scalar that an instruction multiplies by a constant, and that constant.
+    fn scalar_multiple(&self, Inst { op, args, outs, .. }: &Inst) -> Option<(Value, f64)> {
+        let number = |position: usize| self.e.literal(args[position]);
+        match op {
+            _ if !self.e.tables[outs[0]].shape.is_empty() => None,
+            Op::Unary(Neg) => Some((args[0], -1.0)),
+            Op::Binary(Mul) => (0..2).find_map(|i| Some((args[i], number(1 - i)?))),
+            Op::Binary(Div) => Some((args[0], 1.0 / number(1)?)),
+            _ => None,
+        }
     }
 
     fn unary(&mut self, f: Unary, x: Value, y: Value, g: Scaled) -> Scaled {

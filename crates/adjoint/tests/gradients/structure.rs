@@ -1,7 +1,7 @@
 //! What the sweeps hold: the work that must be saved, and not only the answer.
 
 use crate::case::*;
-use ebbtide_ir::{Block, Op, Sweeps};
+use ebbtide_ir::{Block, Op, Reverse, Sweeps};
 use ebbtide_model::*;
 
 fn count(block: &Block, name: &str) -> usize {
@@ -138,10 +138,52 @@ fn a_sum_lags_unless_it_orders_a_choice_or_feeds_the_state() {
     assert_eq!(lags(|comm, u| u * comm.sum(u)), (0, 1));
 }
 
+/// The reverse of a loop with this step, whose gradient is checked.
+fn reverse_of(step: fn(Traced) -> Traced) -> Reverse {
+    let case = with("u", &[4], &[0.3, -0.2, 0.8, 0.5]).serial(|| {
+        add_misfit(time_loop(3, read("u"), |u, _| step(u)));
+    });
+    case.expect_differences();
+    case.sweeps()[0].phases[1].reverse.clone().unwrap()
+}
+
 #[test]
 fn a_positive_argument_needs_no_count_of_kinks() {
-    let case = with("u", &[], &[0.0]).serial(|| add_misfit((read("u").pow(2) + 1e-4).sqrt()));
-    assert_eq!(count(&case.sweeps()[0].phases[0].reverse.as_ref().unwrap().step, "count_kinks"), 0);
+    let counts = |step| count(&reverse_of(step).step, "count_kinks");
+    assert_eq!(counts(|u| (u * u + 0.1).sqrt()), 0);
+    assert_eq!(counts(|u| select(u.lt(9) & u.gt(0), u, 1.0).sqrt()), 0);
+    assert_eq!(counts(|u| (u * u).sqrt()), 1);
+}
+
+#[test]
+fn a_total_is_kept_only_if_repeated_steps_find_it_anyway() {
+    let feeds_back = reverse_of(|u| u / u.exp().sum());
+    assert_eq!((feeds_back.kept, count(&feeds_back.step, "reduce")), (1, 1));
+    let only_scored = reverse_of(|u| {
+        add_misfit(u.sum().pow(2));
+        u.sin()
+    });
+    assert_eq!((only_scored.kept, count(&only_scored.again, "reduce")), (0, 0));
+}
+
+#[test]
+fn multiples_of_a_scalar_share_one_reduction() {
+    let reverse = reverse_of(|u| {
+        let dt = u.get(index![0]);
+        u * dt + u.sin() * (dt / 3.0) + u.cos() * -(0.5 * dt)
+    });
+    assert_eq!(count(&reverse.step, "reduce"), 1);
+}
+
+#[test]
+fn a_solution_in_the_next_state_is_not_kept_twice() {
+    let case = with("b", &[2], &[1.0, 2.0]).on(1, |comm| {
+        let apply = |x: Traced| x * read("b");
+        let step = |x, _| ConjugateGradient::default().solve(comm, apply, x);
+        add_misfit(time_loop(3, read("b"), step));
+    });
+    assert_eq!(case.sweeps()[0].phases[1].reverse.as_ref().unwrap().kept, 0);
+    case.expect(1.25, &[("b", &[-2.0, -0.25])]);
 }
 
 #[test]
