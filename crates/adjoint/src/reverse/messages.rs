@@ -4,7 +4,9 @@
 
 use super::Reverser;
 use ebbtide_ir::{Block, Context, DType, Inst, Op, Type, Value};
-use std::collections::BTreeMap;
+use rustc_hash::FxHashMap;
+use std::collections::VecDeque;
+use std::iter::from_fn;
 
 impl Reverser<'_> {
     pub fn message(&mut self, inst: &Inst) {
@@ -42,20 +44,39 @@ impl Reverser<'_> {
         self.adjoint_sums.bind(&forward.outs, &self.e.push(op, args, None));
     }
 
-    /// A block's active sums, by the position of their request's first use. Each adjoint sum starts
-    /// as soon as that is transposed, since another rank may need it before it answers a message.
-    pub fn sums_by_first_use<'b>(&self, block: &'b Block) -> Vec<(usize, &'b Inst)> {
-        let (mut unused, mut sums) = (BTreeMap::new(), Vec::new());
-        for (position, inst) in block.insts.iter().enumerate() {
-            if !unused.is_empty() && self.activity.inst(inst, self.phase) {
-                sums.extend(inst.uses().filter_map(|v| Some((position, unused.remove(&v)?))));
+    /// A block's active sums, each with the position whose transpose its adjoint starts after.
+    ///
+    /// That is its request's first use, since another rank may need the sum before it answers a
+    /// message. But the sums of a context match by their order, so each also waits for later ones.
+    pub fn sum_starts<'b>(&self, block: &'b Block) -> Vec<(usize, &'b Inst)> {
+        let mut open = FxHashMap::<Context, VecDeque<&Inst>>::default();
+        let (mut contexts, mut starts) = (FxHashMap::default(), Vec::new());
+        let is_active = |(_, inst): &(_, &Inst)| self.activity.inst(inst, self.phase);
+        for (position, inst) in block.insts.iter().enumerate().filter(is_active) {
+            // Closes the sums of a context, up to one request or to the last.
+            let mut close = |context, request: Option<Value>| {
+                let Some(sums) = open.get_mut(&context) else { return };
+                let is_due = |sum: &mut &Inst| request.is_none_or(|last| sum.outs[0] <= last);
+                starts.extend(from_fn(|| Some((position, sums.pop_front_if(is_due)?))));
+            };
+            for value in inst.uses() {
+                contexts.get(&value).into_iter().for_each(|&context| close(context, Some(value)));
             }
-            if matches!(inst.op, Op::StartSum { .. }) && self.activity.inst(inst, self.phase) {
-                unused.insert(inst.outs[0], inst);
+            for nested in inst.op.blocks() {
+                nested.visit(&mut |inner| {
+                    if let Op::StartSum { context, .. } = inner.op {
+                        close(context, None);
+                    }
+                });
+            }
+            if let Op::StartSum { context, .. } = inst.op {
+                contexts.insert(inst.outs[0], context);
+                open.entry(context).or_default().push_back(inst);
             }
         }
-        sums.extend(unused.into_values().map(|sum| (block.insts.len(), sum)));
-        sums
+        starts.extend(open.into_values().flatten().map(|sum| (block.insts.len(), sum)));
+        starts.sort_by_key(|&(position, sum)| (position, sum.outs[0]));
+        starts
     }
 
     fn finish_sum(&mut self, context: Context, totals: usize, x: Value, request: Value) {

@@ -190,9 +190,9 @@ impl<'a> Reverser<'a> {
         self.replay(block);
         let local: FxHashSet<_> = block.insts.iter().flat_map(|inst| &inst.outs).collect();
         let mut kinks = kinks::Kinks::new(block);
-        let mut sums = self.sums_by_first_use(block);
+        let mut sums = self.sum_starts(block);
         for (position, inst) in block.insts.iter().enumerate().rev() {
-            while let Some((_, sum)) = sums.pop_if(|(first_use, _)| *first_use > position) {
+            while let Some((_, sum)) = sums.pop_if(|(after, _)| *after > position) {
                 self.start_sum(sum);
             }
             if !self.activity.inst(inst, self.phase) {

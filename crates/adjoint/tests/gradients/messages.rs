@@ -229,3 +229,29 @@ fn a_sum_is_started_only_after_a_message_from_a_rank_that_has_started() {
         add_misfit(x * y);
     }));
 }
+
+/// Sums of one context match by their order, which only their starts share.
+#[test]
+fn ranks_finish_the_sums_of_one_context_in_different_orders() {
+    let start =
+        |request, x| format!("{request}: int = start_sum({x}) context=c1 group=all totals=1");
+    let finish = |total, request| format!("{total}: float = finish_sum({request}) context=c1");
+    let (a, b) = (start("v2", "v0"), start("v3", "v1"));
+    let (first, second) = (finish("v4", "v2"), finish("v5", "v3"));
+    let nested = format!(
+        "v6: bool = const [1] v7: float = when(v6) then={{ {b} {second} yield v5 }} \
+         otherwise={{ yield v0 }} {first} v8: float = div(v4, v7) add_misfit(v8)"
+    );
+    let plain = |one, other| format!("{b} {one} {other} v8: float = div(v4, v5) add_misfit(v8)");
+    let ranks = [plain(&first, &second), plain(&second, &first), nested];
+    let mut text = String::from(r#"input "x": float input "y": float"#);
+    for (rank, body) in ranks.iter().enumerate() {
+        text += &format!(
+            r#" rank {rank} {{ at "model" v0: float = read input="x" selection=[]
+                v1: float = read input="y" selection=[] {a} {body} }}"#
+        );
+    }
+    let mut case = with("x", &[], &[6.0]).with("y", &[], &[2.0]);
+    case.program = text.parse().unwrap();
+    case.expect(9.0, &[("x", &[1.5]), ("y", &[-4.5])]);
+}

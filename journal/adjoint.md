@@ -1,0 +1,76 @@
+# The adjoint
+
+## What a reverse step starts from
+
+A taped step, run just before each adjoint step, would repeat every message once more and store every
+intermediate array. The fusion study had shown that stores bound the adjoint. So a reverse step gets
+the states on either side, and only what it cannot compute. For the coastal model that is 48 tickets
+on a tile with six neighbours, and rank 0's gauge values. The three solves' outputs are read from the
+padded arrays of the next state.
+
+Two ways to find the forward values that the rules need were weighed on paper.
+
+| Option | Outcome |
+|---|---|
+| Each rule asks for a value, which is then computed on demand | Needs a second mechanism for branches and loops, whose outputs are asked for one at a time. Computing inside each branch makes the code quadratic in a chain of branches. |
+| Write the whole block again, transpose, prune, then move what is left to its first use | Chosen. Rules name forward values freely, and pruning decides what is kept. |
+
+## Operations in the coastal model's reverse step
+
+Counted as arithmetic instructions on 3-D arrays, for one tile of the main job. The forward step has 80.
+
+| Change | Count |
+|---|---|
+| First version: constant factors and signs carried symbolically, terms added before they are reduced | 174 |
+| The transposed solve ignores empty columns itself; one product for equal bands; a sign kept through a patch | 161 |
+
+The first version guarded each transposed solve against NaN columns by summing `abs` of its right
+side and selecting: three operations a cell and a pass, for each of three solves. A solve whose
+products treat zero as final costs nothing until a NaN appears.
+
+The first version also let two cotangents of shifted salt cross from one kernel to the next as whole
+arrays, because both halves of the step share those shifts. A shift now hands its terms on to its
+field at every message.
+
+In the flood example six fields were reduced to the cotangents of `dt` and its multiples, and the
+search for the deepest cell was repeated. Passing terms through constant factors before reducing, and
+keeping single numbers, took its `reduce` instructions from 15 to 6.
+
+## The adjoint of a non-blocking sum
+
+The first design mirrored it exactly: finishing became starting, and the new request travelled back
+as the old one's cotangent. It passed every test in which ranks wait in the same step. But sums match
+by step and order, and only the forward *starts* are in the same order on all ranks. A test in which
+ranks wait in different steps failed with mismatched collectives.
+
+Now the totals' cotangent travels back with the request, and the adjoint sum runs in the block that
+started the forward one. Starting and finishing it together there would deadlock when one rank starts
+only after a message that another sent after starting, so it starts as soon as the request's first use
+is transposed. Polling is a use, so that deadlock remains if the message is sent after a poll. Keeping
+both designs would close it, at the price of two mechanisms.
+
+First uses are not in the same order on all ranks either, and a test with two sums of one context got
+-1.17 for 1.5. So an adjoint sum also waits for the later sums of its context to start.
+
+## Agreement between ranks
+
+Matching each send with its receive would be more precise than agreeing by channel, but peers may
+depend on data. Agreement by channel has two costs, and each got a remedy.
+
+- A spin-up that shares tags with the run after it would be reversed, since one of its messages might
+  be received later. Counting the most sends and the fewest receives of a step proves that none is.
+- Conjugate gradients that use plain sends share a tag with the matrix product whose derivative is
+  wanted, which made all their iterations active. `linear_solve` now hides its solver in a custom
+  function.
+
+## Ties
+
+Giving a tie in `maximum` to either argument is cheaper than halving it. But an upwind
+flux written as `maximum(u, 0) + minimum(u, 0)` would then have slope 0 or 2 at rest, where models
+start. Halves give 1.
+
+## Time to differentiate
+
+The 512 ranks of the main job, 638 instructions each, took 0.14 s on 32 cores, and 0.5 to 0.6 s on 8
+threads of a heavily loaded machine. Under that load, four ranks of 2,500, 25,000 and 250,000
+instructions took 0.05, 0.47 and 6.8 s (medians of three).
