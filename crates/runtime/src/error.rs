@@ -49,7 +49,10 @@ pub struct ModelFailure {
 impl fmt::Display for ModelFailure {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         // An error about messages names its own places.
-        if self.site.as_ref().is_some_and(|site| self.message.contains(&format!(" at {site}"))) {
+        let says = |words: String| self.message.contains(&words);
+        if self.site.as_ref().is_some_and(|site| says(format!(" at {site}")))
+            && self.step.is_none_or(|step| says(format!("step {step}")))
+        {
             return f.write_str(&self.message);
         }
         write!(f, "{} (rank {}", self.message, self.rank.0)?;
