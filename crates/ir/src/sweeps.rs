@@ -37,7 +37,8 @@ pub struct Phase {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Reverse {
     /// How many values a step keeps for its adjoint, beyond the states on either side of it:
-    /// tickets, and what came in messages. They are stored with the state that the step made.
+    /// tickets, what came in messages, and single numbers that are costly to find. They are stored
+    /// with the state that the step made.
     pub kept: usize,
     /// A repeated step: `(state...) -> (next state..., kept...)`. It sends and receives the same
     /// messages as `first`, but leaves out checks, records, misfits and the sums only they need.

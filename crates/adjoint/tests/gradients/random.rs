@@ -84,8 +84,7 @@ impl Author<'_> {
 
 #[test]
 fn random_programs_agree_with_differences_on_any_schedule() {
-    let seeds = std::env::var("EBBTIDE_SEEDS").map_or(100, |count| count.parse().unwrap());
-    for seed in 0..seeds {
+    for seed in 0..100 {
         println!("seed {seed}");
         let ranks = 1 + seed as usize % 3;
         let inputs = with("x", &[ranks, 3, 4], &random(12 * ranks, seed));
