@@ -100,11 +100,18 @@ def forward(
 
 
 def plan(
-    model: Model, inputs: Source, *, ranks: int | None = None, **options: Unpack[Options]
+    model: Model,
+    inputs: Source,
+    *,
+    ranks: int | None = None,
+    cluster: Cluster | Place | None = None,
+    **options: Unpack[Options],
 ) -> Report:
     """The schedule that `gradient` would follow, and its cost. Raises `Refused` if none fits."""
     parsed = parse(options)
-    return Report(*_native.plan(problem(model, Dataset(inputs), ranks, parsed.wrt), parsed))
+    job = problem(model, Dataset(inputs), ranks, parsed.wrt)
+    with nullcontext() if cluster is None else connected(cluster, None) as connection:
+        return Report(*_native.plan(job, parsed, connection and connection._client))
 
 
 def _run(

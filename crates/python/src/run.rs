@@ -102,8 +102,17 @@ impl Options {
 }
 
 #[pyfunction]
-pub fn plan(py: Python, problem: &Problem, options: &Options) -> PyResult<Report> {
-    Ok(report(&py.detach(|| ebbtide::plan(&problem.0, &options.0)).map_err(from_job)?))
+pub fn plan(
+    py: Python,
+    problem: &Problem,
+    options: &Options,
+    cluster: Option<&Client>,
+) -> PyResult<Report> {
+    let plan = py.detach(|| match cluster {
+        Some(client) => client.0.plan(&problem.0, &options.0),
+        None => ebbtide::plan(&problem.0, &options.0),
+    });
+    Ok(report(&plan.map_err(from_job)?))
 }
 
 /// Whether to show progress on standard error, or a function to give it to.
