@@ -1,0 +1,56 @@
+//! A model written in Rust, run through the public client on real processes.
+
+use ebbtide::check::{OneRank, Verdict};
+use ebbtide::{Arrays, Client, Comm, Error, Index, Options, Problem, Progress};
+use ebbtide::{add_misfit, input, time_loop};
+use std::ops::ControlFlow;
+
+const START: [f64; 4] = [1.0, 2.0, 3.0, 4.0];
+
+/// With `s` the sum of the start, the sum after `n` steps is `s / (1 + n s)`.
+fn decay(ranks: usize, steps: u64) -> ebbtide::Result<Problem> {
+    Problem::trace(ranks, Arrays::default().with("start", &[4], START), |comm: &Comm| {
+        let bound = |rank: usize| Some((rank * START.len() / comm.size()) as isize);
+        let mine = Index::Range { start: bound(comm.rank()), stop: bound(comm.rank() + 1), step: 1 };
+        let start = input("start").read_part(&[mine]);
+        add_misfit(time_loop(steps, start, |u, _| u / (1.0 + comm.sum(u))));
+    })
+}
+
+fn embedded() -> (Client, tempfile::TempDir) {
+    let dir = tempfile::tempdir().unwrap();
+    (Client::embedded(env!("CARGO_BIN_EXE_ebbtide").as_ref(), Some(dir.path())).unwrap(), dir)
+}
+
+fn options() -> Options {
+    Options { wrt: vec!["start".into()], ranks_per_process: Some(2), ..Options::default() }
+}
+
+fn patiently(_: &Progress) -> ControlFlow<()> {
+    ControlFlow::Continue(())
+}
+
+#[test]
+fn computes_and_checks_a_gradient() {
+    let ((client, _dir), problem) = (embedded(), decay(4, 20).unwrap());
+    let outcome = client.gradient(&problem, &options(), &mut patiently).unwrap();
+    assert_eq!((outcome.stats.steps, outcome.stats.reused), (20, false));
+    assert!((outcome.misfit * 20.1 - 1.0).abs() < 1e-13);
+    for slope in &outcome.gradient["start"].elements {
+        assert!((slope * 201.0 * 201.0 - 1.0).abs() < 1e-11);
+    }
+
+    let check = client.check(&problem, || decay(1, 20), &options(), &mut patiently).unwrap();
+    assert_eq!(check.verdict, Verdict::Right);
+    assert!(matches!(check.one_rank, OneRank::Difference(difference) if difference < 1e-11));
+}
+
+#[test]
+fn a_watcher_can_end_the_wait() {
+    let (client, _dir) = embedded();
+    let options = Options { memory: Some(1 << 20), max_recompute: Some(100.0), ..options() };
+    let ended = client.gradient(&decay(4, 10_000_000).unwrap(), &options, &mut |progress| {
+        if progress.seconds_left.is_some() { ControlFlow::Break(()) } else { patiently(progress) }
+    });
+    assert!(matches!(ended, Err(Error::Cancelled)), "{ended:?}");
+}
