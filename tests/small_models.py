@@ -63,3 +63,9 @@ def forgotten_halo(comm, inputs):
     """Each rank takes differences within its own run only."""
     x = share(comm, inputs["x"])
     eb.add_misfit((x[1:] - x[:-1]) ** 2)
+
+
+def records_its_misfit(comm, inputs):
+    total = comm.sum(share(comm, inputs["x"]))
+    eb.record("misfit", total)
+    eb.add_misfit(total**2)

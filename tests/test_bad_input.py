@@ -101,6 +101,18 @@ def test_an_impossible_output_is_found_before_the_run(desk, out):
     assert inputs.read_bytes() == before
 
 
+def test_a_folder_in_the_way_is_spared(desk):
+    notes = desk.folder / "result.zarr" / "notes.txt"
+    notes.parent.mkdir()
+    notes.write_text("not a Zarr store")
+    assert "folder" in desk.failure(desk.save(endless()), ranks=4, out=notes.parent)
+
+
+def test_an_output_cannot_take_the_misfits_name(desk):
+    model = f"{MODELS}:records_its_misfit"
+    assert "records `misfit`" in desk.failure(desk.save({"x": [1.0]}), model, ranks=1, wrt="x")
+
+
 def test_a_failure_spares_an_older_result(desk):
     desk.out.write_text("last week's gradient")
     desk.failure(desk.save(coastal() | {"dt": 1e5}), ranks=2)

@@ -6,6 +6,8 @@ import pytest
 from cases import coastal
 from harness import ask, ebbtide
 
+import ebbtide as eb
+
 STEPS = 200
 UNITS = {"B": 1, "KiB": 2**10, "MiB": 2**20}
 
@@ -60,3 +62,4 @@ def test_a_plan_keeps_within_the_clusters_memory(desk, cluster):
     one, three = (ask("plan", *job, machines=n, **options)["total_bytes"] for n in (1, 3))
     assert one <= min(sizes)
     assert one <= three <= sum(sizes)
+    assert eb.plan(*job, machines=1, **options).total_bytes == one

@@ -1,6 +1,8 @@
 """P3: a saved result is whole, is reused only for the same job, and is never trusted if damaged."""
 
 import numpy as np
+import pytest
+import xarray
 from blake3 import blake3
 from cases import coastal
 from harness import GRADIENTS, ask, ebbtide, eventually, finish, nodes, parsed
@@ -33,6 +35,31 @@ def test_a_result_is_reused_for_the_same_job_only(desk):
     changed = again(desk, desk.save(arrays))
     assert not changed["reused"]
     assert changed["checksum"] != first.checksum
+
+
+@pytest.mark.parametrize(("source", "target"), [("nc", "zarr"), ("zarr", "nc")])
+def test_file_formats_change_no_bit(desk, source, target):
+    arrays = coastal()
+    plain = desk.gradient(desk.save(arrays), ranks=2)
+    axes = {(): (), (60,): "step", (24,): "gauge", (6, 24): ("time", "gauge"), (29, 37): ("y", "x")}
+    labelled = {name: (axes[np.shape(x)], x) for name, x in arrays.items()}
+    dataset = xarray.Dataset(labelled, coords={"x": 2.5 * np.arange(37)})
+    inputs, out = desk.folder / f"inputs.{source}", desk.folder / f"result.{target}"
+    dataset.to_netcdf(inputs) if source == "nc" else dataset.to_zarr(inputs, consolidated=False)
+
+    assert again(desk, inputs, out=out, fresh=True)["checksum"] == plain.checksum
+    saved = xarray.load_dataset(out, **({"consolidated": False} if target == "zarr" else {}))
+    assert {name: x.values.tobytes() for name, x in saved.items()} == plain.bits()
+    assert saved["gradient_depth"]["x"].equals(dataset["x"])
+    assert again(desk, inputs, out=out)["reused"]
+
+
+def test_a_link_is_written_through(desk):
+    kept = desk.save({"old": 1.0}, "kept.npz")
+    desk.out.symlink_to(kept)
+    again(desk, desk.save(coastal()))
+    assert desk.out.is_symlink()
+    assert "gradient_depth" in np.load(kept)
 
 
 def test_a_corrupted_result_is_detected_and_computed_again(empty_desk):

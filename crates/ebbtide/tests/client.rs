@@ -11,7 +11,8 @@ const START: [f64; 4] = [1.0, 2.0, 3.0, 4.0];
 fn decay(ranks: usize, steps: u64) -> ebbtide::Result<Problem> {
     Problem::trace(ranks, Arrays::default().with("start", &[4], START), |comm: &Comm| {
         let bound = |rank: usize| Some((rank * START.len() / comm.size()) as isize);
-        let mine = Index::Range { start: bound(comm.rank()), stop: bound(comm.rank() + 1), step: 1 };
+        let mine =
+            Index::Range { start: bound(comm.rank()), stop: bound(comm.rank() + 1), step: 1 };
         let start = input("start").read_part(&[mine]);
         add_misfit(time_loop(steps, start, |u, _| u / (1.0 + comm.sum(u))));
     })

@@ -8,8 +8,11 @@ use std::io::{self, BufWriter};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
-fn folder(path: &Path) -> &Path {
-    path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
+/// The file that a path stands for, and its folder. A link is written through, not replaced.
+fn place(path: &Path) -> io::Result<(PathBuf, PathBuf)> {
+    let file = path.canonicalize().or_else(|_| std::path::absolute(path))?;
+    let folder = file.parent().ok_or(io::ErrorKind::IsADirectory)?.to_owned();
+    Ok((file, folder))
 }
 
 /// Writes beside `path`, syncs, and only then takes its name.
@@ -18,14 +21,15 @@ pub fn write_whole(
     write: impl FnOnce(&mut BufWriter<&File>) -> io::Result<()>,
 ) -> Result<()> {
     let attempt = || {
+        let (file, folder) = place(path)?;
         let staged = tempfile::Builder::new()
             .permissions(Permissions::from_mode(0o666))
-            .tempfile_in(folder(path))?;
+            .tempfile_in(&folder)?;
         let mut writer = BufWriter::new(staged.as_file());
         write(&mut writer)?;
         writer.into_inner()?.sync_all()?;
-        staged.persist(path)?;
-        File::open(folder(path))?.sync_all()
+        staged.persist(file)?;
+        File::open(folder)?.sync_all()
     };
     attempt().map_err(Error::io("write", path))
 }
@@ -39,8 +43,8 @@ pub struct Reservation {
 
 impl Reservation {
     pub fn new(path: &Path) -> Result<Self> {
-        let space = tempfile::tempfile_in(folder(path)).map_err(Error::io("write", path))?;
-        Ok(Self { path: path.into(), space })
+        let space = place(path).and_then(|(_, folder)| tempfile::tempfile_in(folder));
+        Ok(Self { path: path.into(), space: space.map_err(Error::io("write", path))? })
     }
 
     pub fn grow(&self, bytes: u64) -> Result<()> {

@@ -65,8 +65,9 @@ impl<'a> Destination<'a> {
         if !["npz", "nc", "zarr"].iter().any(|suffix| has_suffix(path, suffix)) {
             return refuse("its name must end in .npz, .nc or .zarr");
         }
-        if path.is_dir() && !has_suffix(path, "zarr") {
-            return refuse("it is a folder");
+        let is_store = ["zarr.json", ".zgroup"].iter().any(|marker| path.join(marker).exists());
+        if path.is_dir() && !(has_suffix(path, "zarr") && is_store) {
+            return refuse("a folder is in the way");
         }
         if inputs.is_none() && !has_suffix(path, "npz") {
             return refuse("--inputs is needed for its coordinates");

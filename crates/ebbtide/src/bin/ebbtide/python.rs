@@ -16,14 +16,18 @@ pub fn run(task: &str, arguments: &[&OsStr], input: &[u8]) -> Result<Vec<u8>> {
     let mut command = Command::new(&python);
     // With -P, a file in the user's folder cannot take the place of a package.
     command.args(["-P", "-m", "ebbtide._command", task]).args(arguments);
-    command.stdin(Stdio::piped()).stdout(Stdio::piped());
+    // A model keeps the terminal, for a debugger.
+    command.stdin(if input.is_empty() { Stdio::inherit() } else { Stdio::piped() });
+    command.stdout(Stdio::piped());
     // SAFETY: the closure makes one system call, which is allowed between fork and exec.
     unsafe {
         command.pre_exec(|| Ok(set_parent_process_death_signal(Some(Signal::KILL))?));
     }
     let mut child = command.spawn().map_err(Error::io("start", &python))?;
-    // If Python stops reading, it has failed, and says why itself.
-    let _ = child.stdin.take().expect("it is piped").write_all(input);
+    if let Some(mut pipe) = child.stdin.take() {
+        // If Python stops reading, it has failed, and says why itself.
+        let _ = pipe.write_all(input);
+    }
     let output = child.wait_with_output().map_err(Error::io("wait for", &python))?;
     match output.status.code() {
         Some(0) => Ok(output.stdout),
