@@ -17,7 +17,7 @@ demo: install
 	$(BIN)/ebbtide demo
 
 test: .venv/tools install
-	cargo test $(WORKSPACE)
+	cargo test $(WORKSPACE) --no-fail-fast
 	$(BIN)/pytest --numprocesses auto --maxprocesses 8
 
 lint: .venv/tools
