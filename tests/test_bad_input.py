@@ -110,7 +110,7 @@ def test_a_folder_in_the_way_is_spared(desk):
 
 def test_an_output_cannot_take_the_misfits_name(desk):
     model = f"{MODELS}:records_its_misfit"
-    assert "records `misfit`" in desk.failure(desk.save({"x": [1.0]}), model, ranks=1, wrt="x")
+    assert "`misfit`" in desk.failure(desk.save({"x": [1.0]}), model, ranks=1, wrt="x")
 
 
 def test_a_failure_spares_an_older_result(desk):

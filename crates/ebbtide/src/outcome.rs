@@ -11,11 +11,6 @@ use std::path::Path;
 use std::time::Instant;
 
 const RESULT: Format = Format { kind: "result", version: 1 };
-pub(crate) const MISFIT_NAME: &str = "misfit";
-
-pub(crate) fn gradient_name(input: &str) -> String {
-    format!("gradient_{input}")
-}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Outcome {
@@ -86,10 +81,11 @@ impl Outcome {
     pub fn save_npz(&self, path: &Path) -> Result<()> {
         let misfit = Tensor { shape: Vec::new(), elements: vec![self.misfit] };
         let outputs = self.outputs.iter().map(|(name, array)| (name.to_string(), array));
-        let gradient = self.gradient.iter().map(|(name, array)| (gradient_name(name), array));
+        let gradient =
+            self.gradient.iter().map(|(name, array)| (format!("gradient_{name}"), array));
         npz::write(
             path,
-            [(MISFIT_NAME.to_owned(), &misfit)].into_iter().chain(outputs).chain(gradient),
+            [("misfit".to_owned(), &misfit)].into_iter().chain(outputs).chain(gradient),
         )
     }
 }

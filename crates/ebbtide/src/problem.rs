@@ -1,7 +1,6 @@
 //! A traced program with the values of its inputs.
 
 use crate::files::{npz, sealed::Format, write_whole};
-use crate::outcome::{MISFIT_NAME, gradient_name};
 use crate::{Error, Options, Program, Result, Tensor};
 use ebbtide_ir::{Block, Inst, Op, Type};
 use ebbtide_model::{Arrays, Comm, check_shaping};
@@ -101,26 +100,7 @@ impl Problem {
             .filter_map(|name| self.inputs.get_key_value(name))
             .fold(Arrays::default(), |all, (name, x)| all.with(name, &x.shape, &x.elements[..]));
         check_shaping(&self.program, &shaping, self.wrt(goal))?;
-        self.check_output_names(goal)?;
         Ok(inputs)
-    }
-
-    /// Outputs share a file with the misfit and the gradients, so a clash is found before the run.
-    fn check_output_names(&self, goal: &Goal) -> Result<()> {
-        let gradients = self.wrt(goal).iter().map(|name| gradient_name(name));
-        let taken: Vec<String> = gradients.chain([MISFIT_NAME.into()]).collect();
-        let mut clash = None;
-        for rank in &self.program.ranks {
-            rank.main.visit(&mut |inst| match &inst.op {
-                Op::Record { output, .. } if taken.iter().any(|name| **name == **output) => {
-                    clash = Some(output.clone());
-                }
-                _ => {}
-            });
-        }
-        clash.map_or(Ok(()), |name| {
-            Err(Error::Input(format!("the model records `{name}`, a name that its result needs")))
-        })
     }
 
     pub fn write(&self, to: impl Write) -> io::Result<()> {

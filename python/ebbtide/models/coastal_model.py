@@ -76,8 +76,7 @@ def coastal(comm: eb.Comm, inputs: eb.Inputs) -> None:
     final = eb.time_loop(step, sea.at_rest(), steps=len(inputs["tide"]))
     if inputs.get("final_fields", False):
         for name, field in final._replace(salt=final.salt + OCEAN_SALT)._asdict().items():
-            # No rank holds a tile of land, so all land is NaN, whatever the tiling.
-            grid.record(name, grid.interior(np.where(sea.wet > 0, field, np.nan)))
+            grid.record(name, grid.interior(field))
 
 
 class Sea:
