@@ -76,3 +76,15 @@ for one `Update` of a 16 x 34 x 66 array, in the cache / out of it, on a busy ma
 | Prefetch each line before it is written | 140 / 550 | 220 / 1,250 | 300 / 1,600 |
 
 An addition loads first, and gains nothing, so only overwriting prefetches.
+
+## Indices and integers
+
+Storing them as doubles showed up in profiles of the drifter, mesh and flood examples. Microseconds
+for 2,048 elements:
+
+| Operation | Before | After | Change |
+|---|---|---|---|
+| Gather | 3.0 | 1.4 | One check in the loop, on an index taken from the bits of `i + 2^52` |
+| Scatter-add | 3.7 to 4.1 | 1.4 to 1.8 | The same |
+| Integer addition | 4.8 | 0.9 | One range check with no early exit |
+| Greatest element | 5.4 | 0.9 | 16 lanes, then a search for the last zero if that is the answer |

@@ -16,7 +16,8 @@ fn time(name: &str, calls: u32, mut call: impl FnMut()) {
 }
 
 const PARAMETERS: &str = "v0: float[16, 34, 66], v1: float[16, 1, 64], v2: float[16, 32, 1],
-    v3: float, v4: int[64], v5: float[2048], v6: float[16, 32, 2], v7: bool[34, 66]";
+    v3: float, v4: int[64], v5: float[2048], v6: float[16, 32, 2], v7: bool[34, 66],
+    v8: int[2048]";
 
 const INSTRUCTIONS: &str = "\
 v9: float[16, 1, 64] = slice(v0) [0:16, 1:2, 1:65]
@@ -28,6 +29,10 @@ v9: float[16, 34, 66] = update(v0, v2) region=[0:16, 1:33, 0:1] add=true
 v9: float[16, 34, 66] = update(v0, v3) region=[0:16, 1:33, 0:1] add=false
 v9: float = mul(v3, v3)
 v9: float[64] = gather(v5, v4) axis=0
+v9: float[2048] = gather(v5, v8) axis=0
+v9: float[2048] = scatter(v5, v8, v5) axis=0 add=true
+v9: int[2048] = add(v8, v8)
+v9: float[1] = reduce(v5) kind=max axis=0
 v9: float[2048] = mul(v5, v5)
 v9: float[2048] = exp(v5)
 v9: float[2048] = log(v5)
@@ -54,7 +59,7 @@ fn main() {
         time(line, 1000, || {
             base = prepared.eval(std::mem::take(&mut base), black_box(&args)).unwrap();
         });
-        if prepared.takes_first() {
+        if matches!(main.insts[0].op, Op::Update { .. }) {
             // Other ranks run between a tile's kernel and the arrival of its halos.
             let mut bases: VecDeque<_> = (0..400).map(|_| Array::from(&*base)).collect();
             time("    the same, out of the core's cache", 400, || {

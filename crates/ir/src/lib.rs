@@ -33,7 +33,7 @@ pub use selection::*;
 pub use sweeps::*;
 pub use text::ParseError;
 pub use types::*;
-pub use typing::{joint_shape, output_types};
+pub use typing::output_types;
 pub use verify::VerifyError;
 
 /// The text of [`math`], for compiled kernels to include.

@@ -3,7 +3,7 @@
 use crate::{Block, Rank, Region, Selection, Type};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
-use strum::{EnumString, IntoStaticStr, VariantArray};
+use strum::{EnumString, IntoStaticStr};
 
 /// As a source or tag: match any.
 pub const ANY: i64 = -1;
@@ -127,7 +127,7 @@ impl Op {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-#[derive(EnumString, IntoStaticStr, VariantArray)]
+#[derive(EnumString, IntoStaticStr)]
 #[strum(serialize_all = "snake_case")]
 pub enum Unary {
     /// The same number under another element type. Narrowing needs `Trunc` or a comparison first.
@@ -154,7 +154,7 @@ pub enum Unary {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-#[derive(EnumString, IntoStaticStr, VariantArray)]
+#[derive(EnumString, IntoStaticStr)]
 #[strum(serialize_all = "snake_case")]
 pub enum Binary {
     Add,
@@ -181,7 +181,7 @@ pub enum Binary {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-#[derive(EnumString, strum::Display, VariantArray)]
+#[derive(EnumString, strum::Display)]
 #[strum(serialize_all = "snake_case")]
 pub enum Reduction {
     Sum,

@@ -31,13 +31,6 @@ fn each_index(shape: &[usize], picks: &[Pick], outer: usize, visit: &mut impl Fn
     }
 }
 
-/// `part = global[picks]`.
-pub fn copy_selected(global: &[f64], shape: &[usize], picks: &[Pick], part: &mut [f64]) {
-    selection_runs(shape, picks, |far, near, len| {
-        part[near..][..len].copy_from_slice(&global[far..][..len]);
-    });
-}
-
 /// `global[picks] = part`. Where an index repeats, the last wins.
 pub fn write_selected(global: &mut [f64], shape: &[usize], picks: &[Pick], part: &[f64]) {
     selection_runs(shape, picks, |far, near, len| {

@@ -27,8 +27,8 @@ impl DType {
     pub fn holds(self, x: f64) -> bool {
         match self {
             Self::Float => true,
-            Self::Int => x.abs() <= crate::MAX_INT && x as i64 as f64 == x,
-            Self::Bool => x == 0.0 || x == 1.0,
+            Self::Int => (x.abs() <= crate::MAX_INT) & (crate::math::round(x) == x),
+            Self::Bool => (x == 0.0) | (x == 1.0),
         }
     }
 }

@@ -205,7 +205,7 @@ pub(crate) fn check_size(shape: &[usize]) -> Result<(), Problem> {
 }
 
 /// The shape that NumPy's broadcasting gives these arrays.
-pub fn joint_shape(types: &[&Type]) -> Result<Arc<[usize]>, Problem> {
+fn joint_shape(types: &[&Type]) -> Result<Arc<[usize]>, Problem> {
     if let Some(widest) = types.iter().find(|to| types.iter().all(|ty| fits(&ty.shape, &to.shape)))
     {
         return Ok(widest.shape.clone());

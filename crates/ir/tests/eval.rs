@@ -68,10 +68,25 @@ fn zeros_and_nans() {
 }
 
 #[test]
+fn a_long_extreme_equals_the_fold_in_order() {
+    let mut rng = fastrand::Rng::with_seed(1);
+    let block = prepare("(v0: float[53]) { v1: float[1] = reduce(v0) kind=min axis=0 yield v1 }");
+    for _ in 0..2000 {
+        let mut x = [1.0; 53];
+        for _ in 0..3 {
+            x[rng.usize(..53)] = [0.0, -0.0, 0.0, -0.0, 0.5, -1.0, f64::NAN][rng.usize(..7)];
+        }
+        let wanted = x.into_iter().reduce(|a, b| if a < b || a.is_nan() { a } else { b }).unwrap();
+        assert_eq!(block.eval(vec![x[..].into()]).unwrap()[0][0].to_bits(), wanted.to_bits());
+    }
+}
+
+#[test]
 fn indices_and_integers_are_checked() {
     check(
         "v1: int = const [2] v9: float[3] = gather(v0, v1) axis=0 => index 2 is out of bounds for an axis of size 2
          v1: int[2] = const [0, -1] v9: float[2, 3] = scatter(v0, v1, v0) axis=0 add=true => index -1 is out of bounds for an axis of size 2
+         v1: int = const [0] v2: float[0] = const [] v9: float = gather(v2, v1) axis=0 => index 0 is out of bounds for an axis of size 0
          v1: int = const [4503599627370496] v9: int = add(v1, v1) => an integer result is undefined, or not below 2^53
          v1: int = const [0] v9: int = mod(v1, v1) => an integer result is undefined, or not below 2^53
          v1: int[3] = const [9007199254740991, 2, -5] v9: int[1] = reduce(v1) kind=sum axis=0 => an integer result is undefined, or not below 2^53
@@ -103,16 +118,14 @@ fn an_unshared_base_is_updated_in_place_and_a_shared_one_is_kept() {
 
 #[test]
 fn selections_are_outer_products_in_as_few_runs_as_can_be() {
-    let (shape, global) = ([3, 3, 2], (0..18).map(f64::from).collect::<Vec<_>>());
+    let shape = [3, 3, 2];
     let picks = [Pick::List([2, 0, 2].into()), (1..3).into(), (0..2).into()];
     let mut runs = Vec::new();
     selection_runs(&shape, &picks, |global, local, len| runs.push((global, local, len)));
     assert_eq!(runs, [(14, 0, 4), (2, 4, 4), (14, 8, 4)]);
 
     let picks = [picks[0].clone(), (1..2).into(), Pick::Span(Span { start: 1, step: -1, len: 2 })];
-    let (mut part, mut sums) = ([0.0; 6], [0.0; 18]);
-    copy_selected(&global, &shape, &picks, &mut part);
-    assert_eq!(part, [15.0, 14.0, 3.0, 2.0, 15.0, 14.0]);
+    let (part, mut sums) = ([15.0, 14.0, 3.0, 2.0, 15.0, 14.0], [0.0; 18]);
     add_selected(&mut sums, &shape, &picks, &part);
     assert_eq!((sums[3], sums[14], sums.iter().sum::<f64>()), (3.0, 28.0, 63.0));
 }

@@ -8,7 +8,7 @@ mod ops;
 pub use ops::{Probed, Received, Request};
 
 use crate::problem::require;
-use crate::typing::{check_outputs, output_types};
+use crate::typing::output_types;
 use crate::*;
 use rustc_hash::FxHashMap;
 use std::sync::Arc;
@@ -46,22 +46,14 @@ impl Default for Builder {
 
 impl Builder {
     pub fn new() -> Self {
-        Self::resume(Tables::default())
-    }
-
-    /// Continues from the tables of an existing program. Its values may be used in any block.
-    pub fn resume(mut tables: Tables) -> Self {
-        if tables.sites.is_empty() {
-            tables.sites.push("<model>".into());
-        }
         Self {
+            tables: Tables { types: Vec::new(), sites: vec!["<model>".into()] },
             open: vec![(Block::default(), 0)],
             is_open: vec![true],
-            homes: vec![0; tables.types.len()],
+            homes: Vec::new(),
             constants: FxHashMap::default(),
-            site_numbers: tables.sites.iter().cloned().zip((0..).map(Site)).collect(),
+            site_numbers: FxHashMap::default(),
             site: Site(0),
-            tables,
         }
     }
 
@@ -133,14 +125,9 @@ impl Builder {
     pub fn open(&mut self, params: &[Type]) -> Vec<Value> {
         self.open.push((Block::default(), self.is_open.len()));
         self.is_open.push(true);
-        params.iter().map(|ty| self.add_param(ty.clone())).collect()
-    }
-
-    /// Gives the current block one more parameter.
-    pub fn add_param(&mut self, ty: Type) -> Value {
-        let param = self.new_value(ty);
-        self.current().0.params.push(param);
-        param
+        let params: Vec<_> = params.iter().map(|ty| self.new_value(ty.clone())).collect();
+        self.current().0.params.clone_from(&params);
+        params
     }
 
     /// Ends the innermost block, even if it fails. To abandon a block, close it with no results.
@@ -155,15 +142,6 @@ impl Builder {
         Ok(Block { results: results.to_vec(), ..block })
     }
 
-    /// Adds any instruction, given the types of its outputs.
-    pub fn push(&mut self, op: Op, args: &[Value], outs: &[Type]) -> Built<Vec<Value>> {
-        let stated: Vec<_> = outs.iter().collect();
-        self.check_scope(args)
-            .and_then(|()| check_outputs(&op, args, &stated, &self.tables))
-            .map_err(|problem| self.error(problem))?;
-        Ok(self.add(op, args, outs.iter().cloned()).to_vec())
-    }
-
     /// Adds any instruction, inferring its outputs as [`output_types`] does.
     pub fn infer(&mut self, op: Op, args: &[Value], stated: Option<&Type>) -> Built<&[Value]> {
         let types = self
@@ -173,7 +151,7 @@ impl Builder {
         Ok(self.add(op, args, types))
     }
 
-    /// Adds a ready-made instruction unchecked, for a pass that moves instructions about.
+    /// Moves an instruction of a closed block into the current one, unchecked.
     pub fn append(&mut self, inst: Inst) {
         let serial = self.current().1;
         inst.outs.iter().for_each(|out| self.homes[out.0 as usize] = serial);
@@ -183,8 +161,7 @@ impl Builder {
         self.current().0.insts.push(inst);
     }
 
-    /// A value of the current block that the caller will define.
-    pub fn new_value(&mut self, ty: Type) -> Value {
+    fn new_value(&mut self, ty: Type) -> Value {
         let serial = self.current().1;
         self.homes.push(serial);
         self.tables.new_value(ty)

@@ -18,30 +18,23 @@ impl Along {
         Self { outer, extent: shape[axis], inner }
     }
 
-    pub fn check_indices(self, indices: &[f64]) -> Result<(), EvalError> {
-        let inside = |index: f64| (index >= 0.0) & (index < self.extent as f64);
-        // The first test has no early exit, so that it vectorises.
-        if indices.iter().fold(true, |all, &index| all & inside(index)) {
-            return Ok(());
-        }
-        let index = indices.iter().copied().find(|&index| !inside(index)).unwrap_or_default();
-        Err(EvalError::Index { index, extent: self.extent })
-    }
-
-    pub fn gather(self, out: &mut [f64], x: &[f64], indices: &[f64]) {
-        if out.is_empty() {
-            return;
+    pub fn gather(self, out: &mut [f64], x: &[f64], indices: &[f64]) -> Result<(), EvalError> {
+        if out.is_empty() || x.is_empty() {
+            return self.check(indices);
         }
         let slabs = out.chunks_exact_mut(indices.len() * self.inner);
         for (out, x) in slabs.zip(x.chunks_exact(self.extent * self.inner)) {
             if self.inner == 1 {
-                out.iter_mut().zip(indices).for_each(|(y, &index)| *y = x[position(index)]);
+                for (y, &index) in out.iter_mut().zip(indices) {
+                    *y = x[position(index, x.len())?];
+                }
                 continue;
             }
             for (out, &index) in out.chunks_exact_mut(self.inner).zip(indices) {
-                out.copy_from_slice(&x[position(index) * self.inner..][..self.inner]);
+                out.copy_from_slice(&x[position(index, self.extent)? * self.inner..][..self.inner]);
             }
         }
+        Ok(())
     }
 
     pub fn scatter(
@@ -50,22 +43,46 @@ impl Along {
         indices: &[f64],
         part: &[f64],
         combine: impl Fn(f64, f64) -> f64,
-    ) {
-        if part.is_empty() {
-            return;
+    ) -> Result<(), EvalError> {
+        if part.is_empty() || base.is_empty() {
+            return self.check(indices);
         }
         let slabs = base.chunks_exact_mut(self.extent * self.inner);
         for (base, part) in slabs.zip(part.chunks_exact(indices.len() * self.inner)) {
             if self.inner == 1 {
                 for (&index, &x) in indices.iter().zip(part) {
-                    let y = &mut base[position(index)];
+                    let y = &mut base[position(index, base.len())?];
                     *y = combine(*y, x);
                 }
                 continue;
             }
             for (&index, part) in indices.iter().zip(part.chunks_exact(self.inner)) {
-                let row = base[position(index) * self.inner..].iter_mut();
+                let row = base[position(index, self.extent)? * self.inner..].iter_mut();
                 row.zip(part).for_each(|(y, &x)| *y = combine(*y, x));
+            }
+        }
+        Ok(())
+    }
+
+    fn check(self, indices: &[f64]) -> Result<(), EvalError> {
+        indices.iter().try_for_each(|&index| position(index, self.extent).map(drop))
+    }
+
+    /// As `fold`, for a least or greatest element, which can be sought in any order.
+    pub fn extreme(self, out: &mut [f64], x: &[f64], f: impl Fn(f64, f64) -> f64 + Copy) {
+        const LANES: usize = 16;
+        if self.inner != 1 || self.extent < 2 * LANES {
+            return self.fold(out, x, f);
+        }
+        for (y, x) in out.iter_mut().zip(x.chunks_exact(self.extent)) {
+            let (mut lanes, (groups, tail)) = ([*y; LANES], x.as_chunks::<LANES>());
+            for group in groups {
+                lanes.iter_mut().zip(group).for_each(|(lane, &x)| *lane = f(*lane, x));
+            }
+            *y = lanes.iter().chain(tail).copied().fold(*y, f);
+            // Only the sign of a zero shows the order, in which the last of a tie wins.
+            if *y == 0.0 {
+                *y = x.iter().copied().rfind(|&x| x == 0.0).unwrap_or(*y);
             }
         }
     }
@@ -109,10 +126,13 @@ impl Along {
     }
 }
 
-/// A signed conversion is one instruction, and an unsigned one several.
+/// Adding 2^52 leaves an index in the low bits, which is quicker than a conversion. Negative
+/// numbers and NaNs come out as huge ones.
 #[inline(always)]
-fn position(index: f64) -> usize {
-    index as i64 as usize
+fn position(index: f64, extent: usize) -> Result<usize, EvalError> {
+    const SHIFT: f64 = (1u64 << 52) as f64;
+    let position = (index + SHIFT).to_bits().wrapping_sub(SHIFT.to_bits()) as usize;
+    if position < extent { Ok(position) } else { Err(EvalError::Index { index, extent }) }
 }
 
 fn running_sums<'a>(mut rows: impl Iterator<Item = (&'a mut [f64], &'a [f64])>) {

@@ -2,15 +2,16 @@
 
 use super::strided::{Nest, moved};
 use crate::{Binary, Unary, math};
+use std::hint::select_unpredictable;
 
 #[inline(always)]
 pub fn min(a: f64, b: f64) -> f64 {
-    if a < b || a.is_nan() { a } else { b }
+    select_unpredictable((a < b) | a.is_nan(), a, b)
 }
 
 #[inline(always)]
 pub fn max(a: f64, b: f64) -> f64 {
-    if a > b || a.is_nan() { a } else { b }
+    select_unpredictable((a > b) | a.is_nan(), a, b)
 }
 
 pub fn unary(f: Unary, out: &mut [f64], x: &[f64]) {
@@ -98,7 +99,7 @@ impl Rows<'_> {
 }
 
 pub fn select(nest: &Nest<4>, out: &mut [f64], condition: &[f64], a: &[f64], b: &[f64]) {
-    let pick = |condition: f64, a, b| std::hint::select_unpredictable(condition != 0.0, a, b);
+    let pick = |condition: f64, a, b| select_unpredictable(condition != 0.0, a, b);
     nest.for_each_row(|first @ [i, c, j, k]| {
         let out = out[i..][..nest.row.len].iter_mut();
         let row = |out| Iterator::zip(out, &condition[c..]);

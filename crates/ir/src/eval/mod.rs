@@ -145,18 +145,29 @@ impl Prepared {
             self.write(out.make_mut(), args)?;
         }
         if let Some(dtype) = self.checked {
-            if let Some(&value) = out.iter().find(|&&x| !dtype.holds(x)) {
-                let cast = matches!(self.work, Work::Keep);
-                return Err(if cast {
-                    EvalError::Cast { value, dtype }
-                } else {
-                    EvalError::Overflow
-                });
-            }
-            // Integers have no negative zero.
-            out.make_mut().iter_mut().for_each(|x| *x += 0.0);
+            self.check(out.make_mut(), dtype)?;
         }
         Ok(out)
+    }
+
+    /// Also makes zeros positive, since integers have only one.
+    fn check(&self, out: &mut [f64], dtype: DType) -> Result<(), EvalError> {
+        // No early exit, so that it vectorises.
+        fn all(out: &mut [f64], fits: impl Fn(f64) -> bool) -> bool {
+            let misfits = out.iter_mut().map(|x| {
+                *x += 0.0;
+                if fits(*x) { 0 } else { u64::MAX }
+            });
+            misfits.fold(0, |any, misfit| any | misfit) == 0
+        }
+        if !matches!(self.work, Work::Keep) {
+            return all(out, |x| x.abs() <= MAX_INT).then_some(()).ok_or(EvalError::Overflow);
+        }
+        if all(out, |x| dtype.holds(x)) {
+            return Ok(());
+        }
+        let value = out.iter().copied().find(|&x| !dtype.holds(x)).unwrap_or_default();
+        Err(EvalError::Cast { value, dtype })
     }
 
     fn write(&self, out: &mut [f64], args: &[&Array]) -> Result<(), EvalError> {
@@ -177,19 +188,12 @@ impl Prepared {
             }
             Work::Update { nest, add: false } => nest.overwrite(out, args[1]),
             Work::Update { nest, add: true } => nest.add(out, args[1]),
-            Work::Gather(along) => {
-                along.check_indices(args[1])?;
-                along.gather(out, args[0], args[1]);
-            }
-            Work::Scatter { along, add } => {
-                let (indices, part) = (&**args[1], &**args[2]);
-                along.check_indices(indices)?;
-                match add {
-                    false => along.scatter(out, indices, part, |_, x| x),
-                    true if whole => along.scatter(out, indices, part, |y, x| sticky(y + x)),
-                    true => along.scatter(out, indices, part, |y, x| y + x),
-                }
-            }
+            Work::Gather(along) => along.gather(out, args[0], args[1])?,
+            Work::Scatter { along, add } => match add {
+                false => along.scatter(out, args[1], args[2], |_, x| x)?,
+                true if whole => along.scatter(out, args[1], args[2], |y, x| sticky(y + x))?,
+                true => along.scatter(out, args[1], args[2], |y, x| y + x)?,
+            },
             Work::Reduce { along, kind, identity } => {
                 let x = &**args[0];
                 out.fill(*identity);
@@ -197,8 +201,8 @@ impl Prepared {
                     Reduction::Sum if whole => along.fold(out, x, |y, x| sticky(y + x)),
                     Reduction::Sum => along.fold(out, x, |y, x| y + x),
                     Reduction::Product => along.fold(out, x, |y, x| y * x),
-                    Reduction::Min => along.fold(out, x, elementwise::min),
-                    Reduction::Max => along.fold(out, x, elementwise::max),
+                    Reduction::Min => along.extreme(out, x, elementwise::min),
+                    Reduction::Max => along.extreme(out, x, elementwise::max),
                 }
             }
             Work::Cumsum { along, reverse } => along.cumsum(out, args[0], *reverse),
