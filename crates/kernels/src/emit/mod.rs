@@ -107,6 +107,8 @@ struct StageWriter<'a> {
     /// The steps that the current pass already has in variables.
     in_scope: BTreeSet<usize>,
     body: String,
+    parts: Vec<(String, bool)>,
+    abreast: usize,
 }
 
 impl<'a> StageWriter<'a> {
@@ -118,8 +120,9 @@ impl<'a> StageWriter<'a> {
         index: usize,
     ) -> Self {
         let stage = &layout.stages[index];
-        let (rows, masks, slots, in_scope, body) = Default::default();
-        Self {
+        let (rows, masks, slots, in_scope, body, parts) = Default::default();
+ let abreast = if stage.column.steps.iter().any(|s| s.action == Action::Pivot) { std::env::var("K_B").map_or(2, |v| v.parse().unwrap()) } else { std::env::var("K_B0").map_or(1, |v| v.parse().unwrap()) };
+        Self { parts, abreast,
             graph,
             regions,
             layout,
@@ -137,7 +140,7 @@ impl<'a> StageWriter<'a> {
     /// Returns the elements used. A slot is reused once its last reader's pass is over.
     fn assign_slots(&mut self) -> usize {
         let passes = &self.stage.passes;
-        let size = WIDEST * passes.passes.iter().map(|pass| pass.layers).max().unwrap_or(0);
+        let size = self.abreast * WIDEST * passes.passes.iter().map(|pass| pass.layers).max().unwrap_or(0);
         let mut busy_until: Vec<usize> = Vec::new();
         for pass in 0..passes.passes.len() {
             for id in (0..passes.place.len()).filter(|&id| passes.place[id] == Some(pass)) {
@@ -164,6 +167,7 @@ impl<'a> StageWriter<'a> {
             }
         }
 
+        self.once(String::new());
         let mut text = String::new();
         line!(
             text,
@@ -181,22 +185,37 @@ impl<'a> StageWriter<'a> {
         let Bounds { low, high } = inner.overlap(*bounds);
         let (rows, columns) = (
             format!("{} <= j && j < ny - {}", low[0], high[0]),
-            format!("{} <= i && i + LANES <= nx - {}", low[1], high[1]),
+            format!("{} <= i && i + {} * LANES <= nx - {}", low[1], self.abreast, high[1]),
         );
         if !self.masks.is_empty() {
             line!(text, "if QUICK && {rows} && {columns} {{");
             self.masks
                 .values()
                 .for_each(|index| line!(text, "let cells{index} = lanes_below(LANES);"));
-            line!(text, "{}i += LANES;\ncontinue;\n}}", self.body);
+            line!(text, "{{ let start = i;\n{}}}\ni += {} * LANES;\ncontinue;\n}}", self.blocks(self.abreast), self.abreast);
         }
         for (cells, index) in &self.masks {
             line!(text, "let cells{index} = {};", self.lanes_within(*cells));
         }
-        line!(text, "{}i += LANES;\n}}}}", self.body);
+        line!(text, "{{ let start = i;\n{}}}\ni += LANES;\n}}}}", self.blocks(1));
         for step in &column.steps {
             if let Action::Store(Buffer::Output(index)) = step.action {
                 text += &self.clear_margins(index);
+            }
+        }
+        text
+    }
+
+    fn once(&mut self, text: String) {
+        self.parts.extend([(std::mem::take(&mut self.body), true), (text, false)]);
+    }
+
+    fn blocks(&self, count: usize) -> String {
+        let mut text = String::new();
+        for (part, each) in &self.parts {
+            if !each { text += part; continue; }
+            for block in 0..count {
+                line!(text, "let block = {block}; let i = start + block * LANES;\n{}", part.replace('#', &format!("_{block}")));
             }
         }
         text
@@ -206,17 +225,17 @@ impl<'a> StageWriter<'a> {
         let Stage { column, passes, .. } = self.stage;
         for &id in steps {
             if !matches!(column.steps[id].action, Action::Pointwise(_) | Action::Mask(_)) {
-                line!(self.body, "let mut carry{id} = splat(0.0);");
+                line!(self.body, "let mut carry{id}# = splat(0.0);");
             }
         }
         let order = if passes.passes[pass].reverse == Some(true) { ".rev()" } else { "" };
-        line!(self.body, "for k in (0..{}isize){order} {{", passes.passes[pass].layers);
+        self.once(format!("for k in (0..{}isize){order} {{\n", passes.passes[pass].layers));
         self.body.extend(self.prefetches.in_pass.get(&(self.index, pass)).cloned());
         steps.iter().for_each(|&id| self.step(id));
-        self.body += "}\n";
+        self.once("}\n".into());
         self.in_scope.retain(|&id| column.steps[id].layers == 1);
         for &id in steps.iter().filter(|&&id| column.steps[id].action == Action::Sum) {
-            line!(self.body, "let v{id} = carry{id};");
+            line!(self.body, "let v{id}# = carry{id}#;");
         }
     }
 
@@ -241,25 +260,25 @@ impl<'a> StageWriter<'a> {
                 if self.stage.passes.place[step.arg(0)] == self.stage.passes.place[id] =>
             {
                 debug_assert!(matches!(layer, Layer::Down(-1 | 1)));
-                format!("core::mem::replace(&mut carry{id}, v{})", step.arg(0))
+                format!("core::mem::replace(&mut carry{id}#, v{}#)", step.arg(0))
             }
             Action::Recall(layer) => {
                 let layers = self.stage.column.steps[step.arg(0)].layers;
                 at_layer(layer, layers, |k| format!("load({})", self.slot(step.arg(0), k)))
             }
-            Action::Sum | Action::Cumsum { .. } => format!("accumulate(&mut carry{id}, {all})"),
-            Action::Pivot => format!("pivot(&mut carry{id}, {all})"),
+            Action::Sum | Action::Cumsum { .. } => format!("accumulate(&mut carry{id}#, {all})"),
+            Action::Pivot => format!("pivot(&mut carry{id}#, {all})"),
             Action::Eliminate { scaled } => {
-                format!("eliminate(&mut carry{id}, {all}, {})", product(scaled))
+                format!("eliminate(&mut carry{id}#, {all}, {})", product(scaled))
             }
             Action::Substitute { scaled } => {
-                format!("substitute(&mut carry{id}, {all}, {})", product(scaled))
+                format!("substitute(&mut carry{id}#, {all}, {})", product(scaled))
             }
         };
-        line!(self.body, "let v{id} = {value};");
+        line!(self.body, "let v{id}# = {value};");
         self.in_scope.insert(id);
         if self.slots.contains_key(&id) {
-            line!(self.body, "store({}, v{id});", self.slot(id, "k"));
+            line!(self.body, "store({}, v{id}#);", self.slot(id, "k"));
         }
     }
 
@@ -269,15 +288,15 @@ impl<'a> StageWriter<'a> {
             if self.stage.column.steps[id].is_layered_load() {
                 self.step(id);
             } else {
-                line!(self.body, "let v{id} = load({});", self.slot(id, "k"));
+                line!(self.body, "let v{id}# = load({});", self.slot(id, "k"));
                 self.in_scope.insert(id);
             }
         }
-        format!("v{id}")
+        format!("v{id}#")
     }
 
     fn slot(&self, id: usize, k: &str) -> String {
-        format!("at(scratch, {} + {k} * LANES)", self.slots[&id])
+        format!("at(scratch, {} + ({k} * {} + block) * LANES)", self.slots[&id], self.abreast)
     }
 
     /// A test gives a lane mask `m`, beside the 0 or 1 that is its value.
@@ -287,8 +306,8 @@ impl<'a> StageWriter<'a> {
             let arg = column.steps[id].arg(position);
             let in_scope = column.steps[arg].layers == 1 || passes.place[arg] == passes.place[id];
             match column.steps[arg].action {
-                Action::Pointwise(op) if is_test(op) && in_scope => format!("m{arg}"),
-                _ => format!("truth(v{arg})"),
+                Action::Pointwise(op) if is_test(op) && in_scope => format!("m{arg}#"),
+                _ => format!("truth(v{arg}#)"),
             }
         };
         let call = match op {
@@ -302,8 +321,8 @@ impl<'a> StageWriter<'a> {
         if !is_test(op) {
             return call;
         }
-        line!(self.body, "let m{id} = {call};");
-        format!("keep(m{id}, splat(1.0))")
+        line!(self.body, "let m{id}# = {call};");
+        format!("keep(m{id}#, splat(1.0))")
     }
 
     fn load(&mut self, buffer: Buffer, offset: Offset, layer: Layer) -> String {
