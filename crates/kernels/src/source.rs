@@ -81,7 +81,7 @@ pub fn fuse(ranks: &mut [Sweeps]) -> Source {
                     "mod {name}{index} {{\nuse crate::{{*, {product} as op_scale}};\nconst QUICK: bool = {};\n#[no_mangle]\n\
                      unsafe extern \"C\" fn {name}{index}(arrays: *const *mut f64, scratch: *mut f64, \
                      numbers: *const f64) -> bool {{\n{}}}}}\n",
-                    name == "quick" && std::env::var("K_NOSPLIT").is_err(),
+                    name == "quick",
                     code.text
                 );
             }

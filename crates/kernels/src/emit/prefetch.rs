@@ -4,96 +4,106 @@
 //! follows by itself. The requests go out in address order rather than in the order of use, since
 //! the processor then extends them, and are spread over the passes so that memory is never idle.
 
-use super::{name, span};
+use super::memory::{name, span};
 use crate::graph::Graph;
 use crate::schedule::column::{Action, Buffer, Layer};
-use crate::schedule::stages::Layout;
+use crate::schedule::stages::{Layout, Stage};
 use std::collections::BTreeMap;
 
-/// The statements that prefetch, for each place in a kernel that has some.
-#[derive(Default)]
+/// The statements that prefetch, by their place in a kernel.
 pub struct Prefetches {
     pub before_walk: String,
-    /// By stage.
-    pub before_row: BTreeMap<usize, String>,
-    /// By stage and pass.
-    pub in_pass: BTreeMap<(usize, usize), String>,
+    pub stages: Vec<InStage>,
+}
+
+pub struct InStage {
+    pub before_row: String,
+    pub in_pass: Vec<String>,
+}
+
+/// A pass's part of the prefetching.
+struct Share {
+    stage: usize,
+    pass: usize,
+    layers: usize,
+    time: usize,
+    arrays: usize,
 }
 
 impl Prefetches {
     pub fn plan(graph: &Graph, layout: &Layout) -> Self {
-        // For each array, the furthest row ahead of the walk that a stage touches.
-        let mut fronts: BTreeMap<Buffer, i32> = BTreeMap::new();
-        // For each pass, its steps and the streams that it has been given.
-        let mut shares: BTreeMap<(usize, usize), [usize; 2]> = BTreeMap::new();
-        for (index, stage) in layout.stages.iter().enumerate() {
-            for (step, place) in stage.column.steps.iter().zip(&stage.passes.place) {
-                if let (Some(pass), 2..) = (place, step.layers) {
-                    shares.entry((index, *pass)).or_default()[0] +=
-                        if step.action == Action::Pivot { 20 } else { 1 };
-                }
-                let (buffer, row) = match step.action {
-                    Action::Load {
-                        buffer: buffer @ Buffer::Input(_),
-                        offset,
-                        layer: Layer::Down(_),
-                    } => (buffer, offset[0]),
-                    Action::Store(buffer @ Buffer::Output(_)) if step.layers > 1 => (buffer, 0),
-                    _ => continue,
-                };
-                let front = fronts.entry(buffer).or_insert(i32::MIN);
-                *front = (stage.lead + row).max(*front);
-            }
-        }
+        let stages = layout.stages.iter().map(|stage| InStage {
+            before_row: String::new(),
+            in_pass: vec![String::new(); stage.passes.passes.len()],
+        });
+        let mut this = Self { before_walk: String::new(), stages: stages.collect() };
+        let mut shares: Vec<Share> = layout.stages.iter().enumerate().flat_map(shares).collect();
+        let starts = layout.stages.iter().map(|stage| stage.bounds.low[0] - stage.lead);
+        let first_walk = starts.min().unwrap_or(0);
 
-        let first_walk =
-            layout.stages.iter().map(|stage| stage.bounds.low[0] - stage.lead).min().unwrap_or(0);
-        let mut this = Self::default();
-        for (buffer, front) in fronts {
+        for (buffer, front) in fronts(layout) {
             let node = &graph.nodes[buffer.node(graph)];
-            let same_layers = |(stage, pass): (usize, usize)| {
-                layout.stages[stage].passes.passes[pass].layers == node.layers
-            };
-            let candidates = shares.iter_mut().filter(|(place, _)| same_layers(**place));
-            let Some((&place, share)) =
-                candidates.max_by_key(|(_, [steps, streams])| 2 * steps / (2 * streams + 1))
+            let (bounds, layers) = (node.bounds, node.layers);
+            let is_streamed = !bounds.is_broadcast(0) && !bounds.is_broadcast(1);
+            let able = shares.iter_mut().filter(|share| is_streamed && share.layers == layers);
+            let Some(share) = able.max_by_key(|share| 2 * share.time / (2 * share.arrays + 1))
             else {
                 continue;
             };
-            if node.bounds.is_broadcast(0) || node.bounds.is_broadcast(1) {
-                continue;
-            }
-            share[1] += 1;
-            let (name, [rows, columns]) =
-                (name(buffer), [0, 1].map(|axis| span(node.bounds, axis)));
-            let d: i32 = std::env::var("K_AHEAD").map_or(1, |v| v.parse().unwrap());
-            let (next, layers) = (front + d - node.bounds.low[0], node.layers);
-            if std::env::var("K_NOPRO").is_err() {
-                this.before_walk += &format!(
-                    "prefetch_rows({name}, [{layers}, {rows}, {columns}], {});\n",
-                    first_walk + next
-                );
-            }
-            let (stage, cursor) = (&layout.stages[place.0], format!("ahead{}", place.1));
-            let (before, inside) = (
-                this.before_row.entry(place.0).or_default(),
-                this.in_pass.entry(place).or_default(),
+            share.arrays += 1;
+            let (name, rows, columns) = (name(buffer), span(bounds, 0), span(bounds, 1));
+            let next = front + 1 - bounds.low[0];
+            line!(
+                this.before_walk,
+                "prefetch_rows({name}, [{layers}, {rows}, {columns}], {});",
+                first_walk + next
             );
-            // Arrays of one shape share a position.
-            let cursor = format!(
-                "{cursor}_{}_{}",
-                node.bounds.low[0] + node.bounds.high[0],
-                node.bounds.low[1] + node.bounds.high[1]
-            );
-            let advance =
-                format!("{cursor}.advance({}, {rows} * {columns});\n", span(stage.bounds, 1));
-            if !inside.contains(&advance) {
-                *before += &format!("let mut {cursor} = Ahead::START;\n");
-                *inside += &advance;
+
+            // A pass's arrays of one shape share a position.
+            let margins = [0, 1].map(|axis| bounds.low[axis] + bounds.high[axis]);
+            let ahead = format!("ahead{}_{}_{}", share.pass, margins[0], margins[1]);
+            let width = span(layout.stages[share.stage].bounds, 1);
+            let advance = format!("{ahead}.advance({width}, {rows} * {columns});");
+            let InStage { before_row, in_pass } = &mut this.stages[share.stage];
+            if !in_pass[share.pass].contains(&advance) {
+                line!(before_row, "let mut {ahead} = Ahead::START;");
+                line!(in_pass[share.pass], "{advance}");
             }
-            *inside +=
-                &format!("prefetch(at({name}, (walk + {next}) * {columns} + {cursor}.offset));\n");
+            line!(
+                in_pass[share.pass],
+                "prefetch(at({name}, (walk + {next}) * {columns} + {ahead}.offset));"
+            );
         }
         this
     }
+}
+
+fn shares((index, stage): (usize, &Stage)) -> impl Iterator<Item = Share> {
+    stage.passes.passes.iter().enumerate().filter_map(move |(pass, shape)| {
+        let steps = stage.column.steps.iter().zip(&stage.passes.place);
+        let steps = steps.filter(|(step, place)| step.layers > 1 && **place == Some(pass));
+        let time = steps.map(|(step, _)| if step.action == Action::Pivot { 20 } else { 1 }).sum();
+        (time > 0).then_some(Share { stage: index, pass, layers: shape.layers, time, arrays: 0 })
+    })
+}
+
+/// For each layered input and output, the furthest row ahead of the walk that a stage touches.
+fn fronts(layout: &Layout) -> BTreeMap<Buffer, i32> {
+    let mut fronts = BTreeMap::new();
+    for stage in &layout.stages {
+        for step in stage.column.steps.iter().filter(|step| step.layers > 1) {
+            let (buffer, row) = match step.action {
+                Action::Load {
+                    buffer: buffer @ Buffer::Input(_),
+                    offset,
+                    layer: Layer::Down(_),
+                } => (buffer, offset[0]),
+                Action::Store(buffer @ Buffer::Output(_)) => (buffer, 0),
+                _ => continue,
+            };
+            let front = fronts.entry(buffer).or_insert(i32::MIN);
+            *front = (stage.lead + row).max(*front);
+        }
+    }
+    fronts
 }

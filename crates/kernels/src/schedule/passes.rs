@@ -32,7 +32,7 @@ impl Step {
         }
     }
 
-    fn is_elementwise(&self) -> bool {
+    pub fn is_elementwise(&self) -> bool {
         matches!(self.action, Action::Pointwise(_) | Action::Mask(_) | Action::InLayers { .. })
     }
 }

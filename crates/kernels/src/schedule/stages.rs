@@ -14,6 +14,8 @@ use std::collections::BTreeMap;
 pub struct Stage {
     /// The cells that it covers.
     pub bounds: Bounds,
+    /// The cells of each value that it writes.
+    pub roots: Vec<Bounds>,
     /// How many rows ahead of the walk it runs.
     pub lead: i32,
     pub column: Column,
@@ -90,7 +92,13 @@ impl Layout {
                     (*first, *last) = (row.min(*first), row.max(*last));
                 }
             }
-            layout.stages.push(Stage { bounds, lead, passes: Passes::of(&column), column });
+            layout.stages.push(Stage {
+                bounds,
+                roots: roots.iter().map(cells).collect(),
+                lead,
+                passes: Passes::of(&column),
+                column,
+            });
         }
         layout.stages.reverse();
         layout

@@ -1,0 +1,133 @@
+//! The addresses and lane masks that one stage uses.
+//!
+//! Lanes that fall outside an array are loaded anyway, from anywhere nearby that is safe to read,
+//! and masked if they matter. Stores to outputs are always masked.
+
+use super::WIDEST;
+use crate::frame::{Bounds, Offset};
+use crate::graph::{EXTENT_NAMES, Graph};
+use crate::schedule::column::Buffer;
+use crate::schedule::regions::Regions;
+use crate::schedule::stages::{Layout, Stage};
+use ebbtide_ir::SLACK;
+use std::collections::BTreeMap;
+
+pub fn name(buffer: Buffer) -> String {
+    match buffer {
+        Buffer::Input(index) => format!("input{index}"),
+        Buffer::Ring(id) => format!("ring{id}"),
+        Buffer::Output(index) => format!("output{index}"),
+    }
+}
+
+/// How many cells the bounds span along an axis, as an expression.
+pub fn span(bounds: Bounds, axis: usize) -> String {
+    match bounds.is_broadcast(axis) {
+        true => "1".into(),
+        false => format!("({} - {})", EXTENT_NAMES[axis], bounds.low[axis] + bounds.high[axis]),
+    }
+}
+
+pub struct Memory<'a> {
+    graph: &'a Graph,
+    regions: &'a Regions,
+    layout: &'a Layout,
+    pub stage: &'a Stage,
+    /// The numbers of the row pointers, and of the masks, that have been asked for.
+    rows: BTreeMap<(Buffer, i32), usize>,
+    pub masks: BTreeMap<Bounds, usize>,
+}
+
+impl<'a> Memory<'a> {
+    pub fn new(
+        graph: &'a Graph,
+        regions: &'a Regions,
+        layout: &'a Layout,
+        stage: &'a Stage,
+    ) -> Self {
+        Self { graph, regions, layout, stage, rows: BTreeMap::new(), masks: BTreeMap::new() }
+    }
+
+    /// The cells that a buffer holds, and its layers.
+    pub fn shape(&self, buffer: Buffer) -> (Bounds, usize) {
+        let node = &self.graph.nodes[buffer.node(self.graph)];
+        match buffer {
+            Buffer::Ring(id) => {
+                (self.layout.stages[self.layout.rings[&id].stage].bounds, node.layers)
+            }
+            _ => (node.bounds, node.layers),
+        }
+    }
+
+    /// The first lane's address. A vector may overhang a row, but by no more than the slack.
+    pub fn address(&mut self, buffer: Buffer, offset: Offset, k: &str) -> String {
+        let (bounds, _) = self.shape(buffer);
+        let count = self.rows.len();
+        let row = *self.rows.entry((buffer, offset[0])).or_insert(count);
+        let (width, stride) = match buffer {
+            Buffer::Ring(_) => ("pitch".into(), "pitch".into()),
+            _ => (span(bounds, 1), format!("{} * {}", span(bounds, 0), span(bounds, 1))),
+        };
+        let reach = self.stage.bounds.moved(offset);
+        let overhang = (bounds.low[1] - reach.low[1]).max(bounds.high[1] - reach.high[1]);
+        let shift = offset[1] - bounds.low[1];
+        let (column, shift) = if bounds.is_broadcast(1) {
+            ("0".into(), 0)
+        } else if overhang > (SLACK - WIDEST) as i32 {
+            (format!("(i + {shift}).min({width}).max(-LANES)"), 0)
+        } else {
+            ("i".into(), shift)
+        };
+        format!("at(at(row{row}, index({k} * {stride} + {column})), {shift})")
+    }
+
+    /// Defines the row pointers that the addresses have used.
+    pub fn row_pointers(&self) -> String {
+        let mut text = String::new();
+        for (&(buffer, down), index) in &self.rows {
+            line!(text, "let row{index} = at({}, {});", name(buffer), self.row_start(buffer, down));
+        }
+        text
+    }
+
+    fn row_start(&self, buffer: Buffer, down: i32) -> String {
+        let (bounds, layers) = self.shape(buffer);
+        let reach = self.stage.bounds.moved([down, 0]);
+        let row = format!("(j + {})", down - bounds.low[0]);
+        if let Buffer::Ring(id) = buffer {
+            format!("{row}.rem_euclid({}) * {layers} * pitch", self.layout.rings[&id].rows)
+        } else if bounds.is_broadcast(0) {
+            "0".into()
+        } else if reach.low[0] < bounds.low[0] || reach.high[0] < bounds.high[0] {
+            format!("{row}.min({} - 1).max(0) * {}", span(bounds, 0), span(bounds, 1))
+        } else {
+            format!("{row} * {}", span(bounds, 1))
+        }
+    }
+
+    pub fn mask(&mut self, cells: Bounds) -> String {
+        let count = self.masks.len();
+        format!("cells{}", self.masks.entry(cells).or_insert(count))
+    }
+
+    /// The cells of an output that the stage computes; the rest are zero.
+    pub fn written(&self, output: usize) -> Bounds {
+        let id = self.graph.outputs[output];
+        self.regions.computed[id].unwrap_or(self.graph.nodes[id].bounds)
+    }
+
+    pub fn clear_margins(&self, output: usize) -> String {
+        let (written, (bounds, layers)) =
+            (self.written(output), self.shape(Buffer::Output(output)));
+        if written == bounds {
+            return String::new();
+        }
+        let low = [0, 1].map(|axis| written.low[axis] - bounds.low[axis]);
+        let high = [0, 1].map(|axis| written.high[axis] - bounds.high[axis]);
+        let shape = format!("[{layers}, {}, {}]", span(bounds, 0), span(bounds, 1));
+        format!(
+            "clear_margins(output{output}, {shape}, j - {}, {low:?}, {high:?});\n",
+            bounds.low[0]
+        )
+    }
+}

@@ -1,0 +1,76 @@
+//! What a layout costs: arithmetic, and traffic beyond the registers.
+
+use super::column::{Action, Buffer};
+use super::stages::{Layout, Stage};
+use crate::frame::Bounds;
+use crate::graph::Pointwise;
+use ebbtide_ir::{Binary, Unary};
+use rustc_hash::FxHashSet;
+
+fn knob(name: &str, default: usize) -> usize {
+    std::env::var(name).map_or(default, |v| v.parse().unwrap())
+}
+static KNOBS: std::sync::LazyLock<[usize; 5]> = std::sync::LazyLock::new(|| {
+    [
+        knob("K_STORE", 16),
+        knob("K_LOAD", 2),
+        knob("K_ROW", 4),
+        knob("K_PASS", 8),
+        knob("K_STAGE", 40),
+    ]
+});
+
+/// The time for one vector of columns, in halves of an addition.
+pub fn cost(layout: &Layout) -> usize {
+    layout.stages.iter().map(stage_cost).sum()
+}
+
+fn stage_cost(Stage { bounds, roots, column, passes, .. }: &Stage) -> usize {
+    let [k_store, k_load, k_row, k_pass, k_stage] = *KNOBS;
+    let mut total = k_stage + passes.passes.iter().map(|pass| k_pass * pass.layers).sum::<usize>();
+    let (mut fetched, mut rows) = (FxHashSet::default(), FxHashSet::default());
+    for (id, step) in column.steps.iter().enumerate() {
+        let Some(pass) = passes.place[id] else { continue };
+        let mut each = 2 * usize::from(passes.kept_until[id].is_some());
+        each += match step.action {
+            Action::Zero | Action::Number(_) => 0,
+            Action::Mask(_) | Action::InLayers { .. } | Action::Recall(_) => 1,
+            Action::Load { .. } => k_load + k_row,
+            Action::Store(Buffer::Ring(_)) => k_store,
+            Action::Store(_) | Action::Sum | Action::Cumsum { .. } => 2,
+            Action::Pivot => 24,
+            Action::Eliminate { .. } | Action::Substitute { .. } => 6,
+            Action::Pointwise(op) => pointwise_cost(op),
+        };
+        for arg in step.args().filter(|&arg| column.height(arg) > 1) {
+            if passes.place[arg] != Some(pass) && fetched.insert((arg, pass)) {
+                each += match column.steps[arg].action {
+                    Action::Load { buffer, offset, .. } => {
+                        k_load + k_row * usize::from(rows.insert((buffer, offset[0])))
+                    }
+                    _ => 1,
+                };
+            }
+        }
+        total += each * step.layers;
+    }
+    // The mean rewards the search for each wide root that it moves out, and not only the last.
+    let mean = roots.iter().map(area).sum::<usize>() / roots.len();
+    total * (area(bounds) + mean) / 2
+}
+
+/// The work for these cells of a small tile, where a margin also spills into one more vector.
+fn area(cells: &Bounds) -> usize {
+    let [rows, columns] = [0, 1].map(|axis| (cells.low[axis] + cells.high[axis]).min(8) as usize);
+    (34 - rows) * (36 - 2 * columns)
+}
+
+fn pointwise_cost(op: Pointwise) -> usize {
+    use {Binary::*, Unary::*};
+    match op {
+        Pointwise::Unary(Cbrt | Exp | Expm1 | Log | Log1p | Sin | Cos | Tanh | Atan) => 80,
+        Pointwise::Binary(Pow | Atan2 | Mod) => 160,
+        Pointwise::Unary(Sqrt) | Pointwise::Binary(Div) => 24,
+        _ => 2,
+    }
+}
