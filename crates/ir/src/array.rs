@@ -12,11 +12,16 @@ pub const SLACK: usize = 16;
 
 /// Cloning shares the elements; writing copies them first unless this is the only holder.
 ///
-/// The elements start on a cache line, and the line before them holds the count of holders. An
-/// empty array has no block.
+/// The elements start on a cache line, and the line before them is a header. An empty array has
+/// no block.
 pub struct Array {
     first: NonNull<f64>,
     len: usize,
+}
+
+struct Header {
+    holders: AtomicUsize,
+    bytes: usize,
 }
 
 // SAFETY: the count is atomic, and elements are written only through their sole holder.
@@ -28,13 +33,21 @@ impl Array {
     /// An array with arbitrary contents, for a caller that will write every element.
     #[inline]
     pub fn scratch(len: usize) -> Self {
+        Self::roomy_scratch(len, len)
+    }
+
+    /// The same, in a block that could hold `room` elements. Arrays of slightly different lengths
+    /// can then take over each other's blocks.
+    #[inline]
+    pub fn roomy_scratch(len: usize, room: usize) -> Self {
         if len == 0 {
             return Self::default();
         }
-        let block = pool::take(Self::footprint(len));
+        let bytes = Self::footprint(len.max(room));
+        let block = pool::take(bytes);
         // SAFETY: the block is ours, aligned, and a line longer than the elements.
         unsafe {
-            block.cast().write(AtomicUsize::new(1));
+            block.cast().write(Header { holders: AtomicUsize::new(1), bytes });
             Self { first: block.add(LINE).cast(), len }
         }
     }
@@ -55,12 +68,18 @@ impl Array {
     #[inline]
     pub fn footprint(len: usize) -> usize {
         assert!(len <= isize::MAX as usize / 64, "an array of {len} elements cannot exist");
-        if len == 0 { 0 } else { LINE + (len * size_of::<f64>()).next_multiple_of(LINE) }
+        if len == 0 { 0 } else { pool::block_size(LINE + len * size_of::<f64>()) }
+    }
+
+    /// The bytes that this array takes.
+    #[inline]
+    pub fn block_bytes(&self) -> usize {
+        self.header().map_or(0, |header| header.bytes)
     }
 
     #[inline]
     pub fn is_shared(&self) -> bool {
-        self.holders().is_some_and(|holders| holders.load(Ordering::Acquire) > 1)
+        self.header().is_some_and(|header| header.holders.load(Ordering::Acquire) > 1)
     }
 
     #[inline]
@@ -94,12 +113,15 @@ impl Array {
 
     #[inline(never)]
     fn unshare(&mut self) {
-        *self = Self::from(&**self);
+        let room = (self.block_bytes() - LINE) / size_of::<f64>();
+        let mut copy = Self::roomy_scratch(self.len, room);
+        copy.make_mut().copy_from_slice(self);
+        *self = copy;
     }
 
     #[inline]
-    fn holders(&self) -> Option<&AtomicUsize> {
-        // SAFETY: `scratch` wrote the count there, and the block lives as long as any holder.
+    fn header(&self) -> Option<&Header> {
+        // SAFETY: the header was written there, and the block lives as long as any holder.
         (self.len > 0).then(|| unsafe { self.first.byte_sub(LINE).cast().as_ref() })
     }
 }
@@ -120,8 +142,8 @@ impl Default for Array {
 impl Clone for Array {
     #[inline]
     fn clone(&self) -> Self {
-        if let Some(holders) = self.holders() {
-            holders.fetch_add(1, Ordering::Relaxed);
+        if let Some(header) = self.header() {
+            header.holders.fetch_add(1, Ordering::Relaxed);
         }
         Self { first: self.first, len: self.len }
     }
@@ -130,12 +152,12 @@ impl Clone for Array {
 impl Drop for Array {
     #[inline]
     fn drop(&mut self) {
-        let Some(holders) = self.holders() else { return };
+        let Some(&Header { ref holders, bytes }) = self.header() else { return };
         // A sole holder cannot race with anyone, and so is spared the locked instruction.
         if holders.load(Ordering::Relaxed) == 1 || holders.fetch_sub(1, Ordering::Release) == 1 {
             fence(Ordering::Acquire);
             // SAFETY: the block came from `pool::take` with this size, and nothing holds it now.
-            unsafe { pool::give(self.first.byte_sub(LINE).cast(), Self::footprint(self.len)) }
+            unsafe { pool::give(self.first.byte_sub(LINE).cast(), bytes) }
         }
     }
 }

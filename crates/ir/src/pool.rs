@@ -3,9 +3,9 @@
 //! 1. Each thread keeps a few megabytes of freed blocks, last in first out, so that a kernel
 //!    writes into a buffer that is still in its cache.
 //! 2. The rest go, in batches, to a depot that all threads share, still sorted by exact size.
-//! 3. A request that the depot cannot meet merges its blocks into free ranges, and takes the best
-//!    fit. Only then are fresh pages touched, so the resident size follows what arrays hold, even
-//!    when blocks cross threads or sizes change. Pages are never handed back.
+//! 3. A request that the depot cannot meet takes the best fit among the free ranges, into which a
+//!    full depot is merged first. Only then are fresh pages touched, so the resident size follows
+//!    what arrays hold, even when blocks cross threads or sizes change. No page is handed back.
 
 use crate::SLACK;
 use rustc_hash::{FxBuildHasher, FxHashMap};
@@ -17,10 +17,22 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 
 pub(crate) const LINE: usize = 64;
 /// The most that one thread keeps to itself.
-pub const THREAD_CACHE_BYTES: usize = 4 << 20;
-const REFILL_BYTES: usize = THREAD_CACHE_BYTES / 4;
-const REFILL_BLOCKS: usize = 16;
+pub const THREAD_CACHE_BYTES: usize = 2 * CACHE_BYTES;
+/// Small and large blocks have a cache each, so that a run of snapshots evicts no halo buffers.
+const CACHE_BYTES: usize = 2 << 20;
+const SMALL_BYTES: usize = 32 << 10;
+const REFILL_BLOCKS: usize = 4;
+/// The depot may hold this much while fresh pages are taken. Merging it on every miss would break
+/// up blocks that are about to be wanted again.
+pub const DEPOT_BYTES: usize = 16 << 20;
 const MAPPING_BYTES: usize = 64 << 20;
+
+/// Small blocks come in eight sizes for each doubling, so that strips of nearly one length share.
+#[inline]
+pub(crate) fn block_size(bytes: usize) -> usize {
+    let step = if bytes <= SMALL_BYTES { (bytes.next_power_of_two() / 16).max(LINE) } else { LINE };
+    (bytes + step - 1) & !(step - 1)
+}
 
 /// The bytes of arrays made on a thread, less those freed on it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -48,15 +60,14 @@ type Bins = FxHashMap<usize, Vec<usize>>;
 
 thread_local! {
     static METER: Cell<Meter> = const { Cell::new(Meter { held: 0, peak: 0 }) };
-    static CACHE: RefCell<Cache> =
-        const { RefCell::new(Cache { bins: Bins::with_hasher(FxBuildHasher), bytes: 0 }) };
+    static CACHES: RefCell<[Cache; 2]> = const { RefCell::new([Cache::new(), Cache::new()]) };
 }
 
 /// An initialised block that starts on a line, with readable slack on either side.
 pub(crate) fn take(bytes: usize) -> NonNull<u8> {
     METER.set(METER.get().plus(bytes as isize));
-    let address = CACHE.try_with(|cache| cache.borrow_mut().take(bytes));
-    let address = address.unwrap_or_else(|_| heap().take(bytes));
+    let address = with_cache(bytes, |cache| cache.take(bytes));
+    let address = address.unwrap_or_else(|| heap().take(bytes));
     NonNull::new(std::ptr::with_exposed_provenance_mut(address)).expect("mappings are not at 0")
 }
 
@@ -65,9 +76,15 @@ pub(crate) fn take(bytes: usize) -> NonNull<u8> {
 pub(crate) unsafe fn give(block: NonNull<u8>, bytes: usize) {
     METER.set(METER.get().plus(-(bytes as isize)));
     let address = block.addr().get();
-    if CACHE.try_with(|cache| cache.borrow_mut().give(address, bytes)).is_err() {
+    if with_cache(bytes, |cache| cache.give(address, bytes)).is_none() {
         heap().release(address, bytes);
     }
+}
+
+/// Gives `None` on a thread that is ending.
+#[inline]
+fn with_cache<T>(bytes: usize, act: impl FnOnce(&mut Cache) -> T) -> Option<T> {
+    CACHES.try_with(|caches| act(&mut caches.borrow_mut()[usize::from(bytes > SMALL_BYTES)])).ok()
 }
 
 /// For the start of a job. The blocks that the last one left are in no order, and reusing a few
@@ -82,6 +99,10 @@ struct Cache {
 }
 
 impl Cache {
+    const fn new() -> Self {
+        Self { bins: Bins::with_hasher(FxBuildHasher), bytes: 0 }
+    }
+
     #[inline]
     fn take(&mut self, bytes: usize) -> usize {
         match self.bins.get_mut(&bytes).and_then(Vec::pop) {
@@ -97,16 +118,16 @@ impl Cache {
     fn give(&mut self, address: usize, bytes: usize) {
         self.bins.entry(bytes).or_default().push(address);
         self.bytes += bytes;
-        if self.bytes > THREAD_CACHE_BYTES {
-            self.shed(THREAD_CACHE_BYTES / 2);
+        if self.bytes > CACHE_BYTES {
+            self.shed(CACHE_BYTES / 2);
         }
     }
 
     #[cold]
     fn refill(&mut self, bytes: usize) -> usize {
-        let room = REFILL_BYTES.min(THREAD_CACHE_BYTES - self.bytes);
-        let spare = (room / bytes).min(REFILL_BLOCKS);
         let mut heap = heap();
+        let waiting = heap.depot.get(&bytes).map_or(0, Vec::len).saturating_sub(1);
+        let spare = waiting.min(REFILL_BLOCKS - 1).min((CACHE_BYTES - self.bytes) / 2 / bytes);
         self.bins.entry(bytes).or_default().extend((0..spare).map(|_| heap.take(bytes)));
         self.bytes += spare * bytes;
         heap.take(bytes)
@@ -159,7 +180,9 @@ impl Heap {
     fn take(&mut self, bytes: usize) -> usize {
         let free = self.depot.get_mut(&bytes).and_then(Vec::pop).or_else(|| self.best_fit(bytes));
         free.unwrap_or_else(|| {
-            self.merge_depot();
+            if self.depot.iter().map(|(size, bin)| size * bin.len()).sum::<usize>() > DEPOT_BYTES {
+                self.merge_depot();
+            }
             self.best_fit(bytes).unwrap_or_else(|| self.take_fresh(bytes))
         })
     }
@@ -239,11 +262,12 @@ mod tests {
 
     #[test]
     fn freed_blocks_serve_other_sizes_before_fresh_pages_do() {
+        const UNIT: usize = DEPOT_BYTES / 512;
         let mut heap = Heap::new();
-        let blocks: Vec<usize> = (0..100).map(|_| heap.take(10 * LINE)).collect();
+        let blocks: Vec<usize> = (0..100).map(|_| heap.take(10 * UNIT)).collect();
         let fresh = heap.fresh.clone();
-        heap.depot.insert(10 * LINE, blocks);
-        let larger: BTreeSet<usize> = (0..40).map(|_| heap.take(25 * LINE)).collect();
+        heap.depot.insert(10 * UNIT, blocks);
+        let larger: BTreeSet<usize> = (0..40).map(|_| heap.take(25 * UNIT)).collect();
         assert_eq!((larger.len(), heap.fresh), (40, fresh));
     }
 
@@ -253,7 +277,8 @@ mod tests {
         assert!(arrays.iter().enumerate().all(|(i, a)| a.iter().all(|&x| x == i as f64)));
         let cached = std::thread::spawn(|| {
             drop(arrays);
-            CACHE.with_borrow(|cache| cache.bins.iter().map(|(size, bin)| size * bin.len()).sum())
+            let held = |cache: &Cache| cache.bins.iter().map(|(size, bin)| size * bin.len()).sum::<usize>();
+            CACHES.with_borrow(|caches| caches.iter().map(held).sum())
         });
         assert!((1..=THREAD_CACHE_BYTES).contains(&cached.join().unwrap()));
     }

@@ -1,7 +1,7 @@
 //! The budget holds in the operating system's eyes. The only test here, so that it is alone in its
 //! process.
 
-use ebbtide_ir::THREAD_CACHE_BYTES;
+use ebbtide_ir::{DEPOT_BYTES, THREAD_CACHE_BYTES};
 use ebbtide_model::*;
 use ebbtide_runtime::{Goal, Local, Options, Tensor, prepare};
 use std::sync::Arc;
@@ -41,6 +41,9 @@ fn resident_memory_stays_within_the_budgets_and_levels_off() {
         let grown = peak_resident_bytes() - before;
         assert!(statistics.peak_rank_bytes <= job.plan.rank_bytes && job.plan.rank_bytes <= budget);
         assert!(grown > ranks as u64 * budget / 2, "the test should fill the budget: {grown}");
-        assert!(grown <= job.plan.total_bytes + (threads * THREAD_CACHE_BYTES) as u64, "{grown}");
+        assert!(
+            grown <= job.plan.total_bytes + (threads * THREAD_CACHE_BYTES + DEPOT_BYTES) as u64,
+            "{grown}"
+        );
     }
 }

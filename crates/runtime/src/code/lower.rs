@@ -1,6 +1,6 @@
 //! Lowers one block. It is walked backwards, so that the first sight of a value is its last use.
 
-use super::{Code, Instruction, Kind, Message, Operand, Operands, Target};
+use super::{Code, Instruction, Kind, Message, Operand, Operands, Sizes, Target};
 use ebbtide_comm::Expected;
 use ebbtide_ir::{Array, Block, DType, Inst, Op, Prepared, Site, Tables, Value};
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -14,9 +14,14 @@ pub struct Frame {
     pub targets: Vec<Target>,
     pub watched: Vec<Inst>,
     scalars: FxHashMap<u64, u32>,
+    sizes: Sizes,
 }
 
 impl Frame {
+    pub fn new(sizes: &Sizes) -> Self {
+        Self { sizes: sizes.clone(), ..Self::default() }
+    }
+
     pub fn new_slot(&mut self, contents: Array) -> u32 {
         self.slots.push(contents);
         self.slots.len() as u32 - 1
@@ -34,10 +39,6 @@ impl Frame {
         self.scalars.insert(number.to_bits(), slot);
         slot
     }
-}
-
-pub fn bytes(tables: &Tables, value: Value) -> u64 {
-    Array::footprint(tables[value].elements()) as u64
 }
 
 /// The most that interpreting a self-contained block holds at once.
@@ -181,7 +182,11 @@ impl Lowering<'_> {
             Kind::Write(self.frame.targets.len() - 1)
         };
         match &inst.op {
-            Op::Fused(call) => Kind::Kernel { call: call.clone(), watched: self.frame.watch(inst) },
+            Op::Fused(call) => {
+                let lens = inst.outs.iter().map(|&out| self.tables[out].elements());
+                let outputs = lens.map(|len| (len, self.frame.sizes.room(len))).collect();
+                Kind::Kernel { call: call.clone(), outputs, watched: self.frame.watch(inst) }
+            }
             Op::Step => Kind::Step,
             Op::Read { input, selection } => Kind::Read {
                 input: input.clone(),
@@ -250,7 +255,7 @@ impl Lowering<'_> {
 
     fn emit(&mut self, kind: Kind, args: &[Value], outs: &[Value], site: Site) {
         let after = self.live.bytes;
-        let made: u64 = outs.iter().map(|&value| bytes(self.tables, value)).sum();
+        let made: u64 = outs.iter().map(|&value| self.bytes(value)).sum();
         let outs = self.write(outs);
         let args = self.read(args);
         let first_dies = self.code[args].first().is_some_and(|first| first.dies());
@@ -279,12 +284,16 @@ impl Lowering<'_> {
 
     fn dead_bytes(&self, values: &[Value]) -> u64 {
         let dead = values.iter().filter(|&&v| self.is_local(v) && !self.live.values.contains(&v));
-        dead.map(|&value| bytes(self.tables, value)).sum()
+        dead.map(|&value| self.bytes(value)).sum()
     }
 
     /// A result that outlasts the block is shared with it, and may be copied by the next step.
     fn copy_bytes(&self, value: Value) -> u64 {
-        if self.is_local(value) { 0 } else { bytes(self.tables, value) }
+        if self.is_local(value) { 0 } else { self.bytes(value) }
+    }
+
+    fn bytes(&self, value: Value) -> u64 {
+        self.frame.sizes.bytes(self.tables, value)
     }
 
     fn is_local(&self, value: Value) -> bool {
@@ -315,7 +324,8 @@ impl Lowering<'_> {
                 None => {
                     let new = || self.frame.new_slot(Array::default());
                     let slot = *self.locals.entry(value).or_insert_with(new);
-                    Operand::new(slot, dies(&mut self.live, value, bytes(self.tables, value)))
+                    let bytes = self.bytes(value);
+                    Operand::new(slot, dies(&mut self.live, value, bytes))
                 }
             };
             self.code.operands.push(operand);

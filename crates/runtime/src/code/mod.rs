@@ -2,9 +2,11 @@
 //! every last use marked. Lowering also finds the most bytes that each block holds.
 
 mod lower;
+mod sizes;
 mod timeline;
 
 pub use lower::peak_bytes;
+pub use sizes::Sizes;
 pub use timeline::{Pass, PhaseCode, RankCode, ReverseCode};
 
 use ebbtide_comm::Expected;
@@ -71,8 +73,10 @@ pub enum Kind {
         prepared: Prepared,
         watched: Option<usize>,
     },
+    /// `outputs` gives each one's length, and the room in its block.
     Kernel {
         call: Arc<Fused>,
+        outputs: Box<[(usize, usize)]>,
         watched: usize,
     },
     Step,

@@ -1,7 +1,7 @@
 //! Lowers all of a rank's phases, and finds how long each fixed value is needed.
 
-use super::lower::{Frame, bytes, lower};
-use super::{Code, Target};
+use super::lower::{Frame, lower};
+use super::{Code, Sizes, Target};
 use ebbtide_ir::{Array, Block, Inst, Site, Sweeps, Value};
 use rustc_hash::FxHashMap;
 
@@ -54,13 +54,13 @@ impl PhaseCode {
 }
 
 impl RankCode {
-    pub fn new(sweeps: &Sweeps) -> Self {
+    pub fn new(sweeps: &Sweeps, sizes: &Sizes) -> Self {
         let Sweeps { tables, phases } = sweeps;
         // The passes in order: every phase forwards, then every phase backwards. Pass `n` starts
         // at moment `2n`, and runs its steps at moment `2n + 1`.
         let backwards = |phase: usize| 2 * phases.len() - 1 - phase;
         let mut passes: Vec<Pass> = (0..2 * phases.len()).map(|_| Pass::default()).collect();
-        let mut frame = Frame::default();
+        let mut frame = Frame::new(sizes);
         let mut made = Vec::new();
         let mut last_use = FxHashMap::<Value, usize>::default();
         let mut used = |values: &[Value], moment: usize| {
@@ -88,7 +88,7 @@ impl RankCode {
             let last = last_use.get(&value).map_or(0, |&last| last).max(2 * pass + 1);
             passes[last / 2].unneeded[last % 2].push(slot as usize);
             for holder in &mut passes[pass + 1..last / 2 + 1] {
-                holder.fixed_bytes += bytes(tables, value);
+                holder.fixed_bytes += sizes.bytes(tables, value);
             }
         }
 

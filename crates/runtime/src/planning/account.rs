@@ -1,6 +1,6 @@
 //! The memory account: a bound on everything that a rank holds, in each phase.
 
-use crate::code::{Pass, RankCode};
+use crate::code::{Pass, RankCode, Sizes};
 use crate::rank::{LOG_BYTES, SNAPSHOT_BYTES};
 use ebbtide_comm::EVENT_BYTES;
 use ebbtide_ir::{Array, Block, Context, Group, Inst, Op, Phase, Sweeps, Tables, Value};
@@ -30,6 +30,8 @@ pub struct Account {
 
 #[derive(Default)]
 struct PhaseAccount {
+    /// Of a time loop.
+    state: f64,
     first: f64,
     /// What each step leaves for its lagging block.
     deferred: f64,
@@ -45,13 +47,13 @@ pub struct Messages {
 }
 
 impl Messages {
-    /// The window is as wide as it can be for the memory of about two snapshots. It depends on
+    /// The window is as wide as it can be for the memory of about two states. It depends on
     /// the program alone, since it sets the lag, and so which of two failures is reported.
     pub fn new(accounts: &[Account]) -> Self {
         let most = |of: &dyn Fn(&Account) -> f64| accounts.iter().map(of).fold(0.0, f64::max);
         let in_phases =
             |of: fn(&PhaseAccount) -> f64| most(&|a| a.phases.iter().map(of).fold(0.0, f64::max));
-        let room = (2.0 * in_phases(|phase| phase.snapshot)).max(256.0 * 1024.0);
+        let room = (2.0 * in_phases(|phase| phase.state)).max(256.0 * 1024.0);
         let each = most(&|account| account.incoming[0]) + in_phases(|phase| phase.deferred);
         let backlog = BACKLOG_BYTES + most(&|account| account.incoming.iter().sum());
         Self {
@@ -62,11 +64,16 @@ impl Messages {
 }
 
 impl Account {
-    pub fn new(sweeps: &Sweeps) -> Self {
-        let (code, tables) = (RankCode::new(sweeps), &sweeps.tables);
-        let size = |values: &[Value]| values.iter().map(|&value| bytes(tables, value)).sum::<f64>();
-        let mut account =
-            Self { constant: lasting(sweeps, &code), incoming: [0.0; 2], phases: Vec::new() };
+    pub fn new(sweeps: &Sweeps, sizes: &Sizes) -> Self {
+        let (code, tables) = (RankCode::new(sweeps, sizes), &sweeps.tables);
+        let size = |values: &[Value]| {
+            values.iter().map(|&value| sizes.bytes(tables, value) as f64).sum::<f64>()
+        };
+        let mut account = Self {
+            constant: lasting(sweeps, &code, sizes),
+            incoming: [0.0; 2],
+            phases: Vec::new(),
+        };
         let (mut checkpoint, mut events) = (0f64, 0f64);
         let shared = shared_contexts(&sweeps.phases);
         for (phase, lowered) in sweeps.phases.iter().zip(&code.phases) {
@@ -79,11 +86,10 @@ impl Account {
                 (lowered.first.peak_bytes as f64).max(state + lowered.lagging.peak_bytes as f64);
             own.first = fixed(&lowered.pass) + working;
             let deferred = size(&phase.lagging.params);
-            if is_loop {
-                own.deferred = deferred
-            } else {
-                own.first += deferred
-            };
+            match is_loop {
+                true => (own.state, own.deferred) = (size(&phase.initial), deferred),
+                false => own.first += deferred,
+            }
             checkpoint = checkpoint.max(fixed(&lowered.pass) + if is_loop { state } else { 0.0 });
 
             let mut blocks = vec![&phase.first];
@@ -93,7 +99,7 @@ impl Account {
                     (state + lowered.start.peak_bytes as f64).max(lowered.step.peak_bytes as f64);
                 if is_loop {
                     let references = (SNAPSHOT_BYTES + 2 * size_of::<Array>() * made.len()) as f64;
-                    let crossing = crossing(&phase.first, tables, &shared);
+                    let crossing = crossing(&phase.first, tables, sizes, &shared);
                     own.snapshot = state + references + crossing;
                     working = (own.snapshot + lowered.step.peak_bytes as f64)
                         .max(state + lowered.start.peak_bytes as f64)
@@ -107,7 +113,7 @@ impl Account {
                 events = events
                     .max(worst(&phase.first, false, &|inst| f64::from(inst.op.communicates())));
             }
-            let arriving = |block| worst(block, true, &|inst| arriving(inst, tables));
+            let arriving = |block| worst(block, true, &|inst| arriving(inst, tables, sizes));
             let incoming = blocks.into_iter().map(arriving).fold(0.0, f64::max);
             match is_loop {
                 true => account.incoming[0] = account.incoming[0].max(incoming),
@@ -137,13 +143,9 @@ impl Account {
     }
 }
 
-fn bytes(tables: &Tables, value: Value) -> f64 {
-    Array::footprint(tables[value].elements()) as f64
-}
-
 /// The program with its constants, and the rows of gradients and outputs that are in memory. A
 /// durable checkpoint may hold older copies of those rows.
-fn lasting(sweeps: &Sweeps, code: &RankCode) -> f64 {
+fn lasting(sweeps: &Sweeps, code: &RankCode, sizes: &Sizes) -> f64 {
     let constants: usize = code.slots.iter().map(|array| Array::footprint(array.len())).sum();
     let mut total =
         TASK_BYTES + (constants + (sweeps.tables.types.len() + code.slots.len()) * 24) as f64;
@@ -156,7 +158,7 @@ fn lasting(sweeps: &Sweeps, code: &RankCode) -> f64 {
                 let mut count = |inst: &Inst| {
                     total += INSTRUCTION_BYTES;
                     if let Op::AddGradient { .. } | Op::Record { .. } = inst.op {
-                        let row = bytes(&sweeps.tables, inst.args[0]);
+                        let row = sizes.bytes(&sweeps.tables, inst.args[0]) as f64;
                         total += if is_once { row } else { 2.0 * row };
                         if !is_once {
                             longest_row = Some(row.max(longest_row.unwrap_or(0.0)));
@@ -173,9 +175,11 @@ fn lasting(sweeps: &Sweeps, code: &RankCode) -> f64 {
 }
 
 /// What an instruction takes out of the rank's mail.
-fn arriving(inst: &Inst, tables: &Tables) -> f64 {
+fn arriving(inst: &Inst, tables: &Tables, sizes: &Sizes) -> f64 {
     match inst.op {
-        Op::Wait(_) | Op::ReceiveAdjoint => ENVELOPE_BYTES + bytes(tables, inst.outs[0]),
+        Op::Wait(_) | Op::ReceiveAdjoint => {
+            ENVELOPE_BYTES + sizes.bytes(tables, inst.outs[0]) as f64
+        }
         Op::StartSum { totals, .. } => ENVELOPE_BYTES * (1 + totals) as f64,
         _ => 0.0,
     }
@@ -222,14 +226,14 @@ fn shared_contexts(phases: &[Phase]) -> FxHashSet<Context> {
 
 /// The messages that may be received a step after they were sent, and so belong to a snapshot.
 /// A receive that every step posts and waits for, in a context of the loop's own, is not one.
-fn crossing(step: &Block, tables: &Tables, shared: &FxHashSet<Context>) -> f64 {
+fn crossing(step: &Block, tables: &Tables, sizes: &Sizes, shared: &FxHashSet<Context>) -> f64 {
     let varying = step.insts.iter().filter(|inst| !matches!(inst.op, Op::Const(_)));
     let varying: FxHashSet<Value> =
         varying.flat_map(|inst| &inst.outs).chain(&step.params).copied().collect();
     let mut steady = FxHashSet::default();
     let mut total = 0.0;
     step.visit(&mut |inst| {
-        total += if let Op::Wait(_) = inst.op { arriving(inst, tables) } else { 0.0 }
+        total += if let Op::Wait(_) = inst.op { arriving(inst, tables, sizes) } else { 0.0 }
     });
     for inst in &step.insts {
         match inst.op {
@@ -238,7 +242,7 @@ fn crossing(step: &Block, tables: &Tables, shared: &FxHashSet<Context>) -> f64 {
             {
                 steady.insert(inst.outs[0]);
             }
-            Op::Wait(_) if steady.contains(&inst.args[0]) => total -= arriving(inst, tables),
+            Op::Wait(_) if steady.contains(&inst.args[0]) => total -= arriving(inst, tables, sizes),
             _ => {}
         }
     }

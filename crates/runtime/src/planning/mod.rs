@@ -10,6 +10,7 @@ pub use graph::{Graph, Load};
 pub use plan::{Output, PhasePlan, Plan};
 
 use crate::Error;
+use crate::code::Sizes;
 use account::Account;
 use cost::StepCosts;
 use ebbtide_comm::MOST_STEPS;
@@ -80,6 +81,7 @@ pub struct Piece {
     pub rank: Rank,
     pub sweeps: Sweeps,
     pub(crate) load: Load,
+    pub(crate) sizes: Sizes,
     /// Tells whether a checkpoint was written by this very program.
     pub(crate) fingerprint: [u8; 32],
 }
@@ -98,8 +100,11 @@ pub fn prepare(program: &Program, options: &Options) -> Result<Job, Error> {
         |error| Error::Invalid(format!("Ebbtide made a faulty program of this model: {error}"));
     ranks.par_iter().try_for_each(Sweeps::verify).map_err(faulty)?;
 
-    let (accounts, costs): (Vec<Account>, Vec<Vec<StepCosts>>) =
-        ranks.par_iter().map(|sweeps| (Account::new(sweeps), StepCosts::of_phases(sweeps))).unzip();
+    let sizes = Sizes::new(&ranks);
+    let (accounts, costs): (Vec<Account>, Vec<Vec<StepCosts>>) = ranks
+        .par_iter()
+        .map(|sweeps| (Account::new(sweeps, &sizes), StepCosts::of_phases(sweeps)))
+        .unzip();
     let messages = account::Messages::new(&accounts);
     let needs: Vec<Vec<Need>> = accounts.iter().map(|account| account.needs(messages)).collect();
     let cost = |p: usize| costs.iter().map(|rank| rank[p]).sum::<StepCosts>();
@@ -133,7 +138,13 @@ pub fn prepare(program: &Program, options: &Options) -> Result<Job, Error> {
         ranks.into_par_iter().zip(&graph.ranks).enumerate().map(|(rank, (sweeps, load))| {
             let code = postcard::to_stdvec(&(rank, &sweeps.phases, &sweeps.tables.types));
             let fingerprint = blake3::hash(&code.expect("memory can be written")).into();
-            Piece { rank: Rank(rank as u32), sweeps, load: load.clone(), fingerprint }
+            Piece {
+                rank: Rank(rank as u32),
+                sweeps,
+                load: load.clone(),
+                sizes: sizes.clone(),
+                fingerprint,
+            }
         });
     let pieces = pieces.collect();
     Ok(Job { plan, pieces, graph, source })

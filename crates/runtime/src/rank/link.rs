@@ -121,12 +121,12 @@ fn disown(array: Array) -> Array {
     if array.is_shared() {
         return unmetered(|| Array::from(&*array));
     }
-    charge(-(Array::footprint(array.len()) as isize));
+    charge(-(array.block_bytes() as isize));
     array
 }
 
 fn adopt(mut array: Array) -> Array {
     unmetered(|| _ = array.make_mut());
-    charge(Array::footprint(array.len()) as isize);
+    charge(array.block_bytes() as isize);
     array
 }

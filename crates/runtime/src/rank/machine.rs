@@ -136,7 +136,9 @@ impl Machine {
                 Kind::Message(message) => {
                     ready!(self.link.perform(message, args, outs, slots, site))
                 }
-                Kind::Kernel { call, watched } => self.kernel(call, *watched, args, outs),
+                Kind::Kernel { call, outputs, watched } => {
+                    self.kernel(call, outputs, *watched, args, outs)
+                }
                 Kind::Step => slots.put_numbers(outs[0], &[self.step.in_loop.unwrap_or(0) as f64]),
                 // In these two an output may take the slot of an argument, so they clear their own.
                 Kind::Move => {
@@ -200,10 +202,17 @@ impl Machine {
         self.slots.put_all(outs, &mut self.staged);
     }
 
-    fn kernel(&mut self, call: &Fused, watched: usize, args: &[Operand], outs: &[Operand]) {
+    fn kernel(
+        &mut self,
+        call: &Fused,
+        outputs: &[(usize, usize)],
+        watched: usize,
+        args: &[Operand],
+        outs: &[Operand],
+    ) {
         self.link.with(Endpoint::flush);
         let started = call.lengths.iter().any(|&len| len >= TIMED_ELEMENTS).then(Instant::now);
-        self.staged.extend(call.lengths[args.len()..].iter().map(|&len| Array::scratch(len)));
+        self.staged.extend(outputs.iter().map(|&(len, room)| Array::roomy_scratch(len, room)));
         let is_finite = SCRATCH.with_borrow_mut(|scratch| {
             if scratch.len() < call.scratch {
                 *scratch = vec![0.0; call.scratch];

@@ -131,7 +131,8 @@ pub async fn run(
     endpoint: Endpoint,
     around: Arc<Surroundings>,
 ) -> Ending {
-    let RankCode { phases, slots, targets, watched, fixed } = RankCode::new(&piece.sweeps);
+    let RankCode { phases, slots, targets, watched, fixed } =
+        RankCode::new(&piece.sweeps, &piece.sizes);
     drop(piece.sweeps.phases);
     let machine = Machine {
         around: around.clone(),
