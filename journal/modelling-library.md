@@ -27,10 +27,10 @@ yet. So they send directly, at O(P) messages, except for sums, which the engine 
 For the same reason `barrier` is a tree of empty messages and not a sum, which may be deferred.
 
 A request that is carried in a loop's state must share its context with the one that replaces it.
-The first attempt gave all like non-blocking calls one context. That is right for messages, whose
-adjoints match by identity. For sums, a test in which ranks wait in different orders got a wrong
-gradient with a right misfit, since reversed sums match by order. Now only sums that do replace each
-other are given one context, after tracing.
+So all like non-blocking calls share one. At first, a test in which ranks wait for two sums in
+different orders got a wrong gradient with a right misfit: adjoint sums matched in the order of the
+waits. A pass that united only the sums that replace each other mended that. It was removed once
+adjoint sums matched in the order of the forward starts, which is the same on all ranks.
 
 `split` needs the other ranks' colours while tracing. A thread for each rank would have to hand
 Python's lock between thousands of threads. Instead a rank that lacks an answer stops, and is traced

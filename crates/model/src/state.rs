@@ -1,8 +1,7 @@
 //! What loops carry and branches return: any nest of arrays and requests.
 
 use crate::error::ensure;
-use crate::{Request, Traced, trace};
-use ebbtide_ir::Context;
+use crate::{Request, Traced};
 
 /// Implement this for a struct of your own, to carry it.
 pub trait State: Clone {
@@ -22,13 +21,6 @@ impl Carried {
         match self {
             Self::Array(x) => vec![x],
             Self::Request(request) => request.handles().collect(),
-        }
-    }
-
-    fn sum(&self) -> Option<Context> {
-        match self {
-            Self::Array(_) => None,
-            Self::Request(request) => request.sum(),
         }
     }
 
@@ -121,17 +113,6 @@ pub(crate) fn flatten_like<S: State>(form: &S, state: &S) -> Vec<Traced> {
     for (i, (old, new)) in wanted.iter().zip(&given).enumerate() {
         let (a, b) = (old.kind(), new.kind());
         ensure!(a == b, Shape, "item {i} of this loop or branch is {a}, and then {b}");
-        if let (Some(old), Some(new)) = (old.sum(), new.sum())
-            && old != new
-        {
-            let moved = wanted.iter().any(|part| part.sum() == Some(new));
-            ensure!(
-                !moved,
-                Malformed,
-                "an open sum must keep its place in the state, not move to item {i}"
-            );
-            trace::with(|recorder| recorder.relays.push([old, new]));
-        }
     }
     flatten(state).into_iter().zip(flatten(form)).map(|(x, like)| conform(x, like)).collect()
 }

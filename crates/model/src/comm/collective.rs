@@ -53,17 +53,19 @@ impl Comm {
     pub fn sums(&self, x: Traced, axes: usize) -> Traced {
         let shape = x.shape();
         ensure!(axes <= shape.len(), Shape, "shape {} has no {axes} axes", ShapeText(&shape));
-        self.start_sum(x, &shape[..axes]).wait().data
+        self.start_sum(x, &shape[..axes], true).wait().data
     }
 
     #[track_caller]
-    pub(super) fn start_sum(&self, x: Traced, shape: &[usize]) -> Request {
+    pub(super) fn start_sum(&self, x: Traced, shape: &[usize], blocking: bool) -> Request {
         let totals = Type::new(x.dtype().join(DType::Int), shape);
-        let call = self.collective(format!("sum into {totals}"));
+        let call = match blocking {
+            true => self.collective(format!("sum into {totals}")),
+            false => self.collective(format!("non-blocking sum into {totals}")).carriable(),
+        };
         let (context, group) = (call.context, self.group.clone());
         let handle = emit(Op::StartSum { context, group, totals: totals.elements() }, &[x]);
-        let request =
-            Request::new(handle, Pending::Sum { context, recurring: call.recurring, totals });
+        let request = Request::new(handle, Pending::Sum { context, totals });
         Request::joined([request], move |totals| call.replicated(totals[0], 0))
     }
 

@@ -27,14 +27,14 @@ impl Comm {
 
     #[track_caller]
     pub fn isum(&self, x: impl Into<Traced>) -> Request {
-        self.start_sum(x.into(), &[])
+        self.start_sum(x.into(), &[], false)
     }
 
     #[track_caller]
     pub fn iallreduce(&self, x: impl Into<Traced>, kind: Reduction) -> Request {
         let (x, all) = (operand(x.into(), kind), 0..self.size);
         if kind == Reduction::Sum {
-            return self.start_sum(x, &x.shape());
+            return self.start_sum(x, &x.shape(), false);
         }
         let call = self.collective(format!("iallreduce by {kind:?} of {}", x.ty())).carriable();
         let (requests, fold) = (call.trade(x, all.clone(), all), folding(kind, x.ty()));

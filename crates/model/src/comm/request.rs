@@ -29,7 +29,7 @@ impl Received {
 pub(super) enum Pending {
     Sent,
     Message { comm: Comm, channel: Channel, room: Type },
-    Sum { context: Context, recurring: Context, totals: Type },
+    Sum { context: Context, totals: Type },
 }
 
 impl Pending {
@@ -44,7 +44,7 @@ impl Pending {
                 let o = emit_all(Op::Wait(*channel), &[handle], Some(room));
                 Received { data: o[0], source: comm.own_rank(o[1]), tag: o[2], count: o[3] }
             }
-            &Self::Sum { context, ref totals, .. } => {
+            &Self::Sum { context, ref totals } => {
                 Received::only(emit_as(Op::FinishSum { context }, &[handle], totals))
             }
         }
@@ -99,14 +99,6 @@ impl Request {
         self.parts.iter_mut().map(|(handle, _)| handle)
     }
 
-    /// The context of the sum that it waits for, if it does.
-    pub(crate) fn sum(&self) -> Option<Context> {
-        match self.parts[..] {
-            [(_, Pending::Sum { context, .. })] => Some(context),
-            _ => None,
-        }
-    }
-
     /// Describes all that must stay the same when one request takes another's place.
     pub(crate) fn kind(&self) -> String {
         let describe = |(_, pending): &(Traced, Pending)| match pending {
@@ -115,8 +107,8 @@ impl Request {
                 let tag = tag.map_or("any tag".into(), |tag| format!("tag {tag}"));
                 format!("a receive of {room} with {tag} in context {:x}", context.0)
             }
-            Pending::Sum { recurring, totals, .. } => {
-                format!("a sum into {totals} in context {:x}", recurring.0)
+            Pending::Sum { context, totals } => {
+                format!("a sum into {totals} in context {:x}", context.0)
             }
         };
         self.parts.iter().map(describe).collect::<Vec<String>>().join(" and ")

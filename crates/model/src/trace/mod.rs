@@ -3,7 +3,7 @@
 mod agreement;
 mod origin;
 mod recorder;
-mod relay;
+
 mod replicated;
 
 pub(crate) use agreement::Calls;
@@ -116,9 +116,8 @@ fn trace_in_rounds(
 fn assemble(job: &Job, traces: Vec<Recorder>) -> Result<Program, Error> {
     let mut program = job.usage().describe();
     let (mut hints, mut members) = (Vec::new(), HashMap::<_, Vec<_>>::new());
-    let mut relays = Vec::new();
+
     for trace in traces {
-        relays.extend(trace.relays);
         trace
             .communicators
             .iter()
@@ -126,7 +125,7 @@ fn assemble(job: &Job, traces: Vec<Recorder>) -> Result<Program, Error> {
         program.ranks.push(trace.builder.finish().map_err(|error| Error::Job(error.to_string()))?);
         hints.push(trace.hints);
     }
-    relay::unite(&mut program.ranks, relays.into_iter());
+
     replicated::count_once(&mut program.ranks, &hints, &members.into_values().collect())?;
     Ok(program)
 }

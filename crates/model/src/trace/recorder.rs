@@ -24,8 +24,7 @@ pub(crate) struct Recorder {
     /// The collective calls made on each communicator.
     pub calls: BTreeMap<Context, Calls>,
     pub hints: Hints,
-    /// Pairs of sums, one of which took the other's place in a state.
-    pub relays: Vec<[Context; 2]>,
+
     /// Whether the model stopped for something that a rank not yet traced will say.
     pub stalled: bool,
     /// Tells this trace's handles from any other's.
@@ -52,7 +51,7 @@ impl Recorder {
             communicators: Vec::new(),
             calls: BTreeMap::new(),
             hints: Hints::default(),
-            relays: Vec::new(),
+
             stalled: false,
             serial: SERIALS.fetch_add(1, Ordering::Relaxed),
             caller: None,

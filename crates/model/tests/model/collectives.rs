@@ -385,3 +385,31 @@ fn ranks_may_finish_a_sum_in_different_steps() {
     });
     assert_result(&outcome, 65.0, &[33.0, 43.0]);
 }
+
+/// Two sums are always open. At the end, odd ranks wait for the newer one first.
+#[test]
+fn open_sums_may_queue_in_the_state() {
+    let expected = |rows: Rows, rank: usize| {
+        let mut u: Vec<_> = rows.iter().map(|row| row[0]).collect();
+        let mut sums = vec![u.iter().sum::<f64>(), u.iter().map(|u| u * u).sum()];
+        for n in 0..3 {
+            u.iter_mut().for_each(|u| *u *= (0.05 * sums[n]).cos());
+            sums.push(u.iter().sum());
+        }
+        vec![u[rank] * (sums[3] + 2.0 * sums[4])]
+    };
+    assert_gives(
+        |_| 1,
+        expected,
+        |comm, u| {
+            let start = (u, [comm.isum(u), comm.isum(u * u)]);
+            let (u, queue) = time_loop(3, start, |(u, [older, newer]), _| {
+                let u = u * (0.05 * older.wait().data).cos();
+                (u, [newer, comm.isum(u)])
+            });
+            let order = [comm.rank() % 2, 1 - comm.rank() % 2];
+            let [a, b] = order.map(|i| (i + 1) as f64 * queue[i].wait().data);
+            u * (a + b)
+        },
+    );
+}

@@ -36,9 +36,6 @@ fn arrays() {
 
 #[test]
 fn loops() {
-    assert_fails(1, &x(&[], &[1.0]), &["must keep its place"], |comm| {
-        time_loop(2, [comm.isum(1.0), comm.isum(2.0)], |[a, b], _| [b, a]);
-    });
     assert_rejects!(1, "must keep its shapes", |_| _ = time_loop(2, whole(), |u, _| u.ravel()));
     assert_rejects!(1, "expected 1 arrays", |_| _ = for_loop(2, vec![whole()], |_, _| vec![]));
     assert_rejects!(1, "time loop", |_| time_loop(2, (), |(), _| time_loop(2, (), |(), _| ())));
