@@ -36,9 +36,7 @@ impl<'a> Body<'a> {
             |pass: usize| (0..column.steps.len()).filter(move |&id| passes.place[id] == Some(pass));
         let waits = |pass: usize| {
             let layered = steps_in(pass).map(|id| column.steps[id]).filter(|step| step.layers > 1);
-            layered.clone().any(|step| step.action == Action::Pivot)
-                && layered.count()
-                    < std::env::var("K_LIGHT").map_or(LIGHT_PASS, |v| v.parse().unwrap())
+            layered.clone().any(|step| step.action == Action::Pivot) && layered.count() < LIGHT_PASS
         };
         let abreast = 1 + usize::from((0..passes.passes.len()).any(waits));
         let (slots, in_scope, sections, statements) = Default::default();

@@ -7,27 +7,21 @@ use crate::graph::Pointwise;
 use ebbtide_ir::{Binary, Unary};
 use rustc_hash::FxHashSet;
 
-fn knob(name: &str, default: usize) -> usize {
-    std::env::var(name).map_or(default, |v| v.parse().unwrap())
-}
-static KNOBS: std::sync::LazyLock<[usize; 5]> = std::sync::LazyLock::new(|| {
-    [
-        knob("K_STORE", 16),
-        knob("K_LOAD", 2),
-        knob("K_ROW", 4),
-        knob("K_PASS", 8),
-        knob("K_STAGE", 40),
-    ]
-});
+/// Prices, in halves of an addition. Times change little when any one is halved or doubled.
+const RING_STORE: usize = 24;
+const LOAD: usize = 3;
+/// The first load from a row, which comes from beyond the nearest cache.
+const NEW_ROW: usize = 4;
+const PASS: usize = 8;
+const STAGE: usize = 40;
 
-/// The time for one vector of columns, in halves of an addition.
+/// A measure of the time for a tile.
 pub fn cost(layout: &Layout) -> usize {
     layout.stages.iter().map(stage_cost).sum()
 }
 
 fn stage_cost(Stage { bounds, roots, column, passes, .. }: &Stage) -> usize {
-    let [k_store, k_load, k_row, k_pass, k_stage] = *KNOBS;
-    let mut total = k_stage + passes.passes.iter().map(|pass| k_pass * pass.layers).sum::<usize>();
+    let mut total = STAGE + passes.passes.iter().map(|pass| PASS * pass.layers).sum::<usize>();
     let (mut fetched, mut rows) = (FxHashSet::default(), FxHashSet::default());
     for (id, step) in column.steps.iter().enumerate() {
         let Some(pass) = passes.place[id] else { continue };
@@ -35,8 +29,8 @@ fn stage_cost(Stage { bounds, roots, column, passes, .. }: &Stage) -> usize {
         each += match step.action {
             Action::Zero | Action::Number(_) => 0,
             Action::Mask(_) | Action::InLayers { .. } | Action::Recall(_) => 1,
-            Action::Load { .. } => k_load + k_row,
-            Action::Store(Buffer::Ring(_)) => k_store,
+            Action::Load { .. } => LOAD + NEW_ROW,
+            Action::Store(Buffer::Ring(_)) => RING_STORE,
             Action::Store(_) | Action::Sum | Action::Cumsum { .. } => 2,
             Action::Pivot => 24,
             Action::Eliminate { .. } | Action::Substitute { .. } => 6,
@@ -46,7 +40,7 @@ fn stage_cost(Stage { bounds, roots, column, passes, .. }: &Stage) -> usize {
             if passes.place[arg] != Some(pass) && fetched.insert((arg, pass)) {
                 each += match column.steps[arg].action {
                     Action::Load { buffer, offset, .. } => {
-                        k_load + k_row * usize::from(rows.insert((buffer, offset[0])))
+                        LOAD + NEW_ROW * usize::from(rows.insert((buffer, offset[0])))
                     }
                     _ => 1,
                 };

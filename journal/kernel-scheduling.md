@@ -1,0 +1,72 @@
+# How kernels are scheduled
+
+## The problem
+
+P6 allows a reverse pass of five forward runs, and recomputation takes about 1.5 of them. So the
+adjoint of a step may cost 3.5 steps, though it has twice the operations and reads three times the
+arrays. An earlier study had reached that on one tile with fixed extents, no halos and no care for
+NaNs. The product needs it for any tile, from a general IR, with the interpreter's bits.
+
+Times below are microseconds for one call on a tile of the main job (64 x 27 x 16), on a Xeon
+(Emerald Rapids) unless marked. "Cold" cycles through 100 or 200 copies of the arrays. The machine
+was loaded throughout, and identical code varied by 8%, so only larger differences mean anything.
+
+## The shape
+
+One operation, `Window`, covers shifts, trims and pads, and is its own transpose. All arrays of a
+kernel sit centred in one frame, so each box of cells is a set of margins that does not depend on
+the extents. That lets unequal tiles share a kernel, and lets two small analyses find the cells that
+are needed and the cells that are known to be zero.
+
+Scheduling is in two levels. *Stages* settle horizontal offsets: a value read at an offset is stored
+in a ring or computed again. What remains is a program on one column, which *passes* settle. The
+study mixed the two, and its wrong gradient came from a vertical shift inlined through a table.
+Here the test against the interpreter passed 600 seeds at the first attempt.
+
+The study looped over layers outside columns. We loop over columns outside layers, so that values
+between the passes of a solve take 1 kB rather than a row's 9 kB. We did not build the other order.
+
+Rejected on paper: one rank in each lane. Everything would be aligned and even gathers would
+vectorise, but one rank, or one rank to a process, would get no vectors at all.
+
+## What was tried
+
+| Change | Before | After | Kept |
+|---|---|---|---|
+| Prefetch the next row, cold adjoint | 2,130 and 2,393 | 1,043 and 1,028 | yes |
+| Two rows ahead | 1,009 and 984 | 1,071 and 1,127 | no |
+| One row ahead, in address order | 1,009 and 984 | 837 and 832 | yes |
+| Runs of 2 rows, or of 4, in address order | 837 and 832 | 906 and 880; 937 and 1,029 | no |
+| Prefetch the first rows before the walk | 865 and 893 | 898 and 1,137 | yes, unproven: the machine was saturated |
+| An unmasked copy of the body for inner vectors, warm adjoint | 627 and 619 | 584 and 584 | yes |
+| Hide array indices from the optimiser, warm adjoint | 547 | 505 and 468 | yes |
+| Two vectors abreast in every solve, all four kernels | 639 | 588 | in light passes only |
+| Four abreast (commit 0baab89 has the switch) | 639 | 631 | no |
+| Annealing after the local search, 20,000 moves | model cost 1,023, 0.1 s | 972, 4 s | no |
+
+- **Memory, not arithmetic, bounds the adjoint.** The transport adjoint has 75 operations a cell and
+  took 190 cycles a vector. It touched twelve arrays, more than the 2 MB cache holds. Three of them
+  were parts of one cotangent, which the adjoint now sums before it communicates.
+- **Run-time extents** made LLVM keep a running pointer for each array: 93 of 193 instructions in
+  the hottest loop. An empty `asm!` on the index brought that to 40 of 139. Extents that all ranks
+  share are built in.
+- **Two abreast** helps the transport kernel on the Xeon (70 to 57), where a solve waits on its
+  divisions. On an EPYC it made no difference that we could measure (415 both ways warm; 526
+  without and 570 with it, cold).
+- **The prices** in the cost model hardly matter. On the EPYC, a store priced from 4 to 30 gave 400
+  to 413, and no other price left the noise.
+- **A wrong guess:** that stages could be formed by depth alone. One 2-D output on the padded tile
+  then dragged a whole solve over 29 x 9 vectors instead of 27 x 8. Work without layers now has
+  stages of its own.
+
+## Zero times NaN
+
+The study found that guarding every product costs 20 to 40%, and guarding only the doubtful ones
+needs to know that inputs are finite, which they are not on land. So each adjoint kernel is built
+twice. The quick one uses plain products and notices a non-finite output, at one operation for each
+store; only then does the guarded one run. The two agree wherever the quick one is finite, up to the
+sign of a zero, which never reaches a saved gradient.
+
+The price is a second compilation, and that an output cannot overwrite an input, since the input
+must survive for the second try. Updating in place would save about a fifth of the adjoint's cache
+traffic, by count. That, and fused multiply-add (about 25 of 135 operations), are untried.
