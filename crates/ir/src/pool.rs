@@ -277,7 +277,9 @@ mod tests {
         assert!(arrays.iter().enumerate().all(|(i, a)| a.iter().all(|&x| x == i as f64)));
         let cached = std::thread::spawn(|| {
             drop(arrays);
-            let held = |cache: &Cache| cache.bins.iter().map(|(size, bin)| size * bin.len()).sum::<usize>();
+            let held = |cache: &Cache| {
+                cache.bins.iter().map(|(size, bin)| size * bin.len()).sum::<usize>()
+            };
             CACHES.with_borrow(|caches| caches.iter().map(held).sum())
         });
         assert!((1..=THREAD_CACHE_BYTES).contains(&cached.join().unwrap()));

@@ -3,7 +3,7 @@
 use crate::code::{Pass, RankCode, Sizes};
 use crate::rank::{LOG_BYTES, SNAPSHOT_BYTES};
 use ebbtide_comm::EVENT_BYTES;
-use ebbtide_ir::{Array, Block, Context, Group, Inst, Op, Phase, Sweeps, Tables, Value};
+use ebbtide_ir::{Array, Block, Channel, Context, Group, Inst, Op, Phase, Sweeps, Tables, Value};
 use ebbtide_schedule::Need;
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -99,7 +99,8 @@ impl Account {
                     (state + lowered.start.peak_bytes as f64).max(lowered.step.peak_bytes as f64);
                 if is_loop {
                     let references = (SNAPSHOT_BYTES + 2 * size_of::<Array>() * made.len()) as f64;
-                    let crossing = crossing(&phase.first, tables, sizes, &shared);
+                    let crossing = crossing(&phase.first, tables, sizes, &shared)
+                        + drained(sweeps, phase, sizes);
                     own.snapshot = state + references + crossing;
                     working = (own.snapshot + lowered.step.peak_bytes as f64)
                         .max(state + lowered.start.peak_bytes as f64)
@@ -222,6 +223,28 @@ fn shared_contexts(phases: &[Phase]) -> FxHashSet<Context> {
         });
     }
     shared
+}
+
+/// The messages that the stretches outside the loops take from a loop's own channels. A pipeline
+/// that is several steps deep ends so, and then holds as many in every snapshot.
+fn drained(sweeps: &Sweeps, looping: &Phase, sizes: &Sizes) -> f64 {
+    let mut own = FxHashSet::default();
+    looping.first.visit(&mut |inst| {
+        if let Op::Wait(channel) = inst.op {
+            own.insert(channel);
+        }
+    });
+    let meets = |a: &Channel, b: Channel| {
+        a.context == b.context && a.tag.zip(b.tag).is_none_or(|(a, b)| a == b)
+    };
+    let taken = |inst: &Inst| match inst.op {
+        Op::Wait(channel) if own.iter().any(|own| meets(own, channel)) => {
+            arriving(inst, &sweeps.tables, sizes)
+        }
+        _ => 0.0,
+    };
+    let stretches = sweeps.phases.iter().filter(|phase| phase.steps.is_none());
+    stretches.map(|stretch| worst(&stretch.first, false, &taken)).sum()
 }
 
 /// The messages that may be received a step after they were sent, and so belong to a snapshot.

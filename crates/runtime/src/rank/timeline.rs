@@ -106,7 +106,10 @@ impl Timeline {
             // The window has just ensured that the oldest step's sums are complete.
             self.catch_up(phase, self.machine.around.plan.window as usize - 1).await?;
             self.machine.step = step;
-            self.machine.call(&phase.first, &mut values).await?;
+            if let Err(stop) = self.machine.call(&phase.first, &mut values).await {
+                // A check of an earlier step may still be waiting to name the cause.
+                return self.catch_up(phase, 0).await.and(Err(stop));
+            }
             let stops = values.remove(0)[0] == 0.0 && plan.is_loop;
             self.machine.watch.end_step(&values);
             if phase.lagging.instructions.is_empty() {

@@ -51,6 +51,19 @@ fn a_lagging_check_names_its_own_step_on_every_run() {
 }
 
 #[test]
+fn a_lagging_check_comes_before_a_later_steps_failure() {
+    let case = Case::new(2, &[("x", &[], &[1.0])], |comm| {
+        time_loop(30, input("x").read(), |x, n| {
+            add_misfit(x / (n - 9 - comm.rank()));
+            check(comm.sum(x).lt(200.0), "too much");
+            2.0 * x
+        });
+    });
+    let failure = case.failure(&Local { workers: 2, ..Local::default() });
+    assert_eq!((&*failure.message, failure.step), ("too much", Some(7)));
+}
+
+#[test]
 fn going_past_a_bound_is_the_models_failure() {
     let bounded = |model: fn(Traced, Traced) -> Traced| {
         let arrays: [(&str, &[usize], &[f64]); 1] = [("x", &[3], &[1.0; 3])];

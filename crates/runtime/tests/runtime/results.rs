@@ -80,6 +80,24 @@ fn ranks_stay_within_an_account_that_is_nearly_tight() {
 }
 
 #[test]
+fn every_snapshot_is_charged_for_the_messages_in_a_pipeline() {
+    let (len, depth) = (10_000, 5);
+    let case = Case::new(2, &[("x", &[], &[1.0])], |comm| {
+        let (x, other) = (input("x").read(), 1 - comm.rank());
+        let send = |x| comm.send(full(&[len], x), other, 0);
+        let receive = || comm.recv(&zeros(&[len]).ty(), other, 0).data.mean();
+        (0..depth).for_each(|_| send(x));
+        let x = time_loop(50, x, |x, _| {
+            send(x);
+            (x * receive()).cos()
+        });
+        (0..depth).for_each(|_| add_misfit(x * receive()));
+    });
+    let [few, more] = [5, 15].map(|snapshots| case.with_snapshots(snapshots).plan.rank_bytes);
+    assert!(more - few >= (10 * depth * 8 * len) as u64);
+}
+
+#[test]
 fn an_update_works_in_place_through_branches_and_loops() {
     let len = 1 << 18;
     let mut case = Case::new(1, &[("x", &[], &[1.0])], |_| {

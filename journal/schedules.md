@@ -1,0 +1,55 @@
+# Checkpoint schedules
+
+## The problem
+
+The main job's 20,000 states do not fit in memory, and a budget of 128 MiB holds under 150. Jobs also
+have several loops, loops that stop early, and epochs that start in the middle with no snapshots. A
+list of actions for a million steps, on each of thousands of ranks, would not fit the budget either.
+
+## A stack and one formula
+
+The only state of a schedule is the stack of stored steps. Each action is worked out from the top of
+the stack, the next step to reverse and the free slots. Stopping early and resuming then need no code
+of their own: they are other stacks.
+
+A step's adjoint takes the states on both sides of it, so no step is run again just to tape it. A run
+costs Revolve's advances plus one.
+
+Many schedules repeat equally few steps. We take the one that stores the fewest states, since a state
+that is made just before its reversal stays in the cache. The tests meet the optimal counts of
+advances, and do not exceed Revolve's counts of writes, in 52 cases up to 20,000 steps.
+
+## Several loops
+
+What one loop stores in the first pass is lost to later loops, but comes back when that loop is
+reversed. Two simpler designs were rejected by reasoning, and not built:
+
+- One chain through all loops charges every snapshot at the largest state's size.
+- A fixed share for each loop wastes the later loops' share while an earlier one is reversed.
+
+So a schedule has two numbers: the states stored in the first pass, and the snapshots available in
+reverse. The binomial bound extends to that, as `C(s + r, r) - C(s - k - 1 + r, r)` steps for `k`
+stored states. It equals an exhaustive search for up to 45 steps and 25 snapshots, with every `k`. The
+shares are then improved one loop at a time, which is not proven optimal.
+
+## Memory has a price
+
+The first planner took the fewest repeats that fitted. With no budget given, one run took 75 GB. It
+is not even fast. One tile of 64 x 32 x 16 for 200 steps, on a busy machine, in seconds:
+
+| Snapshots | Repeats | First run in a process | Later runs |
+|---|---|---|---|
+| 199 | 0 | 0.57 | 0.18, 0.19 |
+| 20 | 179 | 0.35 | 0.22, 0.22 |
+
+A worker runs one job, so the first column is what users see. The planner now charges 0.4 ns for each
+fresh byte, unless messages cross a network. A worker that stayed warm between jobs should charge
+nothing.
+
+## Checksums
+
+In a binomial schedule a stored state is never recomputed, so comparing snapshots alone would compare
+nothing. The first pass therefore also takes a checksum of the state before each snapshot, which is
+the last that the stretch before it makes. The check runs just after the adjoint has read the state.
+The checksum is our own, because it must treat all NaNs as one. It took 0.5% of a profile of 64 ranks,
+400 steps and about 26 snapshots.
