@@ -58,8 +58,8 @@ impl<'a> Body<'a> {
                 body.slots.insert(id, slot * slot_size);
             }
             flat.into_iter().for_each(|id| body.step(id));
-            if !layered.is_empty() {
-                body.pass(pass, &layered, &in_pass[pass]);
+            if let Some(first) = in_pass.get(pass).filter(|_| !layered.is_empty()) {
+                body.pass(pass, &layered, first);
             }
         }
         body.end_section(String::new());
