@@ -4,21 +4,21 @@ import json
 import shutil
 import signal
 import time
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 import psutil
 from cases import coastal
-from harness import alive, ask, ebbtide, eventually, running
+from harness import alive, ask, descendants, ebbtide, eventually, running
 
-RANKS = 6
-# Small, so that the reverse sweep recomputes.
-BUDGET = {"memory": "3MiB", "max_recompute": 6}
+# Delays make a small job last, with little work. The budget makes its reverse sweep recompute.
+SETTINGS = {"ranks": 6, "memory": "2MiB", "max_recompute": 6}
+SLOWLY = SETTINGS | {"delays": 1, "ranks_per_process": 2}
 
 
-def lasting():
-    """Each sweep takes long enough for several checkpoints."""
-    return coastal(nx=72, ny=48, steps=40_000, gauges=4, observe_every=500)
+def lasting(**changes):
+    """Run `SLOWLY`, each sweep is long enough for several checkpoints."""
+    return coastal(nx=36, ny=24, steps=5000, gauges=4, observe_every=50, **changes)
 
 
 def place(progress):
@@ -43,7 +43,7 @@ class Node:
         self.process, self.dir, self.address = psutil.Process(pid), Path(dir), address
 
     def workers(self):
-        return running("worker", self.process.children())
+        return running("worker", descendants([self.process]))
 
     def signal(self, number):
         """Hits the whole machine, as it were."""
@@ -74,6 +74,9 @@ class Cluster:
     def ask(self, *arguments, **options):
         return ask(*arguments, cluster=self.folder, **options)
 
+    def groups(self):
+        return list(self.folder.glob("node*/store/*-*"))
+
     def machines(self):
         return self.ask("machines")["machines"]
 
@@ -81,8 +84,33 @@ class Cluster:
         led = eventually(lambda: [m for m in self.machines() if m["leader"]], "a leader")
         return self.nodes[led[0]["address"]]
 
+    @contextmanager
+    def without(self, node, number):
+        """Kills or pauses a node for a while."""
+        node.kill() if number == signal.SIGKILL else node.signal(number)
+        try:
+            yield
+        finally:
+            node.signal(signal.SIGCONT)
+        self.up()
+        eventually(lambda: all(m["up"] for m in self.machines()), "the node to rejoin")
+
+    @contextmanager
+    def stores_failing(self, addresses):
+        """Fails every read and write, which holds a job in a moment that is otherwise brief."""
+        stores = [self.nodes[address].dir / "store" for address in addresses]
+        for store in stores:
+            store.rename(store.with_suffix(".away"))
+            store.touch()
+        try:
+            yield
+        finally:
+            for store in stores:
+                store.unlink()
+                store.with_suffix(".away").rename(store)
+
     def submit(self, inputs, **options):
-        options = {"ranks": RANKS, "fresh": True} | BUDGET | options
+        options = SLOWLY | {"fresh": True, "machines": 3} | options
         return Job(self.ask("submit", "coastal", inputs, **options)["job"], cluster=self.folder)
 
 

@@ -91,6 +91,8 @@ pub struct Roster {
 pub enum Duty {
     /// Also stands for an epoch that the node is known to lead already.
     Follow,
+    /// For a lead: the job would get many more cores if it began again.
+    Outgrow,
     Lead(Box<Charge>),
 }
 
@@ -176,16 +178,20 @@ impl Controller {
 
         let (committed, voters) = standing(self.raft()?);
         let ledger = self.ledger.borrow();
+        let hearsay = self.hearsay.lock().unwrap();
         let duties = ledger.jobs.iter().filter_map(|(&id, job)| {
             let epoch = job.epoch().filter(seated)?;
-            let leads = epoch.seats[0].boot == boot && !beat.epochs.contains_key(&epoch.id);
-            Some((epoch.id, if leads { charge(&ledger, id, job, epoch) } else { Duty::Follow }))
+            let duty = match epoch.seats[0].boot == boot {
+                true if !beat.epochs.contains_key(&epoch.id) => charge(&ledger, id, job, epoch),
+                true if hearsay.outgrown == Some(epoch.id) => Duty::Outgrow,
+                _ => Duty::Follow,
+            };
+            Some((epoch.id, duty))
         });
         let roster = || Roster {
             stamp: ledger.members_stamp,
             members: ledger.members.values().cloned().collect(),
         };
-        let hearsay = self.hearsay.lock().unwrap();
         Ok(View {
             stamp: ledger.stamp,
             committed,

@@ -10,6 +10,8 @@ mod placement;
 mod raft;
 mod rejoin;
 mod schedule;
+#[cfg(test)]
+mod tests;
 
 pub use answers::{Ask, Beat, Charge, Duty, Headway, Roster, View};
 pub use log::Log;

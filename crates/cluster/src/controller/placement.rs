@@ -27,62 +27,53 @@ pub fn place(job: &Job, offers: &[Offer]) -> Option<Vec<Seat>> {
         vectors: capacity.vectors.min(spec.layout.vectors.unwrap_or(capacity.vectors)),
         ..capacity
     };
-    let offers = without_blamed(offers, &job.blames);
-    let mut idle: Vec<_> = offers.iter().map(|offer| usable(offer.member.capacity)).collect();
-    idle.sort_by_key(|capacity| Reverse((capacity.cores, capacity.memory_bytes)));
     let ranks = spec.ranks as usize;
-    let wish = |machines: usize| {
-        // Ranks are whole, so each machine but one may be left with room for almost another.
-        let budget = spec.options.rank_bytes.map_or(0, |b| b.saturating_add(overhead_bytes(spec)));
-        (ranks, budget.saturating_mul((ranks + machines - 1) as u64))
+    // Ranks are whole, so each machine but one may be left with room for almost another.
+    let budget = spec.options.rank_bytes.map(|bytes| bytes.saturating_add(overhead_bytes(spec)));
+    let wish = |machines| budget.map(|bytes| bytes.saturating_mul((ranks + machines - 1) as u64));
+    let offers = without_blamed(offers, &job.blames);
+    let best_first = |capacity: fn(&Offer) -> Capacity| {
+        let all = offers.iter().map(|offer| (offer.member, usable(capacity(offer))));
+        let mut all: Vec<_> = all.filter(|(_, capacity)| capacity.cores > 0).collect();
+        all.sort_by_key(|(_, capacity)| Reverse((capacity.cores, capacity.memory_bytes)));
+        all.into_iter().take(ranks).unzip::<_, _, Vec<_>, Vec<_>>()
     };
-    let count = spec.layout.machines.or_else(|| fewest(&idle, wish));
-    let count = count.unwrap_or(idle.len()).min(idle.len()).min(ranks);
-    if count == 0 {
-        return None;
-    }
-    // The smallest machines set the bar when the count is fixed, so that any will do.
-    let fixed = spec.layout.machines.is_some();
-    let (cores, memory) = total(if fixed { &idle[idle.len() - count..] } else { &idle[..count] });
+
+    let (members, idle) = best_first(|offer| offer.member.capacity);
+    let enough = || fewest(&idle, |machines| (ranks, wish(machines).unwrap_or(0)));
+    let count = spec.layout.machines.or_else(enough).unwrap_or(idle.len()).min(idle.len());
+    let (cores, memory) = total(&idle[..count]);
     let cores = cores.min(ranks);
     // With no budget, a job waits for half of the memory that goes with its cores.
     let of_core =
-        |offer: &&Offer| offer.member.capacity.memory_bytes / offer.member.capacity.cores as u64;
-    let modest = offers.iter().map(of_core).min()? * cores as u64 / 2;
-    let need = |machines| {
-        (cores, memory.min(spec.options.rank_bytes.map_or(modest, |_| wish(machines).1)))
-    };
+        members.iter().map(|m| m.capacity.memory_bytes / m.capacity.cores as u64).min()?;
+    let need = |machines| (cores, memory.min(wish(machines).unwrap_or(of_core * cores as u64 / 2)));
 
-    let offers: Vec<_> = offers.into_iter().filter(|offer| offer.free.cores > 0).collect();
-    let free: Vec<_> = offers.iter().map(|offer| usable(offer.free)).collect();
-    let count = if fixed { count } else { fewest(&free, need)?.min(ranks) };
+    let (members, free) = best_first(|offer| offer.free);
+    let count = if spec.layout.machines.is_some() { count } else { fewest(&free, need)? };
     let free = free.get(..count).filter(|free| covers(free, need(count)))?;
-
     let cores = deal(ranks as u64, free.iter().map(|free| free.cores as u64));
     let seat = |i: usize| Seat {
-        boot: offers[i].member.boot,
-        address: offers[i].member.address.clone(),
+        boot: members[i].boot,
+        address: members[i].address.clone(),
         share: Capacity { cores: cores[i] as usize, ..free[i] },
     };
     Some((0..count).map(seat).collect())
 }
 
-/// The offers, best first, leaving out one end of every link that has failed the job.
+/// Leaves out the stragglers, and one end of every link that has failed the job, but never all.
 fn without_blamed<'a>(offers: &'a [Offer], blames: &[(Boot, Boot)]) -> Vec<&'a Offer<'a>> {
     let guilt = |boot| -> usize {
         blames.iter().map(|&(by, on)| usize::from(by == boot) + 2 * usize::from(on == boot)).sum()
     };
     let mut ranked: Vec<_> = offers.iter().collect();
-    ranked.sort_by_cached_key(|Offer { member, free }| {
-        (guilt(member.boot), Reverse((free.cores, free.memory_bytes)))
-    });
+    ranked.sort_by_cached_key(|offer| guilt(offer.member.boot));
     let mut kept: Vec<&Offer> = Vec::new();
     for offer in ranked {
         let boot = offer.member.boot;
         let clashes = |other| blames.contains(&(boot, other)) || blames.contains(&(other, boot));
-        let shunned =
-            guilt(boot) > 0 && (clashes(boot) || kept.iter().any(|k| clashes(k.member.boot)));
-        if kept.is_empty() || !shunned {
+        let clashes = || clashes(boot) || kept.iter().any(|kept| clashes(kept.member.boot));
+        if kept.is_empty() || guilt(boot) == 0 || !clashes() {
             kept.push(offer);
         }
     }

@@ -1,6 +1,6 @@
 //! The leader's own work: noticing silent nodes, starting epochs, and keeping up the voters.
 
-use super::ledger::{Boot, Cause, Command, Job, Ledger, NodeId, Report, Stamp, State};
+use super::ledger::{Boot, Cause, Command, Job, Ledger, NodeId, Report, Seat, Stamp, State};
 use super::placement::{Offer, place};
 use super::raft::{Raft, Vote};
 use super::{Beat, Controller, Headway, with_quorum};
@@ -29,6 +29,7 @@ const MACHINES_AWAITED: Ticks = 100;
 /// Once a job has waited this long for room, no later job passes it.
 const PASSED_OVER: Ticks = 600;
 const LONGEST_BACKOFF: Ticks = 30;
+const OUTGROWN_INTERVAL: Ticks = 10;
 const EXPIRY_INTERVAL: Ticks = 6000;
 
 /// What the leader has heard in this term. The next leader hears it afresh.
@@ -42,6 +43,8 @@ pub struct Hearsay {
     /// Since when each job has been queued, by the stamp at which it was.
     queued: BTreeMap<(JobId, Stamp), Ticks>,
     next_expiry: Ticks,
+    /// An epoch that could have many more cores than it has, which no other job waits for.
+    pub outgrown: Option<Stamp>,
     pub headway: BTreeMap<Stamp, Headway>,
     /// Why each queued job is not running.
     pub waits: BTreeMap<JobId, String>,
@@ -112,6 +115,9 @@ impl Hearsay {
         if let Some(command) = self.start_one(ledger, &queue) {
             return Some(command);
         }
+        if self.now.is_multiple_of(OUTGROWN_INTERVAL) {
+            self.outgrown = queue.is_empty().then(|| self.find_outgrown(ledger)).flatten();
+        }
         (self.now >= self.next_expiry).then(|| {
             self.next_expiry = self.now + EXPIRY_INTERVAL;
             Command::Expire
@@ -122,7 +128,7 @@ impl Hearsay {
         if queue.is_empty() {
             return None;
         }
-        let offers = self.offers(ledger);
+        let offers = self.offers(ledger, None);
         // A new leader has yet to hear from the nodes, and would squeeze jobs onto the first.
         let unheard = ledger.up().any(|member| !self.heard.contains_key(&member.boot));
         let mut held_back = unheard && self.now < DOUBTFUL;
@@ -151,11 +157,24 @@ impl Hearsay {
         None
     }
 
-    fn offers<'a>(&self, ledger: &'a Ledger) -> Vec<Offer<'a>> {
+    fn find_outgrown(&self, ledger: &Ledger) -> Option<Stamp> {
+        let cores = |seats: &[Seat]| seats.iter().map(|seat| seat.share.cores).sum::<usize>();
+        ledger.jobs.values().find_map(|job| {
+            let epoch =
+                job.epoch().filter(|epoch| cores(&epoch.seats) < job.spec.ranks as usize)?;
+            let anew = place(job, &self.offers(ledger, Some(epoch.id)))?;
+            (4 * cores(&anew) >= 5 * cores(&epoch.seats)).then_some(epoch.id)
+        })
+    }
+
+    /// What is free, or would be without one epoch.
+    fn offers<'a>(&self, ledger: &'a Ledger, without: Option<Stamp>) -> Vec<Offer<'a>> {
         let fit = ledger.up().filter(|member| self.is_fit(member.boot));
         let offer = |member| Offer { member, free: member.capacity };
         let mut offers: BTreeMap<_, _> = fit.map(|member| (member.boot, offer(member))).collect();
-        for seat in ledger.epochs().flat_map(|epoch| &epoch.seats) {
+        for seat in
+            ledger.epochs().filter(|epoch| Some(epoch.id) != without).flat_map(|epoch| &epoch.seats)
+        {
             if let Some(Offer { free, .. }) = offers.get_mut(&seat.boot) {
                 free.cores = free.cores.saturating_sub(seat.share.cores);
                 free.memory_bytes = free.memory_bytes.saturating_sub(seat.share.memory_bytes);

@@ -15,7 +15,7 @@ use futures::future::try_join_all;
 use futures::stream::{self, StreamExt, TryStreamExt};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 use tokio::sync::{mpsc, watch};
@@ -77,6 +77,8 @@ pub struct Crew {
     pub ended: CancellationToken,
     /// Set on the lead alone.
     pub headway: Mutex<Option<Headway>>,
+    /// Whether the leader says that the job could have many more cores.
+    pub outgrown: AtomicBool,
     /// The number of the last task.
     turn: AtomicU64,
     inputs: Mutex<Arrays<Box<dyn ScratchFile>>>,
@@ -149,6 +151,7 @@ impl Crew {
             epoch,
             ended: CancellationToken::new(),
             headway: Mutex::default(),
+            outgrown: AtomicBool::new(false),
             turn: AtomicU64::new(0),
             inputs: Mutex::default(),
             stored: Arc::default(),

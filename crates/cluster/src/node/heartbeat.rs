@@ -8,6 +8,7 @@ use futures::future::select_ok;
 use serde::de::DeserializeOwned;
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -74,6 +75,7 @@ impl Node {
             }
             for (id, duty) in std::mem::take(&mut view.duties) {
                 let crew = known.crews.entry(id).or_insert_with(|| Arc::new(Crew::new(id)));
+                crew.outgrown.store(matches!(duty, Duty::Outgrow), Relaxed);
                 if let Duty::Lead(charge) = duty {
                     self.lead(crew, *charge);
                 }
@@ -130,14 +132,23 @@ impl Node {
     }
 
     async fn try_leader<T: DeserializeOwned>(&self, ask: Ask, patience: Duration) -> Result<T> {
-        let known = self.leader.lock().unwrap().clone();
+        let known = self.leader.borrow().clone();
         let leader = match known {
             Some(leader) => leader,
             None => self.find_leader().await?,
         };
-        let answer = self.calls.call(&leader, Request::Leader(ask), patience).await;
-        let failed = answer.as_ref().is_err_and(Error::is_transient);
-        *self.leader.lock().unwrap() = (!failed).then_some(leader);
+        self.leader.send_replace(Some(leader.clone()));
+        // The heartbeat is the least patient, and so the first to find a paused leader's successor.
+        let mut latest = self.leader.subscribe();
+        let succeeded = latest.wait_for(|now| now.as_ref().is_some_and(|now| *now != leader));
+        let answer = tokio::select! {
+            biased;
+            answer = self.calls.call(&leader, Request::Leader(ask), patience) => answer,
+            _ = succeeded => return Err(no_leader()),
+        };
+        if answer.as_ref().is_err_and(Error::is_transient) {
+            self.leader.send_replace(None);
+        }
         answer
     }
 

@@ -41,7 +41,7 @@ const PREPARED_KEPT: usize = 4;
 
 pub struct Lead {
     pub node: Arc<Node>,
-    crew: Arc<Crew>,
+    pub crew: Arc<Crew>,
     pub charge: Charge,
     /// The tasks that have been given out.
     turns: AtomicU64,
@@ -97,7 +97,7 @@ impl Lead {
             tokio::select! {
                 biased;
                 _ = standings.wait_for(|all| all.iter().all(|standing| standing.done)) => {}
-                trouble = self.keep_checkpoints(self.find_straggler(&prepared)) => return Err(trouble),
+                trouble = self.keep_checkpoints(self.find_better_machines(&prepared)) => return Err(trouble),
             }
             self.tell(|headway| headway.stage = Stage::Saving);
             let shares = self.ask_all::<Vec<Bytes>>(|_| Task::Collect).await?;

@@ -6,8 +6,8 @@ mod crew;
 mod heartbeat;
 mod hired;
 mod lead;
+mod pace;
 mod service;
-mod stragglers;
 
 pub(crate) use calls::{Calls, Request};
 
@@ -18,7 +18,7 @@ use bytes::Bytes;
 use crew::Crew;
 use ebbtide_store::{Copies, Disk, Fate, Group, Shelf, Store, Upkeep};
 use std::collections::BTreeMap;
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::watch;
 use tokio::time::sleep;
@@ -37,7 +37,7 @@ pub struct Node {
     store: Store,
     controller: Option<Controller>,
     /// The leader, as last known.
-    leader: Mutex<Option<String>>,
+    leader: watch::Sender<Option<String>>,
     known: watch::Sender<Known>,
     leaving: watch::Sender<bool>,
     prepared: lead::PreparedJobs,
@@ -70,7 +70,7 @@ impl Node {
                 shelf: Arc::new(Shelf::new(disk.clone(), place)),
                 me: Member { id, boot, address, capacity, down_since: None },
                 known: watch::Sender::new(Known { memento, ..Known::default() }),
-                leader: Mutex::default(),
+                leader: watch::Sender::default(),
                 leaving: watch::Sender::new(false),
                 prepared: Default::default(),
                 host,

@@ -91,7 +91,7 @@ impl Node {
             capacity: member.capacity,
             up: member.down_since.is_none(),
             controller: known.view.voters.contains_key(&member.id),
-            leader: self.leader.lock().unwrap().as_ref() == Some(&member.address),
+            leader: self.leader.borrow().as_ref() == Some(&member.address),
         };
         Ok(known.roster.members.iter().map(machine).collect())
     }

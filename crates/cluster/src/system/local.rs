@@ -83,14 +83,18 @@ pub fn down(dir: &Path) -> Result<()> {
         for pid in folders.iter().filter_map(Folder::owner) {
             signals.iter().for_each(|&signal| _ = kill_process(pid, signal));
         }
-        let start = Instant::now();
-        while folders.iter().any(Folder::is_taken) && start.elapsed() < STOP_PATIENCE {
-            std::thread::sleep(Duration::from_millis(10));
-        }
+        wait_while(|| folders.iter().any(Folder::is_taken));
     }
     match folders.iter().find(|folder| folder.is_taken()) {
         Some(folder) => Err(Error::Unavailable(format!("the node in {folder} will not stop"))),
         None => Ok(()),
+    }
+}
+
+fn wait_while(stopping: impl Fn() -> bool) {
+    let start = Instant::now();
+    while stopping() && start.elapsed() < STOP_PATIENCE {
+        std::thread::sleep(Duration::from_millis(10));
     }
 }
 
@@ -108,6 +112,10 @@ struct Place {
 impl Place {
     fn new(root: &Folder, index: usize) -> Result<Self> {
         let folder = Folder::create(&node_folder(root.path(), index))?;
+        // A killed process gives up its memory first, and its locks a moment later.
+        let is_dying =
+            |pid| std::fs::read(format!("/proc/{pid}/cmdline")).is_ok_and(|c| c.is_empty());
+        wait_while(|| folder.owner().is_some_and(is_dying));
         // Beside the node's folder, so that the node keeps its address if it loses its disk.
         let note = folder.path().with_extension("address");
         let (address, listener) = match std::fs::read_to_string(&note) {

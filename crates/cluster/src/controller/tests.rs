@@ -1,0 +1,207 @@
+//! The ledger and placement by themselves. `tests/simulation` runs them in whole clusters.
+
+use super::ledger::*;
+use super::placement::{Offer, place};
+use crate::node::Request;
+use crate::worker::Reached;
+use crate::*;
+use ebbtide_comm::testing::Dice;
+use ebbtide_runtime::{Boundary, Options};
+use ebbtide_store::{Blob, Fate, Group, Hash};
+
+const HOUR: Stamp = 3_600_000_000;
+
+fn spec(ranks: u32) -> Spec {
+    let (program, inputs, options) =
+        (Upload::of(b"program"), Default::default(), Options::default());
+    Spec { program, ranks, inputs, options, layout: Layout::default(), fresh: None, detached: true }
+}
+
+fn member(boot: Boot, cores: usize, memory_bytes: u64) -> Member {
+    let capacity = Capacity { cores, memory_bytes, vectors: Vectors::Avx2 };
+    Member { id: boot, boot, address: boot.to_string(), capacity, down_since: None }
+}
+
+impl Ledger {
+    fn pin_program(&mut self, now: Stamp) -> Blob {
+        self.apply(now, Command::Pin(vec![spec(1).program])).unwrap();
+        self.pinned(spec(1).program).unwrap()
+    }
+
+    fn queue(&mut self, spec: Spec) -> JobId {
+        let blobs = vec![self.pin_program(0)];
+        match self.apply(0, Command::Submit { user: "ada".into(), spec: spec.into(), blobs }) {
+            Ok(Applied::Submitted(job)) => job,
+            other => panic!("{other:?}"),
+        }
+    }
+
+    fn start(&mut self, job: JobId) -> Stamp {
+        let member = member(1, 1, 1);
+        let seat = Seat { boot: 1, address: "1".into(), share: member.capacity };
+        self.apply(0, Command::Join(member)).unwrap();
+        self.apply(0, Command::Begin(job, vec![seat])).unwrap();
+        self.stamp
+    }
+
+    fn fate(&self, group: Group) -> Fate {
+        self.fates(&[group])[0].1
+    }
+}
+
+fn checkpoint(lease: Stamp, serial: u64) -> Report {
+    let manifest = Blob { group: Group { lease, serial }, hash: Hash([0; 32]), len: 0 };
+    let reached = Reached { boundary: Boundary(serial), stage: 0, progress: Default::default() };
+    Report::Checkpoint(Checkpoint { manifest, fixed: Group { lease, serial: 1 }, reached })
+}
+
+#[test]
+fn an_upload_that_expires_and_comes_again_is_safe_from_a_late_clean_up() {
+    let mut ledger = Ledger::default();
+    let old = ledger.pin_program(HOUR);
+    ledger.apply(3 * HOUR, Command::Expire).unwrap();
+    let new = ledger.pin_program(3 * HOUR);
+    assert_eq!((ledger.fate(old.group), ledger.fate(new.group)), (Fate::Dead, Fate::Open));
+    let stale = Command::Submit { user: "ada".into(), spec: spec(1).into(), blobs: vec![old] };
+    assert!(ledger.apply(0, stale).is_err());
+}
+
+#[test]
+fn an_old_epoch_commits_nothing() {
+    let mut ledger = Ledger::default();
+    let job = ledger.queue(spec(1));
+    let old = ledger.start(job);
+    ledger.apply(0, Command::Down(1)).unwrap();
+    ledger.start(job);
+    assert!(ledger.apply(0, Command::Report(job, old, checkpoint(old, 2))).is_err());
+    assert_eq!(ledger.fate(Group { lease: old, serial: 2 }), Fate::Dead);
+}
+
+#[test]
+fn a_long_sweep_keeps_a_few_checkpoints_that_are_spread_over_it() {
+    let mut ledger = Ledger::default();
+    let job = ledger.queue(spec(1));
+    let epoch = ledger.start(job);
+    for serial in 2..=1000 {
+        ledger.apply(0, Command::Report(job, epoch, checkpoint(epoch, serial))).unwrap();
+    }
+    let kept: Vec<_> = ledger.jobs[&job].checkpoints.iter().map(|c| c.reached.boundary.0).collect();
+    assert_eq!((kept.len(), &kept[14..]), (16, &[999, 1000][..]));
+    assert!(kept[0] < 150 && kept.windows(2).all(|pair| pair[1] - pair[0] < 150), "{kept:?}");
+    let alive =
+        (1..=1000).filter(|&serial| ledger.fate(Group { lease: epoch, serial }) != Fate::Dead);
+    assert_eq!(alive.count(), 16 + 1);
+}
+
+#[test]
+fn a_fresh_job_attaches_only_to_its_own_settings() {
+    let mut ledger = Ledger::default();
+    let fresh = |nonce, threads| Spec {
+        fresh: Some(nonce),
+        layout: Layout { threads, ..Layout::default() },
+        ..spec(1)
+    };
+    let first = ledger.queue(fresh(1, None));
+    assert_eq!(ledger.queue(fresh(2, None)), first);
+    assert_ne!(ledger.queue(fresh(3, Some(1))), first);
+    assert_ne!(ledger.queue(spec(2)), first);
+}
+
+#[test]
+fn a_job_gets_only_what_is_free_and_always_gets_an_idle_cluster() {
+    for seed in 0..5000 {
+        let mut dice = Dice::new(seed, 0);
+        let mut some = |bound: u64| match dice.below(8) {
+            0 => Some(u64::MAX),
+            1..=4 => Some(1 + dice.below(bound)),
+            _ => None,
+        };
+        let mut spec = spec(some(100).unwrap_or(1).min(limits::RANKS) as u32);
+        spec.options.rank_bytes = some(1 << 30);
+        spec.layout.machines = some(9).map(|n| n as usize);
+        spec.layout.threads = some(9).map(|n| n as usize);
+        spec.layout.ranks_per_process = some(9).map(|n| n as usize);
+        let mut ledger = Ledger::default();
+        let job = ledger.queue(spec.clone());
+        let (job, idle) = (&ledger.jobs[&job], seed % 2 == 0);
+        let machines = 0..=dice.below(8);
+        let members = machines.map(|n| member(n, 1 + dice.below(16) as usize, dice.below(1 << 35)));
+        let members: Vec<_> = members.collect();
+        let offers = members.iter().map(|member| {
+            let mut free = member.capacity;
+            if !idle {
+                free.cores = dice.below(free.cores as u64 + 1) as usize;
+                free.memory_bytes = dice.below(free.memory_bytes + 1);
+            }
+            Offer { member, free }
+        });
+        let offers: Vec<_> = offers.collect();
+        let Some(seats) = place(job, &offers) else {
+            assert!(!idle, "seed {seed}");
+            continue;
+        };
+        for Seat { boot, share, .. } in &seats {
+            let free = offers[*boot as usize].free;
+            assert!((1..=free.cores).contains(&share.cores), "seed {seed}");
+            assert!(share.memory_bytes <= free.memory_bytes, "seed {seed}");
+        }
+        if let Some(machines) = spec.layout.machines {
+            assert_eq!(seats.len(), machines.min(members.len()).min(spec.ranks as usize));
+        }
+    }
+}
+
+#[test]
+fn a_job_does_without_one_end_of_a_failed_link() {
+    let mut ledger = Ledger::default();
+    let id = ledger.queue(spec(100));
+    let members: Vec<_> = (0..4).map(|n| member(n, 4, 1 << 30)).collect();
+    let offers: Vec<_> = members.iter().map(|m| Offer { member: m, free: m.capacity }).collect();
+    let used = |blames: &[(Boot, Boot)]| {
+        let mut job = ledger.jobs[&id].clone();
+        job.blames = blames.into();
+        let mut boots: Vec<_> =
+            place(&job, &offers).unwrap().iter().map(|seat| seat.boot).collect();
+        boots.sort();
+        boots
+    };
+    assert_eq!(used(&[(0, 1)]), [0, 2, 3]);
+    assert_eq!(used(&[(0, 1), (0, 2), (0, 3)]), [1, 2, 3], "the accuser is the one at fault");
+    assert_eq!(used(&[(2, 2)]), [0, 1, 3]);
+    assert_eq!(used(&[(0, 0), (1, 1), (2, 2), (3, 3)]).len(), 1);
+}
+
+/// Whatever a damaged message decodes to, it does so without a panic or a huge allocation.
+#[test]
+fn mutated_messages_are_refused_or_understood() {
+    let mut ledger = Ledger::default();
+    let job = ledger.queue(spec(3));
+    let epoch = ledger.start(job);
+    let ask = |command| wire::encode(&Request::Leader(super::Ask::Commit(command))).to_vec();
+    let samples = [
+        ask(Command::Report(job, epoch, checkpoint(epoch, 2))),
+        ask(Command::Submit { user: "ada".into(), spec: spec(3).into(), blobs: Vec::new() }),
+        wire::encode(&ledger).to_vec(),
+        serde_json::to_vec(&spec(3)).unwrap(),
+        wire::seal(&ledger),
+    ];
+    let (mut dice, mut understood) = (Dice::new(0, 0), 0);
+    for round in 0..200_000 {
+        let sample = &samples[round % samples.len()];
+        let mut bytes = sample.clone();
+        for _ in 0..=dice.below(3) {
+            let (at, byte) = (dice.below(bytes.len() as u64) as usize, dice.below(256) as u8);
+            match dice.below(4) {
+                0 => bytes.truncate(at + 1),
+                1 => _ = bytes.splice(at..at, [0xff; 9]),
+                _ => bytes[at] = byte,
+            }
+        }
+        understood += usize::from(wire::decode::<Request>(&bytes).is_ok());
+        _ = (wire::decode::<Ledger>(&bytes), wire::decode::<worker::Event>(&bytes));
+        _ = serde_json::from_slice::<Spec>(&bytes).map(|spec| spec.check());
+        assert!(wire::unseal::<Ledger>(&bytes).is_err() || bytes == *sample);
+    }
+    assert!(understood > 1000, "most mutations stop at the first byte");
+    assert!(wire::frame_len([0xff; 8]).is_err());
+}

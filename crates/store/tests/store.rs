@@ -1,0 +1,138 @@
+//! Blobs on real disks, with nodes that go down and files that rot.
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use ebbtide_store::*;
+use std::collections::BTreeSet;
+use std::path::PathBuf;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+const GROUP: Group = Group { lease: 7, serial: 1 };
+const THREE: Copies = Copies { required: 3, wanted: 3 };
+const KEPT: &[(Group, Fate)] = &[(GROUP, Fate::Kept { copies: 3 })];
+
+struct Nodes {
+    root: tempfile::TempDir,
+    shelves: Vec<Arc<Shelf>>,
+    down: Mutex<BTreeSet<usize>>,
+    /// Thought to be up, but never answers.
+    paused: Mutex<Option<usize>>,
+}
+
+#[async_trait]
+impl Peers for Nodes {
+    fn nodes(&self) -> Vec<String> {
+        let down = self.down.lock().unwrap();
+        (0..self.shelves.len()).filter(|n| !down.contains(n)).map(|n| n.to_string()).collect()
+    }
+
+    async fn ask(&self, node: &str, request: Request) -> Result<Reply> {
+        let node = node.parse().unwrap();
+        if *self.paused.lock().unwrap() == Some(node) {
+            std::future::pending::<()>().await;
+        }
+        self.shelves[node].serve(request)
+    }
+}
+
+impl Nodes {
+    fn new(count: usize) -> Arc<Self> {
+        let root = tempfile::tempdir().unwrap();
+        let disk = |n: usize| Arc::new(FileDisk::open(&root.path().join(n.to_string())).unwrap());
+        let shelves = (0..count).map(|n| Arc::new(Shelf::new(disk(n), n.to_string()))).collect();
+        Arc::new(Self { root, shelves, down: Mutex::default(), paused: Mutex::default() })
+    }
+
+    fn store(self: &Arc<Self>, node: usize) -> Store {
+        Store::new(self.clone(), node.to_string())
+    }
+
+    fn upkeep(self: &Arc<Self>, node: usize) -> Upkeep {
+        Upkeep::new(self.shelves[node].clone(), self.store(node))
+    }
+
+    fn files(&self, node: usize) -> Vec<PathBuf> {
+        let inside = |dir| std::fs::read_dir(dir).unwrap().map(|entry| entry.unwrap().path());
+        let mut files: Vec<_> =
+            inside(self.root.path().join(node.to_string())).flat_map(inside).collect();
+        files.sort();
+        files
+    }
+}
+
+fn content(len: usize) -> Bytes {
+    (0..len).map(|i| (i % 251) as u8).collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn blobs_of_any_size_outlive_any_two_nodes() {
+    for len in [0, 1, CHUNK_BYTES, 2 * CHUNK_BYTES + 1] {
+        let nodes = Nodes::new(5);
+        let blob = nodes.store(0).put(GROUP, content(len), THREE).await.unwrap();
+        nodes.store(0).label(blob, Hash::of(b"name"), THREE).await.unwrap();
+        assert_eq!(
+            (0..5).map(|n| nodes.files(n).len()).sum::<usize>(),
+            3 * (blob.chunks().count() + 1)
+        );
+        for (a, b) in (0..5).flat_map(|a| (0..a).map(move |b| (a, b))) {
+            *nodes.down.lock().unwrap() = [a].into();
+            *nodes.paused.lock().unwrap() = Some(b);
+            let found = nodes.store(0).find(Hash::of(b"name")).await.unwrap();
+            assert_eq!(nodes.store(0).get(found).await.unwrap(), content(len));
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_write_fails_rather_than_make_too_few_copies() {
+    let nodes = Nodes::new(3);
+    nodes.down.lock().unwrap().insert(2);
+    let written = nodes.store(0).put(GROUP, content(9), THREE).await;
+    assert!(matches!(written, Err(Error::Unavailable(_))));
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_damage_to_a_chunk_goes_unnoticed() {
+    let nodes = Nodes::new(1);
+    let (store, one) = (nodes.store(0), Copies { required: 1, wanted: 1 });
+    store.put(GROUP, content(31), one).await.unwrap();
+    let foreign = std::fs::read(&nodes.files(0)[0]).unwrap();
+    nodes.shelves[0].clean(&[(GROUP, Fate::Dead)]).unwrap();
+    let blob = store.put(GROUP, content(30), one).await.unwrap();
+    let [file] = &nodes.files(0)[..] else { panic!("the dead group is still there") };
+    let whole = std::fs::read(file).unwrap();
+    let flipped = (0..8 * whole.len()).map(|bit| {
+        let mut bytes = whole.clone();
+        bytes[bit / 8] ^= 1 << (bit % 8);
+        bytes
+    });
+    for damaged in flipped.chain((0..whole.len()).map(|len| whole[..len].into())).chain([foreign]) {
+        std::fs::write(file, damaged).unwrap();
+        assert!(matches!(store.get(blob).await, Err(Error::Lost(_))));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_scrubber_mends_a_chunk_that_nobody_reads() {
+    let nodes = Nodes::new(3);
+    nodes.store(0).put(GROUP, content(100), THREE).await.unwrap();
+    let (file, mut upkeep) = (&nodes.files(1)[0], nodes.upkeep(1));
+    let whole = std::fs::read(file).unwrap();
+    std::fs::write(file, "rot").unwrap();
+    tokio::time::sleep(Duration::from_secs(3601)).await;
+    upkeep.tend(KEPT).await.unwrap();
+    assert_eq!(std::fs::read(file).unwrap(), whole);
+}
+
+#[tokio::test(start_paused = true)]
+async fn repair_replaces_a_lost_nodes_copies() {
+    let nodes = Nodes::new(4);
+    let blob = nodes.store(0).put(GROUP, content(4 * CHUNK_BYTES), THREE).await.unwrap();
+    nodes.down.lock().unwrap().insert(3);
+    assert_eq!(nodes.store(0).copies(blob.chunks(), 3).await, 2);
+    for node in 0..3 {
+        nodes.upkeep(node).tend(KEPT).await.unwrap();
+    }
+    assert_eq!(nodes.store(0).copies(blob.chunks(), 3).await, 3);
+}

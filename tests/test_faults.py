@@ -1,0 +1,330 @@
+"""Real processes are killed and paused, and disks are lost. No bit of the gradient changes."""
+
+import json
+import shutil
+import signal
+import subprocess
+import time
+from contextlib import ExitStack
+from signal import SIGCONT, SIGKILL, SIGSTOP, SIGTERM
+
+import psutil
+import pytest
+from cases import coastal
+from faults import SETTINGS, SLOWLY, Cluster, Job, flip_a_bit, lasting, place, send
+from harness import (
+    EXECUTABLE,
+    PATIENCE_S,
+    ask,
+    ebbtide,
+    eventually,
+    finish,
+    nodes,
+    parsed,
+    start,
+    workers,
+)
+
+KILL_OR_PAUSE = pytest.mark.parametrize("number", [SIGKILL, SIGSTOP], ids=["kill", "pause"])
+
+
+@pytest.fixture(scope="module")
+def inputs(shared_desk):
+    return shared_desk.save(lasting())
+
+
+@pytest.fixture(scope="module")
+def unbroken(shared_desk, inputs):
+    run = shared_desk.gradient(inputs, threads=2, **SETTINGS)
+    assert run.report["recoveries"] == 0
+    assert run.report["recomputed_steps"] > 0
+    return run.checksum
+
+
+@pytest.fixture
+def start_cluster(tmp_path):
+    yield lambda size=3: Cluster(tmp_path / "cluster", size)
+    ebbtide("down", dir=tmp_path / "cluster")
+
+
+def stuck_recovering(job, before):
+    def stuck(status):
+        return status["recoveries"] > before["recoveries"] and "cannot read" in str(status["note"])
+
+    return job.until(stuck, "a recovery that cannot read")
+
+
+def stuck_saving(job):
+    status = job.until(lambda status: status["stage"] == "saving", "saving")
+    assert ebbtide("verify", job.id, **job.where).returncode == 1
+    return status
+
+
+@KILL_OR_PAUSE
+@pytest.mark.parametrize("victim", ["node", "leader"])
+def test_losing_a_machine(start_cluster, inputs, unbroken, victim, number):
+    cluster = start_cluster()
+    job = cluster.submit(inputs)
+
+    def hit(status):
+        leader = cluster.leader()
+        others = [cluster.nodes[a] for a in status["nodes"] if a != leader.address]
+        return cluster.without(leader if victim == "leader" else others[0], number)
+
+    for sweep in ("forward", "reverse"):
+        before = job.checkpointed(sweep)
+        assert cluster.leader().address in before["nodes"]
+        with hit(before):
+            job.resumed(before)
+
+    before = job.status()
+    with ExitStack() as until_resumed:
+        with cluster.stores_failing(cluster.nodes):
+            send(cluster.nodes[before["nodes"][0]].workers(), SIGKILL)
+            stuck = stuck_recovering(job, before)
+            until_resumed.enter_context(hit(before))
+        job.resumed(stuck)
+
+    with ExitStack() as until_saved:
+        with cluster.stores_failing(list(cluster.nodes)[1:]):
+            before = stuck_saving(job)
+            until_saved.enter_context(hit(before))
+            job.until(lambda status: status["stage"] != "saving", "the epoch to end")
+        assert job.checksum() == unbroken
+        assert place(job.status()["resumed_from"]) >= place(before["checkpoint"])
+
+
+@KILL_OR_PAUSE
+def test_losing_a_worker(start_cluster, inputs, unbroken, number):
+    cluster = start_cluster()
+    job = cluster.submit(inputs)
+    for sweep in ("forward", "reverse"):
+        before = job.checkpointed(sweep)
+        old = workers(cluster.folder)
+        send(old[1:2], number)
+        new = eventually(lambda old=old: set(workers(cluster.folder)) - set(old), "new workers")
+        send(list(new)[:1], number)
+        after = job.resumed(before | {"recoveries": before["recoveries"] + 1})
+        assert after["machines"] == 3, "a machine is not blamed for its worker"
+        assert not any(worker.is_running() for worker in old)
+
+    with cluster.stores_failing(list(cluster.nodes)[1:]):
+        stuck_saving(job)
+        assert workers(cluster.folder)
+        send(workers(cluster.folder), number)
+    assert job.checksum() == unbroken
+
+
+@KILL_OR_PAUSE
+def test_losing_the_client(start_cluster, desk, inputs, unbroken, number):
+    cluster = start_cluster()
+
+    def attach():
+        return desk.start("gradient", "coastal", inputs, cluster=cluster.folder, **SLOWLY)
+
+    clients = [attach()]
+    try:
+        (listed,) = eventually(lambda: cluster.ask("status")["jobs"], "the job")
+        job = Job(listed["job"], cluster=cluster.folder)
+        for sweep in ("forward", "reverse"):
+            before = job.checkpointed(sweep)
+            clients[-1].send_signal(number)
+            clients.append(attach())
+        with cluster.stores_failing(cluster.nodes):
+            send(workers(cluster.folder), SIGKILL)
+            stuck = stuck_recovering(job, before)
+            clients[-1].send_signal(number)
+        job.resumed(stuck)
+        clients.append(attach())
+        with cluster.stores_failing(list(cluster.nodes)[1:]):
+            stuck_saving(job)
+            clients[-1].send_signal(number)
+        assert job.checksum() == unbroken
+        assert not desk.out.exists()
+        again = desk.start(
+            "gradient", "coastal", inputs, cluster=cluster.folder, fresh=False, **SLOWLY
+        )
+        assert parsed(finish(again))["checksum"] == unbroken
+        assert len(cluster.ask("status")["jobs"]) == 1
+        if number == SIGSTOP:
+            clients[0].send_signal(SIGCONT)
+            assert parsed(finish(clients[0]))["checksum"] == unbroken
+    finally:
+        for client in clients:
+            client.kill()
+            client.wait()
+
+
+def test_the_embedded_cluster_resumes_only_the_same_job(empty_desk, inputs, unbroken):
+    desk = empty_desk
+
+    def attach():
+        return desk.start("gradient", "coastal", inputs, fresh=False, threads=2, **SLOWLY)
+
+    client = attach()
+    (listed,) = eventually(lambda: ask("status", dir=desk.store)["jobs"], "the job")
+    job = Job(listed["job"], dir=desk.store)
+    before = job.checkpointed("forward")
+    send(nodes(desk.store), SIGKILL)
+    job.resumed(before)
+
+    before = job.checkpointed("reverse")
+    client.send_signal(signal.SIGINT)
+    finish(client)
+    eventually(lambda: not nodes(desk.store), "the node to end")
+    changed = lasting()
+    changed["log_drag"][10, 10] += 1e-9
+    other = desk.gradient(desk.save(changed), fresh=False, threads=2, **SETTINGS)
+    assert other.checksum != unbroken
+    assert other.report["recoveries"] == 0
+    assert job.status()["stage"] == "queued"
+
+    client = attach()
+    job.resumed(before)
+    assert desk.collect(client).checksum == unbroken
+
+
+def test_a_power_cut_and_a_damaged_checkpoint(start_cluster, inputs, unbroken):
+    cluster = start_cluster()
+    job = cluster.submit(inputs)
+    before = job.checkpointed("forward")
+    for node in cluster.nodes.values():
+        node.kill()
+    cluster.up()
+    job.resumed(before)
+
+    older = job.checkpointed("reverse")["checkpoint"]
+    job.until(lambda status: place(status["checkpoint"]) > place(older), "another checkpoint")
+    # Frozen ranks take no more checkpoints, so the newest stays the newest.
+    frozen = workers(cluster.folder)
+    send(frozen, SIGSTOP)
+    time.sleep(1)
+    before = job.status()
+    groups = {tuple(int(n, 16) for n in g.name.split("-")): g.name for g in cluster.groups()}
+    for group in sorted(groups)[-2:]:
+        for chunk in cluster.folder.glob(f"node*/store/{groups[group]}/*"):
+            flip_a_bit(chunk)
+    send(frozen, SIGKILL)
+    assert job.checksum() == unbroken
+    assert (0, 0) < place(job.status()["resumed_from"]) < place(before["checkpoint"])
+
+
+def test_lost_disks_and_controllers_are_replaced(start_cluster, desk):
+    cluster = start_cluster(4)
+    small = desk.save(coastal())
+
+    def compute():
+        return desk.gradient(small, ranks=2, cluster=cluster.folder).report
+
+    def controllers():
+        return [m["address"] for m in cluster.machines() if m["controller"] and m["up"]]
+
+    def assert_whole(report):
+        def verified():
+            return cluster.ask("verify", report["job"])
+
+        eventually(lambda: verified()["copies"] == 3, "three copies")
+        assert verified()["checksum"] == report["checksum"]
+        assert cluster.ask("status", report["job"])["stage"] == "saved"
+
+    first = compute()
+    assert_whole(first)
+    for chunk in cluster.leader().dir.glob("store/*/*"):
+        flip_a_bit(chunk)
+    assert_whole(first)
+
+    old = cluster.leader()
+    old.kill()
+    backup = shutil.copytree(old.dir, desk.folder / "backup")
+    cluster.up()
+    second = compute()
+    for node in cluster.nodes.values():
+        node.kill()
+    shutil.rmtree(old.dir)
+    backup.rename(old.dir)
+    cluster.up()
+    assert_whole(second)
+
+    for lose in (shutil.rmtree, lambda dir: (dir / "raft.redb").write_bytes(b"junk" * 9999)):
+        leader = cluster.leader()
+        leader.kill()
+        lose(leader.dir)
+        cluster.up()
+        eventually(lambda: len(controllers()) == 3, "a new controller")
+        assert_whole(second)
+
+    gone = cluster.leader()
+    gone.destroy()
+    eventually(lambda: len(set(controllers()) - {gone.address}) == 3, "a new controller")
+    assert_whole(first)
+    assert compute()["checksum"] == first["checksum"]
+
+
+def test_a_result_outlives_two_of_three_machines(start_cluster, desk):
+    cluster = start_cluster()
+    run = desk.gradient(desk.save(coastal()), ranks=2, cluster=cluster.folder)
+    eventually(lambda: cluster.ask("verify", run.report["job"])["copies"] == 3, "three copies")
+    for node in list(cluster.nodes.values())[:2]:
+        node.destroy()
+    assert cluster.ask("result", run.report["job"], out=desk.out)["checksum"] == run.checksum
+
+
+def test_a_shared_folder_outlives_its_allocations(tmp_path, inputs, unbroken):
+    folder, started = tmp_path / "shared", []
+
+    def allocate(size):
+        new = [start("node", dir=folder, address="127.0.0.1:0", threads=2) for _ in range(size)]
+        started.extend(new)
+        eventually(lambda: (folder / "cluster.json").exists(), "the cluster's file")
+        return new
+
+    def end(allocation):
+        # Slurm signals every process.
+        send(workers(folder) + [psutil.Process(node.pid) for node in allocation], SIGTERM)
+        assert [finish(node).returncode for node in allocation] == [0] * len(allocation)
+
+    try:
+        allocation = allocate(3)
+        job = Job(
+            ask("submit", "coastal", inputs, cluster=folder, machines=3, **SLOWLY)["job"],
+            cluster=folder,
+        )
+        for size, sweep in [(2, "forward"), (1, "reverse")]:
+            kept = place(job.checkpointed(sweep)["checkpoint"])
+            before = job.until(lambda status, kept=kept: place(status) > kept, "progress")
+            end(allocation)
+            allocation = allocate(size)
+            after = job.resumed(before)
+            assert place(after["resumed_from"]) >= place(before), "SIGTERM loses no step"
+            assert after["machines"] == size
+        assert job.checksum() == unbroken
+    finally:
+        for node in started:
+            node.kill()
+            node.wait()
+
+
+def test_a_full_disk_refuses_new_work_and_loses_nothing(desk):
+    small, first, second = desk.folder / "small", desk.save(coastal()), desk.folder / "other.npz"
+    desk.save(coastal(seed=1), second.name)
+    small.mkdir()
+    # The disk exists only inside this shell's namespace.
+    script = """
+        mount -t tmpfs -o size=64m none "$1" || exit 77
+        run() { "$0" gradient coastal "$2" --ranks 2 --interpret --dir "$1" --out "$3" --json; }
+        run "$1" "$2" "$4" || exit 1
+        fallocate -l 56m "$1/filler"
+        run "$1" "$3" "$4.refused.npz"; echo $?
+        run "$1" "$2" "$4"
+        rm "$1/filler"
+        run "$1" "$3" "$4"
+    """
+    line = ["unshare", "-rm", "sh", "-c", script, EXECUTABLE, small, first, second, desk.out]
+    done = subprocess.run(line, capture_output=True, text=True, timeout=PATIENCE_S)
+    if done.returncode == 77 or done.stderr.startswith("unshare:"):
+        pytest.skip("this system lets no user mount a small disk")
+    saved, status, again, later = map(json.loads, done.stdout.splitlines())
+    assert (status, "the disk is full" in done.stderr) == (2, True)
+    assert not list(desk.folder.glob("*.refused.npz"))
+    assert (again["reused"], again["checksum"]) == (True, saved["checksum"])
+    assert not later["reused"]
