@@ -79,8 +79,10 @@ impl Author {
     }
 
     pub fn sum(&mut self) -> Built<()> {
-        let (context, totals) = (Context(self.fresh()), self.shared.usize(1..4));
-        let (colours, only_reported) = (self.shared.usize(1..4), self.shared.bool());
+        let (colours, totals) = (self.shared.usize(1..4), self.shared.usize(1..4));
+        // Sums in one context are told apart only by their order.
+        let context = Context(if self.shared.bool() { self.fresh() } else { 0 });
+        let only_reported = self.shared.bool();
         let sum = self.start_sum(context, colours, totals, only_reported)?;
         self.pending.push(sum);
         Ok(())
