@@ -30,6 +30,7 @@ SIZES: dict[str, dict[str, tuple[int, ...]]] = {
     "coupled": {"small": (48, 2000), "large": (512, 300)},
 }
 TOLERANCE = 1e-8
+MEMORY = 4 * 2**30  # for all the ranks together; JAX has no limit
 
 
 def timed(function: Callable[[], Any]) -> tuple[float, Any]:
@@ -47,6 +48,7 @@ def measure(name: str, size: str, cores: int, repeats: int) -> dict[str, list[fl
     seconds: dict[str, list[float]] = defaultdict(list)
     with tempfile.TemporaryDirectory() as folder, eb.Cluster(dir=folder) as cluster:
         options: Any = {"cluster": cluster, "threads": cores, "fresh": True, "progress": False}
+        options["memory"] = MEMORY // cores
         for _ in range(1 + repeats):
             plain = eb.forward(traced, inputs, **options)
             wait, ours = timed(lambda: eb.gradient(traced, inputs, **options))

@@ -36,7 +36,7 @@ def demo_maps(inputs: str, result: str, picture: str) -> None:
     write_whole(Path(picture), draw(Dataset(inputs), Dataset(result)).savefig)
 
 
-def explain(error: Exception) -> str:
+def explain(error: BaseException) -> str:
     """A slip in the user's Python is shown with their own lines, and none of ours."""
     if isinstance(error, Error):
         return str(error)
@@ -57,7 +57,7 @@ def main() -> int:
         os.dup2(sys.stderr.fileno(), sys.stdout.fileno())  # for whatever a model prints
         try:
             answer.write(tasks[task](*arguments) or b"")
-        except Exception as error:
+        except (Exception, SystemExit) as error:
             answer.write(explain(error).encode(errors="replace"))
             return 1
         except KeyboardInterrupt:

@@ -68,7 +68,8 @@ class Result:
             unnamed = [dim for i, dim in enumerate(array.dims) if dim == f"dim_{i}"]
             arrays[name] = array.rename({dim: f"{name}_{dim}" for dim in unnamed})
         made_by = {"source": f"ebbtide {_native.VERSION}", "checksum": self.checksum}
-        return xarray.Dataset({"misfit": self.misfit, **arrays}, attrs=made_by)
+        # The coordinates' packing belongs to the inputs' file, whose format may be another.
+        return xarray.Dataset({"misfit": self.misfit, **arrays}, attrs=made_by).drop_encoding()
 
     def save(self, path: str | os.PathLike[str]) -> None:
         """Writes an `.npz`, NetCDF or Zarr file whole. On failure, nothing is left or lost."""
@@ -76,7 +77,8 @@ class Result:
         if kind == "npz":
             self._outcome.save_npz(path)
         elif kind == "zarr":
-            write_whole(Path(path), lambda to: self.to_dataset().to_zarr(to, consolidated=False))
+            # Version 3 warns either its writer or its readers about consolidated metadata.
+            write_whole(Path(path), lambda to: self.to_dataset().to_zarr(to, zarr_format=2))
         else:
             write_whole(Path(path), self.to_dataset().to_netcdf)
 

@@ -55,9 +55,9 @@ def on_land():
 @pytest.mark.parametrize(
     ("change", "cause"),
     [
-        (on_land(), "gauge 0, .* is on land"),
-        ({"gauge_x": np.r_[INPUTS["gauge_x"][:-1], -1]}, "gauge 8, .* is off the grid"),
-        ({"gauge_x": np.r_[INPUTS["gauge_x"][:-1], np.nan]}, "gauge 8, .* is off the grid"),
+        (on_land(), "gauge 0 .* is on land"),
+        ({"gauge_x": np.r_[INPUTS["gauge_x"][:-1], -1]}, "gauge 8 .* is off the grid"),
+        ({"gauge_x": np.r_[INPUTS["gauge_x"][:-1], np.nan]}, "gauge 8 .* is off the grid"),
         ({"mask": INPUTS["mask"] / 2}, "`mask` must be 1 in wet cells"),
         ({"nz": 0}, "`nz` must be positive"),
         ({"nz": 10**6}, "`nz` must be at most"),

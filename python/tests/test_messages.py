@@ -90,7 +90,8 @@ def test_collectives(agree, name, blocking):
 
 def test_locations_and_a_traced_root(agree):
     def parallel(comm, x):
-        (least, where), (most, _) = comm.minloc(x[0], comm.rank), comm.maxloc(x[0], comm.rank)
+        request = comm.imaxloc(x[0], comm.rank)
+        (least, where), (most, _) = comm.minloc(x[0], comm.rank), request.wait()
         return comm.bcast(x, root=where) + least * most
 
     agree(parallel, lambda x, r: x[x[:, 0].argmin()] + x[:, 0].min() * x[:, 0].max())

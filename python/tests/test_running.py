@@ -65,8 +65,7 @@ def test_files_in_and_out(gradient, tmp_path, suffix):
     out = tmp_path / f"out.{suffix}"
     gradient(model, PLAIN | {"scale": 2.0}).save(out)
     result.save(out)
-    options = {"consolidated": False} if suffix == "zarr" else {}
-    saved = np.load(out) if suffix == "npz" else xr.open_dataset(out, **options)
+    saved = np.load(out) if suffix == "npz" else xr.open_dataset(out)
     assert set(saved) == {"misfit", "total", "final", "gradient_depth", "gradient_scale"}
     assert saved["misfit"] == result.misfit
     assert_array_equal(saved["gradient_depth"], result.gradient["depth"])

@@ -120,11 +120,12 @@ impl Comm {
         traced(py, || self.0.alltoall_first(x.get(), counts.get()))
     }
 
-    fn locate(&self, py: Python, greatest: bool, value: Operand, index: Operand) -> Answer {
-        traced(py, || match greatest {
-            true => self.0.maxloc(value, index),
-            false => self.0.minloc(value, index),
-        })
+    fn locate(&self, py: Python, greatest: bool, blocking: bool, pair: [Operand; 2]) -> Answer {
+        let (comm, [value, index]) = (&self.0, pair);
+        attempt(py, || match greatest {
+            true => either!(py, blocking, comm.(maxloc, imaxloc)(value, index)),
+            false => either!(py, blocking, comm.(minloc, iminloc)(value, index)),
+        })?
     }
 }
 

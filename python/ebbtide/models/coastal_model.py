@@ -51,10 +51,8 @@ def coastal(comm: eb.Comm, inputs: eb.Inputs) -> None:
     gauges = grid.gauges(inputs["gauge_y"], inputs["gauge_x"])
 
     def observe(state: State, record: Field) -> None:
-        mine: Field = np.stack(
-            [gauges.sample(state.eta), gauges.sample(state.salt[0]) + OCEAN_SALT]
-        )
-        modelled = gauges.collect(mine)
+        eta, salt = gauges.sample(state.eta), gauges.sample(state.salt[0])
+        modelled = gauges.collect([eta, salt + OCEAN_SALT])
         if modelled is not None:
             for row, (name, sigma) in enumerate([("eta", SIGMA_ETA), ("salt", SIGMA_SALT)]):
                 observed = inputs["observed_" + name][record]
@@ -76,7 +74,7 @@ def coastal(comm: eb.Comm, inputs: eb.Inputs) -> None:
     final = eb.time_loop(step, sea.at_rest(), steps=len(inputs["tide"]))
     if inputs.get("final_fields", False):
         for name, field in final._replace(salt=final.salt + OCEAN_SALT)._asdict().items():
-            grid.record(name, grid.interior(field))
+            grid.record(name, field)
 
 
 class Sea:
@@ -223,12 +221,6 @@ def check_inputs(inputs: eb.Inputs) -> None:
     eb.check(np.isfinite(inputs["tide"]), "`tide` is NaN or infinite")
     for name in ("gauge_y", "gauge_x"):
         require_shape(name, (gauges,), "one index for each gauge of `gauge_y`")
-    rows, columns = np.asarray(inputs["gauge_y"]), np.asarray(inputs["gauge_x"])
-    for gauge, (y, x) in enumerate(zip(rows, columns, strict=True)):
-        place = f"gauge {gauge}, at row {y} and column {x},"
-        on_grid = 0 <= y < mask.shape[0] and 0 <= x < mask.shape[1]
-        require(on_grid, f"{place} is off the grid of {mask.shape[0]} x {mask.shape[1]} cells")
-        require(mask[int(y), int(x)] > 0, f"{place} is on land")
     for name in ("observed_eta", "observed_salt"):
         shape = (steps // int(inputs["observe_every"]), gauges)
         require_shape(name, shape, "a row for every `observe_every` steps, a column for each gauge")

@@ -41,9 +41,11 @@ def _started(collective: Any) -> Callable[..., Request]:
 class Comm:
     """A group of ranks with its own space of messages. `rank` and `size` are plain integers.
 
-    Peers, tags, counts of elements and roots may be traced. Each collective has a non-blocking
+    Peers, tags, counts of elements and roots may be traced. Most collectives have a non-blocking
     form with `i` before its name, which takes the same arguments and returns a `Request`.
     """
+
+    _blocking = True
 
     def __init__(self, comm: Any) -> None:
         self._comm = comm
@@ -189,19 +191,20 @@ class Comm:
     def minloc(self, value: Any, index: Any) -> tuple[Array, Array]:
         """Element by element, the least of the ranks' values and its index. The lowest index wins
         a tie, so with global indices nothing depends on the rank count."""
-        return self._comm.locate(False, value, index)
+        return self._comm.locate(False, self._blocking, (value, index))
 
     def maxloc(self, value: Any, index: Any) -> tuple[Array, Array]:
-        return self._comm.locate(True, value, index)
+        return self._comm.locate(True, self._blocking, (value, index))
 
     isum, ibcast, ireduce, iallreduce = map(_started, (sum, bcast, reduce, allreduce))
     ireduce_scatter, iscan, iexscan = map(_started, (reduce_scatter, scan, exscan))
     igather, igatherv, iscatter, iscatterv = map(_started, (gather, gatherv, scatter, scatterv))
     iallgather, iallgatherv = map(_started, (allgather, allgatherv))
+    iminloc, imaxloc = map(_started, (minloc, maxloc))  # They give value and index stacked.
     ialltoall, ialltoallv = map(_started, (alltoall, alltoallv))
 
     def _collective(self, name: str, x: Any, **arguments: Any) -> Any:
-        return self._comm.collective(name, True, x, **arguments)
+        return self._comm.collective(name, self._blocking, x, **arguments)
 
     def _or_roots(self, x: Any, root: Any) -> Any:
         if x is None and (isinstance(root, Array) or root == self.rank):
@@ -212,5 +215,4 @@ class Comm:
 class _Starting(Comm):
     """A communicator whose collectives return requests."""
 
-    def _collective(self, name: str, x: Any, **arguments: Any) -> Any:
-        return self._comm.collective(name, False, x, **arguments)
+    _blocking = False

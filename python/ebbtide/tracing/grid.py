@@ -18,7 +18,8 @@ class Grid:
 
     `periodic` says whether y and x wrap round; past any other edge, halos hold zero. With `wet`,
     a mask that is positive in the cells that matter, ranks share out only those: land further than
-    `halo` from them may belong to no rank.
+    `halo` from them may belong to no rank. Sums and extremes then skip land, and records hold
+    NaN there.
     """
 
     def __init__(
@@ -115,7 +116,7 @@ class Grid:
         """Gauges on the cells with these rows and columns, which shape the program."""
         y, x = _positions(y, x)
         for gauge in np.flatnonzero((y < 0) | (x < 0) | (y % 1 != 0) | (x % 1 != 0)):
-            refuse(f"gauge {gauge}, at row {y[gauge]} and column {x[gauge]}, is on no cell")
+            refuse(f"gauge {gauge} at ({y[gauge]}, {x[gauge]}) is off the grid, or between cells")
         return Gauges(self._grid.gauges(y.astype(int).tolist(), x.astype(int).tolist()))
 
     def bilinear_gauges(self, y: Any, x: Any, on: Point = "centre") -> "Gauges":
