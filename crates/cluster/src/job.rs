@@ -121,6 +121,10 @@ pub struct Upload {
 }
 
 impl Upload {
+    pub(crate) fn check(self) -> Result<()> {
+        limits::check("bytes in a program or an input", self.len, limits::BLOB_BYTES)
+    }
+
     pub fn of(bytes: &[u8]) -> Self {
         Self { hash: Hash::of(bytes), len: bytes.len() as u64 }
     }
@@ -177,6 +181,7 @@ impl Spec {
         if let Some((name, _)) = counts.iter().find(|(_, count)| *count == Some(0)) {
             return Err(Error::Rejected(format!("the number of {name} must be at least 1")));
         }
+        self.uploads().try_for_each(Upload::check)?;
         for (name, InputSpec { shape, upload }) in &self.inputs {
             if shape.iter().try_fold(8u64, |n, &len| n.checked_mul(len as u64)) != Some(upload.len)
             {

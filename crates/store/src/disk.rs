@@ -1,9 +1,11 @@
 //! The little that the store asks of a disk.
 
 use bytes::Bytes;
+use std::collections::VecDeque;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
 use std::path::{Path, PathBuf};
+use std::sync::Mutex;
 use tokio::runtime::{Handle, RuntimeFlavor};
 
 /// Files in folders one level deep, named `folder/file` or `file`.
@@ -28,6 +30,9 @@ pub fn blocking<T>(work: impl FnOnce() -> T) -> T {
 
 pub struct FileDisk {
     root: PathBuf,
+    /// The last few folders that are known to survive a power cut. Any other, even one that is there,
+    /// may have been made a moment ago by another writer.
+    rooted: Mutex<VecDeque<PathBuf>>,
 }
 
 impl FileDisk {
@@ -37,7 +42,7 @@ impl FileDisk {
             fs::create_dir_all(&root)?;
             root.parent().map_or(Ok(()), sync_folder)?;
         }
-        Ok(Self { root })
+        Ok(Self { root, rooted: Mutex::default() })
     }
 }
 
@@ -45,14 +50,18 @@ impl Disk for FileDisk {
     fn write(&self, path: &str, bytes: &[u8]) -> io::Result<()> {
         let path = self.root.join(path);
         let folder = path.parent().unwrap_or(&self.root);
-        fs::create_dir_all(folder)?;
+        if !(folder.is_dir() && self.rooted.lock().unwrap().iter().any(|known| known == folder)) {
+            fs::create_dir_all(folder)?;
+            sync_folder(&self.root)?;
+            let mut rooted = self.rooted.lock().unwrap();
+            rooted.truncate(63);
+            rooted.push_front(folder.into());
+        }
         let mut file = tempfile::NamedTempFile::new_in(folder)?;
         file.as_file_mut().write_all(bytes)?;
         file.as_file().sync_data()?;
         file.persist(&path)?;
-        sync_folder(folder)?;
-        // Even a folder that was there may have been made a moment ago, by another writer.
-        sync_folder(&self.root)
+        sync_folder(folder)
     }
 
     fn read(&self, path: &str) -> io::Result<Option<Bytes>> {

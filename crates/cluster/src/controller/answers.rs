@@ -27,7 +27,8 @@ pub enum Ask {
     Beat(Beat),
     Commit(Command),
     Fates(Vec<Group>),
-    Pinned(Upload),
+    /// Gives the uploads' blobs, if they are all reserved.
+    Pinned(Vec<Upload>),
     /// Whether any job is to go on with no client.
     AnyDetached,
     /// Gives a [`Status`] once the job has ended, or after `hold`.
@@ -126,7 +127,11 @@ impl Controller {
                 wire::encode(&applied)
             }
             Ask::Fates(groups) => wire::encode(&self.ledger.borrow().fates(&groups)),
-            Ask::Pinned(upload) => wire::encode(&self.ledger.borrow().pinned(upload)),
+            Ask::Pinned(uploads) => {
+                let ledger = self.ledger.borrow();
+                let blobs = uploads.into_iter().map(|upload| ledger.pinned(upload));
+                wire::encode(&blobs.collect::<Option<Vec<_>>>())
+            }
             Ask::AnyDetached => {
                 let detached = |job: &Job| job.is_live() && job.spec.detached;
                 wire::encode(&self.ledger.borrow().jobs.values().any(detached))

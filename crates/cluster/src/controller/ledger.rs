@@ -185,7 +185,6 @@ pub enum Report {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Applied {
     Done,
-    Pinned(Vec<Blob>),
     Submitted(JobId),
 }
 
@@ -263,7 +262,7 @@ impl Ledger {
         match command {
             Command::Join(member) => self.join(member),
             Command::Down(boot) => self.take_down(|m| m.boot == boot, "stopped answering"),
-            Command::Pin(uploads) => return Ok(Applied::Pinned(self.pin(&uploads))),
+            Command::Pin(uploads) => self.pin(&uploads),
             Command::Submit { user, spec, blobs } => {
                 return self.submit(user, *spec, &blobs).map(Applied::Submitted);
             }
@@ -340,15 +339,12 @@ impl Ledger {
         }
     }
 
-    fn pin(&mut self, uploads: &[Upload]) -> Vec<Blob> {
+    fn pin(&mut self, uploads: &[Upload]) {
         let now = self.stamp;
-        let pin = |(serial, &Upload { hash, len }): (u64, &Upload)| {
-            let group = Group { lease: now, serial };
-            let pin = self.pins.entry(hash).or_insert(Pin { group, used: now, submitted: false });
-            pin.used = now;
-            Blob { group: pin.group, hash, len }
-        };
-        (0..).zip(uploads).map(pin).collect()
+        for (serial, upload) in (0..).zip(uploads) {
+            let new = Pin { group: Group { lease: now, serial }, used: now, submitted: false };
+            self.pins.entry(upload.hash).or_insert(new).used = now;
+        }
     }
 
     fn submit(&mut self, user: String, spec: Spec, blobs: &[Blob]) -> Result<JobId> {

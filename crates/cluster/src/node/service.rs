@@ -19,17 +19,18 @@ const JOIN_PATIENCE: Duration = Duration::from_secs(6);
 impl Node {
     /// Keeps room for uploads, and gives those whose bytes are still needed.
     pub async fn reserve(&self, uploads: Vec<Upload>) -> Result<Vec<Upload>> {
-        Ok(self.pin(uploads).await?.1)
+        limits::check("uploads", uploads.len() as u64, limits::INPUTS + 1)?;
+        uploads.iter().copied().try_for_each(Upload::check)?;
+        self.ask_leader::<Applied>(Ask::Commit(Command::Pin(uploads.clone()))).await?;
+        Ok(self.missing(&self.reserved(uploads).await?).await)
     }
 
     pub async fn upload(&self, hash: Hash, bytes: Bytes) -> Result<()> {
-        self.ready().await?;
         let upload = blocking(|| Upload::of(&bytes));
         if upload.hash != hash {
             return Err(Error::Rejected(format!("the upload does not have the hash {hash}")));
         }
-        let blob: Option<Blob> = self.ask_leader(Ask::Pinned(upload)).await?;
-        let blob = blob.ok_or_else(|| Error::Rejected("the upload was not reserved".into()))?;
+        let blob = self.reserved(vec![upload]).await?[0];
         self.store.put(blob.group, bytes, self.copies(DURABLE_COPIES)).await?;
         Ok(())
     }
@@ -37,8 +38,8 @@ impl Node {
     /// Once this returns, the job and its inputs are as safe as a result.
     pub async fn submit(&self, user: &str, spec: Spec) -> Result<Status> {
         spec.check()?;
-        let (blobs, missing) = self.pin(spec.uploads().collect()).await?;
-        if let Some(Upload { hash, .. }) = missing.first() {
+        let blobs = self.reserved(spec.uploads().collect()).await?;
+        if let Some(Upload { hash, .. }) = self.missing(&blobs).await.first() {
             return Err(Error::Lost(format!("upload {hash} is not in the store")));
         }
         let command = Command::Submit { user: user.into(), spec: Box::new(spec), blobs };
@@ -111,25 +112,21 @@ impl Node {
         self.store.find(job.label()).await.or(Err(error))
     }
 
-    /// Gives the uploads' blobs, and the uploads that have too few whole copies.
-    async fn pin(&self, uploads: Vec<Upload>) -> Result<(Vec<Blob>, Vec<Upload>)> {
-        limits::check("uploads", uploads.len() as u64, limits::INPUTS + 1)?;
-        for upload in &uploads {
-            limits::check("bytes in a program or an input", upload.len, limits::BLOB_BYTES)?;
-        }
+    async fn reserved(&self, uploads: Vec<Upload>) -> Result<Vec<Blob>> {
         self.ready().await?;
-        let blobs = match self.ask_leader(Ask::Commit(Command::Pin(uploads))).await? {
-            Applied::Pinned(blobs) => blobs,
-            other => unreachable!("pinning gave {other:?}"),
-        };
+        let blobs: Option<_> = self.ask_leader(Ask::Pinned(uploads)).await?;
+        blobs.ok_or_else(|| Error::Lost("an upload was not reserved, or has expired".into()))
+    }
+
+    /// Those that have too few whole copies.
+    async fn missing(&self, blobs: &[Blob]) -> Vec<Upload> {
         let required = self.copies(DURABLE_COPIES).required;
         let checks = blobs.iter().map(|&blob @ Blob { hash, len, .. }| async move {
             (self.store.copies(blob.chunks(), required).await < required)
                 .then_some(Upload { hash, len })
         });
         let checks = stream::iter(checks.collect::<Vec<_>>()).buffered(4);
-        let missing = checks.collect::<Vec<_>>().await.into_iter().flatten().collect();
-        Ok((blobs, missing))
+        checks.collect::<Vec<_>>().await.into_iter().flatten().collect()
     }
 
     async fn ready(&self) -> Result<()> {
