@@ -12,6 +12,9 @@ const CHUNKS_AT_ONCE: usize = 8;
 /// After this long without an answer, one more node is asked as well.
 const PATIENCE: Duration = Duration::from_secs(1);
 
+/// A copy further down a chunk's ranking than this is not counted, though a reader would find it.
+const LIKELY_HOLDERS: usize = 16;
+
 #[async_trait]
 pub trait Peers: Send + Sync {
     /// The nodes that are thought to be up. Each has a disk of its own.
@@ -84,7 +87,8 @@ impl Store {
     pub async fn copies(&self, chunks: impl Iterator<Item = ChunkId>, enough: usize) -> usize {
         let counts = chunks.map(|id| async move {
             let copies = Copies { required: enough, wanted: enough };
-            self.gather(self.ranked(id), Request::Check(id), copies).await.0.len()
+            let likely = self.ranked(id).into_iter().take(LIKELY_HOLDERS).collect();
+            self.gather(likely, Request::Check(id), copies).await.0.len()
         });
         let counts = stream::iter(counts.collect::<Vec<_>>()).buffer_unordered(CHUNKS_AT_ONCE);
         counts.fold(enough, async |least, count| least.min(count)).await

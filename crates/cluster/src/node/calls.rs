@@ -80,12 +80,16 @@ impl store::Peers for Calls {
     }
 
     async fn ask(&self, address: &str, request: store::Request) -> store::Result<store::Reply> {
-        if address == self.address
-            && let Some(node) = self.node.upgrade()
-        {
+        let stopping = || store::Error::Unavailable("the node is stopping".into());
+        let node = self.node.upgrade().ok_or_else(stopping)?;
+        if address == self.address {
             return node.shelf.serve(request);
         }
-        let reply = self.call(address, Request::Shelf(request), SHELF_PATIENCE).await;
+        let reply = tokio::select! {
+            biased;
+            reply = self.call(address, Request::Shelf(request), SHELF_PATIENCE) => reply,
+            () = node.until_down(address) => Err(Error::Unavailable(format!("node {address} is down"))),
+        };
         reply.map_err(|error| store::Error::Unavailable(error.to_string()))?
     }
 }

@@ -12,10 +12,11 @@ use crate::worker::{Briefing, Event, Merging, Order, Preparation, Prepared};
 use crate::{Capacity, Error, Result, Stage, limits, wire};
 use bytes::Bytes;
 use ebbtide_store::{Blob, Group, Hash};
-use futures::future::try_join_all;
+use futures::future::{FutureExt, try_join_all};
 use futures::stream::{FuturesUnordered, StreamExt};
 use serde::de::DeserializeOwned;
 use std::collections::{BTreeMap, VecDeque};
+use std::panic::AssertUnwindSafe;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -75,7 +76,9 @@ impl Lead {
     async fn run(self) {
         let (job, machines) = (self.charge.job, self.charge.seats.len());
         tracing::info!("job {job}: epoch {} begins on {machines} machines", self.crew.epoch);
-        let report = match self.attempt().await {
+        let bug = || Error::Rejected("internal error: see the log of the job's first node".into());
+        let attempt = AssertUnwindSafe(self.attempt()).catch_unwind().await;
+        let report = match attempt.unwrap_or_else(|_| Err(Trouble::Fatal(bug()))) {
             Ok(saved) => saved,
             Err(Trouble::Fatal(error)) => Report::Failed(error),
             Err(Trouble::Setback(setback)) => Report::Interrupted(setback),

@@ -159,6 +159,11 @@ impl Node {
         !self.shared_disk && self.known.borrow().roster.members.iter().any(down)
     }
 
+    async fn until_down(&self, address: &str) {
+        let is_down = |member: &Member| member.down_since.is_some() && member.address == address;
+        _ = self.known.subscribe().wait_for(|known| known.roster.members.iter().any(is_down)).await;
+    }
+
     async fn remember(self: Arc<Self>) {
         let mut kept = self.memento();
         loop {
