@@ -69,5 +69,6 @@ def test_512_processes_give_the_bits_of_one(desk):
     packed = desk.gradient(inputs, ranks=512)
     process = desk.start("gradient", "coastal", inputs, ranks=512, ranks_per_process=1)
     most = most_workers(process, desk.store)
-    assert desk.collect(process).bits() == packed.bits()
-    assert most == 512
+    spread = desk.collect(process)
+    assert spread.bits() == packed.bits()
+    assert (most, spread.report["recoveries"]) == (512, 0)

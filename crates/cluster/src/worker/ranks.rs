@@ -21,6 +21,8 @@ use std::time::Duration;
 
 /// Longer than it takes to notice a dead worker or node, so that it catches only cuts.
 const STALL: Duration = Duration::from_secs(8);
+/// How many worker processes can share a core, and each still be sure of its turn within that.
+const WORKERS_A_CORE: usize = 16;
 
 /// What a worker's ranks reach the world through.
 pub struct Tools {
@@ -55,6 +57,15 @@ pub fn enlist(assignment: Assignment, tools: Tools) -> Result<(Worker, Saver)> {
     Ok((ranks, saver))
 }
 
+/// A worker that waits its turn on a crowded machine is silent too, and a new epoch is no cure.
+fn stall(peers: &[SocketAddr]) -> Duration {
+    let mut hosts: Vec<_> = peers.iter().map(SocketAddr::ip).collect();
+    hosts.sort();
+    let crowd = hosts.chunk_by(|a, b| a == b).map(<[_]>::len).max().unwrap_or(1);
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    STALL * crowd.div_ceil(WORKERS_A_CORE * cores) as u32
+}
+
 pub(super) fn run(
     settings: &Settings,
     index: usize,
@@ -67,16 +78,17 @@ pub(super) fn run(
     let Assignment { briefing, worker, portion, inputs } = &*assignment;
     let threads = rayon::ThreadPoolBuilder::new().num_threads(portion.threads);
     threads.build_global().map_err(Error::unavailable)?;
+    let peers = resolve(&briefing.peers)?;
     let network = tcp::Network::new(tcp::Config {
         job: briefing.job.label().0,
         epoch: briefing.epoch,
         worker: comm::Worker(*worker),
         listener,
-        peers: resolve(&briefing.peers)?,
+        stall: stall(&peers),
+        peers,
         client: settings.credentials.node_tls(&[])?,
         server: settings.credentials.worker_server_tls()?,
         server_name: server_name(),
-        stall: STALL,
     });
     let (network, delays) = (network.at("a worker's network")?, briefing.delays);
     let inputs = inputs.iter().map(|(name, (shape, path))| {
