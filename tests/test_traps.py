@@ -48,9 +48,10 @@ def test_200_gradients_in_a_row_level_off(empty_desk):
             np.testing.assert_allclose(result.gradient["x"], (1 + steps * x) ** -2, rtol=1e-12)
             x = x - result.gradient["x"].values
         late = held()
+        # A burst of disk work starts pool threads, which end once idle. A leaked one never does.
+        eventually(lambda: held()["threads"] <= early["threads"] + 4, "spare threads to end")
 
     assert late["memory"] - early["memory"] < 16 * 2**20
     assert late["open files"] <= early["open files"] + 4
-    assert late["threads"] <= early["threads"] + 4
     # Each saved result stays, with its input. Checkpoints must not.
     assert late["disk"] - early["disk"] < 160 * (2 * x.nbytes + 2**14)
