@@ -8,6 +8,8 @@
 // The polynomials interpolate each function's series at Chebyshev points of the stated interval.
 
 use core::f64::consts::{FRAC_1_SQRT_2, FRAC_2_PI, FRAC_PI_2, FRAC_PI_4, LOG2_E};
+// After a long computation, an `if` would become a branch round it, and the lanes would part.
+use core::hint::select_unpredictable as pick;
 
 /// From here on, every `f64` is whole.
 const WHOLE: f64 = two_to(52);
@@ -88,28 +90,29 @@ pub fn pow(x: f64, y: f64) -> f64 {
     // A larger power gives the same 0, 1 or infinity, and would overflow the exact product.
     let power = clamp(y, -two_to(70), two_to(70));
     let (exponent, error) = product(log_or_limit(x.abs(), high), power);
-    let error = if exponent.abs() < 800.0 { error + low * power } else { 0.0 };
+    let error = pick(exponent.abs() < 800.0, error + low * power, 0.0);
     let size = exp_of_sum(exponent, error);
 
     let is_whole = round(y) == y;
     let is_odd = is_whole & (round(0.5 * y) * 2.0 != y);
-    let signed = if is_odd { size.copysign(x) } else { size };
-    let real = if (x < 0.0) & (x > f64::NEG_INFINITY) & !is_whole { f64::NAN } else { signed };
-    if (x == 1.0) | (y == 0.0) { 1.0 } else { real }
+    let signed = pick(is_odd, size.copysign(x), size);
+    let real = pick((x < 0.0) & (x > f64::NEG_INFINITY) & !is_whole, f64::NAN, signed);
+    pick((x == 1.0) | (y == 0.0), 1.0, real)
 }
 
 #[inline(always)]
 pub fn cbrt(x: f64) -> f64 {
-    let (into, back) = if x.abs() < 1.0 { (300, -100) } else { (-300, 100) };
-    let a = x.abs() * two_to(into);
+    let is_small = x.abs() < 1.0;
+    let a = x.abs() * pick(is_small, two_to(300), two_to(-300));
+    let back = pick(is_small, two_to(-100), two_to(100));
     // A third of the exponent is good to 4 bits, and each of Halley's steps triples that.
     let third = (a.to_bits() >> 32) * 0x5555_5555 + (0x2a9f_8000 << 32);
     let halley = |t: f64| t * ((t * t * t + 2.0 * a) / (2.0 * t * t * t + a));
     // The last step starts from half the bits, so that its square is exact.
     let (t, _) = halves(halley(halley(halley(f64::from_bits(third)))));
     let ratio = a / (t * t);
-    let root = (t + t * ((ratio - t) / (2.0 * t + ratio))) * two_to(back);
-    if (x == 0.0) | x.is_infinite() { x } else { root.copysign(x) }
+    let root = (t + t * ((ratio - t) / (2.0 * t + ratio))) * back;
+    pick((x == 0.0) | x.is_infinite(), x, root.copysign(x))
 }
 
 #[inline(always)]
@@ -120,16 +123,13 @@ pub fn atan(x: f64) -> f64 {
 #[inline(always)]
 pub fn atan2(y: f64, x: f64) -> f64 {
     let is_steep = y.abs() > x.abs();
-    let (rise, run) = if is_steep { (x.abs(), y.abs()) } else { (y.abs(), x.abs()) };
+    let (rise, run) = pick(is_steep, (x.abs(), y.abs()), (y.abs(), x.abs()));
     // Measure from the axis or the diagonal, so that |t| <= 1/2.
     let is_diagonal = (2.0 * rise > run) | (rise == f64::INFINITY);
-    let shrink = if run > 1.0 { 0.5 } else { 1.0 };
-    let (over, under) = if is_diagonal {
-        ((rise - run) * shrink, rise * shrink + run * shrink)
-    } else {
-        (rise, run)
-    };
-    let t = if rise == run { 0.0 } else { over / under };
+    let shrink = pick(run > 1.0, 0.5, 1.0);
+    let over = pick(is_diagonal, (rise - run) * shrink, rise);
+    let under = pick(is_diagonal, rise * shrink + run * shrink, run);
+    let t = pick(rise == run, 0.0, over / under);
     let series = [
         -0.3333333333333333,
         0.19999999999999488,
@@ -146,9 +146,9 @@ pub fn atan2(y: f64, x: f64) -> f64 {
         -0.009215792047089858,
     ];
     // The angle is `eighths` of a turn, plus or minus atan(t).
-    let eighths = if is_diagonal { 1.0 } else { 0.0 };
-    let (eighths, t) = if is_steep { (2.0 - eighths, -t) } else { (eighths, t) };
-    let (eighths, t) = if x.is_sign_negative() { (4.0 - eighths, -t) } else { (eighths, t) };
+    let eighths = pick(is_diagonal, 1.0, 0.0);
+    let (eighths, t) = pick(is_steep, (2.0 - eighths, -t), (eighths, t));
+    let (eighths, t) = pick(x.is_sign_negative(), (4.0 - eighths, -t), (eighths, t));
     let (head, error) = ordered_sum(eighths * FRAC_PI_4, t);
     let tail = t * (t * t) * polynomial(t * t, series) + eighths * (0.5 * FRAC_PI_2_TAIL);
     (head + (error + tail)).copysign(y)
@@ -258,7 +258,7 @@ fn exp_of_sum(x: f64, small: f64) -> f64 {
 /// `(k, f)` with `x = 2^k (1 + f)` and `1 + f` between the roots of 1/2 and 2.
 #[inline(always)]
 fn log_parts(x: f64) -> (f64, f64) {
-    let (normal, bias) = if x < f64::MIN_POSITIVE { (x * WHOLE, 1075.0) } else { (x, 1023.0) };
+    let (normal, bias) = pick(x < f64::MIN_POSITIVE, (x * WHOLE, 1075.0), (x, 1023.0));
     let least = FRAC_1_SQRT_2.to_bits();
     let bits = normal.to_bits().wrapping_add(1f64.to_bits() - least);
     let k = f64::from_bits(WHOLE.to_bits() | bits >> 52) - (WHOLE + bias);
@@ -321,9 +321,9 @@ fn precise_log(x: f64) -> (f64, f64) {
 
 #[inline(always)]
 fn log_or_limit(x: f64, log: f64) -> f64 {
-    let y = if x < f64::INFINITY { log } else { x };
-    let y = if x == 0.0 { f64::NEG_INFINITY } else { y };
-    if x < 0.0 { f64::NAN } else { y }
+    let y = pick(x < f64::INFINITY, log, x);
+    let y = pick(x == 0.0, f64::NEG_INFINITY, y);
+    pick(x < 0.0, f64::NAN, y)
 }
 
 /// The sines of angles that are first advanced by some quarter turns.
