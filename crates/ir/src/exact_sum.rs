@@ -18,8 +18,8 @@ pub struct ExactSum {
 }
 
 /// `add_slice` works on runs of at most 2^RUN_BITS terms.
-const RUN_BITS: u64 = 8;
-const LANES: usize = 8;
+const RUN_BITS: u64 = 9;
+const LANES: usize = 16;
 
 impl ExactSum {
     pub fn add(&mut self, x: f64) {
@@ -38,9 +38,13 @@ impl ExactSum {
     }
 
     pub fn add_slice(&mut self, terms: &[f64]) {
-        let (groups, tail) = terms.as_chunks::<LANES>();
-        groups.chunks((1 << RUN_BITS) / LANES).for_each(|run| self.add_run(run));
-        tail.iter().for_each(|&x| self.add(x));
+        for run in terms.chunks(1 << RUN_BITS) {
+            if run.len() < LANES {
+                run.iter().for_each(|&x| self.add(x));
+            } else {
+                add_run(self, run);
+            }
+        }
     }
 
     pub fn merge(&mut self, other: &Self) {
@@ -65,43 +69,6 @@ impl ExactSum {
         (2 * leading + i128::from(nudge)) as f64
             * power(exponent / 2)
             * power(exponent - exponent / 2)
-    }
-
-    /// Rounds every term to a grid so coarse that plain vector additions are exact, then does the
-    /// same with what the rounding left. Each pass takes over 40 bits, so two or three are usual.
-    fn add_run(&mut self, run: &[[f64; LANES]]) {
-        let mut left = [[0.0; LANES]; (1 << RUN_BITS) / LANES];
-        let left = &mut left[..run.len()];
-        left.copy_from_slice(run);
-        for _ in 0..6 {
-            let mut largest = [0.0; LANES];
-            for group in left.iter() {
-                for (largest, x) in largest.iter_mut().zip(group) {
-                    *largest = if *largest > x.abs() { *largest } else { x.abs() };
-                }
-            }
-            // A NaN can hide larger terms here, but then the sum is NaN whatever they are.
-            let largest = largest.iter().fold(0, |most, x| x.to_bits().max(most));
-            let exponent = (largest >> 52) + RUN_BITS + 2;
-            if exponent >= 2046 {
-                break;
-            }
-            let grid = f64::from_bits(exponent << 52);
-            let (mut sums, mut remains) = ([0.0; LANES], [0u64; LANES]);
-            for group in left.iter_mut() {
-                for lane in 0..LANES {
-                    let coarse = (group[lane] + grid) - grid;
-                    sums[lane] += coarse;
-                    group[lane] -= coarse;
-                    remains[lane] |= group[lane].to_bits();
-                }
-            }
-            self.add(sums.iter().sum());
-            if remains.iter().all(|bits| bits << 1 == 0) {
-                return;
-            }
-        }
-        left.as_flattened().iter().for_each(|&x| self.add(x));
     }
 
     fn add_infinite(&mut self, [up, down]: [bool; 2]) {
@@ -143,4 +110,42 @@ impl ExactSum {
             }
         }
     }
+}
+
+/// Rounds every term to a grid so coarse that plain vector additions are exact, then does the
+/// same with what the rounding left. Each pass takes over 40 bits, so two or three are usual.
+#[multiversion::multiversion(targets("x86_64+avx512f+avx512dq+avx512vl", "x86_64+avx2"))]
+fn add_run(sum: &mut ExactSum, run: &[f64]) {
+    let mut left = [[0.0; LANES]; (1 << RUN_BITS) / LANES];
+    let left = &mut left[..run.len().div_ceil(LANES)];
+    left.as_flattened_mut()[..run.len()].copy_from_slice(run);
+    for _ in 0..6 {
+        let mut largest = [0.0; LANES];
+        for group in left.iter() {
+            for (largest, x) in largest.iter_mut().zip(group) {
+                *largest = if *largest > x.abs() { *largest } else { x.abs() };
+            }
+        }
+        // A NaN can hide larger terms here, but then the sum is NaN whatever they are.
+        let largest = largest.iter().fold(0, |most, x| x.to_bits().max(most));
+        let exponent = (largest >> 52) + RUN_BITS + 2;
+        if exponent >= 2046 {
+            break;
+        }
+        let grid = f64::from_bits(exponent << 52);
+        let (mut sums, mut remains) = ([0.0; LANES], [0u64; LANES]);
+        for group in left.iter_mut() {
+            for lane in 0..LANES {
+                let coarse = (group[lane] + grid) - grid;
+                sums[lane] += coarse;
+                group[lane] -= coarse;
+                remains[lane] |= group[lane].to_bits();
+            }
+        }
+        sum.add(sums.iter().sum());
+        if remains.iter().all(|bits| bits << 1 == 0) {
+            return;
+        }
+    }
+    left.as_flattened().iter().for_each(|&x| sum.add(x));
 }

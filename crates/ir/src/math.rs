@@ -3,7 +3,8 @@
 // Kernels include this text, so it uses only `core` and cannot panic. Every `if` chooses between
 // values that are already computed, which lets a loop over lanes vectorise. The exceptions are
 // `sin`, `cos` and `modulo`, whose rare hard cases need a real branch: their `_lanes` forms take
-// that branch once for a whole vector.
+// that branch once for a whole vector. They index their lanes, since a kernel would call `zip`
+// out of line.
 //
 // The polynomials interpolate each function's series at Chebyshev points of the stated interval.
 
@@ -189,21 +190,22 @@ pub fn modulo_lanes<const N: usize>(a: [f64; N], b: [f64; N]) -> [f64; N] {
         (b.abs() > two_to(-900)) & (b.abs() < two_to(900)) & (a.abs() < b.abs() * two_to(50))
     };
     let (mut left, mut all_easy) = ([0.0; N], true);
-    for ((left, &a), &b) in left.iter_mut().zip(&a).zip(&b) {
+    for i in 0..N {
+        let (a, b) = (a[i], b[i]);
         let (multiple, error) = product(floor(a.abs() / b.abs()), b.abs());
         // This is exact, but the quotient may have been rounded up to a whole number.
         let rest = (a.abs() - multiple) - error;
-        *left = rest + if rest < 0.0 { b.abs() } else { 0.0 };
+        left[i] = rest + if rest < 0.0 { b.abs() } else { 0.0 };
         all_easy &= is_easy(a, b);
     }
     if !all_easy {
-        for ((left, &a), &b) in left.iter_mut().zip(&a).zip(&b) {
-            *left = long_remainder(a.abs(), b.abs());
+        for i in 0..N {
+            left[i] = long_remainder(a[i].abs(), b[i].abs());
         }
     }
-    for ((left, &a), &b) in left.iter_mut().zip(&a).zip(&b) {
-        let wraps = (*left != 0.0) & ((a < 0.0) != (b < 0.0));
-        *left = if wraps { b.abs() - *left } else { *left }.copysign(b);
+    for i in 0..N {
+        let wraps = (left[i] != 0.0) & ((a[i] < 0.0) != (b[i] < 0.0));
+        left[i] = pick(wraps, b[i].abs() - left[i], left[i]).copysign(b[i]);
     }
     left
 }
@@ -331,15 +333,16 @@ fn log_or_limit(x: f64, log: f64) -> f64 {
 fn turned_sines<const N: usize>(x: [f64; N], turns: u64) -> [f64; N] {
     let is_huge = |x: f64| (x.abs() >= two_to(20)) & (x.abs() < f64::INFINITY);
     let (mut y, mut any_huge) = ([0.0; N], false);
-    for (y, &x) in y.iter_mut().zip(&x) {
+    for i in 0..N {
+        let x = x[i];
         let (quarters, r, low) = reduce_angle(x);
         let sine = sine(quarters.wrapping_add(turns), r, low);
-        *y = if (turns == 0) & (x == 0.0) { x } else { sine };
+        y[i] = if (turns == 0) & (x == 0.0) { x } else { sine };
         any_huge |= is_huge(x);
     }
     if any_huge {
-        for (y, &x) in y.iter_mut().zip(&x).filter(|(_, x)| is_huge(**x)) {
-            *y = turned_sine_of_huge(x, turns);
+        for i in (0..N).filter(|&i| is_huge(x[i])) {
+            y[i] = turned_sine_of_huge(x[i], turns);
         }
     }
     y

@@ -58,7 +58,8 @@ impl Source {
     /// The whole crate that [`Source::build`] compiles.
     pub fn text(&self, isa: Isa) -> String {
         let (common, math) = (include_str!("target/common.rs"), ebbtide_ir::MATH_SOURCE);
-        format!("{common}\n{}\nmod math {{\n{math}}}\n{}", isa.prelude(), self.text)
+        let verdict = include_str!("verdict.rs");
+        format!("{common}\n{verdict}\n{}\nmod math {{\n{math}}}\n{}", isa.prelude(), self.text)
     }
 
     pub fn build(&self, isa: Isa, cache: &Path) -> Result<Binary, Error> {

@@ -1,8 +1,8 @@
 //! What a kernel computes, without the extents and numbers that vary from rank to rank.
 
 use crate::frame::{Bounds, Offset, extents, last_three};
-use ebbtide_ir::{Binary, Block, Inst, Op, Tables, Unary, Value};
-use rustc_hash::FxHashMap;
+use ebbtide_ir::{Binary, Block, DType, Inst, Op, Tables, Unary, Value};
+use rustc_hash::{FxHashMap, FxHashSet};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Graph {
@@ -10,6 +10,20 @@ pub struct Graph {
     pub nodes: Vec<Node>,
     pub inputs: usize,
     pub outputs: Vec<usize>,
+    /// The nodes whose every cell the interpreter would check. Zero passes each kind of check.
+    pub checks: Vec<(usize, Fit)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Fit {
+    /// A whole number is small enough to be exact.
+    Exact,
+    Int,
+    Bool,
+    /// An index is at most this entry of the call's numbers.
+    Index {
+        last: usize,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -55,6 +69,11 @@ pub enum Pointwise {
     Unary(Unary),
     Binary(Binary),
     Select,
+    /// The elements of an input at these indices. `last` is as in [`Fit::Index`].
+    Gather {
+        table: usize,
+        last: usize,
+    },
 }
 
 /// A call's numbers start with the frame's rows and columns, and the pitch of a stored row.
@@ -64,31 +83,58 @@ impl Graph {
     /// The graph of a block of fusable instructions, and the numbers that this call gives it.
     pub fn of(body: &Block, tables: &Tables) -> (Self, Vec<f64>) {
         let extents = |value: Value| extents(&tables[value].shape).expect("a fusable shape");
-        let values = body.params.iter().chain(body.insts.iter().map(|inst| &inst.outs[0]));
-        let frame = values.fold([1, 1], |[rows, columns], &value| {
+        // A table that is only gathered from has no place in the frame.
+        let in_frame = body.insts.iter().flat_map(|inst| operands(inst).iter().chain(&inst.outs));
+        let in_frame: FxHashSet<Value> = in_frame.copied().collect();
+        let frame = in_frame.iter().fold([1, 1], |[rows, columns], &value| {
             [rows.max(extents(value)[1]), columns.max(extents(value)[2])]
         });
         // An odd count of cache lines spreads a column's layers over all the sets of the cache.
         let pitch = (frame[1].div_ceil(8) | 1) * 8;
         let mut numbers = vec![frame[0] as f64, frame[1] as f64, pitch as f64];
 
-        let mut graph = Self { inputs: body.params.len(), ..Self::default() };
-        let mut node_of = FxHashMap::default();
-        let inputs = body.params.iter().map(|&value| (value, None));
-        for (value, inst) in inputs.chain(body.insts.iter().map(|inst| (inst.outs[0], Some(inst))))
-        {
-            let [layers, rows, columns] = extents(value);
+        let input = |value: Value| {
+            let [layers, rows, columns] =
+                if in_frame.contains(&value) { extents(value) } else { [1; 3] };
             let bounds = Bounds::centred([rows, columns], frame);
-            let mut node = Node { kind: Kind::Input, args: Vec::new(), layers, bounds };
-            if let Some(inst) = inst {
-                node.args = inst.args.iter().map(|arg| node_of[arg]).collect();
-                node.kind = graph.kind_of(inst, &node, &mut numbers);
-            }
-            node_of.insert(value, graph.nodes.len());
+            Node { kind: Kind::Input, args: Vec::new(), layers, bounds }
+        };
+        let nodes = body.params.iter().map(|&param| input(param)).collect();
+        let mut graph = Self { nodes, inputs: body.params.len(), ..Self::default() };
+        let mut node_of: FxHashMap<Value, usize> = body.params.iter().copied().zip(0..).collect();
+        for inst in &body.insts {
+            let mut node = input(inst.outs[0]);
+            node.args = operands(inst).iter().map(|arg| node_of[arg]).collect();
+            node.kind = if let Op::Gather { .. } = inst.op {
+                let (table, last) = (node_of[&inst.args[0]], numbers.len());
+                numbers.push((tables[inst.args[0]].elements() - 1) as f64);
+                graph.checks.push((node.args[0], Fit::Index { last }));
+                Kind::Pointwise(Pointwise::Gather { table, last })
+            } else {
+                graph.kind_of(inst, &node, &mut numbers)
+            };
             graph.nodes.push(node);
+            if inst.is_range_checked(tables) {
+                graph.check_latest(match (&inst.op, tables[inst.outs[0]].dtype) {
+                    (Op::Unary(Unary::Cast), DType::Bool) => Fit::Bool,
+                    (Op::Unary(Unary::Cast), _) => Fit::Int,
+                    _ => Fit::Exact,
+                });
+            }
+            node_of.insert(inst.outs[0], graph.nodes.len() - 1);
         }
         graph.outputs = body.results.iter().map(|value| node_of[value]).collect();
         (graph, numbers)
+    }
+
+    /// Also adds +0 to it, since integers have only one zero.
+    fn check_latest(&mut self, fit: Fit) {
+        let id = self.nodes.len() - 1;
+        let Node { layers, bounds, .. } = self.nodes[id];
+        let sum = Kind::Pointwise(Pointwise::Binary(Binary::Add));
+        self.nodes.push(Node { kind: Kind::Zero, args: Vec::new(), layers, bounds });
+        self.nodes.push(Node { kind: sum, args: vec![id, id + 1], layers, bounds });
+        self.checks.push((id + 2, fit));
     }
 
     fn kind_of(&self, inst: &Inst, node: &Node, numbers: &mut Vec<f64>) -> Kind {
@@ -140,15 +186,22 @@ impl Graph {
     pub fn can_hide_nan(&self) -> bool {
         use {Binary::*, Pointwise as P};
         let scaled = self.scaled();
-        self.nodes.iter().any(|node| match node.kind {
-            Kind::Pointwise(P::Binary(Add | Sub | Mul | Div | Scale) | P::Unary(Unary::Neg)) => {
-                false
-            }
-            Kind::Pointwise(P::Select) => scaled[node.args[0]],
-            Kind::Pointwise(_) => node.args.iter().any(|&arg| scaled[arg]),
-            _ => false,
-        })
+        let is_checked = self.checks.iter().any(|&(id, _)| scaled[id]);
+        is_checked
+            || self.nodes.iter().any(|node| match node.kind {
+                Kind::Pointwise(
+                    P::Binary(Add | Sub | Mul | Div | Scale) | P::Unary(Unary::Neg),
+                ) => false,
+                Kind::Pointwise(P::Select) => scaled[node.args[0]],
+                Kind::Pointwise(_) => node.args.iter().any(|&arg| scaled[arg]),
+                _ => false,
+            })
     }
+}
+
+/// The arguments that are read cell by cell.
+fn operands(inst: &Inst) -> &[Value] {
+    &inst.args[usize::from(crate::cut::table(inst).is_some())..]
 }
 
 impl Node {

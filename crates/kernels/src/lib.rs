@@ -13,10 +13,12 @@ mod graph;
 mod library;
 mod schedule;
 mod source;
+mod verdict;
 
 pub use build::{Binary, Isa};
 pub use library::Library;
 pub use source::{Source, fuse};
+pub use verdict::Verdict;
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {

@@ -1,14 +1,14 @@
 //! Loads compiled kernels and calls them.
 
 use crate::emit::WIDEST;
-use crate::{Binary, Error, Isa};
+use crate::{Binary, Error, Isa, Verdict};
 use ebbtide_ir::{Array, Fused};
+use smallvec::SmallVec;
 use std::io::Write;
 use std::path::Path;
 
 /// Takes the arguments then the outputs, scratch memory, and the call's numbers.
-/// Says whether every output is finite.
-type Entry = unsafe extern "C" fn(*const *mut f64, *mut f64, *const f64) -> bool;
+type Entry = unsafe extern "C" fn(*const *mut f64, *mut f64, *const f64) -> Verdict;
 
 #[derive(Debug, Default)]
 pub struct Library {
@@ -47,8 +47,8 @@ impl Binary {
 }
 
 impl Library {
-    /// Performs a call from the sweeps that this library was made for, and says whether every
-    /// output is finite. The caller keeps `careful` for the instruction, starting from false: it
+    /// Performs a call from the sweeps that this library was made for.
+    /// The caller keeps `careful` for the instruction, starting from false: it
     /// saves trying the quick form again where that has already failed.
     pub fn run(
         &self,
@@ -57,11 +57,11 @@ impl Library {
         outs: &mut [Array],
         scratch: &mut [f64],
         careful: &mut bool,
-    ) -> bool {
+    ) -> Verdict {
         let lengths = args.iter().map(|arg| arg.len()).chain(outs.iter().map(|out| out.len()));
         assert!(lengths.eq(call.lengths.iter().copied()) && scratch.len() >= call.scratch);
         let inputs = args.iter().map(|arg| arg.as_padded_ptr().cast_mut());
-        let arrays: Vec<_> =
+        let arrays: SmallVec<[_; 64]> =
             inputs.chain(outs.iter_mut().map(|out| out.make_mut().as_mut_ptr())).collect();
         let scratch = scratch.as_mut_ptr();
         let scratch = scratch.wrapping_add(scratch.align_offset(WIDEST * size_of::<f64>()));
@@ -71,10 +71,13 @@ impl Library {
             |entry: Entry| unsafe { entry(arrays.as_ptr(), scratch, call.numbers.as_ptr()) };
 
         let [quick, guarded] = self.entries[call.kernel as usize];
-        if quick.is_some_and(|quick| !*careful && perform(quick)) {
-            return true;
+        let verdict = quick.filter(|_| !*careful).map(perform);
+        match (verdict, guarded) {
+            (None | Some(Verdict::NotFinite), Some(guarded)) => {
+                *careful = true;
+                perform(guarded)
+            }
+            _ => verdict.expect("a kernel with no guarded form is never careful"),
         }
-        *careful = guarded.is_some();
-        guarded.is_some_and(perform)
     }
 }

@@ -80,7 +80,7 @@ pub fn fuse(ranks: &mut [Sweeps]) -> Source {
                 source.text += &format!(
                     "mod {name}{index} {{\nuse crate::{{*, {product} as op_scale}};\nconst QUICK: bool = {};\n#[no_mangle]\n\
                      unsafe extern \"C\" fn {name}{index}(arrays: *const *mut f64, scratch: *mut f64, \
-                     numbers: *const f64) -> bool {{\n{}}}}}\n",
+                     numbers: *const f64) -> Verdict {{\n{}}}}}\n",
                     name == "quick",
                     code.text
                 );

@@ -1,12 +1,12 @@
 //! Random stencils, cut and compiled for every vector width, against the plain interpreter.
 
 use ebbtide_ir::*;
-use ebbtide_kernels::{Isa, Library, fuse};
+use ebbtide_kernels::{Isa, Library, Verdict, fuse};
 use fastrand::Rng;
 
-const UNARY: [Unary; 8] = {
+const UNARY: [Unary; 10] = {
     use Unary::*;
-    [Neg, Abs, Sqrt, Floor, Sign, Exp, Tanh, Sin]
+    [Neg, Abs, Sqrt, Floor, Sign, Exp, Tanh, Sin, Cbrt, Log]
 };
 const BINARY: [Binary; 12] = {
     use Binary::*;
@@ -32,7 +32,7 @@ fn stencil(seed: u64, [ny, nx]: [usize; 2], scaled: bool) -> Sweeps {
             (region[0].start, region[0].len) = (rng.usize(..shape[0]), 1);
             region
         };
-        let made = match rng.usize(..18) {
+        let made = match rng.usize(..21) {
             0 => b.unary(UNARY[rng.usize(..UNARY.len())], x),
             1..=4 => match BINARY[rng.usize(..BINARY.len())] {
                 Binary::Mul | Binary::Div if scaled => b.binary(Binary::Scale, x, y),
@@ -74,17 +74,42 @@ fn stencil(seed: u64, [ny, nx]: [usize; 2], scaled: bool) -> Sweeps {
                 let part = b.slice(x, &layer(&mut rng)).unwrap();
                 b.update(x, &layer(&mut rng), part, rng.bool())
             }
+            17..=19 => indexing(&mut b, &mut rng, [x, y]),
             _ => b.broadcast(x, &[nz, ny, nx]),
         };
         values.extend(made.ok());
     }
     let mut results = vec![b.bool(true)];
     results.extend(values[inputs..].iter().rev().step_by(rng.usize(2..12)));
-    let first = b.close(&results).unwrap();
+    sweeps(b, &results)
+}
+
+fn sweeps(mut b: Builder, results: &[Value]) -> Sweeps {
+    let first = b.close(results).unwrap();
     let lagging = Block::default();
     let phase =
         Phase { steps: Some(1), initial: vec![], finals: vec![], first, lagging, reverse: None };
     Sweeps { tables: b.into_tables(), phases: vec![phase] }
+}
+
+/// Integer arithmetic on `x`, and a gather from `table`. In one case in six it may leave its range.
+fn indexing(b: &mut Builder, rng: &mut Rng, [x, table]: [Value; 2]) -> Result<Value, BuildError> {
+    let (len, risk) = (b.type_of(table).elements(), rng.usize(..18));
+    let with = |b: &mut Builder, binary, x, number: i64| {
+        let number = b.int(number)?;
+        b.binary(binary, x, number)
+    };
+    let (size, zero) = (b.unary(Unary::Abs, x)?, b.float(0.0));
+    let is_small = with(b, Binary::Less, size, 1000)?;
+    let tame = if risk == 0 { x } else { b.select(is_small, x, zero)? };
+    let whole = with(b, Binary::Mul, tame, 3).and_then(|x| b.unary(Unary::Trunc, x))?;
+    let whole = b.cast(whole, DType::Int)?;
+    let product = with(b, Binary::Mul, whole, if risk == 1 { 1 << 51 } else { -7 })?;
+    let index = with(b, Binary::Mod, product, len as i64 + i64::from(risk == 2))?;
+    let table = b.reshape(table, &[len])?;
+    let found = b.gather(table, 0, index)?;
+    // The sign of an integer's zero would show in the angle.
+    if rng.bool() { b.binary(Binary::Atan2, product, whole) } else { Ok(found) }
 }
 
 fn arguments(sweeps: &Sweeps, rng: &mut Rng) -> Vec<Array> {
@@ -100,12 +125,16 @@ fn arguments(sweeps: &Sweeps, rng: &mut Rng) -> Vec<Array> {
         .collect()
 }
 
-/// Returns the block's results and the number of kernels that it called.
-fn run_compiled(sweeps: &Sweeps, library: &Library, args: &[Array]) -> (Vec<Array>, usize) {
+/// The block's results, or `None` if it fails. Adds the kernels that it calls to `calls`.
+fn run_compiled(
+    sweeps: &Sweeps,
+    library: &Library,
+    args: &[Array],
+    calls: &mut usize,
+) -> Option<Vec<Array>> {
     let block = &sweeps.phases[0].first;
     let mut held = vec![Array::default(); sweeps.tables.types.len()];
     block.params.iter().zip(args).for_each(|(param, arg)| held[param.0 as usize] = arg.clone());
-    let mut calls = 0;
     for inst in &block.insts {
         let args: Vec<Array> = inst.args.iter().map(|arg| held[arg.0 as usize].clone()).collect();
         let outs = if let Op::Fused(call) = &inst.op {
@@ -113,17 +142,25 @@ fn run_compiled(sweeps: &Sweeps, library: &Library, args: &[Array]) -> (Vec<Arra
             let poison = |&out: &Value| Array::filled(sweeps.tables[out].elements(), 1e300);
             let mut outs: Vec<Array> = inst.outs.iter().map(poison).collect();
             let (args, mut scratch) = (Vec::from_iter(&args), vec![f64::NAN; call.scratch]);
-            let finite = library.run(call, &args, &mut outs, &mut scratch, &mut false);
-            assert_eq!(finite, outs.iter().all(|out| out.iter().all(|x| x.is_finite())));
-            calls += 1;
+            let verdict = library.run(call, &args, &mut outs, &mut scratch, &mut false);
+            *calls += 1;
+            if verdict == Verdict::Failed {
+                return None;
+            }
+            let is_finite = outs.iter().all(|out| out.iter().all(|x| x.is_finite()));
+            assert_eq!(verdict == Verdict::Finite, is_finite);
             outs
         } else {
             let base = args.first().cloned().unwrap_or_default();
-            vec![Prepared::new(inst, &sweeps.tables).eval(base, &Vec::from_iter(&args)).unwrap()]
+            vec![Prepared::new(inst, &sweeps.tables).eval(base, &Vec::from_iter(&args)).ok()?]
         };
         inst.outs.iter().zip(outs).for_each(|(out, array)| held[out.0 as usize] = array);
     }
-    (block.results.iter().map(|result| held[result.0 as usize].clone()).collect(), calls)
+    Some(block.results.iter().map(|result| held[result.0 as usize].clone()).collect())
+}
+
+fn isas() -> impl Iterator<Item = Isa> {
+    [Isa::Sse2, Isa::Avx2, Isa::Avx512].into_iter().filter(|&isa| isa <= Isa::best())
 }
 
 fn compare(seeds: std::ops::Range<u64>, scaled: bool) {
@@ -146,19 +183,19 @@ fn compare(seeds: std::ops::Range<u64>, scaled: bool) {
         array.iter().map(|&x| canonical(x).to_bits()).collect()
     };
     let dir = tempfile::tempdir().unwrap();
-    for isa in [Isa::Sse2, Isa::Avx2, Isa::Avx512].into_iter().filter(|&isa| isa <= Isa::best()) {
+    for isa in isas() {
         let library = source.build(isa, dir.path()).unwrap().load(dir.path()).unwrap();
-        let mut all_calls = 0;
+        let mut calls = 0;
         for ((plain, fused), &(seed, size)) in plain.iter().zip(&fused).zip(&cases) {
             let args = arguments(plain, &mut Rng::with_seed(seed));
             let expected =
                 PreparedBlock::new(&plain.phases[0].first, &plain.tables).eval(args.clone());
-            let (found, calls) = run_compiled(fused, &library, &args);
-            let same = expected.unwrap().iter().map(bits).eq(found.iter().map(bits));
+            let found = run_compiled(fused, &library, &args, &mut calls);
+            let all_bits = |arrays: Vec<Array>| Vec::from_iter(arrays.iter().map(bits));
+            let same = expected.ok().map(all_bits) == found.map(all_bits);
             assert!(same, "seed {seed}, size {size:?}, {isa:?}");
-            all_calls += calls;
         }
-        assert!(all_calls >= cases.len());
+        assert!(calls >= cases.len());
     }
 }
 
@@ -176,6 +213,31 @@ fn forward_kernels_have_the_interpreters_bits() {
 #[test]
 fn guarded_products_have_them_up_to_the_sign_of_zero() {
     compare(seeds(), true);
+}
+
+#[test]
+fn a_cell_that_no_output_needs_is_still_checked() {
+    let mut b = Builder::new();
+    let types = [Type::new(DType::Float, &[2, 4, 11]), Type::new(DType::Float, &[5])];
+    let [x, table] = b.open(&types)[..] else { unreachable!() };
+    let index = b.cast(x, DType::Int).unwrap();
+    let found = b.gather(table, 0, index).unwrap();
+    let inner = b.window(found, &[0, 1, 1], &[2, 2, 9]).unwrap();
+    let results = [b.bool(true), b.unary(Unary::Neg, inner).unwrap()];
+    let mut ranks = [sweeps(b, &results)];
+    let (source, dir) = (fuse(&mut ranks), tempfile::tempdir().unwrap());
+    assert_eq!(ranks[0].phases[0].first.insts.len(), 2, "one kernel, and a constant");
+    for isa in isas() {
+        let library = source.build(isa, dir.path()).unwrap().load(dir.path()).unwrap();
+        for (cell, value) in (0..88)
+            .flat_map(|cell| [0.0, 4.0, 5.0, -1.0, 0.5, 1e300, f64::NAN].map(|value| (cell, value)))
+        {
+            let mut x = Array::filled(88, 1.0);
+            x.make_mut()[cell] = value;
+            let found = run_compiled(&ranks[0], &library, &[x, Array::filled(5, 2.0)], &mut 0);
+            assert_eq!(found.is_some(), value == 0.0 || value == 4.0, "{value} at {cell}, {isa:?}");
+        }
+    }
 }
 
 #[test]

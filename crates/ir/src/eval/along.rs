@@ -70,16 +70,11 @@ impl Along {
 
     /// As `fold`, for a least or greatest element, which can be sought in any order.
     pub fn extreme(self, out: &mut [f64], x: &[f64], f: impl Fn(f64, f64) -> f64 + Copy) {
-        const LANES: usize = 16;
-        if self.inner != 1 || self.extent < 2 * LANES {
+        if self.inner != 1 || self.extent < 2 * EXTREME_LANES {
             return self.fold(out, x, f);
         }
         for (y, x) in out.iter_mut().zip(x.chunks_exact(self.extent)) {
-            let (mut lanes, (groups, tail)) = ([*y; LANES], x.as_chunks::<LANES>());
-            for group in groups {
-                lanes.iter_mut().zip(group).for_each(|(lane, &x)| *lane = f(*lane, x));
-            }
-            *y = lanes.iter().chain(tail).copied().fold(*y, f);
+            *y = fold_in_any_order(*y, x, f);
             // Only the sign of a zero shows the order, in which the last of a tie wins.
             if *y == 0.0 {
                 *y = x.iter().copied().rfind(|&x| x == 0.0).unwrap_or(*y);
@@ -92,12 +87,11 @@ impl Along {
         if x.is_empty() {
             return;
         }
+        if self.inner == 1 {
+            return fold_rows(out, x, f);
+        }
         let slabs = x.chunks_exact(self.extent * self.inner);
         for (out, x) in out.chunks_exact_mut(self.inner).zip(slabs) {
-            if let [y] = out {
-                *y = x.iter().fold(*y, |y, &x| f(y, x));
-                continue;
-            }
             for row in x.chunks_exact(self.inner) {
                 out.iter_mut().zip(row).for_each(|(y, &x)| *y = f(*y, x));
             }
@@ -123,6 +117,34 @@ impl Along {
             let rows = out.chunks_exact_mut(self.inner).zip(x.chunks_exact(self.inner));
             if reverse { running_sums(rows.rev()) } else { running_sums(rows) }
         }
+    }
+}
+
+const EXTREME_LANES: usize = 32;
+
+#[multiversion::multiversion(targets("x86_64+avx512f+avx512dq+avx512vl", "x86_64+avx2"))]
+fn fold_in_any_order<F: Fn(f64, f64) -> f64>(start: f64, x: &[f64], f: F) -> f64 {
+    let (mut lanes, (groups, tail)) = ([start; EXTREME_LANES], x.as_chunks::<EXTREME_LANES>());
+    for group in groups {
+        for (lane, &x) in lanes.iter_mut().zip(group) {
+            *lane = f(*lane, x);
+        }
+    }
+    lanes.iter().chain(tail).copied().fold(start, f)
+}
+
+/// Each row is one chain of operations, so several are taken abreast.
+fn fold_rows(out: &mut [f64], x: &[f64], f: impl Fn(f64, f64) -> f64) {
+    const ABREAST: usize = 8;
+    let len = x.len() / out.len();
+    let (groups, rest) = out.as_chunks_mut::<ABREAST>();
+    let (grouped, rows) = x.split_at(groups.len() * ABREAST * len);
+    for (group, x) in groups.iter_mut().zip(grouped.chunks_exact(ABREAST * len)) {
+        let rows: [&[f64]; ABREAST] = std::array::from_fn(|row| &x[row * len..][..len]);
+        *group = (0..len).fold(*group, |y, at| std::array::from_fn(|i| f(y[i], rows[i][at])));
+    }
+    for (y, row) in rest.iter_mut().zip(rows.chunks_exact(len)) {
+        *y = row.iter().fold(*y, |y, &x| f(y, x));
     }
 }
 

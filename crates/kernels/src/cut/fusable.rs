@@ -30,7 +30,7 @@ pub fn role(inst: &Inst, tables: &Tables) -> Role {
         return Role::Plain;
     };
     let Some(to) = of(out).filter(|to| to[1] * to[2] > 1) else { return Role::Plain };
-    if !inst.args.iter().all(|arg| of(arg).is_some()) || inst.is_range_checked(tables) {
+    if !inst.args.iter().all(|arg| of(arg).is_some()) {
         return Role::Plain;
     }
     let is_layers = |axis: usize| axis + 3 == tables[*out].shape.len() && from[0].max(to[0]) > 1;
@@ -48,6 +48,14 @@ pub fn role(inst: &Inst, tables: &Tables) -> Role {
         offset.iter().rev().skip(3).all(|&along| along == 0) && overlaps && is_near(1) && is_near(2)
     };
     match &inst.op {
+        Op::Unary(_) | Op::Binary(_) if inst.is_range_checked(tables) => Role::Work,
+        _ if inst.is_range_checked(tables) => Role::Plain,
+        Op::Gather { axis }
+            if tables[inst.args[0]].shape[*axis] == from.iter().product()
+                && of(&inst.args[1]) == Some(to) =>
+        {
+            Role::Work
+        }
         Op::Unary(Unary::Cast) | Op::Broadcast | Op::StopGradient => Role::View,
         Op::Reshape if from == to => Role::View,
         Op::Window { offset } if is_stencil(offset) => Role::View,
@@ -63,6 +71,15 @@ pub fn role(inst: &Inst, tables: &Tables) -> Role {
         }
         _ => Role::Plain,
     }
+}
+
+/// The array that an instruction reads anywhere, and so from memory rather than from its frame.
+pub fn table(inst: &Inst) -> Option<Value> {
+    matches!(inst.op, Op::Gather { .. }).then(|| inst.args[0])
+}
+
+pub fn may_fail(inst: &Inst, tables: &Tables) -> bool {
+    table(inst).is_some() || inst.is_range_checked(tables)
 }
 
 /// Planes that windows join, as a tile and its padded form.

@@ -1,19 +1,13 @@
 //! Cuts a block into kernels, with its other instructions between them in their own order.
-//!
-//! The block runs in *rounds*: first a round's kernels, then its plain instructions. Work goes in
-//! the first round that has its operands, but never rises above an instruction that may wait. So
-//! the stretch between two communications becomes one kernel for each frame.
 
 mod fusable;
+mod rounds;
 
 use ebbtide_ir::{Block, Fused, Inst, Op, Sweeps, Tables, Value};
-use fusable::{Frames, Plane, Role, plane, role};
+pub use fusable::table;
+use fusable::{Frames, Plane, Role, may_fail, plane, role};
 use rustc_hash::{FxHashMap, FxHashSet};
-use std::collections::BTreeMap;
 use std::sync::Arc;
-
-/// Longer stretches are split, so that compiling takes time in proportion to the model.
-const LONGEST_KERNEL: usize = 1200;
 
 /// The values that are one number throughout. Kernels take these as literals.
 type Literals = FxHashMap<Value, f64>;
@@ -73,7 +67,11 @@ struct Cutter<'a> {
 impl<'a> Cutter<'a> {
     fn new(block: &'a Block, tables: &'a mut Tables, literals: &'a Literals) -> Self {
         let insts = &block.insts[..];
-        let roles: Vec<Role> = insts.iter().map(|inst| role(inst, tables)).collect();
+        let role = |inst: &Inst| match table(inst) {
+            Some(table) if literals.contains_key(&table) => Role::Plain,
+            _ => role(inst, tables),
+        };
+        let roles: Vec<Role> = insts.iter().map(role).collect();
         let mut joined = Frames::default();
         for (inst, &role) in insts.iter().zip(&roles) {
             if role == Role::View && matches!(inst.op, Op::Window { .. }) {
@@ -92,7 +90,8 @@ impl<'a> Cutter<'a> {
 
     /// The instruction that makes a value, if it could be in one kernel with the one at `user`.
     fn fusable_maker(&self, value: Value, user: usize) -> Option<usize> {
-        let maker = *self.made_by.get(&value)?;
+        let maker =
+            *self.made_by.get(&value).filter(|_| table(&self.insts[user]) != Some(value))?;
         (self.roles[maker] != Role::Plain && self.frames[maker] == self.frames[user])
             .then_some(maker)
     }
@@ -112,6 +111,13 @@ impl<'a> Cutter<'a> {
                 // In place, an update touches one layer; in a kernel it would copy all of them.
                 (Role::Work, Op::Update { .. })
                     if !is_computed[at] && !feeds_kernel.contains(&inst.outs[0]) =>
+                {
+                    Role::Plain
+                }
+                // With no work on either side of it, a kernel has nothing to save.
+                (Role::Work, Op::Gather { .. })
+                    if self.fusable_maker(inst.args[1], at).is_none()
+                        && !feeds_kernel.contains(&inst.outs[0]) =>
                 {
                     Role::Plain
                 }
@@ -141,65 +147,6 @@ impl<'a> Cutter<'a> {
         value
     }
 
-    /// The groups, in the order that they run.
-    fn groups(&self) -> Vec<Group> {
-        let mut rounds = vec![0; self.insts.len()];
-        let mut last_read: FxHashMap<Value, usize> = FxHashMap::default();
-        let (mut plain_round, mut after_wait) = (0, 0);
-        let mut kernels: BTreeMap<usize, Vec<Group>> = BTreeMap::new();
-        let mut plain: BTreeMap<usize, Vec<Group>> = BTreeMap::new();
-        for (at, inst) in self.insts.iter().enumerate() {
-            match self.roles[at] {
-                Role::View => {}
-                Role::Plain => {
-                    for value in inst.uses() {
-                        let made = self.made_by.get(&value).map_or(0, |&maker| rounds[maker]);
-                        // Earlier readers go first, so that an update finds its base unshared.
-                        let read = last_read.get(&value).filter(|_| may_overwrite(inst, value));
-                        plain_round = plain_round.max(made).max(read.copied().unwrap_or(0));
-                    }
-                    rounds[at] = plain_round;
-                    plain.entry(plain_round).or_default().push(vec![at]);
-                    if may_wait(&inst.op) {
-                        after_wait = plain_round;
-                    }
-                }
-                Role::Work => {
-                    let sources = inst.args.iter().map(|&arg| self.behind_views(arg));
-                    let sources: Vec<Value> =
-                        sources.filter(|v| !self.literals.contains_key(v)).collect();
-                    let ready = |value: &Value| {
-                        let apart = self.fusable_maker(*value, at).is_none();
-                        self.made_by
-                            .get(value)
-                            .map_or(1, |&maker| rounds[maker] + usize::from(apart))
-                    };
-                    let round = sources.iter().map(ready).fold(after_wait + 1, usize::max);
-                    rounds[at] = round;
-                    for source in sources {
-                        let read = last_read.entry(source).or_default();
-                        *read = round.max(*read);
-                    }
-                    let groups = kernels.entry(round).or_default();
-                    match groups.iter_mut().find(|group| self.frames[group[0]] == self.frames[at]) {
-                        Some(group) => group.push(at),
-                        None => groups.push(vec![at]),
-                    }
-                }
-            }
-        }
-        let last = rounds.iter().copied().max().unwrap_or(0);
-        let mut ordered = Vec::new();
-        for round in 0..=last {
-            for group in kernels.remove(&round).unwrap_or_default() {
-                let length = group.len().div_ceil(group.len().div_ceil(LONGEST_KERNEL));
-                ordered.extend(group.chunks(length).map(<[usize]>::to_vec));
-            }
-            ordered.extend(plain.remove(&round).unwrap_or_default());
-        }
-        ordered
-    }
-
     fn rewrite(mut self, groups: Vec<Group>) -> Vec<Inst> {
         // Last first, so that each kernel knows what later ones read from it.
         let mut wanted = std::mem::take(&mut self.exposed);
@@ -209,7 +156,8 @@ impl<'a> Cutter<'a> {
                 Role::Plain => self.insts[group[0]].clone(),
                 _ => self.kernel(group, &wanted),
             };
-            if !matches!(inst.op, Op::Fused(_)) || !inst.outs.is_empty() {
+            let may_fail = group.iter().any(|&at| may_fail(&self.insts[at], self.tables));
+            if !matches!(inst.op, Op::Fused(_)) || !inst.outs.is_empty() || may_fail {
                 wanted.extend(&inst.args);
                 insts.push(inst);
             }
@@ -268,17 +216,4 @@ impl<'a> Cutter<'a> {
         inst.map_values(&mut |value| inner[&value]);
         body.insts.push(inst);
     }
-}
-
-fn may_overwrite(inst: &Inst, value: Value) -> bool {
-    match inst.op {
-        Op::Update { .. } | Op::Scatter { .. } => inst.args[0] == value,
-        _ => inst.op.blocks().next().is_some(),
-    }
-}
-
-fn may_wait(op: &Op) -> bool {
-    use Op::*;
-    matches!(op, Wait(_) | ReceiveAdjoint | FinishSum { .. } | Choose { .. } | Probe { .. })
-        || op.blocks().any(|block| block.insts.iter().any(|inst| may_wait(&inst.op)))
 }

@@ -3,7 +3,7 @@
 use super::WIDEST;
 use super::memory::Memory;
 use crate::frame::Offset;
-use crate::graph::Pointwise;
+use crate::graph::{Fit, Pointwise};
 use crate::schedule::column::{Action, Buffer, Layer};
 use crate::schedule::stages::Stage;
 use ebbtide_ir::{Binary, Unary};
@@ -69,7 +69,8 @@ impl<'a> Body<'a> {
 
     /// The body for this many neighbouring vectors.
     pub fn text(&self, vectors: usize) -> String {
-        let mut text = String::from("{ let first = i;\n");
+        // A watch of its own, or each vector's outputs would wait on those of the last.
+        let mut text = String::from("{ let (first, mut seen) = (i, splat(0.0));\n");
         for (statements, shared) in &self.sections {
             for vector in 0..vectors {
                 line!(text, "let (vector, i) = ({vector}, first + {vector} * LANES);");
@@ -77,7 +78,7 @@ impl<'a> Body<'a> {
             }
             text += shared;
         }
-        text + "}\n"
+        text + "watch = op_add(watch, seen);\n}\n"
     }
 
     fn end_section(&mut self, shared: String) {
@@ -113,6 +114,7 @@ impl<'a> Body<'a> {
             Action::Zero => "splat(0.0)".into(),
             Action::Number(index) => format!("splat(number{index})"),
             Action::Load { buffer, offset, layer } => self.load(buffer, offset, layer),
+            Action::Store(Buffer::Check(index)) => return self.check(index, &all),
             Action::Store(buffer) => return self.store(buffer, &all),
             Action::Pointwise(op) => self.pointwise(id, op, &args),
             Action::Mask(cells) => format!("keep({}, {all})", self.memory.mask(cells)),
@@ -173,6 +175,9 @@ impl<'a> Body<'a> {
         };
         let call = match op {
             Pointwise::Select => format!("select({}, {}, {})", truth(0), args[1], args[2]),
+            Pointwise::Gather { table, last } => {
+                format!("gather(input{table}, keep(is_index({0}, number{last}), {0}))", args[0])
+            }
             Pointwise::Unary(Unary::Not) => format!("not({})", truth(0)),
             Pointwise::Binary(Binary::And) => format!("and({}, {})", truth(0), truth(1)),
             Pointwise::Binary(Binary::Or) => format!("or({}, {})", truth(0), truth(1)),
@@ -192,12 +197,23 @@ impl<'a> Body<'a> {
         at_layer(layer, layers, |k| format!("{read}({})", self.memory.address(buffer, offset, k)))
     }
 
+    fn check(&mut self, index: usize, value: &str) {
+        let fits = match self.memory.graph.checks[index].1 {
+            Fit::Exact => format!("is_exact({value})"),
+            Fit::Int => format!("is_int({value})"),
+            Fit::Bool => format!("is_bool({value})"),
+            Fit::Index { last } => format!("is_index({value}, number{last})"),
+        };
+        let cells = self.memory.mask(self.memory.written(Buffer::Check(index)));
+        line!(self.statements, "misfits = or(misfits, and({cells}, not({fits})));");
+    }
+
     fn store(&mut self, buffer: Buffer, value: &str) {
         let k = if self.memory.shape(buffer).1 > 1 { "k" } else { "0" };
         let address = self.memory.address(buffer, [0, 0], k);
-        if let Buffer::Output(index) = buffer {
-            let cells = self.memory.mask(self.memory.written(index));
-            line!(self.statements, "output({address}, {cells}, {value}, &mut watch);");
+        if let Buffer::Output(_) = buffer {
+            let cells = self.memory.mask(self.memory.written(buffer));
+            line!(self.statements, "output({address}, {cells}, {value}, &mut seen);");
         } else {
             line!(self.statements, "store({address}, {value});");
         }

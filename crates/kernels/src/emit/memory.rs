@@ -17,6 +17,7 @@ pub fn name(buffer: Buffer) -> String {
         Buffer::Input(index) => format!("input{index}"),
         Buffer::Ring(id) => format!("ring{id}"),
         Buffer::Output(index) => format!("output{index}"),
+        Buffer::Check(_) => unreachable!("a check has no memory"),
     }
 }
 
@@ -29,7 +30,7 @@ pub fn span(bounds: Bounds, axis: usize) -> String {
 }
 
 pub struct Memory<'a> {
-    graph: &'a Graph,
+    pub graph: &'a Graph,
     regions: &'a Regions,
     layout: &'a Layout,
     pub stage: &'a Stage,
@@ -110,15 +111,15 @@ impl<'a> Memory<'a> {
         format!("cells{}", self.masks.entry(cells).or_insert(count))
     }
 
-    /// The cells of an output that the stage computes; the rest are zero.
-    pub fn written(&self, output: usize) -> Bounds {
-        let id = self.graph.outputs[output];
+    /// The cells of an output or a check that the stage computes; the rest are zero.
+    pub fn written(&self, buffer: Buffer) -> Bounds {
+        let id = buffer.node(self.graph);
         self.regions.computed[id].unwrap_or(self.graph.nodes[id].bounds)
     }
 
     pub fn clear_margins(&self, output: usize) -> String {
         let (written, (bounds, layers)) =
-            (self.written(output), self.shape(Buffer::Output(output)));
+            (self.written(Buffer::Output(output)), self.shape(Buffer::Output(output)));
         if written == bounds {
             return String::new();
         }

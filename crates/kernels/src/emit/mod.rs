@@ -68,14 +68,15 @@ pub fn emit(graph: &Graph, regions: &Regions, layout: &Layout, numbers: &[Option
     text += &prefetches.before_walk;
     let leads = layout.stages.iter().map(|stage| stage.lead);
     let (first, last) = (leads.clone().max().unwrap_or(0), leads.min().unwrap_or(0));
-    line!(text, "let mut watch = splat(0.0);\nfor walk in {}..ny + {} {{", -first, -last);
+    line!(text, "let (mut watch, mut misfits) = (splat(0.0), lanes_below(0));");
+    line!(text, "for walk in {}..ny + {} {{", -first, -last);
     let mut column_elements = 0;
     for (stage, ahead) in layout.stages.iter().zip(&prefetches.stages) {
         let body = Body::new(Memory::new(graph, regions, layout, stage), &ahead.in_pass);
         column_elements = column_elements.max(body.column_elements);
         write_row(&mut text, &body, &ahead.before_row);
     }
-    line!(text, "}}\nconst COLUMNS: isize = {column_elements};\nis_clean(watch)");
+    line!(text, "}}\nconst COLUMNS: isize = {column_elements};\nverdict(watch, misfits)");
     Code { text, column_elements, ring_lines }
 }
 

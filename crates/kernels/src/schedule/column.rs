@@ -13,6 +13,8 @@ pub enum Buffer {
     /// The last few rows of this node of the graph.
     Ring(usize),
     Output(usize),
+    /// No memory: what is stored is put to this one of the graph's checks.
+    Check(usize),
 }
 
 impl Buffer {
@@ -21,6 +23,7 @@ impl Buffer {
         match self {
             Self::Input(id) | Self::Ring(id) => id,
             Self::Output(index) => graph.outputs[index],
+            Self::Check(index) => graph.checks[index].0,
         }
     }
 }

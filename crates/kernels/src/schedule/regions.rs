@@ -10,7 +10,7 @@ use ebbtide_ir::{Binary, Unary};
 pub struct Regions {
     /// Outside this a value counts as zero, whatever its expression gives. `None` is nowhere.
     pub support: Vec<Option<Bounds>>,
-    /// The part of the support that some output depends on.
+    /// The part of the support that some output or check depends on.
     pub computed: Vec<Option<Bounds>>,
 }
 
@@ -18,8 +18,8 @@ impl Regions {
     pub fn of(graph: &Graph) -> Self {
         let support = supports(graph);
         let mut computed = vec![None; graph.nodes.len()];
-        for &output in &graph.outputs {
-            computed[output] = support[output];
+        for &id in graph.outputs.iter().chain(graph.checks.iter().map(|(id, _)| id)) {
+            computed[id] = support[id];
         }
         for (id, node) in graph.nodes.iter().enumerate().rev() {
             let read = computed[id].map(|cells: Bounds| cells.moved(node.offset()));

@@ -48,7 +48,8 @@ impl Layout {
         let mut roots: BTreeMap<usize, Vec<(usize, Buffer)>> = BTreeMap::new();
         let rings = (0..stored.len()).filter(|&id| stored[id]).map(|id| (id, Buffer::Ring(id)));
         let outputs = graph.outputs.iter().enumerate().map(|(at, &id)| (id, Buffer::Output(at)));
-        for (id, buffer) in rings.chain(outputs) {
+        let checks = graph.checks.iter().enumerate().map(|(at, &(id, _))| (id, Buffer::Check(at)));
+        for (id, buffer) in rings.chain(outputs).chain(checks) {
             roots.entry(levels[id]).or_default().push((id, buffer));
         }
 

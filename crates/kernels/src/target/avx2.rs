@@ -24,6 +24,12 @@ functions! {
         0b1111 => store(to, x),
         _ => _mm256_maskstore_pd(to, _mm256_castpd_si256(m), x),
     };
+    gather(table: *mut f64, indices: V) -> V = {
+        // Adding 2^52 leaves an index in the low bits.
+        let shift = splat((1u64 << 52) as f64);
+        let positions = _mm256_xor_pd(op_add(indices, shift), shift);
+        _mm256_i64gather_pd::<8>(table, _mm256_castpd_si256(positions))
+    };
     add_zero_times(sum: V, m: M, x: V) -> V = _mm256_fmadd_pd(keep(m, x), splat(0.0), sum);
     lanes_below(end: isize) -> M = op_less(_mm256_setr_pd(0.0, 1.0, 2.0, 3.0), splat(end as f64));
     lanes_within(row: bool, from: isize, to: isize) -> M =

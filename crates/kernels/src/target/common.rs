@@ -98,8 +98,20 @@ pub unsafe fn output(to: *mut f64, cells: M, value: V, watch: &mut V) {
 }
 
 #[inline(always)]
-pub unsafe fn is_clean(watch: V) -> bool {
-    lanes(watch).iter().all(|&lane| lane == 0.0)
+pub unsafe fn verdict(watch: V, misfits: M) -> Verdict {
+    let is_zero = |value: V| lanes(value).iter().all(|&lane| lane == 0.0);
+    match (is_zero(keep(misfits, splat(1.0))), is_zero(watch)) {
+        (true, true) => Verdict::Finite,
+        (true, false) => Verdict::NotFinite,
+        (false, _) => Verdict::Failed,
+    }
+}
+
+functions! {
+    is_exact(x: V) -> M = op_less(op_abs(x), splat((1u64 << 53) as f64));
+    is_int(x: V) -> M = and(is_exact(x), op_equal(op_round(x), x));
+    is_bool(x: V) -> M = or(op_equal(x, splat(0.0)), op_equal(x, splat(1.0)));
+    is_index(x: V, last: f64) -> M = and(op_lessequal(splat(0.0), x), op_lessequal(x, splat(last)));
 }
 
 /// Zeroes the part of one row of an array that lies within `low` or `high` of its edges.
@@ -178,8 +190,9 @@ macro_rules! lanewise {
         #[inline(always)]
         pub unsafe fn $name($first: V $(, $second: V)?) -> V {
             let mut result = lanes($first);
+            $(let $second = lanes($second);)?
             for lane in 0..LANES as usize {
-                result[lane] = $function(result[lane] $(, lanes($second)[lane])?);
+                result[lane] = $function(result[lane] $(, $second[lane])?);
             }
             core::mem::transmute(result)
         }

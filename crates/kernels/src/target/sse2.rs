@@ -26,6 +26,8 @@ functions! {
         0b10 => *at(to, 1) = lanes(x)[1],
         _ => (),
     };
+    gather(table: *mut f64, indices: V) -> V =
+        core::mem::transmute(lanes(indices).map(|index| *at(table, index.to_int_unchecked())));
     add_zero_times(sum: V, m: M, x: V) -> V = op_add(sum, op_mul(keep(m, x), splat(0.0)));
     lanes_below(end: isize) -> M = op_less(_mm_setr_pd(0.0, 1.0), splat(end as f64));
     lanes_within(row: bool, from: isize, to: isize) -> M =

@@ -291,14 +291,23 @@ impl Grid {
     #[track_caller]
     pub fn min(&self, field: Traced) -> Located {
         let tile = self.in_water(field, f64::INFINITY);
-        self.comm.min_of_all(tile, self.positions(tile))
+        let (value, index) = self.cell(tile, tile.ravel().argmin(0));
+        self.comm.minloc(value, index)
     }
 
     /// As [`min`](Self::min), for the greatest.
     #[track_caller]
     pub fn max(&self, field: Traced) -> Located {
         let tile = self.in_water(field, f64::NEG_INFINITY);
-        self.comm.max_of_all(tile, self.positions(tile))
+        let (value, index) = self.cell(tile, tile.ravel().argmax(0));
+        self.comm.maxloc(value, index)
+    }
+
+    /// The value at a row-major position in a tile, and that cell's position in the global field.
+    #[track_caller]
+    fn cell(&self, tile: Traced, position: Traced) -> (Traced, Traced) {
+        let at = |array: Traced| array.ravel().gather(position, 0);
+        (at(tile), at(self.positions(tile)))
     }
 
     fn is_wet(&self, y: usize, x: usize) -> bool {

@@ -1,14 +1,17 @@
 //! Runs lowered blocks. It can pause at any message, and go on from there.
 
 use super::ledger::Ledger;
-use super::link::Link;
+use super::link::{Link, unmetered};
 use super::watch::Watch;
 use super::{Stop, Surroundings, Times};
 use crate::code::{Code, Instruction, Kind, Operand, Target};
 use crate::origin::Symptom;
 use crate::{Boundary, ModelFailure};
 use ebbtide_comm::{Endpoint, Pass, Step};
-use ebbtide_ir::{Array, Fused, Inst, Pick, Rank, Site, Tables, selection_runs};
+use ebbtide_ir::{
+    Array, BlockError, Fused, Inst, Pick, PreparedBlock, Rank, Site, Tables, selection_runs,
+};
+use ebbtide_kernels::Verdict;
 use smallvec::SmallVec;
 use std::cell::RefCell;
 use std::fmt::Display;
@@ -137,7 +140,7 @@ impl Machine {
                     ready!(self.link.perform(message, args, outs, slots, site))
                 }
                 Kind::Kernel { call, outputs, watched } => {
-                    self.kernel(call, outputs, *watched, args, outs)
+                    self.kernel(call, outputs, *watched, args, outs)?
                 }
                 Kind::Step => slots.put_numbers(outs[0], &[self.step.in_loop.unwrap_or(0) as f64]),
                 // In these two an output may take the slot of an argument, so they clear their own.
@@ -209,11 +212,11 @@ impl Machine {
         watched: usize,
         args: &[Operand],
         outs: &[Operand],
-    ) {
+    ) -> Result<(), Stop> {
         self.link.with(Endpoint::flush);
         let started = call.lengths.iter().any(|&len| len >= TIMED_ELEMENTS).then(Instant::now);
         self.staged.extend(outputs.iter().map(|&(len, room)| Array::roomy_scratch(len, room)));
-        let is_finite = SCRATCH.with_borrow_mut(|scratch| {
+        let verdict = SCRATCH.with_borrow_mut(|scratch| {
             if scratch.len() < call.scratch {
                 *scratch = vec![0.0; call.scratch];
             }
@@ -228,8 +231,16 @@ impl Machine {
         });
         self.times.kernels[self.step.pass as usize] +=
             started.map(|started| started.elapsed()).unwrap_or_default();
-        self.look(watched, args, !is_finite);
+        if verdict == Verdict::Failed {
+            self.staged.clear();
+            let args = args.iter().map(|&arg| self.slots[arg].clone()).collect();
+            let error = unmetered(|| PreparedBlock::new(&call.body, &self.tables).eval(args).err());
+            let BlockError { site, error } = error.expect("a kernel fails only if its body does");
+            return Err(self.failure(error, site));
+        }
+        self.look(watched, args, verdict == Verdict::NotFinite);
         self.slots.put_all(outs, &mut self.staged);
+        Ok(())
     }
 
     fn read(

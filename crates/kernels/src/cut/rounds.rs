@@ -1,0 +1,145 @@
+//! Orders a block's kernels and its plain instructions.
+//!
+//! The block runs in *rounds*: first a round's kernels, then its plain instructions. Work goes in
+//! the first round that has its operands, but never rises above an instruction that may wait. So
+//! the stretch between two communications becomes one kernel for each frame, unless a plain
+//! instruction parts it. Work then sinks towards its users wherever that hands on less.
+
+use super::fusable::{Role, may_fail};
+use super::{Cutter, Group};
+use ebbtide_ir::{Inst, Op, Value};
+use rustc_hash::{FxHashMap, FxHashSet};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// Longer stretches are split, so that compiling takes time in proportion to the model.
+const LONGEST_KERNEL: usize = 1200;
+
+impl Cutter<'_> {
+    /// The groups, in the order that they run.
+    pub(super) fn groups(&self) -> Vec<Group> {
+        let mut rounds = self.earliest_rounds();
+        self.sink(&mut rounds);
+        let mut groups: BTreeMap<usize, [Vec<Group>; 2]> = BTreeMap::new();
+        for (at, &round) in rounds.iter().enumerate() {
+            let [kernels, plain] = groups.entry(round).or_default();
+            match self.roles[at] {
+                Role::View => {}
+                Role::Plain => plain.push(vec![at]),
+                Role::Work => {
+                    match kernels.iter_mut().find(|group| self.frames[group[0]] == self.frames[at])
+                    {
+                        Some(group) => group.push(at),
+                        None => kernels.push(vec![at]),
+                    }
+                }
+            }
+        }
+        let mut ordered = Vec::new();
+        for group in groups.into_values().flatten().flatten() {
+            let length = group.len().div_ceil(group.len().div_ceil(LONGEST_KERNEL));
+            ordered.extend(group.chunks(length).map(<[usize]>::to_vec));
+        }
+        ordered
+    }
+
+    /// The values that a piece of work reads from memory or from other work.
+    fn sources(&self, at: usize) -> impl Iterator<Item = Value> {
+        let sources = self.insts[at].args.iter().map(|&arg| self.behind_views(arg));
+        sources.filter(|source| !self.literals.contains_key(source))
+    }
+
+    fn earliest_rounds(&self) -> Vec<usize> {
+        let mut rounds = vec![0; self.insts.len()];
+        let mut last_read: FxHashMap<Value, usize> = FxHashMap::default();
+        let (mut plain_round, mut after_wait, mut after_check) = (0, 0, 0);
+        for (at, inst) in self.insts.iter().enumerate() {
+            match self.roles[at] {
+                Role::View => {}
+                Role::Plain => {
+                    for value in inst.uses() {
+                        let made = self.made_by.get(&value).map_or(0, |&maker| rounds[maker]);
+                        // Earlier readers go first, so that an update finds its base unshared.
+                        let read = last_read.get(&value).filter(|_| may_overwrite(inst, value));
+                        plain_round = plain_round.max(made).max(read.copied().unwrap_or(0));
+                    }
+                    rounds[at] = plain_round;
+                    if holds(&inst.op, waits) {
+                        after_wait = plain_round;
+                    }
+                    if holds(&inst.op, |op| matches!(op, Op::Check { .. })) {
+                        after_check = plain_round;
+                    }
+                }
+                Role::Work => {
+                    let ready = |value: Value| {
+                        let apart = self.fusable_maker(value, at).is_none();
+                        let maker = self.made_by.get(&value);
+                        maker.map_or(1, |&maker| rounds[maker] + usize::from(apart))
+                    };
+                    // A model's own check explains a bad index better than the gather would.
+                    let checked = if may_fail(inst, self.tables) { after_check } else { 0 };
+                    let first = after_wait.max(checked) + 1;
+                    rounds[at] = self.sources(at).map(ready).fold(first, usize::max);
+                    for source in self.sources(at) {
+                        let read = last_read.entry(source).or_default();
+                        *read = rounds[at].max(*read);
+                    }
+                }
+            }
+        }
+        rounds
+    }
+
+    /// Moves work down to the kernel of its first user, if that kernel then reads no more than
+    /// before. It never passes a wait, whose time it helps to fill.
+    fn sink(&self, rounds: &mut [usize]) {
+        let with_role = |role| (0..self.insts.len()).filter(move |&at| self.roles[at] == role);
+        let (mut waiting, mut overwritten) = (BTreeSet::new(), FxHashSet::default());
+        for at in with_role(Role::Plain) {
+            let inst = &self.insts[at];
+            waiting.extend(holds(&inst.op, waits).then_some(rounds[at]));
+            overwritten.extend(inst.uses().filter(|&value| may_overwrite(inst, value)));
+        }
+        let mut read: FxHashSet<(Value, usize)> = FxHashSet::default();
+        for at in with_role(Role::Work) {
+            read.extend(self.sources(at).map(|source| (source, rounds[at])));
+        }
+        let mut first_use: FxHashMap<Value, usize> = FxHashMap::default();
+        let size = |value: &Value| self.tables[*value].elements();
+        for at in with_role(Role::Work).rev() {
+            let out = self.insts[at].outs[0];
+            if let Some(&wanted) = first_use.get(&out).filter(|_| !self.exposed.contains(&out)) {
+                let unread = self.sources(at).filter(|&source| !read.contains(&(source, wanted)));
+                let unread: FxHashSet<Value> = unread.filter(|source| size(source) > 1).collect();
+                if unread.iter().map(size).sum::<usize>() <= size(&out)
+                    && unread.is_disjoint(&overwritten)
+                    && waiting.range(rounds[at]..wanted).next().is_none()
+                {
+                    rounds[at] = wanted;
+                }
+            }
+            for source in self.sources(at) {
+                read.insert((source, rounds[at]));
+                let first = first_use.entry(source).or_insert(usize::MAX);
+                *first = rounds[at].min(*first);
+            }
+        }
+    }
+}
+
+fn may_overwrite(inst: &Inst, value: Value) -> bool {
+    match inst.op {
+        Op::Update { .. } | Op::Scatter { .. } => inst.args[0] == value,
+        _ => inst.op.blocks().next().is_some(),
+    }
+}
+
+fn waits(op: &Op) -> bool {
+    use Op::*;
+    matches!(op, Wait(_) | ReceiveAdjoint | FinishSum { .. } | Choose { .. } | Probe { .. })
+}
+
+/// Whether the test is true of an operation, or of one nested in it.
+fn holds(op: &Op, test: fn(&Op) -> bool) -> bool {
+    test(op) || op.blocks().any(|block| block.insts.iter().any(|inst| holds(&inst.op, test)))
+}
