@@ -72,7 +72,18 @@ pub fn check(seed: u64, kernels: Option<&Path>) -> Checked<Tally> {
     };
 
     let roomy = plan(&plain)?;
-    let first = run("interpreted", &roomy, &calm)?;
+    let forward = plan(&Options { goal: Goal::Forward, ..plain.clone() })?;
+    let first = match run("interpreted", &roomy, &calm) {
+        // A square can underflow to zero under a root, whose derivative is then truly infinite.
+        Err(why) if why.contains("is not finite") => {
+            let answer = reference::answer(&case, &run("forward", &forward, &calm)?.outputs);
+            let mut derivatives =
+                answer.iter().flat_map(|answer| answer.gradients.values().flatten());
+            ensure(derivatives.any(|derivative| !derivative.value.is_finite()), || why)?;
+            return Ok(Tally { programs: 1, ..Tally::default() });
+        }
+        first => first?,
+    };
     agrees_with_tape(&case, &first).map_err(|e| format!("against the tape: {e}"))?;
     let same = |what: &str, job: &Job, local: &Local| {
         let outcome = run(what, job, local)?;
@@ -81,7 +92,7 @@ pub fn check(seed: u64, kernels: Option<&Path>) -> Checked<Tally> {
         Checked::Ok(outcome.statistics.recomputed_steps)
     };
 
-    same("forward", &plan(&Options { goal: Goal::Forward, ..plain.clone() })?, &stormy(&mut rng))?;
+    same("forward", &forward, &stormy(&mut rng))?;
     let least = match prepare(&case.program, &Options { rank_bytes: Some(1), ..plain.clone() }) {
         Err(Error::Refused(refusal)) => refusal.least_at_all_bytes,
         _ => return Err("a budget of one byte was not refused".into()),

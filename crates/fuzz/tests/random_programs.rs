@@ -36,6 +36,9 @@ fn check_all(seeds: Range<u64>, kernels: Option<&Path>) -> Tally {
 #[test]
 fn interpreted() {
     let tally = check_all(seeds(0..300), None);
+    if tally.programs < 300 {
+        return; // Too few for the proportions below, as when one seed is looked into.
+    }
     assert!(tally.nonzero_gradients * 10 >= tally.programs * 9);
     let rarest = tally.with_open_choices.min(tally.rescheduled).min(tally.resumed_in_reverse);
     assert!(rarest * 10 >= tally.programs);

@@ -1,0 +1,70 @@
+# Testing on random programs
+
+## The problem
+
+A wrong adjoint gives a right misfit, and the examples reach few of the ways in which operations,
+messages and schedules can meet. `docs/random-programs.md` describes the suite; this page says why
+it has that form, and what it found.
+
+## Choices
+
+**The oracle is a scalar tape.** Finite differences are too coarse, and fail at the kinks that
+zero padding makes common. On the tape a number keeps its place when it is sent, so there is no
+transposed message to get wrong in the same way. It shares only the elementary functions and exact
+sums with the engine, which lets the forward results be compared bit for bit.
+
+**The tape follows the engine's open choices**, which the generated program records as outputs. So
+the suite shows that each choice was legal, repeatable and rightly differentiated. That it is the
+least by the rule of rounds is left to the tests of `ebbtide-comm`.
+
+**The tolerance is relative to the sum of a derivative's terms' magnitudes.** It began at 1e-11, but
+in a long loop that sum was 2e10 times the derivative. 3,000 programs passed at 1e-14, and the suite
+uses 1e-13.
+
+**Each program is compiled by itself.** Twelve programs (1,376 kernels) took 62 s of processor time
+one by one, and 52 s in a single call of `rustc`. That saving did not justify leaving the path that
+real jobs take. Compiling costs about fifty times what the other runs do, so far fewer programs get
+it.
+
+## Planted bugs
+
+Each was patched into a copy of the source, and run against the default seeds of that time: 300
+interpreted and 12 compiled.
+
+| Bug | Programs that failed | Mostly seen as |
+|---|---|---|
+| A cotangent drops its terms after the third | 97 of 300 | A derivative unlike the tape's |
+| Ranks overwrite each other's gradients | 217 of 300 | The same |
+| A received cotangent is dropped | 177 of 300 | The same |
+| A cotangent is matched by source, ignoring the message's identity | 25 of 300 | The same |
+| A window's transpose keeps its direction | 213 of 300 | The same |
+| The transposed solve leaves one band unshifted | 64 of 300 | The same |
+| Any-source receives do not wait for the round to close | 102 of 300 | Other choices under delays |
+| Zero times NaN is NaN | 153 of 300 | A gradient refused as not finite |
+| Kernels shift by 1 where they should by 2 | 5 of 12 | Other bits when compiled |
+
+## What it found, and missed
+
+- **A lost wake-up.** A rank could leave the list of those held back by the window just before it
+  blocked. 4 of 8,000 programs hung on a busy machine; after the fix, none of 12,000 did.
+- **A panic** in counting kinks over an empty array, in 1 of the first 1,500 programs.
+- **It missed** that adjoint sums in one context could start in different orders on different ranks,
+  because every generated sum had a context of its own. They now share one half the time, and with
+  that bug put back, 1 of the 300 fails.
+
+## The long runs
+
+The generator has changed a little since, so a seed no longer gives the same program.
+
+| Programs | Commit | Runs of each | Result |
+|---|---|---|---|
+| 100,000 | `41a61dc` | Interpreted against the tape; forward only; on a tight budget; in arrival order. No kernels, sockets or crashes. | 99,999 passed, in 38 minutes on at most 8 busy cores |
+| 5,000 | just before `201731c` | Those, with crashes and some sockets | All passed |
+| 600 | `be24355` | Those, and compiled | All passed |
+
+Of the 99,999, 93,071 had a gradient that was not zero, 64,474 had open choices, 57,911 repeated
+another number of steps on the tight budget, and 21,572 gave another misfit in arrival order.
+
+In the remaining one, a square underflowed to zero under a root. The engine refused the gradient as
+not finite, and the tape's was NaN too: the suite had been wrong to expect a gradient from every
+program. It now accepts that refusal only when the tape agrees.
