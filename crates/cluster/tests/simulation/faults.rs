@@ -186,6 +186,12 @@ impl Storm {
         }
         match loss {
             Loss::OldDiskInPowerCut => {
+                // The victim and those that missed the news are a majority, and could outvote it.
+                let others = (0..self.world.controllers).filter(|&other| other != victim);
+                let behind = others.cycle().skip(chance::below(4)).take(self.world.controllers / 2);
+                let end = now() + Duration::from_secs(8);
+                self.active.extend(behind.map(|machine| (Fault::Isolate(machine), end)));
+                self.pass(end - now());
                 (0..self.world.machines.len()).for_each(|machine| self.world.cut_power(machine));
             }
             _ => self.world.cut_power(victim),
