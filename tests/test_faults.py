@@ -1,16 +1,17 @@
 """Real processes are killed and paused, and disks are lost. No bit of the gradient changes."""
 
 import json
+import os
 import shutil
 import signal
 import subprocess
 import time
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from signal import SIGCONT, SIGKILL, SIGSTOP, SIGTERM
 
 import psutil
 import pytest
-from cases import coastal
+from cases import coastal, endless
 from faults import SETTINGS, SLOWLY, Cluster, Job, flip_a_bit, lasting, place, send
 from harness import (
     EXECUTABLE,
@@ -267,6 +268,51 @@ def test_a_result_outlives_two_of_three_machines(start_cluster, desk):
     for node in list(cluster.nodes.values())[:2]:
         node.destroy()
     assert cluster.ask("result", run.report["job"], out=desk.out)["checksum"] == run.checksum
+
+
+def test_a_straggler_is_shunned_and_a_new_machine_is_taken_up(start_cluster, desk):
+    cluster = start_cluster()
+    job = cluster.submit(desk.save(endless()), memory="64MiB", delays=None, machines=None)
+    before = job.checkpointed("forward")
+    slow = cluster.nodes[before["nodes"][1]]
+    crawling = slow.workers()
+
+    def crawl():
+        send(crawling, SIGSTOP)
+        time.sleep(0.5)
+        status = job.status()
+        send(crawling, SIGCONT)
+        return status["recoveries"]
+
+    eventually(crawl, "the straggler to be noticed")
+    after = job.resumed(before)
+    assert set(after["nodes"]) == set(before["nodes"]) - {slow.address}
+    slow.kill()
+    cluster.up()
+    assert job.resumed(after)["machines"] == 3
+    cluster.ask("cancel", job.id)
+
+
+def test_heavy_load_is_no_failure_and_hides_none(start_cluster, desk):
+    cluster = start_cluster()
+    cases = [desk.save(coastal(seed=seed, steps=1500), f"{seed}.npz") for seed in range(4)]
+    expected = [desk.gradient(case, threads=2, **SETTINGS).checksum for case in cases]
+    hogs = [psutil.Popen(["sh", "-c", "while :; do :; done"]) for _ in range(8)]
+    try:
+        core = psutil.Process().cpu_affinity()[-1]
+        for process in hogs + [node.process for node in cluster.nodes.values()]:
+            for thread in process.threads():
+                with suppress(ProcessLookupError):
+                    os.sched_setaffinity(thread.id, [core])
+        jobs = [cluster.submit(case, delays=None, machines=None) for case in cases]
+        assert jobs[0].checksum() == expected[0]
+        assert jobs[0].status()["recoveries"] == 0
+        eventually(lambda: any(job.status()["stage"] == "reverse" for job in jobs), "a sweep")
+        cluster.leader().kill()
+    finally:
+        send(hogs, SIGKILL)
+    assert [job.checksum() for job in jobs] == expected
+    assert any(job.status()["recoveries"] for job in jobs)
 
 
 def test_a_shared_folder_outlives_its_allocations(tmp_path, inputs, unbroken):

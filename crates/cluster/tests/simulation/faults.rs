@@ -70,6 +70,9 @@ pub fn simulate() {
     };
     let users = (0..3).map(|_| storm.world.outside.spawn(user.clone().work_until(STORM)));
     let users: Vec<_> = users.collect();
+    if chance::one_in(3) {
+        storm.world.outside.spawn(user.clone().chatter_until(STORM));
+    }
 
     while now() < STORM {
         storm.pass(chance::millis(100..5000));

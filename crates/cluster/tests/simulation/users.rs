@@ -137,6 +137,15 @@ impl User {
         status.await.expect("P4: a job that was accepted is never forgotten")
     }
 
+    /// Makes the log so long that it is cut, and that a controller may need a snapshot to catch up.
+    pub async fn chatter_until(self, end: Duration) {
+        while now() < end {
+            let reserve = || self.ask(async |node: Arc<Node>| node.reserve(Vec::new()).await);
+            futures::future::try_join_all((0..5).map(|_| reserve())).await.unwrap();
+            sleep(Duration::from_millis(200)).await;
+        }
+    }
+
     pub async fn work_until(self, end: Duration) -> Vec<Promise> {
         let mut promises = Vec::new();
         while now() < end {
