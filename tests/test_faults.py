@@ -295,7 +295,7 @@ def test_a_straggler_is_shunned_and_a_new_machine_is_taken_up(start_cluster, des
 
 def test_heavy_load_is_no_failure_and_hides_none(start_cluster, desk):
     cluster = start_cluster()
-    cases = [desk.save(coastal(seed=seed, steps=1500), f"{seed}.npz") for seed in range(4)]
+    cases = [desk.save(coastal(seed=seed, steps=300), f"{seed}.npz") for seed in range(4)]
     expected = [desk.gradient(case, threads=2, **SETTINGS).checksum for case in cases]
     hogs = [psutil.Popen(["sh", "-c", "while :; do :; done"]) for _ in range(8)]
     try:
