@@ -10,7 +10,7 @@ from ebbtide.jobs import Job, list_jobs, submit
 from ebbtide.program import TracedModel, load, trace
 from ebbtide.results import Report, Result
 from ebbtide.run import Cluster, forward, gradient, plan
-from ebbtide.tracing import numpy_math, numpy_shapes  # noqa: F401 (they register themselves)
+from ebbtide.tracing import numpy_math, numpy_products  # noqa: F401 (they register themselves)
 from ebbtide.tracing.array import Array, asarray, full, ones, zeros
 from ebbtide.tracing.comm import ANY_SOURCE, ANY_TAG, MAX, MIN, PROC_NULL, PROD, SUM, Comm
 from ebbtide.tracing.control import (

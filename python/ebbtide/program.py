@@ -12,7 +12,6 @@ import numpy as np
 from ebbtide import _native
 from ebbtide.errors import InputError, TraceError
 from ebbtide.files import Dataset, Source
-from ebbtide.tracing.array import refuse
 from ebbtide.tracing.comm import Comm
 from ebbtide.tracing.inputs import TRACING, Inputs
 
@@ -86,7 +85,10 @@ def traced(model: Model, dataset: Dataset, ranks: int | None, wrt: Iterable[str]
                 raise error.__cause__.with_traceback(error.__traceback__) from None
             raise
         if returned is not None:
-            refuse("a model returns nothing: it calls `eb.add_misfit(x)` and `eb.record(name, x)`")
+            raise TraceError(
+                f"`{getattr(found, '__name__', 'the model')}` returned a value, but a model "
+                "returns nothing: it calls `eb.add_misfit(x)` and `eb.record(name, x)`"
+            )
 
     dataset.widen(wrt)
     token = TRACING.set(dataset)

@@ -35,11 +35,16 @@ MISTAKES = {
     "x[1:] = 0": "x = x.at[index].set(y)",
     "x += 1": "x = x + y",
     "x[1:] *= 2": "x = x * y",
-    "np.fft.fft(x)": "`np.fft.fft` cannot be traced",
-    "np.linalg.solve(x, x)": "`np.linalg.solve` cannot be traced",
-    "np.median(x)": "`np.median` cannot be traced",
+    "np.fft.fft(x)": "`np.fft.fft` cannot be traced. There are no complex numbers",
+    "np.linalg.eigh(x)": "`np.linalg.eigh` cannot be traced",
+    "np.linalg.solve(x, x)": "cannot be solved",
+    "np.linalg.norm(inputs['field'], 2)": "'fro'",
+    "np.einsum('i,ij', x, x)": "np.einsum",
+    "np.tensordot(x, x[:1], 1)": "differ along",
+    "np.unique(x)": "mask it",
+    "np.interp(x, x, x, period=2)": "'period'. It takes only `x`, `xp`",
     "np.nextafter(x, 0)": "`np.nextafter` cannot be traced",
-    "np.add.reduce(x)": "`np.add.reduce` cannot be traced",
+    "np.add.reduceat(x, [0])": "`np.add.reduceat` cannot be traced",
     "np.exp(x, where=x > 0)": "`np.exp(where=...)` cannot be traced",
     "np.sum(x, initial=1)": "initial",
     "x.nonzero()": "nonzero",
@@ -59,6 +64,14 @@ MISTAKES = {
     "comm.Allreduce(x)": "Write `comm.allreduce`",
     "comm.allreduce(x, 'mean')": "eb.SUM",
     "comm.send(x, 5)": "5",
+    "comm.recv(x, comm.rank - 1)": "`eb.PROC_NULL`",
+    "comm.send((n, x), 0)": "a message is one array",
+    "comm.send({'x': x}, 0)": "a message is one array",
+    "eb.add_misfit(None)": "all ranks but the root",
+    "eb.record('r', x, shape=(8,), at=4)": "not an offset",
+    "eb.time_loop(lambda s, n: eb.time_loop(lambda s, n: s, s, 2), x, 2)": "use `for_loop`",
+    "eb.time_loop(lambda s, n: s + np.random.rand(), x, 3)": "draws from `np.random`",
+    "rng = np.random.default_rng(); eb.for_loop(lambda s, n: s + rng.normal(), x, 3)": "`rng`",
     "comm.bcast(None)": "the root must give an array",
     "eb.zeros(-1)": "negative",
     "eb.time_loop(lambda s, n: (s, s), x, 3)": "structure x, not (x, x)",
@@ -98,6 +111,29 @@ def test_a_scalar_accumulates_as_in_numpy(forward):
         eb.record("both", [total, first])
 
     assert forward(model, INPUTS).outputs["both"].values.tolist() == [4, 1]
+
+
+def test_a_clock_kept_in_python_is_refused():
+    time, held = 0.0, {"time": 0.0}
+
+    def by_name(state, n):
+        nonlocal time
+        time += 0.5
+
+    def by_key(state, n):
+        held["time"] += 0.5
+
+    class Sea:
+        def __init__(self):
+            self.first = True
+
+        def step(self, state, n):
+            self.first = False
+
+    for step, name in [(by_name, "time"), (by_key, "held['time']"), (Sea().step, "self.first")]:
+        with pytest.raises(eb.TraceError) as caught:
+            eb.trace(lambda comm, inputs, step=step: eb.time_loop(step, None, 3), {})
+        assert f"changes the plain number `{name}`" in str(caught.value)
 
 
 def test_the_models_own_exception_comes_through_loops_unchanged():

@@ -1,5 +1,6 @@
 """Loops, branches, rules, solves, grids and meshes, each against an answer known beforehand."""
 
+from dataclasses import dataclass
 from typing import NamedTuple
 
 import numpy as np
@@ -160,3 +161,40 @@ def test_a_mesh_counts_each_node_and_element_once(forward):
     outputs = forward(model, {"values": values}, ranks=3, interpret=True).outputs
     assert_allclose(outputs["around"], np.roll(values, 1) + np.roll(values, -1))
     assert_allclose(outputs["sums"], [values.sum(), 9])
+
+
+def test_state_may_be_a_dataclass(gradient):
+    @dataclass(frozen=True)
+    class Spring:
+        x: object
+        v: object
+
+    def model(comm, inputs):
+        def step(now, n):
+            return Spring(now.x + now.v, now.v - inputs["k"] * now.x)
+
+        eb.add_misfit(eb.time_loop(step, Spring(x=1.0, v=0.0), 3).x)
+
+    result = gradient(model, {"k": 0.25}, wrt="k", interpret=True)
+    assert (result.misfit, result.gradient["k"]) == (0.25, -3)
+
+
+@pytest.mark.parametrize(
+    "term",
+    [
+        "np.polyval(k, np.linspace(0, 1, 5))",
+        "np.linalg.solve(np.diag(k), k + 1)",
+        "np.linalg.inv(np.outer(k, k) + np.eye(2))",
+        "np.convolve(k, [1.0, 1.0])",
+        "np.einsum('ij,j', [[1, 2], [3, 4]], k)",
+        "np.pad(k, 1)",
+        "np.gradient(k)",
+    ],
+)
+def test_a_prior_counts_once_through_numpys_functions(forward, term):
+    def model(comm, inputs):
+        eb.add_misfit(eval(term, {"np": np, "k": inputs["k"]}))
+
+    k = np.array([2.0, 3.0])
+    result = forward(model, {"k": k}, ranks=3, interpret=True)
+    assert result.misfit == pytest.approx(eval(term, {"np": np, "k": k}).sum())

@@ -71,6 +71,26 @@ np.ones((2, 4)) @ b; np.matmul(b, p.T); np.polyval([1.0, -2.0, 0.5], b); np.poly
 np.interp(b, knots, v); np.interp(s, [0, 1, 2], [5, 3, 4]); np.interp(a, knots, v, left=9, right=-9)
 np.searchsorted(knots, b); np.searchsorted(np.array([0, 1, 1, 3]), j, side="right")
 np.linspace(s, 2, 4); np.linspace(v, b, 3, endpoint=False); round(s[()]); round(s[()], 0)
+m @ m.T; abs(m); np.fmod(a, -p); np.fmod(-i, 2); np.allclose(b, b); np.allclose(b, p); np.sinc(a)
+np.sinc(s - 0.7); np.sinc(b / 500); np.nanmin(odd); np.nanmax(odd[:1]); np.nanmax(a, 1)
+np.nanmin(j); np.median(a); np.median(a, 1); np.median(i); np.median(odd); np.sum(m, dtype=float)
+np.diag(v, 1); np.diag(b); np.tril(a); np.triu(m, -1); np.rot90(a, 3)
+np.lib.stride_tricks.sliding_window_view(v, 2); a.reshape(6, -1, order="F"); a.ravel("F")
+np.roll(a, +k, 1); np.roll(b, -k); np.take(v, i + 3, mode="wrap"); np.take(b, i + 2, 0, mode="clip")
+np.meshgrid(v, i, sparse=True)[1]; np.add.reduce(a); np.maximum.reduce(a, axis=None)
+np.multiply.accumulate(b, 1); np.subtract.outer(v, b); np.linalg.norm(v, 1)
+np.linalg.norm(v, np.inf); np.linalg.norm(a, 3, 1); np.linalg.norm(b, "fro")
+np.gradient(b, knots, axis=1); np.gradient(b, [0, 1, 3, 7], s)[0]; np.vdot(b, p); np.inner(a, b)
+np.inner(s, v); np.tensordot(a, b); np.tensordot(a, b.T, ([2, 1], [0, 1])); np.tensordot(v, i, 0)
+np.dot(b.T, a); np.einsum("kij,ij", a, b); np.einsum("ji", b); np.einsum("ii", b[:, 1:])
+np.einsum("...j,j", a, v); np.einsum("k...,...->...k", a, v); np.einsum("ij,kj,kl->li", b, p, j)
+np.einsum("iji->ij", a[..., :3]); np.einsum("ij,ij->i", b, p[:, :1]); np.einsum("ij->j", m)
+np.cross(b[:, :3], v[:3]); np.cross(b[:3], p[1:], axis=0); np.convolve(v, [1, 2])
+np.correlate(v, p[0]); np.convolve(v[:2], v, "same"); np.convolve(v, v[1:], "same")
+np.convolve(v, i[:3], "valid"); np.correlate(v, v[1:], "same"); np.correlate(v[:2], p[0], "same")
+np.correlate(v[:4], p[0], "full"); np.linalg.solve(a[..., 1:], v[1:]); np.linalg.solve(b[:, 1:], a)
+np.linalg.inv(b[:, :4]); np.linalg.solve([[0, 1], [2, 0]], v[:2]); np.linalg.solve(b[:1, :1], v[:1])
+np.argsort(j, kind="stable")
 np.sort(v); np.sort(b, axis=0); np.argsort(v); np.sort(odd); np.bincount(j[0], v, minlength=4)
 """
 CASES = [
@@ -93,6 +113,7 @@ def as_arrays(inputs):
     return {name: inputs[name][...] for name in ARRAYS}
 
 
+@pytest.mark.filterwarnings("ignore:All-NaN")
 @pytest.mark.parametrize("read", [as_arrays, as_inputs])
 def test_values_shapes_and_types_are_numpys(forward, read):
     types = {}

@@ -1,5 +1,6 @@
 //! Loops, branches and custom derivatives. Each body is traced once.
 
+use crate::error::ensure;
 use crate::state::{conform, flatten, flatten_like, refill};
 use crate::trace::{block, continue_block, emit, emit_all, keeping_site};
 use crate::{State, Traced};
@@ -24,6 +25,12 @@ pub fn time_loop_until<S: State>(
     initial: S,
     step: impl FnOnce(S, Traced) -> (S, Traced),
 ) -> S {
+    let nested = crate::trace::with(|recorder| recorder.builder.depth()) > 0;
+    ensure!(
+        !nested,
+        Malformed,
+        "a time loop cannot be inside another loop or a branch; within a step, use `for_loop`"
+    );
     let arrays = flatten(&initial);
     let body = block(&types(&arrays), |params| {
         let n = emit(Op::Step, &[]);

@@ -100,7 +100,8 @@ pub fn check_shaping(
         if now != ABSENT && wrt.iter().any(|wanted| wanted.as_ref() == &**name) {
             return Err(Error::Job(format!(
                 "the model takes the plain values of input `{name}`, so its gradient would be \
-                 incomplete; read it as a traced array instead"
+                 incomplete; read it as a traced array instead. `np.array`, `int`, `float`, \
+                 `math` functions and writing into a plain array all take plain values"
             )));
         }
     }

@@ -36,6 +36,7 @@ pub fn unary(py: Python, name: &str, x: Operand) -> Answer {
             ]
             "positive" => x,
             "negative" => -x,
+            "absolute" if x.dtype() == DType::Bool => x,
             "absolute" => x.abs(),
             "rint" => x.round(),
             "invert" => !x,
@@ -51,10 +52,11 @@ pub fn binary(py: Python, name: &str, a: Operand, b: Operand) -> Answer {
         let logical = || a.dtype() == DType::Bool && b.dtype() == DType::Bool;
         by_name!(name, a(b), [
                 minimum maximum fmin fmax arctan2 hypot floor_divide copysign heaviside logaddexp
-                matmul
             ]
             "add" if logical() => a | b,
             "multiply" if logical() => a & b,
+            "matmul" if logical() => a.matmul(b).gt(0),
+            "matmul" => a.matmul(b),
             "add" => a + b,
             "subtract" => a - b,
             "multiply" => a * b,

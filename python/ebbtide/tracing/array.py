@@ -1,5 +1,6 @@
 """Traced arrays: they have a shape and a type, but no numbers until the job runs."""
 
+import inspect
 import math
 import operator
 from collections.abc import Callable, Iterator
@@ -11,8 +12,28 @@ from ebbtide import _native
 
 Axes = int | tuple[int, ...] | None
 Function = TypeVar("Function", bound=Callable[..., Any])
-# NumPy's functions and their traced forms. `numpy_math` and `numpy_shapes` fill it.
+# NumPy's functions and their traced forms. The `numpy_` modules fill it.
 FUNCTIONS: dict[Any, Callable[..., Any]] = {}
+
+# What to write in place of a function that cannot be traced, by the start of its name.
+COMPLEX = (
+    "There are no complex numbers: carry real and imaginary parts as two arrays, and transform "
+    "them with matrices of sines and cosines"
+)
+UNSIZED = "Its size would depend on the numbers. Keep the whole array, and mask it with `np.where`"
+ADVICE = {
+    "fft.": COMPLEX,
+    **dict.fromkeys(["nonzero", "flatnonzero", "argwhere", "unique", "compress"], UNSIZED),
+}
+# The reductions and running totals that are also methods of a ufunc.
+UFUNC_METHODS: dict[tuple[Any, str], Any] = {
+    (np.add, "reduce"): np.sum,
+    (np.multiply, "reduce"): np.prod,
+    (np.minimum, "reduce"): np.min,
+    (np.maximum, "reduce"): np.max,
+    (np.add, "accumulate"): np.cumsum,
+    (np.multiply, "accumulate"): np.cumprod,
+}
 
 
 def implements(*functions: Any) -> Callable[[Function], Function]:
@@ -151,8 +172,8 @@ class Operand:
     def astype(self, dtype: Any) -> "Array":
         return FUNCTIONS[np.astype](self, dtype)
 
-    def reshape(self, *shape: Any) -> "Array":
-        return _method(np.reshape)(self, shape[0] if len(shape) == 1 else shape)
+    def reshape(self, *shape: Any, order: str = "C") -> "Array":
+        return _method(np.reshape)(self, shape[0] if len(shape) == 1 else shape, order=order)
 
     def transpose(self, *axes: Any) -> "Array":
         return _method(np.transpose)(self, axes[0] if len(axes) == 1 else axes or None)
@@ -163,6 +184,11 @@ class Operand:
                 "a traced value cannot be stored into an existing array. "
                 "Write `x = x + y`, or `x = eb.asarray(x).at[index].add(y)`"
             )
+        if (ufunc, method) in UFUNC_METHODS and len(args) == 1:
+            return UFUNC_METHODS[ufunc, method](*args, **{"axis": 0} | options)
+        if method == "outer":
+            a, b = map(asarray, args)
+            return ufunc(a[(..., *[None] * b.ndim)], b, **options)
         if method != "__call__":
             self._lacks(f"{ufunc.__name__}.{method}")
         if options:
@@ -178,11 +204,23 @@ class Operand:
         try:
             return FUNCTIONS[function](*args, **options)
         except (TypeError, ValueError) as error:
-            cause = error
+            cause = _misuse(FUNCTIONS[function], args, options) or error
         refuse(f"`np.{name}` cannot be traced with these arguments: {cause}")
 
     def _lacks(self, name: str) -> NoReturn:
-        refuse(f"`np.{name}` cannot be traced. docs/models.md lists the functions that can")
+        advice = (text for start, text in ADVICE.items() if name.startswith(start))
+        listed = "docs/models.md lists the functions that can"
+        refuse(f"`np.{name}` cannot be traced. {next(advice, listed)}")
+
+
+def _misuse(function: Any, args: Any, options: Any) -> str | None:
+    """Why a function cannot take these arguments, without the names of this package's own."""
+    signature = inspect.signature(function)
+    try:
+        signature.bind(*args, **options)
+    except TypeError as error:
+        return f"{error}. It takes only {', '.join(f'`{name}`' for name in signature.parameters)}"
+    return None
 
 
 class Array(Operand):
@@ -303,6 +341,13 @@ def from_plain(values: Any) -> Any:
         refuse("a masked array would lose its mask. Use its `.filled(np.nan)`")
     array = np.asarray(values)
     kind = {"f": "float64", "i": "int64", "u": "int64", "b": "bool"}.get(array.dtype.kind)
+    if array.dtype.kind == "c":
+        refuse(f"real numbers are needed here. {COMPLEX}")
+    if values is None:
+        refuse(
+            "an array is needed here, not None. A function without `return` gives that, and so do "
+            "`reduce` and `gather` on all ranks but the root"
+        )
     if kind is None:
         given = array.dtype if isinstance(values, np.ndarray) else type(values).__name__
         refuse(f"an array of real numbers is needed here, not {given}")

@@ -10,7 +10,12 @@ from ebbtide import _native
 from ebbtide.tracing.array import Array, Operand, as_shape, asarray, element_type, refuse
 from ebbtide.tracing.request import Persistent, Request, Status, deliver
 
-ANY_SOURCE: int = _native.ANY
+
+class _Wildcard(int):
+    """Tells `ANY_SOURCE` from a `rank - 1` that happens to equal it."""
+
+
+ANY_SOURCE: int = _Wildcard(_native.ANY)
 ANY_TAG: int = _native.ANY
 #: As a peer: a send does nothing, and a receive gives zeros at once.
 PROC_NULL: int = _native.NOBODY
@@ -32,6 +37,19 @@ def _name(op: Op) -> str:
     if not isinstance(op, Op):
         refuse(f"`op` is eb.SUM, eb.PROD, eb.MIN or eb.MAX, not {op!r}")
     return op.value
+
+
+def _source(source: Any) -> Any:
+    if type(source) is int and source == ANY_SOURCE:
+        refuse(f"there is no rank {source}. Write `eb.PROC_NULL` for no rank, or `eb.ANY_SOURCE`")
+    return source
+
+
+def _payload(x: Any) -> Any:
+    parts = x if isinstance(x, tuple | list) else []
+    if isinstance(x, dict) or len({asarray(part).shape for part in parts}) > 1:
+        refuse("a message is one array. Send each part by itself, or join them: `np.concatenate`")
+    return x
 
 
 def _started(collective: Any) -> Callable[..., Request]:
@@ -76,7 +94,7 @@ class Comm:
         self.isend(x, dest, tag, count=count)
 
     def isend(self, x: Any, dest: Any, tag: Any = 0, *, count: Any = None) -> Request:
-        return self._comm.send(x, (dest, tag), count)
+        return self._comm.send(_payload(x), (dest, tag), count)
 
     def recv(
         self,
@@ -93,14 +111,23 @@ class Comm:
     def irecv(self, room: Any, source: Any, tag: Any = 0, *, dtype: Any = None) -> Request:
         if isinstance(room, Operand | np.ndarray):
             room, dtype = room.shape, dtype or room.dtype
-        return self._comm.irecv(element_type(dtype), as_shape(room), (source, tag))
+        return self._comm.irecv(element_type(dtype), as_shape(room), (_source(source), tag))
 
     def sendrecv(
-        self, x: Any, dest: Any, source: Any, tag: Any = 0, *, status: Status | None = None
+        self,
+        x: Any,
+        dest: Any,
+        source: Any,
+        tag: Any = 0,
+        *,
+        room: Any = None,
+        recvtag: Any = None,
+        status: Status | None = None,
     ) -> Array:
-        """Sends `x`, and receives its like."""
+        """Sends `x`, and receives its like with the same tag, unless `room` or `recvtag` differ."""
         self.send(x, dest, tag)
-        return self.recv(asarray(x), source, tag, status=status)
+        room, tag = asarray(x) if room is None else room, tag if recvtag is None else recvtag
+        return self.recv(room, source, tag, status=status)
 
     def send_init(self, dest: Any, tag: Any = 0) -> Persistent:
         return Persistent(lambda x: self.isend(x, dest, tag))
@@ -111,12 +138,12 @@ class Comm:
     def probe(self, source: Any, tag: Any = 0) -> Status:
         """Waits for a matching message, and gives its envelope without receiving it."""
         status = Status()
-        deliver(self._comm.probe((source, tag), True), status)
+        deliver(self._comm.probe((_source(source), tag), True), status)
         return status
 
     def iprobe(self, source: Any, tag: Any = 0, *, status: Status | None = None) -> Array:
         """Whether a matching message has come. It says no only if no rank can move until then."""
-        return deliver(self._comm.probe((source, tag), False), status)
+        return deliver(self._comm.probe((_source(source), tag), False), status)
 
     def barrier(self) -> None:
         self._comm.barrier(True)

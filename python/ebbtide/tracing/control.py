@@ -1,19 +1,22 @@
 """Loops, branches, custom derivatives, and what a model gives back.
 
 Each body is traced once, whatever the number of times that it will run. So all that changes must
-be in the state, which is any nest of tuples, lists and dicts around arrays and requests.
+be in the state, which is any nest of tuples, lists, dicts and dataclasses around arrays and
+requests.
 """
 
+import math
 import operator
 from collections.abc import Callable
-from functools import wraps
+from functools import partial, wraps
 from typing import Any, TypeVar
 
 import numpy as np
 
 from ebbtide import _native
-from ebbtide.tracing.array import Array, as_shape, refuse
+from ebbtide.tracing.array import Array, as_shape, asarray, refuse
 from ebbtide.tracing.nest import leaves, outline, rebuild
+from ebbtide.tracing.side_effects import call_body
 
 State = TypeVar("State")
 
@@ -33,7 +36,7 @@ def time_loop(
     """
 
     def body(flat: Any, n: Array) -> Any:
-        new = step(rebuild(state, flat), n)
+        new = call_body(step, rebuild(state, flat), n)
         return _like(state, new, "a step"), False if until is None else until(new)
 
     return rebuild(state, _native.time_loop(_count(steps, "steps"), leaves(state), body))
@@ -46,7 +49,7 @@ def while_loop(
 
     Going on after `most` turns fails the job.
     """
-    return _repeat(lambda now, _: go_on(now), lambda now, _: body(now), state, most)
+    return _repeat(lambda now, _: go_on(now), lambda now, _: call_body(body, now), state, most)
 
 
 def for_loop(body: Callable[[State, Array], State], state: State, turns: int) -> State:
@@ -54,7 +57,7 @@ def for_loop(body: Callable[[State, Array], State], state: State, turns: int) ->
 
     A Python `for` does the same, but traces and compiles the body once for each turn.
     """
-    return _repeat(lambda _, turn: turn < turns, body, state, turns)
+    return _repeat(lambda _, turn: turn < turns, partial(call_body, body), state, turns)
 
 
 def _repeat(go_on: Any, body: Any, state: State, most: int) -> State:
@@ -143,6 +146,12 @@ def record(name: str, x: Any, *, shape: Any = None, at: Any = ()) -> None:
         refuse(f"`at` has {len(picks)} indices, which is too many for shape {shape}")
     picks += (slice(None),) * (len(shape) - len(picks))
     place = [np.arange(n)[pick].ravel().tolist() for n, pick in zip(shape, picks, strict=True)]
+    x, room = asarray(x), tuple(map(len, place))
+    if x.size > math.prod(room):
+        refuse(
+            f"`at` picks {room} elements, too few for shape {x.shape}. It is an index, not an "
+            "offset: give a slice or a list for each axis, as in `at=np.s_[first:last, :]`"
+        )
     return _native.record_part(name, x, shape, place)
 
 

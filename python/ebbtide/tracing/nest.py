@@ -1,11 +1,21 @@
-"""State as any nest of tuples, lists and dicts, and the flat lists that the engine carries."""
+"""State as any nest of tuples, lists, dicts and dataclasses, and the engine's flat lists."""
 
+import copy
+import dataclasses
 from collections.abc import Iterable, Iterator
 from typing import Any
 
 
+def _fields(nest: Any) -> Any:
+    """A dataclass as a dict, and anything else as it is."""
+    if dataclasses.is_dataclass(nest):
+        return {field.name: getattr(nest, field.name) for field in dataclasses.fields(nest)}
+    return nest
+
+
 def leaves(nest: Any) -> list[Any]:
     """The arrays and requests of a nest, in a fixed order. `None` holds nothing."""
+    nest = _fields(nest)
     if isinstance(nest, dict):
         nest = [nest[key] for key in sorted(nest, key=repr)]
     if isinstance(nest, tuple | list):
@@ -19,6 +29,11 @@ def rebuild(like: Any, new_leaves: Iterable[Any]) -> Any:
 
 
 def _rebuild(like: Any, supply: Iterator[Any]) -> Any:
+    if dataclasses.is_dataclass(like):
+        rebuilt = copy.copy(like)
+        for name, branch in _rebuild(_fields(like), supply).items():
+            object.__setattr__(rebuilt, name, branch)  # It may be frozen.
+        return rebuilt
     if isinstance(like, dict):
         branches = {key: _rebuild(like[key], supply) for key in sorted(like, key=repr)}
         return {key: branches[key] for key in like}
@@ -30,6 +45,7 @@ def _rebuild(like: Any, supply: Iterator[Any]) -> Any:
 
 def outline(nest: Any) -> str:
     """The structure as text, such as `(x, {'u': x})`. Tuples and lists read alike."""
+    nest = _fields(nest)
     if isinstance(nest, dict):
         items = (f"{key!r}: {outline(nest[key])}" for key in sorted(nest, key=repr))
         return "{" + ", ".join(items) + "}"

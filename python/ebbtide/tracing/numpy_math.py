@@ -1,4 +1,4 @@
-"""NumPy's arithmetic, reductions and products, spelt with the library's functions."""
+"""NumPy's arithmetic and reductions, spelt with the library's functions."""
 
 import math
 from functools import partial
@@ -54,7 +54,6 @@ FUNCTIONS |= {
     np.logical_or: lambda a, b: _truth(a) | _truth(b),
     np.logical_xor: lambda a, b: _truth(a) ^ _truth(b),
     np.ptp: lambda a, axis=None: np.max(a, axis) - np.min(a, axis),
-    np.outer: lambda a, b: ravel(a)[:, None] * ravel(b),
     np.trace: lambda a, offset=0: diagonal(a, offset).sum(-1),
 }
 
@@ -94,6 +93,26 @@ def isclose(a: Any, b: Any, rtol: float = 1e-5, atol: float = 1e-8) -> Array:
     return (abs(a - b) <= atol + rtol * abs(b)) & np.isfinite(b) | (a == b)
 
 
+@implements(np.allclose)
+def allclose(a: Any, b: Any, rtol: float = 1e-5, atol: float = 1e-8) -> Array:
+    return isclose(a, b, rtol, atol).all()
+
+
+@implements(np.fmod)
+def fmod(a: Any, b: Any) -> Array:
+    a, b = asarray(a), abs(asarray(b))
+    return a % where(a < 0, -b, b)
+
+
+@implements(np.sinc)
+def sinc(x: Any) -> Array:
+    # Near 0 the quotient's derivative is lost to cancellation.
+    angle = math.pi * x
+    near = abs(angle) < 1e-2
+    far = where(near, 1, angle)
+    return where(near, polyval([-1 / 5040, 1 / 120, -1 / 6, 1], angle**2), np.sin(far) / far)
+
+
 @implements(np.nan_to_num)
 def nan_to_num(x: Any, *, nan: Any = 0.0, posinf: Any = None, neginf: Any = None) -> Array:
     greatest = np.finfo(float).max
@@ -102,7 +121,11 @@ def nan_to_num(x: Any, *, nan: Any = 0.0, posinf: Any = None, neginf: Any = None
     return where(np.isnan(x), nan, x)
 
 
-def _reduce(name: str, a: Any, axis: Axes = None, *, keepdims: bool = False) -> Array:
+def _reduce(
+    name: str, a: Any, axis: Axes = None, *, dtype: Any = None, keepdims: bool = False
+) -> Array:
+    if dtype is not None:
+        return astype(_reduce(name, astype(a, dtype), axis, keepdims=keepdims), dtype)
     a = asarray(a)
     if axis is not None:
         return _native.reduce(name, a, normalize_axis_tuple(axis, a.ndim), keepdims)
@@ -137,9 +160,15 @@ FUNCTIONS |= {
     np.argmax: lambda a, axis=None: _native.along("argmax", *along(a, axis)),
     np.cumsum: lambda a, axis=None: _native.along("cumsum", *along(a, axis)),
     np.cumprod: lambda a, axis=None: _native.along("cumprod", *along(a, axis)),
-    np.sort: lambda a, axis=-1: _native.along("sort", *along(a, axis)),
-    np.argsort: lambda a, axis=-1: _native.along("argsort", *along(a, axis)),
 }
+
+
+def _sort(name: str, a: Any, axis: int | None = -1, kind: str | None = None) -> Array:
+    """The order is stable, which serves for every `kind`."""
+    return _native.along(name, *along(a, axis))
+
+
+FUNCTIONS |= {np.sort: partial(_sort, "sort"), np.argsort: partial(_sort, "argsort")}
 
 
 @implements(np.var)
@@ -179,9 +208,38 @@ def nanmean(a: Any, axis: Axes = None, *, keepdims: bool = False) -> Array:
     return nansum(a, axis, keepdims=keepdims) / total(~np.isnan(a), axis, keepdims=keepdims)
 
 
+def _skipping_nan(
+    name: str, worst: float, a: Any, axis: Axes = None, *, keepdims: bool = False
+) -> Array:
+    if a.dtype != float:
+        return _reduce(name, a, axis, keepdims=keepdims)
+    best = _reduce(name, where(np.isnan(a), worst, a), axis, keepdims=keepdims)
+    return where(all_true(np.isnan(a), axis, keepdims=keepdims), np.nan, best)
+
+
+FUNCTIONS[np.nanmin] = partial(_skipping_nan, "min", np.inf)
+FUNCTIONS[np.nanmax] = partial(_skipping_nan, "max", -np.inf)
+
+
+@implements(np.median)
+def median(a: Any, axis: int | None = None) -> Array:
+    a, axis = along(a, axis)
+    ordered, n = np.sort(a, axis), a.shape[axis]
+    middle = mean(take(ordered, slice((n - 1) // 2, n // 2 + 1), axis), axis)
+    return where(np.isnan(take(ordered, -1, axis)), np.nan, middle)
+
+
 @implements(np.linalg.norm)
-def norm(x: Any, *, axis: Axes = None, keepdims: bool = False) -> Any:
-    return np.sqrt(total(_real(x) ** 2, axis, keepdims=keepdims))
+def norm(x: Any, ord: Any = None, axis: Axes = None, keepdims: bool = False) -> Any:
+    x = _real(x)
+    of_vectors = (x.ndim if axis is None else np.size(axis)) == 1
+    if ord is None or ord == (2 if of_vectors else "fro"):
+        return np.sqrt(total(x**2, axis, keepdims=keepdims))
+    if not of_vectors or isinstance(ord, str) or ord <= 0:
+        refuse("`np.linalg.norm` is traced with a positive `ord` for vectors, or else 'fro'")
+    if ord == np.inf:
+        return _reduce("max", abs(x), axis, keepdims=keepdims)
+    return total(abs(x) ** ord, axis, keepdims=keepdims) ** (1 / ord)
 
 
 @implements(np.diff)
@@ -201,11 +259,17 @@ def gradient(f: Any, *spacing: Any, axis: Axes = None) -> Any:
     spacing = spacing if len(spacing) > 1 else (spacing or (1.0,)) * len(axes)
     slopes = []
     for each, dx in zip(axes, spacing, strict=True):
-        if np.ndim(dx):
-            refuse("`np.gradient` is traced only with even spacing. Use `np.diff`")
+        part = partial(take, axis=each)
         steps = diff(_real(f), 1, each)
-        centred = 0.5 * (take(f, slice(2, None), each) - take(f, slice(-2), each))
-        ends = take(steps, slice(1), each), take(steps, slice(-1, None), each)
+        if np.ndim(dx):
+            widths = diff(_lined_up(asarray(dx), f, each), 1, each)
+            steps, dx = steps / widths, 1
+            behind, ahead = part(widths, slice(-1)), part(widths, slice(1, None))
+            weighted = ahead * part(steps, slice(-1)) + behind * part(steps, slice(1, None))
+            centred = weighted / (behind + ahead)
+        else:
+            centred = 0.5 * (part(f, slice(2, None)) - part(f, slice(-2)))
+        ends = part(steps, slice(1)), part(steps, slice(-1, None))
         slopes.append(concatenate([ends[0], centred, ends[1]], each) / dx)
     return slopes[0] if len(slopes) == 1 else tuple(slopes)
 
@@ -228,18 +292,10 @@ def linspace(start: Any, stop: Any, num: int = 50, endpoint: bool = True) -> Arr
 
 @implements(np.polyval)
 def polyval(p: Any, x: Any) -> Array:
-    value = zeros(np.shape(x), int)
+    value = asarray(x) * 0  # Not `zeros`, which could pass for a rank's own part of something.
     for coefficient in p:
         value = value * x + coefficient
     return value
-
-
-@implements(np.dot)
-def dot(a: Any, b: Any) -> Array:
-    a, b = asarray(a), asarray(b)
-    if b.ndim > 2:
-        refuse("`np.dot` is traced only with a second array of up to two axes. Use `a @ b`")
-    return a @ b if a.ndim and b.ndim else a * b
 
 
 @implements(np.bincount)

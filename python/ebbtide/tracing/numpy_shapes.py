@@ -8,6 +8,7 @@ from typing import Any
 
 import numpy as np
 from numpy.lib.array_utils import normalize_axis_index, normalize_axis_tuple
+from numpy.lib.stride_tricks import sliding_window_view
 
 from ebbtide import _native
 from ebbtide.tracing.array import (
@@ -46,13 +47,16 @@ FUNCTIONS |= {function: _reshaping(function) for function in (np.squeeze, np.exp
 
 
 @implements(np.reshape)
-def reshape(a: Any, shape: Any) -> Array:
-    return _native.reshape(a, _stand_in(a).reshape(shape).shape)
+def reshape(a: Any, shape: Any, order: str = "C") -> Array:
+    shape = _stand_in(a).reshape(shape).shape
+    if order not in ("C", "F"):
+        refuse(f"a traced array has no layout in memory, so `order` is 'C' or 'F', not {order!r}")
+    return _native.reshape(a, shape) if order == "C" else reshape(a.T, shape[::-1]).T
 
 
 @implements(np.ravel)
-def ravel(a: Any) -> Array:
-    return reshape(a, -1)
+def ravel(a: Any, order: str = "C") -> Array:
+    return reshape(a, -1, order)
 
 
 @implements(np.atleast_1d)
@@ -108,9 +112,10 @@ def broadcast_arrays(*arrays: Any) -> tuple[Array, ...]:
 
 
 @implements(np.meshgrid)
-def meshgrid(*lines: Any, indexing: str = "xy") -> tuple[Array, ...]:
-    sparse = np.meshgrid(*map(_stand_in, lines), indexing=indexing, sparse=True)  # type: ignore[call-overload]
-    return broadcast_arrays(*(reshape(a, to.shape) for a, to in zip(lines, sparse, strict=True)))
+def meshgrid(*lines: Any, indexing: str = "xy", sparse: bool = False) -> tuple[Array, ...]:
+    turned = np.meshgrid(*map(_stand_in, lines), indexing=indexing, sparse=True)  # type: ignore[call-overload]
+    lines = tuple(reshape(a, to.shape) for a, to in zip(lines, turned, strict=True))
+    return lines if sparse else broadcast_arrays(*lines)
 
 
 @implements(np.transpose)
@@ -143,6 +148,9 @@ FUNCTIONS[np.fliplr] = lambda m: flip(m, 1)
 def roll(a: Any, shift: Any, axis: Axes = None) -> Array:
     if axis is None:
         return reshape(roll(ravel(a), shift, 0), a.shape)
+    if isinstance(shift, Array):
+        length = a.shape[normalize_axis_index(axis, a.ndim)]  # type: ignore[arg-type]
+        return take(a, (np.arange(length) - shift) % length, axis)  # type: ignore[arg-type]
     for cells, each in np.broadcast(shift, axis):
         a = _native.roll(a, cells, each)
     return a
@@ -182,8 +190,14 @@ def append(arr: Any, values: Any, axis: int | None = None) -> Array:
 
 
 @implements(np.take)
-def take(a: Any, indices: Any, axis: int | None = None) -> Array:
+def take(a: Any, indices: Any, axis: int | None = None, *, mode: str = "raise") -> Array:
     a, axis = along(a, axis)
+    if mode == "wrap":
+        indices = np.mod(indices, a.shape[axis])
+    elif mode == "clip":
+        indices = np.clip(indices, 0, a.shape[axis] - 1)
+    elif mode != "raise":
+        refuse(f"`mode` is 'raise', 'wrap' or 'clip', not {mode!r}")
     return a[(slice(None),) * axis + (indices,)]
 
 
@@ -216,14 +230,35 @@ def delete(arr: Any, obj: Any, axis: int | None = None) -> Array:
     return take(arr, np.delete(np.arange(arr.shape[axis]), unwanted), axis)
 
 
+def _numbered(a: Any) -> Any:
+    """Each element's position in the flattened array."""
+    return np.arange(a.size).reshape(a.shape)
+
+
 @implements(np.tile)
 def tile(A: Any, reps: Any) -> Array:
-    return take(A, np.tile(np.arange(A.size).reshape(A.shape), as_shape(reps)))
+    return take(A, np.tile(_numbered(A), as_shape(reps)))
 
 
 @implements(np.diagonal)
 def diagonal(a: Any, offset: int = 0, axis1: int = 0, axis2: int = 1) -> Array:
-    return take(a, np.arange(a.size).reshape(a.shape).diagonal(offset, axis1, axis2))
+    return take(a, _numbered(a).diagonal(offset, axis1, axis2))
+
+
+def _rearranging(function: Any) -> Any:
+    """For a function that only moves one array's elements, and puts zeros among them."""
+
+    def rearrange(a: Any, *args: Any, **options: Any) -> Array:
+        sources = function(_numbered(a) + 1, *args, **options)
+        return _native.select(sources > 0, take(a, np.maximum(sources - 1, 0)), astype(0, a.dtype))
+
+    return rearrange
+
+
+FUNCTIONS |= {
+    function: _rearranging(function)
+    for function in (np.diag, np.tril, np.triu, np.rot90, sliding_window_view)
+}
 
 
 @implements(np.pad)

@@ -14,9 +14,18 @@ pub(super) type Origin = Option<Fingerprint>;
 pub(super) struct Fingerprint {
     pub hash: u64,
     pub basis: Basis,
-    /// Whether its size goes back to a constant that may be each rank's own part of a whole: one
-    /// that is filled with one number, or has the shape of a tile.
-    pub filled: bool,
+    pub extent: Extent,
+}
+
+/// What a value's size goes back to. Equal values may still be each rank's own part of a whole.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Extent {
+    /// Data that all the ranks have.
+    Shared,
+    /// An array filled with one number, which could be either.
+    Filled,
+    /// A tile of a grid.
+    Tile,
 }
 
 /// The most telling thing that a value depends on.
@@ -34,17 +43,17 @@ pub(super) fn hash(source: impl Hash) -> u64 {
 }
 
 fn leaf(source: impl Hash, basis: Basis) -> Origin {
-    Some(Fingerprint { hash: hash(source), basis, filled: false })
+    Some(Fingerprint { hash: hash(source), basis, extent: Extent::Shared })
 }
 
 fn join(a: Origin, b: Origin) -> Origin {
     let (a, b) = (a?, b?);
-    leaf((a.hash, b.hash), a.basis.max(b.basis)).map(|o| o.filled_if(a.filled || b.filled))
+    leaf((a.hash, b.hash), a.basis.max(b.basis)).map(|o| o.sized(a.extent.max(b.extent)))
 }
 
 impl Fingerprint {
-    fn filled_if(self, filled: bool) -> Self {
-        Self { filled, ..self }
+    fn sized(self, extent: Extent) -> Self {
+        Self { extent, ..self }
     }
 }
 
@@ -146,29 +155,40 @@ impl<'a> Origins<'a> {
     fn computed(&self, inst: &Inst, args: &[Origin]) -> Origin {
         let (ty, constants) = (&self.tables[inst.outs[0]], Basis::Constants);
         let from = |own| args.iter().copied().fold(own, join);
+        let is_tile = || self.hints.tiles.iter().any(|tile| ty.shape.ends_with(tile));
+        let tile_or = |extent| if is_tile() { Extent::Tile } else { extent };
         match &inst.op {
             Op::Const(numbers) => {
                 let bits: Vec<_> = numbers.iter().map(|number| number.to_bits()).collect();
-                let is_tile = self.hints.tiles.iter().any(|tile| ty.shape.ends_with(tile));
-                let filled = is_tile || !ty.shape.is_empty() && bits.iter().all(|&b| b == bits[0]);
-                Some(leaf((ty, bits), constants)?.filled_if(filled))
+                let is_filled = !ty.shape.is_empty() && bits.iter().all(|&b| b == bits[0]);
+                let extent = tile_or(if is_filled { Extent::Filled } else { Extent::Shared });
+                Some(leaf((ty, bits), constants)?.sized(extent))
             }
             Op::Read { input, selection } => from(leaf((input, selection), Basis::Inputs)),
-            Op::Broadcast => Some(from(leaf(ty, constants))?.filled_if(true)),
+            Op::Broadcast => {
+                let result = from(leaf(ty, constants))?;
+                Some(result.sized(tile_or(result.extent.max(Extent::Filled))))
+            }
             op @ (Op::Unary(_) | Op::Binary(_) | Op::Select) => {
                 // An array of data that has the result's shape shows that the shape is no tile's.
                 let sets_shape = |(arg, origin): (&Value, &Origin)| {
-                    let is_data = origin.is_some_and(|o| o.basis > constants && !o.filled);
+                    let is_data =
+                        origin.is_some_and(|o| o.basis > constants && o.extent == Extent::Shared);
                     is_data && !ty.shape.is_empty() && self.tables[*arg].shape == ty.shape
                 };
                 let result = from(leaf((op.name(), ty), constants))?;
-                Some(result.filled_if(result.filled && !inst.args.iter().zip(args).any(sets_shape)))
+                let is_shared = inst.args.iter().zip(args).any(sets_shape);
+                Some(if is_shared { result.sized(Extent::Shared) } else { result })
             }
             op => {
                 let result = from(leaf((format!("{op:?}"), ty), constants))?;
                 let sized_like =
                     if matches!(op, Op::Tridiagonal { .. }) { args.last() } else { args.first() };
-                Some(result.filled_if(sized_like.copied().flatten().is_some_and(|arg| arg.filled)))
+                Some(
+                    result.sized(
+                        sized_like.copied().flatten().map_or(Extent::Shared, |arg| arg.extent),
+                    ),
+                )
             }
         }
     }
@@ -200,8 +220,9 @@ impl<'a> Origins<'a> {
 /// The origin of a value that is `a` or `b`, as `choice` decides.
 fn either(a: Origin, b: Origin, choice: Origin) -> Origin {
     let (a, b) = (a?, b?);
-    let sets_shape = |origin: Fingerprint| origin.basis > Basis::Constants && !origin.filled;
-    let filled = (a.filled || b.filled) && !(sets_shape(b) && a.basis == Basis::Constants);
+    let b_sets_shape = a.basis == Basis::Constants && b.basis > Basis::Constants;
+    let extent =
+        if b_sets_shape && b.extent == Extent::Shared { b.extent } else { a.extent.max(b.extent) };
     let joined = join(join(Some(a), Some(b)), choice)?;
-    Some(Fingerprint { basis: a.basis.max(b.basis), filled, ..joined })
+    Some(Fingerprint { basis: a.basis.max(b.basis), extent, ..joined })
 }

@@ -4,7 +4,7 @@
 //! misfit would grow with the rank count. The term is kept on the lowest rank only. A record that
 //! a lower rank always overwrites is dropped too, which only saves work.
 
-use super::origin::{Basis, Fingerprint, Hints, Origin, Origins, hash};
+use super::origin::{Basis, Extent, Fingerprint, Hints, Origin, Origins, hash};
 use crate::Error;
 use ebbtide_ir::*;
 use rayon::prelude::*;
@@ -55,11 +55,9 @@ pub(super) fn count_once(
                 let is_copy = match term {
                     None => doers[key][0] != rank,
                     Some(_) if !copiers[key].contains(&rank) => false,
-                    Some(Fingerprint { filled: false, .. }) => true,
-                    Some(Fingerprint { basis: Basis::Collectives, .. }) => {
-                        return Some(ambiguous(&program.tables.sites[site.0 as usize]));
-                    }
-                    Some(_) => false,
+                    Some(Fingerprint { extent: Extent::Shared, .. }) => true,
+                    Some(Fingerprint { extent: Extent::Tile, basis: Basis::Inputs, .. }) => false,
+                    Some(_) => return Some(ambiguous(&program.tables.sites[site.0 as usize])),
                 };
                 copies.extend(is_copy.then_some(*key));
             }
@@ -73,7 +71,7 @@ pub(super) fn count_once(
 fn ambiguous(site: &str) -> Error {
     Error::Job(format!(
         "{site}: every rank adds the same array to the misfit, and it could be one shared array or \
-         each rank's own; add it on one rank only, or add its sum over the ranks"
+         each rank's own. If it is shared, add it on one rank only. If not, add `comm.sum` of it"
     ))
 }
 

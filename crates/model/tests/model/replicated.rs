@@ -52,7 +52,7 @@ fn shared_state_counts_once_whatever_else_is_carried() {
 
 #[test]
 fn terms_that_only_look_alike_count_for_each_rank() {
-    assert_scores(6.0, [6.0, 0.0, 0.0], |_, _| add_misfit(zeros(&[2]) + first()));
+    assert_scores(6.0, [6.0, 0.0, 0.0], |comm, _| add_misfit(comm.sum(zeros(&[2]) + first())));
     assert_scores(30.0, [5.0; 3], |comm, own| add_misfit(comm.sum(own) * (1 + comm.rank().min(1))));
     assert_scores(3.0, [3.0, 0.0, 0.0], |comm, _| add_misfit(comm.sum(first())));
     assert_scores(18.0, [3.0; 3], |comm, own| {
@@ -71,6 +71,10 @@ fn terms_that_only_look_alike_count_for_each_rank() {
 fn a_term_that_could_be_either_is_refused() {
     assert_fails(2, &x(&[2], &[1.0, 2.0]), &["replicated.rs", "one rank only"], |comm| {
         add_misfit(full(&[4], comm.sum(own_row(comm))));
+    });
+    // Two boxes that all ranks follow, or each rank's two cells of a slab?
+    assert_fails(2, &x(&[2], &[1.0, 2.0]), &["replicated.rs", "one rank only"], |_| {
+        add_misfit(time_loop(3, full(&[2], 1.0), |boxes: Traced, _| boxes * first()));
     });
 }
 
@@ -91,6 +95,10 @@ fn a_constant_with_the_shape_of_a_tile_is_each_ranks_own() {
     assert_scores(9.0, [9.0, 0.0, 0.0], |comm, _| {
         let grid = Grid::new(comm, [3, 2], GridOptions::default());
         add_misfit(first() * constant(DType::Float, &grid.tile_shape(), &[1.0, 2.0]));
+    });
+    assert_scores(6.0, [6.0, 0.0, 0.0], |comm, _| {
+        let grid = Grid::new(comm, [3, 2], GridOptions::default());
+        add_misfit(full(&grid.tile_shape(), first()));
     });
 }
 

@@ -1,0 +1,52 @@
+# Three models written from the manual alone
+
+A model that had not read the source wrote three simulations from the README and `docs/`, and then
+probed the interface with 270 NumPy expressions, 51 likely mistakes and 33 misfit terms.
+
+## What was tried
+
+Each ran at 1, 3 and 16 ranks against its own serial JAX version. The error is the greatest in any
+gradient, over that gradient's greatest element. Smaller forms are in `test_whole_models.py`.
+
+| Model | Communication | Error | First attempt |
+|---|---|---|---|
+| Acoustic inversion | Teams from `split`, each with a grid and a halo of 2 | 3e-15 | Ran |
+| Pseudo-spectral reaction and diffusion | `alltoallv` between uneven slabs | 5e-13 | Refused: no FFT. Ran with matrices for transforms, once `at=` was an index |
+| Task farm | Any source, any tag, traced peers | 1e-16 | Ran |
+
+The command line, NetCDF, `plan`, `check` and `inspect` did what the manual says.
+
+## Wrong numbers
+
+| Written | Gave | Now |
+|---|---|---|
+| A prior through `np.polyval` | 22.5 on one rank, 67.5 on three | Counts once |
+| A shared term that grew from a uniform array, as `ones((3, 2)) @ k` does | 75 on one rank, 225 on three | Refused, with both repairs |
+| `time += 1` in a step, on a Python number | 5 for 15. The manual warned of it | Refused |
+| `rng.normal()` in a step | The same draw at every step | Refused |
+| `m @ m` on booleans | A count | A boolean |
+
+The tracer took equal arrays that grew from a uniform one for each rank's own. That is right for a
+slab and wrong for a box model that all ranks follow, and the two trace alike. A grid's tile shape
+settles it; without one, either guess is silently wrong for someone, so neither is made. Letting any
+uneven constant of the same shape prove an array shared was rejected: a slab's quadrature
+weights would have passed for that.
+
+Counters are found by comparing, before and after the one call, the numbers and generators that the
+body names. Tracing each body twice would see deeper, but would double the time and repeat `split`.
+
+## What else tripped
+
+- `source=comm.rank - 1` meant any source on rank 0, and ended in a deadlock. It is refused.
+- 108 of the expressions were refused, and 70 still are. These now trace: `einsum`, `tensordot`,
+  `convolve`, `linalg.solve`, `median`, `diag`, norms, Fortran order and uneven `gradient`.
+- Errors named the package's private functions, or spoke of joining shapes when a tuple was sent.
+  A time loop inside another was found only when the job was submitted.
+- State could not be a dataclass, and `sendrecv` could not receive another shape or tag.
+
+## What stays
+
+- There are no complex numbers and no FFT. With matrices, 50 steps on 256 x 256 cells took 0.8 s
+  forward and 1.1 s in reverse on four busy cores, and 49 MB a rank.
+- `k * len(my_cells)` looks shared when the ranks have equal parts, and a prior inside
+  `concatenate([own, prior])` does not. The manual says so.
