@@ -42,9 +42,9 @@ is not even fast. One tile of 64 x 32 x 16 for 200 steps, on a busy machine, in 
 | 199 | 0 | 0.57 | 0.18, 0.19 |
 | 20 | 179 | 0.35 | 0.22, 0.22 |
 
-A worker runs one job, so the first column is what users see. The planner now charges 0.4 ns for each
-fresh byte, unless messages cross a network. A worker that stayed warm between jobs should charge
-nothing.
+A worker runs one job, so the first column is what users see. The planner first charged 0.4 ns for
+each fresh byte, and now 1.5 (see `examples-speed.md`), unless messages cross a network. A worker
+that stayed warm between jobs should charge nothing.
 
 ## Checksums
 

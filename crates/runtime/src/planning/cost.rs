@@ -11,8 +11,9 @@ const OPERATION: f64 = 0.025;
 /// Reading or writing one element of an array.
 const ACCESS: f64 = 0.25;
 
-/// The first touch of a byte of memory, which the system must find and clear.
-pub const FRESH_BYTE: f64 = 0.4;
+/// The first touch of a byte of memory, which the system must find and clear. It takes from 0.2 to
+/// over 2 in a virtual machine, and guessing high costs at most one more forward run.
+pub const FRESH_BYTE: f64 = 1.5;
 
 /// The time of one step, in each way that it can run.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
