@@ -89,9 +89,12 @@ impl ExactSum {
             self.lowest = lowest;
         }
         let (mut place, mut carry) = (usize::from(lowest - self.lowest), 0);
+        while self.digits.len() < place {
+            self.digits.push(0);
+        }
         while addend.len() > 0 || carry != 0 {
-            if place >= self.digits.len() {
-                self.digits.resize(place + 1, 0);
+            if place == self.digits.len() {
+                self.digits.push(0);
             }
             let sum = i64::from(self.digits[place]) + addend.next().unwrap_or(0) + carry;
             self.digits[place] = sum as i32;

@@ -186,26 +186,38 @@ pub fn modulo(a: f64, b: f64) -> f64 {
 
 #[inline(always)]
 pub fn modulo_lanes<const N: usize>(a: [f64; N], b: [f64; N]) -> [f64; N] {
-    let is_easy = |a: f64, b: f64| {
-        (b.abs() > two_to(-900)) & (b.abs() < two_to(900)) & (a.abs() < b.abs() * two_to(50))
-    };
-    let (mut left, mut all_easy) = ([0.0; N], true);
+    let (mut left, mut all_within) = ([0.0; N], true);
     for i in 0..N {
-        let (a, b) = (a[i], b[i]);
-        let (multiple, error) = product(floor(a.abs() / b.abs()), b.abs());
-        // This is exact, but the quotient may have been rounded up to a whole number.
-        let rest = (a.abs() - multiple) - error;
-        left[i] = rest + if rest < 0.0 { b.abs() } else { 0.0 };
-        all_easy &= is_easy(a, b);
+        left[i] = a[i].abs();
+        all_within &= a[i].abs() < b[i].abs();
     }
-    if !all_easy {
-        for i in 0..N {
-            left[i] = long_remainder(a[i].abs(), b[i].abs());
-        }
+    // Positions that are wrapped at every step seldom have far to go.
+    if !all_within {
+        left = remainders(left, b);
     }
     for i in 0..N {
         let wraps = (left[i] != 0.0) & ((a[i] < 0.0) != (b[i] < 0.0));
         left[i] = pick(wraps, b[i].abs() - left[i], left[i]).copysign(b[i]);
+    }
+    left
+}
+
+/// The exact remainders of magnitudes `a` by those of `b`.
+#[inline(always)]
+fn remainders<const N: usize>(a: [f64; N], b: [f64; N]) -> [f64; N] {
+    let (mut left, mut all_easy) = ([0.0; N], true);
+    for i in 0..N {
+        let (a, b) = (a[i], b[i].abs());
+        let (multiple, error) = product(floor(a / b), b);
+        // This is exact, but the quotient may have been rounded up to a whole number.
+        let rest = (a - multiple) - error;
+        left[i] = rest + if rest < 0.0 { b } else { 0.0 };
+        all_easy &= (b > two_to(-900)) & (b < two_to(900)) & (a < b * two_to(50));
+    }
+    if !all_easy {
+        for i in 0..N {
+            left[i] = long_remainder(a[i], b[i].abs());
+        }
     }
     left
 }

@@ -4,9 +4,9 @@ use ebbtide_ir::*;
 use ebbtide_kernels::{Isa, Library, Verdict, fuse};
 use fastrand::Rng;
 
-const UNARY: [Unary; 10] = {
+const UNARY: [Unary; 13] = {
     use Unary::*;
-    [Neg, Abs, Sqrt, Floor, Sign, Exp, Tanh, Sin, Cbrt, Log]
+    [Neg, Abs, Sqrt, Floor, Sign, Exp, Tanh, Sin, Cbrt, Log, Ceil, Trunc, Round]
 };
 const BINARY: [Binary; 12] = {
     use Binary::*;
@@ -238,6 +238,34 @@ fn a_cell_that_no_output_needs_is_still_checked() {
             assert_eq!(found.is_some(), value == 0.0 || value == 4.0, "{value} at {cell}, {isa:?}");
         }
     }
+}
+
+#[test]
+fn a_long_stretch_is_split_and_a_parted_one_repeats_its_work() {
+    let mut b = Builder::new();
+    let [x] = b.open(&[Type::new(DType::Float, &[20_003])])[..] else { unreachable!() };
+    let mut rng = Rng::with_seed(0);
+    let mut powers = vec![x];
+    (0..8).for_each(|i| powers.push(b.binary(Binary::Mul, powers[i], x).unwrap()));
+    let mut sum = b.cumsum(powers[8], 0, false).unwrap();
+    sum = powers.iter().fold(sum, |sum, &power| b.binary(Binary::Sub, power, sum).unwrap());
+    sum = b.cumsum(sum, 0, true).unwrap();
+    for _ in 0..900 {
+        sum = b.binary([Binary::Add, Binary::Sub][rng.usize(..2)], x, sum).unwrap();
+    }
+    let results = [b.bool(true), sum];
+    let plain = sweeps(b, &results);
+    let mut ranks = [plain.clone()];
+    let (source, dir) = (fuse(&mut ranks), tempfile::tempdir().unwrap());
+    let insts = &ranks[0].phases[0].first.insts;
+    let kernels = Vec::from_iter(insts.iter().filter(|inst| matches!(inst.op, Op::Fused(_))));
+    assert!(kernels.len() > 4 && kernels.iter().all(|kernel| kernel.outs.len() == 1));
+
+    let library = source.build(Isa::best(), dir.path()).unwrap().load(dir.path()).unwrap();
+    let args = vec![Array::from(&Vec::from_iter((0..20_003).map(|_| rng.f64()))[..])];
+    let found = run_compiled(&ranks[0], &library, &args, &mut 0).unwrap();
+    let expected = PreparedBlock::new(&plain.phases[0].first, &plain.tables).eval(args).unwrap();
+    assert!(found[1][..] == expected[1][..]);
 }
 
 #[test]

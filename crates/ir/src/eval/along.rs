@@ -50,10 +50,7 @@ impl Along {
         let slabs = base.chunks_exact_mut(self.extent * self.inner);
         for (base, part) in slabs.zip(part.chunks_exact(indices.len() * self.inner)) {
             if self.inner == 1 {
-                for (&index, &x) in indices.iter().zip(part) {
-                    let y = &mut base[position(index, base.len())?];
-                    *y = combine(*y, x);
-                }
+                scatter_elements(base, indices, part, &combine)?;
                 continue;
             }
             for (&index, part) in indices.iter().zip(part.chunks_exact(self.inner)) {
@@ -118,6 +115,28 @@ impl Along {
             if reverse { running_sums(rows.rev()) } else { running_sums(rows) }
         }
     }
+}
+
+fn scatter_elements(
+    base: &mut [f64],
+    indices: &[f64],
+    part: &[f64],
+    combine: impl Fn(f64, f64) -> f64,
+) -> Result<(), EvalError> {
+    const RUN: usize = 64;
+    for (indices, part) in indices.chunks(RUN).zip(part.chunks(RUN)) {
+        // Padding repeats one index, and each element would wait for the last one's store.
+        if indices.iter().rev().all(|&index| index == indices[0]) {
+            let y = &mut base[position(indices[0], base.len())?];
+            *y = part.iter().copied().fold(*y, &combine);
+            continue;
+        }
+        for (&index, &x) in indices.iter().zip(part) {
+            let y = &mut base[position(index, base.len())?];
+            *y = combine(*y, x);
+        }
+    }
+    Ok(())
 }
 
 const EXTREME_LANES: usize = 32;

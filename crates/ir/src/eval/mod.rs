@@ -44,7 +44,7 @@ enum Work {
     Select(Box<Nest<4>>),
     Copy {
         nest: Nest<2>,
-        zero_first: bool,
+        pads: bool,
     },
     Update {
         nest: Nest<2>,
@@ -77,7 +77,7 @@ impl Prepared {
         let spread = |arg| View::broadcast(shape(arg), out.shape.len());
         let copy = |from| {
             let nest = Nest::new(&out.shape, [dense(), from]).with_long_rows();
-            Work::Copy { nest, zero_first: false }
+            Work::Copy { nest, pads: false }
         };
         let work = match &inst.op {
             Op::Const(numbers) if numbers.len() < out.elements() => Work::Fill(numbers[0]),
@@ -180,12 +180,8 @@ impl Prepared {
             Work::Unary(f) => elementwise::unary(*f, out, args[0]),
             Work::Binary(f, nest) => elementwise::binary(*f, nest, out, args[0], args[1]),
             Work::Select(nest) => elementwise::select(nest, out, args[0], args[1], args[2]),
-            Work::Copy { nest, zero_first } => {
-                if *zero_first {
-                    out.fill(0.0);
-                }
-                nest.copy(out, args[0]);
-            }
+            Work::Copy { nest, pads: false } => nest.copy(out, args[0]),
+            Work::Copy { nest, pads: true } => nest.pad(out, args[0]),
             Work::Update { nest, add: false } => nest.overwrite(out, args[1]),
             Work::Update { nest, add: true } => nest.add(out, args[1]),
             Work::Gather(along) => along.gather(out, args[0], args[1])?,
@@ -223,5 +219,5 @@ fn window(to: &[usize], from: &[usize], offset: &[isize]) -> Work {
     }
     let overlap: Vec<_> = written.iter().map(|span| span.len).collect();
     let nest = Nest::new(&overlap, [View::region(to, &written), View::region(from, &read)]);
-    Work::Copy { nest: nest.with_long_rows(), zero_first: overlap != to }
+    Work::Copy { nest: nest.with_long_rows(), pads: overlap != to }
 }

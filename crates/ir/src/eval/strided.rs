@@ -3,6 +3,9 @@
 use crate::{MAX_AXES, Span};
 use smallvec::SmallVec;
 
+/// From this length on, a row is worth calls of its own to clear and to copy.
+const LONG_ROW: usize = 32;
+
 /// Where an array's elements lie as the indices of a loop nest advance.
 #[derive(Clone, Debug)]
 pub struct View {
@@ -111,6 +114,21 @@ impl Nest<2> {
     /// Fills an array that was just made.
     pub fn copy(&self, to: &mut [f64], from: &[f64]) {
         self.transfer(to, from, |_, x| x, |_| ());
+    }
+
+    /// As `copy`, for a nest that covers a box of the array. The rest becomes zero.
+    pub fn pad(&self, to: &mut [f64], from: &[f64]) {
+        let Axis { len: len @ LONG_ROW.., strides: [1, 1] } = self.row else {
+            to.fill(0.0);
+            return self.copy(to, from);
+        };
+        let mut done = 0;
+        self.for_each_row(|[i, j]| {
+            to[done..i].fill(0.0);
+            to[i..][..len].copy_from_slice(&from[j..][..len]);
+            done = i + len;
+        });
+        to[done..].fill(0.0);
     }
 
     /// Writes over part of an array, which has often left the cache by the time its halo arrives.

@@ -1,6 +1,7 @@
 //! Cuts a block into kernels, with its other instructions between them in their own order.
 
 mod fusable;
+mod repeat;
 mod rounds;
 
 use ebbtide_ir::{Block, Fused, Inst, Op, Sweeps, Tables, Value};
@@ -62,6 +63,8 @@ struct Cutter<'a> {
     made_by: FxHashMap<Value, usize>,
     /// The values that something other than a kernel of their own frame reads.
     exposed: FxHashSet<Value>,
+    /// The values that some instruction may update in place.
+    overwritten: FxHashSet<Value>,
 }
 
 impl<'a> Cutter<'a> {
@@ -85,7 +88,20 @@ impl<'a> Cutter<'a> {
             .enumerate()
             .flat_map(|(at, inst)| inst.outs.iter().map(move |&out| (out, at)));
         let exposed = block.results.iter().copied().collect();
-        Self { insts, tables, literals, roles, frames, made_by: outs.collect(), exposed }
+        let overwritten = insts
+            .iter()
+            .flat_map(|inst| inst.uses().filter(|&value| rounds::may_overwrite(inst, value)))
+            .collect();
+        Self {
+            insts,
+            tables,
+            literals,
+            roles,
+            frames,
+            made_by: outs.collect(),
+            exposed,
+            overwritten,
+        }
     }
 
     /// The instruction that makes a value, if it could be in one kernel with the one at `user`.
@@ -168,7 +184,7 @@ impl<'a> Cutter<'a> {
 
     fn kernel(&mut self, group: &[usize], wanted: &FxHashSet<Value>) -> Inst {
         let (mut body, mut args, mut inner) = (Block::default(), Vec::new(), FxHashMap::default());
-        for &at in group {
+        for at in self.with_repeats(group, wanted) {
             self.copy_in(&self.insts[at], &mut body, &mut args, &mut inner);
         }
         let outs = group.iter().map(|&at| self.insts[at].outs[0]);

@@ -12,7 +12,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// Longer stretches are split, so that compiling takes time in proportion to the model.
-const LONGEST_KERNEL: usize = 1200;
+const LONGEST_KERNEL: usize = 400;
 
 impl Cutter<'_> {
     /// The groups, in the order that they run.
@@ -34,16 +34,39 @@ impl Cutter<'_> {
                 }
             }
         }
-        let mut ordered = Vec::new();
-        for group in groups.into_values().flatten().flatten() {
-            let length = group.len().div_ceil(group.len().div_ceil(LONGEST_KERNEL));
-            ordered.extend(group.chunks(length).map(<[usize]>::to_vec));
+        groups.into_values().flatten().flatten().flat_map(|group| self.split(group)).collect()
+    }
+
+    /// Cuts a long group wherever the fewest elements cross.
+    fn split(&self, group: Group) -> Vec<Group> {
+        if group.len() <= LONGEST_KERNEL {
+            return vec![group];
         }
-        ordered
+        let uses =
+            (0..group.len()).flat_map(|i| self.sources(group[i]).map(move |value| (value, i)));
+        let last_use: FxHashMap<Value, usize> = uses.collect();
+        // The elements that a cut before each instruction would hand on.
+        let (mut crossing, mut ending) = (vec![0], vec![0; group.len()]);
+        for (i, &at) in group.iter().enumerate() {
+            let (out, mut live) = (self.insts[at].outs[0], crossing[i] - ending[i]);
+            if let Some(&last) = last_use.get(&out) {
+                live += self.tables[out].elements();
+                ending[last] += self.tables[out].elements();
+            }
+            crossing.push(live);
+        }
+        let (mut parts, mut start) = (Vec::new(), 0);
+        while group.len() - start > LONGEST_KERNEL {
+            let ends = start + LONGEST_KERNEL / 4..=start + LONGEST_KERNEL;
+            let end = ends.min_by_key(|&end| crossing[end]).expect("the range is not empty");
+            parts.push(group[std::mem::replace(&mut start, end)..end].to_vec());
+        }
+        parts.push(group[start..].to_vec());
+        parts
     }
 
     /// The values that a piece of work reads from memory or from other work.
-    fn sources(&self, at: usize) -> impl Iterator<Item = Value> {
+    pub(super) fn sources(&self, at: usize) -> impl Iterator<Item = Value> {
         let sources = self.insts[at].args.iter().map(|&arg| self.behind_views(arg));
         sources.filter(|source| !self.literals.contains_key(source))
     }
@@ -94,12 +117,8 @@ impl Cutter<'_> {
     /// before. It never passes a wait, whose time it helps to fill.
     fn sink(&self, rounds: &mut [usize]) {
         let with_role = |role| (0..self.insts.len()).filter(move |&at| self.roles[at] == role);
-        let (mut waiting, mut overwritten) = (BTreeSet::new(), FxHashSet::default());
-        for at in with_role(Role::Plain) {
-            let inst = &self.insts[at];
-            waiting.extend(holds(&inst.op, waits).then_some(rounds[at]));
-            overwritten.extend(inst.uses().filter(|&value| may_overwrite(inst, value)));
-        }
+        let waiting = with_role(Role::Plain).filter(|&at| holds(&self.insts[at].op, waits));
+        let waiting: BTreeSet<usize> = waiting.map(|at| rounds[at]).collect();
         let mut read: FxHashSet<(Value, usize)> = FxHashSet::default();
         for at in with_role(Role::Work) {
             read.extend(self.sources(at).map(|source| (source, rounds[at])));
@@ -112,7 +131,7 @@ impl Cutter<'_> {
                 let unread = self.sources(at).filter(|&source| !read.contains(&(source, wanted)));
                 let unread: FxHashSet<Value> = unread.filter(|source| size(source) > 1).collect();
                 if unread.iter().map(size).sum::<usize>() <= size(&out)
-                    && unread.is_disjoint(&overwritten)
+                    && unread.is_disjoint(&self.overwritten)
                     && waiting.range(rounds[at]..wanted).next().is_none()
                 {
                     rounds[at] = wanted;
@@ -127,7 +146,7 @@ impl Cutter<'_> {
     }
 }
 
-fn may_overwrite(inst: &Inst, value: Value) -> bool {
+pub fn may_overwrite(inst: &Inst, value: Value) -> bool {
     match inst.op {
         Op::Update { .. } | Op::Scatter { .. } => inst.args[0] == value,
         _ => inst.op.blocks().next().is_some(),

@@ -11,6 +11,10 @@ functions! {
     op_sqrt(x: V) -> V = _mm256_sqrt_pd(x);
     op_neg(x: V) -> V = _mm256_xor_pd(splat(-0.0), x);
     op_abs(x: V) -> V = _mm256_andnot_pd(splat(-0.0), x);
+    op_floor(x: V) -> V = _mm256_round_pd::<{ _MM_FROUND_TO_NEG_INF | _MM_FROUND_NO_EXC }>(x);
+    op_ceil(x: V) -> V = _mm256_round_pd::<{ _MM_FROUND_TO_POS_INF | _MM_FROUND_NO_EXC }>(x);
+    op_trunc(x: V) -> V = _mm256_round_pd::<{ _MM_FROUND_TO_ZERO | _MM_FROUND_NO_EXC }>(x);
+    op_round(x: V) -> V = _mm256_round_pd::<{ _MM_FROUND_TO_NEAREST_INT | _MM_FROUND_NO_EXC }>(x);
     op_less(a: V, b: V) -> M = _mm256_cmp_pd::<_CMP_LT_OQ>(a, b);
     op_lessequal(a: V, b: V) -> M = _mm256_cmp_pd::<_CMP_LE_OQ>(a, b);
     op_equal(a: V, b: V) -> M = _mm256_cmp_pd::<_CMP_EQ_OQ>(a, b);

@@ -201,10 +201,6 @@ macro_rules! lanewise {
 
 lanewise! {
     op_sign(x) = math::sign;
-    op_floor(x) = math::floor;
-    op_ceil(x) = math::ceil;
-    op_trunc(x) = math::trunc;
-    op_round(x) = math::round;
     op_cbrt(x) = math::cbrt;
     op_exp(x) = math::exp;
     op_expm1(x) = math::expm1;

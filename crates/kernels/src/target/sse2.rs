@@ -33,3 +33,10 @@ functions! {
     lanes_within(row: bool, from: isize, to: isize) -> M =
         _mm_andnot_pd(lanes_below(from), lanes_below(if row { to } else { 0 }));
 }
+
+lanewise! {
+    op_floor(x) = math::floor;
+    op_ceil(x) = math::ceil;
+    op_trunc(x) = math::trunc;
+    op_round(x) = math::round;
+}
