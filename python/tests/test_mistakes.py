@@ -180,3 +180,20 @@ def test_a_failed_check_names_its_step_rank_and_line(forward):
     line = model.__code__.co_firstlineno + 1
     for part in ["too late", "step 4", "rank 1", f"test_mistakes.py:{line}"]:
         assert part in str(caught.value)
+
+
+@pytest.mark.parametrize("is_checked", [False, True])
+def test_a_bad_index_in_a_kernel_is_reported_as_the_interpreter_reports_it(forward, is_checked):
+    def model(comm, inputs):
+        place = 2 * inputs["field"]
+        if is_checked:
+            eb.check(place < 4, "a place is off the table")
+        eb.add_misfit(inputs["x"][place.astype(int)] * place)
+
+    inputs = INPUTS | {"field": np.where(np.arange(24).reshape(4, 6) == 17, 3.5, 1.0)}
+    cause, messages = "off the table" if is_checked else "index 7", set()
+    for interpret in (False, True):
+        with pytest.raises(eb.RunError, match=cause) as e:
+            forward(model, inputs, ranks=1, interpret=interpret)
+        messages.add(str(e.value))
+    assert len(messages) == 1
