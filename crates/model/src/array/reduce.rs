@@ -36,16 +36,31 @@ macro_rules! reductions {
 }
 
 impl Traced {
-    /// Reduces the given axes, from the first to the last.
+    /// Reduces the given axes, from the first to the last. All the elements that tie for a least
+    /// or greatest value share its derivative equally.
     #[track_caller]
     pub fn reduce(self, kind: Reduction, axes: &[isize], keepdims: bool) -> Traced {
         let shape = self.shape();
         let mut axes: Vec<_> = axes.iter().map(|&axis| self.axis(axis)).collect();
         axes.sort_unstable();
         ensure!(axes.is_sorted_by(|a, b| a < b), Bounds, "an axis is given twice");
-        let reduced = axes.iter().fold(self, |x, &axis| emit(Op::Reduce { kind, axis }, &[x]));
-        let kept = (0..shape.len()).filter(|axis| !axes.contains(axis)).map(|axis| shape[axis]);
-        if keepdims { reduced } else { reduced.reshape(&Vec::from_iter(kept)) }
+        let (kept, gone): (Vec<_>, Vec<_>) = (0..shape.len()).partition(|a| !axes.contains(a));
+        let extents = |axes: &[usize]| Vec::from_iter(axes.iter().map(|&axis| shape[axis]));
+        let reduced = match (kind, &gone[..]) {
+            (Reduction::Min | Reduction::Max, &[axis, _, ..]) => {
+                let order = [&kept[..axis], &gone, &kept[axis..]].concat();
+                let mut joined = extents(&kept);
+                joined.insert(axis, extents(&gone).iter().product());
+                let x = match order.is_sorted() {
+                    true => self,
+                    false => emit(Op::Transpose { order: order.into() }, &[self]),
+                };
+                let narrow = gone.iter().fold(shape.to_vec(), |s, &axis| resized(&s, axis, 1));
+                emit(Op::Reduce { kind, axis }, &[x.reshape(&joined)]).reshape(&narrow)
+            }
+            _ => gone.iter().fold(self, |x, &axis| emit(Op::Reduce { kind, axis }, &[x])),
+        };
+        if keepdims { reduced } else { reduced.reshape(&extents(&kept)) }
     }
 
     reductions!(sum sum_along Sum, prod prod_along Product, min min_along Min, max max_along Max);
