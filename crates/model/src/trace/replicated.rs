@@ -15,6 +15,7 @@ type Key = (u64, usize);
 
 /// How many additions and scalings of one misfit term are looked through.
 const MOST_PARTS: usize = 1024;
+const MOST_DIVISORS: usize = 8;
 
 /// `groups` holds the ranks of each communicator, in ascending order.
 pub(super) fn count_once(
@@ -41,24 +42,29 @@ pub(super) fn count_once(
     for (rank, deeds) in deeds.iter().enumerate() {
         deeds.iter().for_each(|deed| doers.entry(deed.key).or_default().push(rank));
     }
-    let alike = |doers: &Vec<usize>| {
-        let covered =
-            groups.iter().filter(|group| group.iter().all(|r| doers.binary_search(r).is_ok()));
-        covered.flat_map(|group| group[1..].iter().copied()).collect::<HashSet<_>>()
+    let covered = |doers: &Vec<usize>| {
+        let is_covered = |group: &&Vec<usize>| group.iter().all(|r| doers.binary_search(r).is_ok());
+        groups.iter().filter(is_covered).collect::<Vec<_>>()
     };
-    let copiers: HashMap<_, _> = doers.iter().map(|(key, doers)| (key, alike(doers))).collect();
+    let alike: HashMap<_, _> = doers.iter().map(|(key, doers)| (key, covered(doers))).collect();
 
     let prune =
         |(rank, ((program, origins), deeds)): (usize, ((&mut RankProgram, _), &Vec<Deed>))| {
             let mut copies = HashSet::new();
-            for Deed { key, term, site } in deeds {
+            for Deed { key, term, divisors, site } in deeds {
+                let site = &program.tables.sites[site.0 as usize];
+                let copied = || alike[key].iter().filter(|g| g[1..].binary_search(&rank).is_ok());
                 let is_copy = match term {
                     None => doers[key][0] != rank,
-                    Some(_) if !copiers[key].contains(&rank) => false,
+                    Some(_) if copied().next().is_none() => false,
                     Some(Fingerprint { extent: Extent::Shared, .. }) => true,
                     Some(Fingerprint { extent: Extent::Tile, basis: Basis::Inputs, .. }) => false,
-                    Some(_) => return Some(ambiguous(&program.tables.sites[site.0 as usize])),
+                    Some(_) => return Some(ambiguous(site)),
                 };
+                let is_shared_out = |group: &&&Vec<usize>| divisors.contains(&(group.len() as f64));
+                if let Some(group) = copied().find(is_shared_out).filter(|_| is_copy) {
+                    return Some(shared_out(site, group.len()));
+                }
                 copies.extend(is_copy.then_some(*key));
             }
             Pruner::run(program, origins, &copies);
@@ -75,10 +81,20 @@ fn ambiguous(site: &str) -> Error {
     ))
 }
 
+/// MPI codes divide a global term by the rank count, so that it adds up to itself again.
+fn shared_out(site: &str, ranks: usize) -> Error {
+    Error::Job(format!(
+        "{site}: all {ranks} ranks add the same term to the misfit, divided by {ranks}. Such a term \
+         counts once, so leave the division out if it was to share the term among the ranks. If \
+         you do mean to divide, add the term on one rank only"
+    ))
+}
+
 /// A record, or a term of the misfit, that other ranks might have too.
 struct Deed {
     key: Key,
     term: Option<Fingerprint>,
+    divisors: Vec<f64>,
     site: Site,
 }
 
@@ -90,6 +106,9 @@ struct Pruner<'a> {
     copies: &'a HashSet<Key>,
     /// The instructions that a misfit term can be taken apart at.
     linear: HashMap<Value, Inst>,
+    numbers: HashMap<Value, f64>,
+    /// The numbers that a value has been divided by, in its last scalings and sums.
+    divisors: HashMap<Value, Vec<f64>>,
     repeats: HashMap<u64, usize>,
     deeds: Vec<Deed>,
     site: Site,
@@ -102,10 +121,21 @@ impl<'a> Pruner<'a> {
         (values, occasions): &'a (Vec<Origin>, Vec<Origin>),
         copies: &'a HashSet<Key>,
     ) -> Vec<Deed> {
-        let (linear, repeats, deeds, site, parts_left) = Default::default();
+        let (linear, numbers, divisors, repeats, deeds, site, parts_left) = Default::default();
         let occasions = occasions.iter();
-        let mut pruner =
-            Self { tables, values, occasions, copies, linear, repeats, deeds, site, parts_left };
+        let mut pruner = Self {
+            tables,
+            values,
+            occasions,
+            copies,
+            linear,
+            numbers,
+            divisors,
+            repeats,
+            deeds,
+            site,
+            parts_left,
+        };
         pruner.block(main);
         pruner.deeds
     }
@@ -119,21 +149,53 @@ impl<'a> Pruner<'a> {
                 (self.site, self.parts_left) = (inst.site, MOST_PARTS);
                 let rest = match inst.op {
                     Op::AddMisfit => self.strip(inst.args[0], occasion.hash, &mut block.insts),
-                    _ => (!self.is_copy(None, occasion.hash)).then_some(inst.args[0]),
+                    _ => (!self.is_copy(None, Vec::new(), occasion.hash)).then_some(inst.args[0]),
                 };
                 let Some(rest) = rest else { continue };
                 inst.args[0] = rest;
             } else if self.is_linear(&inst) {
                 self.linear.insert(inst.outs[0], inst.clone());
             }
+            self.note_divisors(&inst);
             block.insts.push(inst);
         }
     }
 
-    fn is_copy(&mut self, term: Option<Fingerprint>, circumstances: u64) -> bool {
+    /// A half counts only as a whole number divided by, since so many misfits have one.
+    fn note_divisors(&mut self, Inst { op, args, outs, .. }: &Inst) {
+        let number = |position: usize| self.numbers.get(&args[position]).copied();
+        let (term, divisor) = match op {
+            Op::Const(numbers) if numbers.len() == 1 => {
+                self.numbers.insert(outs[0], numbers[0]);
+                return;
+            }
+            Op::Reshape | Op::Reduce { kind: Reduction::Sum, .. } => (args[0], None),
+            Op::Binary(Binary::Div) if let Some(by) = number(1) => {
+                (args[0], (by != 2.0 || self.tables[args[1]].dtype == DType::Int).then_some(by))
+            }
+            Op::Binary(Binary::Mul) if let Some(by) = number(0).or(number(1)) => {
+                let whole = by.recip().round();
+                let term = args[usize::from(number(0).is_some())];
+                (term, (whole != 2.0 && whole.recip() == by).then_some(whole))
+            }
+            _ => return,
+        };
+        let earlier = self.divisors.get(&term).into_iter().flatten().copied();
+        let divisors: Vec<_> = divisor.into_iter().chain(earlier).take(MOST_DIVISORS).collect();
+        if !divisors.is_empty() {
+            self.divisors.insert(outs[0], divisors);
+        }
+    }
+
+    fn is_copy(
+        &mut self,
+        term: Option<Fingerprint>,
+        divisors: Vec<f64>,
+        circumstances: u64,
+    ) -> bool {
         let deed = hash((term.map(|term| term.hash), circumstances));
         let key = (deed, *self.repeats.entry(deed).and_modify(|n| *n += 1).or_insert(0));
-        self.deeds.push(Deed { key, term, site: self.site });
+        self.deeds.push(Deed { key, term, divisors, site: self.site });
         self.copies.contains(&key)
     }
 
@@ -160,7 +222,8 @@ impl<'a> Pruner<'a> {
         if self.constant(term).is_some() {
             return Some(term);
         }
-        let is_copy = origin.is_some() && self.is_copy(origin, weight);
+        let divisors = self.divisors.get(&term).cloned().unwrap_or_default();
+        let is_copy = origin.is_some() && self.is_copy(origin, divisors, weight);
         let Some(mut inst) = self.linear.get(&term).filter(|_| self.parts_left > 0).cloned() else {
             return (!is_copy).then_some(term);
         };

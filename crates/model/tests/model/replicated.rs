@@ -79,6 +79,27 @@ fn a_term_that_could_be_either_is_refused() {
 }
 
 #[test]
+fn a_term_that_is_divided_by_the_rank_count_is_refused() {
+    let refused = |ranks: usize, term: fn(Traced, Traced, usize) -> Traced| {
+        let words = ["replicated.rs", "leave the division out", "one rank only"];
+        assert_fails(ranks, &x(&[3], &[1.0, 2.0, 3.0]), &words, |comm| {
+            add_misfit(term(comm.sum(own_row(comm)), own_row(comm), comm.size()));
+        });
+    };
+    refused(2, |total, _, size| total / size);
+    refused(3, |total, own, size| own + 0.5 * (total * (1.0 / size as f64)));
+    refused(3, |_, _, size| (input("x").read() / size).sum());
+
+    assert_scores(2.0, [1.0 / 3.0; 3], |comm, own| add_misfit(own / comm.size()));
+    assert_scores(2.0, [1.0 / 3.0; 3], |comm, own| {
+        let mean = comm.sum(own) / comm.size();
+        (comm.rank() == 0).then(|| add_misfit(mean));
+    });
+    let half = |comm: &Comm| add_misfit(0.5 * comm.sum(own_row(comm)));
+    assert_result(&gradient(2, &x(&[2], &[1.0, 2.0]), half), 1.5, &[0.5; 2]);
+}
+
+#[test]
 fn the_lowest_rank_records() {
     let outcome = forward(3, &x(&[3], &[1.0, 2.0, 3.0]), |comm| {
         time_loop(3, (), |(), n| {
