@@ -43,14 +43,19 @@ as the old one's cotangent. It passed every test in which ranks wait in the same
 by step and order, and only the forward *starts* are in the same order on all ranks. A test in which
 ranks wait in different steps failed with mismatched collectives.
 
-Now the totals' cotangent travels back with the request, and the adjoint sum runs in the block that
-started the forward one. Starting and finishing it together there would deadlock when one rank starts
-only after a message that another sent after starting, so it starts as soon as the request's first use
-is transposed. Polling is a use, so that deadlock remains if the message is sent after a poll. Keeping
-both designs would close it, at the price of two mechanisms.
+In the second design the totals' cotangent travelled back with the request, and the adjoint sum
+started where the request's first use was transposed, in the block that started the forward one. A
+test with two sums of one context got -1.17 for 1.5, so it also had to wait for the later sums of its
+context. But a share that is added late can deadlock: its rank may first wait for the answer to a
+message, from a member that needs the share before it can answer. That happens whenever the message
+lies between a poll and the wait, or inside the branch or the turn that waits. No fixed place is right
+for a request that is polled in a loop, or dropped.
 
-First uses are not in the same order on all ranks either, and a test with two sums of one context got
--1.17 for 1.5. So an adjoint sum also waits for the later sums of its context to start.
+So the run decides. An adjoint sum is named by the forward start. A member adds its share where its
+real finish is transposed, or first of all if the record says that the step left the sum open. Sums
+that are simply started and finished in one block keep the mirror image, since that needs neither the
+record nor their requests, and so lets them lag and stay out of repeated steps. Requests no longer
+have cotangents, which removed an analysis and a refusal.
 
 ## Agreement between ranks
 

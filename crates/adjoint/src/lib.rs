@@ -8,12 +8,13 @@
 mod activity;
 mod emit;
 mod graph;
+mod loose;
 mod lower;
 mod prune;
 mod reverse;
 
 use activity::{Activity, Channels};
-use ebbtide_ir::{DType, Inst, Op, Program, Sweeps};
+use ebbtide_ir::{Context, DType, Inst, Op, Program, Sweeps};
 use lower::Simplified;
 use rayon::prelude::*;
 use reverse::RankReverser;
@@ -32,11 +33,6 @@ pub enum Error {
          lower its greatest count, or give it a custom rule"
     )]
     LoopTooLong { site: Arc<str> },
-    #[error(
-        "{site}: the request of a sum that is differentiated may only be waited for, carried in a \
-         state, or chosen among requests for as many totals"
-    )]
-    RequestMisused { site: Arc<str> },
 }
 
 /// Each rank's sweeps for the gradient of the misfit with respect to the inputs named in `wrt`.
@@ -46,12 +42,16 @@ pub fn differentiate(program: &Program, wrt: &[impl AsRef<str>]) -> Result<Vec<S
     wrt.iter().try_for_each(|name| check_input(program, name))?;
 
     let ranks: Vec<_> = program.ranks.par_iter().map(lower::simplify).collect();
+    let loose: FxHashSet<_> =
+        ranks.par_iter().flat_map_iter(|rank| loose::loose_sums(&rank.main)).collect();
     let after_choices: FxHashSet<_> =
         ranks.par_iter().flat_map_iter(lower::sums_after_choices).collect();
-    let mut ranks = with_reverses(ranks, &wrt)?;
+    let mut ranks = with_reverses(ranks, &wrt, &loose)?;
     prune::prune_repeats(&mut ranks);
     let finish = |mut rank: Sweeps| {
-        rank.phases.iter_mut().for_each(|phase| lower::lag(phase, &rank.tables, &after_choices));
+        for phase in &mut rank.phases {
+            lower::lag(phase, &rank.tables, &after_choices, &loose);
+        }
         lower::renumber(rank)
     };
     Ok(ranks.into_par_iter().map(finish).collect())
@@ -68,7 +68,11 @@ fn check_input(program: &Program, name: &str) -> Result<(), Error> {
     }
 }
 
-fn with_reverses(ranks: Vec<Simplified>, wrt: &[&str]) -> Result<Vec<Sweeps>, Error> {
+fn with_reverses(
+    ranks: Vec<Simplified>,
+    wrt: &[&str],
+    loose: &FxHashSet<Context>,
+) -> Result<Vec<Sweeps>, Error> {
     let channels = Channels::new(&ranks);
     let activities = Activity::of_ranks(&ranks, &channels, wrt);
     let each = || ranks.par_iter().zip(&activities);
@@ -81,7 +85,7 @@ fn with_reverses(ranks: Vec<Simplified>, wrt: &[&str]) -> Result<Vec<Sweeps>, Er
     let is_reversed = phases.reduce_with(either).unwrap_or_default();
 
     let lower = |(rank, activity): (Simplified, Activity)| {
-        let mut reverser = RankReverser::new(&activity);
+        let mut reverser = RankReverser::new(&activity, loose);
         lower::lower(rank, |emitter, position, phase| match is_reversed[position] {
             true => reverser.reverse(emitter, position, phase),
             false => Vec::new(),

@@ -42,10 +42,11 @@ pub enum Error {
     #[error("{sent} sent a message with tag {tag} that rank {} never received", destination.0)]
     Unreceived { sent: Place, destination: Rank, tag: i64 },
     #[error(
-        "rank {} has left more than {limit} bytes of messages unreceived for many steps; \
-         {sent} sent the oldest, with tag {tag}", destination.0
+        "rank {} holds {bytes} bytes of messages from one step to the next, and the plan has room \
+         for {limit}; {sent} sent the oldest. Receive them sooner, or post their receives when they \
+         are sent and carry the requests in the state, or give the job more memory", destination.0
     )]
-    Backlog { sent: Place, destination: Rank, tag: i64, limit: usize },
+    Backlog { sent: Place, destination: Rank, bytes: usize, limit: usize },
     #[error("truncated receive: {at} has room for {room} elements, but {sent} sent {count}")]
     Truncated { at: Place, room: usize, sent: Place, count: usize },
     #[error("{at} expects {expected:?} elements, but {sent} sent {found:?} elements")]
@@ -69,8 +70,12 @@ pub enum Misuse {
     Request,
     #[error("waits for a request that was posted with another communicator or tag")]
     Channel,
-    #[error("has left more than {0} requests open for many steps; wait for each one")]
+    #[error(
+        "leaves more requests open than fit in the {0} bytes planned for them; wait for each one"
+    )]
     Abandoned(usize),
+    #[error("shares a sum with a custom function; wait inside one for what is started inside it")]
+    CrossesRule,
     #[error("starts a sum over a group that it is not in, or that repeats a rank")]
     Group,
     #[error("asks for {asked} totals of a sum, where {possible} are possible")]

@@ -15,7 +15,7 @@ pub mod tcp;
 #[doc(hidden)]
 pub mod testing;
 
-pub use endpoint::{Endpoint, Expected, Found, Open, Outgoing, Received, Step};
+pub use endpoint::{Endpoint, Expected, Found, Open, Outgoing, Received, Reserve, Step};
 pub use error::*;
 pub use exchange::{Config, Exchange, Host, Transport, Worker};
 pub use message::{MOST_ELEMENTS, MOST_STEPS, MOST_TOTALS, Pass, Ticket};

@@ -75,6 +75,12 @@ pub(crate) struct Header {
     pub loop_step: Option<u32>,
 }
 
+impl Header {
+    pub fn origin(&self) -> Place {
+        Place::new(self.stamp.source, self.loop_step, self.site)
+    }
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Message {
     pub header: Header,
@@ -85,10 +91,6 @@ impl Message {
     pub fn is(&self, source: Rank, step: u64, sequence: u32) -> bool {
         let stamp = &self.header.stamp;
         stamp.sequence == sequence && stamp.source == source && stamp.step == step
-    }
-
-    pub fn origin(&self) -> Place {
-        Place::new(self.header.stamp.source, self.header.loop_step, self.header.site)
     }
 
     pub fn bytes(&self) -> usize {

@@ -95,10 +95,15 @@ pub enum Op {
     StartSum { context: Context, group: Group, totals: usize },
     /// `(request) -> totals`, in any shape with that many elements.
     FinishSum { context: Context },
-    /// `(cotangent, ticket) -> ()`: the transpose of `Wait`.
+    /// `(cotangent, ticket) -> ()`: the transpose of `Wait`, or with a request for a ticket, of
+    /// `FinishSum`.
     SendAdjoint,
-    /// `(ticket) -> cotangent`: the transpose of `Send`. Zeros pad the cotangent.
+    /// `(ticket) -> cotangent`: the transpose of `Send`, padded with zeros. With a request for a
+    /// ticket it is that of `StartSum`, and gives the sum of the members' cotangents.
     ReceiveAdjoint,
+    /// `() -> ()`: lets the requests of this step's sums of one kind serve as tickets. It comes
+    /// first in a reverse step, and answers for the sums that the step left open.
+    ReverseSums { context: Context, group: Group, totals: usize },
 
     /// `(condition) -> results` of one block or the other. Neither has parameters.
     When { then: Box<Block>, otherwise: Box<Block> },
@@ -194,6 +199,13 @@ pub enum Reduction {
 /// collective or a halo exchange derives the same fresh context for it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Context(pub u64);
+
+impl Context {
+    /// Where the adjoints of this context's sums run, apart from the sums of repeated steps.
+    pub fn adjoint(self) -> Self {
+        Self(!self.0)
+    }
+}
 
 /// What is known before the run about the messages that an instruction can touch. Ranks agree on
 /// which messages have adjoints by channel, without knowing the peers.

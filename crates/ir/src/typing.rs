@@ -27,6 +27,7 @@ pub fn output_types(
         check_size(&ty.shape).map(|()| ty)
     };
     let int = || Type::scalar(Int);
+    let is_ticket = |ty: &Type| *ty == Type::ticket() || *ty == int();
     let of = |values: &[Value]| values.iter().map(|&v| tables[v].clone()).collect::<Types>();
     let owned = |types: &[&Type]| types.iter().map(|&ty| ty.clone()).collect::<Types>();
 
@@ -132,8 +133,9 @@ pub fn output_types(
             integers(&args, &["a request"])?;
             stated()?.clone()
         }
-        (Op::SendAdjoint, [_, ticket]) if **ticket == Type::ticket() => return Ok(smallvec![]),
-        (Op::ReceiveAdjoint, [ticket]) if **ticket == Type::ticket() => stated()?.clone(),
+        (Op::SendAdjoint, [_, ticket]) if is_ticket(ticket) => return Ok(smallvec![]),
+        (Op::ReceiveAdjoint, [ticket]) if is_ticket(ticket) => stated()?.clone(),
+        (Op::ReverseSums { .. }, []) => return Ok(smallvec![]),
 
         (Op::When { then, otherwise }, [condition]) => {
             decision(condition, "the condition of a branch")?;

@@ -70,6 +70,7 @@ impl Op {
                 | FinishSum { .. }
                 | SendAdjoint
                 | ReceiveAdjoint
+                | ReverseSums { .. }
         )
     }
 

@@ -86,7 +86,6 @@ impl Worker {
         let scheduler = Arc::new(Scheduler::new(seats(&pieces, threads), threads));
         let config = comm::Config {
             window: plan.window,
-            backlog_bytes: plan.backlog_bytes as usize,
             record: (plan.phases.iter().any(|phase| phase.schedule.steps > 0))
                 .then(|| RecordLimits { bytes: RECORD_BYTES, disk: disk.clone() }),
             placement,
@@ -106,8 +105,10 @@ impl Worker {
             inspected: Default::default(),
         });
         let tasks = pieces.into_iter().enumerate().map(|(task, piece)| {
-            let (rank, endpoint) =
-                (piece.rank, exchange.endpoint(piece.rank, &piece.sweeps.tables.sites));
+            let (rank, endpoint) = (
+                piece.rank,
+                exchange.endpoint(piece.rank, &piece.sweeps.tables.sites, piece.reserve),
+            );
             let future = Box::pin(rank::run(task, piece, endpoint, around.clone()));
             Mutex::new(Task { rank, future, ending: None, meter: Meter::default() })
         });

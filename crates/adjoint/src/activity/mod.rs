@@ -12,13 +12,10 @@ use crate::graph::{Graph, Node, Shared};
 use crate::lower::Simplified;
 use ebbtide_ir::{Binary, Block, Context, DType, Inst, Op, Tables, Unary, Value};
 use rayon::prelude::*;
-use rustc_hash::FxHashMap;
 
 /// One rank's share of the answer.
 pub struct Activity<'a> {
     active: Graph,
-    /// For each active request, how many totals its sum has, unless it is that of several.
-    totals: FxHashMap<Value, Option<usize>>,
     channels: &'a Channels,
 }
 
@@ -30,14 +27,7 @@ impl<'a> Activity<'a> {
         let upstream = |(flow, varied): (&Flow, Graph)| flow.upstream(&varied);
         let mut active: Vec<_> = flows.par_iter().zip(varied).map(upstream).collect();
         Graph::search_together(&mut active);
-        let share =
-            |(flow, active): (Flow, _)| Self { totals: flow.totals(&active), active, channels };
-        flows.into_par_iter().zip(active).map(share).collect()
-    }
-
-    /// The request of a sum can be active too. Its cotangent is that of the totals.
-    pub fn totals(&self, request: Value) -> Option<usize> {
-        *self.totals.get(&request)?
+        active.into_iter().map(|active| Self { active, channels }).collect()
     }
 
     pub fn value(&self, value: Value) -> bool {
@@ -51,7 +41,9 @@ impl<'a> Activity<'a> {
             || match &inst.op {
                 Op::AddMisfit => self.value(inst.args[0]),
                 Op::Send(c) | Op::Wait(c) => shared(self.channels.messages(*c, phase)),
-                Op::StartSum { context, .. } => shared(Shared::Sum(*context)),
+                Op::StartSum { context, .. } | Op::FinishSum { context } => {
+                    shared(Shared::Sum(*context))
+                }
                 Op::Custom { .. } => contexts(inst).into_iter().any(|c| shared(Shared::Rule(c))),
                 Op::Repeat { body, .. } | Op::TimeLoop { body, .. } => self.block(body, phase),
                 op => op.blocks().any(|block| self.block(block, phase)),
@@ -80,8 +72,6 @@ impl<'a> Activity<'a> {
 struct Flow<'a> {
     edges: Vec<(Node, Node)>,
     misfits: Vec<Value>,
-    /// The request of each sum, with its number of totals.
-    sums: Vec<(Value, usize)>,
     tables: &'a Tables,
     channels: &'a Channels,
     wrt: &'a [&'a str],
@@ -91,8 +81,8 @@ struct Flow<'a> {
 impl<'a> Flow<'a> {
     fn new(rank: &'a Simplified, channels: &'a Channels, wrt: &'a [&'a str]) -> Self {
         let tables = &rank.emitter.tables;
-        let (edges, misfits, sums) = Default::default();
-        let mut flow = Self { edges, misfits, sums, tables, channels, wrt, phase: 0 };
+        let (edges, misfits) = Default::default();
+        let mut flow = Self { edges, misfits, tables, channels, wrt, phase: 0 };
         flow.block(&rank.main);
         flow
     }
@@ -114,29 +104,6 @@ impl<'a> Flow<'a> {
         graph
     }
 
-    /// Follows requests through branches and states.
-    fn totals(self, active: &Graph) -> FxHashMap<Value, Option<usize>> {
-        let mut onward = FxHashMap::<Value, Vec<Value>>::default();
-        for edge in self.edges {
-            if let (Node::Value(from), Node::Value(to)) = edge
-                && self.tables[to].dtype != DType::Float
-                && active.reached(to)
-            {
-                onward.entry(from).or_default().push(to);
-            }
-        }
-        let mut totals = FxHashMap::default();
-        let mut pending = Vec::from_iter(self.sums.into_iter().map(|(sum, n)| (sum, Some(n))));
-        while let Some((request, count)) = pending.pop() {
-            let old = totals.get(&request).copied();
-            let new = count.filter(|_| old.is_none_or(|old| old == count));
-            if totals.insert(request, new) != Some(new) {
-                pending.extend(onward.get(&request).into_iter().flatten().map(|&to| (to, new)));
-            }
-        }
-        totals
-    }
-
     fn block(&mut self, block: &Block) {
         block.insts.iter().for_each(|inst| self.inst(inst));
     }
@@ -148,12 +115,8 @@ impl<'a> Flow<'a> {
             Op::AddMisfit => self.misfits.push(args[0]),
             Op::Send(channel) => self.link(args[0], self.channels.messages(*channel, self.phase)),
             Op::Wait(channel) => self.feed(self.channels.messages(*channel, self.phase), outs),
-            Op::StartSum { context, totals, .. } => {
-                self.link(args[0], Shared::Sum(*context));
-                self.link(Shared::Sum(*context), outs[0]);
-                self.sums.push((outs[0], *totals));
-            }
-            Op::FinishSum { .. } => self.feed(args[0], outs),
+            Op::StartSum { context, .. } => self.link(args[0], Shared::Sum(*context)),
+            Op::FinishSum { context } => self.feed(Shared::Sum(*context), outs),
             Op::When { .. } => op.blocks().for_each(|branch| {
                 self.block(branch);
                 self.pairs(&branch.results, outs);

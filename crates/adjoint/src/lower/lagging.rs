@@ -34,9 +34,15 @@ pub fn sums_after_choices(Simplified { emitter, main }: &Simplified) -> Vec<Cont
     sums
 }
 
-/// Moves what can wait from a time loop's `first` to its `lagging`.
-pub fn lag(phase: &mut Phase, tables: &Tables, after_choices: &FxHashSet<Context>) {
-    let can_wait = sums_that_can_wait(&phase.first, after_choices);
+/// Moves what can wait from a time loop's `first` to its `lagging`. A loose sum cannot, since
+/// its adjoint goes by the step in which the record says that it was finished.
+pub fn lag(
+    phase: &mut Phase,
+    tables: &Tables,
+    after_choices: &FxHashSet<Context>,
+    loose: &FxHashSet<Context>,
+) {
+    let can_wait = sums_that_can_wait(&phase.first, after_choices, loose);
     if phase.steps.is_none() || can_wait.is_empty() {
         return;
     }
@@ -63,16 +69,18 @@ pub fn lag(phase: &mut Phase, tables: &Tables, after_choices: &FxHashSet<Context
 }
 
 /// The totals of the step's own sums that no result and no message needs.
-fn sums_that_can_wait(step: &Block, after_choices: &FxHashSet<Context>) -> FxHashSet<Value> {
-    let starts = step.insts.iter().filter(|inst| matches!(inst.op, Op::StartSum { .. }));
-    let started: FxHashSet<_> = starts.map(|inst| inst.outs[0]).collect();
+fn sums_that_can_wait(
+    step: &Block,
+    after_choices: &FxHashSet<Context>,
+    loose: &FxHashSet<Context>,
+) -> FxHashSet<Value> {
     let mut urgent = FxHashSet::from_iter(step.results.iter().copied());
     let (mut can_wait, mut messages_follow) = (FxHashSet::default(), false);
     for inst in step.insts.iter().rev() {
         let is_urgent = inst.outs.iter().any(|out| urgent.contains(out));
         if let Op::FinishSum { context } = inst.op
             && !is_urgent
-            && started.contains(&inst.args[0])
+            && !loose.contains(&context)
             && !(messages_follow && after_choices.contains(&context))
         {
             can_wait.insert(inst.outs[0]);

@@ -120,7 +120,7 @@ impl<'a> Reverser<'a> {
     pub fn turn(&mut self, body: &'a Block, carried: &[Carried]) -> Vec<Value> {
         let outer = std::mem::take(&mut self.cotangents);
         for item in carried {
-            let after = self.e.param(self.cotangent_type(item.param));
+            let after = self.e.param(self.e.floats(item.param));
             self.add(item.result, after.into());
         }
         self.block(body);

@@ -3,7 +3,7 @@
 //! A cotangent is a list of terms until something reads it. No terms is a zero that costs nothing.
 
 use super::Reverser;
-use ebbtide_ir::{Binary, DType, Inst, Op, Reduction, Type, Unary, Value};
+use ebbtide_ir::{Binary, Inst, Op, Reduction, Unary, Value};
 use rustc_hash::FxHashMap;
 use std::collections::hash_map::Entry;
 
@@ -58,13 +58,6 @@ pub struct Cotangents {
 }
 
 impl Reverser<'_> {
-    pub fn cotangent_type(&self, target: Value) -> Type {
-        match self.activity.totals(target) {
-            Some(totals) => Type::new(DType::Float, &[totals]),
-            None => self.e.floats(target),
-        }
-    }
-
     pub fn add(&mut self, target: Value, term: Scaled) {
         if self.activity.value(target) && term.by != 0.0 {
             self.cotangents.terms.entry(target).or_default().dense.push(term);
@@ -128,7 +121,7 @@ impl Reverser<'_> {
     pub fn or_zeros(&mut self, cotangent: Option<Scaled>, target: Value) -> Value {
         match cotangent {
             Some(cotangent) => self.plain(cotangent),
-            None => self.e.full(self.cotangent_type(target), 0.0),
+            None => self.e.full(self.e.floats(target), 0.0),
         }
     }
 
@@ -194,7 +187,7 @@ impl Reverser<'_> {
 
     /// Terms of one shape are added before they are reduced to the target's.
     fn total(&mut self, target: Value, mut terms: Vec<Scaled>) -> Option<Scaled> {
-        let shape = self.cotangent_type(target).shape;
+        let shape = self.e.shape(target);
         terms.sort_by_cached_key(|term| self.e.shape(term.value));
         let mut narrow = Vec::new();
         let mut rest = &terms[..];

@@ -3,7 +3,7 @@
 use crate::Error;
 use crate::activity::Activity;
 use crate::lower::Simplified;
-use ebbtide_ir::{Block, DType, Inst, MAX_AXES, MAX_ELEMENTS, Op, Tables, Type, Value};
+use ebbtide_ir::{Block, MAX_AXES, MAX_ELEMENTS, Op, Tables, Value};
 
 pub fn check_limits(rank: &Simplified, activity: &Activity) -> Result<(), Error> {
     let tables = &rank.emitter.tables;
@@ -39,9 +39,6 @@ impl Place<'_> {
                     inside.block(body)?;
                 }
                 Op::When { .. } => inst.op.blocks().try_for_each(|branch| self.block(branch))?,
-                _ if is_active && self.misuses_request(inst) => {
-                    return Err(Error::RequestMisused { site: site() });
-                }
                 _ if crate::communicates(inst) && !inst.outs.iter().all(|&v| self.can_stack(v)) => {
                     return Err(Error::LoopTooLong { site: site() });
                 }
@@ -56,18 +53,5 @@ impl Place<'_> {
         let shape = &self.tables[value].shape;
         let elements: f64 = shape.iter().map(|&extent| extent.max(1) as f64).product();
         shape.len() + self.loops <= MAX_AXES && elements * self.turns <= MAX_ELEMENTS as f64
-    }
-
-    fn misuses_request(&self, Inst { op, args, outs, .. }: &Inst) -> bool {
-        let is_request =
-            |&arg: &Value| self.activity.value(arg) && self.tables[arg].dtype != DType::Float;
-        args.iter().any(is_request)
-            && match op {
-                Op::FinishSum { .. } => {
-                    self.activity.totals(args[0]) != Some(self.tables[outs[0]].elements())
-                }
-                Op::Select => self.tables[outs[0]] != Type::scalar(DType::Int),
-                _ => true,
-            }
     }
 }

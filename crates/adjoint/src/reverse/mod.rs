@@ -22,20 +22,21 @@ use crate::emit::{Emitter, Names, Runs};
 use crate::prune::prune;
 use control::Carried;
 use cotangents::Cotangents;
-use ebbtide_ir::{Block, Inst, Op, Phase, Reverse, Value};
+use ebbtide_ir::{Block, Context, Inst, Op, Phase, Reverse, Value};
 use recover::Recoveries;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 /// What one rank carries from each phase to the one before it.
 pub struct RankReverser<'a> {
     activity: &'a Activity<'a>,
+    loose: &'a FxHashSet<Context>,
     /// For each fixed value, the fixed values that add up to its cotangent so far.
     running: FxHashMap<Value, Vec<Value>>,
 }
 
 impl<'a> RankReverser<'a> {
-    pub fn new(activity: &'a Activity<'a>) -> Self {
-        Self { activity, running: FxHashMap::default() }
+    pub fn new(activity: &'a Activity<'a>, loose: &'a FxHashSet<Context>) -> Self {
+        Self { activity, loose, running: FxHashMap::default() }
     }
 
     /// Gives a phase its reverse, once the later ones have theirs. Returns the instructions that
@@ -86,6 +87,7 @@ fn drop_unused(step: &mut Block, start: usize, kept: Vec<Value>) -> Vec<Value> {
 struct Reverser<'a> {
     e: &'a mut Emitter,
     activity: &'a Activity<'a>,
+    loose: &'a FxHashSet<Context>,
     running: &'a mut FxHashMap<Value, Vec<Value>>,
     phase: usize,
     definitions: FxHashMap<Value, &'a Inst>,
@@ -101,7 +103,7 @@ struct Reverser<'a> {
     replayed: FxHashSet<Value>,
     /// Those of the block being transposed.
     cotangents: Cotangents,
-    /// For the request of a sum, that of its adjoint.
+    /// For the request of a sum that is not loose, that of its adjoint.
     adjoint_sums: Names,
     /// The cotangents of a stretch's results.
     seeds: FxHashMap<Value, Value>,
@@ -115,6 +117,7 @@ impl<'a> Reverser<'a> {
             summaries: keep::summaries(body, &e.tables),
             e,
             activity: rank.activity,
+            loose: rank.loose,
             running: &mut rank.running,
             phase,
             definitions,
@@ -163,6 +166,7 @@ impl<'a> Reverser<'a> {
         self.primal.bind(&body.params, &state);
         self.kept.bind(&self.kept_in(body), &kept);
         self.recoveries = Recoveries::new(body, &next, &self.definitions, &self.e.tables);
+        self.reverse_loose_sums(body);
     }
 
     fn stretch(&mut self, body: &'a Block) -> (Vec<Value>, Vec<Value>) {
@@ -190,11 +194,7 @@ impl<'a> Reverser<'a> {
         self.replay(block);
         let local: FxHashSet<_> = block.insts.iter().flat_map(|inst| &inst.outs).collect();
         let mut kinks = kinks::Kinks::new(block);
-        let mut sums = self.sum_starts(block);
-        for (position, inst) in block.insts.iter().enumerate().rev() {
-            while let Some((_, sum)) = sums.pop_if(|(after, _)| *after > position) {
-                self.start_sum(sum);
-            }
+        for inst in block.insts.iter().rev() {
             if !self.activity.inst(inst, self.phase) {
                 continue;
             }

@@ -224,7 +224,7 @@ fn a_sum_is_started_only_after_a_message_from_a_rank_that_has_started() {
             comm.send(x, 1, 0);
             open.wait().data
         } else {
-            comm.sum(x * comm.recv(&x.ty(), 0, 0).data)
+            comm.isum(x * comm.recv(&x.ty(), 0, 0).data).wait().data
         };
         add_misfit(x * y);
     }));
@@ -254,4 +254,65 @@ fn ranks_finish_the_sums_of_one_context_in_different_orders() {
     let mut case = with("x", &[], &[6.0]).with("y", &[], &[2.0]);
     case.program = text.parse().unwrap();
     case.expect(9.0, &[("x", &[1.5]), ("y", &[-4.5])]);
+}
+
+/// Rank 1 starts its sum only after a message that rank 0 sends at `send`.
+fn with_a_message_before_the_start(first: impl Fn(&Comm, Traced, &dyn Fn()) -> Traced + Sync) {
+    right_on_any_schedule(ring(2, |comm, x| {
+        let last = time_loop(3, x, |x, _| {
+            let total = match comm.rank() {
+                0 => first(comm, x, &|| comm.send(x.cos(), 1, 0)),
+                _ => comm.isum(x * comm.recv(&x.ty(), 0, 0).data).wait().data,
+            };
+            (x + 0.3 * total).sin()
+        });
+        add_misfit(last);
+    }));
+}
+
+#[test]
+fn a_sum_is_polled_before_the_message_that_another_member_needs_to_start_it() {
+    with_a_message_before_the_start(|comm, x, send| {
+        let mut open = comm.isum(x * x);
+        let (done, early) = open.test();
+        check(!done, "rank 1 has not started");
+        send();
+        early.data + open.wait().data
+    });
+}
+
+#[test]
+fn that_message_may_lie_anywhere_between_the_start_and_the_finish() {
+    with_a_message_before_the_start(|comm, x, send| {
+        let open = comm.isum(x * x);
+        let finish = |scale: f64| {
+            send();
+            scale * open.wait().data
+        };
+        when(x.sum().gt(0.0), || finish(1.0), || finish(2.0))
+    });
+    with_a_message_before_the_start(|comm, x, send| {
+        let open = comm.isum(x * x);
+        let (_, total) = for_loop(3, (open, Traced::from(0.0)), |(mut open, total), turn| {
+            only_when(turn.eq(1), send);
+            let total = total + open.test().1.data;
+            (open, total)
+        });
+        total
+    });
+    with_a_message_before_the_start(|comm, x, send| {
+        comm.isum(x * x);
+        send();
+        x.sum()
+    });
+}
+
+#[test]
+fn a_sum_that_crosses_into_a_custom_function_is_an_error() {
+    let case = ring(2, |comm, x| {
+        let (seen, hidden) = (comm.isum(x), comm.isum(x * x));
+        add_misfit(x * seen.wait().data * custom((), |()| hidden.wait().data, |(), _, _| ()));
+    });
+    let error = case.try_gradient().unwrap_err().to_string();
+    assert!(error.contains("shares a sum with a custom function") && error.contains(file!()));
 }

@@ -1,20 +1,19 @@
-//! The message operations of the IR.
+//! The operations of the IR on messages between two ranks.
 
 use super::matcher::Pattern;
-use super::open::OpenSum;
 use super::{Endpoint, Obstacle};
-use crate::exchange::{Choice, Contribution, SumKey, Trigger};
+use crate::exchange::{Choice, Trigger};
 use crate::message::{Header, Kind, Message, Stamp, resized};
 use crate::record::{Event, Record};
-use crate::{Awaited, Error, MOST_ELEMENTS, MOST_TOTALS, Misuse, Pass, Ticket, lock};
-use ebbtide_ir::{ANY, Array, Channel, Context, DType, Group, NOBODY, Rank, Site, Type};
+use crate::{Awaited, Error, MOST_ELEMENTS, Misuse, Pass, Ticket};
+use ebbtide_ir::{ANY, Array, Channel, Context, DType, NOBODY, Rank, Site, Type};
 use serde::{Deserialize, Serialize};
 use std::task::{Poll, ready};
 
 /// A request is a whole number below 2^53, made of its step, its ordinal and two flags. A repeated
 /// step makes the same ones, as it must: they can be part of the state.
-const MOST_A_STEP: u32 = 1 << 25;
-const SUM: i64 = 1;
+pub(super) const MOST_A_STEP: u32 = 1 << 25;
+pub(super) const SUM: i64 = 1;
 pub(super) const REVERSED: i64 = 2;
 
 pub struct Outgoing {
@@ -119,7 +118,7 @@ impl Endpoint {
             return self.misuse(Misuse::Channel, site);
         }
         if count > room || dtype != expected.dtype {
-            let (at, sent) = (self.place(site), message.origin());
+            let (at, sent) = (self.place(site), message.header.origin());
             return self.stop(Into::into(match count > room {
                 true => Error::Truncated { at, room, sent, count },
                 false => Error::WrongType { at, expected: expected.dtype, sent, found: dtype },
@@ -140,11 +139,13 @@ impl Endpoint {
             return self.misuse(Misuse::Request, site);
         };
         let pattern = self.matcher.receives[index].pattern;
-        self.attempt(
+        let message = ready!(self.attempt(
             site,
             |_| false,
             |this| this.matcher.take(index).ok_or_else(|| awaiting(pattern)),
-        )
+        ));
+        self.backlog.note_taken(&message, self.turn);
+        Poll::Ready(message)
     }
 
     fn wait_again(&mut self, site: Site) -> Poll<Message> {
@@ -204,7 +205,8 @@ impl Endpoint {
                 None if blocking => Choice::None,
                 None => Choice::Polling,
             };
-            live().for_each(|(_, request)| this.watch_sum(request));
+            let sums = live().filter_map(|(_, request)| this.open_sum(request));
+            sums.for_each(|sum| this.watch(&sum.outcome));
             let receives = live().filter_map(|(_, request)| this.matcher.position(request));
             let sources = receives.filter_map(|i| this.matcher.receives[i].pattern.source);
             let awaits = Some(Awaited::OneOf(sources.collect()));
@@ -256,75 +258,6 @@ impl Endpoint {
         Poll::Ready(found)
     }
 
-    /// Starts a sum of `totals` equal runs of `elements`. It is pending only after a mistake.
-    pub fn start_sum(
-        &mut self,
-        context: Context,
-        group: &Group,
-        totals: usize,
-        elements: &[f64],
-        site: Site,
-    ) -> Poll<i64> {
-        ready!(self.resume_call());
-        let ranks = self.exchange.config.placement.len();
-        let Some(hash) = SumKey::hash_group(group, self.rank, ranks) else {
-            return self.misuse(Misuse::Group, site);
-        };
-        if totals > MOST_TOTALS {
-            return self.misuse(Misuse::Totals { asked: totals, possible: MOST_TOTALS }, site);
-        }
-        let is_repeat = self.step.pass == Pass::Repeat;
-        if is_repeat {
-            // A repeated step may leave out sums, so the record says which this one is.
-            let Some(ordinal) = self.record.as_mut().and_then(|r| r.next_sum(context)) else {
-                return self.misuse(Misuse::Diverged, site);
-            };
-            self.made.sums = ordinal;
-        }
-        let request = ready!(self.request(self.made.sums, site)) | SUM;
-        self.made.sums += 1;
-        self.note(Event::Summed(context));
-
-        let counts = &mut self.made.sums_by_context;
-        let index = counts.iter().position(|(known, _)| *known == context).unwrap_or_else(|| {
-            counts.push((context, 0));
-            counts.len() - 1
-        });
-        let key =
-            SumKey { turn: self.turn, context, ordinal: counts[index].1, group: hash, totals };
-        counts[index].1 += 1;
-        let part = Contribution { key, group, elements, place: self.place(site) };
-        let (outcome, must_flush) = self.exchange.contribute(part);
-        self.must_flush |= must_flush;
-        self.sums.push(OpenSum { request, site, outcome, is_repeat });
-        Poll::Ready(request)
-    }
-
-    /// May be called in any later step, or between steps.
-    pub fn finish_sum(&mut self, request: i64, totals: usize, site: Site) -> Poll<Array> {
-        ready!(self.resume_call());
-        if request == NOBODY {
-            return Poll::Ready(Array::filled(totals, 0.0));
-        }
-        let Some(index) = self.sums.iter().position(|sum| sum.request == request) else {
-            return self.misuse(Misuse::Request, site);
-        };
-        let has_come = |this: &Self| this.sums[index].outcome.result.get().is_some();
-        let result = ready!(self.attempt(site, has_come, |this| {
-            if let Some((totals, _)) = this.sums[index].outcome.result.get() {
-                return Ok(totals.clone());
-            }
-            this.watch_sum(request);
-            let awaits = Some(Awaited::Sum(Vec::new()));
-            Err(Obstacle { trigger: Trigger::Sum, choice: Choice::None, awaits })
-        }));
-        self.sums.remove(index);
-        if result.len() != totals {
-            return self.misuse(Misuse::Totals { asked: totals, possible: result.len() }, site);
-        }
-        Poll::Ready(result)
-    }
-
     /// Answers the message that `ticket` came with. It is pending only after a mistake.
     pub fn send_adjoint(&mut self, cotangent: Array, ticket: Ticket, site: Site) -> Poll<()> {
         ready!(self.resume_call());
@@ -354,6 +287,7 @@ impl Endpoint {
                     .ok_or_else(|| from_rank(peer, &Awaited::Cotangent(peer)))
             }
         ));
+        self.backlog.note_taken(&message, self.turn);
         Poll::Ready(resized(message.payload, len))
     }
 
@@ -373,16 +307,6 @@ impl Endpoint {
         Some(receive.matched.as_ref().map(|message| message.header.stamp))
     }
 
-    fn open_sum(&self, request: i64) -> Option<&OpenSum> {
-        self.sums.iter().find(|sum| sum.request == request)
-    }
-
-    fn watch_sum(&self, request: i64) {
-        if let Some(sum) = self.open_sum(request) {
-            lock(&sum.outcome.waiters).push(self.rank);
-        }
-    }
-
     /// In a repeated step: what the first pass did next, if anything.
     fn replay(&mut self) -> Option<Option<Event>> {
         let record = self.record.as_mut().filter(|_| self.step.pass == Pass::Repeat);
@@ -397,13 +321,13 @@ impl Endpoint {
         }
     }
 
-    fn note(&mut self, event: Event) {
+    pub(super) fn note(&mut self, event: Event) {
         if let (Pass::First, Some(record)) = (self.step.pass, &mut self.record) {
             record.push(event);
         }
     }
 
-    fn header(&self, kind: Kind, step: u64, sequence: u32, site: Site) -> Header {
+    pub(super) fn header(&self, kind: Kind, step: u64, sequence: u32, site: Site) -> Header {
         Header {
             turn: self.turn,
             stamp: Stamp { step, round: self.closure.round, source: self.rank, sequence },
@@ -440,11 +364,19 @@ impl Endpoint {
         }
     }
 
-    fn request(&mut self, made: u32, site: Site) -> Poll<i64> {
-        let number = self.step.number as i64 * i64::from(MOST_A_STEP);
+    pub(super) fn request(&mut self, made: u32, site: Site) -> Poll<i64> {
         let flag = if self.step.pass == Pass::Reverse { REVERSED } else { 0 };
-        self.ordinal(made, site).map(|ordinal| (number + i64::from(ordinal)) << 2 | flag)
+        self.ordinal(made, site).map(|ordinal| request_of(self.step.number, ordinal) | flag)
     }
+}
+
+pub(super) fn request_of(step: u64, ordinal: u32) -> i64 {
+    (step as i64 * i64::from(MOST_A_STEP) + i64::from(ordinal)) << 2
+}
+
+/// How many requests of its kind a request's step had made before it.
+pub(super) fn ordinal_of(request: i64) -> u32 {
+    (request >> 2) as u32 % MOST_A_STEP
 }
 
 /// The step that made a request.
@@ -452,7 +384,12 @@ pub(super) fn step_of(request: i64) -> u64 {
     (request >> 2) as u64 / u64::from(MOST_A_STEP)
 }
 
-fn take(messages: &mut Vec<Message>, source: Rank, step: u64, sequence: u32) -> Option<Message> {
+pub(super) fn take(
+    messages: &mut Vec<Message>,
+    source: Rank,
+    step: u64,
+    sequence: u32,
+) -> Option<Message> {
     let index = messages.iter().position(|message| message.is(source, step, sequence))?;
     Some(messages.swap_remove(index))
 }

@@ -1,24 +1,30 @@
 //! One rank's end of the exchange.
 
+mod backlog;
 mod calls;
 mod matcher;
 mod open;
+mod sums;
 
+pub use backlog::Reserve;
 pub use calls::{Expected, Found, Outgoing, Received};
 pub use open::Open;
 
-use crate::exchange::{Choice, Closure, Config, Exchange, Trigger, Waiting};
+use crate::exchange::{Choice, Closure, Exchange, Trigger, Waiting};
 use crate::message::{Kind, Message};
 use crate::record::Record;
 use crate::testing::{Dice, Disturbance};
 use crate::{Awaited, Error, Fault, Halt, Misuse, Pass, Place};
-use calls::step_of;
+use backlog::Backlog;
+use calls::{ordinal_of, step_of};
 use ebbtide_ir::{Context, Rank, Site};
-use matcher::{Matcher, Receive};
-use open::OpenSum;
+use matcher::Matcher;
+use open::{Captured, OpenSum};
 use std::collections::VecDeque;
-use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
 use std::task::{Poll, ready};
+use sums::AdjointSum;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Step {
@@ -58,17 +64,22 @@ pub struct Endpoint {
     repeated: Vec<Message>,
     cotangents: Vec<Message>,
     sums: Vec<OpenSum>,
+    adjoint_sums: Vec<AdjointSum>,
     record: Option<Record>,
     /// An empty buffer, to swap with the mailbox's.
     spare: Vec<Message>,
+    reserve: Reserve,
+    backlog: Backlog,
+    /// What the captures that are still in use hold.
+    captured_bytes: Arc<AtomicUsize>,
     peak_message_bytes: usize,
 
     /// The step that comes next, going forward.
     boundary: u64,
     /// The turn and boundary of the last restore.
     restored: (u64, u64),
-    /// Captures that may yet gain a late message.
-    incomplete: VecDeque<Open>,
+    /// Captures that may yet gain a late message, each with its turn.
+    incomplete: VecDeque<(u64, Weak<Captured>)>,
 }
 
 /// What the step under way has made so far.
@@ -77,7 +88,8 @@ struct Made {
     messages: u32,
     receives: u32,
     sums: u32,
-    sums_by_context: Vec<(Context, u32)>,
+    /// By context and the hash of a group.
+    sums_by_context: Vec<((Context, u64), u32)>,
 }
 
 /// Why a call cannot complete yet.
@@ -88,7 +100,7 @@ struct Obstacle {
 }
 
 impl Endpoint {
-    pub(crate) fn new(exchange: Arc<Exchange>, rank: Rank) -> Self {
+    pub(crate) fn new(exchange: Arc<Exchange>, rank: Rank, reserve: Reserve) -> Self {
         Self {
             record: exchange.config.record.clone().map(Record::new),
             exchange,
@@ -107,7 +119,11 @@ impl Endpoint {
             repeated: Vec::new(),
             cotangents: Vec::new(),
             sums: Vec::new(),
+            adjoint_sums: Vec::new(),
             spare: Vec::new(),
+            reserve,
+            backlog: Backlog::default(),
+            captured_bytes: Arc::default(),
             peak_message_bytes: 0,
             boundary: 0,
             restored: (0, 0),
@@ -133,6 +149,7 @@ impl Endpoint {
         (self.step, self.in_step, self.closure) = (step, true, Closure::default());
         (self.made.messages, self.made.receives, self.made.sums) = (0, 0, 0);
         self.made.sums_by_context.clear();
+        self.adjoint_sums.clear();
         self.matcher.enter(step.number, 0);
         std::mem::swap(&mut self.early, &mut self.spare);
         self.sort_mail();
@@ -144,19 +161,20 @@ impl Endpoint {
     pub fn end_step(&mut self, stops: Option<Site>) -> Poll<()> {
         ready!(self.resume_call());
         match (self.step.pass, &mut self.record) {
-            (Pass::First, record) => {
-                let kept = record.as_mut().map_or(Ok(()), |r| r.end_step(self.step.number));
-                if let Err(error) = kept {
+            (Pass::First, Some(record)) => {
+                let step = self.step.number;
+                let own = self.sums.iter().rev().take_while(|sum| step_of(sum.request) == step);
+                record.leave_open(own.map(|sum| ordinal_of(sum.request)), self.made.sums);
+                if let Err(error) = record.end_step(step) {
                     return self.fail_on_disk(&error);
                 }
-                ready!(self.check_backlog());
-                ready!(self.check_abandoned());
             }
             (Pass::Repeat, Some(record)) if !record.is_replayed() => {
                 return self.misuse(Misuse::Diverged, Site::default());
             }
             _ => {}
         }
+        ready!(self.mind_backlog());
         if self.step.pass != Pass::Reverse {
             self.boundary = self.step.number + 1;
         }
@@ -172,9 +190,10 @@ impl Endpoint {
             ready!(self.await_settled(self.turn));
             self.absorb(true);
             if let Some(message) = self.matcher.unreceived().min_by_key(|m| m.header.stamp) {
-                let (sent, tag) = (message.origin(), message.header.tag);
+                let (sent, tag) = (message.header.origin(), message.header.tag);
                 return self.stop(Error::Unreceived { sent, destination: self.rank, tag }.into());
             }
+            ready!(self.clear_backlog());
             self.matcher = Matcher::default();
             self.sums.clear();
             self.end_turn(None);
@@ -199,7 +218,7 @@ impl Endpoint {
         }
     }
 
-    /// The most memory that waiting messages have taken, plus the most that the record has.
+    /// The most memory that waiting messages and captures have taken, plus the most that the record has.
     pub fn peak_bytes(&self) -> usize {
         self.peak_message_bytes + self.record.as_ref().map_or(0, Record::peak_bytes)
     }
@@ -208,32 +227,6 @@ impl Endpoint {
         (self.turn, self.in_step) = (self.turn + 1, false);
         self.exchange.end_turn(self.rank, self.turn - 1, stops);
         self.flush();
-    }
-
-    /// Only messages that are sure to have arrived count, so that timing cannot change the answer.
-    fn check_backlog(&mut self) -> Poll<()> {
-        let Config { window, backlog_bytes: limit, .. } = self.exchange.config;
-        let is_old = |m: &&Message| m.header.turn + u64::from(window) <= self.turn;
-        let old = || self.matcher.unreceived().filter(is_old);
-        if old().map(Message::bytes).sum::<usize>() <= limit {
-            return Poll::Ready(());
-        }
-        let oldest = old().min_by_key(|m| m.header.stamp).expect("some message is over the limit");
-        let (sent, tag) = (oldest.origin(), oldest.header.tag);
-        self.stop(Error::Backlog { sent, destination: self.rank, tag, limit }.into())
-    }
-
-    /// A model that keeps dropping its requests would otherwise fill the memory with them.
-    fn check_abandoned(&mut self) -> Poll<()> {
-        let Config { window, backlog_bytes, .. } = self.exchange.config;
-        let most = backlog_bytes / size_of::<Receive>();
-        let receives = self.matcher.receives.iter().map(|receive| (receive.request, receive.site));
-        let mut old = (receives.chain(self.sums.iter().map(|sum| (sum.request, sum.site))))
-            .filter(|(request, _)| step_of(*request) + u64::from(window) < self.step.number);
-        match old.nth(most) {
-            Some((_, site)) => self.misuse(Misuse::Abandoned(most), site),
-            None => Poll::Ready(()),
-        }
     }
 
     fn await_settled(&mut self, turns: u64) -> Poll<()> {
@@ -312,16 +305,21 @@ impl Endpoint {
         }
         if !self.spare.is_empty() {
             self.sort_mail();
-            let held = self.early.iter().chain(&self.repeated).chain(&self.cotangents);
-            let bytes = held.chain(self.matcher.unreceived()).map(Message::bytes).sum();
-            self.peak_message_bytes = self.peak_message_bytes.max(bytes);
+            self.measure();
         }
-        while self.incomplete.pop_front_if(|open| Some(open.turn()) <= settled).is_some() {}
+        while self.incomplete.pop_front_if(|(turn, _)| Some(*turn) <= settled).is_some() {}
         if self.in_step && self.blocked_in.is_some() {
             self.closure = self.exchange.closure(self.turn);
             self.matcher.enter(self.step.number, self.closure.round);
         }
         awake
+    }
+
+    fn measure(&mut self) {
+        let held = self.early.iter().chain(&self.repeated).chain(&self.cotangents);
+        let bytes: usize = held.chain(self.matcher.unreceived()).map(Message::bytes).sum();
+        let bytes = bytes + self.captured_bytes.load(Relaxed);
+        self.peak_message_bytes = self.peak_message_bytes.max(bytes);
     }
 
     /// Empties `spare`.
@@ -332,7 +330,8 @@ impl Endpoint {
                 self.early.push(message);
                 continue;
             }
-            self.incomplete.iter().for_each(|open| open.offer(&message));
+            let open = self.incomplete.iter().filter(|(turn, _)| message.header.turn < *turn);
+            open.filter_map(|(_, open)| open.upgrade()).for_each(|open| open.offer(&message));
             self.file(message);
         }
         self.spare = mail;

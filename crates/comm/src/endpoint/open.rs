@@ -1,14 +1,17 @@
 //! The requests and messages that are open at a step boundary: a rank's share of a snapshot.
 
 use super::Endpoint;
+use super::backlog::request_bytes;
 use super::calls::REVERSED;
 use super::matcher::{Matcher, Receive};
 use crate::exchange::Outcome;
 use crate::message::{Kind, Message};
+use crate::record::SumKind;
 use crate::{Pass, lock};
 use ebbtide_ir::{Array, Site};
 use serde::{Deserialize, Serialize};
 use std::io;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 
 /// A message that was sent before the boundary belongs here even if it is still on its way, so
@@ -17,7 +20,7 @@ use std::sync::{Arc, Mutex};
 pub struct Open(Arc<Captured>);
 
 #[derive(Debug, Serialize, Deserialize)]
-struct Captured {
+pub(super) struct Captured {
     /// Turns are counted afresh in each epoch.
     #[serde(skip)]
     turn: u64,
@@ -27,12 +30,17 @@ struct Captured {
     receives: Vec<Receive>,
     sums: Vec<OpenSum>,
     messages: Mutex<Vec<Message>>,
+    with_cotangents: bool,
+    /// The endpoint's count of what its captures hold.
+    #[serde(skip)]
+    meter: Option<Arc<AtomicUsize>>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(from = "StoredSum", into = "StoredSum")]
 pub(super) struct OpenSum {
     pub request: i64,
+    pub kind: SumKind,
     pub site: Site,
     pub outcome: Arc<Outcome>,
     /// A restore replaces the sums of repeated steps, and leaves those that checks still await.
@@ -42,56 +50,83 @@ pub(super) struct OpenSum {
 #[derive(Serialize, Deserialize)]
 struct StoredSum {
     request: i64,
+    kind: SumKind,
     site: Site,
     is_repeat: bool,
     result: (Array, u32),
 }
 
 impl From<OpenSum> for StoredSum {
-    fn from(OpenSum { request, site, outcome, is_repeat }: OpenSum) -> Self {
+    fn from(OpenSum { request, kind, site, outcome, is_repeat }: OpenSum) -> Self {
         let result = outcome.result.get().expect("only a complete capture is stored").clone();
-        Self { request, site, is_repeat, result }
+        Self { request, kind, site, is_repeat, result }
     }
 }
 
 impl From<StoredSum> for OpenSum {
-    fn from(StoredSum { request, site, is_repeat, result }: StoredSum) -> Self {
+    fn from(StoredSum { request, kind, site, is_repeat, result }: StoredSum) -> Self {
         let outcome = Arc::new(Outcome { result: result.into(), ..Outcome::default() });
-        Self { request, site, outcome, is_repeat }
+        Self { request, kind, site, outcome, is_repeat }
     }
 }
 
-impl Open {
-    pub(super) fn turn(&self) -> u64 {
-        self.0.turn
+impl Captured {
+    /// Takes a copy of a message that was sent before the capture was made, if it belongs here.
+    pub fn offer(&self, message: &Message) {
+        let belongs = match message.header.kind {
+            Kind::Ordinary(Pass::Repeat) => message.header.stamp.step < self.boundary,
+            Kind::Ordinary(_) => true,
+            Kind::Adjoint => self.with_cotangents,
+        };
+        if belongs {
+            self.meter.iter().for_each(|meter| _ = meter.fetch_add(message.bytes(), Relaxed));
+            lock(&self.messages).push(message.clone());
+        }
     }
 
-    /// Takes a copy of a message that has just arrived, if it crossed this boundary.
-    pub(super) fn offer(&self, message: &Message) {
-        let header = &message.header;
-        let will_be_repeated =
-            header.kind == Kind::Ordinary(Pass::Repeat) && header.stamp.step >= self.0.boundary;
-        if header.turn < self.0.turn && !will_be_repeated {
-            lock(&self.0.messages).push(message.clone());
-        }
+    fn bytes(&self) -> usize {
+        let messages = lock(&self.messages);
+        let matched = self.receives.iter().flat_map(|receive| &receive.matched);
+        let bytes: usize = messages.iter().chain(matched).map(Message::bytes).sum();
+        bytes + request_bytes(&self.receives, &self.sums)
+    }
+}
+
+impl Drop for Captured {
+    fn drop(&mut self) {
+        self.meter.iter().for_each(|meter| _ = meter.fetch_sub(self.bytes(), Relaxed));
     }
 }
 
 impl Endpoint {
-    /// What is open now, between two steps.
+    /// All that is open now, between two steps: enough to [`resume`](Self::resume) from.
     pub fn capture(&mut self) -> Open {
+        self.open(true)
+    }
+
+    /// Only what it takes to [`restore`](Self::restore) this boundary.
+    pub fn snapshot(&mut self) -> Open {
+        self.open(false)
+    }
+
+    fn open(&mut self, with_cotangents: bool) -> Open {
         assert!(!self.in_step);
-        let messages = self.matcher.messages.iter().chain(&self.repeated).chain(&self.cotangents);
-        let open = Open(Arc::new(Captured {
+        let cotangents = self.cotangents.iter().filter(|_| with_cotangents);
+        let messages = self.matcher.messages.iter().chain(&self.repeated).chain(cotangents);
+        let captured = Arc::new(Captured {
             turn: self.turn,
             boundary: self.boundary,
             recorded: self.record.as_ref().map_or(0, |record| record.end()),
             receives: self.matcher.receives.clone(),
             sums: self.sums.clone(),
             messages: Mutex::new(messages.cloned().collect()),
-        }));
-        self.incomplete.push_back(open.clone());
-        open
+            with_cotangents,
+            meter: Some(self.captured_bytes.clone()),
+        });
+        self.captured_bytes.fetch_add(captured.bytes(), Relaxed);
+        self.measure();
+        self.incomplete.push_back((self.turn, Arc::downgrade(&captured)));
+        Open(captured)
     }
 
     /// Goes back to a boundary, to repeat the steps after it.
@@ -115,8 +150,8 @@ impl Endpoint {
 
     /// Whether all that crossed the boundary has arrived. It soon has, once every rank is past it.
     pub fn is_complete(&mut self, open: &Open) -> bool {
-        self.exchange.hasten(open.turn());
-        let is_settled = self.exchange.settled() >= open.turn();
+        self.exchange.hasten(open.0.turn);
+        let is_settled = self.exchange.settled() >= open.0.turn;
         // A blocked rank's mail cannot help it, or it would have been woken.
         if is_settled && !self.incomplete.is_empty() {
             self.absorb(true);

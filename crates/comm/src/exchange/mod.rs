@@ -15,7 +15,7 @@ pub(crate) use tally::{Closure, scramble};
 use crate::frame::Frame;
 use crate::message::Message;
 use crate::testing::Disturbance;
-use crate::{Endpoint, Fault, Halt, RecordLimits, lock};
+use crate::{Endpoint, Fault, Halt, RecordLimits, Reserve, lock};
 use census::Census;
 use ebbtide_ir::{Array, Rank};
 use mailbox::Mailbox;
@@ -54,8 +54,6 @@ pub struct Config {
     pub worker: Worker,
     /// How many turns can be under way at once, and so how many steps' messages a rank may hold.
     pub window: u32,
-    /// What a rank may hold in messages, and again in requests, that are older than the window.
-    pub backlog_bytes: usize,
     /// `None` for a run that repeats nothing.
     pub record: Option<RecordLimits>,
 }
@@ -111,9 +109,14 @@ impl Exchange {
     }
 
     /// The one endpoint of a rank of this worker. `sites` are its source lines, for errors.
-    pub fn endpoint(self: &Arc<Self>, rank: Rank, sites: &[Arc<str>]) -> Endpoint {
+    pub fn endpoint(
+        self: &Arc<Self>,
+        rank: Rank,
+        sites: &[Arc<str>],
+        reserve: Reserve,
+    ) -> Endpoint {
         self.mailbox(rank).sites.set(sites.into()).expect("a rank has one endpoint");
-        Endpoint::new(self.clone(), rank)
+        Endpoint::new(self.clone(), rank, reserve)
     }
 
     /// For tests only, before any rank has begun.

@@ -19,7 +19,7 @@ const SHORT_RUN: usize = 32;
 pub(crate) struct SumKey {
     pub turn: u64,
     pub context: Context,
-    /// How many sums each member had started in this context and turn.
+    /// How many sums each member had started in this context, group and turn.
     pub ordinal: u32,
     /// A hash of the members.
     pub group: u64,

@@ -19,7 +19,7 @@ use std::io;
 use std::sync::Arc;
 
 /// The version of a saved record's format.
-const VERSION: u8 = 1;
+const VERSION: u8 = 2;
 /// A pattern's entries in its chapter's list and index, with their spare capacity.
 const PATTERN_BYTES: usize = 112;
 
@@ -52,7 +52,20 @@ pub(crate) enum Event {
     },
     Chose(i64),
     Probed(Option<Found>),
-    Summed(Context),
+    Summed {
+        kind: SumKind,
+        /// Whether the step ended without waiting for it.
+        is_left_open: bool,
+    },
+}
+
+/// The members of a sum start all those of its kind in one order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct SumKind {
+    pub context: Context,
+    /// A hash of the members.
+    pub group: u64,
+    pub totals: u32,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -122,6 +135,18 @@ impl Record {
         self.noted.push(event);
     }
 
+    /// Marks some of the `count` sums that have been pushed, by their positions, last first.
+    pub fn leave_open(&mut self, positions: impl Iterator<Item = u32>, count: u32) {
+        let flags = self.noted.iter_mut().rev().filter_map(|event| match event {
+            Event::Summed { is_left_open, .. } => Some(is_left_open),
+            _ => None,
+        });
+        let mut flags = (0..count).rev().zip(flags);
+        for position in positions {
+            *flags.find(|(at, _)| *at == position).expect("the sum was pushed").1 = true;
+        }
+    }
+
     /// Files what has been pushed as the events of `step`, which is later than all before it.
     pub fn end_step(&mut self, step: u64) -> io::Result<()> {
         let Chapter { patterns, runs } = &mut self.latest;
@@ -175,21 +200,35 @@ impl Record {
 
     /// The next event that is not a sum: a repeated step may leave those out.
     pub fn peek(&self) -> Option<Event> {
-        self.replayed[self.cursor..].iter().copied().find(|e| !matches!(e, Event::Summed(_)))
+        self.replayed[self.cursor..].iter().copied().find(|e| !matches!(e, Event::Summed { .. }))
     }
 
     pub fn next(&mut self) -> Option<Event> {
-        std::iter::from_fn(|| self.advance()).find(|event| !matches!(event, Event::Summed(_)))
+        std::iter::from_fn(|| self.advance()).find(|event| !matches!(event, Event::Summed { .. }))
     }
 
-    /// The position among the step's sums of the next one in this context.
-    pub fn next_sum(&mut self, context: Context) -> Option<u32> {
+    /// The position among the step's sums of the next one of this kind.
+    pub fn next_sum(&mut self, wanted: SumKind) -> Option<u32> {
         loop {
-            let Event::Summed(recorded) = self.advance()? else { return None };
-            if recorded == context {
+            let Event::Summed { kind, .. } = self.advance()? else { return None };
+            if kind == wanted {
                 return Some(self.sums_passed - 1);
             }
         }
+    }
+
+    /// A step's sums of one kind: each one's position among all, and whether it was left open.
+    pub fn sums(&mut self, step: u64, wanted: SumKind) -> io::Result<Vec<(u32, bool)>> {
+        self.replay(step)?;
+        let mut sums = Vec::new();
+        while let Some(event) = self.advance() {
+            if let Event::Summed { kind, is_left_open } = event
+                && kind == wanted
+            {
+                sums.push((self.sums_passed - 1, is_left_open));
+            }
+        }
+        Ok(sums)
     }
 
     pub fn is_replayed(&self) -> bool {
@@ -223,7 +262,7 @@ impl Record {
     fn advance(&mut self) -> Option<Event> {
         let event = *self.replayed.get(self.cursor)?;
         self.cursor += 1;
-        self.sums_passed += u32::from(matches!(event, Event::Summed(_)));
+        self.sums_passed += u32::from(matches!(event, Event::Summed { .. }));
         Some(event)
     }
 

@@ -74,6 +74,6 @@ fn row(event: &Event, sent: &mut u32) -> (String, String) {
         Event::Probed(Some(Found { source, tag, count })) => {
             (format!("probe: rank {source}, tag {tag}, count {count}"), "-".into())
         }
-        Event::Summed(_) => ("sum".into(), "sum the adjoints, if any flow".into()),
+        Event::Summed { .. } => ("sum".into(), "sum the adjoints, if any flow".into()),
     }
 }

@@ -169,9 +169,8 @@ fn the_lowest_rank_of_the_earliest_step_has_its_failure_reported() {
 /// The error of a program that does the same in each of many steps.
 fn leak(each_step: impl AsyncFn(&mut Rank)) -> String {
     let mut simulation = Simulation::new(2, 0);
-    simulation.config.backlog_bytes = 10_000;
     let steps = async |rank: &mut Rank| {
-        for number in 1..1000 {
+        for number in 1..2000 {
             each_step(rank).await;
             rank.next_step(number).await;
         }
@@ -182,10 +181,15 @@ fn leak(each_step: impl AsyncFn(&mut Rank)) -> String {
 #[test]
 fn messages_or_requests_that_pile_up_stop_the_job() {
     let messages = leak(async |rank| _ = rank.send(0, 3, &[0.0; 100]).await);
-    assert!(messages.starts_with("rank 0 has left more than 10000 bytes"), "{messages}");
+    assert!(
+        messages.starts_with("rank 0 holds") && messages.contains("room for 100000;"),
+        "{messages}"
+    );
     let receives = leak(async |rank| _ = rank.post(0, 3).await);
     let sums = leak(async |rank| _ = rank.start_sum(&Group::All, 0, &[]).await);
-    assert!(receives.contains("requests open for many steps") && sums == receives, "{sums}");
+    for text in [receives, sums] {
+        assert!(text.starts_with("rank 0") && text.contains("leaves more requests open"), "{text}");
+    }
 }
 
 #[test]

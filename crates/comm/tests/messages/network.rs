@@ -86,7 +86,7 @@ fn run<T: Send>(
 
 fn apart(ranks: u32) -> Config {
     let placement = (0..ranks).map(Worker).collect();
-    Config { placement, worker: Worker(0), window: 8, backlog_bytes: 1 << 24, record: None }
+    Config { placement, worker: Worker(0), window: 8, record: None }
 }
 
 /// Two ranks trade messages until the job halts, and call `midway` once they are going.

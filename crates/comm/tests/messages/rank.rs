@@ -1,12 +1,14 @@
 //! An endpoint whose calls can be awaited.
 
-use ebbtide_comm::{Endpoint, Expected, Found, Outgoing, Pass, Received, Step, Ticket};
+use ebbtide_comm::{Endpoint, Expected, Found, Outgoing, Pass, Received, Reserve, Step, Ticket};
 use ebbtide_ir::{Channel, Context, DType, Group, Site, Type};
 use std::sync::Arc;
 use std::task::Poll;
 
 /// The most elements that a receive takes.
 pub const ROOM: usize = 3;
+
+const RESERVE: Reserve = Reserve { forward: 100_000, reverse: 100_000 };
 
 pub struct Rank {
     pub endpoint: Endpoint,
@@ -19,7 +21,7 @@ pub struct Rank {
 impl Rank {
     pub fn new(exchange: &Arc<ebbtide_comm::Exchange>, me: usize) -> Self {
         let sites: Vec<_> = (0..10).map(|line| format!("rank{me}.py:{line}").into()).collect();
-        let endpoint = exchange.endpoint(ebbtide_ir::Rank(me as u32), &sites);
+        let endpoint = exchange.endpoint(ebbtide_ir::Rank(me as u32), &sites, RESERVE);
         Self { endpoint, me: me as i64, context: Context(0), line: 1 }
     }
 
@@ -89,7 +91,8 @@ impl Rank {
     }
 
     pub async fn finish_sum(&mut self, request: i64, totals: usize) -> Vec<f64> {
-        self.call(|e, site| e.finish_sum(request, totals, site)).await.to_vec()
+        let context = self.context;
+        self.call(|e, site| e.finish_sum(context, request, totals, site)).await.to_vec()
     }
 
     pub async fn sum(&mut self, totals: usize, elements: &[f64]) -> Vec<f64> {

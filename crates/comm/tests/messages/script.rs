@@ -228,6 +228,7 @@ impl Script {
         for number in first..steps {
             self.step(rank, number, Pass::First, &mut state, &mut checks).await;
             while checks.len() > if number + 1 == steps { 0 } else { 2 } {
+                rank.context = Context(CONTEXTS);
                 let count = rank.finish_sum(checks.remove(0), 1).await;
                 assert_eq!(count, [self.0[0].len() as f64]);
             }
@@ -326,6 +327,7 @@ impl Script {
                     requests.insert(*name, rank.start_sum(&group, 1, &[digest.number()]).await);
                 }
                 Action::FinishSum(name) => {
+                    rank.context = Context(CONTEXTS + 1 + *name as u64);
                     digest.learn(&rank.finish_sum(requests.remove(name).unwrap(), 1).await);
                 }
                 Action::CheckSum if pass == Pass::First => {

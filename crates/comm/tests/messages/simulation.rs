@@ -93,7 +93,6 @@ impl Simulation {
             window: 1 << dice.below(5),
             record: Some(RecordLimits { bytes, disk: Arc::new(MemoryDisk::default()) }),
             worker: Worker(0),
-            backlog_bytes: 1 << 24,
         };
         let is_impatient = dice.below(2) == 0;
         Self {

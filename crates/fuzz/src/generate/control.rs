@@ -111,13 +111,23 @@ impl Author {
         state: &[Value],
         write: fn(&mut Self) -> Built<()>,
     ) -> Built<Vec<Value>> {
+        self.repeat_with(turns, state, |author, given| {
+            author.pool.extend(given);
+            write(author).and_then(|()| author.next_state(given))
+        })
+    }
+
+    /// `turn` maps the state to the next.
+    pub fn repeat_with(
+        &mut self,
+        turns: Value,
+        state: &[Value],
+        turn: impl FnOnce(&mut Self, &[Value]) -> Built<Vec<Value>>,
+    ) -> Built<Vec<Value>> {
         let was_in_repeat = replace(&mut self.in_repeat, true);
         let body = self.block(&[&[turns], state].concat(), |author, given| {
-            author.pool.extend(&given[1..]);
-            write(author)?;
-            let done = author.with_int(given[0], Add, 1)?;
-            Ok([vec![author.b.binary(Less, done, turns)?], author.next_state(&given[1..])?]
-                .concat())
+            let (next, done) = (turn(author, &given[1..])?, author.with_int(given[0], Add, 1)?);
+            Ok([vec![author.b.binary(Less, done, turns)?], next].concat())
         })?;
         self.in_repeat = was_in_repeat;
         let go_on = self.with_int(turns, NotEqual, 0)?;

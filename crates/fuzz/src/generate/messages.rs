@@ -89,6 +89,12 @@ impl Author {
     }
 
     /// Ranks sum with those that have the same remainder by `colours`.
+    pub fn group(&self, colours: usize) -> Group {
+        let peers = (0..self.ranks).filter(|rank| rank % colours == self.rank % colours);
+        let peers = peers.map(|rank| Rank(rank as u32)).collect();
+        if colours == 1 { Group::All } else { Group::Only(peers) }
+    }
+
     fn start_sum(
         &mut self,
         context: Context,
@@ -96,9 +102,7 @@ impl Author {
         totals: usize,
         only_reported: bool,
     ) -> Built<Pending> {
-        let peers = (0..self.ranks).filter(|rank| rank % colours == self.rank % colours);
-        let peers = peers.map(|rank| Rank(rank as u32)).collect();
-        let group = if colours == 1 { Group::All } else { Group::Only(peers) };
+        let group = self.group(colours);
         let terms = self.own.usize(1..12);
         let x = if totals == 1 { self.pick() } else { self.exactly(&[totals, terms])? };
         let request = self.b.start_sum(context, group, x, totals)?;
@@ -166,7 +170,7 @@ impl Author {
     }
 
     pub fn start_relay(&mut self) -> Built<Relay> {
-        let [sends_early, posts_early, sums_early] = [4, 4, 6].map(|n| self.shared.u8(..n) == 0);
+        let [sends_early, posts_early, sums_early] = [4, 4, 4].map(|n| self.shared.u8(..n) == 0);
         let (context, payload, open) = (Context(self.fresh()), self.payload_type(), Vec::new());
         let mut relay = Relay { context, payload, sends_early, posts_early, sums_early, open };
         self.begin_relay(&mut relay).map(|()| relay)
@@ -182,7 +186,13 @@ impl Author {
             relay.open.push(self.relay_post(relay)?);
         }
         if relay.sums_early {
-            relay.open.push(self.start_sum(relay.context, 1, 2, false)?);
+            // Each rank's own data decides in which of the two steps it waits.
+            let mut sum = self.start_sum(relay.context, 1, 2, false)?;
+            let (is_due, x) = (self.own_truth()?, self.exactly(&[2])?);
+            let (x, left) = self.finish_if(is_due, relay.context, *sum.request(), x)?;
+            *sum.request() = left;
+            self.keep(x);
+            relay.open.push(sum);
         }
         Ok(())
     }
@@ -306,7 +316,7 @@ impl Author {
         self.b.gather(counts, 0, rank)
     }
 
-    fn record_choice(&mut self, outcome: Value) -> Built<()> {
+    pub fn record_choice(&mut self, outcome: Value) -> Built<()> {
         self.b.record(&choice_name(self.rank, outcome), &[], &[], outcome)
     }
 

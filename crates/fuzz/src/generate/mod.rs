@@ -7,6 +7,7 @@
 mod arrays;
 mod control;
 mod messages;
+mod sums;
 
 use ebbtide_ir::*;
 use ebbtide_runtime::Tensor;
@@ -122,6 +123,7 @@ impl Author {
                 12 if may_nest => self.shared_repeat()?,
                 13 if !self.in_repeat => self.record()?,
                 14 => self.pick_then(Self::misfit)?,
+                15 | 16 if may_nest => self.tangled_sums()?,
                 _ => self.arithmetic(12)?,
             }
             self.arithmetic(2)?;

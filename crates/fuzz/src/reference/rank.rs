@@ -215,6 +215,9 @@ impl Process<'_> {
                 self.sums.push(key);
                 vec![integer(self.sums.len() as i64 - 1)]
             }
+            Op::FinishSum { .. } if int(0) == NOBODY => {
+                vec![vec![Number::default(); self.tables[inst.outs[0]].elements()]]
+            }
             Op::FinishSum { .. } => {
                 let (key, totals) =
                     (&self.sums[int(0) as usize], self.tables[inst.outs[0]].elements());

@@ -124,6 +124,7 @@ operations! {
     "finish_sum" FinishSum { context },
     "send_adjoint" SendAdjoint,
     "receive_adjoint" ReceiveAdjoint,
+    "reverse_sums" ReverseSums { context, group, totals },
     "when" When { then, otherwise },
     "repeat" Repeat { most, body },
     "time_loop" TimeLoop { steps, body },

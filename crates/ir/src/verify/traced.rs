@@ -108,6 +108,7 @@ impl<'a> Rules<'a> for Traced<'a> {
             | Op::CountKinks
             | Op::SendAdjoint
             | Op::ReceiveAdjoint
+            | Op::ReverseSums { .. }
             | Op::Fused(_) => return refuse("cannot be in a traced program"),
             Op::Binary(Binary::Scale) | Op::Tridiagonal { scaled: true, .. } if !in_rule() => {
                 return refuse("is only for custom rules");

@@ -220,6 +220,7 @@ impl Lowering<'_> {
 
     fn message(&self, inst: &Inst) -> Message {
         let out = || &self.tables[inst.outs[0]];
+        let is_request = |ticket: Value| self.tables[ticket].shape.is_empty();
         match inst.op {
             Op::Send(channel) => {
                 Message::Send { context: channel.context, dtype: self.tables[inst.args[0]].dtype }
@@ -233,7 +234,12 @@ impl Lowering<'_> {
             Op::StartSum { context, ref group, totals } => {
                 Message::StartSum { context, group: group.clone(), totals }
             }
-            Op::FinishSum { .. } => Message::FinishSum { totals: out().elements() },
+            Op::FinishSum { context } => Message::FinishSum { context, totals: out().elements() },
+            Op::ReverseSums { context, ref group, totals } => {
+                Message::ReverseSums { context, group: group.clone(), totals }
+            }
+            Op::SendAdjoint if is_request(inst.args[1]) => Message::SendSumAdjoint,
+            Op::ReceiveAdjoint if is_request(inst.args[0]) => Message::ReceiveSumAdjoint,
             Op::SendAdjoint => Message::SendAdjoint,
             Op::ReceiveAdjoint => Message::ReceiveAdjoint { len: out().elements() },
             ref op => unreachable!("`{}` does not communicate", op.name()),

@@ -119,9 +119,12 @@ pub enum Message {
     Choose { blocking: bool },
     Probe { context: Context, blocking: bool },
     StartSum { context: Context, group: Group, totals: usize },
-    FinishSum { totals: usize },
+    FinishSum { context: Context, totals: usize },
     SendAdjoint,
     ReceiveAdjoint { len: usize },
+    ReverseSums { context: Context, group: Group, totals: usize },
+    SendSumAdjoint,
+    ReceiveSumAdjoint,
 }
 
 /// The part of a gradient or an output that one instruction writes.

@@ -1,11 +1,11 @@
 //! The memory account: a bound on everything that a rank holds, in each phase.
 
+use super::backlog::Backlog;
 use crate::code::{Pass, RankCode, Sizes};
 use crate::rank::{LOG_BYTES, SNAPSHOT_BYTES};
-use ebbtide_comm::EVENT_BYTES;
-use ebbtide_ir::{Array, Block, Channel, Context, Group, Inst, Op, Phase, Sweeps, Tables, Value};
-use ebbtide_schedule::Need;
-use rustc_hash::{FxHashMap, FxHashSet};
+use ebbtide_comm::{EVENT_BYTES, Reserve};
+use ebbtide_ir::{Array, Block, Group, Inst, Op, Sweeps, Tables, Value};
+use ebbtide_schedule::{Need, Schedule};
 
 /// What a rank's record of its messages may take before it goes to disk.
 pub const RECORD_BYTES: usize = 32 << 10;
@@ -15,8 +15,8 @@ const TASK_BYTES: f64 = 8192.0;
 const INSTRUCTION_BYTES: f64 = 320.0;
 /// A message's header and its place in a queue, or one total of a sum.
 const ENVELOPE_BYTES: f64 = 192.0;
-/// The least that a rank may hold in messages that it is slow to receive.
-const BACKLOG_BYTES: f64 = 32768.0;
+/// A backlog is held by the rank itself, and by a durable checkpoint while that is written.
+const LIVE_COPIES: f64 = 2.0;
 const WIDEST_WINDOW: u32 = 16;
 
 /// Sizes are kept as floats, so that an absurd program saturates and is refused.
@@ -25,6 +25,9 @@ pub struct Account {
     constant: f64,
     /// The most that comes in during one step of a loop, and during all the other phases together.
     incoming: [f64; 2],
+    backlog: Backlog,
+    /// The most that a step leaves open in sums for its lagging block.
+    lagging_sums: f64,
     phases: Vec<PhaseAccount>,
 }
 
@@ -39,32 +42,19 @@ struct PhaseAccount {
     snapshot: f64,
 }
 
-/// The limits on messages, which are the same for every rank.
-#[derive(Clone, Copy)]
-pub struct Messages {
-    pub window: u32,
-    pub backlog_bytes: u64,
-}
-
-impl Messages {
-    /// The window is as wide as it can be for the memory of about two states. It depends on
-    /// the program alone, since it sets the lag, and so which of two failures is reported.
-    pub fn new(accounts: &[Account]) -> Self {
-        let most = |of: &dyn Fn(&Account) -> f64| accounts.iter().map(of).fold(0.0, f64::max);
-        let in_phases =
-            |of: fn(&PhaseAccount) -> f64| most(&|a| a.phases.iter().map(of).fold(0.0, f64::max));
-        let room = (2.0 * in_phases(|phase| phase.state)).max(256.0 * 1024.0);
-        let each = most(&|account| account.incoming[0]) + in_phases(|phase| phase.deferred);
-        let backlog = BACKLOG_BYTES + most(&|account| account.incoming.iter().sum());
-        Self {
-            window: ((room / each) as u32).clamp(2, WIDEST_WINDOW),
-            backlog_bytes: backlog as u64,
-        }
-    }
+/// How many steps can be under way at once: as many as fit in the memory of about two states. It
+/// depends on the program alone, since it sets the lag, and so which of two failures is reported.
+pub fn window(accounts: &[Account]) -> u32 {
+    let most = |of: &dyn Fn(&Account) -> f64| accounts.iter().map(of).fold(0.0, f64::max);
+    let in_phases =
+        |of: fn(&PhaseAccount) -> f64| most(&|a| a.phases.iter().map(of).fold(0.0, f64::max));
+    let room = (2.0 * in_phases(|phase| phase.state)).max(256.0 * 1024.0);
+    let each = most(&|account| account.incoming[0]) + in_phases(|phase| phase.deferred);
+    ((room / each) as u32).clamp(2, WIDEST_WINDOW)
 }
 
 impl Account {
-    pub fn new(sweeps: &Sweeps, sizes: &Sizes) -> Self {
+    pub fn new(sweeps: &Sweeps, sizes: &Sizes, backlog: Backlog) -> Self {
         let (code, tables) = (RankCode::new(sweeps, sizes), &sweeps.tables);
         let size = |values: &[Value]| {
             values.iter().map(|&value| sizes.bytes(tables, value) as f64).sum::<f64>()
@@ -72,10 +62,11 @@ impl Account {
         let mut account = Self {
             constant: lasting(sweeps, &code, sizes),
             incoming: [0.0; 2],
+            backlog,
+            lagging_sums: 0.0,
             phases: Vec::new(),
         };
         let (mut checkpoint, mut events) = (0f64, 0f64);
-        let shared = shared_contexts(&sweeps.phases);
         for (phase, lowered) in sweeps.phases.iter().zip(&code.phases) {
             let made = &phase.first.results[1..][..phase.finals.len() + lowered.kept()];
             let (state, kept) = (size(made), size(&made[phase.finals.len()..]));
@@ -90,6 +81,11 @@ impl Account {
                 true => (own.state, own.deferred) = (size(&phase.initial), deferred),
                 false => own.first += deferred,
             }
+            let open = |inst: &Inst| match inst.op {
+                Op::FinishSum { .. } => Reserve::sum_bytes(tables[inst.outs[0]].elements()) as f64,
+                _ => 0.0,
+            };
+            account.lagging_sums = account.lagging_sums.max(worst(&phase.lagging, false, &open));
             checkpoint = checkpoint.max(fixed(&lowered.pass) + if is_loop { state } else { 0.0 });
 
             let mut blocks = vec![&phase.first];
@@ -99,13 +95,11 @@ impl Account {
                     (state + lowered.start.peak_bytes as f64).max(lowered.step.peak_bytes as f64);
                 if is_loop {
                     let references = (SNAPSHOT_BYTES + 2 * size_of::<Array>() * made.len()) as f64;
-                    let crossing = crossing(&phase.first, tables, sizes, &shared)
-                        + drained(sweeps, phase, sizes);
-                    own.snapshot = state + references + crossing;
+                    own.snapshot = state + references;
                     working = (own.snapshot + lowered.step.peak_bytes as f64)
                         .max(state + lowered.start.peak_bytes as f64)
                         .max(state + adjoint + lowered.again.peak_bytes as f64);
-                    account.constant += references + crossing;
+                    account.constant += references;
                 }
                 own.reverse = fixed(&lowered.pass) + working;
                 account.constant += kept;
@@ -129,18 +123,40 @@ impl Account {
         account
     }
 
-    pub fn needs(&self, messages: Messages) -> Vec<Need> {
-        let (window, [each, once]) = (f64::from(messages.window), self.incoming);
-        let backlog = if each + once > 0.0 { messages.backlog_bytes as f64 } else { 0.0 };
+    pub fn needs(&self, window: u32) -> Vec<Need> {
+        let (Backlog { forward, reverse }, [each, once]) = (self.backlog(window), self.incoming);
+        let window = f64::from(window);
+        let backlog = self.lasting_copies() * forward + LIVE_COPIES * reverse;
         let always = self.constant + window * each + once + backlog;
         // Far above any machine, and low enough that sums over ranks and phases cannot overflow.
         let whole = |bytes: f64| bytes.min((1u64 << 60) as f64) as u64;
         let need = |phase: &PhaseAccount| Need {
             first: whole(always + phase.first + window * phase.deferred),
             reverse: if phase.reverse > 0.0 { whole(always + phase.reverse) } else { 0 },
-            snapshot: whole(phase.snapshot),
+            snapshot: if phase.snapshot > 0.0 { whole(phase.snapshot + forward) } else { 0 },
         };
         self.phases.iter().map(need).collect()
+    }
+
+    /// The planned backlog, and as much more as `spare` bytes allow under these schedules.
+    pub fn reserve(&self, window: u32, schedules: &[Schedule], spare: u64) -> Reserve {
+        let phases = self.phases.iter().zip(schedules).filter(|(phase, _)| phase.snapshot > 0.0);
+        let snapshots: f64 = phases.map(|(_, schedule)| schedule.snapshots as f64).sum();
+        // A payload's block may be a fifth longer than the payload.
+        let more = spare as f64 / (1.2 * (snapshots + self.lasting_copies() + LIVE_COPIES));
+        let Backlog { forward, reverse } = self.backlog(window);
+        Reserve { forward: (forward + more) as usize, reverse: (reverse + more) as usize }
+    }
+
+    fn backlog(&self, window: u32) -> Backlog {
+        let forward = self.backlog.forward + f64::from(window) * self.lagging_sums;
+        let is_reversed = self.phases.iter().any(|phase| phase.reverse > 0.0);
+        Backlog { forward, reverse: if is_reversed { self.backlog.reverse } else { 0.0 } }
+    }
+
+    /// How many backlogs there are besides the snapshots': each reversed loop keeps its first.
+    fn lasting_copies(&self) -> f64 {
+        LIVE_COPIES + self.phases.iter().filter(|phase| phase.snapshot > 0.0).count() as f64
     }
 }
 
@@ -188,7 +204,7 @@ fn arriving(inst: &Inst, tables: &Tables, sizes: &Sizes) -> f64 {
 
 /// Sums over a block's instructions, on the worst branches and with loops at their bounds. If
 /// only what is there `at_once` counts, a loop that waits for all ranks in each turn has two.
-fn worst(block: &Block, at_once: bool, of: &impl Fn(&Inst) -> f64) -> f64 {
+pub(super) fn worst(block: &Block, at_once: bool, of: &impl Fn(&Inst) -> f64) -> f64 {
     let each = block.insts.iter().map(|inst| match &inst.op {
         Op::When { then, otherwise } => worst(then, at_once, of).max(worst(otherwise, at_once, of)),
         Op::Repeat { most, body } => {
@@ -208,66 +224,4 @@ fn waits_for_all(block: &Block) -> bool {
     };
     let starts = |inst: &&Inst| matches!(inst.op, Op::StartSum { group: Group::All, .. });
     block.insts.iter().filter(starts).any(is_finished)
-}
-
-/// The contexts that more than one phase sends or receives in.
-fn shared_contexts(phases: &[Phase]) -> FxHashSet<Context> {
-    let (mut first_seen, mut shared) = (FxHashMap::default(), FxHashSet::default());
-    for (p, phase) in phases.iter().enumerate() {
-        phase.first.visit(&mut |inst| {
-            if let Op::Send(channel) | Op::Post { channel, .. } | Op::Wait(channel) = inst.op
-                && *first_seen.entry(channel.context).or_insert(p) != p
-            {
-                shared.insert(channel.context);
-            }
-        });
-    }
-    shared
-}
-
-/// The messages that the stretches outside the loops take from a loop's own channels. A pipeline
-/// that is several steps deep ends so, and then holds as many in every snapshot.
-fn drained(sweeps: &Sweeps, looping: &Phase, sizes: &Sizes) -> f64 {
-    let mut own = FxHashSet::default();
-    looping.first.visit(&mut |inst| {
-        if let Op::Wait(channel) = inst.op {
-            own.insert(channel);
-        }
-    });
-    let meets = |a: &Channel, b: Channel| {
-        a.context == b.context && a.tag.zip(b.tag).is_none_or(|(a, b)| a == b)
-    };
-    let taken = |inst: &Inst| match inst.op {
-        Op::Wait(channel) if own.iter().any(|own| meets(own, channel)) => {
-            arriving(inst, &sweeps.tables, sizes)
-        }
-        _ => 0.0,
-    };
-    let stretches = sweeps.phases.iter().filter(|phase| phase.steps.is_none());
-    stretches.map(|stretch| worst(&stretch.first, false, &taken)).sum()
-}
-
-/// The messages that may be received a step after they were sent, and so belong to a snapshot.
-/// A receive that every step posts and waits for, in a context of the loop's own, is not one.
-fn crossing(step: &Block, tables: &Tables, sizes: &Sizes, shared: &FxHashSet<Context>) -> f64 {
-    let varying = step.insts.iter().filter(|inst| !matches!(inst.op, Op::Const(_)));
-    let varying: FxHashSet<Value> =
-        varying.flat_map(|inst| &inst.outs).chain(&step.params).copied().collect();
-    let mut steady = FxHashSet::default();
-    let mut total = 0.0;
-    step.visit(&mut |inst| {
-        total += if let Op::Wait(_) = inst.op { arriving(inst, tables, sizes) } else { 0.0 }
-    });
-    for inst in &step.insts {
-        match inst.op {
-            Op::Post { channel, .. }
-                if !shared.contains(&channel.context) && !varying.contains(&inst.args[0]) =>
-            {
-                steady.insert(inst.outs[0]);
-            }
-            Op::Wait(_) if steady.contains(&inst.args[0]) => total -= arriving(inst, tables, sizes),
-            _ => {}
-        }
-    }
-    total
 }

@@ -1,6 +1,7 @@
 //! What is done once for a job: verify, differentiate, fuse and plan.
 
 pub(crate) mod account;
+mod backlog;
 mod cost;
 mod graph;
 mod partition;
@@ -13,7 +14,7 @@ use crate::Error;
 use crate::code::Sizes;
 use account::Account;
 use cost::StepCosts;
-use ebbtide_comm::MOST_STEPS;
+use ebbtide_comm::{MOST_STEPS, Reserve};
 use ebbtide_ir::{Op, Program, Rank, Sweeps};
 use ebbtide_schedule::{Limits, Need, Phase, Refusal, Schedule, peak_bytes};
 use rayon::prelude::*;
@@ -82,6 +83,7 @@ pub struct Piece {
     pub sweeps: Sweeps,
     pub(crate) load: Load,
     pub(crate) sizes: Sizes,
+    pub(crate) reserve: Reserve,
     /// Tells whether a checkpoint was written by this very program.
     pub(crate) fingerprint: [u8; 32],
 }
@@ -103,10 +105,13 @@ pub fn prepare(program: &Program, options: &Options) -> Result<Job, Error> {
     let sizes = Sizes::new(&ranks);
     let (accounts, costs): (Vec<Account>, Vec<Vec<StepCosts>>) = ranks
         .par_iter()
-        .map(|sweeps| (Account::new(sweeps, &sizes), StepCosts::of_phases(sweeps)))
+        .zip(backlog::backlogs(program, &sizes))
+        .map(|(sweeps, backlog)| {
+            (Account::new(sweeps, &sizes, backlog), StepCosts::of_phases(sweeps))
+        })
         .unzip();
-    let messages = account::Messages::new(&accounts);
-    let needs: Vec<Vec<Need>> = accounts.iter().map(|account| account.needs(messages)).collect();
+    let window = account::window(&accounts);
+    let needs: Vec<Vec<Need>> = accounts.iter().map(|account| account.needs(window)).collect();
     let cost = |p: usize| costs.iter().map(|rank| rank[p]).sum::<StepCosts>();
     let outline = |(p, phase): (usize, &ebbtide_ir::Phase)| Phase {
         steps: phase.steps.unwrap_or(1),
@@ -117,7 +122,8 @@ pub fn prepare(program: &Program, options: &Options) -> Result<Job, Error> {
     if outlines.iter().map(|phase| phase.steps + 1).sum::<u64>() >= MOST_STEPS {
         return Err(Error::Invalid(format!("a job must have fewer than {MOST_STEPS} steps")));
     }
-    let schedules = schedules(&outlines, &needs, options)?;
+    let machine_bytes = options.machine_bytes.unwrap_or_else(spare_memory);
+    let schedules = schedules(&outlines, &needs, options, machine_bytes)?;
 
     let mut offset = 0;
     let phases = schedules.iter().enumerate().map(|(p, &schedule)| {
@@ -133,7 +139,10 @@ pub fn prepare(program: &Program, options: &Options) -> Result<Job, Error> {
             .map(|(phase, costs)| phase.work(costs).iter().sum::<f64>());
         (work.sum(), peak_bytes(&needs[rank], &schedules))
     });
-    let plan = Plan::new(program, wrt, phases, messages, options.rank_bytes, &graph);
+    let plan = Plan::new(program, wrt, phases, window, options.rank_bytes, &graph);
+    // A backlog may grow into the rest of its rank's budget, but not fill the machines.
+    let share = machine_bytes.saturating_sub(plan.total_bytes) / 2 / u64::from(plan.ranks);
+    let spare = |load: &Load| options.rank_bytes.map_or(share, |all| share.min(all - load.bytes));
     let pieces =
         ranks.into_par_iter().zip(&graph.ranks).enumerate().map(|(rank, (sweeps, load))| {
             let code = postcard::to_stdvec(&(rank, &sweeps.phases, &sweeps.tables.types));
@@ -143,6 +152,7 @@ pub fn prepare(program: &Program, options: &Options) -> Result<Job, Error> {
                 sweeps,
                 load: load.clone(),
                 sizes: sizes.clone(),
+                reserve: accounts[rank].reserve(window, &schedules, spare(load)),
                 fingerprint,
             }
         });
@@ -154,6 +164,7 @@ fn schedules(
     phases: &[Phase],
     needs: &[Vec<Need>],
     options: &Options,
+    all: u64,
 ) -> Result<Vec<Schedule>, Refusal> {
     let Options { rank_bytes, max_recompute, .. } = *options;
     let byte_cost = if options.networked { 0.0 } else { cost::FRESH_BYTE };
@@ -161,7 +172,6 @@ fn schedules(
         let limits = Limits { rank_bytes, machine_bytes, max_recompute, byte_cost };
         ebbtide_schedule::plan(phases, needs, limits)
     };
-    let all = options.machine_bytes.unwrap_or_else(spare_memory);
     match rank_bytes {
         Some(_) => within(all),
         None => within(all / 2).or_else(|refusal| within(refusal.least_bytes.min(all))),

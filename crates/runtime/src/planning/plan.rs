@@ -1,7 +1,6 @@
 //! The schedule that all ranks follow, and what it costs.
 
 use super::Graph;
-use super::account::Messages;
 use super::cost::StepCosts;
 use crate::{Boundary, Error, Inputs, Progress};
 use ebbtide_comm::{Pass, Step};
@@ -36,8 +35,6 @@ pub struct Plan {
     pub phases: Vec<PhasePlan>,
     /// How many steps can be under way at once.
     pub window: u32,
-    /// What a rank may hold in messages that it leaves unreceived for longer than that.
-    pub backlog_bytes: u64,
     pub inputs: BTreeMap<Arc<str>, Type>,
     pub outputs: BTreeMap<Arc<str>, Output>,
 }
@@ -82,7 +79,7 @@ impl Plan {
         program: &Program,
         wrt: Vec<Arc<str>>,
         phases: Vec<PhasePlan>,
-        messages: Messages,
+        window: u32,
         budget_bytes: Option<u64>,
         graph: &Graph,
     ) -> Self {
@@ -101,8 +98,7 @@ impl Plan {
             budget_bytes: budget_bytes.unwrap_or(rank_bytes),
             rank_bytes,
             total_bytes: bytes().sum(),
-            window: messages.window,
-            backlog_bytes: messages.backlog_bytes,
+            window,
             inputs: program.inputs.clone(),
             outputs: super::outputs(program),
             phases,

@@ -1,11 +1,12 @@
 //! A rank's side of durable checkpoints: saving a boundary, and going on from one.
 
 use super::Stop;
+use super::link::Crossing;
 use super::saved::{self, Moving, Saved, SavedPhase};
 use super::timeline::{Snapshot, Timeline, Trail};
 use crate::code::PhaseCode;
 use crate::{Boundary, Error, Part, PhasePlan};
-use ebbtide_comm::Open;
+use ebbtide_comm::{Endpoint, Open};
 use ebbtide_ir::Array;
 use std::future::poll_fn;
 use std::io;
@@ -59,7 +60,7 @@ impl Timeline {
         let moving = Moving {
             values: values.into(),
             adjoint: adjoint.into(),
-            crossing: self.machine.link.capture(true),
+            crossing: Crossing(Some(self.machine.link.with(Endpoint::capture))),
             phases: self.trails.iter().map(phase).collect(),
             counts: self.counters().steps.each_ref().map(|count| count.load(Relaxed)),
             record,

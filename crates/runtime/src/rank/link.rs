@@ -20,8 +20,8 @@ impl Drop for Crossing {
 }
 
 impl Link {
-    pub fn capture(&mut self, may_repeat: bool) -> Crossing {
-        Crossing(may_repeat.then(|| self.with(Endpoint::capture)))
+    pub fn snapshot(&mut self, may_repeat: bool) -> Crossing {
+        Crossing(may_repeat.then(|| self.with(Endpoint::snapshot)))
     }
 
     pub fn restore(&mut self, crossing: &Crossing) {
@@ -84,9 +84,20 @@ impl Link {
                 let request = self.with(|e| e.start_sum(context, group, totals, terms, site));
                 give(slots, outs, &[ready!(request)]);
             }
-            Message::FinishSum { totals } => {
-                let totals = ready!(self.with(|e| e.finish_sum(int(slots, 0), totals, site)));
-                slots.put(outs[0], adopt(totals));
+            Message::FinishSum { context, totals } => {
+                let totals = self.with(|e| e.finish_sum(context, int(slots, 0), totals, site));
+                slots.put(outs[0], adopt(ready!(totals)));
+            }
+            Message::ReverseSums { context, ref group, totals } => {
+                ready!(self.with(|e| e.reverse_sums(context, group, totals, site)));
+            }
+            Message::SendSumAdjoint => {
+                let (request, cotangent) = (int(slots, 1), disown(slots.fetch(args[0])));
+                ready!(self.with(|e| e.send_sum_adjoint(cotangent, request, site)));
+            }
+            Message::ReceiveSumAdjoint => {
+                let totals = self.with(|e| e.receive_sum_adjoint(int(slots, 0), site));
+                slots.put(outs[0], adopt(ready!(totals)));
             }
             Message::SendAdjoint => {
                 let ticket = Ticket::from_slice(&slots[args[1]]);

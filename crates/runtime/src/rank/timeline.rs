@@ -131,7 +131,7 @@ impl Timeline {
 
     /// Starts a phase's trail, and gives its first state.
     fn enter(&mut self, phase: &PhaseCode, plan: &PhasePlan) -> Vec<Array> {
-        let crossing = self.machine.link.capture(phase.reverse.is_some() && plan.is_loop);
+        let crossing = self.machine.link.snapshot(phase.reverse.is_some() && plan.is_loop);
         self.trails.push(Trail::new(plan, crossing));
         let values = self.fixed(&phase.initial);
         self.machine.slots.clear(phase.pass.unneeded[0].iter().copied());
@@ -273,7 +273,7 @@ impl Timeline {
     }
 
     fn push(&mut self, values: Vec<Array>, may_repeat: bool) {
-        let crossing = self.machine.link.capture(may_repeat);
+        let crossing = self.machine.link.snapshot(may_repeat);
         self.trail().snapshots.push(Snapshot { values, crossing });
     }
 

@@ -1,5 +1,6 @@
 //! Whole jobs, run in this process.
 
+mod backlog;
 mod checkpoints;
 mod failures;
 mod messages;

@@ -1,0 +1,123 @@
+//! Messages that are received late: planned for, measured, and held to the budget.
+
+use crate::{Case, bits};
+use ebbtide_model::*;
+use ebbtide_runtime::{Error, Job, Local};
+
+const LEN: usize = 10_000;
+/// Further than any window reaches.
+const LATE: usize = 20;
+const STEPS: u64 = 60;
+const PILE_BYTES: u64 = (LATE * LEN * 8) as u64;
+
+fn send(comm: &Comm, x: Traced, is_due: impl Into<Traced>) {
+    comm.send(full(&[LEN], x), select(is_due, 1 - comm.rank(), NOBODY), 0);
+}
+
+fn post(comm: &Comm, is_due: impl Into<Traced>) -> Request {
+    comm.irecv(&zeros(&[LEN]).ty(), select(is_due, 1 - comm.rank(), NOBODY), 0)
+}
+
+fn mix(x: Traced, mail: Request) -> Traced {
+    0.9 * x + (x + mail.wait().data.mean()).sin()
+}
+
+fn case(model: impl Fn(&Comm, Traced) -> Traced + Sync) -> Case {
+    Case::new(2, &[("x", &[2], &[0.3, 0.8])], |comm| {
+        add_misfit(model(comm, input("x").read_part(index![comm.rank()])));
+    })
+}
+
+/// Only the conditions, and so only a run, can tell how late it receives.
+fn late_by_its_conditions() -> Case {
+    case(|comm, x| {
+        time_loop(STEPS, x, |x, n| {
+            send(comm, x, n.lt(STEPS - LATE as u64));
+            mix(x, post(comm, n.ge(LATE)))
+        })
+    })
+}
+
+/// The budget has no room beyond the plan, and the snapshots' messages show in the peak.
+fn assert_planned(case: Case) {
+    let roomy = case.outcome().unwrap();
+    for snapshots in [1, 6] {
+        let job = case.prepare(Some(case.with_snapshots(snapshots).plan.rank_bytes)).unwrap();
+        let local = Local { workers: 2, delays: Some(snapshots), ..Local::default() };
+        let outcome = case.run(&job, &local).unwrap();
+        assert_eq!(bits(&outcome), bits(&roomy));
+        let held = outcome.statistics.peak_rank_bytes;
+        assert!(held <= job.plan.rank_bytes && held > snapshots / 2 * PILE_BYTES, "{held}");
+        // A snapshot may hold a pile of messages, and one of payloads that its step kept.
+        assert!(job.plan.rank_bytes < 2 * (snapshots + 6) * PILE_BYTES, "{}", job.plan);
+    }
+}
+
+#[test]
+fn requests_in_the_state_are_planned_for() {
+    assert_planned(case(|comm, x| {
+        let queue = Vec::from_iter((0..LATE).map(|_| post(comm, false)));
+        let (x, queue) = time_loop(STEPS, (x, queue), |(x, mut queue), _| {
+            send(comm, x, true);
+            queue.push(post(comm, true));
+            (mix(x, queue.remove(0)), queue)
+        });
+        queue.into_iter().fold(x, mix)
+    }));
+}
+
+#[test]
+fn messages_that_a_later_loop_drains_are_planned_for() {
+    assert_planned(case(|comm, x| {
+        let x = time_loop(STEPS, x, |x, n| {
+            send(comm, x, true);
+            mix(x, post(comm, n.ge(LATE)))
+        });
+        time_loop(LATE as u64, x, |x, _| mix(x, post(comm, true)))
+    }));
+}
+
+#[test]
+fn messages_that_are_received_in_batches_are_planned_for() {
+    assert_planned(case(|comm, x| {
+        time_loop(STEPS, x, |x, n| {
+            send(comm, x, true);
+            let batch = || for_loop(LATE as u64, x, |x, _| mix(x, post(comm, true)));
+            when((n % LATE).eq(LATE - 1), batch, || x.sin())
+        })
+    }));
+}
+
+#[test]
+fn a_sender_has_room_for_the_cotangents_that_come_early() {
+    assert_planned(case(|comm, x| {
+        let x = time_loop(STEPS, x, |x, n| {
+            send(comm, x, comm.rank() == 0);
+            if comm.rank() == 0 { x.cos() } else { mix(x, post(comm, n.ge(LATE))) }
+        });
+        (0..LATE * comm.rank()).fold(x, |x, _| mix(x, post(comm, true)))
+    }));
+}
+
+#[test]
+fn a_backlog_that_cannot_be_foreseen_grows_into_the_budget_and_no_further() {
+    let case = late_by_its_conditions();
+    let roomy = case.outcome().unwrap();
+
+    let ample = 100 * PILE_BYTES;
+    let outcome = case.run(&case.prepare(Some(ample)).unwrap(), &Local::default()).unwrap();
+    assert_eq!(bits(&outcome), bits(&roomy));
+    let held = outcome.statistics.peak_rank_bytes;
+    assert!(held > 30 * PILE_BYTES && held <= ample, "{held}");
+
+    let tight: Job = case.prepare(Some(10 * PILE_BYTES)).unwrap();
+    let failures = [None, Some(1), Some(2)].map(|delays| {
+        match case.run(&tight, &Local { workers: 2, delays, ..Local::default() }) {
+            Err(Error::Model(failure)) => failure.message,
+            other => panic!("{other:?}"),
+        }
+    });
+    assert!(failures.iter().all(|failure| *failure == failures[0]), "{failures:?}");
+    let words = ["rank 0 holds", file!(), "carry the requests in the state", "more memory"];
+    assert!(words.iter().all(|words| failures[0].contains(words)), "{}", failures[0]);
+}

@@ -1,0 +1,24 @@
+# Late messages
+
+A model that receives k steps late has k steps' messages in every snapshot. The account charged one
+step's, and the measured peak saw none, so a budget could be broken unnoticed. A fixed reserve for
+messages older than the window also stopped legal models.
+
+Conditions may depend on data, so no analysis can bound every program. These were weighed on paper.
+
+| Option | Outcome |
+|---|---|
+| Charge each snapshot the window and the reserve | Safe, but a rank that only gathers gauges under `when` would pay for 16 steps in each snapshot, and it sets the plan for all. |
+| Give up a share of the snapshots for every rank that might be late | The coastal model might be, as far as its program shows, and would repeat more steps for nothing. |
+| Plan again after a failure, with the measured need | A model's failure would have to be retried. |
+| Estimate from the program, add what the schedule leaves of the budget, and hold the run to that | Chosen. |
+
+The run judges the end of each step a window later, when all that crossed it has surely arrived, and
+counts the messages that were taken meanwhile. So the verdict does not depend on timing.
+
+Two things came up on the way. A late message's cotangent comes early, so its sender needs room in
+reverse, even if it receives nothing. And snapshots taken in reverse held those cotangents, which
+only a durable checkpoint needs.
+
+What remains: when the planner fills a budget with snapshots, little is left, and a model that is late
+by its conditions alone is stopped though fewer snapshots would have fitted it.
