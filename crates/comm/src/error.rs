@@ -49,7 +49,9 @@ pub enum Error {
     Backlog { sent: Place, destination: Rank, bytes: usize, limit: usize },
     #[error("truncated receive: {at} has room for {room} elements, but {sent} sent {count}")]
     Truncated { at: Place, room: usize, sent: Place, count: usize },
-    #[error("{at} expects {expected:?} elements, but {sent} sent {found:?} elements")]
+    #[error(
+        "{at} expects {expected:?} elements, but {sent} sent {found:?} elements; give the receive that `dtype`"
+    )]
     WrongType { at: Place, expected: DType, sent: Place, found: DType },
     #[error("{stops} stops its time loop, but rank {} goes on", goes_on.0)]
     Disagreement { stops: Place, goes_on: Rank },

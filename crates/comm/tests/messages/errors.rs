@@ -121,7 +121,9 @@ fn a_receive_must_fit_its_message() {
     );
     assert_eq!(
         receive_as(DType::Int, 2),
-        format!("{at} expects Int elements, but {sent} sent Float elements")
+        format!(
+            "{at} expects Int elements, but {sent} sent Float elements; give the receive that `dtype`"
+        )
     );
 }
 
