@@ -70,3 +70,21 @@ fn one_closure_serves_a_whole_gathering() {
         assert!(extra <= 2 * tree_depth * (STEPS / GATHER_EVERY) as usize, "{extra}");
     }
 }
+
+#[test]
+fn a_sum_goes_once_up_and_once_down_a_tree() {
+    let hops = |ranks: u32, sums: usize| {
+        let mut simulation = Simulation { hops: Some(0), ..Simulation::new(ranks as usize, 0) };
+        simulation.config.placement = (0..ranks).map(Worker).collect();
+        let step = async |rank: &mut Rank| {
+            for _ in 0..sums {
+                assert_eq!(rank.sum(1, &[1.0]).await, [f64::from(ranks)]);
+            }
+        };
+        simulation.run(async |rank| first_pass(rank, step).await).unwrap();
+        simulation.hops.unwrap()
+    };
+    for (ranks, tree_depth) in [(8, 1), (64, 2), (512, 3)] {
+        assert_eq!(hops(ranks, 11) - hops(ranks, 1), 10 * 2 * tree_depth, "{ranks}");
+    }
+}

@@ -27,8 +27,12 @@ fn the_budgets_that_a_refusal_names_work_and_no_less_does() {
 
 #[test]
 fn a_model_too_large_for_any_machine_is_refused() {
-    let case = Case::new(64, &[("x", &[], &[1.0])], |_| {
-        add_misfit(time_loop(1 << 20, full(&[1 << 40], input("x").read()), |x, _| x * x));
+    let case = Case::new(64, &[("x", &[], &[1.0])], |comm| {
+        add_misfit(time_loop(
+            1 << 20,
+            full(&[1 << 40], input("x").read() + comm.rank()),
+            |x, _| x * x,
+        ));
     });
     assert!(matches!(case.prepare(None), Err(Error::Refused(refusal)) if refusal.of_machines));
 }
