@@ -3,7 +3,7 @@
 ## What a reverse step starts from
 
 A taped step, run just before each adjoint step, would repeat every message once more and store every
-intermediate array. The fusion study had shown that stores bound the adjoint. So a reverse step gets
+intermediate array. A prototype of fused kernels had shown that stores bound the adjoint. So a reverse step gets
 the states on either side, and only what it cannot compute. For the coastal model that is 48 tickets
 on a tile with six neighbours, and rank 0's gauge values. The three solves' outputs are read from the
 padded arrays of the next state.

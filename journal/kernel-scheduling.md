@@ -4,7 +4,7 @@
 
 P6 allows a reverse pass of five forward runs, and recomputation takes about 1.5 of them. So the
 adjoint of a step may cost 3.5 steps, though it has twice the operations and reads three times the
-arrays. An earlier study had reached that on one tile with fixed extents, no halos and no care for
+arrays. A prototype had reached that on one tile with fixed extents, no halos and no care for
 NaNs. The product needs it for any tile, from a general IR, with the interpreter's bits.
 
 Times below are microseconds for one call on a tile of the main job (64 x 27 x 16), on a Xeon
@@ -20,10 +20,10 @@ are needed and the cells that are known to be zero.
 
 Scheduling is in two levels. *Stages* settle horizontal offsets: a value read at an offset is stored
 in a ring or computed again. What remains is a program on one column, which *passes* settle. The
-study mixed the two, and its wrong gradient came from a vertical shift inlined through a table.
+prototype mixed the two, and its wrong gradient came from a vertical shift inlined through a table.
 Here the test against the interpreter passed 600 seeds at the first attempt.
 
-The study looped over layers outside columns. We loop over columns outside layers, so that values
+The prototype looped over layers outside columns. We loop over columns outside layers, so that values
 between the passes of a solve take 1 kB rather than a row's 9 kB. We did not build the other order.
 
 Rejected on paper: one rank in each lane. Everything would be aligned and even gathers would
@@ -61,7 +61,7 @@ vectorise, but one rank, or one rank to a process, would get no vectors at all.
 
 ## Zero times NaN
 
-The study found that guarding every product costs 20 to 40%, and guarding only the doubtful ones
+The prototype showed that guarding every product costs 20 to 40%, and guarding only the doubtful ones
 needs to know that inputs are finite, which they are not on land. So each adjoint kernel is built
 twice. The quick one uses plain products and notices a non-finite output, at one operation for each
 store; only then does the guarded one run. The two agree wherever the quick one is finite, up to the

@@ -46,8 +46,9 @@ state has parts, the same count on every rank, since rank 0 often carries more t
 Looking inside `own + prior` needs each part's factor in the key as well. Without it the `sum` in
 `sum * weight_of_this_rank` looks shared, and would be dropped.
 
-What stays undecidable: a shared sum that the user has already divided by the rank count. Refusing
-every division by that number would refuse `sum / 2` on two ranks, so the manual states the rule.
+A shared sum that the user has already divided by the rank count cannot be told from a mean. It was
+first counted once, which is silently wrong for the former. It is now refused, at the price of
+refusing `sum / 2` on two ranks.
 
 ## Tiles
 

@@ -15,7 +15,7 @@ single thread can poll the same futures in a seeded order, which is what the sim
 A future cannot be serialised, so durable checkpoints are taken between steps, where a rank's state is
 a few lists of arrays.
 
-All figures below are from a 32-core Intel virtual machine that others were loading heavily. Trust
+All figures below are from a 32-core Intel virtual machine under heavy load from other work. Trust
 only the large differences.
 
 ## Which rank runs next

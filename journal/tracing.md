@@ -39,7 +39,7 @@ What it costs:
 
 - A mask takes 8 bytes a cell instead of 1.
 - Integers stop below 2^53. The limit was first 2^53 itself, but 2^53 + 1 rounds to that, and would
-  pass the check. Integer arithmetic and narrowing casts are checked, so kernels leave them to the
+  pass the check. Integer arithmetic and narrowing casts are checked, in kernels as in the
   interpreter (`Inst::is_range_checked`).
 
 ## One typing rule, and no simplification

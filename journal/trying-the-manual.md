@@ -1,7 +1,7 @@
 # Three models written from the manual alone
 
-A model that had not read the source wrote three simulations from the README and `docs/`, and then
-probed the interface with 270 NumPy expressions, 51 likely mistakes and 33 misfit terms.
+Three simulations were written from the README and `docs/`, without reading the source. The interface
+was then probed with 270 NumPy expressions, 51 likely mistakes and 33 misfit terms.
 
 ## What was tried
 
