@@ -40,8 +40,8 @@ impl Client {
         let up = self.machines()?.into_iter().filter(|machine| machine.up);
         let mut sizes: Vec<u64> = up.map(|machine| machine.capacity.memory_bytes).collect();
         sizes.sort();
-        let taken = sizes.iter().take(options.machines.unwrap_or(usize::MAX));
-        plan_within(Some(taken.sum()), problem, options)
+        sizes.truncate(options.machines.unwrap_or(usize::MAX));
+        plan_within(Some(&sizes), problem, options)
     }
 
     pub fn machines(&self) -> Result<Vec<Machine>> {
@@ -121,9 +121,12 @@ pub fn plan(problem: &Problem, options: &Options) -> Result<Plan> {
     plan_within(None, problem, options)
 }
 
-fn plan_within(machine_bytes: Option<u64>, problem: &Problem, options: &Options) -> Result<Plan> {
+/// `machines` holds the memory of each one of a cluster.
+fn plan_within(machines: Option<&[u64]>, problem: &Problem, options: &Options) -> Result<Plan> {
     let goal = options.gradient_goal();
     problem.checked_inputs(&goal)?;
-    let planning = ebbtide_runtime::Options { machine_bytes, ..options.planning(goal) };
+    let machine_bytes = machines.map(|sizes| sizes.iter().sum());
+    let networked = machines.is_some_and(|sizes| sizes.len().min(problem.program.ranks.len()) > 1);
+    let planning = ebbtide_runtime::Options { machine_bytes, networked, ..options.planning(goal) };
     Ok(ebbtide_runtime::prepare(&problem.program, &planning)?.plan)
 }
