@@ -109,9 +109,9 @@ class Cluster:
                 store.unlink()
                 store.with_suffix(".away").rename(store)
 
-    def submit(self, inputs, **options):
+    def submit(self, inputs, model="coastal", **options):
         options = SLOWLY | {"fresh": True, "machines": 3} | options
-        return Job(self.ask("submit", "coastal", inputs, **options)["job"], cluster=self.folder)
+        return Job(self.ask("submit", model, inputs, **options)["job"], cluster=self.folder)
 
 
 class Job:

@@ -69,3 +69,22 @@ def records_its_misfit(comm, inputs):
     total = comm.sum(share(comm, inputs["x"]))
     eb.record("misfit", total)
     eb.add_misfit(total**2)
+
+
+def laggard(comm, inputs):
+    """At every boundary, messages and sums are open, and so in reverse are their cotangents."""
+    right, left = (comm.rank + 1) % comm.size, (comm.rank - 1) % comm.size
+
+    def start(x):
+        comm.send(x, right)
+        return comm.irecv(x, left), comm.iallreduce(x * x)
+
+    def step(state, n):
+        x, [(mail, total), *queue] = state
+        x = x + 1e-4 * np.sin(mail.wait() + total.wait())
+        eb.record("volume", np.sum(x))
+        return x, [*queue, start(x)]
+
+    x = share(comm, inputs["x"])
+    x, queue = eb.time_loop(step, (x, [start(x) for _ in range(3)]), steps=int(inputs["steps"]))
+    eb.add_misfit(x * sum(mail.wait() for mail, _ in queue))

@@ -15,6 +15,7 @@ from cases import coastal, endless
 from faults import SETTINGS, SLOWLY, Cluster, Job, flip_a_bit, lasting, place, send
 from harness import (
     EXECUTABLE,
+    MODELS,
     PATIENCE_S,
     ask,
     ebbtide,
@@ -374,3 +375,18 @@ def test_a_full_disk_refuses_new_work_and_loses_nothing(desk):
     assert not list(desk.folder.glob("*.refused.npz"))
     assert (again["reused"], again["checksum"]) == (True, saved["checksum"])
     assert not later["reused"]
+
+
+def test_open_messages_and_sums_outlive_a_machine(start_cluster, desk):
+    model, inputs = (
+        f"{MODELS}:laggard",
+        desk.save({"x": [0.1 * i for i in range(12)], "steps": 30_000}),
+    )
+    unbroken = desk.gradient(inputs, model, wrt="x", threads=2, **SETTINGS)
+    cluster = start_cluster()
+    job = cluster.submit(inputs, model, wrt="x")
+    for sweep, number in [("forward", SIGSTOP), ("reverse", SIGKILL)]:
+        before = job.checkpointed(sweep)
+        with cluster.without(cluster.nodes[before["nodes"][-1]], number):
+            job.resumed(before)
+    assert job.checksum() == unbroken.checksum
