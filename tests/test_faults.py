@@ -305,7 +305,7 @@ def test_heavy_load_is_no_failure_and_hides_none(start_cluster, desk):
             for thread in process.threads():
                 with suppress(ProcessLookupError):
                     os.sched_setaffinity(thread.id, [core])
-        jobs = [cluster.submit(case, delays=None, machines=None) for case in cases]
+        jobs = [cluster.submit(case, delays=None, machines=None, interpret=True) for case in cases]
         assert jobs[0].checksum() == expected[0]
         assert jobs[0].status()["recoveries"] == 0
         eventually(lambda: any(job.status()["stage"] == "reverse" for job in jobs), "a sweep")

@@ -9,7 +9,7 @@ pub enum Error {
     /// The job itself is wrong, was refused, failed or was cancelled.
     #[error(transparent)]
     Job(ebbtide_runtime::Error),
-    /// The cluster has not the machines or the disk for the job.
+    /// The job is past a limit, or the cluster has not the machines for it.
     #[error("{0}")]
     Refused(String),
     /// The request is wrong, or is not allowed.
@@ -21,6 +21,9 @@ pub enum Error {
     /// A node, a disk or a link failed. Another attempt may succeed.
     #[error("{0}")]
     Unavailable(String),
+    /// A disk is full.
+    #[error("{0}")]
+    Full(String),
 }
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
@@ -56,7 +59,7 @@ impl From<ebbtide_runtime::Error> for Error {
 impl From<ebbtide_store::Error> for Error {
     fn from(error: ebbtide_store::Error) -> Self {
         match error {
-            ebbtide_store::Error::Full(_) => Self::Refused(error.to_string()),
+            ebbtide_store::Error::Full(_) => Self::Full(error.to_string()),
             ebbtide_store::Error::Lost(_) => Self::Lost(error.to_string()),
             ebbtide_store::Error::Unavailable(reason) => Self::Unavailable(reason),
         }

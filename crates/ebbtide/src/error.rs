@@ -47,7 +47,7 @@ impl From<ebbtide_cluster::Error> for Error {
         use ebbtide_cluster::Error::*;
         match error {
             Job(error) => error.into(),
-            Refused(message) => Self::Refused(message),
+            Refused(message) | Full(message) => Self::Refused(message),
             Rejected(message) => Self::Input(message),
             Lost(message) | Unavailable(message) => Self::Cluster(message),
         }

@@ -82,7 +82,7 @@ impl Lead {
                 Ok(taken) => taken.err(),
                 Err(trouble) => return trouble,
             };
-            if let Some(Error::Refused(_)) = spoilt {
+            if let Some(Error::Full(_)) = spoilt {
                 self.report(Report::Shed).await;
             }
             self.tell(|headway| headway.note = spoilt.map(|why| format!("no checkpoint: {why}")));

@@ -151,7 +151,7 @@ impl Lead {
                 let reason = format!("waiting for more memory: {refusal}");
                 return Err(Trouble::setback(Cause::Shortage, reason));
             }
-            Err(trouble) => return Err(trouble),
+            Err(trouble) => return Err(self.blame(0, trouble)),
         };
         let mut kept = self.node.prepared.lock().unwrap();
         kept.truncate(PREPARED_KEPT - 1);
@@ -228,12 +228,12 @@ impl Lead {
         let mut crews: FuturesUnordered<_> =
             (0..self.charge.seats.len()).map(|seat| self.follow_crew(seat)).collect();
         let first = crews.next().await.expect("an epoch has a seat");
-        let (seat, Trouble::Link { .. }) = first else { return first.1 };
+        let (seat, Trouble::Link { .. }) = first else { return self.blame(first.0, first.1) };
         let cause = async {
             loop {
                 match crews.next().await {
                     Some((_, Trouble::Link { .. })) => {}
-                    Some((_, cause)) => return cause,
+                    Some((seat, cause)) => return self.blame(seat, cause),
                     None => std::future::pending().await,
                 }
             }
@@ -298,7 +298,7 @@ impl Lead {
             };
             match write.await {
                 Err(Error::Unavailable(why)) => self.tell(|headway| headway.note = Some(why)),
-                Err(Error::Refused(_)) if !std::mem::replace(&mut shed, true) => {
+                Err(Error::Full(_)) if !std::mem::replace(&mut shed, true) => {
                     self.report(Report::Shed).await;
                     sleep(SHEDDING).await;
                 }
@@ -345,13 +345,24 @@ impl Lead {
         Trouble::setback(cause, error)
     }
 
-    /// Names the machines at the ends of a link that failed a worker of `seat`.
+    /// Names the machines to do without, if the trouble of `seat` is a link's or its own disk's.
     fn blame(&self, seat: usize, trouble: Trouble) -> Trouble {
-        let Trouble::Link { peer, reason } = trouble else { return trouble };
-        let other = self.seats_of_workers.lock().unwrap().get(peer as usize).copied();
-        let (by, on) = (&self.charge.seats[seat], &self.charge.seats[other.unwrap_or(seat)]);
-        let cause = if by == on { Cause::Crash } else { Cause::Blame { by: by.boot, on: on.boot } };
-        Trouble::setback(cause, format_args!("from {} to {}: {reason}", by.address, on.address))
+        let by = &self.charge.seats[seat];
+        match trouble {
+            Trouble::Link { peer, reason } => {
+                let other = self.seats_of_workers.lock().unwrap().get(peer as usize).copied();
+                let on = &self.charge.seats[other.unwrap_or(seat)];
+                let blame = Cause::Blame { by: by.boot, on: on.boot };
+                let reason = format!("from {} to {}: {reason}", by.address, on.address);
+                Trouble::setback(if by == on { Cause::Crash } else { blame }, reason)
+            }
+            Trouble::Fatal(Error::Full(reason))
+                if self.charge.blames + 1 < self.node.shelves().len() =>
+            {
+                Trouble::setback(Cause::Blame { by: by.boot, on: by.boot }, reason)
+            }
+            other => other,
+        }
     }
 
     pub fn group(&self, serial: u64) -> Group {

@@ -79,6 +79,7 @@ impl IntoResponse for Error {
     fn into_response(self) -> Response {
         let code = match self {
             Self::Job(_) | Self::Refused(_) => StatusCode::UNPROCESSABLE_ENTITY,
+            Self::Full(_) => StatusCode::INSUFFICIENT_STORAGE,
             Self::Rejected(_) => StatusCode::BAD_REQUEST,
             Self::Lost(_) => StatusCode::GONE,
             Self::Unavailable(_) => StatusCode::SERVICE_UNAVAILABLE,

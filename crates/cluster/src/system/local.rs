@@ -4,7 +4,7 @@ use super::{Folder, machine, random};
 use crate::credentials::{Credentials, FILE_NAME};
 use crate::error::At;
 use crate::{Error, Result, limits};
-use rustix::process::{Signal, kill_process};
+use rustix::process::{Pid, Signal, kill_process};
 use serde::Serialize;
 use std::io::{BufRead, BufReader, Write};
 use std::net::{Ipv4Addr, TcpListener};
@@ -91,6 +91,13 @@ pub fn down(dir: &Path) -> Result<()> {
     }
 }
 
+fn is_killed(pid: Pid) -> bool {
+    let status = std::fs::read_to_string(format!("/proc/{pid}/status")).unwrap_or_default();
+    let pending = status.lines().find_map(|line| line.strip_prefix("ShdPnd:"));
+    let pending = pending.and_then(|mask| u64::from_str_radix(mask.trim(), 16).ok());
+    pending.is_some_and(|mask| mask >> (Signal::KILL.as_raw() - 1) & 1 == 1)
+}
+
 fn wait_while(stopping: impl Fn() -> bool) {
     let start = Instant::now();
     while stopping() && start.elapsed() < STOP_PATIENCE {
@@ -112,10 +119,8 @@ struct Place {
 impl Place {
     fn new(root: &Folder, index: usize) -> Result<Self> {
         let folder = Folder::create(&node_folder(root.path(), index))?;
-        // A killed process gives up its memory first, and its locks a moment later.
-        let is_dying =
-            |pid| std::fs::read(format!("/proc/{pid}/cmdline")).is_ok_and(|c| c.is_empty());
-        wait_while(|| folder.owner().is_some_and(is_dying));
+        // A killed process keeps its locks for a moment.
+        wait_while(|| folder.owner().is_some_and(is_killed));
         // Beside the node's folder, so that the node keeps its address if it loses its disk.
         let note = folder.path().with_extension("address");
         let (address, listener) = match std::fs::read_to_string(&note) {

@@ -187,7 +187,7 @@ impl<'a> Process<'a> {
         let mut terminate = signal(SignalKind::terminate()).at("SIGTERM")?;
         let mut interrupt = signal(SignalKind::interrupt()).at("SIGINT")?;
         let node = match self.assemble(&credentials, lock.is_some()) {
-            Err(full @ Error::Refused(_)) if !self.options.managed => return Ok(End::Failed(full)),
+            Err(full @ Error::Full(_)) if !self.options.managed => return Ok(End::Failed(full)),
             node => node?,
         };
         let listener = self.listener.try_clone().at(&self.address)?;

@@ -185,7 +185,7 @@ impl User {
                 (Stage::Failed(Error::Job(error)), Err(expected)) if error == expected => {
                     return None;
                 }
-                (Stage::Failed(Error::Refused(_)), _) if self.excuses.full_disk.load(Relaxed) => {
+                (Stage::Failed(Error::Full(_)), _) if self.excuses.full_disk.load(Relaxed) => {
                     self.submit(&work).await;
                 }
                 // A cancellation that was sent twice.

@@ -106,6 +106,7 @@ pub fn machine_at(address: &str) -> usize {
 struct Surroundings {
     network: Network,
     machine: usize,
+    disk: Disk,
 }
 
 #[async_trait]
@@ -128,6 +129,9 @@ impl Host for Surroundings {
     }
 
     fn scratch_file(&self) -> ebbtide_cluster::Result<Box<dyn ScratchFile>> {
+        if self.disk.state().full {
+            return Err(ebbtide_cluster::Error::Full(format!("machine {} is full", self.machine)));
+        }
         Ok(worker::scratch_file(&self.network))
     }
 
@@ -198,7 +202,11 @@ impl World {
         let Ok(log) = log else { return };
         let runtime = runtime();
         let node = Node::new(Setup {
-            host: Arc::new(Surroundings { network: self.network.clone(), machine }),
+            host: Arc::new(Surroundings {
+                network: self.network.clone(),
+                machine,
+                disk: disk.clone(),
+            }),
             address: address(machine),
             capacity: Capacity { cores: 4, memory_bytes: 1 << 30, vectors: Vectors::Sse2 },
             founders: (0..self.controllers).map(address).collect(),
