@@ -12,7 +12,7 @@ from cases import coastal, endless
 from harness import ask, ebbtide, eventually, finish, nodes, workers
 
 # Starts every encoded value.
-FORMAT = b"\3"
+FORMAT = b"\4"
 
 
 def connect(cluster, protocol="http/1.1"):

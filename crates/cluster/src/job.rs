@@ -149,6 +149,8 @@ pub struct Spec {
     pub fresh: Option<u64>,
     /// Whether the job goes on while no client waits for it.
     pub detached: bool,
+    /// Drawn for each submission, so that a copy which comes late cannot undo a cancellation.
+    pub request: Option<u64>,
 }
 
 impl Spec {

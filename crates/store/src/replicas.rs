@@ -4,6 +4,7 @@ use crate::{Blob, CHUNK_BYTES, ChunkId, Error, Group, Hash, Reply, Request, Resu
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::stream::{self, FuturesUnordered, StreamExt, TryStreamExt};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,8 +18,8 @@ const LIKELY_HOLDERS: usize = 16;
 
 #[async_trait]
 pub trait Peers: Send + Sync {
-    /// The nodes that are thought to be up. Each has a disk of its own.
-    fn nodes(&self) -> Vec<String>;
+    /// All the nodes, and whether each is thought to be up. Each has a disk of its own.
+    fn nodes(&self) -> BTreeMap<String, bool>;
     /// Reaches a node's [`Shelf`](crate::Shelf). Fails in the end if the node does not answer.
     async fn ask(&self, node: &str, request: Request) -> Result<Reply>;
 }
@@ -102,18 +103,40 @@ impl Store {
 
     /// Searches every shelf for a label, which is slow.
     pub async fn find(&self, name: Hash) -> Result<Blob> {
-        let payload = self.fetch(self.peers.nodes(), Request::Find(name), name).await?;
+        let payload = self
+            .fetch(
+                self.peers
+                    .nodes()
+                    .into_iter()
+                    .filter_map(|(node, up)| up.then_some(node))
+                    .collect(),
+                Request::Find(name),
+                name,
+            )
+            .await?;
         postcard::from_bytes(&payload).map_err(|_| Error::Lost(format!("label {name}")))
     }
 
-    /// The nodes in the order in which they should hold a chunk (rendezvous hashing).
+    /// The nodes that are up, in the order in which they should hold a chunk.
+    ///
+    /// The first is drawn by rendezvous hashing, which spreads the load, and its neighbours on a fixed
+    /// ring follow it. If they were drawn too, any two nodes would between them hold both copies of
+    /// some chunk of every checkpoint.
     pub(crate) fn ranked(&self, id: ChunkId) -> Vec<String> {
+        const NEIGHBOURS: usize = 2;
+        let mut ring: Vec<_> = self.peers.nodes().into_iter().collect();
+        // Machines with like names tend to share a rack.
+        ring.sort_by_cached_key(|(node, _)| Hash::of(node.as_bytes()));
         let key = blake3::hash(id.path().as_bytes());
-        let mut nodes = self.peers.nodes();
-        nodes.sort_by_cached_key(|node| {
-            *blake3::keyed_hash(key.as_bytes(), node.as_bytes()).as_bytes()
+        let mut drawn: Vec<_> = (0..ring.len()).collect();
+        drawn.sort_by_cached_key(|&i| {
+            *blake3::keyed_hash(key.as_bytes(), ring[i].0.as_bytes()).as_bytes()
         });
-        nodes
+        let places = drawn
+            .iter()
+            .flat_map(|first| (0..=NEIGHBOURS).map(|next| (*first + next) % drawn.len()));
+        let mut ring: Vec<_> = ring.into_iter().map(|(node, up)| up.then_some(node)).collect();
+        places.filter_map(|i| ring[i].take()).collect()
     }
 
     async fn put_chunk(&self, id: ChunkId, payload: Bytes, copies: Copies) -> Result<()> {

@@ -3,7 +3,7 @@
 use async_trait::async_trait;
 use bytes::Bytes;
 use ebbtide_store::*;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -22,9 +22,9 @@ struct Nodes {
 
 #[async_trait]
 impl Peers for Nodes {
-    fn nodes(&self) -> Vec<String> {
+    fn nodes(&self) -> BTreeMap<String, bool> {
         let down = self.down.lock().unwrap();
-        (0..self.shelves.len()).filter(|n| !down.contains(n)).map(|n| n.to_string()).collect()
+        (0..self.shelves.len()).map(|n| (n.to_string(), !down.contains(&n))).collect()
     }
 
     async fn ask(&self, node: &str, request: Request) -> Result<Reply> {
@@ -135,4 +135,20 @@ async fn repair_replaces_a_lost_nodes_copies() {
         nodes.upkeep(node).tend(KEPT).await.unwrap();
     }
     assert_eq!(nodes.store(0).copies(blob.chunks(), 3).await, 3);
+}
+
+#[tokio::test(start_paused = true)]
+async fn two_copies_of_many_blobs_outlive_most_pairs_of_nodes() {
+    let (nodes, mut blobs) = (Nodes::new(12), Vec::new());
+    for len in 0..300 {
+        let two = Copies { required: 2, wanted: 2 };
+        blobs.push(nodes.store(0).put(GROUP, content(len), two).await.unwrap());
+    }
+    let mut fatal = 0;
+    for (a, b) in (0..12).flat_map(|a| (0..a).map(move |b| (a, b))) {
+        *nodes.down.lock().unwrap() = [a, b].into();
+        let chunks = blobs.iter().flat_map(|blob| blob.chunks());
+        fatal += usize::from(nodes.store(0).copies(chunks, 1).await == 0);
+    }
+    assert_eq!(fatal, 12, "of 66 pairs");
 }

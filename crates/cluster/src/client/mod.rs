@@ -89,7 +89,7 @@ impl Client {
         match run(&parcel) {
             // The store has lost the inputs or the result, and we have all it takes to replace them.
             Err(Error::Lost(_)) => {
-                parcel.spec.fresh = Some(random());
+                (parcel.spec.fresh, parcel.spec.request) = (Some(random()), Some(random()));
                 run(&parcel)
             }
             result => result,
@@ -169,6 +169,7 @@ impl Client {
             layout: layout.clone(),
             fresh: fresh.then(random),
             detached,
+            request: Some(random()),
         };
         spec.check()?;
         let contents = inputs.into_iter().map(|(_, _, named)| named).chain([encoded]);

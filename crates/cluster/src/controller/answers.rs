@@ -73,6 +73,8 @@ pub struct View {
     pub committed: Option<LogId>,
     /// The controllers, with their addresses.
     pub voters: BTreeMap<NodeId, String>,
+    /// Those of them that are neither coming nor going, and so can be counted on.
+    pub settled_voters: BTreeSet<NodeId>,
     /// Left out if the node has it.
     pub roster: Option<Roster>,
     pub duties: BTreeMap<Stamp, Duty>,
@@ -107,8 +109,7 @@ pub struct Charge {
     pub seats: Vec<Seat>,
     pub resume: Vec<Checkpoint>,
     pub recoveries: u32,
-    /// The epochs that have ended since the last checkpoint.
-    pub setbacks: usize,
+    pub impatient: bool,
     /// How often the job has shunned a machine or a link.
     pub blames: usize,
 }
@@ -181,7 +182,7 @@ impl Controller {
         };
         self.hold(beat.hold, news).await;
 
-        let (committed, voters) = standing(self.raft()?);
+        let (committed, voters, settled_voters) = standing(self.raft()?);
         let ledger = self.ledger.borrow();
         let hearsay = self.hearsay.lock().unwrap();
         let duties = ledger.jobs.iter().filter_map(|(&id, job)| {
@@ -201,6 +202,7 @@ impl Controller {
             stamp: ledger.stamp,
             committed,
             voters,
+            settled_voters,
             roster: (ledger.members_stamp != beat.roster_stamp).then(roster),
             duties: duties.collect(),
             busy: ledger.epochs().next().is_some(),
@@ -280,12 +282,15 @@ fn may_see(user: &str, owners: &BTreeSet<String>) -> bool {
     user == ADMIN || owners.contains(user)
 }
 
-fn standing(raft: &Raft) -> (Option<LogId>, BTreeMap<NodeId, String>) {
+fn standing(raft: &Raft) -> (Option<LogId>, BTreeMap<NodeId, String>, BTreeSet<NodeId>) {
     let metrics = raft.metrics();
     let metrics = metrics.borrow_watched();
     let group = metrics.membership_config.membership();
     let voters = group.voter_ids().filter_map(|id| Some((id, group.get_node(&id)?.addr.clone())));
-    (metrics.last_applied, voters.collect())
+    let committed = metrics.committed_membership_config.membership().get_joint_config();
+    let configs = || committed.iter().chain(group.get_joint_config());
+    let settled = group.voter_ids().filter(|id| configs().all(|config| config.contains(id)));
+    (metrics.last_applied, voters.collect(), settled.collect())
 }
 
 fn charge(ledger: &Ledger, id: JobId, job: &Job, epoch: &Epoch) -> Duty {
@@ -297,7 +302,7 @@ fn charge(ledger: &Ledger, id: JobId, job: &Job, epoch: &Epoch) -> Duty {
         seats: epoch.seats.clone(),
         resume: epoch.resume.clone(),
         recoveries: job.epochs - 1,
-        setbacks: job.setbacks.len(),
+        impatient: epoch.impatient,
         blames: job.blames.len(),
     }))
 }

@@ -28,6 +28,9 @@ const LATEST_KEPT: usize = 2;
 /// Older ones of the first pass, from which a resumed reverse pass recomputes.
 const ANCHORS_KEPT: usize = 14;
 
+/// Bounds each of a job's lists of past events.
+const REMEMBERED: usize = 64;
+
 const UPLOADS_KEPT: Duration = Duration::from_secs(3600);
 const ABSENT_MEMBERS_KEPT: Duration = Duration::from_secs(24 * 3600);
 const STOPPED_JOBS_KEPT: Duration = Duration::from_secs(7 * 24 * 3600);
@@ -58,6 +61,8 @@ pub struct Member {
 pub struct Job {
     pub spec: Spec,
     identity: Hash,
+    /// The latest submissions that have asked for it.
+    requests: Vec<u64>,
     pub owners: BTreeSet<String>,
     pub submitted: Stamp,
     /// When it was last submitted or stopped running.
@@ -88,6 +93,8 @@ pub struct Epoch {
     pub seats: Vec<Seat>,
     /// The job's checkpoints when it began, which its ranks may read at any time.
     pub resume: Vec<Checkpoint>,
+    /// Whether a checkpoint whose holders are away counts as lost.
+    pub impatient: bool,
     last_serial: u64,
 }
 
@@ -124,8 +131,11 @@ pub enum Cause {
     Blame { by: Boot, on: Boot },
     /// No whole copy of the checkpoint was found.
     LostCheckpoint(Boundary),
-    /// Too few machines, or too few copies of the inputs, are up.
+    /// The machines have too little memory free.
     Shortage,
+    /// The nodes that hold its inputs or its checkpoint are out of reach. If they are known to be
+    /// down, there is no use in trying again before the members change from how they were `as_of`.
+    HoldersAway { as_of: Option<Stamp> },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -159,7 +169,11 @@ pub enum Command {
     },
     /// Fails a job that no epoch could: by a user's wish, or for want of machines.
     Stop(JobId, Error),
-    Begin(JobId, Vec<Seat>),
+    Begin {
+        job: JobId,
+        seats: Vec<Seat>,
+        impatient: bool,
+    },
     /// Refused unless the epoch is the job's current one. This is the fence.
     Report(JobId, Stamp, Report),
     Expire,
@@ -234,8 +248,6 @@ impl Job {
     fn interrupt(&mut self, setback: Setback, now: Stamp) {
         /// A worker that dies this often with no progress will never get through.
         const MOST_CRASHES: usize = 20;
-        /// Bounds the record of a job that waits long for its machines.
-        const REMEMBERED: usize = 64;
         match setback.cause {
             Cause::Blame { by, on } => self.blames.push((by, on)),
             Cause::LostCheckpoint(at) => self.checkpoints.retain(|c| c.reached.boundary != at),
@@ -271,7 +283,7 @@ impl Ledger {
                     job.stop(State::Failed(error), now);
                 }
             }
-            Command::Begin(id, seats) => self.begin(id, seats)?,
+            Command::Begin { job, seats, impatient } => self.begin(job, seats, impatient)?,
             Command::Report(id, epoch, report) => self.report(id, epoch, report)?,
             Command::Expire => self.expire(),
         }
@@ -370,6 +382,7 @@ impl Ledger {
         let job = self.jobs.entry(id).or_insert_with(|| Job {
             spec: spec.clone(),
             identity,
+            requests: Vec::new(),
             owners: BTreeSet::new(),
             submitted: now,
             changed: now,
@@ -380,6 +393,11 @@ impl Ledger {
             blames: Vec::new(),
         });
         job.owners.insert(user);
+        if spec.request.is_some_and(|request| job.requests.contains(&request)) {
+            return Ok(id);
+        }
+        job.requests.extend(spec.request);
+        keep_last(&mut job.requests, REMEMBERED);
         let detached = spec.detached || (job.is_live() && job.spec.detached);
         if !job.is_live() {
             (job.submitted, job.setbacks, job.blames) = (now, Vec::new(), Vec::new());
@@ -403,12 +421,18 @@ impl Ledger {
         best.map(|(&id, _)| id)
     }
 
-    fn begin(&mut self, id: JobId, seats: Vec<Seat>) -> Result<()> {
+    fn begin(&mut self, id: JobId, seats: Vec<Seat>, impatient: bool) -> Result<()> {
         let all_up = seats.iter().all(|seat| self.up().any(|member| member.boot == seat.boot));
         match self.jobs.get_mut(&id) {
             Some(job @ Job { state: State::Queued, .. }) if all_up => {
                 let resume = job.checkpoints.clone();
-                job.state = State::Running(Epoch { id: self.stamp, seats, resume, last_serial: 0 });
+                job.state = State::Running(Epoch {
+                    id: self.stamp,
+                    seats,
+                    resume,
+                    impatient,
+                    last_serial: 0,
+                });
                 job.epochs += 1;
                 Ok(())
             }

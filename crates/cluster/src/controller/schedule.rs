@@ -28,6 +28,8 @@ const UNATTENDED: Ticks = 50;
 const MACHINES_AWAITED: Ticks = 100;
 /// Once a job has waited this long for room, no later job passes it.
 const PASSED_OVER: Ticks = 600;
+/// A job waits for the holders of its checkpoint for as long as it has run, within these bounds.
+const HOLDERS_AWAITED: (Ticks, Ticks) = (1200, 18_000);
 const LONGEST_BACKOFF: Ticks = 30;
 const OUTGROWN_INTERVAL: Ticks = 10;
 const EXPIRY_INTERVAL: Ticks = 6000;
@@ -42,6 +44,8 @@ pub struct Hearsay {
     attended: BTreeMap<JobId, Ticks>,
     /// Since when each job has been queued, by the stamp at which it was.
     queued: BTreeMap<(JobId, Stamp), Ticks>,
+    /// When each job that waits for holders is to do without them.
+    deadlines: BTreeMap<JobId, Ticks>,
     next_expiry: Ticks,
     /// An epoch that could have many more cores than it has, which no other job waits for.
     pub outgrown: Option<Stamp>,
@@ -87,6 +91,8 @@ impl Hearsay {
         self.attended.retain(|_, seen| now - *seen < UNATTENDED);
         self.queued
             .retain(|(id, stamp), _| ledger.jobs.get(id).is_some_and(|j| j.changed == *stamp));
+        self.deadlines
+            .retain(|id, _| ledger.jobs.get(id).is_some_and(|job| !job.setbacks.is_empty()));
         self.waits.clear();
     }
 
@@ -134,7 +140,15 @@ impl Hearsay {
         let mut held_back = unheard && self.now < DOUBTFUL;
         for &(id, job) in queue {
             let waited = self.now - *self.queued.entry((id, job.changed)).or_insert(self.now);
-            if waited < backoff(job) {
+            let cause = job.setbacks.last().map(|setback| setback.cause);
+            if let Some(Cause::HoldersAway { .. }) = cause {
+                let run = (job.changed - job.submitted) / TICK.as_micros() as u64;
+                let patience = run.clamp(HOLDERS_AWAITED.0, HOLDERS_AWAITED.1);
+                self.deadlines.entry(id).or_insert(self.now + patience);
+            }
+            let impatient = self.deadlines.get(&id).is_some_and(|&deadline| self.now >= deadline);
+            let hopeless = cause == Some(Cause::HoldersAway { as_of: Some(ledger.members_stamp) });
+            if waited < backoff(job) || (hopeless && !impatient) {
                 continue;
             }
             let machines = job.spec.layout.machines.unwrap_or(1).min(job.spec.ranks as usize);
@@ -149,7 +163,7 @@ impl Hearsay {
                 }
             }
             if !held_back && let Some(seats) = place(job, &offers) {
-                return Some(Command::Begin(id, seats));
+                return Some(Command::Begin { job: id, seats, impatient });
             }
             self.waits.insert(id, "waiting for cores or memory to come free".into());
             held_back |= waited > PASSED_OVER;
@@ -203,7 +217,7 @@ impl Hearsay {
 /// The first setback is retried at once.
 fn backoff(job: &Job) -> Ticks {
     match job.setbacks.last().map(|setback| setback.cause) {
-        None | Some(Cause::Departure) => 0,
+        None | Some(Cause::Departure | Cause::LostCheckpoint(_)) => 0,
         Some(_) => ((1 << (job.setbacks.len() - 1).min(16)) - 1).min(LONGEST_BACKOFF),
     }
 }

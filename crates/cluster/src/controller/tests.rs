@@ -14,7 +14,16 @@ const HOUR: Stamp = 3_600_000_000;
 fn spec(ranks: u32) -> Spec {
     let (program, inputs, options) =
         (Upload::of(b"program"), Default::default(), Options::default());
-    Spec { program, ranks, inputs, options, layout: Layout::default(), fresh: None, detached: true }
+    Spec {
+        program,
+        ranks,
+        inputs,
+        options,
+        layout: Layout::default(),
+        fresh: None,
+        detached: true,
+        request: None,
+    }
 }
 
 fn member(boot: Boot, cores: usize, memory_bytes: u64) -> Member {
@@ -40,7 +49,7 @@ impl Ledger {
         let member = member(1, 1, 1);
         let seat = Seat { boot: 1, address: "1".into(), share: member.capacity };
         self.apply(0, Command::Join(member)).unwrap();
-        self.apply(0, Command::Begin(job, vec![seat])).unwrap();
+        self.apply(0, Command::Begin { job, seats: vec![seat], impatient: false }).unwrap();
         self.stamp
     }
 

@@ -11,6 +11,7 @@ use bytes::Bytes;
 use ebbtide_store as store;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -75,8 +76,8 @@ impl Calls {
 
 #[async_trait]
 impl store::Peers for Calls {
-    fn nodes(&self) -> Vec<String> {
-        self.node.upgrade().map_or_else(Vec::new, |node| node.shelves())
+    fn nodes(&self) -> BTreeMap<String, bool> {
+        self.node.upgrade().map_or_else(BTreeMap::new, |node| node.shelves())
     }
 
     async fn ask(&self, address: &str, request: store::Request) -> store::Result<store::Reply> {

@@ -2,8 +2,8 @@
 
 use super::Node;
 use super::crew::{BLOBS_AT_ONCE, Crew, Standing, Task};
-use super::hired::Trouble;
 use super::lead::Lead;
+use super::trouble::Trouble;
 use crate::controller::ledger::{CHECKPOINT_COPIES, Cause, Checkpoint, Report};
 use crate::worker::{Event, Need, Order, Reached};
 use crate::{Error, Result, wire};
@@ -233,11 +233,13 @@ impl Stored {
             }
             Ok(whole.into())
         };
-        read.await.map_err(|error: Error| {
-            // A holder that is down may be only a moment from coming back.
-            let lost = self.impatient || !(error.is_transient() || node.some_are_down());
-            let cause = if lost { Cause::LostCheckpoint(need.boundary) } else { Cause::Shortage };
-            Trouble::setback(cause, format_args!("cannot read a checkpoint: {error}"))
+        let outlook = node.outlook();
+        read.await.map_err(|error| match outlook.holders_away("a checkpoint", &error) {
+            Some(trouble) if !self.impatient => trouble,
+            _ => Trouble::setback(
+                Cause::LostCheckpoint(need.boundary),
+                format_args!("a checkpoint is lost: {error}"),
+            ),
         })
     }
 }

@@ -2,7 +2,8 @@
 
 use super::Node;
 use super::checkpoints::{Capture, Stored};
-use super::hired::{Hired, Trouble};
+use super::hired::Hired;
+use super::trouble::Trouble;
 use crate::controller::Headway;
 use crate::controller::ledger::{Cause, Checkpoint, Stamp};
 use crate::error::At;
@@ -65,6 +66,8 @@ pub struct Standing {
     pub progress: Option<Progress>,
     /// The time that all its ranks have been running for.
     pub busy_s: f64,
+    /// The longest that any of its workers has been kept from running.
+    pub frozen_s: f64,
     /// Whether every worker would have a checkpoint.
     pub due: bool,
     pub done: bool,
@@ -130,19 +133,6 @@ impl Node {
             wire::encode(&Err::<(), _>(Trouble::setback(Cause::Departure, reason)))
         }))
     }
-
-    /// Why a blob that a job cannot do without could not be read.
-    pub(super) fn missing_input(&self, error: Error) -> Trouble {
-        match error {
-            Error::Lost(why) if !self.some_are_down() => {
-                Trouble::Fatal(Error::Lost(format!("{why}; submit the job again")))
-            }
-            Error::Lost(why) | Error::Unavailable(why) => {
-                Trouble::setback(Cause::Shortage, format_args!("cannot read the inputs: {why}"))
-            }
-            other => Trouble::Fatal(other),
-        }
-    }
 }
 
 impl Crew {
@@ -190,6 +180,7 @@ impl Crew {
         Ok(Standing {
             progress: slowest(progress.clone()),
             busy_s: progress.map(|progress| progress.busy_s).sum(),
+            frozen_s: state.pulses.iter().map(|pulse| pulse.frozen_s).fold(0.0, f64::max),
             due: state.hired && state.pulses.iter().all(|pulse| pulse.due),
             done: state.is_done(),
             leaving: *node.leaving.borrow(),
@@ -207,7 +198,8 @@ impl Crew {
             Ok(())
         });
         let fetches = stream::iter(fetches.collect::<Vec<_>>()).buffer_unordered(BLOBS_AT_ONCE);
-        fetches.try_collect().await.map_err(|error| node.missing_input(error))
+        let outlook = node.outlook();
+        fetches.try_collect().await.map_err(|error| outlook.on_input(error))
     }
 
     async fn hire(&self, node: &Node, count: usize) -> Result<Vec<u16>, Trouble> {

@@ -1,47 +1,14 @@
 //! A node's hold on one worker.
 
-use crate::controller::ledger::{Cause, Setback};
+use super::trouble::Trouble;
+use crate::controller::ledger::Cause;
 use crate::worker::{Event, Order};
-use crate::{Error, Host, WorkerLink};
-use serde::{Deserialize, Serialize};
-use std::fmt::Display;
+use crate::{Host, WorkerLink};
 use std::time::Duration;
 use tokio::time::timeout;
 
 /// A worker that sends nothing for this many seconds of the node's own life has hung.
 const SILENCE_S: u32 = 6;
-
-/// Why an epoch cannot go on.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Trouble {
-    /// Another epoch would fail in the same way.
-    Fatal(Error),
-    Setback(Setback),
-    /// A link to this worker failed.
-    Link {
-        peer: u32,
-        reason: String,
-    },
-}
-
-impl Trouble {
-    pub fn setback(cause: Cause, reason: impl Display) -> Self {
-        Self::Setback(Setback { reason: reason.to_string(), cause })
-    }
-
-    pub fn out_of_turn() -> Self {
-        Self::setback(Cause::Crash, "a worker answered out of turn")
-    }
-}
-
-impl From<Error> for Trouble {
-    fn from(error: Error) -> Self {
-        match error {
-            Error::Unavailable(reason) => Self::setback(Cause::Crash, reason),
-            lasting => Self::Fatal(lasting),
-        }
-    }
-}
 
 /// Dropping it ends the worker.
 pub struct Hired(pub WorkerLink);

@@ -2,7 +2,8 @@
 
 use super::crew::{Crew, Standing, Start, Task, slowest};
 use super::heartbeat::Backoff;
-use super::hired::{Hired, Trouble};
+use super::hired::Hired;
+use super::trouble::Trouble;
 use super::{Node, Request};
 use crate::controller::ledger::{
     Applied, Cause, Command, DURABLE_COPIES, RESULT_SERIAL, Report, Seat,
@@ -29,9 +30,6 @@ const REPORT_PATIENCE: Duration = Duration::from_secs(6);
 const TASK_PATIENCE: Duration = Duration::from_secs(900);
 /// How long after a link has failed its cause may still show itself.
 const ECHO: Duration = Duration::from_millis(400);
-/// After this many epochs have failed to read a checkpoint, its holders are given up on.
-const PATIENT_SETBACKS: usize = 8;
-
 /// Time for every node to delete what has been shed.
 const SHEDDING: Duration = Duration::from_secs(5);
 
@@ -138,8 +136,8 @@ impl Lead {
         if let Some((_, prepared)) = kept {
             return Ok(prepared);
         }
-        let program = self.node.store.get(blobs[blobs.len() - 1]).await;
-        let program = program.map_err(|error| self.node.missing_input(error.into()))?;
+        let (program, outlook) = (self.node.store.get(blobs[blobs.len() - 1]), self.node.outlook());
+        let program = program.await.map_err(|error| outlook.on_input(error.into()))?;
         let order =
             Order::Prepare(Preparation { program, ranks: spec.ranks, options, layout, seats });
         let prepared = match Hired::start(&*self.node.host, order)?.answer().await {
@@ -188,7 +186,7 @@ impl Lead {
 
     async fn start(&self, prepared: &Prepared) -> Result<(), Trouble> {
         let Charge { job, spec, seats, .. } = &self.charge;
-        let impatient = self.charge.setbacks >= PATIENT_SETBACKS;
+        let impatient = self.charge.impatient;
         let resume = &self.charge.resume;
         let mut placement = vec![0; spec.ranks as usize];
         let mut portions = vec![BTreeMap::new(); seats.len()];
@@ -357,7 +355,7 @@ impl Lead {
                 Trouble::setback(if by == on { Cause::Crash } else { blame }, reason)
             }
             Trouble::Fatal(Error::Full(reason))
-                if self.charge.blames + 1 < self.node.shelves().len() =>
+                if self.charge.blames + 1 < self.node.shelves_up() =>
             {
                 Trouble::setback(Cause::Blame { by: by.boot, on: by.boot }, reason)
             }

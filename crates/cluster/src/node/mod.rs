@@ -8,6 +8,7 @@ mod hired;
 mod lead;
 mod pace;
 mod service;
+mod trouble;
 
 pub(crate) use calls::{Calls, Request};
 
@@ -131,25 +132,27 @@ impl Node {
         self.known.borrow().memento.clone()
     }
 
-    /// The nodes that hold chunks now. Until the leader says, all that ever did.
-    fn shelves(&self) -> Vec<String> {
+    /// The nodes with disks of their own, and whether each is up. Until the leader says, all are.
+    fn shelves(&self) -> BTreeMap<String, bool> {
         let known = self.known.borrow();
-        let up = known.roster.members.iter().filter(|member| member.down_since.is_none());
-        let mut nodes: Vec<_> = match known.heard {
-            _ if self.shared_disk => Vec::new(),
-            Some(_) => up.map(|member| member.address.clone()).collect(),
-            None => known.memento.members.clone(),
+        let standing = |member: &Member| (member.address.clone(), member.down_since.is_none());
+        let mut nodes: BTreeMap<_, _> = match known.heard {
+            _ if self.shared_disk => BTreeMap::new(),
+            Some(_) => known.roster.members.iter().map(standing).collect(),
+            None => known.memento.members.iter().map(|address| (address.clone(), true)).collect(),
         };
-        if !nodes.contains(&self.me.address) {
-            nodes.push(self.me.address.clone());
-        }
+        nodes.insert(self.me.address.clone(), true);
         nodes
+    }
+
+    fn shelves_up(&self) -> usize {
+        self.shelves().into_values().filter(|&up| up).count()
     }
 
     /// From three nodes on, two copies come before any promise, however many nodes are down.
     fn copies(&self, wanted: usize) -> Copies {
         let nodes = self.known.borrow().memento.members.len().max(self.founders.len());
-        let up = self.shelves().len();
+        let up = self.shelves_up();
         let required = if !self.shared_disk && nodes >= 3 { 2 } else { up.min(2) };
         Copies { required, wanted }
     }

@@ -1,8 +1,8 @@
 //! Finding that a job which runs would run faster on other machines.
 
 use super::crew::Standing;
-use super::hired::Trouble;
 use super::lead::Lead;
+use super::trouble::Trouble;
 use crate::controller::ledger::Cause;
 use crate::worker::Prepared;
 use std::sync::atomic::Ordering::Relaxed;
@@ -48,7 +48,8 @@ impl Lead {
             tokio::time::sleep(WINDOW).await;
             let after = self.standings.borrow();
             for (effort, (before, after)) in efforts.iter_mut().zip(before.iter().zip(&*after)) {
-                effort.busy_s = after.busy_s - before.busy_s;
+                let frozen_s = (after.frozen_s - before.frozen_s) * effort.threads as f64;
+                effort.busy_s = frozen_s.max(after.busy_s - before.busy_s);
             }
             let done = |all: &[Standing]| all[0].progress.map_or(0.0, |progress| progress.fraction);
             let latest = match straggler(&efforts) {

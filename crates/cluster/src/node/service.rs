@@ -91,7 +91,7 @@ impl Node {
             address: member.address.clone(),
             capacity: member.capacity,
             up: member.down_since.is_none(),
-            controller: known.view.voters.contains_key(&member.id),
+            controller: known.view.settled_voters.contains(&member.id),
             leader: self.leader.borrow().as_ref() == Some(&member.address),
         };
         Ok(known.roster.members.iter().map(machine).collect())

@@ -28,7 +28,7 @@ use std::os::fd::AsFd;
 use std::os::unix::net::UnixStream;
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex, mpsc};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 const PULSE_INTERVAL: Duration = Duration::from_millis(200);
 
@@ -78,13 +78,7 @@ pub fn run_worker() -> ! {
         }
     }));
     let heart = line.clone();
-    std::thread::spawn(move || {
-        loop {
-            std::thread::sleep(PULSE_INTERVAL);
-            let pulse = *heart.pulse.lock().unwrap();
-            heart.send(&Event::Pulse(pulse));
-        }
-    });
+    std::thread::spawn(move || heart.beat());
     let (settings, (order, orders), ear) = (receive(&mut from_node), mpsc::channel(), line.clone());
     std::thread::spawn(move || {
         loop {
@@ -153,6 +147,22 @@ impl CheckpointSource for Line {
 }
 
 impl Line {
+    /// Naps between pulses. By oversleeping it finds out that the whole process has been held up.
+    fn beat(&self) -> ! {
+        const NAP: Duration = Duration::from_millis(50);
+        let mut frozen = Duration::ZERO;
+        loop {
+            let start = Instant::now();
+            while start.elapsed() < PULSE_INTERVAL {
+                let nap = Instant::now();
+                std::thread::sleep(NAP);
+                frozen += nap.elapsed().saturating_sub(NAP);
+            }
+            let pulse = Pulse { frozen_s: frozen.as_secs_f64(), ..*self.pulse.lock().unwrap() };
+            self.send(&Event::Pulse(pulse));
+        }
+    }
+
     fn send(&self, event: &Event) {
         let frame = wire::encode(event);
         let mut socket = self.socket.lock().unwrap();

@@ -56,6 +56,8 @@ pub struct Pulse {
     pub progress: Progress,
     /// Whether a checkpoint is worth its cost by now.
     pub due: bool,
+    /// How long the process has been kept from running at all.
+    pub frozen_s: f64,
 }
 
 /// Where a checkpoint stands.

@@ -123,7 +123,8 @@ pub(super) fn run(
             }
         });
         let ending = ranks.run(|progress| {
-            *line.pulse.lock().unwrap() = Pulse { progress, due: checkpoints.is_due() };
+            *line.pulse.lock().unwrap() =
+                Pulse { progress, due: checkpoints.is_due(), frozen_s: 0.0 };
             ControlFlow::Continue(())
         });
         finished.store(true, SeqCst);

@@ -142,10 +142,7 @@ impl Storm {
     }
 
     fn begin(&mut self, fault: Fault) {
-        if matches!(fault, Fault::Loss(_)) || !self.active.is_empty() {
-            self.excuses.lost_checkpoint.store(true, Relaxed);
-        }
-        let mut lasts = chance::millis(200..14_000);
+        let mut lasts = chance::millis(200..14_000) * if chance::one_in(6) { 4 } else { 1 };
         tell(format_args!("{fault:?} for {lasts:?}"));
         let network = self.world.network.clone();
         let everyone = 0..self.world.machines.len();

@@ -27,8 +27,6 @@ enum Plan {
 #[derive(Default)]
 pub struct Excuses {
     pub full_disk: AtomicBool,
-    /// Every copy of some checkpoint may have been out of reach.
-    pub lost_checkpoint: AtomicBool,
     /// The hashes of uploads, which stay in the store for an hour.
     pub uploads: Mutex<Vec<String>>,
 }
@@ -92,6 +90,7 @@ fn work(plan: Plan) -> Work {
         },
         fresh: chance::one_in(2).then(chance::any),
         detached: true,
+        request: None,
     };
     Work { spec, uploads, expected }
 }
@@ -114,8 +113,9 @@ impl User {
     }
 
     async fn submit(&self, work: &Work) -> JobId {
+        let request = Some(chance::any());
         loop {
-            let (spec, uploads) = (work.spec.clone(), work.uploads.clone());
+            let (spec, uploads) = (Spec { request, ..work.spec.clone() }, work.uploads.clone());
             let submit = async move |node: Arc<Node>| {
                 let missing = node.reserve(spec.uploads().collect()).await?;
                 for bytes in uploads.into_iter().filter(|b| missing.contains(&Upload::of(b))) {
@@ -210,7 +210,7 @@ impl User {
                 now.job, now.recoveries
             ));
         }
-        if began && !self.excuses.lost_checkpoint.load(Relaxed) {
+        if began {
             let resumed = done(now.resumed_from) >= done(before.checkpoint);
             assert!(resumed, "P4: a job resumes from its last checkpoint");
         }

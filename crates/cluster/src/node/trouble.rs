@@ -1,0 +1,76 @@
+//! What ends an epoch early.
+
+use super::Node;
+use crate::Error;
+use crate::controller::ledger::{Cause, Setback, Stamp};
+use serde::{Deserialize, Serialize};
+use std::fmt::Display;
+
+/// Why an epoch cannot go on.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Trouble {
+    /// Another epoch would fail in the same way.
+    Fatal(Error),
+    Setback(Setback),
+    /// A link to this worker failed.
+    Link {
+        peer: u32,
+        reason: String,
+    },
+}
+
+impl Trouble {
+    pub fn setback(cause: Cause, reason: impl Display) -> Self {
+        Self::Setback(Setback { reason: reason.to_string(), cause })
+    }
+
+    pub fn out_of_turn() -> Self {
+        Self::setback(Cause::Crash, "a worker answered out of turn")
+    }
+}
+
+impl From<Error> for Trouble {
+    fn from(error: Error) -> Self {
+        match error {
+            Error::Unavailable(reason) => Self::setback(Cause::Crash, reason),
+            lasting => Self::Fatal(lasting),
+        }
+    }
+}
+
+/// How the members stood when a read began, which tells what its failure means.
+pub struct Outlook {
+    roster_stamp: Stamp,
+    some_are_down: bool,
+}
+
+impl Node {
+    pub(super) fn outlook(&self) -> Outlook {
+        let roster_stamp = self.known.borrow().roster.stamp;
+        Outlook { roster_stamp, some_are_down: self.some_are_down() }
+    }
+}
+
+impl Outlook {
+    /// Gives `None` if the data will not come back.
+    pub fn holders_away(&self, what: &str, error: &Error) -> Option<Trouble> {
+        let (as_of, why) = match error {
+            Error::Lost(_) if self.some_are_down => {
+                (Some(self.roster_stamp), "waiting for nodes that are down")
+            }
+            Error::Unavailable(why) => (None, &**why),
+            _ => return None,
+        };
+        Some(Trouble::setback(
+            Cause::HoldersAway { as_of },
+            format_args!("cannot read {what}: {why}"),
+        ))
+    }
+
+    pub fn on_input(&self, error: Error) -> Trouble {
+        self.holders_away("the inputs", &error).unwrap_or_else(|| match error {
+            Error::Lost(why) => Trouble::Fatal(Error::Lost(format!("{why}; submit the job again"))),
+            other => Trouble::Fatal(other),
+        })
+    }
+}
