@@ -77,10 +77,14 @@ class History:
         return [f for f in self.faults if f["start"] < end and start < f["end"] + SETTLE_S]
 
     def most_hit_at_once(self, start, end):
-        """The most machines that were hurt at one moment, and whether a disk was lost."""
+        """The most machines that were hurt at one moment."""
         faults = self.faults_during(start, end)
         at = [[f for f in faults if f["start"] <= g["start"] <= f["end"]] for g in faults]
         return max((len({node for f in both for node in f["nodes"]}) for both in at), default=0)
+
+    def two_disks_lost(self, start, end):
+        lost = [f for f in self.faults if f["kind"] == "destroy" and start < f["start"] < end]
+        return any(len(fault["nodes"]) > 1 for fault in lost)
 
     def hits(self):
         """For each fault, the jobs that were running on its machines, and in which stage."""
@@ -144,10 +148,7 @@ def saved_stays_saved(history):
         if not (saved := [event for event in events if says_saved(event)]):
             continue
         first = min(saved, key=lambda event: event["end"])
-        soon = history.faults_during(first["end"], first["end"] + REPAIR_S)
-        if any(
-            f["kind"] == "destroy" and f["nodes"][1:] and f["start"] > first["start"] for f in soon
-        ):
+        if history.two_disks_lost(first["start"], first["end"] + REPAIR_S):
             continue
         for event in events:
             if event["start"] > first["end"] and not event["case"]:
@@ -164,7 +165,7 @@ def jobs_are_not_forgotten(history):
 
 
 def resumes_from_newest_checkpoint(history):
-    """Checkpoints have two copies, so only two machines at once can excuse an older one."""
+    """Checkpoints have two copies, so only two disks lost at once can excuse an older one."""
     for job in history.jobs:
         statuses = history.statuses(job)
         begun = set()
@@ -184,14 +185,8 @@ def resumes_from_newest_checkpoint(history):
             )
             if place(now["resumed_from"]) >= place(newest["answer"]["checkpoint"]):
                 yield None
-            elif not could_lose_two_copies(history, ran[0]["start"], later["end"]):
+            elif not history.two_disks_lost(ran[0]["start"] - SETTLE_S, later["end"]):
                 yield unless(False, newest, later)
-
-
-def could_lose_two_copies(history, start, end):
-    """A power cut of every machine loses nothing, and leaves nobody to go on without them."""
-    faults = [f for f in history.faults_during(start, end) if f["kind"] != "blackout"]
-    return History({}, [], faults).most_hit_at_once(start, end) > 1
 
 
 def ends_are_final(history):
