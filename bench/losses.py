@@ -95,12 +95,9 @@ def reached(trace: Trace, place: int) -> float:
 
 def costs(unbroken: Trace, broken: Trace) -> list[dict[str, Any]]:
     """One entry for each time that a running job was interrupted."""
-    last_seen = [
-        was
-        for was, now in pairwise(broken)
-        if was["stage"] in ("forward", "reverse", "saving")
-        and (now["stage"] == "queued" or now["recoveries"] > was["recoveries"])
-    ]
+    running = [status for status in broken if status["stage"] in ("forward", "reverse", "saving")]
+    changes = pairwise([*running, broken[-1]])
+    last_seen = [was for was, now in changes if now["recoveries"] > was["recoveries"]]
     ends = [(s["place"], reached(broken, s["place"])) for s in [*last_seen, broken[-1]]]
     lags = [0.0] + [moment - reached(unbroken, place) for place, moment in ends[1:]]
     return [
