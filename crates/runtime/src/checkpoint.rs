@@ -22,6 +22,9 @@ use std::time::{Duration, Instant};
 
 /// The share of a worker's time that checkpoints may take.
 const OVERHEAD: f64 = 0.02;
+/// Whoever stores a checkpoint shares the ranks' cores and links, and slows them by up to a half
+/// while it does. So it rests this many times as long as it worked.
+const REST: u32 = 10;
 const LEAST_INTERVAL: Duration = Duration::from_secs(2);
 
 /// A moment between two steps that all ranks pass, whatever the schedule. Later ones are greater.
@@ -151,12 +154,14 @@ impl Checkpoints {
         }
     }
 
-    /// Whether enough time has passed, by what the last checkpoint cost. The disk also gets to
-    /// rest for as long as it worked.
+    /// Whether enough time has passed, by what the last checkpoint cost and how long it took.
     pub fn is_due(&self) -> bool {
         let round = self.round.lock();
-        let rest =
-            round.cost.div_f64(OVERHEAD).max(round.ended - round.started).max(LEAST_INTERVAL);
+        let rest = round
+            .cost
+            .div_f64(OVERHEAD)
+            .max(REST * (round.ended - round.started))
+            .max(LEAST_INTERVAL);
         round.unwritten == 0 && round.ended.elapsed() >= rest
     }
 
