@@ -89,5 +89,4 @@ fn main() {
     };
     let program = Program { ranks: (0..4096).map(|_| rank()).collect(), ..Program::default() };
     time("verifying 4096 ranks of 1000 instructions", 1, || program.verify().unwrap());
-    time("hashing them", 1, || _ = black_box(program.content_hash()));
 }

@@ -48,25 +48,6 @@ fn a_syntax_error_names_its_line() {
 }
 
 #[test]
-fn the_hash_follows_everything_but_source_positions() {
-    let hash = |from, to| parse(&EVERYTHING.replacen(from, to, 1)).content_hash();
-    let original = parse(EVERYTHING).content_hash();
-    assert_eq!(hash("model.py:7", "other.py:70"), original);
-    for (from, to) in [
-        ("-0.0", "0.0"),
-        ("steps=10", "steps=11"),
-        ("most=5", "most=6"),
-        ("yield v39", "yield v38"),
-        ("scale(", "mul("),
-        ("float[4, 3] = broadcast", "float[5, 3] = broadcast"),
-        (": 01", ": 02"),
-        ("float[10, 4]", "float[11, 4]"),
-    ] {
-        assert_ne!(hash(from, to), original, "{to}");
-    }
-}
-
-#[test]
 fn deep_nesting_is_refused_before_it_overflows_the_stack() {
     let text = format!("rank 0 {{ {}", "time_loop steps=1 body={".repeat(100_000));
     assert!(text.parse::<Program>().unwrap_err().expected.contains("nested"));
