@@ -12,8 +12,8 @@ use std::io::{self, Read, Write};
 use std::path::Path;
 use std::sync::Arc;
 
-const PROGRAM: Format = Format { kind: "program", version: 1 };
-const PROBLEM: Format = Format { kind: "problem", version: 1 };
+const PROGRAM: Format = Format { kind: "program", version: 2 };
+const PROBLEM: Format = Format { kind: "problem", version: 2 };
 
 /// Whole arrays, by name.
 pub type Tensors = BTreeMap<Arc<str>, Tensor>;
