@@ -37,6 +37,8 @@ def test_200_gradients_in_a_row_level_off(empty_desk):
 
     with eb.Cluster(dir=store) as cluster:
         for iteration in range(200):
+            if iteration == 1:
+                first = held()
             if iteration == 40:
                 early = held()
             result = eb.gradient(
@@ -49,7 +51,8 @@ def test_200_gradients_in_a_row_level_off(empty_desk):
             x = x - result.gradient["x"].values
         late = held()
         # A burst of disk work starts pool threads, which end once idle. A leaked one never does.
-        eventually(lambda: held()["threads"] <= early["threads"] + 4, "spare threads to end")
+        fewest = min(first["threads"], early["threads"])
+        eventually(lambda: held()["threads"] <= fewest + 4, "spare threads to end")
 
     assert late["memory"] - early["memory"] < 16 * 2**20
     assert late["open files"] <= early["open files"] + 4

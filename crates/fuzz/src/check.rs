@@ -1,6 +1,6 @@
 //! Runs one random program in several ways, and compares the results.
 
-use crate::reference::{self, Answer};
+use crate::reference::{self, Answer, Gradients};
 use crate::{Case, crashes, generate};
 use ebbtide_kernels::Isa;
 use ebbtide_runtime::{Error, Goal, Inputs, Job, Local, Options, Outcome, prepare};
@@ -76,9 +76,8 @@ pub fn check(seed: u64, kernels: Option<&Path>) -> Checked<Tally> {
     let first = match run("interpreted", &roomy, &calm) {
         // A square can underflow to zero under a root, whose derivative is then truly infinite.
         Err(why) if why.contains("is not finite") => {
-            let answer = reference::answer(&case, &run("forward", &forward, &calm)?.outputs);
-            let mut derivatives =
-                answer.iter().flat_map(|answer| answer.gradients.values().flatten());
+            let gradients = tapes_gradients(&case, &run("forward", &forward, &calm)?)?;
+            let mut derivatives = gradients.values().flatten();
             ensure(derivatives.any(|derivative| !derivative.value.is_finite()), || why)?;
             return Ok(Tally { programs: 1, ..Tally::default() });
         }
@@ -139,7 +138,8 @@ fn unless_hung<T: Send + 'static>(
     from.recv_timeout(HUNG).map_err(|why| why.to_string())?.map_err(|error| error.to_string())
 }
 
-fn agrees_with_tape(case: &Case, outcome: &Outcome) -> Checked<()> {
+/// The tape's gradients for a run's own choices, if it has that run's misfit and outputs.
+fn tapes_gradients(case: &Case, outcome: &Outcome) -> Checked<Gradients> {
     let Answer { misfit, gradients, outputs } =
         reference::answer(case, &outcome.outputs).ok_or("the recorded choices are not legal")?;
     same_numbers("the misfit", &[outcome.misfit], &[misfit])?;
@@ -150,7 +150,11 @@ fn agrees_with_tape(case: &Case, outcome: &Outcome) -> Checked<()> {
     ensure(outputs.keys().all(|name| outcome.outputs.contains_key(name)), || {
         "a lost output".into()
     })?;
-    for (name, wanted) in &gradients {
+    Ok(gradients)
+}
+
+fn agrees_with_tape(case: &Case, outcome: &Outcome) -> Checked<()> {
+    for (name, wanted) in &tapes_gradients(case, outcome)? {
         let found = outcome.gradients.get(name).map_or(&[][..], |found| &found.elements);
         ensure(found.len() == wanted.len(), || format!("no whole gradient for {name}"))?;
         for (index, (found, wanted)) in found.iter().zip(wanted).enumerate() {

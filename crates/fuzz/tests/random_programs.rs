@@ -35,8 +35,9 @@ fn check_all(seeds: Range<u64>, kernels: Option<&Path>) -> Tally {
 
 #[test]
 fn interpreted() {
-    let tally = check_all(seeds(0..300), None);
-    if tally.programs < 300 {
+    const USUAL: u64 = 300;
+    let tally = check_all(seeds(0..USUAL), None);
+    if tally.programs < USUAL {
         return; // Too few for the proportions below, as when one seed is looked into.
     }
     assert!(tally.nonzero_gradients * 10 >= tally.programs * 9);

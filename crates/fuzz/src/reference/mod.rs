@@ -19,10 +19,11 @@ use std::task::Waker;
 use tape::{Derivative, Number, Tape};
 
 pub type Named<T> = BTreeMap<Arc<str>, T>;
+pub type Gradients = Named<Vec<Derivative>>;
 
 pub struct Answer {
     pub misfit: f64,
-    pub gradients: Named<Vec<Derivative>>,
+    pub gradients: Gradients,
     /// Each output's rows, one after another.
     pub outputs: Named<Vec<f64>>,
 }

@@ -72,6 +72,9 @@ fn a_term_that_could_be_either_is_refused() {
     assert_fails(2, &x(&[2], &[1.0, 2.0]), &["replicated.rs", "one rank only"], |comm| {
         add_misfit(full(&[4], comm.sum(own_row(comm))));
     });
+    assert_fails(2, &x(&[2], &[1.0, 2.0]), &["replicated.rs", "one rank only"], |_| {
+        add_misfit(zeros(&[2]) + first());
+    });
     // Two boxes that all ranks follow, or each rank's two cells of a slab?
     assert_fails(2, &x(&[2], &[1.0, 2.0]), &["replicated.rs", "one rank only"], |_| {
         add_misfit(time_loop(3, full(&[2], 1.0), |boxes: Traced, _| boxes * first()));
