@@ -11,7 +11,7 @@ from ebbtide.run import Cluster, Options, Place, Progress, connected, parse, pro
 
 
 class Job:
-    """A submitted gradient. Another session reaches it by its `id`, on the same cluster.
+    """A submitted gradient. Another program reaches it by its `id`, on the same cluster.
 
     `inputs` only gives the result its coordinates.
     """

@@ -145,11 +145,12 @@ def test_a_grid_is_the_global_array_in_pieces(forward, ranks):
     assert_allclose(outputs["between"], [FIELD[2:4, 4].mean()])
 
 
-def test_a_mesh_counts_each_node_and_element_once(forward):
+@pytest.mark.parametrize("from_input", [False, True])
+def test_a_mesh_counts_each_node_and_element_once(forward, from_input):
     ring, values = np.c_[np.arange(9), np.roll(np.arange(9), -1)], FIELD[0]
 
     def model(comm, inputs):
-        mesh = eb.Mesh(comm, 9, ring)
+        mesh = eb.Mesh(comm, 9, inputs["ring"] if from_input else ring)
         assert_array_equal(np.flatnonzero(mesh.owners() == comm.rank), mesh.own_nodes)
         padded = mesh.exchange(mesh.read(inputs["values"]))
         eb.check(padded == values[mesh.padded_nodes], "ghosts differ")
@@ -158,9 +159,25 @@ def test_a_mesh_counts_each_node_and_element_once(forward):
         mesh.record("around", mesh.assemble(there, here) + 0 * mesh.interior(padded))
         eb.record("sums", [mesh.sum(padded), comm.sum(mesh.owns_element())])
 
-    outputs = forward(model, {"values": values}, ranks=3, interpret=True).outputs
+    outputs = forward(model, {"values": values, "ring": ring}, ranks=3, interpret=True).outputs
     assert_allclose(outputs["around"], np.roll(values, 1) + np.roll(values, -1))
     assert_allclose(outputs["sums"], [values.sum(), 9])
+
+
+@pytest.mark.parametrize(
+    "divide",
+    [
+        lambda comm, inputs: eb.Grid(comm, (4, 2), wet=inputs["links"]),
+        lambda comm, inputs: eb.Mesh(comm, 4, inputs["links"]),
+    ],
+    ids=["grid", "mesh"],
+)
+def test_an_input_that_divides_the_domain_shapes_the_program(divide):
+    def model(comm, inputs):
+        divide(comm, inputs)
+
+    links = np.array([[0, 1], [1, 2], [2, 3], [3, 0]])
+    assert list(eb.trace(model, {"links": links}, ranks=2).shaped_by) == ["links"]
 
 
 def test_state_may_be_a_dataclass(gradient):

@@ -4,7 +4,7 @@ use crate::comm::Comm;
 use crate::operand::{Export, Operand};
 use crate::site::{Answer, attempt, refuse, traced, unknown};
 use crate::trace::Input;
-use ebbtide_model::{self as model, GridOptions, Point, Traced};
+use ebbtide_model::{self as model, GridOptions, Mask, Point, Traced};
 use numpy::PyReadonlyArray1;
 use pyo3::prelude::*;
 
@@ -16,6 +16,12 @@ fn point(name: &str) -> Point {
         "corner" => Point::Corner,
         _ => refuse(&format!("a cell's points are centre, east, north and corner, not '{name}'")),
     }
+}
+
+#[derive(FromPyObject)]
+enum Wet<'py> {
+    Input(PyRef<'py, Input>),
+    Cells(PyReadonlyArray1<'py, bool>),
 }
 
 #[pyclass(frozen)]
@@ -30,9 +36,13 @@ impl Grid {
         shape: [usize; 2],
         halo: usize,
         periodic: [bool; 2],
-        wet: Option<PyReadonlyArray1<bool>>,
+        wet: Option<Wet>,
     ) -> PyResult<Self> {
-        let wet = wet.as_ref().map(|wet| wet.as_slice()).transpose()?;
+        let wet = match &wet {
+            Some(Wet::Input(input)) => Some(Mask::Input(&input.0)),
+            Some(Wet::Cells(cells)) => Some(Mask::Cells(cells.as_slice()?)),
+            None => None,
+        };
         attempt(py, || Self(model::Grid::new(&comm.0, shape, GridOptions { halo, periodic, wet })))
     }
 

@@ -26,6 +26,17 @@ impl Mesh {
         attempt(py, || Self(model::Mesh::new(&comm.0, nodes, elements, corners, layers)))
     }
 
+    #[staticmethod]
+    fn from_input(
+        py: Python,
+        comm: &Comm,
+        nodes: usize,
+        elements: &Input,
+        layers: usize,
+    ) -> PyResult<Self> {
+        attempt(py, || Self(model::Mesh::from_input(&comm.0, nodes, &elements.0, layers)))
+    }
+
     fn numbers<'py>(&self, py: Python<'py>, name: &str) -> PyResult<Bound<'py, PyArray1<i64>>> {
         let numbers = attempt(py, || match name {
             "owners" => self.0.owners(),

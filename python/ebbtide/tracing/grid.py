@@ -7,7 +7,7 @@ import numpy as np
 from ebbtide import _native
 from ebbtide.tracing.array import Array, as_shape, refuse
 from ebbtide.tracing.comm import Comm
-from ebbtide.tracing.inputs import native_input
+from ebbtide.tracing.inputs import Input, native_input
 
 Point = Literal["centre", "east", "north", "corner"]
 
@@ -36,9 +36,10 @@ class Grid:
             refuse(f"a grid's shape is (ny, nx), not {self.shape}. For layers, give `shape[-2:]`")
         if wet is not None and np.shape(wet) != self.shape:
             refuse(f"`wet` has shape {np.shape(wet)}, but the grid has {self.shape}")
-        marks = None if wet is None else (np.asarray(wet) > 0).ravel()
+        if wet is not None:
+            wet = native_input(wet) if isinstance(wet, Input) else (np.asarray(wet) > 0).ravel()
         wraps = (periodic, periodic) if isinstance(periodic, bool) else periodic
-        self._grid = _native.Grid(comm._comm, self.shape, halo, wraps, marks)
+        self._grid = _native.Grid(comm._comm, self.shape, halo, wraps, wet)
         #: This rank's rows and columns, as slices of a global field.
         self.tile = self.tile_of(comm.rank)
         self.tile_shape = tuple(cells.stop - cells.start for cells in self.tile)

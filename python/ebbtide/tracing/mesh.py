@@ -8,7 +8,7 @@ from numpy.typing import NDArray
 from ebbtide import _native
 from ebbtide.tracing.array import Array, refuse
 from ebbtide.tracing.comm import Comm
-from ebbtide.tracing.inputs import native_input
+from ebbtide.tracing.inputs import Input, native_input
 
 
 class Mesh:
@@ -20,11 +20,11 @@ class Mesh:
     """
 
     def __init__(self, comm: Comm, nodes: int, elements: Any, *, layers: int = 1) -> None:
-        elements = np.asarray(elements)
-        if elements.ndim != 2 or not np.all((elements >= 0) & (np.floor(elements) == elements)):
-            refuse("`elements` must have a row for each element, of node numbers that count from 0")
-        corners, numbers = elements.shape[1], elements.astype(np.uintp).ravel()
-        self.comm, self._mesh = comm, _native.Mesh(comm._comm, nodes, numbers, corners, layers)
+        self.comm = comm
+        if isinstance(elements, Input):
+            self._mesh = _native.Mesh.from_input(comm._comm, nodes, native_input(elements), layers)
+        else:
+            self._mesh = _native.Mesh(comm._comm, nodes, *_node_numbers(elements), layers)
         #: The global numbers of this rank's own nodes, and of those followed by its ghosts.
         self.own_nodes: NDArray[np.int64] = self._mesh.numbers("own_nodes")
         self.padded_nodes: NDArray[np.int64] = self._mesh.numbers("padded_nodes")
@@ -78,3 +78,11 @@ class Mesh:
     def record(self, name: str, field: Any) -> None:
         """Writes this rank's nodes of a global output."""
         self._mesh.record(name, field)
+
+
+def _node_numbers(elements: Any) -> tuple[NDArray[np.uintp], int]:
+    """All the rows in one, and the length of a row."""
+    elements = np.asarray(elements)
+    if elements.ndim != 2 or not np.all((elements >= 0) & (np.floor(elements) == elements)):
+        refuse("`elements` must have a row for each element, of node numbers that count from 0")
+    return elements.astype(np.uintp).ravel(), elements.shape[1]

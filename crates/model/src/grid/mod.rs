@@ -23,10 +23,48 @@ pub struct GridOptions<'a> {
     pub halo: usize,
     /// Whether y and x wrap round.
     pub periodic: [bool; 2],
-    /// Marks the cells that matter, in row-major order. Land further than `halo` from them may
-    /// then belong to no rank, and halos hold zero there. So that the tiling does not show, all land
-    /// is left out of sums and extremes, and is NaN in records.
-    pub wet: Option<&'a [bool]>,
+    /// Marks the cells that matter. Land further than `halo` from them may then belong to no rank,
+    /// and halos hold zero there. So that the tiling does not show, all land is left out of sums and
+    /// extremes, and is NaN in records.
+    pub wet: Option<Mask<'a>>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum Mask<'a> {
+    /// Where an input is positive. It shapes the program, and is gone through once for all ranks.
+    Input(&'a Input),
+    /// In row-major order. Every rank goes through its copy, to see that they agree.
+    Cells(&'a [bool]),
+}
+
+impl Mask<'_> {
+    /// The same text for the same mask, on any rank.
+    #[track_caller]
+    fn identify(self, shape: [usize; 2]) -> String {
+        match self {
+            Self::Input(input) => {
+                let (name, given, wanted) =
+                    (input.name(), ShapeText(input.shape()), ShapeText(&shape));
+                let fits = input.shape() == shape;
+                ensure!(fits, Shape, "the mask `{name}` has shape {given}, not {wanted}");
+                format!("`{name}`")
+            }
+            Self::Cells(wet) => {
+                let (marks, [ny, nx]) = (wet.len(), shape);
+                let fits = marks == ny * nx;
+                ensure!(fits, Shape, "{marks} cells are marked wet or dry, of {ny} x {nx}");
+                let hash = blake3::hash(&Vec::from_iter(wet.iter().map(|&wet| u8::from(wet))));
+                format!("{:.16}", hash.to_hex())
+            }
+        }
+    }
+
+    fn cells(self) -> Vec<bool> {
+        match self {
+            Self::Input(input) => input.values().iter().map(|&value| value > 0.0).collect(),
+            Self::Cells(wet) => wet.to_vec(),
+        }
+    }
 }
 
 impl Default for GridOptions<'_> {
@@ -87,20 +125,21 @@ impl Grid {
         );
         let widest = ny.max(nx).max(8);
         ensure!(width <= widest, Limit, "a halo of {width} is wider than the grid of {ny} x {nx}");
-        let marks = wet.map_or(cells, <[bool]>::len);
-        ensure!(marks == cells, Shape, "{marks} cells are marked wet or dry, of {ny} x {nx}");
 
         let mut call = format!("Grid of {ny} x {nx}, halo {width}, periodic {periodic:?}");
         if let Some(wet) = wet {
-            let mask = blake3::hash(&Vec::from_iter(wet.iter().map(|&wet| u8::from(wet))));
-            call += &format!(", mask {:.16}", mask.to_hex());
+            call += &format!(", mask {}", wet.identify(shape));
         }
         let layout = trace::memo(blake3::hash(format!("{call} on {ranks}").as_bytes()), || {
-            let tiles = match wet.map(|wet| tiling::WetCells::new(shape, periodic, width, wet)) {
-                Some(wet) => tiling::cover_wet(shape, ranks, &wet),
+            let wet = wet.map(Mask::cells);
+            let tiles = match &wet {
+                Some(wet) => {
+                    let counts = tiling::WetCells::new(shape, periodic, width, wet);
+                    tiling::cover_wet(shape, ranks, &counts)
+                }
                 None => tiling::cover(shape, ranks),
             };
-            Layout { tiles, wet: wet.map(<[bool]>::to_vec) }
+            Layout { tiles, wet }
         });
         comm.collective(call);
         let halo = Arc::new(Halo::plan(&layout.tiles, comm.rank(), shape, periodic, width));

@@ -45,47 +45,68 @@ impl Mesh {
         corners: usize,
         layers: usize,
     ) -> Self {
-        let (ranks, numbers) = (comm.size(), elements.len());
+        let numbers = elements.len();
         let even = corners > 0 && numbers.is_multiple_of(corners);
         ensure!(even, Shape, "{numbers} node numbers do not make elements of {corners}");
+        let hash = blake3::hash(&Vec::from_iter(elements.iter().flat_map(|n| n.to_le_bytes())));
+        let name = format!("{:.16}", hash.to_hex());
+        Self::divide(comm, nodes, corners, layers, &name, || Ok(elements.to_vec()))
+    }
+
+    /// As [`new`](Self::new), for an input with a row for each element. It shapes the program, and
+    /// is gone through once for all ranks, so a large mesh is traced faster.
+    #[track_caller]
+    pub fn from_input(comm: &Comm, nodes: usize, elements: &Input, layers: usize) -> Self {
+        let (name, shape) = (format!("`{}`", elements.name()), elements.shape());
+        let &[_, corners @ (1..)] = shape else {
+            fail!(Shape, "{name} must have a row for each element, not shape {}", ShapeText(shape))
+        };
+        let numbers = elements.values();
+        let node = |&number: &f64| match number >= 0.0 && number.fract() == 0.0 {
+            true => Ok(number as usize),
+            false => Err(format!("{name} holds {number}, but node numbers count from 0")),
+        };
+        Self::divide(comm, nodes, corners, layers, &name, || numbers.iter().map(node).collect())
+    }
+
+    /// `name` is the same on all ranks that have the same elements. Only one asks for them.
+    #[track_caller]
+    fn divide(
+        comm: &Comm,
+        nodes: usize,
+        corners: usize,
+        layers: usize,
+        name: &str,
+        elements: impl FnOnce() -> Result<Vec<usize>, String>,
+    ) -> Self {
+        let ranks = comm.size();
         ensure!(layers > 0, Bounds, "a mesh needs at least one layer of ghosts");
         ensure!(ranks <= nodes, Limit, "a mesh of {nodes} nodes cannot hold {ranks} ranks");
         ensure!(nodes <= i32::MAX as usize, Limit, "a mesh may have at most {} nodes", i32::MAX);
-        if let Some(i) = elements.iter().position(|&node| node >= nodes) {
-            fail!(
-                Bounds,
-                "element {} has node {}, but the nodes are 0 to {}",
-                i / corners,
-                elements[i],
-                nodes - 1
-            );
-        }
-
-        let links =
-            blake3::hash(&Vec::from_iter(elements.iter().flat_map(|&n| (n as u32).to_le_bytes())));
-        let call = format!(
-            "Mesh of {nodes} nodes, {layers} layers, elements of {corners} {:.16}",
-            links.to_hex()
-        );
+        let call = format!("Mesh of {nodes} nodes, {layers} layers, elements of {corners} {name}");
         let partition = trace::memo(blake3::hash(format!("{call} on {ranks}").as_bytes()), || {
-            Partition::new(nodes, elements, corners, layers, ranks)
-                .unwrap_or_else(|cause| fail!(Limit, "the mesh cannot be partitioned: {cause}"))
+            Partition::new(nodes, elements()?, corners, layers, ranks).map(Arc::new)
         });
+        let partition = match &*partition {
+            Ok(partition) => partition.clone(),
+            Err(cause) => fail!(Bounds, "the mesh cannot be partitioned: {cause}"),
+        };
         comm.collective(call);
 
-        let (own, owners) = (&partition.parts[comm.rank()], &partition.owners);
+        let Partition { elements, owners, parts } = &*partition;
+        let own = &parts[comm.rank()];
         let positions: HashMap<_, _> = own.nodes.iter().zip(0..).collect();
         let local_nodes = own.elements.iter().flat_map(|e| &elements[e * corners..][..corners]);
         let local_elements = local_nodes.map(|node| positions[node]).collect();
         let trade = |ghosts: &[usize]| {
             let (peer, start) = (owners[ghosts[0]], positions[&ghosts[0]]);
-            let Part { nodes, owned, .. } = &partition.parts[peer];
+            let Part { nodes, owned, .. } = &parts[peer];
             let wanted = nodes[*owned..].iter().filter(|&&node| owners[node] == comm.rank());
             let outgoing = wanted.map(|node| positions[node]).collect();
             Trade { peer, outgoing, incoming: start..start + ghosts.len() }
         };
         let ghosts = own.nodes[own.owned..].chunk_by(|&a, &b| owners[a] == owners[b]);
-        let (trades, element_count) = (ghosts.map(trade).collect(), numbers / corners);
+        let (trades, element_count) = (ghosts.map(trade).collect(), elements.len() / corners);
         Self { comm: comm.clone(), partition, element_count, corners, local_elements, trades }
     }
 

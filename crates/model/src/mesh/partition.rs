@@ -15,6 +15,7 @@ pub(super) struct Part {
 
 #[derive(Debug)]
 pub(super) struct Partition {
+    pub elements: Vec<usize>,
     pub owners: Vec<usize>,
     pub parts: Vec<Part>,
 }
@@ -23,11 +24,17 @@ impl Partition {
     /// `elements` holds `corners` nodes for each element.
     pub fn new(
         nodes: usize,
-        elements: &[usize],
+        elements: Vec<usize>,
         corners: usize,
         layers: usize,
         ranks: usize,
     ) -> Result<Self, String> {
+        if let Some(i) = elements.iter().position(|&node| node >= nodes) {
+            let (element, node, last) = (i / corners, elements[i], nodes - 1);
+            return Err(format!(
+                "element {element} has node {node}, but the nodes are 0 to {last}"
+            ));
+        }
         let mut touching = vec![Vec::new(); nodes];
         elements.iter().enumerate().for_each(|(i, &node)| touching[node].push(i / corners));
         let nodes_of = |element: usize| elements[element * corners..][..corners].iter().copied();
@@ -51,7 +58,7 @@ impl Partition {
             part.nodes.extend(reached.into_iter().filter(|&node| owners[node] != rank));
             part.nodes[part.owned..].sort_by_key(|&node| owners[node]);
         }
-        Ok(Self { owners, parts })
+        Ok(Self { elements, owners, parts })
     }
 }
 

@@ -149,10 +149,12 @@ fn dropping_land_changes_nothing_in_the_water() {
     let wet: Vec<bool> = (0..24 * 24).map(|i| i / 24 + i % 24 < 16).collect();
     let mask: Vec<f64> = wet.iter().map(|&wet| wet.into()).collect();
     let data = x(&[24, 24], &numbers(576)).with("mask", &[24, 24], mask);
-    let run = |ranks, wet| {
+    let run = |ranks, masked_by: Option<usize>| {
         gradient(ranks, &data, |comm| {
+            let marks = input("mask");
+            let wet = masked_by.map(|way| [Mask::Cells(&wet), Mask::Input(&marks)][way]);
             let grid = Grid::new(comm, [24, 24], GridOptions { wet, ..Default::default() });
-            let mask = grid.read(&input("mask"));
+            let mask = grid.read(&marks);
             let u = time_loop(4, mask * grid.read(&input("x")), |u, _| {
                 let u = grid.exchange(&[u])[0];
                 mask * (grid.at(u, 1, -1) + grid.at(u, 0, 1) * grid.at(u, -1, 0)).sin()
@@ -162,8 +164,8 @@ fn dropping_land_changes_nothing_in_the_water() {
         })
     };
     let whole = run(1, None);
-    for ranks in RANKS {
-        let outcome = run(ranks, Some(&wet[..]));
+    for (ranks, way) in RANKS.into_iter().flat_map(|ranks| [(ranks, 0), (ranks, 1)]) {
+        let outcome = run(ranks, Some(way));
         assert_result(&outcome, whole.misfit, &whole.gradients["x"].elements);
         let in_water = wet.iter().zip(&whole.outputs["u"].elements);
         let expected = in_water.map(|(&wet, &u)| if wet { u } else { f64::NAN });
@@ -175,7 +177,7 @@ fn dropping_land_changes_nothing_in_the_water() {
 fn land_has_no_part_in_sums_extremes_or_gauges() {
     let wet = Vec::from_iter((0..64).map(|cell| cell < 2));
     let grid = |comm: &Comm| {
-        Grid::new(comm, [8, 8], GridOptions { wet: Some(&wet), ..Default::default() })
+        Grid::new(comm, [8, 8], GridOptions { wet: Some(Mask::Cells(&wet)), ..Default::default() })
     };
     let data = x(&[8, 8], &numbers(64));
     for ranks in RANKS {

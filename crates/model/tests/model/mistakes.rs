@@ -77,6 +77,7 @@ fn grids_and_meshes() {
     assert_rejects!(2, "shape must end in", |comm| _ = grid(comm).exchange(&[whole()]));
     assert_rejects!(2, "gauge 1 at (2, 0) is outside", |c| _ = grid(c).gauges(&[[0, 0], [2, 0]]));
     assert_rejects!(2, "element 1 has node 5", |c| _ = Mesh::new(c, 5, &[0, 1, 5, 2], 2, 1));
+    assert_rejects!(2, "count from 0", |c| _ = Mesh::from_input(c, 5, &input("x"), 1));
     assert_rejects!(2, "5 nodes", |c| _ = Mesh::new(c, 5, &[], 2, 1).read(&input("x"), None));
 }
 
