@@ -9,7 +9,7 @@ from pathlib import Path
 
 import psutil
 from cases import coastal
-from harness import alive, ask, descendants, ebbtide, eventually, running
+from harness import alive, ask, descendants, ebbtide, eventually, running, workers
 
 # Delays make a small job last, with little work. The budget makes its reverse sweep recompute.
 SETTINGS = {"ranks": 6, "memory": "2MiB", "max_recompute": 6}
@@ -74,8 +74,16 @@ class Cluster:
     def ask(self, *arguments, **options):
         return ask(*arguments, cluster=self.folder, **options)
 
-    def groups(self):
-        return list(self.folder.glob("node*/store/*-*"))
+    def copies(self, pattern):
+        return list(self.folder.glob(f"node*/store/{pattern}"))
+
+    def freeze_checkpoints(self):
+        """Stops the workers, and gives them and the last two groups that they wrote."""
+        frozen = workers(self.folder)
+        send(frozen, signal.SIGSTOP)
+        time.sleep(1)
+        groups = {group.name for group in self.copies("*-*")}
+        return frozen, sorted(groups, key=lambda name: [int(n, 16) for n in name.split("-")])[-2:]
 
     def machines(self):
         return self.ask("machines")["machines"]

@@ -197,18 +197,33 @@ def test_a_power_cut_and_a_damaged_checkpoint(start_cluster, inputs, unbroken):
 
     older = job.checkpointed("reverse")["checkpoint"]
     job.until(lambda status: place(status["checkpoint"]) > place(older), "another checkpoint")
-    # Frozen ranks take no more checkpoints, so the newest stays the newest.
-    frozen = workers(cluster.folder)
-    send(frozen, SIGSTOP)
-    time.sleep(1)
+    frozen, newest = cluster.freeze_checkpoints()
     before = job.status()
-    groups = {tuple(int(n, 16) for n in g.name.split("-")): g.name for g in cluster.groups()}
-    for group in sorted(groups)[-2:]:
-        for chunk in cluster.folder.glob(f"node*/store/{groups[group]}/*"):
-            flip_a_bit(chunk)
+    for chunk in (chunk for group in newest for chunk in cluster.copies(f"{group}/*")):
+        flip_a_bit(chunk)
     send(frozen, SIGKILL)
     assert job.checksum() == unbroken
     assert (0, 0) < place(job.status()["resumed_from"]) < place(before["checkpoint"])
+
+
+def test_a_job_waits_for_the_holders_of_its_checkpoint(start_cluster, inputs, unbroken):
+    cluster = start_cluster(5)
+    job = cluster.submit(inputs)
+    job.checkpointed("forward")
+    frozen, newest = cluster.freeze_checkpoints()
+    before = job.status()
+    chunk = cluster.copies(f"{newest[-1]}/[0-9a-f]*")[0]
+    holders = [
+        n for n in cluster.nodes.values() if (n.dir / "store" / newest[-1] / chunk.name).exists()
+    ]
+    assert len(holders) == 2
+    for node in holders:
+        node.kill()
+    send(frozen, SIGKILL)
+    waiting = job.until(lambda status: "nodes that are down" in str(status["note"]), "the wait")
+    cluster.up()
+    job.resumed(before | {"recoveries": waiting["recoveries"]})
+    assert job.checksum() == unbroken
 
 
 def test_lost_disks_and_controllers_are_replaced(start_cluster, desk):

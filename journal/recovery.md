@@ -1,0 +1,75 @@
+# Recovery: epochs, checkpoints and their holders
+
+## The problem
+
+A job must survive any crash, pause or cut with the same bits, on one code path from a laptop to a
+thousand machines.
+
+## One way to fail
+
+Everything that goes wrong ends the job's epoch, and the next starts from the last checkpoint. There
+is no repair of a running epoch. SIGTERM, a straggler and a move to more machines are the same thing
+with a checkpoint first. The controllers only choose machines and fence. The epoch's first node drives
+it, so they see no per-step traffic. Nodes count silence in ticks that they have lived through, so
+that their own pause does not make everyone else look dead.
+
+## Clean-up that cannot race
+
+Pins with a grace period leave a window between "this is dead" and the deletion. Instead a blob's name
+includes a lease that the ledger never hands out twice. Dead is then for ever, and a node may act on a
+stale answer. Leases come from a clock that the ledger forces to grow, not from the log's index, so a
+lone controller that has lost its log does not reuse one.
+
+## Where the copies go
+
+- **Every copy drawn by rendezvous hashing** was the first design. A checkpoint has hundreds of
+  chunks, so any two machines held both copies of one. With a rule that gave a checkpoint up after
+  eight failed reads, pausing two of six machines for 36 s deleted all of a job's checkpoints. An
+  independent check on real machines found that. The simulation had excused it.
+- **Chosen: the first copy drawn, the rest on its neighbours in a ring.** Of the 66 pairs among 12
+  nodes, 12 hold both copies of something. A job also waits for holders that are down, for as long as it
+  has run, between 2 and 30 minutes. The simulation now excuses no lost checkpoint.
+
+## How often
+
+| Rule | Measured |
+|---|---|
+| 50 times the worker's own cost, and at least the checkpoint's duration | Every 3 s, and 16% on the wait: the main grid, 2,000 steps, 16 machines of 4 cores |
+| At least ten times its duration (chosen) | About 4% by proportion; not measured here |
+
+The worker's cost was the wrong measure. Over 17 checkpoints of 28 MB, the thread that saves took
+0.27 s of processor time, and the node, which hashes and syncs, 1.9 s.
+
+Under the first rule, `bench/recovery.py --side 256 --ranks 32 --threads 2` froze ten machines in turn.
+The job was back where it had been after 9.8 s in the median and 19.1 s at worst. The whole wait grew by
+more than their sum, from 226 s to 486 s. The machine's load doubled meanwhile, one epoch had no spare,
+and a resumed reverse sweep must rebuild its snapshots; the run cannot tell these apart.
+
+## An old disk
+
+It looks like a plain restart, so every restart is treated as one: the controller asks the others for
+their votes and logs, and helps to elect nobody who falls short. Waiting for all of them would be safe,
+but a cluster would not come back from a power cut with one machine dead. So after 3 s a majority will
+do, with what other nodes have heard committed. The manual states the gap that this leaves.
+
+## Does the simulation catch anything?
+
+Each bug was planted alone, and run on seeds 0 to 199, before the simulation was made stricter about
+lost checkpoints.
+
+| Planted bug | Seeds that fail |
+|---|---|
+| The Raft log is not synced | 146 |
+| No fence: any epoch may report | 2 |
+| A commit after one copy | 6 |
+| Clean-up takes a checkpoint that is being written | 5 |
+| A job's identity ignores its inputs | 200 |
+| Chunks' checksums are not checked | 6 |
+| A restarted controller trusts its disk | 0, then 3 once an old disk could join a majority that was behind |
+
+It found three real ones: a job with no budget kept all of a machine's memory from the next; `verify`
+overlooked the label by which a result is found without controllers; and a submission that arrived late
+undid a cancellation. It replaces `FileDisk`, so it cannot see a missing sync there.
+
+A seed repeats only because each runs in a process of its own, with `getrandom` replaced: Tokio's `watch`
+channels and openraft's timeouts draw their own random numbers.
