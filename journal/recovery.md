@@ -45,6 +45,12 @@ The job was back where it had been after 9.8 s in the median and 19.1 s at worst
 more than their sum, from 226 s to 486 s. The machine's load doubled meanwhile, one epoch had no spare,
 and a resumed reverse sweep must rebuild its snapshots; the run cannot tell these apart.
 
+On the full main job, on 16 machines and a spare, twelve losses added 15.5 s in the median and 40 s at
+worst, against a target of 15. Detection and restart took 5 to 7 s. The rest, in the reverse sweep, was
+rebuilding snapshots on every machine from the nearest of 14 forward checkpoints. A job now keeps 30,
+but they come less often, so the target is likely still missed there. Reaching it needs the surviving
+machines to keep their snapshots across epochs.
+
 ## An old disk
 
 It looks like a plain restart, so every restart is treated as one: the controller asks the others for

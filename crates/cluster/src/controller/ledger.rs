@@ -26,7 +26,7 @@ pub const CHECKPOINT_COPIES: usize = 2;
 /// The newest, and one to fall back to.
 const LATEST_KEPT: usize = 2;
 /// Older ones of the first pass, from which a resumed reverse pass recomputes.
-const ANCHORS_KEPT: usize = 14;
+const ANCHORS_KEPT: usize = 30;
 
 /// Bounds each of a job's lists of past events.
 const REMEMBERED: usize = 64;

@@ -95,11 +95,11 @@ fn a_long_sweep_keeps_a_few_checkpoints_that_are_spread_over_it() {
         ledger.apply(0, Command::Report(job, epoch, checkpoint(epoch, serial))).unwrap();
     }
     let kept: Vec<_> = ledger.jobs[&job].checkpoints.iter().map(|c| c.reached.boundary.0).collect();
-    assert_eq!((kept.len(), &kept[14..]), (16, &[999, 1000][..]));
-    assert!(kept[0] < 150 && kept.windows(2).all(|pair| pair[1] - pair[0] < 150), "{kept:?}");
+    assert_eq!((kept.len(), &kept[30..]), (32, &[999, 1000][..]));
+    assert!(kept[0] < 70 && kept.windows(2).all(|pair| pair[1] - pair[0] < 70), "{kept:?}");
     let alive =
         (1..=1000).filter(|&serial| ledger.fate(Group { lease: epoch, serial }) != Fate::Dead);
-    assert_eq!(alive.count(), 16 + 1);
+    assert_eq!(alive.count(), 32 + 1);
 }
 
 #[test]
