@@ -67,8 +67,9 @@ impl Node {
     /// The result as it is stored, checked against the hash that comes with it.
     pub async fn result(&self, user: &str, job: JobId) -> Result<(Hash, Bytes)> {
         let blob = self.result_blob(user, job).await?;
+        let outlook = self.outlook();
         let bytes = self.store.get(blob).await.map_err(|error| match error.into() {
-            Error::Lost(_) if self.some_are_down() => {
+            Error::Lost(_) if !outlook.is_complete() => {
                 Error::Unavailable(format!("the nodes that hold the result of job {job} are down"))
             }
             Error::Lost(_) => Error::Lost(format!("the saved result of job {job} is damaged")),

@@ -39,23 +39,29 @@ impl From<Error> for Trouble {
 }
 
 /// How the members stood when a read began, which tells what its failure means.
-pub struct Outlook {
+pub struct Outlook<'a> {
+    node: &'a Node,
     roster_stamp: Stamp,
     some_are_down: bool,
 }
 
 impl Node {
-    pub(super) fn outlook(&self) -> Outlook {
+    pub(super) fn outlook(&self) -> Outlook<'_> {
         let roster_stamp = self.known.borrow().roster.stamp;
-        Outlook { roster_stamp, some_are_down: self.some_are_down() }
+        Outlook { node: self, roster_stamp, some_are_down: self.some_are_down() }
     }
 }
 
-impl Outlook {
+impl Outlook<'_> {
+    /// Whether every node was up throughout, so that what none of them had is gone.
+    pub fn is_complete(&self) -> bool {
+        !self.some_are_down && self.node.known.borrow().roster.stamp == self.roster_stamp
+    }
+
     /// Gives `None` if the data will not come back.
     pub fn holders_away(&self, what: &str, error: &Error) -> Option<Trouble> {
         let (as_of, why) = match error {
-            Error::Lost(_) if self.some_are_down => {
+            Error::Lost(_) if !self.is_complete() => {
                 (Some(self.roster_stamp), "waiting for nodes that are down")
             }
             Error::Unavailable(why) => (None, &**why),

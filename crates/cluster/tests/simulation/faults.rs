@@ -66,6 +66,7 @@ pub fn simulate() {
     let user = User {
         network: storm.world.network.clone(),
         disks: storm.world.machines.iter().map(|machine| machine.disk.clone()).collect(),
+        controllers,
         excuses: storm.excuses.clone(),
     };
     let users = (0..3).map(|_| storm.world.outside.spawn(user.clone().work_until(STORM)));
@@ -85,7 +86,7 @@ pub fn simulate() {
     let promises = storm.complete("P4: the jobs finish", futures::future::join_all(users));
     let promises: Vec<_> = promises.into_iter().flat_map(Result::unwrap).collect();
     let (repairman, kept) = (user.clone(), promises.clone());
-    storm.complete("repair", async move { repairman.await_repair(&kept, controllers).await });
+    storm.complete("repair", async move { repairman.await_repair(&kept).await });
     storm.pass_until("clean-up", |storm| {
         let workers = storm.world.network.shared().workers.running.len();
         let uploads = storm.excuses.uploads.lock().unwrap();

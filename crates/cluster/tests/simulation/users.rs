@@ -35,6 +35,7 @@ pub struct Excuses {
 pub struct User {
     pub network: Network,
     pub disks: Vec<Disk>,
+    pub controllers: usize,
     pub excuses: Arc<Excuses>,
 }
 
@@ -161,6 +162,9 @@ impl User {
         let work = work(plan);
         let hashes = work.spec.uploads().map(|upload| upload.hash.to_string());
         self.excuses.uploads.lock().unwrap().extend(hashes);
+        // A lone controller cannot know of a machine that has never joined.
+        let joined = self.disks.iter().filter(|disk| disk.state().history.contains("memento"));
+        let promised = if joined.count().max(self.controllers) >= 3 { 2 } else { 1 };
         let job = self.submit(&work).await;
         tell(format_args!("job {job} is accepted; its user will {plan:?}"));
         if plan == Plan::Cancel {
@@ -179,7 +183,7 @@ impl User {
             self.check_resumption(&before, &status);
             match (&status.stage, &work.expected) {
                 (Stage::Saved, Ok(checksum)) => {
-                    self.check_result(&status, checksum).await;
+                    self.check_result(&status, checksum, promised).await;
                     return Some((job, checksum.clone()));
                 }
                 (Stage::Failed(Error::Job(error)), Err(expected)) if error == expected => {
@@ -216,12 +220,11 @@ impl User {
         }
     }
 
-    async fn check_result(&self, status: &Status, checksum: &str) {
+    async fn check_result(&self, status: &Status, checksum: &str, promised: usize) {
         // The store names a chunk after its blob's hash, so the disks show when the copies came.
         let written: Vec<_> = self.disks.iter().map(|disk| disk.state().history.clone()).collect();
         let (hash, saved) = self.result("user", status.job, checksum).await;
         let copies = written.iter().filter(|files| files.iter().any(|f| f.contains(&hash))).count();
-        let promised = if self.disks.len() >= 3 { 2 } else { 1 };
         assert!(copies >= promised, "P3: saved with {copies} copies");
         assert_eq!(saved.recoveries, status.recoveries, "only the last epoch may save a result");
         tell(format_args!("job {} is saved after {} recoveries", status.job, status.recoveries));
@@ -236,7 +239,7 @@ impl User {
     }
 
     /// Returns once every result has all its copies, and every controller is on a live node.
-    pub async fn await_repair(&self, promises: &[Promise], controllers: usize) {
+    pub async fn await_repair(&self, promises: &[Promise]) {
         for &(job, _) in promises {
             let copies = async move |node: Arc<Node>| node.copies_of_result("user", job).await;
             while self.ask(copies).await.unwrap() < self.disks.len().min(3) {
@@ -245,7 +248,7 @@ impl User {
         }
         let machines = async || self.ask(async |node: Arc<Node>| node.machines().await).await;
         while machines().await.unwrap().iter().filter(|m| m.up && m.controller).count()
-            != controllers
+            != self.controllers
         {
             sleep(Duration::from_secs(1)).await;
         }
