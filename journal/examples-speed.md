@@ -1,7 +1,7 @@
 # Making the examples fast
 
 The aim was twice the speed of `jax.jit` for each example, small and large. Seconds below are a
-gradient's two sweeps. They come from a virtual Xeon that was shared with much other work (load
+gradient's two sweeps. They come from a virtual Xeon that was busy with much other work (load
 average 30 to 580 on 32 cores), mostly from one to three runs, so only large differences mean
 anything. Each change kept a hash of the misfit and gradients. `docs/performance.md` has the results.
 
