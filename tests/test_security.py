@@ -12,7 +12,7 @@ from cases import coastal, endless
 from harness import ask, ebbtide, eventually, finish, nodes, workers
 
 # Starts every encoded value.
-FORMAT = b"\4"
+FORMAT = b"\5"
 
 
 def connect(cluster, protocol="http/1.1"):

@@ -6,7 +6,7 @@ use super::ledger::{
 use super::raft::LogId;
 use super::{Controller, Raft};
 use crate::credentials::ADMIN;
-use crate::{Error, JobId, Result, Spec, Stage, Status, Upload, wire};
+use crate::{Error, JobId, Machine, Result, Spec, Stage, Status, Upload, wire};
 use bytes::Bytes;
 use ebbtide_runtime::Progress;
 use ebbtide_store::{Blob, Group};
@@ -45,6 +45,7 @@ pub enum Ask {
         user: String,
         job: JobId,
     },
+    Machines,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -73,8 +74,6 @@ pub struct View {
     pub committed: Option<LogId>,
     /// The controllers, with their addresses.
     pub voters: BTreeMap<NodeId, String>,
-    /// Those of them that are neither coming nor going, and so can be counted on.
-    pub settled_voters: BTreeSet<NodeId>,
     /// Left out if the node has it.
     pub roster: Option<Roster>,
     pub duties: BTreeMap<Stamp, Duty>,
@@ -157,6 +156,19 @@ impl Controller {
                 let jobs = jobs.iter().filter_map(|(_, id)| self.status(&ledger, &user, **id).ok());
                 wire::encode(&jobs.collect::<Vec<_>>())
             }
+            Ask::Machines => {
+                let voters = settled_voters(self.raft()?);
+                let machine = |member: &Member| Machine {
+                    address: member.address.clone(),
+                    capacity: member.capacity,
+                    up: member.down_since.is_none(),
+                    controller: voters.contains(&member.id),
+                    leader: member.id == self.log.id(),
+                };
+                wire::encode(
+                    &self.ledger.borrow().members.values().map(machine).collect::<Vec<_>>(),
+                )
+            }
             Ask::Result { user, job } => wire::encode(&self.result(&user, job)?),
         })
     }
@@ -182,7 +194,7 @@ impl Controller {
         };
         self.hold(beat.hold, news).await;
 
-        let (committed, voters, settled_voters) = standing(self.raft()?);
+        let (committed, voters) = standing(self.raft()?);
         let ledger = self.ledger.borrow();
         let hearsay = self.hearsay.lock().unwrap();
         let duties = ledger.jobs.iter().filter_map(|(&id, job)| {
@@ -202,7 +214,6 @@ impl Controller {
             stamp: ledger.stamp,
             committed,
             voters,
-            settled_voters,
             roster: (ledger.members_stamp != beat.roster_stamp).then(roster),
             duties: duties.collect(),
             busy: ledger.epochs().next().is_some(),
@@ -282,15 +293,21 @@ fn may_see(user: &str, owners: &BTreeSet<String>) -> bool {
     user == ADMIN || owners.contains(user)
 }
 
-fn standing(raft: &Raft) -> (Option<LogId>, BTreeMap<NodeId, String>, BTreeSet<NodeId>) {
+fn standing(raft: &Raft) -> (Option<LogId>, BTreeMap<NodeId, String>) {
     let metrics = raft.metrics();
     let metrics = metrics.borrow_watched();
     let group = metrics.membership_config.membership();
     let voters = group.voter_ids().filter_map(|id| Some((id, group.get_node(&id)?.addr.clone())));
-    let committed = metrics.committed_membership_config.membership().get_joint_config();
-    let configs = || committed.iter().chain(group.get_joint_config());
-    let settled = group.voter_ids().filter(|id| configs().all(|config| config.contains(id)));
-    (metrics.last_applied, voters.collect(), settled.collect())
+    (metrics.last_applied, voters.collect())
+}
+
+/// The voters that are neither coming nor going, and so can be counted on.
+fn settled_voters(raft: &Raft) -> BTreeSet<NodeId> {
+    let metrics = raft.metrics();
+    let metrics = metrics.borrow_watched();
+    let groups = [&metrics.membership_config, &metrics.committed_membership_config];
+    let configs = groups.iter().flat_map(|group| group.membership().get_joint_config());
+    configs.cloned().reduce(|all, config| &all & &config).unwrap_or_default()
 }
 
 fn charge(ledger: &Ledger, id: JobId, job: &Job, epoch: &Epoch) -> Duty {

@@ -2,7 +2,7 @@
 
 use super::Node;
 use crate::controller::Ask;
-use crate::controller::ledger::{Applied, Command, DURABLE_COPIES, Member};
+use crate::controller::ledger::{Applied, Command, DURABLE_COPIES};
 use crate::credentials::ADMIN;
 use crate::{Error, JobId, Machine, Result, Spec, Status, Upload, limits};
 use bytes::Bytes;
@@ -84,18 +84,9 @@ impl Node {
         Ok(self.store.copies(blob.chunks().chain([blob.label(job.label())]), DURABLE_COPIES).await)
     }
 
-    /// As this node last heard of them.
+    /// From the leader, because operators judge by it whether another controller may go.
     pub async fn machines(&self) -> Result<Vec<Machine>> {
-        self.ready().await?;
-        let known = self.known.borrow();
-        let machine = |member: &Member| Machine {
-            address: member.address.clone(),
-            capacity: member.capacity,
-            up: member.down_since.is_none(),
-            controller: known.view.settled_voters.contains(&member.id),
-            leader: self.leader.borrow().as_ref() == Some(&member.address),
-        };
-        Ok(known.roster.members.iter().map(machine).collect())
+        self.ask_leader(Ask::Machines).await
     }
 
     /// A result outlives the controllers that knew of it. They alone know whose it is, so without
