@@ -73,9 +73,16 @@ lost checkpoints.
 | Chunks' checksums are not checked | 6 |
 | A restarted controller trusts its disk | 0, then 3 once an old disk could join a majority that was behind |
 
-It found three real ones: a job with no budget kept all of a machine's memory from the next; `verify`
-overlooked the label by which a result is found without controllers; and a submission that arrived late
-undid a cancellation. It replaces `FileDisk`, so it cannot see a missing sync there.
+It also found real ones:
+
+- A job with no budget kept all of a machine's memory from the next.
+- `verify` overlooked the label by which a result is found without controllers.
+- A submission that arrived late undid a cancellation.
+- A checkpoint counted as lost when its holders went down in the middle of the read.
+- A controller that was elected just after it had replaced another could be found by no node, itself
+  included. One seed in 10,000 showed it.
+
+It replaces `FileDisk`, so it cannot see a missing sync there.
 
 A seed repeats only because each runs in a process of its own, with `getrandom` replaced: Tokio's `watch`
 channels and openraft's timeouts draw their own random numbers.

@@ -173,6 +173,11 @@ impl Controller {
         })
     }
 
+    /// The voters by this node's own log, which may be newer than anything that a leader has said.
+    pub fn voter_addresses(&self) -> Vec<String> {
+        self.raft().map_or(Vec::new(), |raft| standing(raft).1.into_values().collect())
+    }
+
     async fn hold(&self, at_most: Duration, until: impl FnMut(&Ledger) -> bool) {
         _ = timeout(at_most, self.ledger.subscribe().wait_for(until)).await;
     }

@@ -2,7 +2,7 @@
 
 use super::crew::Crew;
 use super::{Node, Request};
-use crate::controller::{Ask, Beat, Duty, Survey, View};
+use crate::controller::{Ask, Beat, Controller, Duty, Survey, View};
 use crate::{Error, Result};
 use futures::future::select_ok;
 use serde::de::DeserializeOwned;
@@ -154,7 +154,10 @@ impl Node {
 
     async fn find_leader(&self) -> Result<String> {
         let memento = self.memento();
-        let usual = memento.controllers.iter().chain(&self.founders).cloned().collect();
+        let mut usual: BTreeSet<_> =
+            memento.controllers.iter().chain(&self.founders).cloned().collect();
+        // A controller may be elected before any heartbeat has told of it.
+        usual.extend(self.controller.iter().flat_map(Controller::voter_addresses));
         let successors = async {
             // The controllers may all have been replaced while this node was away.
             sleep(LEADER_PATIENCE / 10).await;
