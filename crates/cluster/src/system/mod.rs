@@ -165,6 +165,7 @@ impl<'a> Process<'a> {
             };
             let runtime = tokio::runtime::Builder::new_multi_thread()
                 .worker_threads(machine().cores.clamp(2, 8))
+                .thread_keep_alive(Duration::from_millis(100))
                 .enable_all()
                 .build();
             let runtime = runtime.at("cannot start threads")?;
