@@ -63,7 +63,8 @@ pub fn simulate() {
         backups: Vec::new(),
         active: Vec::new(),
     };
-    let user = User {
+    let mut user = User {
+        machines: (0..machines).collect(),
         network: storm.world.network.clone(),
         disks: storm.world.machines.iter().map(|machine| machine.disk.clone()).collect(),
         controllers,
@@ -104,10 +105,13 @@ pub fn simulate() {
             tell(format_args!("machine {machine} is destroyed"));
             storm.world.cut_power(machine);
             storm.active.push((Fault::Crash(machine), Duration::MAX));
+            // A real client passes over a silent node within a moment.
+            user.machines.retain(|&other| other != machine);
         }
         storm.complete("P3: results outlive any two machines", async move {
-            let reads = promises.iter().map(|(job, checksum)| user.result("admin", *job, checksum));
-            futures::future::join_all(reads).await;
+            for (job, checksum) in promises {
+                user.result("admin", job, &checksum).await;
+            }
         });
     }
 }

@@ -37,6 +37,8 @@ pub struct User {
     pub disks: Vec<Disk>,
     pub controllers: usize,
     pub excuses: Arc<Excuses>,
+    /// The machines that it asks.
+    pub machines: Vec<usize>,
 }
 
 /// A result that a user has been given, and its checksum.
@@ -103,7 +105,8 @@ impl User {
         request: impl FnOnce(Arc<Node>) -> F + Clone + Send + 'static,
     ) -> Result<T> {
         loop {
-            let visit = self.network.visit(None, chance::below(self.disks.len()), request.clone());
+            let machine = self.machines[chance::below(self.machines.len())];
+            let visit = self.network.visit(None, machine, request.clone());
             match timeout(Duration::from_secs(20), visit).await {
                 Ok(Ok(Err(Error::Unavailable(_))) | Err(_)) | Err(_) => {
                     sleep(chance::millis(0..300)).await
