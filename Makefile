@@ -18,7 +18,7 @@ demo: install
 
 test: .venv/tools install
 	cargo test $(WORKSPACE) --no-fail-fast
-	$(BIN)/pytest --numprocesses auto --maxprocesses 8
+	$(BIN)/pytest --numprocesses auto --maxprocesses 8 --dist worksteal
 
 lint: .venv/tools
 	cargo fmt --check

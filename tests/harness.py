@@ -1,6 +1,7 @@
 """Runs the installed command as a user would, and watches its processes from outside."""
 
 import json
+import re
 import subprocess
 import sys
 import time
@@ -14,6 +15,7 @@ import psutil
 EXECUTABLE = Path(sys.executable).with_name("ebbtide")
 MODELS = Path(__file__).with_name("small_models.py")
 GRADIENTS = ("gradient_depth", "gradient_log_drag", "gradient_log_mix")
+UNITS = {"B": 1, "KiB": 2**10, "MiB": 2**20}
 PATIENCE_S = 240
 
 
@@ -176,3 +178,13 @@ def most_workers(process, store):
         most = max(most, len(workers(store)))
         time.sleep(0.1)
     return most
+
+
+def sizes(message):
+    """The sizes in a message, as a user would copy them."""
+    return re.findall(r"\d[\d.]* ?(?:[KM]iB|B)\b", message)
+
+
+def in_bytes(size):
+    number, unit = re.fullmatch(r"([\d.]+) ?(\w+)", size).groups()
+    return float(number) * UNITS[unit]

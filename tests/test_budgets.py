@@ -1,30 +1,17 @@
 """P5: a rank stays inside its budget, and a job that cannot is refused before it starts."""
 
-import re
-
 import pytest
 from cases import coastal
-from harness import ask, ebbtide
+from harness import ask, ebbtide, in_bytes, sizes
 
 import ebbtide as eb
 
 STEPS = 200
-UNITS = {"B": 1, "KiB": 2**10, "MiB": 2**20}
 
 
 @pytest.fixture(scope="module")
 def inputs(shared_desk):
     return shared_desk.save(coastal(nx=96, ny=64, steps=STEPS))
-
-
-def sizes(message):
-    """The sizes in a message, as a user would copy them."""
-    return re.findall(r"\d[\d.]* ?(?:[KM]iB|B)\b", message)
-
-
-def in_bytes(size):
-    number, unit = re.fullmatch(r"([\d.]+) ?(\w+)", size).groups()
-    return float(number) * UNITS[unit]
 
 
 def test_a_refusal_names_budgets_that_work(desk, inputs):

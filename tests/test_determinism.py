@@ -1,10 +1,11 @@
 """P2: the same inputs and rank count give the same bits, however the job is run."""
 
+import math
 from pathlib import Path
 
 import pytest
 from cases import coastal
-from harness import ask, most_workers
+from harness import ask, in_bytes, most_workers, sizes
 
 RANKS = 12
 NEEDS = {"sse2": "sse2", "avx2": "avx2", "avx512": "avx512vl"}
@@ -55,9 +56,11 @@ def test_machines_change_no_bit(desk, inputs, usual, cluster, machines):
 
 
 def test_budgets_change_no_bit(desk, inputs, usual):
-    budget, repeated = ask("plan", "coastal", inputs, ranks=RANKS)["rank_bytes"], []
-    for _ in range(3):
-        budget = budget * 3 // 4
+    refusal = desk.failure(inputs, status=2, ranks=RANKS, memory="1KiB")
+    least = sorted(map(in_bytes, sizes(refusal)))[1]
+    most, repeated = ask("plan", "coastal", inputs, ranks=RANKS)["rank_bytes"], []
+    for share in (0.6, 0.3, 0):
+        budget = math.ceil(least + share * (most - least))
         run = desk.gradient(inputs, ranks=RANKS, memory=budget, max_recompute=100)
         assert run.bits() == usual.bits()
         repeated.append(run.report["recomputed_steps"])

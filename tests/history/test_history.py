@@ -42,6 +42,8 @@ def record(folder):
     def pause(node):
         with cluster.without(node, signal.SIGSTOP):
             time.sleep(6)
+            # If it was the controllers' leader, its silence counts only from the next election.
+            checkpointed(1)
 
     try:
         record_references(EXECUTABLE, file, ["--cluster", cluster.folder])
