@@ -40,10 +40,10 @@ def record(folder):
         faults.append(fault | {"end": time.time()})
 
     def pause(node):
+        # The silence of the controllers' leader counts only from the next election.
+        seconds = 12 if node is cluster.leader() else 6
         with cluster.without(node, signal.SIGSTOP):
-            time.sleep(6)
-            # If it was the controllers' leader, its silence counts only from the next election.
-            checkpointed(1)
+            time.sleep(seconds)
 
     try:
         record_references(EXECUTABLE, file, ["--cluster", cluster.folder])
