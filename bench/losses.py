@@ -98,17 +98,22 @@ def costs(unbroken: Trace, broken: Trace) -> list[dict[str, Any]]:
     running = [status for status in broken if status["stage"] in ("forward", "reverse", "saving")]
     changes = pairwise([*running, broken[-1]])
     last_seen = [was for was, now in changes if now["recoveries"] > was["recoveries"]]
-    ends = [(s["place"], reached(broken, s["place"])) for s in [*last_seen, broken[-1]]]
+    # A later epoch may end at a step that an earlier one had reached too.
+    since = [[s for s in broken if s["recoveries"] >= was["recoveries"]] for was in last_seen]
+    ends = [
+        (s["place"], reached(rest, s["place"])) for s, rest in zip(last_seen, since, strict=True)
+    ]
+    ends.append((broken[-1]["place"], broken[-1]["time"]))
     lags = [0.0] + [moment - reached(unbroken, place) for place, moment in ends[1:]]
     return [
         {
             "sweep": status["stage"],
             "at_s": round(moment, 1),
-            "stalled_s": round(reached(broken, min(place + 1, ends[-1][0])) - moment, 1),
+            "stalled_s": round(reached(rest, min(place + 1, ends[-1][0])) - moment, 1),
             "added_s": round(after - before, 1),
         }
-        for status, (place, moment), (before, after) in zip(
-            last_seen, ends, pairwise(lags), strict=False
+        for status, rest, (place, moment), (before, after) in zip(
+            last_seen, since, ends, pairwise(lags), strict=False
         )
     ]
 
