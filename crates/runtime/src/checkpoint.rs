@@ -218,6 +218,10 @@ impl Checkpoints {
         match round.order {
             Order::HoldAt(at) if boundary >= at => Poll::Pending,
             Order::SaveFrom(from) if boundary >= from && saved < Some(from) => {
+                // The way here may have been a long recomputation, which is no cost of saving.
+                if round.coming == self.reached.len() {
+                    round.started = Instant::now();
+                }
                 round.coming -= 1;
                 self.is_open.store(round.coming > 0, SeqCst);
                 Poll::Ready(true)
