@@ -40,7 +40,7 @@ lone controller that has lost its log does not reuse one.
 The worker's cost was the wrong measure. Over 17 checkpoints of 28 MB, the thread that saves took
 0.27 s of processor time, and the node, which hashes and syncs, 1.9 s.
 
-Under the first rule, `bench/recovery.py --side 256 --ranks 32 --threads 2` froze ten machines in turn.
+Under the first rule, a local benchmark (256 x 256, 32 ranks, 2 threads a node) froze ten machines in turn.
 The job was back where it had been after 9.8 s in the median and 19.1 s at worst. The whole wait grew by
 more than their sum, from 226 s to 486 s. The machine's load doubled meanwhile, one epoch had no spare,
 and a resumed reverse sweep must rebuild its snapshots; the run cannot tell these apart.
@@ -50,6 +50,11 @@ worst, against a target of 15. Detection and restart took 5 to 7 s. The rest, in
 rebuilding snapshots on every machine from the nearest of 14 forward checkpoints. A job now keeps 30,
 but they come less often, so the target is likely still missed there. Reaching it needs the surviving
 machines to keep their snapshots across epochs.
+
+The spacing rule then made losses worse: 31.1 s in the median and 73.6 s at worst. After a resume in
+the reverse sweep, the wait for rebuilt snapshots counted as the first checkpoint's duration, and put the
+second off by ten times as long. A checkpoint is now timed from when the first rank reaches it. That
+change has not been measured on real machines.
 
 ## An old disk
 
