@@ -34,6 +34,14 @@ checksums were equal.
 | Steps repeated | 1,140 | 1,335 |
 | Wait | 136.3, 132.1, 143.8 | 98.0, 96.7, 98.1 |
 
+## After it
+
+Commit `324e882` took 757 s with the Xeon nearly to itself, and its reverse pass 5.4 forward runs. That
+is more than the profile below suggests (1.6 for repeats and about 2.3 for the adjoint), and more than
+the 4.0 on the EPYC at 1,000 steps. The reverse pass began at about 30 ms a step and averaged 31. A test
+that ran beside it, durable checkpoints, and reading 53 GiB of cold snapshots could each be the cause;
+one run cannot tell them apart. The attempts to speed up the adjoint are in `kernel-scheduling.md`.
+
 ## Where the time goes
 
 - Profiles of the tagged run put 68% of the first pass in kernels, and 82% of the reverse pass. The
