@@ -102,7 +102,7 @@ LIES = [
     ("available", sent("machines", "admin"), 0, {"message": "cannot use the cluster"}),
     ("progress", answered("stage", "saved"), 0, {"stage": "queued"}),
     ("within_budget", sent("result"), 1, {"peak_rank_bytes": 9 * MIB}),
-    ("private", sent("status", "guest", 1), 0, {"exit": 0}),
+    ("private", lambda event: event["user"] == "guest", 1, {"exit": 0, "job": "0", "answer": None}),
 ]
 
 
