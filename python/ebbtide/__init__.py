@@ -7,6 +7,7 @@ traces it once for each rank, and runs it forward and in reverse.
 from ebbtide import _native
 from ebbtide.errors import Error, InputError, Refused, RunError, TraceError
 from ebbtide.jobs import Job, list_jobs, submit
+from ebbtide.profiling import Profile, profile
 from ebbtide.program import TracedModel, load, trace
 from ebbtide.results import Report, Result
 from ebbtide.run import Cluster, forward, gradient, plan
@@ -58,6 +59,7 @@ __all__ = [
     "Inputs",
     "Job",
     "Mesh",
+    "Profile",
     "Refused",
     "Report",
     "Request",
@@ -85,6 +87,7 @@ __all__ = [
     "load",
     "ones",
     "plan",
+    "profile",
     "record",
     "shift",
     "stop_gradient",

@@ -1,6 +1,6 @@
 //! A job as its user sees it: what is asked for, and how it stands.
 
-use crate::{Error, Result, limits, wire};
+use crate::{Error, Profile, Result, limits, wire};
 use ebbtide_kernels::Isa;
 use ebbtide_runtime::{Options, Outcome, Progress};
 use ebbtide_store::Hash;
@@ -111,6 +111,9 @@ pub struct Layout {
     pub vectors: Option<Vectors>,
     /// Delays messages at random, from this seed.
     pub delays: Option<u64>,
+    /// Notes where the time goes, in the result.
+    #[serde(default)]
+    pub profile: bool,
 }
 
 /// Names bytes that a client has uploaded, or is about to.
@@ -239,6 +242,7 @@ pub struct Saved {
     pub outcome: Outcome,
     pub machines: usize,
     pub recoveries: u32,
+    pub profile: Option<Profile>,
     /// Whether it was there before it was asked for, so that nothing ran.
     #[serde(skip)]
     pub reused: bool,

@@ -1,8 +1,8 @@
 //! Running jobs on a cluster.
 
 use crate::progress::Pace;
-use crate::{JobId, Machine, Options, Outcome, Plan, Problem, Progress, Result, Verified};
-use ebbtide_cluster::Submission;
+use crate::{JobId, Machine, Options, Outcome, Plan, Problem, Profile, Progress, Result, Verified};
+use ebbtide_cluster::{Saved, Submission};
 use ebbtide_runtime::Goal;
 use std::ops::ControlFlow;
 use std::path::Path;
@@ -35,6 +35,21 @@ impl Client {
         self.run(problem, options, Goal::Forward, watch)
     }
 
+    /// Computes a gradient, even if one is saved, and tells where the time went.
+    pub fn profile(&self, problem: &Problem, options: &Options, watch: Watch) -> Result<Profile> {
+        self.run_profiled(problem, options, options.gradient_goal(), watch)
+    }
+
+    /// The same for a plain run.
+    pub fn profile_forward(
+        &self,
+        problem: &Problem,
+        options: &Options,
+        watch: Watch,
+    ) -> Result<Profile> {
+        self.run_profiled(problem, options, Goal::Forward, watch)
+    }
+
     /// The schedule that a gradient would follow on this cluster if it were idle, or the refusal.
     pub fn plan(&self, problem: &Problem, options: &Options) -> Result<Plan> {
         let up = self.machines()?.into_iter().filter(|machine| machine.up);
@@ -50,7 +65,7 @@ impl Client {
 
     /// Queues a gradient, which goes on after this client has gone.
     pub fn submit(&self, problem: &Problem, options: &Options) -> Result<JobId> {
-        with_submission(problem, options, options.gradient_goal(), |job| self.0.submit(job))
+        with_submission(problem, options, options.gradient_goal(), false, |job| self.0.submit(job))
     }
 
     pub fn status(&self, job: JobId) -> Result<Progress> {
@@ -93,11 +108,33 @@ impl Client {
         goal: Goal,
         watch: Watch,
     ) -> Result<Outcome> {
-        let (started, mut pace) = (Instant::now(), Pace::default());
-        let saved = with_submission(problem, options, goal, |job| {
+        let started = Instant::now();
+        Ok(Outcome::new(self.follow(problem, options, goal, false, watch)?, started))
+    }
+
+    fn run_profiled(
+        &self,
+        problem: &Problem,
+        options: &Options,
+        goal: Goal,
+        watch: Watch,
+    ) -> Result<Profile> {
+        let (asked, started) = (ebbtide_runtime::wall_clock(), Instant::now());
+        Profile::new(self.follow(problem, options, goal, true, watch)?, asked, started)
+    }
+
+    fn follow(
+        &self,
+        problem: &Problem,
+        options: &Options,
+        goal: Goal,
+        is_profiled: bool,
+        watch: Watch,
+    ) -> Result<Saved> {
+        let mut pace = Pace::default();
+        with_submission(problem, options, goal, is_profiled, |job| {
             self.0.run(job, &mut |status| watch(&pace.follow(status)))
-        })?;
-        Ok(Outcome::new(saved, started))
+        })
     }
 }
 
@@ -105,14 +142,15 @@ fn with_submission<T>(
     problem: &Problem,
     options: &Options,
     goal: Goal,
+    is_profiled: bool,
     send: impl FnOnce(&Submission) -> ebbtide_cluster::Result<T>,
 ) -> Result<T> {
     Ok(send(&Submission {
         program: &problem.program,
         inputs: &problem.checked_inputs(&goal)?,
         options: options.planning(goal),
-        layout: options.layout(),
-        fresh: options.fresh,
+        layout: options.layout(is_profiled),
+        fresh: options.fresh || is_profiled,
     })?)
 }
 

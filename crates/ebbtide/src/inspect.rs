@@ -35,7 +35,7 @@ pub fn inspect(problem: &Problem, options: &Options, rank: u32) -> Result<Inspec
     let job = prepare(&problem.program, &options.planning(goal))?;
     let unfused = ebbtide_adjoint::differentiate(&problem.program, &job.plan.wrt)
         .map_err(|error| Error::Input(error.to_string()))?;
-    let layout = options.layout();
+    let layout = options.layout(false);
     let local = Local { threads: layout.threads, delays: layout.delays, ..Local::default() };
     Ok(Inspection {
         rank,

@@ -28,6 +28,7 @@ mod meter;
 mod options;
 mod outcome;
 mod problem;
+pub mod profile;
 mod progress;
 
 pub use client::{Client, Watch, plan};
@@ -42,4 +43,5 @@ pub use meter::watching;
 pub use options::{Options, parse_size};
 pub use outcome::{Outcome, Stats, Verified};
 pub use problem::{Problem, Tensors, load_program, save_program};
+pub use profile::Profile;
 pub use progress::Progress;

@@ -54,9 +54,9 @@ impl Options {
         ebbtide_runtime::Options { goal, rank_bytes, max_recompute, compiled, ..default }
     }
 
-    pub(crate) fn layout(&self) -> Layout {
+    pub(crate) fn layout(&self, profile: bool) -> Layout {
         let Self { machines, threads, ranks_per_process, vectors, delays, .. } = *self;
-        Layout { machines, threads, ranks_per_process, vectors, delays }
+        Layout { machines, threads, ranks_per_process, vectors, delays, profile }
     }
 }
 

@@ -46,7 +46,7 @@ pub struct Stats {
 
 impl Outcome {
     pub(crate) fn new(saved: Saved, asked: Instant) -> Self {
-        let Saved { job, outcome, machines, recoveries, reused } = saved;
+        let Saved { job, outcome, machines, recoveries, reused, .. } = saved;
         let counted = &outcome.statistics;
         Self {
             job,
@@ -67,6 +67,26 @@ impl Outcome {
             outputs: outcome.outputs,
             kinks: outcome.kinks,
         }
+    }
+
+    /// All but the arrays.
+    pub fn to_json(&self) -> serde_json::Value {
+        let stats = &self.stats;
+        serde_json::json!({
+            "misfit": self.misfit,
+            "checksum": self.checksum,
+            "forward_s": stats.forward_s,
+            "reverse_s": stats.reverse_s,
+            "total_s": stats.total_s,
+            "recomputed_steps": stats.recomputed_steps,
+            "peak_rank_bytes": stats.peak_rank_bytes,
+            "machines": stats.machines,
+            "recoveries": stats.recoveries,
+            "job": self.job,
+            "steps": stats.steps,
+            "kinks": self.kinks,
+            "reused": stats.reused,
+        })
     }
 
     pub fn write(&self, to: impl Write) -> io::Result<()> {

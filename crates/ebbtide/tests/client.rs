@@ -47,6 +47,17 @@ fn computes_and_checks_a_gradient() {
 }
 
 #[test]
+fn a_profile_accounts_for_the_wait_and_changes_no_bit() {
+    let ((client, _dir), problem) = (embedded(), decay(4, 20).unwrap());
+    let plain = client.gradient(&problem, &options(), &mut patiently).unwrap();
+    let profile = client.profile(&problem, &options(), &mut patiently).unwrap();
+    assert_eq!((&profile.outcome.checksum, profile.outcome.stats.reused), (&plain.checksum, false));
+    let stages: f64 = profile.stages.iter().map(|stage| stage.seconds).sum();
+    assert!((stages / profile.outcome.stats.total_s - 1.0).abs() < 0.01, "{profile}");
+    assert!(profile.ranks_s.len() == 4 && profile.threads.busy_s() > 0.0);
+}
+
+#[test]
 fn a_watcher_can_end_the_wait() {
     let (client, _dir) = embedded();
     let options = Options { memory: Some(1 << 20), max_recompute: Some(100.0), ..options() };

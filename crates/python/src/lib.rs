@@ -10,6 +10,7 @@ mod grid;
 mod jobs;
 mod mesh;
 mod operand;
+mod profile;
 mod run;
 mod site;
 mod trace;
@@ -35,6 +36,8 @@ mod _native {
     use crate::jobs::{cancel, list_jobs, result, status, submit, verify, wait_for_job};
     #[pymodule_export]
     use crate::mesh::Mesh;
+    #[pymodule_export]
+    use crate::profile::Profile;
     #[pymodule_export]
     use crate::run::{Client, Options, Outcome, Problem, Program, plan};
     #[pymodule_export]

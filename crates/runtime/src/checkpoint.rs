@@ -6,6 +6,7 @@
 //! [`take`](Checkpoints::take)s them to be written. A checkpoint that has every rank can be resumed
 //! from, on any placement and under any budget.
 
+use crate::CheckpointTimes;
 use crate::rank::Saved;
 use crate::scheduler::Scheduler;
 use ebbtide_comm::Disk;
@@ -76,6 +77,7 @@ impl Checkpoint {
         let started = Instant::now();
         let written = self.saved.write(part, &*self.owner.disk, out);
         self.owner.round.lock().cost += started.elapsed() / self.owner.scheduler.threads() as u32;
+        self.owner.times.lock().writing_s += started.elapsed().as_secs_f64();
         written
     }
 }
@@ -84,6 +86,9 @@ impl Drop for Checkpoint {
     fn drop(&mut self) {
         let mut round = self.owner.round.lock();
         (round.unwritten, round.ended) = (round.unwritten - 1, Instant::now());
+        if round.unwritten == 0 {
+            self.owner.times.lock().note(round.started);
+        }
     }
 }
 
@@ -112,6 +117,7 @@ pub struct Checkpoints {
     is_open: AtomicBool,
     round: Mutex<Round>,
     has_ready: Condvar,
+    times: Mutex<CheckpointTimes>,
 }
 
 #[derive(Default)]
@@ -151,7 +157,12 @@ impl Checkpoints {
             is_open: false.into(),
             round: round.into(),
             has_ready: Condvar::new(),
+            times: Mutex::default(),
         }
+    }
+
+    pub(crate) fn times(&self) -> CheckpointTimes {
+        self.times.lock().clone()
     }
 
     /// Whether enough time has passed, by what the last checkpoint cost and how long it took.
@@ -189,6 +200,7 @@ impl Checkpoints {
         round.order = from.map_or(Order::None, Order::SaveFrom);
         let ranks = if from.is_some() { self.reached.len() } else { 0 };
         (round.coming, round.unwritten, round.cost) = (ranks, ranks, round.started.elapsed());
+        self.times.lock().agreeing_s += round.cost.as_secs_f64();
         self.is_open.store(from.is_some(), SeqCst);
         drop(round);
         self.scheduler.wake_all();

@@ -2,7 +2,7 @@
 
 use crate::origin::{Origin, Symptom};
 use crate::rank::Contribution;
-use crate::{Error, ModelFailure, Plan, Tensor};
+use crate::{Error, ModelFailure, Plan, Tensor, WorkerProfile};
 use ebbtide_ir::{ExactSum, Rank, add_selected, write_selected};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -38,40 +38,19 @@ pub struct Statistics {
     pub recomputed_steps: u64,
     /// The most that any rank held, as measured.
     pub peak_rank_bytes: u64,
-    pub time: Breakdown,
-}
-
-/// Where the threads' time went, in seconds summed over all of them.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Breakdown {
-    pub kernels_s: f64,
-    /// Interpreted instructions, messages, checksums, and kernels too small to time.
-    pub other_s: f64,
-    /// With no rank that could move.
-    pub waiting_s: f64,
-    /// The part of `kernels_s` that went to repeated steps.
-    pub recomputing_s: f64,
-    pub slowest_rank: u32,
-    /// That rank's part of `kernels_s` and `other_s`.
-    pub slowest_rank_s: f64,
+    /// Of those that were asked for a profile.
+    pub workers: Vec<WorkerProfile>,
 }
 
 impl Statistics {
-    /// Adds another rank's or another worker's.
+    /// Adds another worker's.
     pub(crate) fn include(&mut self, other: &Self) {
         self.forward_s = self.forward_s.max(other.forward_s);
         self.reverse_s = self.reverse_s.max(other.reverse_s);
         self.steps = self.steps.max(other.steps);
         self.recomputed_steps = self.recomputed_steps.max(other.recomputed_steps);
         self.peak_rank_bytes = self.peak_rank_bytes.max(other.peak_rank_bytes);
-        let (time, other) = (&mut self.time, &other.time);
-        time.kernels_s += other.kernels_s;
-        time.other_s += other.other_s;
-        time.waiting_s += other.waiting_s;
-        time.recomputing_s += other.recomputing_s;
-        if other.slowest_rank_s > time.slowest_rank_s {
-            (time.slowest_rank, time.slowest_rank_s) = (other.slowest_rank, other.slowest_rank_s);
-        }
+        self.workers.extend_from_slice(&other.workers);
     }
 }
 

@@ -1,11 +1,10 @@
 //! Running one worker's share of the ranks.
 
 use crate::planning::account::RECORD_BYTES;
+use crate::profile::{self, Place, Recorder, WorkerProfile};
 use crate::rank::{self, Counters, Ending, Surroundings};
 use crate::scheduler::{Scheduler, Seat};
-use crate::{
-    Breakdown, Checkpoints, Error, Graph, Inputs, Load, Piece, Plan, Resume, Share, Statistics,
-};
+use crate::{Checkpoints, Error, Graph, Inputs, Load, Piece, Plan, Resume, Share};
 use ebbtide_comm::{self as comm, Disk, Exchange, RecordLimits, Transport};
 use ebbtide_ir::{Meter, Rank};
 use ebbtide_kernels::Library;
@@ -52,6 +51,9 @@ pub struct Worker {
     exchange: Arc<Exchange>,
     tasks: Vec<Mutex<Task>>,
     started: Instant,
+    /// Filled in when the run ends.
+    profile: Option<WorkerProfile>,
+    recorders: Vec<Recorder>,
 }
 
 #[repr(align(128))]
@@ -60,6 +62,7 @@ struct Task {
     future: Pin<Box<dyn Future<Output = Ending> + Send>>,
     ending: Option<Ending>,
     meter: Meter,
+    place: Place,
 }
 
 impl Worker {
@@ -110,9 +113,16 @@ impl Worker {
                 exchange.endpoint(piece.rank, &piece.sweeps.tables.sites, piece.reserve),
             );
             let future = Box::pin(rank::run(task, piece, endpoint, around.clone()));
-            Mutex::new(Task { rank, future, ending: None, meter: Meter::default() })
+            let place = Place { rank: rank.0, ..Place::default() };
+            Mutex::new(Task { rank, future, ending: None, meter: Meter::default(), place })
         });
-        Ok(Self { tasks: tasks.collect(), around, exchange, started: Instant::now() })
+        let (tasks, started) = (tasks.collect(), Instant::now());
+        Ok(Self { tasks, around, exchange, started, profile: None, recorders: Vec::new() })
+    }
+
+    /// Makes [`Worker::run`] note where its time goes, under this number, in its statistics.
+    pub fn profile(&mut self, worker: u32) {
+        self.profile = Some(WorkerProfile { worker, ..WorkerProfile::default() });
     }
 
     /// Makes the ranks start from a checkpoint. Call it once, before they run.
@@ -138,18 +148,29 @@ impl Worker {
     ) -> Result<Share, Error> {
         self.started = Instant::now();
         let (this, scheduler) = (&self, &*self.around.scheduler);
-        std::thread::scope(|scope| {
-            for lane in 0..scheduler.threads() {
-                scope.spawn(move || scheduler.serve(lane, |task| this.poll(task)));
-            }
+        self.recorders = std::thread::scope(|scope| {
+            let lanes = (0..scheduler.threads()).map(|lane| scope.spawn(move || this.serve(lane)));
+            let lanes: Vec<_> = lanes.collect();
             while !scheduler.await_finish(WATCH_EVERY) {
                 this.exchange.nudge();
                 if watch(this.progress()).is_break() {
                     scheduler.halt(Error::Cancelled);
                 }
             }
+            lanes.into_iter().filter_map(|lane| lane.join().expect("a thread panicked")).collect()
         });
         self.finish()
+    }
+
+    fn serve(&self, lane: usize) -> Option<Recorder> {
+        let scheduler = &self.around.scheduler;
+        let serve = || scheduler.serve(lane, |task| self.poll(task));
+        if self.profile.is_none() {
+            serve();
+            return None;
+        }
+        let share = self.tasks.len() as f64 / f64::from(self.around.plan.ranks);
+        Some(Recorder::new(self.started, share, scheduler.threads()).during(serve))
     }
 
     /// For a simulation, instead of [`Worker::run`]: moves one rank, picked by `choice`, by at
@@ -172,7 +193,7 @@ impl Worker {
     }
 
     /// What the ranks made. A worker that has not finished counts as cancelled.
-    pub fn finish(self) -> Result<Share, Error> {
+    pub fn finish(mut self) -> Result<Share, Error> {
         let mut share = Share::default();
         match self.around.scheduler.why_halted().cloned() {
             Some(Error::Model(failure)) => share.failure = Some(failure),
@@ -186,35 +207,30 @@ impl Worker {
             let Task { rank, ending: Some(ending), meter, .. } = task.into_inner() else {
                 continue;
             };
-            let (busy_s, kernels_s) =
-                (counters.busy_s(), ending.times.kernels.iter().sum::<Duration>().as_secs_f64());
-            let time = Breakdown {
-                kernels_s,
-                other_s: busy_s - kernels_s,
-                waiting_s: -busy_s,
-                recomputing_s: ending.times.kernels[comm::Pass::Repeat as usize].as_secs_f64(),
-                slowest_rank: rank.0,
-                slowest_rank_s: busy_s,
-            };
-            let peak_rank_bytes = meter.peak as u64 + ending.message_bytes as u64;
-            share.statistics.include(&Statistics {
-                peak_rank_bytes,
-                time,
-                ..Statistics::default()
-            });
+            if let Some(profile) = &mut self.profile {
+                profile.ranks.insert(rank.0, counters.busy_s());
+            }
+            let (peak, bytes) = (&mut share.statistics.peak_rank_bytes, meter.peak as u64);
+            *peak = (bytes + ending.message_bytes as u64).max(*peak);
             share.contributions.extend(ending.contribution);
             share.symptoms.extend(ending.symptom);
             share.origins.extend(ending.origins);
             turned = turned.max(ending.times.turned.unwrap_or(turned));
         }
         let statistics = &mut share.statistics;
-        statistics.time.waiting_s += total_s * self.around.scheduler.threads() as f64;
         statistics.forward_s = (turned - self.started).as_secs_f64();
         if !self.around.plan.wrt.is_empty() {
             statistics.reverse_s = total_s - statistics.forward_s;
         }
         (statistics.steps, statistics.recomputed_steps) =
             (progress.forward_steps, progress.recomputed_steps);
+        if let Some(mut profile) = self.profile {
+            (profile.turned_s, profile.ended_s) = (statistics.forward_s, total_s);
+            profile.started = profile::wall_clock_at(self.started);
+            profile.checkpoints = self.around.checkpoints.times();
+            Recorder::gather(self.recorders, &mut profile);
+            statistics.workers.push(profile);
+        }
         Ok(share)
     }
 
@@ -222,7 +238,7 @@ impl Worker {
         let (busy_ns, task) = (&self.around.counters[task].busy_ns, &mut *self.tasks[task].lock());
         let (started, outer) = (Instant::now(), task.meter.install());
         let poll = || task.future.as_mut().poll(&mut Context::from_waker(Waker::noop()));
-        let polled = catch_unwind(AssertUnwindSafe(poll));
+        let polled = profile::turn(&mut task.place, || catch_unwind(AssertUnwindSafe(poll)));
         task.meter = outer.install();
         busy_ns.store(busy_ns.load(Relaxed) + started.elapsed().as_nanos() as u64, Relaxed);
         match polled {

@@ -7,8 +7,8 @@ use crate::credentials::Credentials;
 use crate::error::At;
 use crate::system::{CHECKSUM_HEADER, random};
 use crate::{
-    Error, InputSpec, JobId, Layout, Machine, Result, Saved, Spec, Stage, Status, Upload, Verified,
-    limits, wire,
+    Error, InputSpec, JobId, Laps, Layout, Machine, Result, Saved, Spec, Stage, Status, Upload,
+    Verified, limits, wire,
 };
 use bytes::Bytes;
 use ebbtide_ir::Program;
@@ -78,13 +78,21 @@ impl Client {
     /// goes on, except on the embedded cluster, where it rests until it is asked for again.
     pub fn run(&self, submission: &Submission, watch: Watch) -> Result<Saved> {
         let mut parcel = self.pack(submission, self.link.embedded.is_none())?;
+        let mut laps: [Laps; 2] = Default::default();
+        laps[0].end("encoding and hashing");
         let mut run = |parcel: &Parcel| {
             let status = self.runtime.block_on(self.post(parcel))?;
+            laps[0].end("sending the job");
             let (job, reused) = (status.job, status.stage == Stage::Saved);
-            match self.follow(status, watch)?.stage {
-                Stage::Failed(error) => Err(error),
-                _ => Ok(Saved { reused, ..self.fetch(job, LONG_PATIENCE)? }),
+            if let Stage::Failed(error) = self.follow(status, watch)?.stage {
+                return Err(error);
             }
+            laps[1] = Laps::default();
+            laps[1].end("storing the result");
+            let mut saved = Saved { reused, ..self.fetch(job, LONG_PATIENCE)? };
+            laps[1].end("fetching the result");
+            saved.profile.iter_mut().for_each(|profile| profile.client = laps.clone());
+            Ok(saved)
         };
         match run(&parcel) {
             // The store has lost the inputs or the result, and we have all it takes to replace them.

@@ -10,7 +10,7 @@ use crate::controller::ledger::{
 };
 use crate::controller::{Ask, Charge, Headway, PROCESS_BYTES, overhead_bytes};
 use crate::worker::{Briefing, Event, Merging, Order, Preparation, Prepared};
-use crate::{Capacity, Error, Result, Stage, limits, wire};
+use crate::{Capacity, Error, Profile, Result, Stage, limits, wire};
 use bytes::Bytes;
 use ebbtide_store::{Blob, Group, Hash};
 use futures::future::{FutureExt, try_join_all};
@@ -44,6 +44,8 @@ pub struct Lead {
     pub charge: Charge,
     /// The tasks that have been given out.
     turns: AtomicU64,
+    /// On the wall clock.
+    began: Duration,
     /// By seat.
     pub standings: watch::Sender<Vec<Standing>>,
     /// Each worker's seat, once they are placed.
@@ -63,6 +65,7 @@ impl Node {
             crew: crew.clone(),
             standings: watch::Sender::new(vec![Standing::default(); charge.seats.len()]),
             turns: AtomicU64::new(0),
+            began: self.host.wall_clock(),
             seats_of_workers: Mutex::default(),
             charge,
         };
@@ -276,7 +279,10 @@ impl Lead {
     async fn merge(&self, prepared: &Prepared, shares: Vec<Bytes>) -> Result<Bytes, Trouble> {
         let Charge { job, recoveries, ref seats, .. } = self.charge;
         let plan = prepared.plan.clone();
-        let order = Order::Merge(Merging { job, plan, shares, machines: seats.len(), recoveries });
+        let nodes = seats.iter().map(|seat| seat.address.clone()).collect();
+        let (began, machines) = (self.began.as_secs_f64(), seats.len());
+        let profile = prepared.profile.clone().map(|profile| Profile { began, nodes, ..profile });
+        let order = Order::Merge(Merging { job, plan, shares, machines, recoveries, profile });
         match Hired::start(&*self.node.host, order)?.answer().await? {
             Event::Done(result) => Ok(result),
             _ => Err(Trouble::out_of_turn()),

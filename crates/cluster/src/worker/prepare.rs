@@ -1,7 +1,7 @@
 //! What is done once for all of an epoch's machines: plan, compile and deal out the ranks.
 
 use super::{Portion, Preparation, Prepared};
-use crate::{Capacity, Error, Result, Vectors, wire};
+use crate::{Capacity, Error, Laps, Profile, Result, Vectors, wire};
 use bytes::Bytes;
 use ebbtide_ir::Program;
 use ebbtide_runtime::{Graph, Job, Size};
@@ -11,17 +11,21 @@ use std::path::Path;
 
 pub fn prepare(preparation: Preparation, cache: &Path) -> Result<Prepared> {
     let Preparation { program, ranks, options, layout, seats } = preparation;
+    let mut laps = Laps::default();
     let program: Program = wire::decode(&program)?;
+    laps.end("reading the program");
     if program.ranks.len() != ranks as usize {
         return Err(Error::Rejected(format!("the program does not have {ranks} ranks")));
     }
     let job = ebbtide_runtime::prepare(&program, &options)?;
+    laps.end("differentiating and planning");
     let widths: BTreeSet<Vectors> = seats.iter().map(|seat| seat.vectors).collect();
     let compile = |vectors: Vectors| Ok((vectors, compile(&job, vectors, cache)?));
     let (kernels, pieces) = rayon::join(
         || widths.into_par_iter().map(compile).collect::<Result<BTreeMap<_, _>>>(),
         || job.pieces.par_iter().map(wire::encode).collect::<Vec<_>>(),
     );
+    laps.end("compiling");
     let weights: Vec<_> = seats.iter().map(|seat| seat.cores as f64).collect();
     let dealt = within_memory(&job.graph, &job.graph.partition(&weights), &seats)?;
     let mut workers = Vec::new();
@@ -32,14 +36,21 @@ pub fn prepare(preparation: Preparation, cache: &Path) -> Result<Prepared> {
             bytes: ranks.iter().map(|&rank| job.graph.ranks[rank as usize].bytes).sum(),
             work: ranks.iter().map(|&rank| job.graph.ranks[rank as usize].work).sum(),
             seat,
+            is_profiled: layout.profile,
             threads: threads.min(ranks.len()),
             pieces: ranks.iter().map(|&rank| (rank, pieces[rank as usize].clone())).collect(),
         }));
     }
     let (plan, steps) = (wire::encode(&job.plan), job.plan.steps);
+    let profile = layout.profile.then(|| Profile {
+        preparation: laps,
+        kernels: job.kernel_lines(),
+        seats: workers.iter().map(|portion| portion.seat).collect(),
+        ..Profile::default()
+    });
     // The process is about to be killed, and freeing half a million values takes time.
     std::mem::forget((program, job));
-    Ok(Prepared { plan, steps, kernels: kernels?, workers })
+    Ok(Prepared { plan, steps, kernels: kernels?, workers, profile })
 }
 
 fn compile(job: &Job, vectors: Vectors, cache: &Path) -> Result<Bytes> {

@@ -1,7 +1,7 @@
 //! What a node and its worker say to each other. Programs, plans and states pass through the node
 //! as plain bytes: only workers decode them, so no job can bring a node down.
 
-use crate::{Capacity, Error, JobId, Layout, Vectors};
+use crate::{Capacity, Error, JobId, Layout, Profile, Vectors};
 use bytes::Bytes;
 use ebbtide_runtime::{Boundary, Options, Part, Progress};
 use serde::{Deserialize, Serialize};
@@ -93,6 +93,7 @@ pub struct Prepared {
     pub kernels: BTreeMap<Vectors, Bytes>,
     /// In the order of their seats.
     pub workers: Vec<Portion>,
+    pub profile: Option<Profile>,
 }
 
 /// One worker's portion of a job.
@@ -105,6 +106,7 @@ pub struct Portion {
     /// The most that its ranks will hold.
     pub bytes: u64,
     pub pieces: BTreeMap<u32, Bytes>,
+    pub is_profiled: bool,
 }
 
 /// What all the workers on one machine are told alike.
@@ -139,4 +141,5 @@ pub struct Merging {
     pub shares: Vec<Bytes>,
     pub machines: usize,
     pub recoveries: u32,
+    pub profile: Option<Profile>,
 }

@@ -48,7 +48,10 @@ pub fn enlist(assignment: Assignment, tools: Tools) -> Result<(Worker, Saver)> {
         threads: portion.threads,
     };
     let count = pieces.len();
-    let ranks = Worker::new(&plan, pieces, &inputs, setup)?;
+    let mut ranks = Worker::new(&plan, pieces, &inputs, setup)?;
+    if portion.is_profiled {
+        ranks.profile(worker);
+    }
     if let Some((&from, earlier)) = briefing.resume.split_last() {
         let earlier = earlier.iter().copied().filter(|boundary| !boundary.is_reverse()).collect();
         ranks.resume(Resume { from, earlier, source: checkpoints });

@@ -19,10 +19,6 @@ use std::future::poll_fn;
 use std::mem::take;
 use std::sync::Arc;
 use std::task::{Poll, ready};
-use std::time::Instant;
-
-/// Reading the clock would be a noticeable part of a kernel with fewer elements than this.
-const TIMED_ELEMENTS: usize = 256;
 
 thread_local! {
     /// Kernels' working memory belongs to the thread, so that it stays in the cache.
@@ -214,23 +210,16 @@ impl Machine {
         outs: &[Operand],
     ) -> Result<(), Stop> {
         self.link.with(Endpoint::flush);
-        let started = call.lengths.iter().any(|&len| len >= TIMED_ELEMENTS).then(Instant::now);
         self.staged.extend(outputs.iter().map(|&(len, room)| Array::roomy_scratch(len, room)));
         let verdict = SCRATCH.with_borrow_mut(|scratch| {
             if scratch.len() < call.scratch {
                 *scratch = vec![0.0; call.scratch];
             }
             let inputs: SmallVec<[&Array; 64]> = args.iter().map(|&arg| &self.slots[arg]).collect();
-            self.around.library.run(
-                call,
-                &inputs,
-                &mut self.staged,
-                scratch,
-                &mut self.careful[watched],
-            )
+            let (library, careful) = (&self.around.library, &mut self.careful[watched]);
+            let run = || library.run(call, &inputs, &mut self.staged, scratch, careful);
+            crate::profile::kernel(call.kernel, run)
         });
-        self.times.kernels[self.step.pass as usize] +=
-            started.map(|started| started.elapsed()).unwrap_or_default();
         if verdict == Verdict::Failed {
             self.staged.clear();
             let args = args.iter().map(|&arg| self.slots[arg].clone()).collect();

@@ -30,7 +30,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::mpsc::Sender;
 use std::sync::{Arc, OnceLock};
 use std::task::Poll;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 use timeline::Timeline;
 use watch::Watch;
 
@@ -87,8 +87,6 @@ pub struct Ending {
 
 #[derive(Clone, Copy, Default)]
 pub struct Times {
-    /// By [`Pass`].
-    pub kernels: [Duration; 3],
     /// When the first pass ended.
     pub turned: Option<Instant>,
 }

@@ -238,6 +238,7 @@ impl Timeline {
 
     async fn begin(&mut self, step: Step) -> Result<(), Stop> {
         self.machine.step = step;
+        crate::profile::begin_step(step);
         self.machine.around.scheduler.offer_pause(self.task).await;
         self.machine.until(|endpoint| endpoint.begin_step(step)).await?;
         self.tend_saves();

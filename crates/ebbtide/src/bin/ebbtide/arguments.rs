@@ -43,6 +43,8 @@ pub enum Command {
         #[arg(long, value_name = "R", default_value_t = 0)]
         rank: u32,
     },
+    /// Compute a gradient afresh, and show where its time went
+    Profile(Profiling),
     /// Save a traced model as a program, which runs without Python
     Trace {
         #[command(flatten)]
@@ -169,6 +171,21 @@ pub struct Job {
     pub options: Options,
     #[command(flatten)]
     pub asking: Asking,
+}
+
+#[derive(Args)]
+pub struct Profiling {
+    #[command(flatten)]
+    pub job: Job,
+    /// Profile a plain run instead
+    #[arg(long)]
+    pub forward: bool,
+    /// Where to save a timeline that Perfetto opens, as JSON
+    #[arg(long, value_name = "FILE")]
+    pub trace: Option<PathBuf>,
+    /// Where to save the result, if it is wanted: .npz, .nc or .zarr
+    #[arg(long, value_name = "FILE")]
+    pub out: Option<PathBuf>,
 }
 
 // Which cluster to ask, and how to print its answer.

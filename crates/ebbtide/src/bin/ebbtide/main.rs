@@ -5,6 +5,7 @@ mod clusters;
 mod demo;
 mod jobs;
 mod output;
+mod profile;
 mod python;
 mod run;
 
@@ -46,6 +47,7 @@ fn dispatch(command: Command) -> Result<()> {
         Command::Plan { job } => run::plan(&job),
         Command::Check { job } => run::check(&job),
         Command::Inspect { job, rank } => run::inspect(&job, rank),
+        Command::Profile(profiling) => profile::run(&profiling),
         Command::Trace { model, out } => run::trace(&model, &out),
         Command::Demo { full, out, dir } => demo::run(full, &out, dir),
         Command::Submit { job } => jobs::submit(&job),

@@ -3,7 +3,7 @@
 use crate::python;
 use ebbtide::files::Reservation;
 use ebbtide::{Error, Outcome, Result};
-use serde_json::{Value, json};
+use serde_json::Value;
 use std::fmt::Display;
 use std::io::{ErrorKind, Write};
 use std::path::Path;
@@ -18,23 +18,7 @@ pub fn print(json: bool, text: impl Display, object: Value) -> Result<()> {
 }
 
 pub fn print_outcome(json: bool, outcome: &Outcome) -> Result<()> {
-    let stats = &outcome.stats;
-    let object = json!({
-        "misfit": outcome.misfit,
-        "checksum": outcome.checksum,
-        "forward_s": stats.forward_s,
-        "reverse_s": stats.reverse_s,
-        "total_s": stats.total_s,
-        "recomputed_steps": stats.recomputed_steps,
-        "peak_rank_bytes": stats.peak_rank_bytes,
-        "machines": stats.machines,
-        "recoveries": stats.recoveries,
-        "job": outcome.job,
-        "steps": stats.steps,
-        "kinks": outcome.kinks,
-        "reused": stats.reused,
-    });
-    print(json, outcome, object)
+    print(json, outcome, outcome.to_json())
 }
 
 pub fn has_suffix(path: &Path, suffix: &str) -> bool {

@@ -15,7 +15,11 @@ pub fn gradient(job: &Job, out: &Path) -> Result<()> {
 }
 
 pub fn forward(job: &Job, out: &Path) -> Result<()> {
-    let Options { wrt, max_recompute, disk, .. } = &job.options;
+    note_unused_forward(&job.options);
+    run(job, out, |_| 0, Client::forward)
+}
+
+pub fn note_unused_forward(Options { wrt, max_recompute, disk, .. }: &Options) {
     note_unused(
         "a forward run",
         &[
@@ -24,7 +28,6 @@ pub fn forward(job: &Job, out: &Path) -> Result<()> {
             ("disk", disk.is_some()),
         ],
     );
-    run(job, out, |_| 0, Client::forward)
 }
 
 fn run(
