@@ -21,10 +21,16 @@ least by the rule of rounds is left to the tests of `ebbtide-comm`.
 in a long loop that sum was 2e10 times the derivative. 3,000 programs passed at 1e-14, and the suite
 uses 1e-13.
 
-**Each program is compiled by itself.** Twelve programs (1,376 kernels) took 62 s of processor time
-one by one, and 52 s in a single call of `rustc`. That saving did not justify leaving the path that
-real jobs take. Compiling costs about fifty times what the other runs do, so far fewer programs get
-it.
+**Six programs share a call of `rustc`.** Compiling costs about fifty times what the other runs do.
+The same 96 programs (8,551 kernels) took 384 s of processor time one by one, and 329, 330 and 354 s
+in calls of 4, 8 and 16, on a busy EPYC. `rustc` then needed 0.6, 0.9, 1.2 and 2.0 GiB. A profile also
+showed that each kernel's module imported all the processor's intrinsics, at a cost that grew with
+every kernel. Hiding them took one program from 5.2 to 4.3 s, and helps real jobs too.
+
+We had hoped for far more, but the rest is spread evenly over type checking, inlining and LLVM, at
+about 35 ms a kernel. Only 13% of 32 programs' kernels were duplicates. Taking out all elementary
+functions saved 15%, and the unmasked copy of each loop 17 to 27%. Neither is worth testing other code
+than jobs run.
 
 ## Planted bugs
 

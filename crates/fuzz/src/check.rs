@@ -1,11 +1,9 @@
 //! Runs one random program in several ways, and compares the results.
 
 use crate::reference::{self, Answer, Gradients};
-use crate::{Case, crashes, generate};
-use ebbtide_kernels::Isa;
+use crate::{Case, Compiled, crashes, generate};
 use ebbtide_runtime::{Error, Goal, Inputs, Job, Local, Options, Outcome, prepare};
 use fastrand::Rng;
-use std::path::Path;
 use std::sync::mpsc;
 use std::time::Duration;
 
@@ -25,6 +23,8 @@ pub struct Tally {
     /// The programs in which matching in arrival order changed the misfit.
     pub rematched: u64,
     pub resumed_in_reverse: u64,
+    /// In the programs whose compiled run was compared.
+    pub kernels: u64,
 }
 
 impl std::iter::Sum for Tally {
@@ -36,23 +36,28 @@ impl std::iter::Sum for Tally {
             rescheduled: a.rescheduled + b.rescheduled,
             rematched: a.rematched + b.rematched,
             resumed_in_reverse: a.resumed_in_reverse + b.resumed_in_reverse,
+            kernels: a.kernels + b.kernels,
         })
     }
 }
 
 type Checked<T> = Result<T, String>;
 
-/// With a folder for kernels, the program is also compiled, for a random vector width.
-pub fn check(seed: u64, kernels: Option<&Path>) -> Checked<Tally> {
-    let (case, mut rng) = (generate(seed), Rng::with_seed(!seed));
-    let inputs: Inputs = case.inputs.iter().map(|(k, v)| (k.clone(), v.clone().into())).collect();
-    let plain = Options {
+/// No kernels, and no limit on memory or on repeated steps.
+pub(crate) fn plain_options() -> Options {
+    Options {
         compiled: false,
         max_recompute: f64::INFINITY,
         machine_bytes: Some(u64::MAX >> 8),
         ..Options::default()
-    };
-    let calm = Local { threads: Some(1), cache: kernels.map(Path::to_owned), ..Local::default() };
+    }
+}
+
+pub fn check(seed: u64, compiled: Option<Compiled>) -> Checked<Tally> {
+    let (case, mut rng) = (generate(seed), Rng::with_seed(!seed));
+    let inputs: Inputs = case.inputs.iter().map(|(k, v)| (k.clone(), v.clone().into())).collect();
+    let plain = plain_options();
+    let calm = Local { threads: Some(1), ..Local::default() };
     let plan =
         |options: &Options| prepare(&case.program, options).map_err(|e| format!("plan: {e}"));
     let run = |what: &str, job: &Job, local: &Local| {
@@ -109,10 +114,11 @@ pub fn check(seed: u64, kernels: Option<&Path>) -> Checked<Tally> {
         agrees_with_tape(&case, &other).map_err(|e| format!("in arrival order: {e}"))?;
         rematched = other.misfit != first.misfit;
     }
-    if kernels.is_some() {
-        let vectors = Some([Isa::Sse2, Isa::Avx2, Isa::Avx512][rng.usize(..3)].min(Isa::best()));
-        let compiled = plan(&Options { compiled: true, ..plain })?;
-        same("compiled", &compiled, &Local { vectors, ..stormy(&mut rng) })?;
+    let mut kernels = 0;
+    if let Some(Compiled { job, library, isa }) = compiled {
+        let local = Local { library: Some(library), ..stormy(&mut rng) };
+        same(&format!("compiled for {isa:?}"), &job, &local)?;
+        kernels = job.source.kernels() as u64;
     }
 
     let resumed_in_reverse = unless_hung(move || crashes::run(&[roomy, tight], &inputs, seed))
@@ -127,6 +133,7 @@ pub fn check(seed: u64, kernels: Option<&Path>) -> Checked<Tally> {
         rescheduled: (recomputed != first.statistics.recomputed_steps).into(),
         rematched: rematched.into(),
         resumed_in_reverse: resumed_in_reverse.into(),
+        kernels,
     })
 }
 

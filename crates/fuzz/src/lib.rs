@@ -2,9 +2,11 @@
 //! to run more of them, and how to look into a failure.
 
 mod check;
+mod compile;
 mod crashes;
 mod generate;
 mod reference;
 
 pub use check::{Tally, check};
+pub use compile::{Compiled, batches, compile};
 pub use generate::{Case, generate};

@@ -1,8 +1,8 @@
 //! `EBBTIDE_SEEDS=first..end` runs other programs than the usual ones.
 
-use ebbtide_fuzz::{Tally, check};
+use ebbtide_fuzz::{Tally, batches, check, compile};
 use std::ops::Range;
-use std::path::Path;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Mutex;
 
 fn seeds(usual: Range<u64>) -> Range<u64> {
@@ -11,32 +11,44 @@ fn seeds(usual: Range<u64>) -> Range<u64> {
     first.parse().unwrap()..end.parse().unwrap()
 }
 
+fn cores() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
+}
+
+/// Reports a failure at once, since a long run takes hours.
+fn attempt<T>(what: String, work: impl FnOnce() -> Result<T, String>) -> Option<T> {
+    let outcome = catch_unwind(AssertUnwindSafe(work)).unwrap_or_else(|_| Err("panicked".into()));
+    outcome.map_err(|why| println!("{what}: {why}")).ok()
+}
+
 /// Plain threads, since a job blocks its caller and plans on rayon's pool.
-fn check_all(seeds: Range<u64>, kernels: Option<&Path>) -> Tally {
-    let (seeds, results) = (Mutex::new(seeds), Mutex::new(Vec::new()));
-    let next = || seeds.lock().unwrap().next();
+fn check_all(batches: Vec<Vec<u64>>, threads: usize, compiles: bool) -> Tally {
+    let programs = batches.iter().map(Vec::len).sum::<usize>() as u64;
+    let (batches, passed) = (Mutex::new(batches.into_iter()), Mutex::new(Vec::new()));
+    let next = || batches.lock().unwrap().next();
     let work = || {
-        while let Some(seed) = next() {
-            let checked = std::panic::catch_unwind(|| check(seed, kernels));
-            let checked = checked.unwrap_or_else(|_| Err("panicked".into()));
-            let checked = checked.map_err(|why| println!("seed {seed}: {why}"));
-            results.lock().unwrap().push(checked);
+        while let Some(seeds) = next() {
+            let build = || compiles.then(|| compile(&seeds).map_err(|e| e.to_string())).transpose();
+            let Some(built) = attempt(format!("seeds {seeds:?}"), build) else { continue };
+            let mut built = built.into_iter().flatten();
+            for &seed in &seeds {
+                let tally = attempt(format!("seed {seed}"), || check(seed, built.next()));
+                passed.lock().unwrap().extend(tally);
+            }
         }
     };
-    let cores = std::thread::available_parallelism().map_or(1, usize::from);
-    std::thread::scope(|scope| (0..cores.min(8)).for_each(|_| drop(scope.spawn(work))));
+    std::thread::scope(|scope| (0..threads).for_each(|_| drop(scope.spawn(work))));
 
-    let results = results.into_inner().unwrap();
-    let tally: Tally = results.iter().flatten().copied().sum();
+    let tally: Tally = passed.into_inner().unwrap().into_iter().sum();
     println!("{tally:?}");
-    assert_eq!(results.len() as u64 - tally.programs, 0, "programs failed");
+    assert_eq!(programs - tally.programs, 0, "programs failed");
     tally
 }
 
 #[test]
 fn interpreted() {
     const USUAL: u64 = 300;
-    let tally = check_all(seeds(0..USUAL), None);
+    let tally = check_all(batches(seeds(0..USUAL), 1), cores().min(8), false);
     if tally.programs < USUAL {
         return; // Too few for the proportions below, as when one seed is looked into.
     }
@@ -47,6 +59,9 @@ fn interpreted() {
 
 #[test]
 fn compiled() {
-    let kernels = tempfile::tempdir().unwrap();
-    check_all(seeds(300..312), Some(kernels.path()));
+    let seeds = seeds(300..300 + (10 * cores()).clamp(12, 400) as u64);
+    // A larger batch would save little more, and `rustc` would need gigabytes.
+    let batch = seeds.clone().count().div_ceil(2 * cores()).clamp(1, 6);
+    let tally = check_all(batches(seeds, batch), cores(), true);
+    assert!(tally.programs < 12 || tally.kernels >= 10 * tally.programs);
 }

@@ -5,6 +5,7 @@ use crate::source::{Source, Variants};
 use serde::{Deserialize, Serialize};
 use std::path::Path;
 use std::process::Command;
+use std::sync::Arc;
 
 /// The vector instructions that kernels use. All give the same bits.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -47,7 +48,9 @@ impl Isa {
 pub struct Binary {
     pub(crate) isa: Isa,
     pub(crate) kernels: Vec<Variants>,
-    pub(crate) object: Vec<u8>,
+    pub(crate) object: Arc<[u8]>,
+    /// Its place among the sources that were built together.
+    pub(crate) job: usize,
 }
 
 /// The bundled linker and no standard library: a node needs `rustc` and nothing else.
@@ -55,52 +58,75 @@ const FLAGS: &str = "--edition=2021 --crate-type=cdylib --crate-name=kernels -Co
     -Cpanic=abort -Ccodegen-units=64 -Clto=off -Cstrip=debuginfo -Clinker=rust-lld -Clinker-flavor=ld.lld";
 
 impl Source {
-    /// The whole crate that [`Source::build`] compiles.
-    pub fn text(&self, isa: Isa) -> String {
-        let (common, math) = (include_str!("target/common.rs"), ebbtide_ir::MATH_SOURCE);
-        let verdict = include_str!("verdict.rs");
-        format!("{common}\n{verdict}\n{}\nmod math {{\n{math}}}\n{}", isa.prelude(), self.text)
+    pub fn kernels(&self) -> usize {
+        self.kernels.len()
     }
 
     pub fn build(&self, isa: Isa, cache: &Path) -> Result<Binary, Error> {
-        let mut binary = Binary { isa, kernels: self.kernels.clone(), object: Vec::new() };
-        if self.kernels.is_empty() {
-            return Ok(binary);
-        }
-        let text = self.text(isa);
-        let key = blake3::hash(format!("{FLAGS} {}\n{text}", isa.features()).as_bytes());
-        let entry = cache.join(format!("{key}.kernels"));
-        let failed = |source| Error::Io { path: cache.into(), source };
-
-        // An entry is its checksum, then its code. One that a crash has damaged is built again.
-        let stored = std::fs::read(&entry).unwrap_or_default();
-        if let Some((checksum, object)) = stored.split_first_chunk()
-            && blake3::hash(object) == *checksum
-        {
-            binary.object = object.into();
-            return Ok(binary);
-        }
-        std::fs::create_dir_all(cache).map_err(failed)?;
-        let work = tempfile::tempdir_in(cache).map_err(failed)?;
-        std::fs::write(work.path().join("kernels.rs"), text).map_err(failed)?;
-        let output = Command::new("rustc")
-            .args(FLAGS.split_whitespace())
-            .arg(format!("-Ctarget-feature={}", isa.features()))
-            .args(["kernels.rs", "-o", "kernels.so"])
-            .current_dir(work.path())
-            .output()
-            .map_err(Error::NoCompiler)?;
-        if !output.status.success() {
-            return Err(Error::Compile(
-                String::from_utf8_lossy(&output.stderr).chars().take(4000).collect(),
-            ));
-        }
-        binary.object = std::fs::read(work.path().join("kernels.so")).map_err(failed)?;
-        let staged = work.path().join("entry");
-        let contents = [blake3::hash(&binary.object).as_bytes(), &binary.object[..]].concat();
-        std::fs::write(&staged, contents)
-            .and_then(|()| std::fs::rename(staged, entry))
-            .map_err(failed)?;
-        Ok(binary)
+        Ok(Self::build_together(&[self], isa, cache)?.remove(0))
     }
+
+    /// One call of `rustc` for several jobs, which is cheaper than a call for each.
+    pub fn build_together(jobs: &[&Self], isa: Isa, cache: &Path) -> Result<Vec<Binary>, Error> {
+        let is_empty = jobs.iter().all(|source| source.kernels.is_empty());
+        let object: Arc<[u8]> =
+            if is_empty { [].into() } else { compile(crate_text(jobs, isa), isa, cache)?.into() };
+        let binary = |(job, source): (usize, &&Self)| Binary {
+            isa,
+            kernels: source.kernels.clone(),
+            object: object.clone(),
+            job,
+        };
+        Ok(jobs.iter().enumerate().map(binary).collect())
+    }
+}
+
+/// The prelude is a module of its own, or each kernel would import every one of the intrinsics.
+fn crate_text(jobs: &[&Source], isa: Isa) -> String {
+    let (common, math) = (include_str!("target/common.rs"), ebbtide_ir::MATH_SOURCE);
+    let (verdict, vectors) = (include_str!("verdict.rs"), isa.prelude());
+    let mut text = format!(
+        "#![no_std]\n#![allow(warnings)]\nuse prelude::*;\n\
+         mod prelude {{\n{common}\n{verdict}\n{vectors}\npub mod math {{\n{math}}}\n}}\n"
+    );
+    for (job, source) in jobs.iter().enumerate() {
+        text += &format!("mod job{job} {{\n{}}}\n", source.text);
+    }
+    text
+}
+
+fn compile(text: String, isa: Isa, cache: &Path) -> Result<Vec<u8>, Error> {
+    let key = blake3::hash(format!("{FLAGS} {}\n{text}", isa.features()).as_bytes());
+    let entry = cache.join(format!("{key}.kernels"));
+    let failed = |source| Error::Io { path: cache.into(), source };
+
+    // An entry is its checksum, then its code. One that a crash has damaged is built again.
+    let stored = std::fs::read(&entry).unwrap_or_default();
+    if let Some((checksum, object)) = stored.split_first_chunk()
+        && blake3::hash(object) == *checksum
+    {
+        return Ok(object.into());
+    }
+    std::fs::create_dir_all(cache).map_err(failed)?;
+    let work = tempfile::tempdir_in(cache).map_err(failed)?;
+    std::fs::write(work.path().join("kernels.rs"), text).map_err(failed)?;
+    let output = Command::new("rustc")
+        .args(FLAGS.split_whitespace())
+        .arg(format!("-Ctarget-feature={}", isa.features()))
+        .args(["kernels.rs", "-o", "kernels.so"])
+        .current_dir(work.path())
+        .output()
+        .map_err(Error::NoCompiler)?;
+    if !output.status.success() {
+        return Err(Error::Compile(
+            String::from_utf8_lossy(&output.stderr).chars().take(4000).collect(),
+        ));
+    }
+    let object = std::fs::read(work.path().join("kernels.so")).map_err(failed)?;
+    let staged = work.path().join("entry");
+    let contents = [blake3::hash(&object).as_bytes(), &object[..]].concat();
+    std::fs::write(&staged, contents)
+        .and_then(|()| std::fs::rename(staged, entry))
+        .map_err(failed)?;
+    Ok(object)
 }

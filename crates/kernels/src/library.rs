@@ -31,6 +31,7 @@ impl Binary {
         // SAFETY: `Source::build` made this library, and it has no initialisers.
         let loaded = unsafe { libloading::Library::new(file.path()) }?;
         let entry = |wanted: bool, name: String| {
+            let name = format!("kernels::job{}::{name}", self.job);
             // SAFETY: every generated function has this signature, and `loaded` outlives `entries`.
             wanted
                 .then(|| unsafe { loaded.get::<Entry>(name.as_str()) }.map(|symbol| *symbol))

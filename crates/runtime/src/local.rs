@@ -26,6 +26,8 @@ pub struct Local {
     pub vectors: Option<Isa>,
     /// Where compiled kernels are kept. With `None`, they are built afresh.
     pub cache: Option<PathBuf>,
+    /// The job's kernels, if they are built already.
+    pub library: Option<Arc<Library>>,
 }
 
 /// Prepares a job, runs it inside this process, and merges the result.
@@ -77,8 +79,7 @@ impl Local {
         let parts = job.graph.partition(&vec![1.0; count]);
         let placement: Arc<[comm::Worker]> =
             parts.iter().map(|&part| comm::Worker(part as u32)).collect();
-        let library =
-            Arc::new(self.library(job).map_err(|error| Error::Machine(error.to_string()))?);
+        let library = self.library(job).map_err(|error| Error::Machine(error.to_string()))?;
         let network = (count > 1).then(|| Loopback::new(count, self.delays, self.sockets));
         let workers = (0..count as u32).map(comm::Worker).map(|worker| {
             let own = job.pieces.iter().zip(&*placement).filter(|(_, place)| **place == worker);
@@ -105,9 +106,12 @@ impl Local {
         workers.collect()
     }
 
-    fn library(&self, job: &Job) -> Result<Library, Box<dyn std::error::Error>> {
+    fn library(&self, job: &Job) -> Result<Arc<Library>, Box<dyn std::error::Error>> {
+        if let Some(library) = &self.library {
+            return Ok(library.clone());
+        }
         let scratch = tempfile::tempdir()?;
         let cache = self.cache.as_deref().unwrap_or(scratch.path());
-        Ok(job.source.build(self.vectors.unwrap_or_else(Isa::best), cache)?.load(cache)?)
+        Ok(job.source.build(self.vectors.unwrap_or_else(Isa::best), cache)?.load(cache)?.into())
     }
 }

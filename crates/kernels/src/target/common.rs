@@ -1,8 +1,5 @@
 // What generated kernels call, on top of one target's vectors `V` and lane masks `M`.
 
-#![no_std]
-#![allow(warnings)]
-
 use core::arch::x86_64::*;
 
 macro_rules! functions {
