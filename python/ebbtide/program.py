@@ -14,6 +14,7 @@ from ebbtide.errors import InputError, TraceError
 from ebbtide.files import Dataset, Source
 from ebbtide.tracing.comm import Comm
 from ebbtide.tracing.inputs import TRACING, Inputs
+from ebbtide.tracing.side_effects import CHECKED
 
 
 class TracedModel:
@@ -91,11 +92,12 @@ def traced(model: Model, dataset: Dataset, ranks: int | None, wrt: Iterable[str]
             )
 
     dataset.widen(wrt)
-    token = TRACING.set(dataset)
+    token, checked = TRACING.set(dataset), CHECKED.set(set())
     try:
         return TracedModel(_native.trace(count, dataset, trace_rank))
     finally:
         TRACING.reset(token)
+        CHECKED.reset(checked)
 
 
 def _find(name: str) -> Callable[[Comm, Inputs], Any] | TracedModel:

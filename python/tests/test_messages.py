@@ -56,7 +56,7 @@ def agree(gradient):
             got = parallel(comm, inputs["x"][comm.rank])
             if serial(X, comm.rank) is not None:
                 eb.record(f"rank{comm.rank}", got)
-                eb.add_misfit(score(got, comm.rank))
+                eb.add_misfit(score(got, comm.rank), own=True)
 
         def misfit(x):
             return sum(score(serial(x, r), r) for r in range(RANKS) if serial(x, r) is not None)

@@ -113,29 +113,6 @@ def test_a_scalar_accumulates_as_in_numpy(forward):
     assert forward(model, INPUTS).outputs["both"].values.tolist() == [4, 1]
 
 
-def test_a_clock_kept_in_python_is_refused():
-    time, held = 0.0, {"time": 0.0}
-
-    def by_name(state, n):
-        nonlocal time
-        time += 0.5
-
-    def by_key(state, n):
-        held["time"] += 0.5
-
-    class Sea:
-        def __init__(self):
-            self.first = True
-
-        def step(self, state, n):
-            self.first = False
-
-    for step, name in [(by_name, "time"), (by_key, "held['time']"), (Sea().step, "self.first")]:
-        with pytest.raises(eb.TraceError) as caught:
-            eb.trace(lambda comm, inputs, step=step: eb.time_loop(step, None, 3), {})
-        assert f"changes the plain number `{name}`" in str(caught.value)
-
-
 def test_the_models_own_exception_comes_through_loops_unchanged():
     def model(comm, inputs):
         eb.time_loop(lambda state, n: eb.when(n > 0, lambda: {}["key"]), (), 3)

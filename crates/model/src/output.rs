@@ -3,14 +3,26 @@
 use crate::Traced;
 use crate::array::whole;
 use crate::error::ensure;
-use crate::trace::emit_effect;
+use crate::trace::{self, emit_as, emit_effect};
 use ebbtide_ir::{Op, Pick};
 
-/// Adds every element to the job's misfit. A value that several ranks compute alike from the same
-/// inputs or collectives, such as a global sum, counts once.
+/// Adds every element to the job's misfit. A term that several ranks compute alike, such as a global
+/// sum or a prior, counts as often as it does on one rank, or the model is refused.
 #[track_caller]
 pub fn add_misfit(x: impl Into<Traced>) {
     emit_effect(Op::AddMisfit, &[x.into()]);
+}
+
+/// Adds a term that is all this rank's own, even if other ranks hold the same numbers.
+#[track_caller]
+pub fn add_own_misfit(x: impl Into<Traced>) {
+    let x = x.into();
+    let copy = emit_as(Op::Reshape, &[x], &x.ty());
+    trace::with(|recorder| {
+        let value = recorder.value(copy);
+        recorder.hints.own.insert(value);
+    });
+    add_misfit(copy);
 }
 
 /// Fails the job, naming the step, rank and line, unless every element is true.

@@ -50,6 +50,12 @@ pub fn while_loop(
 }
 
 #[pyfunction]
+pub fn same_each_time(py: Python, name: &str, body: Bound<PyAny>, again: Bound<PyAny>) -> Answer {
+    let take = |body| carried(call(body, Vec::<Traced>::new()));
+    traced(py, || model::same_each_time(name, || take(&body), || take(&again)))
+}
+
+#[pyfunction]
 pub fn when(py: Python, condition: Operand, then: Bound<PyAny>, otherwise: Bound<PyAny>) -> Answer {
     let branch = |body| carried(call(body, Vec::<Traced>::new()));
     traced(py, || model::when(truth(condition), || branch(&then), || branch(&otherwise)))

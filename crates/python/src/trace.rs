@@ -76,8 +76,8 @@ pub fn default_wrt(py: Python, names: Vec<String>) -> Answer {
 }
 
 #[pyfunction]
-pub fn add_misfit(py: Python, x: Operand) -> Answer {
-    traced(py, || model::add_misfit(x))
+pub fn add_misfit(py: Python, x: Operand, own: bool) -> Answer {
+    traced(py, || if own { model::add_own_misfit(x) } else { model::add_misfit(x) })
 }
 
 #[pyfunction]

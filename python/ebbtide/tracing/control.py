@@ -8,7 +8,7 @@ requests.
 import math
 import operator
 from collections.abc import Callable
-from functools import partial, wraps
+from functools import wraps
 from typing import Any, TypeVar
 
 import numpy as np
@@ -16,7 +16,7 @@ import numpy as np
 from ebbtide import _native
 from ebbtide.tracing.array import Array, as_shape, asarray, refuse
 from ebbtide.tracing.nest import leaves, outline, rebuild
-from ebbtide.tracing.side_effects import call_body
+from ebbtide.tracing.side_effects import call_again, call_branch
 
 State = TypeVar("State")
 
@@ -36,8 +36,12 @@ def time_loop(
     """
 
     def body(flat: Any, n: Array) -> Any:
-        new = call_body(step, rebuild(state, flat), n)
-        return _like(state, new, "a step"), False if until is None else until(new)
+        def call() -> list[Any]:
+            new = step(rebuild(state, flat), n)
+            return [*_like(state, new, "a step"), False if until is None else until(new)]
+
+        *new, stop = _same_each_time("step", call, step, until)
+        return new, stop
 
     return rebuild(state, _native.time_loop(_count(steps, "steps"), leaves(state), body))
 
@@ -49,7 +53,7 @@ def while_loop(
 
     Going on after `most` turns fails the job.
     """
-    return _repeat(lambda now, _: go_on(now), lambda now, _: call_body(body, now), state, most)
+    return _repeat(go_on, body, state, most, counts=False)
 
 
 def for_loop(body: Callable[[State, Array], State], state: State, turns: int) -> State:
@@ -57,17 +61,27 @@ def for_loop(body: Callable[[State, Array], State], state: State, turns: int) ->
 
     A Python `for` does the same, but traces and compiles the body once for each turn.
     """
-    return _repeat(lambda _, turn: turn < turns, partial(call_body, body), state, turns)
+    return _repeat(lambda _, turn: turn < turns, body, state, turns, counts=True)
 
 
-def _repeat(go_on: Any, body: Any, state: State, most: int) -> State:
-    flat = _native.while_loop(
-        _count(most, "turns"),
-        leaves(state),
-        lambda flat, turn: go_on(rebuild(state, flat), turn),
-        lambda flat, turn: _like(state, body(rebuild(state, flat), turn), "a loop's body"),
-    )
-    return rebuild(state, flat)
+def _repeat(go_on: Any, body: Any, state: State, most: int, *, counts: bool) -> State:
+    def given(flat: Any, turn: Array) -> tuple[Any, ...]:
+        return (rebuild(state, flat), turn) if counts else (rebuild(state, flat),)
+
+    def test(flat: Any, turn: Array) -> Any:
+        return _same_each_time("test", lambda: [go_on(*given(flat, turn))], go_on)[0]
+
+    def advance(flat: Any, turn: Array) -> Any:
+        what = "a loop's body"
+        return _same_each_time("body", lambda: _like(state, body(*given(flat, turn)), what), body)
+
+    return rebuild(state, _native.while_loop(_count(most, "turns"), leaves(state), test, advance))
+
+
+def _same_each_time(role: str, call: Callable[[], list[Any]], *functions: Any) -> list[Any]:
+    """Makes a call of the model's `functions`, which stands for all the turns of a loop."""
+    name = " ".join(getattr(function, "__qualname__", "") for function in functions)
+    return _native.same_each_time(f"{role} {name}", call, lambda: call_again(call, *functions))
 
 
 def when(
@@ -81,10 +95,13 @@ def when(
 
     def trace_then() -> Any:
         nonlocal first
-        first = then()
+        first = call_branch(then)
         return leaves(first)
 
-    flat = _native.when(condition, trace_then, lambda: _like(first, otherwise(), "`otherwise`"))
+    def trace_otherwise() -> Any:
+        return _like(first, call_branch(otherwise), "`otherwise`")
+
+    flat = _native.when(condition, trace_then, trace_otherwise)
     return rebuild(first, flat)
 
 
@@ -122,10 +139,13 @@ def custom_gradient(reverse: Callable[..., Any]) -> Callable[[Callable[..., Any]
     return decorate
 
 
-def add_misfit(x: Any) -> None:
-    """Adds every element to the job's misfit, exactly. A value that all ranks hold alike, such as
-    one made from a global sum, counts once."""
-    _native.add_misfit(x)
+def add_misfit(x: Any, *, own: bool = False) -> None:
+    """Adds every element to the job's misfit, exactly. A term that several ranks hold alike, such
+    as a global sum or a prior, counts as often as it does on one rank, or the model is refused.
+
+    With `own`, all of `x` is this rank's own, even if other ranks hold the same numbers.
+    """
+    _native.add_misfit(x, own)
 
 
 def check(condition: Any, message: str) -> None:

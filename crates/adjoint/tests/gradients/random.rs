@@ -75,7 +75,7 @@ impl Author<'_> {
                 select(arange(4).gt(rank), a, b)
             }
             _ => {
-                add_misfit(a.sin() * (rank + 1));
+                add_own_misfit(a.sin() * (rank + 1));
                 b
             }
         }
@@ -99,7 +99,7 @@ fn random_programs_agree_with_differences_on_any_schedule() {
                 });
                 values.extend(last);
             }
-            add_misfit(author.pick(&values) * x);
+            add_own_misfit(author.pick(&values) * x);
         });
         assert_eq!(case.expect_differences().checksum(), case.frugal_gradient().checksum());
     }

@@ -215,10 +215,7 @@ impl Comm {
 
     /// Enters this rank as a member, so that a collective that it leaves out is noticed.
     fn registered(self) -> Self {
-        trace::with(|recorder| {
-            recorder.communicators.push(self.id);
-            recorder.calls.insert(self.id, Calls::new());
-        });
+        trace::with(|recorder| recorder.calls.insert(self.id, Calls::new()));
         self
     }
 

@@ -143,10 +143,7 @@ impl Grid {
         });
         comm.collective(call);
         let halo = Arc::new(Halo::plan(&layout.tiles, comm.rank(), shape, periodic, width));
-        let grid = Self { comm: comm.clone(), shape, periodic, width, layout, halo };
-        let shapes = [grid.tile_shape(), grid.padded_shape()];
-        trace::with(|recorder| recorder.hints.tiles.extend(shapes));
-        grid
+        Self { comm: comm.clone(), shape, periodic, width, layout, halo }
     }
 
     pub fn comm(&self) -> &Comm {

@@ -1,16 +1,16 @@
 //! Tracing a model once for each rank, into a program.
 
 mod agreement;
-mod origin;
 mod recorder;
-
-mod replicated;
+mod retrace;
+mod terms;
 
 pub(crate) use agreement::Calls;
 pub use recorder::attempt;
 pub(crate) use recorder::{
     block, continue_block, emit, emit_all, emit_as, emit_effect, keeping_site, with,
 };
+pub use retrace::same_each_time;
 
 use crate::error::{Error, fail};
 use crate::input::Usage;
@@ -19,8 +19,10 @@ use ebbtide_ir::{Context, MAX_RANKS, Program};
 use rayon::prelude::*;
 use recorder::Recorder;
 use std::any::Any;
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap, HashSet};
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
+use terms::Hints;
 
 type Shared = Arc<dyn Any + Send + Sync>;
 
@@ -32,6 +34,8 @@ pub(crate) struct Job {
     memos: Mutex<HashMap<blake3::Hash, Arc<OnceLock<Shared>>>>,
     /// What ranks have told each other, by collective call and by rank within it.
     notices: Mutex<HashMap<(Context, usize), Shared>>,
+    /// The lines of each loop's body that some rank has traced twice.
+    retraced: Mutex<HashSet<BTreeSet<Arc<str>>>>,
 }
 
 impl Job {
@@ -44,13 +48,14 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
-/// Traces `model` for every rank, on all cores.
+/// Traces `model` for every rank, on all cores. If several ranks add one term to the misfit, it is
+/// also traced as a job of one rank, to see how often the term should count.
 pub fn trace(
     ranks: usize,
     dataset: Arc<dyn Dataset>,
     model: impl Fn(&Comm) + Sync,
 ) -> Result<Program, Error> {
-    trace_in_rounds(ranks, dataset, |job, pending| {
+    trace_job(ranks, dataset, |job: &Arc<Job>, pending: &[usize], ranks| {
         let traces: Vec<_> =
             pending.par_iter().map(|&rank| trace_rank(job, rank, ranks, &model)).collect();
         traces.into_iter().collect()
@@ -63,7 +68,7 @@ pub fn trace_serially(
     dataset: Arc<dyn Dataset>,
     mut model: impl FnMut(&Comm),
 ) -> Result<Program, Error> {
-    trace_in_rounds(ranks, dataset, |job, pending| {
+    trace_job(ranks, dataset, |job: &Arc<Job>, pending: &[usize], ranks| {
         pending.iter().map(|&rank| trace_rank(job, rank, ranks, &mut model)).collect()
     })
 }
@@ -80,23 +85,42 @@ fn trace_rank(
     }
 }
 
-/// A rank that asks for a notice that has not been given yet is traced again in the next round.
-fn trace_in_rounds(
+/// Traces the given ranks of a job with so many.
+trait Round: FnMut(&Arc<Job>, &[usize], usize) -> Result<Vec<Recorder>, Error> {}
+impl<F: FnMut(&Arc<Job>, &[usize], usize) -> Result<Vec<Recorder>, Error>> Round for F {}
+
+fn trace_job(
     ranks: usize,
     dataset: Arc<dyn Dataset>,
-    mut round: impl FnMut(&Arc<Job>, &[usize]) -> Result<Vec<Recorder>, Error>,
+    mut round: impl Round,
 ) -> Result<Program, Error> {
     if !(1..=MAX_RANKS).contains(&ranks) {
         return Err(Error::Job(format!("a job has 1 to {MAX_RANKS} ranks, not {ranks}")));
     }
-    let (usage, memos, notices) = Default::default();
-    let job = Arc::new(Job { dataset, usage, memos, notices });
+    let (usage, memos, notices, retraced) = Default::default();
+    let job = Arc::new(Job { dataset, usage, memos, notices, retraced });
+    let (mut program, hints) = trace_in_rounds(&job, ranks, &mut round)?;
+    terms::count_once(&mut program, &hints, || {
+        lock(&job.notices).clear();
+        // A model need not have been written for one rank, and may then fail in any way.
+        catch_unwind(AssertUnwindSafe(|| trace_in_rounds(&job, 1, &mut round))).ok()?.ok()
+    })?;
+    Ok(program)
+}
+
+/// A rank that asks for a notice that has not been given yet is traced again in the next round.
+fn trace_in_rounds(
+    job: &Arc<Job>,
+    ranks: usize,
+    round: &mut impl Round,
+) -> Result<(Program, Vec<Hints>), Error> {
     let (mut traces, mut stalled) = (Vec::new(), Vec::<Recorder>::new());
     let mut pending: Vec<_> = (0..ranks).collect();
     while !pending.is_empty() {
         let notices = lock(&job.notices).len();
         let finished: Vec<_>;
-        (stalled, finished) = round(&job, &pending)?.into_iter().partition(|trace| trace.stalled);
+        (stalled, finished) =
+            round(job, &pending, ranks)?.into_iter().partition(|trace| trace.stalled);
         traces.extend(finished);
         pending = stalled.iter().map(|trace| trace.rank).collect();
         if lock(&job.notices).len() == notices {
@@ -110,24 +134,12 @@ fn trace_in_rounds(
     if let Some((rank, site)) = stuck {
         return Err(Error::Job(format!("{site}: rank {rank} waits for a call that no rank makes")));
     }
-    assemble(&job, traces)
-}
-
-fn assemble(job: &Job, traces: Vec<Recorder>) -> Result<Program, Error> {
-    let mut program = job.usage().describe();
-    let (mut hints, mut members) = (Vec::new(), HashMap::<_, Vec<_>>::new());
-
+    let (mut program, mut hints) = (job.usage().describe(), Vec::new());
     for trace in traces {
-        trace
-            .communicators
-            .iter()
-            .for_each(|&comm| members.entry(comm).or_default().push(trace.rank));
         program.ranks.push(trace.builder.finish().map_err(|error| Error::Job(error.to_string()))?);
         hints.push(trace.hints);
     }
-
-    replicated::count_once(&mut program.ranks, &hints, &members.into_values().collect())?;
-    Ok(program)
+    Ok((program, hints))
 }
 
 /// Computes a value once for the whole job. `key` must cover all that it depends on.

@@ -2,7 +2,7 @@
 
 use super::Job;
 use super::agreement::Calls;
-use super::origin::Hints;
+use super::terms::Hints;
 use crate::Traced;
 use crate::array::Handle;
 use crate::error::{Error, catch, throw};
@@ -19,12 +19,9 @@ pub(crate) struct Recorder {
     pub job: Arc<Job>,
     pub rank: usize,
     pub builder: Builder,
-    /// The communicators that the model was given, or made.
-    pub communicators: Vec<Context>,
     /// The collective calls made on each communicator.
     pub calls: BTreeMap<Context, Calls>,
     pub hints: Hints,
-
     /// Whether the model stopped for something that a rank not yet traced will say.
     pub stalled: bool,
     /// Tells this trace's handles from any other's.
@@ -48,10 +45,8 @@ impl Recorder {
             job,
             rank,
             builder: Builder::new(),
-            communicators: Vec::new(),
             calls: BTreeMap::new(),
             hints: Hints::default(),
-
             stalled: false,
             serial: SERIALS.fetch_add(1, Ordering::Relaxed),
             caller: None,
@@ -63,6 +58,18 @@ impl Recorder {
 
     pub fn site(&self) -> Arc<str> {
         self.builder.tables().sites[self.builder.site().0 as usize].clone()
+    }
+
+    /// How many collective calls have been made on each communicator.
+    pub fn count_calls(&self) -> Vec<(Context, usize)> {
+        self.calls.iter().map(|(&context, calls)| (context, calls.len())).collect()
+    }
+
+    /// Forgets the calls since they were counted, and gives them all.
+    pub fn rewind_calls(&mut self, counts: &[(Context, usize)]) -> BTreeMap<Context, Calls> {
+        let earlier = counts.iter().map(|&(id, count)| (id, self.calls[&id][..count].to_vec()));
+        let earlier = earlier.collect();
+        std::mem::replace(&mut self.calls, earlier)
     }
 
     pub fn error(&self, problem: Problem) -> Error {

@@ -17,7 +17,7 @@ fn assert_gives(
         };
         let data = x(&[ranks, width(ranks)], &numbers(ranks * width(ranks)));
         assert_like_serial(ranks, &data, serial, |comm| {
-            add_misfit(traced_score(call(comm, own_row(comm))) * (comm.rank() + 1));
+            add_own_misfit(traced_score(call(comm, own_row(comm))) * (comm.rank() + 1));
         });
     }
 }

@@ -19,7 +19,7 @@ fn branches_and_sub_cycles() {
             time_loop(6, own_row(comm), |u, n| {
                 let u = for_loop(3, u, |u, turn| (u + 0.1 * turn).sin() + 0.3);
                 let u = when(u.gt(1.25), || 0.4 * u, || u * u);
-                only_when((n % 2).eq(1), || add_misfit(u));
+                only_when((n % 2).eq(1), || add_own_misfit(u));
                 u
             });
         });

@@ -8,5 +8,6 @@ mod harness;
 mod mesh;
 mod messages;
 mod mistakes;
+mod mixed_terms;
 mod replicated;
 mod traps;

@@ -27,7 +27,7 @@ fn results_of_collectives_count_once() {
 #[test]
 fn a_prior_counts_once_even_inside_a_sum() {
     assert_scores(1.0, [2.0, 0.0, 0.0], |_, _| add_misfit(first().pow(2)));
-    assert_scores(7.5, [2.0, 2.0, 3.0], |_, own| add_misfit(0.5 * (own * own + first().pow(2))));
+    assert_scores(7.5, [2.5, 2.0, 3.0], |_, own| add_misfit(0.5 * (own * own + first().pow(3))));
     assert_scores(-4.0, [-0.5, -1.5, -2.5], |comm, own| {
         add_misfit((comm.sum(own) - own * own) / 2)
     });
@@ -61,35 +61,70 @@ fn terms_that_only_look_alike_count_for_each_rank() {
             only_when(n.eq(comm.rank()), || add_misfit(total));
         });
     });
-    // The ranks' own data reach the scored part of the state only in the third step.
-    assert_scores(9.0, [4.0, 1.0, 1.0], |_, own| {
-        add_misfit(time_loop(3, [first(); 3], |[a, b, c], _| [b, c, own + a])[0]);
-    });
 }
 
 #[test]
-fn a_term_that_could_be_either_is_refused() {
-    assert_fails(2, &x(&[2], &[1.0, 2.0]), &["replicated.rs", "one rank only"], |comm| {
-        add_misfit(full(&[4], comm.sum(own_row(comm))));
-    });
-    assert_fails(2, &x(&[2], &[1.0, 2.0]), &["replicated.rs", "one rank only"], |_| {
-        add_misfit(zeros(&[2]) + first());
-    });
-    // Two boxes that all ranks follow, or each rank's two cells of a slab?
-    assert_fails(2, &x(&[2], &[1.0, 2.0]), &["replicated.rs", "one rank only"], |_| {
+fn a_uniform_array_counts_as_it_does_on_one_rank() {
+    assert_scores(24.0, [4.0; 3], |comm, own| add_misfit(full(&[4], comm.sum(own))));
+    assert_scores(2.0, [6.0, 0.0, 0.0], |_, _| {
         add_misfit(time_loop(3, full(&[2], 1.0), |boxes: Traced, _| boxes * first()));
     });
+    assert_scores(6.0, [6.0, 0.0, 0.0], |comm, _| add_misfit(full(&[6 / comm.size()], first())));
 }
 
 #[test]
-fn a_term_that_is_divided_by_the_rank_count_is_refused() {
+fn weights_that_add_up_to_those_of_one_rank_count_for_each_rank() {
+    assert_scores(6.0, [6.0, 0.0, 0.0], |comm, _| add_misfit(first() * (6 / comm.size())));
+    assert_scores(1.0, [2.0, 0.0, 0.0], |comm, _| add_misfit(first().pow(2) / comm.size()));
+    assert_scores(6.0, [6.0, 0.0, 0.0], |comm, _| {
+        (0..6 / comm.size()).for_each(|_| add_misfit(first()));
+    });
+}
+
+#[test]
+fn a_shared_value_among_a_ranks_own_is_refused() {
+    let refused = |term: fn(Traced, Traced) -> Traced| {
+        let words = ["replicated.rs", "add it by itself", "add_own_misfit"];
+        assert_fails(3, &x(&[3], &[1.0, 2.0, 3.0]), &words, |comm| {
+            add_misfit(term(own_row(comm), first().exp()));
+        });
+    };
+    refused(|own, prior| stack(&[own, prior], 0).pow(2));
+    refused(|own, prior| time_loop(2, 0.0.into(), |total: Traced, _| total + own + prior));
+    refused(|own, prior| (own + prior) / first());
+    // The ranks' own data reach the scored part of the state only in the third step.
+    refused(|own, prior| time_loop(3, [prior; 3], |[a, b, c], _| [b, c, own + a])[0]);
+
+    assert_scores(9.0, [4.0, 1.0, 1.0], |_, own| add_own_misfit(own + first()));
+    assert_scores(14.0, [4.0, 2.0, 2.0], |comm, own| {
+        let prior = if comm.rank() == 0 { first().abs() } else { 0.0.into() };
+        add_misfit(time_loop(2, 0.0.into(), |total: Traced, _| total + own + prior));
+    });
+}
+
+#[test]
+fn a_model_that_needs_several_ranks_may_add_a_total_but_no_other_shared_term() {
+    let several = |comm: &Comm| assert!(comm.size() > 1);
+    assert_scores(6.0, [1.0; 3], |comm, own| {
+        several(comm);
+        add_misfit(comm.sum(own));
+    });
+    assert_fails(2, &x(&[1], &[1.0]), &["cannot be traced on one rank"], |comm| {
+        several(comm);
+        add_misfit(first());
+    });
+}
+
+#[test]
+fn a_total_that_is_divided_by_the_rank_count_is_refused() {
     let refused = |ranks: usize, term: fn(Traced, Traced, usize) -> Traced| {
-        let words = ["replicated.rs", "leave the division out", "one rank only"];
+        let words = ["replicated.rs", "add_own_misfit", "one rank only"];
         assert_fails(ranks, &x(&[3], &[1.0, 2.0, 3.0]), &words, |comm| {
             add_misfit(term(comm.sum(own_row(comm)), own_row(comm), comm.size()));
         });
     };
     refused(2, |total, _, size| total / size);
+    refused(2, |total, _, size| total * (1.0 / size as f64));
     refused(3, |total, own, size| own + 0.5 * (total * (1.0 / size as f64)));
     refused(3, |_, _, size| (input("x").read() / size).sum());
 
@@ -118,7 +153,8 @@ fn the_lowest_rank_records() {
 fn a_constant_with_the_shape_of_a_tile_is_each_ranks_own() {
     assert_scores(9.0, [9.0, 0.0, 0.0], |comm, _| {
         let grid = Grid::new(comm, [3, 2], GridOptions::default());
-        add_misfit(first() * constant(DType::Float, &grid.tile_shape(), &[1.0, 2.0]));
+        let weights = [1.0, 2.0].repeat(grid.tile_shape()[0]);
+        add_misfit(first() * constant(DType::Float, &grid.tile_shape(), &weights));
     });
     assert_scores(6.0, [6.0, 0.0, 0.0], |comm, _| {
         let grid = Grid::new(comm, [3, 2], GridOptions::default());

@@ -59,7 +59,9 @@ fn an_output_has_a_row_for_each_step_that_wrote_it_and_the_lowest_rank_wins() {
 fn gradients_add_in_rank_order_onto_positive_zero() {
     let factors = [1e16, 1.0, -1e16, 1.0];
     let case = Case::new(4, &[("p", &[2], &[0.0, 0.0])], |comm| {
-        add_misfit(input("p").read() * constant(DType::Float, &[2], &[factors[comm.rank()], -0.0]));
+        add_own_misfit(
+            input("p").read() * constant(DType::Float, &[2], &[factors[comm.rank()], -0.0]),
+        );
     });
     let outcome = case.run(&case.prepare(None).unwrap(), &Local { workers: 3, ..Local::default() });
     assert_eq!(format!("{:?}", outcome.unwrap().gradients["p"].elements), "[1.0, 0.0]");

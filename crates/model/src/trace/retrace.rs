@@ -1,0 +1,132 @@
+//! Catches a loop's body that is not the same each time that it is called.
+//!
+//! The body is traced once, so what it keeps outside the loop's state would silently stand still.
+
+use super::{block, lock, with};
+use crate::array::Handle;
+use crate::error::fail;
+use crate::state::flatten;
+use crate::{State, Traced};
+use ebbtide_ir::{Block, Inst, Site, Type, Value};
+use std::collections::{BTreeSet, HashMap};
+
+/// For bindings to languages whose functions may change anything: traces `body`, and refuses it if
+/// `again` traces differently. Of the ranks that go through the same lines in a body of this
+/// `name`, only the first calls `again`, and what that traces is thrown away.
+pub fn same_each_time<S: State>(
+    name: &str,
+    body: impl FnOnce() -> S,
+    again: impl FnOnce() -> S,
+) -> S {
+    let calls_before = with(|recorder| recorder.count_calls());
+    let (first, state) = Take::of(body);
+    let is_new = first.is_new(name);
+    let kept = is_new.then(|| first.clone());
+    with(|recorder| first.block.insts.into_iter().for_each(|inst| recorder.builder.append(inst)));
+    if let Some(first) = kept {
+        let calls = with(|recorder| recorder.rewind_calls(&calls_before));
+        let (second, _) = Take::of(again);
+        with(|recorder| recorder.calls = calls);
+        if let Some(site) = first.difference(second) {
+            with(|recorder| recorder.builder.use_site(site));
+            fail!(
+                Malformed,
+                "this line does something else when the loop's body is called again, but the body \
+                 is traced only once. Carry all that changes in the loop's state, and make \
+                 anything else before the loop"
+            );
+        }
+    }
+    state
+}
+
+/// One call of a body.
+#[derive(Clone)]
+struct Take {
+    block: Block,
+    results: Vec<Traced>,
+    /// The number of the first value that it made.
+    start: u32,
+}
+
+impl Take {
+    fn of<S: State>(body: impl FnOnce() -> S) -> (Self, S) {
+        let start = with(|recorder| recorder.builder.tables().types.len() as u32);
+        let mut state = None;
+        let block = block(&[], |_| {
+            state = Some(body());
+            Vec::new()
+        });
+        let state = state.expect("the body was called");
+        (Self { block, results: flatten(&state), start }, state)
+    }
+
+    /// Whether no rank has gone through just these lines before.
+    fn is_new(&self, name: &str) -> bool {
+        with(|recorder| {
+            let sites = &recorder.builder.tables().sites;
+            let mut is_used = vec![false; sites.len()];
+            is_used[recorder.builder.site().0 as usize] = true;
+            self.block.visit(&mut |inst| is_used[inst.site.0 as usize] = true);
+            let used = sites.iter().zip(is_used).filter(|(_, is_used)| *is_used);
+            let lines = used.map(|(line, _)| line.clone());
+            lock(&recorder.job.retraced).insert(BTreeSet::from_iter(lines.chain([name.into()])))
+        })
+    }
+
+    /// Numbers its values in their order of appearance, down from the greatest number, so that two
+    /// calls compare alike. What a later call took from an earlier one keeps its number.
+    fn renumbered(mut self) -> (Self, Vec<Type>) {
+        let (start, mut numbers, mut types) = (self.start, HashMap::new(), Vec::new());
+        with(|recorder| {
+            let mut rename = |value: Value| match value.0 < start {
+                true => value,
+                false => *numbers.entry(value).or_insert_with(|| {
+                    types.push(recorder.builder.type_of(value).clone());
+                    Value(!(types.len() as u32 - 1))
+                }),
+            };
+            self.block.map_values(&mut rename);
+            for result in &mut self.results {
+                if let Handle::Value { value, .. } = &mut result.0 {
+                    *value = rename(*value);
+                }
+            }
+        });
+        (self, types)
+    }
+
+    /// Where a later call first differs from this one.
+    fn difference(self, later: Self) -> Option<Site> {
+        let ((first, types), (later, later_types)) = (self.renumbered(), later.renumbered());
+        let keeps_type =
+            |out: &Value| types.get(!out.0 as usize) == later_types.get(!out.0 as usize);
+        let site = with(|recorder| recorder.builder.site());
+        let in_blocks = first_difference(&first.block, &later.block, &keeps_type, site);
+        in_blocks.or((!same(&first.results, &later.results)).then_some(site))
+    }
+}
+
+/// `end` stands for the blocks' results.
+fn first_difference(
+    a: &Block,
+    b: &Block,
+    keeps_type: &impl Fn(&Value) -> bool,
+    end: Site,
+) -> Option<Site> {
+    let differ = |(a, b): (&Inst, &Inst)| {
+        let mut nested = a.op.blocks().zip(b.op.blocks());
+        let within = nested.find_map(|(x, y)| first_difference(x, y, keeps_type, b.site));
+        let is_same = (a == b || same(a, b)) && a.outs.iter().all(keeps_type);
+        within.or((!is_same).then_some(b.site))
+    };
+    let common = a.insts.len().min(b.insts.len());
+    let extra = a.insts.get(common).or(b.insts.get(common)).map(|inst| inst.site);
+    let results = (a.results != b.results).then_some(end);
+    a.insts.iter().zip(&b.insts).find_map(differ).or(extra).or(results)
+}
+
+/// Compares as text, in which a NaN equals itself.
+fn same<T: std::fmt::Debug>(a: &T, b: &T) -> bool {
+    format!("{a:?}") == format!("{b:?}")
+}
