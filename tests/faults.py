@@ -1,6 +1,8 @@
 """A local cluster, a job on it, and ways to hurt both."""
 
+import ctypes
 import json
+import os
 import shutil
 import signal
 import time
@@ -36,6 +38,12 @@ def flip_a_bit(file):
     content = bytearray(file.read_bytes())
     content[len(content) // 2] ^= 1
     file.write_bytes(content)
+
+
+def swap(one, other):
+    """In one step, so that a node never finds either missing."""
+    here, exchange = -100, 2
+    assert ctypes.CDLL(None).renameat2(here, bytes(one), here, bytes(other), exchange) == 0
 
 
 class Node:
@@ -108,14 +116,27 @@ class Cluster:
         """Fails every read and write, which holds a job in a moment that is otherwise brief."""
         stores = [self.nodes[address].dir / "store" for address in addresses]
         for store in stores:
-            store.rename(store.with_suffix(".away"))
-            store.touch()
+            store.with_suffix(".away").touch()
+            swap(store, store.with_suffix(".away"))
         try:
             yield
         finally:
             for store in stores:
-                store.unlink()
-                store.with_suffix(".away").rename(store)
+                swap(store, store.with_suffix(".away"))
+                store.with_suffix(".away").unlink()
+
+    @contextmanager
+    def one_store_left(self):
+        """Nothing can get two copies. All can be read, as a resumed reverse sweep does to its end."""
+        first, *others = self.nodes
+        with self.stores_failing(others):
+            for chunk in list(self.folder.glob("node*/store.away/*-*/[0-9a-f]*")):
+                copy = self.nodes[first].dir / "store" / chunk.parent.name / chunk.name
+                # It may be there already, or dead and being deleted.
+                with suppress(FileExistsError, FileNotFoundError):
+                    copy.parent.mkdir(exist_ok=True)
+                    os.link(chunk, copy)
+            yield
 
     def submit(self, inputs, model="coastal", **options):
         options = SLOWLY | {"fresh": True, "machines": 3} | options
@@ -151,11 +172,11 @@ class Job:
 
         return self.until(reached, f"a checkpoint in the {sweep} sweep")
 
-    def resumed(self, before):
+    def resumed(self, before, without=None):
         """Waits for a later epoch to run, which must have started from the newest checkpoint."""
 
         def runs(status):
-            later = status["recoveries"] > before["recoveries"]
+            later = status["recoveries"] > before["recoveries"] and without not in status["nodes"]
             return later and status["stage"] in ("forward", "reverse")
 
         after = self.until(runs, "a recovery")

@@ -6,7 +6,7 @@ import shutil
 import signal
 import subprocess
 import time
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack, contextmanager, suppress
 from signal import SIGCONT, SIGKILL, SIGSTOP, SIGTERM
 
 import psutil
@@ -68,27 +68,31 @@ def test_losing_a_machine(start_cluster, inputs, unbroken, victim, number):
     cluster = start_cluster()
     job = cluster.submit(inputs)
 
+    @contextmanager
     def hit(status):
         leader = cluster.leader()
         others = [cluster.nodes[a] for a in status["nodes"] if a != leader.address]
-        return cluster.without(leader if victim == "leader" else others[0], number)
+        node = leader if victim == "leader" else others[0]
+        assert node.address in status["nodes"]
+        with cluster.without(node, number):
+            yield node.address
 
     for sweep in ("forward", "reverse"):
         before = job.checkpointed(sweep)
         assert cluster.leader().address in before["nodes"]
-        with hit(before):
-            job.resumed(before)
+        with hit(before) as lost:
+            assert job.resumed(before, without=lost)["machines"] == 2
 
     before = job.status()
     with ExitStack() as until_resumed:
         with cluster.stores_failing(cluster.nodes):
             send(cluster.nodes[before["nodes"][0]].workers(), SIGKILL)
             stuck = stuck_recovering(job, before)
-            until_resumed.enter_context(hit(before))
-        job.resumed(stuck)
+            lost = until_resumed.enter_context(hit(before))
+        assert job.resumed(stuck, without=lost)["machines"] == 2
 
     with ExitStack() as until_saved:
-        with cluster.stores_failing(list(cluster.nodes)[1:]):
+        with cluster.one_store_left():
             before = stuck_saving(job)
             until_saved.enter_context(hit(before))
             job.until(lambda status: status["stage"] != "saving", "the epoch to end")
@@ -110,7 +114,7 @@ def test_losing_a_worker(start_cluster, inputs, unbroken, number):
         assert after["machines"] == 3, "a machine is not blamed for its worker"
         assert not any(worker.is_running() for worker in old)
 
-    with cluster.stores_failing(list(cluster.nodes)[1:]):
+    with cluster.one_store_left():
         stuck_saving(job)
         assert workers(cluster.folder)
         send(workers(cluster.folder), number)
@@ -138,7 +142,7 @@ def test_losing_the_client(start_cluster, desk, inputs, unbroken, number):
             clients[-1].send_signal(number)
         job.resumed(stuck)
         clients.append(attach())
-        with cluster.stores_failing(list(cluster.nodes)[1:]):
+        with cluster.one_store_left():
             stuck_saving(job)
             clients[-1].send_signal(number)
         assert job.checksum() == unbroken
@@ -311,7 +315,7 @@ def test_a_straggler_is_shunned_and_a_new_machine_is_taken_up(start_cluster, des
 
 def test_heavy_load_is_no_failure_and_hides_none(start_cluster, desk):
     cluster = start_cluster()
-    cases = [desk.save(coastal(seed=seed, steps=300), f"{seed}.npz") for seed in range(4)]
+    cases = [desk.save(coastal(seed=seed, steps=1500), f"{seed}.npz") for seed in range(4)]
     expected = [desk.gradient(case, threads=2, **SETTINGS).checksum for case in cases]
     hogs = [psutil.Popen(["sh", "-c", "while :; do :; done"]) for _ in range(8)]
     try:
@@ -320,7 +324,7 @@ def test_heavy_load_is_no_failure_and_hides_none(start_cluster, desk):
             for thread in process.threads():
                 with suppress(ProcessLookupError):
                     os.sched_setaffinity(thread.id, [core])
-        jobs = [cluster.submit(case, delays=None, machines=None, interpret=True) for case in cases]
+        jobs = [cluster.submit(case, delays=None, machines=None) for case in cases]
         assert jobs[0].checksum() == expected[0]
         assert jobs[0].status()["recoveries"] == 0
         eventually(lambda: any(job.status()["stage"] == "reverse" for job in jobs), "a sweep")

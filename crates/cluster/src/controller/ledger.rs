@@ -76,6 +76,8 @@ pub struct Job {
     pub setbacks: Vec<Setback>,
     /// Pairs of nodes that it should not use together, as accuser and accused.
     pub blames: Vec<(Boot, Boot)>,
+    /// How often its blames have lapsed.
+    pub pardons: u32,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -176,6 +178,8 @@ pub enum Command {
     },
     /// Refused unless the epoch is the job's current one. This is the fence.
     Report(JobId, Stamp, Report),
+    /// Lets a job try again the machines and links that it has shunned.
+    Pardon(JobId),
     Expire,
 }
 
@@ -285,6 +289,11 @@ impl Ledger {
             }
             Command::Begin { job, seats, impatient } => self.begin(job, seats, impatient)?,
             Command::Report(id, epoch, report) => self.report(id, epoch, report)?,
+            Command::Pardon(id) => {
+                if let Some(job) = self.jobs.get_mut(&id) {
+                    (job.blames, job.pardons) = (Vec::new(), job.pardons + 1);
+                }
+            }
             Command::Expire => self.expire(),
         }
         Ok(Applied::Done)
@@ -343,6 +352,8 @@ impl Ledger {
         for member in self.members.values_mut().filter(|member| gone(member)) {
             member.down_since.get_or_insert(self.stamp);
             for job in self.jobs.values_mut() {
+                // It was the node that failed, and not its links.
+                job.blames.retain(|&(by, on)| by == on || ![by, on].contains(&member.boot));
                 if job.epoch().is_some_and(|e| e.seats.iter().any(|s| s.boot == member.boot)) {
                     let reason = format!("node {} {how}", member.address);
                     job.interrupt(Setback { reason, cause: Cause::Departure }, self.stamp);
@@ -391,6 +402,7 @@ impl Ledger {
             checkpoints: Vec::new(),
             setbacks: Vec::new(),
             blames: Vec::new(),
+            pardons: 0,
         });
         job.owners.insert(user);
         if spec.request.is_some_and(|request| job.requests.contains(&request)) {
@@ -400,7 +412,8 @@ impl Ledger {
         keep_last(&mut job.requests, REMEMBERED);
         let detached = spec.detached || (job.is_live() && job.spec.detached);
         if !job.is_live() {
-            (job.submitted, job.setbacks, job.blames) = (now, Vec::new(), Vec::new());
+            (job.submitted, job.setbacks) = (now, Vec::new());
+            (job.blames, job.pardons) = (Vec::new(), 0);
             job.epochs = if job.checkpoints.is_empty() { 0 } else { job.epochs };
         }
         if job.epoch().is_none() {

@@ -10,6 +10,7 @@ mod placement;
 mod raft;
 mod rejoin;
 mod schedule;
+mod silence;
 #[cfg(test)]
 mod tests;
 
@@ -78,7 +79,7 @@ impl Controller {
                 self.found(raft, calls, &memento).await;
             }
             self.catch_up(raft, calls, &memento).await;
-            futures::join!(self.schedule(raft), self.replace_voters(raft))
+            futures::join!(self.schedule(raft), self.knock(raft, calls), self.replace_voters(raft))
         };
         let wait = raft.wait(None);
         tokio::select! {
@@ -89,7 +90,7 @@ impl Controller {
                     _ => "the controller stopped".into(),
                 })
             }
-            (never, ()) = work => match never {},
+            (never, ..) = work => match never {},
         }
     }
 

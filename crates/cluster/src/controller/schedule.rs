@@ -1,8 +1,9 @@
-//! The leader's own work: noticing silent nodes, starting epochs, and keeping up the voters.
+//! The leader's own work: starting epochs, and keeping up the voters.
 
 use super::ledger::{Boot, Cause, Command, Job, Ledger, NodeId, Report, Seat, Stamp, State};
 use super::placement::{Offer, place};
 use super::raft::{Raft, Vote};
+use super::silence::{DOUBTFUL, DOWN, Silences, TICK, Ticks};
 use super::{Beat, Controller, Headway, with_quorum};
 use crate::{Error, JobId};
 use openraft::async_runtime::WatchReceiver;
@@ -12,16 +13,7 @@ use std::convert::Infallible;
 use std::time::Duration;
 use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
 
-/// The leader counts time in ticks that it has lived through, so that its own pause, or a jump of
-/// its clock, does not make everyone else look dead.
-type Ticks = u64;
-const TICK: Duration = Duration::from_millis(100);
-
-/// A node that is silent for this long is given no new work,
-const DOUBTFUL: Ticks = 20;
-/// after this long loses what it has,
-const DOWN: Ticks = 40;
-/// and after this long its vote.
+/// A node that is silent for this long loses its vote.
 const REPLACED: Ticks = 150;
 const UNATTENDED: Ticks = 50;
 /// How long a job that names its number of machines waits for them to come up.
@@ -30,6 +22,8 @@ const MACHINES_AWAITED: Ticks = 100;
 const PASSED_OVER: Ticks = 600;
 /// A job waits for the holders of its checkpoint for as long as it has run, within these bounds.
 const HOLDERS_AWAITED: (Ticks, Ticks) = (1200, 18_000);
+/// How long a job shuns a machine or a link. Each time that it has gone back doubles this.
+const SHUNNED: Ticks = 600;
 const LONGEST_BACKOFF: Ticks = 30;
 const OUTGROWN_INTERVAL: Ticks = 10;
 const EXPIRY_INTERVAL: Ticks = 6000;
@@ -38,14 +32,15 @@ const EXPIRY_INTERVAL: Ticks = 6000;
 #[derive(Default)]
 pub struct Hearsay {
     pub term: Option<Vote>,
-    now: Ticks,
-    heard: BTreeMap<Boot, Ticks>,
+    pub silences: Silences,
     leaving: BTreeSet<Boot>,
     attended: BTreeMap<JobId, Ticks>,
     /// Since when each job has been queued, by the stamp at which it was.
     queued: BTreeMap<(JobId, Stamp), Ticks>,
     /// When each job that waits for holders is to do without them.
     deadlines: BTreeMap<JobId, Ticks>,
+    /// Since when each job has shunned this many machines and links.
+    shunning: BTreeMap<(JobId, usize), Ticks>,
     next_expiry: Ticks,
     /// An epoch that could have many more cores than it has, which no other job waits for.
     pub outgrown: Option<Stamp>,
@@ -62,7 +57,7 @@ impl Hearsay {
     /// Tells whether the node is newly fit for work.
     pub fn hear(&mut self, beat: &Beat) -> bool {
         let was_fit = self.is_fit(beat.member.boot);
-        self.heard.insert(beat.member.boot, self.now);
+        self.silences.hear(beat);
         self.leaving.extend(beat.leaving.then_some(beat.member.boot));
         self.headway.extend(beat.epochs.iter().filter_map(|(&id, way)| Some((id, way.clone()?))));
         !was_fit
@@ -70,44 +65,42 @@ impl Hearsay {
 
     /// Tells whether nobody was waiting for the job before.
     pub fn attend(&mut self, job: JobId) -> bool {
-        self.attended.insert(job, self.now).is_none()
+        self.attended.insert(job, self.silences.now).is_none()
     }
 
     pub fn is_leaving(&self, boot: Boot) -> bool {
         self.leaving.contains(&boot)
     }
 
-    fn silence(&self, boot: Boot) -> Ticks {
-        self.now - self.heard.get(&boot).unwrap_or(&0)
-    }
-
     fn is_fit(&self, boot: Boot) -> bool {
-        self.heard.contains_key(&boot) && self.silence(boot) < DOUBTFUL && !self.is_leaving(boot)
+        self.silences.has_heard(boot) && self.silences.of(boot) < DOUBTFUL && !self.is_leaving(boot)
     }
 
     fn forget_the_past(&mut self, ledger: &Ledger) {
-        let (now, epochs) = (self.now, ledger.epochs().map(|e| e.id).collect::<BTreeSet<_>>());
+        let (now, epochs) =
+            (self.silences.now, ledger.epochs().map(|e| e.id).collect::<BTreeSet<_>>());
         self.headway.retain(|id, _| epochs.contains(id));
         self.attended.retain(|_, seen| now - *seen < UNATTENDED);
         self.queued
             .retain(|(id, stamp), _| ledger.jobs.get(id).is_some_and(|j| j.changed == *stamp));
         self.deadlines
             .retain(|id, _| ledger.jobs.get(id).is_some_and(|job| !job.setbacks.is_empty()));
+        self.shunning
+            .retain(|(id, n), _| ledger.jobs.get(id).is_some_and(|j| j.blames.len() == *n));
         self.waits.clear();
     }
 
     /// The next thing to do. Each command is applied before the next is chosen.
     fn decide(&mut self, ledger: &Ledger) -> Option<Command> {
         self.forget_the_past(ledger);
-        if let Some(member) = ledger.up().find(|member| self.silence(member.boot) > DOWN) {
-            tracing::warn!("node {} is down", member.address);
-            return Some(Command::Down(member.boot));
+        if let Some(command) = self.silences.take_down(ledger).or_else(|| self.pardon(ledger)) {
+            return Some(command);
         }
         let wanted = |id, job: &Job| job.spec.detached || self.attended.contains_key(id);
         let mut queue = Vec::new();
         for (id, job) in &ledger.jobs {
             match &job.state {
-                State::Running(epoch) if !wanted(id, job) && self.now > UNATTENDED => {
+                State::Running(epoch) if !wanted(id, job) && self.silences.now > UNATTENDED => {
                     return Some(Command::Report(*id, epoch.id, Report::Unattended));
                 }
                 State::Queued if wanted(id, job) => queue.push((*id, job)),
@@ -121,13 +114,24 @@ impl Hearsay {
         if let Some(command) = self.start_one(ledger, &queue) {
             return Some(command);
         }
-        if self.now.is_multiple_of(OUTGROWN_INTERVAL) {
+        if self.silences.now.is_multiple_of(OUTGROWN_INTERVAL) {
             self.outgrown = queue.is_empty().then(|| self.find_outgrown(ledger)).flatten();
         }
-        (self.now >= self.next_expiry).then(|| {
-            self.next_expiry = self.now + EXPIRY_INTERVAL;
+        (self.silences.now >= self.next_expiry).then(|| {
+            self.next_expiry = self.silences.now + EXPIRY_INTERVAL;
             Command::Expire
         })
+    }
+
+    /// Links heal and machines recover, and only trying them again can tell.
+    fn pardon(&mut self, ledger: &Ledger) -> Option<Command> {
+        let now = self.silences.now;
+        let mut shunning = ledger.jobs.iter().filter(|(_, job)| !job.blames.is_empty());
+        let (&id, _) = shunning.find(|&(&id, job)| {
+            let since = self.shunning.entry((id, job.blames.len())).or_insert(now);
+            now - *since >= SHUNNED << job.pardons.min(16)
+        })?;
+        Some(Command::Pardon(id))
     }
 
     fn start_one(&mut self, ledger: &Ledger, queue: &[(JobId, &Job)]) -> Option<Command> {
@@ -136,17 +140,19 @@ impl Hearsay {
         }
         let offers = self.offers(ledger, None);
         // A new leader has yet to hear from the nodes, and would squeeze jobs onto the first.
-        let unheard = ledger.up().any(|member| !self.heard.contains_key(&member.boot));
-        let mut held_back = unheard && self.now < DOUBTFUL;
+        let unheard = ledger.up().any(|member| !self.silences.has_heard(member.boot));
+        let mut held_back = unheard && self.silences.now < DOUBTFUL;
         for &(id, job) in queue {
-            let waited = self.now - *self.queued.entry((id, job.changed)).or_insert(self.now);
+            let waited = self.silences.now
+                - *self.queued.entry((id, job.changed)).or_insert(self.silences.now);
             let cause = job.setbacks.last().map(|setback| setback.cause);
             if let Some(Cause::HoldersAway { .. }) = cause {
                 let run = (job.changed - job.submitted) / TICK.as_micros() as u64;
                 let patience = run.clamp(HOLDERS_AWAITED.0, HOLDERS_AWAITED.1);
-                self.deadlines.entry(id).or_insert(self.now + patience);
+                self.deadlines.entry(id).or_insert(self.silences.now + patience);
             }
-            let impatient = self.deadlines.get(&id).is_some_and(|&deadline| self.now >= deadline);
+            let impatient =
+                self.deadlines.get(&id).is_some_and(|&deadline| self.silences.now >= deadline);
             let hopeless = cause == Some(Cause::HoldersAway { as_of: Some(ledger.members_stamp) });
             if waited < backoff(job) || (hopeless && !impatient) {
                 continue;
@@ -205,8 +211,8 @@ impl Hearsay {
         count: usize,
     ) -> BTreeSet<NodeId> {
         let lost = |id: &NodeId| match ledger.members.get(id) {
-            Some(member) => self.silence(member.boot) > REPLACED,
-            None => self.now > DOWN,
+            Some(member) => self.silences.of(member.boot) > REPLACED,
+            None => self.silences.now > DOWN,
         };
         let spares = ledger.up().filter(|m| !current.contains(&m.id) && self.is_fit(m.boot));
         let (lost, sound): (Vec<NodeId>, Vec<NodeId>) = current.iter().partition(|id| lost(id));
@@ -226,6 +232,7 @@ impl Controller {
     pub(super) async fn schedule(&self, raft: &Raft) -> Infallible {
         let mut ledger = self.ledger.subscribe();
         let mut ticks = interval(TICK);
+        let mut predecessor = None;
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
             let ticked = tokio::select! {
@@ -234,13 +241,16 @@ impl Controller {
                 _ = ledger.changed() => false,
                 () = self.news.notified() => false,
             };
+            let leader = raft.metrics().borrow_watched().current_leader;
+            predecessor = leader.filter(|&id| id != self.log.id()).or(predecessor);
             if !raft.is_leader() || self.confirm_lead().await.is_err() {
                 continue;
             }
             let command = {
                 let ledger = ledger.borrow_and_update();
                 let mut hearsay = self.hearsay.lock().unwrap();
-                hearsay.now += Ticks::from(ticked);
+                hearsay.silences.now += Ticks::from(ticked);
+                hearsay.silences.predecessor = predecessor;
                 hearsay.decide(&ledger)
             };
             if let Some(command) = command {

@@ -12,6 +12,7 @@ use ebbtide_store as store;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
+use std::io::ErrorKind;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -54,6 +55,12 @@ impl Calls {
         let reply = tokio::time::timeout(patience, self.send(address, request)).await;
         let silent = |_| Error::Unavailable(format!("node {address} does not answer"));
         wire::decode(&reply.map_err(silent)??)
+    }
+
+    /// Whether the machine answers that no node listens there.
+    pub async fn is_refused(&self, address: &str, request: Request, patience: Duration) -> bool {
+        let reply = tokio::time::timeout(patience, self.host.call(address, wire::encode(&request)));
+        matches!(reply.await, Ok(Err(error)) if error.kind() == ErrorKind::ConnectionRefused)
     }
 
     /// Boxed, because handling a request may send another.

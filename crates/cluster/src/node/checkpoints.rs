@@ -1,11 +1,12 @@
 //! Durable checkpoints: how an epoch's lead takes them, and how its nodes write and read them.
 
 use super::Node;
-use super::crew::{BLOBS_AT_ONCE, Crew, Standing, Task};
+use super::crew::{BLOBS_AT_ONCE, Crew, Task};
 use super::lead::Lead;
+use super::pace::Move;
 use super::trouble::Trouble;
 use crate::controller::ledger::{CHECKPOINT_COPIES, Cause, Checkpoint, Report};
-use crate::worker::{Event, Need, Order, Reached};
+use crate::worker::{Event, Need, Order, Prepared, Reached};
 use crate::{Error, Result, wire};
 use bytes::Bytes;
 use ebbtide_runtime::{Boundary, Part};
@@ -53,20 +54,10 @@ struct Fixed {
 }
 
 impl Lead {
-    /// Returns only when the epoch cannot go on. If a node wants to leave, or `slow` gives a
-    /// reason to end the epoch, it takes a last checkpoint first.
-    pub async fn keep_checkpoints(&self, slow: impl Future<Output = Trouble>) -> Trouble {
-        let (mut standings, mut leavers) = (self.standings.subscribe(), self.standings.subscribe());
-        let mut last_call = pin!(async {
-            let leaver = |all: &Vec<Standing>| all.iter().position(|standing| standing.leaving);
-            let seat = tokio::select! {
-                biased;
-                Ok(all) = leavers.wait_for(|all| leaver(all).is_some()) => leaver(&all),
-                trouble = slow => return trouble,
-            };
-            let address = &self.charge.seats[seat.unwrap_or(0)].address;
-            Trouble::setback(Cause::Departure, format_args!("node {address} was stopped"))
-        });
+    /// Returns only when the epoch cannot go on. If the job is to move, it takes a last checkpoint.
+    pub async fn keep_checkpoints(&self, prepared: &Prepared) -> Trouble {
+        let (mut standings, mut last_call) =
+            (self.standings.subscribe(), pin!(self.find_move(prepared)));
         let mut fixed = None;
         for number in 1.. {
             let due = async {
@@ -75,7 +66,7 @@ impl Lead {
             };
             let ending = tokio::select! {
                 biased;
-                trouble = &mut last_call => Some(trouble),
+                reason = &mut last_call => Some(reason),
                 () = due => None,
             };
             let spoilt = match self.checkpoint(number, &mut fixed).await {
@@ -85,9 +76,16 @@ impl Lead {
             if let Some(Error::Full(_)) = spoilt {
                 self.report(Report::Shed).await;
             }
-            self.tell(|headway| headway.note = spoilt.map(|why| format!("no checkpoint: {why}")));
-            if let Some(trouble) = ending {
-                return trouble;
+            let note = spoilt.as_ref().map(|why| format!("no checkpoint: {why}"));
+            self.tell(|headway| headway.note = note);
+            match ending {
+                // More cores are not worth the work since the last checkpoint.
+                Some(Move::Grow) if spoilt.is_some() => last_call.set(self.find_move(prepared)),
+                Some(Move::Grow) => {
+                    return Trouble::setback(Cause::Departure, "moving to more machines");
+                }
+                Some(Move::Leave(trouble)) => return trouble,
+                None => {}
             }
         }
         unreachable!("numbers do not run out")

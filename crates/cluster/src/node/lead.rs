@@ -101,7 +101,7 @@ impl Lead {
             tokio::select! {
                 biased;
                 _ = standings.wait_for(|all| all.iter().all(|standing| standing.done)) => {}
-                trouble = self.keep_checkpoints(self.find_better_machines(&prepared)) => return Err(trouble),
+                trouble = self.keep_checkpoints(&prepared) => return Err(trouble),
             }
             self.tell(|headway| headway.stage = Stage::Saving);
             let shares = self.ask_all::<Vec<Bytes>>(|_| Task::Collect).await?;
@@ -219,8 +219,11 @@ impl Lead {
             let (portions, resume) = (portions[seat].clone(), resume.clone());
             Task::Start(Box::new(Start { briefing, portions, resume, impatient }))
         };
+        self.tell(|headway| headway.steps = prepared.steps);
         self.ask_all::<()>(start).await?;
-        self.tell(|headway| (headway.stage, headway.steps) = (Stage::Running, prepared.steps));
+        if resume.is_empty() {
+            self.tell(|headway| headway.stage = Stage::Running);
+        }
         Ok(())
     }
 
@@ -239,11 +242,10 @@ impl Lead {
                 }
             }
         };
-        let (cause, again) = futures::join!(timeout(ECHO, cause), async {
-            sleep(ECHO).await;
-            self.follow_crew(seat).await.1
-        });
-        cause.unwrap_or_else(|_| self.blame(seat, again))
+        match timeout(ECHO, cause).await {
+            Ok(cause) => cause,
+            Err(_) => self.blame(seat, self.follow_crew(seat).await.1),
+        }
     }
 
     async fn follow_crew(&self, seat: usize) -> (usize, Trouble) {
@@ -269,8 +271,12 @@ impl Lead {
         let standings = self.standings.borrow();
         if let Some(progress) = slowest(standings.iter().filter_map(|standing| standing.progress)) {
             self.tell(|headway| {
+                // Ranks that resume have none until they have read their checkpoint.
                 if progress.fraction > 0.0 {
                     headway.progress = progress;
+                    if headway.stage == Stage::Starting {
+                        headway.stage = Stage::Running;
+                    }
                 }
             });
         }

@@ -1,4 +1,4 @@
-//! Finding that a job which runs would run faster on other machines.
+//! Finding that a job which runs should move to other machines.
 
 use super::crew::Standing;
 use super::lead::Lead;
@@ -33,9 +33,28 @@ enum Verdict {
     Grow,
 }
 
+pub enum Move {
+    /// Away from a node that is slow, or wants to stop.
+    Leave(Trouble),
+    Grow,
+}
+
 impl Lead {
+    /// Returns only once there is a reason to move.
+    pub async fn find_move(&self, prepared: &Prepared) -> Move {
+        let leaver = |all: &Vec<Standing>| all.iter().position(|standing| standing.leaving);
+        let mut standings = self.standings.subscribe();
+        let seat = tokio::select! {
+            biased;
+            Ok(all) = standings.wait_for(|all| leaver(all).is_some()) => leaver(&all),
+            better = self.find_better_machines(prepared) => return better,
+        };
+        let address = &self.charge.seats[seat.unwrap_or(0)].address;
+        Move::Leave(Trouble::setback(Cause::Departure, format_args!("node {address} was stopped")))
+    }
+
     /// Returns only if it finds a straggler, or that many more cores are free.
-    pub async fn find_better_machines(&self, prepared: &Prepared) -> Trouble {
+    async fn find_better_machines(&self, prepared: &Prepared) -> Move {
         let mut efforts =
             vec![Effort { work: 0.0, threads: 0, busy_s: 0.0 }; self.charge.seats.len()];
         for portion in &prepared.workers {
@@ -65,11 +84,10 @@ impl Lead {
                 Verdict::Shun(seat) if windows >= LASTING << self.charge.blames.min(8) => {
                     let seat = &self.charge.seats[seat];
                     let reason = format!("node {} is much slower than the others", seat.address);
-                    return Trouble::setback(Cause::Blame { by: seat.boot, on: seat.boot }, reason);
+                    let cause = Cause::Blame { by: seat.boot, on: seat.boot };
+                    return Move::Leave(Trouble::setback(cause, reason));
                 }
-                Verdict::Grow if windows >= LASTING + self.charge.recoveries => {
-                    return Trouble::setback(Cause::Departure, "moving to more machines");
-                }
+                Verdict::Grow if windows >= LASTING + self.charge.recoveries => return Move::Grow,
                 _ => {}
             }
         }

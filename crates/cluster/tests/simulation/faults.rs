@@ -13,7 +13,7 @@ const CALM: Duration = Duration::from_secs(180);
 const RESULT_FOLDER_END: &str = "-ffffffffffffffff/";
 
 #[derive(Clone, Copy, Debug)]
-enum Fault {
+pub enum Fault {
     Crash(usize),
     Leave(usize),
     PowerCut,
@@ -31,7 +31,7 @@ enum Fault {
 }
 
 #[derive(Clone, Copy, Debug)]
-enum Loss {
+pub enum Loss {
     Wipe,
     FlipInStore,
     FlipInLog,
@@ -39,8 +39,8 @@ enum Loss {
     OldDiskInPowerCut,
 }
 
-struct Storm {
-    world: World,
+pub struct Storm {
+    pub world: World,
     excuses: Arc<Excuses>,
     /// `None` where the promises do not cover the loss of a disk.
     victim: Option<usize>,
@@ -55,21 +55,9 @@ pub fn simulate() {
     let at_once = 1 + chance::below(3);
     tell(format_args!("{machines} machines, {controllers} controllers, {at_once} faults at once"));
     let first = usize::from(controllers == 1);
-    let mut storm = Storm {
-        world: World::new(machines, controllers),
-        excuses: Arc::default(),
-        victim: (machines > 1 && !chance::one_in(3))
-            .then(|| first + chance::below(machines - first)),
-        backups: Vec::new(),
-        active: Vec::new(),
-    };
-    let mut user = User {
-        machines: (0..machines).collect(),
-        network: storm.world.network.clone(),
-        disks: storm.world.machines.iter().map(|machine| machine.disk.clone()).collect(),
-        controllers,
-        excuses: storm.excuses.clone(),
-    };
+    let victim =
+        (machines > 1 && !chance::one_in(3)).then(|| first + chance::below(machines - first));
+    let (mut storm, mut user) = Storm::new(machines, controllers, victim);
     let users = (0..3).map(|_| storm.world.outside.spawn(user.clone().work_until(STORM)));
     let users: Vec<_> = users.collect();
     if chance::one_in(3) {
@@ -103,8 +91,7 @@ pub fn simulate() {
         let first = chance::below(machines);
         for machine in [first, (first + 1 + chance::below(machines - 1)) % machines] {
             tell(format_args!("machine {machine} is destroyed"));
-            storm.world.cut_power(machine);
-            storm.active.push((Fault::Crash(machine), Duration::MAX));
+            storm.hold(Fault::Crash(machine));
             // A real client passes over a silent node within a moment.
             user.machines.retain(|&other| other != machine);
         }
@@ -117,6 +104,28 @@ pub fn simulate() {
 }
 
 impl Storm {
+    pub fn new(machines: usize, controllers: usize, victim: Option<usize>) -> (Self, User) {
+        let (world, excuses) = (World::new(machines, controllers), Arc::<Excuses>::default());
+        let user = User {
+            machines: (0..machines).collect(),
+            network: world.network.clone(),
+            disks: world.machines.iter().map(|machine| machine.disk.clone()).collect(),
+            controllers,
+            excuses: excuses.clone(),
+        };
+        (Self { world, excuses, victim, backups: Vec::new(), active: Vec::new() }, user)
+    }
+
+    /// Begins a fault that lasts until the storm relents.
+    pub fn hold(&mut self, fault: Fault) {
+        self.begin(fault);
+        self.active.last_mut().unwrap().1 = Duration::MAX;
+    }
+
+    pub fn relent(&mut self) {
+        self.active.clear();
+    }
+
     fn choose(&self) -> Fault {
         let count = self.world.machines.len();
         let one = chance::below(count);
@@ -146,7 +155,7 @@ impl Storm {
         }
     }
 
-    fn begin(&mut self, fault: Fault) {
+    pub fn begin(&mut self, fault: Fault) {
         let mut lasts = chance::millis(200..14_000) * if chance::one_in(6) { 4 } else { 1 };
         tell(format_args!("{fault:?} for {lasts:?}"));
         let network = self.world.network.clone();
@@ -216,7 +225,7 @@ impl Storm {
     }
 
     /// Lets time pass. A node that no fault keeps down is started again, as by a service manager.
-    fn pass(&mut self, time: Duration) {
+    pub fn pass(&mut self, time: Duration) {
         if let Some(victim) = self.victim.filter(|_| now() < STORM) {
             self.backups.push(self.world.machines[victim].disk.state().contents.clone());
         }
@@ -269,7 +278,7 @@ impl Storm {
         tell(format_args!("done: {goal}"));
     }
 
-    fn complete<T: Send + 'static>(
+    pub fn complete<T: Send + 'static>(
         &mut self,
         goal: &str,
         task: impl Future<Output = T> + Send + 'static,

@@ -4,24 +4,30 @@
 //! the network, the disks and the processes. TLS, HTTP and compiled kernels take no part.
 //!
 //! `EBBTIDE_SEEDS=0..10000 cargo test --release -p ebbtide-cluster --test simulation` runs more, and
-//! `EBBTIDE_SEED=7 cargo test ... -- --ignored --nocapture` tells the story of one.
+//! `EBBTIDE_SEED=7 cargo test ... -- --ignored --nocapture` tells the story of one, or with
+//! `EBBTIDE_SCENE=pause` that of a scene.
 
 mod chance;
 mod disk;
 mod faults;
+mod scenes;
 mod users;
 mod worker;
 mod world;
 
 use rayon::prelude::*;
+use std::ops::Range;
 use std::process::{Command, Output};
 
 const SEED: &str = "EBBTIDE_SEED";
+const SCENE: &str = "EBBTIDE_SCENE";
+const STORM: &str = "storm";
 
 /// Each seed gets a process, because libraries keep global counters that feed their own dice.
-fn run(seed: u64) -> Output {
+fn run(scene: &str, seed: u64) -> Output {
     let mut command = Command::new(std::env::current_exe().unwrap());
     command.args(["--exact", "one_seed", "--ignored", "--nocapture", "--quiet"]);
+    command.env(SCENE, scene);
     command.env(SEED, seed.to_string()).env("RAYON_NUM_THREADS", "1").output().unwrap()
 }
 
@@ -37,7 +43,11 @@ fn one_seed() {
     std::thread::spawn(move || {
         chance::seed(seed);
         world::tell_of_nodes();
-        faults::simulate();
+        let scene = std::env::var(SCENE).unwrap_or(STORM.into());
+        scenes::SCENES
+            .into_iter()
+            .find(|(name, _)| *name == scene)
+            .map_or(faults::simulate as fn(), |s| s.1)();
     })
     .join()
     .unwrap();
@@ -47,11 +57,19 @@ fn one_seed() {
 fn the_promises_hold() {
     let seeds = std::env::var("EBBTIDE_SEEDS").unwrap_or("0..200".into());
     let (first, end) = seeds.split_once("..").expect("a range such as 0..100");
-    let seeds = first.parse::<u64>().unwrap()..end.parse().unwrap();
+    assert_all_pass(STORM, first.parse().unwrap()..end.parse().unwrap());
+}
+
+#[test]
+fn faults_cost_no_more_than_they_must() {
+    scenes::SCENES.into_iter().for_each(|(scene, _)| assert_all_pass(scene, 0..12));
+}
+
+fn assert_all_pass(scene: &str, seeds: Range<u64>) {
     let failure = |seed| {
-        let output = run(seed);
+        let output = run(scene, seed);
         let why = String::from_utf8_lossy(&output.stderr).replace('\n', " ");
-        (!output.status.success()).then(|| format!("{SEED}={seed}: {why}"))
+        (!output.status.success()).then(|| format!("{SCENE}={scene} {SEED}={seed}: {why}"))
     };
     let failures: Vec<_> = seeds.into_par_iter().filter_map(failure).collect();
     assert!(failures.is_empty(), "{} seeds failed:\n{}", failures.len(), failures.join("\n"));
@@ -60,7 +78,7 @@ fn the_promises_hold() {
 #[test]
 fn a_seed_tells_the_same_story_every_time() {
     let story = |seed| {
-        let output = String::from_utf8(run(seed).stdout).unwrap();
+        let output = String::from_utf8(run(STORM, seed).stdout).unwrap();
         output.lines().filter(|line| line.starts_with('[')).map(String::from).collect::<Vec<_>>()
     };
     for seed in 0..4 {

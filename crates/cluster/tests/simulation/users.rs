@@ -14,6 +14,7 @@ use tokio::time::{sleep, timeout};
 
 const RANKS: usize = 6;
 const STEPS: u64 = 24;
+const HOLD: Duration = Duration::from_millis(400);
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Plan {
@@ -51,9 +52,9 @@ struct Work {
 }
 
 /// All jobs have the same program, so that only their inputs tell their results apart.
-fn work(plan: Plan) -> Work {
+fn work(plan: Plan, steps: u64) -> Work {
     let x: Vec<_> = (0..RANKS).map(|_| chance::below(1000) as f64 / 1000.0).collect();
-    let x = [&x[..], &[if plan == Plan::Fail { STEPS / 2 } else { STEPS } as f64]].concat();
+    let x = [&x[..], &[if plan == Plan::Fail { steps / 2 } else { steps } as f64]].concat();
     let shape = vec![x.len()];
     let program = trace(RANKS, Arc::new(Arrays::default().with("x", &shape, &x[..])), |comm| {
         let read = |index: usize| input("x").read_part(&[Index::At(index as isize)]);
@@ -63,7 +64,7 @@ fn work(plan: Plan) -> Work {
             comm.send(x, (comm.rank() + 1) % RANKS, 0);
             comm.irecv(&x.ty(), ANY, 0)
         };
-        let (end, last) = time_loop(STEPS, (x, pass_on(x)), |(u, request), n| {
+        let (end, last) = time_loop(steps, (x, pass_on(x)), |(u, request), n| {
             check(last_good_step.gt(n), "the model has had enough");
             let u = u + 0.1 * x * (u * request.wait().data).sin();
             (u, pass_on(u))
@@ -100,7 +101,7 @@ fn work(plan: Plan) -> Work {
 
 impl User {
     /// Asks one node after another, for as long as none can answer.
-    async fn ask<T: Send + 'static, F: Future<Output = Result<T>> + Send + 'static>(
+    pub async fn ask<T: Send + 'static, F: Future<Output = Result<T>> + Send + 'static>(
         &self,
         request: impl FnOnce(Arc<Node>) -> F + Clone + Send + 'static,
     ) -> Result<T> {
@@ -135,8 +136,11 @@ impl User {
         }
     }
 
-    async fn status(&self, job: JobId) -> Status {
-        let hold = Duration::from_millis(400);
+    pub async fn submit_long_job(self) -> JobId {
+        self.submit(&work(Plan::Wait, 100 * STEPS)).await
+    }
+
+    pub async fn status(&self, job: JobId, hold: Duration) -> Status {
         let status = self.ask(async move |node: Arc<Node>| node.status("user", job, hold).await);
         status.await.expect("P4: a job that was accepted is never forgotten")
     }
@@ -151,6 +155,11 @@ impl User {
     }
 
     pub async fn work_until(self, end: Duration) -> Vec<Promise> {
+        // A lone controller cannot know of a machine that has never joined, so `up` waits too.
+        let machines = async || self.ask(async |node: Arc<Node>| node.machines().await).await;
+        while self.controllers == 1 && machines().await.unwrap().len() < self.disks.len() {
+            sleep(HOLD).await;
+        }
         let mut promises = Vec::new();
         while now() < end {
             sleep(chance::millis(0..8000)).await;
@@ -162,12 +171,9 @@ impl User {
 
     /// Returns once the job has ended as it should.
     async fn pursue(&self, plan: Plan) -> Option<Promise> {
-        let work = work(plan);
+        let work = work(plan, STEPS);
         let hashes = work.spec.uploads().map(|upload| upload.hash.to_string());
         self.excuses.uploads.lock().unwrap().extend(hashes);
-        // A lone controller cannot know of a machine that has never joined.
-        let joined = self.disks.iter().filter(|disk| disk.state().history.contains("memento"));
-        let promised = if joined.count().max(self.controllers) >= 3 { 2 } else { 1 };
         let job = self.submit(&work).await;
         tell(format_args!("job {job} is accepted; its user will {plan:?}"));
         if plan == Plan::Cancel {
@@ -175,18 +181,22 @@ impl User {
             let cancel = self.ask(async move |node: Arc<Node>| node.cancel("user", job).await);
             if let cancelled @ Stage::Failed(_) = cancel.await.unwrap().stage {
                 sleep(Duration::from_secs(8)).await;
-                assert_eq!(self.status(job).await.stage, cancelled, "a cancelled job stays so");
+                assert_eq!(
+                    self.status(job, HOLD).await.stage,
+                    cancelled,
+                    "a cancelled job stays so"
+                );
                 // Asking again takes it up where it was.
                 assert_eq!(self.submit(&work).await, job);
             }
         }
-        let mut before = self.status(job).await;
+        let mut before = self.status(job, HOLD).await;
         loop {
-            let status = self.status(job).await;
+            let status = self.status(job, HOLD).await;
             self.check_resumption(&before, &status);
             match (&status.stage, &work.expected) {
                 (Stage::Saved, Ok(checksum)) => {
-                    self.check_result(&status, checksum, promised).await;
+                    self.check_result(&status, checksum).await;
                     return Some((job, checksum.clone()));
                 }
                 (Stage::Failed(Error::Job(error)), Err(expected)) if error == expected => {
@@ -223,11 +233,12 @@ impl User {
         }
     }
 
-    async fn check_result(&self, status: &Status, checksum: &str, promised: usize) {
+    async fn check_result(&self, status: &Status, checksum: &str) {
         // The store names a chunk after its blob's hash, so the disks show when the copies came.
         let written: Vec<_> = self.disks.iter().map(|disk| disk.state().history.clone()).collect();
         let (hash, saved) = self.result("user", status.job, checksum).await;
         let copies = written.iter().filter(|files| files.iter().any(|f| f.contains(&hash))).count();
+        let promised = if self.disks.len() >= 3 { 2 } else { 1 };
         assert!(copies >= promised, "P3: saved with {copies} copies");
         assert_eq!(saved.recoveries, status.recoveries, "only the last epoch may save a result");
         tell(format_args!("job {} is saved after {} recoveries", status.job, status.recoveries));

@@ -49,6 +49,8 @@ pub struct Shared {
     pub cuts: BTreeSet<(usize, usize)>,
     /// Whether connections break, and requests come late or twice.
     pub flaky: bool,
+    /// Whether the machine of a dead node always answers for it.
+    pub only_processes_die: bool,
     pub clock_errors_s: Vec<i64>,
     pub workers: Workers,
 }
@@ -76,7 +78,9 @@ impl Network {
         _ = self.shared().doors[to].as_ref().map(|door| door.send(errand));
         let Ok(reply) = replied.await else {
             // A dead process refuses at once, and a dead machine says nothing.
-            sleep(chance::millis(0..2) * 10_000).await;
+            if !self.shared().only_processes_die {
+                sleep(chance::millis(0..2) * 10_000).await;
+            }
             return Err(ErrorKind::ConnectionRefused.into());
         };
         self.travel(from.map(|from| (to, from))).await.map(|()| reply)

@@ -1,0 +1,104 @@
+//! When the leader gives up on a node.
+
+use super::ledger::{Boot, Cause, Command, Ledger, Member, NodeId};
+use super::raft::Raft;
+use super::{Ask, Beat, Controller};
+use crate::node::{Calls, Request};
+use std::collections::{BTreeMap, BTreeSet};
+use std::convert::Infallible;
+use std::time::Duration;
+use tokio::time::sleep;
+
+/// The leader counts time in ticks that it has lived through, so that its own pause, or a jump of
+/// its clock, does not make everyone else look dead.
+pub type Ticks = u64;
+pub const TICK: Duration = Duration::from_millis(100);
+
+/// A node whose heartbeat is this late is called, to see whether its port is closed.
+const LATE: Ticks = 2;
+/// A node that is silent for this long is given no new work,
+pub const DOUBTFUL: Ticks = 20;
+/// and after this long loses what it has.
+pub const DOWN: Ticks = 40;
+const KNOCK_PATIENCE: Duration = Duration::from_millis(300);
+
+/// When the leader last heard from each node in its term.
+#[derive(Default)]
+pub struct Silences {
+    pub now: Ticks,
+    /// The leader before, which had been silent for a whole election when this term began.
+    pub predecessor: Option<NodeId>,
+    heard: BTreeMap<Boot, Heard>,
+    /// Their machines answer that nothing listens, which no load can cause.
+    closed: BTreeSet<Boot>,
+}
+
+struct Heard {
+    at: Ticks,
+    next_by: Ticks,
+}
+
+impl Silences {
+    pub fn hear(&mut self, beat: &Beat) {
+        let next_by = self.now + beat.hold.div_duration_f32(TICK) as Ticks + LATE;
+        self.heard.insert(beat.member.boot, Heard { at: self.now, next_by });
+        self.closed.remove(&beat.member.boot);
+    }
+
+    pub fn has_heard(&self, boot: Boot) -> bool {
+        self.heard.contains_key(&boot)
+    }
+
+    pub fn of(&self, boot: Boot) -> Ticks {
+        self.now - self.heard.get(&boot).map_or(0, |heard| heard.at)
+    }
+
+    /// A node that others have found silent, and for longer, is not given the full time again.
+    pub fn take_down(&self, ledger: &Ledger) -> Option<Command> {
+        let is_accused = |boot| {
+            let mut latest = ledger.jobs.values().filter_map(|job| job.setbacks.last());
+            latest.any(|s| matches!(s.cause, Cause::Blame { by, on } if on == boot && by != on))
+        };
+        let member = ledger.up().find(|member| match self.of(member.boot) {
+            _ if self.closed.contains(&member.boot) => true,
+            ..DOUBTFUL => false,
+            DOUBTFUL..=DOWN => self.is_deposed(member) || is_accused(member.boot),
+            _ => true,
+        })?;
+        tracing::warn!("node {} is down", member.address);
+        Some(Command::Down(member.boot))
+    }
+
+    fn is_deposed(&self, member: &Member) -> bool {
+        self.predecessor == Some(member.id) && !self.has_heard(member.boot)
+    }
+
+    /// Others that a new leader has not heard from may be about to start, as after a power cut.
+    fn is_late(&self, member: &Member) -> bool {
+        let heard = self.heard.get(&member.boot);
+        self.is_deposed(member) || heard.is_some_and(|heard| self.now > heard.next_by)
+    }
+}
+
+impl Controller {
+    /// Tells a node that has died from one that is only silent.
+    pub(super) async fn knock(&self, raft: &Raft, calls: &Calls) -> Infallible {
+        loop {
+            sleep(TICK).await;
+            if !raft.is_leader() {
+                continue;
+            }
+            let late: Vec<_> = {
+                let (ledger, hearsay) = (self.ledger.borrow(), self.hearsay.lock().unwrap());
+                ledger.up().filter(|member| hearsay.silences.is_late(member)).cloned().collect()
+            };
+            let knocks = late.iter().map(|Member { address, boot, .. }| async move {
+                if calls.is_refused(address, Request::Leader(Ask::Ping), KNOCK_PATIENCE).await {
+                    self.hearsay.lock().unwrap().silences.closed.insert(*boot);
+                    self.news.notify_one();
+                }
+            });
+            futures::future::join_all(knocks).await;
+        }
+    }
+}

@@ -1,0 +1,128 @@
+//! Short stories of one long job on three machines. A storm shows that a job ends well, and these
+//! that it does not end slowly.
+
+use crate::chance;
+use crate::faults::{Fault, Storm};
+use crate::users::User;
+use crate::world::{address, machine_at, now};
+use ebbtide_cluster::{JobId, Node, Stage, Status};
+use std::sync::Arc;
+use std::time::Duration;
+
+pub const SCENES: [(&str, fn()); 5] = [
+    ("pause", a_machine_that_was_paused_is_used_again),
+    ("cut", a_link_that_was_cut_is_tried_again),
+    ("death", a_dead_process_is_noticed_at_once),
+    ("silence", a_short_silence_costs_nothing),
+    ("growth", no_work_is_given_up_for_more_machines),
+];
+
+fn a_machine_that_was_paused_is_used_again() {
+    let mut scene = Scene::new(3);
+    let victim = if chance::one_in(2) { scene.leader() } else { chance::below(3) };
+    scene.storm.hold(Fault::Pause(victim));
+    scene.user.machines.retain(|&machine| machine != victim);
+    let before = scene.until("a recovery", |status| runs_on(status, 2));
+    scene.storm.relent();
+    scene.storm.pass(Duration::from_secs(3));
+    scene.storm.begin(Fault::KillWorker);
+    let after = scene.until("another", move |status| status.recoveries > before.recoveries);
+    assert!(after.nodes.contains(&address(victim)), "a pause is no fault of a link's");
+}
+
+fn a_link_that_was_cut_is_tried_again() {
+    let mut scene = Scene::new(1);
+    scene.storm.hold(Fault::Cut(1, 2));
+    let before = scene.until("a recovery", |status| runs_on(status, 2));
+    scene.storm.pass(Duration::from_secs(50));
+    assert_eq!(scene.status().recoveries, before.recoveries, "the link is left alone at first");
+    scene.storm.relent();
+    scene.until("the return", |status| runs_on(status, 3));
+}
+
+fn a_dead_process_is_noticed_at_once() {
+    let mut scene = Scene::new(3);
+    let (leader, lead) = (scene.leader(), machine_at(&scene.status().nodes[0]));
+    let victim = if chance::one_in(2) { lead } else { chance::below(3) };
+    let start = now();
+    scene.storm.world.network.shared().only_processes_die = true;
+    scene.storm.hold(Fault::Crash(victim));
+    scene.user.machines.retain(|&machine| machine != victim);
+    scene.until("a recovery", |status| status.machines == 2);
+    let (took, limit) = (now() - start, if victim == leader { 7.0 } else { 1.5 });
+    assert!(took.as_secs_f64() < limit, "it took {took:?}");
+}
+
+fn a_short_silence_costs_nothing() {
+    let mut scene = Scene::new(3);
+    for _ in 0..5 {
+        scene.storm.hold(Fault::Pause(chance::below(3)));
+        scene.storm.pass(chance::millis(1000..2900));
+        scene.storm.relent();
+        scene.storm.pass(chance::millis(2000..3000));
+    }
+    assert_eq!(scene.status().recoveries, 0);
+}
+
+fn no_work_is_given_up_for_more_machines() {
+    let mut scene = Scene::new(1);
+    scene.user.machines = vec![0];
+    scene.storm.hold(Fault::Pause(2));
+    let before = scene.until("a recovery", |status| runs_on(status, 2));
+    scene.storm.relent();
+    scene.storm.pass(Duration::from_secs(2));
+    (1..3).for_each(|machine| scene.storm.hold(Fault::FullDisk(machine)));
+    scene.storm.pass(Duration::from_secs(40));
+    assert_eq!(scene.status().recoveries, before.recoveries, "it moved with no checkpoint");
+    scene.storm.relent();
+    scene.until("the move", |status| runs_on(status, 3));
+}
+
+fn runs_on(status: &Status, machines: usize) -> bool {
+    status.stage == Stage::Running && status.machines == machines
+}
+
+struct Scene {
+    storm: Storm,
+    user: User,
+    job: JobId,
+}
+
+impl Scene {
+    /// Starts some time after the job's first checkpoint.
+    fn new(controllers: usize) -> Self {
+        let (mut storm, user) = Storm::new(3, controllers, None);
+        storm.pass(Duration::from_secs(10));
+        let job = storm.complete("a submission", user.clone().submit_long_job());
+        let mut scene = Self { storm, user, job };
+        scene.until("a checkpoint", |status| runs_on(status, 3) && status.checkpoint.is_some());
+        scene.storm.pass(chance::millis(0..3000));
+        scene
+    }
+
+    fn status(&mut self) -> Status {
+        let (user, job) = (self.user.clone(), self.job);
+        self.storm.complete("a status", async move { user.status(job, Duration::ZERO).await })
+    }
+
+    /// The first status that meets the condition, of a job that has machines.
+    fn until(&mut self, goal: &str, reached: impl Fn(&Status) -> bool + Send + 'static) -> Status {
+        let (user, job) = (self.user.clone(), self.job);
+        self.storm.complete(goal, async move {
+            loop {
+                let status = user.status(job, Duration::from_millis(50)).await;
+                assert!(!status.stage.is_final(), "the job ended too soon");
+                if status.machines > 0 && reached(&status) {
+                    return status;
+                }
+            }
+        })
+    }
+
+    fn leader(&mut self) -> usize {
+        let user = self.user.clone();
+        let machines = async move { user.ask(async |node: Arc<Node>| node.machines().await).await };
+        let machines = self.storm.complete("the machines", machines).unwrap();
+        machine_at(&machines.iter().find(|machine| machine.leader).unwrap().address)
+    }
+}
