@@ -20,7 +20,7 @@ import subprocess
 import sys
 import tempfile
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from itertools import pairwise
 from pathlib import Path
 from statistics import median
@@ -42,10 +42,13 @@ class Bench:
     def ask(self, *words: object) -> Any:
         return ask(self.given.ebbtide, *words, "--cluster", self.cluster)
 
-    def run(self, watch: Callable[[dict[str, Any]], None] = lambda status: None) -> Trace:
+    def run(
+        self,
+        options: Sequence[object],
+        watch: Callable[[dict[str, Any]], None] = lambda status: None,
+    ) -> Trace:
         started, trace = time.monotonic(), Trace()
-        options = ["--machines", self.given.machines, "--fresh"]
-        job = self.ask("submit", *self.given.job, *options)["job"]
+        job = self.ask("submit", *self.given.job, *options, "--fresh")["job"]
         while not trace or trace[-1]["stage"] != "saved":
             time.sleep(POLL_S)
             status = self.ask("status", job)
@@ -143,18 +146,19 @@ def main() -> None:
     add("--cluster", type=Path, help="real machines, which have compiled the job before")
     add("--json", type=Path, help="where to save both runs' statuses")
     given = parser.parse_args()
+    options = ["--machines", given.machines]
     if given.cluster:
         bench = Bench(given, given.cluster)
-        unbroken = bench.run()
+        unbroken = bench.run(options)
         print("losing", flush=True)
-        broken = bench.run()
+        broken = bench.run(options)
     else:
         with tempfile.TemporaryDirectory() as folder:
             bench, machines = Bench(given, Path(folder)), LocalMachines(given, Path(folder))
             try:
                 # The first run compiles the kernels.
-                _, unbroken = bench.run(), bench.run()
-                broken = bench.run(lambda status: machines.watch(status, given.losses))
+                _, unbroken = bench.run(options), bench.run(options)
+                broken = bench.run(options, lambda status: machines.watch(status, given.losses))
             finally:
                 machines.replace()
                 subprocess.run([given.ebbtide, "down", "--dir", folder], check=True)

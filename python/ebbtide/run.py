@@ -28,6 +28,7 @@ class Options(TypedDict, total=False):
     machines: int | None
     threads: int | None
     ranks_per_process: int | None
+    checkpoint_interval: int | None
     fresh: bool
     interpret: bool
     vectors: str | None

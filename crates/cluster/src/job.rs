@@ -111,6 +111,8 @@ pub struct Layout {
     pub vectors: Option<Vectors>,
     /// Delays messages at random, from this seed.
     pub delays: Option<u64>,
+    /// The least time between durable checkpoints. With `None`, their cost alone decides.
+    pub checkpoint_interval_s: Option<u64>,
     /// Notes where the time goes, in the result.
     #[serde(default)]
     pub profile: bool,

@@ -28,6 +28,9 @@ pub struct Options {
     /// The most ranks in one worker process [default: all those of a machine]
     #[arg(long, value_name = "N")]
     pub ranks_per_process: Option<usize>,
+    /// The least time between durable checkpoints [default: by what they cost]
+    #[arg(long, value_name = "SECONDS")]
+    pub checkpoint_interval: Option<u64>,
     /// Compute again, even if a result is saved
     #[arg(long)]
     pub fresh: bool,
@@ -56,7 +59,16 @@ impl Options {
 
     pub(crate) fn layout(&self, profile: bool) -> Layout {
         let Self { machines, threads, ranks_per_process, vectors, delays, .. } = *self;
-        Layout { machines, threads, ranks_per_process, vectors, delays, profile }
+        let checkpoint_interval_s = self.checkpoint_interval;
+        Layout {
+            machines,
+            threads,
+            ranks_per_process,
+            vectors,
+            delays,
+            checkpoint_interval_s,
+            profile,
+        }
     }
 }
 

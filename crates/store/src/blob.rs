@@ -1,6 +1,6 @@
 //! The names of blobs and their chunks, and the form in which a chunk is kept and sent.
 
-use bytes::{BufMut, Bytes};
+use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use std::fmt;
 use std::str::FromStr;
@@ -8,8 +8,7 @@ use std::str::FromStr;
 pub const CHUNK_BYTES: usize = 2 << 20;
 
 /// Starts every chunk. The digit is the version of the format.
-const MAGIC: &[u8; 8] = b"ebbchnk1";
-const HEADER_BYTES: usize = MAGIC.len() + blake3::OUT_LEN;
+const MAGIC: &[u8; 8] = b"ebbchnk2";
 
 /// A BLAKE3 hash.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -106,22 +105,38 @@ impl ChunkId {
         Some(Self { group, name: name.parse().ok()?, index: index.parse().ok()? })
     }
 
-    /// The checksum covers the name too, so a whole chunk in the wrong place counts as damaged.
-    fn checksum(self, payload: &[u8]) -> [u8; 32] {
+    /// The checksum covers the name too, so a whole chunk in the wrong place counts as damaged. It
+    /// is made from the payload's hash, so that a blob of one chunk is hashed only once.
+    fn checksum(self, hash: Hash) -> [u8; 32] {
         let key = blake3::hash(self.path().as_bytes());
-        blake3::keyed_hash(key.as_bytes(), payload).into()
+        blake3::keyed_hash(key.as_bytes(), &hash.0).into()
     }
 
-    pub(crate) fn seal(self, payload: &[u8]) -> Bytes {
-        let mut sealed = Vec::with_capacity(HEADER_BYTES + payload.len());
-        sealed.put_slice(MAGIC);
-        sealed.put_slice(&self.checksum(payload));
-        sealed.put_slice(payload);
-        sealed.into()
+    pub(crate) fn seal(self, payload: Bytes, hash: Hash) -> Sealed {
+        Sealed { checksum: self.checksum(hash), payload }
     }
 
-    pub(crate) fn unseal(self, sealed: &Bytes) -> Option<Bytes> {
-        let (checksum, payload) = sealed.strip_prefix(MAGIC)?.split_first_chunk()?;
-        (*checksum == self.checksum(payload)).then(|| sealed.slice(HEADER_BYTES..))
+    /// Gives the payload's hash, unless the chunk is damaged.
+    pub(crate) fn verify(self, sealed: &Sealed) -> Option<Hash> {
+        let hash = Hash::of(&sealed.payload);
+        (sealed.checksum == self.checksum(hash)).then_some(hash)
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Sealed {
+    checksum: [u8; 32],
+    pub(crate) payload: Bytes,
+}
+
+impl Sealed {
+    /// The parts of its file.
+    pub(crate) fn stored(&self) -> [&[u8]; 3] {
+        [MAGIC, &self.checksum, &self.payload]
+    }
+
+    pub(crate) fn from_stored(file: Bytes) -> Option<Self> {
+        let (&checksum, payload) = file.strip_prefix(MAGIC)?.split_first_chunk()?;
+        Some(Self { checksum, payload: file.slice_ref(payload) })
     }
 }

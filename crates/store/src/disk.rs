@@ -11,7 +11,7 @@ use tokio::runtime::{Handle, RuntimeFlavor};
 /// Files in folders one level deep, named `folder/file` or `file`.
 pub trait Disk: Send + Sync {
     /// Once this returns, the whole file survives a power cut. Until then, the old one does.
-    fn write(&self, path: &str, bytes: &[u8]) -> io::Result<()>;
+    fn write(&self, path: &str, parts: &[&[u8]]) -> io::Result<()>;
     fn read(&self, path: &str) -> io::Result<Option<Bytes>>;
     /// The names in a folder, sorted; `""` is the top. A missing folder is empty.
     fn list(&self, folder: &str) -> io::Result<Vec<String>>;
@@ -47,7 +47,7 @@ impl FileDisk {
 }
 
 impl Disk for FileDisk {
-    fn write(&self, path: &str, bytes: &[u8]) -> io::Result<()> {
+    fn write(&self, path: &str, parts: &[&[u8]]) -> io::Result<()> {
         let path = self.root.join(path);
         let folder = path.parent().unwrap_or(&self.root);
         if !(folder.is_dir() && self.rooted.lock().unwrap().iter().any(|known| known == folder)) {
@@ -58,7 +58,7 @@ impl Disk for FileDisk {
             rooted.push_front(folder.into());
         }
         let mut file = tempfile::NamedTempFile::new_in(folder)?;
-        file.as_file_mut().write_all(bytes)?;
+        parts.iter().try_for_each(|part| file.as_file_mut().write_all(part))?;
         file.as_file().sync_data()?;
         file.persist(&path)?;
         sync_folder(folder)

@@ -10,7 +10,7 @@ mod replicas;
 mod shelf;
 mod upkeep;
 
-pub use blob::{Blob, CHUNK_BYTES, ChunkId, Group, Hash};
+pub use blob::{Blob, CHUNK_BYTES, ChunkId, Group, Hash, Sealed};
 pub use disk::{Disk, FileDisk, blocking};
 pub use replicas::{Copies, Peers, Store};
 pub use shelf::{Reply, Request, Shelf};
@@ -27,6 +27,12 @@ pub enum Error {
     Lost(String),
     #[error("{0}")]
     Unavailable(String),
+}
+
+impl Error {
+    fn arrived_damaged() -> Self {
+        Self::Unavailable("a chunk arrived damaged".into())
+    }
 }
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;

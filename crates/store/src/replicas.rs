@@ -48,7 +48,9 @@ impl Store {
         let blob = Blob { group, hash: blocking(|| Hash::of(&bytes)), len: bytes.len() as u64 };
         let writes = blob.chunks().map(|id| {
             let start = id.index as usize * CHUNK_BYTES;
-            self.put_chunk(id, bytes.slice(start..bytes.len().min(start + CHUNK_BYTES)), copies)
+            let payload = bytes.slice(start..bytes.len().min(start + CHUNK_BYTES));
+            let hash = (payload.len() == bytes.len()).then_some(blob.hash);
+            self.put_chunk(id, payload, hash, copies)
         });
         let writes = stream::iter(writes.collect::<Vec<_>>()).buffer_unordered(CHUNKS_AT_ONCE);
         writes.try_collect::<()>().await?;
@@ -56,29 +58,46 @@ impl Store {
     }
 
     pub async fn get(&self, blob: Blob) -> Result<Bytes> {
-        let mut whole = Vec::with_capacity(blob.len as usize);
-        let append = |payload: &[u8]| {
-            whole.extend_from_slice(payload);
-            Ok::<_, Error>(())
-        };
-        self.read(blob, append).await?;
-        Ok(whole.into())
+        self.get_joined(&[blob]).await
+    }
+
+    /// The blobs' bytes, one after another. A lone chunk is not copied.
+    pub async fn get_joined(&self, blobs: &[Blob]) -> Result<Bytes> {
+        let (len, mut whole) = (blobs.iter().map(|blob| blob.len as usize).sum(), Vec::new());
+        let mut lone = None;
+        for &blob in blobs {
+            let append = |payload: Bytes| {
+                if payload.len() == len {
+                    lone = Some(payload);
+                } else {
+                    whole.reserve_exact(len - whole.len());
+                    whole.extend_from_slice(&payload);
+                }
+                Ok::<_, Error>(())
+            };
+            self.read(blob, append).await?;
+        }
+        Ok(lone.unwrap_or(whole.into()))
     }
 
     /// Hands over a blob chunk by chunk. It is whole only if this succeeds.
     pub async fn read<E: From<Error>>(
         &self,
         blob: Blob,
-        mut take: impl FnMut(&[u8]) -> Result<(), E>,
+        mut take: impl FnMut(Bytes) -> Result<(), E>,
     ) -> Result<(), E> {
         let reads: Vec<_> = blob.chunks().map(|id| self.get_chunk(id)).collect();
         let mut reads = stream::iter(reads).buffered(CHUNKS_AT_ONCE);
-        let mut hasher = blake3::Hasher::new();
-        while let Some(payload) = reads.try_next().await? {
-            hasher.update(&payload);
-            take(&payload)?;
+        let (mut hasher, mut lone) = (blake3::Hasher::new(), None);
+        while let Some((payload, hash)) = reads.try_next().await? {
+            if payload.len() as u64 == blob.len {
+                lone = Some(hash);
+            } else {
+                hasher.update(&payload);
+            }
+            take(payload)?;
         }
-        if hasher.finalize() != blob.hash.0 {
+        if lone.unwrap_or_else(|| Hash(hasher.finalize().into())) != blob.hash {
             return Err(Error::Lost(format!("blob {}", blob.hash)).into());
         }
         Ok(())
@@ -98,12 +117,12 @@ impl Store {
     /// Makes a blob findable by a name alone, for as long as its group is kept.
     pub async fn label(&self, blob: Blob, name: Hash, copies: Copies) -> Result<()> {
         let payload = postcard::to_stdvec(&blob).expect("a blob's name can be encoded");
-        self.put_chunk(blob.label(name), payload.into(), copies).await
+        self.put_chunk(blob.label(name), payload.into(), None, copies).await
     }
 
     /// Searches every shelf for a label, which is slow.
     pub async fn find(&self, name: Hash) -> Result<Blob> {
-        let payload = self
+        let (payload, _) = self
             .fetch(
                 self.peers
                     .nodes()
@@ -139,8 +158,15 @@ impl Store {
         places.filter_map(|i| ring[i].take()).collect()
     }
 
-    async fn put_chunk(&self, id: ChunkId, payload: Bytes, copies: Copies) -> Result<()> {
-        let request = Request::Put(id, id.seal(&payload));
+    async fn put_chunk(
+        &self,
+        id: ChunkId,
+        payload: Bytes,
+        hash: Option<Hash>,
+        copies: Copies,
+    ) -> Result<()> {
+        let hash = hash.unwrap_or_else(|| Hash::of(&payload));
+        let request = Request::Put(id, id.seal(payload, hash));
         let (made, error) = self.gather(self.ranked(id), request, copies).await;
         if made.len() >= copies.required {
             return Ok(());
@@ -150,7 +176,8 @@ impl Store {
         }))
     }
 
-    pub(crate) async fn get_chunk(&self, id: ChunkId) -> Result<Bytes> {
+    /// Gives the payload and its hash.
+    pub(crate) async fn get_chunk(&self, id: ChunkId) -> Result<(Bytes, Hash)> {
         let mut nodes = self.ranked(id);
         if let Some(place) = nodes.iter().take(3).position(|node| *node == self.me) {
             nodes[..=place].rotate_right(1);
@@ -158,13 +185,19 @@ impl Store {
         self.fetch(nodes, Request::Get(id), id.name).await
     }
 
-    async fn fetch(&self, nodes: Vec<String>, request: Request, name: Hash) -> Result<Bytes> {
+    async fn fetch(
+        &self,
+        nodes: Vec<String>,
+        request: Request,
+        name: Hash,
+    ) -> Result<(Bytes, Hash)> {
         let (mut found, error) =
             self.gather(nodes, request, Copies { required: 1, wanted: 1 }).await;
         match found.pop() {
-            Some(Reply::Chunk(id, sealed)) => id
-                .unseal(&sealed)
-                .ok_or_else(|| Error::Unavailable("a chunk arrived damaged".into())),
+            Some(Reply::Chunk(id, sealed)) => {
+                let hash = id.verify(&sealed).ok_or_else(Error::arrived_damaged)?;
+                Ok((sealed.payload, hash))
+            }
             _ => Err(error.unwrap_or_else(|| Error::Lost(format!("blob {name}")))),
         }
     }

@@ -1,7 +1,6 @@
 //! One node's chunks.
 
-use crate::{ChunkId, Disk, Error, Group, Hash, Result, blocking};
-use bytes::Bytes;
+use crate::{ChunkId, Disk, Error, Group, Hash, Result, Sealed, blocking};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::io::{self, ErrorKind};
@@ -12,7 +11,7 @@ const RESERVE_BYTES: u64 = 16 << 20;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Request {
-    Put(ChunkId, Bytes),
+    Put(ChunkId, Sealed),
     Get(ChunkId),
     /// Reads the chunk, but does not send it.
     Check(ChunkId),
@@ -24,7 +23,7 @@ pub enum Request {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Reply {
     Whole,
-    Chunk(ChunkId, Bytes),
+    Chunk(ChunkId, Sealed),
     Listing(Vec<ChunkId>),
     Missing,
 }
@@ -42,8 +41,16 @@ impl Shelf {
         Self { disk, place, damaged: Mutex::default() }
     }
 
+    /// What another node sends may have been damaged on its way.
+    pub fn serve_peer(&self, request: Request) -> Result<Reply> {
+        if let Request::Put(id, sealed) = &request {
+            blocking(|| id.verify(sealed)).ok_or_else(Error::arrived_damaged)?;
+        }
+        self.serve(request)
+    }
+
     pub fn serve(&self, request: Request) -> Result<Reply> {
-        let found = |id, sealed: Option<Bytes>| sealed.map(|sealed| Reply::Chunk(id, sealed));
+        let found = |id, sealed: Option<Sealed>| sealed.map(|sealed| Reply::Chunk(id, sealed));
         let reply = match request {
             Request::Put(id, sealed) => self.put(id, &sealed).map(|()| Some(Reply::Whole))?,
             Request::Get(id) => found(id, self.get(id)?),
@@ -57,24 +64,25 @@ impl Shelf {
         Ok(reply.unwrap_or(Reply::Missing))
     }
 
-    pub(crate) fn put(&self, id: ChunkId, sealed: &Bytes) -> Result<()> {
+    pub(crate) fn put(&self, id: ChunkId, sealed: &Sealed) -> Result<()> {
         self.with_disk(|disk| {
-            id.unseal(sealed).ok_or_else(|| io::Error::other("a chunk arrived damaged"))?;
-            if disk.free_bytes()? < RESERVE_BYTES + sealed.len() as u64 {
+            if disk.free_bytes()? < RESERVE_BYTES + sealed.payload.len() as u64 {
                 return Err(ErrorKind::StorageFull.into());
             }
-            disk.write(&id.path(), sealed)
+            disk.write(&id.path(), &sealed.stored())
         })
     }
 
     /// A damaged chunk is never returned.
-    pub(crate) fn get(&self, id: ChunkId) -> Result<Option<Bytes>> {
-        self.with_disk(|disk| match disk.read(&id.path())? {
-            Some(sealed) if id.unseal(&sealed).is_none() => {
+    pub(crate) fn get(&self, id: ChunkId) -> Result<Option<Sealed>> {
+        self.with_disk(|disk| {
+            let Some(file) = disk.read(&id.path())? else { return Ok(None) };
+            let whole = Sealed::from_stored(file).filter(|sealed| id.verify(sealed).is_some());
+            if whole.is_none() {
                 self.note_damaged(id);
-                disk.remove(&id.path()).map(|()| None)
+                disk.remove(&id.path())?;
             }
-            whole => Ok(whole),
+            Ok(whole)
         })
     }
 

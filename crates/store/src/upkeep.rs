@@ -77,7 +77,8 @@ impl Upkeep {
     }
 
     async fn fetch_again(&self, id: ChunkId) -> Result<()> {
-        self.shelf.put(id, &id.seal(&self.store.get_chunk(id).await?))
+        let (payload, hash) = self.store.get_chunk(id).await?;
+        self.shelf.put(id, &id.seal(payload, hash))
     }
 
     /// Sends this shelf's chunks to the nodes that should have them and do not, passing over those

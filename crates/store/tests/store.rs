@@ -32,7 +32,7 @@ impl Peers for Nodes {
         if *self.paused.lock().unwrap() == Some(node) {
             std::future::pending::<()>().await;
         }
-        self.shelves[node].serve(request)
+        self.shelves[node].serve_peer(request)
     }
 }
 

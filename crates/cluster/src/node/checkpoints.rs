@@ -58,10 +58,11 @@ impl Lead {
     pub async fn keep_checkpoints(&self, prepared: &Prepared) -> Trouble {
         let (mut standings, mut last_call) =
             (self.standings.subscribe(), pin!(self.find_move(prepared)));
-        let mut fixed = None;
+        let (mut fixed, least_s) =
+            (None, self.charge.spec.layout.checkpoint_interval_s.unwrap_or(0));
         for number in 1.. {
             let due = async {
-                tokio::time::sleep(SETTLING).await;
+                tokio::time::sleep(SETTLING.max(Duration::from_secs(least_s))).await;
                 _ = standings.wait_for(|all| all.iter().all(|standing| standing.due)).await;
             };
             let ending = tokio::select! {
@@ -225,11 +226,8 @@ impl Stored {
             let fetch = async || wire::decode(&node.store.get(*blob).await?);
             let manifest = manifest.get_or_try_init(fetch).await?;
             let pieces = if need.part == Part::Fixed { &manifest.fixed } else { &manifest.moving };
-            let mut whole = Vec::new();
-            for &piece in pieces.get(&need.rank).into_iter().flatten() {
-                whole.extend_from_slice(&node.store.get(piece).await?);
-            }
-            Ok(whole.into())
+            let pieces = pieces.get(&need.rank).map_or(&[][..], Vec::as_slice);
+            Ok(node.store.get_joined(pieces).await?)
         };
         let outlook = node.outlook();
         read.await.map_err(|error| match outlook.holders_away("a checkpoint", &error) {

@@ -3,15 +3,15 @@
 use super::Node;
 use super::checkpoints::{Capture, Stored};
 use super::hired::Hired;
+use super::preparation::{Ready, Terms};
 use super::trouble::Trouble;
 use crate::controller::Headway;
 use crate::controller::ledger::{Cause, Checkpoint, Stamp};
-use crate::error::At;
 use crate::worker::{Arrays, Assignment, Briefing, Event, Order, Portion, Pulse};
-use crate::{Error, Result, ScratchFile, wire};
+use crate::{Error, JobId, Result, ScratchFile, wire};
 use bytes::Bytes;
 use ebbtide_runtime::Progress;
-use ebbtide_store::{Blob, blocking};
+use ebbtide_store::Blob;
 use futures::future::try_join_all;
 use futures::stream::{self, StreamExt, TryStreamExt};
 use serde::{Deserialize, Serialize};
@@ -38,10 +38,14 @@ pub enum Task {
         done: bool,
         leaving: bool,
     },
-    Fetch(Arrays<Blob>),
+    /// Gives a [`Ready`] job that suits these terms, if the node has one.
+    Recall(Terms),
+    Fetch(JobId, Arrays<Blob>),
     /// Starts this many workers, and gives their ports.
     Hire(usize),
     Start(Box<Start>),
+    /// Keeps the job for a later `Recall`.
+    Retain(Ready),
     /// Gives the earliest boundary that all the workers can still capture, if any.
     Propose,
     /// Stores a checkpoint, and gives what it wrote or why it could not.
@@ -84,7 +88,7 @@ pub struct Crew {
     pub outgrown: AtomicBool,
     /// The number of the last task.
     turn: AtomicU64,
-    inputs: Mutex<Arrays<Box<dyn ScratchFile>>>,
+    inputs: Mutex<Arrays<Arc<dyn ScratchFile>>>,
     /// Set when the workers start.
     stored: Arc<OnceLock<Stored>>,
     pub hands: tokio::sync::Mutex<Vec<Hand>>,
@@ -157,9 +161,14 @@ impl Crew {
     async fn work(&self, node: &Node, task: Task) -> Bytes {
         match task {
             Task::Report { done, leaving } => wire::encode(&self.report(node, done, leaving).await),
-            Task::Fetch(inputs) => wire::encode(&self.fetch(node, inputs).await),
+            Task::Recall(terms) => wire::encode(&Ok::<_, Trouble>(node.recall(&terms))),
+            Task::Fetch(job, inputs) => wire::encode(&self.fetch(node, job, inputs).await),
             Task::Hire(count) => wire::encode(&self.hire(node, count).await),
             Task::Start(start) => wire::encode(&self.start(node, *start).await),
+            Task::Retain(ready) => {
+                node.retain(ready);
+                wire::encode(&Ok::<_, Trouble>(()))
+            }
             Task::Propose => wire::encode(&self.propose().await),
             Task::Capture(capture) => wire::encode(&self.capture(node, capture).await),
             Task::Collect => wire::encode(&Ok::<_, Trouble>(&self.state.borrow().shares)),
@@ -187,13 +196,9 @@ impl Crew {
         })
     }
 
-    /// Puts each input in a file, once for all the workers on this machine.
-    async fn fetch(&self, node: &Node, inputs: Arrays<Blob>) -> Result<(), Trouble> {
+    async fn fetch(&self, node: &Node, job: JobId, inputs: Arrays<Blob>) -> Result<(), Trouble> {
         let fetches = inputs.into_iter().map(|(name, (shape, blob))| async move {
-            let mut file = node.host.scratch_file()?;
-            let place = format!("scratch space of node {}", node.me.address);
-            let write = |chunk: &[u8]| blocking(|| file.write_all(chunk)).at(&place);
-            node.store.read(blob, write).await?;
+            let file = node.input_file(job, blob, self.ended.clone()).await?;
             self.inputs.lock().unwrap().insert(name, (shape, file));
             Ok(())
         });

@@ -5,18 +5,16 @@ use super::heartbeat::Backoff;
 use super::hired::Hired;
 use super::trouble::Trouble;
 use super::{Node, Request};
-use crate::controller::ledger::{
-    Applied, Cause, Command, DURABLE_COPIES, RESULT_SERIAL, Report, Seat,
-};
-use crate::controller::{Ask, Charge, Headway, PROCESS_BYTES, overhead_bytes};
-use crate::worker::{Briefing, Event, Merging, Order, Preparation, Prepared};
-use crate::{Capacity, Error, Profile, Result, Stage, limits, wire};
+use crate::controller::ledger::{Applied, Cause, Command, DURABLE_COPIES, RESULT_SERIAL, Report};
+use crate::controller::{Ask, Charge, Headway, PROCESS_BYTES};
+use crate::worker::{Briefing, Event, Merging, Order, Prepared};
+use crate::{Error, Profile, Result, Stage, limits};
 use bytes::Bytes;
-use ebbtide_store::{Blob, Group, Hash};
+use ebbtide_store::{Blob, Group};
 use futures::future::{FutureExt, try_join_all};
 use futures::stream::{FuturesUnordered, StreamExt};
 use serde::de::DeserializeOwned;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::panic::AssertUnwindSafe;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
@@ -32,11 +30,6 @@ const TASK_PATIENCE: Duration = Duration::from_secs(900);
 const ECHO: Duration = Duration::from_millis(400);
 /// Time for every node to delete what has been shed.
 const SHEDDING: Duration = Duration::from_secs(5);
-
-/// The last few that this node led, by all that went into them. A calibration asks for the same
-/// again and again.
-pub type PreparedJobs = Mutex<VecDeque<(Hash, Arc<Prepared>)>>;
-const PREPARED_KEPT: usize = 4;
 
 pub struct Lead {
     pub node: Arc<Node>,
@@ -95,13 +88,15 @@ impl Lead {
 
     async fn attempt(&self) -> Result<Report, Trouble> {
         let compute = async {
-            let (prepared, ()) = futures::try_join!(self.prepare(), self.deliver_inputs())?;
+            let (ready, ()) = futures::try_join!(self.prepare(), self.deliver_inputs())?;
+            let prepared = ready.prepared.clone();
             futures::join!(self.start(&prepared), self.give_back_memory(&prepared)).0?;
             let mut standings = self.standings.subscribe();
             tokio::select! {
                 biased;
                 _ = standings.wait_for(|all| all.iter().all(|standing| standing.done)) => {}
                 trouble = self.keep_checkpoints(&prepared) => return Err(trouble),
+                trouble = self.brief_understudy(&ready) => return Err(trouble),
             }
             self.tell(|headway| headway.stage = Stage::Saving);
             let shares = self.ask_all::<Vec<Bytes>>(|_| Task::Collect).await?;
@@ -114,61 +109,6 @@ impl Lead {
         };
         let result = self.save(self.merge(&prepared, shares).await?).await?;
         Ok(Report::Saved { result, steps: prepared.steps })
-    }
-
-    async fn prepare(&self) -> Result<Arc<Prepared>, Trouble> {
-        let Charge { spec, blobs, seats, .. } = &self.charge;
-        let ranks = u64::from(spec.ranks);
-        // A machine takes whole ranks, so each but one may be left with room for almost another.
-        let all: u64 = seats.iter().map(|seat| seat.share.memory_bytes).sum();
-        let rank_bytes = all / (ranks + seats.len() as u64 - 1);
-        let own_bytes = rank_bytes.saturating_sub(overhead_bytes(spec));
-        let for_ranks = |share: Capacity| Capacity {
-            memory_bytes: share.memory_bytes
-                - share.memory_bytes / rank_bytes.max(1) * (rank_bytes - own_bytes),
-            ..share
-        };
-        let seats: Vec<_> = seats.iter().map(|seat| for_ranks(seat.share)).collect();
-        let (mut options, layout) = (spec.options.clone(), spec.layout.clone());
-        options.networked = seats.len() > 1;
-        options.machine_bytes =
-            Some(options.machine_bytes.unwrap_or(u64::MAX).min(own_bytes * ranks));
-
-        let key = Hash::of(&wire::encode(&(spec.program, ranks, &options, &layout, &seats)));
-        let kept = self.node.prepared.lock().unwrap().iter().find(|(k, _)| *k == key).cloned();
-        if let Some((_, prepared)) = kept {
-            return Ok(prepared);
-        }
-        let (program, outlook) = (self.node.store.get(blobs[blobs.len() - 1]), self.node.outlook());
-        let program = program.await.map_err(|error| outlook.on_input(error.into()))?;
-        let order =
-            Order::Prepare(Preparation { program, ranks: spec.ranks, options, layout, seats });
-        let prepared = match Hired::start(&*self.node.host, order)?.answer().await {
-            Ok(Event::Prepared(prepared)) => Arc::new(prepared),
-            Ok(_) => return Err(Trouble::out_of_turn()),
-            Err(Trouble::Fatal(refusal))
-                if is_for_want_of_memory(&refusal) && self.is_cramped() =>
-            {
-                let reason = format!("waiting for more memory: {refusal}");
-                return Err(Trouble::setback(Cause::Shortage, reason));
-            }
-            Err(trouble) => return Err(self.blame(0, trouble)),
-        };
-        let mut kept = self.node.prepared.lock().unwrap();
-        kept.truncate(PREPARED_KEPT - 1);
-        kept.push_front((key, prepared.clone()));
-        Ok(prepared)
-    }
-
-    /// Whether the job may be given more memory later: when machines return, or other jobs end.
-    fn is_cramped(&self) -> bool {
-        let known = self.node.known.borrow();
-        let is_shared = |seat: &Seat| {
-            let member = known.roster.members.iter().find(|member| member.boot == seat.boot);
-            member.is_some_and(|member| seat.share.memory_bytes < member.capacity.memory_bytes)
-        };
-        let some_are_down = known.roster.members.iter().any(|member| member.down_since.is_some());
-        self.charge.seats.iter().any(is_shared) || (self.charge.recoveries > 0 && some_are_down)
     }
 
     async fn give_back_memory(&self, prepared: &Prepared) {
@@ -184,7 +124,7 @@ impl Lead {
         let inputs =
             inputs.map(|((name, input), &blob)| (name.clone(), (input.shape.clone(), blob)));
         let inputs: BTreeMap<_, _> = inputs.collect();
-        self.ask_all::<()>(|_| Task::Fetch(inputs.clone())).await.map(drop)
+        self.ask_all::<()>(|_| Task::Fetch(self.charge.job, inputs.clone())).await.map(drop)
     }
 
     async fn start(&self, prepared: &Prepared) -> Result<(), Trouble> {
@@ -328,14 +268,13 @@ impl Lead {
         &self,
         task: impl Fn(usize) -> Task,
     ) -> Result<Vec<T>, Trouble> {
-        let ask = |seat| {
-            let reply = self.call(seat, task(seat), TASK_PATIENCE);
-            async move {
-                let reply = reply.await.map_err(|error| self.unreachable(seat, error))?;
-                reply.map_err(|trouble| self.blame(seat, trouble))
-            }
-        };
-        try_join_all((0..self.charge.seats.len()).map(ask)).await
+        try_join_all((0..self.charge.seats.len()).map(|seat| self.ask(seat, task(seat)))).await
+    }
+
+    pub async fn ask<T: DeserializeOwned>(&self, seat: usize, task: Task) -> Result<T, Trouble> {
+        let reply = self.call(seat, task, TASK_PATIENCE).await;
+        let reply = reply.map_err(|error| self.unreachable(seat, error))?;
+        reply.map_err(|trouble| self.blame(seat, trouble))
     }
 
     async fn call<T: DeserializeOwned>(
@@ -344,7 +283,8 @@ impl Lead {
         task: Task,
         patience: Duration,
     ) -> Result<Result<T, Trouble>> {
-        let numbered = !matches!(task, Task::Report { .. } | Task::Collect | Task::Fetch(_));
+        let numbered =
+            matches!(task, Task::Hire(_) | Task::Start(_) | Task::Propose | Task::Capture(_));
         let turn = numbered.then(|| self.turns.fetch_add(1, Relaxed) + 1);
         let request = Request::Crew { epoch: self.crew.epoch, turn, task };
         self.node.calls.call(&self.charge.seats[seat].address, request, patience).await
@@ -356,7 +296,7 @@ impl Lead {
     }
 
     /// Names the machines to do without, if the trouble of `seat` is a link's or its own disk's.
-    fn blame(&self, seat: usize, trouble: Trouble) -> Trouble {
+    pub fn blame(&self, seat: usize, trouble: Trouble) -> Trouble {
         let by = &self.charge.seats[seat];
         match trouble {
             Trouble::Link { peer, reason } => {
@@ -381,13 +321,6 @@ impl Lead {
 
     pub fn tell(&self, change: impl FnOnce(&mut Headway)) {
         self.crew.headway.lock().unwrap().as_mut().map(change);
-    }
-}
-
-fn is_for_want_of_memory(error: &Error) -> bool {
-    match error {
-        Error::Job(ebbtide_runtime::Error::Refused(refusal)) => refusal.of_machines,
-        other => matches!(other, Error::Refused(_)),
     }
 }
 

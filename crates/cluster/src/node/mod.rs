@@ -5,8 +5,10 @@ mod checkpoints;
 mod crew;
 mod heartbeat;
 mod hired;
+mod inputs;
 mod lead;
 mod pace;
+mod preparation;
 mod service;
 mod trouble;
 
@@ -41,7 +43,8 @@ pub struct Node {
     leader: watch::Sender<Option<String>>,
     known: watch::Sender<Known>,
     leaving: watch::Sender<bool>,
-    prepared: lead::PreparedJobs,
+    prepared: preparation::PreparedJobs,
+    inputs: inputs::Files,
 }
 
 /// What this node has heard from the leader.
@@ -74,6 +77,7 @@ impl Node {
                 leader: watch::Sender::default(),
                 leaving: watch::Sender::new(false),
                 prepared: Default::default(),
+                inputs: Default::default(),
                 host,
                 founders,
                 calls,
@@ -123,7 +127,7 @@ impl Node {
                 let (vote, last_entry, memento) = (log.vote(), log.last(), self.memento());
                 Ok(wire::encode(&Testimony { id: log.id(), vote, last_entry, memento }))
             }
-            Request::Shelf(request) => Ok(wire::encode(&self.shelf.serve(request))),
+            Request::Shelf(request) => Ok(wire::encode(&self.shelf.serve_peer(request))),
             Request::Crew { epoch, turn, task } => self.work(epoch, turn, task).await,
         }
     }
@@ -172,7 +176,7 @@ impl Node {
         loop {
             sleep(Duration::from_millis(500)).await;
             let memento = self.memento();
-            let write = || self.disk.write(MEMENTO_FILE, &wire::seal(&memento));
+            let write = || self.disk.write(MEMENTO_FILE, &[&wire::seal(&memento)]);
             if memento != kept && ebbtide_store::blocking(write).is_ok() {
                 kept = memento;
             }

@@ -6,8 +6,8 @@ use std::io::{self, Write};
 use std::sync::Arc;
 use std::time::Duration;
 
-/// A rank leaves in pieces of this size, so that saving it takes little memory.
-const PIECE_BYTES: usize = 4 << 20;
+/// A rank leaves in pieces, so that saving it takes little memory. One chunk is hashed only once.
+const PIECE_BYTES: usize = ebbtide_store::CHUNK_BYTES;
 
 pub struct Saver {
     checkpoints: Arc<Checkpoints>,

@@ -90,10 +90,10 @@ fn flip(bytes: &mut [u8]) {
 }
 
 impl ebbtide_store::Disk for Disk {
-    fn write(&self, path: &str, bytes: &[u8]) -> io::Result<()> {
+    fn write(&self, path: &str, parts: &[&[u8]]) -> io::Result<()> {
         let mut state = self.writable(true)?;
         state.history.insert(path.into());
-        state.contents.files.insert(path.into(), Bytes::copy_from_slice(bytes));
+        state.contents.files.insert(path.into(), parts.concat().into());
         Ok(())
     }
 

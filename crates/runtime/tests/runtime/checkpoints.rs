@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, HashMap};
 use std::io;
 use std::ops::ControlFlow;
 use std::sync::Mutex;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 /// Keeps only the first fixed part of each stage, as a store would.
 struct Shelf {
@@ -178,6 +178,33 @@ fn older_checkpoints_save_the_reverse_pass_its_recomputation() {
     let (helped, bare) =
         (repeats(shelf.resume(from)), repeats(Resume { earlier: vec![], ..shelf.resume(from) }));
     assert!(helped < 200 && bare > 300, "{helped} and {bare}");
+}
+
+/// Each bound comes from the times that the test itself has taken, so load cannot fail it.
+#[test]
+fn the_rest_after_a_checkpoint_counts_the_saving_but_not_the_way_there() {
+    const SLOW: Duration = Duration::from_millis(500);
+    let case = relay(2, 20);
+    let job = case.prepare(None).unwrap();
+    let save = |way_there: Duration, saving: Duration| {
+        let worker = Local::default().workers(&job, &case.inputs).unwrap().remove(0);
+        let (checkpoints, asked) = (worker.checkpoints(), Instant::now());
+        checkpoints.decide(checkpoints.propose());
+        let held = asked.elapsed();
+        std::thread::sleep(way_there);
+        let started = Instant::now();
+        while worker.step(0) {}
+        let shares = [(); 2].map(|()| checkpoints.take(Duration::ZERO).unwrap());
+        std::thread::sleep(saving);
+        let ended = Instant::now();
+        drop(shares);
+        (checkpoints, ended, (50 * held).max(10 * started.elapsed()))
+    };
+    let (slow_to_save, ended, _) = save(Duration::ZERO, 4 * SLOW);
+    let (slow_to_arrive, _, rest) = save(SLOW, Duration::ZERO);
+    std::thread::sleep(rest.max(Duration::from_secs(2)));
+    assert!(slow_to_arrive.is_due());
+    assert!(!slow_to_save.is_due() || ended.elapsed() >= 40 * SLOW);
 }
 
 #[test]

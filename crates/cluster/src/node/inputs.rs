@@ -1,0 +1,46 @@
+//! A job's inputs as files, once for all the workers on this machine.
+
+use super::Node;
+use crate::error::At;
+use crate::{JobId, Result, ScratchFile};
+use ebbtide_store::{Blob, Hash, blocking};
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex, Weak};
+use std::time::Duration;
+use tokio_util::sync::CancellationToken;
+
+/// How long a file outlasts its epoch, in case the job goes on here.
+const LINGER: Duration = Duration::from_secs(10);
+
+pub type Files = Mutex<BTreeMap<(JobId, Hash), Weak<dyn ScratchFile>>>;
+
+impl Node {
+    pub(super) async fn input_file(
+        &self,
+        job: JobId,
+        blob: Blob,
+        ended: CancellationToken,
+    ) -> Result<Arc<dyn ScratchFile>> {
+        let kept = self.inputs.lock().unwrap().get(&(job, blob.hash)).and_then(Weak::upgrade);
+        let file = match kept {
+            Some(file) => file,
+            None => self.download(blob).await?,
+        };
+        let (mut files, held) = (self.inputs.lock().unwrap(), file.clone());
+        files.retain(|_, file| file.strong_count() > 0);
+        files.insert((job, blob.hash), Arc::downgrade(&file));
+        tokio::spawn(async move {
+            ended.cancelled().await;
+            tokio::time::sleep(LINGER).await;
+            drop(held);
+        });
+        Ok(file)
+    }
+
+    async fn download(&self, blob: Blob) -> Result<Arc<dyn ScratchFile>> {
+        let mut file = self.host.scratch_file()?;
+        let place = format!("scratch space of node {}", self.me.address);
+        self.store.read(blob, |chunk| blocking(|| file.write_all(&chunk)).at(&place)).await?;
+        Ok(file.into())
+    }
+}
