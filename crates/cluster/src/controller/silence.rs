@@ -90,7 +90,10 @@ impl Controller {
             }
             let late: Vec<_> = {
                 let (ledger, hearsay) = (self.ledger.borrow(), self.hearsay.lock().unwrap());
-                ledger.up().filter(|member| hearsay.silences.is_late(member)).cloned().collect()
+                // Nodes that leave together stay listed, so that the next allocation's controller
+                // does not begin with its first node alone.
+                let staying = ledger.up().filter(|member| !hearsay.is_leaving(member.boot));
+                staying.filter(|member| hearsay.silences.is_late(member)).cloned().collect()
             };
             let knocks = late.iter().map(|Member { address, boot, .. }| async move {
                 if calls.is_refused(address, Request::Leader(Ask::Ping), KNOCK_PATIENCE).await {
