@@ -9,16 +9,17 @@ use ebbtide_cluster::{JobId, Node, Stage, Status};
 use std::sync::Arc;
 use std::time::Duration;
 
-pub const SCENES: [(&str, fn()); 5] = [
+pub const SCENES: [(&str, fn()); 6] = [
     ("pause", a_machine_that_was_paused_is_used_again),
     ("cut", a_link_that_was_cut_is_tried_again),
     ("death", a_dead_process_is_noticed_at_once),
+    ("spare", a_recovery_does_nothing_twice),
     ("silence", a_short_silence_costs_nothing),
     ("growth", no_work_is_given_up_for_more_machines),
 ];
 
 fn a_machine_that_was_paused_is_used_again() {
-    let mut scene = Scene::new(3);
+    let mut scene = Scene::new(3, 3);
     let victim = if chance::one_in(2) { scene.leader() } else { chance::below(3) };
     scene.storm.hold(Fault::Pause(victim));
     scene.user.machines.retain(|&machine| machine != victim);
@@ -31,7 +32,7 @@ fn a_machine_that_was_paused_is_used_again() {
 }
 
 fn a_link_that_was_cut_is_tried_again() {
-    let mut scene = Scene::new(1);
+    let mut scene = Scene::new(3, 1);
     scene.storm.hold(Fault::Cut(1, 2));
     let before = scene.until("a recovery", |status| runs_on(status, 2));
     scene.storm.pass(Duration::from_secs(50));
@@ -41,7 +42,7 @@ fn a_link_that_was_cut_is_tried_again() {
 }
 
 fn a_dead_process_is_noticed_at_once() {
-    let mut scene = Scene::new(3);
+    let mut scene = Scene::new(3, 3);
     let (leader, lead) = (scene.leader(), machine_at(&scene.status().nodes[0]));
     let victim = if chance::one_in(2) { lead } else { chance::below(3) };
     let start = now();
@@ -53,8 +54,20 @@ fn a_dead_process_is_noticed_at_once() {
     assert!(took.as_secs_f64() < limit, "it took {took:?}");
 }
 
+fn a_recovery_does_nothing_twice() {
+    let mut scene = Scene::new(4, 3);
+    scene.storm.pass(Duration::from_secs(2));
+    let lead = machine_at(&scene.status().nodes[0]);
+    scene.storm.hold(Fault::Crash(lead));
+    scene.user.machines.retain(|&machine| machine != lead);
+    scene.until("a recovery", |status| status.recoveries > 0 && runs_on(status, 3));
+    let workers = &scene.storm.world.network.shared().workers;
+    assert_eq!(workers.preparations, 1);
+    assert_eq!(workers.files.len(), 3 + 1, "only the spare fetches the input");
+}
+
 fn a_short_silence_costs_nothing() {
-    let mut scene = Scene::new(3);
+    let mut scene = Scene::new(3, 3);
     for _ in 0..5 {
         scene.storm.hold(Fault::Pause(chance::below(3)));
         scene.storm.pass(chance::millis(1000..2900));
@@ -65,7 +78,7 @@ fn a_short_silence_costs_nothing() {
 }
 
 fn no_work_is_given_up_for_more_machines() {
-    let mut scene = Scene::new(1);
+    let mut scene = Scene::new(3, 1);
     scene.user.machines = vec![0];
     scene.storm.hold(Fault::Pause(2));
     let before = scene.until("a recovery", |status| runs_on(status, 2));
@@ -90,8 +103,8 @@ struct Scene {
 
 impl Scene {
     /// Starts some time after the job's first checkpoint.
-    fn new(controllers: usize) -> Self {
-        let (mut storm, user) = Storm::new(3, controllers, None);
+    fn new(machines: usize, controllers: usize) -> Self {
+        let (mut storm, user) = Storm::new(machines, controllers, None);
         storm.pass(Duration::from_secs(10));
         let job = storm.complete("a submission", user.clone().submit_long_job());
         let mut scene = Self { storm, user, job };

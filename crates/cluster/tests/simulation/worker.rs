@@ -25,8 +25,9 @@ const TURNS_UNTIL_STALLED: u32 = 80;
 pub struct Workers {
     /// By port.
     pub running: BTreeMap<u16, Presence>,
+    pub preparations: usize,
     ports: u16,
-    files: Vec<Vec<u8>>,
+    pub files: Vec<Vec<u8>>,
 }
 
 pub struct Presence {
@@ -132,7 +133,10 @@ pub fn start(network: Network, machine: usize) -> WorkerLink {
 
 async fn live(network: Network, machine: usize, mut line: Line) -> Option<()> {
     let answer: Result<Event> = match line.orders.recv().await? {
-        Order::Prepare(order) => worker::prepare(order, Path::new("")).map(Event::Prepared),
+        Order::Prepare(order) => {
+            network.shared().workers.preparations += 1;
+            worker::prepare(order, Path::new("")).map(Event::Prepared)
+        }
         Order::Merge(order) => worker::merge(order).map(|mut saved| {
             // They hold real times, which would make the result's hash differ from run to run.
             saved.outcome.statistics = Default::default();
