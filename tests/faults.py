@@ -127,7 +127,7 @@ class Cluster:
 
     @contextmanager
     def one_store_left(self):
-        """Nothing can get two copies. All can be read, as a resumed reverse sweep does to its end."""
+        """Nothing can get two copies. All can be read, which a resumed reverse sweep needs."""
         first, *others = self.nodes
         with self.stores_failing(others):
             for chunk in list(self.folder.glob("node*/store.away/*-*/[0-9a-f]*")):
