@@ -229,7 +229,9 @@ def no_recovery_without_a_fault(history):
     for earlier, later in history.successions():
         was, now = earlier["answer"], later["answer"]
         if was["stage"] in RUNNING and not history.faults_during(earlier["start"], later["end"]):
-            yield unless(now["recoveries"] == was["recoveries"], earlier, later)
+            # A recovery is counted only when the job has left the queue again.
+            unbroken = now["recoveries"] == was["recoveries"] and now["stage"] != "queued"
+            yield unless(unbroken, earlier, later)
 
 
 def available(history):
