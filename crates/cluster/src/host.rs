@@ -20,6 +20,10 @@ pub trait Host: Send + Sync {
     async fn call(&self, address: &str, request: Bytes) -> io::Result<Bytes>;
     fn start_worker(&self) -> io::Result<WorkerLink>;
     fn scratch_file(&self) -> Result<Box<dyn ScratchFile>>;
+    /// An empty file that a worker writes too.
+    fn cache_file(&self) -> Result<Box<dyn ScratchFile>> {
+        self.scratch_file()
+    }
     /// The time since 1970. Nothing that is promised depends on it.
     fn wall_clock(&self) -> Duration;
     fn random(&self) -> u64;

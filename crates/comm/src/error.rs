@@ -30,6 +30,8 @@ pub enum Fault {
     Link { peer: Worker, cause: String },
     #[error("the record of messages could not be kept on disk: {0}")]
     Disk(String),
+    #[error("kept payloads could not be used: {0}")]
+    Kept(String),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, thiserror::Error)]

@@ -3,23 +3,27 @@
 //! A worker process has one [`Exchange`], and each of its ranks an [`Endpoint`]. All ranks follow
 //! one schedule, and a position in it is a *turn*: one step, run for the first time, repeated or
 //! reversed. Nothing here blocks, reads a clock or knows what an array means. Bytes leave through
-//! a [`Transport`], and long records through a [`Disk`].
+//! a [`Transport`], long records through a [`Disk`], and kept payloads through a [`Volume`].
 
 mod endpoint;
 mod error;
 mod exchange;
 mod frame;
+mod kept;
 mod message;
 mod record;
 pub mod tcp;
 #[doc(hidden)]
 pub mod testing;
+mod volume;
 
 pub use endpoint::{Endpoint, Expected, Found, Open, Outgoing, Received, Reserve, Step};
 pub use error::*;
 pub use exchange::{Config, Exchange, Host, Transport, Worker};
+pub use kept::{Keeper, Keeping, Repeats};
 pub use message::{MOST_ELEMENTS, MOST_STEPS, MOST_TOTALS, Pass, Ticket};
 pub use record::{Disk, EVENT_BYTES, FileDisk, RecordLimits};
+pub use volume::{Allotment, Volume};
 
 /// Locks a mutex. One that is poisoned means that the worker is already going down.
 fn lock<T>(mutex: &std::sync::Mutex<T>) -> std::sync::MutexGuard<'_, T> {

@@ -1,14 +1,16 @@
 //! Ways to disturb a run, for tests only.
 
 use crate::exchange::scramble;
-use crate::{Exchange, Transport, Worker, tcp};
+use crate::{Exchange, Transport, Volume, Worker, tcp};
 use rustls::pki_types::{PrivateKeyDer, ServerName};
 use rustls::server::WebPkiClientVerifier;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use std::collections::BTreeMap;
+use std::io;
 use std::net::TcpListener;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
-use std::sync::{Arc, OnceLock, Weak};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, Weak};
 use std::time::{Duration, Instant};
 
 const MOST_DELAY_MICROSECONDS: u64 = 400;
@@ -212,4 +214,52 @@ fn relay<Link: Copy + Ord>(
         }
     }
     held.into_values().for_each(|(link, bytes)| pass_on(link, bytes));
+}
+
+/// A volume that can be inspected, damaged and filled.
+#[derive(Debug)]
+pub struct MemoryVolume {
+    bytes: Mutex<Vec<u8>>,
+    /// What it says of its disk.
+    pub free_bytes: AtomicU64,
+    /// Writes past this offset fail, whatever it has said.
+    pub fails_beyond: AtomicU64,
+}
+
+impl Default for MemoryVolume {
+    fn default() -> Self {
+        let ample = || AtomicU64::new(1 << 40);
+        Self { bytes: Mutex::default(), free_bytes: ample(), fails_beyond: ample() }
+    }
+}
+
+impl MemoryVolume {
+    pub fn bytes(&self) -> MutexGuard<'_, Vec<u8>> {
+        crate::lock(&self.bytes)
+    }
+}
+
+impl Volume for MemoryVolume {
+    fn write(&self, offset: u64, new: &[u8]) -> io::Result<()> {
+        let (mut bytes, end) = (self.bytes(), offset as usize + new.len());
+        if end as u64 > self.fails_beyond.load(Relaxed) {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
+        let len = bytes.len().max(end);
+        bytes.resize(len, 0);
+        bytes[offset as usize..end].copy_from_slice(new);
+        Ok(())
+    }
+
+    fn read(&self, offset: u64, into: &mut [u8]) -> io::Result<()> {
+        io::Read::read_exact(&mut self.bytes().get(offset as usize..).unwrap_or_default(), into)
+    }
+
+    fn clear(&self) {
+        self.bytes().clear();
+    }
+
+    fn free_bytes(&self) -> u64 {
+        self.free_bytes.load(Relaxed)
+    }
 }

@@ -16,7 +16,8 @@ pub struct Options {
     /// The most steps to repeat for each step of the run [default: 2]
     #[arg(long, value_name = "X")]
     pub max_recompute: Option<f64>,
-    /// A cap on each rank's snapshots and kept payloads on local disk
+    /// A cap on each rank's snapshots and kept payloads on local disk; 0 keeps none [default:
+    /// half of what is free, for all the ranks of a machine]
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
     pub disk: Option<u64>,
     /// The machines to spread the ranks over [default: the planner's choice]
@@ -53,8 +54,15 @@ impl Options {
     pub(crate) fn planning(&self, goal: Goal) -> ebbtide_runtime::Options {
         let default = ebbtide_runtime::Options::default();
         let max_recompute = self.max_recompute.unwrap_or(default.max_recompute);
-        let (rank_bytes, compiled) = (self.memory, !self.interpret);
-        ebbtide_runtime::Options { goal, rank_bytes, max_recompute, compiled, ..default }
+        let (rank_bytes, disk_bytes, compiled) = (self.memory, self.disk, !self.interpret);
+        ebbtide_runtime::Options {
+            goal,
+            rank_bytes,
+            disk_bytes,
+            max_recompute,
+            compiled,
+            ..default
+        }
     }
 
     pub(crate) fn layout(&self, profile: bool) -> Layout {

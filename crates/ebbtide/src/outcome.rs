@@ -37,6 +37,8 @@ pub struct Stats {
     /// The time steps of the first pass.
     pub steps: u64,
     pub recomputed_steps: u64,
+    /// Those that were repeated from kept payloads with no network, since the last recovery.
+    pub offline_steps: u64,
     pub peak_rank_bytes: u64,
     pub machines: usize,
     pub recoveries: u32,
@@ -57,6 +59,7 @@ impl Outcome {
                 total_s: asked.elapsed().as_secs_f64(),
                 steps: counted.steps,
                 recomputed_steps: counted.recomputed_steps,
+                offline_steps: counted.offline_steps,
                 peak_rank_bytes: counted.peak_rank_bytes,
                 machines,
                 recoveries,
@@ -84,6 +87,7 @@ impl Outcome {
             "recoveries": stats.recoveries,
             "job": self.job,
             "steps": stats.steps,
+            "offline_steps": stats.offline_steps,
             "kinks": self.kinks,
             "reused": stats.reused,
         })

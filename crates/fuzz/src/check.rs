@@ -121,6 +121,11 @@ pub fn check(seed: u64, compiled: Option<Compiled>) -> Checked<Tally> {
         kernels = job.source.kernels() as u64;
     }
 
+    // These programs are too small for the planner to give them the memory, so none is checked.
+    let mut keeping = tight.clone();
+    (keeping.plan.keeps_payloads, keeping.plan.rank_bytes) = (true, u64::MAX);
+    same("from kept payloads", &keeping, &Local { workers: 3, ..stormy(&mut rng) })?;
+
     let resumed_in_reverse = unless_hung(move || crashes::run(&[roomy, tight], &inputs, seed))
         .and_then(|(outcome, in_reverse)| same_bits(&first, &outcome, true).map(|()| in_reverse))
         .map_err(|e| format!("through crashes: {e}"))?;

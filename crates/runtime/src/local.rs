@@ -2,7 +2,7 @@
 
 use crate::{Error, Inputs, Job, Options, Outcome, Setup, Worker, merge, prepare};
 use ebbtide_comm::testing::{Disturbance, Loopback};
-use ebbtide_comm::{self as comm, FileDisk};
+use ebbtide_comm::{self as comm, FileDisk, Volume};
 use ebbtide_ir::{Program, Rank};
 use ebbtide_kernels::{Isa, Library};
 use std::ops::ControlFlow;
@@ -26,8 +26,14 @@ pub struct Local {
     pub vectors: Option<Isa>,
     /// Where compiled kernels are kept. With `None`, they are built afresh.
     pub cache: Option<PathBuf>,
+    /// Where the first workers keep payloads. The rest get temporary files.
+    pub payloads: Vec<Arc<dyn Volume>>,
     /// The job's kernels, if they are built already.
     pub library: Option<Arc<Library>>,
+}
+
+fn temporary() -> Option<Arc<dyn Volume>> {
+    Some(Arc::new(tempfile::tempfile().ok()?))
 }
 
 /// Prepares a job, runs it inside this process, and merges the result.
@@ -89,6 +95,7 @@ impl Local {
                 transport: network.as_ref().map(|network| network.transport(worker)),
                 library: library.clone(),
                 disk: Arc::new(FileDisk::new(std::env::temp_dir())),
+                payloads: self.payloads.get(worker.0 as usize).cloned().or_else(temporary),
                 threads: self.threads.unwrap_or(cores / count),
             };
             let worker = Worker::new(

@@ -36,6 +36,8 @@ pub struct Statistics {
     /// The steps of time loops in the first pass.
     pub steps: u64,
     pub recomputed_steps: u64,
+    /// Those of them that the last epoch repeated from kept payloads, with no network.
+    pub offline_steps: u64,
     /// The most that any rank held, as measured.
     pub peak_rank_bytes: u64,
     /// Of those that were asked for a profile.
@@ -49,6 +51,7 @@ impl Statistics {
         self.reverse_s = self.reverse_s.max(other.reverse_s);
         self.steps = self.steps.max(other.steps);
         self.recomputed_steps = self.recomputed_steps.max(other.recomputed_steps);
+        self.offline_steps = self.offline_steps.max(other.offline_steps);
         self.peak_rank_bytes = self.peak_rank_bytes.max(other.peak_rank_bytes);
         self.workers.extend_from_slice(&other.workers);
     }

@@ -5,7 +5,9 @@ use crate::profile::{self, Place, Recorder, WorkerProfile};
 use crate::rank::{self, Counters, Ending, Surroundings};
 use crate::scheduler::{Scheduler, Seat};
 use crate::{Checkpoints, Error, Graph, Inputs, Load, Piece, Plan, Resume, Share};
-use ebbtide_comm::{self as comm, Disk, Exchange, RecordLimits, Transport};
+use ebbtide_comm::{
+    self as comm, Disk, Exchange, Keeper, Keeping, RecordLimits, Transport, Volume,
+};
 use ebbtide_ir::{Meter, Rank};
 use ebbtide_kernels::Library;
 use parking_lot::Mutex;
@@ -43,12 +45,15 @@ pub struct Setup {
     pub library: Arc<Library>,
     /// Where long records and outputs go.
     pub disk: Arc<dyn Disk>,
+    /// Where payloads are kept, if anywhere. An earlier epoch may have left some there.
+    pub payloads: Option<Arc<dyn Volume>>,
     pub threads: usize,
 }
 
 pub struct Worker {
     pub(crate) around: Arc<Surroundings>,
     exchange: Arc<Exchange>,
+    keeper: Option<Arc<Keeper>>,
     tasks: Vec<Mutex<Task>>,
     started: Instant,
     /// Filled in when the run ends.
@@ -62,6 +67,7 @@ struct Task {
     future: Pin<Box<dyn Future<Output = Ending> + Send>>,
     ending: Option<Ending>,
     meter: Meter,
+    keeping_bytes: usize,
     place: Place,
 }
 
@@ -84,9 +90,11 @@ impl Worker {
             return Err(Error::invalid("a worker's pieces are not the ranks that it was given"));
         }
         ebbtide_ir::tidy_pool();
-        let Setup { placement, worker, transport, library, disk, threads } = setup;
+        let Setup { placement, worker, transport, library, disk, payloads, threads } = setup;
         let threads = threads.clamp(1, pieces.len());
         let scheduler = Arc::new(Scheduler::new(seats(&pieces, threads), threads));
+        let keeper = (plan.keeps_payloads && placement.iter().any(|other| *other != worker))
+            .then(|| Keeper::new(keeping(plan, &pieces, payloads), scheduler.clone()));
         let config = comm::Config {
             window: plan.window,
             record: (plan.phases.iter().any(|phase| phase.schedule.steps > 0))
@@ -108,16 +116,25 @@ impl Worker {
             inspected: Default::default(),
         });
         let tasks = pieces.into_iter().enumerate().map(|(task, piece)| {
-            let (rank, endpoint) = (
+            let (rank, mut endpoint) = (
                 piece.rank,
                 exchange.endpoint(piece.rank, &piece.sweeps.tables.sites, piece.reserve),
             );
+            keeper.iter().for_each(|keeper| endpoint.keep(keeper.clone()));
+            let keeping_bytes = piece.keeping_bytes;
             let future = Box::pin(rank::run(task, piece, endpoint, around.clone()));
             let place = Place { rank: rank.0, ..Place::default() };
-            Mutex::new(Task { rank, future, ending: None, meter: Meter::default(), place })
+            Mutex::new(Task {
+                rank,
+                future,
+                ending: None,
+                meter: Meter::default(),
+                keeping_bytes,
+                place,
+            })
         });
         let (tasks, started) = (tasks.collect(), Instant::now());
-        Ok(Self { tasks, around, exchange, started, profile: None, recorders: Vec::new() })
+        Ok(Self { tasks, around, exchange, keeper, started, profile: None, recorders: Vec::new() })
     }
 
     /// Makes [`Worker::run`] note where its time goes, under this number, in its statistics.
@@ -151,12 +168,14 @@ impl Worker {
         self.recorders = std::thread::scope(|scope| {
             let lanes = (0..scheduler.threads()).map(|lane| scope.spawn(move || this.serve(lane)));
             let lanes: Vec<_> = lanes.collect();
+            this.keeper.iter().for_each(|keeper| _ = scope.spawn(|| keeper.serve()));
             while !scheduler.await_finish(WATCH_EVERY) {
                 this.exchange.nudge();
                 if watch(this.progress()).is_break() {
                     scheduler.halt(Error::Cancelled);
                 }
             }
+            this.keeper.iter().for_each(|keeper| keeper.dismiss());
             lanes.into_iter().filter_map(|lane| lane.join().expect("a thread panicked")).collect()
         });
         self.finish()
@@ -178,6 +197,7 @@ impl Worker {
     /// workers, nudge the exchange now and then.
     pub fn step(&self, choice: u64) -> bool {
         self.around.scheduler.is_stepwise.store(true, Relaxed);
+        self.keeper.iter().for_each(|keeper| keeper.catch_up());
         self.around.scheduler.serve_once(choice, |task| self.poll(task))
     }
 
@@ -203,14 +223,18 @@ impl Worker {
         }
         let (progress, total_s) = (self.progress(), self.started.elapsed().as_secs_f64());
         let mut turned = self.started;
+        let keeping_share = self.keeper.as_ref().map_or(0.0, |keeper| keeper.peak_share());
         for (task, counters) in self.tasks.into_iter().zip(&self.around.counters) {
-            let Task { rank, ending: Some(ending), meter, .. } = task.into_inner() else {
+            let Task { rank, ending: Some(ending), meter, keeping_bytes, .. } = task.into_inner()
+            else {
                 continue;
             };
             if let Some(profile) = &mut self.profile {
                 profile.ranks.insert(rank.0, counters.busy_s());
             }
-            let (peak, bytes) = (&mut share.statistics.peak_rank_bytes, meter.peak as u64);
+            share.statistics.offline_steps = counters.offline_steps.load(Relaxed);
+            let bytes = meter.peak as u64 + (keeping_share * keeping_bytes as f64) as u64;
+            let peak = &mut share.statistics.peak_rank_bytes;
             *peak = (bytes + ending.message_bytes as u64).max(*peak);
             share.contributions.extend(ending.contribution);
             share.symptoms.extend(ending.symptom);
@@ -264,6 +288,19 @@ impl Worker {
 impl Task {
     fn is_complete(&self) -> bool {
         self.ending.as_ref().is_some_and(|ending| ending.contribution.is_some())
+    }
+}
+
+fn keeping(plan: &Plan, pieces: &[Piece], volume: Option<Arc<dyn Volume>>) -> Keeping {
+    let fingerprints: Vec<_> = pieces.iter().map(|piece| piece.fingerprint).collect();
+    Keeping {
+        steps: plan.reversed_steps(),
+        window: plan.window,
+        ranks: pieces.iter().map(|piece| piece.rank).collect(),
+        memory_bytes: pieces.iter().map(|piece| piece.keeping_bytes).sum(),
+        volume,
+        disk_bytes: plan.disk_bytes.map(|each| each.saturating_mul(pieces.len() as u64)),
+        identity: blake3::hash(fingerprints.as_flattened()).into(),
     }
 }
 

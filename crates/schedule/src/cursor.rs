@@ -2,6 +2,7 @@
 //! or resumes from a durable checkpoint, is simply planned afresh from what it holds.
 
 use crate::Schedule;
+use std::ops::Range;
 
 /// State `n` is the one before step `n`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -55,6 +56,14 @@ impl Cursor {
     /// can be loaded instead of recomputed.
     pub fn turn(&mut self, end: u64, durable: Vec<u64>) {
         (self.end, self.durable) = (end, durable);
+    }
+
+    /// The stretches of steps that the rest of the reversal repeats, in its order.
+    pub fn repeats(self) -> impl Iterator<Item = Range<u64>> {
+        self.filter_map(|action| match action {
+            Action::Advance { from, to } => Some(from..to),
+            _ => None,
+        })
     }
 
     fn depth(&self) -> u64 {

@@ -1,6 +1,7 @@
 //! One node's workers in one epoch, and the tasks that the epoch's lead gives them.
 
 use super::Node;
+use super::caches::Fate;
 use super::checkpoints::{Capture, Stored};
 use super::hired::Hired;
 use super::preparation::{Ready, Terms};
@@ -236,11 +237,28 @@ impl Crew {
         let inputs =
             inputs.iter().map(|(name, (shape, file))| (name.clone(), (shape.clone(), file.path())));
         let inputs: BTreeMap<_, _> = inputs.collect();
-        for (hand, (worker, portion)) in hands.iter().zip(portions) {
+        let ranks = portions.values().map(|portion| portion.pieces.keys().copied().collect());
+        let caches = node.caches.lend(node, (briefing.job, self.epoch), ranks, self.fate());
+        for ((hand, cache), (worker, portion)) in hands.iter().zip(caches).zip(portions) {
             let (briefing, inputs) = (briefing.clone(), inputs.clone());
-            hand.order(Order::Run(Box::new(Assignment { briefing, worker, portion, inputs })));
+            let assignment = Assignment { briefing, worker, portion, inputs, cache };
+            hand.order(Order::Run(Box::new(assignment)));
         }
         Ok(())
+    }
+
+    fn fate(&self) -> impl Future<Output = Fate> + use<> {
+        let (ended, state) = (self.ended.clone(), self.state.subscribe());
+        async move {
+            ended.cancelled().await;
+            match &*state.borrow() {
+                State { trouble: Some(Trouble::Setback(s)), .. } if s.cause == Cause::Crash => {
+                    Fate::Crashed
+                }
+                state if state.is_done() => Fate::Done,
+                _ => Fate::Interrupted,
+            }
+        }
     }
 }
 

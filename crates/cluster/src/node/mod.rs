@@ -1,5 +1,6 @@
 //! One machine of a cluster.
 
+mod caches;
 mod calls;
 mod checkpoints;
 mod crew;
@@ -45,6 +46,7 @@ pub struct Node {
     leaving: watch::Sender<bool>,
     prepared: preparation::PreparedJobs,
     inputs: inputs::Files,
+    caches: caches::Caches,
 }
 
 /// What this node has heard from the leader.
@@ -78,6 +80,7 @@ impl Node {
                 leaving: watch::Sender::new(false),
                 prepared: Default::default(),
                 inputs: Default::default(),
+                caches: Default::default(),
                 host,
                 founders,
                 calls,

@@ -132,6 +132,8 @@ pub struct Assignment {
     pub portion: Portion,
     /// Each input's shape, and the file that holds its elements.
     pub inputs: Arrays<PathBuf>,
+    /// The file for kept payloads. With `None`, the worker does without the disk where it can.
+    pub cache: Option<PathBuf>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -29,13 +29,14 @@ pub struct Tools {
     pub inputs: Inputs,
     pub transport: Arc<dyn Transport>,
     pub disk: Arc<dyn comm::Disk>,
+    pub payloads: Option<Arc<dyn comm::Volume>>,
     pub library: Arc<Library>,
     pub checkpoints: Arc<dyn CheckpointSource>,
 }
 
 pub fn enlist(assignment: Assignment, tools: Tools) -> Result<(Worker, Saver)> {
     let Assignment { briefing, worker, portion, .. } = assignment;
-    let Tools { inputs, transport, disk, library, checkpoints } = tools;
+    let Tools { inputs, transport, disk, payloads, library, checkpoints } = tools;
     let plan: Plan = wire::decode(&briefing.plan)?;
     let pieces = portion.pieces.into_par_iter().map(|(_, piece)| wire::decode(&piece));
     let pieces = pieces.collect::<Result<Vec<_>>>()?;
@@ -45,6 +46,7 @@ pub fn enlist(assignment: Assignment, tools: Tools) -> Result<(Worker, Saver)> {
         transport: (briefing.peers.len() > 1).then_some(transport),
         library,
         disk,
+        payloads,
         threads: portion.threads,
     };
     let count = pieces.len();
@@ -78,7 +80,7 @@ pub(super) fn run(
     let listener = listen(settings, index)?;
     line.send(&Event::Listening(listener.local_addr().at("a worker's port")?.port()));
     let Ok(Order::Run(assignment)) = orders.recv() else { return Err(out_of_turn()) };
-    let Assignment { briefing, worker, portion, inputs } = &*assignment;
+    let Assignment { briefing, worker, portion, inputs, cache } = &*assignment;
     let threads = rayon::ThreadPoolBuilder::new().num_threads(portion.threads);
     threads.build_global().map_err(Error::unavailable)?;
     let peers = resolve(&briefing.peers)?;
@@ -99,6 +101,7 @@ pub(super) fn run(
         Ok((name.clone(), Input { shape: shape.clone(), source }))
     });
     let kernels: Binary = wire::decode(&briefing.kernels)?;
+    let cache = cache.as_ref().and_then(|at| File::options().read(true).write(true).open(at).ok());
     let tools = Tools {
         inputs: inputs.collect::<Result<_>>()?,
         transport: match delays {
@@ -106,6 +109,7 @@ pub(super) fn run(
             None => network.clone(),
         },
         disk: Arc::new(comm::FileDisk::new(settings.scratch.clone())),
+        payloads: cache.map(|file| Arc::new(file) as _),
         library: Arc::new(kernels.load(&settings.scratch).map_err(from_kernels)?),
         checkpoints: line.clone(),
     };

@@ -22,6 +22,8 @@ use std::process::{Command, Output};
 const SEED: &str = "EBBTIDE_SEED";
 const SCENE: &str = "EBBTIDE_SCENE";
 const STORM: &str = "storm";
+/// From this seed on, jobs have so little memory that they repeat steps and keep payloads.
+const CRAMPED: u64 = 1_000_000;
 
 /// Each seed gets a process, because libraries keep global counters that feed their own dice.
 fn run(scene: &str, seed: u64) -> Output {
@@ -42,6 +44,7 @@ fn one_seed() {
     }));
     std::thread::spawn(move || {
         chance::seed(seed);
+        users::IS_CRAMPED.set(seed >= CRAMPED);
         world::tell_of_nodes();
         let scene = std::env::var(SCENE).unwrap_or(STORM.into());
         scenes::SCENES
@@ -63,6 +66,11 @@ fn the_promises_hold() {
 #[test]
 fn faults_cost_no_more_than_they_must() {
     scenes::SCENES.into_iter().for_each(|(scene, _)| assert_all_pass(scene, 0..12));
+}
+
+#[test]
+fn the_promises_hold_with_kept_payloads() {
+    assert_all_pass(STORM, CRAMPED..CRAMPED + 50);
 }
 
 fn assert_all_pass(scene: &str, seeds: Range<u64>) {

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use ebbtide_cluster::*;
 use ebbtide_model::{ANY, Arrays, Index, Traced, add_misfit, check, input, time_loop, trace};
 use ebbtide_runtime::{self as runtime, Goal, Local, Options, Tensor};
+use std::cell::Cell;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -15,6 +16,9 @@ use tokio::time::{sleep, timeout};
 const RANKS: usize = 6;
 const STEPS: u64 = 24;
 const HOLD: Duration = Duration::from_millis(400);
+const CRAMPED_BYTES: u64 = 1000 << 10;
+
+thread_local!(pub static IS_CRAMPED: Cell<bool> = const { Cell::new(false) });
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Plan {
@@ -55,7 +59,7 @@ struct Work {
 fn work(plan: Plan, steps: u64) -> Work {
     let x: Vec<_> = (0..RANKS).map(|_| chance::below(1000) as f64 / 1000.0).collect();
     let x = [&x[..], &[if plan == Plan::Fail { steps / 2 } else { steps } as f64]].concat();
-    let shape = vec![x.len()];
+    let (shape, is_cramped) = (vec![x.len()], IS_CRAMPED.get());
     let program = trace(RANKS, Arc::new(Arrays::default().with("x", &shape, &x[..])), |comm| {
         let read = |index: usize| input("x").read_part(&[Index::At(index as isize)]);
         let (x, last_good_step) = (read(comm.rank()), read(RANKS));
@@ -64,20 +68,25 @@ fn work(plan: Plan, steps: u64) -> Work {
             comm.send(x, (comm.rank() + 1) % RANKS, 0);
             comm.irecv(&x.ty(), ANY, 0)
         };
-        let (end, last) = time_loop(steps, (x, pass_on(x)), |(u, request), n| {
+        let start = if is_cramped { x.broadcast_to(&[4096]) } else { x };
+        let (end, last) = time_loop(steps, (start, pass_on(x)), |(u, request), n| {
             check(last_good_step.gt(n), "the model has had enough");
             let u = u + 0.1 * x * (u * request.wait().data).sin();
-            (u, pass_on(u))
+            (u, pass_on(if is_cramped { u.mean() } else { u }))
         });
         add_misfit(end * last.wait().data);
     });
     let program = program.unwrap();
     let options = Options {
         goal: Goal::Gradient { wrt: vec!["x".into()] },
+        rank_bytes: is_cramped.then_some(CRAMPED_BYTES),
         machine_bytes: Some(1 << 30),
         compiled: false,
         ..Options::default()
     };
+    let keeps = |job: runtime::Job| job.plan.keeps_payloads;
+    let networked = Options { networked: true, ..options.clone() };
+    assert!(!is_cramped || runtime::prepare(&program, &networked).is_ok_and(keeps));
     let uploads = [wire::encode(&program), x.iter().flat_map(|x| x.to_le_bytes()).collect()];
     let inputs = [("x".into(), Tensor { shape: shape.clone(), elements: x }.into())].into();
     let local = Local { threads: Some(1), ..Local::default() };

@@ -5,12 +5,14 @@ use crate::world::{Network, machine_at};
 use bytes::Bytes;
 use ebbtide_cluster::worker::{self, Assignment, Event, Need, Order, Pulse, Tools};
 use ebbtide_cluster::{Result, ScratchFile, WorkerLink, wire};
+use ebbtide_comm::testing::MemoryVolume;
 use ebbtide_comm::{self as comm, Fault, Transport};
 use ebbtide_ir::Rank;
 use ebbtide_runtime::{Boundary, CheckpointSource, Part, Tensor};
 use std::collections::{BTreeMap, HashMap};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 use tokio::sync::mpsc;
@@ -28,6 +30,7 @@ pub struct Workers {
     pub preparations: usize,
     ports: u16,
     pub files: Vec<Vec<u8>>,
+    pub caches: Vec<Arc<MemoryVolume>>,
 }
 
 pub struct Presence {
@@ -46,6 +49,29 @@ pub fn scratch_file(network: &Network) -> Box<dyn ScratchFile> {
     let files = &mut network.shared().workers.files;
     files.push(Vec::new());
     Box::new(File(network.clone(), files.len() - 1))
+}
+
+/// Only its number is used.
+pub fn cache_file(network: &Network) -> Box<dyn ScratchFile> {
+    let caches = &mut network.shared().workers.caches;
+    caches.push(Arc::default());
+    Box::new(File(network.clone(), caches.len() - 1))
+}
+
+fn number(path: &Path) -> usize {
+    path.to_str().unwrap().parse().unwrap()
+}
+
+/// Now and then flips a bit of a worker's kept payloads, or fills the disk that they are on.
+fn trouble(cache: &MemoryVolume) {
+    let len = cache.bytes().len();
+    if len > 0 && chance::one_in(100) {
+        match chance::below(4) {
+            0 => cache.free_bytes.store(0, Relaxed),
+            1 => cache.fails_beyond.store(len as u64, Relaxed),
+            _ => cache.bytes()[chance::below(len)] ^= 1 << chance::below(8),
+        }
+    }
 }
 
 impl Write for File {
@@ -163,10 +189,13 @@ async fn run(network: Network, machine: usize, mut line: Line) -> Option<()> {
     let (me, count) = (assignment.worker, assignment.portion.pieces.len());
     let mut peers: Vec<_> = (0..).zip(&assignment.briefing.peers).map(Peer::new).collect();
     peers.remove(me as usize);
+    let cache = assignment.cache.as_deref().map(number);
+    let cache = cache.map(|number| network.shared().workers.caches[number].clone());
     let tools = Tools {
         inputs: inputs(&network, &assignment),
         transport: port.clone(),
         disk: Arc::new(Scratch::default()),
+        payloads: cache.clone().map(|cache| cache as _),
         library: Arc::default(),
         checkpoints: Arc::new(line.fetch(&assignment).await?),
     };
@@ -178,6 +207,7 @@ async fn run(network: Network, machine: usize, mut line: Line) -> Option<()> {
         if port.with(|me| (me.turns += 1, me.doomed).1) {
             return None;
         }
+        cache.iter().for_each(|cache| trouble(cache));
         for peer in &mut peers {
             match peer.listen(&network, machine, me) {
                 Ok(bytes) => assert_eq!(exchange.receive(peer.worker, &bytes), bytes.len()),
@@ -250,7 +280,7 @@ impl Line {
 fn inputs(network: &Network, assignment: &Assignment) -> ebbtide_runtime::Inputs {
     let files = &network.shared().workers.files;
     let inputs = assignment.inputs.iter().map(|(name, (shape, path))| {
-        let (bytes, _) = files[path.to_str().unwrap().parse::<usize>().unwrap()].as_chunks();
+        let (bytes, _) = files[number(path)].as_chunks();
         let elements = bytes.iter().copied().map(f64::from_le_bytes).collect();
         (name.clone(), Tensor { shape: shape.clone(), elements }.into())
     });

@@ -76,8 +76,10 @@ impl Endpoint {
         ready!(self.note_or_check(event, site));
         let (kind, step) = (Kind::Ordinary(self.step.pass), self.step.number);
         let header = Header { context, tag, dtype, ..self.header(kind, step, sequence, site) };
-        let payload = resized(payload, count as usize);
-        self.must_flush |= self.exchange.send(peer, Message { header, payload });
+        if !self.has_kept(peer) {
+            let payload = resized(payload, count as usize);
+            self.must_flush |= self.exchange.send(peer, Message { header, payload });
+        }
         Poll::Ready(Ticket {
             peer: destination,
             step: step as i64,
@@ -330,6 +332,7 @@ impl Endpoint {
     pub(super) fn header(&self, kind: Kind, step: u64, sequence: u32, site: Site) -> Header {
         Header {
             turn: self.turn,
+            tick: self.tick,
             stamp: Stamp { step, round: self.closure.round, source: self.rank, sequence },
             kind,
             context: Context(0),

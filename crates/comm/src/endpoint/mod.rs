@@ -2,6 +2,7 @@
 
 mod backlog;
 mod calls;
+mod kept;
 mod matcher;
 mod open;
 mod sums;
@@ -10,7 +11,7 @@ pub use backlog::Reserve;
 pub use calls::{Expected, Found, Outgoing, Received};
 pub use open::Open;
 
-use crate::exchange::{Choice, Closure, Exchange, Trigger, Waiting};
+use crate::exchange::{Choice, Closure, Exchange, Outcome, Trigger, Waiting};
 use crate::message::{Kind, Message};
 use crate::record::Record;
 use crate::testing::{Dice, Disturbance};
@@ -18,6 +19,7 @@ use crate::{Awaited, Error, Fault, Halt, Misuse, Pass, Place};
 use backlog::Backlog;
 use calls::{ordinal_of, step_of};
 use ebbtide_ir::{Context, Rank, Site};
+use kept::Kept;
 use matcher::Matcher;
 use open::{Captured, OpenSum};
 use std::collections::VecDeque;
@@ -44,6 +46,10 @@ pub struct Endpoint {
     rank: Rank,
     /// How many turns this rank has ended.
     turn: u64,
+    /// The same, with the steps that it has repeated offline. No other worker waits for those, so
+    /// they count as the start of the turn that follows them.
+    tick: u64,
+    is_offline: bool,
     /// The step that is under way, or else the last one.
     step: Step,
     in_step: bool,
@@ -66,6 +72,9 @@ pub struct Endpoint {
     sums: Vec<OpenSum>,
     adjoint_sums: Vec<AdjointSum>,
     record: Option<Record>,
+    kept: Option<Kept>,
+    /// The result of the conference that is under way.
+    conference: Option<Arc<Outcome>>,
     /// An empty buffer, to swap with the mailbox's.
     spare: Vec<Message>,
     reserve: Reserve,
@@ -76,10 +85,11 @@ pub struct Endpoint {
 
     /// The step that comes next, going forward.
     boundary: u64,
-    /// The turn and boundary of the last restore.
+    /// The tick and boundary of the last restore.
     restored: (u64, u64),
-    /// Captures that may yet gain a late message, each with its turn.
-    incomplete: VecDeque<(u64, Weak<Captured>)>,
+    /// Captures that may yet gain a late message, each with the turns that must be settled to rule
+    /// that out, and its tick.
+    incomplete: VecDeque<(u64, u64, Weak<Captured>)>,
 }
 
 /// What the step under way has made so far.
@@ -106,6 +116,10 @@ impl Endpoint {
             exchange,
             rank,
             turn: 0,
+            tick: 0,
+            is_offline: false,
+            kept: None,
+            conference: None,
             step: Step { number: 0, in_loop: None, pass: Pass::First },
             in_step: false,
             closure: Closure::default(),
@@ -139,8 +153,12 @@ impl Endpoint {
             self.dice = self.dice.take().or(delays.map(|seed| Dice::new(seed, self.rank.0.into())));
         }
         let window = u64::from(self.exchange.config.window);
-        ready!(self.await_settled((self.turn + 1).saturating_sub(window)));
+        self.is_offline = self.can_go_offline(step);
+        if !self.is_offline {
+            ready!(self.await_settled((self.turn + 1).saturating_sub(window)));
+        }
         if step.pass == Pass::Repeat {
+            ready!(self.recall(step.number));
             let record = self.record.as_mut().expect("a run that repeats steps keeps a record");
             if let Err(error) = record.replay(step.number) {
                 return self.fail_on_disk(&error);
@@ -151,9 +169,13 @@ impl Endpoint {
         self.made.sums_by_context.clear();
         self.adjoint_sums.clear();
         self.matcher.enter(step.number, 0);
+        let is_keeping = step.pass == Pass::First;
+        self.kept.iter_mut().filter(|_| is_keeping).for_each(|kept| kept.open(self.turn, step));
+        let settled = self.exchange.settled();
         std::mem::swap(&mut self.early, &mut self.spare);
         self.sort_mail();
         self.absorb(true);
+        self.kept.iter_mut().for_each(|kept| kept.hand_over(settled));
         Poll::Ready(())
     }
 
@@ -174,10 +196,14 @@ impl Endpoint {
             }
             _ => {}
         }
-        ready!(self.mind_backlog());
         if self.step.pass != Pass::Reverse {
             self.boundary = self.step.number + 1;
         }
+        if self.is_offline {
+            (self.tick, self.in_step) = (self.tick + 1, false);
+            return Poll::Ready(());
+        }
+        ready!(self.mind_backlog());
         self.end_turn(stops.map(|site| self.place(site)));
         Poll::Ready(())
     }
@@ -224,7 +250,7 @@ impl Endpoint {
     }
 
     fn end_turn(&mut self, stops: Option<Place>) {
-        (self.turn, self.in_step) = (self.turn + 1, false);
+        (self.turn, self.tick, self.in_step) = (self.turn + 1, self.tick + 1, false);
         self.exchange.end_turn(self.rank, self.turn - 1, stops);
         self.flush();
     }
@@ -307,7 +333,7 @@ impl Endpoint {
             self.sort_mail();
             self.measure();
         }
-        while self.incomplete.pop_front_if(|(turn, _)| Some(*turn) <= settled).is_some() {}
+        while self.incomplete.pop_front_if(|(turn, ..)| Some(*turn) <= settled).is_some() {}
         if self.in_step && self.blocked_in.is_some() {
             self.closure = self.exchange.closure(self.turn);
             self.matcher.enter(self.step.number, self.closure.round);
@@ -326,12 +352,14 @@ impl Endpoint {
     fn sort_mail(&mut self) {
         let mut mail = std::mem::take(&mut self.spare);
         for message in mail.drain(..) {
-            if message.header.turn >= self.turn + u64::from(self.in_step) {
+            if message.header.tick >= self.tick + u64::from(self.in_step) {
                 self.early.push(message);
                 continue;
             }
-            let open = self.incomplete.iter().filter(|(turn, _)| message.header.turn < *turn);
-            open.filter_map(|(_, open)| open.upgrade()).for_each(|open| open.offer(&message));
+            let open = self.incomplete.iter().rev();
+            let open = open.take_while(|(_, tick, _)| message.header.tick < *tick);
+            open.filter_map(|(.., open)| open.upgrade()).for_each(|open| open.offer(&message));
+            self.note_message(&message);
             self.file(message);
         }
         self.spare = mail;
@@ -343,8 +371,8 @@ impl Endpoint {
             Kind::Adjoint => self.cotangents.push(message),
             Kind::Ordinary(Pass::Repeat) => {
                 // What was sent before the last restore is of use only if it will not be sent again.
-                let (turn, boundary) = self.restored;
-                if message.header.turn >= turn || message.header.stamp.step < boundary {
+                let (tick, boundary) = self.restored;
+                if message.header.tick >= tick || message.header.stamp.step < boundary {
                     self.repeated.push(message);
                 }
             }
@@ -371,6 +399,10 @@ impl Endpoint {
 
     /// Blocks the rank for good.
     fn stop<T>(&mut self, halt: Halt) -> Poll<T> {
+        if self.is_offline {
+            // No census would find it, and the first pass has shown that the model is not to blame.
+            self.exchange.fault(Fault::Kept("a repeated step failed".into()));
+        }
         let waiting = Waiting {
             turn: self.turn,
             trigger: Trigger::Nothing,

@@ -113,8 +113,9 @@ impl Endpoint {
         assert!(!self.in_step);
         let cotangents = self.cotangents.iter().filter(|_| with_cotangents);
         let messages = self.matcher.messages.iter().chain(&self.repeated).chain(cotangents);
+        let turn = self.turn + u64::from(self.is_offline);
         let captured = Arc::new(Captured {
-            turn: self.turn,
+            turn,
             boundary: self.boundary,
             recorded: self.record.as_ref().map_or(0, |record| record.end()),
             receives: self.matcher.receives.clone(),
@@ -125,7 +126,7 @@ impl Endpoint {
         });
         self.captured_bytes.fetch_add(captured.bytes(), Relaxed);
         self.measure();
-        self.incomplete.push_back((self.turn, Arc::downgrade(&captured)));
+        self.incomplete.push_back((turn, self.tick, Arc::downgrade(&captured)));
         Open(captured)
     }
 
@@ -133,7 +134,7 @@ impl Endpoint {
     pub fn restore(&mut self, open: &Open) {
         assert!(!self.in_step);
         let Captured { boundary, receives, sums, messages, .. } = &*open.0;
-        (self.boundary, self.restored) = (*boundary, (self.turn, *boundary));
+        (self.boundary, self.restored) = (*boundary, (self.tick, *boundary));
         self.sums.retain(|sum| !sum.is_repeat);
         let forward = sums.iter().filter(|sum| sum.request & REVERSED == 0);
         self.sums.extend(forward.map(|sum| OpenSum { is_repeat: true, ..sum.clone() }));
@@ -177,7 +178,7 @@ impl Endpoint {
         (self.boundary, self.sums) = (*boundary, sums.clone());
         self.matcher = Matcher::with_receives(receives);
         for mut message in lock(messages).iter().cloned() {
-            message.header.turn = 0;
+            (message.header.turn, message.header.tick) = (0, 0);
             self.file(message);
         }
         Ok(())

@@ -56,9 +56,32 @@ impl Endpoint {
         let ordinal = counts[index].1;
         counts[index].1 += 1;
         let key = SumKey { turn: self.turn, context, ordinal, group: kind.group, totals };
-        let outcome = self.contribute(key, group, elements, site);
+        let outcome = match &self.kept {
+            Some(kept) if self.is_offline => {
+                let Some(totals) = kept.totals(request) else {
+                    return self.misuse(Misuse::Diverged, site);
+                };
+                Arc::new(Outcome { result: (totals, 0).into(), ..Outcome::default() })
+            }
+            _ => self.contribute(key, group, elements, site),
+        };
+        self.kept.iter_mut().for_each(|kept| kept.note_sum(self.turn, request, &outcome));
         self.sums.push(OpenSum { request, kind, site, outcome, is_repeat });
         Poll::Ready(request)
+    }
+
+    /// A sum over all ranks in a turn of its own, between the two passes. A rank's `share` has one
+    /// element for each total, or none.
+    pub fn confer(&mut self, totals: usize, share: &[f64]) -> Poll<Array> {
+        let (turn, site) = (self.turn, Site::default());
+        let key = SumKey { turn, context: Context(0), ordinal: 0, group: 0, totals };
+        let outcome = self.conference.take();
+        let outcome = outcome.unwrap_or_else(|| self.contribute(key, &Group::All, share, site));
+        self.conference = Some(outcome.clone());
+        let totals = ready!(self.await_totals(&outcome, site));
+        self.conference = None;
+        self.end_turn(None);
+        Poll::Ready(totals)
     }
 
     /// May be called in any later step, or between steps.

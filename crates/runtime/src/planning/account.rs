@@ -3,7 +3,7 @@
 use super::backlog::Backlog;
 use crate::code::{Pass, RankCode, Sizes};
 use crate::rank::{LOG_BYTES, SNAPSHOT_BYTES};
-use ebbtide_comm::{EVENT_BYTES, Reserve};
+use ebbtide_comm::{EVENT_BYTES, Keeping, Reserve};
 use ebbtide_ir::{Array, Block, Group, Inst, Op, Sweeps, Tables, Value};
 use ebbtide_schedule::{Need, Schedule};
 
@@ -123,11 +123,17 @@ impl Account {
         account
     }
 
-    pub fn needs(&self, window: u32) -> Vec<Need> {
+    /// What it takes to keep payloads on disk.
+    pub fn keeping_bytes(&self, window: u32) -> f64 {
+        Keeping::rank_bytes(window, self.incoming[0])
+    }
+
+    pub fn needs(&self, window: u32, keeps_payloads: bool) -> Vec<Need> {
         let (Backlog { forward, reverse }, [each, once]) = (self.backlog(window), self.incoming);
+        let keeping = if keeps_payloads { self.keeping_bytes(window) } else { 0.0 };
         let window = f64::from(window);
         let backlog = self.lasting_copies() * forward + LIVE_COPIES * reverse;
-        let always = self.constant + window * each + once + backlog;
+        let always = self.constant + window * each + once + backlog + keeping;
         // Far above any machine, and low enough that sums over ranks and phases cannot overflow.
         let whole = |bytes: f64| bytes.min((1u64 << 60) as f64) as u64;
         let need = |phase: &PhaseAccount| Need {

@@ -25,6 +25,9 @@ use std::sync::Arc;
 /// Changes whenever the same program and inputs may give other bits.
 pub const NUMERICS_VERSION: u32 = 1;
 
+/// Keeping payloads takes memory from the snapshots. It may multiply the repeats by this much.
+const OFFLINE_WORTH: f64 = 1.5;
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Goal {
     /// A plain run: no record, no snapshots.
@@ -42,6 +45,9 @@ pub struct Options {
     /// The memory that the machines have for all the ranks together. With `None`, most of what
     /// this machine has free.
     pub machine_bytes: Option<u64>,
+    /// The most that a worker may keep on disk, for each of its ranks. With `None`, half of what
+    /// its disk has free.
+    pub disk_bytes: Option<u64>,
     /// The most steps to repeat, for each step of the run.
     pub max_recompute: f64,
     /// Whether pure stretches become compiled kernels. The bits are the same either way.
@@ -57,6 +63,7 @@ impl Default for Options {
             goal: Goal::Gradient { wrt: Vec::new() },
             rank_bytes: None,
             machine_bytes: None,
+            disk_bytes: None,
             max_recompute: 2.0,
             compiled: true,
             networked: false,
@@ -84,6 +91,8 @@ pub struct Piece {
     pub(crate) load: Load,
     pub(crate) sizes: Sizes,
     pub(crate) reserve: Reserve,
+    /// Its part of the memory with which its worker keeps payloads, if the plan does.
+    pub(crate) keeping_bytes: usize,
     /// Tells whether a checkpoint was written by this very program.
     pub(crate) fingerprint: [u8; 32],
 }
@@ -111,7 +120,6 @@ pub fn prepare(program: &Program, options: &Options) -> Result<Job, Error> {
         })
         .unzip();
     let window = account::window(&accounts);
-    let needs: Vec<Vec<Need>> = accounts.iter().map(|account| account.needs(window)).collect();
     let cost = |p: usize| costs.iter().map(|rank| rank[p]).sum::<StepCosts>();
     let outline = |(p, phase): (usize, &ebbtide_ir::Phase)| Phase {
         steps: phase.steps.unwrap_or(1),
@@ -123,7 +131,17 @@ pub fn prepare(program: &Program, options: &Options) -> Result<Job, Error> {
         return Err(Error::Invalid(format!("a job must have fewer than {MOST_STEPS} steps")));
     }
     let machine_bytes = options.machine_bytes.unwrap_or_else(spare_memory);
-    let schedules = schedules(&outlines, &needs, options, machine_bytes)?;
+    let planned = |keeps_payloads| {
+        let needs: Vec<_> = accounts.iter().map(|a| a.needs(window, keeps_payloads)).collect();
+        schedules(&outlines, &needs, options, machine_bytes).map(|schedules| (schedules, needs))
+    };
+    let plain = planned(false)?;
+    let may_keep = options.networked && options.disk_bytes != Some(0) && repeats(&plain.0) > 0.0;
+    let keeping = may_keep.then(|| planned(true).ok()).flatten();
+    let keeping =
+        keeping.filter(|keeping| repeats(&keeping.0) <= OFFLINE_WORTH * repeats(&plain.0));
+    let keeps_payloads = keeping.is_some();
+    let (schedules, needs) = keeping.unwrap_or(plain);
 
     let mut offset = 0;
     let phases = schedules.iter().enumerate().map(|(p, &schedule)| {
@@ -139,7 +157,7 @@ pub fn prepare(program: &Program, options: &Options) -> Result<Job, Error> {
             .map(|(phase, costs)| phase.work(costs).iter().sum::<f64>());
         (work.sum(), peak_bytes(&needs[rank], &schedules))
     });
-    let plan = Plan::new(program, wrt, phases, window, options.rank_bytes, &graph);
+    let plan = Plan::new(program, wrt, phases, window, keeps_payloads, options, &graph);
     // A backlog may grow into the rest of its rank's budget, but not fill the machines.
     let share = machine_bytes.saturating_sub(plan.total_bytes) / 2 / u64::from(plan.ranks);
     let spare = |load: &Load| options.rank_bytes.map_or(share, |all| share.min(all - load.bytes));
@@ -153,11 +171,16 @@ pub fn prepare(program: &Program, options: &Options) -> Result<Job, Error> {
                 load: load.clone(),
                 sizes: sizes.clone(),
                 reserve: accounts[rank].reserve(window, &schedules, spare(load)),
+                keeping_bytes: accounts[rank].keeping_bytes(window) as usize,
                 fingerprint,
             }
         });
     let pieces = pieces.collect();
     Ok(Job { plan, pieces, graph, source })
+}
+
+fn repeats(schedules: &[Schedule]) -> f64 {
+    schedules.iter().map(|schedule| schedule.repeats() as f64).sum()
 }
 
 fn schedules(

@@ -1,7 +1,7 @@
 //! The schedule that all ranks follow, and what it costs.
 
-use super::Graph;
 use super::cost::StepCosts;
+use super::{Graph, Options};
 use crate::{Boundary, Error, Inputs, Progress};
 use ebbtide_comm::{Pass, Step};
 use ebbtide_ir::{Program, ShapeText, Type};
@@ -9,6 +9,7 @@ use ebbtide_schedule::{Schedule, Size};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::fmt;
+use std::ops::Range;
 use std::sync::Arc;
 
 /// The reverse pass that a schedule aims to stay within, in forward runs.
@@ -35,6 +36,10 @@ pub struct Plan {
     pub phases: Vec<PhasePlan>,
     /// How many steps can be under way at once.
     pub window: u32,
+    /// Whether what crosses between workers is kept on disk, for the steps that are repeated.
+    pub keeps_payloads: bool,
+    /// As in [`Options`].
+    pub disk_bytes: Option<u64>,
     pub inputs: BTreeMap<Arc<str>, Type>,
     pub outputs: BTreeMap<Arc<str>, Output>,
 }
@@ -80,7 +85,8 @@ impl Plan {
         wrt: Vec<Arc<str>>,
         phases: Vec<PhasePlan>,
         window: u32,
-        budget_bytes: Option<u64>,
+        keeps_payloads: bool,
+        options: &Options,
         graph: &Graph,
     ) -> Self {
         let loops = || phases.iter().filter(|phase| phase.is_loop);
@@ -95,10 +101,12 @@ impl Plan {
             snapshots: reversed.map(|schedule| schedule.snapshots).max().unwrap_or(0),
             recomputed_steps: loops().map(|phase| phase.schedule.repeats()).sum(),
             reverse_estimate: (again + reverse) / first,
-            budget_bytes: budget_bytes.unwrap_or(rank_bytes),
+            budget_bytes: options.rank_bytes.unwrap_or(rank_bytes),
             rank_bytes,
             total_bytes: bytes().sum(),
             window,
+            keeps_payloads,
+            disk_bytes: options.disk_bytes,
             inputs: program.inputs.clone(),
             outputs: super::outputs(program),
             phases,
@@ -116,6 +124,13 @@ impl Plan {
             ))),
             Some(_) => Ok(()),
         })
+    }
+
+    /// The steps, numbered over the whole run, from the first reversed loop to the last.
+    pub(crate) fn reversed_steps(&self) -> Range<u64> {
+        let loops = self.phases.iter().filter(|phase| phase.is_loop && phase.schedule.steps > 0);
+        let steps = loops.map(|phase| phase.offset..phase.offset + phase.steps);
+        steps.reduce(|first, last| first.start..last.end).unwrap_or_default()
     }
 
     /// Boundaries of one stage have the same [`Part::Fixed`](crate::Part::Fixed).
@@ -177,6 +192,11 @@ impl fmt::Display for Plan {
         writeln!(f, "\ngradient    {}", self.wrt.join(", "))?;
         writeln!(f, "snapshots   {}", self.snapshots)?;
         writeln!(f, "recomputed  {recomputed_steps} steps, {each:.2} for each step of the run")?;
+        if self.keeps_payloads {
+            let room = self.disk_bytes.map(|bytes| format!("{} a rank", Size(bytes)));
+            let room = room.as_deref().unwrap_or("half of each free disk");
+            writeln!(f, "payloads    those that cross machines are kept, in at most {room}")?;
+        }
         write!(f, "reverse     about {reverse_estimate:.1} forward runs")?;
         if reverse_estimate > REVERSE_AIM {
             write!(f, ", which is more than {REVERSE_AIM}")?;

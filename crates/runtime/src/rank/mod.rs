@@ -54,6 +54,8 @@ pub struct Surroundings {
 pub struct Counters {
     /// The steps of time loops, by [`Pass`].
     pub steps: [AtomicU64; 3],
+    /// The repeated steps that used no network.
+    pub offline_steps: AtomicU64,
     pub busy_ns: AtomicU64,
 }
 

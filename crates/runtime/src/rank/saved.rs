@@ -11,7 +11,7 @@ use std::io;
 
 /// Each part starts with this and its rank's fingerprint. The fixed values or a [`Moving`] follow,
 /// and after that the ledger's rows that were on disk.
-const VERSION: u32 = 1;
+const VERSION: u32 = 2;
 
 pub struct Saved {
     /// Of the rank's program: no other may resume from this.

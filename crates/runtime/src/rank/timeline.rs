@@ -72,6 +72,7 @@ impl Timeline {
             self.machine.until(Endpoint::finish_pass).await?;
             self.machine.times.turned = Some(Instant::now());
         }
+        self.machine.until(Endpoint::compare_kept).await?;
         for p in (0..self.trails.len()).rev() {
             if let Some(reverse) = &phases[p].reverse {
                 self.ebb(&phases[p], reverse, &plans[p], resumed.take()).await?;
@@ -154,9 +155,12 @@ impl Timeline {
         let (states, trail) = (initial.len(), self.trail());
         trail.snapshots[0].values = initial;
         trail.cursor.turn(trail.steps, loadable);
+        let (steps, cursor, offset) = (trail.steps, trail.cursor.clone(), plan.offset);
+        let repeats = cursor.repeats().map(move |steps| offset + steps.start..offset + steps.end);
+        self.machine.link.with(|endpoint| endpoint.foresee(|| Box::new(repeats)));
 
         let mut values = Vec::new();
-        for n in (0..trail.steps).rev() {
+        for n in (0..steps).rev() {
             self.pass(Boundary::reverse(plan.offset + n), phase, &next, &adjoint).await?;
             let state = self.recover(code, plan, states).await?;
             self.begin(plan.step(n, Pass::Reverse)).await?;
@@ -249,6 +253,9 @@ impl Timeline {
         if let Step { in_loop: Some(_), pass, .. } = self.machine.step {
             let count = &self.counters().steps[pass as usize];
             count.store(count.load(Relaxed) + 1, Relaxed);
+            if self.machine.link.0.is_offline() {
+                self.counters().offline_steps.fetch_add(1, Relaxed);
+            }
         }
         self.machine.until(|endpoint| endpoint.end_step(stops)).await
     }

@@ -1,6 +1,7 @@
 //! A job that resumes from any boundary, in any way, gives the bits of an unbroken run.
 
 use crate::models::{heat, relay};
+use crate::payloads::{on, volumes};
 use crate::*;
 use ebbtide_comm::testing::Dice;
 use ebbtide_ir::Rank;
@@ -162,6 +163,37 @@ fn any_placement_and_budget_can_resume_and_save_again() {
                 expected
             );
         }
+    }
+}
+
+#[test]
+fn kept_payloads_serve_later_epochs_and_a_spare_is_sent_what_it_lacks() {
+    for case in [heat(6, [9, 8], 40), relay(5, 60)] {
+        let (job, expected) = (case.keeping(4), bits(&case.outcome().unwrap()));
+        let (shelf, kept) = (Shelf::new(&job.plan), volumes());
+        let tend = |workers: &[Worker]| {
+            if workers.len() == kept.len() {
+                shelf.tend(&workers.iter().map(Worker::checkpoints).collect::<Vec<_>>());
+            }
+        };
+        assert_eq!(bits(&case.run_in_turns(&job, &on(&kept), None, tend).unwrap()), expected);
+        let mut offline = [0; 2];
+        for (turn, from) in shelf.complete().into_iter().enumerate() {
+            for has_spare in [false, true] {
+                let copies = volumes();
+                copies.iter().zip(&kept).for_each(|(copy, of)| *copy.bytes() = of.bytes().clone());
+                if has_spare {
+                    copies[turn % copies.len()].bytes().clear();
+                }
+                let resume = Resume { earlier: Vec::new(), ..shelf.resume(from) };
+                let outcome = case.run_in_turns(&job, &on(&copies), Some(resume), |_| ()).unwrap();
+                assert_eq!(bits(&outcome), expected, "from {from:?}");
+                if from.is_reverse() {
+                    offline[usize::from(has_spare)] += outcome.statistics.offline_steps;
+                }
+            }
+        }
+        assert!(offline[0] > 0 && offline[1] == 0, "{offline:?}");
     }
 }
 

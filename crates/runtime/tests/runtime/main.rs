@@ -6,6 +6,7 @@ mod failures;
 mod messages;
 mod models;
 mod non_finite;
+mod payloads;
 mod record;
 mod results;
 mod schedules;

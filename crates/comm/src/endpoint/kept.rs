@@ -1,0 +1,212 @@
+//! A rank's side of [kept payloads](crate::Keeper).
+//!
+//! A message is kept with the step that sent it, and comes back when that step is repeated, as it
+//! would from the network. So one that is received late needs nothing special.
+
+use super::Endpoint;
+use crate::exchange::Outcome;
+use crate::kept::{BLOCKS, Blocks};
+use crate::message::{Kind, Message};
+use crate::{Keeper, Pass, Repeats, Step};
+use ebbtide_ir::{Array, Rank};
+use serde::{Deserialize, Serialize};
+use std::borrow::Cow;
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::task::{Poll, ready};
+
+/// A total is a whole number below 2^53.
+const BLOCKS_A_TOTAL: usize = BLOCKS / 2;
+
+pub(super) struct Kept {
+    keeper: Arc<Keeper>,
+    /// The rank's position among those of its worker.
+    seat: usize,
+    /// The steps of the first pass for which more may come.
+    unsettled: VecDeque<Noted>,
+    last_bytes: usize,
+    is_closed: bool,
+    /// How many reversals it has begun, and how many steps it has taken from the keeper.
+    reversals: usize,
+    taken: usize,
+    /// Of the sums of the step that is being repeated, by request.
+    totals: Vec<(i64, Array)>,
+}
+
+struct Noted {
+    turn: u64,
+    step: u64,
+    part: Vec<u8>,
+    sums: Vec<(i64, Arc<Outcome>)>,
+}
+
+/// A rank's part of a step is a row of these.
+#[derive(Serialize, Deserialize)]
+enum Item<'a> {
+    Message(Cow<'a, Message>),
+    Totals(i64, Cow<'a, Array>),
+}
+
+impl Item<'_> {
+    fn write(&self, part: &mut Vec<u8>) {
+        postcard::to_io(self, part).expect("memory can be written");
+    }
+}
+
+impl Kept {
+    /// Opens a step of the first pass.
+    pub fn open(&mut self, turn: u64, Step { number, in_loop, .. }: Step) {
+        if turn == 0 {
+            self.keeper.start_at(number);
+        }
+        if in_loop.is_some() && self.keeper.wants(number) {
+            let part = Vec::with_capacity(self.last_bytes);
+            self.unsettled.push_back(Noted { turn, step: number, part, sums: Vec::new() });
+        }
+    }
+
+    pub fn note_sum(&mut self, turn: u64, request: i64, outcome: &Arc<Outcome>) {
+        if let Some(noted) = self.unsettled.back_mut().filter(|noted| noted.turn == turn) {
+            noted.sums.push((request, outcome.clone()));
+        }
+    }
+
+    /// Gives the keeper the steps before this turn. The rank must have all their messages.
+    pub fn hand_over(&mut self, settled: u64) {
+        let has_totals =
+            |noted: &Noted| noted.sums.iter().all(|(_, sum)| sum.result.get().is_some());
+        while let Some(Noted { step, mut part, sums, .. }) =
+            self.unsettled.pop_front_if(|noted| noted.turn < settled && has_totals(noted))
+        {
+            for (request, sum) in sums {
+                Item::Totals(request, Cow::Borrowed(&sum.result.wait().0)).write(&mut part);
+            }
+            // Numbers in headers grow longer.
+            self.last_bytes = part.len() + part.len() / 64;
+            part.shrink_to(self.last_bytes);
+            self.keeper.put(self.seat, step, part);
+        }
+    }
+
+    pub fn totals(&self, request: i64) -> Option<Array> {
+        self.totals.iter().find(|(of, _)| *of == request).map(|(_, totals)| totals.clone())
+    }
+
+    /// Whether a step is held by a worker, or with `None` by all.
+    fn is_held(&self, step: u64, worker: Option<crate::Worker>) -> bool {
+        let (each, all) = self.keeper.holders.get().expect("the workers have compared");
+        let blocks = worker.map_or(*all, |worker| each[worker.0 as usize]);
+        self.keeper.keeping.block(step).is_some_and(|block| blocks >> block & 1 == 1)
+    }
+}
+
+impl Endpoint {
+    /// Makes the rank keep payloads. Either all of a job's ranks do so, from the start, or none.
+    pub fn keep(&mut self, keeper: Arc<Keeper>) {
+        let seat =
+            keeper.keeping.ranks.binary_search(&self.rank).expect("the rank is the keeper's");
+        self.kept = Some(Kept {
+            keeper,
+            seat,
+            unsettled: VecDeque::new(),
+            last_bytes: 0,
+            is_closed: false,
+            reversals: 0,
+            taken: 0,
+            totals: Vec::new(),
+        });
+    }
+
+    /// Tells every worker which steps the others hold. All ranks call it once, after the first pass
+    /// has finished or instead of it.
+    pub fn compare_kept(&mut self) -> Poll<()> {
+        let Some(kept) = &mut self.kept else { return Poll::Ready(()) };
+        if !std::mem::replace(&mut kept.is_closed, true) {
+            // A sum's totals are set a moment after it counts as complete.
+            kept.unsettled.iter().flat_map(|n| &n.sums).for_each(|(_, sum)| _ = sum.result.wait());
+            kept.hand_over(u64::MAX);
+            kept.keeper.close();
+        }
+        let (keeper, config) = (kept.keeper.clone(), &self.exchange.config);
+        let held = ready!(keeper.held(self.rank));
+        let workers = config.placement.iter().max().map_or(0, |last| last.0 as usize + 1);
+        let mut share = Vec::new();
+        if kept.seat == 0 {
+            share.resize(2 * workers, 0.0);
+            let halves = [held % (1 << BLOCKS_A_TOTAL), held >> BLOCKS_A_TOTAL];
+            share[2 * config.worker.0 as usize..][..2].copy_from_slice(&halves.map(|h| h as f64));
+        }
+        let totals = ready!(self.confer(2 * workers, &share));
+        keeper.holders.get_or_init(|| {
+            let whole =
+                |halves: &[f64]| halves[0] as Blocks | (halves[1] as Blocks) << BLOCKS_A_TOTAL;
+            let each: Vec<_> = totals.chunks(2).map(whole).collect();
+            let all = each.iter().fold(Blocks::MAX, |all, blocks| all & blocks);
+            (each, all)
+        });
+        Poll::Ready(())
+    }
+
+    /// Announces all the steps that the next reversal will repeat, so that they can be read ahead.
+    pub fn foresee(&mut self, repeats: impl FnOnce() -> Repeats) {
+        if let Some(kept) = &mut self.kept {
+            kept.keeper.foresee(kept.reversals, repeats);
+            kept.reversals += 1;
+        }
+    }
+
+    /// Whether the step that is under way, or else the last one, is repeated without the network.
+    pub fn is_offline(&self) -> bool {
+        self.is_offline
+    }
+
+    pub(super) fn can_go_offline(&self, step: Step) -> bool {
+        step.pass == Pass::Repeat
+            && self.kept.as_ref().is_some_and(|k| k.is_held(step.number, None))
+    }
+
+    /// Whether a rank has what the step under way would send to it.
+    pub(super) fn has_kept(&self, peer: Rank) -> bool {
+        let (config, Step { number, pass, .. }) = (&self.exchange.config, self.step);
+        let worker = config.placement[peer.0 as usize];
+        let is_held = |kept: &Kept| kept.is_held(number, Some(worker));
+        pass == Pass::Repeat && worker != config.worker && self.kept.as_ref().is_some_and(is_held)
+    }
+
+    pub(super) fn note_message(&mut self, message: &Message) {
+        let (config, header) = (&self.exchange.config, &message.header);
+        if let Some(kept) = &mut self.kept
+            && header.kind == Kind::Ordinary(Pass::First)
+            && config.placement[header.stamp.source.0 as usize] != config.worker
+            && let Some(noted) = kept.unsettled.iter_mut().rfind(|n| n.step == header.stamp.step)
+        {
+            Item::Message(Cow::Borrowed(message)).write(&mut noted.part);
+        }
+    }
+
+    /// Takes in what was kept of a step that is about to be repeated, if this worker holds it.
+    pub(super) fn recall(&mut self, step: u64) -> Poll<()> {
+        let here = Some(self.exchange.config.worker);
+        let Some(kept) = self.kept.as_mut().filter(|kept| kept.is_held(step, here)) else {
+            return Poll::Ready(());
+        };
+        let part = ready!(kept.keeper.take(kept.seat, kept.taken, step));
+        kept.taken += 1;
+        kept.totals.clear();
+        let mut rest = &part[..];
+        while !rest.is_empty() {
+            let item;
+            (item, rest) = postcard::take_from_bytes(rest).expect("its checksum was right");
+            match item {
+                Item::Totals(request, totals) => kept.totals.push((request, totals.into_owned())),
+                Item::Message(message) => {
+                    let mut message = message.into_owned();
+                    message.header.kind = Kind::Ordinary(Pass::Repeat);
+                    self.repeated.push(message);
+                }
+            }
+        }
+        self.measure();
+        Poll::Ready(())
+    }
+}

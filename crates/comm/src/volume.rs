@@ -1,0 +1,101 @@
+//! Local disk that is used only to save time. Whoever reads from it checks what comes back.
+
+use rustix::fs::{Advice, StatVfs};
+use std::fs::File;
+use std::io;
+use std::num::NonZero;
+use std::os::unix::fs::FileExt;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+
+/// With less than this free, the store may be refusing work, and a volume gives up all it holds.
+const SCARCE_BYTES: u64 = 256 << 20;
+/// No volume grows into the last of a disk.
+const SPARED_BYTES: u64 = 2 * SCARCE_BYTES;
+
+/// A file that is never synced.
+pub trait Volume: std::fmt::Debug + Send + Sync {
+    fn write(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
+    fn read(&self, offset: u64, bytes: &mut [u8]) -> io::Result<()>;
+    /// Says that these bytes will soon be read.
+    fn expect(&self, _offset: u64, _len: u64) {}
+    fn clear(&self);
+    /// Of the disk that it is on.
+    fn free_bytes(&self) -> u64;
+}
+
+/// A volume, and the terms on which it shares its disk with the store.
+pub struct Allotment {
+    pub volume: Arc<dyn Volume>,
+    most_bytes: u64,
+    spared_bytes: u64,
+    is_used: AtomicBool,
+    has_given_way: AtomicBool,
+}
+
+impl Allotment {
+    /// With no `most_bytes`, it stops growing once half of the space that was free is gone, whoever
+    /// has taken it. What the volume holds already counts as free.
+    pub fn new(volume: Arc<dyn Volume>, most_bytes: Option<u64>, held_bytes: u64) -> Self {
+        let free = volume.free_bytes().saturating_add(held_bytes);
+        let room = Self::room(free, most_bytes.is_some());
+        Self {
+            volume,
+            most_bytes: room.min(most_bytes.unwrap_or(u64::MAX)),
+            spared_bytes: free - room,
+            is_used: (held_bytes > 0).into(),
+            has_given_way: false.into(),
+        }
+    }
+
+    /// How much of a disk's free space may be taken, with or without a limit from the user.
+    pub fn room(free_bytes: u64, is_limited: bool) -> u64 {
+        free_bytes.saturating_sub(SPARED_BYTES.max(if is_limited { 0 } else { free_bytes / 2 }))
+    }
+
+    pub fn write(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        let len = bytes.len() as u64;
+        let is_full = self.volume.free_bytes().saturating_sub(len) < self.spared_bytes;
+        if is_full || offset + len > self.most_bytes || self.has_given_way() {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
+        self.is_used.store(true, SeqCst);
+        self.volume.write(offset, bytes)
+    }
+
+    /// Empties the volume for good if its disk is nearly full. To be called now and then.
+    pub fn give_way(&self) {
+        if self.is_used.load(SeqCst) && self.volume.free_bytes() < SCARCE_BYTES {
+            self.has_given_way.store(true, SeqCst);
+            self.is_used.store(false, SeqCst);
+            self.volume.clear();
+        }
+    }
+
+    pub fn has_given_way(&self) -> bool {
+        self.has_given_way.load(SeqCst)
+    }
+}
+
+impl Volume for File {
+    fn write(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.write_all_at(bytes, offset)
+    }
+
+    fn read(&self, offset: u64, bytes: &mut [u8]) -> io::Result<()> {
+        self.read_exact_at(bytes, offset)
+    }
+
+    fn expect(&self, offset: u64, len: u64) {
+        _ = rustix::fs::fadvise(self, offset, NonZero::new(len), Advice::WillNeed);
+    }
+
+    fn clear(&self) {
+        _ = self.set_len(0);
+    }
+
+    fn free_bytes(&self) -> u64 {
+        let free = |space: StatVfs| space.f_bavail.saturating_mul(space.f_frsize);
+        rustix::fs::fstatvfs(self).map_or(0, free)
+    }
+}
