@@ -1,6 +1,7 @@
 //! The process in which a job's code runs. It does what its node orders, and dies with it.
 
 mod prepare;
+mod prepared;
 mod protocol;
 mod ranks;
 mod saver;
@@ -103,7 +104,8 @@ fn obey(settings: &Settings, line: &Arc<Line>, orders: mpsc::Receiver<Order>) ->
         Order::Prepare(preparation) => {
             // A group of its own, so that its compilers die with it.
             rustix::process::setpgid(None, None).at("cannot make a process group")?;
-            line.send(&Event::Prepared(prepare(preparation, &settings.kernels)?));
+            let prepared = prepared::recall_or_prepare(preparation, &settings.kernels)?;
+            line.send(&Event::Prepared(prepared));
         }
         Order::Listen(index) => {
             // A worker that is stopped would never see its socket close.
