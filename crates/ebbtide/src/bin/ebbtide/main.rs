@@ -14,9 +14,6 @@ use clap::Parser;
 use ebbtide::{Error, Result};
 use std::process::ExitCode;
 
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
-
 const FAILED: u8 = 1;
 const REFUSED: u8 = 2;
 
