@@ -147,7 +147,7 @@ fn with_submission<T>(
 ) -> Result<T> {
     Ok(send(&Submission {
         program: &problem.program,
-        inputs: &problem.checked_inputs(&goal)?,
+        inputs: problem.checked_inputs(&goal)?,
         options: options.planning(goal),
         layout: options.layout(is_profiled),
         fresh: options.fresh || is_profiled,

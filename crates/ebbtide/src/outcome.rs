@@ -10,7 +10,7 @@ use std::io::{self, Read, Write};
 use std::path::Path;
 use std::time::Instant;
 
-const RESULT: Format = Format { kind: "result", version: 1 };
+const RESULT: Format = Format { kind: "result", version: 2 };
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Outcome {

@@ -4,7 +4,7 @@ use crate::files::{npz, sealed::Format, write_whole};
 use crate::{Error, Options, Program, Result, Tensor};
 use ebbtide_ir::{Block, Inst, Op, Type};
 use ebbtide_model::{Arrays, Comm, check_shaping};
-use ebbtide_runtime::{Goal, Inputs};
+use ebbtide_runtime::Goal;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::fs::File;
@@ -13,7 +13,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 const PROGRAM: Format = Format { kind: "program", version: 2 };
-const PROBLEM: Format = Format { kind: "problem", version: 2 };
+const PROBLEM: Format = Format { kind: "problem", version: 3 };
 
 /// Whole arrays, by name.
 pub type Tensors = BTreeMap<Arc<str>, Tensor>;
@@ -86,14 +86,14 @@ impl Problem {
     }
 
     /// The inputs that the ranks read, once it is sure that they suit the program.
-    pub(crate) fn checked_inputs(&self, goal: &Goal) -> Result<Inputs> {
-        let checked = |(name, ty): (&Arc<str>, &Type)| match self.inputs.get(name) {
+    pub(crate) fn checked_inputs(&self, goal: &Goal) -> Result<BTreeMap<&str, &Tensor>> {
+        let checked = |(name, ty): (&Arc<str>, &Type)| match self.inputs.get_key_value(name) {
             None => Err(Error::Input(format!("the input `{name}` is missing"))),
-            Some(input) if input.shape != *ty.shape => Err(Error::Input(format!(
+            Some((_, input)) if input.shape != *ty.shape => Err(Error::Input(format!(
                 "the input `{name}` has shape {:?}, but the program was traced for {:?}",
                 input.shape, ty.shape
             ))),
-            Some(input) => Ok((name.clone(), input.clone().into())),
+            Some((name, input)) => Ok((&**name, input)),
         };
         let inputs = self.program.inputs.iter().map(checked).collect::<Result<_>>()?;
         let shaping = (self.program.shaped_by.keys())

@@ -34,7 +34,24 @@ impl Source for Vec<f64> {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Tensor {
     pub shape: Vec<usize>,
+    #[serde(with = "as_bytes")]
     pub elements: Vec<f64>,
+}
+
+/// One copy, where an encoder would otherwise take millions of elements one by one.
+mod as_bytes {
+    use serde::{Deserialize, Deserializer, Serializer, de::Error};
+
+    pub fn serialize<S: Serializer>(elements: &[f64], to: S) -> Result<S::Ok, S::Error> {
+        to.serialize_bytes(bytemuck::cast_slice(elements))
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Vec<f64>, D::Error> {
+        match <&[u8]>::deserialize(from)?.as_chunks() {
+            (elements, []) => Ok(elements.iter().copied().map(f64::from_le_bytes).collect()),
+            _ => Err(D::Error::custom("an array ends in part of an element")),
+        }
+    }
 }
 
 impl From<Tensor> for Input {

@@ -12,13 +12,14 @@ use crate::{
 };
 use bytes::Bytes;
 use ebbtide_ir::Program;
-use ebbtide_runtime::{Input, Inputs, Options};
+use ebbtide_runtime::{Options, Tensor};
 use ebbtide_store::Hash;
 use embedded::Embedded;
 use futures::stream::{self, StreamExt, TryStreamExt};
 use hyper::Method;
 use link::Link;
 use rayon::prelude::*;
+use std::borrow::Cow;
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
@@ -34,7 +35,7 @@ const UPLOADS_AT_ONCE: usize = 4;
 
 pub struct Submission<'a> {
     pub program: &'a Program,
-    pub inputs: &'a Inputs,
+    pub inputs: BTreeMap<&'a str, &'a Tensor>,
     pub options: Options,
     pub layout: Layout,
     /// Computes again, even if a result is saved.
@@ -51,9 +52,10 @@ pub struct Client {
 }
 
 /// A submission, encoded.
-struct Parcel {
+struct Parcel<'a> {
     spec: Spec,
-    contents: BTreeMap<Hash, Bytes>,
+    /// Inputs are copied only if the cluster lacks them.
+    contents: BTreeMap<Hash, Cow<'a, [u8]>>,
 }
 
 impl Client {
@@ -143,7 +145,7 @@ impl Client {
         Ok(Verified { checksum: self.result(job)?.outcome.checksum(), copies })
     }
 
-    fn pack(&self, submission: &Submission, detached: bool) -> Result<Parcel> {
+    fn pack<'a>(&self, submission: &Submission<'a>, detached: bool) -> Result<Parcel<'a>> {
         let Submission { program, inputs, options, layout, fresh } = submission;
         if let (Some(machines @ 2..), Some(_)) = (layout.machines, &self.link.embedded) {
             return Err(Error::Refused(format!(
@@ -154,21 +156,25 @@ impl Client {
         if options.max_recompute.is_nan() {
             return Err(Error::Rejected("max_recompute must be a number".into()));
         }
-        let named = |bytes: Bytes| (Upload::of(&bytes), bytes);
-        let encode = |(name, input)| Ok((name, input, named(elements(name, input)?)));
-        let inputs: Vec<(&std::sync::Arc<str>, &Input)> = inputs.iter().collect();
-        let (encoded, inputs) = rayon::join(
-            || named(wire::encode(program)),
-            || inputs.into_par_iter().map(|(n, i)| encode((&**n, i))).collect::<Result<Vec<_>>>(),
+        let named = |bytes: Cow<'a, [u8]>| (Upload::of(&bytes), bytes);
+        let lend = |(name, input): (_, &&'a Tensor)| {
+            let bytes: &[u8] = bytemuck::cast_slice(&input.elements);
+            let what = format!("bytes in input {name:?}");
+            limits::check(&what, bytes.len() as u64, limits::BLOB_BYTES)?;
+            Ok(named(bytes.into()))
+        };
+        let (encoded, elements) = rayon::join(
+            || named(Vec::from(wire::encode(program)).into()),
+            || inputs.par_iter().map(lend).collect::<Result<Vec<_>>>(),
         );
-        let inputs = inputs?;
-        let describe = |(name, input, (upload, _)): &(&str, &Input, (Upload, Bytes))| {
-            ((*name).into(), InputSpec { shape: input.shape.clone(), upload: *upload })
+        let elements = elements?;
+        let describe = |((&name, input), &(upload, _)): ((&&str, &&Tensor), _)| {
+            (name.into(), InputSpec { shape: input.shape.clone(), upload })
         };
         let spec = Spec {
             program: encoded.0,
             ranks: program.ranks.len() as u32,
-            inputs: inputs.iter().map(describe).collect(),
+            inputs: inputs.iter().zip(&elements).map(describe).collect(),
             // JSON has no infinity.
             options: Options {
                 max_recompute: options.max_recompute.min(f64::MAX),
@@ -180,7 +186,7 @@ impl Client {
             request: Some(random()),
         };
         spec.check()?;
-        let contents = inputs.into_iter().map(|(_, _, named)| named).chain([encoded]);
+        let contents = elements.into_iter().chain([encoded]);
         Ok(Parcel {
             spec,
             contents: contents.map(|(upload, bytes)| (upload.hash, bytes)).collect(),
@@ -188,7 +194,7 @@ impl Client {
     }
 
     /// Uploads only what the cluster lacks.
-    async fn post(&self, Parcel { spec, contents }: &Parcel) -> Result<Status> {
+    async fn post(&self, Parcel { spec, contents }: &Parcel<'_>) -> Result<Status> {
         let uploads =
             contents.iter().map(|(&hash, bytes)| Upload { hash, len: bytes.len() as u64 });
         let uploads: Vec<_> = uploads.collect();
@@ -197,7 +203,8 @@ impl Client {
         let missing = contents.iter().filter(|(hash, _)| missing.iter().any(|m| m.hash == **hash));
         let puts = stream::iter(missing).map(|(hash, bytes)| async move {
             let path = format!("/v1/uploads/{hash}");
-            self.link.request(Method::PUT, &path, bytes.clone(), LONG_PATIENCE).await.map(drop)
+            let bytes = Bytes::copy_from_slice(bytes);
+            self.link.request(Method::PUT, &path, bytes, LONG_PATIENCE).await.map(drop)
         });
         puts.buffer_unordered(UPLOADS_AT_ONCE).try_collect::<()>().await?;
         self.link.send(Method::POST, "/v1/jobs", spec, LONG_PATIENCE).await
@@ -242,20 +249,4 @@ impl Client {
         let saved = wire::decode(response.body());
         saved.map_err(|error| Error::Lost(format!("the saved result of job {job}: {error}")))
     }
-}
-
-fn elements(name: &str, input: &Input) -> Result<Bytes> {
-    /// Lends floats as their bytes, with no copy.
-    struct Floats(Vec<f64>);
-    impl AsRef<[u8]> for Floats {
-        fn as_ref(&self) -> &[u8] {
-            bytemuck::cast_slice(&self.0)
-        }
-    }
-    let len = input.shape.iter().fold(1u64, |len, &extent| len.saturating_mul(extent as u64));
-    limits::check(&format!("bytes in input {name:?}"), len.saturating_mul(8), limits::BLOB_BYTES)?;
-    let mut elements = vec![0.0; len as usize];
-    let read = input.source.read(0, &mut elements);
-    read.map_err(|error| Error::Rejected(format!("cannot read input {name:?}: {error}")))?;
-    Ok(Bytes::from_owner(Floats(elements)))
 }

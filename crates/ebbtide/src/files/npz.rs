@@ -3,6 +3,8 @@
 use super::write_whole;
 use crate::{Error, Result, Tensor, Tensors};
 use npyz::{DType, NpyFile, Order, TypeChar, WriterBuilder};
+use rayon::prelude::*;
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{self, BufReader, BufWriter, Read, Write};
 use std::path::Path;
@@ -10,23 +12,23 @@ use zip::{CompressionMethod, ZipArchive, ZipWriter, result::ZipError, write::Sim
 
 /// Reads those of the named arrays that the archive has.
 pub fn read<'a>(path: &Path, names: impl IntoIterator<Item = &'a str>) -> Result<Tensors> {
-    let attempt = || {
+    let read = |name: &str| {
+        // Each has its own place in the file, so that they are read and unpacked side by side.
         let mut archive = ZipArchive::new(BufReader::new(File::open(path)?))?;
-        let mut arrays = Tensors::new();
-        for name in names {
-            let mut entry = match archive.by_name(&format!("{name}.npy")) {
-                Err(ZipError::FileNotFound) => continue,
-                entry => BufReader::new(entry?),
-            };
-            let named = |why| io::Error::other(format!("the array `{name}`: {why}"));
-            let array = NpyFile::new(&mut entry).and_then(decode).map_err(named)?;
-            // An entry's checksum is tested only when its end is read.
-            io::copy(&mut entry, &mut io::sink()).map_err(named)?;
-            arrays.insert(name.into(), array);
-        }
-        Ok(arrays)
+        let mut entry = match archive.by_name(&format!("{name}.npy")) {
+            Err(ZipError::FileNotFound) => return Ok(None),
+            entry => BufReader::with_capacity(1 << 16, entry?),
+        };
+        let named = |why| io::Error::other(format!("the array `{name}`: {why}"));
+        let array = NpyFile::new(&mut entry).and_then(decode).map_err(named)?;
+        // An entry's checksum is tested only when its end is read.
+        io::copy(&mut entry, &mut io::sink()).map_err(named)?;
+        Ok(Some((name.into(), array)))
     };
-    attempt().map_err(Error::io("read", path))
+    let names: BTreeSet<&str> = names.into_iter().collect();
+    let arrays: Vec<io::Result<_>> = names.into_par_iter().map(read).collect();
+    let arrays = arrays.into_iter().filter_map(io::Result::transpose);
+    arrays.collect::<io::Result<_>>().map_err(Error::io("read", path))
 }
 
 fn decode(file: NpyFile<impl Read>) -> io::Result<Tensor> {

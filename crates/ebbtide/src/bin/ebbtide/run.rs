@@ -43,6 +43,8 @@ fn run(
     let mut outcome = ebbtide::watching(|watch| compute(&client, &problem, &job.options, watch))?;
     destination.save(&outcome)?;
     outcome.stats.total_s = started.elapsed().as_secs_f64();
+    // The process is about to end, and freeing half a million values takes time.
+    std::mem::forget(problem);
     print_outcome(job.asking.json, &outcome)
 }
 
