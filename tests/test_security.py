@@ -3,8 +3,10 @@
 import http.client
 import json
 import random
+import re
 import socket
 import ssl
+from pathlib import Path
 
 import pytest
 from blake3 import blake3
@@ -12,7 +14,8 @@ from cases import coastal, endless
 from harness import ask, ebbtide, eventually, finish, nodes, workers
 
 # Starts every encoded value.
-FORMAT = b"\5"
+WIRE = Path(__file__).parents[1] / "crates/cluster/src/wire.rs"
+FORMAT = bytes([int(re.search(r"FORMAT: u8 = (\d+)", WIRE.read_text())[1])])
 
 
 def connect(cluster, protocol="http/1.1"):
@@ -106,11 +109,15 @@ def test_an_upload_must_have_its_hash(cluster):
     assert request(cluster, "PUT", f"/v1/uploads/{name['hash']}", b"wrong")[0] == 400
 
 
-def test_a_submission_that_is_no_program_fails_once(cluster):
-    dice = random.Random(0)
+def test_a_submission_that_is_no_program_fails_once(cluster, desk):
+    program = desk.folder / "program"
+    assert ebbtide("trace", "coastal", desk.save(coastal()), ranks=1, out=program).returncode == 0
+    header, dice = program.read_bytes().splitlines(keepends=True)[0], random.Random(0)
     for length in (0, 1, 9, 1000):
+        # With the right header and checksum, so that it reaches the decoder.
+        noise = dice.randbytes(length)
         spec = {
-            "program": upload(cluster, FORMAT + dice.randbytes(length)),
+            "program": upload(cluster, header + blake3(noise).digest() + noise),
             "ranks": 1,
             "inputs": {},
             "options": {
@@ -125,6 +132,7 @@ def test_a_submission_that_is_no_program_fails_once(cluster):
         status, answer = request(cluster, "POST", "/v1/jobs", json.dumps(spec))
         assert status == 200, answer
         job = json.loads(answer)["job"]
-        assert ebbtide("wait", job, cluster=cluster).returncode == 1
+        failed = ebbtide("wait", job, cluster=cluster)
+        assert (failed.returncode, "malformed" in failed.stderr) == (1, True), failed.stderr
         assert ask("status", job, cluster=cluster)["recoveries"] == 0
     assert all(machine["up"] for machine in ask("machines", cluster=cluster)["machines"])

@@ -16,6 +16,7 @@ mod job;
 pub mod limits;
 mod node;
 mod profile;
+pub mod sealed;
 mod system;
 pub mod wire;
 pub mod worker;

@@ -1,8 +1,8 @@
 //! What a job gives back.
 
-use crate::files::{npz, sealed::Format};
+use crate::files::npz;
 use crate::{JobId, Result, Tensor, Tensors};
-use ebbtide_cluster::Saved;
+use ebbtide_cluster::{Saved, sealed::Format};
 use ebbtide_schedule::Size;
 use serde::{Deserialize, Serialize};
 use std::fmt;

@@ -1,7 +1,8 @@
 //! A traced program with the values of its inputs.
 
-use crate::files::{npz, sealed::Format, write_whole};
+use crate::files::{npz, write_whole};
 use crate::{Error, Options, Program, Result, Tensor};
+use ebbtide_cluster::sealed::{Format, PROGRAM};
 use ebbtide_ir::{Block, Inst, Op, Type};
 use ebbtide_model::{Arrays, Comm, check_shaping};
 use ebbtide_runtime::Goal;
@@ -12,7 +13,6 @@ use std::io::{self, Read, Write};
 use std::path::Path;
 use std::sync::Arc;
 
-const PROGRAM: Format = Format { kind: "program", version: 2 };
 const PROBLEM: Format = Format { kind: "problem", version: 3 };
 
 /// Whole arrays, by name.

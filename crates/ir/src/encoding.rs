@@ -1,4 +1,4 @@
-//! What the binary form of a program needs beyond serde: a bound on nesting.
+//! What the binary form of a program needs beyond serde: a bound on nesting, and shared types.
 
 use crate::{Inst, MAX_LOWERED_DEPTH};
 use serde::de::Error;
@@ -17,4 +17,32 @@ pub(crate) fn decode_insts<'de, D: Deserializer<'de>>(from: D) -> Result<Vec<Ins
     let insts = Vec::deserialize(from);
     DEPTH.set(depth);
     insts
+}
+
+/// A rank has thousands of values, of a few dozen types. Each type is written, and allocated, once.
+pub(crate) mod few_types {
+    use crate::Type;
+    use rustc_hash::FxHashMap;
+    use serde::de::Error;
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+    pub fn serialize<S: Serializer>(types: &[Type], to: S) -> Result<S::Ok, S::Error> {
+        let (mut distinct, mut places) = (Vec::new(), FxHashMap::default());
+        let place = |ty| {
+            *places.entry(ty).or_insert_with(|| {
+                distinct.push(ty);
+                distinct.len() as u32 - 1
+            })
+        };
+        let places: Vec<u32> = types.iter().map(place).collect();
+        (distinct, places).serialize(to)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Vec<Type>, D::Error> {
+        let (distinct, places) = <(Vec<Type>, Vec<u32>)>::deserialize(from)?;
+        if places.iter().any(|&place| place as usize >= distinct.len()) {
+            return Err(D::Error::custom("a value has no type"));
+        }
+        Ok(places.iter().map(|&place| distinct[place as usize].clone()).collect())
+    }
 }

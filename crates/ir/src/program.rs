@@ -38,6 +38,7 @@ pub struct Block {
 /// What one rank's values and sites stand for.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Tables {
+    #[serde(with = "crate::encoding::few_types")]
     pub types: Vec<Type>,
     /// Source positions, as `file:line`.
     pub sites: Vec<Arc<str>>,

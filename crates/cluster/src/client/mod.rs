@@ -5,6 +5,7 @@ mod link;
 
 use crate::credentials::Credentials;
 use crate::error::At;
+use crate::sealed::PROGRAM;
 use crate::system::{CHECKSUM_HEADER, random};
 use crate::{
     Error, InputSpec, JobId, Laps, Layout, Machine, Result, Saved, Spec, Stage, Status, Upload,
@@ -164,7 +165,7 @@ impl Client {
             Ok(named(bytes.into()))
         };
         let (encoded, elements) = rayon::join(
-            || named(Vec::from(wire::encode(program)).into()),
+            || named(PROGRAM.encode(program).into()),
             || inputs.par_iter().map(lend).collect::<Result<Vec<_>>>(),
         );
         let elements = elements?;

@@ -7,6 +7,7 @@ mod ranks;
 mod saver;
 
 pub use prepare::prepare;
+pub use prepared::recall_or_prepare;
 pub use protocol::*;
 pub use ranks::{Tools, enlist};
 pub use saver::Saver;
@@ -104,7 +105,7 @@ fn obey(settings: &Settings, line: &Arc<Line>, orders: mpsc::Receiver<Order>) ->
         Order::Prepare(preparation) => {
             // A group of its own, so that its compilers die with it.
             rustix::process::setpgid(None, None).at("cannot make a process group")?;
-            let prepared = prepared::recall_or_prepare(preparation, &settings.kernels)?;
+            let prepared = recall_or_prepare(preparation, &settings.kernels)?;
             line.send(&Event::Prepared(prepared));
         }
         Order::Listen(index) => {

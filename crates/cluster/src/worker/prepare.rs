@@ -1,6 +1,7 @@
 //! What is done once for all of an epoch's machines: plan, compile and deal out the ranks.
 
 use super::{Portion, Preparation, Prepared};
+use crate::sealed::PROGRAM;
 use crate::{Capacity, Error, Laps, Profile, Result, Vectors, wire};
 use bytes::Bytes;
 use ebbtide_ir::Program;
@@ -12,7 +13,8 @@ use std::path::Path;
 pub fn prepare(preparation: Preparation, cache: &Path) -> Result<Prepared> {
     let Preparation { program, ranks, options, layout, seats } = preparation;
     let mut laps = Laps::default();
-    let program: Program = wire::decode(&program)?;
+    let unreadable = |why| Error::Rejected(format!("unreadable program: {why}"));
+    let program: Program = PROGRAM.decode(&program).map_err(unreadable)?;
     laps.end("reading the program");
     if program.ranks.len() != ranks as usize {
         return Err(Error::Rejected(format!("the program does not have {ranks} ranks")));

@@ -14,7 +14,7 @@ use std::time::SystemTime;
 const KEPT_JOBS: usize = 32;
 const KEPT_BYTES: u64 = 512 << 20;
 /// On a disk with less room than this, the store has better uses for it.
-const LEAST_FREE_BYTES: u64 = 4 * KEPT_BYTES;
+const LEAST_FREE_BYTES: u64 = 2 * KEPT_BYTES;
 
 /// The memory that a job was planned for: on each machine, and then in all.
 type Room = Vec<u64>;

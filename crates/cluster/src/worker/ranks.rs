@@ -1,6 +1,8 @@
 //! Running one worker's ranks.
 
-use super::{Assignment, Event, Line, Order, PULSE_INTERVAL, Pulse, Saver, Settings, out_of_turn};
+use super::{
+    Assignment, Event, Line, Order, PULSE_INTERVAL, Portion, Pulse, Saver, Settings, out_of_turn,
+};
 use crate::credentials::server_name;
 use crate::error::At;
 use crate::{Error, Result, wire};
@@ -81,6 +83,7 @@ pub(super) fn run(
     line.send(&Event::Listening(listener.local_addr().at("a worker's port")?.port()));
     let Ok(Order::Run(assignment)) = orders.recv() else { return Err(out_of_turn()) };
     let Assignment { briefing, worker, portion, inputs, cache } = &*assignment;
+    make_room_to_decode(portion);
     let threads = rayon::ThreadPoolBuilder::new().num_threads(portion.threads);
     threads.build_global().map_err(Error::unavailable)?;
     let peers = resolve(&briefing.peers)?;
@@ -138,6 +141,21 @@ pub(super) fn run(
         line.send(&Event::ending(ending));
     });
     Ok(())
+}
+
+/// Left alone, each thread's heap grows a page at a time, under a lock that all of them share.
+fn make_room_to_decode(portion: &Portion) {
+    const DECODED_TO_ENCODED: usize = 12;
+    let encoded: usize = portion.pieces.values().map(|piece| piece.len()).sum();
+    let bytes = (DECODED_TO_ENCODED * encoded / portion.threads).min(64 << 20);
+    if bytes > 1 << 20 {
+        // SAFETY: they only change when the allocator asks the system for address space.
+        unsafe {
+            libc::mallopt(libc::M_TOP_PAD, bytes as i32);
+            // The first stops this from rising by itself, and checkpoints' buffers should be reused.
+            libc::mallopt(libc::M_MMAP_THRESHOLD, 16 << 20);
+        }
+    }
 }
 
 pub fn from_kernels(error: ebbtide_kernels::Error) -> Error {

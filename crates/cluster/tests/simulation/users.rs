@@ -87,7 +87,10 @@ fn work(plan: Plan, steps: u64) -> Work {
     let keeps = |job: runtime::Job| job.plan.keeps_payloads;
     let networked = Options { networked: true, ..options.clone() };
     assert!(!is_cramped || runtime::prepare(&program, &networked).is_ok_and(keeps));
-    let uploads = [wire::encode(&program), x.iter().flat_map(|x| x.to_le_bytes()).collect()];
+    let uploads = [
+        ebbtide_cluster::sealed::PROGRAM.encode(&program).into(),
+        x.iter().flat_map(|x| x.to_le_bytes()).collect(),
+    ];
     let inputs = [("x".into(), Tensor { shape: shape.clone(), elements: x }.into())].into();
     let local = Local { threads: Some(1), ..Local::default() };
     let expected = runtime::run(&program, &inputs, &options, &local).map(|o| o.checksum());

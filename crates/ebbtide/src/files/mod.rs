@@ -1,7 +1,6 @@
 //! The files that the client reads and writes itself.
 
 pub mod npz;
-pub mod sealed;
 mod whole;
 
 pub use whole::{Reservation, write_whole};
