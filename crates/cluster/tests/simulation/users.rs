@@ -88,7 +88,7 @@ fn work(plan: Plan, steps: u64) -> Work {
     let networked = Options { networked: true, ..options.clone() };
     assert!(!is_cramped || runtime::prepare(&program, &networked).is_ok_and(keeps));
     let uploads = [
-        ebbtide_cluster::sealed::PROGRAM.encode(&program).into(),
+        Bytes::from(ebbtide_cluster::sealed::PROGRAM.encode(&program)),
         x.iter().flat_map(|x| x.to_le_bytes()).collect(),
     ];
     let inputs = [("x".into(), Tensor { shape: shape.clone(), elements: x }.into())].into();
