@@ -110,7 +110,7 @@ def prepare(size: str, work: Path) -> dict[str, Any]:
         inputs = arrays | {name: arrays[name] * (1 + change / 100) for name in PARAMETERS}
         np.savez(work / f"{mode}.npz", **inputs)
         answer = eb.gradient("coastal", inputs, dir=work / "serial", **QUIETLY)
-        answers[mode] = {name: x.values for name, x in answer.to_dataset().items()}
+        answers[mode] = {str(name): x.values for name, x in answer.to_dataset().items()}
     if (
         size == "small"
         and not worst_error(answers["new"], np.load(ANSWERS / "A.npz"), True) < 1e-10
