@@ -180,6 +180,16 @@ fn a_job_does_without_one_end_of_a_failed_link() {
     assert_eq!(used(&[(0, 0), (1, 1), (2, 2), (3, 3)]).len(), 1);
 }
 
+#[test]
+fn a_node_that_goes_down_clears_its_links_of_blame_but_not_itself() {
+    let mut ledger = Ledger::default();
+    let job = ledger.queue(spec(1));
+    ledger.start(job);
+    ledger.jobs.get_mut(&job).unwrap().blames = vec![(2, 1), (1, 3), (1, 1), (2, 3)];
+    ledger.apply(0, Command::Down(1)).unwrap();
+    assert_eq!(ledger.jobs[&job].blames, [(1, 1), (2, 3)]);
+}
+
 /// Whatever a damaged message decodes to, it does so without a panic or a huge allocation.
 #[test]
 fn mutated_messages_are_refused_or_understood() {

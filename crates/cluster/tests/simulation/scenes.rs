@@ -56,8 +56,12 @@ fn a_dead_process_is_noticed_at_once() {
 
 fn a_recovery_does_nothing_twice() {
     let mut scene = Scene::new(4, 3);
-    scene.storm.pass(Duration::from_secs(2));
-    let lead = machine_at(&scene.status().nodes[0]);
+    let nodes = scene.status().nodes;
+    let spare = (0..4).find(|&machine| !nodes.contains(&address(machine))).unwrap();
+    // It draws a new place among the machines, and so may be the next lead.
+    scene.storm.world.cut_power(spare);
+    scene.storm.pass(Duration::from_secs(20));
+    let lead = machine_at(&nodes[0]);
     scene.storm.hold(Fault::Crash(lead));
     scene.user.machines.retain(|&machine| machine != lead);
     scene.until("a recovery", |status| status.recoveries > 0 && runs_on(status, 3));
