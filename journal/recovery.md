@@ -56,6 +56,55 @@ the reverse sweep, the wait for rebuilt snapshots counted as the first checkpoin
 second off by ten times as long. A checkpoint is now timed from when the first rank reaches it. That
 change has not been measured on real machines.
 
+`bench/checkpoints.py` compares the default with `--checkpoint-interval` of a year. A switch that turns
+checkpoints off was the other way, but an interval has a use on a shared file system too.
+
+## What a checkpoint costs the node
+
+A profile of one 750 MB checkpoint of the main grid put 41% of the node's time in `write`, mostly for
+fresh pages of the file cache, 12% in syncing, 12% in hashing and 6% in its own copies. It hashed every
+byte three times: to name the blob, to seal the chunk, and to check the seal on its own shelf. A seal is
+now made from the blob's hash, pieces are one chunk long, and only a chunk from another node is checked.
+User time fell from 0.56, 0.61 and 0.69 s to 0.40, 0.48 and 0.38 s. System time ranged from 0.6 to 3.2 s on
+a crowded machine, and hides any change. Bypassing the file cache was not tried: a recovery would then
+read from the disk, and the whole cost is about a thousandth of what 32 cores do between checkpoints.
+
+## Blame
+
+A job that cannot reach a node blames the link, and does without one end. That blame used to last until
+the node restarted. When the controllers' leader paused, the job's 6 s ran out before an election and 4 s
+of silence did, so a healthy link stayed blamed, and two such pauses left a job on one machine of three.
+
+- Forgetting the blame when the node is declared down is not enough: it may wake first. So an accused
+  node is declared down after 2 s of silence, before the next epoch can begin.
+- A real cut heals too, so every blame lapses, after a minute that doubles. Probing the link instead would
+  test the nodes' port, and not the workers'.
+
+The same test seemed to show a race, with "cannot read a checkpoint" for ever. It was the test's own
+doing: it failed two of three stores to hold the job at saving, while the resumed reverse sweep still
+had older checkpoints to read. It passed only when repair had happened to fill the third store.
+
+## Detection and restart
+
+Seconds from the fault to the next epoch, and from there to the first new step. The main grid, 512 ranks,
+three local nodes and a spare, in the forward sweep. One run each, at a load average of 56 to 97 on 16
+cores (higher before than after), so only the large differences mean anything.
+
+| Lost | Before | After |
+|---|---|---|
+| A follower, killed | 0.2 + 9.4 | 0.1 + 2.0 |
+| The lead, killed | 4.0 + 5.7 | 0.4 + 1.2 |
+| A follower, silent | 3.7 + 1.4 | 3.6 + 1.2 |
+| The lead, silent | 3.9 + 6.0 | 3.9 + 1.9 |
+| The lead that is also the controllers' leader, killed | not run | 3.3 + 2.2 |
+| The same, silent | not run | 5.4 + 2.2 |
+
+A new lead planned and compiled again, and so did any lead whose seats differed in free memory. A second
+node now holds the prepared job, and a like spare reuses it. Keeping it in the store would also cover a
+power cut, but would hand one build's kernels to the next. The 4 s for a silent node stay: only a closed
+port tells death from load. Closed ports first broke Slurm, where the controller outlived the others by
+half a second, declared them down, and so left its successor nobody to wait for.
+
 ## An old disk
 
 It looks like a plain restart, so every restart is treated as one: the controller asks the others for

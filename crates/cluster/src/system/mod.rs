@@ -170,6 +170,10 @@ impl<'a> Process<'a> {
                 .build();
             let runtime = runtime.at("cannot start threads")?;
             let end = runtime.block_on(self.live(credentials, &mut lock));
+            if let Ok(End::Stop) = end {
+                // A task that returns from the disk now finds the timers gone, which harms nothing.
+                std::panic::set_hook(Box::new(|_| {}));
+            }
             runtime.shutdown_timeout(Duration::from_secs(5));
             match end? {
                 End::Stop => return Ok(()),
