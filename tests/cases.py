@@ -18,11 +18,11 @@ def endless():
     return coastal(nx=96, ny=96, steps=1_000_000, gauges=2, observe_every=1000)
 
 
-def with_land():
+def with_land(side=48, **more):
     """The north-eastern third is dry, so that some of 16 or 64 tiles hold nothing else."""
-    inputs = coastal(nx=48, ny=48, seed=2)
+    inputs = coastal(nx=side, ny=side, seed=2, **more)
     for name in ("mask", "sponge", "river"):
-        inputs[name][22:, 22:] = 0
+        inputs[name][side // 2 - 2 :, side // 2 - 2 :] = 0
     wet = inputs["mask"][inputs["gauge_y"], inputs["gauge_x"]] > 0
     for name in ("gauge_y", "gauge_x", "observed_eta", "observed_salt"):
         inputs[name] = inputs[name][..., wet]
@@ -34,6 +34,8 @@ CASES = {
     "unequal tiles": coastal,
     "tall": lambda: coastal(nx=24, ny=70, nz=8, steps=200, observe_every=20, seed=1),
     "all-land tiles": with_land,
+    # Up to 16 ranks exchange once in two steps, and one step is left over.
+    "large tiles": lambda: with_land(side=131, steps=45, observe_every=5),
     "own dx and dt": lambda: coastal(nx=64, ny=16, nz=1, seed=3) | {"dx": 900.0, "dt": 11.0},
 }
 

@@ -15,7 +15,8 @@ def inputs(shared_desk):
 
 
 def test_a_refusal_names_budgets_that_work(desk, inputs):
-    message = desk.failure(inputs, status=2, ranks=4, memory="100KiB")
+    # Lines of progress come first if planning takes over a second.
+    message = desk.failure(inputs, status=2, ranks=4, memory="100KiB").splitlines(True)[-1]
     planned = ebbtide("plan", "coastal", inputs, ranks=4, memory="100KiB", json=True)
     assert (planned.returncode, planned.stdout, planned.stderr) == (2, "", message)
     given, least_at_all, least = sorted(sizes(message), key=in_bytes)

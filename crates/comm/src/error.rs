@@ -137,7 +137,8 @@ pub struct UnfinishedSum {
 
 impl Place {
     pub(crate) fn new(rank: Rank, step: Option<u32>, site: Site) -> Self {
-        Self { rank, step: step.map(u64::from), line: String::new(), site }
+        let step = step.map(|step| u64::from(step) + u64::from(site.later));
+        Self { rank, step, line: String::new(), site }
     }
 }
 

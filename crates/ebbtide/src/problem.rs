@@ -13,7 +13,7 @@ use std::io::{self, Read, Write};
 use std::path::Path;
 use std::sync::Arc;
 
-const PROBLEM: Format = Format { kind: "problem", version: 3 };
+const PROBLEM: Format = Format { kind: "problem", version: 4 };
 
 /// Whole arrays, by name.
 pub type Tensors = BTreeMap<Arc<str>, Tensor>;
@@ -65,13 +65,13 @@ impl Problem {
         fn visit<'a>(block: &'a Block, rows: usize, lens: &mut BTreeMap<&'a str, usize>) {
             for inst in &block.insts {
                 match &inst.op {
-                    Op::TimeLoop { steps, body } => {
+                    Op::TimeLoop { steps, stride, body } => {
                         let never_stops = |inst: &Inst| {
                             matches!(inst.op, Op::Const(_))
                                 && inst.outs.first() == body.results.first()
                         };
                         let rows = if body.insts.iter().any(never_stops) { *steps } else { 1 };
-                        visit(body, rows as usize, lens);
+                        visit(body, rows as usize * *stride as usize, lens);
                     }
                     Op::Record { output, shape, .. } => {
                         lens.insert(output, shape.iter().fold(rows, |n, &x| n.saturating_mul(x)));

@@ -18,7 +18,7 @@ pub const TICKET_LEN: usize = 4;
 pub enum Op {
     /// `() -> x`. A single number fills the whole shape.
     Const(Arc<[f64]>),
-    /// `() -> n`: the step's number within the enclosing time loop.
+    /// `() -> n`: the step's number within the enclosing time loop, times the loop's stride.
     Step,
 
     /// `(x) -> y`, elementwise.
@@ -112,7 +112,8 @@ pub enum Op {
     Repeat { most: u64, body: Box<Block> },
     /// `(state...) -> state...`, only in a rank's main block. The body maps `(state...)` to
     /// `(go_on, state...)`, at most `steps` times. All ranks agree on `steps` and on `go_on`.
-    TimeLoop { steps: u64, body: Box<Block> },
+    /// Users are told of `stride` steps for each, which [`Site::later`](crate::Site) tells apart.
+    TimeLoop { steps: u64, stride: u32, body: Box<Block> },
     /// `(x...) -> y...` by `forward`, which is not differentiated. `reverse` maps
     /// `(x..., y..., cotangents of y...)` to the cotangents of `x...`. Both may communicate.
     Custom { forward: Box<Block>, reverse: Box<Block> },

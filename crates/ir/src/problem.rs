@@ -10,6 +10,8 @@ pub const MAX_AXES: usize = 8;
 pub const MAX_ELEMENTS: usize = 1 << 40;
 /// The most steps of all time loops together, and the most turns of an inner loop.
 pub const MAX_STEPS: u64 = 1 << 31;
+/// The most steps of a model that one step of a time loop stands for.
+pub const MAX_STRIDE: u32 = 16;
 /// How deeply a traced program may nest its blocks.
 pub const MAX_DEPTH: usize = 32;
 /// Passes may add blocks of their own.

@@ -13,9 +13,20 @@ pub struct Rank(pub u32);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Value(pub u32);
 
-/// An index into its rank's [`Tables::sites`].
+/// Where in the model an instruction stands.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Site(pub u32);
+pub struct Site {
+    /// An index into its rank's [`Tables::sites`].
+    pub line: u32,
+    /// In step `n` of a time loop, it is part of the model's step `n * stride + later`.
+    pub later: u8,
+}
+
+impl Site {
+    pub fn at(line: u32) -> Self {
+        Self { line, later: 0 }
+    }
+}
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Inst {

@@ -151,7 +151,9 @@ pub fn output_types(
             require!(params.first() == Some(&int()), Malformed, "a loop's body takes an index");
             return looped(*most, owned(state), &params[1..], &of(&body.results));
         }
-        (Op::TimeLoop { steps, body }, state) => {
+        (Op::TimeLoop { steps, stride, body }, state) => {
+            let fits = (1..=crate::MAX_STRIDE).contains(stride);
+            require!(fits, Limit, "a time loop's stride is 1 to {}", crate::MAX_STRIDE);
             return looped(*steps, owned(state), &of(&body.params), &of(&body.results));
         }
         (Op::Custom { forward, reverse }, x) => {

@@ -27,7 +27,7 @@ rank 0 {
     at "heat.py:1"
     v0: float[4] = read input="start" selection=[2:6]
     at "heat.py:2"
-    v14: float[4] = time_loop(v0) steps=5 body=(v1: float[4]) {
+    v14: float[4] = time_loop(v0) steps=5 stride=1 body=(v1: float[4]) {
         v2: int = const [0.0]
         v3: int = step
         v4: int = const [4.0]

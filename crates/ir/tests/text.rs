@@ -49,11 +49,11 @@ fn a_syntax_error_names_its_line() {
 
 #[test]
 fn deep_nesting_is_refused_before_it_overflows_the_stack() {
-    let text = format!("rank 0 {{ {}", "time_loop steps=1 body={".repeat(100_000));
+    let text = format!("rank 0 {{ {}", "time_loop steps=1 stride=1 body={".repeat(100_000));
     assert!(text.parse::<Program>().unwrap_err().expected.contains("nested"));
 
     let encode = |text| postcard::to_stdvec(&parse(text).ranks[0].main).unwrap();
-    let level = &encode("rank 0 { time_loop steps=1 body={} }")[..4];
+    let level = &encode("rank 0 { time_loop steps=1 stride=1 body={} }")[..5];
     let error = postcard::from_bytes::<Block>(&level.repeat(100_000)).unwrap_err();
     assert_eq!(error, postcard::Error::SerdeDeCustom);
 }

@@ -89,11 +89,11 @@ fn scopes_and_control_flow() {
         when(v3) then={ v8: int = neg(v2) } otherwise={ add_misfit(v8) } ; error: has ended
         v9: int = when(v3) then={ yield v2 } otherwise={ yield v3 } ; error: both branches
         when(v2) then={} otherwise={} ; error: must be boolean
-        v9: int = time_loop(v2) steps=1 body=(v8: int) { yield v3, v1 } ; error: must keep its shapes
-        time_loop steps=1 body={} ; error: whether to go on
-        time_loop steps=9999999999 body={ yield v3 } ; error: at most
+        v9: int = time_loop(v2) steps=1 stride=1 body=(v8: int) { yield v3, v1 } ; error: must keep its shapes
+        time_loop steps=1 stride=1 body={} ; error: whether to go on
+        time_loop steps=9999999999 stride=1 body={ yield v3 } ; error: at most
         repeat(v3) most=1 body={ yield v3 } ; error: takes an index
-        when(v3) then={ time_loop steps=1 body={ yield v3 } } otherwise={} ; error: inside another
+        when(v3) then={ time_loop steps=1 stride=1 body={ yield v3 } } otherwise={} ; error: inside another
         v9: int = step ; error: outside a time loop
         custom forward={} reverse={ add_misfit(v1) } ; error: only in reverse
         custom forward={} reverse={ yield v1 } ; error: must give its arguments'
@@ -129,8 +129,8 @@ fn channels_and_groups() {
 #[test]
 fn ranks_must_agree() {
     refused(
-        "rank 0 { v0: bool = const [1]  time_loop steps=5 body={ yield v0 } }
-         rank 1 { v0: bool = const [1]  time_loop steps=6 body={ yield v0 } } ; error: same time",
+        "rank 0 { v0: bool = const [1]  time_loop steps=5 stride=1 body={ yield v0 } }
+         rank 1 { v0: bool = const [1]  time_loop steps=6 stride=1 body={ yield v0 } } ; error: same time",
     );
     refused(
         r#"rank 0 { v0: float[1] = const [1]  record(v0) output="a" shape=[2] selection=[0:1] }

@@ -39,8 +39,8 @@ impl Binary {
         };
         let entries = self.kernels.iter().enumerate().map(|(index, variants)| {
             Ok([
-                entry(variants.quick, format!("quick{index}"))?,
-                entry(variants.guarded, format!("guarded{index}"))?,
+                entry(variants.quick, format!("kernel{index}::quick"))?,
+                entry(variants.guarded, format!("kernel{index}::guarded"))?,
             ])
         });
         Ok(Library { entries: entries.collect::<Result<_, Error>>()?, _loaded: Some(loaded) })

@@ -1,6 +1,6 @@
 //! Gathers the kernels of all ranks into one library's source.
 
-use crate::emit::emit;
+use crate::emit::{PARAMETERS, emit};
 use crate::graph::Graph;
 use crate::schedule::{regions::Regions, schedule};
 use ebbtide_ir::{Block, Fused, Op, Sweeps};
@@ -72,20 +72,18 @@ pub fn fuse(ranks: &mut [Sweeps]) -> Source {
     for (index, ((graph, _), code)) in kernels.iter().zip(&codes).enumerate() {
         let variants =
             Variants { quick: !graph.can_hide_nan(), guarded: graph.scaled().contains(&true) };
-        for (wanted, name, product) in
-            [(variants.quick, "quick", "op_mul"), (variants.guarded, "guarded", "guarded_product")]
-        {
+        source.text += &format!("mod kernel{index} {{\nuse crate::*;\n{}", code.text);
+        for (wanted, name) in [(variants.quick, "quick"), (variants.guarded, "guarded")] {
             if wanted {
-                // A module each, so that the compiler builds them side by side.
                 source.text += &format!(
-                    "mod {name}{index} {{\nuse crate::{{*, {product} as op_scale}};\nconst QUICK: bool = {};\n#[export_name = module_path!()]\n\
-                     unsafe extern \"C\" fn {name}{index}(arrays: *const *mut f64, scratch: *mut f64, \
-                     numbers: *const f64) -> Verdict {{\n{}}}}}\n",
-                    name == "quick",
-                    code.text
+                    "#[export_name = concat!(module_path!(), \"::{name}\")]\n\
+                     unsafe extern \"C\" fn {name}({PARAMETERS}) -> Verdict {{\n\
+                     walk::<{}>(arrays, scratch, numbers)\n}}\n",
+                    name == "guarded",
                 );
             }
         }
+        source.text += "}\n";
         source.kernels.push(variants);
     }
     source

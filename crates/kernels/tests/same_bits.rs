@@ -250,7 +250,7 @@ fn a_long_stretch_is_split_and_a_parted_one_repeats_its_work() {
     let mut sum = b.cumsum(powers[8], 0, false).unwrap();
     sum = powers.iter().fold(sum, |sum, &power| b.binary(Binary::Sub, power, sum).unwrap());
     sum = b.cumsum(sum, 0, true).unwrap();
-    for _ in 0..900 {
+    for _ in 0..2200 {
         sum = b.binary([Binary::Add, Binary::Sub][rng.usize(..2)], x, sum).unwrap();
     }
     let results = [b.bool(true), sum];

@@ -25,19 +25,30 @@ pub fn time_loop_until<S: State>(
     initial: S,
     step: impl FnOnce(S, Traced) -> (S, Traced),
 ) -> S {
+    let finals = strided_loop(steps, 1, &flatten(&initial), |params| {
+        let n = emit(Op::Step, &[]);
+        let (next, stop) = keeping_site(|| step(refill(&initial, params), n));
+        [vec![!stop], flatten_like(&initial, &next)].concat()
+    });
+    refill(&initial, &finals)
+}
+
+/// A time loop whose `body` stands for `stride` steps, and also says whether to go on.
+#[track_caller]
+pub(crate) fn strided_loop(
+    steps: u64,
+    stride: u32,
+    initial: &[Traced],
+    body: impl FnOnce(&[Traced]) -> Vec<Traced>,
+) -> Vec<Traced> {
     let nested = crate::trace::with(|recorder| recorder.builder.depth()) > 0;
     ensure!(
         !nested,
         Malformed,
         "a time loop cannot be inside another loop or a branch; within a step, use `for_loop`"
     );
-    let arrays = flatten(&initial);
-    let body = block(&types(&arrays), |params| {
-        let n = emit(Op::Step, &[]);
-        let (next, stop) = keeping_site(|| step(refill(&initial, params), n));
-        [vec![!stop], flatten_like(&initial, &next)].concat()
-    });
-    refill(&initial, &emit_all(Op::TimeLoop { steps, body: body.into() }, &arrays, None))
+    let body = block(&types(initial), body).into();
+    emit_all(Op::TimeLoop { steps, stride, body }, initial, None)
 }
 
 /// Repeats `body` within a step while `go_on` holds. Both also get the number of turns taken so

@@ -9,7 +9,7 @@ use pyo3::prelude::*;
 use pyo3::types::PyTuple;
 
 /// Calls back into the model, with a tuple or a list of arguments.
-fn call<'py, T: FromPyObjectOwned<'py>>(body: &Bound<'py, PyAny>, arguments: impl Export) -> T {
+pub fn call<'py, T: FromPyObjectOwned<'py>>(body: &Bound<'py, PyAny>, arguments: impl Export) -> T {
     let py = body.py();
     let answer = || body.call1(arguments.export(py)?.bind(py).cast::<PyTuple>()?);
     or_raise(answer().and_then(|answer| answer.extract().map_err(Into::into)))

@@ -1,7 +1,8 @@
 //! Grids and their gauges.
 
 use crate::comm::Comm;
-use crate::operand::{Export, Operand};
+use crate::control::call;
+use crate::operand::{Export, Leaf, Operand, carried};
 use crate::site::{Answer, attempt, refuse, traced, unknown};
 use crate::trace::Input;
 use ebbtide_model::{self as model, GridOptions, Mask, Point, Traced};
@@ -37,13 +38,15 @@ impl Grid {
         halo: usize,
         periodic: [bool; 2],
         wet: Option<Wet>,
+        exchange_every: Option<u8>,
     ) -> PyResult<Self> {
         let wet = match &wet {
             Some(Wet::Input(input)) => Some(Mask::Input(&input.0)),
             Some(Wet::Cells(cells)) => Some(Mask::Cells(cells.as_slice()?)),
             None => None,
         };
-        attempt(py, || Self(model::Grid::new(&comm.0, shape, GridOptions { halo, periodic, wet })))
+        let options = GridOptions { halo, periodic, wet, exchange_every };
+        attempt(py, || Self(model::Grid::new(&comm.0, shape, options)))
     }
 
     fn tile(&self, rank: usize) -> Option<[[usize; 2]; 2]> {
@@ -72,6 +75,12 @@ impl Grid {
 
     fn exchange(&self, py: Python, fields: Vec<Operand>) -> Answer {
         traced(py, || self.0.exchange(&Operand::all(&fields)))
+    }
+
+    fn time_loop(&self, py: Python, steps: u64, state: Vec<Leaf>, step: Bound<PyAny>) -> Answer {
+        traced(py, || {
+            self.0.time_loop(steps, carried(state), |state, n| carried(call(&step, (state, n))))
+        })
     }
 
     fn at(&self, py: Python, padded: Operand, y: isize, x: isize) -> Answer {

@@ -1,12 +1,13 @@
 """A hydrostatic coastal model on a C grid with equal sigma layers, scored against gauges.
 
 Arrays are [layer, y, x], with layer 0 on top. `u` sits on a cell's east face and `v` on its north
-face. Salt is held as its difference from the ocean's. The state keeps its halos, so each half of a
-step works on whole padded arrays, and trims them before it mixes the columns.
+face. Salt is held as its difference from the ocean's. The state keeps its halos, and a step works
+on whole padded arrays: kernels compute only the cells that are needed.
 
 For speed, constants and 2-D factors are always combined before they meet a 3-D field.
 """
 
+import math
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -19,6 +20,7 @@ VISCOSITY = 0.02  # in cells squared for each step
 SIGMA_ETA, SIGMA_SALT = 0.05, 0.5  # the gauges' standard errors
 DOMAIN_LENGTH, SECONDS_PER_METRE = 102400.0, 0.02  # these give `dx` and `dt` their defaults
 MOST_LAYERS = 1000
+LARGE_TILE = 1024  # columns
 
 # The maps that the model reads, each with a harmless value to stand in on land.
 MAPS = {
@@ -50,9 +52,8 @@ def coastal(comm: eb.Comm, inputs: eb.Inputs) -> None:
     grid, every = sea.grid, int(inputs["observe_every"])
     gauges = grid.gauges(inputs["gauge_y"], inputs["gauge_x"])
 
-    def observe(state: State, record: Field) -> None:
-        eta, salt = gauges.sample(state.eta), gauges.sample(state.salt[0])
-        modelled = gauges.collect([eta, salt + OCEAN_SALT])
+    def observe(eta: Field, salt: Field, record: Field) -> None:
+        modelled = gauges.collect([gauges.sample(eta), gauges.sample(salt) + OCEAN_SALT])
         if modelled is not None:
             for row, (name, sigma) in enumerate([("eta", SIGMA_ETA), ("salt", SIGMA_SALT)]):
                 observed = inputs["observed_" + name][record]
@@ -62,16 +63,16 @@ def coastal(comm: eb.Comm, inputs: eb.Inputs) -> None:
     def step(state: State, n: Field) -> State:
         u, v = grid.exchange(*sea.momentum(state))
         eta, salt = sea.transport(State(state.eta, u, v, state.salt), inputs["tide"][n])
-        padded_eta, padded_salt = grid.exchange(eta, salt)
-        state = State(padded_eta, u, v, padded_salt)
-        eb.when(n % every == every - 1, lambda: observe(state, n // every))
+        eta, salt = grid.exchange(eta, salt)
 
-        volume = comm.sum(eta) * sea.dx**2
+        level, surface = grid.interior(eta), grid.interior(salt)[0]
+        eb.when(n % every == every - 1, lambda: observe(level, surface, n // every))
+        volume = comm.sum(level) * sea.dx**2
         eb.check(np.isfinite(volume), "the water's volume is not finite: try a smaller `dt`")
         eb.record("volume", volume)
-        return state
+        return State(eta, u, v, salt)
 
-    final = eb.time_loop(step, sea.at_rest(), steps=len(inputs["tide"]))
+    final = grid.time_loop(step, sea.at_rest(), steps=len(inputs["tide"]))
     if inputs.get("final_fields", False):
         for name, field in final._replace(salt=final.salt + OCEAN_SALT)._asdict().items():
             grid.record(name, field)
@@ -82,7 +83,11 @@ class Sea:
 
     def __init__(self, comm: eb.Comm, inputs: eb.Inputs) -> None:
         shape = inputs["mask"].shape
-        self.grid = grid = eb.Grid(comm, shape, halo=1, wet=inputs["mask"])
+        # With large tiles, repeating some of the neighbours' work is cheaper than waiting for it.
+        is_large = comm.size > 1 and math.prod(shape) >= LARGE_TILE * comm.size
+        halo, every = (3, 2) if is_large else (1, None)
+        grid = eb.Grid(comm, shape, halo=halo, wet=inputs["mask"], exchange_every=every)
+        self.grid = grid
         self.nz = int(inputs["nz"])
         self.dx = float(inputs.get("dx", DOMAIN_LENGTH / max(shape)))
         self.dt = float(inputs.get("dt", SECONDS_PER_METRE * self.dx))
@@ -106,9 +111,9 @@ class Sea:
         return State(np.zeros_like(self.depth), np.zeros_like(salt), np.zeros_like(salt), salt)
 
     def momentum(self, state: State) -> tuple[Field, Field]:
-        """The new velocities on the tile's own faces."""
+        """The new velocities."""
         eta, u, v, salt = state
-        dt, inside = self.dt, self.grid.interior
+        dt = self.dt
         dz = (self.depth + eta) * (1 / self.nz)
 
         # Every change of velocity is divided by `unit`, which leaves advection with no factor.
@@ -138,20 +143,20 @@ class Sea:
                 - (across(pressure) + both(salt) * slope)
             )
 
-            inverse_dz = inside(2 / both(dz))
-            pushed = inside(pushed).at[0].add((wind * dt / unit) * inverse_dz)
-            speed = np.sqrt(inside(own)[-1] ** 2 + inside(cross)[-1] ** 2 + 1e-4)
-            friction = inside(0.5 * dt * both(self.drag)) * speed * inverse_dz
-            coupling = inside(0.5 * dt * both(self.mix)) * inverse_dz**2
-            is_open = inside(unit * self.wet * eb.shift(self.wet, y, x))
+            inverse_dz = 2 / both(dz)
+            pushed = pushed.at[0].add((wind * dt / unit) * inverse_dz)
+            speed = np.sqrt(own[-1] ** 2 + cross[-1] ** 2 + 1e-4)
+            friction = 0.5 * dt * both(self.drag) * speed * inverse_dz
+            coupling = 0.5 * dt * both(self.mix) * inverse_dz**2
+            is_open = unit * self.wet * eb.shift(self.wet, y, x)
             return mix_columns(is_open * pushed, 1.0, coupling, friction)
 
         return advance(u, v, 1, 0, CORIOLIS, WIND_X), advance(v, u, 0, 1, -CORIOLIS, WIND_Y)
 
     def transport(self, state: State, tide: Field) -> tuple[Field, Field]:
-        """The new sea level and salt in the tile's own cells."""
+        """The new sea level and salt."""
         eta, u, v, salt = state
-        dt, nz, inside = self.dt, self.nz, self.grid.interior
+        dt, nz = self.dt, self.nz
         dz = (self.depth + eta) * (1 / nz)
 
         def net_outflow(east: Field, north: Field) -> Field:
@@ -173,8 +178,8 @@ class Sea:
         free_eta = eta - lost
         new_dz = (self.depth + free_eta) * (1 / nz)
         forced = (1 - self.sponge - self.river) * content - (OCEAN_SALT * self.river) * new_dz
-        new_salt = mix_columns(inside(forced), inside(new_dz), inside(dt * self.mix / new_dz))
-        return inside(free_eta + self.sponge * (tide - free_eta)), new_salt
+        new_salt = mix_columns(forced, new_dz, dt * self.mix / new_dz)
+        return free_eta + self.sponge * (tide - free_eta), new_salt
 
 
 def mix_columns(rhs: Field, weight: Any, coupling: Field, bed: Any = None) -> Field:

@@ -38,12 +38,12 @@ def time_loop(
     def body(flat: Any, n: Array) -> Any:
         def call() -> list[Any]:
             new = step(rebuild(state, flat), n)
-            return [*_like(state, new, "a step"), False if until is None else until(new)]
+            return [*like(state, new, "a step"), False if until is None else until(new)]
 
-        *new, stop = _same_each_time("step", call, step, until)
+        *new, stop = same_each_time("step", call, step, until)
         return new, stop
 
-    return rebuild(state, _native.time_loop(_count(steps, "steps"), leaves(state), body))
+    return rebuild(state, _native.time_loop(count_of(steps, "steps"), leaves(state), body))
 
 
 def while_loop(
@@ -69,16 +69,16 @@ def _repeat(go_on: Any, body: Any, state: State, most: int, *, counts: bool) -> 
         return (rebuild(state, flat), turn) if counts else (rebuild(state, flat),)
 
     def test(flat: Any, turn: Array) -> Any:
-        return _same_each_time("test", lambda: [go_on(*given(flat, turn))], go_on)[0]
+        return same_each_time("test", lambda: [go_on(*given(flat, turn))], go_on)[0]
 
     def advance(flat: Any, turn: Array) -> Any:
         what = "a loop's body"
-        return _same_each_time("body", lambda: _like(state, body(*given(flat, turn)), what), body)
+        return same_each_time("body", lambda: like(state, body(*given(flat, turn)), what), body)
 
-    return rebuild(state, _native.while_loop(_count(most, "turns"), leaves(state), test, advance))
+    return rebuild(state, _native.while_loop(count_of(most, "turns"), leaves(state), test, advance))
 
 
-def _same_each_time(role: str, call: Callable[[], list[Any]], *functions: Any) -> list[Any]:
+def same_each_time(role: str, call: Callable[[], list[Any]], *functions: Any) -> list[Any]:
     """Makes a call of the model's `functions`, which stands for all the turns of a loop."""
     name = " ".join(getattr(function, "__qualname__", "") for function in functions)
     return _native.same_each_time(f"{role} {name}", call, lambda: call_again(call, *functions))
@@ -99,7 +99,7 @@ def when(
         return leaves(first)
 
     def trace_otherwise() -> Any:
-        return _like(first, call_branch(otherwise), "`otherwise`")
+        return like(first, call_branch(otherwise), "`otherwise`")
 
     flat = _native.when(condition, trace_then, trace_otherwise)
     return rebuild(first, flat)
@@ -129,7 +129,7 @@ def custom_gradient(reverse: Callable[..., Any]) -> Callable[[Callable[..., Any]
 
             def back(x: Any, y: Any, cotangent: Any) -> Any:
                 given = rebuild(arguments, x), rebuild(result, y), rebuild(result, cotangent)
-                return _like(arguments, reverse(*given), "the reverse rule")
+                return like(arguments, reverse(*given), "the reverse rule")
 
             flat = _native.custom(leaves(arguments), forward, back)
             return rebuild(result, flat)
@@ -175,13 +175,13 @@ def record(name: str, x: Any, *, shape: Any = None, at: Any = ()) -> None:
     return _native.record_part(name, x, shape, place)
 
 
-def _like(expected: Any, given: Any, what: str) -> list[Any]:
+def like(expected: Any, given: Any, what: str) -> list[Any]:
     if outline(given) != outline(expected):
         refuse(f"{what} must return the structure {outline(expected)}, not {outline(given)}")
     return leaves(given)
 
 
-def _count(count: Any, what: str) -> int:
+def count_of(count: Any, what: str) -> int:
     if isinstance(count, float) or operator.index(count) < 0:
         refuse(f"the number of {what} must be an integer, 0 or more, not {count}")
     return operator.index(count)

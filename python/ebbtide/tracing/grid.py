@@ -1,5 +1,6 @@
 """A rectangular grid, divided into one tile for each rank."""
 
+from collections.abc import Callable
 from typing import Any, Literal
 
 import numpy as np
@@ -7,7 +8,9 @@ import numpy as np
 from ebbtide import _native
 from ebbtide.tracing.array import Array, as_shape, refuse
 from ebbtide.tracing.comm import Comm
+from ebbtide.tracing.control import State, count_of, like, same_each_time
 from ebbtide.tracing.inputs import Input, native_input
+from ebbtide.tracing.nest import leaves, rebuild
 
 Point = Literal["centre", "east", "north", "corner"]
 
@@ -19,7 +22,7 @@ class Grid:
     `periodic` says whether y and x wrap round; past any other edge, halos hold zero. With `wet`,
     a mask that is positive in the cells that matter, ranks share out only those: land further than
     `halo` from them may belong to no rank. Sums and extremes then skip land, and records hold
-    NaN there.
+    NaN there. With `exchange_every`, that many steps of `time_loop` share one exchange.
     """
 
     def __init__(
@@ -30,6 +33,7 @@ class Grid:
         halo: int = 1,
         periodic: bool | tuple[bool, bool] = False,
         wet: Any = None,
+        exchange_every: int | None = None,
     ) -> None:
         self.comm, self.shape, self.halo = comm, as_shape(shape), halo
         if len(self.shape) != 2:
@@ -39,7 +43,7 @@ class Grid:
         if wet is not None:
             wet = native_input(wet) if isinstance(wet, Input) else (np.asarray(wet) > 0).ravel()
         wraps = (periodic, periodic) if isinstance(periodic, bool) else periodic
-        self._grid = _native.Grid(comm._comm, self.shape, halo, wraps, wet)
+        self._grid = _native.Grid(comm._comm, self.shape, halo, wraps, wet, exchange_every)
         #: This rank's rows and columns, as slices of a global field.
         self.tile = self.tile_of(comm.rank)
         self.tile_shape = tuple(cells.stop - cells.start for cells in self.tile)
@@ -74,6 +78,19 @@ class Grid:
         or a tuple for several. A field that is padded already gets a new halo."""
         padded = self._grid.exchange(fields)
         return padded[0] if len(padded) == 1 else padded
+
+    def time_loop(self, step: Callable[[State, Array], State], state: State, steps: int) -> State:
+        """As `eb.time_loop`, with the same bits. If the grid has an `exchange_every`, the step's
+        exchanges of padded fields send messages only once in that many steps. In between, each
+        rank computes its halo as its neighbours do, so the step must work on padded fields."""
+
+        def body(flat: Any, n: Array) -> Any:
+            def call() -> list[Any]:
+                return like(state, step(rebuild(state, flat), n), "a step")
+
+            return same_each_time("step", call, step)
+
+        return rebuild(state, self._grid.time_loop(count_of(steps, "steps"), leaves(state), body))
 
     def at(self, padded: Any, *, y: int = 0, x: int = 0) -> Array:
         """For each cell of the tile, a padded field's value `y` rows and `x` columns on."""

@@ -44,9 +44,9 @@ impl Emitter {
             &Op::Repeat { most, ref body } => {
                 Op::Repeat { most, body: self.nested(body, Runs::AnyNumber, &args, names, types) }
             }
-            &Op::TimeLoop { steps, ref body } => {
+            &Op::TimeLoop { steps, stride, ref body } => {
                 let body = self.nested(body, Runs::steps(steps), &args, names, types);
-                Op::TimeLoop { steps, body }
+                Op::TimeLoop { steps, stride, body }
             }
             op => op.clone(),
         };

@@ -60,7 +60,7 @@ pub struct Emitter {
 impl Emitter {
     pub fn new(sites: Vec<std::sync::Arc<str>>) -> Self {
         let tables = Tables { types: Vec::new(), sites };
-        Self { tables, site: Site(0), facts: Vec::new(), scopes: Vec::new() }
+        Self { tables, site: Site::default(), facts: Vec::new(), scopes: Vec::new() }
     }
 
     pub fn literal(&self, value: Value) -> Option<f64> {

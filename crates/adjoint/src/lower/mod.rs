@@ -46,7 +46,7 @@ pub fn lower(
             phase.finals = defined.filter(|&value| needed.contains(value)).copied().collect();
             let go_on = emitter.value(Type::scalar(DType::Bool));
             let op = Op::Const([1.0].into());
-            insts.push(Inst { op, args: Vec::new(), outs: vec![go_on], site: Site(0) });
+            insts.push(Inst { op, args: Vec::new(), outs: vec![go_on], site: Site::default() });
             *results = [&[go_on], &phase.finals[..]].concat();
         }
         hoisted = reverse(&mut emitter, position, phase);
@@ -73,7 +73,7 @@ fn split(main: Block) -> Vec<Phase> {
     let stretch = |insts| phase(None, Vec::new(), Vec::new(), Block { insts, ..Block::default() });
     let (mut phases, mut insts) = (Vec::new(), Vec::new());
     for inst in main.insts {
-        if let Op::TimeLoop { steps, body } = inst.op {
+        if let Op::TimeLoop { steps, body, .. } = inst.op {
             phases.push(stretch(std::mem::take(&mut insts)));
             phases.push(phase(Some(steps), inst.args, inst.outs, *body));
         } else {

@@ -23,7 +23,7 @@ struct Place<'a> {
 impl Place<'_> {
     fn block(mut self, block: &Block) -> Result<(), Error> {
         for inst in &block.insts {
-            let site = || self.tables.sites[inst.site.0 as usize].clone();
+            let site = || self.tables.sites[inst.site.line as usize].clone();
             let is_active = self.activity.inst(inst, self.phase);
             match &inst.op {
                 Op::TimeLoop { body, .. } => {

@@ -32,7 +32,7 @@ use sums::AdjointSum;
 pub struct Step {
     /// Counted over the whole run, in which a stretch outside the time loops is one step.
     pub number: u64,
-    /// Its number within its time loop, which errors show.
+    /// Its number within its time loop as the model counts, which errors show.
     pub in_loop: Option<u64>,
     pub pass: Pass,
 }

@@ -65,9 +65,9 @@ impl Exchange {
         let Findings { stuck, sums, lines } = findings;
         let mut halt = inquiry.draft.take().unwrap_or_else(|| self.diagnose(stuck, sums).into());
         let lines: BTreeMap<_, _> =
-            lines.into_iter().map(|(rank, site, line)| ((rank, site.0), line)).collect();
+            lines.into_iter().map(|(rank, site, line)| ((rank, site.line), line)).collect();
         for place in places(Some(&mut halt)) {
-            let line = lines.get(&(place.rank, place.site.0));
+            let line = lines.get(&(place.rank, place.site.line));
             place.line = line.map_or("an unknown line", |line| line).into();
         }
         self.announce(halt);
@@ -82,7 +82,7 @@ impl Exchange {
 
     fn line(&self, rank: Rank, site: Site) -> Option<String> {
         let sites = self.mailboxes.get(rank.0 as usize)?.as_ref()?.sites.get()?;
-        Some(sites.get(site.0 as usize)?.to_string())
+        Some(sites.get(site.line as usize)?.to_string())
     }
 
     fn diagnose(&self, mut stuck: Vec<Stuck>, mut shares: Vec<Unfinished>) -> Error {

@@ -26,7 +26,7 @@ impl Rank {
     }
 
     pub async fn call<T>(&mut self, mut call: impl FnMut(&mut Endpoint, Site) -> Poll<T>) -> T {
-        std::future::poll_fn(|_| call(&mut self.endpoint, Site(self.line))).await
+        std::future::poll_fn(|_| call(&mut self.endpoint, Site::at(self.line))).await
     }
 
     pub async fn begin(&mut self, number: u64, pass: Pass) {

@@ -152,9 +152,9 @@ impl Process<'_> {
                 }
                 state
             }
-            Op::TimeLoop { steps, body } => {
+            Op::TimeLoop { steps, stride, body } => {
                 for step in 0..*steps {
-                    (self.step, self.clock) = (step, self.clock + 1);
+                    (self.step, self.clock) = (step * u64::from(*stride), self.clock + 1);
                     state = self.block(body, state).await;
                     if !holds(state.remove(0)) {
                         break;

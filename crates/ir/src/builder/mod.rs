@@ -53,7 +53,7 @@ impl Builder {
             homes: Vec::new(),
             constants: FxHashMap::default(),
             site_numbers: FxHashMap::default(),
-            site: Site(0),
+            site: Site::default(),
         }
     }
 
@@ -76,7 +76,7 @@ impl Builder {
     /// Names the source position, as `file:line`, of the instructions that follow.
     pub fn set_site(&mut self, position: &str) {
         self.site = self.site_numbers.get(position).copied().unwrap_or_else(|| {
-            let (position, site) = (Arc::from(position), Site(self.tables.sites.len() as u32));
+            let (position, site) = (Arc::from(position), Site::at(self.tables.sites.len() as u32));
             self.tables.sites.push(Arc::clone(&position));
             self.site_numbers.insert(position, site);
             site
@@ -94,7 +94,7 @@ impl Builder {
 
     /// Places a problem at the current source position.
     pub fn error(&self, problem: Problem) -> BuildError {
-        BuildError { site: self.tables.sites[self.site.0 as usize].clone(), problem }
+        BuildError { site: self.tables.sites[self.site.line as usize].clone(), problem }
     }
 
     pub fn type_of(&self, value: Value) -> &Type {
@@ -159,6 +159,16 @@ impl Builder {
             self.constants.insert(inst.outs[0], numbers.clone());
         }
         self.current().0.insts.push(inst);
+    }
+
+    /// The instructions so far of each open block, the outermost first.
+    pub fn open_blocks(&self) -> Vec<&[Inst]> {
+        self.open.iter().map(|(block, _)| &block.insts[..]).collect()
+    }
+
+    /// Empties the current block, so that its instructions can be appended in another order.
+    pub fn take_back(&mut self) -> Vec<Inst> {
+        std::mem::take(&mut self.current().0.insts)
     }
 
     fn new_value(&mut self, ty: Type) -> Value {

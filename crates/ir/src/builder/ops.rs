@@ -276,7 +276,7 @@ impl Builder {
         if self.depth() > 0 {
             return Err(self.error(Problem::nested_time_loop()));
         }
-        self.values(Op::TimeLoop { steps, body: body.into() }, state)
+        self.values(Op::TimeLoop { steps, stride: 1, body: body.into() }, state)
     }
 
     /// `reverse` maps `(x..., y..., cotangents of y...)` to the cotangents of `x...`. A cotangent

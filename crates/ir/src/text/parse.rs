@@ -132,7 +132,8 @@ impl<'a> Parser<'a> {
     pub fn site(&mut self) -> Parsed<Site> {
         if self.take("at") {
             let name = Syntax::parse(self)?;
-            self.site = Some(self.new_site(name));
+            let later = if self.take("later") { self.parsed("a count of steps")? } else { 0 };
+            self.site = Some(Site { later, ..self.new_site(name) });
         }
         Ok(self.site.unwrap_or_else(|| self.new_site(format!("line {}", self.line).into())))
     }
@@ -144,7 +145,7 @@ impl<'a> Parser<'a> {
 
     fn new_site(&mut self, name: Arc<str>) -> Site {
         self.tables.sites.push(name);
-        Site(self.tables.sites.len() as u32 - 1)
+        Site::at(self.tables.sites.len() as u32 - 1)
     }
 }
 

@@ -36,9 +36,10 @@ impl<'a, 'f> Printer<'a, 'f> {
 
     /// Names a source position, unless it is that of the instruction before.
     pub fn site(&mut self, site: Site) -> Result {
-        match self.tables.sites.get(site.0 as usize) {
+        match self.tables.sites.get(site.line as usize) {
             Some(name) if self.site.replace(site) != Some(site) => {
-                self.line(&format!("at {name:?}"))
+                self.line(&format!("at {name:?}"))?;
+                if site.later > 0 { write!(self, " later {}", site.later) } else { Ok(()) }
             }
             _ => Ok(()),
         }

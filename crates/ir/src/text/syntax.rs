@@ -127,7 +127,7 @@ operations! {
     "reverse_sums" ReverseSums { context, group, totals },
     "when" When { then, otherwise },
     "repeat" Repeat { most, body },
-    "time_loop" TimeLoop { steps, body },
+    "time_loop" TimeLoop { steps, stride, body },
     "custom" Custom { forward, reverse },
     "fused" Fused(fused),
 }

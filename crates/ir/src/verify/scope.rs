@@ -48,7 +48,7 @@ impl<'a, R: Rules<'a>> Scopes<'a, R> {
         let outer = self.live.len();
         self.define(&block.params)?;
         for inst in &block.insts {
-            let site = self.tables.sites.get(inst.site.0 as usize);
+            let site = self.tables.sites.get(inst.site.line as usize);
             require!(site.is_some(), Malformed, "`{}` has no source position", inst.op.name());
             self.inst(inst).map_err(|e| VerifyError { site: e.site.or(site.cloned()), ..e })?;
         }

@@ -22,7 +22,8 @@ impl Program {
         for (index, checked) in checked.into_iter().enumerate() {
             let on_rank = |error| VerifyError { rank: Some(Rank(index as u32)), ..error };
             let at = |site: Option<Site>, message| {
-                let site = site.map(|site| self.ranks[index].tables.sites[site.0 as usize].clone());
+                let site =
+                    site.map(|site| self.ranks[index].tables.sites[site.line as usize].clone());
                 on_rank(VerifyError { rank: None, site, problem: Problem::Malformed(message) })
             };
             let rank = checked.map_err(on_rank)?;
@@ -121,9 +122,9 @@ impl<'a> Rules<'a> for Traced<'a> {
             }
             Op::Step if !in_time_loop => return refuse("has no meaning outside a time loop"),
             Op::TimeLoop { .. } if !within.is_empty() => return Err(Problem::nested_time_loop()),
-            Op::TimeLoop { steps, .. } => {
+            Op::TimeLoop { steps, stride, .. } => {
                 self.loops.push((*steps, inst.site));
-                self.steps += steps;
+                self.steps += steps * u64::from(*stride);
                 require!(
                     self.steps <= MAX_STEPS,
                     Limit,

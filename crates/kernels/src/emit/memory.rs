@@ -12,12 +12,12 @@ use crate::schedule::stages::{Layout, Stage};
 use ebbtide_ir::SLACK;
 use std::collections::BTreeMap;
 
-pub fn name(buffer: Buffer) -> String {
+/// The start of an input or an output, as an expression.
+pub fn array(graph: &Graph, buffer: Buffer) -> String {
     match buffer {
-        Buffer::Input(index) => format!("input{index}"),
-        Buffer::Ring(id) => format!("ring{id}"),
-        Buffer::Output(index) => format!("output{index}"),
-        Buffer::Check(_) => unreachable!("a check has no memory"),
+        Buffer::Input(index) => format!("*arrays.add({index})"),
+        Buffer::Output(index) => format!("*arrays.add({})", graph.inputs + index),
+        Buffer::Ring(_) | Buffer::Check(_) => unreachable!("{buffer:?} is no array"),
     }
 }
 
@@ -86,9 +86,27 @@ impl<'a> Memory<'a> {
     pub fn row_pointers(&self) -> String {
         let mut text = String::new();
         for (&(buffer, down), index) in &self.rows {
-            line!(text, "let row{index} = at({}, {});", name(buffer), self.row_start(buffer, down));
+            line!(
+                text,
+                "let row{index} = at({}, {});",
+                self.start(buffer),
+                self.row_start(buffer, down)
+            );
         }
         text
+    }
+
+    /// A ring starts where its vectors lie on cache lines, after a gap for what they overhang.
+    fn start(&self, buffer: Buffer) -> String {
+        let Buffer::Ring(id) = buffer else { return array(self.graph, buffer) };
+        let before = self.layout.rings.range(..id);
+        let lines = before.clone().map(|(_, ring)| ring.rows * ring.layers);
+        let (gaps, lines) = (SLACK + before.count() * WIDEST, lines.sum::<usize>());
+        let low = self.shape(buffer).0.low[1];
+        format!(
+            "at(scratch, COLUMNS + {gaps} + {lines} * pitch + (({low} - origin) & {}))",
+            WIDEST - 1
+        )
     }
 
     fn row_start(&self, buffer: Buffer, down: i32) -> String {
@@ -126,9 +144,8 @@ impl<'a> Memory<'a> {
         let low = [0, 1].map(|axis| written.low[axis] - bounds.low[axis]);
         let high = [0, 1].map(|axis| written.high[axis] - bounds.high[axis]);
         let shape = format!("[{layers}, {}, {}]", span(bounds, 0), span(bounds, 1));
-        format!(
-            "clear_margins(output{output}, {shape}, j - {}, {low:?}, {high:?});\n",
-            bounds.low[0]
-        )
+        let array = array(self.graph, Buffer::Output(output));
+        let row = format!("walk + {}", self.stage.lead - bounds.low[0]);
+        format!("clear_margins({array}, {shape}, {row}, {low:?}, {high:?});\n")
     }
 }

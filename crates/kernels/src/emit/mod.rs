@@ -14,101 +14,131 @@ mod memory;
 mod prefetch;
 
 use crate::frame::Bounds;
-use crate::graph::{EXTENT_NAMES, Graph};
+use crate::graph::{EXTENT_NAMES, Fit, Graph, Pointwise};
 use crate::schedule::column::{Action, Buffer};
 use crate::schedule::regions::Regions;
-use crate::schedule::stages::Layout;
+use crate::schedule::stages::{Layout, Stage};
 use body::Body;
 use ebbtide_ir::SLACK;
-use memory::{Memory, name};
+use memory::Memory;
 use prefetch::Prefetches;
+use std::collections::BTreeSet;
 
 /// The lanes of the widest vector, which scratch memory is sized and aligned for.
 pub const WIDEST: usize = 8;
 
-/// A kernel's statements, and the scratch memory that they use.
+/// A stage with more steps than this is compiled apart from the others, and beside them.
+const LONG_STAGE: usize = 100;
+
+/// A kernel's items, and the scratch memory that they use. `walk` performs it.
 pub struct Code {
     pub text: String,
     /// The elements that hold values between the passes over a column.
     column_elements: usize,
+    rings: usize,
     /// The lines, each a pitch long, in all the rings.
     ring_lines: usize,
 }
 
 impl Code {
     pub fn scratch(&self, numbers: &[f64]) -> usize {
-        WIDEST + 2 * SLACK + self.column_elements + self.ring_lines * numbers[2] as usize
+        let rings = self.rings * WIDEST + self.ring_lines * numbers[2] as usize;
+        WIDEST + 2 * SLACK + self.column_elements + rings
     }
 }
 
 /// `numbers` has the value of each number that all calls share; the others are read at run time.
 pub fn emit(graph: &Graph, regions: &Regions, layout: &Layout, numbers: &[Option<f64>]) -> Code {
-    let mut text = String::new();
-    for (index, number) in numbers.iter().enumerate() {
-        let value = match number {
-            Some(number) => format!("f64::from_bits({:#x})", number.to_bits()),
-            None => format!("*numbers.add({index})"),
-        };
-        match EXTENT_NAMES.get(index) {
-            Some(name) => line!(text, "let {name} = {value} as isize;"),
-            None => line!(text, "let number{index} = {value};"),
-        }
+    let numbers = Vec::from_iter(numbers.iter().enumerate().map(|(index, number)| match number {
+        Some(number) => format!("f64::from_bits({:#x})", number.to_bits()),
+        None => format!("*numbers.add({index})"),
+    }));
+    let mut extents = String::new();
+    for (name, value) in EXTENT_NAMES.iter().zip(&numbers) {
+        line!(extents, "let {name} = {value} as isize;");
     }
-    let outputs = (0..graph.outputs.len()).map(Buffer::Output);
-    for (index, buffer) in (0..graph.inputs).map(Buffer::Input).chain(outputs).enumerate() {
-        line!(text, "let {} = *arrays.add({index});", name(buffer));
-    }
-    let mut ring_lines = 0;
-    for (&id, ring) in &layout.rings {
-        line!(text, "let ring{id} = at(scratch, COLUMNS + {SLACK} + {ring_lines} * pitch);");
-        ring_lines += ring.rows * graph.nodes[id].layers;
-    }
+    // Vectors start on cache lines: those of the arrays if rows are whole lines, else of the rings.
+    let busiest = layout.stages.iter().max_by_key(|stage| stage.column.steps.len());
+    let low = busiest.map_or(0, |stage| stage.bounds.low[1]);
+    line!(extents, "let origin = if nx % {WIDEST} == 0 {{ 0 }} else {{ {low} }};");
 
     let prefetches = Prefetches::plan(graph, layout);
-    text += &prefetches.before_walk;
-    let leads = layout.stages.iter().map(|stage| stage.lead);
-    let (first, last) = (leads.clone().max().unwrap_or(0), leads.min().unwrap_or(0));
-    line!(text, "let (mut watch, mut misfits) = (splat(0.0), lanes_below(0));");
-    line!(text, "for walk in {}..ny + {} {{", -first, -last);
-    let mut column_elements = 0;
-    for (stage, ahead) in layout.stages.iter().zip(&prefetches.stages) {
+    let (mut text, mut calls, mut column_elements) = (String::new(), String::new(), 0);
+    for (index, (stage, ahead)) in layout.stages.iter().zip(&prefetches.stages).enumerate() {
         let body = Body::new(Memory::new(graph, regions, layout, stage), &ahead.in_pass);
         column_elements = column_elements.max(body.column_elements);
+        let inline = if stage.column.steps.len() > LONG_STAGE { "never" } else { "always" };
+        line!(text, "mod stage{index} {{\nuse super::*;\n#[inline({inline})]");
+        line!(
+            text,
+            "pub unsafe fn row<const GUARDED: bool>({PARAMETERS}, walk: isize, found: &mut Findings) {{"
+        );
+        line!(text, "let j = walk + {};\n{extents}", stage.lead);
+        for number in used_numbers(graph, stage) {
+            line!(text, "let number{number} = {};", numbers[number]);
+        }
         write_row(&mut text, &body, &ahead.before_row);
+        line!(text, "}}}}");
+        line!(calls, "stage{index}::row::<GUARDED>(arrays, scratch, numbers, walk, &mut found);");
+        for step in &stage.column.steps {
+            if let Action::Store(Buffer::Output(index)) = step.action {
+                calls += &body.memory.clear_margins(index);
+            }
+        }
     }
-    line!(text, "}}\nconst COLUMNS: isize = {column_elements};\nverdict(watch, misfits)");
-    Code { text, column_elements, ring_lines }
+    let leads = layout.stages.iter().map(|stage| stage.lead);
+    let (first, last) = (leads.clone().max().unwrap_or(0), leads.min().unwrap_or(0));
+    line!(text, "const COLUMNS: isize = {column_elements};\n#[inline(always)]");
+    line!(text, "unsafe fn walk<const GUARDED: bool>({PARAMETERS}) -> Verdict {{\n{extents}");
+    line!(text, "{}let mut found = Findings::none();", prefetches.before_walk);
+    line!(text, "for walk in {}..ny + {} {{\n{}{calls}}}", -first, -last, prefetches.before_stages);
+    line!(text, "found.verdict()\n}}");
+    let ring_lines = layout.rings.values().map(|ring| ring.rows * ring.layers);
+    Code { text, column_elements, rings: layout.rings.len(), ring_lines: ring_lines.sum() }
+}
+
+pub const PARAMETERS: &str = "arrays: *const *mut f64, scratch: *mut f64, numbers: *const f64";
+
+fn used_numbers(graph: &Graph, stage: &Stage) -> BTreeSet<usize> {
+    let used = stage.column.steps.iter().filter_map(|step| match step.action {
+        Action::Number(index) | Action::Pointwise(Pointwise::Gather { last: index, .. }) => {
+            Some(index)
+        }
+        Action::Store(Buffer::Check(check)) => match graph.checks[check].1 {
+            Fit::Index { last } => Some(last),
+            _ => None,
+        },
+        _ => None,
+    });
+    used.collect()
 }
 
 /// One stage's loop along row `j`, a vector of columns from `i` at a time.
 fn write_row(text: &mut String, body: &Body, before: &str) {
-    let (memory, abreast) = (&body.memory, body.abreast);
+    let memory = &body.memory;
     let stage = memory.stage;
     let rows = |cells: Bounds| format!("{} <= j && j < ny - {}", cells.low[0], cells.high[0]);
-    line!(text, "let j = walk + {};\nif {} {{", stage.lead, rows(stage.bounds));
-    line!(text, "{}{before}let mut i = {};", memory.row_pointers(), stage.bounds.low[1]);
-    line!(text, "while i < nx - {} {{", stage.bounds.high[1]);
+    let (low, end) = (stage.bounds.low[1], format!("nx - {}", stage.bounds.high[1]));
+    line!(text, "if !({}) {{ return; }}", rows(stage.bounds));
+    line!(text, "let Findings {{ mut watch, mut misfits }} = *found;");
+    line!(text, "{}{before}let mut i = first_column({low}, {end}, origin);", memory.row_pointers());
+    line!(text, "while i < {end} {{");
 
-    // Most vectors lie inside every mask, and get a copy of the body without them.
-    if !memory.masks.is_empty() || abreast > 1 {
+    // Where masks cost time, the vectors that lie inside all of them get a body without any.
+    if !memory.masks.is_empty() {
         let inner = memory.masks.keys().copied().fold(stage.bounds, Bounds::overlap);
-        let columns =
-            format!("{} <= i && i + {abreast} * LANES <= nx - {}", inner.low[1], inner.high[1]);
-        line!(text, "if QUICK && {} && {columns} {{", rows(inner));
+        let columns = format!("{} <= i && i + LANES <= nx - {}", inner.low[1], inner.high[1]);
+        line!(text, "if_masks_cost! {{ if !GUARDED && {} && {columns} {{", rows(inner));
         for index in memory.masks.values() {
             line!(text, "let cells{index} = lanes_below(LANES);");
         }
-        line!(text, "{}i += {abreast} * LANES;\ncontinue;\n}}", body.text(abreast));
+        line!(text, "{}i += LANES;\ncontinue;\n}}}}", body.text);
     }
     for (&cells, index) in &memory.masks {
         let cells = cells.overlap(stage.bounds);
         let lanes = format!("{} - i, nx - {} - i", cells.low[1], cells.high[1]);
         line!(text, "let cells{index} = lanes_within({}, {lanes});", rows(cells));
     }
-    line!(text, "{}i += LANES;\n}}}}", body.text(1));
-    for step in &stage.column.steps {
-        if let Action::Store(Buffer::Output(index)) = step.action {
-            *text += &memory.clear_margins(index);
-        }
-    }
+    line!(text, "{}i += LANES;\n}}", body.text);
+    line!(text, "*found = Findings {{ watch, misfits }};");
 }

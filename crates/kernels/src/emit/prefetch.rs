@@ -1,18 +1,19 @@
-//! Asks for the rows of layered arrays before a kernel needs them.
+//! Asks for the rows of arrays before a kernel needs them.
 //!
 //! A row is a short run of cells in every layer, which makes more streams than the processor
 //! follows by itself. The requests go out in address order rather than in the order of use, since
 //! the processor then extends them, and are spread over the passes so that memory is never idle.
 
-use super::memory::{name, span};
+use super::memory::{array, span};
 use crate::graph::Graph;
-use crate::schedule::column::{Action, Buffer, Layer};
+use crate::schedule::column::{Action, Buffer};
 use crate::schedule::stages::{Layout, Stage};
 use std::collections::BTreeMap;
 
 /// The statements that prefetch, by their place in a kernel.
 pub struct Prefetches {
     pub before_walk: String,
+    pub before_stages: String,
     pub stages: Vec<InStage>,
 }
 
@@ -36,22 +37,31 @@ impl Prefetches {
             before_row: String::new(),
             in_pass: vec![String::new(); stage.passes.passes.len()],
         });
-        let mut this = Self { before_walk: String::new(), stages: stages.collect() };
+        let mut this = Self {
+            before_walk: String::new(),
+            before_stages: String::new(),
+            stages: stages.collect(),
+        };
         let mut shares: Vec<Share> = layout.stages.iter().enumerate().flat_map(shares).collect();
         let starts = layout.stages.iter().map(|stage| stage.bounds.low[0] - stage.lead);
         let first_walk = starts.min().unwrap_or(0);
 
-        for (buffer, front) in fronts(layout) {
+        for (buffer, front) in fronts(graph, layout) {
             let node = &graph.nodes[buffer.node(graph)];
             let (bounds, layers) = (node.bounds, node.layers);
             let is_streamed = !bounds.is_broadcast(0) && !bounds.is_broadcast(1);
+            if layers == 1 && is_streamed && !shares.is_empty() {
+                let (array, columns) = (array(graph, buffer), span(bounds, 1));
+                let next = front + 1 - bounds.low[0];
+                line!(this.before_stages, "prefetch_row({array}, walk + {next}, {columns});");
+            }
             let able = shares.iter_mut().filter(|share| is_streamed && share.layers == layers);
             let Some(share) = able.max_by_key(|share| 2 * share.time / (2 * share.arrays + 1))
             else {
                 continue;
             };
             share.arrays += 1;
-            let (name, rows, columns) = (name(buffer), span(bounds, 0), span(bounds, 1));
+            let (name, rows, columns) = (array(graph, buffer), span(bounds, 0), span(bounds, 1));
             let next = front + 1 - bounds.low[0];
             line!(
                 this.before_walk,
@@ -87,17 +97,17 @@ fn shares((index, stage): (usize, &Stage)) -> impl Iterator<Item = Share> {
     })
 }
 
-/// For each layered input and output, the furthest row ahead of the walk that a stage touches.
-fn fronts(layout: &Layout) -> BTreeMap<Buffer, i32> {
+/// For each input and output, the furthest row ahead of the walk that a stage touches.
+fn fronts(graph: &Graph, layout: &Layout) -> BTreeMap<Buffer, i32> {
     let mut fronts = BTreeMap::new();
     for stage in &layout.stages {
-        for step in stage.column.steps.iter().filter(|step| step.layers > 1) {
+        for step in &stage.column.steps {
             let (buffer, row) = match step.action {
-                Action::Load {
-                    buffer: buffer @ Buffer::Input(_),
-                    offset,
-                    layer: Layer::Down(_),
-                } => (buffer, offset[0]),
+                Action::Load { buffer: buffer @ Buffer::Input(id), offset, .. }
+                    if step.layers > 1 || graph.nodes[id].layers == 1 =>
+                {
+                    (buffer, offset[0])
+                }
                 Action::Store(buffer @ Buffer::Output(_)) => (buffer, 0),
                 _ => continue,
             };

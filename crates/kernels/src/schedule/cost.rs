@@ -9,15 +9,19 @@ use rustc_hash::FxHashSet;
 
 /// Prices, in halves of an addition. Times change little when any one is halved or doubled.
 const RING_STORE: usize = 24;
+/// Each row of a ring crowds the second-level cache.
+const RING_ROW: usize = 5;
 const LOAD: usize = 3;
 /// The first load from a row, which comes from beyond the nearest cache.
-const NEW_ROW: usize = 4;
+const NEW_ROW: usize = 15;
 const PASS: usize = 8;
 const STAGE: usize = 40;
 
 /// A measure of the time for a tile.
 pub fn cost(layout: &Layout) -> usize {
-    layout.stages.iter().map(stage_cost).sum()
+    let lines = layout.rings.values().map(|ring| ring.rows * ring.layers).sum::<usize>();
+    layout.stages.iter().map(stage_cost).sum::<usize>()
+        + lines * RING_ROW * area(&Bounds::centred([1; 2], [1; 2]))
 }
 
 fn stage_cost(Stage { bounds, roots, column, passes, .. }: &Stage) -> usize {

@@ -26,6 +26,7 @@ pub struct Stage {
 pub struct Ring {
     pub stage: usize,
     pub rows: usize,
+    pub layers: usize,
 }
 
 pub struct Layout {
@@ -82,7 +83,10 @@ impl Layout {
                 stage.column.push(Action::Store(buffer), &[value], graph.nodes[id].layers);
                 if let Buffer::Ring(_) = buffer {
                     let rows = (lead - rows_read[&id][0] + 1) as usize;
-                    layout.rings.insert(id, Ring { stage: layout.stages.len(), rows });
+                    layout.rings.insert(
+                        id,
+                        Ring { stage: layout.stages.len(), rows, layers: graph.nodes[id].layers },
+                    );
                 }
             }
             let column = stage.column;

@@ -61,6 +61,15 @@ pub unsafe fn prefetch_rows(array: *mut f64, [layers, rows, columns]: [isize; 3]
     }
 }
 
+#[inline(always)]
+pub unsafe fn prefetch_row(array: *mut f64, row: isize, columns: isize) {
+    let mut line = 0;
+    while line < columns {
+        prefetch(at(array, row * columns + index(line)));
+        line += 8;
+    }
+}
+
 /// Moves through one row of every layer in address order, a vector at a time.
 pub struct Ahead {
     pub offset: isize,
@@ -94,14 +103,35 @@ pub unsafe fn output(to: *mut f64, cells: M, value: V, watch: &mut V) {
     *watch = add_zero_times(*watch, cells, value);
 }
 
-#[inline(always)]
-pub unsafe fn verdict(watch: V, misfits: M) -> Verdict {
-    let is_zero = |value: V| lanes(value).iter().all(|&lane| lane == 0.0);
-    match (is_zero(keep(misfits, splat(1.0))), is_zero(watch)) {
-        (true, true) => Verdict::Finite,
-        (true, false) => Verdict::NotFinite,
-        (false, _) => Verdict::Failed,
+/// What a kernel has seen of its outputs and its checks so far.
+#[derive(Clone, Copy)]
+pub struct Findings {
+    pub watch: V,
+    pub misfits: M,
+}
+
+impl Findings {
+    #[inline(always)]
+    pub unsafe fn none() -> Self {
+        Self { watch: splat(0.0), misfits: lanes_below(0) }
     }
+
+    #[inline(always)]
+    pub unsafe fn verdict(self) -> Verdict {
+        let is_zero = |value: V| lanes(value).iter().all(|&lane| lane == 0.0);
+        match (is_zero(keep(self.misfits, splat(1.0))), is_zero(self.watch)) {
+            (true, true) => Verdict::Finite,
+            (true, false) => Verdict::NotFinite,
+            (false, _) => Verdict::Failed,
+        }
+    }
+}
+
+/// Where to start on the columns `low..end`: whole vectors from `origin`, if that takes no more.
+#[inline(always)]
+pub fn first_column(low: isize, end: isize, origin: isize) -> isize {
+    let spare = (low - origin) & (LANES - 1);
+    if spare <= (low - end) & (LANES - 1) { low - spare } else { low }
 }
 
 functions! {
@@ -135,8 +165,8 @@ pub unsafe fn clear_margins(
 }
 
 #[inline(always)]
-pub unsafe fn guarded_product(a: V, b: V) -> V {
-    keep(and(truth(a), truth(b)), op_mul(a, b))
+pub unsafe fn op_scale<const GUARDED: bool>(a: V, b: V) -> V {
+    if GUARDED { keep(and(truth(a), truth(b)), op_mul(a, b)) } else { op_mul(a, b) }
 }
 
 #[inline(always)]
@@ -162,17 +192,15 @@ pub unsafe fn pivot(c: &mut V, lower: V, diagonal: V, upper: V) -> V {
     p
 }
 
-type Product = unsafe fn(V, V) -> V;
-
 #[inline(always)]
-pub unsafe fn eliminate(d: &mut V, lower: V, p: V, rhs: V, times: Product) -> V {
-    *d = times(op_sub(rhs, times(lower, *d)), p);
+pub unsafe fn eliminate<const GUARDED: bool>(d: &mut V, lower: V, p: V, rhs: V) -> V {
+    *d = op_scale::<GUARDED>(op_sub(rhs, op_scale::<GUARDED>(lower, *d)), p);
     *d
 }
 
 #[inline(always)]
-pub unsafe fn substitute(x: &mut V, c: V, d: V, times: Product) -> V {
-    *x = op_sub(d, times(c, *x));
+pub unsafe fn substitute<const GUARDED: bool>(x: &mut V, c: V, d: V) -> V {
+    *x = op_sub(d, op_scale::<GUARDED>(c, *x));
     *x
 }
 

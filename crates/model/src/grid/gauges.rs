@@ -3,7 +3,7 @@
 use super::{Grid, Point};
 use crate::array::whole;
 use crate::error::{ensure, fail};
-use crate::{Traced, constant, record_part};
+use crate::{Traced, constant, for_loop, record_part};
 use ebbtide_ir::{ANY, DType, Pick, Type};
 
 /// Places on a grid, each sampled by the rank that has its cell.
@@ -97,8 +97,16 @@ impl Gauges {
     #[track_caller]
     pub fn sample(&self, field: Traced) -> Traced {
         let padded = self.grid.is_padded(field);
-        let Some(fractions) = &self.fractions else { return self.pick(field, |_| [0, 0]) };
-        let field = if padded { field } else { self.grid.exchange(&[field])[0] };
+        // Where exchanges are put off, the rest of the halo would have to be computed for this.
+        let near = |field: Traced, margin: usize| match self.grid.is_deferring() && padded {
+            true => {
+                let offset = self.grid.halo() as isize - margin as isize;
+                field.window(&[offset; 2], &self.grid.tile_shape().map(|cells| cells + 2 * margin))
+            }
+            false => field,
+        };
+        let Some(fractions) = &self.fractions else { return self.pick(near(field, 0), |_| [0, 0]) };
+        let field = if padded { near(field, 1) } else { self.grid.exchange(&[field])[0] };
         // A neighbour with no weight is not read, since it may be a NaN on land.
         let corner = |y: usize, x: usize| {
             self.pick(field, |g| {
@@ -138,26 +146,26 @@ impl Gauges {
         let room = |gauges: usize| Type::new(samples.dtype(), &[&[gauges], &layers[..]].concat());
         let call = self.grid.comm.collective(format!("collect of {}", room(self.count())));
         let rows = samples.moveaxis(-1, 0);
+        // Rank 0 sends too: what came in a message is kept, and need not be computed again in reverse.
+        if !self.own().is_empty() {
+            call.send(rows, 0, 0);
+        }
         if call.rank() > 0 {
-            if !self.own().is_empty() {
-                call.send(rows, 0, 0);
-            }
             return None;
         }
         // Messages are padded to one size, and the padding lands in a spare row.
-        let (spare, others) = (self.count(), &self.owned[1..]);
-        let most = others.iter().map(Vec::len).max().unwrap_or(0);
+        let (spare, most) = (self.count(), self.owned.iter().map(Vec::len).max().unwrap_or(0));
         let padded = |own: &Vec<usize>| {
             Vec::from_iter((0..most).map(|i| *own.get(i).unwrap_or(&spare) as f64))
         };
         let places: Vec<_> = self.owned.iter().flat_map(padded).collect();
         let places = constant(DType::Int, &[call.size(), most], &places);
-        let all = constant(samples.dtype(), &room(spare + 1).shape, &[0.0]);
-        let mut all = all.scatter(self.own().into(), 0, rows, false);
-        for _ in others.iter().filter(|own| !own.is_empty()) {
+        let senders = self.owned.iter().filter(|own| !own.is_empty()).count();
+        let none = constant(samples.dtype(), &room(spare + 1).shape, &[0.0]);
+        let all = for_loop(senders as u64, none, |all, _| {
             let message = call.recv(&room(most), ANY, 0);
-            all = all.scatter(places.gather(message.source, 0), 0, message.data, false);
-        }
+            all.scatter(places.gather(message.source, 0), 0, message.data, false)
+        });
         Some(all.narrow(0, 0..spare).moveaxis(0, -1))
     }
 

@@ -2,22 +2,25 @@
 //! halo, so strips are found by intersecting them.
 
 use super::Tile;
+use super::demand::{Cells, overlap};
 use crate::array::whole;
-use crate::{Comm, Traced};
+use crate::{Comm, Traced, full};
 use ebbtide_ir::{Span, Type};
-use std::ops::Range;
 
+/// All cells are given as places in this rank's padded field.
 #[derive(Debug)]
-pub(super) struct Halo(Vec<Trade>);
+pub(super) struct Halo {
+    tile: Cells,
+    width: isize,
+    neighbours: Vec<Neighbour>,
+}
 
-/// One strip each way between this tile and another, or one of its periodic images.
+/// Another tile, or one of its periodic images, that lies partly in this one's halo.
 #[derive(Debug)]
-struct Trade {
-    peer: usize,
-    /// Places in this rank's padded field.
-    outgoing: [Span; 2],
-    incoming: [Span; 2],
-    /// Tags number the images, so the peer's tag for this one mirrors this rank's for the peer.
+struct Neighbour {
+    rank: usize,
+    cells: Cells,
+    /// Tags number the images, so the neighbour's tag for this one mirrors this rank's for it.
     outgoing_tag: usize,
     incoming_tag: usize,
 }
@@ -35,78 +38,98 @@ impl Halo {
             .flat_map(|y| (-laps[1]..=laps[1]).map(move |x| [y, x]))
             .map(|[y, x]| [y * shape[0] as isize, x * shape[1] as isize])
             .collect();
-        let (own, mut trades) = (&tiles[rank], Vec::new());
-        for (tag, &[y, x]) in images.iter().enumerate() {
-            for (peer, tile) in tiles.iter().enumerate() {
-                let along_y = overlaps(&own.y, &tile.y, y, width);
-                let along_x = overlaps(&own.x, &tile.x, x, width);
-                if let (Some(rows), Some(columns)) = (along_y, along_x)
-                    && (peer, y, x) != (rank, 0, 0)
-                {
-                    trades.push(Trade {
-                        peer,
-                        outgoing: [rows.0, columns.0],
-                        incoming: [rows.1, columns.1],
-                        outgoing_tag: images.len() - 1 - tag,
-                        incoming_tag: tag,
+        let (own, width) = (&tiles[rank], width as isize);
+        let place = |tile: &Tile, [y, x]: [isize; 2]| {
+            [(&tile.y, y - own.y.start as isize), (&tile.x, x - own.x.start as isize)]
+                .map(|(cells, by)| [cells.start, cells.end].map(|edge| edge as isize + by + width))
+        };
+        let mut halo = Self { tile: place(own, [0, 0]), width, neighbours: Vec::new() };
+        for (tag, &image) in images.iter().enumerate() {
+            for (other, tile) in tiles.iter().enumerate() {
+                let cells = place(tile, image);
+                if strip(cells, halo.padded_cells()).is_some() && (other, image) != (rank, [0, 0]) {
+                    let (outgoing_tag, incoming_tag) = (images.len() - 1 - tag, tag);
+                    halo.neighbours.push(Neighbour {
+                        rank: other,
+                        cells,
+                        outgoing_tag,
+                        incoming_tag,
                     });
                 }
             }
         }
-        Self(trades)
+        halo
     }
 
-    /// Fills the halos of padded fields, each of which has a collective call of its own. All
-    /// strips are sent before any is awaited.
-    pub fn exchange(&self, calls: &[Comm], mut fields: Vec<Traced>) -> Vec<Traced> {
+    pub fn tile_cells(&self) -> Cells {
+        self.tile
+    }
+
+    pub fn padded_cells(&self) -> Cells {
+        self.tile.map(|[_, end]| [0, end + self.width])
+    }
+
+    /// How far these cells go past each edge of the tile, which is the same for every rank.
+    pub fn reach(&self, cells: Cells) -> Cells {
+        [0, 1].map(|axis| {
+            let ([start, end], [first, last]) = (cells[axis], self.tile[axis]);
+            [(start - first).min(0), (end - last).max(0)]
+        })
+    }
+
+    /// Marks the cells of a padded field that belong to some rank.
+    #[track_caller]
+    pub fn owned(&self) -> Traced {
+        let all = self.padded_cells();
+        let tiles = self.neighbours.iter().map(|neighbour| neighbour.cells).chain([self.tile]);
+        let places = tiles.filter_map(|cells| strip(cells, all));
+        let nowhere = full(&all.map(|[_, extent]| extent as usize), false);
+        places.fold(nowhere, |owned, place| owned.update(&place, true.into(), false))
+    }
+
+    /// Fills padded fields' halos as far as their reach. Each has a collective call of its own.
+    /// All strips are sent before any is awaited.
+    pub fn exchange(&self, fields: Vec<(Traced, Cells, Comm)>) -> Vec<Traced> {
+        let around = |tile: Cells, reach: Cells| {
+            [0, 1].map(|axis| [0, 1].map(|side| tile[axis][side] + reach[axis][side]))
+        };
         let mut own_strips = Vec::new();
-        for (call, &field) in calls.iter().zip(&fields) {
-            for trade in &self.0 {
-                if trade.peer == call.rank() {
-                    let mirror = self.0.iter().find(|other| {
-                        (other.peer, other.outgoing_tag) == (trade.peer, trade.incoming_tag)
-                    });
-                    let mirror = mirror.expect("images come in pairs");
-                    own_strips.push(field.slice(&region(field, mirror.outgoing)));
+        for (index, &(field, reach, ref call)) in fields.iter().enumerate() {
+            for neighbour in &self.neighbours {
+                let Some(cells) = strip(self.tile, around(neighbour.cells, reach)) else {
+                    continue;
+                };
+                let strip = field.slice(&region(field, cells));
+                if neighbour.rank == call.rank() {
+                    own_strips.push(((index, neighbour.outgoing_tag), strip));
                 } else {
-                    let strip = field.slice(&region(field, trade.outgoing));
-                    call.send(strip, trade.peer, trade.outgoing_tag);
+                    call.send(strip, neighbour.rank, neighbour.outgoing_tag);
                 }
             }
         }
-        let mut own_strips = own_strips.into_iter();
-        for (call, field) in calls.iter().zip(&mut fields) {
-            for trade in &self.0 {
-                let place = region(*field, trade.incoming);
-                let strip = if trade.peer == call.rank() {
-                    own_strips.next().expect("cut above")
+        let fill = |(index, (mut field, reach, call)): (usize, (Traced, Cells, Comm))| {
+            for &Neighbour { rank, cells, incoming_tag: tag, .. } in &self.neighbours {
+                let Some(cells) = strip(cells, around(self.tile, reach)) else { continue };
+                let place = region(field, cells);
+                let strip = if rank == call.rank() {
+                    own_strips.iter().find(|own| own.0 == (index, tag)).expect("cut above").1
                 } else {
                     let shape: Vec<_> = place.iter().map(|span| span.len).collect();
-                    call.recv(&Type::new(field.dtype(), &shape), trade.peer, trade.incoming_tag)
-                        .data
+                    call.recv(&Type::new(field.dtype(), &shape), rank, tag).data
                 };
-                *field = field.update(&place, strip, false);
+                field = field.update(&place, strip, false);
             }
-        }
-        fields
+            field
+        };
+        fields.into_iter().enumerate().map(fill).collect()
     }
 }
 
-/// Along one axis, the own cells in the other's halo and the other's cells in the own halo, as
-/// places in the own padded field. The other is moved by `shift` first.
-fn overlaps(
-    own: &Range<usize>,
-    other: &Range<usize>,
-    shift: isize,
-    width: usize,
-) -> Option<(Span, Span)> {
-    let (len, width) = (own.len() as isize, width as isize);
-    let start = other.start as isize + shift - own.start as isize + width;
-    let end = start + other.len() as isize;
-    let span =
-        |start: isize, end: isize| (start < end).then(|| (start as usize..end as usize).into());
-    span((start - width).max(width), (end + width).min(width + len))
-        .zip(span(start.max(0), end.min(len + 2 * width)))
+/// The cells that two boxes share, if any.
+fn strip(a: Cells, b: Cells) -> Option<[Span; 2]> {
+    let shared = overlap(a, b);
+    let spans = || shared.map(|[start, end]| (start as usize..end as usize).into());
+    shared.iter().all(|[start, end]| start < end).then(spans)
 }
 
 fn region(field: Traced, cells: [Span; 2]) -> Vec<Span> {

@@ -3,6 +3,8 @@
 //! Fields are arrays whose last two axes are y and x. A field is either a *tile*, with this rank's
 //! cells, or *padded*, with a halo round them. Past an edge that is not periodic, halos hold zero.
 
+mod deferred;
+mod demand;
 mod gauges;
 mod halo;
 mod tiling;
@@ -13,9 +15,11 @@ pub use tiling::Tile;
 use crate::array::whole;
 use crate::error::ensure;
 use crate::{Comm, Input, Located, Traced, arange, constant, record_part, select, trace};
-use ebbtide_ir::{DType, MAX_ELEMENTS, Pick, ShapeText};
+use deferred::Halos;
+use demand::Cells;
+use ebbtide_ir::{DType, MAX_ELEMENTS, MAX_STRIDE, Pick, ShapeText};
 use halo::Halo;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 #[derive(Clone, Copy, Debug)]
 pub struct GridOptions<'a> {
@@ -27,6 +31,9 @@ pub struct GridOptions<'a> {
     /// and halos hold zero there. So that the tiling does not show, all land is left out of sums and
     /// extremes, and is NaN in records.
     pub wet: Option<Mask<'a>>,
+    /// How many steps of [`Grid::time_loop`] share one exchange. With `None`, each call of
+    /// [`Grid::exchange`] sends its messages.
+    pub exchange_every: Option<u8>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -69,7 +76,7 @@ impl Mask<'_> {
 
 impl Default for GridOptions<'_> {
     fn default() -> Self {
-        Self { halo: 1, periodic: [false; 2], wet: None }
+        Self { halo: 1, periodic: [false; 2], wet: None, exchange_every: None }
     }
 }
 
@@ -109,13 +116,16 @@ pub struct Grid {
     width: usize,
     layout: Arc<Layout>,
     halo: Arc<Halo>,
+    exchange_every: Option<u8>,
+    halos: Arc<Mutex<Halos>>,
 }
 
 impl Grid {
     /// `shape` is the number of cells along y and x.
     #[track_caller]
     pub fn new(comm: &Comm, shape: [usize; 2], options: GridOptions) -> Self {
-        let (GridOptions { halo: width, periodic, wet }, [ny, nx]) = (options, shape);
+        let (GridOptions { halo: width, periodic, wet, exchange_every }, [ny, nx]) =
+            (options, shape);
         let (ranks, cells) = (comm.size(), ny.saturating_mul(nx));
         ensure!(cells <= MAX_ELEMENTS, Limit, "a grid may have at most {MAX_ELEMENTS} cells");
         ensure!(
@@ -127,6 +137,13 @@ impl Grid {
         ensure!(width <= widest, Limit, "a halo of {width} is wider than the grid of {ny} x {nx}");
 
         let mut call = format!("Grid of {ny} x {nx}, halo {width}, periodic {periodic:?}");
+        if let Some(every) = exchange_every {
+            let fits = (1..=MAX_STRIDE).contains(&every.into());
+            ensure!(fits, Limit, "`exchange_every` must be 1 to {MAX_STRIDE}, not {every}");
+            call += &format!(", exchanged every {every}");
+        }
+        // Where ranks repeat each other's work, kernels cover nearly all of a padded field.
+        let repeated = exchange_every.map_or(0, |_| 2 * width);
         if let Some(wet) = wet {
             call += &format!(", mask {}", wet.identify(shape));
         }
@@ -135,15 +152,16 @@ impl Grid {
             let tiles = match &wet {
                 Some(wet) => {
                     let counts = tiling::WetCells::new(shape, periodic, width, wet);
-                    tiling::cover_wet(shape, ranks, &counts)
+                    tiling::cover_wet(shape, ranks, repeated, &counts)
                 }
-                None => tiling::cover(shape, ranks),
+                None => tiling::cover(shape, ranks, repeated),
             };
             Layout { tiles, wet }
         });
         comm.collective(call);
         let halo = Arc::new(Halo::plan(&layout.tiles, comm.rank(), shape, periodic, width));
-        Self { comm: comm.clone(), shape, periodic, width, layout, halo }
+        let (comm, halos) = (comm.clone(), Arc::default());
+        Self { comm, shape, periodic, width, layout, halo, exchange_every, halos }
     }
 
     pub fn comm(&self) -> &Comm {
@@ -227,7 +245,7 @@ impl Grid {
         }
         let cells = input.read_picks(record, &picks);
         match fill {
-            Some(fill) => cells.pad(&outside, fill),
+            Some(fill) => self.vouch_for(cells.pad(&outside, fill)),
             None => cells,
         }
     }
@@ -236,15 +254,27 @@ impl Grid {
     /// already gets a new halo.
     #[track_caller]
     pub fn exchange(&self, fields: &[Traced]) -> Vec<Traced> {
-        let (mut padded, mut calls) = (Vec::new(), Vec::new());
-        for &field in fields {
-            let tile = self.interior(field);
+        match self.defer(fields) {
+            Some(stand_ins) => stand_ins,
+            None => {
+                let all = fields.iter().map(|&field| (field, self.halo.padded_cells()));
+                self.exchange_cells(&Vec::from_iter(all))
+            }
+        }
+    }
+
+    /// Gives each field the part of its halo that lies in these cells. The rest holds zero.
+    #[track_caller]
+    fn exchange_cells(&self, fields: &[(Traced, Cells)]) -> Vec<Traced> {
+        let mut padded = Vec::new();
+        for &(field, cells) in fields {
+            let (tile, reach) = (self.interior(field), self.halo.reach(cells));
             let (ty, width) = (tile.ty(), self.width);
             let layers = ShapeText(&ty.shape[..ty.shape.len() - 2]);
-            calls.push(self.comm.collective(format!("exchange of {} layers {layers}", ty.dtype)));
-            padded.push(tile.pad(&[(width, width); 2], 0));
+            let call = format!("exchange of {} layers {layers}, as far as {reach:?}", ty.dtype);
+            padded.push((tile.pad(&[(width, width); 2], 0), reach, self.comm.collective(call)));
         }
-        self.halo.exchange(&calls, padded)
+        self.halo.exchange(padded).into_iter().map(|field| self.vouch_for(field)).collect()
     }
 
     /// For each cell of the tile, a padded field's value `y` and `x` cells on.

@@ -4,6 +4,8 @@ use std::ops::Range;
 
 /// Kernels work on rows in vectors of this many cells.
 const LANES: usize = 8;
+/// The finest covering that fits may waste lanes, so this many are compared.
+const COMPARED: usize = 32;
 
 /// The cells that one rank owns.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -41,45 +43,64 @@ impl Tile {
 
 /// Covers the grid with `count` tiles, which must not exceed its cells. Tiles lie in bands. Where
 /// `count` has no handy factors, some bands hold one tile more than others, and are taller.
-pub fn cover([ny, nx]: [usize; 2], count: usize) -> Vec<Tile> {
+/// Kernels will work on `extra` rows and columns besides a tile's own.
+pub fn cover([ny, nx]: [usize; 2], count: usize, extra: usize) -> Vec<Tile> {
     let bands = (count.div_ceil(nx)..=count.min(ny))
-        .min_by_key(|&bands| cost([ny, nx], count, bands))
+        .min_by_key(|&bands| cost([ny, nx], count, bands, extra))
         .expect("no more tiles than cells");
     let tiles_before = |band: usize| count * band / bands;
     let top = |band: usize| band + (ny - bands) * tiles_before(band) / count;
     let band = |band: usize| {
         let across = tiles_before(band + 1) - tiles_before(band);
         let unit = if nx / LANES >= across { LANES } else { 1 };
-        let left = move |i: usize| (nx.div_ceil(unit) * i / across * unit).min(nx);
+        let left = move |i: usize| match lined_width(nx, across, extra) {
+            Some(width) => (i * width).min(nx),
+            None => (nx.div_ceil(unit) * i / across * unit).min(nx),
+        };
         let y = top(band)..top(band + 1);
         (0..across).map(move |i| Tile { y: y.clone(), x: left(i)..left(i + 1) })
     };
     (0..bands).flat_map(band).collect()
 }
 
-/// The work of the slowest tile, in cells. A halo column costs more than a halo row, since its
-/// cells are not next to each other in memory.
-fn cost([ny, nx]: [usize; 2], count: usize, bands: usize) -> usize {
+/// A width for all tiles of a band but the last, with which their padded rows are whole cache lines.
+fn lined_width(nx: usize, across: usize, extra: usize) -> Option<usize> {
+    let width = (nx.div_ceil(across) + extra).next_multiple_of(LANES) - extra;
+    (extra > 0 && (across - 1) * width < nx).then_some(width)
+}
+
+/// The work of the slowest tile.
+fn cost([ny, nx]: [usize; 2], count: usize, bands: usize, extra: usize) -> usize {
     let tile = |across: usize| {
-        let (height, width) = (1 + ((ny - bands) * across).div_ceil(count), nx.div_ceil(across));
-        height * width.next_multiple_of(LANES) + 8 * height + 4 * width
+        let width = lined_width(nx, across, extra).unwrap_or(nx.div_ceil(across));
+        work([1 + ((ny - bands) * across).div_ceil(count), width], extra)
     };
     tile(count / bands).max(tile(count.div_ceil(bands)))
 }
 
+/// A tile's work, in cells. A halo column costs more than a halo row, since its cells are not next
+/// to each other in memory. A padded row that is not whole cache lines costs about one more.
+fn work([height, width]: [usize; 2], extra: usize) -> usize {
+    let is_ragged = extra > 0 && !(width + extra).is_multiple_of(LANES);
+    let row = (width + extra).next_multiple_of(LANES) + usize::from(is_ragged) * LANES;
+    (height + extra) * row + (8 + extra) * height + 4 * width
+}
+
 /// Covers the wet cells and a margin round them with `count` tiles, as small as it can find.
-pub fn cover_wet(shape: [usize; 2], count: usize, wet: &WetCells) -> Vec<Tile> {
+pub fn cover_wet(shape: [usize; 2], count: usize, extra: usize, wet: &WetCells) -> Vec<Tile> {
     let cells = shape[0] * shape[1];
     let finest = (count * cells).div_ceil(wet.total().max(1)).min(cells);
     let trials = std::iter::successors(Some(finest), |&trial| {
-        (trial > count).then(|| (trial - trial.div_ceil(64)).max(count))
+        (trial > count).then(|| (trial - trial.div_ceil(512)).max(count))
     });
     let mut tiles = trials
-        .map(|trial| cover(shape, trial).into_iter().filter(|tile| wet.near(tile)).collect())
-        .find(|tiles: &Vec<Tile>| {
+        .map(|trial| cover(shape, trial, extra).into_iter().filter(|tile| wet.near(tile)).collect())
+        .filter(|tiles: &Vec<Tile>| {
             tiles.len() <= count && tiles.iter().map(Tile::cells).sum::<usize>() >= count
         })
-        .unwrap_or_else(|| cover(shape, count));
+        .take(COMPARED)
+        .min_by_key(|tiles| tiles.iter().map(|tile| work(tile.shape(), extra)).max())
+        .unwrap_or_else(|| cover(shape, count, extra));
     while tiles.len() < count {
         let largest = (0..tiles.len()).max_by_key(|&i| tiles[i].cells()).expect("has cells");
         let half = tiles[largest].split_off();
@@ -148,7 +169,7 @@ mod tests {
     fn every_cell_has_one_owner_for_any_count() {
         for [ny, nx] in [[1, 1], [1, 9], [7, 1], [5, 6], [13, 37]] {
             for count in 1..=ny * nx {
-                let tiles = cover([ny, nx], count);
+                let tiles = cover([ny, nx], count, count % 4);
                 assert_eq!(tiles.len(), count);
                 assert!(tiles.iter().all(|tile| tile.cells() > 0));
                 assert!((0..ny * nx).all(|cell| owners(&tiles, cell / nx, cell % nx) == 1));
@@ -158,12 +179,12 @@ mod tests {
 
     #[test]
     fn tiles_are_twice_as_wide_as_high() {
-        assert!(cover([1024, 1024], 512).iter().all(|tile| tile.shape() == [32, 64]));
+        assert!(cover([1024, 1024], 512, 0).iter().all(|tile| tile.shape() == [32, 64]));
     }
 
     #[test]
     fn a_prime_count_gives_compact_tiles_of_like_size() {
-        for tile in cover([1024, 1024], 509) {
+        for tile in cover([1024, 1024], 509, 0) {
             assert!(tile.x.len().max(tile.y.len()) < 100 && tile.cells() < 2400, "{tile:?}");
         }
     }
@@ -172,7 +193,8 @@ mod tests {
     fn land_is_left_out_and_water_is_not() {
         let wet: Vec<bool> = (0..128 * 128).map(|cell| cell / 128 > cell % 128).collect();
         for count in [1, 3, 16, 61] {
-            let tiles = cover_wet([128; 2], count, &WetCells::new([128; 2], [false; 2], 1, &wet));
+            let tiles =
+                cover_wet([128; 2], count, 0, &WetCells::new([128; 2], [false; 2], 1, &wet));
             assert_eq!(tiles.len(), count);
             assert!((0..wet.len()).all(|i| !wet[i] || owners(&tiles, i / 128, i % 128) == 1));
             assert!(count < 16 || tiles.iter().map(Tile::cells).sum::<usize>() < wet.len() * 4 / 5);

@@ -57,7 +57,7 @@ impl Recorder {
     }
 
     pub fn site(&self) -> Arc<str> {
-        self.builder.tables().sites[self.builder.site().0 as usize].clone()
+        self.builder.tables().sites[self.builder.site().line as usize].clone()
     }
 
     /// How many collective calls have been made on each communicator.

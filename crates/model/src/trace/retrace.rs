@@ -66,8 +66,8 @@ impl Take {
         with(|recorder| {
             let sites = &recorder.builder.tables().sites;
             let mut is_used = vec![false; sites.len()];
-            is_used[recorder.builder.site().0 as usize] = true;
-            self.block.visit(&mut |inst| is_used[inst.site.0 as usize] = true);
+            is_used[recorder.builder.site().line as usize] = true;
+            self.block.visit(&mut |inst| is_used[inst.site.line as usize] = true);
             let used = sites.iter().zip(is_used).filter(|(_, is_used)| *is_used);
             let lines = used.map(|(line, _)| line.clone());
             lock(&recorder.job.retraced).insert(BTreeSet::from_iter(lines.chain([name.into()])))

@@ -39,7 +39,8 @@ fn stencils_have_the_same_bits_for_any_tiling_halo_and_edges() {
         let serial = |x: &[f64]| (0..2).fold(x.to_vec(), step).iter().map(|u| u * u).sum();
         let fields = [1, 2, 3, 7, 16, 35].map(|ranks| {
             let outcome = assert_like_serial(ranks, &data(), serial, |comm| {
-                let grid = Grid::new(comm, SHAPE, GridOptions { halo, periodic, wet: None });
+                let grid =
+                    Grid::new(comm, SHAPE, GridOptions { halo, periodic, ..Default::default() });
                 let u = time_loop(2, grid.read(&input("x")), |u, _| {
                     let padded = grid.exchange(&[u])[0];
                     let terms = offsets(halo).map(|(y, x, weight)| weight * grid.at(padded, y, x));
@@ -64,7 +65,8 @@ fn a_padded_read_fills_what_is_outside() {
             &data(),
             |x| around(x).iter().sum(),
             |comm| {
-                let grid = Grid::new(comm, SHAPE, GridOptions { halo: 2, periodic, wet: None });
+                let grid =
+                    Grid::new(comm, SHAPE, GridOptions { halo: 2, periodic, ..Default::default() });
                 let shifted = grid.at(grid.read_padded(&input("x"), 9.0), -2, 1);
                 grid.record("shifted", shifted);
                 add_misfit(grid.sum(shifted));

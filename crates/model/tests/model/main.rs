@@ -3,6 +3,7 @@
 mod arrays;
 mod collectives;
 mod control;
+mod deferred;
 mod grid;
 mod harness;
 mod mesh;

@@ -92,7 +92,7 @@ impl<'a> Survey<'a> {
         let mut stretches = main.insts.split(|inst| matches!(inst.op, Op::TimeLoop { .. }));
         let mut phases = Vec::from_iter(stretches.next().map(|insts| (&[][..], insts, 1.0)));
         for inst in &main.insts {
-            if let Op::TimeLoop { steps, body } = &inst.op {
+            if let Op::TimeLoop { steps, body, .. } = &inst.op {
                 phases.push((&body.params, &body.insts, *steps as f64));
                 phases.extend(stretches.next().map(|insts| (&[][..], insts, 1.0)));
             }

@@ -143,11 +143,16 @@ pub fn prepare(program: &Program, options: &Options) -> Result<Job, Error> {
     let keeps_payloads = keeping.is_some();
     let (schedules, needs) = keeping.unwrap_or(plain);
 
+    let mut strides = program.ranks[0].main.insts.iter().filter_map(|inst| match inst.op {
+        Op::TimeLoop { stride, .. } => Some(u64::from(stride)),
+        _ => None,
+    });
     let mut offset = 0;
     let phases = schedules.iter().enumerate().map(|(p, &schedule)| {
         let (steps, is_loop) = (outlines[p].steps, ranks[0].phases[p].steps.is_some());
         offset += steps + 1;
-        PhasePlan { steps, is_loop, schedule, offset: offset - steps - 1, costs: cost(p) }
+        let stride = is_loop.then(|| strides.next()).flatten().unwrap_or(1);
+        PhasePlan { steps, stride, is_loop, schedule, offset: offset - steps - 1, costs: cost(p) }
     });
     let phases: Vec<PhasePlan> = phases.collect();
     let graph = Graph::new(program, |rank| {

@@ -20,7 +20,7 @@ pub struct Plan {
     pub ranks: u32,
     /// The inputs that get gradients. Empty for a plain run.
     pub wrt: Vec<Arc<str>>,
-    /// The greatest number of steps of all the time loops.
+    /// The greatest number of steps of all the time loops, as the model counts them.
     pub steps: u64,
     /// The most states that any loop stores, its first among them.
     pub snapshots: u64,
@@ -48,6 +48,8 @@ pub struct Plan {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct PhasePlan {
     pub steps: u64,
+    /// How many of the model's steps each of these stands for.
+    pub stride: u64,
     pub is_loop: bool,
     /// It has no steps if the phase is not reversed.
     pub schedule: Schedule,
@@ -66,7 +68,7 @@ pub struct Output {
 
 impl PhasePlan {
     pub(crate) fn step(&self, n: u64, pass: Pass) -> Step {
-        Step { number: self.offset + n, in_loop: self.is_loop.then_some(n), pass }
+        Step { number: self.offset + n, in_loop: self.is_loop.then_some(n * self.stride), pass }
     }
 
     /// The cost of the first pass, of the repeats, and of the reversal.
@@ -97,9 +99,9 @@ impl Plan {
         Self {
             ranks: program.ranks.len() as u32,
             wrt,
-            steps: loops().map(|phase| phase.steps).sum(),
+            steps: loops().map(|phase| phase.steps * phase.stride).sum(),
             snapshots: reversed.map(|schedule| schedule.snapshots).max().unwrap_or(0),
-            recomputed_steps: loops().map(|phase| phase.schedule.repeats()).sum(),
+            recomputed_steps: loops().map(|phase| phase.schedule.repeats() * phase.stride).sum(),
             reverse_estimate: (again + reverse) / first,
             budget_bytes: options.rank_bytes.unwrap_or(rank_bytes),
             rank_bytes,
@@ -146,13 +148,13 @@ impl Plan {
         let loops = || self.phases.iter().filter(|phase| phase.is_loop);
         if !boundary.is_reverse() {
             return self.progress([
-                loops().map(|phase| before(phase, boundary.step())).sum(),
+                loops().map(|phase| before(phase, boundary.step()) * phase.stride).sum(),
                 0,
                 0,
             ]);
         }
         let after = |phase: &PhasePlan| {
-            phase.schedule.steps.saturating_sub(before(phase, boundary.step() + 1))
+            phase.schedule.steps.saturating_sub(before(phase, boundary.step() + 1)) * phase.stride
         };
         self.progress([self.steps, 0, loops().map(after).sum()])
     }
@@ -164,7 +166,8 @@ impl Plan {
     ) -> Progress {
         let loops = self.phases.iter().filter(|phase| phase.is_loop);
         let part = |done: u64, all: u64| done as f64 / all.max(1) as f64;
-        let reversed = part(reversed_steps, loops.map(|phase| phase.schedule.steps).sum());
+        let reversed =
+            part(reversed_steps, loops.map(|phase| phase.schedule.steps * phase.stride).sum());
         // Repeats go by the reversal, since a resumed job makes more of them than were planned.
         let [first, again, reverse] = work(&self.phases);
         let done = first * part(forward_steps, self.steps) + (again + reverse) * reversed;

@@ -150,7 +150,7 @@ impl Job {
                 kernels.entry(call.kernel).or_insert_with(|| {
                     let mut lines = Lines::new();
                     let work = call.body.insts.iter().filter(|i| !matches!(i.op, Op::Const(_)));
-                    for line in work.filter_map(|i| sweeps.tables.sites.get(i.site.0 as usize)) {
+                    for line in work.filter_map(|i| sweeps.tables.sites.get(i.site.line as usize)) {
                         *lines.entry(line.clone()).or_default() += 1;
                     }
                     lines

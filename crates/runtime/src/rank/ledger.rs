@@ -14,7 +14,7 @@ pub const LOG_BYTES: usize = 16 << 10;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Entry {
     pub target: usize,
-    /// A gradient's record, or an output's step over the whole run.
+    /// A gradient's record, or a number that orders an output's steps over the whole run.
     pub row: Option<u64>,
     pub elements: Array,
     /// The number of its last write, among all the rank's.

@@ -278,7 +278,7 @@ impl Machine {
             self.require_finite(args[0], format_args!("the gradient for `{name}`"), site)?;
             self.record(name, args.get(1).copied(), site)?
         } else {
-            self.step.in_loop.map(|_| self.step.number)
+            self.step.in_loop.map(|_| self.step.number << u8::BITS | u64::from(site.later))
         };
         let elements = self.slots.fetch(args[0]);
         Ok(self.ledger.write((target, row), elements, is_gradient, &*self.around.disk)?)
@@ -302,8 +302,9 @@ impl Machine {
     }
 
     pub fn place(&self, message: String, site: Site) -> ModelFailure {
-        let site = self.tables.sites.get(site.0 as usize).map(ToString::to_string);
-        ModelFailure { message, rank: self.rank, step: self.step.in_loop, site }
+        let step = self.step.in_loop.map(|step| step + u64::from(site.later));
+        let site = self.tables.sites.get(site.line as usize).map(ToString::to_string);
+        ModelFailure { message, rank: self.rank, step, site }
     }
 
     /// The boundary before the running step.

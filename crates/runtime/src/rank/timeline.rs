@@ -118,7 +118,7 @@ impl Timeline {
             } else {
                 self.lagging.push_back((step, values.split_off(made)));
             }
-            self.end(stops.then_some(phase.test_site)).await?;
+            self.end(plan, stops.then_some(phase.test_site)).await?;
             self.trail().steps += 1;
             if stops {
                 break;
@@ -183,7 +183,7 @@ impl Timeline {
                     self.machine.rank.0
                 )));
             }
-            self.end(None).await?;
+            self.end(plan, None).await?;
             self.trail().steps = n;
         }
         self.conclude(&code.pass, adjoint);
@@ -201,7 +201,7 @@ impl Timeline {
         next.append(&mut take(&mut self.trail().kept));
         self.begin(Step { in_loop: None, ..plan.step(plan.steps, Pass::Reverse) }).await?;
         self.machine.call(&code.start, &mut adjoint).await?;
-        self.end(None).await?;
+        self.end(plan, None).await?;
         self.machine.slots.clear(code.pass.unneeded[0].iter().copied());
         Ok((next, adjoint))
     }
@@ -232,7 +232,7 @@ impl Timeline {
                         values.truncate(states);
                         self.begin(plan.step(n, Pass::Repeat)).await?;
                         self.machine.call(&code.again, &mut values).await?;
-                        self.end(None).await?;
+                        self.end(plan, None).await?;
                     }
                     self.push(values, to + 1 < end);
                 }
@@ -249,12 +249,12 @@ impl Timeline {
         Ok(())
     }
 
-    async fn end(&mut self, stops: Option<Site>) -> Result<(), Stop> {
+    async fn end(&mut self, plan: &PhasePlan, stops: Option<Site>) -> Result<(), Stop> {
         if let Step { in_loop: Some(_), pass, .. } = self.machine.step {
             let count = &self.counters().steps[pass as usize];
-            count.store(count.load(Relaxed) + 1, Relaxed);
+            count.store(count.load(Relaxed) + plan.stride, Relaxed);
             if self.machine.link.0.is_offline() {
-                self.counters().offline_steps.fetch_add(1, Relaxed);
+                self.counters().offline_steps.fetch_add(plan.stride, Relaxed);
             }
         }
         self.machine.until(|endpoint| endpoint.end_step(stops)).await

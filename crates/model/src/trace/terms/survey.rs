@@ -89,7 +89,7 @@ impl<'a> Survey<'a> {
     }
 
     pub fn line(&self, site: Site) -> &'a Arc<str> {
-        &self.tables.sites[site.0 as usize]
+        &self.tables.sites[site.line as usize]
     }
 
     /// Of all the rank's values and occasions, each once.
@@ -218,7 +218,7 @@ fn note_sources<'a>(inst: &'a Inst, sources: &mut [Source<'a>]) {
     };
     match &inst.op {
         Op::When { then, otherwise } => pass(&inst.outs, &[&then.results, &otherwise.results]),
-        Op::TimeLoop { body, steps } => {
+        Op::TimeLoop { body, steps, .. } => {
             pass(&body.params, &[&inst.args, &body.results[1..]]);
             pass(&inst.outs, &[if *steps == 0 { &inst.args } else { &body.results[1..] }]);
         }
