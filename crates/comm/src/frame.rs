@@ -1,8 +1,9 @@
 //! What workers say to each other, as bytes.
 //!
-//! A frame is its length (four bytes, little-endian), a [`Frame`] in postcard's encoding, and then
-//! the elements of its payload, eight little-endian bytes each.
+//! A frame is its length (four bytes, little-endian), a [`Frame`] in postcard's encoding, how its
+//! payload is packed, and then that payload. A plain one has eight little-endian bytes an element.
 
+use crate::compression::{Compressor, Packing, Route};
 use crate::exchange::{Signal, SumKey};
 use crate::message::{Header, MOST_ELEMENTS};
 use ebbtide_ir::{Array, ExactSum, Rank};
@@ -48,17 +49,37 @@ impl Frame {
         }
     }
 
-    pub fn encode(&self, payload: &Array, bytes: &mut Vec<u8>) {
+    fn route(&self) -> Option<Route> {
+        let Self::Message { destination, header } = self else { return None };
+        Some(Route::new(*destination, header))
+    }
+
+    pub fn encode(
+        &self,
+        payload: &Array,
+        compressor: Option<&mut Compressor>,
+        bytes: &mut Vec<u8>,
+    ) {
+        let packed = compressor.zip(self.route()).and_then(|(compressor, route)| {
+            compressor.choose(route, payload).map(|packing| (compressor, route, packing))
+        });
+        let head = (self, packed.as_ref().map(|&(_, _, packing)| packing));
         let start = bytes.len();
         bytes.extend([0; LENGTH_BYTES]);
-        postcard::to_io(self, &mut *bytes).expect("a frame can be written to memory");
-        bytes.extend_from_slice(payload.as_bytes());
+        postcard::to_io(&head, &mut *bytes).expect("a frame can be written to memory");
+        match packed {
+            Some((compressor, route, packing)) => compressor.pack(route, packing, payload, bytes),
+            None => bytes.extend_from_slice(payload.as_bytes()),
+        }
         let length = (bytes.len() - start - LENGTH_BYTES) as u32;
         bytes[start..][..LENGTH_BYTES].copy_from_slice(&length.to_le_bytes());
     }
 
     /// Takes one frame and its payload off the front of `bytes`, if a whole one is there.
-    pub fn decode(bytes: &mut &[u8]) -> Result<Option<(Self, Array)>, String> {
+    pub fn decode(
+        bytes: &mut &[u8],
+        compressor: &mut Compressor,
+    ) -> Result<Option<(Self, Array)>, String> {
         while let Some(rest) = bytes.strip_prefix(&PING) {
             *bytes = rest;
         }
@@ -70,9 +91,16 @@ impl Frame {
             return Err(format!("a frame of {length} bytes is over {MOST_FRAME_BYTES}"));
         }
         let Some((body, rest)) = rest.split_at_checked(length) else { return Ok(None) };
-        let (frame, elements) = postcard::take_from_bytes(body)
-            .map_err(|error| format!("a frame is malformed: {error}"))?;
-        let payload = Array::from_bytes(elements).ok_or("a frame ends within a number")?;
+        let ((frame, packing), elements) =
+            postcard::take_from_bytes::<(Self, Option<Packing>)>(body)
+                .map_err(|error| format!("a frame is malformed: {error}"))?;
+        let payload = match packing {
+            Some(packing) => {
+                frame.route().and_then(|route| compressor.unpack(route, packing, elements))
+            }
+            None => Array::from_bytes(elements),
+        };
+        let payload = payload.ok_or("a frame's payload is malformed")?;
         *bytes = rest;
         Ok(Some((frame, payload)))
     }

@@ -5,6 +5,7 @@
 //! reversed. Nothing here blocks, reads a clock or knows what an array means. Bytes leave through
 //! a [`Transport`], long records through a [`Disk`], and kept payloads through a [`Volume`].
 
+mod compression;
 mod endpoint;
 mod error;
 mod exchange;

@@ -5,7 +5,7 @@
 //! other workers. A thread with nothing to do borrows from a busy one, then spins, then sleeps.
 
 use crate::{Error, ModelFailure};
-use ebbtide_comm::{Halt, Host};
+use ebbtide_comm::{Exchange, Halt, Host};
 use ebbtide_ir::Rank;
 use parking_lot::{Condvar, Mutex};
 use std::collections::VecDeque;
@@ -51,6 +51,8 @@ pub struct Scheduler {
     lanes: Vec<Lane>,
     spinning: Apart<AtomicUsize>,
     sleeping: Apart<AtomicUsize>,
+    /// The threads that are running tasks. The last to stop flushes what they have all sent.
+    working: Apart<AtomicUsize>,
     unfinished: AtomicUsize,
     finished: (Mutex<()>, Condvar),
     halt: OnceLock<Error>,
@@ -65,6 +67,7 @@ impl Scheduler {
             lanes: (0..threads).map(|_| Lane::default()).collect(),
             spinning: Apart(0.into()),
             sleeping: Apart(0.into()),
+            working: Apart(0.into()),
             unfinished: seats.len().into(),
             finished: Default::default(),
             halt: OnceLock::new(),
@@ -124,17 +127,19 @@ impl Scheduler {
     }
 
     /// One thread's work, until every task has ended.
-    pub fn serve(&self, lane: usize, mut poll: impl FnMut(usize) -> Poll<()>) {
+    pub fn serve(&self, lane: usize, exchange: &Exchange, mut poll: impl FnMut(usize) -> Poll<()>) {
         let own = &self.lanes[lane];
         own.thread.get_or_init(thread::current);
-        while let Some(task) = self.find(lane).or_else(|| self.await_work(lane)) {
+        while let Some(task) = self.find(lane).or_else(|| self.await_work(lane, exchange)) {
             if !own.is_busy.load(Relaxed) {
                 own.is_busy.store(true, SeqCst);
+                self.working.0.fetch_add(1, SeqCst);
             }
             if own.queued.load(SeqCst) > 0 {
                 self.call_for_help();
             }
             self.run(task, &mut poll);
+            exchange.flush();
         }
     }
 
@@ -217,12 +222,15 @@ impl Scheduler {
         })
     }
 
-    fn await_work(&self, lane: usize) -> Option<usize> {
+    fn await_work(&self, lane: usize, exchange: &Exchange) -> Option<usize> {
         let own = &self.lanes[lane];
-        own.is_busy.store(false, SeqCst);
+        if own.is_busy.swap(false, SeqCst) {
+            self.working.0.fetch_sub(1, SeqCst);
+        }
         self.spinning.0.fetch_add(1, SeqCst);
         let mut since = Instant::now();
         let found = loop {
+            exchange.flush();
             let found = self.find(lane).or_else(|| self.borrow(lane));
             if found.is_some() || self.is_finished() {
                 break found;
@@ -262,6 +270,10 @@ impl Host for Scheduler {
     fn wake(&self, rank: Rank) {
         let task = self.seats.binary_search_by_key(&rank, |seat| seat.rank);
         self.wake_task(task.expect("the rank is in this worker"));
+    }
+
+    fn will_flush(&self) -> bool {
+        self.working.0.load(SeqCst) > 0
     }
 
     fn halt(&self, halt: Halt) {

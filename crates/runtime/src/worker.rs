@@ -183,7 +183,7 @@ impl Worker {
 
     fn serve(&self, lane: usize) -> Option<Recorder> {
         let scheduler = &self.around.scheduler;
-        let serve = || scheduler.serve(lane, |task| self.poll(task));
+        let serve = || scheduler.serve(lane, &self.exchange, |task| self.poll(task));
         if self.profile.is_none() {
             serve();
             return None;

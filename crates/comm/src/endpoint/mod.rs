@@ -240,8 +240,14 @@ impl Endpoint {
     /// too; this is for the moment before a long computation.
     pub fn flush(&mut self) {
         if std::mem::take(&mut self.must_flush) {
-            self.exchange.flush();
+            self.exchange.flush_now();
         }
+    }
+
+    /// Lets the frames share a write with other ranks'. Theirs may be due as well.
+    fn flush_soon(&mut self) {
+        self.must_flush = false;
+        self.exchange.flush();
     }
 
     /// The most memory that waiting messages and captures have taken, plus the most that the record has.
@@ -252,7 +258,7 @@ impl Endpoint {
     fn end_turn(&mut self, stops: Option<Place>) {
         (self.turn, self.tick, self.in_step) = (self.turn + 1, self.tick + 1, false);
         self.exchange.end_turn(self.rank, self.turn - 1, stops);
-        self.flush();
+        self.flush_soon();
     }
 
     fn await_settled(&mut self, turns: u64) -> Poll<()> {
@@ -303,7 +309,7 @@ impl Endpoint {
             let waiting = Waiting { turn: self.turn, trigger, choice, site, loop_step, awaits };
             if self.exchange.block(self.rank, waiting, || has_come(self)) {
                 self.blocked_in = Some(self.closure.round);
-                self.flush();
+                self.flush_soon();
                 return Poll::Pending;
             }
             self.absorb(true);
@@ -413,7 +419,7 @@ impl Endpoint {
         };
         self.exchange.block(self.rank, waiting, || false);
         self.blocked_in = Some(self.closure.round);
-        self.flush();
+        self.flush_soon();
         Poll::Pending
     }
 }

@@ -5,6 +5,7 @@
 
 use super::tally::{BLOCKED, DEMANDING, ENDED};
 use super::{Closure, Exchange};
+use crate::compression::Compressor;
 use crate::message::Message;
 use crate::{Awaited, Halt, Place, lock};
 use ebbtide_ir::{Rank, Site};
@@ -14,6 +15,8 @@ use std::sync::{Arc, Mutex, OnceLock};
 #[repr(align(128))]
 pub(super) struct Mailbox {
     pub inbox: Mutex<Inbox>,
+    /// For what the rank sends to other machines.
+    pub packer: Mutex<Compressor>,
     pub sites: OnceLock<Box<[Arc<str>]>>,
 }
 

@@ -12,6 +12,7 @@ pub(crate) use mailbox::{Choice, Trigger, Waiting};
 pub(crate) use sums::{Contribution, Outcome, SumKey};
 pub(crate) use tally::{Closure, scramble};
 
+use crate::compression::Compressor;
 use crate::frame::Frame;
 use crate::message::Message;
 use crate::testing::Disturbance;
@@ -36,6 +37,10 @@ pub trait Host: Send + Sync {
     fn wake(&self, rank: Rank);
     /// The job cannot finish. This comes at most once.
     fn halt(&self, halt: Halt);
+    /// Whether some thread is at work, and will [`flush`](Exchange::flush) once it no longer is.
+    fn will_flush(&self) -> bool {
+        false
+    }
 }
 
 /// Ordered streams of bytes to the other workers, which pass them to [`Exchange::receive`].
@@ -44,6 +49,14 @@ pub trait Transport: Send + Sync {
     fn queue(&self, to: Worker, write: &mut dyn FnMut(&mut Vec<u8>));
     /// Starts what has been queued on its way.
     fn flush(&self);
+    /// The same, but a little that has only just been queued may wait for more to go with it.
+    fn flush_ripe(&self) {
+        self.flush();
+    }
+    /// Whether bytes reach the worker so cheaply that packing them would only cost time.
+    fn is_near(&self, _to: Worker) -> bool {
+        false
+    }
 }
 
 /// Apart from `worker` and the disk, all the workers of a job must have the same configuration.
@@ -62,6 +75,8 @@ pub struct Exchange {
     pub(crate) config: Config,
     pub(crate) host: Arc<dyn Host>,
     transport: Option<Arc<dyn Transport>>,
+    /// For what comes from each worker.
+    unpackers: Box<[Mutex<Compressor>]>,
     tree: Tree,
     /// The ranks of this worker, in order.
     local: Vec<Rank>,
@@ -90,9 +105,11 @@ impl Exchange {
         assert!(transport.is_some() || config.placement.iter().all(is_here));
         let tree = Tree::new(config.placement.iter().copied(), config.worker);
         let ranks = (0..).map(Rank).zip(config.placement.iter());
+        let last_worker = config.placement.iter().max().map_or(0, |worker| worker.0);
         Arc::new(Self {
             host,
             transport,
+            unpackers: (0..=last_worker).map(|_| Default::default()).collect(),
             local: ranks.filter(|(_, worker)| is_here(worker)).map(|(rank, _)| rank).collect(),
             mailboxes: config.placement.iter().map(|w| is_here(w).then(Box::default)).collect(),
             // Another worker may have heard of a whole window's settlements before this one.
@@ -146,7 +163,8 @@ impl Exchange {
     }
 
     fn receive_frames(&self, from: Worker, bytes: &mut &[u8]) -> Result<(), String> {
-        let frames = std::iter::from_fn(|| Frame::decode(bytes).transpose());
+        let link = &self.unpackers[from.0 as usize];
+        let frames = std::iter::from_fn(|| Frame::decode(bytes, &mut lock(link)).transpose());
         let frames: Vec<_> = frames.collect::<Result<_, _>>()?;
         let mut census = lock(&self.census);
         for (frame, payload) in frames {
@@ -208,13 +226,27 @@ impl Exchange {
             self.tally(turn).count_sent(self.config.worker, to);
         }
         let transport = self.transport.as_ref().expect("there are other workers");
-        transport.queue(to, &mut |bytes| frame.encode(payload, bytes));
+        match frame {
+            // Ranks pack side by side, and not while they hold the link's queue.
+            Frame::Message { header, .. } if !transport.is_near(to) => {
+                let (packer, mut packed) = (&self.mailbox(header.stamp.source).packer, Vec::new());
+                frame.encode(payload, Some(&mut lock(packer)), &mut packed);
+                transport.queue(to, &mut |bytes| bytes.extend_from_slice(&packed));
+            }
+            _ => transport.queue(to, &mut |bytes| frame.encode(payload, None, bytes)),
+        }
     }
 
-    pub(crate) fn flush(&self) {
-        if let Some(transport) = &self.transport {
-            transport.flush();
+    /// Starts frames on their way, but lets the newest wait for company while the host is at work.
+    pub fn flush(&self) {
+        match &self.transport {
+            Some(transport) if self.host.will_flush() => transport.flush_ripe(),
+            _ => self.flush_now(),
         }
+    }
+
+    pub(crate) fn flush_now(&self) {
+        self.transport.iter().for_each(|transport| transport.flush());
     }
 
     fn halt(&self, halt: Halt) {

@@ -3,6 +3,9 @@
 //! A rank's thread writes to the socket itself, which saves waking another thread on every
 //! exchange. One thread for each worker does the rest: it dials, answers, reads everything as it
 //! comes, finishes the writes that would have blocked, and watches for silence.
+//!
+//! A packet can cost as much as several kilobytes, so ranks that send at about the same time share
+//! one write.
 
 mod switchboard;
 mod wire;
@@ -13,9 +16,13 @@ use std::io;
 use std::net::{SocketAddr, TcpListener};
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, Mutex, OnceLock, Weak};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use switchboard::Switchboard;
 use wire::Wire;
+
+/// A queue is ripe once it is this old, or this long.
+const LINGER: Duration = Duration::from_micros(100);
+const RIPE_BYTES: usize = 48 << 10;
 
 pub struct Config {
     /// A connection from any other job or epoch is refused.
@@ -40,8 +47,10 @@ pub struct Network(Arc<Shared>);
 
 struct Shared {
     links: Box<[Link]>,
-    /// The workers whose queues have filled since they were last written.
-    unwritten: Mutex<Vec<Worker>>,
+    /// The workers whose queues have filled since they were last written, and when each is ripe.
+    unwritten: Mutex<Vec<(Worker, Instant)>>,
+    /// Spares idle threads that lock.
+    has_unwritten: AtomicBool,
     to_dial: Mutex<Vec<Worker>>,
     exchange: OnceLock<Weak<Exchange>>,
     waker: mio::Waker,
@@ -50,6 +59,7 @@ struct Shared {
 
 #[derive(Default)]
 struct Link {
+    is_on_this_machine: bool,
     queue: Mutex<Vec<u8>>,
     /// Set once both ends have agreed to use this connection.
     wire: OnceLock<Arc<Wire>>,
@@ -59,9 +69,13 @@ impl Network {
     /// Answers other workers from now on, and holds what they send until [`start`](Self::start).
     pub fn new(config: Config) -> io::Result<Arc<Self>> {
         let poll = mio::Poll::new()?;
+        let here = config.peers[config.worker.0 as usize].ip();
+        let link =
+            |peer: &SocketAddr| Link { is_on_this_machine: peer.ip() == here, ..Link::default() };
         let shared = Arc::new(Shared {
-            links: config.peers.iter().map(|_| Link::default()).collect(),
+            links: config.peers.iter().map(link).collect(),
             unwritten: Mutex::default(),
+            has_unwritten: AtomicBool::new(false),
             to_dial: Mutex::default(),
             exchange: OnceLock::new(),
             waker: mio::Waker::new(poll.registry(), switchboard::WAKER)?,
@@ -88,26 +102,55 @@ impl Drop for Network {
 impl Transport for Network {
     fn queue(&self, to: Worker, write: &mut dyn FnMut(&mut Vec<u8>)) {
         let mut queue = lock(&self.0.link(to).queue);
-        if queue.is_empty() {
-            lock(&self.0.unwritten).push(to);
-        }
+        let before = queue.len();
         write(&mut queue);
+        let is_long = queue.len() >= RIPE_BYTES;
+        if before == 0 || (is_long && before < RIPE_BYTES) {
+            let ripe = Instant::now() + if is_long { Duration::ZERO } else { LINGER };
+            let mut unwritten = lock(&self.0.unwritten);
+            unwritten.retain(|(worker, _)| *worker != to);
+            unwritten.push((to, ripe));
+            self.0.has_unwritten.store(true, SeqCst);
+        }
     }
 
     fn flush(&self) {
-        let next = || lock(&self.0.unwritten).pop();
-        while let Some(worker) = next() {
-            if !self.0.link(worker).write() {
-                lock(&self.0.to_dial).push(worker);
-                self.0.wake();
-            }
-        }
+        self.0.write(|_| true);
+    }
+
+    fn flush_ripe(&self) {
+        self.0.write(|ripe| ripe <= Instant::now());
+    }
+
+    fn is_near(&self, to: Worker) -> bool {
+        self.0.link(to).is_on_this_machine
     }
 }
 
 impl Shared {
     fn link(&self, worker: Worker) -> &Link {
         &self.links[worker.0 as usize]
+    }
+
+    fn awaits_write(&self, worker: Worker) -> bool {
+        lock(&self.unwritten).iter().any(|(unwritten, _)| *unwritten == worker)
+    }
+
+    fn write(&self, is_due: impl Fn(Instant) -> bool) {
+        let next = || {
+            let mut unwritten = lock(&self.unwritten);
+            let index = unwritten.iter().position(|&(_, ripe)| is_due(ripe))?;
+            self.has_unwritten.store(unwritten.len() > 1, SeqCst);
+            Some(unwritten.remove(index).0)
+        };
+        while self.has_unwritten.load(SeqCst)
+            && let Some(worker) = next()
+        {
+            if !self.link(worker).write() {
+                lock(&self.to_dial).push(worker);
+                self.wake();
+            }
+        }
     }
 
     fn wake(&self) {

@@ -196,6 +196,8 @@ impl Switchboard {
         }
         let call = &self.calls[&token];
         match call.stage {
+            // Whoever is to write a queue that is still ripening will do so.
+            Stage::Open(peer) if self.shared.awaits_write(peer) => Ok(()),
             Stage::Open(peer) => call.wire.write(&self.shared.link(peer).queue),
             _ => call.wire.write(&call.greeting),
         }
@@ -277,6 +279,8 @@ impl Switchboard {
         }
         // Calls that found no free descriptor bring no new event.
         self.accept();
+        // The threads that promised to write may be held up, as by a slow disk.
+        self.shared.write(|_| true);
         if let Some(exchange) = self.exchange() {
             exchange.nudge();
         }

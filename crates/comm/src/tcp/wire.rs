@@ -3,6 +3,7 @@
 use crate::lock;
 use mio::net::TcpStream;
 use std::io::{self, ErrorKind, Read, Write};
+use std::os::fd::AsRawFd;
 use std::sync::Mutex;
 
 /// How much is encrypted ahead of the socket, and how large an idle buffer may stay.
@@ -23,6 +24,7 @@ struct State {
 impl Wire {
     pub fn new(socket: TcpStream, mut tls: rustls::Connection) -> io::Result<Self> {
         socket.set_nodelay(true)?;
+        resend_sooner(&socket);
         tls.set_buffer_limit(Some(BATCH_BYTES));
         Ok(Self { socket, state: Mutex::new(State { tls, taken: Vec::new(), encrypted: 0 }) })
     }
@@ -75,5 +77,17 @@ impl Wire {
             tls.reader().read_exact(&mut plain[start..])?;
         }
         Ok(count)
+    }
+}
+
+/// One lost packet holds up a whole job, for 200 ms by default. Linux before 6.15 refuses these
+/// options, and keeps to that.
+fn resend_sooner(socket: &TcpStream) {
+    const TCP_RTO_MIN_US: i32 = 45;
+    const TCP_DELACK_MAX_US: i32 = 46;
+    for (option, micros) in [(TCP_RTO_MIN_US, 20_000i32), (TCP_DELACK_MAX_US, 10_000)] {
+        let (value, len) = ((&raw const micros).cast(), size_of_val(&micros) as u32);
+        // SAFETY: the socket is open, and the value is as long as is said.
+        unsafe { libc::setsockopt(socket.as_raw_fd(), libc::IPPROTO_TCP, option, value, len) };
     }
 }

@@ -1,0 +1,117 @@
+//! Predicting a payload from those before it.
+//!
+//! A polynomial through an element's last few values gives a guess. To it is added what the guess
+//! missed by in the layer above, since the layers of a field tend to change together.
+
+use super::bits;
+use serde::{Deserialize, Serialize};
+use std::collections::VecDeque;
+
+/// Rounding errors double with each payload that a guess rests on, so more gain little.
+pub const DEPTH: usize = 6;
+/// By the order of the guess: the weights of the past payloads, newest first.
+const WEIGHTS: [&[f64]; DEPTH + 1] = [
+    &[],
+    &[1.0],
+    &[2.0, -1.0],
+    &[3.0, -3.0, 1.0],
+    &[4.0, -6.0, 4.0, -1.0],
+    &[5.0, -10.0, 10.0, -5.0, 1.0],
+    &[6.0, -15.0, 20.0, -15.0, 6.0, -1.0],
+];
+const MOST_LAYERS: usize = 128;
+/// The sender tries every recipe on this many elements, once in this many payloads.
+const SAMPLES: usize = 32;
+const TRIAL_INTERVAL: usize = 64;
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Recipe {
+    order: usize,
+    /// The payload's shape is not known here, so its first axis is found by trial.
+    layers: usize,
+}
+
+#[derive(Default)]
+pub struct History {
+    len: usize,
+    /// Newest first, and tamed.
+    past: VecDeque<Box<[f64]>>,
+    payloads: usize,
+    recipe: Recipe,
+}
+
+impl History {
+    pub fn len(&self) -> usize {
+        self.len
+    }
+
+    /// A payload of another length starts afresh.
+    pub fn resized(&mut self, len: usize) -> &mut Self {
+        if self.len != len {
+            *self = Self { len, ..Self::default() };
+        }
+        self
+    }
+
+    pub fn can_follow(&self, Recipe { order, layers }: Recipe) -> bool {
+        order <= self.past.len() && self.len > 0 && self.len.is_multiple_of(layers)
+    }
+
+    pub fn recipe_for(&mut self, payload: &[f64]) -> Recipe {
+        if [0, 1, DEPTH].contains(&self.payloads) || self.payloads.is_multiple_of(TRIAL_INTERVAL) {
+            let layers = (1..=MOST_LAYERS).filter(|&layers| self.len.is_multiple_of(layers));
+            let orders = |layers| (0..=self.past.len()).map(move |order| Recipe { order, layers });
+            let best = layers.flat_map(orders).min_by_key(|&recipe| self.cost(recipe, payload));
+            self.recipe = best.expect("there is a guess of zero");
+        }
+        self.recipe
+    }
+
+    /// Takes in the next payload. `code` is given each word with the bits that are predicted for
+    /// it, and returns the element's own.
+    #[inline]
+    pub fn advance(
+        &mut self,
+        recipe: Recipe,
+        words: &mut [u64],
+        code: impl Fn(&mut u64, u64) -> u64,
+    ) {
+        let mut guesses = vec![0.0; self.len];
+        for (weight, past) in WEIGHTS[recipe.order].iter().zip(&self.past) {
+            guesses.iter_mut().zip(past).for_each(|(guess, past)| *guess += weight * past);
+        }
+        let oldest = if self.past.len() == DEPTH { self.past.pop_back() } else { None };
+        let mut newest = oldest.unwrap_or_else(|| vec![0.0; self.len].into());
+        let width = self.len / recipe.layers;
+        let mut misses = vec![0.0; width];
+        let layers = words.chunks_mut(width).zip(newest.chunks_mut(width));
+        for ((words, newest), guesses) in layers.zip(guesses.chunks(width)) {
+            let elements = words.iter_mut().zip(newest).zip(guesses).zip(&mut misses);
+            for (((word, newest), guess), miss) in elements {
+                *newest = tame(f64::from_bits(code(word, (guess + *miss).to_bits())));
+                *miss = *newest - guess;
+            }
+        }
+        self.past.push_front(newest);
+        self.payloads += 1;
+    }
+
+    /// The bits that a scattered sample would take.
+    fn cost(&self, recipe: Recipe, payload: &[f64]) -> u32 {
+        let weights = || WEIGHTS[recipe.order].iter().zip(&self.past);
+        let guess = |i: usize| weights().map(|(weight, past)| weight * past[i]).sum::<f64>();
+        let bits = |i: usize| {
+            let above = i.checked_sub(self.len / recipe.layers);
+            let predicted = guess(i) + above.map_or(0.0, |i| tame(payload[i]) - guess(i));
+            bits::width(bits::difference(payload[i].to_bits(), predicted.to_bits()))
+        };
+        let golden = |sample: usize| sample * 40_503 % 65_536 * self.len / 65_536;
+        (0..SAMPLES).map(golden).map(bits).sum()
+    }
+}
+
+/// Sums of these can neither overflow nor be subnormal, so every processor gives the same bits.
+#[inline]
+fn tame(element: f64) -> f64 {
+    if (element.abs() > 1e-270) & (element.abs() < 1e270) { element } else { 0.0 }
+}
