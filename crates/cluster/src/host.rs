@@ -18,6 +18,10 @@ use tokio::sync::mpsc;
 pub trait Host: Send + Sync {
     /// Has the node at `address` [`serve`](crate::Node::serve) a request, perhaps more than once.
     async fn call(&self, address: &str, request: Bytes) -> io::Result<Bytes>;
+    /// The least time in which another machine has answered this one, if any has.
+    fn round_trip(&self) -> Option<Duration> {
+        None
+    }
     fn start_worker(&self) -> io::Result<WorkerLink>;
     fn scratch_file(&self) -> Result<Box<dyn ScratchFile>>;
     /// An empty file that a worker writes too.

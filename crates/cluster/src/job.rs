@@ -2,7 +2,7 @@
 
 use crate::{Error, Profile, Result, limits, wire};
 use ebbtide_kernels::Isa;
-use ebbtide_runtime::{Options, Outcome, Progress};
+use ebbtide_runtime::{Forecast, Options, Outcome, Progress};
 use ebbtide_store::Hash;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -101,7 +101,7 @@ impl From<Vectors> for Isa {
 /// How a job is laid out on the machines. None of it changes a bit of the result.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Layout {
-    /// With `None`, the fewest that give every rank a core and its memory.
+    /// With `None`, as many as shorten the wait, up to a core for every rank.
     pub machines: Option<usize>,
     /// On each machine. With `None`, one for each core that the job is given.
     pub threads: Option<usize>,
@@ -150,6 +150,8 @@ pub struct Spec {
     pub inputs: BTreeMap<Arc<str>, InputSpec>,
     pub options: Options,
     pub layout: Layout,
+    /// Lets the job do without machines that would not shorten it.
+    pub forecast: Option<Forecast>,
     /// Computes again even if a result is saved. A client repeats the same number when it retries.
     pub fresh: Option<u64>,
     /// Whether the job goes on while no client waits for it.

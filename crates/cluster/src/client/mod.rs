@@ -13,7 +13,7 @@ use crate::{
 };
 use bytes::Bytes;
 use ebbtide_ir::Program;
-use ebbtide_runtime::{Options, Tensor};
+use ebbtide_runtime::{Forecast, Options, Tensor};
 use ebbtide_store::Hash;
 use embedded::Embedded;
 use futures::stream::{self, StreamExt, TryStreamExt};
@@ -164,8 +164,10 @@ impl Client {
             limits::check(&what, bytes.len() as u64, limits::BLOB_BYTES)?;
             Ok(named(bytes.into()))
         };
-        let (encoded, elements) = rayon::join(
-            || named(PROGRAM.encode(program).into()),
+        let has_choice = layout.machines.is_none() && self.link.embedded.is_none();
+        let forecast = || has_choice.then(|| Forecast::new(program, options)).flatten();
+        let ((encoded, forecast), elements) = rayon::join(
+            || rayon::join(|| named(PROGRAM.encode(program).into()), forecast),
             || inputs.par_iter().map(lend).collect::<Result<Vec<_>>>(),
         );
         let elements = elements?;
@@ -182,6 +184,7 @@ impl Client {
                 ..options.clone()
             },
             layout: layout.clone(),
+            forecast,
             fresh: fresh.then(random),
             detached,
             request: Some(random()),

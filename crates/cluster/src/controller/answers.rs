@@ -56,6 +56,7 @@ pub struct Beat {
     pub roster_stamp: Stamp,
     /// The epochs that it takes part in, with the headway of those that it leads.
     pub epochs: BTreeMap<Stamp, Option<Headway>>,
+    pub round_trip: Option<Duration>,
     pub hold: Duration,
 }
 

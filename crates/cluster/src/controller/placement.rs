@@ -3,14 +3,20 @@
 use super::ledger::{Boot, Job, Member, Seat};
 use crate::{Capacity, Spec};
 use std::cmp::Reverse;
+use std::time::Duration;
 
 /// What a worker process holds besides its ranks.
 pub const PROCESS_BYTES: u64 = 8 << 20;
+
+/// More machines are taken only if fewer would be this many times as slow.
+const WORTHWHILE: f64 = 1.05;
 
 /// A machine that can be given work, and what running epochs have left of it.
 pub struct Offer<'a> {
     pub member: &'a Member,
     pub free: Capacity,
+    /// To other machines. Nodes that share one machine have none.
+    pub round_trip: Option<Duration>,
 }
 
 /// What one rank costs a machine besides its own budget.
@@ -42,6 +48,7 @@ pub fn place(job: &Job, offers: &[Offer]) -> Option<Vec<Seat>> {
     let (members, idle) = best_first(|offer| offer.member.capacity);
     let enough = || fewest(&idle, |machines| (ranks, wish(machines).unwrap_or(0)));
     let count = spec.layout.machines.or_else(enough).unwrap_or(idle.len()).min(idle.len());
+    let count = worthwhile(spec, &idle[..count], &offers, wish).unwrap_or(count);
     let (cores, memory) = total(&idle[..count]);
     let cores = cores.min(ranks);
     // With no budget, a job waits for half of the memory that goes with its cores.
@@ -59,6 +66,25 @@ pub fn place(job: &Job, offers: &[Offer]) -> Option<Vec<Seat>> {
         share: Capacity { cores: cores[i] as usize, ..free[i] },
     };
     Some((0..count).map(seat).collect())
+}
+
+/// How many of the machines shorten the job, if that is to be chosen and can be foreseen.
+fn worthwhile(
+    spec: &Spec,
+    machines: &[Capacity],
+    offers: &[&Offer],
+    wish: impl Fn(usize) -> Option<u64>,
+) -> Option<usize> {
+    let forecast = spec.forecast.as_ref().filter(|_| spec.layout.machines.is_none())?;
+    // A node's quickest answer may have taken two trips, as when the leader asks its followers.
+    let mut trips: Vec<_> = offers.iter().filter_map(|offer| offer.round_trip).collect();
+    trips.sort();
+    let round_trip = *trips.get(trips.len() / 4)?;
+    let memory = |count| (0, wish(count).unwrap_or(u64::MAX).min(forecast.ample_bytes));
+    let seconds = |count| forecast.seconds(count, total(&machines[..count]).0, round_trip);
+    let mut counts = fewest(machines, memory)?..=machines.len();
+    let least = counts.clone().map(seconds).fold(f64::INFINITY, f64::min);
+    counts.find(|&count| seconds(count) <= WORTHWHILE * least)
 }
 
 /// Leaves out the stragglers, and one end of every link that has failed the job, but never all.

@@ -34,6 +34,7 @@ pub struct Hearsay {
     pub term: Option<Vote>,
     pub silences: Silences,
     leaving: BTreeSet<Boot>,
+    round_trips: BTreeMap<Boot, Duration>,
     attended: BTreeMap<JobId, Ticks>,
     /// Since when each job has been queued, by the stamp at which it was.
     queued: BTreeMap<(JobId, Stamp), Ticks>,
@@ -58,6 +59,7 @@ impl Hearsay {
     pub fn hear(&mut self, beat: &Beat) -> bool {
         let was_fit = self.is_fit(beat.member.boot);
         self.silences.hear(beat);
+        self.round_trips.extend(beat.round_trip.map(|time| (beat.member.boot, time)));
         self.leaving.extend(beat.leaving.then_some(beat.member.boot));
         self.headway.extend(beat.epochs.iter().filter_map(|(&id, way)| Some((id, way.clone()?))));
         !was_fit
@@ -190,7 +192,9 @@ impl Hearsay {
     /// What is free, or would be without one epoch.
     fn offers<'a>(&self, ledger: &'a Ledger, without: Option<Stamp>) -> Vec<Offer<'a>> {
         let fit = ledger.up().filter(|member| self.is_fit(member.boot));
-        let offer = |member| Offer { member, free: member.capacity };
+        let round_trip = |boot| self.round_trips.get(&boot).copied();
+        let offer =
+            |member| Offer { member, free: member.capacity, round_trip: round_trip(member.boot) };
         let mut offers: BTreeMap<_, _> = fit.map(|member| (member.boot, offer(member))).collect();
         for seat in
             ledger.epochs().filter(|epoch| Some(epoch.id) != without).flat_map(|epoch| &epoch.seats)

@@ -6,8 +6,9 @@ use crate::node::Request;
 use crate::worker::Reached;
 use crate::*;
 use ebbtide_comm::testing::Dice;
-use ebbtide_runtime::{Boundary, Options};
+use ebbtide_runtime::{Boundary, Forecast, Options};
 use ebbtide_store::{Blob, Fate, Group, Hash};
+use std::time::Duration;
 
 const HOUR: Stamp = 3_600_000_000;
 
@@ -20,6 +21,7 @@ fn spec(ranks: u32) -> Spec {
         inputs,
         options,
         layout: Layout::default(),
+        forecast: None,
         fresh: None,
         detached: true,
         request: None,
@@ -142,7 +144,7 @@ fn a_job_gets_only_what_is_free_and_always_gets_an_idle_cluster() {
                 free.cores = dice.below(free.cores as u64 + 1) as usize;
                 free.memory_bytes = dice.below(free.memory_bytes + 1);
             }
-            Offer { member, free }
+            Offer { member, free, round_trip: None }
         });
         let offers: Vec<_> = offers.collect();
         let Some(seats) = place(job, &offers) else {
@@ -165,7 +167,8 @@ fn a_job_does_without_one_end_of_a_failed_link() {
     let mut ledger = Ledger::default();
     let id = ledger.queue(spec(100));
     let members: Vec<_> = (0..4).map(|n| member(n, 4, 1 << 30)).collect();
-    let offers: Vec<_> = members.iter().map(|m| Offer { member: m, free: m.capacity }).collect();
+    let offers: Vec<_> =
+        members.iter().map(|m| Offer { member: m, free: m.capacity, round_trip: None }).collect();
     let used = |blames: &[(Boot, Boot)]| {
         let mut job = ledger.jobs[&id].clone();
         job.blames = blames.into();
@@ -223,4 +226,26 @@ fn mutated_messages_are_refused_or_understood() {
     }
     assert!(understood > 1000, "most mutations stop at the first byte");
     assert!(wire::frame_len([0xff; 8]).is_err());
+}
+
+#[test]
+fn a_job_leaves_out_the_machines_that_would_not_shorten_it() {
+    let members: Vec<_> = (0..64).map(|n| member(n, 8, 32 << 30)).collect();
+    let used = |work_s, ample_bytes, micros: Option<u64>, machines| {
+        let (crossings, sent_bytes) = (20_000.0, vec![1e9; 9]);
+        let forecast = Forecast { work_s, longest_s: 0.0, crossings, sent_bytes, ample_bytes };
+        let layout = Layout { machines, ..Layout::default() };
+        let mut ledger = Ledger::default();
+        let id = ledger.queue(Spec { forecast: Some(forecast), layout, ..spec(512) });
+        let round_trip = micros.map(Duration::from_micros);
+        let offer = |member| Offer { member, free: member.capacity, round_trip };
+        place(&ledger.jobs[&id], &members.iter().map(offer).collect::<Vec<_>>()).unwrap().len()
+    };
+    assert_eq!(used(100.0, 0, Some(1000), None), 1);
+    assert!(used(100.0, 0, Some(10), None) > 16, "the network is fast");
+    assert!((8..48).contains(&used(1000.0, 0, Some(1000), None)));
+    assert!(used(1e6, 0, Some(1000), None) > 56);
+    assert!(used(1.0, 100 << 30, Some(1000), None) == 4, "it needs their memory");
+    assert_eq!(used(100.0, 0, Some(1000), Some(7)), 7);
+    assert_eq!(used(100.0, 0, None, None), 64);
 }

@@ -35,6 +35,7 @@ impl Node {
                     leaving: *self.leaving.borrow(),
                     roster_stamp: known.roster.stamp,
                     epochs: epochs.collect(),
+                    round_trip: self.host.round_trip(),
                     hold: if leads || *self.leaving.borrow() { LEADING_HOLD } else { IDLE_HOLD },
                 }
             };

@@ -294,6 +294,10 @@ impl Host for System {
         self.network.call(address, &request).await
     }
 
+    fn round_trip(&self) -> Option<Duration> {
+        self.network.round_trip()
+    }
+
     fn start_worker(&self) -> io::Result<WorkerLink> {
         self.processes.start()
     }

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use std::collections::HashMap;
 use std::io;
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use tokio::io::BufReader;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::{sleep, timeout};
@@ -38,11 +38,17 @@ fn tuned(stream: TcpStream) -> io::Result<BufReader<TcpStream>> {
 pub struct Pool {
     tls: TlsConnector,
     idle: Mutex<HashMap<String, Vec<Connection>>>,
+    round_trip: Mutex<Option<Duration>>,
 }
 
 impl Pool {
     pub fn new(credentials: &Credentials) -> Result<Self> {
-        Ok(Self { tls: credentials.node_tls(&[NODE_PROTOCOL])?.into(), idle: Mutex::default() })
+        let tls = credentials.node_tls(&[NODE_PROTOCOL])?.into();
+        Ok(Self { tls, idle: Mutex::default(), round_trip: Mutex::default() })
+    }
+
+    pub fn round_trip(&self) -> Option<Duration> {
+        *self.round_trip.lock().unwrap()
     }
 
     pub async fn call(&self, address: &str, request: &[u8]) -> io::Result<Bytes> {
@@ -63,8 +69,14 @@ impl Pool {
         mut connection: Connection,
         request: &[u8],
     ) -> io::Result<Bytes> {
+        let asked = Instant::now();
         write_frame(&mut connection, request).await?;
         let reply = read_frame(&mut connection).await?;
+        let socket = connection.get_ref().0.get_ref();
+        if socket.peer_addr().is_ok_and(|peer| !peer.ip().is_loopback()) {
+            let mut least = self.round_trip.lock().unwrap();
+            *least = Some(asked.elapsed().min(least.unwrap_or(Duration::MAX)));
+        }
         let mut idle = self.idle.lock().unwrap();
         let idle = idle.entry(address.to_owned()).or_default();
         if idle.len() < IDLE_FOR_EACH_PEER {

@@ -95,6 +95,7 @@ fn work(plan: Plan, steps: u64) -> Work {
     let local = Local { threads: Some(1), ..Local::default() };
     let expected = runtime::run(&program, &inputs, &options, &local).map(|o| o.checksum());
     let spec = Spec {
+        forecast: None,
         program: Upload::of(&uploads[0]),
         ranks: RANKS as u32,
         inputs: [("x".into(), InputSpec { shape, upload: Upload::of(&uploads[1]) })].into(),

@@ -1,4 +1,4 @@
-//! A static model of time, in nanoseconds. Only its ratios are used.
+//! A static model of time, in nanoseconds. Its ratios are better than its absolute values.
 
 use ebbtide_ir::{Binary, Block, Inst, Op, Sweeps, Tables, Unary, Value};
 use serde::{Deserialize, Serialize};
@@ -73,6 +73,16 @@ fn time(block: &Block, tables: &Tables) -> f64 {
         };
         let fixed = if inst.op.communicates() { MESSAGE } else { INSTRUCTION };
         total += times * (fixed + touched * ACCESS + operations(inst, tables) * OPERATION);
+    });
+    total
+}
+
+/// The time of a traced block, supposing that its arithmetic is fused and stays in the cache.
+pub fn fused_time(block: &Block, tables: &Tables) -> f64 {
+    let mut total = 0.0;
+    visit_expected(block, 1.0, &mut |inst, times| {
+        let fixed = if inst.op.communicates() { MESSAGE } else { 0.0 };
+        total += times * (fixed + operations(inst, tables) * OPERATION);
     });
     total
 }

@@ -3,10 +3,12 @@
 pub(crate) mod account;
 mod backlog;
 mod cost;
+mod forecast;
 mod graph;
 mod partition;
 mod plan;
 
+pub use forecast::Forecast;
 pub use graph::{Graph, Load};
 pub use plan::{Output, PhasePlan, Plan};
 

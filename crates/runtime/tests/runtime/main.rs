@@ -3,6 +3,7 @@
 mod backlog;
 mod checkpoints;
 mod failures;
+mod forecast;
 mod messages;
 mod models;
 mod non_finite;

@@ -1,0 +1,112 @@
+//! How long a job would take on so many machines, from its traced program alone. The machines are
+//! chosen before anything is planned, so this is rough: it is to tell one from eight, or from sixty.
+
+use super::cost::{fused_time, visit_expected};
+use super::{Goal, Graph, Options};
+use ebbtide_ir::{Block, Op, Program, RankProgram};
+use rayon::prelude::*;
+use serde::{Deserialize, Serialize};
+use std::time::Duration;
+
+/// A gradient's arithmetic in forward runs, and how many of its sweeps send messages.
+const GRADIENT_WORK: f64 = 5.0;
+const GRADIENT_SWEEPS: f64 = 2.0;
+const INTERPRETER_SLOWNESS: f64 = 10.0;
+/// A network's bandwidth is taken to go with its latency: 1 ms with 400 MB/s, or 40 us with 10 GB/s.
+const BYTES_A_ROUND_TRIP: f64 = 400e3;
+/// The start and the end of a job on several machines.
+const ROUND_TRIPS_OUTSIDE: f64 = 100.0;
+/// Every step waits for its slowest machine, so each doubling adds this part to the network's time.
+const STRAGGLING: f64 = 0.15;
+
+/// What a whole job asks of its machines and their network.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Forecast {
+    /// Seconds of one core: of all the ranks, and of the busiest.
+    pub work_s: f64,
+    pub longest_s: f64,
+    /// How often, one after another, a rank waits for what another has just sent.
+    pub crossings: f64,
+    /// The most that a machine sends, among 2, 4, 8 and so on.
+    pub sent_bytes: Vec<f64>,
+    /// Memory with which all the ranks are sure to fit.
+    pub ample_bytes: u64,
+}
+
+impl Forecast {
+    /// `None` if the program is not well formed, which its job will report.
+    pub fn new(program: &Program, options: &Options) -> Option<Self> {
+        program.verify().ok()?;
+        let is_gradient = options.goal != Goal::Forward;
+        let (work, sweeps) =
+            if is_gradient { (GRADIENT_WORK, GRADIENT_SWEEPS) } else { (1.0, 1.0) };
+        let work = work * if options.compiled { 1.0 } else { INTERPRETER_SLOWNESS };
+        let each = |rank: &RankProgram| {
+            let time = work * fused_time(&rank.main, &rank.tables);
+            (time, ample_bytes(rank, is_gradient), crossings(&rank.main))
+        };
+        let ranks: Vec<_> = program.ranks.par_iter().map(each).collect();
+        let graph = Graph::new(program, |rank| (ranks[rank].0, 0));
+        Some(Self {
+            work_s: 1e-9 * ranks.iter().map(|rank| rank.0).sum::<f64>(),
+            longest_s: 1e-9 * ranks.iter().map(|rank| rank.0).fold(0.0, f64::max),
+            ample_bytes: ranks.iter().map(|rank| rank.1).sum::<f64>() as u64,
+            crossings: sweeps * ranks.iter().map(|rank| rank.2).fold(0.0, f64::max),
+            sent_bytes: sent_bytes(&graph).map(|bytes| sweeps * bytes).collect(),
+        })
+        .filter(|this| {
+            (this.work_s + this.crossings + this.sent_bytes.iter().sum::<f64>()).is_finite()
+        })
+    }
+
+    /// The wait on machines that have `cores` together.
+    pub fn seconds(&self, machines: usize, cores: usize, round_trip: Duration) -> f64 {
+        let work = self.longest_s.max(self.work_s / cores as f64);
+        let Some(halvings) = (machines - 1).checked_ilog2() else { return work };
+        let bytes = self.sent_bytes.get(halvings as usize).or(self.sent_bytes.last());
+        let trips = self.crossings / 2.0 + bytes.unwrap_or(&0.0) / BYTES_A_ROUND_TRIP;
+        let straggling = 1.0 + STRAGGLING * (machines as f64 / 2.0).log2();
+        work + (ROUND_TRIPS_OUTSIDE + trips * straggling) * round_trip.as_secs_f64()
+    }
+}
+
+/// One partition serves every power of two, since it is made by halving.
+fn sent_bytes(graph: &Graph) -> impl Iterator<Item = f64> {
+    let halvings = graph.ranks.len().max(1).ilog2();
+    let parts = graph.partition(&vec![1.0; 1 << halvings]);
+    (0..halvings).rev().map(move |shift| {
+        let mut sent = vec![0.0; 1 << (halvings - shift)];
+        for (load, part) in graph.ranks.iter().zip(&parts) {
+            let cut = |edge: &&(u32, f64)| parts[edge.0 as usize] >> shift != part >> shift;
+            sent[part >> shift] += load.edges.iter().filter(cut).map(|e| e.1 / 2.0).sum::<f64>();
+        }
+        sent.into_iter().fold(0.0, f64::max)
+    })
+}
+
+/// A sum goes up a tree and down again. One that is taken once in a step is supposed to lag.
+fn crossings(main: &Block) -> f64 {
+    let steps = main.insts.iter().map(steps).fold(1.0, f64::max);
+    let (mut crossings, mut sent) = (0.0, 0.0);
+    visit_expected(main, 1.0, &mut |inst, times| match inst.op {
+        Op::Send(_) => sent = times.max(sent),
+        Op::Wait(_) => crossings += times.min(std::mem::take(&mut sent)),
+        Op::FinishSum { .. } if times > steps => crossings += 2.0 * times,
+        _ => {}
+    });
+    crossings
+}
+
+fn steps(inst: &ebbtide_ir::Inst) -> f64 {
+    if let Op::TimeLoop { steps, .. } = inst.op { steps as f64 } else { 0.0 }
+}
+
+/// Every value at once, and twice the snapshots with which a loop is repeated twice.
+fn ample_bytes(rank: &RankProgram, is_gradient: bool) -> f64 {
+    let mut elements = rank.tables.types.iter().map(|ty| ty.elements() as f64).sum::<f64>();
+    for inst in rank.main.insts.iter().filter(|_| is_gradient) {
+        let state: f64 = inst.outs.iter().map(|&out| rank.tables[out].elements() as f64).sum();
+        elements += 2.0 * state * (6.0 * steps(inst)).cbrt();
+    }
+    (1 << 20) as f64 + 8.0 * elements
+}

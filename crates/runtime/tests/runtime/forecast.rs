@@ -1,0 +1,39 @@
+//! What a traced program is expected to ask of its machines.
+
+use crate::Case;
+use crate::models::wave;
+use ebbtide_model::*;
+use ebbtide_runtime::{Forecast, Goal, Options};
+use std::time::Duration;
+
+const STEPS: u64 = 10_000;
+
+/// Sixteen tiles, with one exchange in a step.
+fn forecast(side: usize) -> Forecast {
+    let case = Case::new(16, &[("x", &[side, side], &wave(side * side, 0.3))], |comm| {
+        let grid = Grid::new(comm, [side, side], GridOptions::default());
+        let last = time_loop(STEPS, grid.read(&input("x")), |x, _| {
+            let padded = grid.exchange(&[x])[0];
+            (grid.at(padded, 0, 1) + grid.at(padded, 1, 0)).sin()
+        });
+        add_misfit(last * last);
+    });
+    Forecast::new(&case.program, &Options { goal: Goal::Forward, ..Options::default() }).unwrap()
+}
+
+#[test]
+fn crossings_and_bytes_are_those_of_the_halo() {
+    let Forecast { crossings, sent_bytes, .. } = forecast(1024);
+    assert_eq!((crossings, sent_bytes.len()), (STEPS as f64, 4));
+    let across_the_middle = STEPS as f64 * 1024.0 * 8.0;
+    assert!((1.0..1.5).contains(&(sent_bytes[0] / across_the_middle)), "{sent_bytes:?}");
+}
+
+#[test]
+fn only_a_large_grid_gains_from_a_slow_network() {
+    let gain = |side| {
+        let (forecast, round_trip) = (forecast(side), Duration::from_millis(1));
+        forecast.seconds(1, 1, round_trip) / forecast.seconds(16, 16, round_trip)
+    };
+    assert!(gain(64) < 0.5 && gain(2048) > 2.0);
+}
