@@ -23,12 +23,14 @@ fn it_rounds_once() {
         (&[f64::MAX, 1e292], f64::INFINITY),
         (&[f64::MAX, f64::NEG_INFINITY, f64::MAX], f64::NEG_INFINITY),
         (&[f64::INFINITY, 1.0, f64::NEG_INFINITY], f64::NAN),
+        (&[-f64::NAN], f64::NAN),
         (&[1e300, f64::NAN], f64::NAN),
     ] {
         // Padding sends the terms through the vector path, in one lane.
         let padded: Vec<_> =
             terms.iter().flat_map(|&x| [[x, 0., 0., 0.], [0.; 4]].concat()).collect();
         for terms in [terms, &padded] {
+            assert_eq!(ExactSum::of(terms).to_bits(), wanted.to_bits(), "{terms:?}");
             assert_eq!(sum(terms).round().to_bits(), wanted.to_bits(), "{terms:?}");
         }
     }

@@ -98,6 +98,13 @@ impl Exchange {
     pub(crate) fn contribute(&self, part: Contribution) -> (Arc<Outcome>, bool) {
         let Contribution { key, group, elements, place } = part;
         let run = elements.len().checked_div(key.totals).unwrap_or(0);
+        if self.is_alone(group) {
+            let mut totals = Array::filled(key.totals, 0.0);
+            let runs = totals.make_mut().iter_mut().zip(elements.chunks(run.max(1)));
+            runs.for_each(|(total, run)| *total = ExactSum::of(run));
+            let result = (totals, self.closure(key.turn).round).into();
+            return (Arc::new(Outcome { result, ..Outcome::default() }), false);
+        }
         let add_runs = |totals: &mut [ExactSum]| {
             let runs = elements.chunks(run.max(1));
             totals.iter_mut().zip(runs).for_each(|(total, run)| total.add_slice(run));
@@ -143,6 +150,13 @@ impl Exchange {
         match group {
             Group::All => (0..self.config.placement.len() as u32).map(Rank).collect(),
             Group::Only(members) => members.to_vec(),
+        }
+    }
+
+    fn is_alone(&self, group: &Group) -> bool {
+        match group {
+            Group::All => self.config.placement.len() == 1,
+            Group::Only(members) => members.len() == 1,
         }
     }
 

@@ -1,5 +1,7 @@
 //! Sums that do not depend on the order of their terms, because they round only once.
 
+mod slices;
+
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -17,33 +19,53 @@ pub struct ExactSum {
     infinite: [bool; 2],
 }
 
-/// `add_slice` works on runs of at most 2^RUN_BITS terms.
-const RUN_BITS: u64 = 9;
-const LANES: usize = 16;
-
 impl ExactSum {
+    /// The rounded sum of some terms.
+    #[inline]
+    pub fn of(terms: &[f64]) -> f64 {
+        match *terms {
+            [x] if !x.is_nan() => x + 0.0,
+            _ => {
+                let mut sum = Self::default();
+                sum.add_slice(terms);
+                sum.round()
+            }
+        }
+    }
+
     pub fn add(&mut self, x: f64) {
         if !x.is_finite() {
-            return self.add_infinite([x != f64::NEG_INFINITY, x != f64::INFINITY]);
+            self.add_infinite([x != f64::NEG_INFINITY, x != f64::INFINITY]);
+        } else if x != 0.0 {
+            let (lowest, digits) = digits(x);
+            self.add_digits(lowest as u8, digits.into_iter());
         }
-        if x == 0.0 {
-            return;
-        }
-        let bits = x.abs().to_bits();
-        let shift = (bits >> 52).saturating_sub(1);
-        let whole = u128::from(bits - (shift << 52)) << (shift % 32);
-        let sign = if x < 0.0 { -1 } else { 1 };
-        let digits = [0, 32, 64].map(|place| sign * i64::from((whole >> place) as u32));
-        self.add_digits((shift / 32) as u8, digits.into_iter());
     }
 
     pub fn add_slice(&mut self, terms: &[f64]) {
-        for run in terms.chunks(1 << RUN_BITS) {
-            if run.len() < LANES {
+        for run in terms.chunks(slices::RUN) {
+            if run.len() <= 4 {
                 run.iter().for_each(|&x| self.add(x));
             } else {
-                add_run(self, run);
+                self.add_each(slices::condense(run, &mut [0.0; _]));
             }
+        }
+    }
+
+    /// For a run at most. Carries wait until the end.
+    fn add_each(&mut self, run: &[f64]) {
+        let (mut places, mut lowest, mut end) = ([0; 66], usize::MAX, 0);
+        for &x in run {
+            if !x.is_finite() {
+                self.add(x);
+            } else if x != 0.0 {
+                let (first, digits) = digits(x);
+                places[first..].iter_mut().zip(digits).for_each(|(place, digit)| *place += digit);
+                (lowest, end) = (lowest.min(first), end.max(first + digits.len()));
+            }
+        }
+        if lowest < end {
+            self.add_digits(lowest as u8, places[lowest..end].iter().copied());
         }
     }
 
@@ -115,40 +137,12 @@ impl ExactSum {
     }
 }
 
-/// Rounds every term to a grid so coarse that plain vector additions are exact, then does the
-/// same with what the rounding left. Each pass takes over 40 bits, so two or three are usual.
-#[multiversion::multiversion(targets("x86_64+avx512f+avx512dq+avx512vl", "x86_64+avx2"))]
-fn add_run(sum: &mut ExactSum, run: &[f64]) {
-    let mut left = [[0.0; LANES]; (1 << RUN_BITS) / LANES];
-    let left = &mut left[..run.len().div_ceil(LANES)];
-    left.as_flattened_mut()[..run.len()].copy_from_slice(run);
-    for _ in 0..6 {
-        let mut largest = [0.0; LANES];
-        for group in left.iter() {
-            for (largest, x) in largest.iter_mut().zip(group) {
-                *largest = if *largest > x.abs() { *largest } else { x.abs() };
-            }
-        }
-        // A NaN can hide larger terms here, but then the sum is NaN whatever they are.
-        let largest = largest.iter().fold(0, |most, x| x.to_bits().max(most));
-        let exponent = (largest >> 52) + RUN_BITS + 2;
-        if exponent >= 2046 {
-            break;
-        }
-        let grid = f64::from_bits(exponent << 52);
-        let (mut sums, mut remains) = ([0.0; LANES], [0u64; LANES]);
-        for group in left.iter_mut() {
-            for lane in 0..LANES {
-                let coarse = (group[lane] + grid) - grid;
-                sums[lane] += coarse;
-                group[lane] -= coarse;
-                remains[lane] |= group[lane].to_bits();
-            }
-        }
-        sum.add(sums.iter().sum());
-        if remains.iter().all(|bits| bits << 1 == 0) {
-            return;
-        }
-    }
-    left.as_flattened().iter().for_each(|&x| sum.add(x));
+/// A finite number's digits, and the place of the first.
+#[inline]
+fn digits(x: f64) -> (usize, [i64; 3]) {
+    let bits = x.abs().to_bits();
+    let shift = (bits >> 52).saturating_sub(1);
+    let whole = u128::from(bits - (shift << 52)) << (shift % 32);
+    let sign = if x < 0.0 { -1 } else { 1 };
+    ((shift / 32) as usize, [0, 32, 64].map(|place| sign * i64::from((whole >> place) as u32)))
 }
