@@ -6,6 +6,9 @@
 //! 3. A request that the depot cannot meet takes the best fit among the free ranges, into which a
 //!    full depot is merged first. Only then are fresh pages touched, so the resident size follows
 //!    what arrays hold, even when blocks cross threads or sizes change. No page is handed back.
+//!
+//! Fresh pages for large blocks come from a mapping that belongs to the thread. Threads that met in
+//! one huge page would each clear a page for it, and all but one would be thrown away.
 
 use crate::SLACK;
 use rustc_hash::{FxBuildHasher, FxHashMap};
@@ -17,10 +20,13 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 
 pub(crate) const LINE: usize = 64;
 /// The most that one thread keeps to itself.
-pub const THREAD_CACHE_BYTES: usize = 2 * CACHE_BYTES;
+pub const THREAD_CACHE_BYTES: usize = 2 * CACHE_BYTES + TINY_BLOCKS * TINY_BYTES + HUGE_PAGE;
+const HUGE_PAGE: usize = 2 << 20;
 /// Small and large blocks have a cache each, so that a run of snapshots evicts no halo buffers.
 const CACHE_BYTES: usize = 2 << 20;
 const SMALL_BYTES: usize = 32 << 10;
+const TINY_BYTES: usize = 2 * LINE;
+const TINY_BLOCKS: usize = 256;
 const REFILL_BLOCKS: usize = 4;
 /// The depot may hold this much while fresh pages are taken. Merging it on every miss would break
 /// up blocks that are about to be wanted again.
@@ -58,6 +64,9 @@ impl Meter {
 /// The addresses of free blocks, by size, the most recently freed last.
 type Bins = FxHashMap<usize, Vec<usize>>;
 
+/// The part of a mapping that was never handed out.
+type Fresh = Range<usize>;
+
 thread_local! {
     static METER: Cell<Meter> = const { Cell::new(Meter { held: 0, peak: 0 }) };
     static CACHES: RefCell<[Cache; 2]> = const { RefCell::new([Cache::new(), Cache::new()]) };
@@ -67,7 +76,7 @@ thread_local! {
 pub(crate) fn take(bytes: usize) -> NonNull<u8> {
     METER.set(METER.get().plus(bytes as isize));
     let address = with_cache(bytes, |cache| cache.take(bytes));
-    let address = address.unwrap_or_else(|| heap().take(bytes));
+    let address = address.unwrap_or_else(|| heap().take(bytes, None));
     NonNull::new(std::ptr::with_exposed_provenance_mut(address)).expect("mappings are not at 0")
 }
 
@@ -96,15 +105,23 @@ pub fn tidy_pool() {
 struct Cache {
     bins: Bins,
     bytes: usize,
+    fresh: Fresh,
+    /// The bin of scalars and tickets, which are too many to look up.
+    tiny: Vec<usize>,
 }
 
 impl Cache {
     const fn new() -> Self {
-        Self { bins: Bins::with_hasher(FxBuildHasher), bytes: 0 }
+        Self { bins: Bins::with_hasher(FxBuildHasher), bytes: 0, fresh: 0..0, tiny: Vec::new() }
     }
 
     #[inline]
     fn take(&mut self, bytes: usize) -> usize {
+        if bytes == TINY_BYTES
+            && let Some(address) = self.tiny.pop()
+        {
+            return address;
+        }
         match self.bins.get_mut(&bytes).and_then(Vec::pop) {
             Some(address) => {
                 self.bytes -= bytes;
@@ -116,6 +133,9 @@ impl Cache {
 
     #[inline]
     fn give(&mut self, address: usize, bytes: usize) {
+        if bytes == TINY_BYTES && self.tiny.len() < TINY_BLOCKS {
+            return self.tiny.push(address);
+        }
         self.bins.entry(bytes).or_default().push(address);
         self.bytes += bytes;
         if self.bytes > CACHE_BYTES {
@@ -128,9 +148,9 @@ impl Cache {
         let mut heap = heap();
         let waiting = heap.depot.get(&bytes).map_or(0, Vec::len).saturating_sub(1);
         let spare = waiting.min(REFILL_BLOCKS - 1).min((CACHE_BYTES - self.bytes) / 2 / bytes);
-        self.bins.entry(bytes).or_default().extend((0..spare).map(|_| heap.take(bytes)));
+        self.bins.entry(bytes).or_default().extend((0..spare).map(|_| heap.take(bytes, None)));
         self.bytes += spare * bytes;
-        heap.take(bytes)
+        heap.take(bytes, (bytes > SMALL_BYTES).then_some(&mut self.fresh))
     }
 
     /// Sends the colder half of every bin to the depot, until at most `keep` bytes remain.
@@ -149,7 +169,10 @@ impl Cache {
 
 impl Drop for Cache {
     fn drop(&mut self) {
+        self.bytes += self.tiny.len() * TINY_BYTES;
+        self.bins.entry(TINY_BYTES).or_default().append(&mut self.tiny);
         self.shed(0);
+        heap().left_over.extend(Some(self.fresh.clone()).filter(|fresh| !fresh.is_empty()));
     }
 }
 
@@ -158,8 +181,9 @@ struct Heap {
     /// The free ranges, as start to length, and again as (length, start).
     by_start: BTreeMap<usize, usize>,
     by_length: BTreeSet<(usize, usize)>,
-    /// The part of the newest mapping that was never handed out.
-    fresh: Range<usize>,
+    fresh: Fresh,
+    /// What threads had left when they ended.
+    left_over: Vec<Fresh>,
 }
 
 fn heap() -> MutexGuard<'static, Heap> {
@@ -174,16 +198,17 @@ impl Heap {
             by_start: BTreeMap::new(),
             by_length: BTreeSet::new(),
             fresh: 0..0,
+            left_over: Vec::new(),
         }
     }
 
-    fn take(&mut self, bytes: usize) -> usize {
+    fn take(&mut self, bytes: usize, own: Option<&mut Fresh>) -> usize {
         let free = self.depot.get_mut(&bytes).and_then(Vec::pop).or_else(|| self.best_fit(bytes));
         free.unwrap_or_else(|| {
             if self.depot.iter().map(|(size, bin)| size * bin.len()).sum::<usize>() > DEPOT_BYTES {
                 self.merge_depot();
             }
-            self.best_fit(bytes).unwrap_or_else(|| self.take_fresh(bytes))
+            self.best_fit(bytes).unwrap_or_else(|| self.take_fresh(bytes, own))
         })
     }
 
@@ -202,13 +227,16 @@ impl Heap {
         Some(start)
     }
 
-    fn take_fresh(&mut self, bytes: usize) -> usize {
-        if self.fresh.len() < bytes {
+    fn take_fresh(&mut self, bytes: usize, own: Option<&mut Fresh>) -> usize {
+        let fresh = own.unwrap_or(&mut self.fresh);
+        if fresh.len() < bytes {
+            let found = self.left_over.iter().position(|left| left.len() >= bytes);
+            let next = found.map(|index| self.left_over.swap_remove(index));
             // The rest of the old mapping was never touched, so it costs no memory.
-            self.fresh = map(bytes.max(MAPPING_BYTES));
+            *fresh = next.unwrap_or_else(|| map(bytes.max(MAPPING_BYTES)));
         }
-        self.fresh.start += bytes;
-        self.fresh.start - bytes
+        fresh.start += bytes;
+        fresh.start - bytes
     }
 
     fn release(&mut self, mut start: usize, mut length: usize) {
@@ -264,10 +292,10 @@ mod tests {
     fn freed_blocks_serve_other_sizes_before_fresh_pages_do() {
         const UNIT: usize = DEPOT_BYTES / 512;
         let mut heap = Heap::new();
-        let blocks: Vec<usize> = (0..100).map(|_| heap.take(10 * UNIT)).collect();
+        let blocks: Vec<usize> = (0..100).map(|_| heap.take(10 * UNIT, None)).collect();
         let fresh = heap.fresh.clone();
         heap.depot.insert(10 * UNIT, blocks);
-        let larger: BTreeSet<usize> = (0..40).map(|_| heap.take(25 * UNIT)).collect();
+        let larger: BTreeSet<usize> = (0..40).map(|_| heap.take(25 * UNIT, None)).collect();
         assert_eq!((larger.len(), heap.fresh), (40, fresh));
     }
 
