@@ -17,31 +17,40 @@ fn time(name: &str, calls: u32, mut call: impl FnMut()) {
 
 const PARAMETERS: &str = "v0: float[16, 34, 66], v1: float[16, 1, 64], v2: float[16, 32, 1],
     v3: float, v4: int[64], v5: float[2048], v6: float[16, 32, 2], v7: bool[34, 66],
-    v8: int[2048]";
+    v8: int[2048], v9: float[16, 28, 3], v10: float[16, 3, 60]";
 
 const INSTRUCTIONS: &str = "\
-v9: float[16, 1, 64] = slice(v0) [0:16, 1:2, 1:65]
-v9: float[16, 32, 1] = slice(v0) [0:16, 1:33, 1:2]
-v9: float[16, 32, 2] = slice(v0) [0:16, 1:33, 1:3]
-v9: float[16, 34, 66] = update(v0, v1) region=[0:16, 0:1, 1:65] add=false
-v9: float[16, 34, 66] = update(v0, v2) region=[0:16, 1:33, 0:1] add=false
-v9: float[16, 34, 66] = update(v0, v2) region=[0:16, 1:33, 0:1] add=true
-v9: float[16, 34, 66] = update(v0, v3) region=[0:16, 1:33, 0:1] add=false
-v9: float = mul(v3, v3)
-v9: float[64] = gather(v5, v4) axis=0
-v9: float[2048] = gather(v5, v8) axis=0
-v9: float[2048] = scatter(v5, v8, v5) axis=0 add=true
-v9: int[2048] = add(v8, v8)
-v9: float[1] = reduce(v5) kind=max axis=0
-v9: float[2048] = mul(v5, v5)
-v9: float[2048] = exp(v5)
-v9: float[2048] = log(v5)
-v9: float[2048] = sin(v5)
-v9: float[2048] = pow(v5, v5)
-v9: float[16, 34, 66] = select(v7, v0, v3)
-v9: float[16, 34, 66] = window(v0) offset=[0, 1, 1]
-v9: float[16, 34, 66] = cumsum(v0) axis=2 reverse=false
-v9: float[16, 34, 66] = tridiagonal(v3, v0, v3, v0) axis=0 scaled=false";
+v11: float[16, 1, 64] = slice(v0) [0:16, 1:2, 1:65]
+v11: float[16, 32, 1] = slice(v0) [0:16, 1:33, 1:2]
+v11: float[16, 32, 2] = slice(v0) [0:16, 1:33, 1:3]
+v11: float[16, 34, 66] = update(v0, v1) region=[0:16, 0:1, 1:65] add=false
+v11: float[16, 34, 66] = update(v0, v2) region=[0:16, 1:33, 0:1] add=false
+v11: float[16, 34, 66] = update(v0, v2) region=[0:16, 1:33, 0:1] add=true
+v11: float[16, 34, 66] = update(v0, v3) region=[0:16, 1:33, 0:1] add=false
+v11: float[16, 34, 66] = update(v0, v6) region=[0:16, 1:33, 0:2] add=false
+v11: float[16, 28, 3] = slice(v0) [0:16, 3:31, 3:6]
+v11: float[16, 3, 60] = slice(v0) [0:16, 3:6, 3:63]
+v11: float[16, 34, 66] = update(v0, v9) region=[0:16, 3:31, 0:3] add=false
+v11: float[16, 34, 66] = update(v0, v9) region=[0:16, 3:31, 3:6] add=true
+v11: float[16, 34, 66] = update(v0, v3) region=[0:16, 3:31, 0:3] add=false
+v11: float[16, 34, 66] = update(v0, v10) region=[0:16, 0:3, 3:63] add=false
+v11: float[16, 34, 66] = update(v0, v10) region=[0:16, 3:6, 3:63] add=true
+v11: float[16, 34, 1] = reduce(v0) kind=sum axis=2
+v11: float = mul(v3, v3)
+v11: float[64] = gather(v5, v4) axis=0
+v11: float[2048] = gather(v5, v8) axis=0
+v11: float[2048] = scatter(v5, v8, v5) axis=0 add=true
+v11: int[2048] = add(v8, v8)
+v11: float[1] = reduce(v5) kind=max axis=0
+v11: float[2048] = mul(v5, v5)
+v11: float[2048] = exp(v5)
+v11: float[2048] = log(v5)
+v11: float[2048] = sin(v5)
+v11: float[2048] = pow(v5, v5)
+v11: float[16, 34, 66] = select(v7, v0, v3)
+v11: float[16, 34, 66] = window(v0) offset=[0, 1, 1]
+v11: float[16, 34, 66] = cumsum(v0) axis=2 reverse=false
+v11: float[16, 34, 66] = tridiagonal(v3, v0, v3, v0) axis=0 scaled=false";
 
 fn main() {
     let mut rng = fastrand::Rng::with_seed(1);
@@ -59,22 +68,30 @@ fn main() {
         time(line, 1000, || {
             base = prepared.eval(std::mem::take(&mut base), black_box(&args)).unwrap();
         });
-        if matches!(main.insts[0].op, Op::Update { .. }) {
+        if matches!(main.insts[0].op, Op::Update { .. } | Op::Slice(_)) {
             // Other ranks run between a tile's kernel and the arrival of its halos.
-            let mut bases: VecDeque<_> = (0..400).map(|_| Array::from(&*base)).collect();
-            time("    the same, out of the core's cache", 400, || {
-                let base = bases.pop_front().unwrap();
-                bases.push_back(prepared.eval(base, &args).unwrap());
+            let mut tiles: VecDeque<_> = (0..4000).map(|_| Array::from(&**args[0])).collect();
+            time("    the same, out of the cache", 2000, || {
+                let tile = tiles.pop_front().unwrap();
+                if prepared.takes_first() {
+                    tiles.push_back(prepared.eval(tile, &args).unwrap());
+                } else {
+                    black_box(prepared.eval(Array::default(), &[&tile]).unwrap());
+                    tiles.push_back(tile);
+                }
             });
         }
     }
 
-    let terms: Vec<_> = (0..2048).map(|_| rng.f64() * 100.0 - 50.0).collect();
-    time("an exact sum of 2048 terms", 1000, || {
-        let mut sum = ExactSum::default();
-        sum.add_slice(black_box(&terms));
-        black_box(sum.round());
-    });
+    for powers in [1, 60, 150, 900] {
+        let term = |_| (rng.f64() - 0.5) * 0.5f64.powi(rng.i32(0..powers));
+        let terms: Vec<_> = (0..2048).map(term).collect();
+        time(&format!("an exact sum of 2048 terms over {powers} powers of two"), 1000, || {
+            let mut sum = ExactSum::default();
+            sum.add_slice(black_box(&terms));
+            black_box(sum.round());
+        });
+    }
 
     let rank = || {
         let mut b = Builder::new();

@@ -1,10 +1,13 @@
 //! Loops over several arrays in step, with the index arithmetic worked out beforehand.
 
+use crate::pool::LINE;
 use crate::{MAX_AXES, Span};
 use smallvec::SmallVec;
 
 /// From this length on, a row is worth calls of its own to clear and to copy.
 const LONG_ROW: usize = 32;
+/// Shorter arrays are likely to be in the cache.
+const LARGE_ARRAY: usize = 8192;
 
 /// Where an array's elements lie as the indices of a loop nest advance.
 #[derive(Clone, Debug)]
@@ -74,12 +77,26 @@ impl<const N: usize> Nest<N> {
         Self { start: views.map(|view| view.start as usize), outer: axes[..].into(), rows, row }
     }
 
-    /// Turns very short rows, such as those of a halo's columns, into long strided ones.
+    /// Turns very short rows into long ones, unless they are contiguous and have loops of their own.
     pub fn with_long_rows(mut self) -> Self {
-        if self.row.len < 4 && self.rows.len > self.row.len && self.row.len > 0 {
+        let is_contiguous = matches!(self.row.strides[..], [1, 0 | 1]);
+        if (1..4).contains(&self.row.len) && self.rows.len > self.row.len && !is_contiguous {
             std::mem::swap(&mut self.row, &mut self.rows);
         }
         self
+    }
+
+    /// Whether every position in one of the arrays is below `len`.
+    fn stays_within(&self, side: usize, len: usize) -> bool {
+        let (mut low, mut high) = (self.start[side] as isize, self.start[side] as isize);
+        for axis in self.outer.iter().chain([&self.rows, &self.row]) {
+            if axis.len == 0 {
+                return true;
+            }
+            let reach = axis.strides[side] * (axis.len as isize - 1);
+            (low, high) = (low + reach.min(0), high + reach.max(0));
+        }
+        0 <= low && high < len as isize
     }
 
     /// Calls `visit` with the position of each row's first element in every array.
@@ -113,7 +130,8 @@ pub fn moved<const N: usize>(at: [usize; N], strides: [isize; N], steps: isize) 
 impl Nest<2> {
     /// Fills an array that was just made.
     pub fn copy(&self, to: &mut [f64], from: &[f64]) {
-        self.transfer(to, from, |_, x| x, |_| ());
+        self.prefetch(1, from);
+        transfer(self, to, from, |_, x| x);
     }
 
     /// As `copy`, for a nest that covers a box of the array. The rest becomes zero.
@@ -131,56 +149,81 @@ impl Nest<2> {
         to[done..].fill(0.0);
     }
 
-    /// Writes over part of an array, which has often left the cache by the time its halo arrives.
     pub fn overwrite(&self, to: &mut [f64], from: &[f64]) {
-        self.transfer(to, from, |_, x| x, prefetch);
+        self.prefetch(0, to);
+        transfer(self, to, from, |_, x| x);
     }
 
     pub fn add(&self, to: &mut [f64], from: &[f64]) {
-        self.transfer(to, from, |y, x| y + x, |_| ());
+        self.prefetch(0, to);
+        transfer(self, to, from, |y, x| y + x);
     }
 
-    /// Sets each element of `to` to `combine(itself, the element of from)`, having called `touch`
-    /// on its cache line.
-    #[inline(always)]
-    fn transfer(
-        &self,
-        to: &mut [f64],
-        from: &[f64],
-        combine: impl Fn(f64, f64) -> f64,
-        touch: impl Fn(&f64),
-    ) {
-        let Axis { len, strides } = self.row;
-        match strides {
-            [1, 1] => self.for_each_row(|[i, j]| {
-                let (row, from) = (&mut to[i..][..len], &from[j..][..len]);
-                row.iter().step_by(8).for_each(&touch);
-                row.iter_mut().zip(from).for_each(|(y, &x)| *y = combine(*y, x));
-            }),
-            [1, 0] => self.for_each_row(|[i, j]| {
-                let (row, x) = (&mut to[i..][..len], from[j]);
-                row.iter().step_by(8).for_each(&touch);
-                row.iter_mut().for_each(|y| *y = combine(*y, x));
-            }),
-            _ => self.for_each_row(|first| {
-                let ends = [first, moved(first, strides, len as isize - 1)];
-                assert!(ends.iter().all(|&[i, j]| i < to.len() && j < from.len()));
-                for step in 0..len as isize {
-                    let [i, j] = moved(first, strides, step);
-                    // SAFETY: `i` and `j` lie between the row's ends, which were just checked.
-                    let (y, x) = unsafe { (to.get_unchecked_mut(i), from.get_unchecked(j)) };
-                    touch(y);
-                    *y = combine(*y, *x);
-                }
-            }),
+    /// Asks for all of a strip of a large array, which has often left the cache. More misses then
+    /// overlap than in the copying itself.
+    fn prefetch(&self, side: usize, array: &[f64]) {
+        let len = self.row.len;
+        let elements = self.outer.iter().fold(self.rows.len * len, |all, axis| all * axis.len);
+        if array.len() < LARGE_ARRAY.max(4 * elements) || self.row.strides[side] != 1 {
+            return;
         }
+        let ask = |position: usize| {
+            use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
+            // SAFETY: every x86-64 processor has SSE, and a prefetch cannot fault.
+            unsafe { _mm_prefetch::<_MM_HINT_T0>(array.as_ptr().wrapping_add(position).cast()) }
+        };
+        self.for_each_row(|at| {
+            let (mut position, last) = (at[side], at[side] + len - 1);
+            while position < last {
+                ask(position);
+                position += LINE / size_of::<f64>();
+            }
+            ask(last);
+        });
     }
 }
 
-/// Stores that miss the cache wait for their lines one after another, but prefetches overlap.
+/// Sets each element of `to` to `combine(itself, the element of from)`.
+#[multiversion::multiversion(targets("x86_64+avx2"))]
+fn transfer<F: Fn(f64, f64) -> f64>(nest: &Nest<2>, to: &mut [f64], from: &[f64], combine: F) {
+    assert!(nest.stays_within(0, to.len()) && nest.stays_within(1, from.len()));
+    // With constants for its length and strides, a halo's short row takes a few instructions.
+    macro_rules! rows {
+        ($len:expr, $strides:expr) => {
+            nest.for_each_row(
+                #[inline(always)]
+                // SAFETY: the nest was just checked against both arrays.
+                |first| unsafe { transfer_row(to, from, first, $len, $strides, &combine) },
+            )
+        };
+    }
+    match (nest.row.len, nest.row.strides) {
+        (2, [1, 1]) => rows!(2, [1, 1]),
+        (3, [1, 1]) => rows!(3, [1, 1]),
+        (4, [1, 1]) => rows!(4, [1, 1]),
+        (2, [1, 0]) => rows!(2, [1, 0]),
+        (3, [1, 0]) => rows!(3, [1, 0]),
+        (len, [1, 1]) => rows!(len, [1, 1]),
+        (len, [1, 0]) => rows!(len, [1, 0]),
+        (len, strides) => rows!(len, strides),
+    }
+}
+
+/// # Safety
+/// The row lies within both arrays.
 #[inline(always)]
-fn prefetch(element: &f64) {
-    use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
-    // SAFETY: every x86-64 processor has SSE, and a prefetch cannot fault.
-    unsafe { _mm_prefetch::<_MM_HINT_T0>(std::ptr::from_ref(element).cast()) }
+unsafe fn transfer_row(
+    to: &mut [f64],
+    from: &[f64],
+    first: [usize; 2],
+    len: usize,
+    strides: [isize; 2],
+    combine: impl Fn(f64, f64) -> f64,
+) {
+    for step in 0..len as isize {
+        let [i, j] = moved(first, strides, step);
+        // SAFETY: the caller's promise.
+        let (y, x) = unsafe { (to.get_unchecked_mut(i), from.get_unchecked(j)) };
+        *y = combine(*y, *x);
+    }
 }
