@@ -41,7 +41,7 @@ class Ocean:
         padded = self.grid.exchange(sea)
         for y, x, current, spread in self.faces:
             ahead = eb.shift(padded, y, x)
-            flux = (current + spread) * padded + (current - spread) * ahead
+            flux = current * (padded + ahead) + spread * (padded - ahead)
             sea = sea - self.grid.interior(flux - eb.shift(flux, -y, -x))
         return sea + SEA_RESPONSE * (air - sea)
 

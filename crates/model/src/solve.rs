@@ -136,6 +136,8 @@ fn check_symmetry(comm: &Comm, apply: &impl Fn(Traced) -> Traced, u: Traced) {
 }
 
 fn dots<const N: usize>(comm: &Comm, pairs: [(Traced, Traced); N]) -> [Traced; N] {
-    let totals = comm.sums(stack(&pairs.map(|(a, b)| a * b), 0), 1);
+    // Kernels write whole layers, so a stack of those needs no copies.
+    let layer = |x: Traced| if let [len] = x.shape()[..] { x.reshape(&[1, len]) } else { x };
+    let totals = comm.sums(stack(&pairs.map(|(a, b)| layer(a * b)), 0), 1);
     std::array::from_fn(|i| totals.get(index![i]))
 }
