@@ -129,3 +129,32 @@ fn selections_are_outer_products_in_as_few_runs_as_can_be() {
     add_selected(&mut sums, &shape, &picks, &part);
     assert_eq!((sums[3], sums[14], sums.iter().sum::<f64>()), (3.0, 28.0, 63.0));
 }
+
+#[test]
+fn a_scatter_with_fixed_indices_keeps_its_bits() {
+    let mut rng = fastrand::Rng::with_seed(1);
+    for _ in 0..300 {
+        let (layers, extent, terms) = (rng.usize(1..3), rng.usize(1..30), rng.usize(1..90));
+        let base = format!("float[{layers}, {extent}]");
+        let text = format!(
+            "rank 0 (v0: {base}, v1: int[{terms}], v2: float[{layers}, {terms}]) {{
+                v3: {base} = scatter(v0, v1, v2) axis=1 add=true
+            }}"
+        );
+        let rank = text.parse::<Program>().unwrap().ranks.remove(0);
+        let mut random = |len: usize, draw: &dyn Fn(f64) -> f64| {
+            Array::from(&Vec::from_iter((0..len).map(|_| draw(rng.f64())))[..])
+        };
+        let base = random(layers * extent, &|x| x - 0.5);
+        // Some indices are repeated many times, and now and then one is out of range.
+        let indices = random(terms, &|x| (x * x * (extent as f64 + 0.1)).floor());
+        let part = random(layers * terms, &|x| (20.0 * x).exp());
+
+        let mut prepared = Prepared::new(&rank.main.insts[0], &rank.tables);
+        let eval =
+            |p: &Prepared| p.eval(base.clone(), &[&base, &indices, &part]).map(|a| a.to_vec());
+        let wanted = eval(&prepared);
+        assert_eq!(prepared.fix_indices(&indices).is_some(), wanted.is_ok());
+        assert_eq!(eval(&prepared), wanted);
+    }
+}

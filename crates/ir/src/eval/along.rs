@@ -18,6 +18,11 @@ impl Along {
         Self { outer, extent: shape[axis], inner }
     }
 
+    /// The axis's extent, if its elements are neighbours in memory.
+    pub fn last_extent(self) -> Option<usize> {
+        (self.inner == 1).then_some(self.extent)
+    }
+
     pub fn gather(self, out: &mut [f64], x: &[f64], indices: &[f64]) -> Result<(), EvalError> {
         if out.is_empty() || x.is_empty() {
             return self.check(indices);

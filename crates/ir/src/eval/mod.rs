@@ -2,6 +2,7 @@
 //! signs and payloads of NaNs.
 
 mod along;
+mod assembly;
 mod block;
 mod elementwise;
 mod strided;
@@ -10,6 +11,7 @@ pub use block::{BlockError, PreparedBlock};
 
 use crate::*;
 use along::{Along, Systems};
+use assembly::Assembly;
 use strided::{Nest, View};
 
 /// How a pure instruction can fail.
@@ -55,6 +57,7 @@ enum Work {
         along: Along,
         add: bool,
     },
+    Assemble(Assembly),
     Reduce {
         along: Along,
         kind: Reduction,
@@ -127,10 +130,25 @@ impl Prepared {
         Self { work, len: out.elements(), checked }
     }
 
+    /// Speeds up a scatter whose indices will always be these. Gives the table that it makes of
+    /// them, if any, for the caller's account of memory.
+    pub fn fix_indices(&mut self, indices: &[f64]) -> Option<Array> {
+        let (Work::Scatter { along, add: true }, None) = (&self.work, self.checked) else {
+            return None;
+        };
+        let assembly = Assembly::new(indices, along.last_extent()?)?;
+        let table = assembly.groups.clone();
+        self.work = Work::Assemble(assembly);
+        Some(table)
+    }
+
     /// Whether the output is made from the first argument, which is copied only if something else
     /// holds it too.
     pub fn takes_first(&self) -> bool {
-        matches!(self.work, Work::Keep | Work::Update { .. } | Work::Scatter { .. })
+        matches!(
+            self.work,
+            Work::Keep | Work::Update { .. } | Work::Scatter { .. } | Work::Assemble(_)
+        )
     }
 
     /// The output. If [`Self::takes_first`], `base` is the first argument and `args[0]` is ignored.
@@ -190,6 +208,7 @@ impl Prepared {
                 true if whole => along.scatter(out, args[1], args[2], |y, x| sticky(y + x))?,
                 true => along.scatter(out, args[1], args[2], |y, x| y + x)?,
             },
+            Work::Assemble(assembly) => assembly.add(out, args[2]),
             Work::Reduce { along, kind, identity } => {
                 let x = &**args[0];
                 out.fill(*identity);

@@ -2,8 +2,9 @@
 
 use super::{Code, Instruction, Kind, Message, Operand, Operands, Sizes, Target};
 use ebbtide_comm::Expected;
-use ebbtide_ir::{Array, Block, DType, Inst, Op, Prepared, Site, Tables, Value};
+use ebbtide_ir::{Array, Block, DType, Inst, Op, Prepared, Site, Tables, Type, Value};
 use rustc_hash::{FxHashMap, FxHashSet};
+use std::sync::Arc;
 
 /// What all of a rank's blocks share.
 #[derive(Default)]
@@ -13,6 +14,10 @@ pub struct Frame {
     pub fixed: FxHashMap<Value, u32>,
     pub targets: Vec<Target>,
     pub watched: Vec<Inst>,
+    /// The values that are written out in the program, in this phase or an earlier one.
+    pub constants: FxHashMap<Value, Arc<[f64]>>,
+    /// Scatters by their indices and the type of their base, so that they share a table.
+    assemblies: FxHashMap<(Value, Type), Prepared>,
     scalars: FxHashMap<u64, u32>,
     sizes: Sizes,
 }
@@ -25,6 +30,23 @@ impl Frame {
     pub fn new_slot(&mut self, contents: Array) -> u32 {
         self.slots.push(contents);
         self.slots.len() as u32 - 1
+    }
+
+    fn prepare(&mut self, inst: &Inst, tables: &Tables) -> Prepared {
+        let mut prepared = Prepared::new(inst, tables);
+        if let Op::Scatter { add: true, axis } = inst.op
+            && let Some(indices) = self.constants.get(&inst.args[1])
+            && axis + 1 == tables[inst.args[0]].shape.len()
+        {
+            let key = (inst.args[1], tables[inst.args[0]].clone());
+            let shared = self.assemblies.entry(key).or_insert_with(|| {
+                // A slot holds the table too, so that it is in the account.
+                self.slots.extend(prepared.fix_indices(indices));
+                prepared
+            });
+            return shared.clone();
+        }
+        prepared
     }
 
     fn watch(&mut self, inst: &Inst) -> usize {
@@ -116,6 +138,7 @@ impl Lowering<'_> {
             match &inst.op {
                 Op::Const(numbers) if numbers.len() == self.tables[inst.outs[0]].elements() => {
                     self.lasting.insert(inst.outs[0], self.frame.constant(numbers));
+                    self.frame.constants.insert(inst.outs[0], numbers.clone());
                 }
                 Op::Fused(_) => {}
                 op => op.blocks().for_each(|nested| self.hoist_constants(nested)),
@@ -201,7 +224,7 @@ impl Lowering<'_> {
             Op::CountKinks => Kind::CountKinks,
             op if op.communicates() => Kind::Message(self.message(inst)),
             op => {
-                let prepared = Prepared::new(inst, self.tables);
+                let prepared = self.frame.prepare(inst, self.tables);
                 let computes = matches!(
                     op,
                     Op::Unary(_)

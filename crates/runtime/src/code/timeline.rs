@@ -94,13 +94,20 @@ impl RankCode {
 
         let phases = phases.iter().enumerate().map(|(p, phase)| {
             let initial = phase.initial.iter().map(|value| frame.fixed[value] as usize).collect();
+            let first = lower(&phase.first, 0, tables, &mut frame);
+            // A loop's finals are its initial values if it takes no step.
+            for (result, &value) in phase.first.results[1..].iter().zip(&phase.finals) {
+                let constant =
+                    frame.constants.get(result).filter(|_| phase.steps.is_none()).cloned();
+                frame.constants.extend(constant.map(|numbers| (value, numbers)));
+            }
             let mut lower = |block: &Block, lent| lower(block, lent, tables, &mut frame);
             let test =
                 phase.first.insts.iter().find(|inst| inst.outs.contains(&phase.first.results[0]));
             PhaseCode {
                 initial,
                 test_site: test.map(|inst| inst.site).unwrap_or_default(),
-                first: lower(&phase.first, 0),
+                first,
                 lagging: lower(&phase.lagging, 0),
                 pass: std::mem::take(&mut passes[p]),
                 reverse: phase.reverse.as_ref().map(|reverse| ReverseCode {
