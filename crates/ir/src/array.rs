@@ -97,6 +97,13 @@ impl Array {
         self.first.as_ptr()
     }
 
+    /// Asks for the header and the first elements.
+    #[inline]
+    pub fn prefetch(&self) {
+        prefetch(self.as_ptr().wrapping_byte_sub(LINE));
+        prefetch(self.as_ptr());
+    }
+
     /// The elements as this little-endian machine holds them.
     pub fn as_bytes(&self) -> &[u8] {
         bytemuck::cast_slice(self)
@@ -124,6 +131,13 @@ impl Array {
         // SAFETY: the header was written there, and the block lives as long as any holder.
         (self.len > 0).then(|| unsafe { self.first.byte_sub(LINE).cast().as_ref() })
     }
+}
+
+#[inline(always)]
+pub(crate) fn prefetch(address: *const f64) {
+    use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
+    // SAFETY: every x86-64 processor has SSE, and a prefetch cannot fault.
+    unsafe { _mm_prefetch::<_MM_HINT_T0>(address.cast()) }
 }
 
 const _: () = assert!(cfg!(target_endian = "little"), "stored arrays are little-endian");

@@ -1,5 +1,6 @@
 //! Loops over several arrays in step, with the index arithmetic worked out beforehand.
 
+use crate::array::prefetch;
 use crate::pool::LINE;
 use crate::{MAX_AXES, Span};
 use smallvec::SmallVec;
@@ -167,11 +168,7 @@ impl Nest<2> {
         if array.len() < LARGE_ARRAY.max(4 * elements) || self.row.strides[side] != 1 {
             return;
         }
-        let ask = |position: usize| {
-            use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
-            // SAFETY: every x86-64 processor has SSE, and a prefetch cannot fault.
-            unsafe { _mm_prefetch::<_MM_HINT_T0>(array.as_ptr().wrapping_add(position).cast()) }
-        };
+        let ask = |position: usize| prefetch(array.as_ptr().wrapping_add(position));
         self.for_each_row(|at| {
             let (mut position, last) = (at[side], at[side] + len - 1);
             while position < last {

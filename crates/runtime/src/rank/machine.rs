@@ -88,6 +88,8 @@ pub struct Machine {
 impl Machine {
     /// Replaces a block's arguments by its results.
     pub async fn call(&mut self, code: &Code, values: &mut Vec<Array>) -> Result<(), Stop> {
+        // What a step kept, such as dozens of tickets, has left the cache by its reversal.
+        values.iter().for_each(Array::prefetch);
         self.slots.put_all(&code[code.params], values);
         let mut next = 0;
         poll_fn(|_| self.resume(code, &mut next)).await?;
