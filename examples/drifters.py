@@ -40,11 +40,12 @@ def drifters(comm, inputs):
     def first(wanted, chosen):
         """The first `wanted` slots that are chosen, and how many are chosen in all."""
         so_far = np.cumsum(chosen)
-        return np.minimum(np.searchsorted(so_far, np.arange(wanted) + 1), len(chosen) - 1), so_far[
-            -1
-        ]
+        slots = np.searchsorted(so_far, np.arange(wanted) + 1)
+        return np.minimum(slots, len(chosen) - 1), so_far[-1]
 
     def hand_over(x, y, name):
+        if comm.size == 1:
+            return x, y, name
         leaving = (name > 0) & ((x - west) % nx >= east - west)
         slots, count = first(packet, leaving)
         eb.check(count <= packet, "too many drifters left in one step")
@@ -69,15 +70,14 @@ def drifters(comm, inputs):
         eb.add_misfit(np.where(name > 0, 0.5 * ((x - seen_x) ** 2 + (y - seen_y) ** 2), 0.0))
 
     def step(state, n):
-        state = move(*state, inputs["tide"][n])
-        state = hand_over(*state) if comm.size > 1 else state
+        state = move(*hand_over(*state), inputs["tide"][n])
         eb.when((n + 1) % OBSERVE_EVERY == 0, lambda: observe(*state, n // OBSERVE_EVERY))
         return state
 
     # Names count from 1, and an empty slot has the name 0.
     start = [*inputs["start"][:, mine], eb.asarray(mine + 1.0)]
     start = [np.pad(row, (0, capacity - len(mine))) for row in start]
-    x, y, name = eb.time_loop(step, start, steps=len(inputs["tide"]))
+    x, y, name = hand_over(*eb.time_loop(step, start, steps=len(inputs["tide"])))
     ends = np.where(name > 0, np.stack([x, y, np.full_like(x, comm.rank)]), 0.0)
     ends = comm.reduce(eb.zeros((3, total)).at[:, number(name)].add(ends), root=0)
     if comm.rank == 0:
