@@ -1,5 +1,6 @@
 //! The global arrays that a job reads and writes.
 
+use ebbtide_ir::{Pick, selection_runs};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::io;
@@ -13,6 +14,40 @@ pub type Inputs = BTreeMap<Arc<str>, Input>;
 pub struct Input {
     pub shape: Vec<usize>,
     pub source: Arc<dyn Source>,
+}
+
+impl Input {
+    /// Fills `into` with a selection from the array, or from one of its records.
+    pub(crate) fn read(
+        &self,
+        record: Option<u64>,
+        picks: &[Pick],
+        into: &mut [f64],
+    ) -> io::Result<()> {
+        // A list of indices would otherwise take a system call for each.
+        const PAGE: usize = 512;
+        let shape = &self.shape[usize::from(record.is_some())..];
+        let elements: usize = shape.iter().product();
+        let start = record.unwrap_or(0) as usize * elements;
+        let (mut page, mut first, mut outcome) = (Vec::new(), usize::MAX, Ok(()));
+        let all = into.len();
+        selection_runs(shape, picks, |far, near, len| {
+            if outcome.is_err() {
+                return;
+            }
+            if len > 1 || all == 1 {
+                outcome = self.source.read(start + far, &mut into[near..][..len]);
+            } else {
+                if far - far % PAGE != first {
+                    first = far - far % PAGE;
+                    page.resize(PAGE.min(elements - first), 0.0);
+                    outcome = self.source.read(start + first, &mut page);
+                }
+                into[near] = page[far - first];
+            }
+        });
+        outcome
+    }
 }
 
 /// Where an input's elements come from. Ranks ask for short runs, from many threads, and for a

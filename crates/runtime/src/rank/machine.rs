@@ -8,9 +8,7 @@ use crate::code::{Code, Instruction, Kind, Operand, Target};
 use crate::origin::Symptom;
 use crate::{Boundary, ModelFailure};
 use ebbtide_comm::{Endpoint, Pass, Step};
-use ebbtide_ir::{
-    Array, BlockError, Fused, Inst, Pick, PreparedBlock, Rank, Site, Tables, selection_runs,
-};
+use ebbtide_ir::{Array, BlockError, Fused, Inst, Pick, PreparedBlock, Rank, Site, Tables};
 use ebbtide_kernels::Verdict;
 use smallvec::SmallVec;
 use std::cell::RefCell;
@@ -242,18 +240,9 @@ impl Machine {
         record: Option<Operand>,
         site: Site,
     ) -> Result<Array, Stop> {
-        let input = &self.around.inputs[name];
-        let shape = &input.shape[usize::from(record.is_some())..];
-        let record = self.record(name, record, site)?.unwrap_or(0);
-        let start = record as usize * shape.iter().product::<usize>();
-        let (mut part, mut outcome) = (Array::scratch(len), Ok(()));
-        let elements = part.make_mut();
-        selection_runs(shape, picks, |far, near, len| {
-            if outcome.is_ok() {
-                outcome = input.source.read(start + far, &mut elements[near..][..len]);
-            }
-        });
-        outcome
+        let (record, mut part) = (self.record(name, record, site)?, Array::scratch(len));
+        self.around.inputs[name]
+            .read(record, picks, part.make_mut())
             .map_err(|error| Stop::machine(format!("cannot read the input `{name}`: {error}")))?;
         let dtype = self.around.plan.inputs[name].dtype;
         match part.iter().find(|&&x| !dtype.holds(x)) {
