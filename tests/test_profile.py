@@ -56,6 +56,8 @@ def test_the_command_accounts_for_a_gradient(desk):
     assert any("coastal_model.py:" in line for line, _ in report["kernels"][0]["lines"])
 
     rows = slices(trace)
+    # On a slow machine the job lasts long enough for some.
+    assert len(rows.pop((2, "checkpoints"), [])) == report["checkpoints"]["count"]
     assert {name for _, name in rows} == {"stages", "sweeps", "thread 0", "thread 1"}
     assert rows[1, "stages"][-1][1] == pytest.approx(1e9 * report["total_s"], 1e-2)
     assert any(name.startswith("kernel") for *_, name in rows[2, "thread 0"])
