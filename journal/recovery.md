@@ -57,7 +57,8 @@ second off by ten times as long. A checkpoint is now timed from when the first r
 change has not been measured on real machines.
 
 `bench/checkpoints.py` compares the default with `--checkpoint-interval` of a year. A switch that turns
-checkpoints off was the other way, but an interval has a use on a shared file system too.
+checkpoints off was the other way, but an interval has a use on a shared file system too. Its only
+trial was a small job at a load average of 90, where two pairs gave 3.5% and 37.5%: that shows only that it runs.
 
 ## What a checkpoint costs the node
 

@@ -51,7 +51,9 @@ def start_cluster(tmp_path):
 
 def stuck_recovering(job, before):
     def stuck(status):
-        return status["recoveries"] > before["recoveries"] and "cannot read" in str(status["note"])
+        # The note outlasts the epoch that failed, and the one that has begun since may succeed.
+        waits = status["recoveries"] > before["recoveries"] and status["stage"] == "queued"
+        return waits and "cannot read" in str(status["note"])
 
     return job.until(stuck, "a recovery that cannot read")
 
