@@ -46,9 +46,7 @@ state has parts, the same count on every rank, since rank 0 often carries more t
 Looking inside `own + prior` needs each part's factor in the key as well. Without it the `sum` in
 `sum * weight_of_this_rank` looks shared, and would be dropped.
 
-A shared sum that the user has already divided by the rank count cannot be told from a mean. It was
-first counted once, which is silently wrong for the former. It is now refused, at the price of
-refusing `sum / 2` on two ranks.
+What is done with equal fingerprints is in [shared-terms.md](shared-terms.md).
 
 ## Tiles
 

@@ -34,6 +34,7 @@ weights would have passed for that.
 
 Counters are found by comparing, before and after the one call, the numbers and generators that the
 body names. Tracing each body twice would see deeper, but would double the time and repeat `split`.
+Both this and the rule for uniform arrays were later replaced: see [shared-terms.md](shared-terms.md).
 
 ## What else tripped
 
@@ -48,5 +49,3 @@ body names. Tracing each body twice would see deeper, but would double the time 
 
 - There are no complex numbers and no FFT. With matrices, 50 steps on 256 x 256 cells took 0.8 s
   forward and 1.1 s in reverse on four busy cores, and 49 MB a rank.
-- `k * len(my_cells)` looks shared when the ranks have equal parts, and a prior inside
-  `concatenate([own, prior])` does not. The manual says so.

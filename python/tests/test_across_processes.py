@@ -43,7 +43,7 @@ def agree(apart):
         def model(comm, inputs):
             got = parallel(comm, inputs["x"][comm.rank])
             eb.record(f"rank{comm.rank}", got)
-            eb.add_misfit(score(got, comm.rank))
+            eb.add_misfit(score(got, comm.rank), own=True)
 
         def misfit(x):
             return sum(score(got, rank) for rank, got in enumerate(serial(x)))

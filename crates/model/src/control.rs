@@ -113,7 +113,7 @@ pub fn only_when(condition: impl Into<Traced>, body: impl FnOnce()) {
 }
 
 /// Computes `forward(x)` with a derivative of the model's own. `reverse` maps `x`, the result and
-/// the result's cotangent to the cotangent of `x`. Nothing else that `forward` uses gets one.
+/// the result's cotangent to the cotangent of `x`. All else that `forward` uses must need none.
 #[track_caller]
 pub fn custom<X: State, Y: State>(
     x: X,

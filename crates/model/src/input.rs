@@ -81,12 +81,13 @@ pub fn shaping_hash(shape: &[usize], values: &[f64]) -> [u8; 32] {
 }
 
 /// Refuses to run a program on inputs other than those that shaped it, or to differentiate it for
-/// one of those, since part of the derivative would be missing.
+/// one of those or past a custom rule, where part of the derivative would be missing.
 pub fn check_shaping(
     program: &Program,
     dataset: &dyn Dataset,
     wrt: &[impl AsRef<str>],
 ) -> Result<(), Error> {
+    trace::check_closures(program, &Vec::from_iter(wrt.iter().map(AsRef::as_ref)))?;
     for (name, traced_with) in &program.shaped_by {
         let now = match dataset.ty(name) {
             Some(ty) => shaping_hash(&ty.shape, &dataset.values(name).map_err(Error::Foreign)?),

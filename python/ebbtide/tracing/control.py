@@ -114,7 +114,7 @@ def custom_gradient(reverse: Callable[..., Any]) -> Callable[[Callable[..., Any]
     """Gives the function below a derivative of your own, to damp or drop a term in reverse.
 
     `reverse(arguments, result, cotangent)` gets the function's arguments as a tuple, and returns a
-    tuple with a cotangent for each. Values that the function only closes over get no derivative.
+    tuple with a cotangent for each. All that needs a derivative must be an argument.
     """
 
     def decorate(function: Callable[..., Any]) -> Any:

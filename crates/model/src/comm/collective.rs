@@ -1,6 +1,7 @@
 //! Blocking collectives. They are made of sends, receives and exact sums, so none has a derivative
 //! of its own. All but `alltoall` take O(log P) rounds.
 
+use super::marks::pooled;
 use super::request::Pending;
 use super::{Comm, Request, is_nobody};
 use crate::array::resized;
@@ -64,9 +65,10 @@ impl Comm {
             false => self.collective(format!("non-blocking sum into {totals}")).carriable(),
         };
         let (context, group) = (call.context, self.group.clone());
+        let (x, place) = call.give(x);
         let handle = emit(Op::StartSum { context, group, totals: totals.elements() }, &[x]);
         let request = Request::new(handle, Pending::Sum { context, totals });
-        Request::joined([request], move |totals| call.replicated(totals[0], 0))
+        Request::joined([request], move |totals| pooled(call.replicated(totals[0], 0), place))
     }
 
     /// Combines the ranks' arrays element by element. Sums are exact. Where the least or greatest
@@ -173,8 +175,9 @@ impl Comm {
         let root = root.into();
         let call = self.uneven("gather", x, counts, self.own(counts), root);
         let whole = with_rows(&x.ty(), counts.iter().sum());
+        let (x, place) = call.give(x);
         let joined = call.join_on_first(x, counts);
-        call.hand_over(joined, &whole, 0.into(), root)
+        call.hand_over(joined, &whole, 0.into(), root).map(|rows| pooled(rows, place))
     }
 
     #[track_caller]
@@ -186,8 +189,9 @@ impl Comm {
     pub fn allgatherv(&self, x: Traced, counts: &[usize]) -> Traced {
         let call = self.uneven("allgather", x, counts, self.own(counts), 0.into());
         let whole = with_rows(&x.ty(), counts.iter().sum());
+        let (x, place) = call.give(x);
         let joined = call.join_on_first(x, counts).unwrap_or_else(|| blank(&whole));
-        call.replicated(call.spread(joined, 0.into(), 1), 0)
+        pooled(call.replicated(call.spread(joined, 0.into(), 1), 0), place)
     }
 
     /// Gives each rank its row of the root's `x`. Elsewhere `x` gives only the type.

@@ -1,6 +1,7 @@
 //! Communicators, in the style of mpi4py. Peers, tags, roots and counts may all be traced.
 
 mod collective;
+mod marks;
 mod nonblocking;
 mod request;
 
@@ -8,7 +9,7 @@ pub use collective::Located;
 pub use request::{Received, Request, waitall, waitany, waitsome};
 
 use crate::error::ensure;
-use crate::trace::{self, Calls, emit, emit_all, emit_as};
+use crate::trace::{self, Calls, emit, emit_all};
 use crate::{Traced, check, constant};
 use ebbtide_ir::{ANY, Channel, Context, DType, Group, NOBODY, Op, Rank, Type};
 use request::Pending;
@@ -210,6 +211,7 @@ impl Comm {
             rank: ranks.iter().position(|&rank| rank == self.rank).expect("has its own colour"),
             size: ranks.len(),
         };
+        trace::with(|recorder| recorder.hints.is_in_team = true);
         Some(comm.registered())
     }
 
@@ -236,16 +238,6 @@ impl Comm {
     fn next_call(&self) -> Context {
         let made = trace::with(|recorder| recorder.calls.get(&self.id).map_or(0, Vec::len));
         derive(self.id, made.to_le_bytes())
-    }
-
-    /// Marks the result of this collective call as the same on all its ranks.
-    pub(crate) fn replicated(&self, x: Traced, part: u8) -> Traced {
-        let copy = emit_as(Op::Reshape, &[x], &x.ty());
-        trace::with(|recorder| {
-            let value = recorder.value(copy);
-            recorder.hints.replicated.insert(value, derive(self.id, [part]));
-        });
-        copy
     }
 
     #[track_caller]

@@ -160,6 +160,14 @@ impl Grid {
         });
         comm.collective(call);
         let halo = Arc::new(Halo::plan(&layout.tiles, comm.rank(), shape, periodic, width));
+        let held: usize = layout.tiles.iter().map(|tile| tile.y.len() * tile.x.len()).sum();
+        let mask = wet.and_then(|wet| match wet {
+            Mask::Input(input) => Some(input.name().into()),
+            Mask::Cells(_) => None,
+        });
+        let tile = layout.tiles[comm.rank()].shape();
+        let hint = trace::TileHint { shape: tile, lacks_land: held < cells, mask };
+        trace::with(|recorder| recorder.hints.tiles.push(hint));
         let (comm, halos) = (comm.clone(), Arc::default());
         Self { comm, shape, periodic, width, layout, halo, exchange_every, halos }
     }
@@ -244,10 +252,12 @@ impl Grid {
             }
         }
         let cells = input.read_picks(record, &picks);
-        match fill {
-            Some(fill) => self.vouch_for(cells.pad(&outside, fill)),
-            None => cells,
-        }
+        let cells = fill.map_or(cells, |fill| self.vouch_for(cells.pad(&outside, fill)));
+        self.comm.share_of(
+            input,
+            record,
+            if width > 0 { self.comm.overlapping(cells) } else { cells },
+        )
     }
 
     /// Pads each field's tile with its neighbours' cells, corners included. A field that is padded
@@ -274,7 +284,8 @@ impl Grid {
             let call = format!("exchange of {} layers {layers}, as far as {reach:?}", ty.dtype);
             padded.push((tile.pad(&[(width, width); 2], 0), reach, self.comm.collective(call)));
         }
-        self.halo.exchange(padded).into_iter().map(|field| self.vouch_for(field)).collect()
+        let padded = self.halo.exchange(padded).into_iter().map(|field| self.vouch_for(field));
+        fields.iter().zip(padded).map(|(&(x, _), padded)| self.comm.exchanged(x, padded)).collect()
     }
 
     /// For each cell of the tile, a padded field's value `y` and `x` cells on.

@@ -154,19 +154,20 @@ impl Mesh {
     /// This rank's own nodes of a global field, or of one of its records.
     #[track_caller]
     pub fn read(&self, input: &Input, record: Option<Traced>) -> Traced {
-        read(input, record, self.own_nodes(), self.owners().len(), "node")
+        let own = read(input, record, self.own_nodes(), self.owners().len(), "node");
+        self.comm.share_of(input, record, own)
     }
 
     /// As [`read`](Self::read), with the ghosts.
     #[track_caller]
     pub fn read_padded(&self, input: &Input, record: Option<Traced>) -> Traced {
-        read(input, record, self.padded_nodes(), self.owners().len(), "node")
+        self.comm.overlapping(read(input, record, self.padded_nodes(), self.owners().len(), "node"))
     }
 
     /// This rank's elements of a global array whose last axis runs over the elements.
     #[track_caller]
     pub fn read_elements(&self, input: &Input, record: Option<Traced>) -> Traced {
-        read(input, record, self.elements(), self.element_count, "element")
+        self.comm.overlapping(read(input, record, self.elements(), self.element_count, "element"))
     }
 
     /// Pads each field with its ghosts. A field that is padded already gets new ones.
@@ -189,7 +190,7 @@ impl Mesh {
                 let place: Vec<Span> = [whole(&layers), vec![incoming.clone().into()]].concat();
                 padded = padded.update(&place, call.recv(&room, *peer, 0).data, false);
             }
-            padded
+            self.comm.exchanged(own, padded)
         };
         started.into_iter().map(finish).collect()
     }
@@ -220,7 +221,9 @@ impl Mesh {
             ShapeText(&shape)
         );
         (0..self.corners)
-            .map(|corner| padded.gather(self.corner(corner), shape.len() - 1))
+            .map(|corner| {
+                self.comm.overlapping(padded.gather(self.corner(corner), shape.len() - 1))
+            })
             .collect()
     }
 

@@ -10,5 +10,6 @@ mod mesh;
 mod messages;
 mod mistakes;
 mod mixed_terms;
+mod overlaps;
 mod replicated;
 mod traps;

@@ -46,13 +46,18 @@ impl Author<'_> {
 
     /// Elements that each belong in the misfit once.
     fn elements(&mut self, depth: usize) -> Traced {
-        match self.rng.usize(..if depth == 0 { 3 } else { 8 }) {
+        match self.rng.usize(..if depth == 0 { 3 } else { 9 }) {
             0 => self.cells(),
             1 => input("k").read() * self.shared(),
             2 => full(&[self.rng.usize(1..5)], self.shared()),
             3 | 4 => concatenate(&[self.elements(depth - 1), self.elements(depth - 1)], 0),
             5 => self.elements(depth - 1).pow(2),
             6 => (self.elements(depth - 1) - self.shared()).cos(),
+            7 => {
+                let residuals = concatenate(&[self.cells(), input("k").read()], 0);
+                let weights = [vec![0.5; self.own.size()], vec![2.0; 2]].concat();
+                residuals * Traced::from(&weights[..])
+            }
             _ => self.elements(depth - 1).flip(0),
         }
     }
@@ -60,7 +65,7 @@ impl Author<'_> {
     /// A number that is a sum of terms.
     fn sum(&mut self, depth: usize) -> Traced {
         let (size, count) = (self.comm.size(), self.own.size());
-        match self.rng.usize(..if depth == 0 { 7 } else { 16 }) {
+        match self.rng.usize(..if depth == 0 { 7 } else { 17 }) {
             0 => self.shared(),
             1 => self.cells().sum(),
             2 => self.elements(2).sum(),
@@ -84,6 +89,7 @@ impl Author<'_> {
                 let shared = self.shared();
                 (0..count).fold(0.0.into(), |total, i| total + self.own.take(i, 0) + shared)
             }
+            15 => self.comm.sum(self.sum(depth - 1)),
             _ => self.sum(depth - 1) / self.weight(),
         }
     }

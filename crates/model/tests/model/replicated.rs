@@ -52,9 +52,11 @@ fn shared_state_counts_once_whatever_else_is_carried() {
 
 #[test]
 fn terms_that_only_look_alike_count_for_each_rank() {
-    assert_scores(6.0, [6.0, 0.0, 0.0], |comm, _| add_misfit(comm.sum(zeros(&[2]) + first())));
+    assert_scores(6.0, [6.0, 0.0, 0.0], |comm, _| {
+        add_misfit(comm.sum(zeros(&[6 / comm.size()]) + first()));
+    });
     assert_scores(30.0, [5.0; 3], |comm, own| add_misfit(comm.sum(own) * (1 + comm.rank().min(1))));
-    assert_scores(3.0, [3.0, 0.0, 0.0], |comm, _| add_misfit(comm.sum(first())));
+    assert_scores(1.0, [1.0, 0.0, 0.0], |comm, _| add_misfit(comm.sum(first() / comm.size())));
     assert_scores(18.0, [3.0; 3], |comm, own| {
         time_loop(3, (), |(), n| {
             let total = comm.sum(own);
@@ -91,6 +93,7 @@ fn a_shared_value_among_a_ranks_own_is_refused() {
     };
     refused(|own, prior| stack(&[own, prior], 0).pow(2));
     refused(|own, prior| time_loop(2, 0.0.into(), |total: Traced, _| total + own + prior));
+    refused(|own, prior| (stack(&[own, prior], 0) - stack(&[own, 0.0.into()], 0).sin()).pow(2));
     refused(|own, prior| (own + prior) / first());
     // The ranks' own data reach the scored part of the state only in the third step.
     refused(|own, prior| time_loop(3, [prior; 3], |[a, b, c], _| [b, c, own + a])[0]);

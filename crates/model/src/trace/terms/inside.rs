@@ -5,7 +5,8 @@
 //! if it has only been added, as in a running total, or set beside own data, as by `concatenate`.
 
 use super::origin::{Basis, moves_or_sums};
-use super::survey::{Source, Survey};
+use super::sources::Source;
+use super::survey::Survey;
 use ebbtide_ir::*;
 use rustc_hash::FxHashSet;
 use std::sync::Arc;
@@ -53,7 +54,7 @@ impl<'a> Inside<'a> {
         is_piece: &'a dyn Fn(&str, &[usize]) -> bool,
     ) -> Found {
         let (seen, open, found) = Default::default();
-        let has_gaps = vec![false; survey.sources.len()];
+        let has_gaps = vec![false; survey.sources.0.len()];
         let mut inside = Self { survey, alike, is_piece, has_gaps, seen, open, found };
         inside.find_gaps();
         for term in survey.terms.iter().filter(|term| !term.occasion.is_some_and(|o| o.is_zero)) {
@@ -64,6 +65,7 @@ impl<'a> Inside<'a> {
             for &(value, weight, _) in &term.leaves {
                 if weight != 0.0 && !(is_foreseen && inside.is_alike(value)) {
                     inside.open.push((value, Way::Summed, term.site));
+                    inside.open_rows(value);
                 }
             }
             while let Some((value, way, site)) = inside.open.pop() {
@@ -77,6 +79,41 @@ impl<'a> Inside<'a> {
         inside.found
     }
 
+    /// Opens the shared rows of a residual. They stay shared whatever they meet element by element,
+    /// such as the rank's own vector of weights.
+    fn open_rows(&mut self, term: Value) {
+        let survey = self.survey;
+        survey.sources.walk([term], |value, source| {
+            let is_settled = self.is_alike(value) || survey.hints.overlapping.contains(&value);
+            let inst = match source {
+                _ if is_settled => return Vec::new(),
+                Source::Inst(inst) => inst,
+                source => return source.inputs().to_vec(),
+            };
+            let (joined, mut args) = (self.joined(inst), inst.args.clone());
+            match inst.op {
+                Op::Update { .. } | Op::Scatter { .. } => {
+                    let is_data = |part: &Value| {
+                        let is_row = joined.is_some() || !survey.shape(*part).is_empty();
+                        let origin = survey.origin(*part).filter(|o| o.basis > Basis::Constants);
+                        is_row && origin.is_some_and(|o| o.is_uniform || joined.is_some())
+                    };
+                    let written = joined.clone().unwrap_or_else(|| args.split_off(args.len() - 1));
+                    let rows = written.iter().filter(|&part| is_data(part) && self.is_alike(*part));
+                    let rows = Vec::from_iter(rows.map(|&row| (row, Way::Elements, inst.site)));
+                    self.open.extend(rows);
+                    joined.unwrap_or_else(|| [&args[..1], &written].concat())
+                }
+                Op::Unary(_) | Op::Binary(_) | Op::Select => {
+                    args.retain(|&arg| self.size(arg) == self.size(value));
+                    args
+                }
+                Op::Reshape | Op::Transpose { .. } | Op::Reduce { .. } | Op::StopGradient => args,
+                _ => Vec::new(),
+            }
+        });
+    }
+
     fn is_alike(&self, value: Value) -> bool {
         self.survey.origin(value).is_some_and(|origin| self.alike.contains(&origin.hash))
     }
@@ -88,8 +125,9 @@ impl<'a> Inside<'a> {
     fn find_gaps(&mut self) {
         let mut is_settled = false;
         while !std::mem::replace(&mut is_settled, true) {
-            for (value, source) in self.survey.sources.iter().enumerate() {
-                if !self.has_gaps[value] && self.makes_gaps(source) {
+            for (value, source) in self.survey.sources.0.iter().enumerate() {
+                let is_padded = || self.survey.hints.overlapping.contains(&Value(value as u32));
+                if !self.has_gaps[value] && self.makes_gaps(source) && !is_padded() {
                     (self.has_gaps[value], is_settled) = (true, false);
                 }
             }
@@ -101,7 +139,11 @@ impl<'a> Inside<'a> {
         let has_gaps = |value: &Value| self.has_gaps[value.0 as usize];
         let inst = match source {
             Source::Opaque => return false,
-            Source::OneOf(inst, values) => return self.chooses_alike(inst) && any_open(values),
+            Source::OneOf(inst @ Inst { op: Op::When { .. }, .. }, values) => {
+                return self.chooses_alike(inst) && any_open(values);
+            }
+            // A rank's state is its own, even if all the ranks start from the same.
+            Source::OneOf(_, values) => return values.iter().any(has_gaps),
             Source::Inst(inst) => inst,
         };
         let args = &inst.args[..];
@@ -118,6 +160,9 @@ impl<'a> Inside<'a> {
 
     /// The arrays that make up the whole result, if this is the last step of `concatenate`.
     fn joined(&self, mut inst: &'a Inst) -> Option<Vec<Value>> {
+        if !matches!(inst.op, Op::Update { .. }) {
+            return None;
+        }
         let (shape, mut parts) = (self.survey.shape(inst.outs[0]), Vec::new());
         while let Op::Update { region, add: false } = &inst.op {
             let is_last = region.iter().zip(&**shape).all(|(span, &n)| span.start + span.len == n);
@@ -163,7 +208,7 @@ impl<'a> Inside<'a> {
             }
             _ => {}
         }
-        match &survey.sources[value.0 as usize] {
+        match &survey.sources[value] {
             Source::Opaque => {}
             Source::OneOf(inst, values) => self.open_choice(inst, values, way),
             Source::Inst(inst) => self.open_args(inst, way),

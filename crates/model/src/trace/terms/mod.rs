@@ -5,12 +5,17 @@
 //! the part is left to the lowest rank, or to all of them. What it cannot decide is refused, and so
 //! is a shared value that several ranks have mixed into their own parts.
 
+mod cells;
+mod hints;
 mod inside;
 mod origin;
 mod prune;
+mod rules;
+mod sources;
 mod survey;
 
-pub(crate) use origin::Hints;
+pub(crate) use hints::{Hints, TileHint};
+pub(crate) use rules::check_closures;
 
 use crate::Error;
 use ebbtide_ir::{Op, Program, Site};
@@ -32,11 +37,18 @@ pub(super) fn count_once(
     }
     let turns = most_state(program) + 2;
     let survey = |(rank, hints)| Survey::new(program, rank, hints, turns);
-    let surveys: Vec<_> = hints.par_iter().enumerate().map(survey).collect();
+    let mut surveys: Vec<_> = hints.par_iter().enumerate().map(survey).collect();
+    let totals = surveys.par_iter().flat_map_iter(Survey::totals).collect();
+    surveys.par_iter_mut().for_each(|survey| survey.finish(&totals));
+    rules::check_linear(program, &surveys)?;
     let mut copies = later_records(&surveys);
     if surveys.iter().filter(|survey| !survey.terms.is_empty()).count() > 1 {
+        cells::check_halos(&surveys)?;
+        cells::check_land(&surveys)?;
+        cells::check_teams(&surveys)?;
         let job = Job::new(&surveys);
-        if job.shared_parts().next().is_some() || job.find_mixed(&|_, _| false).is_some() {
+        let is_open = job.shared_parts().next().is_some() || job.team_totals().nth(1).is_some();
+        if is_open || job.find_mixed(&|_, _| false).is_some() {
             let serial =
                 on_one_rank().map(|(program, hints)| Serial::new(&program, &hints[0], turns));
             job.decide(serial.as_ref(), &mut copies)?;
@@ -83,7 +95,8 @@ struct Serial {
 
 impl Serial {
     fn new(program: &Program, hints: &Hints, turns: usize) -> Self {
-        let survey = Survey::new(program, 0, hints, turns);
+        let mut survey = Survey::new(program, 0, hints, turns);
+        survey.finish(&survey.totals());
         let (mut weights, mut shapes) = <(FxHashMap<_, _>, FxHashMap<_, FxHashSet<_>>)>::default();
         for part in &survey.parts {
             *weights.entry(part.origin.form).or_default() += part.weight;
@@ -135,11 +148,40 @@ impl<'a> Job<'a> {
         self.adders.iter().map(Vec::as_slice).filter(|adders| adders.len() > 1)
     }
 
+    /// Each team's own terms from collectives, but for those whose grids show that they differ.
+    fn team_totals(&self) -> impl Iterator<Item = (usize, &'a Part)> {
+        self.adders.iter().map(|adders| adders[0]).filter(|&(rank, part)| {
+            let survey = &self.surveys[rank];
+            let is_total = survey.origin(part.value).is_some_and(|o| o.basis == Basis::Collectives);
+            survey.hints.is_in_team && is_total && cells::recipe(survey, part.value).is_none()
+        })
+    }
+
+    /// Refuses more totals of a kind than one rank has, since the teams may each have all the data.
+    fn check_team_totals(&self, serial: &Serial) -> Result<(), Error> {
+        let mut left = serial.parts.clone();
+        for (rank, part) in self.team_totals() {
+            let Some(left) = left.get_mut(&part.kind()) else { continue };
+            *left = left.checked_sub(1).ok_or_else(|| {
+                let problem = "several teams add a total here, which could be the same one or each \
+                               team's own. If it should count once, add it on one rank only. If \
+                               every team's should count, add it on each team's first rank with \
+                               `own=True`, or in Rust `add_own_misfit`";
+                refusal(self.surveys[rank].line(part.site), problem.into())
+            })?;
+        }
+        Ok(())
+    }
+
     /// Adds the parts that each rank must leave out to its `copies`.
     fn decide(&self, serial: Option<&Serial>, copies: &mut [FxHashSet<u64>]) -> Result<(), Error> {
+        serial.map_or(Ok(()), |serial| self.check_team_totals(serial))?;
         let tallies: Vec<_> = self.surveys.par_iter().map(Survey::tally).collect();
         for adders in self.shared_parts() {
+            let is_in_sum = adders[0].1.is_in_sum;
             match self.count(adders, serial, &tallies) {
+                Some(Count::Once) if is_in_sum => return Err(self.summed(adders)),
+                None if is_in_sum && serial.is_none() => {}
                 Some(Count::Once) => {
                     copies_of(adders).for_each(|(rank, hash)| _ = copies[rank].insert(hash));
                 }
@@ -207,22 +249,37 @@ impl<'a> Job<'a> {
             true => "it changes with the rank count, as `total / comm.size` does",
             false => "the model cannot be traced on one rank to compare",
         };
-        Error::Job(format!(
-            "{}: ranks {rank} and {other} add the same term to the misfit. It could be one shared \
-             term or each rank's own, since {why}. If it should count once, add it on one rank \
-             only. {OR_OWN}",
-            self.surveys[rank].line(part.site)
-        ))
+        let problem = format!(
+            "ranks {rank} and {other} add the same term to the misfit. It could be one shared term \
+             or each rank's own, since {why}. If it should count once, add it on one rank only. \
+             {OR_OWN}"
+        );
+        refusal(self.surveys[rank].line(part.site), problem)
+    }
+
+    fn summed(&self, adders: &[(usize, &Part)]) -> Error {
+        let ((rank, part), (other, _)) = (adders[0], adders[1]);
+        let problem = format!(
+            "ranks {rank} and {other} give the same term to this collective, so it would count in the \
+             misfit once for each rank. If it should count once, add it by itself, or on one rank \
+             only. {OR_OWN}, with no collective"
+        );
+        refusal(self.surveys[rank].line(part.site), problem)
     }
 
     fn mixed(&self, [rank, other]: [usize; 2], term: Site, made: Site) -> Error {
         let [term, made] = [term, made].map(|site| self.surveys[rank].line(site));
-        Error::Job(format!(
-            "{term}: ranks {rank} and {other} both have a value from {made} in the misfit, mixed \
-             with their own so that it would count once for each rank. If it should count once, add \
-             it by itself, or on one rank only. {OR_OWN}"
-        ))
+        let problem = format!(
+            "ranks {rank} and {other} both have one value in the misfit, mixed with their own at \
+             {made}, so that it would count once for each rank. If it should count once, add it by \
+             itself, or on one rank only. {OR_OWN}"
+        );
+        refusal(term, problem)
     }
+}
+
+fn refusal(line: &str, problem: String) -> Error {
+    Error::Job(format!("{line}: {problem}"))
 }
 
 fn copies_of<'a>(adders: &'a [(usize, &Part)]) -> impl Iterator<Item = (usize, u64)> + 'a {

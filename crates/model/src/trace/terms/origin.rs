@@ -3,8 +3,9 @@
 //! A fingerprint is a hash of how a value is made from constants, parts of inputs and the results
 //! of collectives. Values with one fingerprint are equal, whichever ranks hold them.
 
+use super::Hints;
 use ebbtide_ir::*;
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::BTreeMap;
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::Arc;
 
@@ -63,15 +64,6 @@ fn join(a: Origin, b: Origin) -> Origin {
 fn provided(occasion: Origin, condition: Origin) -> Origin {
     let never = [occasion, condition].into_iter().flatten().find(|origin| origin.is_zero);
     never.or(join(occasion, condition))
-}
-
-/// What the library knows of one rank's values beyond their instructions.
-#[derive(Default)]
-pub(crate) struct Hints {
-    /// The results that a collective call made the same on all its ranks.
-    pub replicated: HashMap<Value, Context>,
-    /// The terms that the model has said are this rank's own.
-    pub own: HashSet<Value>,
 }
 
 /// The origins of one rank's values.

@@ -1,25 +1,19 @@
 //! One rank's terms of the misfit, each taken apart into a weighted sum.
 
-use super::origin::{Basis, Fingerprint, Hints, Origin, Origins, leaf};
+use super::Hints;
+use super::origin::{Basis, Fingerprint, Origin, Origins, leaf, moves_or_sums};
 use super::prune::Edit;
+use super::sources::{Source, Sources};
 use ebbtide_ir::*;
 use rustc_hash::{FxHashMap, FxHashSet};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-/// How a value is made.
-#[derive(Clone, Default)]
-pub(super) enum Source<'a> {
-    Inst(&'a Inst),
-    /// It is one of these values, as a loop or a branch passes them on.
-    OneOf(&'a Inst, Vec<Value>),
-    #[default]
-    Opaque,
-}
-
 pub(super) struct Term {
     pub site: Site,
     pub occasion: Origin,
+    /// Whether it reaches the misfit through a global sum, which must stay as it is.
+    pub is_in_sum: bool,
     /// What is not a sum or a multiple of anything else, with its weight and how often it occurs.
     pub leaves: Vec<(Value, f64, usize)>,
     /// The sums and multiples, last first.
@@ -35,6 +29,7 @@ pub(super) struct Part {
     pub times: usize,
     /// Whether it is the very result of a collective.
     pub is_total: bool,
+    pub is_in_sum: bool,
     pub site: Site,
 }
 
@@ -47,8 +42,9 @@ impl Part {
 
 pub(super) struct Survey<'a> {
     tables: &'a Tables,
+    pub hints: &'a Hints,
     origins: Vec<Origin>,
-    pub sources: Vec<Source<'a>>,
+    pub sources: Sources<'a>,
     pub terms: Vec<Term>,
     pub parts: Vec<Part>,
     /// The terms and records in the program's order, with their occasions.
@@ -56,24 +52,73 @@ pub(super) struct Survey<'a> {
 }
 
 impl<'a> Survey<'a> {
-    pub fn new(program: &'a Program, rank: usize, hints: &Hints, turns: usize) -> Self {
+    pub fn new(program: &'a Program, rank: usize, hints: &'a Hints, turns: usize) -> Self {
         let (origins, occasions) =
             Origins::new(program, rank, hints, turns).into_values_and_occasions();
         let RankProgram { tables, main } = &program.ranks[rank];
-        let (mut sources, mut deeds) = (vec![Source::Opaque; origins.len()], Vec::new());
+        let (mut sources, mut deeds) = (Sources::new(&program.ranks[rank]), Vec::new());
         main.visit(&mut |inst| {
-            note_sources(inst, &mut sources);
             deeds.extend(matches!(inst.op, Op::AddMisfit | Op::Record { .. }).then_some(inst));
         });
         for value in hints.own.iter().chain(hints.replicated.keys()) {
-            sources[value.0 as usize] = Source::Opaque;
+            sources.0[value.0 as usize] = Source::Opaque;
         }
         let deeds = deeds.into_iter().zip(occasions).collect();
-        let mut survey = Self { tables, origins, sources, terms: vec![], parts: vec![], deeds };
+        let mut survey =
+            Self { tables, hints, origins, sources, terms: vec![], parts: vec![], deeds };
         let terms = survey.deeds.iter().filter(|(inst, _)| matches!(inst.op, Op::AddMisfit));
-        survey.terms = terms.map(|&(inst, occasion)| survey.take_apart(inst, occasion)).collect();
-        survey.parts = survey.gather_parts(hints);
+        survey.terms = terms
+            .map(|&(inst, occasion)| survey.take_apart(inst.args[0], inst.site, occasion))
+            .collect();
         survey
+    }
+
+    /// The sums and gathers that reach the misfit linearly, or by a root or a logarithm.
+    pub fn totals(&self) -> FxHashSet<Context> {
+        let leaves = self.terms.iter().flat_map(|term| &term.leaves).map(|&(value, ..)| value);
+        let mut totals = FxHashSet::default();
+        self.sources.walk(leaves, |value, source| {
+            if let Some(&place) = self.hints.pooled.get(&value) {
+                let (call, given, _) = self.hints.given[place];
+                if self.feeds_back(value, given) {
+                    return Vec::new();
+                }
+                totals.insert(call);
+                return vec![given];
+            }
+            let Source::Inst(Inst { op, args, .. }) = source else {
+                return source.inputs().to_vec();
+            };
+            match op {
+                Op::Binary(Binary::Add | Binary::Sub | Binary::Mul) | Op::Select => args.clone(),
+                Op::Update { .. } | Op::Scatter { .. } => args.clone(),
+                Op::Unary(Unary::Sqrt | Unary::Log | Unary::Log1p) => args.clone(),
+                op if moves_or_sums(op) || *op == Op::Binary(Binary::Div) => vec![args[0]],
+                _ => Vec::new(),
+            }
+        });
+        totals
+    }
+
+    /// Whether a sum is part of the model's dynamics, in that its result goes into its next turn.
+    fn feeds_back(&self, total: Value, given: Value) -> bool {
+        let mut is_reached = false;
+        self.sources.walk([given], |value, source| {
+            is_reached |= value == total && value != given;
+            let pooled = self.hints.pooled.get(&value).map(|&place| self.hints.given[place].1);
+            source.inputs().iter().copied().chain(pooled).collect()
+        });
+        is_reached
+    }
+
+    /// Takes what the rank gives to any rank's `totals` for terms too, and then gathers the parts.
+    pub fn finish(&mut self, totals: &FxHashSet<Context>) {
+        for &(call, given, site) in self.hints.given.iter().filter(|x| totals.contains(&x.0)) {
+            let occasion = Fingerprint { form: 0, ..leaf(call, Basis::Constants) };
+            let term = self.take_apart(given, site, Some(occasion));
+            self.terms.push(Term { is_in_sum: true, ..term });
+        }
+        self.parts = self.gather_parts();
     }
 
     pub fn origin(&self, value: Value) -> Origin {
@@ -135,7 +180,7 @@ impl<'a> Survey<'a> {
     }
 
     pub fn inst(&self, value: Value) -> Option<&'a Inst> {
-        match self.sources[value.0 as usize] {
+        match self.sources[value] {
             Source::Inst(inst) => Some(inst),
             _ => None,
         }
@@ -163,10 +208,11 @@ impl<'a> Survey<'a> {
         }
     }
 
-    fn take_apart(&self, add: &Inst, occasion: Origin) -> Term {
-        let mut term = Term { site: add.site, occasion, leaves: Vec::new(), sums: Vec::new() };
+    fn take_apart(&self, value: Value, site: Site, occasion: Origin) -> Term {
+        let mut term =
+            Term { site, occasion, is_in_sum: false, leaves: Vec::new(), sums: Vec::new() };
         // A value is numbered after its arguments, so its weight is whole when its turn comes.
-        let mut open = BTreeMap::from([(add.args[0], (1.0, 1usize))]);
+        let mut open = BTreeMap::from([(value, (1.0, 1usize))]);
         while let Some((value, (weight, times))) = open.pop_last() {
             let sum = self.inst(value).map(|inst| (inst, self.summands(inst)));
             let Some((sum, factors)) = sum.filter(|(_, factors)| *factors != [None, None]) else {
@@ -190,14 +236,22 @@ impl<'a> Survey<'a> {
         (!origin.is_zero && !occasion.is_zero).then_some(part)
     }
 
-    fn gather_parts(&self, hints: &Hints) -> Vec<Part> {
+    fn gather_parts(&self) -> Vec<Part> {
         let (mut parts, mut places) = (Vec::new(), FxHashMap::default());
-        for &Term { site, occasion, ref leaves, .. } in &self.terms {
+        for &Term { site, occasion, is_in_sum, ref leaves, .. } in &self.terms {
             for &(value, weight, times) in leaves {
                 let Some(origin) = self.part_of(value, occasion) else { continue };
                 let place = *places.entry(origin.hash).or_insert_with(|| {
-                    let is_total = hints.replicated.contains_key(&value);
-                    parts.push(Part { origin, value, weight: 0.0, times: 0, is_total, site });
+                    let is_total = self.hints.replicated.contains_key(&value);
+                    parts.push(Part {
+                        origin,
+                        value,
+                        weight: 0.0,
+                        times: 0,
+                        is_total,
+                        is_in_sum,
+                        site,
+                    });
                     parts.len() - 1
                 });
                 parts[place].weight += weight;
@@ -206,31 +260,5 @@ impl<'a> Survey<'a> {
         }
         parts.retain(|part| part.weight != 0.0);
         parts
-    }
-}
-
-fn note_sources<'a>(inst: &'a Inst, sources: &mut [Source<'a>]) {
-    let mut pass = |to: &[Value], from: &[&[Value]]| {
-        for (position, to) in to.iter().enumerate() {
-            let values = from.iter().map(|from| from[position]).collect();
-            sources[to.0 as usize] = Source::OneOf(inst, values);
-        }
-    };
-    match &inst.op {
-        Op::When { then, otherwise } => pass(&inst.outs, &[&then.results, &otherwise.results]),
-        Op::TimeLoop { body, steps, .. } => {
-            pass(&body.params, &[&inst.args, &body.results[1..]]);
-            pass(&inst.outs, &[if *steps == 0 { &inst.args } else { &body.results[1..] }]);
-        }
-        Op::Repeat { body, .. } => {
-            pass(&body.params[1..], &[&inst.args[1..], &body.results[1..]]);
-            pass(&inst.outs, &[&body.results[1..]]);
-        }
-        Op::Custom { forward, .. } => {
-            pass(&forward.params, &[&inst.args]);
-            pass(&inst.outs, &[&forward.results]);
-        }
-        op if op.communicates() => {}
-        _ => inst.outs.iter().for_each(|out| sources[out.0 as usize] = Source::Inst(inst)),
     }
 }

@@ -1,0 +1,97 @@
+//! Refuses custom rules that would silently give only part of a gradient.
+
+use super::origin::moves_or_sums;
+use super::refusal;
+use super::sources::{Source, Sources};
+use super::survey::Survey;
+use crate::Error;
+use ebbtide_ir::*;
+use rayon::prelude::*;
+use rustc_hash::FxHashSet;
+
+/// Each function with a rule, with its two blocks. Solvers have no arguments, and are left out.
+fn customs(rank: &RankProgram) -> Vec<(&Inst, &Block, &Block)> {
+    let mut found = Vec::new();
+    rank.main.visit(&mut |inst| match &inst.op {
+        Op::Custom { forward, reverse } if !inst.args.is_empty() => {
+            found.push((inst, &**forward, &**reverse));
+        }
+        _ => {}
+    });
+    found
+}
+
+/// Refuses a function whose result depends on `wrt` through more than its arguments, since its rule
+/// cannot give that part of the derivative.
+pub(crate) fn check_closures(program: &Program, wrt: &[&str]) -> Result<(), Error> {
+    let search = |rank: &RankProgram| {
+        let customs = customs(rank);
+        let sources = (!customs.is_empty() && !wrt.is_empty()).then(|| Sources::new(rank))?;
+        let (inst, ..) = customs.into_iter().find(|(inst, forward, _)| {
+            let (inside, mut varies) =
+                (forward.params[0]..inst.outs.first().copied().unwrap_or(Value(0)), false);
+            sources.walk(forward.results.clone(), |value, source| {
+                match source {
+                    _ if rank.tables[value].dtype != DType::Float => {}
+                    _ if forward.params.contains(&value) => {}
+                    Source::Inst(Inst { op: Op::StopGradient, .. }) => {}
+                    Source::Inst(Inst { op: Op::Read { input, .. }, .. }) => {
+                        varies |= wrt.contains(&&**input);
+                    }
+                    Source::Opaque => varies |= !inside.contains(&value),
+                    source => return source.inputs().to_vec(),
+                }
+                Vec::new()
+            });
+            varies
+        })?;
+        let problem = "this function has a custom rule, but uses a value that is not among its \
+                       arguments and may depend on what is differentiated for. Pass that as an \
+                       argument, or through `stop_gradient` if it should have no derivative";
+        Some(refusal(&rank.tables.sites[inst.site.line as usize], problem.into()))
+    };
+    program.ranks.par_iter().find_map_first(search).map_or(Ok(()), Err)
+}
+
+/// Refuses a rule that is not linear for a result that several ranks hold, since each rank has only
+/// its part of the cotangent.
+pub(super) fn check_linear(program: &Program, surveys: &[Survey]) -> Result<(), Error> {
+    let results = |(rank, survey): (&RankProgram, &Survey)| {
+        let bent = customs(rank).into_iter().filter(|(inst, _, rule)| bends(rule, inst.outs.len()));
+        let outs = bent.flat_map(|(inst, ..)| inst.outs.iter().map(|&out| (out, inst.site)));
+        Vec::from_iter(outs.filter_map(|(out, site)| Some((survey.origin(out)?.hash, site))))
+    };
+    let found: Vec<_> = program.ranks.par_iter().zip(surveys).map(results).collect();
+    let mut seen = FxHashSet::default();
+    for (results, survey) in found.into_iter().zip(surveys) {
+        if let Some(&(_, site)) = results.iter().find(|(hash, _)| seen.contains(hash)) {
+            let problem = "several ranks hold this function's result alike, so each has only a part \
+                           of its cotangent, and the custom rule is not linear. Apply the rule to \
+                           `comm.allreduce` of the cotangent, and divide by `comm.size`";
+            return Err(refusal(survey.line(site), problem.into()));
+        }
+        seen.extend(results.into_iter().map(|(hash, _)| hash));
+    }
+    Ok(())
+}
+
+/// Whether a rule puts its `count` cotangents through more than linear steps. What has been
+/// through a message or a solver's loop is not followed.
+fn bends(rule: &Block, count: usize) -> bool {
+    let mut parts = FxHashSet::from_iter(&rule.params[rule.params.len() - count..]);
+    rule.insts.iter().filter(|inst| !inst.op.communicates()).any(|inst| {
+        let at = Vec::from_iter((0..inst.args.len()).filter(|&i| parts.contains(&inst.args[i])));
+        if at.is_empty() || inst.op.blocks().next().is_some() {
+            return false;
+        }
+        parts.extend(&inst.outs);
+        match &inst.op {
+            Op::Binary(Binary::Add | Binary::Sub) | Op::Update { .. } | Op::Scatter { .. } => false,
+            Op::Binary(Binary::Mul) => at.len() > 1,
+            Op::Binary(Binary::Div) => at != [0],
+            Op::Select => at.contains(&0),
+            Op::Tridiagonal { .. } => at != [3],
+            op => !moves_or_sums(op),
+        }
+    })
+}
