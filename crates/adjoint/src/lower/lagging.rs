@@ -1,8 +1,8 @@
 //! Lets a step go on without waiting for the sums that only checks, records and misfits read.
 
 use super::Simplified;
-use ebbtide_ir::{Block, Context, Op, Phase, Tables, Value};
-use rustc_hash::FxHashSet;
+use ebbtide_ir::{Block, Context, Inst, Op, Phase, Tables, Value};
+use rustc_hash::{FxHashMap, FxHashSet};
 
 /// The most elements that a step may leave behind for its lagging block. Whole fields would fill
 /// memory, and could no longer be updated in place.
@@ -75,8 +75,9 @@ fn sums_that_can_wait(
     loose: &FxHashSet<Context>,
 ) -> FxHashSet<Value> {
     let mut urgent = FxHashSet::from_iter(step.results.iter().copied());
-    let (mut can_wait, mut messages_follow) = (FxHashSet::default(), false);
-    for inst in step.insts.iter().rev() {
+    let (mut can_wait, mut earliest_to_follow) = (FxHashSet::default(), u8::MAX);
+    for (inst, earliest) in step.insts.iter().zip(earliest_steps(step)).rev() {
+        let messages_follow = earliest_to_follow <= inst.site.later;
         let is_urgent = inst.outs.iter().any(|out| urgent.contains(out));
         if let Op::FinishSum { context } = inst.op
             && !is_urgent
@@ -86,8 +87,31 @@ fn sums_that_can_wait(
             can_wait.insert(inst.outs[0]);
         } else if is_urgent || crate::communicates(inst) {
             urgent.extend(inst.uses());
-            messages_follow |= crate::handles_messages(inst);
+            if crate::handles_messages(inst) {
+                earliest_to_follow = earliest_to_follow.min(earliest);
+            }
         }
     }
     can_wait
+}
+
+/// A body may hold several of the model's steps. For each instruction, this gives the first of them
+/// that has used one of its contexts: no choice of a step before that can take its messages.
+fn earliest_steps(body: &Block) -> Vec<u8> {
+    let mut first_uses = FxHashMap::<Context, u8>::default();
+    let earliest = |top: &Inst| {
+        let mut earliest = top.site.later;
+        let mut note = |inst: &Inst| match inst.op {
+            Op::Send(channel) | Op::Wait(channel) | Op::Post { channel, .. } => {
+                let first = first_uses.entry(channel.context).or_insert(top.site.later);
+                earliest = earliest.min(*first);
+            }
+            Op::Choose { .. } | Op::Probe { .. } => earliest = 0,
+            _ => {}
+        };
+        note(top);
+        top.op.blocks().for_each(|block| block.visit(&mut note));
+        earliest
+    };
+    body.insts.iter().map(earliest).collect()
 }

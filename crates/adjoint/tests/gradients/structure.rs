@@ -138,6 +138,28 @@ fn a_sum_lags_unless_it_orders_a_choice_or_feeds_the_state() {
     assert_eq!(lags(|comm, u| u * comm.sum(u)), (0, 1));
 }
 
+#[test]
+fn a_later_step_of_the_same_body_holds_a_sum_back_only_if_a_choice_could_take_its_messages() {
+    let lagging_sums = |choose: fn(&Comm, Traced)| {
+        let case = with("p", &[4, 4], &[0.5; 16]).on(1, |comm| {
+            let options = GridOptions { halo: 2, exchange_every: Some(2), ..Default::default() };
+            let grid = Grid::new(comm, [4, 4], options);
+            add_misfit(grid.time_loop(4, grid.read(&input("p")), |u, _| {
+                choose(comm, u);
+                record("total", comm.sum(u));
+                u.sin()
+            }));
+        });
+        case.sweeps()[0].phases.iter().map(|p| count(&p.lagging, "finish_sum")).sum::<usize>()
+    };
+    fn choose(comm: &Comm, u: Traced) {
+        comm.send(u, 0, 0);
+        record("got", comm.recv(&u.ty(), ANY, 0).data);
+    }
+    assert_eq!(lagging_sums(choose), 1);
+    assert_eq!(lagging_sums(|comm, u| choose(&comm.dup(), u)), 2);
+}
+
 /// The reverse of a loop with this step, whose gradient is checked.
 fn reverse_of(step: fn(Traced) -> Traced) -> Reverse {
     let case = with("u", &[4], &[0.3, -0.2, 0.8, 0.5]).serial(|| {
