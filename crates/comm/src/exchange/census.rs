@@ -70,8 +70,6 @@ pub(super) struct Census {
     reported: Report,
     /// All news of the turns before this one is reported at once, standstills included.
     demanded: u64,
-    /// The last two turns in which a round was closed. Models tend to choose at even intervals.
-    closed_in: [u64; 2],
     settled_when_nudged: Option<u64>,
     /// Counted frames that have overtaken the news of a closure.
     pub early: Vec<(Worker, Frame, Array)>,
@@ -85,7 +83,6 @@ impl Census {
             reports: vec![Report::default(); tree.children.len()],
             reported: Report::default(),
             demanded: if is_alone { u64::MAX } else { 0 },
-            closed_in: [0; 2],
             settled_when_nudged: None,
             early: Vec::new(),
             inquiry: None,
@@ -197,10 +194,6 @@ impl Exchange {
             let (turn, ranks) = (report.position(), self.local.len());
             let tally = self.tally(turn);
             let counts = tally.counts();
-            // A good guess spares the demand its way over the tree, and a bad one costs a few frames.
-            if turn == 2 * census.closed_in[1] - census.closed_in[0] && turn > census.closed_in[1] {
-                self.demand(census, turn + 1, None);
-            }
             if counts.still() < ranks {
                 return report;
             }
@@ -322,9 +315,6 @@ impl Exchange {
     fn close(&self, census: &mut Census, refuses: bool) -> Result<(), String> {
         self.tell_children(&Signal::Close { refuses });
         let turn = self.settled();
-        if turn > census.closed_in[1] {
-            census.closed_in = [census.closed_in[1], turn];
-        }
         let has_choices = self.tally(turn).counts().of(DEMANDING) > 0;
         self.tally(turn).close_round(refuses);
         if has_choices {
