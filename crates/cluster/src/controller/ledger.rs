@@ -78,6 +78,8 @@ pub struct Job {
     pub blames: Vec<(Boot, Boot)>,
     /// How often its blames have lapsed.
     pub pardons: u32,
+    /// The machines of its latest epoch, by seat.
+    seated: Vec<Boot>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -242,6 +244,18 @@ impl Job {
         kept.extend(latest);
     }
 
+    /// Gives the machines that remain their old seats, and so the ranks whose payloads they have kept.
+    fn reseat(&mut self, seats: &mut [Seat]) {
+        let kind = |seat: &Seat| (seat.share.cores, seat.share.vectors);
+        for (old, boot) in self.seated.iter().enumerate().take(seats.len()) {
+            let new = seats.iter().position(|seat| seat.boot == *boot);
+            if let Some(new) = new.filter(|&new| kind(&seats[new]) == kind(&seats[old])) {
+                seats.swap(old, new);
+            }
+        }
+        self.seated = seats.iter().map(|seat| seat.boot).collect();
+    }
+
     fn stop(&mut self, state: State, now: Stamp) {
         if let State::Failed(Error::Job(ebbtide_runtime::Error::Model(_))) = state {
             self.checkpoints.clear();
@@ -403,6 +417,7 @@ impl Ledger {
             setbacks: Vec::new(),
             blames: Vec::new(),
             pardons: 0,
+            seated: Vec::new(),
         });
         job.owners.insert(user);
         if spec.request.is_some_and(|request| job.requests.contains(&request)) {
@@ -434,10 +449,11 @@ impl Ledger {
         best.map(|(&id, _)| id)
     }
 
-    fn begin(&mut self, id: JobId, seats: Vec<Seat>, impatient: bool) -> Result<()> {
+    fn begin(&mut self, id: JobId, mut seats: Vec<Seat>, impatient: bool) -> Result<()> {
         let all_up = seats.iter().all(|seat| self.up().any(|member| member.boot == seat.boot));
         match self.jobs.get_mut(&id) {
             Some(job @ Job { state: State::Queued, .. }) if all_up => {
+                job.reseat(&mut seats);
                 let resume = job.checkpoints.clone();
                 job.state = State::Running(Epoch {
                     id: self.stamp,

@@ -89,6 +89,25 @@ fn an_old_epoch_commits_nothing() {
 }
 
 #[test]
+fn a_spare_takes_the_seat_of_the_machine_that_it_replaces() {
+    let mut ledger = Ledger::default();
+    let job = ledger.queue(spec(4));
+    let members = (1..=6).map(|boot| member(boot, 1, 1));
+    members.for_each(|member| _ = ledger.apply(0, Command::Join(member)).unwrap());
+    let mut begin = |boots: [Boot; 4], lost| {
+        let seat = |boot| Seat { boot, address: String::new(), share: member(boot, 1, 1).capacity };
+        let seats = boots.map(seat).into();
+        ledger.apply(0, Command::Begin { job, seats, impatient: false }).unwrap();
+        let seats = ledger.jobs[&job].epoch().unwrap().seats.clone();
+        ledger.apply(0, Command::Down(lost)).unwrap();
+        seats.iter().map(|seat| seat.boot).collect::<Vec<_>>()
+    };
+    assert_eq!(begin([1, 2, 3, 4], 2), [1, 2, 3, 4]);
+    assert_eq!(begin([1, 3, 4, 5], 1), [1, 5, 3, 4]);
+    assert_eq!(begin([3, 4, 5, 6], 3), [6, 5, 3, 4]);
+}
+
+#[test]
 fn a_long_sweep_keeps_a_few_checkpoints_that_are_spread_over_it() {
     let mut ledger = Ledger::default();
     let job = ledger.queue(spec(1));
