@@ -59,6 +59,9 @@ class Bench:
             trace.append(status)
             watch(status)
         trace[-1]["checksum"] = self.ask("verify", job)["checksum"]
+        with tempfile.TemporaryDirectory() as folder:
+            result = self.ask("result", job, "--out", Path(folder, "result.npz"))
+        trace[-1]["recomputed_steps"] = result["recomputed_steps"]
         return trace
 
 
@@ -126,6 +129,8 @@ def report(unbroken: Trace, broken: Trace, wanted: int) -> None:
     print(*map(json.dumps, losses), sep="\n")
     print(f"unbroken {wait:.1f} s, with {unbroken[-1]['recoveries']} recoveries")
     print(f"with {len(losses)} losses {longer:.1f} s")
+    repeats = [trace[-1]["recomputed_steps"] for trace in (unbroken, broken)]
+    print("repeated steps: {} unbroken, and {} besides the work that was lost".format(*repeats))
     if unbroken[-1]["checksum"] != broken[-1]["checksum"]:
         raise SystemExit("the losses changed the result")
     if unbroken[-1]["recoveries"] or len(losses) < wanted:

@@ -35,6 +35,23 @@ def test_a_refusal_names_budgets_that_work(desk, inputs):
     desk.failure(inputs, status=2, ranks=4, memory=too_little, max_recompute="inf")
 
 
+def test_the_disk_stands_in_for_memory_within_its_cap(desk):
+    inputs = desk.save(coastal(nx=32, ny=24, steps=3000))
+
+    def least(disk):
+        message = desk.failure(inputs, status=2, ranks=2, memory="1KiB", disk=disk)
+        return max(sizes(message), key=in_bytes)
+
+    with_disk, without = least("1MiB"), least(0)
+    assert in_bytes(least("1GiB")) < in_bytes(with_disk) < in_bytes(without)
+    options = {"ranks": 2, "memory": with_disk, "disk": "1MiB"}
+    plan, run = ask("plan", "coastal", inputs, **options), desk.gradient(inputs, **options)
+    assert 0 < plan["disk_snapshot_bytes"] <= 2 * in_bytes("1MiB")
+    assert run.report["recomputed_steps"] == plan["recomputed_steps"] <= 2 * 3000
+    assert run.report["peak_rank_bytes"] <= in_bytes(with_disk)
+    assert run.bits() == desk.gradient(inputs, ranks=2, memory=without, disk=0).bits()
+
+
 @pytest.mark.parametrize("memory", ["8MiB", "1GiB"])
 def test_a_run_follows_its_plan(desk, inputs, memory):
     plan = ask("plan", "coastal", inputs, ranks=4, memory=memory)

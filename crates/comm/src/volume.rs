@@ -53,6 +53,10 @@ impl Allotment {
         free_bytes.saturating_sub(SPARED_BYTES.max(if is_limited { 0 } else { free_bytes / 2 }))
     }
 
+    pub fn most_bytes(&self) -> u64 {
+        self.most_bytes
+    }
+
     pub fn write(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         let len = bytes.len() as u64;
         let is_full = self.volume.free_bytes().saturating_sub(len) < self.spared_bytes;

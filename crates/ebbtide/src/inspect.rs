@@ -3,7 +3,7 @@
 use crate::{Error, Options, Problem, Result};
 use ebbtide_ir::{Block, Rank, Sweeps};
 use ebbtide_runtime::{Local, Plan, prepare};
-use ebbtide_schedule::{Action, Cursor, Schedule};
+use ebbtide_schedule::{Action, Cursor, DiskLevel, Holding, Schedule};
 use serde::Serialize;
 use std::fmt;
 
@@ -107,17 +107,23 @@ fn walk(schedule: Schedule) -> String {
     let stored = stored.chunk_by(|a, b| a + 1 == *b).map(|run| span(run[0], run[run.len() - 1]));
     let stored = shortened(stored, ", ");
 
+    let DiskLevel { states, period } = schedule.disk;
+    let written =
+        format!("  the first pass writes {states} states to disk, one in every {period}\n");
+    let written = if states > 0 { &written } else { "" };
+
+    cursor.hold(Holding { groups: u64::MAX, can_write: false });
     cursor.turn(schedule.steps, Vec::new());
     let mut actions = cursor.peekable();
     let moves = std::iter::from_fn(|| {
         Some(match actions.next()? {
-            Action::Load(state) => format!("load state {state}"),
+            Action::Load(state) | Action::Unshelve(state) => format!("load state {state}"),
             Action::Advance { from, to } if to == from + 1 => {
                 let single = |action: &Action| matches!(action, Action::Advance { from, to } if *to == from + 1);
                 let more = std::iter::from_fn(|| actions.next_if(single)).count() as u64;
                 format!("repeat {}, storing every state", span(from, from + more))
             }
-            Action::Advance { from, to } => {
+            Action::Advance { from, to } | Action::Shelve { from, to } => {
                 format!("repeat {}, and store state {to}", span(from, to - 1))
             }
             Action::Reverse(step) => {
@@ -127,7 +133,7 @@ fn walk(schedule: Schedule) -> String {
             }
         })
     });
-    format!("  the first pass stores states {stored}\n  {}\n", shortened(moves, "\n  "))
+    format!("{written}  the first pass stores states {stored}\n  {}\n", shortened(moves, "\n  "))
 }
 
 fn span(first: u64, last: u64) -> String {

@@ -28,6 +28,8 @@ pub struct Local {
     pub cache: Option<PathBuf>,
     /// Where the first workers keep payloads. The rest get temporary files.
     pub payloads: Vec<Arc<dyn Volume>>,
+    /// The same, for snapshots.
+    pub snapshots: Vec<Arc<dyn Volume>>,
     /// The job's kernels, if they are built already.
     pub library: Option<Arc<Library>>,
 }
@@ -96,6 +98,7 @@ impl Local {
                 library: library.clone(),
                 disk: Arc::new(FileDisk::new(std::env::temp_dir())),
                 payloads: self.payloads.get(worker.0 as usize).cloned().or_else(temporary),
+                snapshots: self.snapshots.get(worker.0 as usize).cloned().or_else(temporary),
                 threads: self.threads.unwrap_or(cores / count),
             };
             let worker = Worker::new(

@@ -2,11 +2,11 @@
 
 use crate::planning::account::RECORD_BYTES;
 use crate::profile::{self, Place, Recorder, WorkerProfile};
-use crate::rank::{self, Counters, Ending, Surroundings};
+use crate::rank::{self, Counters, Ending, Shelf, Surroundings};
 use crate::scheduler::{Scheduler, Seat};
 use crate::{Checkpoints, Error, Graph, Inputs, Load, Piece, Plan, Resume, Share};
 use ebbtide_comm::{
-    self as comm, Disk, Exchange, Keeper, Keeping, RecordLimits, Transport, Volume,
+    self as comm, Allotment, Disk, Exchange, Keeper, Keeping, RecordLimits, Transport, Volume,
 };
 use ebbtide_ir::{Meter, Rank};
 use ebbtide_kernels::Library;
@@ -47,6 +47,8 @@ pub struct Setup {
     pub disk: Arc<dyn Disk>,
     /// Where payloads are kept, if anywhere. An earlier epoch may have left some there.
     pub payloads: Option<Arc<dyn Volume>>,
+    /// An empty volume for snapshots, if there is one.
+    pub snapshots: Option<Arc<dyn Volume>>,
     pub threads: usize,
 }
 
@@ -54,6 +56,7 @@ pub struct Worker {
     pub(crate) around: Arc<Surroundings>,
     exchange: Arc<Exchange>,
     keeper: Option<Arc<Keeper>>,
+    shelves: Option<Arc<Allotment>>,
     tasks: Vec<Mutex<Task>>,
     started: Instant,
     /// Filled in when the run ends.
@@ -90,11 +93,15 @@ impl Worker {
             return Err(Error::invalid("a worker's pieces are not the ranks that it was given"));
         }
         ebbtide_ir::tidy_pool();
-        let Setup { placement, worker, transport, library, disk, payloads, threads } = setup;
+        let Setup { placement, worker, transport, library, disk, payloads, snapshots, threads } =
+            setup;
         let threads = threads.clamp(1, pieces.len());
         let scheduler = Arc::new(Scheduler::new(seats(&pieces, threads), threads));
+        let disk_bytes = plan.disk_bytes.map(|each| each.saturating_mul(pieces.len() as u64));
+        let snapshots = snapshots.filter(|_| plan.disk_snapshots > 0);
+        let shelves = snapshots.map(|volume| Arc::new(Allotment::new(volume, disk_bytes, 0)));
         let keeper = (plan.keeps_payloads && placement.iter().any(|other| *other != worker))
-            .then(|| Keeper::new(keeping(plan, &pieces, payloads), scheduler.clone()));
+            .then(|| Keeper::new(keeping(plan, &pieces, payloads, disk_bytes), scheduler.clone()));
         let config = comm::Config {
             window: plan.window,
             record: (plan.phases.iter().any(|phase| phase.schedule.steps > 0))
@@ -115,6 +122,7 @@ impl Worker {
             resume: Default::default(),
             inspected: Default::default(),
         });
+        let mut shelved = 0;
         let tasks = pieces.into_iter().enumerate().map(|(task, piece)| {
             let (rank, mut endpoint) = (
                 piece.rank,
@@ -122,7 +130,9 @@ impl Worker {
             );
             keeper.iter().for_each(|keeper| endpoint.keep(keeper.clone()));
             let keeping_bytes = piece.keeping_bytes;
-            let future = Box::pin(rank::run(task, piece, endpoint, around.clone()));
+            let shelf = Shelf::new(&around.plan, &piece, shelves.clone(), shelved);
+            shelved = shelf.end;
+            let future = Box::pin(rank::run(task, piece, endpoint, shelf, around.clone()));
             let place = Place { rank: rank.0, ..Place::default() };
             Mutex::new(Task {
                 rank,
@@ -134,7 +144,16 @@ impl Worker {
             })
         });
         let (tasks, started) = (tasks.collect(), Instant::now());
-        Ok(Self { tasks, around, exchange, keeper, started, profile: None, recorders: Vec::new() })
+        Ok(Self {
+            tasks,
+            around,
+            exchange,
+            keeper,
+            shelves,
+            started,
+            profile: None,
+            recorders: Vec::new(),
+        })
     }
 
     /// Makes [`Worker::run`] note where its time goes, under this number, in its statistics.
@@ -171,6 +190,7 @@ impl Worker {
             this.keeper.iter().for_each(|keeper| _ = scope.spawn(|| keeper.serve()));
             while !scheduler.await_finish(WATCH_EVERY) {
                 this.exchange.nudge();
+                this.shelves.iter().for_each(|shelves| shelves.give_way());
                 if watch(this.progress()).is_break() {
                     scheduler.halt(Error::Cancelled);
                 }
@@ -198,6 +218,7 @@ impl Worker {
     pub fn step(&self, choice: u64) -> bool {
         self.around.scheduler.is_stepwise.store(true, Relaxed);
         self.keeper.iter().for_each(|keeper| keeper.catch_up());
+        self.shelves.iter().for_each(|shelves| shelves.give_way());
         self.around.scheduler.serve_once(choice, |task| self.poll(task))
     }
 
@@ -291,7 +312,13 @@ impl Task {
     }
 }
 
-fn keeping(plan: &Plan, pieces: &[Piece], volume: Option<Arc<dyn Volume>>) -> Keeping {
+fn keeping(
+    plan: &Plan,
+    pieces: &[Piece],
+    volume: Option<Arc<dyn Volume>>,
+    disk_bytes: Option<u64>,
+) -> Keeping {
+    let shelved = pieces.iter().map(|piece| plan.shelf_bytes(piece.snapshot_bytes.iter().copied()));
     let fingerprints: Vec<_> = pieces.iter().map(|piece| piece.fingerprint).collect();
     Keeping {
         steps: plan.reversed_steps(),
@@ -299,7 +326,7 @@ fn keeping(plan: &Plan, pieces: &[Piece], volume: Option<Arc<dyn Volume>>) -> Ke
         ranks: pieces.iter().map(|piece| piece.rank).collect(),
         memory_bytes: pieces.iter().map(|piece| piece.keeping_bytes).sum(),
         volume,
-        disk_bytes: plan.disk_bytes.map(|each| each.saturating_mul(pieces.len() as u64)),
+        disk_bytes: disk_bytes.map(|all| all.saturating_sub(shelved.sum())),
         identity: blake3::hash(fingerprints.as_flattened()).into(),
     }
 }

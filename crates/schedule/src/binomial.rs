@@ -5,6 +5,7 @@
 //! each with one snapshot fewer to use than the stretch before. A schedule repeats the fewest
 //! steps when every stretch's length lies between the bounds for the same two values of `r`.
 
+use crate::DiskLevel;
 use serde::{Deserialize, Serialize};
 
 /// The longest loop that can be planned. The arithmetic relies on it.
@@ -21,19 +22,23 @@ pub struct Schedule {
     /// How many states the first pass stores besides the first and the last. At most `snapshots`,
     /// and fewer when later phases need the room.
     pub stored: u64,
+    /// With any states on disk, `snapshots` is at least 2 and `stored` at least 1.
+    pub disk: DiskLevel,
 }
 
 impl Schedule {
     /// The schedule of a loop that has the memory to itself.
     pub fn alone(steps: u64, snapshots: u64) -> Self {
-        Self { steps, snapshots, stored: snapshots }
+        Self { steps, snapshots, stored: snapshots, disk: DiskLevel::default() }
     }
 
     /// The steps that run again after the first pass.
     pub fn repeats(self) -> u64 {
-        let Self { steps, snapshots, stored } = self.trimmed();
+        let Self { steps, snapshots, stored, disk } = self.trimmed();
         if steps <= 1 {
             return 0;
+        } else if disk.states > 0 {
+            return self.repeats_from_disk();
         }
         // Sums the steps beyond `reach(r)` over all `r` from 1 that fall short.
         let short = self.trimmed().runs() - 1;
@@ -47,7 +52,7 @@ impl Schedule {
     /// Among the optimal lengths, this one leaves the fewest states to be stored. The others are
     /// made just before they are reversed, and so never leave the cache.
     pub(crate) fn stride(self) -> u64 {
-        let this @ Self { steps, snapshots, stored } = self.trimmed();
+        let this @ Self { steps, snapshots, stored, .. } = self.trimmed();
         let runs = this.runs();
         if runs == 1 {
             return 1;

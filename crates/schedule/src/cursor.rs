@@ -1,7 +1,7 @@
 //! Walking a schedule. The only state is the stack of stored steps, so a loop that stops early,
 //! or resumes from a durable checkpoint, is simply planned afresh from what it holds.
 
-use crate::Schedule;
+use crate::{Holding, Schedule};
 use std::ops::Range;
 
 /// State `n` is the one before step `n`.
@@ -11,6 +11,10 @@ pub enum Action {
     Advance { from: u64, to: u64 },
     /// Push this state, which is on durable storage.
     Load(u64),
+    /// The same as `Advance`, and write the states of the disk level that lie between.
+    Shelve { from: u64, to: u64 },
+    /// Push this state of the disk level.
+    Unshelve(u64),
     /// Pop this state, and reverse its step. The state after it was popped last, or is the final.
     Reverse(u64),
 }
@@ -25,13 +29,20 @@ pub struct Cursor {
     /// The steps before this one remain to be reversed.
     end: u64,
     durable: Vec<u64>,
+    holding: Holding,
+    /// The states of the disk level after this one have been written since the turn.
+    rewritten: u64,
 }
 
 impl Cursor {
     pub fn new(schedule: Schedule) -> Self {
+        let (stack, durable, holding) = Default::default();
         let mut cursor =
-            Self { schedule, stack: Vec::new(), wanted: None, end: 0, durable: Vec::new() };
+            Self { schedule, stack, wanted: None, end: 0, durable, holding, rewritten: u64::MAX };
         cursor.store(0);
+        if schedule.disk.states > 0 {
+            cursor.wanted = Some(schedule.disk.steps());
+        }
         cursor
     }
 
@@ -58,10 +69,15 @@ impl Cursor {
         (self.end, self.durable) = (end, durable);
     }
 
+    /// Says what became of the disk level. Until then, none of it is used.
+    pub fn hold(&mut self, holding: Holding) {
+        self.holding = holding;
+    }
+
     /// The stretches of steps that the rest of the reversal repeats, in its order.
     pub fn repeats(self) -> impl Iterator<Item = Range<u64>> {
         self.filter_map(|action| match action {
-            Action::Advance { from, to } => Some(from..to),
+            Action::Advance { from, to } | Action::Shelve { from, to } => Some(from..to),
             _ => None,
         })
     }
@@ -71,12 +87,38 @@ impl Cursor {
     }
 
     fn store(&mut self, state: u64) {
-        let Schedule { steps, snapshots, stored } = self.schedule;
+        let Schedule { steps, snapshots, stored, .. } = self.schedule;
         let (steps, used) = (steps - state, self.depth());
         self.stack.push(state);
         self.wanted = (steps > 1 && used < stored).then(|| {
-            state + Schedule { steps, snapshots: snapshots - used, stored: stored - used }.stride()
+            let rest = Schedule::alone(steps, snapshots - used);
+            state + Schedule { stored: stored - used, ..rest }.stride()
         });
+    }
+
+    /// A way to a state after `from` that uses a disk, given room for so many snapshots.
+    fn shortcut(&mut self, from: u64, snapshots: u64) -> Option<(u64, Action)> {
+        let disk = self.schedule.disk;
+        let is_held = |&state: &u64| {
+            let group = disk.position(state).map_or(0, |position| disk.group(position));
+            state > self.rewritten || self.holding.groups & group != 0
+        };
+        let shelved = disk.within(from + 1..self.end).rfind(is_held);
+        while self.durable.pop_if(|state| *state >= self.end).is_some() {}
+        if let Some(state) = self.durable.pop_if(|state| *state > shelved.unwrap_or(from)) {
+            return Some((state, Action::Load(state)));
+        } else if let Some(state) = shelved {
+            return Some((state, Action::Unshelve(state)));
+        }
+        // States that an earlier epoch wrote are gone, and may be worth a sweep to write again.
+        let to = disk.within(from + 1..self.end).next_back().filter(|_| self.holding.can_write)?;
+        let each = Schedule::repeats_in_stretch(disk.period, snapshots - 1);
+        let with_disk = ((to - from).div_ceil(disk.period).saturating_mul(each + disk.period))
+            .saturating_add(Schedule::repeats_in_stretch(self.end - to, snapshots - 1));
+        (with_disk < Schedule::repeats_in_stretch(self.end - from, snapshots)).then(|| {
+            self.rewritten = from;
+            (to, Action::Shelve { from, to })
+        })
     }
 }
 
@@ -91,10 +133,11 @@ impl Iterator for Cursor {
             return Some(Action::Reverse(last));
         }
         let snapshots = self.schedule.snapshots + 1 - self.depth();
-        while self.durable.pop_if(|state| *state > last).is_some() {}
-        if let Some(state) = self.durable.pop_if(|state| *state > from && snapshots > 1) {
+        if snapshots > 1
+            && let Some((state, action)) = self.shortcut(from, snapshots)
+        {
             self.stack.push(state);
-            return Some(Action::Load(state));
+            return Some(action);
         }
         let to = from + Schedule::alone(self.end - from, snapshots).stride();
         self.stack.push(to);

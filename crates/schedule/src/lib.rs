@@ -6,10 +6,12 @@
 
 mod binomial;
 mod cursor;
+mod disk;
 mod planner;
 mod size;
 
 pub use binomial::{MOST_STEPS, Schedule};
 pub use cursor::{Action, Cursor};
+pub use disk::{DiskLevel, DiskLimits, Holding};
 pub use planner::{Limits, Need, Phase, Refusal, peak_bytes, plan};
 pub use size::Size;

@@ -1,7 +1,8 @@
 //! Choosing the cheapest schedules that fit in memory.
 
 use crate::binomial::least;
-use crate::{Schedule, Size};
+use crate::disk::Disks;
+use crate::{DiskLimits, Schedule, Size};
 use serde::{Deserialize, Serialize};
 use std::fmt;
 
@@ -38,6 +39,7 @@ pub struct Limits {
     pub max_recompute: f64,
     /// The cost of using a byte for the first time, in the unit of [`Phase::step_cost`].
     pub byte_cost: f64,
+    pub disk: DiskLimits,
 }
 
 /// Why no schedule fits, and what would.
@@ -111,9 +113,18 @@ pub fn plan(
     let recompute =
         |plan: &[Schedule]| plan.iter().map(|s| s.repeats() as f64).sum::<f64>() / steps;
     let quick = |plan: &Vec<Schedule>| recompute(plan) <= limits.max_recompute;
+    let largest = |p: usize| distinct.iter().map(|needs| needs[p].snapshot).max().unwrap_or(0);
+    let state_bytes = (0..phases.len()).map(|p| [largest(p), together[p].snapshot]).collect();
+    let disks = Disks { phases, limits: limits.disk, state_bytes };
+    let fullest = |plan: &[Schedule]| disks.choices(plan).next().unwrap_or_else(|| plan.into());
+    let can_be_quick = |plan: &Vec<Schedule>| quick(plan) || quick(&fullest(plan));
+    let with_disks = |plan: Vec<Schedule>| {
+        let choices = std::iter::once(plan.clone()).chain(disks.choices(&plan)).filter(quick);
+        choices.min_by(|a, b| disks.cost(a).total_cmp(&disks.cost(b))).expect("one is quick")
+    };
     let rank_bytes = limits.rank_bytes.unwrap_or(u64::MAX);
     let found = within(rank_bytes, limits.machine_bytes);
-    if let Some(mut best) = found.clone().filter(quick) {
+    if let Some(mut best) = found.clone().filter(can_be_quick) {
         // Fresh memory takes time too. Shrink it for as long as the repeats alone cost less.
         let bare = together.iter().map(|need| need.first.max(need.reverse)).max().unwrap_or(0);
         let free = bare.saturating_add(FREE_BYTES);
@@ -129,20 +140,21 @@ pub fn plan(
                 best = plan;
             }
         }
-        return Ok(best);
+        return Ok(with_disks(best));
     }
 
-    let of_machines =
-        limits.rank_bytes.is_none_or(|bytes| within(bytes, u64::MAX).filter(quick).is_some());
+    let of_machines = limits
+        .rank_bytes
+        .is_none_or(|bytes| within(bytes, u64::MAX).filter(can_be_quick).is_some());
     let with =
         |bytes| if of_machines { within(rank_bytes, bytes) } else { within(bytes, u64::MAX) };
     Err(Refusal {
         of_machines,
         given_bytes: if of_machines { limits.machine_bytes } else { rank_bytes },
-        least_bytes: least(0, u64::MAX, |bytes| with(bytes).filter(quick).is_some()),
+        least_bytes: least(0, u64::MAX, |bytes| with(bytes).filter(can_be_quick).is_some()),
         least_at_all_bytes: least(0, u64::MAX, |bytes| with(bytes).is_some()),
         max_recompute: limits.max_recompute,
-        recompute: found.map(|plan| recompute(&plan)),
+        recompute: found.map(|plan| recompute(&fullest(&plan))),
     })
 }
 
@@ -157,7 +169,7 @@ pub fn peak_bytes(needs: &[Need], schedules: &[Schedule]) -> u64 {
     peak
 }
 
-fn cost(phases: &[Phase], plan: &[Schedule]) -> f64 {
+pub(crate) fn cost(phases: &[Phase], plan: &[Schedule]) -> f64 {
     let costs = phases.iter().zip(plan);
     costs.map(|(phase, schedule)| schedule.repeats() as f64 * phase.step_cost).sum()
 }
@@ -223,7 +235,7 @@ impl Planner<'_> {
                 *left -= stored * needs[p].snapshot;
             }
             let steps = if phase.reversed { phase.steps } else { 0 };
-            plan.push(Schedule { steps, snapshots, stored });
+            plan.push(Schedule { stored, ..Schedule::alone(steps, snapshots) });
         }
         Some(plan)
     }

@@ -13,16 +13,37 @@ struct Counts {
 
 /// Runs the first pass over `first`, reverses the steps before its end, and checks every action.
 fn carry_out(schedule: Schedule, first: std::ops::Range<u64>, durable: Vec<u64>) -> Counts {
+    carry_out_holding(schedule, first, durable, Holding { groups: u64::MAX, can_write: false })
+}
+
+fn carry_out_holding(
+    schedule: Schedule,
+    first: std::ops::Range<u64>,
+    durable: Vec<u64>,
+    holding: Holding,
+) -> Counts {
     let (mut cursor, mut end) = (Cursor::new(schedule), first.end);
     let mut stack = vec![0];
     stack.extend(first.filter(|&state| cursor.stores(state)));
     assert!(stack.len() as u64 <= schedule.stored + 1);
     let mut counts = Counts { writes: stack.len() as u64 - 1, ..Counts::default() };
     let mut top_is_new = true;
+    let (disk, mut written) = (schedule.disk, 0..0);
+    cursor.hold(holding);
     cursor.turn(end, durable.clone());
     for action in cursor {
         match action {
-            Action::Advance { from, to } => {
+            Action::Unshelve(state) => {
+                let is_held = holding.groups & disk.group(disk.position(state).unwrap()) != 0;
+                assert!(is_held || written.contains(&state));
+                assert!(stack.last() < Some(&state) && state < end);
+                stack.push(state);
+            }
+            Action::Advance { from, to } | Action::Shelve { from, to } => {
+                if let Action::Shelve { .. } = action {
+                    assert!(holding.can_write);
+                    written = from + 1..to;
+                }
                 assert!(stack.last() == Some(&from) && from < to && to < end);
                 counts.repeats += to - from;
                 counts.writes += u64::from(top_is_new);
@@ -47,7 +68,7 @@ fn carry_out(schedule: Schedule, first: std::ops::Range<u64>, durable: Vec<u64>)
 
 /// The fewest repeats by trying every first stride. A sweep that is not `free` is itself repeated.
 fn fewest(of: Schedule, free: bool, known: &mut BTreeMap<(u64, u64, u64, bool), u64>) -> u64 {
-    let Schedule { steps, snapshots, stored } = of;
+    let Schedule { steps, snapshots, stored, disk } = of;
     if steps <= 1 {
         return 0;
     } else if snapshots == 0 {
@@ -58,7 +79,8 @@ fn fewest(of: Schedule, free: bool, known: &mut BTreeMap<(u64, u64, u64, bool), 
         return repeats;
     }
     let costs = (1..steps).map(|stride| {
-        let rest = Schedule { steps: steps - stride, snapshots: snapshots - 1, stored: stored - 1 };
+        let rest =
+            Schedule { steps: steps - stride, snapshots: snapshots - 1, stored: stored - 1, disk };
         let sweep = if free { 0 } else { stride };
         sweep + fewest(Schedule::alone(stride, snapshots), false, known) + fewest(rest, free, known)
     });
@@ -85,7 +107,7 @@ fn small_schedules_equal_an_exhaustive_search() {
     let mut known = BTreeMap::new();
     for (steps, snapshots) in (0..=45).flat_map(|n| (1..=25).map(move |s| (n, s))) {
         for stored in 0..=snapshots {
-            let schedule = Schedule { steps, snapshots, stored };
+            let schedule = Schedule { stored, ..Schedule::alone(steps, snapshots) };
             let repeats = carry_out(schedule, 0..steps, vec![]).repeats;
             assert_eq!(repeats, fewest(schedule, true, &mut known), "{schedule:?}");
             assert_eq!(repeats, schedule.repeats(), "{schedule:?}");
@@ -117,7 +139,7 @@ fn long_loops_are_walked_lazily() {
     for (snapshots, stored) in
         [(1, 1), (2, 0), (1000, 3), (MOST_STEPS / 2, 1), (u64::MAX, u64::MAX)]
     {
-        let schedule = Schedule { steps: MOST_STEPS, snapshots, stored };
+        let schedule = Schedule { stored, ..Schedule::alone(MOST_STEPS, snapshots) };
         assert_eq!(Cursor::new(schedule).wanted().is_some(), stored > 0);
         assert_eq!(schedule.repeats() == 0, stored == u64::MAX);
     }
@@ -131,6 +153,7 @@ fn limits(rank_bytes: u64) -> Limits {
         machine_bytes: u64::MAX,
         max_recompute: 2.0,
         byte_cost: 0.0,
+        disk: DiskLimits::default(),
     }
 }
 
@@ -191,4 +214,58 @@ fn loops_share_memory_as_well_as_one_long_loop_would() {
         let repeats: u64 = schedules.iter().map(|schedule| schedule.repeats()).sum();
         assert!(repeats <= Schedule::alone(1000, snapshots).repeats(), "{schedules:?}");
     }
+}
+
+#[test]
+fn a_disk_level_repeats_what_it_says_whatever_becomes_of_it() {
+    for (steps, snapshots, states) in [(60, 2, 5), (500, 3, 100), (500, 6, 3), (9000, 5, 400)] {
+        for stored in [1, snapshots] {
+            let plain = Schedule { stored, ..Schedule::alone(steps, snapshots) };
+            let schedule = plain.with_disk(states, 4);
+            assert!(schedule.disk.states == states && schedule.disk.period >= 4);
+            assert_eq!(carry_out(schedule, 0..steps, vec![]).repeats, schedule.repeats());
+            let periods = 4..=(steps - 1) / (states + 1);
+            let others =
+                periods.map(|period| Schedule { disk: DiskLevel { states, period }, ..plain });
+            assert_eq!(others.map(Schedule::repeats).min(), Some(schedule.repeats()));
+            for (groups, can_write) in [(0, false), (0, true), (0xf0f0_ffff_0000_00f1, true)] {
+                for first in [0..steps / 3, steps / 3..steps, steps..steps] {
+                    let holding = Holding { groups, can_write };
+                    carry_out_holding(schedule, first, vec![steps / 7, steps / 4], holding);
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn a_resumed_reversal_writes_its_disk_level_again() {
+    let schedule = Schedule::alone(100_000, 10).with_disk(2000, 18);
+    let [bare, helped] = [false, true].map(|can_write| {
+        let (anchors, holding) = (vec![30_000, 60_000], Holding { groups: 0, can_write });
+        carry_out_holding(schedule, 100_000..100_000, anchors, holding).repeats
+    });
+    assert!(helped < schedule.repeats() + 120_000 && bare > 2 * helped, "{helped} and {bare}");
+}
+
+#[test]
+fn the_disk_is_used_where_it_pays_or_where_nothing_else_will_do() {
+    let (phases, ranks) = ([looping(1_000_000)], vec![vec![NEED]; 2]);
+    let on = |snapshots: u64, rank_bytes, byte_cost| {
+        let machine_bytes = u64::MAX;
+        let disk =
+            DiskLimits { rank_bytes, machine_bytes, least_period: 18, byte_cost, fixed_cost: 0.0 };
+        plan(&phases, &ranks, Limits { disk, ..limits(600 + 100 * snapshots) }).map(|plan| plan[0])
+    };
+    let (dear, cheap) = (1e9, 0.01);
+    assert_eq!(on(1200, u64::MAX, dear).unwrap().disk.states, 0);
+    assert!(on(1200, u64::MAX, cheap).unwrap().repeats() < 1_000_000);
+    let needed = on(120, u64::MAX, dear).unwrap();
+    assert!(needed.repeats() <= 2_000_000 && (80..120).contains(&needed.disk.states), "{needed:?}");
+
+    let refusal = on(120, 5000, cheap).unwrap_err();
+    let least = (refusal.least_bytes - 600) / 100;
+    assert!(on(least, 5000, cheap).unwrap().disk.states <= 50);
+    assert!(on(least - 1, 5000, cheap).is_err());
+    assert!(refusal.least_bytes < on(120, 0, cheap).unwrap_err().least_bytes);
 }

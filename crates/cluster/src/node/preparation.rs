@@ -83,6 +83,10 @@ impl Lead {
         let seats: Vec<_> = seats.iter().map(|seat| for_ranks(seat.share)).collect();
         let (mut options, layout) = (spec.options.clone(), spec.layout.clone());
         options.networked = seats.len() > 1;
+        if !self.charge.resume.is_empty() {
+            // A job that is under way is not refused because the disks have filled since.
+            options.free_disk_bytes = Some(u64::MAX);
+        }
         options.machine_bytes =
             Some(options.machine_bytes.unwrap_or(u64::MAX).min(own_bytes * ranks));
 

@@ -17,7 +17,7 @@ use crate::error::At;
 use crate::{Error, Result, Saved, wire};
 use bytes::Bytes;
 use ebbtide_ir::Rank;
-use ebbtide_runtime::{Boundary, CheckpointSource, Part, Share};
+use ebbtide_runtime::{Boundary, CheckpointSource, Part, Share, free_disk};
 use rayon::prelude::*;
 use rustix::process::{Signal, getpid, kill_process_group};
 use serde::de::DeserializeOwned;
@@ -102,7 +102,10 @@ pub fn run_worker() -> ! {
 
 fn obey(settings: &Settings, line: &Arc<Line>, orders: mpsc::Receiver<Order>) -> Result<()> {
     match orders.recv().map_err(Error::unavailable)? {
-        Order::Prepare(preparation) => {
+        Order::Prepare(mut preparation) => {
+            // The other machines are taken to be like this one. Any that is not keeps less.
+            let free = free_disk(&settings.scratch).saturating_mul(preparation.seats.len() as u64);
+            preparation.options.free_disk_bytes.get_or_insert(free);
             // A group of its own, so that its compilers die with it.
             rustix::process::setpgid(None, None).at("cannot make a process group")?;
             let prepared = recall_or_prepare(preparation, &settings.kernels)?;

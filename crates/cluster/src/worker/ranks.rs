@@ -32,13 +32,14 @@ pub struct Tools {
     pub transport: Arc<dyn Transport>,
     pub disk: Arc<dyn comm::Disk>,
     pub payloads: Option<Arc<dyn comm::Volume>>,
+    pub snapshots: Option<Arc<dyn comm::Volume>>,
     pub library: Arc<Library>,
     pub checkpoints: Arc<dyn CheckpointSource>,
 }
 
 pub fn enlist(assignment: Assignment, tools: Tools) -> Result<(Worker, Saver)> {
     let Assignment { briefing, worker, portion, .. } = assignment;
-    let Tools { inputs, transport, disk, payloads, library, checkpoints } = tools;
+    let Tools { inputs, transport, disk, payloads, snapshots, library, checkpoints } = tools;
     let plan: Plan = wire::decode(&briefing.plan)?;
     let pieces = portion.pieces.into_par_iter().map(|(_, piece)| wire::decode(&piece));
     let pieces = pieces.collect::<Result<Vec<_>>>()?;
@@ -49,6 +50,7 @@ pub fn enlist(assignment: Assignment, tools: Tools) -> Result<(Worker, Saver)> {
         library,
         disk,
         payloads,
+        snapshots,
         threads: portion.threads,
     };
     let count = pieces.len();
@@ -105,6 +107,7 @@ pub(super) fn run(
     });
     let kernels: Binary = wire::decode(&briefing.kernels)?;
     let cache = cache.as_ref().and_then(|at| File::options().read(true).write(true).open(at).ok());
+    let shelves = cache.as_ref().and_then(|_| tempfile::tempfile_in(&settings.scratch).ok());
     let tools = Tools {
         inputs: inputs.collect::<Result<_>>()?,
         transport: match delays {
@@ -113,6 +116,7 @@ pub(super) fn run(
         },
         disk: Arc::new(comm::FileDisk::new(settings.scratch.clone())),
         payloads: cache.map(|file| Arc::new(file) as _),
+        snapshots: shelves.map(|file| Arc::new(file) as _),
         library: Arc::new(kernels.load(&settings.scratch).map_err(from_kernels)?),
         checkpoints: line.clone(),
     };

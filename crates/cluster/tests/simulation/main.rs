@@ -22,7 +22,7 @@ use std::process::{Command, Output};
 const SEED: &str = "EBBTIDE_SEED";
 const SCENE: &str = "EBBTIDE_SCENE";
 const STORM: &str = "storm";
-/// From this seed on, jobs have so little memory that they repeat steps and keep payloads.
+/// From this seed on, jobs have so little memory that they keep payloads or snapshots on disk.
 const CRAMPED: u64 = 1_000_000;
 
 /// Each seed gets a process, because libraries keep global counters that feed their own dice.
@@ -69,7 +69,7 @@ fn faults_cost_no_more_than_they_must() {
 }
 
 #[test]
-fn the_promises_hold_with_kept_payloads() {
+fn the_promises_hold_with_payloads_and_snapshots_on_disk() {
     assert_all_pass(STORM, CRAMPED..CRAMPED + 50);
 }
 

@@ -6,7 +6,7 @@ use crate::world::{Network, now, tell};
 use bytes::Bytes;
 use ebbtide_cluster::*;
 use ebbtide_model::{ANY, Arrays, Index, Traced, add_misfit, check, input, time_loop, trace};
-use ebbtide_runtime::{self as runtime, Goal, Local, Options, Tensor};
+use ebbtide_runtime::{self as runtime, Goal, Job, Local, Options, Tensor};
 use std::cell::Cell;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
@@ -57,6 +57,8 @@ struct Work {
 
 /// All jobs have the same program, so that only their inputs tell their results apart.
 fn work(plan: Plan, steps: u64) -> Work {
+    let needs_disk = IS_CRAMPED.get() && chance::one_in(3);
+    let steps = if needs_disk { 3 * steps } else { steps };
     let x: Vec<_> = (0..RANKS).map(|_| chance::below(1000) as f64 / 1000.0).collect();
     let x = [&x[..], &[if plan == Plan::Fail { steps / 2 } else { steps } as f64]].concat();
     let (shape, is_cramped) = (vec![x.len()], IS_CRAMPED.get());
@@ -77,14 +79,22 @@ fn work(plan: Plan, steps: u64) -> Work {
         add_misfit(end * last.wait().data);
     });
     let program = program.unwrap();
-    let options = Options {
+    let mut options = Options {
         goal: Goal::Gradient { wrt: vec!["x".into()] },
         rank_bytes: is_cramped.then_some(CRAMPED_BYTES),
         machine_bytes: Some(1 << 30),
+        free_disk_bytes: Some(1 << 40),
         compiled: false,
         ..Options::default()
     };
-    let keeps = |job: runtime::Job| job.plan.keeps_payloads;
+    if needs_disk {
+        let refused =
+            runtime::prepare(&program, &Options { rank_bytes: Some(1), ..options.clone() });
+        let Err(runtime::Error::Refused(refusal)) = refused else { panic!("one byte was enough") };
+        options.rank_bytes = Some(refusal.least_bytes);
+    }
+    let keeps =
+        |Job { plan, .. }| if needs_disk { plan.disk_snapshots > 0 } else { plan.keeps_payloads };
     let networked = Options { networked: true, ..options.clone() };
     assert!(!is_cramped || runtime::prepare(&program, &networked).is_ok_and(keeps));
     let uploads = [

@@ -62,7 +62,7 @@ fn number(path: &Path) -> usize {
     path.to_str().unwrap().parse().unwrap()
 }
 
-/// Now and then flips a bit of a worker's kept payloads, or fills the disk that they are on.
+/// Now and then flips a bit of what a worker has kept, or fills the disk that it is on.
 fn trouble(cache: &MemoryVolume) {
     let len = cache.bytes().len();
     if len > 0 && chance::one_in(100) {
@@ -191,11 +191,13 @@ async fn run(network: Network, machine: usize, mut line: Line) -> Option<()> {
     peers.remove(me as usize);
     let cache = assignment.cache.as_deref().map(number);
     let cache = cache.map(|number| network.shared().workers.caches[number].clone());
+    let snapshots = cache.as_ref().map(|_| Arc::<MemoryVolume>::default());
     let tools = Tools {
         inputs: inputs(&network, &assignment),
         transport: port.clone(),
         disk: Arc::new(Scratch::default()),
         payloads: cache.clone().map(|cache| cache as _),
+        snapshots: snapshots.clone().map(|volume| volume as _),
         library: Arc::default(),
         checkpoints: Arc::new(line.fetch(&assignment).await?),
     };
@@ -207,7 +209,7 @@ async fn run(network: Network, machine: usize, mut line: Line) -> Option<()> {
         if port.with(|me| (me.turns += 1, me.doomed).1) {
             return None;
         }
-        cache.iter().for_each(|cache| trouble(cache));
+        cache.iter().chain(&snapshots).for_each(|volume| trouble(volume));
         for peer in &mut peers {
             match peer.listen(&network, machine, me) {
                 Ok(bytes) => assert_eq!(exchange.receive(peer.worker, &bytes), bytes.len()),

@@ -26,6 +26,7 @@ pub(super) struct Kept {
     unsettled: VecDeque<Noted>,
     last_bytes: usize,
     is_closed: bool,
+    stays_online: bool,
     /// How many reversals it has begun, and how many steps it has taken from the keeper.
     reversals: usize,
     taken: usize,
@@ -111,6 +112,7 @@ impl Endpoint {
             unsettled: VecDeque::new(),
             last_bytes: 0,
             is_closed: false,
+            stays_online: false,
             reversals: 0,
             taken: 0,
             totals: Vec::new(),
@@ -155,6 +157,12 @@ impl Endpoint {
         }
     }
 
+    /// While this is set, every step is a turn, so that snapshots soon become complete. All ranks
+    /// must set it for the same steps.
+    pub fn stay_online(&mut self, stays: bool) {
+        self.kept.iter_mut().for_each(|kept| kept.stays_online = stays);
+    }
+
     /// Whether the step that is under way, or else the last one, is repeated without the network.
     pub fn is_offline(&self) -> bool {
         self.is_offline
@@ -162,7 +170,7 @@ impl Endpoint {
 
     pub(super) fn can_go_offline(&self, step: Step) -> bool {
         step.pass == Pass::Repeat
-            && self.kept.as_ref().is_some_and(|k| k.is_held(step.number, None))
+            && self.kept.as_ref().is_some_and(|k| !k.stays_online && k.is_held(step.number, None))
     }
 
     /// Whether a rank has what the step under way would send to it.

@@ -15,6 +15,12 @@ const ACCESS: f64 = 0.25;
 /// over 2 in a virtual machine, and guessing high costs at most one more forward run.
 pub const FRESH_BYTE: f64 = 1.5;
 
+/// Writing a byte to disk and reading it back, at 400 MB/s, during which a machine's cores wait.
+pub const DISK_BYTE: f64 = 5.0;
+pub const CORES_A_DISK: usize = 32;
+/// A disk level that would save less than this is not worth the risk of a slow disk.
+pub const DISK_LEVEL: f64 = 2e8;
+
 /// The time of one step, in each way that it can run.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct StepCosts {

@@ -16,12 +16,13 @@ use crate::Error;
 use crate::code::Sizes;
 use account::Account;
 use cost::StepCosts;
-use ebbtide_comm::{MOST_STEPS, Reserve};
+use ebbtide_comm::{Allotment, MOST_STEPS, Reserve, Volume};
 use ebbtide_ir::{Op, Program, Rank, Sweeps};
-use ebbtide_schedule::{Limits, Need, Phase, Refusal, Schedule, peak_bytes};
+use ebbtide_schedule::{DiskLimits, Limits, Need, Phase, Refusal, Schedule, peak_bytes};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
+use std::path::Path;
 use std::sync::Arc;
 
 /// Changes whenever the same program and inputs may give other bits.
@@ -50,6 +51,9 @@ pub struct Options {
     /// The most that a worker may keep on disk, for each of its ranks. With `None`, half of what
     /// its disk has free.
     pub disk_bytes: Option<u64>,
+    /// What the machines' disks have free together. With `None`, what this machine has for
+    /// temporary files.
+    pub free_disk_bytes: Option<u64>,
     /// The most steps to repeat, for each step of the run.
     pub max_recompute: f64,
     /// Whether pure stretches become compiled kernels. The bits are the same either way.
@@ -66,6 +70,7 @@ impl Default for Options {
             rank_bytes: None,
             machine_bytes: None,
             disk_bytes: None,
+            free_disk_bytes: None,
             max_recompute: 2.0,
             compiled: true,
             networked: false,
@@ -95,6 +100,8 @@ pub struct Piece {
     pub(crate) reserve: Reserve,
     /// Its part of the memory with which its worker keeps payloads, if the plan does.
     pub(crate) keeping_bytes: usize,
+    /// By phase, the most that one of its snapshots takes.
+    pub(crate) snapshot_bytes: Vec<u64>,
     /// Tells whether a checkpoint was written by this very program.
     pub(crate) fingerprint: [u8; 32],
 }
@@ -133,9 +140,11 @@ pub fn prepare(program: &Program, options: &Options) -> Result<Job, Error> {
         return Err(Error::Invalid(format!("a job must have fewer than {MOST_STEPS} steps")));
     }
     let machine_bytes = options.machine_bytes.unwrap_or_else(spare_memory);
+    let disk = disk_limits(options, ranks.len(), window);
     let planned = |keeps_payloads| {
         let needs: Vec<_> = accounts.iter().map(|a| a.needs(window, keeps_payloads)).collect();
-        schedules(&outlines, &needs, options, machine_bytes).map(|schedules| (schedules, needs))
+        schedules(&outlines, &needs, options, machine_bytes, disk)
+            .map(|schedules| (schedules, needs))
     };
     let plain = planned(false)?;
     let may_keep = options.networked && options.disk_bytes != Some(0) && repeats(&plain.0) > 0.0;
@@ -164,7 +173,9 @@ pub fn prepare(program: &Program, options: &Options) -> Result<Job, Error> {
             .map(|(phase, costs)| phase.work(costs).iter().sum::<f64>());
         (work.sum(), peak_bytes(&needs[rank], &schedules))
     });
-    let plan = Plan::new(program, wrt, phases, window, keeps_payloads, options, &graph);
+    let mut plan = Plan::new(program, wrt, phases, window, keeps_payloads, options, &graph);
+    let shelved = |needs: &Vec<Need>| plan.shelf_bytes(needs.iter().map(|need| need.snapshot));
+    plan.disk_snapshot_bytes = needs.iter().map(shelved).sum();
     // A backlog may grow into the rest of its rank's budget, but not fill the machines.
     let share = machine_bytes.saturating_sub(plan.total_bytes) / 2 / u64::from(plan.ranks);
     let spare = |load: &Load| options.rank_bytes.map_or(share, |all| share.min(all - load.bytes));
@@ -179,11 +190,25 @@ pub fn prepare(program: &Program, options: &Options) -> Result<Job, Error> {
                 sizes: sizes.clone(),
                 reserve: accounts[rank].reserve(window, &schedules, spare(load)),
                 keeping_bytes: accounts[rank].keeping_bytes(window) as usize,
+                snapshot_bytes: needs[rank].iter().map(|need| need.snapshot).collect(),
                 fingerprint,
             }
         });
     let pieces = pieces.collect();
     Ok(Job { plan, pieces, graph, source })
+}
+
+fn disk_limits(options: &Options, ranks: usize, window: u32) -> DiskLimits {
+    let free = options.free_disk_bytes.unwrap_or_else(|| free_disk(&std::env::temp_dir()));
+    let cores = ranks.min(cost::CORES_A_DISK) as f64;
+    DiskLimits {
+        rank_bytes: options.disk_bytes.unwrap_or(u64::MAX),
+        machine_bytes: Allotment::room(free, options.disk_bytes.is_some()),
+        // A state is written once the messages that cross it have come, and before the next is due.
+        least_period: u64::from(window) + 2,
+        byte_cost: cores * cost::DISK_BYTE,
+        fixed_cost: cores * cost::DISK_LEVEL,
+    }
 }
 
 fn repeats(schedules: &[Schedule]) -> f64 {
@@ -195,11 +220,12 @@ fn schedules(
     needs: &[Vec<Need>],
     options: &Options,
     all: u64,
+    disk: DiskLimits,
 ) -> Result<Vec<Schedule>, Refusal> {
     let Options { rank_bytes, max_recompute, .. } = *options;
     let byte_cost = if options.networked { 0.0 } else { cost::FRESH_BYTE };
     let within = |machine_bytes| {
-        let limits = Limits { rank_bytes, machine_bytes, max_recompute, byte_cost };
+        let limits = Limits { rank_bytes, machine_bytes, max_recompute, byte_cost, disk };
         ebbtide_schedule::plan(phases, needs, limits)
     };
     match rank_bytes {
@@ -239,6 +265,11 @@ fn outputs(program: &Program) -> BTreeMap<Arc<str>, Output> {
         top.op.blocks().for_each(|block| block.visit(&mut note));
     }
     outputs
+}
+
+/// What the disk of a folder has free.
+pub fn free_disk(folder: &Path) -> u64 {
+    std::fs::File::open(folder).map_or(0, |folder| folder.free_bytes())
 }
 
 /// Four fifths of what this machine has free, or of what its control group allows.

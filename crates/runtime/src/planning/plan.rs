@@ -24,6 +24,9 @@ pub struct Plan {
     pub steps: u64,
     /// The most states that any loop stores, its first among them.
     pub snapshots: u64,
+    /// The states that all the loops write to local disk, and the most that they take on all ranks.
+    pub disk_snapshots: u64,
+    pub disk_snapshot_bytes: u64,
     pub recomputed_steps: u64,
     /// The reverse pass with its recomputation, in forward runs, by a static cost model.
     pub reverse_estimate: f64,
@@ -101,6 +104,8 @@ impl Plan {
             wrt,
             steps: loops().map(|phase| phase.steps * phase.stride).sum(),
             snapshots: reversed.map(|schedule| schedule.snapshots).max().unwrap_or(0),
+            disk_snapshots: loops().map(|phase| phase.schedule.disk.states).sum(),
+            disk_snapshot_bytes: 0,
             recomputed_steps: loops().map(|phase| phase.schedule.repeats() * phase.stride).sum(),
             reverse_estimate: (again + reverse) / first,
             budget_bytes: options.rank_bytes.unwrap_or(rank_bytes),
@@ -126,6 +131,12 @@ impl Plan {
             ))),
             Some(_) => Ok(()),
         })
+    }
+
+    /// What a rank's snapshots take on disk, given the size of one in each phase.
+    pub(crate) fn shelf_bytes(&self, snapshot_bytes: impl Iterator<Item = u64>) -> u64 {
+        let each = self.phases.iter().zip(snapshot_bytes);
+        each.map(|(phase, bytes)| phase.schedule.disk.states * bytes).sum()
     }
 
     /// The steps, numbered over the whole run, from the first reversed loop to the last.
@@ -194,6 +205,10 @@ impl fmt::Display for Plan {
         let each = recomputed_steps as f64 / steps.max(1) as f64;
         writeln!(f, "\ngradient    {}", self.wrt.join(", "))?;
         writeln!(f, "snapshots   {}", self.snapshots)?;
+        if self.disk_snapshots > 0 {
+            let (count, size) = (self.disk_snapshots, Size(self.disk_snapshot_bytes));
+            writeln!(f, "on disk     {count} more snapshots, {size} in all")?;
+        }
         writeln!(f, "recomputed  {recomputed_steps} steps, {each:.2} for each step of the run")?;
         if self.keeps_payloads {
             let room = self.disk_bytes.map(|bytes| format!("{} a rank", Size(bytes)));

@@ -82,10 +82,7 @@ impl Timeline {
     pub fn tend_saves(&mut self) {
         let Self { durable, machine, .. } = self;
         durable.lent.take_if(|saved| Arc::strong_count(saved) == 1);
-        let is_complete = |saved: &mut Box<Saved>| {
-            let mut crossing = saved.moving.crossing.0.iter();
-            crossing.all(|open| machine.link.with(|endpoint| endpoint.is_complete(open)))
-        };
+        let is_complete = |saved: &mut Box<Saved>| machine.link.is_complete(&saved.moving.crossing);
         if let Some((saved, boundary)) = durable.incomplete.take_if(is_complete).zip(durable.last) {
             let saved = durable.lent.insert(saved.into()).clone();
             machine.around.checkpoints.hand_over(machine.rank, boundary, saved);

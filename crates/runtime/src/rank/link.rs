@@ -24,6 +24,11 @@ impl Link {
         Crossing(may_repeat.then(|| self.with(Endpoint::snapshot)))
     }
 
+    /// Whether all that crossed has arrived, so that it can be written.
+    pub fn is_complete(&mut self, crossing: &Crossing) -> bool {
+        crossing.0.iter().all(|open| self.with(|endpoint| endpoint.is_complete(open)))
+    }
+
     pub fn restore(&mut self, crossing: &Crossing) {
         let open = crossing.0.as_ref().expect("steps are repeated only from where they may be");
         self.with(|endpoint| endpoint.restore(open));

@@ -7,11 +7,13 @@ mod ledger;
 mod link;
 mod machine;
 mod saved;
+mod shelf;
 mod timeline;
 mod watch;
 
 pub use ledger::{Entry, LOG_BYTES};
 pub use saved::Saved;
+pub use shelf::Shelf;
 pub use timeline::SNAPSHOT_BYTES;
 
 use crate::code::{RankCode, Target};
@@ -129,6 +131,7 @@ pub async fn run(
     task: usize,
     piece: Piece,
     endpoint: Endpoint,
+    shelf: Shelf,
     around: Arc<Surroundings>,
 ) -> Ending {
     let RankCode { phases, slots, targets, watched, fixed } =
@@ -151,7 +154,7 @@ pub async fn run(
     };
     let durable = Durable { fingerprint: piece.fingerprint, fixed, ..Durable::default() };
     let mut timeline =
-        Timeline { machine, task, trails: Vec::new(), lagging: Default::default(), durable };
+        Timeline { machine, task, trails: Vec::new(), lagging: Default::default(), durable, shelf };
     let ended = timeline.sweep(&phases, &around.plan.phases).await;
     let mut machine = timeline.machine;
     if let Some((_, reply)) = around.inspected.get().filter(|(rank, _)| *rank == machine.rank) {

@@ -4,6 +4,7 @@ use super::checksum::checksum;
 use super::durable::{Durable, Resumed};
 use super::link::Crossing;
 use super::machine::Machine;
+use super::shelf::{Shelf, Shelved};
 use super::{Counters, Stop};
 use crate::code::{self, PhaseCode, ReverseCode};
 use crate::{Boundary, PhasePlan};
@@ -36,6 +37,7 @@ pub struct Trail {
     /// Checksums of the first pass: of each stored state, and of the state before it, which is
     /// the last that the stretch before it recomputes.
     pub witnesses: Vec<(u64, u64)>,
+    pub shelved: Shelved,
 }
 
 impl Trail {
@@ -46,6 +48,7 @@ impl Trail {
             cursor: Cursor::new(plan.schedule),
             snapshots: vec![Snapshot { values: Vec::new(), crossing }],
             witnesses: Vec::new(),
+            shelved: Shelved::default(),
         }
     }
 }
@@ -59,6 +62,7 @@ pub struct Timeline {
     /// The steps whose lagging blocks have not run, with their arguments.
     pub lagging: VecDeque<(Step, Vec<Array>)>,
     pub durable: Durable,
+    pub shelf: Shelf,
 }
 
 impl Timeline {
@@ -73,6 +77,7 @@ impl Timeline {
             self.machine.times.turned = Some(Instant::now());
         }
         self.machine.until(Endpoint::compare_kept).await?;
+        self.compare_shelves(plans).await?;
         for p in (0..self.trails.len()).rev() {
             if let Some(reverse) = &phases[p].reverse {
                 self.ebb(&phases[p], reverse, &plans[p], resumed.take()).await?;
@@ -93,6 +98,10 @@ impl Timeline {
         let mut values = resumed.map_or_else(|| self.enter(phase, plan), |(values, _)| values);
         for n in self.trail().steps..plan.steps {
             self.pass(Boundary::forward(plan.offset + n), phase, &values, &[]).await?;
+            if plan.schedule.disk.states > 0 {
+                // A state that cannot be written is only lost, and the reverse pass repeats more.
+                self.shelf.has_failed |= self.shelve(plan, n, &values).is_err();
+            }
             let is_stored = self.trail().cursor.stores(n);
             if is_stored {
                 self.push(values.clone(), n + 1 < plan.steps);
@@ -125,6 +134,7 @@ impl Timeline {
             }
         }
         self.catch_up(phase, 0).await?;
+        self.shelf.pause();
         self.trail().kept = values.split_off(phase.pass.finals.len());
         self.conclude(&phase.pass, values);
         Ok(())
@@ -223,7 +233,10 @@ impl Timeline {
                     let snapshot = self.load(Boundary::forward(plan.offset + n))?;
                     self.trail().snapshots.push(snapshot);
                 }
-                Action::Advance { from, to } => {
+                Action::Unshelve(n) => self.unshelve(plan, n)?,
+                action @ (Action::Advance { from, to } | Action::Shelve { from, to }) => {
+                    let shelves = matches!(action, Action::Shelve { .. });
+                    self.machine.link.0.stay_online(shelves);
                     if !std::mem::replace(&mut is_at_top, true) {
                         self.machine.link.restore(&trail.snapshots[top].crossing);
                     }
@@ -233,7 +246,11 @@ impl Timeline {
                         self.begin(plan.step(n, Pass::Repeat)).await?;
                         self.machine.call(&code.again, &mut values).await?;
                         self.end(plan, None).await?;
+                        if shelves {
+                            self.shelve(plan, n + 1, &values).map_err(super::shelf::fault)?;
+                        }
                     }
+                    self.shelf.pause();
                     self.push(values, to + 1 < end);
                 }
             }

@@ -198,6 +198,24 @@ fn kept_payloads_serve_later_epochs_and_a_spare_is_sent_what_it_lacks() {
 }
 
 #[test]
+fn a_resumed_job_writes_its_disk_level_again() {
+    for case in [heat(6, [9, 8], 120), relay(5, 300)] {
+        let (job, expected) = (case.shelving(3, 100), bits(&case.outcome().unwrap()));
+        let (shelf, kept) = (Shelf::new(&job.plan), volumes());
+        assert_eq!(bits(&case.simulate(&job, 0, None, &shelf).unwrap()), expected);
+        assert_eq!(bits(&case.run_in_turns(&job, &on(&kept), None, |_| ()).unwrap()), expected);
+        let boundaries = shelf.complete();
+        for &from in boundaries.iter().step_by(boundaries.len() / 8) {
+            let resume = Resume { earlier: Vec::new(), ..shelf.resume(from) };
+            let outcome = case.run_in_turns(&job, &on(&kept), Some(resume), |_| ()).unwrap();
+            assert_eq!(bits(&outcome), expected, "from {from:?}");
+            let most = job.plan.recomputed_steps + 2 * job.plan.steps;
+            assert!(outcome.statistics.recomputed_steps <= most);
+        }
+    }
+}
+
+#[test]
 fn older_checkpoints_save_the_reverse_pass_its_recomputation() {
     let case = relay(2, 200);
     let job = case.with_snapshots(30);

@@ -11,6 +11,7 @@ mod payloads;
 mod record;
 mod results;
 mod schedules;
+mod shelves;
 
 use ebbtide_ir::Program;
 use ebbtide_model::{Arrays, Comm, trace};
@@ -37,6 +38,7 @@ impl Case {
         let options = Options {
             goal: Goal::Gradient { wrt: program.inputs.keys().cloned().collect() },
             machine_bytes: Some(1 << 32),
+            free_disk_bytes: Some(0),
             max_recompute: f64::INFINITY,
             compiled: false,
             networked: true,

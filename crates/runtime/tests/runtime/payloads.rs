@@ -11,7 +11,7 @@ use std::sync::atomic::Ordering::Relaxed;
 const WORKERS: usize = 3;
 
 /// Who talks to whom depends on the values, and a sum stays open from one step to the next.
-fn wanderers(ranks: usize, steps: u64) -> Case {
+pub fn wanderers(ranks: usize, steps: u64) -> Case {
     Case::new(ranks, &[("x", &[ranks], &wave(ranks, 1.0))], |comm| {
         let x = input("x").read_part(&[Index::At(comm.rank() as isize)]);
         let (end, _) = time_loop(steps, (x, x), |(x, older), _| {

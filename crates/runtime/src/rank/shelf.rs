@@ -1,0 +1,209 @@
+//! A rank's snapshots on local disk: the second level of its schedule.
+//!
+//! Each has a slot of its own on the worker's volume, so nothing about them is held in memory. A
+//! slot starts with a [`Label`], which is followed by a [`Contents`] and the arrays' elements.
+
+use super::Stop;
+use super::checksum::checksum;
+use super::link::{Crossing, unmetered};
+use super::timeline::{Snapshot, Timeline};
+use crate::{PhasePlan, Piece, Plan};
+use ebbtide_comm::{Allotment, Volume};
+use ebbtide_ir::Array;
+use ebbtide_schedule::Holding;
+use serde::{Deserialize, Serialize};
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+use twox_hash::XxHash3_64;
+
+const VERSION: u64 = 1;
+const GROUPS: usize = u64::BITS as usize;
+
+/// The length of the contents, their checksum, and that of the elements.
+type Label = [u64; 3];
+
+#[derive(Serialize, Deserialize)]
+struct Contents {
+    lens: Vec<usize>,
+    crossing: Crossing,
+    /// The checksums of the state before, and of this one.
+    witnesses: Witnesses,
+}
+
+type Witnesses = [Option<u64>; 2];
+
+/// Where a rank's slots are.
+#[derive(Default)]
+pub struct Shelf {
+    allotment: Option<Arc<Allotment>>,
+    /// By phase: where the first slot starts, and its length.
+    slots: Vec<(u64, u64)>,
+    /// Where the last slot ends.
+    pub end: u64,
+    pub has_failed: bool,
+    /// The checksum of the state before the next that goes to disk.
+    witness: Option<u64>,
+    /// One that awaits the messages which cross it, with its position. It takes the place of the
+    /// snapshot in memory that its sweep has yet to store.
+    waiting: Option<(u64, Snapshot, Witnesses)>,
+}
+
+/// Which of a loop's states a rank has written in the first pass.
+#[derive(Default)]
+pub struct Shelved {
+    /// The position after the last.
+    end: u64,
+    /// The groups that lack one before that.
+    lost: u64,
+}
+
+impl Shelved {
+    fn lose_up_to(&mut self, end: u64, plan: &PhasePlan) {
+        self.lost |= (self.end..end).fold(0, |lost, at| lost | plan.schedule.disk.group(at));
+    }
+}
+
+impl Shelf {
+    /// Lays a rank's slots out from `start` on.
+    pub fn new(plan: &Plan, piece: &Piece, allotment: Option<Arc<Allotment>>, start: u64) -> Self {
+        let mut shelf = Self { allotment, end: start, ..Self::default() };
+        for (phase, &len) in plan.phases.iter().zip(&piece.snapshot_bytes) {
+            shelf.slots.push((shelf.end, len));
+            shelf.end += phase.schedule.disk.states * len;
+        }
+        shelf
+    }
+
+    /// Ends a sweep. What has not been written by now will not be.
+    pub fn pause(&mut self) {
+        (self.witness, self.waiting) = (None, None);
+    }
+
+    fn slot(&self, phase: usize, position: u64) -> Range<u64> {
+        let (first, len) = self.slots[phase];
+        first + position * len..first + (position + 1) * len
+    }
+}
+
+impl Timeline {
+    /// Sees to the disk level when a sweep has come to state `n`.
+    pub fn shelve(&mut self, plan: &PhasePlan, n: u64, values: &[Array]) -> io::Result<()> {
+        let (Self { shelf, machine, trails, .. }, disk) = (self, plan.schedule.disk);
+        let (Some(allotment), phase) = (&shelf.allotment, trails.len() - 1) else { return Ok(()) };
+        let is_complete =
+            |(_, snapshot, _): &mut (_, Snapshot, _)| machine.link.is_complete(&snapshot.crossing);
+        if let Some((position, snapshot, witnesses)) = shelf.waiting.take_if(is_complete) {
+            write(allotment, shelf.slot(phase, position), snapshot, witnesses)?;
+            let shelved = &mut trails[phase].shelved;
+            shelved.lose_up_to(position, plan);
+            shelved.end = position + 1;
+        }
+        if let Some(position) = disk.position(n) {
+            let snapshot =
+                Snapshot { values: values.into(), crossing: machine.link.snapshot(true) };
+            let witnesses = [shelf.witness.take(), Some(checksum(values))];
+            shelf.waiting = Some((position, snapshot, witnesses));
+        }
+        if disk.position(n + 1).is_some() {
+            shelf.witness = Some(checksum(values));
+        }
+        Ok(())
+    }
+
+    /// Finds which states all the ranks hold, so that they follow one schedule.
+    pub async fn compare_shelves(&mut self, plans: &[PhasePlan]) -> Result<(), Stop> {
+        let loops = self.trails.iter_mut().zip(plans);
+        for (trail, plan) in loops.filter(|(_, plan)| plan.schedule.disk.states > 0) {
+            let (shelved, disk) = (&mut trail.shelved, plan.schedule.disk);
+            shelved.lose_up_to(disk.states.min(trail.steps.saturating_sub(1) / disk.period), plan);
+            let allotment = self.shelf.allotment.as_ref().filter(|room| !room.has_given_way());
+            let has_room = allotment.is_some_and(|room| self.shelf.end <= room.most_bytes());
+            let lost = allotment.map_or(u64::MAX, |_| shelved.lost);
+            let lacks = (0..GROUPS).map(|group| lost >> group & 1 == 1);
+            let lacks = lacks.chain([self.shelf.has_failed || !has_room]);
+            let share: Vec<f64> = lacks.map(f64::from).collect();
+            let mut hold = |totals: Array| {
+                let all_have = totals[..GROUPS].iter().map(|&lacking| u64::from(lacking == 0.0));
+                let groups = all_have.rfold(0, |groups, bit| groups << 1 | bit);
+                trail.cursor.hold(Holding { groups, can_write: totals[GROUPS] == 0.0 });
+            };
+            self.machine.until(|end| end.confer(share.len(), &share).map(&mut hold)).await?;
+        }
+        Ok(())
+    }
+
+    /// Pushes state `n` of the loop that is being reversed.
+    pub fn unshelve(&mut self, plan: &PhasePlan, n: u64) -> Result<(), Stop> {
+        let (phase, shelf) = (self.trails.len() - 1, &self.shelf);
+        let position = plan.schedule.disk.position(n).expect("the state is on disk");
+        let volume = &*shelf.allotment.as_ref().expect("all ranks hold the state").volume;
+        let (snapshot, witnesses) = read(volume, shelf.slot(phase, position)).map_err(fault)?;
+        if let Some(next) = position.checked_sub(1).map(|next| shelf.slot(phase, next)) {
+            volume.expect(next.start, next.end - next.start);
+        }
+        let trail = &mut self.trails[phase];
+        trail.snapshots.push(snapshot);
+        for (state, witness) in (n - 1..).zip(witnesses) {
+            let known = trail.witnesses.binary_search_by_key(&state, |(state, _)| *state);
+            if let (Err(at), Some(witness)) = (known, witness) {
+                trail.witnesses.insert(at, (state, witness));
+            }
+        }
+        Ok(())
+    }
+}
+
+pub fn fault(error: io::Error) -> Stop {
+    Stop::machine(format!("a snapshot on disk could not be used: {error}"))
+}
+
+/// It takes in the slot's place, so that no other slot's bytes will do.
+fn digest<'a>(slot: &Range<u64>, parts: impl IntoIterator<Item = &'a [u8]>) -> u64 {
+    parts.into_iter().fold(VERSION << 56 ^ slot.start, XxHash3_64::oneshot_with_seed)
+}
+
+fn write(
+    allotment: &Allotment,
+    slot: Range<u64>,
+    Snapshot { values, crossing }: Snapshot,
+    witnesses: Witnesses,
+) -> io::Result<()> {
+    let lens = values.iter().map(|array| array.len()).collect();
+    let contents = Contents { lens, crossing, witnesses };
+    let contents = postcard::to_stdvec(&contents).map_err(io::Error::other)?;
+    let elements = || values.iter().map(Array::as_bytes);
+    let label: Label =
+        [contents.len() as u64, digest(&slot, [&contents[..]]), digest(&slot, elements())];
+    let mut offset = slot.start;
+    for part in [bytemuck::bytes_of(&label), &contents].into_iter().chain(elements()) {
+        // Late messages may outgrow what was planned for them.
+        if offset + part.len() as u64 > slot.end {
+            return Err(io::ErrorKind::FileTooLarge.into());
+        }
+        allotment.write(offset, part)?;
+        offset += part.len() as u64;
+    }
+    Ok(())
+}
+
+fn read(volume: &dyn Volume, slot: Range<u64>) -> io::Result<(Snapshot, Witnesses)> {
+    let mut offset = slot.start;
+    let mut fill = |bytes: &mut [u8]| {
+        offset += bytes.len() as u64;
+        volume.read(offset - bytes.len() as u64, bytes)
+    };
+    let require =
+        |holds: bool| holds.then_some(()).ok_or_else(|| io::Error::other("its checksum is wrong"));
+    let mut label = Label::default();
+    fill(bytemuck::bytes_of_mut(&mut label))?;
+    let mut contents = vec![0; label[0].min(slot.end - slot.start) as usize];
+    fill(&mut contents)?;
+    require(digest(&slot, [&contents[..]]) == label[1])?;
+    let Contents { lens, crossing, witnesses } =
+        unmetered(|| postcard::from_bytes(&contents)).map_err(io::Error::other)?;
+    let mut values: Vec<_> = lens.into_iter().map(Array::scratch).collect();
+    values.iter_mut().try_for_each(|array| fill(bytemuck::cast_slice_mut(array.make_mut())))?;
+    require(digest(&slot, values.iter().map(Array::as_bytes)) == label[2])?;
+    Ok((Snapshot { values, crossing }, witnesses))
+}
