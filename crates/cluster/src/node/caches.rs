@@ -21,14 +21,14 @@ struct Cache {
     epoch: Stamp,
     /// By the ranks of their workers.
     files: BTreeMap<Vec<u32>, Box<dyn ScratchFile>>,
-    /// A worker has failed here. The disk may be to blame, so the job does without it.
+    /// A worker has found a fault here. The disk may be to blame, so the job does without it.
     is_barred: bool,
 }
 
 /// How an epoch ended on one node.
 pub enum Fate {
     Done,
-    Crashed,
+    Faulty,
     Interrupted,
 }
 
@@ -60,7 +60,7 @@ impl Caches {
         let fate = fate.await;
         if !matches!(fate, Fate::Interrupted) {
             let files = self.0.lock().unwrap().get_mut(&job).map(|cache| {
-                cache.is_barred |= matches!(fate, Fate::Crashed);
+                cache.is_barred |= matches!(fate, Fate::Faulty);
                 std::mem::take(&mut cache.files)
             });
             // Freeing gigabytes takes time.

@@ -108,6 +108,7 @@ struct State {
     pulses: Vec<Pulse>,
     shares: Vec<Bytes>,
     trouble: Option<Trouble>,
+    is_faulty: bool,
 }
 
 impl State {
@@ -252,9 +253,7 @@ impl Crew {
         async move {
             ended.cancelled().await;
             match &*state.borrow() {
-                State { trouble: Some(Trouble::Setback(s)), .. } if s.cause == Cause::Crash => {
-                    Fate::Crashed
-                }
+                state if state.is_faulty => Fate::Faulty,
                 state if state.is_done() => Fate::Done,
                 _ => Fate::Interrupted,
             }
@@ -306,6 +305,10 @@ async fn follow(
                 });
             }
             Ok(Event::Done(share)) => state.send_modify(|state| state.shares.push(share)),
+            Ok(Event::Faulty(reason)) => {
+                state.send_modify(|state| state.is_faulty = true);
+                break Trouble::setback(Cause::Crash, reason);
+            }
             Ok(answer) => _ = answers.send(answer).await,
             Err(trouble) => break trouble,
         }

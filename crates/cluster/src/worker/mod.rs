@@ -133,11 +133,12 @@ pub fn merge(merging: Merging) -> Result<Saved> {
 impl Event {
     /// How a worker tells that its ranks have stopped.
     pub fn ending(ending: Result<Share, ebbtide_runtime::Error>) -> Self {
-        use ebbtide_runtime::Error::{Checkpoint, Link};
+        use ebbtide_runtime::Error::{Checkpoint, Link, Machine};
         match ending {
             Ok(share) => Self::Done(wire::encode(&share)),
             Err(Link { peer, cause }) => Self::LinkFailed(peer, cause),
             Err(Checkpoint { boundary, cause }) => Self::BadCheckpoint(boundary, cause),
+            Err(Machine(cause)) => Self::Faulty(cause),
             Err(error) => Self::Failed(error.into()),
         }
     }

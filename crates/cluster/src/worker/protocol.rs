@@ -49,6 +49,8 @@ pub enum Event {
     /// The link to this worker broke or stalled.
     LinkFailed(u32, String),
     BadCheckpoint(Boundary, String),
+    /// The worker has found its machine at fault, and its disk may be the cause.
+    Faulty(String),
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]

@@ -14,12 +14,12 @@ impl Case {
         let mut job = self.keeping(snapshots);
         let Plan { phases, window, disk_snapshots, recomputed_steps, .. } = &mut job.plan;
         *recomputed_steps = 0;
-        for PhasePlan { schedule, .. } in phases {
+        for PhasePlan { schedule, stride, .. } in phases {
             let period = u64::from(*window) + 2;
             let states = states.min((schedule.steps.saturating_sub(1) / period).saturating_sub(1));
             schedule.disk = ebbtide_schedule::DiskLevel { states, period };
             *disk_snapshots += schedule.disk.states;
-            *recomputed_steps += schedule.repeats();
+            *recomputed_steps += schedule.repeats() * *stride;
         }
         assert!(*disk_snapshots > 0);
         job
