@@ -69,7 +69,9 @@ fn gradients_add_in_rank_order_onto_positive_zero() {
 
 #[test]
 fn ranks_stay_within_an_account_that_is_nearly_tight() {
-    for case in [heat(2, [160, 320], 24), heat(2, [160, 320], 24).compiled()] {
+    for mut case in [heat(2, [160, 320], 24), heat(2, [160, 320], 24).compiled()] {
+        // One worker runs it, and would never use the memory for kept payloads.
+        case.options.disk_bytes = Some(0);
         let state = 160 * 160 * 8;
         for snapshots in [1, 4, 15] {
             let job = case.with_snapshots(snapshots);
