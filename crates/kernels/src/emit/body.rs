@@ -187,8 +187,14 @@ impl<'a> Body<'a> {
         let k = if self.memory.shape(buffer).1 > 1 { "k" } else { "0" };
         let address = self.memory.address(buffer, [0, 0], k);
         if let Buffer::Output(_) = buffer {
-            let cells = self.memory.mask(self.memory.written(buffer));
-            line!(self.text, "output({address}, {cells}, {value}, &mut seen);");
+            // The lanes that overhang the computed cells clear the margin on their way.
+            let (written, all) = (self.memory.written(buffer), self.memory.shape(buffer).0);
+            let cells = self.memory.mask(written);
+            let (lanes, value) = match written == all {
+                true => (cells, value.into()),
+                false => (self.memory.lanes(all), format!("keep({cells}, {value})")),
+            };
+            line!(self.text, "output({address}, {lanes}, {value}, &mut seen);");
         } else {
             line!(self.text, "store({address}, {value});");
         }

@@ -124,7 +124,12 @@ impl<'a> Memory<'a> {
         }
     }
 
+    /// The lanes that lie in these cells and in the stage's.
     pub fn mask(&mut self, cells: Bounds) -> String {
+        self.lanes(cells.overlap(self.stage.bounds))
+    }
+
+    pub fn lanes(&mut self, cells: Bounds) -> String {
         let count = self.masks.len();
         format!("cells{}", self.masks.entry(cells).or_insert(count))
     }
@@ -141,11 +146,13 @@ impl<'a> Memory<'a> {
         if written == bounds {
             return String::new();
         }
-        let low = [0, 1].map(|axis| written.low[axis] - bounds.low[axis]);
-        let high = [0, 1].map(|axis| written.high[axis] - bounds.high[axis]);
+        let Bounds { low, high } = self.stage.bounds;
+        let (top, left) = (bounds.low[0], bounds.low[1]);
+        let rows = format!("[{}, ny - {}]", low[0] - top, high[0] + top);
+        let columns = format!("vectors({}, nx - {}, origin).map(|i| i - {left})", low[1], high[1]);
         let shape = format!("[{layers}, {}, {}]", span(bounds, 0), span(bounds, 1));
         let array = array(self.graph, Buffer::Output(output));
-        let row = format!("walk + {}", self.stage.lead - bounds.low[0]);
-        format!("clear_margins({array}, {shape}, {row}, {low:?}, {high:?});\n")
+        let row = format!("walk + {}", self.stage.lead - top);
+        format!("clear_margins({array}, {shape}, {row}, {rows}, {columns});\n")
     }
 }

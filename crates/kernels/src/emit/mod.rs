@@ -121,7 +121,7 @@ fn write_row(text: &mut String, body: &Body, before: &str) {
     let (low, end) = (stage.bounds.low[1], format!("nx - {}", stage.bounds.high[1]));
     line!(text, "if !({}) {{ return; }}", rows(stage.bounds));
     line!(text, "let Findings {{ mut watch, mut misfits }} = *found;");
-    line!(text, "{}{before}let mut i = first_column({low}, {end}, origin);", memory.row_pointers());
+    line!(text, "{}{before}let [mut i, _] = vectors({low}, {end}, origin);", memory.row_pointers());
     line!(text, "while i < {end} {{");
 
     // Where masks cost time, the vectors that lie inside all of them get a body without any.
@@ -135,7 +135,6 @@ fn write_row(text: &mut String, body: &Body, before: &str) {
         line!(text, "{}i += LANES;\ncontinue;\n}}}}", body.text);
     }
     for (&cells, index) in &memory.masks {
-        let cells = cells.overlap(stage.bounds);
         let lanes = format!("{} - i, nx - {} - i", cells.low[1], cells.high[1]);
         line!(text, "let cells{index} = lanes_within({}, {lanes});", rows(cells));
     }

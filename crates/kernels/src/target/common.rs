@@ -127,11 +127,13 @@ impl Findings {
     }
 }
 
-/// Where to start on the columns `low..end`: whole vectors from `origin`, if that takes no more.
+/// The columns that vectors span to cover `low..end`. They line up with `origin` if that takes no
+/// more of them.
 #[inline(always)]
-pub fn first_column(low: isize, end: isize, origin: isize) -> isize {
-    let spare = (low - origin) & (LANES - 1);
-    if spare <= (low - end) & (LANES - 1) { low - spare } else { low }
+pub fn vectors(low: isize, end: isize, origin: isize) -> [isize; 2] {
+    let (early, spare) = ((low - origin) & (LANES - 1), (low - end) & (LANES - 1));
+    let early = if early <= spare { early } else { 0 };
+    [low - early, end + spare - early]
 }
 
 functions! {
@@ -141,25 +143,23 @@ functions! {
     is_index(x: V, last: f64) -> M = and(op_lessequal(splat(0.0), x), op_lessequal(x, splat(last)));
 }
 
-/// Zeroes the part of one row of an array that lies within `low` or `high` of its edges.
+/// Zeroes the part of one row of an array that lies outside the rows and columns that are stored.
 #[inline(always)]
 pub unsafe fn clear_margins(
     array: *mut f64,
     [layers, rows, columns]: [isize; 3],
     row: isize,
-    low: [isize; 2],
-    high: [isize; 2],
+    [top, bottom]: [isize; 2],
+    [left, right]: [isize; 2],
 ) {
     if row < 0 || row >= rows {
         return;
     }
-    for layer in 0..layers {
-        let start = at(array, (layer * rows + row) * columns);
-        if row < low[0] || row >= rows - high[0] || low[1] + high[1] >= columns {
-            start.write_bytes(0, columns as usize);
-        } else {
-            start.write_bytes(0, low[1] as usize);
-            at(start, columns - high[1]).write_bytes(0, high[1] as usize);
+    let is_stored = top <= row && row < bottom && left < right;
+    let margins = if is_stored { [0..left, right..columns] } else { [0..columns, 0..0] };
+    for margin in margins.map(|margin| margin.start.max(0)..margin.end.min(columns)) {
+        for layer in 0..if margin.is_empty() { 0 } else { layers } {
+            at(array, (layer * rows + row) * columns + margin.start).write_bytes(0, margin.len());
         }
     }
 }

@@ -106,6 +106,9 @@ pub fn cover_wet(shape: [usize; 2], count: usize, extra: usize, wet: &WetCells) 
         let half = tiles[largest].split_off();
         tiles.insert(largest + 1, half);
     }
+    // Rank 0 collects gauges and the like, which would make it the fullest and the slowest.
+    let smallest = (0..count).min_by_key(|&i| tiles[i].cells()).expect("there is a rank");
+    tiles[..=smallest].rotate_right(1);
     tiles
 }
 
