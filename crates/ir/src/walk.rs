@@ -52,6 +52,7 @@ impl Op {
                 | Cumsum { .. }
                 | Tridiagonal { .. }
                 | StopGradient
+                | Restate
                 | Fused(_)
         )
     }
