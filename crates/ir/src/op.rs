@@ -60,9 +60,6 @@ pub enum Op {
     Tridiagonal { axis: usize, scaled: bool },
     /// `(x) -> x`, with no derivative.
     StopGradient,
-    /// `(y, x) -> y`, with the promise that `y` equals `x` in every cell of `x` that is read. A
-    /// reverse step that has `y` as its next state then need not compute `x` again.
-    Restate,
 
     /// `() -> x` reads part of an input. `(record) -> x` reads part of `input[record]`, so that
     /// long forcing is streamed; the selection then covers the remaining axes.

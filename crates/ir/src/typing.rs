@@ -84,7 +84,6 @@ pub fn output_types(
             rhs.with_dtype(Float)
         }
         (Op::StopGradient, [x]) => (*x).clone(),
-        (Op::Restate, [y, x]) if y == x => (*y).clone(),
 
         (Op::Read { selection, .. }, record @ ([] | [_])) => {
             integers(record, &["a record number"])?;

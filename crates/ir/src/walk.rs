@@ -52,7 +52,6 @@ impl Op {
                 | Cumsum { .. }
                 | Tridiagonal { .. }
                 | StopGradient
-                | Restate
                 | Fused(_)
         )
     }

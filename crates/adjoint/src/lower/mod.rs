@@ -84,13 +84,13 @@ fn split(main: Block) -> Vec<Phase> {
     phases
 }
 
-/// Leaves only the forward meaning of `StopGradient`, `Restate` and `Custom`.
+/// Leaves only the forward meaning of `StopGradient` and `Custom`.
 fn erase_derivative_marks(block: &mut Block, names: &mut Names) {
     let mut insts = Vec::with_capacity(block.insts.len());
     for mut inst in std::mem::take(&mut block.insts) {
         inst.args.iter_mut().for_each(|arg| *arg = names.of(*arg));
         match &mut inst.op {
-            Op::StopGradient | Op::Restate => names.bind(&inst.outs, &inst.args[..1]),
+            Op::StopGradient => names.bind(&inst.outs, &inst.args),
             Op::Custom { forward, .. } => {
                 names.bind(&forward.params, &inst.args);
                 erase_derivative_marks(forward, names);

@@ -22,7 +22,7 @@ struct Place {
 #[derive(Default)]
 pub struct Recoveries {
     exact: FxHashMap<Value, Place>,
-    /// Values that are only trimmed or masked. The cells that are cut off are lost, but have no cotangent.
+    /// Values that are only trimmed. The cells that are cut off are lost, but have no cotangent.
     trimmed: FxHashMap<Value, Place>,
 }
 
@@ -30,14 +30,10 @@ impl Recoveries {
     /// `next` is what the reverse step calls the body's next state.
     pub fn new(body: &Block, next: &[Value], definitions: &Definitions, tables: &Tables) -> Self {
         let mut found = Self::default();
-        for (mut result, &state) in body.results[1..].iter().copied().zip(next) {
+        for (&result, &state) in body.results[1..].iter().zip(next) {
             let whole = Place { state, offset: vec![0; tables[result].shape.len()].into() };
             let aliases = std::iter::successors(Some(result), |&x| passed_on(x, definitions));
             found.exact.extend(aliases.map(|alias| (alias, whole.clone())));
-            if let Some(Inst { op: Op::Restate, args, .. }) = definitions.get(&result) {
-                found.exact.extend(args.iter().map(|&arg| (arg, whole.clone())));
-                result = args[0];
-            }
             if let Some(padded) = Padded::behind(result, definitions)
                 && padded.holds_field(tables)
             {
@@ -50,22 +46,13 @@ impl Recoveries {
         let used = body.insts.iter().flat_map(Inst::uses).chain(body.results.iter().copied());
         used.for_each(|value| *uses.entry(value).or_default() += 1);
         for Inst { op, args, outs, .. } in &body.insts {
-            let Some(Place { state, offset }) = outs.first().and_then(|out| found.exact.get(out))
-            else {
-                continue;
-            };
-            let (x, offset, kept) = match op {
-                Op::Window { offset: trim } => {
-                    let offset = offset.iter().zip(&**trim).map(|(a, b)| a - b).collect();
-                    (args[0], offset, Kept::Window(trim, outs[0]))
-                }
-                Op::Select if tables[args[1]] == tables[outs[0]] => {
-                    (args[1], offset.clone(), Kept::Where(args[0]))
-                }
-                _ => continue,
-            };
-            if uses[&x] == 1 && kept.has_whole_systems(definitions.get(&x), tables) {
-                found.trimmed.insert(x, Place { state: *state, offset });
+            if let Op::Window { offset: trim } = op
+                && let Some(Place { state, offset }) = found.exact.get(&outs[0])
+                && uses[&args[0]] == 1
+                && keeps_whole_systems(definitions.get(&args[0]), trim, outs[0], tables)
+            {
+                let offset = offset.iter().zip(&**trim).map(|(a, b)| a - b).collect();
+                found.trimmed.insert(args[0], Place { state: *state, offset });
             }
         }
         found
@@ -103,26 +90,10 @@ fn passed_on(value: Value, definitions: &Definitions) -> Option<Value> {
     }
 }
 
-/// The cells of a value that go on into another.
-enum Kept<'a> {
-    /// Those that a window at this offset puts in this value.
-    Window(&'a [isize], Value),
-    Where(Value),
-}
-
-impl Kept<'_> {
-    /// The rule for a solve needs all of a column, if it needs any.
-    fn has_whole_systems(&self, inst: Option<&&Inst>, tables: &Tables) -> bool {
-        let Some(Inst { op: Op::Tridiagonal { axis, .. }, outs, .. }) = inst else { return true };
-        let shape = &tables[outs[0]].shape;
-        match *self {
-            Self::Window(trim, out) => trim[*axis] == 0 && tables[out].shape[*axis] == shape[*axis],
-            Self::Where(condition) => {
-                let along = tables[condition].shape.iter().rev().nth(shape.len() - 1 - axis);
-                along.is_none_or(|&extent| extent == 1)
-            }
-        }
-    }
+/// The rule for a solve needs all of a column, if it needs any.
+fn keeps_whole_systems(inst: Option<&&Inst>, trim: &[isize], out: Value, tables: &Tables) -> bool {
+    let Some(Inst { op: Op::Tridiagonal { axis, .. }, outs, .. }) = inst else { return true };
+    trim[*axis] == 0 && tables[out].shape[*axis] == tables[outs[0]].shape[*axis]
 }
 
 /// An array that was made by a window on a field, and then updated.

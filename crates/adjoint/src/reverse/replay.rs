@@ -36,7 +36,7 @@ impl Reverser<'_> {
                 self.replay(forward);
                 self.primal.all(&forward.results)
             }
-            Op::StopGradient | Op::Restate => vec![args[0]],
+            Op::StopGradient => args,
             _ if inst.outs.is_empty() => return,
             _ => {
                 self.e.copy(inst, &mut self.primal, None);

@@ -45,7 +45,7 @@ impl Reverser<'_> {
             Op::Unary(f) => self.unary(f, self.primal.of(x), y, g),
             Op::Binary(f) => return self.binary(f, [args[0], args[1]], y, g),
             Op::Select => return self.select(args, g),
-            Op::Broadcast | Op::Restate => g,
+            Op::Broadcast => g,
             Op::Reshape => g.on(self.e.reshape(g.value, &shape)),
             Op::Transpose { ref order } => {
                 let mut back = Vec::from_iter(0..order.len());

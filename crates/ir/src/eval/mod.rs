@@ -85,7 +85,7 @@ impl Prepared {
         let work = match &inst.op {
             Op::Const(numbers) if numbers.len() < out.elements() => Work::Fill(numbers[0]),
             Op::Const(numbers) => Work::Constant(numbers[..out.elements()].into()),
-            Op::Unary(Unary::Cast) | Op::Reshape | Op::StopGradient | Op::Restate => Work::Keep,
+            Op::Unary(Unary::Cast) | Op::Reshape | Op::StopGradient => Work::Keep,
             Op::Unary(f) => Work::Unary(*f),
             Op::Binary(f) => {
                 Work::Binary(*f, Nest::new(&out.shape, [dense(), spread(0), spread(1)]))

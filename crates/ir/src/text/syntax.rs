@@ -109,7 +109,6 @@ operations! {
     "cumsum" Cumsum { axis, reverse },
     "tridiagonal" Tridiagonal { axis, scaled },
     "stop_gradient" StopGradient,
-    "restate" Restate,
     "read" Read { input, selection },
     "add_gradient" AddGradient { input, selection },
     "add_misfit" AddMisfit,

@@ -4,7 +4,7 @@
 //! steps then make one kernel, which reads the tile from memory once and waits for nobody.
 
 use super::Grid;
-use super::demand::{Cells, Demand, Need, Obstacle, Purpose, contains, hull, is_common};
+use super::demand::{Cells, Demand, Need, Obstacle, Purpose, contains, is_common};
 use crate::error::fail;
 use crate::state::{flatten, flatten_like, refill};
 use crate::trace::{self, emit, keeping_site};
@@ -89,19 +89,7 @@ impl Grid {
             let (work, rest) = work_first(insts, &settlement.unread);
             append(work);
             cells = settlement.cells;
-            // A field that the body has read in its halo is still there when the body is reversed.
-            let made = values(&next);
-            let bypass = |made: &Value| *settlement.unread.get(made).unwrap_or(made);
-            next =
-                trace::with(|recorder| made.iter().map(|x| recorder.handle(bypass(x))).collect());
-            let stand_ins = next.clone();
             self.renew(&mut next, &cells);
-            for (index, made) in made.iter().enumerate() {
-                if cells[index].is_some() && !settlement.unread.contains_key(made) {
-                    next[index] =
-                        self.vouch_for(emit(Op::Restate, &[next[index], stand_ins[index]]));
-                }
-            }
             append(rest);
             [vec![true.into()], next].concat()
         });
@@ -113,9 +101,13 @@ impl Grid {
     /// Exchanges these cells of those arrays that have any.
     #[track_caller]
     fn renew(&self, arrays: &mut [Traced], cells: &[Option<Cells>]) {
+        let given = |array: Traced| {
+            let field = self.halos().deferred.get(&values(&[array])[0]).copied();
+            field.map_or(array, |field| trace::with(|recorder| recorder.handle(field)))
+        };
         let wanted = arrays.iter_mut().zip(cells).filter_map(|(x, cells)| Some((x, (*cells)?)));
         let (arrays, cells): (Vec<_>, Vec<_>) = wanted.unzip();
-        let fields = Vec::from_iter(arrays.iter().map(|array| **array).zip(cells));
+        let fields = Vec::from_iter(arrays.iter().map(|array| given(**array)).zip(cells));
         arrays.into_iter().zip(self.exchange_cells(&fields)).for_each(|(old, new)| *old = new);
     }
 
@@ -147,14 +139,12 @@ impl Grid {
             demand.walk_repeated(recorder.builder.open_blocks()[0])?;
 
             let read = |value: &Value| demand.needs.get(value).map_or(tile, |need| need.cells);
-            let pairs = params.iter().zip(&next);
+            let cells = params.iter().zip(&next);
             let exchanges =
                 body.iter().filter_map(|inst| deferred.get_key_value(inst.outs.first()?));
             let unread = exchanges.filter(|(result, _)| contains(tile, read(result)));
             Ok(Settlement {
-                cells: pairs
-                    .map(|(old, new)| deferred.get(new).map(|_| hull(read(old), read(new))))
-                    .collect(),
+                cells: cells.map(|(old, new)| deferred.get(new).map(|_| read(old))).collect(),
                 unread: unread.map(|(&result, &field)| (result, field)).collect(),
                 fingerprint: demand.fingerprint.finish(),
             })

@@ -59,7 +59,9 @@ impl Demand<'_> {
         let need = if is_uniform { self.all_of(value, Purpose::Common) } else { need };
         let old = self.needs.get(&value).copied();
         let Need { cells, purpose } = old.unwrap_or(need);
-        let new = Need { cells: hull(cells, need.cells), purpose: purpose.max(need.purpose) };
+        let hull = |[a, b]: [isize; 2], [c, d]: [isize; 2]| [a.min(c), b.max(d)];
+        let cells = [0, 1].map(|axis| hull(cells[axis], need.cells[axis]));
+        let new = Need { cells, purpose: purpose.max(need.purpose) };
         self.needs.insert(value, new) != Some(new)
     }
 
@@ -207,8 +209,4 @@ pub(super) fn contains(outer: Cells, inner: Cells) -> bool {
 
 pub(super) fn overlap(a: Cells, b: Cells) -> Cells {
     [0, 1].map(|axis| [a[axis][0].max(b[axis][0]), a[axis][1].min(b[axis][1])])
-}
-
-pub(super) fn hull(a: Cells, b: Cells) -> Cells {
-    [0, 1].map(|axis| [a[axis][0].min(b[axis][0]), a[axis][1].max(b[axis][1])])
 }
