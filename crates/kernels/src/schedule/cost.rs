@@ -10,10 +10,12 @@ use rustc_hash::FxHashSet;
 /// Prices, in halves of an addition. Times change little when any one is halved or doubled.
 const RING_STORE: usize = 24;
 /// Each row of a ring crowds the second-level cache.
-const RING_ROW: usize = 5;
+const RING_ROW: usize = 12;
 const LOAD: usize = 3;
 /// The first load from a row, which comes from beyond the nearest cache.
 const NEW_ROW: usize = 15;
+/// A slow operation that a pass must wait for. In a stage without layers, many would overlap.
+const AWAITED: usize = 16;
 const PASS: usize = 8;
 const STAGE: usize = 40;
 
@@ -38,7 +40,10 @@ fn stage_cost(Stage { bounds, roots, column, passes, .. }: &Stage) -> usize {
             Action::Store(_) | Action::Sum | Action::Cumsum { .. } => 2,
             Action::Pivot => 24,
             Action::Eliminate { .. } | Action::Substitute { .. } => 6,
-            Action::Pointwise(op) => pointwise_cost(op),
+            Action::Pointwise(op) => match pointwise_cost(op) {
+                slow @ 3.. if step.layers == 1 && !passes.passes.is_empty() => slow * AWAITED,
+                cost => cost,
+            },
         };
         for arg in step.args().filter(|&arg| column.height(arg) > 1) {
             if passes.place[arg] != Some(pass) && fetched.insert((arg, pass)) {
