@@ -123,6 +123,17 @@ def test_losing_a_worker(start_cluster, inputs, unbroken, number):
     assert job.checksum() == unbroken
 
 
+def test_kept_payloads_outlive_their_workers(start_cluster, desk, inputs, unbroken):
+    cluster = start_cluster()
+    job = cluster.submit(inputs)
+    before = job.checkpointed("reverse")
+    send(workers(cluster.folder), SIGKILL)
+    job.resumed(before)
+    assert job.checksum() == unbroken
+    # The count starts afresh with each epoch, and this one had no first pass.
+    assert cluster.ask("result", job.id, out=desk.out)["offline_steps"] > 0
+
+
 @KILL_OR_PAUSE
 def test_losing_the_client(start_cluster, desk, inputs, unbroken, number):
     cluster = start_cluster()

@@ -68,6 +68,8 @@ fn a_recovery_does_nothing_twice() {
     let workers = &scene.storm.world.network.shared().workers;
     assert_eq!(workers.preparations, 1);
     assert_eq!(workers.files.len(), 3 + 1, "only the spare fetches the input");
+    // A machine has one worker, or one for each of its two ranks.
+    assert!([3 + 1, 6 + 2].contains(&workers.caches.len()), "the others keep their payloads");
 }
 
 fn a_short_silence_costs_nothing() {
