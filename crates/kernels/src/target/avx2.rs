@@ -25,6 +25,7 @@ functions! {
     op_notequal(a: V, b: V) -> M = _mm256_cmp_pd::<_CMP_NEQ_UQ>(a, b);
     and(a: M, b: M) -> M = _mm256_and_pd(a, b);
     or(a: M, b: M) -> M = _mm256_or_pd(a, b);
+    all(m: M) -> bool = _mm256_movemask_pd(m) == 0b1111;
     not(m: M) -> M = _mm256_xor_pd(m, splat(f64::from_bits(!0)));
     select(m: M, a: V, b: V) -> V = _mm256_blendv_pd(b, a, m);
     keep(m: M, x: V) -> V = _mm256_and_pd(m, x);

@@ -25,6 +25,7 @@ functions! {
     op_notequal(a: V, b: V) -> M = _mm512_cmp_pd_mask::<_CMP_NEQ_UQ>(a, b);
     and(a: M, b: M) -> M = a & b;
     or(a: M, b: M) -> M = a | b;
+    all(m: M) -> bool = m == !0;
     not(m: M) -> M = !m;
     select(m: M, a: V, b: V) -> V = _mm512_mask_blend_pd(m, b, a);
     keep(m: M, x: V) -> V = _mm512_maskz_mov_pd(m, x);

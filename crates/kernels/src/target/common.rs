@@ -241,7 +241,15 @@ lanewise! {
 functions! {
     op_sin(x: V) -> V = core::mem::transmute(math::sin_lanes(lanes(x)));
     op_cos(x: V) -> V = core::mem::transmute(math::cos_lanes(lanes(x)));
-    op_mod(a: V, b: V) -> V = core::mem::transmute(math::modulo_lanes(lanes(a), lanes(b)));
+    far_mod(a: V, b: V) -> V = core::mem::transmute(math::modulo_lanes(lanes(a), lanes(b)));
+}
+
+/// Positions that are wrapped at every step seldom have far to go. The compiler's own vectors for
+/// that case are full of shuffles.
+#[inline(always)]
+pub unsafe fn op_mod(a: V, b: V) -> V {
+    let size = op_abs(a);
+    if all(op_less(size, b)) { select(op_less(a, splat(0.0)), op_sub(b, size), size) } else { far_mod(a, b) }
 }
 
 /// The precompiled `core` refers to this wherever it could unwind, which kernels never do.

@@ -21,6 +21,7 @@ functions! {
     op_notequal(a: V, b: V) -> M = _mm_cmpneq_pd(a, b);
     and(a: M, b: M) -> M = _mm_and_pd(a, b);
     or(a: M, b: M) -> M = _mm_or_pd(a, b);
+    all(m: M) -> bool = _mm_movemask_pd(m) == 0b11;
     not(m: M) -> M = _mm_xor_pd(m, splat(f64::from_bits(!0)));
     select(m: M, a: V, b: V) -> V = or(keep(m, a), _mm_andnot_pd(m, b));
     keep(m: M, x: V) -> V = _mm_and_pd(m, x);
