@@ -21,7 +21,7 @@ use crate::schedule::stages::{Layout, Stage};
 use body::Body;
 use ebbtide_ir::SLACK;
 use memory::Memory;
-use prefetch::Prefetches;
+use prefetch::{InStage, Prefetches};
 use std::collections::BTreeSet;
 
 /// The lanes of the widest vector, which scratch memory is sized and aligned for.
@@ -77,7 +77,7 @@ pub fn emit(graph: &Graph, regions: &Regions, layout: &Layout, numbers: &[Option
         for number in used_numbers(graph, stage) {
             line!(text, "let number{number} = {};", numbers[number]);
         }
-        write_row(&mut text, &body, &ahead.before_row);
+        write_row(&mut text, &body, ahead);
         line!(text, "}}}}");
         line!(calls, "stage{index}::row::<GUARDED>(arrays, scratch, numbers, walk, &mut found);");
         for step in &stage.column.steps {
@@ -114,7 +114,8 @@ fn used_numbers(graph: &Graph, stage: &Stage) -> BTreeSet<usize> {
 }
 
 /// One stage's loop along row `j`, a vector of columns from `i` at a time.
-fn write_row(text: &mut String, body: &Body, before: &str) {
+fn write_row(text: &mut String, body: &Body, ahead: &InStage) {
+    let InStage { before_row: before, each_vector, .. } = ahead;
     let memory = &body.memory;
     let stage = memory.stage;
     let rows = |cells: Bounds| format!("{} <= j && j < ny - {}", cells.low[0], cells.high[0]);
@@ -122,7 +123,7 @@ fn write_row(text: &mut String, body: &Body, before: &str) {
     line!(text, "if !({}) {{ return; }}", rows(stage.bounds));
     line!(text, "let Findings {{ mut watch, mut misfits }} = *found;");
     line!(text, "{}{before}let [mut i, _] = vectors({low}, {end}, origin);", memory.row_pointers());
-    line!(text, "while i < {end} {{");
+    line!(text, "while i < {end} {{\n{each_vector}");
 
     // Where masks cost time, the vectors that lie inside all of them get a body without any.
     if !memory.masks.is_empty() {

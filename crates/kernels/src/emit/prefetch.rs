@@ -10,6 +10,10 @@ use crate::schedule::column::{Action, Buffer};
 use crate::schedule::stages::{Layout, Stage};
 use std::collections::BTreeMap;
 
+/// How many elements ahead a kernel with no layers asks, if its arrays are large enough to be cold.
+const FLAT_LEAD: usize = 256;
+const LARGE_PLANE: usize = 4096;
+
 /// The statements that prefetch, by their place in a kernel.
 pub struct Prefetches {
     pub before_walk: String,
@@ -19,6 +23,7 @@ pub struct Prefetches {
 
 pub struct InStage {
     pub before_row: String,
+    pub each_vector: String,
     pub in_pass: Vec<String>,
 }
 
@@ -35,6 +40,7 @@ impl Prefetches {
     pub fn plan(graph: &Graph, layout: &Layout) -> Self {
         let stages = layout.stages.iter().map(|stage| InStage {
             before_row: String::new(),
+            each_vector: String::new(),
             in_pass: vec![String::new(); stage.passes.passes.len()],
         });
         let mut this = Self {
@@ -50,10 +56,20 @@ impl Prefetches {
             let node = &graph.nodes[buffer.node(graph)];
             let (bounds, layers) = (node.bounds, node.layers);
             let is_streamed = !bounds.is_broadcast(0) && !bounds.is_broadcast(1);
-            if layers == 1 && is_streamed && !shares.is_empty() {
+            if layers == 1 && is_streamed {
                 let (array, columns) = (array(graph, buffer), span(bounds, 1));
-                let next = front + 1 - bounds.low[0];
-                line!(this.before_stages, "prefetch_row({array}, walk + {next}, {columns});");
+                let row = front - bounds.low[0];
+                if shares.is_empty() {
+                    // With no layers, a row may be the whole of a long array.
+                    let cell = format!("(walk + {row}) * {columns} + i + {FLAT_LEAD}");
+                    let text = &mut this.stages[0].each_vector;
+                    line!(text, "if ny * nx >= {LARGE_PLANE} {{ prefetch(at({array}, {cell})); }}");
+                } else {
+                    line!(
+                        this.before_stages,
+                        "prefetch_row({array}, walk + {row} + 1, {columns});"
+                    );
+                }
             }
             let able = shares.iter_mut().filter(|share| is_streamed && share.layers == layers);
             let Some(share) = able.max_by_key(|share| 2 * share.time / (2 * share.arrays + 1))
@@ -74,7 +90,7 @@ impl Prefetches {
             let ahead = format!("ahead{}_{}_{}", share.pass, margins[0], margins[1]);
             let width = span(layout.stages[share.stage].bounds, 1);
             let advance = format!("{ahead}.advance({width}, {rows} * {columns});");
-            let InStage { before_row, in_pass } = &mut this.stages[share.stage];
+            let InStage { before_row, in_pass, .. } = &mut this.stages[share.stage];
             if !in_pass[share.pass].contains(&advance) {
                 line!(before_row, "let mut {ahead} = Ahead::START;");
                 line!(in_pass[share.pass], "{advance}");
