@@ -5,7 +5,7 @@
 
 use crate::Array;
 
-const MOST_TERMS: usize = 4;
+const MOST_TERMS: usize = 6;
 
 #[derive(Clone, Debug)]
 pub struct Assembly {
@@ -46,7 +46,9 @@ impl Assembly {
     /// Along the last axis of both arrays.
     pub fn add(&self, base: &mut [f64], part: &[f64]) {
         for (base, part) in base.chunks_exact_mut(self.extent).zip(part.chunks_exact(self.terms)) {
-            let words = self.add_groups::<4>(bytemuck::cast_slice(&self.groups), base, part);
+            let words = self.add_groups::<6>(bytemuck::cast_slice(&self.groups), base, part);
+            let words = self.add_groups::<5>(words, base, part);
+            let words = self.add_groups::<4>(words, base, part);
             let words = self.add_groups::<3>(words, base, part);
             let words = self.add_groups::<2>(words, base, part);
             self.add_groups::<1>(words, base, part);
