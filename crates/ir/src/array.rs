@@ -52,11 +52,18 @@ impl Array {
         }
     }
 
+    /// Unlike `make_mut`, this does not read the header, which waits for a block that is cold.
+    #[inline]
+    fn written(len: usize, write: impl FnOnce(&mut [f64])) -> Self {
+        let array = Self::scratch(len);
+        // SAFETY: nothing else holds it yet, and the pool's memory is always initialised.
+        write(unsafe { std::slice::from_raw_parts_mut(array.first.as_ptr(), len) });
+        array
+    }
+
     #[inline]
     pub fn filled(len: usize, value: f64) -> Self {
-        let mut array = Self::scratch(len);
-        array.make_mut().fill(value);
-        array
+        Self::written(len, |elements| elements.fill(value))
     }
 
     #[inline]
@@ -179,9 +186,7 @@ impl Drop for Array {
 impl From<&[f64]> for Array {
     #[inline]
     fn from(elements: &[f64]) -> Self {
-        let mut array = Self::scratch(elements.len());
-        array.make_mut().copy_from_slice(elements);
-        array
+        Self::written(elements.len(), |to| to.copy_from_slice(elements))
     }
 }
 

@@ -11,6 +11,7 @@
 //! one huge page would each clear a page for it, and all but one would be thrown away.
 
 use crate::SLACK;
+use crate::array::prefetch;
 use rustc_hash::{FxBuildHasher, FxHashMap};
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
@@ -122,7 +123,15 @@ impl Cache {
         {
             return address;
         }
-        match self.bins.get_mut(&bytes).and_then(Vec::pop) {
+        let pop = |bin: &mut Vec<usize>| {
+            // The tickets that steps keep are freed in long runs, and are cold when taken again.
+            if let Some(&later) = bin.iter().rev().nth(4) {
+                prefetch(std::ptr::without_provenance(later));
+                prefetch(std::ptr::without_provenance(later + LINE));
+            }
+            bin.pop()
+        };
+        match self.bins.get_mut(&bytes).and_then(pop) {
             Some(address) => {
                 self.bytes -= bytes;
                 address

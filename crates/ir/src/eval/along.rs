@@ -2,6 +2,7 @@
 
 use super::EvalError;
 use super::strided::{Axis, Nest, View, moved};
+use crate::array::prefetch;
 use crate::{Array, Type};
 
 /// A dense array seen as `[outer, extent, inner]` around one of its axes.
@@ -129,9 +130,15 @@ fn scatter_elements(
     combine: impl Fn(f64, f64) -> f64,
 ) -> Result<(), EvalError> {
     const RUN: usize = 64;
+    const AHEAD: usize = 8 * RUN;
     for (indices, part) in indices.chunks(RUN).zip(part.chunks(RUN)) {
+        for line in (AHEAD..AHEAD + RUN).step_by(8) {
+            prefetch(indices.as_ptr().wrapping_add(line));
+            prefetch(part.as_ptr().wrapping_add(line));
+        }
         // Padding repeats one index, and each element would wait for the last one's store.
-        if indices.iter().rev().all(|&index| index == indices[0]) {
+        let differences = |all, index: &f64| all | (index.to_bits() ^ indices[0].to_bits());
+        if indices.last() == indices.first() && indices.iter().fold(0, differences) == 0 {
             let y = &mut base[position(indices[0], base.len())?];
             *y = part.iter().copied().fold(*y, &combine);
             continue;
