@@ -30,8 +30,9 @@ functions! {
     select(m: M, a: V, b: V) -> V = _mm512_mask_blend_pd(m, b, a);
     keep(m: M, x: V) -> V = _mm512_maskz_mov_pd(m, x);
     store_lanes(to: *mut f64, m: M, x: V) -> () = _mm512_mask_storeu_pd(to, m, x);
-    gather(table: *mut f64, indices: V) -> V =
-        _mm512_i64gather_pd::<8>(_mm512_cvttpd_epi64(indices), table);
+    // The compiler's own full mask waits on a register that may hold the last gather's result.
+    gather(table: *mut f64, indices: V) -> V = _mm512_mask_i64gather_pd::<8>(
+        splat(0.0), op_lessequal(splat(0.0), indices), _mm512_cvttpd_epi64(indices), table);
     add_zero_times(sum: V, m: M, x: V) -> V = _mm512_mask3_fmadd_pd(x, splat(0.0), sum, m);
     lanes_below(end: isize) -> M = ((1u32 << end.max(0).min(LANES)) - 1) as M;
     lanes_within(row: bool, from: isize, to: isize) -> M =
