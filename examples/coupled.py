@@ -59,12 +59,15 @@ class Atmosphere:
     def step(self, air, sea_on_leader):
         comm = self.comm
         sea = comm.scatterv(sea_on_leader, self.counts, root=0)
-        # At a pole the neighbour is oneself, so that no heat crosses it.
-        south, north = max(comm.rank - 1, 0), min(comm.rank + 1, comm.size - 1)
+        neighbours = [rank for rank in (comm.rank - 1, comm.rank + 1) if 0 <= rank < comm.size]
         for _ in range(SUB_STEPS):
-            comm.send(air[:1], dest=south)
-            comm.send(air[-1:], dest=north)
-            padded = np.concatenate([comm.recv(1, source=south), air, comm.recv(1, source=north)])
+            # At a pole the edge is repeated, so that no heat crosses it.
+            edges = {comm.rank - 1: air[:1], comm.rank + 1: air[-1:]}
+            for rank in neighbours:
+                comm.send(edges[rank], dest=rank)
+            for rank in neighbours:
+                edges[rank] = comm.recv(1, source=rank)
+            padded = np.concatenate([edges[comm.rank - 1], air, edges[comm.rank + 1]])
             radiation = self.sunlight - COOLING * air * (1 + air / 300) ** 4
             air = air + AIR_MIXING * np.diff(padded, 2) + AIR_RESPONSE * (sea - air) + radiation
         return air
