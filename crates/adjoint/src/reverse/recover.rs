@@ -24,6 +24,9 @@ pub struct Recoveries {
     exact: FxHashMap<Value, Place>,
     /// Values that are only trimmed. The cells that are cut off are lost, but have no cotangent.
     trimmed: FxHashMap<Value, Place>,
+    /// Solutions of which whole columns are only masked, and the masked array. That serves the
+    /// solve's rule as well, so a kernel need not hold both.
+    pub masked: FxHashMap<Value, Value>,
 }
 
 impl Recoveries {
@@ -53,6 +56,15 @@ impl Recoveries {
             {
                 let offset = offset.iter().zip(&**trim).map(|(a, b)| a - b).collect();
                 found.trimmed.insert(args[0], Place { state: *state, offset });
+            }
+            if *op == Op::Select
+                && let Some(Inst { op: Op::Tridiagonal { axis, .. }, .. }) =
+                    definitions.get(&args[1])
+                && uses[&args[1]] == 1
+                && tables[args[1]] == tables[outs[0]]
+                && tables[args[0]].shape.len() + axis < tables[outs[0]].shape.len()
+            {
+                found.masked.insert(args[1], outs[0]);
             }
         }
         found
