@@ -87,7 +87,7 @@ fn crate_text(jobs: &[&Source], isa: Isa) -> String {
     let (verdict, vectors) = (include_str!("verdict.rs"), isa.prelude());
     let mut text = format!(
         "#![no_std]\n#![allow(warnings)]\nuse prelude::*;\n\
-         #[macro_use]\nmod prelude {{\n{common}\n{verdict}\n{vectors}\npub mod math {{\n{math}}}\n}}\n"
+         mod prelude {{\n{common}\n{verdict}\n{vectors}\npub mod math {{\n{math}}}\n}}\n"
     );
     for (job, source) in jobs.iter().enumerate() {
         text += &format!("mod job{job} {{\n{}}}\n", source.text);

@@ -195,6 +195,9 @@ impl<'a> Body<'a> {
                 false => (self.memory.lanes(all), format!("keep({cells}, {value})")),
             };
             line!(self.text, "output({address}, {lanes}, {value}, &mut seen);");
+        } else if self.memory.pads_rings() {
+            let cells = self.memory.mask(self.memory.written(buffer));
+            line!(self.text, "store({address}, keep({cells}, {value}));");
         } else {
             line!(self.text, "store({address}, {value});");
         }

@@ -3,7 +3,7 @@
 //! Lanes that fall outside an array are loaded anyway, from anywhere nearby that is safe to read,
 //! and masked if they matter. Stores to outputs are always masked.
 
-use super::WIDEST;
+use super::{WIDEST, rings};
 use crate::frame::{Bounds, Offset};
 use crate::graph::{EXTENT_NAMES, Graph};
 use crate::schedule::column::Buffer;
@@ -92,21 +92,32 @@ impl<'a> Memory<'a> {
                 self.start(buffer),
                 self.row_start(buffer, down)
             );
+            if let Buffer::Ring(_) = buffer
+                && let (Bounds { low, high }, _) = self.shape(buffer)
+                && self.pads_rings()
+            {
+                let is_stored =
+                    format!("{} <= j + {down} && j + {down} < ny - {}", low[0], high[0]);
+                line!(
+                    text,
+                    "let row{index} = if {is_stored} {{ row{index} }} else {{ {} }};",
+                    rings::zeros()
+                );
+            }
         }
         text
     }
 
-    /// A ring starts where its vectors lie on cache lines, after a gap for what they overhang.
     fn start(&self, buffer: Buffer) -> String {
-        let Buffer::Ring(id) = buffer else { return array(self.graph, buffer) };
-        let before = self.layout.rings.range(..id);
-        let lines = before.clone().map(|(_, ring)| ring.rows * ring.layers);
-        let (gaps, lines) = (SLACK + before.count() * WIDEST, lines.sum::<usize>());
-        let low = self.shape(buffer).0.low[1];
-        format!(
-            "at(scratch, COLUMNS + {gaps} + {lines} * pitch + (({low} - origin) & {}))",
-            WIDEST - 1
-        )
+        match buffer {
+            Buffer::Ring(id) => rings::start(self.layout, id),
+            _ => array(self.graph, buffer),
+        }
+    }
+
+    /// Whether the rings hold zeros round their cells.
+    pub fn pads_rings(&self) -> bool {
+        rings::are_padded(self.regions)
     }
 
     fn row_start(&self, buffer: Buffer, down: i32) -> String {
@@ -134,7 +145,7 @@ impl<'a> Memory<'a> {
         format!("cells{}", self.masks.entry(cells).or_insert(count))
     }
 
-    /// The cells of an output or a check that the stage computes; the rest are zero.
+    /// The cells of a ring, an output or a check that the stage computes; the rest are zero.
     pub fn written(&self, buffer: Buffer) -> Bounds {
         let id = buffer.node(self.graph);
         self.regions.computed[id].unwrap_or(self.graph.nodes[id].bounds)

@@ -12,6 +12,7 @@ macro_rules! line {
 mod body;
 mod memory;
 mod prefetch;
+mod rings;
 
 use crate::frame::Bounds;
 use crate::graph::{EXTENT_NAMES, Fit, Graph, Pointwise};
@@ -19,7 +20,6 @@ use crate::schedule::column::{Action, Buffer};
 use crate::schedule::regions::Regions;
 use crate::schedule::stages::{Layout, Stage};
 use body::Body;
-use ebbtide_ir::SLACK;
 use memory::Memory;
 use prefetch::{InStage, Prefetches};
 use std::collections::BTreeSet;
@@ -33,17 +33,14 @@ const LONG_STAGE: usize = 100;
 /// A kernel's items, and the scratch memory that they use. `walk` performs it.
 pub struct Code {
     pub text: String,
-    /// The elements that hold values between the passes over a column.
-    column_elements: usize,
-    rings: usize,
-    /// The lines, each a pitch long, in all the rings.
-    ring_lines: usize,
+    /// The scratch memory is so many elements, and so many lines that are each a pitch long.
+    elements: usize,
+    lines: usize,
 }
 
 impl Code {
     pub fn scratch(&self, numbers: &[f64]) -> usize {
-        let rings = self.rings * WIDEST + self.ring_lines * numbers[2] as usize;
-        WIDEST + 2 * SLACK + self.column_elements + rings
+        WIDEST + self.elements + self.lines * numbers[2] as usize
     }
 }
 
@@ -90,11 +87,12 @@ pub fn emit(graph: &Graph, regions: &Regions, layout: &Layout, numbers: &[Option
     let (first, last) = (leads.clone().max().unwrap_or(0), leads.min().unwrap_or(0));
     line!(text, "const COLUMNS: isize = {column_elements};\n#[inline(always)]");
     line!(text, "unsafe fn walk<const GUARDED: bool>({PARAMETERS}) -> Verdict {{\n{extents}");
+    text += &rings::prepare(layout, regions);
     line!(text, "{}let mut found = Findings::none();", prefetches.before_walk);
     line!(text, "for walk in {}..ny + {} {{\n{}{calls}}}", -first, -last, prefetches.before_stages);
     line!(text, "found.verdict()\n}}");
-    let ring_lines = layout.rings.values().map(|ring| ring.rows * ring.layers);
-    Code { text, column_elements, rings: layout.rings.len(), ring_lines: ring_lines.sum() }
+    let [gaps, lines] = rings::before(layout, None);
+    Code { text, elements: column_elements + gaps, lines }
 }
 
 pub const PARAMETERS: &str = "arrays: *const *mut f64, scratch: *mut f64, numbers: *const f64";
@@ -125,16 +123,6 @@ fn write_row(text: &mut String, body: &Body, ahead: &InStage) {
     line!(text, "{}{before}let [mut i, _] = vectors({low}, {end}, origin);", memory.row_pointers());
     line!(text, "while i < {end} {{\n{each_vector}");
 
-    // Where masks cost time, the vectors that lie inside all of them get a body without any.
-    if !memory.masks.is_empty() {
-        let inner = memory.masks.keys().copied().fold(stage.bounds, Bounds::overlap);
-        let columns = format!("{} <= i && i + LANES <= nx - {}", inner.low[1], inner.high[1]);
-        line!(text, "if_masks_cost! {{ if !GUARDED && {} && {columns} {{", rows(inner));
-        for index in memory.masks.values() {
-            line!(text, "let cells{index} = lanes_below(LANES);");
-        }
-        line!(text, "{}i += LANES;\ncontinue;\n}}}}", body.text);
-    }
     for (&cells, index) in &memory.masks {
         let lanes = format!("{} - i, nx - {} - i", cells.low[1], cells.high[1]);
         line!(text, "let cells{index} = lanes_within({}, {lanes});", rows(cells));

@@ -10,8 +10,8 @@ use rustc_hash::FxHashSet;
 /// Prices, in halves of an addition. Times change little when any one is halved or doubled.
 const RING_STORE: usize = 24;
 /// Each row of a ring crowds the second-level cache.
-const RING_ROW: usize = 12;
-const LOAD: usize = 3;
+const RING_ROW: usize = 6;
+const LOAD: usize = 5;
 /// The first load from a row, which comes from beyond the nearest cache.
 const NEW_ROW: usize = 15;
 /// A slow operation that a pass must wait for. In a stage without layers, many would overlap.
@@ -34,7 +34,8 @@ fn stage_cost(Stage { bounds, roots, column, passes, .. }: &Stage) -> usize {
         let mut each = 2 * usize::from(passes.kept_until[id].is_some());
         each += match step.action {
             Action::Zero | Action::Number(_) => 0,
-            Action::Mask(_) | Action::InLayers { .. } | Action::Recall(_) => 1,
+            Action::Mask(_) => 2,
+            Action::InLayers { .. } | Action::Recall(_) => 1,
             Action::Load { .. } => LOAD + NEW_ROW,
             Action::Store(Buffer::Ring(_)) => RING_STORE,
             Action::Store(_) | Action::Sum | Action::Cumsum { .. } => 2,

@@ -3,6 +3,7 @@
 
 pub mod column;
 mod cost;
+pub mod expansion;
 pub mod passes;
 pub mod regions;
 pub mod stages;

@@ -12,11 +12,14 @@ pub struct Regions {
     pub support: Vec<Option<Bounds>>,
     /// The part of the support that some output or check depends on.
     pub computed: Vec<Option<Bounds>>,
+    /// Whether a value comes after a `Scale`, so that the sign of its zeros is free.
+    pub signless: Vec<bool>,
 }
 
 impl Regions {
     pub fn of(graph: &Graph) -> Self {
-        let support = supports(graph);
+        let signless = graph.scaled();
+        let support = supports(graph, &signless);
         let mut computed = vec![None; graph.nodes.len()];
         for &id in graph.outputs.iter().chain(graph.checks.iter().map(|(id, _)| id)) {
             computed[id] = support[id];
@@ -27,13 +30,12 @@ impl Regions {
                 computed[arg] = hull(computed[arg], overlap(read, support[arg]));
             }
         }
-        Self { support, computed }
+        Self { support, computed, signless }
     }
 }
 
-fn supports(graph: &Graph) -> Vec<Option<Bounds>> {
-    // Past a `Scale` the sign of a zero is free. Before one, only +0 may be left out.
-    let signless = graph.scaled();
+/// Where the sign of a zero matters, only +0 may be left out.
+fn supports(graph: &Graph, signless: &[bool]) -> Vec<Option<Bounds>> {
     let mut support: Vec<Option<Bounds>> = Vec::with_capacity(graph.nodes.len());
     for (id, node) in graph.nodes.iter().enumerate() {
         let of = |position: usize| support[node.args[position]];

@@ -3,12 +3,12 @@
 //! A value that is read at a horizontal offset is either computed again at that offset, or
 //! *stored*: an earlier stage, running a row or so ahead, leaves it in a ring of a few rows.
 
-use super::column::{Action, Buffer, Column, Layer};
+use super::column::{Action, Buffer, Column};
+use super::expansion::Expansion;
 use super::passes::Passes;
 use super::regions::Regions;
-use crate::frame::{Bounds, Offset, add, opposite};
-use crate::graph::{Graph, Kind};
-use ebbtide_ir::Binary;
+use crate::frame::Bounds;
+use crate::graph::Graph;
 use std::collections::BTreeMap;
 
 pub struct Stage {
@@ -72,6 +72,7 @@ impl Layout {
             let mut stage = Expansion {
                 graph,
                 regions,
+                bounds,
                 is_loaded: &|id| stored[id] && levels[id] < level,
                 column: Column::default(),
                 made: vec![Vec::new(); stored.len()],
@@ -79,7 +80,7 @@ impl Layout {
                 most_steps,
             };
             for &(id, buffer) in &roots {
-                let value = stage.value(id, [0, 0])?;
+                let value = stage.value(id, [0, 0])?.step;
                 stage.column.push(Action::Store(buffer), &[value], graph.nodes[id].layers);
                 if let Buffer::Ring(_) = buffer {
                     let rows = (lead - rows_read[&id][0] + 1) as usize;
@@ -134,79 +135,4 @@ fn levels(graph: &Graph, stored: &[bool]) -> Vec<usize> {
         };
     }
     levels
-}
-
-/// Turns nodes of the graph, at offsets, into the steps of one stage's column.
-struct Expansion<'a> {
-    graph: &'a Graph,
-    regions: &'a Regions,
-    is_loaded: &'a dyn Fn(usize) -> bool,
-    column: Column,
-    made: Vec<Vec<(Offset, usize)>>,
-    copies: &'a mut [u32],
-    most_steps: usize,
-}
-
-impl Expansion<'_> {
-    /// The node's value at an offset. It is right within its computed region, and arbitrary outside.
-    fn value(&mut self, id: usize, offset: Offset) -> Option<usize> {
-        if let Some(&(_, step)) = self.made[id].iter().find(|(at, _)| *at == offset) {
-            return Some(step);
-        }
-        let node = &self.graph.nodes[id];
-        let step = match self.regions.computed[id] {
-            None => self.column.zero(),
-            Some(_) if node.kind == Kind::Input => self.load(Buffer::Input(id), id, offset),
-            Some(_) if (self.is_loaded)(id) => self.load(Buffer::Ring(id), id, offset),
-            Some(cells) => self.compute(id, cells, offset)?,
-        };
-        self.made[id].push((offset, step));
-        (self.column.steps.len() <= self.most_steps).then_some(step)
-    }
-
-    fn load(&mut self, buffer: Buffer, id: usize, offset: Offset) -> usize {
-        let node = &self.graph.nodes[id];
-        let offset =
-            [0, 1].map(|axis| if node.bounds.is_broadcast(axis) { 0 } else { offset[axis] });
-        let layer = if node.layers == 1 { Layer::At(0) } else { Layer::Down(0) };
-        self.column.push(Action::Load { buffer, offset, layer }, &[], node.layers)
-    }
-
-    fn compute(&mut self, id: usize, cells: Bounds, offset: Offset) -> Option<usize> {
-        let node = &self.graph.nodes[id];
-        let (read, offset) = (cells.moved(node.offset()), add(offset, node.offset()));
-        let mut args = [0; 4];
-        for (step, &arg) in args.iter_mut().zip(&node.args) {
-            *step = self.value(arg, offset)?;
-            if let Some(support) =
-                self.regions.support[arg].filter(|support| !support.contains(read))
-            {
-                *step = self
-                    .column
-                    .elementwise(Action::Mask(support.moved(opposite(offset))), &[*step]);
-            }
-        }
-        self.copies[id] += 1;
-        let (column, layers) = (&mut self.column, node.layers);
-        Some(match node.kind {
-            Kind::Input | Kind::Zero => unreachable!("nothing to compute"),
-            Kind::Number { index, .. } => column.push(Action::Number(index), &[], 1),
-            Kind::Copy => args[0],
-            Kind::Pointwise(op) => {
-                column.elementwise(Action::Pointwise(op), &args[..node.args.len()])
-            }
-            Kind::Window { down, .. } => {
-                column.window(args[0], down, self.graph.nodes[node.args[0]].layers, layers)
-            }
-            Kind::SetLayer { layer, add } => {
-                let part = if add { column.binary(Binary::Add, args[0], args[1]) } else { args[1] };
-                column.in_layers([layer as i32, layer as i32 + 1], part, args[0], layers)
-            }
-            Kind::Sum => {
-                column.push(Action::Sum, &args[..1], self.graph.nodes[node.args[0]].layers)
-            }
-            Kind::Cumsum { reverse } => column.push(Action::Cumsum { reverse }, &args[..1], layers),
-            Kind::Tridiagonal { scaled } => column.tridiagonal(args, scaled, layers),
-        })
-    }
 }

@@ -2,10 +2,6 @@ pub type V = __m256d;
 pub type M = __m256d;
 pub const LANES: isize = 4;
 
-macro_rules! if_masks_cost {
-    ($($code:tt)*) => { $($code)* };
-}
-
 functions! {
     splat(x: f64) -> V = _mm256_set1_pd(x);
     op_add(a: V, b: V) -> V = _mm256_add_pd(a, b);

@@ -2,10 +2,6 @@ pub type V = __m512d;
 pub type M = __mmask8;
 pub const LANES: isize = 8;
 
-macro_rules! if_masks_cost {
-    ($($code:tt)*) => {};
-}
-
 functions! {
     splat(x: f64) -> V = _mm512_set1_pd(x);
     op_add(a: V, b: V) -> V = _mm512_add_pd(a, b);

@@ -164,6 +164,23 @@ pub unsafe fn clear_margins(
     }
 }
 
+/// Zeroes what lies between the stored parts of a ring's lines, and a margin before and after them.
+#[inline(never)]
+pub unsafe fn clear_between(
+    ring: *mut f64,
+    lines: isize,
+    pitch: isize,
+    [left, right]: [isize; 2],
+    margin: isize,
+) {
+    at(ring, left - margin).write_bytes(0, margin as usize);
+    at(ring, left + lines * pitch).write_bytes(0, margin as usize);
+    let unstored = right.max(left)..left + pitch;
+    for line in 0..if unstored.is_empty() { 0 } else { lines } {
+        at(ring, line * pitch + unstored.start).write_bytes(0, unstored.len());
+    }
+}
+
 #[inline(always)]
 pub unsafe fn op_scale<const GUARDED: bool>(a: V, b: V) -> V {
     if GUARDED { keep(and(truth(a), truth(b)), op_mul(a, b)) } else { op_mul(a, b) }

@@ -2,10 +2,6 @@ pub type V = __m128d;
 pub type M = __m128d;
 pub const LANES: isize = 2;
 
-macro_rules! if_masks_cost {
-    ($($code:tt)*) => { $($code)* };
-}
-
 functions! {
     splat(x: f64) -> V = _mm_set1_pd(x);
     op_add(a: V, b: V) -> V = _mm_add_pd(a, b);

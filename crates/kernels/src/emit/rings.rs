@@ -1,0 +1,54 @@
+//! Where the rings lie in scratch memory: after the columns, and a row of zeros.
+
+use super::WIDEST;
+use crate::schedule::expansion::RING_MARGIN;
+use crate::schedule::regions::Regions;
+use crate::schedule::stages::{Layout, Ring};
+
+/// Between two rings is room for a margin of each, and for starting on a cache line.
+const GAP: usize = 2 * RING_MARGIN as usize + WIDEST;
+
+/// The row that stands for those that a ring does not have.
+pub fn zeros() -> String {
+    format!("at(scratch, COLUMNS + {GAP})")
+}
+
+/// Only kernels with adjoint products have a use for the zeros.
+pub fn are_padded(regions: &Regions) -> bool {
+    regions.signless.contains(&true)
+}
+
+/// The gaps, and the lines of a pitch each, that come before a ring. With `None`, after them all.
+pub fn before(layout: &Layout, ring: Option<usize>) -> [usize; 2] {
+    let earlier = layout.rings.range(..ring.unwrap_or(usize::MAX)).map(|(_, ring)| ring);
+    let lines: usize = earlier.clone().map(|ring| ring.rows * ring.layers).sum();
+    [(2 + earlier.count()) * GAP, tallest(layout) + lines]
+}
+
+fn tallest(layout: &Layout) -> usize {
+    layout.rings.values().map(|ring| ring.layers).max().unwrap_or(0)
+}
+
+/// A ring's first cell, which lies so that its vectors start on cache lines.
+pub fn start(layout: &Layout, id: usize) -> String {
+    let [gaps, lines] = before(layout, Some(id));
+    let low = layout.stages[layout.rings[&id].stage].bounds.low[1];
+    format!("at(scratch, COLUMNS + {gaps} + {lines} * pitch + (({low} - origin) & {}))", WIDEST - 1)
+}
+
+/// The statements that zero all that the stages will not store.
+pub fn prepare(layout: &Layout, regions: &Regions) -> String {
+    let mut text = String::new();
+    if are_padded(regions) && !layout.rings.is_empty() {
+        let len = format!("{} * pitch as usize + {}", tallest(layout), 2 * GAP);
+        line!(text, "at(scratch, COLUMNS).write_bytes(0, {len});");
+        for (&id, &Ring { stage, rows, layers }) in &layout.rings {
+            let bounds = layout.stages[stage].bounds;
+            let (low, high) = (bounds.low[1], bounds.high[1]);
+            let stored = format!("vectors({low}, nx - {high}, origin).map(|i| i - {low})");
+            let (start, lines) = (start(layout, id), rows * layers);
+            line!(text, "clear_between({start}, {lines}, pitch, {stored}, {RING_MARGIN});");
+        }
+    }
+    text
+}
