@@ -70,3 +70,35 @@ sign of a zero, which never reaches a saved gradient.
 The price is a second compilation, and that an output cannot overwrite an input, since the input
 must survive for the second try. Updating in place would save about a fifth of the adjoint's cache
 traffic, by count. That, and fused multiply-add (about 25 of 135 operations), are untried.
+
+## Kernels of two steps
+
+With [one exchange for two steps](fewer-exchanges.md), the adjoint is one kernel of 1,000 nodes and
+a dozen stages. Figures here are from an EPYC (Zen 5) whose cores were shared with other work, in
+cycles a step for a vector of the tile's own cells. Separate runs differed by 15%. So the variants
+took turns within one process, on 16 threads and cold arrays, and then agreed to about 2%; compare
+only within a row. Some variants were only patched into the source, to bound a gain before building it.
+
+| Change | Forward | Adjoint | Kept |
+|---|---|---|---|
+| A function for each stage, generic over the guard | | `rustc` 10.3 s, then 3.5 | yes |
+| No vectors abreast (one warm thread) | 101, 99 | 464, 428 | yes, though they had helped the Xeon's older kernels |
+| Charge for a ring's rows, and more for a new row (one warm thread) | 101, 100 | 464, 455; rings of 647 kB, then 449 | yes |
+| Divisions without layers moved to stages of their own | 151, 147 | 437, 414 | yes |
+| Margins cleared by the stores themselves | at most 147, 135 | no change | yes |
+| Zeros round the rings, in place of masks | no change | 607, 557; with AVX2 933, 826 | yes |
+| The solve's rule reads the masked solution | no change | 653, 637; with AVX2 950, 884 | yes |
+| No second body without masks, AVX2 | 272, 272 | 913, 934, before the zeros | yes: half the source |
+| Annealing, 90,000 layouts (one warm thread) | 89, 91 | 373, 371 | no |
+| Fused multiply-add, patched | 167, 161; 193, 174 | 505, 501; 622, 597 | no: it needs an operation in the IR, and is slow on SSE2 |
+| Arrays stored as `[y, layer, x]`, patched | 147, 127; 151, 147 | 505, 482; 526, 512 | not built: the best gain left |
+| Extents built in for every tile | 161, 164 | 572, 576 | no |
+| No prefetching (separate runs) | 184, 285 | 676, 889 | no |
+
+- **A wrong guess:** that unaligned loads were the cause. A patch that aligned them cut the adjoint
+  from 526 to 346, but only because it made shifted loads equal, and the optimiser then dropped their
+  arithmetic. Real alignment gained nothing in the cache.
+- **No one thing bounds the adjoint.** On one thread a cold tile is as fast as a warm one, so the
+  prefetching works. With masks, divisions, prefetches and all cache misses patched away, it still took
+  290 cycles against 446. It has 340 arithmetic operations a step, where the forward kernel has 127,
+  and 105 of them repeat the forward steps.
