@@ -8,7 +8,7 @@ mod partition;
 
 use crate::array::whole;
 use crate::error::{ensure, fail};
-use crate::{Comm, Input, Traced, constant, record_part, stack, trace};
+use crate::{Comm, Input, Traced, constant, record_part, trace};
 use ebbtide_ir::{DType, Pick, ShapeText, Span, Type};
 use partition::{Part, Partition};
 use std::collections::HashMap;
@@ -222,8 +222,7 @@ impl Mesh {
         );
         (0..self.corners)
             .map(|corner| {
-                self.comm
-                    .overlapping(padded.gather(self.corner(corner)[..].into(), shape.len() - 1))
+                self.comm.overlapping(padded.gather(self.corner(corner), shape.len() - 1))
             })
             .collect()
     }
@@ -238,17 +237,16 @@ impl Mesh {
         ensure!(first.shape.ends_with(&[count]), Shape, "expected {count} elements, not {first}");
         let dtype = corners.iter().fold(DType::Int, |dtype, part| dtype.join(part.dtype()));
         let shape = [&layers[..], &[self.padded_nodes().len()]].concat();
-        // One scatter is quicker than several, and a kernel can write the corners as its layers.
-        let row = [&layers[..], &[1, count]].concat();
-        let rows = corners.iter().map(|part| part.broadcast_to(&first.shape).reshape(&row));
-        let parts = stack(&Vec::from_iter(rows), layers.len() as isize);
-        let nodes = (0..wanted).flat_map(|corner| self.corner(corner)).map(|node| node as f64);
-        let nodes = constant(DType::Int, &[wanted, 1, count], &Vec::from_iter(nodes));
-        self.interior(constant(dtype, &shape, &[0.0]).scatter(nodes, layers.len(), parts, true))
+        let mut sums = constant(dtype, &shape, &[0.0]);
+        for (corner, &part) in corners.iter().enumerate() {
+            sums = sums.scatter(self.corner(corner), layers.len(), part, true);
+        }
+        self.interior(sums)
     }
 
-    fn corner(&self, corner: usize) -> Vec<usize> {
-        self.local_elements.iter().skip(corner).step_by(self.corners).copied().collect()
+    fn corner(&self, corner: usize) -> Traced {
+        let nodes = self.local_elements.iter().skip(corner).step_by(self.corners);
+        Vec::from_iter(nodes.copied())[..].into()
     }
 
     /// The exact sum of a field over the whole mesh, each node counted once.
