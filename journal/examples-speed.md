@@ -1,6 +1,6 @@
 # Making the examples fast
 
-The aim was twice the speed of `jax.jit` for each example, small and large. Seconds below are a
+The aim was twice the speed of `jax.jit` for each example, small and large. In the first round, seconds are a
 gradient's two sweeps. They come from a virtual Xeon that was busy with much other work (load
 average 30 to 580 on 32 cores), mostly from one to three runs, so only large differences mean
 anything. Each change kept a hash of the misfit and gradients. `docs/performance.md` has the results.
@@ -12,7 +12,7 @@ At the start, Ebbtide was this many times as fast as JAX:
 | small | 1.7 | 1.2 | 1.4 | 0.7 |
 | large | 0.8 | 6.0 | 1.3 | 1.8 |
 
-## What worked
+## The first round
 
 | Problem, and how it showed | Change | Before | After |
 |---|---|---|---|
@@ -34,6 +34,53 @@ state kept in warm memory, and takes 0.122 with repeats. The coastal cases A and
 
 Not measured alone: sinking work towards its users, row sums eight abreast, clearing only the margin
 of a padded array, and a watch for NaNs that does not chain from one vector to the next.
+
+## The second round
+
+This was on a virtual EPYC (Zen 5) at a load average of 50 to 230, where wall times were useless. So
+most figures are `perf` samples, of builds that ran side by side, from one to four runs each. Changes
+to the engine kept each gradient's checksum, and so did all but the first of those to the examples.
+Ebbtide began 1.1 times as fast as JAX on small groundwater, 1.5 on small coupled and 1.4 on large
+drifters.
+
+| Problem, and how it showed | Change | Before | After |
+|---|---|---|---|
+| The ocean's flux had four running cotangents, and the atmosphere sent its poles' edges to itself | Two coefficients, and no message at a pole | coupled small, with the rows below, 0.086 s | 0.060 to 0.068 s |
+| The drifters' reverse step interpolated three times, to find who had left | Hand over, then move | drifters large, kernels 31,000 samples | 23,000 |
+| An exact sum stored its remainders between passes | Find the range first, then take all slices in registers | 2,048 terms over 1, 60, 150 and 900 powers of two: 1.2, 1.5, 2.1, 24 us | 0.4, 0.5, 0.9, 10 us |
+| A rank alone in its group went through the table of open sums | It rounds at once | 48 totals, 2.3 us | not measured alone |
+| A mesh's three scatters converted and checked constant indices | Plan them once, and add an element's terms in a register | groundwater small, 32% of the time | 16 to 22% |
+| Half of a long scatter's time was one load: the test for padding began at a run's far end | Prefetch, and test forwards | drifters large 20,800 samples | 11,500 |
+| Gathers waited for each other, through the register from which the compiler made their mask | A mask made from the indices | drifters large, kernels 53,300 samples | 47,400 (not side by side) |
+| Kernels with no layers read cold snapshots | Prefetch 256 elements ahead | coupled small 4,500, drifters large 53,800, flood small 2,340, coupled large 18,700 | 4,080, 49,600, **2,460**, **19,400** |
+| Kept tickets are cold when read, and their blocks when taken again | Prefetch both | coupled small, outside kernels, 4,190 | 3,830 |
+
+The kernels' prefetch loses where arrays are warm. It stayed because it helps the cases that were
+behind. Not measured alone: reading listed indices a page at a time (each had been a system call), a
+vector shortcut for `%`, and a bin for the smallest blocks.
+
+Stacking a mesh's corners for a single scatter (`90321bf`) failed: the scatter gained a little and the
+kernel lost more, 2,820 samples in all against 2,610.
+
+Leaving the exact sum's slices to the compiler gave code full of shuffles, at 0.7 to 1.1 us. That is
+probably why three grids in one pass failed in the first round. Other forms of a scatter, in ns for
+each term of the small mesh: as it was 0.63, converted in batches 0.76, with 32-bit indices 0.44,
+ordered to avoid conflicts 0.46, grouped by element 0.31. Scalar loads lost to the processor's
+gathers, 0.45 to 0.31.
+
+### On the main job's tiles
+
+128 ranks of the coastal model with halos three cells wide, on 8 threads.
+
+- **Halo copies** took 4.9% as many samples as the kernels, and 4.0% once short rows were copied whole
+  after a pass of prefetches (two pairs of runs). Alone and cold, a strip of 16 x 28 x 3 went from 4.6,
+  3.3 and 4.9 us (cut, overwrite, add) to 2.5, 2.9 and 3.0. Warm, it gained nothing.
+- **Fresh pages** took from under 0.3% to 8% of a run, before and after, so most of the cost seems to be
+  the host's, for pages that this virtual machine has not used lately. We first mistook a cheap run
+  for a gain. What we could mend was threads meeting in one huge page. In a trial in C, 12 threads
+  filled 1.9 GB with 3,300 to 4,000 faults and 0.17 to 0.22 s in the system from one range, and with
+  1,236 faults and 0.10 to 0.12 s from a range each.
+- **Left alone**: messages and the instruction loop (about 3% together), and checksums (0.4%).
 
 ## Checks in kernels
 
@@ -63,11 +110,14 @@ at 400 at most, where the fewest elements cross, gave 5.2 times, and rustc fell 
 times. The coastal model's longest kernel is below that limit. The first form of the benchmark's
 sub-steps differed too little and shared kernels (2.8 times in rustc), so it was changed.
 
+Since the kernels were rewritten for several steps between exchanges, fusing ten seas takes 21 to 26 times
+as long as one again (1.7 s), though fusing and `rustc` together take 5 to 6 times.
+
 ## What is left
 
-- Groundwater, small: scatters are 28% and exact sums 10%. JAX's dot products are not exact.
-- Coupled, small: about 40% is kernels, of which the adjoint reads and writes four running
-  cotangents; the rest is spread over messages to itself, one-term exact sums and the pool. Outputs
-  that overwrite their inputs would help, but a kernel may have to run twice on those inputs.
-- Not tried: sums inside kernels, arrays with a short last axis, and the 30 to 50 ms that a small job
-  waits outside its sweeps.
+- Groundwater, small: kernels are about half, most of it the gathers, and the scatters a fifth.
+- Coupled, small: kernels are under half. Sums along rows are 6%, and the rest is spread thin.
+- Drifters, large: two ranks have nearly all the work, and every step is repeated, since the planner
+  prices fresh pages high.
+- Not tried: sums inside kernels, arrays with a short last axis, touching pages while a job compiles,
+  and the 40 to 80 ms that a small job waits outside its sweeps.
