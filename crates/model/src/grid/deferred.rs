@@ -28,7 +28,7 @@ pub(super) struct Halos {
 
 /// What the end of a loop's body must exchange.
 struct Settlement {
-    /// For each array of the state that came from a deferred exchange, the cells that are read.
+    /// For each array of the state that is exchanged, the cells that are read.
     cells: Vec<Option<Cells>>,
     /// The deferred exchanges whose halos the body does not read.
     unread: FxHashMap<Value, Value>,
@@ -38,14 +38,10 @@ struct Settlement {
 impl Grid {
     /// As [`time_loop`](crate::time_loop), with the same bits. If the grid has an
     /// [`exchange_every`](super::GridOptions::exchange_every), the step's exchanges of padded
-    /// fields send messages only once in that many steps.
+    /// fields send messages only once in that many steps. A field that the step exchanges before
+    /// it reads it comes back exchanged. `step` is called several times.
     #[track_caller]
-    pub fn time_loop<S: State>(
-        &self,
-        steps: u64,
-        initial: S,
-        mut step: impl FnMut(S, Traced) -> S,
-    ) -> S {
+    pub fn time_loop<S: State>(&self, steps: u64, initial: S, step: impl Fn(S, Traced) -> S) -> S {
         let Some(every) = self.exchange_every else {
             return crate::time_loop(steps, initial, step);
         };
@@ -53,7 +49,7 @@ impl Grid {
         let mut state = initial;
         for (turns, later) in [(odd.into(), 0..1), (steps / u64::from(every), odd..odd + every)] {
             if turns > 0 {
-                state = self.strides(turns, later, owned, state, &mut step);
+                state = self.strides(turns, later, owned, state, &step);
             }
         }
         state
@@ -67,7 +63,7 @@ impl Grid {
         later: Range<u8>,
         owned: Traced,
         form: S,
-        step: &mut impl FnMut(S, Traced) -> S,
+        step: &impl Fn(S, Traced) -> S,
     ) -> S {
         let (initial, mut cells) = (flatten(&form), Vec::new());
         let mut finals = control::strided_loop(turns, later.len() as u32, &initial, |params| {
@@ -86,9 +82,14 @@ impl Grid {
                 "a step whose work on halos, which must be alike on all ranks, has the mark {:016x}",
                 settlement.fingerprint
             ));
-            let (work, rest) = work_first(insts, &settlement.unread);
-            append(work);
+            let (mut work, mut rest) = work_first(insts, &settlement.unread);
             cells = settlement.cells;
+            // The exchange goes ahead of the rest, but for what its own fields come from.
+            let sent = values(&next).into_iter().zip(&cells).filter(|(_, cells)| cells.is_some());
+            let sent = Vec::from_iter(sent.map(|(x, _)| before(x, &self.halos().deferred)));
+            let last = rest.iter().rposition(|inst| inst.outs.iter().any(|out| sent.contains(out)));
+            work.extend(rest.drain(..last.map_or(0, |last| last + 1)));
+            append(work);
             self.renew(&mut next, &cells);
             append(rest);
             [vec![true.into()], next].concat()
@@ -102,8 +103,8 @@ impl Grid {
     #[track_caller]
     fn renew(&self, arrays: &mut [Traced], cells: &[Option<Cells>]) {
         let given = |array: Traced| {
-            let field = self.halos().deferred.get(&values(&[array])[0]).copied();
-            field.map_or(array, |field| trace::with(|recorder| recorder.handle(field)))
+            let field = before(values(&[array])[0], &self.halos().deferred);
+            trace::with(|recorder| recorder.handle(field))
         };
         let wanted = arrays.iter_mut().zip(cells).filter_map(|(x, cells)| Some((x, (*cells)?)));
         let (arrays, cells): (Vec<_>, Vec<_>) = wanted.unzip();
@@ -116,12 +117,16 @@ impl Grid {
         let (halos, tile) = (self.halos(), self.halo.tile_cells());
         let settled = trace::with(|recorder| {
             let (tables, Halos { whole, deferred, .. }) = (recorder.builder.tables(), &*halos);
-            let (needs, fingerprint) = Default::default();
-            let mut demand = Demand { tables, tile, whole, deferred, needs, fingerprint };
+            let demand = |repeats| {
+                let (needs, fingerprint) = Default::default();
+                Demand { tables, tile, whole, deferred, repeats, needs, fingerprint }
+            };
+            let exchanged = exchanged(demand(false), body, &params, &next)?;
+            let mut demand = demand(true);
             // What is not exchanged must be made in full, for whatever the next turn needs it.
             let hand_back = |demand: &mut Demand, (param, &next): (&Value, &Value)| {
                 let purpose = demand.needs.get(param).map_or(Purpose::Own, |need| need.purpose);
-                let need = match deferred.contains_key(&next) && purpose != Purpose::Common {
+                let need = match exchanged.contains(param) && purpose != Purpose::Common {
                     true => Need { cells: tile, purpose: Purpose::Own },
                     false => demand.all_of(next, purpose),
                 };
@@ -139,12 +144,12 @@ impl Grid {
             demand.walk_repeated(recorder.builder.open_blocks()[0])?;
 
             let read = |value: &Value| demand.needs.get(value).map_or(tile, |need| need.cells);
-            let cells = params.iter().zip(&next);
+            let cells = params.iter().map(|param| exchanged.contains(param).then(|| read(param)));
             let exchanges =
                 body.iter().filter_map(|inst| deferred.get_key_value(inst.outs.first()?));
             let unread = exchanges.filter(|(result, _)| contains(tile, read(result)));
             Ok(Settlement {
-                cells: cells.map(|(old, new)| deferred.get(new).map(|_| read(old))).collect(),
+                cells: cells.collect(),
                 unread: unread.map(|(&result, &field)| (result, field)).collect(),
                 fingerprint: demand.fingerprint.finish(),
             })
@@ -154,16 +159,23 @@ impl Grid {
     }
 
     fn refuse(&self, obstacle: Obstacle) -> ! {
-        let (Obstacle::Narrow(site) | Obstacle::Local(site)) = obstacle;
+        let (Obstacle::Narrow(site) | Obstacle::Local(site) | Obstacle::Nested(site)) = obstacle;
         trace::with(|recorder| recorder.builder.use_site(site));
         let why = match obstacle {
             Obstacle::Narrow(_) => {
-                "it reads cells that this rank does not hold. Widen `halo`, work on whole padded \
-                 fields, and take `interior` only for what does not reach the next state"
+                "it reads cells that this rank does not hold. Exchange each padded field of the \
+                 state at the step's very start or very end, work on whole padded fields, and take \
+                 `interior` for checks and terms, but not for the next state. Widen `halo` to \
+                 what `exchange_every` steps read"
             }
             Obstacle::Local(_) => {
                 "they may not have the same values. Work column by column or with shifts, on \
                  fields from `read_padded` or `exchange`, and on numbers from inputs or constants"
+            }
+            Obstacle::Nested(_) => {
+                "it cannot repeat a branch, an inner loop or a custom function, nor put off an \
+                 exchange inside one. Choose with `where` (`select` in Rust), use a plain `for`, \
+                 or leave out `exchange_every`"
             }
         };
         fail!(
@@ -180,7 +192,7 @@ impl Grid {
             let result = select(owned, field, Traced::from(false).cast(field.dtype()));
             let pair = values(&[result, field]);
             self.halos().deferred.insert(pair[0], pair[1]);
-            result
+            self.comm.exchanged(field, result)
         };
         let can_wait = fields.iter().all(|field| field.shape().ends_with(&self.padded_shape()));
         can_wait.then(|| fields.iter().map(defer).collect())
@@ -199,6 +211,56 @@ impl Grid {
     fn halos(&self) -> MutexGuard<'_, Halos> {
         self.halos.lock().unwrap_or_else(PoisonError::into_inner)
     }
+}
+
+/// The parameters of the state that an exchange at the body's end renews: those that the step
+/// exchanges last, and those that it makes from an exchange and reads no halo of before the next.
+fn exchanged(
+    mut demand: Demand,
+    body: &[Inst],
+    params: &[Value],
+    next: &[Value],
+) -> Result<FxHashSet<Value>, Obstacle> {
+    let (tile, deferred, state) = (demand.tile, demand.deferred, || params.iter().zip(next));
+    let padded = tile.map(|[start, end]| [0, start + end]);
+    let mut follows = FxHashSet::from_iter(deferred.keys().copied());
+    // A value may take a turn for each array of the state to get from one to another.
+    loop {
+        let before = follows.len();
+        for inst in body {
+            let mut inputs = inst.op.blocks().flat_map(Block::captures).chain(inst.args.to_vec());
+            if inputs.any(|input| follows.contains(&input)) {
+                follows.extend(inst.outs.iter().copied());
+            }
+        }
+        let fed = Vec::from_iter(state().filter(|(_, next)| follows.contains(next)));
+        follows.extend(fed.into_iter().map(|(&param, _)| param));
+        if follows.len() == before {
+            break;
+        }
+    }
+    let is_exchanged = |demand: &Demand, (param, next): (&Value, &Value)| {
+        let is_field = follows.contains(next) && demand.all_of(*next, Purpose::Own).cells == padded;
+        let has_idle_halo = demand.needs.get(param).is_none_or(|need| contains(tile, need.cells));
+        deferred.contains_key(next) || (is_field && has_idle_halo)
+    };
+    loop {
+        demand.walk(body)?;
+        let hand_back = |&pair: &(&Value, &Value)| {
+            let all = demand.all_of(*pair.1, Purpose::Own);
+            let cells = if is_exchanged(&demand, pair) { tile } else { all.cells };
+            demand.require(*pair.1, Need { cells, ..all })
+        };
+        if state().filter(hand_back).count() == 0 {
+            let pairs = state().filter(|&pair| is_exchanged(&demand, pair));
+            return Ok(pairs.map(|(&param, _)| param).collect());
+        }
+    }
+}
+
+/// The field as it was before any of these exchanges.
+fn before(value: Value, exchanges: &FxHashMap<Value, Value>) -> Value {
+    exchanges.get(&value).map_or(value, |&field| before(field, exchanges))
 }
 
 fn values(arrays: &[Traced]) -> Vec<Value> {
@@ -223,7 +285,7 @@ fn work_first(insts: Vec<Inst>, unread: &FxHashMap<Value, Value>) -> (Vec<Inst>,
     let mut late = FxHashSet::default();
     let read = |inst: &Inst| !inst.outs.iter().any(|out| unread.contains_key(out));
     let bypass = |mut inst: Inst| {
-        inst.map_values(&mut |value| unread.get(&value).copied().unwrap_or(value));
+        inst.map_values(&mut |value| before(value, unread));
         inst
     };
     insts.into_iter().filter(read).map(bypass).partition(|inst| {

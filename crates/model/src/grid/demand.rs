@@ -33,6 +33,8 @@ pub(super) enum Obstacle {
     Narrow(Site),
     /// It reads something that may differ from what the neighbour has.
     Local(Site),
+    /// It is a branch, an inner loop or a custom function.
+    Nested(Site),
 }
 
 pub(super) struct Demand<'a> {
@@ -43,6 +45,8 @@ pub(super) struct Demand<'a> {
     pub whole: &'a FxHashSet<Value>,
     /// For each exchange that was put off, its result and the field that it was given.
     pub deferred: &'a FxHashMap<Value, Value>,
+    /// If not, the walk takes those exchanges for real ones, which read only the tile.
+    pub repeats: bool,
     pub needs: FxHashMap<Value, Need>,
     /// Of the work that is repeated. Ranks that differ in it could not stand in for each other.
     pub fingerprint: FxHasher,
@@ -108,7 +112,9 @@ impl Demand<'_> {
             return if inst.op.has_effects() { self.use_all(inst, Purpose::Own) } else { Ok(()) };
         };
         if let Some(&field) = self.deferred.get(&out).filter(|_| need.purpose != Purpose::Common) {
-            if !contains(self.tile, need.cells) {
+            if !self.repeats {
+                need.cells = self.tile;
+            } else if !contains(self.tile, need.cells) {
                 need.purpose = Purpose::Repeat;
             }
             self.require(field, need);
@@ -131,6 +137,7 @@ impl Demand<'_> {
                 format!("{op:?}").hash(&mut self.fingerprint);
                 return self.use_all(inst, Purpose::Common);
             }
+            (_, op) if op.blocks().next().is_some() => return Err(Obstacle::Nested(inst.site)),
             _ => return Err(Obstacle::Local(inst.site)),
         }
         let shift = shift.expect("matched above");
@@ -159,6 +166,10 @@ impl Demand<'_> {
                 self.require(result, self.all_of(result, purpose));
             }
             self.walk(&block.insts)?;
+            let mut needs = block.params.iter().filter_map(|param| self.needs.get(param));
+            if needs.any(|need| need.purpose > purpose) {
+                return Err(Obstacle::Nested(inst.site));
+            }
         }
         inst.args.iter().for_each(|&arg| _ = self.require(arg, self.all_of(arg, purpose)));
         Ok(())
