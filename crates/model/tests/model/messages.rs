@@ -179,3 +179,30 @@ fn destinations_may_depend_on_data() {
         });
     }
 }
+
+#[test]
+fn a_message_may_not_cross_the_edge_of_a_custom_function() {
+    let model = |comm: &Comm, [sends, waits]: [bool; 2]| {
+        let (next, own) = ((comm.rank() + 1) % comm.size(), own_row(comm));
+        let last = (comm.rank() + comm.size() - 1) % comm.size();
+        // A message with another tag, wholly inside, does not excuse it.
+        let send = |x: Traced, tag: usize| comm.send(x, next, tag);
+        let receive = |tag: usize| comm.recv(&own.ty(), last, tag).data;
+        (!sends).then(|| send(own, 0));
+        let inside = |x: Traced| {
+            sends.then(|| send(x, 0));
+            send(x, 1);
+            receive(1) + if waits { receive(0) } else { x }
+        };
+        add_own_misfit(custom(own, inside, |_, _, cotangent| 2.0 * cotangent));
+        (!waits).then(|| add_own_misfit(receive(0)));
+    };
+    let data = x(&[3], &[1.0, 2.0, 3.0]);
+    for ranks in [1, 3] {
+        for ends in [[true, false], [false, true]] {
+            assert_fails(ranks, &data, &["messages.rs", "same side"], |comm| model(comm, ends));
+        }
+    }
+    assert_result(&gradient(3, &data, |comm| model(comm, [true; 2])), 12.0, &[2.0; 3]);
+    assert_result(&gradient(3, &data, |comm| model(comm, [false; 2])), 18.0, &[3.0; 3]);
+}
