@@ -12,8 +12,15 @@ fn types(arrays: &[Traced]) -> Vec<Type> {
 
 /// Takes `steps` time steps. `step` maps the state and the step's number, from 0, to the next
 /// state. Every rank must run the same time loops, and they are where checkpoints are taken.
+///
+/// The step is traced once for all steps, so it may not change what it captures:
+///
+/// ```compile_fail,E0594
+/// let mut time = 0.0;
+/// ebbtide_model::time_loop(10, (), |(), _| time += 0.5);
+/// ```
 #[track_caller]
-pub fn time_loop<S: State>(steps: u64, initial: S, step: impl FnOnce(S, Traced) -> S) -> S {
+pub fn time_loop<S: State>(steps: u64, initial: S, step: impl Fn(S, Traced) -> S) -> S {
     time_loop_until(steps, initial, |state, n| (step(state, n), false.into()))
 }
 
@@ -23,7 +30,7 @@ pub fn time_loop<S: State>(steps: u64, initial: S, step: impl FnOnce(S, Traced) 
 pub fn time_loop_until<S: State>(
     steps: u64,
     initial: S,
-    step: impl FnOnce(S, Traced) -> (S, Traced),
+    step: impl Fn(S, Traced) -> (S, Traced),
 ) -> S {
     let finals = strided_loop(steps, 1, &flatten(&initial), |params| {
         let n = emit(Op::Step, &[]);
@@ -57,8 +64,8 @@ pub(crate) fn strided_loop(
 pub fn while_loop<S: State>(
     most: u64,
     initial: S,
-    mut go_on: impl FnMut(&S, Traced) -> Traced,
-    body: impl FnOnce(S, Traced) -> S,
+    go_on: impl Fn(&S, Traced) -> Traced,
+    body: impl Fn(S, Traced) -> S,
 ) -> S {
     let arrays = flatten(&initial);
     let begin = keeping_site(|| go_on(&initial, 0.into()));
@@ -76,7 +83,7 @@ pub fn while_loop<S: State>(
 
 /// Repeats `body` within a step, as a faster component sub-cycles. It gets the turn's number.
 #[track_caller]
-pub fn for_loop<S: State>(turns: u64, initial: S, body: impl FnOnce(S, Traced) -> S) -> S {
+pub fn for_loop<S: State>(turns: u64, initial: S, body: impl Fn(S, Traced) -> S) -> S {
     while_loop(turns, initial, |_, taken| taken.lt(turns), body)
 }
 

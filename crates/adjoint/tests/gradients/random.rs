@@ -3,6 +3,7 @@
 use crate::case::*;
 use ebbtide_model::*;
 use fastrand::Rng;
+use std::cell::RefCell;
 
 const SHAPE: [usize; 2] = [3, 4];
 
@@ -34,8 +35,9 @@ impl Author<'_> {
                     values.extend(when(condition, then, otherwise));
                 }
                 _ => {
+                    let author = RefCell::new(&mut *self);
                     let turn = |state: [Traced; 2], i: Traced| {
-                        self.block([&values[..], &state].concat(), n + i, depth - 1)
+                        author.borrow_mut().block([&values[..], &state].concat(), n + i, depth - 1)
                     };
                     let last = while_loop(2, [a, b], |_, i| i.lt(n % 3), turn);
                     values.extend(last);
@@ -94,8 +96,9 @@ fn random_programs_agree_with_differences_on_any_schedule() {
             let mut values = vec![full(&SHAPE, 0.3), read("p").broadcast_to(&SHAPE), x];
             for _ in 0..author.rng.usize(1..3) {
                 let [a, b] = [(); 2].map(|()| author.pick(&values));
-                let last = time_loop(author.rng.u64(..6), [a * b, b], |state, n| {
-                    author.block([&values[..], &state].concat(), n, 2)
+                let (steps, author) = (author.rng.u64(..6), RefCell::new(&mut author));
+                let last = time_loop(steps, [a * b, b], |state, n| {
+                    author.borrow_mut().block([&values[..], &state].concat(), n, 2)
                 });
                 values.extend(last);
             }

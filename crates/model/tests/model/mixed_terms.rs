@@ -2,6 +2,7 @@
 
 use crate::harness::*;
 use fastrand::Rng;
+use std::cell::RefCell;
 
 const CELLS: usize = 12;
 
@@ -80,7 +81,10 @@ impl Author<'_> {
             9 => self.sum(depth - 1) - self.weight() * self.sum(depth - 1),
             10 => self.sum(depth - 1) * self.shared(),
             11 => stack(&[self.sum(depth - 1), self.sum(depth - 1)], 0).sum(),
-            12 => for_loop(2, self.sum(depth - 1), |total, _| total + self.sum(depth - 1)),
+            12 => {
+                let (first, sum) = (self.sum(depth - 1), self.sums(depth - 1));
+                for_loop(2, first, |total, _| total + sum())
+            }
             13 => {
                 let (first, second) = (self.sum(depth - 1), self.sum(depth - 1));
                 when(self.shared().gt(1.0), || first, || second)
@@ -94,14 +98,26 @@ impl Author<'_> {
         }
     }
 
+    /// For a loop's body, which cannot borrow the author to change it.
+    fn sums(&mut self, depth: usize) -> impl Fn() -> Traced {
+        let author = RefCell::new(self);
+        move || author.borrow_mut().sum(depth)
+    }
+
     fn add_term(&mut self) {
         match self.rng.usize(..6) {
             0 => add_misfit(self.elements(2)),
-            1 => add_misfit(time_loop(2, 0.0.into(), |total: Traced, _| total + self.sum(1))),
-            2 => time_loop(3, (), |(), n| {
-                let term = self.sum(1);
-                only_when(n.gt(0), || add_misfit(term));
-            }),
+            1 => {
+                let sum = self.sums(1);
+                add_misfit(time_loop(2, 0.0.into(), |total: Traced, _| total + sum()));
+            }
+            2 => {
+                let sum = self.sums(1);
+                time_loop(3, (), |(), n| {
+                    let term = sum();
+                    only_when(n.gt(0), || add_misfit(term));
+                });
+            }
             _ => add_misfit(self.sum(2)),
         }
     }
