@@ -1,5 +1,7 @@
 """P5: a rank stays inside its budget, and a job that cannot is refused before it starts."""
 
+import re
+
 import pytest
 from cases import coastal
 from harness import ask, ebbtide, in_bytes, sizes
@@ -16,7 +18,8 @@ def inputs(shared_desk):
 
 def test_a_refusal_names_budgets_that_work(desk, inputs):
     # Lines of progress come first if planning takes over a second.
-    message = desk.failure(inputs, status=2, ranks=4, memory="100KiB").splitlines(True)[-1]
+    *progress, message = desk.failure(inputs, status=2, ranks=4, memory="100KiB").splitlines(True)
+    assert all(re.match(r"\[\d+ s\] (queued|starting)\b", line) for line in progress)
     planned = ebbtide("plan", "coastal", inputs, ranks=4, memory="100KiB", json=True)
     assert (planned.returncode, planned.stdout, planned.stderr) == (2, "", message)
     given, least_at_all, least = sorted(sizes(message), key=in_bytes)

@@ -66,7 +66,28 @@ fn terms_that_only_look_alike_count_for_each_rank() {
 }
 
 #[test]
+fn a_prior_that_is_also_one_ranks_own_term_is_refused() {
+    assert_fails(3, &x(&[3], &[1.0, 2.0, 3.0]), &["replicated.rs", "one rank only"], |comm| {
+        add_misfit(0.5 * (own_row(comm).pow(2) + first().pow(2)));
+    });
+    assert_scores(7.5, [2.0, 2.0, 3.0], |comm, own| {
+        add_misfit(0.5 * (own * own + if comm.rank() == 0 { first().pow(2) } else { 0.0.into() }));
+    });
+}
+
+#[test]
+fn a_shared_term_that_every_rank_gives_to_a_sum_is_refused() {
+    for shape in [&[][..], &[2]] {
+        let words = ["replicated.rs", "to this collective"];
+        assert_fails(3, &x(&[3], &[1.0, 2.0, 3.0]), &words, |comm| {
+            add_misfit(comm.sum(zeros(shape) + first()));
+        });
+    }
+}
+
+#[test]
 fn a_uniform_array_counts_as_it_does_on_one_rank() {
+    assert_scores(2.0, [2.0, 0.0, 0.0], |_, _| add_misfit(zeros(&[2]) + first()));
     assert_scores(24.0, [4.0; 3], |comm, own| add_misfit(full(&[4], comm.sum(own))));
     assert_scores(2.0, [6.0, 0.0, 0.0], |_, _| {
         add_misfit(time_loop(3, full(&[2], 1.0), |boxes: Traced, _| boxes * first()));
