@@ -49,3 +49,41 @@ Both this and the rule for uniform arrays were later replaced: see [shared-terms
 
 - There are no complex numbers and no FFT. With matrices, 50 steps on 256 x 256 cells took 0.8 s
   forward and 1.1 s in reverse on four busy cores, and 49 MB a rank.
+
+# A second trial: shared terms and fewer exchanges
+
+Three more models were written from the manual: a periodic leapfrog wave with gauges, a layered
+tracer with land and streamed forcing, and a shallow-water channel with a spin-up. Each has its own
+NumPy version, differentiated by a complex step. 61 short loops, 30 misfit terms and 8 kinds of
+Python state were then held against their own runs on one rank.
+
+The rule for shared terms gave the answer of one rank for all 30 terms, and refused none. Hidden
+counters and arrays were refused, and harmless caches were not. The faults lay elsewhere.
+
+| Written | Gave | Now |
+|---|---|---|
+| A step that exchanges first, as in the README, with `exchange_every` | Refused at every halo, with "Widen `halo`". All three models did this | Runs |
+| A misfit on a field's halo, inside such a loop | 21% too much on three ranks | Refused, as in any other loop |
+| An exchange of an inner loop's state or a custom function's argument, inside such a loop | Put off with no check on the halo that came in (found by reading) | Refused |
+| A state that comes from a sum, a branch or a real exchange, inside such a loop | "v48 is not defined here" | Runs, or is refused for its cause |
+| A message with one end inside a custom function | A gradient without that message's part | Refused |
+| A Rust loop body that changes what it captured | Compiled, and stood still | Does not compile |
+| `when` or `for_loop` on a field, inside such a loop | Refused, with advice on other things | Refused, with the repair |
+
+**Exchanging first.** The loop had to make every unexchanged field of the state in full, halo and all,
+which no halo is wide enough for. A first walk now takes the exchanges as real, and finds the fields
+whose halo nothing reads. Those are exchanged at the end of the group of steps, so the loop is the
+same as if the step had exchanged last. Making one step's exchanges real would also allow work after
+the last exchange, but would cut the kernel in two, and still refuses an older time level.
+
+**Messages across a rule's edge.** Refusing every tag that is used on both sides would be complete,
+but `linear_solve` traces the model's `apply` on both. So a message is refused only if nothing inside
+can match it. With one tag on both sides, two messages that crossed each way ended in a deadlock of
+the reverse pass; if the outer one had no derivative, that would pass unseen.
+
+What stays:
+
+- A prior inside a sum that feeds back into the state counts for each rank. Its gradient is right for
+  what was written, and `check` says that the answer depends on the rank count.
+- Clipping the cotangent of a padded field clips each rank's part of it, and so depends on the tiling.
+- A prior that is, for one rank, the very same expression as its own term is refused.
