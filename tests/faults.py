@@ -128,7 +128,7 @@ class Cluster:
     @contextmanager
     def one_store_left(self):
         """Nothing can get two copies. All can be read, which a resumed reverse sweep needs."""
-        first, *others = self.nodes
+        (first, *others), lent = self.nodes, []
         with self.stores_failing(others):
             for chunk in list(self.folder.glob("node*/store.away/*-*/[0-9a-f]*")):
                 copy = self.nodes[first].dir / "store" / chunk.parent.name / chunk.name
@@ -136,7 +136,13 @@ class Cluster:
                 with suppress(FileExistsError, FileNotFoundError):
                     copy.parent.mkdir(exist_ok=True)
                     os.link(chunk, copy)
+                    lent.append(copy)
             yield
+        # A recovery must make do with the copies that the cluster made itself.
+        for copy in lent:
+            with suppress(FileNotFoundError):
+                if copy.stat().st_nlink > 1:
+                    copy.unlink()
 
     def submit(self, inputs, model="coastal", **options):
         options = SLOWLY | {"fresh": True, "machines": 3} | options

@@ -178,11 +178,6 @@ impl User {
     }
 
     pub async fn work_until(self, end: Duration) -> Vec<Promise> {
-        // A lone controller cannot know of a machine that has never joined, so `up` waits too.
-        let machines = async || self.ask(async |node: Arc<Node>| node.machines().await).await;
-        while self.controllers == 1 && machines().await.unwrap().len() < self.disks.len() {
-            sleep(HOLD).await;
-        }
         let mut promises = Vec::new();
         while now() < end {
             sleep(chance::millis(0..8000)).await;
@@ -197,6 +192,7 @@ impl User {
         let work = work(plan, STEPS);
         let hashes = work.spec.uploads().map(|upload| upload.hash.to_string());
         self.excuses.uploads.lock().unwrap().extend(hashes);
+        let promised = self.promised_copies().await;
         let job = self.submit(&work).await;
         tell(format_args!("job {job} is accepted; its user will {plan:?}"));
         if plan == Plan::Cancel {
@@ -219,7 +215,7 @@ impl User {
             self.check_resumption(&before, &status);
             match (&status.stage, &work.expected) {
                 (Stage::Saved, Ok(checksum)) => {
-                    self.check_result(&status, checksum).await;
+                    self.check_result(&status, checksum, promised).await;
                     return Some((job, checksum.clone()));
                 }
                 (Stage::Failed(Error::Job(error)), Err(expected)) if error == expected => {
@@ -256,12 +252,22 @@ impl User {
         }
     }
 
-    async fn check_result(&self, status: &Status, checksum: &str) {
+    /// A lone controller cannot know of a machine that has never joined.
+    async fn promised_copies(&self) -> usize {
+        let mut joined = self.controllers;
+        if joined == 1 {
+            let listed = self.ask(async |node: Arc<Node>| node.machines().await).await.unwrap();
+            let told = self.disks.iter().filter(|disk| disk.state().history.contains("memento"));
+            joined = listed.len().max(told.count());
+        }
+        if joined >= 3 { 2 } else { 1 }
+    }
+
+    async fn check_result(&self, status: &Status, checksum: &str, promised: usize) {
         // The store names a chunk after its blob's hash, so the disks show when the copies came.
         let written: Vec<_> = self.disks.iter().map(|disk| disk.state().history.clone()).collect();
         let (hash, saved) = self.result("user", status.job, checksum).await;
         let copies = written.iter().filter(|files| files.iter().any(|f| f.contains(&hash))).count();
-        let promised = if self.disks.len() >= 3 { 2 } else { 1 };
         assert!(copies >= promised, "P3: saved with {copies} copies");
         assert_eq!(saved.recoveries, status.recoveries, "only the last epoch may save a result");
         tell(format_args!("job {} is saved after {} recoveries", status.job, status.recoveries));
