@@ -23,6 +23,8 @@ FINAL = ("saved", "failed", "cancelled")
 POLL_S = 0.25
 # How long after the load stops its jobs may take to end, and its results to have three copies.
 DRAIN_S = 300
+# For all the ranks of a reference that is made on one machine.
+REFERENCE_BYTES = 16 << 30
 
 
 def digest(file):
@@ -57,12 +59,19 @@ def arguments_of(case, folder):
     return [folder / case["program"], folder / case["inputs"], *case["options"]]
 
 
+def plainly(case):
+    """On one machine and with no disk, nothing is compressed, kept or stored."""
+    budget = min(case["budget"], REFERENCE_BYTES // case["ranks"])
+    return case | {"options": ["--memory", f"{budget}B", "--disk", "0", "--max-recompute", "9"]}
+
+
 def record_references(executable, workload, where):
     cases = json.loads(workload.read_text())
     for name, case in cases.items():
         if "error" in case or "checksum" in case:
             continue
-        words = ["gradient", *arguments_of(case, workload.parent), "--fresh", *where]
+        arguments = arguments_of(case if where else plainly(case), workload.parent)
+        words = ["gradient", *arguments, "--fresh", *where]
         event = run(executable, words, None)
         answer = event["answer"]
         if not answer or answer["recoveries"] or answer["reused"]:

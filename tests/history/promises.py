@@ -3,7 +3,9 @@
     promises.py WORKLOAD HISTORY [FAULTS]
 
 FAULTS has a JSON object on each line: its `kind`, the `nodes` that it hit by address, and its
-`start` and `end` on the clients' clock. A lost disk is a fault of the kind `destroy`.
+`start` and `end` on the clients' clock. A lost disk is a fault of the kind `destroy`. A `power`
+cut keeps the disk, and a `pause` or a `cut` of links the processes too. Other kinds, such as
+`slow disk` and `full disk`, stop no machine.
 
 Each promise yields `None` for a piece of evidence that bears it out, and a sentence for one that
 breaks it. One answer is held against another only if it was asked for after the other had come.
@@ -12,6 +14,7 @@ breaks it. One answer is held against another only if it was asked for after the
 import json
 import sys
 from collections import Counter, defaultdict
+from itertools import takewhile
 from pathlib import Path
 
 RUNNING = ("forward", "reverse", "saving")
@@ -23,6 +26,8 @@ SETTLE_S = 30
 REPAIR_S = 10
 # The wait for any job after the last fault, or after its submission.
 PROGRESS_S = 300
+# The slowest detection is that of a cut link, which may have to wait for an election.
+NOTICE_S = 8 + 4
 
 
 def place(progress):
@@ -36,6 +41,11 @@ def describe(event):
 
 def unless(kept, *events):
     return None if kept else "; then ".join(map(describe, events))
+
+
+def option(case, name, default=None):
+    words = case["options"]
+    return float(words[words.index(name) + 1]) if name in words else default
 
 
 class History:
@@ -86,15 +96,23 @@ class History:
         lost = [f for f in self.faults if f["kind"] == "destroy" and start < f["start"] < end]
         return any(len(fault["nodes"]) > 1 for fault in lost)
 
+    def unbroken(self):
+        """The result of each job that had no recovery, and the kinds of fault in its time."""
+        for events in self.jobs.values():
+            results = [event for event in events if "offline_steps" in (event["answer"] or {})]
+            if results and not results[0]["answer"]["recoveries"]:
+                faults = self.faults_during(events[0]["start"], results[0]["end"])
+                yield results[0], {fault["kind"] for fault in faults}
+
     def hits(self):
-        """For each fault, the jobs that were running on its machines, and in which stage."""
+        """For each fault, the last status of every job that was running on its machines."""
         for fault in self.faults:
             found = []
             for job in self.jobs:
                 recent = [e for e in self.statuses(job) if 0 < fault["start"] - e["end"] < 2]
                 status = recent[-1]["answer"] if recent else {"stage": None}
                 if status["stage"] in RUNNING and set(status["nodes"]) & set(fault["nodes"]):
-                    found.append((self.case(recent[-1])["family"], status["stage"]))
+                    found.append(recent[-1])
             yield fault, found
 
     def leader_at(self, moment):
@@ -234,6 +252,27 @@ def no_recovery_without_a_fault(history):
             yield unless(unbroken, earlier, later)
 
 
+def losses_are_noticed(history):
+    """A job does not go on waiting for one machine that is dead, silent or cut off."""
+    for fault, found in history.hits():
+        deadline = fault["start"] + NOTICE_S
+        silent = fault["kind"] in ("pause", "cut") and fault["end"] > deadline
+        lost = silent or fault["kind"] in ("power", "destroy")
+        meanwhile = [
+            f for f in history.faults if f["start"] < deadline and fault["start"] < f["end"]
+        ]
+        if lost and len({node for f in meanwhile for node in f["nodes"]}) == 1:
+            for before in found:
+                epoch = before["answer"]["recoveries"]
+                since = [e for e in history.statuses(before["job"]) if e["start"] > before["end"]]
+                # Only until it stops: a job that is submitted again counts its epochs anew.
+                since = takewhile(lambda e: e["answer"]["stage"] in RUNNING, since)
+                late = [e for e in since if e["start"] > deadline]
+                yield unless(
+                    all(e["answer"]["recoveries"] > epoch for e in late), before, *late[:1]
+                )
+
+
 def available(history):
     """Requests are answered unless several machines are hurt at once."""
     for event in history.owned:
@@ -259,6 +298,30 @@ def within_budget(history):
             yield unless(0 < answer["peak_rank_bytes"] <= history.case(event)["budget"], event)
 
 
+def repeats_as_planned(history):
+    """Unbroken, a job repeats no more than it may, and from kept payloads if its plan has them."""
+    for event, kinds in history.unbroken():
+        if kinds & {"slow disk", "full disk"}:
+            continue
+        case, answer = history.case(event), event["answer"]
+        most = option(case, "--max-recompute", 2) * answer["steps"]
+        yield unless(answer["offline_steps"] <= answer["recomputed_steps"] <= most, event)
+        if case.get("offline") and answer["machines"] > 1:
+            yield unless(answer["offline_steps"], event)
+
+
+def placed_as_asked(history):
+    """A job has at most the machines that it asked for, each once, and with no fault all."""
+    for job in history.jobs:
+        for event in history.statuses(job):
+            case, nodes = history.case(event), event["answer"]["nodes"]
+            most = option(case, "--machines", case["ranks"])
+            yield unless(len(set(nodes)) == len(nodes) <= most, event)
+    for event, kinds in history.unbroken():
+        if not kinds and (asked := option(history.case(event), "--machines")):
+            yield unless(event["answer"]["machines"] == asked, event)
+
+
 def private(history):
     """Another user, or a borrowed token, sees and changes nothing."""
     for event in history.events:
@@ -277,9 +340,12 @@ PROMISES = [
     ends_are_final,
     only_models_fail,
     no_recovery_without_a_fault,
+    losses_are_noticed,
     available,
     progress,
     within_budget,
+    repeats_as_planned,
+    placed_as_asked,
     private,
 ]
 
@@ -300,7 +366,8 @@ def main(workload, events, faults=None):
     print(f"{len(history.events)} requests, {len(history.jobs)} jobs")
     for fault, found in history.hits():
         leader = ", the leader too" * (history.leader_at(fault["start"]) in fault["nodes"])
-        hit = ", ".join(f"{family} ({stage})" for family, stage in found) or "no running job"
+        jobs = [f"{history.case(e)['family']} ({e['answer']['stage']})" for e in found]
+        hit = ", ".join(jobs) or "no running job"
         print(f"{fault['start']:.0f} {fault['kind']} of {len(fault['nodes'])}{leader}: {hit}")
     ends = [(history.case(e[0]), history.statuses(job)[-1:]) for job, e in history.jobs.items()]
     print(Counter(f"{case['family']} {e['answer']['stage']}" for case, last in ends for e in last))

@@ -5,6 +5,7 @@ import json
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
+from math import inf
 
 import promises
 from clients import Load, record_references
@@ -99,9 +100,17 @@ LIES = [
     ("ends_are_final", failed, 1, {"stage": "cancelled"}),
     ("only_models_fail", failed, 1, {"stage": "queued", "note": COMPLAINT}),
     ("only_models_fail", answered("stage", "forward"), 1, {"stage": "failed"}),
+    (
+        "losses_are_noticed",
+        answered("stage"),
+        0,
+        {"start": inf, "stage": "forward", "recoveries": 0},
+    ),
     ("available", sent("machines", "admin"), 0, {"message": "cannot use the cluster"}),
     ("progress", answered("stage", "saved"), 0, {"stage": "queued"}),
     ("within_budget", sent("result"), 1, {"peak_rank_bytes": 9 * MIB}),
+    ("repeats_as_planned", answered("peak_rank_bytes"), 0, {"recomputed_steps": 10**6}),
+    ("placed_as_asked", answered("stage", "forward"), 1, {"nodes": ["a", "b", "c", "d"]}),
     ("private", lambda event: event["user"] == "guest", 1, {"exit": 0, "job": "0", "answer": None}),
 ]
 

@@ -49,6 +49,7 @@ class Workload:
                 "family": family,
                 "program": f"{family}.program",
                 "inputs": f"{name}.npz",
+                "ranks": ranks,
                 "budget": budget,
                 "options": ["--memory", f"{budget}B", *options.split()],
                 "habits": habits.split(),
@@ -77,10 +78,14 @@ def main(folder):
     folder.mkdir(parents=True, exist_ok=True)
     workload = Workload(folder)
     grid, wide = make_inputs(Case(steps=2000)), "--machines 16 --threads 3"
-    workload.add("main", "coastal", grid, 512, 48 * MIB, wide, "follow duplicate", "depth")
+    habits = "follow duplicate"
+    workload.add("main", "coastal", grid, 512, 48 * MIB, wide, habits, "depth", offline=True)
     narrow, habits = "--machines 3 --threads 1", "follow duplicate cancel"
     bay = make_inputs(Case(256, 256, 16, 1500))
-    workload.add("bay", "coastal", bay, 12, 64 * MIB, narrow, habits, "depth")
+    workload.add("bay", "coastal", bay, 12, 96 * MIB, narrow, habits, "depth", offline=True)
+    # Memory alone would repeat too many steps. The planner chooses the machines.
+    tight = make_inputs(Case(256, 256, 16, 1500, seed=1))
+    workload.add("spill", "coastal", tight, 12, 48 * MIB, "--threads 1", habits, "depth")
     # Slowed down, so that the drifters go no further than their slots allow for.
     tracks = drifters.make_inputs(steps=4000)
     tracks["tide"] /= 20
