@@ -2,7 +2,7 @@
 
     scaling.py trace FOLDER                    writes the cases; needs the Python package
     scaling.py run FOLDER --cluster FILE       needs only the command and the standard library
-    scaling.py plot FOLDER --out scaling.svg
+    scaling.py plot FOLDER --out scaling.png
 
 With a fixed tile, each machine has eight ranks of 64 x 32 x 16 cells. With a fixed grid, the
 planner's own choice is run beside every number of machines. Each gradient must have the checksum
@@ -90,6 +90,7 @@ def measure(given: argparse.Namespace) -> None:
 
 def plot(given: argparse.Namespace) -> None:
     from matplotlib.figure import Figure
+    from matplotlib.ticker import LogLocator
 
     runs: list[Run] = json.loads((given.folder / "runs.json").read_text())
 
@@ -128,10 +129,11 @@ def plot(given: argparse.Namespace) -> None:
     for axes in (tile, whole):
         axes.set(xscale="log", yscale="log", xlabel=f"machines of {CORES} cores")
         axes.set_xticks([1 << n for n in range(7)])
-        axes.set_xticks([], minor=True)
+        axes.yaxis.set_major_locator(LogLocator(subs=(1, 2, 5)))
+        axes.minorticks_off()
         for axis in (axes.xaxis, axes.yaxis):
             axis.set_major_formatter("{x:g}")
-        axes.grid(which="both", alpha=0.3)
+        axes.grid(alpha=0.3)
         axes.legend()
     figure.savefig(given.out)
 
@@ -145,7 +147,7 @@ def main() -> None:
     add("--ebbtide", default=Path(sys.executable).with_name("ebbtide"), help="the command")
     add("--cluster", type=Path)
     add("--repeats", type=int, default=3)
-    add("--out", type=Path, default=Path("scaling.svg"))
+    add("--out", type=Path, default=Path("scaling.png"))
     given = parser.parse_args()
     if given.action == "run" and not given.cluster:
         parser.error("`run` needs --cluster")
