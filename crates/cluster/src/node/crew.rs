@@ -200,7 +200,7 @@ impl Crew {
 
     async fn fetch(&self, node: &Node, job: JobId, inputs: Arrays<Blob>) -> Result<(), Trouble> {
         let fetches = inputs.into_iter().map(|(name, (shape, blob))| async move {
-            let file = node.input_file(job, blob, self.ended.clone()).await?;
+            let file = node.input_file(job, blob, self.fate()).await?;
             self.inputs.lock().unwrap().insert(name, (shape, file));
             Ok(())
         });

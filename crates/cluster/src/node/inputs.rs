@@ -1,15 +1,15 @@
 //! A job's inputs as files, once for all the workers on this machine.
 
 use super::Node;
+use super::caches::Fate;
 use crate::error::At;
 use crate::{JobId, Result, ScratchFile};
 use ebbtide_store::{Blob, Hash, blocking};
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
-use tokio_util::sync::CancellationToken;
 
-/// How long a file outlasts its epoch, in case the job goes on here.
+/// How long a file outlasts an unfinished epoch, in case the job goes on here.
 const LINGER: Duration = Duration::from_secs(10);
 
 pub type Files = Mutex<BTreeMap<(JobId, Hash), Weak<dyn ScratchFile>>>;
@@ -19,7 +19,7 @@ impl Node {
         &self,
         job: JobId,
         blob: Blob,
-        ended: CancellationToken,
+        fate: impl Future<Output = Fate> + Send + 'static,
     ) -> Result<Arc<dyn ScratchFile>> {
         let kept = self.inputs.lock().unwrap().get(&(job, blob.hash)).and_then(Weak::upgrade);
         let file = match kept {
@@ -30,8 +30,9 @@ impl Node {
         files.retain(|_, file| file.strong_count() > 0);
         files.insert((job, blob.hash), Arc::downgrade(&file));
         tokio::spawn(async move {
-            ended.cancelled().await;
-            tokio::time::sleep(LINGER).await;
+            if !matches!(fate.await, Fate::Done) {
+                tokio::time::sleep(LINGER).await;
+            }
             drop(held);
         });
         Ok(file)
