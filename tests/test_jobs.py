@@ -78,3 +78,17 @@ def test_from_python(desk, place):
     assert unwanted.cancel().stage == "cancelled"
     with pytest.raises(eb.Error, match="cancelled"):
         unwanted.result()
+
+
+def test_a_status_tells_whose_a_job_is_and_how_it_went(cluster):
+    inputs, options = coastal(seed=8), {"ranks": 2, "cluster": cluster}
+    job = eb.submit("coastal", inputs, series="spring tides", **options)
+    misfit = job.result().misfit
+    status = ask("status", job.id, cluster=cluster)
+    assert (status["owners"], status["series"]) == (["admin"], "spring tides")
+    assert (status["ranks"], status["cores"], status["misfit"]) == (2, 2, misfit)
+    assert status["times"]["submitted"] < status["times"]["started"] < status["times"]["ended"]
+    assert eb.submit("coastal", inputs, series="neap tides", **options).id == job.id
+    assert job.status().series == "neap tides"
+    with pytest.raises(eb.Refused, match="name of a series"):
+        eb.submit("coastal", inputs, series="x" * 129, **options)

@@ -30,6 +30,7 @@ class Options(TypedDict, total=False):
     ranks_per_process: int | None
     checkpoint_interval: int | None
     fresh: bool
+    series: str | None
     interpret: bool
     vectors: str | None
     delays: int | None

@@ -158,6 +158,8 @@ pub struct Spec {
     pub detached: bool,
     /// Drawn for each submission, so that a copy which comes late cannot undo a cancellation.
     pub request: Option<u64>,
+    /// Groups the jobs of one calibration. It is no part of the job's identity.
+    pub series: Option<String>,
 }
 
 impl Spec {
@@ -189,6 +191,17 @@ impl Spec {
         ];
         if let Some((name, _)) = counts.iter().find(|(_, count)| *count == Some(0)) {
             return Err(Error::Rejected(format!("the number of {name} must be at least 1")));
+        }
+        if let Some(series) = &self.series {
+            limits::check(
+                "bytes in the name of a series",
+                series.len() as u64,
+                limits::NAME_BYTES,
+            )?;
+            if series.is_empty() || series.contains(char::is_control) {
+                let rule = "the name of a series must be one line of text, and not empty";
+                return Err(Error::Rejected(rule.into()));
+            }
         }
         self.uploads().try_for_each(Upload::check)?;
         for (name, InputSpec { shape, upload }) in &self.inputs {
@@ -237,6 +250,26 @@ pub struct Status {
     pub resumed_from: Option<Progress>,
     /// What it waits for, or what interrupted it.
     pub note: Option<String>,
+    /// Those who have asked for it, as far as the asker may know.
+    pub owners: Vec<String>,
+    /// The one under which the asker, or else its first owner, last submitted it.
+    pub series: Option<String>,
+    pub times: Times,
+    pub ranks: u32,
+    /// Those that it holds, or held when it was saved.
+    pub cores: usize,
+    /// Known once it is saved.
+    pub misfit: Option<f64>,
+}
+
+/// Seconds since 1970, by the controllers' clock.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Times {
+    pub submitted: f64,
+    /// When it was first given machines.
+    pub started: Option<f64>,
+    /// When it was saved, failed or was cancelled.
+    pub ended: Option<f64>,
 }
 
 /// A result, in the form in which it is stored: it describes itself.

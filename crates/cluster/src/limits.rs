@@ -11,6 +11,8 @@ pub const REQUEST_BYTES: u64 = 1 << 20;
 /// A message between nodes, or between a node and its worker.
 pub const FRAME_BYTES: u64 = 3 << 30;
 pub const UNFINISHED_JOBS: u64 = 10_000;
+/// The name of a series.
+pub const NAME_BYTES: u64 = 128;
 pub const THREADS: u64 = 4096;
 
 pub(crate) fn check(what: &str, amount: u64, limit: u64) -> Result<()> {

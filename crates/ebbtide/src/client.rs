@@ -151,6 +151,7 @@ fn with_submission<T>(
         options: options.planning(goal),
         layout: options.layout(is_profiled),
         fresh: options.fresh || is_profiled,
+        series: options.series.clone(),
     })?)
 }
 

@@ -32,7 +32,7 @@ pub mod profile;
 mod progress;
 
 pub use client::{Client, Watch, plan};
-pub use ebbtide_cluster::{Capacity, JobId, Machine, Vectors};
+pub use ebbtide_cluster::{Capacity, JobId, Machine, Times, Vectors};
 pub use ebbtide_ir as ir;
 pub use ebbtide_ir::Program;
 pub use ebbtide_model::{Error as TraceError, *};

@@ -35,6 +35,9 @@ pub struct Options {
     /// Compute again, even if a result is saved
     #[arg(long)]
     pub fresh: bool,
+    /// A name that groups the jobs of one calibration
+    #[arg(long, value_name = "NAME")]
+    pub series: Option<String>,
     /// Run the plain interpreter in place of compiled kernels
     #[arg(long, conflicts_with = "vectors")]
     pub interpret: bool,

@@ -1,7 +1,7 @@
 //! How far a job has come, and how long the rest will take.
 
 use crate::JobId;
-use ebbtide_cluster::{Stage, Status};
+use ebbtide_cluster::{Stage, Status, Times};
 use serde::Serialize;
 use std::fmt;
 use std::time::Instant;
@@ -29,6 +29,14 @@ pub struct Progress {
     pub resumed_from: Option<ebbtide_runtime::Progress>,
     /// What the job is waiting for, or why it failed.
     pub note: Option<String>,
+    pub owners: Vec<String>,
+    pub series: Option<String>,
+    pub times: Times,
+    pub ranks: u32,
+    /// Those that it holds, or held when it was saved.
+    pub cores: usize,
+    /// Known once it is saved.
+    pub misfit: Option<f64>,
 }
 
 impl From<&Status> for Progress {
@@ -63,6 +71,12 @@ impl From<&Status> for Progress {
             checkpoint: status.checkpoint,
             resumed_from: status.resumed_from,
             note,
+            owners: status.owners.clone(),
+            series: status.series.clone(),
+            times: status.times,
+            ranks: status.ranks,
+            cores: status.cores,
+            misfit: status.misfit,
         }
     }
 }

@@ -41,6 +41,7 @@ pub struct Submission<'a> {
     pub layout: Layout,
     /// Computes again, even if a result is saved.
     pub fresh: bool,
+    pub series: Option<String>,
 }
 
 /// Is told how a job stands about ten times a second, and ends the wait by breaking.
@@ -147,7 +148,7 @@ impl Client {
     }
 
     fn pack<'a>(&self, submission: &Submission<'a>, detached: bool) -> Result<Parcel<'a>> {
-        let Submission { program, inputs, options, layout, fresh } = submission;
+        let Submission { program, inputs, options, layout, fresh, series } = submission;
         if let (Some(machines @ 2..), Some(_)) = (layout.machines, &self.link.embedded) {
             return Err(Error::Refused(format!(
                 "{machines} machines were asked for, and the embedded cluster has one; \
@@ -188,6 +189,7 @@ impl Client {
             fresh: fresh.then(random),
             detached,
             request: Some(random()),
+            series: series.clone(),
         };
         spec.check()?;
         let contents = elements.into_iter().chain([encoded]);

@@ -1,12 +1,12 @@
 //! What nodes ask of the leader.
 
 use super::ledger::{
-    Applied, Checkpoint, Command, Epoch, Job, Ledger, Member, NodeId, Seat, Stamp, State,
+    Applied, Checkpoint, Command, Epoch, Job, Ledger, Member, NodeId, Owners, Seat, Stamp, State,
 };
 use super::raft::LogId;
 use super::{Controller, Raft};
 use crate::credentials::ADMIN;
-use crate::{Error, JobId, Machine, Result, Spec, Stage, Status, Upload, wire};
+use crate::{Error, JobId, Machine, Result, Spec, Stage, Status, Times, Upload, wire};
 use bytes::Bytes;
 use ebbtide_runtime::Progress;
 use ebbtide_store::{Blob, Group};
@@ -252,6 +252,7 @@ impl Controller {
     fn status(&self, ledger: &Ledger, user: &str, id: JobId) -> Result<Status> {
         if let Some(receipt) = ledger.saved.get(&id).filter(|r| may_see(user, &r.owners)) {
             let steps = receipt.steps;
+            let (owners, series) = as_seen_by(user, &receipt.owners);
             return Ok(Status {
                 job: id,
                 stage: Stage::Saved,
@@ -263,6 +264,12 @@ impl Controller {
                 checkpoint: None,
                 resumed_from: receipt.resumed_from,
                 note: None,
+                owners,
+                series,
+                times: times(receipt.submitted, Some(receipt.started), Some(receipt.ended)),
+                ranks: receipt.ranks,
+                cores: receipt.cores,
+                misfit: Some(receipt.misfit),
             });
         }
         let job = ledger.jobs.get(&id).filter(|job| may_see(user, &job.owners));
@@ -280,6 +287,7 @@ impl Controller {
             },
             State::Failed(error) => (Stage::Failed(error.clone()), None),
         };
+        let (owners, series) = as_seen_by(user, &job.owners);
         Ok(Status {
             job: id,
             stage,
@@ -291,12 +299,34 @@ impl Controller {
             checkpoint,
             resumed_from: job.epoch().and_then(Epoch::resumed_from),
             note,
+            owners,
+            series,
+            times: times(job.submitted, job.started, (!job.is_live()).then_some(job.changed)),
+            ranks: job.spec.ranks,
+            cores: job.epoch().map_or(0, Epoch::cores),
+            misfit: None,
         })
     }
 }
 
-fn may_see(user: &str, owners: &BTreeSet<String>) -> bool {
-    user == ADMIN || owners.contains(user)
+fn may_see(user: &str, owners: &Owners) -> bool {
+    user == ADMIN || owners.contains_key(user)
+}
+
+/// The owners that `user` may know of, and the series that the job is in for them.
+fn as_seen_by(user: &str, owners: &Owners) -> (Vec<String>, Option<String>) {
+    let known = owners.keys().filter(|owner| user == ADMIN || user == *owner);
+    let claim = owners.get(user).or(owners.values().next());
+    (known.cloned().collect(), claim.and_then(|claim| claim.series.clone()))
+}
+
+fn times(submitted: Stamp, started: Option<Stamp>, ended: Option<Stamp>) -> Times {
+    let seconds = |stamp| Duration::from_micros(stamp).as_secs_f64();
+    Times {
+        submitted: seconds(submitted),
+        started: started.map(seconds),
+        ended: ended.map(seconds),
+    }
 }
 
 fn standing(raft: &Raft) -> (Option<LogId>, BTreeMap<NodeId, String>) {

@@ -63,8 +63,10 @@ pub struct Job {
     identity: Hash,
     /// The latest submissions that have asked for it.
     requests: Vec<u64>,
-    pub owners: BTreeSet<String>,
+    pub owners: Owners,
     pub submitted: Stamp,
+    /// When its first epoch began.
+    pub started: Option<Stamp>,
     /// When it was last submitted or stopped running.
     pub changed: Stamp,
     pub state: State,
@@ -80,6 +82,15 @@ pub struct Job {
     pub pardons: u32,
     /// The machines of its latest epoch, by seat.
     seated: Vec<Boot>,
+}
+
+/// By user.
+pub type Owners = BTreeMap<String, Claim>;
+
+/// One user's interest in a job.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Claim {
+    pub series: Option<String>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -144,8 +155,14 @@ pub enum Cause {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Receipt {
-    pub owners: BTreeSet<String>,
+    pub owners: Owners,
     pub result: Blob,
+    pub misfit: f64,
+    pub submitted: Stamp,
+    pub started: Stamp,
+    pub ended: Stamp,
+    pub ranks: u32,
+    pub cores: usize,
     pub steps: u64,
     pub machines: usize,
     pub recoveries: u32,
@@ -195,6 +212,7 @@ pub enum Report {
     Saved {
         result: Blob,
         steps: u64,
+        misfit: f64,
     },
     Failed(Error),
     Interrupted(Setback),
@@ -209,6 +227,10 @@ pub enum Applied {
 }
 
 impl Epoch {
+    pub fn cores(&self) -> usize {
+        self.seats.iter().map(|seat| seat.share.cores).sum()
+    }
+
     pub fn resumed_from(&self) -> Option<Progress> {
         self.resume.last().map(|checkpoint| checkpoint.reached.progress)
     }
@@ -392,8 +414,9 @@ impl Ledger {
         };
         let earlier = self.saved_by_identity.get(&identity).filter(|_| spec.fresh.is_none());
         let id = earlier.copied().or_else(|| self.twin(identity, &spec)).unwrap_or(own_id);
+        let claim = Claim { series: spec.series.clone() };
         if let Some(receipt) = self.saved.get_mut(&id) {
-            receipt.owners.insert(user);
+            receipt.owners.insert(user, claim);
             return Ok(id);
         }
         if !spec.uploads().all(|upload| self.pinned(upload).is_some_and(|b| blobs.contains(&b))) {
@@ -408,8 +431,9 @@ impl Ledger {
             spec: spec.clone(),
             identity,
             requests: Vec::new(),
-            owners: BTreeSet::new(),
+            owners: Owners::new(),
             submitted: now,
+            started: None,
             changed: now,
             state: State::Queued,
             epochs: 0,
@@ -419,7 +443,7 @@ impl Ledger {
             pardons: 0,
             seated: Vec::new(),
         });
-        job.owners.insert(user);
+        job.owners.insert(user, claim);
         if spec.request.is_some_and(|request| job.requests.contains(&request)) {
             return Ok(id);
         }
@@ -427,7 +451,7 @@ impl Ledger {
         keep_last(&mut job.requests, REMEMBERED);
         let detached = spec.detached || (job.is_live() && job.spec.detached);
         if !job.is_live() {
-            (job.submitted, job.setbacks) = (now, Vec::new());
+            (job.submitted, job.started, job.setbacks) = (now, None, Vec::new());
             (job.blames, job.pardons) = (Vec::new(), 0);
             job.epochs = if job.checkpoints.is_empty() { 0 } else { job.epochs };
         }
@@ -463,6 +487,7 @@ impl Ledger {
                     last_serial: 0,
                 });
                 job.epochs += 1;
+                job.started.get_or_insert(self.stamp);
                 Ok(())
             }
             _ => Err(Error::Rejected("the job or its machines have changed".into())),
@@ -490,10 +515,16 @@ impl Ledger {
                 }
             }
             Report::Shed => keep_last(&mut job.checkpoints, 1),
-            Report::Saved { result, steps } => {
+            Report::Saved { result, steps, misfit } => {
                 let receipt = Receipt {
                     result,
                     steps,
+                    misfit,
+                    submitted: job.submitted,
+                    started: job.started.unwrap_or(epoch),
+                    ended: now,
+                    ranks: job.spec.ranks,
+                    cores: current.cores(),
                     machines: current.seats.len(),
                     resumed_from: current.resumed_from(),
                     recoveries: job.epochs - 1,

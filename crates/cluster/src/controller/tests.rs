@@ -25,6 +25,7 @@ fn spec(ranks: u32) -> Spec {
         fresh: None,
         detached: true,
         request: None,
+        series: None,
     }
 }
 

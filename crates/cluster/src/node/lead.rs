@@ -107,8 +107,8 @@ impl Lead {
             trouble = self.follow_crews() => return Err(trouble),
             computed = compute => computed?,
         };
-        let result = self.save(self.merge(&prepared, shares).await?).await?;
-        Ok(Report::Saved { result, steps: prepared.steps })
+        let (result, misfit) = self.merge(&prepared, shares).await?;
+        Ok(Report::Saved { result: self.save(result).await?, steps: prepared.steps, misfit })
     }
 
     async fn give_back_memory(&self, prepared: &Prepared) {
@@ -222,7 +222,11 @@ impl Lead {
         }
     }
 
-    async fn merge(&self, prepared: &Prepared, shares: Vec<Bytes>) -> Result<Bytes, Trouble> {
+    async fn merge(
+        &self,
+        prepared: &Prepared,
+        shares: Vec<Bytes>,
+    ) -> Result<(Bytes, f64), Trouble> {
         let Charge { job, recoveries, ref seats, .. } = self.charge;
         let plan = prepared.plan.clone();
         let nodes = seats.iter().map(|seat| seat.address.clone()).collect();
@@ -230,7 +234,7 @@ impl Lead {
         let profile = prepared.profile.clone().map(|profile| Profile { began, nodes, ..profile });
         let order = Order::Merge(Merging { job, plan, shares, machines, recoveries, profile });
         match Hired::start(&*self.node.host, order)?.answer().await? {
-            Event::Done(result) => Ok(result),
+            Event::Merged(result, misfit) => Ok((result, misfit)),
             _ => Err(Trouble::out_of_turn()),
         }
     }

@@ -116,7 +116,7 @@ fn obey(settings: &Settings, line: &Arc<Line>, orders: mpsc::Receiver<Order>) ->
             _ = rustix::process::set_parent_process_death_signal(Some(Signal::KILL));
             ranks::run(settings, index, line, orders)?;
         }
-        Order::Merge(merging) => line.send(&Event::Done(wire::encode(&merge(merging)?))),
+        Order::Merge(merging) => line.send(&Event::merged(&merge(merging)?)),
         _ => return Err(out_of_turn()),
     }
     Ok(())
@@ -131,6 +131,10 @@ pub fn merge(merging: Merging) -> Result<Saved> {
 }
 
 impl Event {
+    pub fn merged(saved: &Saved) -> Self {
+        Self::Merged(wire::encode(saved), saved.outcome.misfit)
+    }
+
     /// How a worker tells that its ranks have stopped.
     pub fn ending(ending: Result<Share, ebbtide_runtime::Error>) -> Self {
         use ebbtide_runtime::Error::{Checkpoint, Link, Machine};

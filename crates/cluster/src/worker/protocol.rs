@@ -27,7 +27,7 @@ pub enum Order {
     Capture { from: Option<Boundary>, stored_stage: Option<usize> },
     /// The answer to an [`Event::Need`].
     Supply(Need, Bytes),
-    /// Answered by [`Event::Done`] with the result as it is stored.
+    /// Answered by [`Event::Merged`].
     Merge(Merging),
 }
 
@@ -45,6 +45,8 @@ pub enum Event {
     Captured(Option<Reached>),
     Need(Need),
     Done(Bytes),
+    /// The result as it is stored, and its misfit.
+    Merged(Bytes, f64),
     Failed(Error),
     /// The link to this worker broke or stalled.
     LinkFailed(u32, String),

@@ -118,6 +118,7 @@ fn work(plan: Plan, steps: u64) -> Work {
         fresh: chance::one_in(2).then(chance::any),
         detached: true,
         request: None,
+        series: None,
     };
     Work { spec, uploads, expected }
 }

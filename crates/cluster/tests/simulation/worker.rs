@@ -4,7 +4,7 @@ use crate::chance;
 use crate::world::{Network, machine_at};
 use bytes::Bytes;
 use ebbtide_cluster::worker::{self, Assignment, Event, Need, Order, Pulse, Tools};
-use ebbtide_cluster::{Result, ScratchFile, WorkerLink, wire};
+use ebbtide_cluster::{Result, ScratchFile, WorkerLink};
 use ebbtide_comm::testing::MemoryVolume;
 use ebbtide_comm::{self as comm, Fault, Transport};
 use ebbtide_ir::Rank;
@@ -166,7 +166,7 @@ async fn live(network: Network, machine: usize, mut line: Line) -> Option<()> {
         Order::Merge(order) => worker::merge(order).map(|mut saved| {
             // They hold real times, which would make the result's hash differ from run to run.
             saved.outcome.statistics = Default::default();
-            Event::Done(wire::encode(&saved))
+            Event::merged(&saved)
         }),
         Order::Listen(_) => return run(network, machine, line).await,
         order => panic!("a worker's first order was {order:?}"),

@@ -73,12 +73,13 @@ pub fn inspect(job: &Job, rank: u32) -> Result<()> {
 }
 
 /// The options that matter only where worker processes run, and whether each was given.
-fn worker_options(Job { options, asking, .. }: &Job) -> [(&str, bool); 5] {
+fn worker_options(Job { options, asking, .. }: &Job) -> [(&str, bool); 6] {
     [
         ("dir", asking.dir.is_some()),
         ("ranks-per-process", options.ranks_per_process.is_some()),
         ("checkpoint-interval", options.checkpoint_interval.is_some()),
         ("fresh", options.fresh),
+        ("series", options.series.is_some()),
         ("vectors", options.vectors.is_some()),
     ]
 }
