@@ -6,6 +6,7 @@ traces it once for each rank, and runs it forward and in reverse.
 
 from ebbtide import _native
 from ebbtide.errors import Error, InputError, Refused, RunError, TraceError
+from ebbtide.gauges import read_gauges, with_gauges
 from ebbtide.jobs import Job, list_jobs, submit
 from ebbtide.profiling import Profile, profile
 from ebbtide.program import TracedModel, load, trace
@@ -36,6 +37,7 @@ from ebbtide.tracing.numerics import (
     shift,
     tridiagonal,
 )
+from ebbtide.tracing.readings import Readings
 from ebbtide.tracing.request import Request, Status, waitall, waitany, waitsome
 from ebbtide.trust import check_gradient, inspect
 
@@ -60,6 +62,7 @@ __all__ = [
     "Job",
     "Mesh",
     "Profile",
+    "Readings",
     "Refused",
     "Report",
     "Request",
@@ -88,6 +91,7 @@ __all__ = [
     "ones",
     "plan",
     "profile",
+    "read_gauges",
     "record",
     "shift",
     "stop_gradient",
@@ -100,5 +104,6 @@ __all__ = [
     "waitsome",
     "when",
     "while_loop",
+    "with_gauges",
     "zeros",
 ]

@@ -1,5 +1,6 @@
 """The tasks that the native `ebbtide` command starts Python for."""
 
+import json
 import os
 import sys
 import traceback
@@ -21,6 +22,12 @@ def trace(model: str, inputs: str, ranks: str, *wrt: str) -> bytes:
 
 def save(result: str, inputs: str, out: str) -> None:
     Result(_native.Outcome.from_bytes(Path(result).read_bytes()), Dataset(inputs)).save(out)
+
+
+def gauges(arguments: str) -> bytes:
+    from ebbtide.gauges.command import run
+
+    return run(**json.loads(arguments)).encode()
 
 
 def demo_inputs(out: str, size: str = "") -> None:
@@ -52,6 +59,7 @@ def main() -> int:
     """Standard output carries the task's answer, or why it failed."""
     tasks: dict[str, Callable[..., bytes | None]]
     tasks = {"trace": trace, "save": save, "demo-inputs": demo_inputs, "demo-maps": demo_maps}
+    tasks["gauges"] = gauges
     task, *arguments = sys.argv[1:]
     with os.fdopen(os.dup(sys.stdout.fileno()), "wb") as answer:
         os.dup2(sys.stderr.fileno(), sys.stdout.fileno())  # for whatever a model prints

@@ -4,16 +4,23 @@ import os
 import shutil
 import tempfile
 from collections.abc import Callable, Iterable, Mapping
+from functools import cached_property
 from pathlib import Path
-from typing import Any, NamedTuple
+from typing import TYPE_CHECKING, Any
 
 import numpy as np
 from numpy.typing import NDArray
 
+from ebbtide.axes import Axes, Label, is_geographic
 from ebbtide.errors import InputError
+
+if TYPE_CHECKING:
+    import xarray
 
 Source = Mapping[Any, Any] | str | os.PathLike[str]
 FORMATS = {".npz": "npz", ".nc": "netcdf4", ".nc4": "netcdf4", ".zarr": "zarr"}
+PACKING = {"scale_factor", "add_offset", "_FillValue", "missing_value"}
+NEVER_WRITTEN = 9.969209968386869e36
 
 
 def format_of(path: Path) -> str:
@@ -22,24 +29,25 @@ def format_of(path: Path) -> str:
     return FORMATS[path.suffix.lower()]
 
 
-class Label(NamedTuple):
-    """What xarray knows of an array, beside its numbers."""
-
-    dims: tuple[Any, ...]
-    shape: tuple[int, ...]
-    coords: dict[Any, Any]
-    units: str | None
-
-
 class Dataset:
-    """Named arrays of numbers. Each is loaded when first asked for, and only once."""
+    """Named arrays of numbers, in the layout that a model sees. Each is loaded when first asked
+    for, and only once."""
 
     def __init__(self, source: Source) -> None:
-        self._source = source if isinstance(source, Mapping) else _open(Path(source))
+        #: The file that the arrays came from, if that is known.
+        self.path = _path_of(source)
+        self.source = source if isinstance(source, Mapping) else _open(Path(source))
+        self.variables = _variables(self.source)
+        self.names = list(self.variables)
+        # Listing the values of an `.npz` would load them all, and none has named axes.
+        self._labelled = {
+            name: x
+            for name, x in ({} if is_npz(self.source) else self.variables).items()
+            if hasattr(x, "dims")
+        }
+        self.axes = Axes(self._labelled)
         self._loaded: dict[str, NDArray[Any]] = {}
-        self._axes: dict[str, tuple[Any, ...]] = {}
-        # An xarray dataset lists only its data variables, but its coordinates are inputs too.
-        self.names = [str(name) for name in getattr(self._source, "variables", self._source)]
+        self._labels: dict[str, Label] = {}
 
     def __getitem__(self, name: str) -> NDArray[Any]:
         """A read-only array of float64, int64 or bool."""
@@ -57,27 +65,65 @@ class Dataset:
         array = self[name]
         return array.dtype.name, array.shape, np.asarray(array, np.float64).ravel()
 
+    def label(self, name: str) -> Label | None:
+        """The label of an input that has named axes. It outlives the file."""
+        if name in self._labelled and name not in self._labels:
+            x = self._labelled[name]
+            coords = {key: c for key, c in self._coords.items() if {*c.dims} <= {*x.dims}}
+            layout = self.axes.order(x.dims), self.axes.flipped(x.dims)
+            self._labels[name] = Label(x.dims, x.shape, coords, x.attrs.get("units"), *layout)
+        return self._labels.get(name)
+
     def labels(self) -> dict[str, Label]:
-        """The labels of the inputs that have named axes. They outlive the file."""
-        if isinstance(self._source, np.lib.npyio.NpzFile):
-            return {}
-        given = ((name, self._source[name]) for name in self.names)
+        return {name: label for name in self._labelled if (label := self.label(name))}
+
+    def labelled(self, name: str, values: NDArray[Any]) -> "xarray.DataArray":
+        """Values in the model's layout, with the layout, coordinates and units of an input."""
+        import xarray
+
+        label = self.label(name)
+        if label is None:
+            return xarray.DataArray(values, name=name)
+        units = {"units": label.units} if label.units else {}
+        return label.restore(values).rename(name).assign_attrs(units)
+
+    def arranged(self, name: str, given: Any) -> NDArray[Any]:
+        """An array that goes with an input, such as its bounds, in the model's layout. Named axes
+        are matched with the input's. A plain array is laid out as the input is stored."""
+        label = self.label(name)
+        if label is None or not np.ndim(given):
+            return np.asarray(given)
+        if hasattr(given, "coords") and {*given.dims} <= {*label.dims}:
+            like = label.restore(np.broadcast_to(0.0, label.model_shape))
+            given = _gathered({name: like, "given": given})["given"]
+            given = given.set_dims(dict(zip(label.dims, label.shape, strict=True))).values
+        elif hasattr(given, "coords") and label.is_rearranged:
+            raise InputError(f"the axes {given.dims} are not those of `{name}`, {label.dims}")
+        return label.arrange(np.broadcast_to(given, label.shape))
+
+    @cached_property
+    def _coords(self) -> dict[str, Any]:
+        """Latitudes and longitudes count as coordinates, even where a file does not say so."""
+        holders = [self.source] if hasattr(self.source, "coords") else self.source.values()
+        declared = {key for x in holders for key in getattr(x, "coords", ())}
         return {
-            name: Label(
-                x.dims,
-                x.shape,
-                {key: c.variable.to_base_variable().compute() for key, c in x.coords.items()},
-                x.attrs.get("units"),
-            )
-            for name, x in given
-            if hasattr(x, "coords")
+            key: x.to_base_variable().compute()
+            for key, x in self._labelled.items()
+            if key in declared or (x.ndim and any(is_geographic(role, key, x) for role in "yx"))
         }
+
+    def flipped_axis(self) -> str | None:
+        """An axis of a map that the model sees from its other end, if there is one."""
+        maps = {self.axes.of_map(x.dims) or () for x in self._labelled.values()}
+        return min((dim for dims in maps for dim in self.axes.flipped(dims)), default=None)
 
     def _load(self, name: str) -> NDArray[Any]:
         if name not in self.names:
             raise InputError(f"there is no input named `{name}`, only {', '.join(self.names)}")
         try:
-            given = self._source[name]
+            given = (
+                decoded(self.variables[name]) if name in self._labelled else self.variables[name]
+            )
             array = np.asarray(given)
         except Exception as error:
             raise InputError(f"the input `{name}` cannot be read: {error}") from error
@@ -88,18 +134,104 @@ class Dataset:
             array, kind = np.where(given.mask, np.nan, array), np.float64
         if kind is np.int64 and array.size and max(int(array.max()), -int(array.min())) > 2**53:
             raise InputError(f"the input `{name}` holds integers beyond 2**53")
-        self._check_axis_order(name, getattr(given, "dims", ()))
-        return _frozen(array, kind)
+        if name not in self._labelled:
+            self._check_unnamed(name, array.shape)
+            return _frozen(array, kind)
+        dims = self._labelled[name].dims
+        layout = Label(dims, array.shape, {}, None, self.axes.order(dims), self.axes.flipped(dims))
+        return _frozen(layout.arrange(array), kind)
 
-    def _check_axis_order(self, name: str, dims: tuple[Any, ...]) -> None:
-        """On a square grid, a transposed field would otherwise pass for a good one."""
-        for other, theirs in self._axes.items():
-            if [d for d in dims if d in theirs] != [d for d in theirs if d in dims]:
+    def _check_unnamed(self, name: str, shape: tuple[int, ...]) -> None:
+        """A plain array could be in the layout of its named neighbours, or in the model's."""
+        for other, x in self._labelled.items():
+            if min(len(shape), x.ndim) > 1 and sorted(shape[-2:]) == sorted(x.shape[-2:]):
+                label = self.label(other)
+                if label and label.is_rearranged:
+                    raise InputError(
+                        f"the input `{name}` has no named axes, so it cannot be matched with "
+                        f"`{other}`, which is stored transposed or flipped. Give it axes, as "
+                        f"`inputs[{other!r}].copy(data=...)` does"
+                    )
+
+
+def is_npz(source: Any) -> bool:
+    return isinstance(source, np.lib.npyio.NpzFile)
+
+
+def _path_of(source: Source) -> str | None:
+    """A dataset in memory may have changed since it was read, so its file is not named."""
+    return None if isinstance(source, Mapping) else str(Path(source).absolute())
+
+
+def _variables(source: Mapping[Any, Any]) -> Mapping[str, Any]:
+    """All the inputs by name. Coordinates are inputs too."""
+    if is_npz(source):
+        return source
+    if not hasattr(source, "variables") and any(hasattr(x, "coords") for x in source.values()):
+        return _gathered(source)
+    return {str(name): x for name, x in getattr(source, "variables", source).items()}
+
+
+def _gathered(arrays: Mapping[Any, Any]) -> dict[str, Any]:
+    """The arrays of a dict each have their own coordinates, which must be the same cells."""
+    found = {str(name): x for name, x in arrays.items()}
+    first: dict[str, tuple[str, Any]] = {}
+    for name, x in found.items():
+        for dim in getattr(x, "indexes", ()) if hasattr(x, "coords") else ():
+            other, expected = first.setdefault(dim, (name, x[dim].values))
+            if not _same_cells(x[dim].values, expected):
+                x = x.isel({dim: slice(None, None, -1)})
+            if not _same_cells(x[dim].values, expected):
                 raise InputError(
-                    f"the input `{name}` has axes {dims}, but `{other}` has {theirs}: "
-                    "put them in one order, as `dataset.transpose(...)` does"
+                    f"the inputs `{name}` and `{other}` differ in their coordinate `{dim}`: put "
+                    f"them on one grid, as `{name}.interp_like({other})` does"
                 )
-        self._axes[name] = dims
+        found[name] = x
+    coords = {
+        key: c.variable
+        for x in reversed(found.values())
+        for key, c in getattr(x, "coords", {}).items()
+    }
+    variables = {name: x.variable if hasattr(x, "coords") else x for name, x in found.items()}
+    return variables | {key: c for key, c in coords.items() if key not in variables}
+
+
+def _same_cells(a: NDArray[Any], b: NDArray[Any]) -> bool:
+    """One file may hold in single precision what another holds in double."""
+    if a.shape == b.shape and a.dtype.kind == b.dtype.kind == "f":
+        return np.array_equal(a.astype(np.float32), b.astype(np.float32))
+    return np.array_equal(a, b)
+
+
+def decoded(variable: Any) -> Any:
+    """An xarray variable as plain numbers, with NaN for all that the CF conventions call missing.
+    Times are numbers in the units of their file."""
+    import xarray
+
+    if variable.dtype.kind in "MO" and "units" in variable.encoding:
+        variable = xarray.coders.CFDatetimeCoder().encode(variable)
+    if PACKING & variable.attrs.keys():
+        alone = xarray.Dataset({"only": variable})
+        variable = xarray.decode_cf(alone, decode_times=False, decode_timedelta=False)[
+            "only"
+        ].variable
+    if variable.dtype.kind not in "fiu":
+        return variable
+
+    # xarray leaves alone the valid range, and NetCDF's mark of what was never written.
+    values, attrs, encoding = variable.values, dict(variable.attrs), variable.encoding
+    limits = attrs.pop("valid_min", -np.inf), attrs.pop("valid_max", np.inf)
+    low, high = limits = attrs.pop("valid_range", limits)
+    if {"scale_factor", "add_offset"} & encoding.keys() and any(
+        np.asarray(limit).dtype.kind in "iu" for limit in limits
+    ):
+        packed = np.array([low - 0.5, high + 0.5])
+        low, high = sorted(packed * encoding.get("scale_factor", 1) + encoding.get("add_offset", 0))
+    missing = (values < low) | (values > high)
+    if values.dtype.kind == "f":
+        missing |= values == NEVER_WRITTEN
+    values = np.where(missing, np.nan, values) if missing.any() else values
+    return xarray.Variable(variable.dims, values, attrs)
 
 
 def _frozen(array: Any, dtype: Any) -> NDArray[Any]:
@@ -123,6 +255,24 @@ def _open(path: Path) -> Mapping[Any, Any]:
         return xarray.open_dataset(path, engine=kind, **options)
     except Exception as error:
         raise InputError(f"{path} cannot be read: {error}") from error
+
+
+def save_arrays(arrays: Mapping[Any, Any], path: Path) -> None:
+    """Writes an xarray dataset or a dict whole. An `.npz` gets the coordinates as arrays."""
+    import xarray
+
+    kind = format_of(path)
+    if kind == "npz":
+        plain: Any = {name: np.asarray(x) for name, x in _variables(arrays).items()}
+        plain |= {name: x.astype(str) for name, x in plain.items() if x.dtype.kind in "OT"}
+        return write_whole(path, lambda to: np.savez(to, **plain))
+    # Packing belongs to the file that the arrays came from, whose format may be another.
+    dataset = arrays if isinstance(arrays, xarray.Dataset) else xarray.Dataset(arrays)
+    dataset = dataset.drop_encoding()
+    if kind == "zarr":
+        # Version 3 warns either its writer or its readers about consolidated metadata.
+        return write_whole(path, lambda to: dataset.to_zarr(to, zarr_format=2))
+    write_whole(path, dataset.to_netcdf)
 
 
 def write_whole(path: Path, write: Callable[[Path], object]) -> None:

@@ -10,7 +10,7 @@ from typing import TYPE_CHECKING, Any
 from numpy.typing import NDArray
 
 from ebbtide import _native
-from ebbtide.files import Dataset, format_of, write_whole
+from ebbtide.files import Dataset, format_of, save_arrays
 
 if TYPE_CHECKING:
     import xarray
@@ -73,14 +73,10 @@ class Result:
 
     def save(self, path: str | os.PathLike[str]) -> None:
         """Writes an `.npz`, NetCDF or Zarr file whole. On failure, nothing is left or lost."""
-        kind = format_of(Path(path))
-        if kind == "npz":
+        if format_of(Path(path)) == "npz":
             self._outcome.save_npz(path)
-        elif kind == "zarr":
-            # Version 3 warns either its writer or its readers about consolidated metadata.
-            write_whole(Path(path), lambda to: self.to_dataset().to_zarr(to, zarr_format=2))
         else:
-            write_whole(Path(path), self.to_dataset().to_netcdf)
+            save_arrays(self.to_dataset(), Path(path))
 
     def _as_gradient(self, name: str, values: NDArray[Any]) -> "xarray.DataArray":
         import xarray
@@ -91,19 +87,19 @@ class Result:
         attrs = {"long_name": f"derivative of the misfit with respect to {name}"}
         if label.units:
             attrs["units"] = f"1/({label.units})"
-        return xarray.DataArray(values, label.coords, label.dims, name, attrs)
+        return label.restore(values).rename(name).assign_attrs(attrs)
 
     def _as_output(self, name: str, values: NDArray[Any]) -> "xarray.DataArray":
         """An output takes the axes of the input maps that its last axes match, if they agree."""
         import xarray
 
         fitting = {
-            label.dims: label
-            for label in self._labels.values()
-            if len(label.shape) > 1 and label.shape == values.shape[-len(label.shape) :]
+            label.order: label
+            for label in reversed(self._labels.values())
+            if len(label.shape) > 1 and label.model_shape == values.shape[-len(label.shape) :]
         }
         longest = max(fitting, key=len, default=())
         if not longest or any(dims != longest[-len(dims) :] for dims in fitting):
             return xarray.DataArray(values, name=name)
-        leading = [f"dim_{i}" for i in range(values.ndim - len(longest))]
-        return xarray.DataArray(values, fitting[longest].coords, [*leading, *longest], name)
+        leading = tuple(f"dim_{i}" for i in range(values.ndim - len(longest)))
+        return fitting[longest].restore(values, leading).rename(name)

@@ -47,6 +47,18 @@ def test_a_result_has_the_inputs_coordinates(gradient):
     assert result.checksum in repr(result)
 
 
+@pytest.mark.parametrize("names", [{}, {"lat": "layer", "lon": "node"}])
+def test_axes_are_matched_by_name(gradient, names):
+    dataset = DATASET.assign(offset=DATASET.depth.T**2).rename(names).drop_attrs()
+    result = gradient(
+        lambda comm, inputs: eb.add_misfit(inputs["depth"] * inputs["offset"]),
+        dataset,
+        wrt=["depth", "offset"],
+    )
+    xr.testing.assert_equal(result.gradient["depth"], dataset.offset.T)
+    xr.testing.assert_equal(result.gradient["offset"], dataset.depth.T)
+
+
 def save(path):
     if path.suffix == ".npz":
         np.savez_compressed(path, **PLAIN | {"depth": np.asfortranarray(DEPTH, ">f4")})
@@ -100,7 +112,6 @@ def test_a_folder_of_other_files_is_not_replaced(forward, tmp_path):
         (PLAIN | {"depth": [[1.0], [1.0, 2.0]]}, "`depth` cannot be read"),
         (PLAIN | {"scale": 1j}, "`scale` must hold real numbers"),
         (PLAIN | {"steps": 2**60}, "`steps` holds integers beyond"),
-        (DATASET.assign(offset=DATASET.depth.T), "`offset` has axes .* one order"),
         ("absent.nc", "absent.nc does not exist"),
         ("depths.csv", "must end in one of"),
     ],

@@ -8,18 +8,19 @@ For speed, constants and 2-D factors are always combined before they meet a 3-D 
 """
 
 import math
+from collections.abc import Callable
 from typing import Any, NamedTuple
 
 import numpy as np
 
 import ebbtide as eb
+from ebbtide.models.coastal_checks import check_inputs
 
 GRAVITY, CORIOLIS, HALINE, OCEAN_SALT = 9.81, 1e-4, 7.6e-4, 35.0
 WIND_X, WIND_Y = 5e-5, -2e-5  # kinematic stress, m2/s2
 VISCOSITY = 0.02  # in cells squared for each step
-SIGMA_ETA, SIGMA_SALT = 0.05, 0.5  # the gauges' standard errors
+SIGMAS = {"eta": 0.05, "salt": 0.5}  # the gauges' standard errors
 DOMAIN_LENGTH, SECONDS_PER_METRE = 102400.0, 0.02  # these give `dx` and `dt` their defaults
-MOST_LAYERS = 1000
 LARGE_TILE = 1024  # columns
 
 # The maps that the model reads, each with a harmless value to stand in on land.
@@ -34,6 +35,7 @@ MAPS = {
 
 
 Field = Any  # a traced array, which NumPy's own annotations do not know
+Observe = Callable[[Field, Field, Field], None]  # the step's number, the level and the salt
 
 
 class State(NamedTuple):
@@ -47,18 +49,12 @@ def coastal(comm: eb.Comm, inputs: eb.Inputs) -> None:
     """Runs one step for each value of `tide`, and adds the misfit at the gauges."""
     eb.default_wrt("depth", "log_drag", "log_mix")
     if comm.rank == 0:
-        check_inputs(inputs)
+        check_inputs(inputs, MAPS)
     sea = Sea(comm, inputs)
-    grid, every = sea.grid, int(inputs["observe_every"])
-    gauges = grid.gauges(inputs["gauge_y"], inputs["gauge_x"])
-
-    def observe(eta: Field, salt: Field, record: Field) -> None:
-        modelled = gauges.collect([gauges.sample(eta), gauges.sample(salt) + OCEAN_SALT])
-        if modelled is not None:
-            for row, (name, sigma) in enumerate([("eta", SIGMA_ETA), ("salt", SIGMA_SALT)]):
-                observed = inputs["observed_" + name][record]
-                error = np.where(np.isnan(observed), 0.0, modelled[row] - observed)
-                eb.add_misfit(0.5 / sigma**2 * error**2)
+    grid, steps = sea.grid, len(inputs["tide"])
+    score = by_readings if "reading_time" in inputs else by_records
+    gauges, observe = score(sea, inputs)
+    keeps_series = bool(inputs.get("gauge_series", False))
 
     def step(state: State, n: Field) -> State:
         u, v = grid.exchange(*sea.momentum(state))
@@ -66,16 +62,53 @@ def coastal(comm: eb.Comm, inputs: eb.Inputs) -> None:
         eta, salt = grid.exchange(eta, salt)
 
         level, surface = grid.interior(eta), grid.interior(salt)[0]
-        eb.when(n % every == every - 1, lambda: observe(level, surface, n // every))
+        observe(n, level, surface)
+        if keeps_series:
+            gauges.record("gauge_eta", gauges.sample(level))
+            gauges.record("gauge_salt", gauges.sample(surface) + OCEAN_SALT)
         volume = comm.sum(level) * sea.dx**2
         eb.check(np.isfinite(volume), "the water's volume is not finite: try a smaller `dt`")
         eb.record("volume", volume)
         return State(eta, u, v, salt)
 
-    final = grid.time_loop(step, sea.at_rest(), steps=len(inputs["tide"]))
+    final = grid.time_loop(step, sea.at_rest(), steps=steps)
     if inputs.get("final_fields", False):
         for name, field in final._replace(salt=final.salt + OCEAN_SALT)._asdict().items():
             grid.record(name, field)
+
+
+def by_records(sea: "Sea", inputs: eb.Inputs) -> tuple[eb.Gauges, Observe]:
+    """Gauges in given cells, which are all read after every `observe_every` steps."""
+    gauges = sea.grid.gauges(inputs["gauge_y"], inputs["gauge_x"])
+    every = int(inputs["observe_every"])
+
+    def compare(eta: Field, salt: Field, record: Field) -> None:
+        modelled = gauges.collect([gauges.sample(eta), gauges.sample(salt) + OCEAN_SALT])
+        if modelled is not None:
+            for row, (name, sigma) in enumerate(SIGMAS.items()):
+                observed = inputs["observed_" + name][record]
+                error = np.where(np.isnan(observed), 0.0, modelled[row] - observed)
+                eb.add_misfit(0.5 / sigma**2 * error**2)
+
+    def observe(n: Field, eta: Field, salt: Field) -> None:
+        eb.when(n % every == every - 1, lambda: compare(eta, salt, n // every))
+
+    return gauges, observe
+
+
+def by_readings(sea: "Sea", inputs: eb.Inputs) -> tuple[eb.Gauges, Observe]:
+    """A table of readings, each with its own position and time."""
+    readings = eb.Readings(sea.grid, inputs, dt=sea.dt, steps=len(inputs["tide"]))
+
+    def observe(n: Field, eta: Field, salt: Field) -> None:
+        def compare(error: Any) -> None:
+            for name, field in {"eta": eta, "salt": salt + OCEAN_SALT}.items():
+                if name in readings.names:
+                    eb.add_misfit(0.5 / SIGMAS[name] ** 2 * error(name, field) ** 2)
+
+        readings.when_due(n, compare)
+
+    return readings.gauges, observe
 
 
 class Sea:
@@ -193,39 +226,3 @@ def mix_columns(rhs: Field, weight: Any, coupling: Field, bed: Any = None) -> Fi
     diagonal: Field = np.broadcast_to(weight + 2 * coupling, rhs.shape)
     diagonal = diagonal.at[0].add(off).at[-1].add(off if bed is None else off + bed)
     return eb.tridiagonal(off, diagonal, off, rhs, axis=0)
-
-
-def check_inputs(inputs: eb.Inputs) -> None:
-    """Refuses inputs that do not fit together, naming the cause."""
-
-    def require(holds: Any, otherwise: str) -> None:
-        if not holds:
-            raise eb.InputError(otherwise)
-
-    def require_shape(name: str, shape: tuple[int, ...], reason: str) -> None:
-        given = inputs[name].shape
-        require(given == shape, f"`{name}` has shape {given}, but must have {shape}: {reason}")
-
-    mask = np.asarray(inputs["mask"])
-    require(mask.ndim == 2, f"`mask` has shape {mask.shape}, but must have the axes (y, x)")
-    is_binary = np.isin(np.nan_to_num(mask), (0, 1)).all()
-    require(is_binary, "`mask` must be 1 in wet cells, and 0 or NaN on land")
-    for name in MAPS:
-        require_shape(name, mask.shape, "that is the shape of `mask`")
-
-    for name in ("nz", "observe_every", *(name for name in ("dx", "dt") if name in inputs)):
-        require_shape(name, (), "it is one number")
-        value = float(inputs[name])
-        require(0 < value < np.inf, f"`{name}` must be positive, not {value}")
-    require(int(inputs["nz"]) <= MOST_LAYERS, f"`nz` must be at most {MOST_LAYERS}")
-
-    require(inputs["tide"].ndim == 1, "`tide` must have one axis, with a value for each step")
-    steps, gauges = len(inputs["tide"]), inputs["gauge_y"].size
-    stated = int(inputs.get("steps", steps))
-    require(stated == steps, f"`steps` is {stated}, but `tide` has values for {steps} steps")
-    eb.check(np.isfinite(inputs["tide"]), "`tide` is NaN or infinite")
-    for name in ("gauge_y", "gauge_x"):
-        require_shape(name, (gauges,), "one index for each gauge of `gauge_y`")
-    for name in ("observed_eta", "observed_salt"):
-        shape = (steps // int(inputs["observe_every"]), gauges)
-        require_shape(name, shape, "a row for every `observe_every` steps, a column for each gauge")

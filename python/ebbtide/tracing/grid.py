@@ -6,10 +6,11 @@ from typing import Any, Literal
 import numpy as np
 
 from ebbtide import _native
+from ebbtide.errors import InputError
 from ebbtide.tracing.array import Array, as_shape, refuse
 from ebbtide.tracing.comm import Comm
 from ebbtide.tracing.control import State, count_of, like, same_each_time
-from ebbtide.tracing.inputs import Input, native_input
+from ebbtide.tracing.inputs import TRACING, Input, native_input
 from ebbtide.tracing.nest import leaves, rebuild
 
 Point = Literal["centre", "east", "north", "corner"]
@@ -169,4 +170,10 @@ def _positions(y: Any, x: Any) -> tuple[Any, Any]:
     y, x = np.atleast_1d(np.asarray(y)), np.atleast_1d(np.asarray(x))
     if y.ndim != 1 or y.shape != x.shape:
         refuse(f"gauges need one row and one column each, but have shapes {y.shape} and {x.shape}")
+    if flipped := TRACING.get().flipped_axis():
+        raise InputError(
+            f"the axis `{flipped}` is stored from high to low, so a gauge's row or column could "
+            "count from either end. Place the gauges by position, with `eb.with_gauges`, or sort "
+            "the axis and count from its low end"
+        )
     return y, x

@@ -43,6 +43,17 @@ class Input(Operand):
     def dtype(self) -> np.dtype[Any]:
         return self._dataset[self.name].dtype
 
+    @property
+    def dims(self) -> tuple[str, ...] | None:
+        """The names of its axes, in the order in which the model sees them, if it has any."""
+        label = self._dataset.label(self.name)
+        return label and label.order
+
+    @property
+    def units(self) -> str | None:
+        label = self._dataset.label(self.name)
+        return label and label.units
+
     def __getitem__(self, index: Any) -> Array:
         return self._input.read(index)
 

@@ -53,6 +53,8 @@ pub enum Command {
         #[arg(long, value_name = "FILE")]
         out: PathBuf,
     },
+    /// Place the readings of gauge tables on a grid, and add them to its inputs
+    Gauges(crate::gauges::Gauges),
     /// Compute a gradient of the coastal model, and draw its maps
     Demo {
         /// Run 512 ranks for 20,000 steps on 1024 x 1024 x 16 cells, in up to 64 GiB

@@ -3,6 +3,7 @@
 mod arguments;
 mod clusters;
 mod demo;
+mod gauges;
 mod jobs;
 mod output;
 mod profile;
@@ -49,6 +50,7 @@ fn dispatch(command: Command) -> Result<()> {
         Command::Inspect { job, rank } => run::inspect(&job, rank),
         Command::Profile(profiling) => profile::run(&profiling),
         Command::Trace { model, out } => run::trace(&model, &out),
+        Command::Gauges(gauges) => gauges::run(&gauges),
         Command::Demo { full, out, dir } => demo::run(full, &out, dir),
         Command::Submit { job } => jobs::submit(&job),
         Command::Status { id, asking } => jobs::status(id, &asking),

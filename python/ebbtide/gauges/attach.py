@@ -1,0 +1,108 @@
+"""A table of readings, as inputs of a model."""
+
+from collections.abc import Iterable
+from typing import TYPE_CHECKING, Any, Unpack
+
+import numpy as np
+
+from ebbtide.errors import InputError
+from ebbtide.files import Dataset, Source, decoded
+from ebbtide.gauges.places import Chart
+from ebbtide.gauges.table import KEYS, Table, TableOptions, read_gauges
+
+if TYPE_CHECKING:
+    import pandas
+
+#: For positions on the Earth, and in a map's own coordinates: the table's columns, and the inputs.
+POSITIONS = {
+    True: {"lat": "gauge_lat", "lon": "gauge_lon"},
+    False: {"y": "gauge_northing", "x": "gauge_easting"},
+}
+REPLACED = ("gauge_y", "gauge_x", "observe_every", "reading_", "observed_")
+
+
+def with_gauges(
+    inputs: Source,
+    table: "Table | Iterable[Table]",
+    *,
+    start: Any = None,
+    mask: str = "mask",
+    within: float = 0.0,
+    **options: Unpack[TableOptions],
+) -> Any:
+    """The inputs with a table's readings in place of any that they had, for `eb.Readings`.
+
+    `table` and the options are as for `read_gauges`. `start` is the date and time at which the run
+    begins. A gauge in a cell that `mask` calls land is moved to the nearest wet one if that is
+    `within` so many metres, and is otherwise refused. It gives an xarray dataset for one, or for a
+    NetCDF or Zarr file, and otherwise a dict.
+    """
+    import pandas
+    import xarray
+
+    dataset, readings = Dataset(inputs), read_gauges(table, **options)
+    which, names = pandas.factorize(readings["station"])
+    gauges = readings.drop_duplicates("station")
+    geographic = "lat" in readings
+    columns = POSITIONS[geographic]
+    for name in gauges["station"][gauges.reindex(columns=columns).isna().any(axis=1)]:
+        raise InputError(
+            f"gauge `{name}` has no position: give its table the columns `lat` and `lon`, give "
+            "`position`, or list it in a table of `stations`"
+        )
+    y, x = (gauges[column].to_numpy(float, copy=True) for column in columns)
+    chart = Chart(dataset, mask, geographic=geographic)
+    placed = chart.place(names, y, x, within)
+    moved = placed.moved > 0
+    y[moved], x[moved] = (z[placed.rows, placed.columns][moved] for z in (chart.y, chart.x))
+
+    new = xarray.Dataset(
+        {
+            **{name: ("gauge", z) for name, z in zip(columns.values(), (y, x), strict=True)},
+            "gauge_number": ("gauge", np.arange(len(names))),
+            "gauge_moved": ("gauge", placed.moved, {"units": "m"} if geographic else {}),
+            "reading_gauge": ("reading", which),
+            "reading_time": ("reading", *_seconds(readings["time"], start, options.get("zone"))),
+        },
+        {"gauge": np.array(names, str)},
+    )
+    for name in readings.columns.difference(KEYS):
+        units = {"units": "m"} if name == "eta" else {}
+        new[f"observed_{name}"] = "reading", readings[name].to_numpy(float), units
+    return _merged(dataset, new)
+
+
+def _seconds(times: "pandas.Series", start: Any, zone: str | None) -> tuple[Any, dict[str, str]]:
+    from ebbtide.gauges.times import moment
+
+    since = "the start of the run"
+    if times.dtype.kind == "M":
+        if start is None:
+            raise InputError(
+                f"the readings go from {times.min()} to {times.max()}: give `start`, the date and "
+                "time at which the run begins"
+            )
+        origin = moment(start, zone)
+        times, since = times - origin, origin.isoformat()
+    return times.dt.total_seconds().to_numpy(), {"units": "s", "long_name": f"time after {since}"}
+
+
+def _merged(dataset: Dataset, new: Any) -> Any:
+    import xarray
+
+    def is_old(name: str) -> bool:
+        label = dataset.label(name)
+        is_listed = label is not None and bool({"gauge", "reading"} & {*label.dims})
+        ours = [*new.variables, *(name for pair in POSITIONS.values() for name in pair.values())]
+        return is_listed or name in ours or name.startswith(REPLACED)
+
+    source: Any = dataset.source
+    if not isinstance(source, xarray.Dataset):
+        return {name: source[name] for name in source if not is_old(name)} | dict(new.data_vars)
+    kept = source.drop_vars([name for name in dataset.names if is_old(name)])
+    if dataset.path:
+        # What is returned may be saved in another format, or over this very file.
+        plain = {name: decoded(x).load() for name, x in kept.variables.items()}
+        kept = xarray.Dataset(plain, attrs=kept.attrs).set_coords(list(kept.coords))
+        source.close()
+    return kept.assign(new.data_vars)

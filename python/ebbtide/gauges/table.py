@@ -1,0 +1,51 @@
+"""Reading gauge tables."""
+
+import os
+from collections.abc import Iterable, Mapping, Sequence
+from typing import TYPE_CHECKING, Any, TypeAlias, TypedDict, Unpack
+
+if TYPE_CHECKING:
+    import pandas
+
+Table: TypeAlias = "str | os.PathLike[str] | pandas.DataFrame"
+#: The columns that say whose a reading is, where and when. All others are quantities.
+KEYS = ["station", "lat", "lon", "y", "x", "time"]
+
+
+class TableOptions(TypedDict, total=False):
+    """What a table does not say of itself."""
+
+    #: New names for some columns, as `{"Pegel": "eta"}`, or a list with a name for each.
+    columns: Mapping[str, str] | Sequence[str] | None
+    #: The name, and the latitude and longitude, of a table's only station.
+    station: str | None
+    position: tuple[float, float] | None
+    #: A table with each station's position.
+    stations: "Table | None"
+    #: The unit of the levels, and the level that is the model's zero, in that unit, or "mean".
+    units: str | None
+    datum: float | str | None
+    #: The zone of the times that state none. The default is UTC.
+    zone: str | None
+    day_first: bool | None
+    decimal: str | None
+    #: The numbers that stand for a gap.
+    missing: float | Iterable[float] | None
+
+
+def read_gauges(
+    table: "Table | Iterable[Table]", **options: Unpack[TableOptions]
+) -> "pandas.DataFrame":
+    """One or several text tables, `.xlsx` files or data frames, as one row for each reading.
+
+    The columns are `station`, its `lat` and `lon` or `y` and `x` if they are known, `time` in UTC,
+    and the quantities: `eta` for a level in metres, and `salt`. Gaps are left out, or are NaN
+    beside another quantity's reading.
+    """
+    from ebbtide.gauges.tidy import is_table, joined, tidied
+
+    for name in options.keys() - TableOptions.__annotations__.keys():
+        known = ", ".join(TableOptions.__annotations__)
+        raise TypeError(f"there is no option named `{name}`, only {known}")
+    tables: Any = [table] if is_table(table) else table
+    return joined([tidied(each, options) for each in tables])

@@ -1,0 +1,114 @@
+"""The coastal model's refusals of inputs that do not fit together, each naming the cause."""
+
+from collections.abc import Iterable
+from typing import Any
+
+import numpy as np
+
+import ebbtide as eb
+from ebbtide.gauges.places import latitude_and_longitude
+from ebbtide.tracing.inputs import TRACING
+from ebbtide.units import METRES, SECONDS
+
+MOST_LAYERS = 1000
+HIGHEST_LEVEL = 30.0  # metres, which is more than any tide or surge
+UNITS = {
+    **dict.fromkeys(["depth", "dx", "tide", "observed_eta"], (METRES, "metres")),
+    "dt": (SECONDS, "seconds"),
+}
+
+
+def require(holds: Any, otherwise: str) -> None:
+    if not holds:
+        raise eb.InputError(otherwise)
+
+
+def require_shape(given: eb.Input, shape: tuple[int, ...], reason: str) -> None:
+    fault = f"`{given.name}` has shape {given.shape}, but must have {shape}: {reason}"
+    require(given.shape == shape, fault)
+
+
+def check_inputs(inputs: eb.Inputs, maps: Iterable[str]) -> None:
+    mask = np.asarray(inputs["mask"])
+    require(mask.ndim == 2, f"`mask` has shape {mask.shape}, but must have the axes (y, x)")
+    is_binary = np.isin(np.nan_to_num(mask), (0, 1)).all()
+    require(is_binary, "`mask` must be 1 in wet cells, and 0 or NaN on land")
+    for name in maps:
+        require_shape(inputs[name], mask.shape, "that is the shape of `mask`")
+    check_orientation(inputs, ["mask", *maps])
+
+    for name in ("dx", "dt"):
+        if name in inputs:
+            check_positive(inputs[name])
+    check_positive(inputs["nz"])
+    require(int(inputs["nz"]) <= MOST_LAYERS, f"`nz` must be at most {MOST_LAYERS}")
+    for name, (factors, wanted) in UNITS.items():
+        units = inputs[name].units if name in inputs else None
+        is_right = factors.get(str(units).strip().lower(), 1) == 1
+        require(is_right, f"`{name}` is in {units}, but must be in {wanted}")
+
+    require(inputs["tide"].ndim == 1, "`tide` must have one axis, with a value for each step")
+    steps = len(inputs["tide"])
+    stated = int(inputs.get("steps", steps))
+    require(stated == steps, f"`steps` is {stated}, but `tide` has values for {steps} steps")
+    eb.check(np.isfinite(inputs["tide"]), "`tide` is NaN or infinite")
+    (check_readings if "reading_time" in inputs else check_records)(inputs)
+
+
+def check_positive(given: eb.Input) -> None:
+    require_shape(given, (), "it is one number")
+    require(0 < float(given) < np.inf, f"`{given.name}` must be positive, not {float(given)}")
+
+
+def check_orientation(inputs: eb.Inputs, maps: list[str]) -> None:
+    """The wind and the Earth's rotation take x to run east and y north. Named axes with their own
+    coordinates arrive that way. Any other layout is refused, if the inputs show it."""
+    dataset = TRACING.get()
+    for name in maps:
+        dims = inputs[name].dims
+        require(
+            dims is None or dataset.axes.of_map(dims),
+            f"`{name}` has the axes {dims}, and nothing says which runs north: name them y and x",
+        )
+    names = latitude_and_longitude(dataset, "mask")
+    if names is None or all(inputs[name].dims and inputs[name].ndim == 1 for name in names):
+        return
+    for axis, (name, way) in enumerate(zip(names, ["north", "east"], strict=True)):
+        degrees = np.asarray(inputs[name])
+        change = (np.diff(degrees, axis=min(axis, degrees.ndim - 1)) + 180) % 360 - 180
+        require(
+            not change.size or np.nanmedian(change) > 0,
+            f"`{name}` does not rise along the {'yx'[axis]} axis of `mask`, but the model takes "
+            f"that axis to run {way}: flip or transpose the maps and their coordinates",
+        )
+
+
+def check_readings(inputs: eb.Inputs) -> None:
+    observed = [name for name in ("observed_eta", "observed_salt") if name in inputs]
+    others = ", ".join(f"`{name}`" for name in inputs if name.startswith("observed_"))
+    require(observed, f"the gauges have {others}, but no `eta` or `salt`: name one with `columns`")
+    for name in observed:
+        require_shape(inputs[name], inputs["reading_time"].shape, "a value for each reading")
+    if "observed_eta" in observed:
+        highest = np.fmax.reduce(np.abs(TRACING.get()["observed_eta"]), initial=0)
+        require(
+            highest <= HIGHEST_LEVEL,
+            f"a gauge's level is {highest:g} m from zero, which no sea reaches: give the table's "
+            "`units`, its `datum`, or the `missing` value that marks its gaps",
+        )
+
+
+def check_records(inputs: eb.Inputs) -> None:
+    check_positive(inputs["observe_every"])
+    gauges = inputs["gauge_y"].size
+    for name in ("gauge_y", "gauge_x"):
+        require_shape(inputs[name], (gauges,), "one index for each gauge of `gauge_y`")
+    shape = len(inputs["tide"]) // int(inputs["observe_every"]), gauges
+    for name in ("observed_eta", "observed_salt"):
+        dims, listed = inputs[name].dims, inputs["gauge_y"].dims
+        require(
+            not (dims and listed and dims[:1] == listed),
+            f"`{name}` has the axes {dims}, but time must come first: name that axis `time`",
+        )
+        reason = "a row for every `observe_every` steps, a column for each gauge"
+        require_shape(inputs[name], shape, reason)
