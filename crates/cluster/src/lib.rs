@@ -21,7 +21,7 @@ mod system;
 pub mod wire;
 pub mod worker;
 
-pub use client::{Client, Submission, Watch};
+pub use client::{Client, Memo, Submission, Traffic, Watch};
 pub use controller::Log;
 pub use credentials::{grant, init};
 pub use error::{Error, Result};

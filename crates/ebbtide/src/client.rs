@@ -1,8 +1,9 @@
 //! Running jobs on a cluster.
 
+use crate::objective::Objective;
 use crate::progress::Pace;
 use crate::{JobId, Machine, Options, Outcome, Plan, Problem, Profile, Progress, Result, Verified};
-use ebbtide_cluster::{Saved, Submission};
+use ebbtide_cluster::{Memo, Saved, Submission};
 use ebbtide_runtime::Goal;
 use std::ops::ControlFlow;
 use std::path::Path;
@@ -28,6 +29,13 @@ impl Client {
 
     pub fn gradient(&self, problem: &Problem, options: &Options, watch: Watch) -> Result<Outcome> {
         self.run(problem, options, options.gradient_goal(), watch)
+    }
+
+    /// The gradient at an objective's present values.
+    pub fn evaluate(&self, objective: &Objective, watch: Watch) -> Result<Outcome> {
+        let (Objective { problem, options, memo, .. }, started) = (objective, Instant::now());
+        let job = submission(problem, options, options.gradient_goal(), false, memo)?;
+        Ok(Outcome::new(self.see_through(&job, watch)?, started))
     }
 
     /// A plain run: no record, no snapshots.
@@ -131,10 +139,12 @@ impl Client {
         is_profiled: bool,
         watch: Watch,
     ) -> Result<Saved> {
+        with_submission(problem, options, goal, is_profiled, |job| self.see_through(job, watch))
+    }
+
+    fn see_through(&self, job: &Submission, watch: Watch) -> ebbtide_cluster::Result<Saved> {
         let mut pace = Pace::default();
-        with_submission(problem, options, goal, is_profiled, |job| {
-            self.0.run(job, &mut |status| watch(&pace.follow(status)))
-        })
+        self.0.run(job, &mut |status| watch(&pace.follow(status)))
     }
 }
 
@@ -145,14 +155,26 @@ fn with_submission<T>(
     is_profiled: bool,
     send: impl FnOnce(&Submission) -> ebbtide_cluster::Result<T>,
 ) -> Result<T> {
-    Ok(send(&Submission {
+    problem.check(&goal)?;
+    Ok(send(&submission(problem, options, goal, is_profiled, &Memo::default())?)?)
+}
+
+fn submission<'a>(
+    problem: &'a Problem,
+    options: &'a Options,
+    goal: Goal,
+    is_profiled: bool,
+    memo: &'a Memo,
+) -> Result<Submission<'a>> {
+    Ok(Submission {
         program: &problem.program,
-        inputs: problem.checked_inputs(&goal)?,
+        inputs: problem.read_inputs()?,
         options: options.planning(goal),
         layout: options.layout(is_profiled),
         fresh: options.fresh || is_profiled,
         series: options.series.clone(),
-    })?)
+        memo,
+    })
 }
 
 /// The schedule that a gradient would follow on this machine, or the refusal.
@@ -163,7 +185,7 @@ pub fn plan(problem: &Problem, options: &Options) -> Result<Plan> {
 /// `machines` holds the memory of each one of a cluster.
 fn plan_within(machines: Option<&[u64]>, problem: &Problem, options: &Options) -> Result<Plan> {
     let goal = options.gradient_goal();
-    problem.checked_inputs(&goal)?;
+    problem.check(&goal)?;
     let machine_bytes = machines.map(|sizes| sizes.iter().sum());
     let networked = machines.is_some_and(|sizes| sizes.len().min(problem.program.ranks.len()) > 1);
     let planning = ebbtide_runtime::Options { machine_bytes, networked, ..options.planning(goal) };

@@ -31,7 +31,8 @@ pub fn inspect(problem: &Problem, options: &Options, rank: u32) -> Result<Inspec
         )));
     }
     let goal = options.gradient_goal();
-    let inputs = problem.checked_inputs(&goal)?.into_iter();
+    problem.check(&goal)?;
+    let inputs = problem.read_inputs()?.into_iter();
     let inputs = inputs.map(|(name, input)| (name.into(), input.clone().into())).collect();
     let job = prepare(&problem.program, &options.planning(goal))?;
     let unfused = ebbtide_adjoint::differentiate(&problem.program, &job.plan.wrt)

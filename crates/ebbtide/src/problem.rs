@@ -13,7 +13,7 @@ use std::io::{self, Read, Write};
 use std::path::Path;
 use std::sync::Arc;
 
-const PROBLEM: Format = Format { kind: "problem", version: 4 };
+const PROBLEM: Format = Format { kind: "problem", version: 5 };
 
 /// Whole arrays, by name.
 pub type Tensors = BTreeMap<Arc<str>, Tensor>;
@@ -42,7 +42,7 @@ impl Problem {
         Ok(Self { program: Arc::new(program), inputs })
     }
 
-    fn wrt<'a>(&'a self, goal: &'a Goal) -> &'a [Arc<str>] {
+    pub(crate) fn wrt<'a>(&'a self, goal: &'a Goal) -> &'a [Arc<str>] {
         match goal {
             Goal::Forward => &[],
             Goal::Gradient { wrt } if wrt.is_empty() => &self.program.default_wrt,
@@ -85,8 +85,8 @@ impl Problem {
         lens.values().sum()
     }
 
-    /// The inputs that the ranks read, once it is sure that they suit the program.
-    pub(crate) fn checked_inputs(&self, goal: &Goal) -> Result<BTreeMap<&str, &Tensor>> {
+    /// The inputs that the ranks read.
+    pub(crate) fn read_inputs(&self) -> Result<BTreeMap<&str, &Tensor>> {
         let checked = |(name, ty): (&Arc<str>, &Type)| match self.inputs.get_key_value(name) {
             None => Err(Error::Input(format!("the input `{name}` is missing"))),
             Some((_, input)) if input.shape != *ty.shape => Err(Error::Input(format!(
@@ -95,12 +95,16 @@ impl Problem {
             ))),
             Some((name, input)) => Ok((&**name, input)),
         };
-        let inputs = self.program.inputs.iter().map(checked).collect::<Result<_>>()?;
+        self.program.inputs.iter().map(checked).collect()
+    }
+
+    /// Makes sure that the inputs suit the program.
+    pub(crate) fn check(&self, goal: &Goal) -> Result<()> {
+        self.read_inputs()?;
         let shaping = (self.program.shaped_by.keys())
             .filter_map(|name| self.inputs.get_key_value(name))
             .fold(Arrays::default(), |all, (name, x)| all.with(name, &x.shape, &x.elements[..]));
-        check_shaping(&self.program, &shaping, self.wrt(goal))?;
-        Ok(inputs)
+        Ok(check_shaping(&self.program, &shaping, self.wrt(goal))?)
     }
 
     pub fn write(&self, to: impl Write) -> io::Result<()> {

@@ -86,5 +86,8 @@ pub struct Program {
     pub shaped_by: BTreeMap<Arc<str>, [u8; 32]>,
     /// The inputs to differentiate for when a job names none.
     pub default_wrt: Vec<Arc<str>>,
+    /// For the shape of each grid that has land: where, in row-major order, water turns to land and
+    /// back. It changes no result, but tells a calibration which cells to leave alone.
+    pub coasts: BTreeMap<Arc<[usize]>, Arc<[usize]>>,
     pub ranks: Vec<RankProgram>,
 }

@@ -52,9 +52,17 @@ pub(crate) struct Usage {
     types: BTreeMap<Arc<str>, Option<Type>>,
     shaping: BTreeMap<Arc<str>, Arc<[f64]>>,
     default_wrt: Vec<Arc<str>>,
+    /// By shape, the cells that no grid counts as wet.
+    land: BTreeMap<[usize; 2], Vec<bool>>,
 }
 
 impl Usage {
+    pub fn note_grid(&mut self, shape: [usize; 2], wet: Option<&[bool]>) {
+        let wet = wet.unwrap_or_default();
+        let land = self.land.entry(shape).or_insert_with(|| vec![true; wet.len()]);
+        *land = land.iter().zip(wet).map(|(&land, &wet)| land && !wet).collect();
+    }
+
     /// A program with all but its ranks.
     pub fn describe(&self) -> Program {
         let mut program = Program { default_wrt: self.default_wrt.clone(), ..Program::default() };
@@ -67,6 +75,10 @@ impl Usage {
             if let Some(values) = self.shaping.get(name) {
                 program.shaped_by.insert(name.clone(), shaping_hash(&ty.shape, values));
             }
+        }
+        for (shape, land) in self.land.iter().filter(|(_, land)| land.contains(&true)) {
+            let turns = (0..land.len()).filter(|&cell| land[cell] != (cell > 0 && land[cell - 1]));
+            program.coasts.insert(shape[..].into(), turns.collect());
         }
         program
     }

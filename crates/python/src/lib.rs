@@ -9,6 +9,7 @@ mod errors;
 mod grid;
 mod jobs;
 mod mesh;
+mod objective;
 mod operand;
 mod profile;
 mod run;
@@ -37,6 +38,8 @@ mod _native {
     use crate::jobs::{cancel, list_jobs, result, status, submit, verify, wait_for_job};
     #[pymodule_export]
     use crate::mesh::Mesh;
+    #[pymodule_export]
+    use crate::objective::Objective;
     #[pymodule_export]
     use crate::profile::Profile;
     #[pymodule_export]

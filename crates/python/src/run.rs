@@ -52,6 +52,11 @@ impl Program {
         self.0.default_wrt.iter().map(|name| &**name).collect()
     }
 
+    /// The `Program::coasts` of the grid that has this shape, if there is one.
+    fn coasts(&self, shape: Vec<usize>) -> Vec<usize> {
+        self.0.coasts.get(&shape[..]).map_or_else(Vec::new, |coasts| coasts.to_vec())
+    }
+
     fn text(&self, rank: usize) -> PyResult<String> {
         let absent = || InputError::new_err(format!("there is no rank {rank} of {}", self.ranks()));
         Ok(self.0.ranks.get(rank).ok_or_else(absent)?.to_string())

@@ -2,10 +2,12 @@
 
 mod embedded;
 mod link;
+mod memo;
+
+pub use memo::{Memo, Traffic};
 
 use crate::credentials::Credentials;
 use crate::error::At;
-use crate::sealed::PROGRAM;
 use crate::system::{CHECKSUM_HEADER, random};
 use crate::{
     Error, InputSpec, JobId, Laps, Layout, Machine, Result, Saved, Spec, Stage, Status, Upload,
@@ -13,14 +15,13 @@ use crate::{
 };
 use bytes::Bytes;
 use ebbtide_ir::Program;
-use ebbtide_runtime::{Forecast, Options, Tensor};
+use ebbtide_runtime::{Options, Tensor};
 use ebbtide_store::Hash;
 use embedded::Embedded;
 use futures::stream::{self, StreamExt, TryStreamExt};
 use hyper::Method;
 use link::Link;
 use rayon::prelude::*;
-use std::borrow::Cow;
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
@@ -42,6 +43,7 @@ pub struct Submission<'a> {
     /// Computes again, even if a result is saved.
     pub fresh: bool,
     pub series: Option<String>,
+    pub memo: &'a Memo,
 }
 
 /// Is told how a job stands about ten times a second, and ends the wait by breaking.
@@ -57,7 +59,8 @@ pub struct Client {
 struct Parcel<'a> {
     spec: Spec,
     /// Inputs are copied only if the cluster lacks them.
-    contents: BTreeMap<Hash, Cow<'a, [u8]>>,
+    contents: BTreeMap<Hash, &'a [u8]>,
+    memo: &'a Memo,
 }
 
 impl Client {
@@ -148,7 +151,7 @@ impl Client {
     }
 
     fn pack<'a>(&self, submission: &Submission<'a>, detached: bool) -> Result<Parcel<'a>> {
-        let Submission { program, inputs, options, layout, fresh, series } = submission;
+        let Submission { program, inputs, options, layout, fresh, series, memo } = submission;
         if let (Some(machines @ 2..), Some(_)) = (layout.machines, &self.link.embedded) {
             return Err(Error::Refused(format!(
                 "{machines} machines were asked for, and the embedded cluster has one; \
@@ -158,17 +161,16 @@ impl Client {
         if options.max_recompute.is_nan() {
             return Err(Error::Rejected("max_recompute must be a number".into()));
         }
-        let named = |bytes: Cow<'a, [u8]>| (Upload::of(&bytes), bytes);
-        let lend = |(name, input): (_, &&'a Tensor)| {
+        let lend = |(name, input): (&&str, &&'a Tensor)| {
             let bytes: &[u8] = bytemuck::cast_slice(&input.elements);
             let what = format!("bytes in input {name:?}");
             limits::check(&what, bytes.len() as u64, limits::BLOB_BYTES)?;
-            Ok(named(bytes.into()))
+            Ok((memo.input(name, input), bytes))
         };
         let has_choice = layout.machines.is_none() && self.link.embedded.is_none();
-        let forecast = || has_choice.then(|| Forecast::new(program, options)).flatten();
+        let forecast = || has_choice.then(|| memo.forecast(program, options)).flatten();
         let ((encoded, forecast), elements) = rayon::join(
-            || rayon::join(|| named(PROGRAM.encode(program).into()), forecast),
+            || rayon::join(|| memo.program(program), forecast),
             || inputs.par_iter().map(lend).collect::<Result<Vec<_>>>(),
         );
         let elements = elements?;
@@ -192,15 +194,16 @@ impl Client {
             series: series.clone(),
         };
         spec.check()?;
-        let contents = elements.into_iter().chain([encoded]);
+        let contents = elements.into_iter().chain([(encoded.0, &encoded.1[..])]);
         Ok(Parcel {
             spec,
             contents: contents.map(|(upload, bytes)| (upload.hash, bytes)).collect(),
+            memo,
         })
     }
 
     /// Uploads only what the cluster lacks.
-    async fn post(&self, Parcel { spec, contents }: &Parcel<'_>) -> Result<Status> {
+    async fn post(&self, Parcel { spec, contents, memo }: &Parcel<'_>) -> Result<Status> {
         let uploads =
             contents.iter().map(|(&hash, bytes)| Upload { hash, len: bytes.len() as u64 });
         let uploads: Vec<_> = uploads.collect();
@@ -209,6 +212,7 @@ impl Client {
         let missing = contents.iter().filter(|(hash, _)| missing.iter().any(|m| m.hash == **hash));
         let puts = stream::iter(missing).map(|(hash, bytes)| async move {
             let path = format!("/v1/uploads/{hash}");
+            memo.count_sent(bytes);
             let bytes = Bytes::copy_from_slice(bytes);
             self.link.request(Method::PUT, &path, bytes, LONG_PATIENCE).await.map(drop)
         });

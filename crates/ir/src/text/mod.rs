@@ -24,6 +24,9 @@ impl Display for Program {
         for name in &self.default_wrt {
             writeln!(f, "wrt {name:?}")?;
         }
+        for (shape, coasts) in &self.coasts {
+            writeln!(f, "coasts {shape:?}: {coasts:?}")?;
+        }
         self.ranks.iter().enumerate().try_for_each(|(index, rank)| {
             write!(f, "\nrank {index} ")?;
             rank.fmt(f)
@@ -97,12 +100,16 @@ impl std::str::FromStr for Program {
                     program.shaped_by.insert(name, from.parsed::<blake3::Hash>("a hash")?.into());
                 }
                 "wrt" => program.default_wrt.push(Syntax::parse(from)?),
+                "coasts" => {
+                    let shape = Syntax::parse(from)?;
+                    program.coasts.insert(shape, from.after(":")?);
+                }
                 "rank" => {
                     from.expect(&program.ranks.len().to_string())?;
                     let main = Block::parse(from)?;
                     program.ranks.push(RankProgram { main, tables: from.take_tables() });
                 }
-                _ => return Err(from.expected("`input`, `shaped_by`, `wrt` or `rank`")),
+                _ => return Err(from.expected("`input`, `shaped_by`, `wrt`, `coasts` or `rank`")),
             }
         }
         Ok(program)

@@ -149,6 +149,7 @@ impl Grid {
         }
         let layout = trace::memo(blake3::hash(format!("{call} on {ranks}").as_bytes()), || {
             let wet = wet.map(Mask::cells);
+            trace::with(|recorder| recorder.job.usage().note_grid(shape, wet.as_deref()));
             let tiles = match &wet {
                 Some(wet) => {
                     let counts = tiling::WetCells::new(shape, periodic, width, wet);

@@ -1,0 +1,68 @@
+//! Many gradients of one problem, as an optimiser asks for them.
+
+use crate::{Error, Options, Problem, Result};
+use ebbtide_cluster::{Memo, Traffic, Upload, wire};
+use ebbtide_ir::RankProgram;
+use rayon::prelude::*;
+use std::sync::Arc;
+
+/// A problem whose `wrt` inputs take one value after another. [`crate::Client::evaluate`] encodes
+/// its program once, and hashes and sends only the inputs that have changed.
+pub struct Objective {
+    pub(crate) problem: Problem,
+    pub(crate) options: Options,
+    pub(crate) memo: Memo,
+    /// The ranks' instructions, without their source positions.
+    instructions: Vec<Upload>,
+}
+
+impl Objective {
+    pub fn new(problem: Problem, options: Options) -> Result<Self> {
+        problem.check(&options.gradient_goal())?;
+        let hash =
+            |rank: &RankProgram| Upload::of(&wire::encode(&(&rank.tables.types, &rank.main)));
+        let instructions = problem.program.ranks.par_iter().map(hash).collect();
+        Ok(Self { problem, options, memo: Memo::default(), instructions })
+    }
+
+    pub fn wrt(&self) -> Vec<Arc<str>> {
+        self.problem.wrt(&self.options.gradient_goal()).to_vec()
+    }
+
+    /// Gives an input of `wrt` new elements, in row-major order.
+    pub fn set(&mut self, name: &str, elements: &[f64]) -> Result<()> {
+        let is_wrt = self.wrt().iter().any(|wanted| **wanted == *name);
+        let Some(input) = self.problem.inputs.get_mut(name).filter(|_| is_wrt) else {
+            return Err(Error::Input(format!("`{name}` is not among the inputs of `wrt`")));
+        };
+        let (held, given) = (input.elements.len(), elements.len());
+        if held != given {
+            return Err(Error::Input(format!("`{name}` has {held} elements, not {given}")));
+        }
+        if input.elements.iter().zip(elements).any(|(old, new)| old.to_bits() != new.to_bits()) {
+            input.elements.copy_from_slice(elements);
+            self.memo.forget(name);
+        }
+        Ok(())
+    }
+
+    /// The name under which the cluster groups the gradients from now on.
+    pub fn set_series(&mut self, series: String) {
+        self.options.series = Some(series);
+    }
+
+    /// A hash of all that decides the gradient's bits. Unlike a job's id, it stays the same when
+    /// the model's lines move in their file.
+    pub fn fingerprint(&self) -> String {
+        let Problem { program, inputs } = &self.problem;
+        let hash = |(name, _): (&Arc<str>, _)| self.memo.input(name, &inputs[name]);
+        let values: Vec<_> = program.inputs.par_iter().map(hash).collect();
+        let version = ebbtide_runtime::NUMERICS_VERSION;
+        let all = (version, &self.instructions, &program.inputs, values, self.wrt());
+        Upload::of(&wire::encode(&all)).hash.to_string()
+    }
+
+    pub fn traffic(&self) -> Traffic {
+        self.memo.traffic()
+    }
+}

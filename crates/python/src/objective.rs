@@ -1,0 +1,39 @@
+//! Many gradients of one problem.
+
+use crate::errors::from_job;
+use crate::run::{Client, Options, Outcome, Problem, Watcher};
+use numpy::PyReadonlyArray1;
+use pyo3::prelude::*;
+
+#[pyclass]
+pub struct Objective(ebbtide::Objective);
+
+#[pymethods]
+impl Objective {
+    #[new]
+    fn new(problem: &Problem, options: &Options) -> PyResult<Self> {
+        ebbtide::Objective::new(problem.0.clone(), options.0.clone()).map(Self).map_err(from_job)
+    }
+
+    fn set(&mut self, name: &str, elements: PyReadonlyArray1<f64>) -> PyResult<()> {
+        self.0.set(name, elements.as_slice()?).map_err(from_job)
+    }
+
+    fn set_series(&mut self, series: String) {
+        self.0.set_series(series);
+    }
+
+    fn fingerprint(&self) -> String {
+        self.0.fingerprint()
+    }
+
+    /// The bytes hashed, and those sent.
+    fn traffic(&self) -> (u64, u64) {
+        let traffic = self.0.traffic();
+        (traffic.hashed_bytes, traffic.sent_bytes)
+    }
+
+    fn evaluate(&self, py: Python, client: &Client, watcher: Watcher) -> PyResult<Outcome> {
+        watcher.wait(py, |watch| client.0.evaluate(&self.0, watch)).map(Outcome)
+    }
+}
