@@ -14,6 +14,7 @@ mod error;
 mod host;
 mod job;
 pub mod limits;
+mod metrics;
 mod node;
 mod profile;
 pub mod sealed;

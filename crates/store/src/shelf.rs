@@ -4,6 +4,7 @@ use crate::{ChunkId, Disk, Error, Group, Hash, Result, Sealed, blocking};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::io::{self, ErrorKind};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 
 /// Left free, so that a full store does not stop the node's other, small writes.
@@ -34,11 +35,20 @@ pub struct Shelf {
     place: String,
     /// Chunks that were found damaged and removed, for repair to fetch again.
     damaged: Mutex<BTreeSet<ChunkId>>,
+    pub tally: Tally,
+}
+
+/// What a shelf has done since it was opened.
+#[derive(Default)]
+pub struct Tally {
+    pub written_bytes: AtomicU64,
+    pub read_bytes: AtomicU64,
+    pub damaged_chunks: AtomicU64,
 }
 
 impl Shelf {
     pub fn new(disk: Arc<dyn Disk>, place: String) -> Self {
-        Self { disk, place, damaged: Mutex::default() }
+        Self { disk, place, damaged: Mutex::default(), tally: Tally::default() }
     }
 
     /// What another node sends may have been damaged on its way.
@@ -69,6 +79,7 @@ impl Shelf {
             if disk.free_bytes()? < RESERVE_BYTES + sealed.payload.len() as u64 {
                 return Err(ErrorKind::StorageFull.into());
             }
+            self.tally.written_bytes.fetch_add(sealed.payload.len() as u64, Relaxed);
             disk.write(&id.path(), &sealed.stored())
         })
     }
@@ -77,8 +88,11 @@ impl Shelf {
     pub(crate) fn get(&self, id: ChunkId) -> Result<Option<Sealed>> {
         self.with_disk(|disk| {
             let Some(file) = disk.read(&id.path())? else { return Ok(None) };
+            self.tally.read_bytes.fetch_add(file.len() as u64, Relaxed);
             let whole = Sealed::from_stored(file).filter(|sealed| id.verify(sealed).is_some());
             if whole.is_none() {
+                self.tally.damaged_chunks.fetch_add(1, Relaxed);
+                tracing::warn!(event = "chunk_damaged", chunk = id.path());
                 self.note_damaged(id);
                 disk.remove(&id.path())?;
             }

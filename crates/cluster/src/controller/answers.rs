@@ -6,6 +6,7 @@ use super::ledger::{
 use super::raft::LogId;
 use super::{Controller, Raft};
 use crate::credentials::ADMIN;
+use crate::metrics::METRICS;
 use crate::{Error, JobId, Machine, Result, Spec, Stage, Status, Times, Upload, wire};
 use bytes::Bytes;
 use ebbtide_runtime::Progress;
@@ -20,6 +21,8 @@ use tokio::time::timeout;
 const SAVED_LISTED: usize = 100;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(strum::IntoStaticStr)]
+#[strum(serialize_all = "snake_case")]
 pub enum Ask {
     /// Answered by the leader alone.
     Ping,
@@ -117,6 +120,7 @@ pub struct Charge {
 impl Controller {
     pub async fn answer(&self, ask: Ask) -> Result<Bytes> {
         self.confirm_lead().await?;
+        METRICS.asks.with_label_values(&[<&str>::from(&ask)]).inc();
         Ok(match ask {
             Ask::Ping => wire::encode(&()),
             Ask::Beat(beat) => wire::encode(&self.beat(beat).await?),
@@ -189,7 +193,6 @@ impl Controller {
             self.news.notify_one();
         }
         if self.ledger.borrow().members.get(&beat.member.id) != Some(&beat.member) {
-            tracing::info!("node {} is up", beat.member.address);
             self.commit(Command::Join(beat.member.clone())).await?;
         }
         let seated = |epoch: &&Epoch| epoch.seats.iter().any(|seat| seat.boot == boot);

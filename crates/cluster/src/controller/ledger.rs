@@ -137,6 +137,8 @@ pub struct Setback {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(strum::IntoStaticStr, strum::VariantNames)]
+#[strum(serialize_all = "snake_case")]
 pub enum Cause {
     /// A node went away, or asked to.
     Departure,
@@ -177,6 +179,8 @@ struct Pin {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(strum::IntoStaticStr)]
+#[strum(serialize_all = "snake_case")]
 pub enum Command {
     Join(Member),
     Down(Boot),

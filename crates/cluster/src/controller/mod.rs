@@ -4,6 +4,7 @@
 //! them a voter when one is lost.
 
 mod answers;
+mod chronicle;
 pub mod ledger;
 mod log;
 mod placement;
@@ -20,6 +21,7 @@ pub use placement::{PROCESS_BYTES, overhead_bytes};
 pub use raft::Message;
 pub use rejoin::{Memento, Survey, Testimony};
 
+use crate::metrics::METRICS;
 use crate::node::Calls;
 use crate::{Error, Host, Result};
 use bytes::Bytes;
@@ -159,10 +161,13 @@ impl Controller {
     /// Succeeds if this node leads, and its ledger holds all that was committed before the call.
     async fn confirm_lead(&self) -> Result<()> {
         let raft = self.raft()?;
+        let asked = Instant::now();
         with_quorum(raft.ensure_linearizable(ReadPolicy::ReadIndex)).await?;
+        METRICS.confirming.observe(asked.elapsed().as_secs_f64());
         let term = self.log.vote();
         let mut hearsay = self.hearsay.lock().unwrap();
         if hearsay.term != term {
+            tracing::info!(event = "leading");
             *hearsay = Hearsay::new(term);
         }
         Ok(())
@@ -170,7 +175,12 @@ impl Controller {
 
     async fn commit(&self, command: Command) -> Result<Applied> {
         let wall_clock = self.host.wall_clock().as_micros() as u64;
-        with_quorum(self.raft()?.client_write(Proposal { wall_clock, command })).await?.data
+        let _timer = METRICS.committing.with_label_values(&[<&str>::from(&command)]).start_timer();
+        let news = chronicle::is_news(&command, &self.ledger.borrow()).then(|| command.clone());
+        let written = with_quorum(self.raft()?.client_write(Proposal { wall_clock, command }));
+        let applied = written.await?.data?;
+        news.inspect(|command| chronicle::note(command, &applied, &self.ledger.borrow()));
+        Ok(applied)
     }
 }
 

@@ -5,6 +5,7 @@ use super::placement::{Offer, place};
 use super::raft::{Raft, Vote};
 use super::silence::{DOUBTFUL, DOWN, Silences, TICK, Ticks};
 use super::{Beat, Controller, Headway, with_quorum};
+use crate::metrics::METRICS;
 use crate::{Error, JobId};
 use openraft::async_runtime::WatchReceiver;
 use openraft::{BasicNode, ChangeMembers};
@@ -255,7 +256,7 @@ impl Controller {
                 let mut hearsay = self.hearsay.lock().unwrap();
                 hearsay.silences.now += Ticks::from(ticked);
                 hearsay.silences.predecessor = predecessor;
-                hearsay.decide(&ledger)
+                METRICS.deciding.observe_closure_duration(|| hearsay.decide(&ledger))
             };
             if let Some(command) = command {
                 // What was refused, or lost with the lead, is decided again.
@@ -292,7 +293,7 @@ impl Controller {
                 let learn = |(id, node)| timeout(CATCHING_UP, raft.add_learner(id, node, true));
                 let learnt = futures::future::join_all(newcomers.into_iter().map(learn)).await;
                 if learnt.iter().all(|learnt| matches!(learnt, Ok(Ok(_)))) {
-                    tracing::info!("replacing a lost controller");
+                    tracing::warn!(event = "replacing_controller");
                     _ = with_quorum(raft.change_membership(wanted, false)).await;
                 }
             } else if group.non_write_voter_ids().next().is_some() {

@@ -65,7 +65,6 @@ impl Silences {
             DOUBTFUL..=DOWN => self.is_deposed(member) || is_accused(member.boot),
             _ => true,
         })?;
-        tracing::warn!("node {} is down", member.address);
         Some(Command::Down(member.boot))
     }
 

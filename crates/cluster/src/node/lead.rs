@@ -68,8 +68,8 @@ impl Node {
 
 impl Lead {
     async fn run(self) {
-        let (job, machines) = (self.charge.job, self.charge.seats.len());
-        tracing::info!("job {job}: epoch {} begins on {machines} machines", self.crew.epoch);
+        let (job, epoch) = (self.charge.job, self.crew.epoch);
+        tracing::info!(event = "epoch_began", %job, epoch, machines = self.charge.seats.len());
         let bug = || Error::Rejected("internal error: see the log of the job's first node".into());
         let attempt = AssertUnwindSafe(self.attempt()).catch_unwind().await;
         let report = match attempt.unwrap_or_else(|_| Err(Trouble::Fatal(bug()))) {
@@ -78,11 +78,12 @@ impl Lead {
             Err(Trouble::Setback(setback)) => Report::Interrupted(setback),
             Err(Trouble::Link { .. }) => unreachable!("`ask` blames every link"),
         };
-        match &report {
-            Report::Failed(error) => tracing::warn!("job {job} failed: {error}"),
-            Report::Interrupted(setback) => tracing::warn!("job {job}: {}", setback.reason),
-            _ => tracing::info!("job {job} has finished"),
-        }
+        let reason = match &report {
+            Report::Failed(error) => Some(error.to_string()),
+            Report::Interrupted(setback) => Some(setback.reason.clone()),
+            _ => None,
+        };
+        tracing::info!(event = "epoch_ended", %job, epoch, reason);
         self.report(report).await;
     }
 

@@ -10,6 +10,7 @@ mod inputs;
 mod lead;
 mod pace;
 mod preparation;
+mod readings;
 mod service;
 mod trouble;
 
@@ -17,6 +18,7 @@ pub(crate) use calls::{Calls, Request};
 
 use crate::controller::ledger::{Member, Stamp};
 use crate::controller::{Ask, Controller, Memento, Roster, Testimony, View};
+use crate::metrics::METRICS;
 use crate::{Error, Host, Result, Setup, wire};
 use bytes::Bytes;
 use crew::Crew;
@@ -115,7 +117,10 @@ impl Node {
 
     /// Answers another node.
     pub async fn serve(&self, request: Bytes) -> Bytes {
-        wire::encode(&async { self.handle(wire::decode(&request)?).await }.await)
+        let reply = wire::encode(&async { self.handle(wire::decode(&request)?).await }.await);
+        METRICS.bytes_served.with_label_values(&["in"]).inc_by(request.len() as u64);
+        METRICS.bytes_served.with_label_values(&["out"]).inc_by(reply.len() as u64);
+        reply
     }
 
     async fn handle(&self, request: Request) -> Result<Bytes> {
@@ -198,7 +203,7 @@ impl Node {
             if let Ok(fates) = self.fates().await
                 && let Err(error) = upkeep.tend(&fates).await
             {
-                tracing::warn!("upkeep of the store: {error}");
+                tracing::warn!(event = "upkeep_failed", reason = %error);
             }
             sleep(UPKEEP_INTERVAL).await;
         }

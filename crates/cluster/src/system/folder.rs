@@ -15,7 +15,8 @@ use std::time::Duration;
 const NODE_LOCK: &str = "node.lock";
 const CLIENTS_LOCK: &str = "clients.lock";
 const RAFT_LOG: &str = "raft.redb";
-const MESSAGES: &str = "node.log";
+const EVENTS: &str = "node.log";
+const MESSAGES: &str = "node.stderr";
 /// Names the cluster that the folder's data belongs to.
 const ENROLMENT: &str = "enrolment";
 
@@ -83,7 +84,11 @@ impl Folder {
         self.open(CLIENTS_LOCK)
     }
 
-    /// Where a node that was started in the background writes its messages.
+    pub fn events(&self) -> PathBuf {
+        self.0.join(EVENTS)
+    }
+
+    /// The standard error of a node in the background, and of its workers. Only a crash fills it.
     pub fn messages(&self) -> Result<File> {
         const MOST_BYTES: u64 = 16 << 20;
         let path = self.0.join(MESSAGES);
@@ -130,7 +135,7 @@ impl Folder {
         };
         match open()? {
             Err(error) if error.kind() == ErrorKind::InvalidData => {
-                tracing::error!("{error}; putting it aside");
+                tracing::error!(event = "raft_log_put_aside", reason = %error);
                 fs::rename(&path, path.with_extension("damaged")).at(path.display())?;
                 open()?
             }

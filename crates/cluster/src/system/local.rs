@@ -190,7 +190,10 @@ impl Starting {
     pub fn joined(self, deadline: Instant) -> Result<()> {
         let time = deadline.saturating_duration_since(Instant::now());
         self.announcement.recv_timeout(time).unwrap_or_else(|_| {
-            Err(Error::Unavailable(format!("a node did not start: see {}/node.log", self.folder)))
+            Err(Error::Unavailable(format!(
+                "a node did not start: see node.log and node.stderr in {}",
+                self.folder
+            )))
         })
     }
 }

@@ -3,6 +3,7 @@
 mod folder;
 mod http;
 mod local;
+mod logs;
 mod network;
 mod processes;
 
@@ -30,8 +31,8 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::{sleep, timeout};
-use tracing_subscriber::prelude::*;
 
+const VERSION: &str = env!("CARGO_PKG_VERSION");
 const DEFAULT_PORT: u16 = 7400;
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
@@ -74,14 +75,12 @@ fn parse_ports(text: &str) -> Result<RangeInclusive<u16>, &'static str> {
 
 /// Runs until it is told to stop, by SIGTERM or SIGINT, and has handed over its jobs.
 pub fn run_node(options: NodeOptions) -> Result<()> {
-    let ours =
-        tracing_subscriber::filter::Targets::new().with_target("ebbtide", tracing::Level::INFO);
-    let format = tracing_subscriber::fmt::layer().with_target(false).with_writer(io::stderr);
-    _ = tracing_subscriber::registry()
-        .with(format.log_internal_errors(false))
-        .with(ours)
-        .try_init();
-    let stopped = Process::new(&options).and_then(|process| process.run());
+    let stopped = Process::new(&options).and_then(|process| {
+        // The nodes of a shared folder would rotate one another's files.
+        let file = (options.cluster.is_some() || options.managed).then(|| process.folder.events());
+        let _log = logs::start(file.as_deref(), !options.managed);
+        process.run().inspect_err(|error| tracing::error!(event = "node_failed", reason = %error))
+    });
     if options.managed {
         local::announce(&stopped);
     }
@@ -181,7 +180,7 @@ impl<'a> Process<'a> {
                 End::Failed(error) if self.options.embedded => return Err(error),
                 End::Failed(error) => {
                     // A disk that is full may not stay so.
-                    tracing::error!("{error}; starting again");
+                    tracing::error!(event = "node_restarting", reason = %error);
                     std::thread::sleep(10 * POLL_INTERVAL);
                 }
             }
@@ -197,7 +196,7 @@ impl<'a> Process<'a> {
         };
         let listener = self.listener.try_clone().at(&self.address)?;
         tokio::spawn(network::accept(listener, &credentials, node.clone())?);
-        tracing::info!("listening as {}", self.address);
+        tracing::info!(event = "node_listening", address = self.address, version = VERSION);
         let duties = async {
             if self.options.managed {
                 node.joined().await;
@@ -214,7 +213,7 @@ impl<'a> Process<'a> {
                 _ = terminate.recv() => {}
                 _ = interrupt.recv() => {}
             }
-            tracing::info!("handing over, then stopping");
+            tracing::info!(event = "node_stopping");
             node.leave().await;
         };
         tokio::select! {

@@ -1,5 +1,7 @@
 //! The HTTP interface, which `docs/cluster.md` describes.
 
+mod monitoring;
+
 use crate::credentials::Credentials;
 use crate::{Error, JobId, Node, Result, Spec, Status, Upload, limits};
 use axum::body::{Body, HttpBody};
@@ -51,7 +53,9 @@ pub fn routes(node: Arc<Node>, credentials: Credentials) -> Router {
         .route("/v1/jobs/{job}/result", get(result))
         .route("/v1/jobs/{job}/copies", get(copies))
         .route("/v1/machines", get(machines))
+        .merge(monitoring::routes())
         .layer(middleware::from_fn_with_state(Arc::new(credentials), admit))
+        .layer(middleware::from_fn(monitoring::observe))
         .with_state(node)
 }
 
@@ -71,8 +75,8 @@ async fn admit(State(keys): State<Arc<Credentials>>, mut request: Request, next:
         let error = Error::Rejected("the token is missing, or not of this cluster".into());
         return (StatusCode::UNAUTHORIZED, error).into_response();
     };
-    request.extensions_mut().insert(User(user));
-    next.run(request).await
+    request.extensions_mut().insert(User(user.clone()));
+    (Extension(User(user)), next.run(request).await).into_response()
 }
 
 impl IntoResponse for Error {
@@ -84,7 +88,8 @@ impl IntoResponse for Error {
             Self::Lost(_) => StatusCode::GONE,
             Self::Unavailable(_) => StatusCode::SERVICE_UNAVAILABLE,
         };
-        (code, Json(Failure { message: self.to_string(), error: self })).into_response()
+        let failure = Failure { message: self.to_string(), error: self.clone() };
+        (code, Extension(self), Json(failure)).into_response()
     }
 }
 

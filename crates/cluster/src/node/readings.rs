@@ -1,0 +1,32 @@
+//! How this node stands, for Prometheus.
+
+use super::Node;
+use crate::metrics::Readings;
+use ebbtide_store::blocking;
+use std::sync::atomic::Ordering::Relaxed;
+
+impl Node {
+    /// The leader adds the figures of the whole cluster.
+    pub async fn metrics(&self) -> String {
+        let readings = Readings::default();
+        let leads = match &self.controller {
+            Some(controller) => controller.take_readings(&readings).await,
+            None => false,
+        };
+        readings.level("leader", "Whether this node leads", u8::from(leads).into());
+        let epochs = self.known.borrow().crews.len();
+        readings.level("node_jobs", "The jobs that have a part on this node", epochs as f64);
+        if let Ok(bytes) = blocking(|| self.disk.free_bytes()) {
+            readings.level("store_free_bytes", "On this node's disk", bytes as f64);
+        }
+        let tally = &self.shelf.tally;
+        for (name, help, count) in [
+            ("store_written_bytes_total", "To this node's disk", &tally.written_bytes),
+            ("store_read_bytes_total", "From this node's disk", &tally.read_bytes),
+            ("store_damaged_chunks_total", "Found on this node's disk", &tally.damaged_chunks),
+        ] {
+            readings.total(name, help, count.load(Relaxed));
+        }
+        readings.into_text()
+    }
+}

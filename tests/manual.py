@@ -1,0 +1,40 @@
+"""Running the manual's examples, and the other programs that they need."""
+
+import os
+import re
+import shutil
+import subprocess
+from pathlib import Path
+
+import pytest
+from harness import EXECUTABLE, PATIENCE_S
+
+DOCS = Path(__file__).parents[1] / "docs"
+
+
+def blocks(text, language):
+    found = re.findall(rf"```{language}\n(.*?)```", text, re.DOTALL)
+    assert found
+    return found
+
+
+def program(name):
+    if found := shutil.which(name):
+        return found
+    assert "EBBTIDE_SKIP_NOTHING" not in os.environ, f"{name} is not on the PATH"
+    pytest.skip(f"{name} is not on the PATH")
+
+
+def shell(script, folder):
+    """The output of a script that must succeed."""
+    program("curl"), program("jq")
+    done = subprocess.run(
+        ["bash", "-euo", "pipefail", "-c", script],
+        cwd=folder,
+        env=os.environ | {"PATH": f"{EXECUTABLE.parent}:{os.environ['PATH']}"},
+        capture_output=True,
+        text=True,
+        timeout=PATIENCE_S,
+    )
+    assert done.returncode == 0, done.stdout + done.stderr
+    return done.stdout
