@@ -61,6 +61,19 @@ class Node:
         self.signal(signal.SIGKILL)
         eventually(lambda: not alive(self.process), "the node to die")
 
+    def damage_scratch(self, content):
+        """Flips the bits of `content` in the node's unnamed files, and counts those that had it."""
+        count = 0
+        for link in Path(f"/proc/{self.process.pid}/fd").iterdir():
+            with suppress(FileNotFoundError):
+                if link.readlink().parent == self.dir / "scratch":
+                    with link.open("r+b") as file:
+                        if (at := file.read().find(content)) >= 0:
+                            file.seek(at)
+                            file.write(bytes(byte ^ 1 for byte in content))
+                            count += 1
+        return count
+
     def destroy(self):
         self.kill()
         shutil.rmtree(self.dir)

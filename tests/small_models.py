@@ -42,6 +42,20 @@ def ring(comm, inputs):
     eb.add_misfit(eb.time_loop(step, share(comm, inputs["x"]), steps=3))
 
 
+def forced(comm, inputs):
+    """Reads a record of the forcing in every step, and so for as long as the job runs."""
+
+    def step(x, n):
+        comm.send(np.sin(x + inputs["forcing"][n][comm.rank]), (comm.rank + 1) % comm.size)
+        x = comm.recv(x.shape, (comm.rank - 1) % comm.size)
+        eb.add_misfit(x * x)
+        eb.record("volume", np.sum(x))
+        return x
+
+    eb.default_wrt("x")
+    eb.time_loop(step, inputs["x"][comm.rank], steps=inputs["forcing"].shape[0])
+
+
 def faint(comm, inputs):
     eb.add_misfit(1 + 1e-11 * share(comm, inputs["x"]))
 

@@ -9,6 +9,7 @@ import time
 from contextlib import ExitStack, contextmanager, suppress
 from signal import SIGCONT, SIGKILL, SIGSTOP, SIGTERM
 
+import numpy as np
 import psutil
 import pytest
 from cases import coastal, endless
@@ -132,6 +133,19 @@ def test_kept_payloads_outlive_their_workers(start_cluster, desk, inputs, unbrok
     assert job.checksum() == unbroken
     # The count starts afresh with each epoch, and this one had no first pass.
     assert cluster.ask("result", job.id, out=desk.out)["offline_steps"] > 0
+
+
+def test_a_damaged_copy_of_an_input_is_fetched_again(start_cluster, desk):
+    forcing, model = np.random.default_rng(0).random((30_000, 6, 4)), f"{MODELS}:forced"
+    inputs = desk.save({"x": np.ones((6, 4)), "forcing": forcing})
+    unbroken = desk.gradient(inputs, model, threads=2, **SETTINGS)
+    cluster = start_cluster()
+    job = cluster.submit(inputs, model)
+    lead = cluster.nodes[job.until(lambda status: status["forward_steps"], "a step")["nodes"][0]]
+    # The reverse sweep reads this record last.
+    assert lead.damage_scratch(forcing[0].tobytes()) == 1
+    assert job.checksum() == unbroken.checksum
+    assert job.status()["recoveries"] == 1
 
 
 @KILL_OR_PAUSE

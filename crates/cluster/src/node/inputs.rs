@@ -3,7 +3,9 @@
 use super::Node;
 use super::caches::Fate;
 use crate::error::At;
+use crate::worker::paginate;
 use crate::{JobId, Result, ScratchFile};
+use bytes::Bytes;
 use ebbtide_store::{Blob, Hash, blocking};
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, Weak};
@@ -12,7 +14,7 @@ use std::time::Duration;
 /// How long a file outlasts an unfinished epoch, in case the job goes on here.
 const LINGER: Duration = Duration::from_secs(10);
 
-pub type Files = Mutex<BTreeMap<(JobId, Hash), Weak<dyn ScratchFile>>>;
+pub type Files = Arc<Mutex<BTreeMap<(JobId, Hash), Weak<dyn ScratchFile>>>>;
 
 impl Node {
     pub(super) async fn input_file(
@@ -29,9 +31,13 @@ impl Node {
         let (mut files, held) = (self.inputs.lock().unwrap(), file.clone());
         files.retain(|_, file| file.strong_count() > 0);
         files.insert((job, blob.hash), Arc::downgrade(&file));
+        let files = self.inputs.clone();
         tokio::spawn(async move {
-            if !matches!(fate.await, Fate::Done) {
-                tokio::time::sleep(LINGER).await;
+            match fate.await {
+                Fate::Done => {}
+                // It may be what was damaged, so the next epoch fetches it anew.
+                Fate::Faulty => drop(files.lock().unwrap().remove(&(job, blob.hash))),
+                Fate::Interrupted => tokio::time::sleep(LINGER).await,
             }
             drop(held);
         });
@@ -41,7 +47,13 @@ impl Node {
     async fn download(&self, blob: Blob) -> Result<Arc<dyn ScratchFile>> {
         let mut file = self.host.scratch_file()?;
         let place = format!("scratch space of node {}", self.me.address);
-        self.store.read(blob, |chunk| blocking(|| file.write_all(&chunk)).at(&place)).await?;
+        let mut start = 0;
+        let append = |chunk: Bytes| {
+            let written = blocking(|| file.write_all(&paginate(start, &chunk)));
+            start += chunk.len();
+            written.at(&place)
+        };
+        self.store.read(blob, append).await?;
         Ok(file.into())
     }
 }

@@ -1,11 +1,13 @@
 //! The process in which a job's code runs. It does what its node orders, and dies with it.
 
+mod input_file;
 mod prepare;
 mod prepared;
 mod protocol;
 mod ranks;
 mod saver;
 
+pub use input_file::{InputFile, paginate};
 pub use prepare::prepare;
 pub use prepared::recall_or_prepare;
 pub use protocol::*;

@@ -1,7 +1,8 @@
 //! Running one worker's ranks.
 
 use super::{
-    Assignment, Event, Line, Order, PULSE_INTERVAL, Portion, Pulse, Saver, Settings, out_of_turn,
+    Assignment, Event, InputFile, Line, Order, PULSE_INTERVAL, Portion, Pulse, Saver, Settings,
+    out_of_turn,
 };
 use crate::credentials::server_name;
 use crate::error::At;
@@ -9,14 +10,12 @@ use crate::{Error, Result, wire};
 use ebbtide_comm::testing::{Delayed, Disturbance};
 use ebbtide_comm::{self as comm, Transport, tcp};
 use ebbtide_kernels::{Binary, Library};
-use ebbtide_runtime::{CheckpointSource, Input, Inputs, Plan, Resume, Setup, Source, Worker};
+use ebbtide_runtime::{CheckpointSource, Input, Inputs, Plan, Resume, Setup, Worker};
 use rayon::prelude::*;
 use std::collections::HashMap;
 use std::fs::File;
-use std::io;
 use std::net::{SocketAddr, TcpListener, ToSocketAddrs};
 use std::ops::ControlFlow;
-use std::os::unix::fs::FileExt;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
@@ -197,13 +196,4 @@ fn resolve(peers: &[String]) -> Result<Vec<SocketAddr>> {
         Ok(address)
     });
     resolve.collect()
-}
-
-/// The machine's workers share its pages.
-struct InputFile(File);
-
-impl Source for InputFile {
-    fn read(&self, start: usize, into: &mut [f64]) -> io::Result<()> {
-        self.0.read_exact_at(bytemuck::cast_slice_mut(into), start as u64 * 8)
-    }
 }

@@ -3,12 +3,12 @@
 use crate::chance;
 use crate::world::{Network, machine_at};
 use bytes::Bytes;
-use ebbtide_cluster::worker::{self, Assignment, Event, Need, Order, Pulse, Tools};
+use ebbtide_cluster::worker::{self, Assignment, Event, InputFile, Need, Order, Pulse, Tools};
 use ebbtide_cluster::{Result, ScratchFile, WorkerLink};
 use ebbtide_comm::testing::MemoryVolume;
 use ebbtide_comm::{self as comm, Fault, Transport};
 use ebbtide_ir::Rank;
-use ebbtide_runtime::{Boundary, CheckpointSource, Part, Tensor};
+use ebbtide_runtime::{Boundary, CheckpointSource, Input, Part};
 use std::collections::{BTreeMap, HashMap};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
@@ -282,9 +282,9 @@ impl Line {
 fn inputs(network: &Network, assignment: &Assignment) -> ebbtide_runtime::Inputs {
     let files = &network.shared().workers.files;
     let inputs = assignment.inputs.iter().map(|(name, (shape, path))| {
-        let (bytes, _) = files[number(path)].as_chunks();
-        let elements = bytes.iter().copied().map(f64::from_le_bytes).collect();
-        (name.clone(), Tensor { shape: shape.clone(), elements }.into())
+        let copy = MemoryVolume::default();
+        copy.bytes().clone_from(&files[number(path)]);
+        (name.clone(), Input { shape: shape.clone(), source: Arc::new(InputFile(copy)) })
     });
     inputs.collect()
 }

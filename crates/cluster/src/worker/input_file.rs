@@ -1,0 +1,92 @@
+//! A node's copy of an input, which its workers share. A streamed input is read from it for hours,
+//! and the disk may change it meanwhile, so every page ends in a checksum.
+
+use ebbtide_comm::Volume;
+use ebbtide_runtime::Source;
+use std::io;
+use twox_hash::XxHash3_64;
+
+/// Small, since a rank reads its tile in short rows.
+const PAGE_BYTES: usize = 1 << 10;
+const STORED_PAGE_BYTES: usize = PAGE_BYTES + size_of::<u64>();
+/// Bounds what a read needs besides the array that it fills.
+const PAGES_AT_ONCE: usize = 16;
+
+pub struct InputFile<V>(pub V);
+
+/// What is stored for the part of an input that begins at byte `start`, which must begin a page.
+pub fn paginate(start: usize, bytes: &[u8]) -> Vec<u8> {
+    assert!(start.is_multiple_of(PAGE_BYTES), "only an input's last page may be short");
+    let mut stored = vec![0; bytes.len().div_ceil(PAGE_BYTES) * STORED_PAGE_BYTES];
+    let pages = bytes.chunks(PAGE_BYTES).zip(stored.chunks_mut(STORED_PAGE_BYTES));
+    for (number, (bytes, stored)) in (start / PAGE_BYTES..).zip(pages) {
+        let (page, end) = stored.split_at_mut(PAGE_BYTES);
+        page[..bytes.len()].copy_from_slice(bytes);
+        end.copy_from_slice(&checksum(number, page));
+    }
+    stored
+}
+
+/// It takes in the page's number, so that no other page will do.
+fn checksum(number: usize, page: &[u8]) -> [u8; 8] {
+    XxHash3_64::oneshot_with_seed(number as u64, page).to_le_bytes()
+}
+
+impl<V: Volume> Source for InputFile<V> {
+    fn read(&self, start: usize, into: &mut [f64]) -> io::Result<()> {
+        let (mut at, mut into) = (start * size_of::<f64>(), bytemuck::cast_slice_mut(into));
+        let (end, mut stored) = (at + into.len(), Vec::new());
+        while at < end {
+            let first = at / PAGE_BYTES;
+            let count = PAGES_AT_ONCE.min(end.div_ceil(PAGE_BYTES) - first);
+            stored.resize(count * STORED_PAGE_BYTES, 0);
+            self.0.read((first * STORED_PAGE_BYTES) as u64, &mut stored)?;
+            for (number, stored) in (first..).zip(stored.chunks(STORED_PAGE_BYTES)) {
+                let (page, expected) = stored.split_at(PAGE_BYTES);
+                if checksum(number, page) != expected {
+                    return Err(io::Error::other("the node's copy of it is damaged"));
+                }
+                at += io::Write::write(&mut into, &page[at % PAGE_BYTES..])?;
+            }
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use ebbtide_comm::testing::MemoryVolume;
+
+    fn stored(elements: &[f64]) -> InputFile<MemoryVolume> {
+        let (head, tail) = bytemuck::cast_slice(elements).split_at(2 * PAGE_BYTES);
+        let volume = MemoryVolume::default();
+        volume.write(0, &[paginate(0, head), paginate(head.len(), tail)].concat()).unwrap();
+        InputFile(volume)
+    }
+
+    #[test]
+    fn any_run_reads_back() {
+        let elements: Vec<_> = (0..5000).map(f64::from).collect();
+        let file = stored(&elements);
+        for run in [0..0, 7..7, 0..5000, 1..2, 127..129, 128..256, 100..4321, 4999..5000] {
+            let mut found = vec![-1.0; run.len()];
+            file.read(run.start, &mut found).unwrap();
+            assert_eq!(found, elements[run]);
+        }
+    }
+
+    #[test]
+    fn no_flipped_bit_or_misplaced_page_is_read() {
+        let file = stored(&Vec::from_iter((0..300).map(f64::from)));
+        let is_read = || file.read(0, &mut [0.0; 300]).is_ok();
+        for at in 0..3 * STORED_PAGE_BYTES {
+            file.0.bytes()[at] ^= 1;
+            assert!(!is_read(), "{at}");
+            file.0.bytes()[at] ^= 1;
+        }
+        assert!(is_read());
+        file.0.bytes().rotate_left(STORED_PAGE_BYTES);
+        assert!(!is_read());
+    }
+}
