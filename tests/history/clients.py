@@ -192,6 +192,7 @@ class Load:
             for client in clients:
                 client.result()
             list(pool.map(self.audit, self.jobs))
+            self.ask("admin", "machines")
 
 
 def main():

@@ -3,9 +3,10 @@
     promises.py WORKLOAD HISTORY [FAULTS]
 
 FAULTS has a JSON object on each line: its `kind`, the `nodes` that it hit by address, and its
-`start` and `end` on the clients' clock. A lost disk is a fault of the kind `destroy`. A `power`
-cut keeps the disk, and a `pause` or a `cut` of links the processes too. Other kinds, such as
-`slow disk` and `full disk`, stop no machine.
+`start` and `end` on the clients' clock. A disk that is lost or comes back old is a fault of the
+kind `destroy`. A `power` cut, a `blackout` or a `stop` by SIGTERM keeps the disk, and a `pause`
+or a `cut` of links the processes too. Other kinds, such as `slow disk` and `full disk`, stop no
+machine. A `damaged cache` of kernels or prepared jobs excuses nothing.
 
 Each promise yields `None` for a piece of evidence that bears it out, and a sentence for one that
 breaks it. One answer is held against another only if it was asked for after the other had come.
@@ -19,6 +20,7 @@ from pathlib import Path
 
 RUNNING = ("forward", "reverse", "saving")
 STRANGERS = ("guest", "forger")
+STOPPING = ("destroy", "power", "blackout", "stop", "pause", "cut")
 OUT_OF_REACH = "cannot use the cluster"
 # How long a fault's effects may last: the slowest detection, a backoff and a restart.
 SETTLE_S = 30
@@ -28,6 +30,8 @@ REPAIR_S = 10
 PROGRESS_S = 300
 # The slowest detection is that of a cut link, which may have to wait for an election.
 NOTICE_S = 8 + 4
+# A client gives a node 20 s to answer, and the next may have to wait for an election.
+ANSWER_S = 20 + 4
 
 
 def place(progress):
@@ -50,7 +54,8 @@ def option(case, name, default=None):
 
 class History:
     def __init__(self, cases, events, faults):
-        self.cases, self.faults = cases, faults
+        self.cases, self.all_faults = cases, faults
+        self.faults = [fault for fault in faults if fault["kind"] != "damaged cache"]
         self.events = sorted(events, key=lambda event: event["start"])
         self.owned = [event for event in self.events if event["user"] not in STRANGERS]
         self.jobs, self.case_names = defaultdict(list), defaultdict(set)
@@ -87,8 +92,9 @@ class History:
         return [f for f in self.faults if f["start"] < end and start < f["end"] + SETTLE_S]
 
     def most_hit_at_once(self, start, end):
-        """The most machines that were hurt at one moment."""
+        """The most machines that were stopped, or could not write, at one moment."""
         faults = self.faults_during(start, end)
+        faults = [fault for fault in faults if fault["kind"] in (*STOPPING, "full disk")]
         at = [[f for f in faults if f["start"] <= g["start"] <= f["end"]] for g in faults]
         return max((len({node for f in both for node in f["nodes"]}) for both in at), default=0)
 
@@ -106,7 +112,7 @@ class History:
 
     def hits(self):
         """For each fault, the last status of every job that was running on its machines."""
-        for fault in self.faults:
+        for fault in self.all_faults:
             found = []
             for job in self.jobs:
                 recent = [e for e in self.statuses(job) if 0 < fault["start"] - e["end"] < 2]
@@ -207,6 +213,28 @@ def resumes_from_newest_checkpoint(history):
                 yield unless(False, newest, later)
 
 
+def stopping_loses_no_work(history):
+    """A job whose node gets SIGTERM takes a checkpoint before it moves."""
+    for fault, found in history.hits():
+        for before in found if fault["kind"] == "stop" else ():
+            was, since = before["answer"], history.statuses(before["job"])
+            since = [e for e in since if e["answer"]["recoveries"] > was["recoveries"]]
+            for later in [e for e in since if e["answer"]["stage"] in (*RUNNING, "saved")][:1]:
+                yield unless(place(later["answer"]["resumed_from"]) >= place(was), before, later)
+
+
+def controllers_are_replaced(history):
+    """There are never two leaders, and in the end as many controllers are up as at first."""
+    lists = [e for e in history.owned if e["command"] == "machines" and e["answer"]]
+
+    def count(event, role):
+        return sum(machine[role] and machine["up"] for machine in event["answer"]["machines"])
+
+    yield from (unless(count(event, "leader") <= 1, event) for event in lists)
+    if not history.faults_during(lists[-1]["start"], lists[-1]["end"]):
+        yield unless(count(lists[-1], "controller") == count(lists[0], "controller"), lists[-1])
+
+
 def ends_are_final(history):
     """A job that has failed or was cancelled stays so. Only its owner cancels it."""
     for earlier, later in history.successions():
@@ -243,10 +271,14 @@ def only_models_fail(history):
 
 
 def no_recovery_without_a_fault(history):
-    """Load alone is not taken for a failure."""
+    """Load alone is not taken for a failure, nor is a fault of one machine of another job."""
     for earlier, later in history.successions():
         was, now = earlier["answer"], later["answer"]
-        if was["stage"] in RUNNING and not history.faults_during(earlier["start"], later["end"]):
+        faults = history.faults_during(earlier["start"], later["end"])
+        # A job that lacks machines may move to more at any time.
+        if len(was["nodes"]) == option(history.case(later), "--machines"):
+            faults = [f for f in faults if len(f["nodes"]) > 1 or f["nodes"][0] in was["nodes"]]
+        if was["stage"] in RUNNING and not faults:
             # A recovery is counted only when the job has left the queue again.
             unbroken = now["recoveries"] == was["recoveries"] and now["stage"] != "queued"
             yield unless(unbroken, earlier, later)
@@ -274,10 +306,12 @@ def losses_are_noticed(history):
 
 
 def available(history):
-    """Requests are answered unless several machines are hurt at once."""
+    """Unless several machines are stopped at once, requests are answered, and small ones soon."""
     for event in history.owned:
         if history.most_hit_at_once(event["start"], event["end"]) <= 1:
             yield unless(event["exit"] is not None and OUT_OF_REACH not in event["message"], event)
+            if event["command"] in ("status", "machines"):
+                yield unless(event["end"] - event["start"] < ANSWER_S, event)
 
 
 def progress(history):
@@ -337,6 +371,8 @@ PROMISES = [
     saved_stays_saved,
     jobs_are_not_forgotten,
     resumes_from_newest_checkpoint,
+    stopping_loses_no_work,
+    controllers_are_replaced,
     ends_are_final,
     only_models_fail,
     no_recovery_without_a_fault,

@@ -10,7 +10,7 @@ from math import inf
 import promises
 from clients import Load, record_references
 from faults import Cluster, lasting
-from harness import EXECUTABLE, eventually
+from harness import EXECUTABLE, alive, eventually
 from promises import PROMISES, RUNNING, History, check, read_lines
 from workload import COMPLAINT, MIB, Workload
 
@@ -40,6 +40,10 @@ def record(folder):
         cluster.up()
         faults.append(fault | {"end": time.time()})
 
+    def stop(node):
+        node.process.terminate()
+        eventually(lambda: not alive(node.process), "the node to stop")
+
     def pause(node):
         # The silence of the controllers' leader counts only from the next election.
         seconds = 12 if node is cluster.leader() else 6
@@ -52,10 +56,11 @@ def record(folder):
         with ThreadPoolExecutor() as beside:
             loaded = beside.submit(load.run, seed=0)
             try:
-                inflict("pause", checkpointed(0)["nodes"][:1], pause)
-                checkpointed(1)
+                inflict("stop", checkpointed(0)["nodes"][-1:], stop)
+                inflict("pause", checkpointed(1)["nodes"][:1], pause)
+                checkpointed(2)
                 inflict("blackout", list(cluster.nodes), lambda node: node.kill())
-                inflict("destroy", checkpointed(2)["nodes"][:1], lambda node: node.destroy())
+                inflict("destroy", checkpointed(3)["nodes"][:1], lambda node: node.destroy())
             finally:
                 load.stop()
             loaded.result()
@@ -84,6 +89,7 @@ def sent(command, user="ada", exit=0):
     return lambda event: (event["command"], event["user"], event["exit"]) == (command, user, exit)
 
 
+LEADER = {"address": "a", "up": True, "controller": True, "leader": True}
 # A promise; which events to doctor, and how many from the end; their new answers or fields.
 LIES = [
     ("same_bits", sent("verify"), 1, {"checksum": "0" * 64}),
@@ -96,6 +102,8 @@ LIES = [
     ("saved_stays_saved", sent("verify"), 1, {"copies": 2}),
     ("jobs_are_not_forgotten", sent("status"), 1, {"answer": None, "message": "there is no job"}),
     ("resumes_from_newest_checkpoint", resumed, 0, {"resumed_from": None}),
+    ("stopping_loses_no_work", resumed, 0, {"resumed_from": None}),
+    ("controllers_are_replaced", sent("machines", "admin"), 1, {"machines": [LEADER, LEADER]}),
     ("ends_are_final", failed, 1, {"stage": "forward"}),
     ("ends_are_final", failed, 1, {"stage": "cancelled"}),
     ("only_models_fail", failed, 1, {"stage": "queued", "note": COMPLAINT}),

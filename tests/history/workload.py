@@ -1,6 +1,6 @@
 """Writes the programs and inputs that `clients.py` submits, so that it needs no Python package.
 
-workload.py FOLDER        for sixteen machines of four cores, and a spare or two
+workload.py FOLDER        for sixteen machines of five cores, and a spare or two
 """
 
 import json
@@ -15,6 +15,7 @@ from ebbtide.models.coastal_inputs import Case, make_inputs
 
 EXECUTABLE = Path(sys.executable).with_name("ebbtide")
 EXAMPLES = Path(__file__).parents[2] / "examples"
+SMALL_MODELS = Path(__file__).absolute().parents[1] / "small_models.py"
 MIB = 2**20
 COMPLAINT = "the model has had enough"
 
@@ -77,7 +78,7 @@ def main(folder):
 
     folder.mkdir(parents=True, exist_ok=True)
     workload = Workload(folder)
-    grid, wide = make_inputs(Case(steps=2000)), "--machines 16 --threads 3"
+    grid, wide = make_inputs(Case(steps=2000)), "--machines 16 --threads 4"
     habits = "follow duplicate"
     workload.add("main", "coastal", grid, 512, 48 * MIB, wide, habits, "depth", offline=True)
     narrow, habits = "--machines 3 --threads 1", "follow duplicate cancel"
@@ -91,6 +92,9 @@ def main(folder):
     tracks["tide"] /= 20
     model = f"{EXAMPLES.absolute()}/drifters.py:drifters"
     workload.add("drifters", model, tracks, 6, 32 * MIB, narrow, habits, "stream")
+    forcing = np.random.default_rng(0).random((10_000, 3, 16))
+    inputs, model = {"x": np.ones((3, 16)), "forcing": forcing}, f"{SMALL_MODELS}:forced"
+    workload.add("forced", model, inputs, 3, 8 * MIB, narrow, "follow", "forcing")
     workload.add_small_jobs("--machines 2 --threads 1", doomed_steps=10_000)
     workload.save()
 
