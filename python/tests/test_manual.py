@@ -15,7 +15,7 @@ from ebbtide.tracing.array import FUNCTIONS
 DOCS = Path(__file__).parents[2] / "docs"
 
 
-@pytest.mark.parametrize("page", ["models.md", "python.md", "files.md"])
+@pytest.mark.parametrize("page", ["models.md", "mpi.md", "python.md", "files.md"])
 def test_the_code_runs(page, tmp_path, monkeypatch):
     blocks = re.findall(r"```python\n(.*?)```", (DOCS / page).read_text(), re.DOTALL)
     assert blocks
@@ -31,7 +31,7 @@ def test_the_listed_numpy_functions_are_those_that_trace():
 
 
 def test_every_function_method_and_option_is_mentioned():
-    text = (DOCS / "models.md").read_text() + (DOCS / "python.md").read_text()
+    text = "".join((DOCS / page).read_text() for page in ["models.md", "mpi.md", "python.md"])
     names = {name for name in eb.__all__ if name.islower()} | set(Options.__annotations__)
     for kind in (eb.Comm, eb.Grid, eb.Gauges, eb.Mesh):
         names |= {name for name in vars(kind) if not name.startswith("_")}
