@@ -1,10 +1,9 @@
 //! Builds a [`Source`] with `rustc`, through a cache named by content.
 
-use crate::Error;
 use crate::source::{Source, Variants};
+use crate::{Compiler, Error};
 use serde::{Deserialize, Serialize};
 use std::path::Path;
-use std::process::Command;
 use std::sync::Arc;
 
 /// The vector instructions that kernels use. All give the same bits.
@@ -53,9 +52,9 @@ pub struct Binary {
     pub(crate) job: usize,
 }
 
-/// The bundled linker and no standard library: a node needs `rustc` and nothing else.
+/// Every compiler gives the same bits, so the cache does not ask which built an entry.
 const FLAGS: &str = "--edition=2021 --crate-type=cdylib --crate-name=kernels -Copt-level=3 \
-    -Cpanic=abort -Ccodegen-units=64 -Clto=off -Cstrip=debuginfo -Clinker=rust-lld -Clinker-flavor=ld.lld";
+    -Cpanic=abort -Ccodegen-units=64 -Clto=off -Cstrip=debuginfo";
 
 impl Source {
     pub fn kernels(&self) -> usize {
@@ -110,13 +109,13 @@ fn compile(text: String, isa: Isa, cache: &Path) -> Result<Vec<u8>, Error> {
     std::fs::create_dir_all(cache).map_err(failed)?;
     let work = tempfile::tempdir_in(cache).map_err(failed)?;
     std::fs::write(work.path().join("kernels.rs"), text).map_err(failed)?;
-    let output = Command::new("rustc")
+    let output = Compiler::find(work.path())?
+        .command(work.path())
         .args(FLAGS.split_whitespace())
         .arg(format!("-Ctarget-feature={}", isa.features()))
         .args(["kernels.rs", "-o", "kernels.so"])
-        .current_dir(work.path())
         .output()
-        .map_err(Error::NoCompiler)?;
+        .map_err(failed)?;
     if !output.status.success() {
         return Err(Error::Compile(
             String::from_utf8_lossy(&output.stderr).chars().take(4000).collect(),

@@ -6,6 +6,7 @@
 //! This crate knows nothing of messages.
 
 mod build;
+mod compiler;
 mod cut;
 mod emit;
 mod frame;
@@ -16,6 +17,7 @@ mod source;
 mod verdict;
 
 pub use build::{Binary, Isa};
+pub use compiler::Compiler;
 pub use library::Library;
 pub use source::{Source, fuse};
 pub use verdict::Verdict;
@@ -23,9 +25,12 @@ pub use verdict::Verdict;
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
     #[error(
-        "cannot start rustc, which compiles a model's kernels: {0}. Install Rust, and put rustc on the PATH"
+        "compiling a model needs rustc {oldest} or newer, and none was found:\n{0}\
+         Get it from https://rustup.rs or with `conda install -c conda-forge rust` (neither needs \
+         root), or name one in RUSTC.\n--interpret needs none, and gives the same bits more slowly.",
+        oldest = compiler::OLDEST
     )]
-    NoCompiler(std::io::Error),
+    NoCompiler(String),
     #[error("rustc could not build the kernels:\n{0}")]
     Compile(String),
     #[error("cannot write kernels to {}: {source}", path.display())]
