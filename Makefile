@@ -5,8 +5,9 @@ PYTHON ?= python3
 BIN := .venv/bin
 WORKSPACE := --release --workspace
 DEVELOP := PIP_QUIET=1 VIRTUAL_ENV=$(CURDIR)/.venv $(BIN)/maturin develop --release
+export MATURIN_NO_MISSING_BUILD_BACKEND_WARNING := 1
 
-.PHONY: install demo test lint bench clean
+.PHONY: install demo test lint bench dist clean
 
 install: $(BIN)/maturin
 	$(DEVELOP)
@@ -30,9 +31,17 @@ lint: .venv/tools
 bench: .venv/tools install
 	$(BIN)/python bench/run.py $(ARGS)
 
+# The wheel is built from the sdist, which proves that whole. Zig links it against an old glibc.
+dist: $(BIN)/maturin
+	$(BIN)/pip install --quiet auditwheel build cargo-zigbuild ziglang
+	rm -rf dist
+	PATH="$(CURDIR)/$(BIN):$$PATH" RUSTFLAGS="--remap-path-prefix=$${CARGO_HOME:-$$HOME/.cargo}=cargo" \
+		python -m build --no-isolation --config-setting glibc=2.17
+	$(BIN)/auditwheel show dist/*.whl
+
 clean:
 	cargo clean
-	rm -rf .venv out
+	rm -rf .venv dist out
 
 $(BIN)/maturin:
 	$(PYTHON) -m venv .venv

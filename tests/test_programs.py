@@ -22,7 +22,7 @@ def test_new_values_without_python(desk, program):
     inputs = desk.save(arrays)
     traced = desk.gradient(inputs, ranks=4)
     alone = shutil.copy(EXECUTABLE, desk.folder)
-    (desk.folder / "python").symlink_to(shutil.which("false"))
+    (desk.folder / "ebbtide-python").symlink_to(shutil.which("false"))
     assert desk.gradient(inputs, program, executable=alone).bits() == traced.bits()
     desk.failure(inputs, "coastal", ranks=4, executable=alone)
 

@@ -1,16 +1,14 @@
 """Running a model: its gradient, a plain forward run, or only the plan."""
 
 import os
-import shutil
-import sysconfig
 from collections.abc import Callable, Iterable
 from contextlib import AbstractContextManager, nullcontext
-from pathlib import Path
 from typing import Any, TypedDict, Unpack
 
 from ebbtide import _native
 from ebbtide.errors import Error, InputError
 from ebbtide.files import Dataset, Source
+from ebbtide.installation import find_command
 from ebbtide.program import Model, traced
 from ebbtide.results import Report, Result
 
@@ -47,7 +45,7 @@ class Cluster:
         if path is not None and dir is not None:
             raise InputError("`dir` is for the embedded cluster, so it cannot go with `cluster`")
         self._open_client = (
-            _native.Client.embedded(_command(), dir)
+            _native.Client.embedded(find_command(), dir)
             if path is None
             else _native.Client.connect(path)
         )
@@ -171,11 +169,3 @@ def parse(options: Options) -> Any:
         elif value is not None and value is not False:
             flags.append(f"{flag}={value}")
     return _native.Options(flags)
-
-
-def _command() -> Path:
-    """The `ebbtide` command, which is also a cluster's node and its workers."""
-    found = shutil.which("ebbtide", path=sysconfig.get_path("scripts")) or shutil.which("ebbtide")
-    if found is None:
-        raise Error("the `ebbtide` command is not installed beside this Python, nor on the PATH")
-    return Path(found)

@@ -9,9 +9,9 @@ import xarray as xr
 from numpy.testing import assert_allclose, assert_array_equal
 
 import ebbtide as eb
+from ebbtide.installation import find_command
 from ebbtide.models import coastal
 from ebbtide.models.coastal_inputs import Case, make_inputs
-from ebbtide.run import _command
 
 # The grid is square, so no shape gives a transposed map away. It lies across the prime meridian.
 DT, START = 60.0, pd.Timestamp("2024-03-31 00:55Z")
@@ -201,7 +201,7 @@ def test_the_command_adds_a_table(run, expected, tmp_path, source, target):
     table = TABLE.assign(time=local).rename(columns={"eta": "Pegel"})
     table.to_csv(tmp_path / "a.csv", sep=";", decimal=",", index=False, encoding="utf-16")
     options = ["--start", "2024-03-31T01:55", "--zone", "Europe/Oslo", "--columns", "Pegel=eta"]
-    line = [_command(), "gauges", inputs, tmp_path / "a.csv", *options, "--out", out]
+    line = [find_command(), "gauges", inputs, tmp_path / "a.csv", *options, "--out", out]
     summary = subprocess.check_output(line, text=True)
     assert [line[0] for line in summary.splitlines()[1:]] == list("ABCDE")
     assert run(out).checksum == expected.checksum

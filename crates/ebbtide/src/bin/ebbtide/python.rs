@@ -8,14 +8,16 @@ use std::io::Write;
 use std::os::unix::process::CommandExt;
 use std::process::{Command, Stdio};
 
+/// The installer writes this script, so it starts the very Python that has the package.
+const LAUNCHER: &str = "ebbtide-python";
+
 /// Runs a task of the Python package with `input` on its standard input, and gives its output.
 /// A task that fails writes the reason there instead.
 pub fn run(task: &str, arguments: &[&OsStr], input: &[u8]) -> Result<Vec<u8>> {
-    let beside = executable()?.with_file_name("python");
-    let python = if beside.exists() { beside } else { "python3".into() };
+    let beside = executable()?.with_file_name(LAUNCHER);
+    let python = if beside.exists() { beside } else { LAUNCHER.into() };
     let mut command = Command::new(&python);
-    // With -P, a file in the user's folder cannot take the place of a package.
-    command.args(["-P", "-m", "ebbtide._command", task]).args(arguments);
+    command.arg(task).args(arguments);
     // A model keeps the terminal, for a debugger.
     command.stdin(if input.is_empty() { Stdio::inherit() } else { Stdio::piped() });
     command.stdout(Stdio::piped());
@@ -23,7 +25,13 @@ pub fn run(task: &str, arguments: &[&OsStr], input: &[u8]) -> Result<Vec<u8>> {
     unsafe {
         command.pre_exec(|| Ok(set_parent_process_death_signal(Some(Signal::KILL))?));
     }
-    let mut child = command.spawn().map_err(Error::io("start", &python))?;
+    let mut child = command.spawn().map_err(|error| {
+        Error::Input(format!(
+            "cannot start {}: {error}. This needs Ebbtide's Python package. Without it, the \
+             command takes only saved programs and .npz files",
+            python.display()
+        ))
+    })?;
     if let Some(mut pipe) = child.stdin.take() {
         // If Python stops reading, it has failed, and says why itself.
         let _ = pipe.write_all(input);
