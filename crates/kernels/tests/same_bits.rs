@@ -241,6 +241,20 @@ fn a_cell_that_no_output_needs_is_still_checked() {
 }
 
 #[test]
+fn an_update_that_is_empty_before_the_layers_changes_nothing() {
+    let mut b = Builder::new();
+    let [x] = b.open(&[Type::new(DType::Float, &[1, 3, 3, 9])])[..] else { unreachable!() };
+    let (region, zero) = ([0..0, 1..2, 0..3, 0..9].map(Span::from), b.float(0.0));
+    let negated = b.unary(Unary::Neg, x).unwrap();
+    let results = [b.bool(true), b.update(negated, &region, zero, false).unwrap()];
+    let mut ranks = [sweeps(b, &results)];
+    let (source, dir) = (fuse(&mut ranks), tempfile::tempdir().unwrap());
+    let library = source.build(Isa::Sse2, dir.path()).unwrap().load(dir.path()).unwrap();
+    let found = run_compiled(&ranks[0], &library, &[Array::filled(81, 1.0)], &mut 0).unwrap();
+    assert_eq!(found[1][..], [-1.0; 81]);
+}
+
+#[test]
 fn a_long_stretch_is_split_and_a_parted_one_repeats_its_work() {
     let mut b = Builder::new();
     let [x] = b.open(&[Type::new(DType::Float, &[20_003])])[..] else { unreachable!() };

@@ -36,7 +36,9 @@ pub fn role(inst: &Inst, tables: &Tables) -> Role {
     let is_layers = |axis: usize| axis + 3 == tables[*out].shape.len() && from[0].max(to[0]) > 1;
     let is_one_layer = |region: &Region| {
         let [layers, rows, columns] = last_three(region, Span::from(0..0));
-        layers.len == 1 && rows == (0..from[1]).into() && columns == (0..from[2]).into()
+        let is_whole_plane = rows == (0..from[1]).into() && columns == (0..from[2]).into();
+        // An axis before the layers has one entry, but a region may leave even that out.
+        layers.len == 1 && is_whole_plane && region.iter().all(|span| span.len > 0)
     };
     let is_stencil = |offset: &[isize]| {
         let along = last_three(offset, 0);
