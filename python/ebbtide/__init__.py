@@ -5,6 +5,9 @@ traces it once for each rank, and runs it forward and in reverse.
 """
 
 from ebbtide import _native
+from ebbtide.calibration.objective import Objective, value_and_gradient
+from ebbtide.calibration.result import Calibration
+from ebbtide.calibration.search import calibrate
 from ebbtide.errors import Error, InputError, Refused, RunError, TraceError
 from ebbtide.gauges import read_gauges, with_gauges
 from ebbtide.jobs import Job, list_jobs, submit
@@ -51,6 +54,7 @@ __all__ = [
     "PROD",
     "SUM",
     "Array",
+    "Calibration",
     "Cluster",
     "Comm",
     "Error",
@@ -61,6 +65,7 @@ __all__ = [
     "Inputs",
     "Job",
     "Mesh",
+    "Objective",
     "Profile",
     "Readings",
     "Refused",
@@ -74,6 +79,7 @@ __all__ = [
     "add_misfit",
     "asarray",
     "bilinear",
+    "calibrate",
     "check",
     "check_gradient",
     "conjugate_gradient",
@@ -99,6 +105,7 @@ __all__ = [
     "time_loop",
     "trace",
     "tridiagonal",
+    "value_and_gradient",
     "waitall",
     "waitany",
     "waitsome",

@@ -10,7 +10,8 @@ from pathlib import Path
 import numpy as np
 
 from ebbtide import _native
-from ebbtide.errors import Error
+from ebbtide.calibration.command import calibrate
+from ebbtide.errors import Error, Refused
 from ebbtide.files import Dataset, write_whole
 from ebbtide.results import Result
 from ebbtide.run import problem
@@ -60,6 +61,7 @@ def main() -> int:
     tasks: dict[str, Callable[..., bytes | None]]
     tasks = {"trace": trace, "save": save, "demo-inputs": demo_inputs, "demo-maps": demo_maps}
     tasks["gauges"] = gauges
+    tasks["calibrate"] = calibrate
     task, *arguments = sys.argv[1:]
     with os.fdopen(os.dup(sys.stdout.fileno()), "wb") as answer:
         os.dup2(sys.stderr.fileno(), sys.stdout.fileno())  # for whatever a model prints
@@ -67,7 +69,7 @@ def main() -> int:
             answer.write(tasks[task](*arguments) or b"")
         except (Exception, SystemExit) as error:
             answer.write(explain(error).encode(errors="replace"))
-            return 1
+            return 2 if isinstance(error, Refused) else 1
         except KeyboardInterrupt:
             return 130
     return 0

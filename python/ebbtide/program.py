@@ -36,6 +36,11 @@ class TracedModel:
         """Writes a program file, which serves as a model here and on the command line."""
         self._program.save(path)
 
+    def wet(self, shape: tuple[int, ...]) -> "np.typing.NDArray[np.bool_]":
+        """The cells that the model's grids of this shape count as wet: all, if it has none."""
+        cells = np.arange(np.prod(shape, dtype=int)).reshape(shape)
+        return np.searchsorted(self._program.coasts(shape), cells, side="right") % 2 == 0
+
     def text(self, rank: int = 0) -> str:
         """One rank's instructions."""
         return self._program.text(rank)

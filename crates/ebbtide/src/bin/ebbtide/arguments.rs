@@ -25,6 +25,8 @@ pub enum Command {
         #[arg(long, value_name = "FILE")]
         out: PathBuf,
     },
+    /// Find the inputs that fit best, and resume after any interruption
+    Calibrate(crate::calibrate::Calibration),
     /// Show a gradient's schedule and its cost, or the refusal
     Plan {
         #[command(flatten)]

@@ -1,6 +1,7 @@
 //! The `ebbtide` command.
 
 mod arguments;
+mod calibrate;
 mod clusters;
 mod demo;
 mod gauges;
@@ -45,6 +46,7 @@ fn dispatch(command: Command) -> Result<()> {
     match command {
         Command::Gradient { job, out } => run::gradient(&job, &out),
         Command::Forward { job, out } => run::forward(&job, &out),
+        Command::Calibrate(calibration) => calibrate::run(&calibration),
         Command::Plan { job } => run::plan(&job),
         Command::Check { job } => run::check(&job),
         Command::Inspect { job, rank } => run::inspect(&job, rank),

@@ -37,11 +37,11 @@ pub fn run(task: &str, arguments: &[&OsStr], input: &[u8]) -> Result<Vec<u8>> {
         let _ = pipe.write_all(input);
     }
     let output = child.wait_with_output().map_err(Error::io("wait for", &python))?;
+    let reason = || String::from_utf8_lossy(&output.stdout).trim_end().to_owned();
     match output.status.code() {
         Some(0) => Ok(output.stdout),
-        Some(1) if !output.stdout.is_empty() => {
-            Err(Error::Input(String::from_utf8_lossy(&output.stdout).trim_end().to_owned()))
-        }
+        Some(1) if !output.stdout.is_empty() => Err(Error::Input(reason())),
+        Some(2) if !output.stdout.is_empty() => Err(Error::Refused(reason())),
         _ => {
             Err(Error::Input(format!("{} could not {task} ({})", python.display(), output.status)))
         }

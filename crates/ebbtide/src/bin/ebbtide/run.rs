@@ -110,12 +110,25 @@ pub fn connect_and_load(job: &Job) -> Result<(Client, Problem)> {
     Ok((clusters::connect(&job.asking)?, load(&job.model, &job.options.wrt)?))
 }
 
+fn is_saved_program(model: &str) -> bool {
+    Path::new(model).is_file() && !has_suffix(model.as_ref(), "py")
+}
+
+pub fn require_ranks(Model { model, ranks, .. }: &Model) -> Result<()> {
+    if ranks.is_none() && !is_saved_program(model) {
+        let why = format!("--ranks is needed, since {model} is not a saved program");
+        return Err(Error::Input(why));
+    }
+    Ok(())
+}
+
 /// Inputs in `wrt` are traced as floats, even if their file holds whole numbers.
 pub fn load(model: &Model, wrt: &[String]) -> Result<Problem> {
+    require_ranks(model)?;
     let Model { model, inputs, ranks } = model;
     inputs.metadata().map_err(Error::io("read", inputs))?;
     let (path, asked) = (Path::new(model), ranks.map(usize::from));
-    let ranks = if path.is_file() && !has_suffix(path, "py") {
+    let ranks = if is_saved_program(model) {
         let program = ebbtide::load_program(path)?;
         let traced = program.ranks.len();
         if let Some(asked) = asked.filter(|&asked| asked != traced) {
@@ -128,8 +141,7 @@ pub fn load(model: &Model, wrt: &[String]) -> Result<Problem> {
         }
         traced
     } else {
-        let why = || format!("--ranks is needed, since {model} is not a saved program");
-        asked.ok_or_else(|| Error::Input(why()))?
+        asked.expect("it was required")
     };
     let ranks = ranks.to_string();
     let mut arguments = vec![model.as_ref(), inputs.as_ref(), ranks.as_ref()];

@@ -1,0 +1,166 @@
+"""From the optimiser's variables to an input's values: scaling, smoothing, bounds and the prior.
+
+Nothing here uses BLAS or an elementary function, whose last bits depend on the processor.
+"""
+
+import hashlib
+import math
+from collections.abc import Mapping
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from ebbtide.calibration.settings import Setting, for_each, spread
+from ebbtide.calibration.smoothing import Smoother, Vector
+from ebbtide.errors import InputError
+from ebbtide.files import Dataset
+
+# As a part of the scale: a value that is no further past a bound is on it, but for rounding.
+ROUNDING = 1e-9
+
+
+class Control:
+    """The free cells of one input. For variables `z`, the model sees
+
+        start + unit * smooth(z),
+
+    kept within the bounds. The optimiser's own bounds, and the prior, act on `start + unit * z`.
+    """
+
+    def __init__(
+        self, name: str, dataset: Dataset, free: NDArray[np.bool_], given: Mapping[str, Any]
+    ) -> None:
+        self.name, self._dataset, self._free = name, dataset, free
+        self.start = dataset[name][free].astype(float)
+        if not self.start.size:
+            raise InputError(f"`{name}` has no cell that is both finite and inside the mask")
+        self.lower, self.upper = self._bounds(given["bounds"])
+        self.sigma = self._positive("prior_sigma", given["prior_sigma"])
+        if given["prior_mean"] is not None and self.sigma is None:
+            raise InputError(f"`{name}` has a `prior_mean`, so it needs a `prior_sigma`")
+        self.mean = self._cells("prior_mean", given["prior_mean"], self.start)
+        self._require(np.isfinite(self.mean), "`prior_mean` must be finite", self.mean)
+        scale = self._positive("scale", given["scale"])
+        self.scale = self._default_scale() if scale is None else scale
+        self.lengths = self._lengths(given["smoothing"])
+        self.smooth = Smoother(free, self.lengths)
+        # Smoothing averages variables away. With this unit, those of size 1 still make a change of
+        # size `scale`, and the prior's term for a cell still has the standard deviation `sigma`.
+        self.unit = self.scale * math.sqrt(self.smooth.footprint)
+
+    def values(self, z: Vector) -> tuple[Vector, NDArray[np.bool_]]:
+        """What the model sees, and where that follows `z`."""
+        unbounded = self.start + self.unit * self.smooth(z)
+        values = np.clip(unbounded, self.lower, self.upper)
+        return values, self.smooth.is_identity | (abs(unbounded - values) <= ROUNDING * self.scale)
+
+    def cost(self, z: Vector, gradient: Vector) -> tuple[float, Vector]:
+        """The prior's term, and the gradient for `z` of that and the misfit together."""
+        gradient = self.smooth.transposed(self.unit * gradient)
+        if self.sigma is None:
+            return 0.0, gradient
+        spread = self.sigma * math.sqrt(self.smooth.footprint)
+        departure = (self.start - self.mean + self.unit * z) / spread
+        return 0.5 * float(np.sum(departure * departure)), gradient + departure * self.unit / spread
+
+    def describe(self, values: Vector) -> str:
+        if not self._free.ndim:
+            text = f"{self.name} {values[0]:.8g}, from {self.start[0]:.8g}"
+        else:
+            change = math.sqrt(np.mean((values - self.start) ** 2))
+            text = (
+                f"{self.name} {list(self._free.shape)}, {values.size} free, "
+                f"{values.min():.4g} to {values.max():.4g}, changed by {change:.3g} rms"
+            )
+        gap = np.minimum(values - self.lower, self.upper - values)
+        bound = np.count_nonzero(gap <= ROUNDING * self.scale)
+        return f"{text}, {bound} on a bound" if bound else text
+
+    def digest(self) -> bytes:
+        sigma = () if self.sigma is None else self.sigma
+        parts = self._free, self.lower, self.upper, self.scale, self.mean, sigma, self.lengths
+        return b"".join(hashlib.sha256(np.asarray(part).tobytes()).digest() for part in parts)
+
+    def _bounds(self, bounds: Any) -> tuple[Vector, Vector]:
+        if bounds is None:
+            bounds = None, None
+        if not isinstance(bounds, tuple | list) or len(bounds) != 2:
+            raise InputError(f"the `bounds` of `{self.name}` must be a pair, (lower, upper)")
+        lower = self._cells("bounds", bounds[0], -np.inf)
+        upper = self._cells("bounds", bounds[1], np.inf)
+        self._require(lower <= upper, "the `bounds` must be (lower, upper)", lower, upper)
+        inside = (lower <= self.start) & (self.start <= upper)
+        self._require(inside, "the start must lie within the `bounds`", self.start)
+        return lower, upper
+
+    def _default_scale(self) -> Vector:
+        if self.sigma is not None:
+            return self.sigma
+        size, span = math.sqrt(np.mean(self.start * self.start)), self.upper - self.lower
+        typical = np.minimum(size or np.inf, span)
+        return np.where((typical > 0) & (typical < np.inf), typical / 10, 1.0)
+
+    def _lengths(self, smoothing: Any) -> list[float]:
+        axes = self._free.ndim
+        try:
+            lengths = np.atleast_1d(np.asarray(0 if smoothing is None else smoothing, float))
+        except (TypeError, ValueError):
+            lengths = np.array([np.nan])
+        if lengths.shape not in ((1,), (axes,)) or not np.all((lengths >= 0) & (lengths <= 1e6)):
+            raise InputError(
+                f"the `smoothing` of `{self.name}` is {smoothing!r}, but must be a length of 0 to "
+                f"a million cells, or one for each of its {axes} axes"
+            )
+        return np.broadcast_to(lengths, axes).tolist()
+
+    def _cells(self, keyword: str, value: Any, default: Any = None) -> Vector:
+        if value is None:
+            return np.broadcast_to(default, self.start.shape)
+        return spread(keyword, value, self.name, self._dataset)[self._free]
+
+    def _positive(self, keyword: str, value: Any) -> Vector | None:
+        if value is None:
+            return None
+        cells = self._cells(keyword, value)
+        self._require((cells > 0) & (cells < np.inf), f"`{keyword}` must be positive", cells)
+        return cells
+
+    def _require(self, holds: NDArray[np.bool_], rule: str, *found: Vector) -> None:
+        if not holds.all():
+            first = int(np.argmin(holds))
+            cell = np.argwhere(self._free)[first].tolist()
+            values = " and ".join(str(each[first]) for each in found)
+            raise InputError(f"{rule}, but `{self.name}{cell or ''}` has {values}")
+
+
+class Controls:
+    """All the inputs of `wrt`, end to end."""
+
+    def __init__(
+        self, dataset: Dataset, free: Mapping[str, NDArray[np.bool_]], **settings: Setting
+    ) -> None:
+        given = {key: for_each(key, setting, list(free)) for key, setting in settings.items()}
+        self.each = [
+            Control(name, dataset, cells, {key: given[key][name] for key in given})
+            for name, cells in free.items()
+        ]
+        self.lower = np.concatenate([(c.lower - c.start) / c.unit for c in self.each])
+        self.upper = np.concatenate([(c.upper - c.start) / c.unit for c in self.each])
+
+    def values(self, z: Vector) -> tuple[Vector, NDArray[np.bool_]]:
+        values, follows = zip(*map(Control.values, self.each, self.split(z)), strict=True)
+        return np.concatenate(values), np.concatenate(follows)
+
+    def cost(self, z: Vector, gradient: Vector) -> tuple[float, Vector]:
+        parts = map(Control.cost, self.each, self.split(z), self.split(gradient))
+        priors, gradients = zip(*parts, strict=True)
+        return math.fsum(priors), np.concatenate(gradients)
+
+    def reach(self, z: Vector) -> float:
+        """The greatest change that `z` makes in any cell, in units of the scale."""
+        pairs = zip(self.each, self.split(z), strict=True)
+        return max(float(np.max(abs(c.unit * c.smooth(part) / c.scale))) for c, part in pairs)
+
+    def split(self, vector: Vector) -> list[Vector]:
+        return np.split(vector, np.cumsum([c.start.size for c in self.each[:-1]], dtype=int))

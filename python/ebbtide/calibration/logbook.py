@@ -1,0 +1,71 @@
+"""A calibration's finished gradients, kept beside its user and not on the cluster.
+
+Each is named by a hash of the model and of all its inputs, so one can be found only by asking the
+very same question. That leaves no state to go stale or to be caught half written.
+"""
+
+import os
+import shutil
+import time
+from contextlib import suppress
+from pathlib import Path
+from typing import NamedTuple
+from zipfile import BadZipFile
+
+import numpy as np
+
+from ebbtide.calibration.objective import Vector
+from ebbtide.errors import InputError
+from ebbtide.files import write_whole
+from ebbtide.run import Place
+
+VERSION = 1
+PREFIX = "calibration-"
+KEPT_SECONDS = 30 * 24 * 3600
+
+
+class Entry(NamedTuple):
+    misfit: float
+    gradient: Vector
+    #: Why the model failed, if it did. It would fail in the same way again.
+    failure: str = ""
+
+
+class Logbook:
+    def __init__(self, shelf: Path, identity: str, fresh: bool) -> None:
+        self.folder = shelf / (PREFIX + identity)
+        try:
+            if fresh and self.folder.exists():
+                shutil.rmtree(self.folder)
+            self.folder.mkdir(mode=0o700, parents=True, exist_ok=True)
+            self.folder.touch()
+        except OSError as error:
+            raise InputError(f"gradients cannot be kept in {shelf}: {error.strerror}") from error
+        for other in shelf.glob(PREFIX + "[0-9a-f]" * len(identity)):
+            with suppress(OSError):
+                if other.stat().st_mtime < time.time() - KEPT_SECONDS:
+                    shutil.rmtree(other)
+
+    def find(self, fingerprint: str) -> Entry | None:
+        """An entry that fails its archive's checksums counts as missing."""
+        with (
+            suppress(OSError, BadZipFile, ValueError, KeyError, EOFError, NotImplementedError),
+            self._path(fingerprint).open("rb") as file,
+            np.load(file) as saved,
+        ):
+            if saved["version"] == VERSION:
+                return Entry(float(saved["misfit"]), saved["gradient"], str(saved["failure"]))
+        return None
+
+    def keep(self, fingerprint: str, entry: Entry) -> None:
+        arrays = {"version": VERSION, **entry._asdict()}
+        write_whole(self._path(fingerprint), lambda to: np.savez(to, **arrays))
+
+    def _path(self, fingerprint: str) -> Path:
+        return self.folder / f"{fingerprint}.npz"
+
+
+def default_shelf(dir: Place | None) -> Path:
+    """It is not named for this machine, since a batch job may come back on another."""
+    cache = Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache") / "ebbtide"
+    return Path(cache if dir is None else dir) / "calibrations"

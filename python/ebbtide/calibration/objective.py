@@ -1,0 +1,163 @@
+"""A model as a function of some of its inputs, which any optimiser can call."""
+
+from collections.abc import Mapping
+from contextlib import ExitStack
+from typing import TYPE_CHECKING, Any, Unpack
+
+import numpy as np
+from numpy.typing import NDArray
+
+from ebbtide import _native
+from ebbtide.calibration.settings import Setting, for_each, spread
+from ebbtide.errors import InputError
+from ebbtide.files import Dataset, Source
+from ebbtide.program import Model, TracedModel, traced
+from ebbtide.results import Result
+from ebbtide.run import Cluster, Options, Place, Progress, connected, parse, problem, watcher
+
+if TYPE_CHECKING:
+    import xarray
+
+Vector = NDArray[np.float64]
+
+
+class Objective:
+    """Call it with a vector like `start`, or with a dict of whole fields. It gives the misfit, and
+    the gradient in the same form. A vector holds the free cells of each input of `wrt` in turn."""
+
+    def __init__(
+        self,
+        model: Model,
+        inputs: Source,
+        ranks: int | None,
+        mask: Setting,
+        cluster: Cluster | Place | None,
+        dir: Place | None,
+        progress: Progress,
+        options: Options,
+    ) -> None:
+        parsed, self._dataset = parse(options), Dataset(inputs)
+        program = traced(model, self._dataset, ranks, parsed.wrt)
+        self.wrt: list[str] = list(dict.fromkeys(parsed.wrt or program.default_wrt))
+        _check_wrt(self.wrt, program)
+        self._native = _native.Objective(problem(program, self._dataset, ranks, ()), parsed)
+        if options.get("series") is None:
+            self._native.set_series(f"gradients-{self._native.fingerprint()[:16]}")
+        masks = for_each("mask", mask, self.wrt)
+        #: For each input of `wrt`, the cells that may change.
+        self.free = {name: self._free_cells(name, masks[name], program) for name in self.wrt}
+        self._outcome: Any = None
+        self._watcher, self._stack = watcher(progress), ExitStack()
+        self._cluster = self._stack.enter_context(connected(cluster, dir))
+
+    def __call__(self, values: Any) -> tuple[float, Any]:
+        if isinstance(values, Mapping):
+            unknown = set(values) - set(self.wrt)
+            if unknown:
+                raise InputError(f"`{unknown.pop()}` is not in `wrt`: {', '.join(self.wrt)}")
+            given = {name: spread(name, x, name, self._dataset) for name, x in values.items()}
+            misfit, gradient = self(self._pack({n: self._dataset[n] for n in self.wrt} | given))
+            return misfit, self._labelled(self._unpack(gradient, elsewhere=0.0))
+        self._move_to(values)
+        return self._evaluate()
+
+    @property
+    def start(self) -> Vector:
+        """The values that the inputs came with."""
+        return self._pack({name: self._dataset[name] for name in self.wrt})
+
+    def fields(self, values: Any) -> "dict[str, xarray.DataArray]":
+        """A vector as whole fields with their coordinates. Cells that are not free are as given."""
+        return self._labelled(self._unpack(values))
+
+    @property
+    def last(self) -> Result | None:
+        """The latest call's result, with the model's outputs."""
+        return None if self._outcome is None else Result(self._outcome, self._dataset)
+
+    @property
+    def traffic(self) -> dict[str, int]:
+        """The bytes of program and inputs that all calls have hashed, and sent to the cluster."""
+        return dict(zip(("hashed_bytes", "sent_bytes"), self._native.traffic(), strict=True))
+
+    def close(self) -> None:
+        """Ends the cluster connection, unless it is the caller's."""
+        self._stack.close()
+
+    def __enter__(self) -> "Objective":
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.close()
+
+    def __repr__(self) -> str:
+        return "\n".join(
+            f"{'wrt':<12}{name} {list(free.shape)}, {np.count_nonzero(free)} values free"
+            for name, free in self.free.items()
+        )
+
+    def _move_to(self, values: Any) -> None:
+        for name, field in self._unpack(values).items():
+            self._native.set(name, field.ravel())
+
+    def _evaluate(self) -> tuple[float, Vector]:
+        self._outcome = self._native.evaluate(self._cluster._client, self._watcher)
+        return self._outcome.misfit, self._pack(dict(self._outcome.gradient()))
+
+    def _free_cells(self, name: str, mask: Any, program: TracedModel) -> NDArray[np.bool_]:
+        start = self._dataset[name]
+        if mask is None:
+            allowed = program.wet(start.shape[-2:])
+        else:
+            allowed = spread("mask", mask, name, self._dataset) > 0
+        return np.asarray(np.isfinite(start) & allowed)
+
+    def _pack(self, fields: Mapping[str, NDArray[Any]]) -> Vector:
+        return np.concatenate([fields[name][free] for name, free in self.free.items()], dtype=float)
+
+    def _unpack(self, values: Any, elsewhere: float | None = None) -> dict[str, Vector]:
+        vector = np.asarray(values, float)
+        ends = np.cumsum([np.count_nonzero(free) for free in self.free.values()])
+        if vector.shape != (ends[-1],):
+            raise InputError(
+                f"the values have shape {vector.shape}, but there are {ends[-1]} free cells: "
+                "give a vector like `start`, or a dict of whole fields"
+            )
+        fields = {}
+        for (name, free), part in zip(self.free.items(), np.split(vector, ends[:-1]), strict=True):
+            rest = self._dataset[name] if elsewhere is None else elsewhere
+            fields[name] = np.full(free.shape, rest, float)
+            fields[name][free] = part
+        return fields
+
+    def _labelled(self, fields: Mapping[str, Vector]) -> "dict[str, xarray.DataArray]":
+        return {name: self._dataset.labelled(name, field) for name, field in fields.items()}
+
+
+def _check_wrt(wrt: list[str], program: TracedModel) -> None:
+    read = ", ".join(name for name in program.inputs if name not in program.shaped_by)
+    if not wrt:
+        raise InputError(f"`wrt` must name the inputs to vary. The model reads {read}")
+    for name in wrt:
+        if name not in program.inputs:
+            raise InputError(f"`wrt` names `{name}`, but the model reads only {read}")
+
+
+def value_and_gradient(
+    model: Model,
+    inputs: Source,
+    *,
+    ranks: int | None = None,
+    mask: Setting = None,
+    cluster: Cluster | Place | None = None,
+    dir: Place | None = None,
+    progress: Progress = True,
+    **options: Unpack[Options],
+) -> Objective:
+    """A function from values of the `wrt` inputs to the misfit and its gradient.
+
+    The model is traced here, once, and a call sends only the inputs that have changed. A cell is
+    free if it is finite and `mask` is positive there; by default, if the model's grid has it wet.
+    Other arguments are those of `gradient`.
+    """
+    return Objective(model, inputs, ranks, mask, cluster, dir, progress, options)

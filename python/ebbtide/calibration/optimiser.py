@@ -1,0 +1,94 @@
+"""SciPy's L-BFGS-B, in a process of its own.
+
+A calibration resumes by giving the optimiser its saved gradients again, so the optimiser must ask
+for the very same points. Its sums go through BLAS, whose last bits depend on the thread count and
+the processor. Both can be fixed only before the library is loaded.
+"""
+
+import os
+import pickle
+import subprocess
+import sys
+from collections.abc import Iterator
+from contextlib import suppress
+from typing import IO, Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+Vector = NDArray[np.float64]
+
+SAME_BITS = {
+    "OMP_NUM_THREADS": "1",
+    "OPENBLAS_NUM_THREADS": "1",
+    "OPENBLAS_CORETYPE": "Nehalem",
+    "MKL_NUM_THREADS": "1",
+    "MKL_CBWR": "COMPATIBLE",
+}
+# The caller judges convergence, until the cost falls only by rounding. Each trial is a gradient.
+SETTINGS = {"gtol": 0, "ftol": 1e-12, "maxls": 10, "maxiter": 2**30, "maxfun": 2**30}
+
+
+class Optimiser:
+    """It starts at once, so that it has loaded by the time that the first gradient is known."""
+
+    def __init__(self) -> None:
+        self._process: Any = subprocess.Popen(
+            [sys.executable, "-P", __file__],
+            env=os.environ | SAME_BITS,
+            stdin=subprocess.PIPE,
+            stdout=subprocess.PIPE,
+            process_group=0,  # Ctrl-C is for the caller.
+        )
+        #: Once `points` has ended, whether that was because the cost had stopped falling.
+        self.converged = False
+
+    def points(self, lower: Vector, upper: Vector) -> Iterator[Vector | None]:
+        """From zero on, each point to `tell` of. `None` says that the last one is an iterate."""
+        _send((lower, upper), self._process.stdin)
+        while not isinstance(message := pickle.load(self._process.stdout), bool):
+            yield message
+        self.converged = message
+
+    def tell(self, cost: float, gradient: Vector) -> None:
+        _send((cost, gradient), self._process.stdin)
+
+    def close(self) -> int:
+        """Gives the process's exit status."""
+        self._process.kill()
+        with suppress(BrokenPipeError):
+            self._process.stdin.close()
+        self._process.stdout.close()
+        return self._process.wait()
+
+
+def _send(message: object, to: IO[bytes]) -> None:
+    pickle.dump(message, to, protocol=5)
+    to.flush()
+
+
+def _serve(questions: IO[bytes], answers: IO[bytes]) -> None:
+    from scipy.optimize import Bounds, minimize
+
+    def ask(point: Vector) -> Any:
+        _send(point, questions)
+        return pickle.load(answers)
+
+    lower, upper = pickle.load(answers)
+    is_bounded = np.isfinite(lower).any() or np.isfinite(upper).any()
+    found = minimize(
+        ask,
+        np.zeros_like(lower),
+        jac=True,
+        method="L-BFGS-B",
+        bounds=Bounds(lower, upper) if is_bounded else None,
+        callback=lambda intermediate_result: _send(None, questions),
+        options=SETTINGS,
+    )
+    _send(bool(found.success), questions)
+
+
+if __name__ == "__main__":
+    with suppress(EOFError, BrokenPipeError, pickle.UnpicklingError):  # The caller was killed.
+        _serve(sys.stdout.buffer, sys.stdin.buffer)
+    os._exit(0)  # A plain exit would try the broken pipe again, and say so.

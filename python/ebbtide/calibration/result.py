@@ -1,0 +1,179 @@
+"""What a calibration gives back."""
+
+import base64
+import hashlib
+import html
+import io
+import os
+import time
+from collections.abc import Sequence
+from dataclasses import dataclass, field, replace
+from functools import cached_property
+from pathlib import Path
+from typing import TYPE_CHECKING, Any, NamedTuple
+
+import numpy as np
+
+from ebbtide import _native
+from ebbtide.calibration.controls import Controls
+from ebbtide.calibration.objective import Objective, Vector
+from ebbtide.files import save_arrays
+
+if TYPE_CHECKING:
+    import xarray
+    from matplotlib.figure import Figure
+
+
+class Iteration(NamedTuple):
+    misfit: float
+    #: The prior's term of the cost.
+    prior: float
+    gradient_norm: float
+    #: Those that had been asked for by then.
+    gradients: int
+
+
+@dataclass
+class Stats:
+    #: Those that the search asked for, and those of them that ran in this call, or failed.
+    gradients: int = 0
+    computed: int = 0
+    failed: int = 0
+    #: The seconds in this call's sweeps, and in the whole call.
+    sweeps_s: float = 0.0
+    total_s: float = 0.0
+    #: Of the program and the inputs.
+    hashed_bytes: int = 0
+    sent_bytes: int = 0
+    began: float = field(default_factory=time.monotonic, repr=False)
+
+
+class Calibration:
+    """The best inputs that were found, and the way there. Printing it gives a summary."""
+
+    def __init__(
+        self,
+        objective: Objective,
+        controls: Controls,
+        values: Vector,
+        history: Sequence[Iteration],
+        stats: Stats,
+        logbook: Path,
+    ) -> None:
+        self._objective, self._controls = objective, controls
+        self._values, self._history = values, list(history)
+        self.misfit, self.iterations = history[-1].misfit, len(history) - 1
+        #: The misfit and the prior's term together.
+        self.cost = history[-1].misfit + history[-1].prior
+        self.converged, self.reason = False, "it is still running"
+        self.stats = replace(stats, total_s=time.monotonic() - stats.began, **objective.traffic)
+        #: The folder that holds the finished gradients.
+        self.logbook = logbook
+
+    @cached_property
+    def fields(self) -> "dict[str, xarray.DataArray]":
+        """Each input of `wrt`, with its coordinates and its new values."""
+        return self._objective.fields(self._values)
+
+    @cached_property
+    def history(self) -> "xarray.Dataset":
+        """The `cost`, `misfit`, `prior`, `gradient_norm` and `gradients` of each iteration."""
+        import xarray
+
+        columns = zip(Iteration._fields, zip(*self._history, strict=True), strict=True)
+        table = xarray.Dataset(
+            {name: ("iteration", list(column)) for name, column in columns},
+            coords={"iteration": np.arange(len(self._history))},
+        )
+        return table.assign(cost=table.misfit + table.prior)
+
+    @cached_property
+    def checksum(self) -> str:
+        """SHA-256 of the misfit, and then of the free cells' values."""
+        return hashlib.sha256(np.append(self.misfit, self._values).data).hexdigest()
+
+    def to_dataset(self) -> "xarray.Dataset":
+        """The fields under their own names, `misfit`, and each column as `history_NAME`."""
+        import xarray
+
+        arrays = self.fields | {f"history_{name}": x for name, x in self.history.items()}
+        for name, array in arrays.items():
+            unnamed = [dim for i, dim in enumerate(array.dims) if dim == f"dim_{i}"]
+            arrays[name] = array.rename({dim: f"{name}_{dim}" for dim in unnamed})
+        made_by = {"source": f"ebbtide {_native.VERSION}", "checksum": self.checksum}
+        return xarray.Dataset({"misfit": self.misfit, **arrays}, attrs=made_by)
+
+    def save(self, path: str | os.PathLike[str]) -> None:
+        """Writes an `.npz`, NetCDF or Zarr file whole. On failure, nothing is left or lost."""
+        save_arrays(self.to_dataset(), Path(path))
+
+    def plot(self, axes: Any = None) -> "Figure":
+        """Draws the cost of each iteration, on Matplotlib axes or on a new figure."""
+        from matplotlib.figure import Figure
+        from matplotlib.ticker import MaxNLocator
+
+        axes = axes or Figure(figsize=(5, 3), layout="constrained").subplots()
+        history = self.history
+        axes.plot(history.misfit, ".-", label="misfit")
+        if history.prior.any():
+            axes.plot(history.cost, "-", label="misfit and prior")
+        axes.set(xlabel="iteration", yscale="log" if (history.misfit > 0).all() else "linear")
+        axes.xaxis.set_major_locator(MaxNLocator(integer=True))
+        axes.legend()
+        return axes.figure
+
+    def __repr__(self) -> str:
+        return "\n".join(f"{label:<11} {text}" for label, text in self._rows())
+
+    def _repr_html_(self) -> str:
+        picture = io.BytesIO()
+        self.plot().savefig(picture, format="png")
+        source = "data:image/png;base64," + base64.b64encode(picture.getvalue()).decode()
+        return f'<pre>{html.escape(repr(self))}</pre><img alt="The cost\'s fall" src="{source}">'
+
+    def _ended(self, converged: bool, reason: str, stats: Stats) -> "Calibration":
+        self.converged, self.reason = converged, reason
+        total_s = time.monotonic() - stats.began
+        self.stats = replace(stats, total_s=total_s, **self._objective.traffic)
+        return self
+
+    def _latest_line(self) -> str:
+        first, last = self._history[0], self._history[-1]
+        prior = f", prior {last.prior:.6g}" if last.prior else ""
+        slope = last.gradient_norm / (first.gradient_norm or 1)
+        return (
+            f"iteration {self.iterations}: misfit {last.misfit:.6g}{prior}, "
+            f"gradient {slope:.2g} of the first, {self.stats.total_s:.0f} s"
+        )
+
+    def _rows(self) -> list[tuple[str, str]]:
+        stats, prior = self.stats, self._history[-1].prior
+        rows = [("misfit", f"{self.misfit:.8g}, from {self._history[0].misfit:.8g}")]
+        rows += [("prior", f"{prior:.8g}")] if prior else []
+        for control, values in zip(
+            self._controls.each, self._controls.split(self._values), strict=True
+        ):
+            rows.append(("field", control.describe(values)))
+        state = "converged" if self.converged else "not converged"
+        saved = stats.gradients - stats.computed
+        notes = [f"{saved} already saved"] if saved else []
+        notes += [f"{stats.failed} where the model failed"] if stats.failed else []
+        return [
+            *rows,
+            ("iterations", f"{self.iterations}, {state}: {self.reason}"),
+            ("gradients", ", ".join([str(stats.gradients), *notes])),
+            ("wait", f"{stats.total_s:.1f} s, {stats.sweeps_s:.1f} of them in the sweeps"),
+            ("checksum", self.checksum),
+            ("logbook", str(self.logbook)),
+        ]
+
+    def _figures(self) -> dict[str, Any]:
+        """What `--json` prints."""
+        names = "misfit", "cost", "iterations", "converged", "reason", "checksum"
+        counted = {name: x for name, x in vars(self.stats).items() if name != "began"}
+        return {
+            **{name: getattr(self, name) for name in names},
+            **counted,
+            "history": [row._asdict() for row in self._history],
+            "logbook": str(self.logbook),
+        }

@@ -1,0 +1,72 @@
+"""Hides a field of bed drag in a sea, and recovers it from tide gauges."""
+
+import argparse
+import sys
+from pathlib import Path
+
+import numpy as np
+
+import ebbtide as eb
+from ebbtide import tutorial
+
+
+def run(bathymetry: Path | None, out: Path, cells: int, gauges: int, iterations: int) -> None:
+    out.mkdir(parents=True, exist_ok=True)
+    if bathymetry is None:
+        tutorial.invent_gebco(bathymetry := out / "invented.nc")
+    sea = tutorial.read_sea(bathymetry, cells)
+    wet = int(sea.mask.sum())
+    # A rank with few cells would spend its time on messages.
+    ranks = max(1, min(4, wet // 1000))
+    print(
+        f"sea         {list(sea.mask.shape)}, {wet} wet cells, {int(sea.steps)} steps", flush=True
+    )
+
+    truth = tutorial.hidden_drag(sea)
+    tutorial.observe(sea, truth, gauges, ranks=ranks).to_csv(out / "gauges.csv", index=False)
+
+    # From here on, only the table knows of the hidden drag. `truth` serves to judge the answer.
+    inputs = eb.with_gauges(sea, out / "gauges.csv", start=tutorial.START, units="m")
+    inputs.to_netcdf(out / "inputs.nc")
+    errors: list[float] = []
+    best = eb.calibrate(
+        tutorial.tides,
+        inputs,
+        ranks=ranks,
+        wrt="log_drag",
+        bounds=(np.log(1e-4), np.log(0.1)),
+        prior_sigma=0.5,
+        smoothing=np.sqrt(wet * float(sea.dx * sea.dy)) / 10 / np.array([sea.dy, sea.dx]),
+        iterations=iterations,
+        callback=lambda now: errors.append(tutorial.drag_error(now.fields["log_drag"], truth)),
+    )
+    best.save(out / "calibrated.nc")
+    tutorial.draw(inputs, truth, best, errors).savefig(out / "maps.png")
+    print(best)
+    print(f"drag error  {errors[-1]:.3f}, from {errors[0]:.3f}: rms of its log, in all wet cells")
+    print(f"saved       {out / 'calibrated.nc'}\nmaps        {out / 'maps.png'}")
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser("python -m ebbtide.tutorial", description=__doc__)
+    parser.add_argument("bathymetry", nargs="?", type=Path, help="a GEBCO file [default: invented]")
+    parser.add_argument("--out", type=Path, default="out", help="the folder for files and maps")
+    parser.add_argument("--cells", type=count, default=10_000, help="the most wet cells to keep")
+    parser.add_argument("--gauges", type=count, default=100)
+    parser.add_argument("--iterations", type=count, default=60)
+    try:
+        run(**vars(parser.parse_args()))
+    except (eb.Error, OSError) as error:
+        sys.exit(f"error: {error}")
+    except KeyboardInterrupt:
+        sys.exit("Interrupted. The same command goes on from here.")
+
+
+def count(text: str) -> int:
+    if int(text) < 1:
+        raise ValueError(text)
+    return int(text)
+
+
+if __name__ == "__main__":
+    main()
