@@ -65,9 +65,11 @@ def check_orientation(inputs: eb.Inputs, maps: list[str]) -> None:
     coordinates arrive that way. Any other layout is refused, if the inputs show it."""
     dataset = TRACING.get()
     for name in maps:
-        dims = inputs[name].dims
+        dims = inputs[name].dims or ()
+        # These are what results call the axes of a plain array.
+        is_plain = all(dim.endswith(f"dim_{i}") for i, dim in enumerate(dims))
         require(
-            dims is None or dataset.axes.of_map(dims),
+            is_plain or dataset.axes.of_map(dims),
             f"`{name}` has the axes {dims}, and nothing says which runs north: name them y and x",
         )
     names = latitude_and_longitude(dataset, "mask")
