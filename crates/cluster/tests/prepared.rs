@@ -13,11 +13,17 @@ fn job(steps: u64, memory_bytes: u64) -> Preparation {
     let program =
         trace(1, inputs, |_| add_misfit(time_loop(steps, input("x").read(), |u, _| u * u)));
     let goal = Goal::Gradient { wrt: vec!["x".into()] };
-    let machine_bytes = Some(memory_bytes);
+    let (machine_bytes, free_disk_bytes) = (Some(memory_bytes), Some(8 * memory_bytes));
     Preparation {
         program: PROGRAM.encode(&program.unwrap()).into(),
         ranks: 1,
-        options: Options { goal, machine_bytes, compiled: false, ..Options::default() },
+        options: Options {
+            goal,
+            machine_bytes,
+            free_disk_bytes,
+            compiled: false,
+            ..Options::default()
+        },
         layout: Layout { profile: true, ..Layout::default() },
         seats: vec![Capacity { cores: 1, memory_bytes, vectors: Vectors::Sse2 }],
     }
@@ -46,6 +52,10 @@ fn only_the_same_whole_job_is_recalled() {
     bytes[middle] ^= 1;
     std::fs::write(entry.path(), bytes).unwrap();
     assert!(!recalls(job(3, GIB)) && recalls(job(3, GIB)));
+
+    let mut crowded = job(3, GIB);
+    crowded.options.free_disk_bytes = Some(GIB);
+    assert!(!recalls(crowded));
 
     let mut plain = job(3, GIB);
     plain.options.goal = Goal::Forward;

@@ -16,7 +16,7 @@ const KEPT_BYTES: u64 = 512 << 20;
 /// On a disk with less room than this, the store has better uses for it.
 const LEAST_FREE_BYTES: u64 = 2 * KEPT_BYTES;
 
-/// The memory that a job was planned for: on each machine, and then in all.
+/// What a job was planned for: the memory of each machine and of all, and then the free disk.
 type Room = Vec<u64>;
 
 /// An entry that is missing, damaged or cannot be written costs only time.
@@ -38,18 +38,19 @@ pub fn recall_or_prepare(mut preparation: Preparation, kernels: &Path) -> Result
     Ok(prepared)
 }
 
-/// All that goes into a preparation, with this very build, but for the memory that is free.
+/// All that goes into a preparation, with this very build, but for the room that is free.
 fn key(Preparation { program, ranks, options, layout, seats }: &Preparation) -> io::Result<Hash> {
     let build = fs::metadata("/proc/self/exe")?;
     let build = (build.ino(), build.len(), build.mtime(), build.mtime_nsec());
-    let options = Options { machine_bytes: None, ..options.clone() };
+    let options = Options { machine_bytes: None, free_disk_bytes: None, ..options.clone() };
     let layout = Layout { delays: None, profile: false, ..layout.clone() };
     let seats = Vec::from_iter(seats.iter().map(|&seat| Capacity { memory_bytes: 0, ..seat }));
     Ok(Hash::of(&wire::encode(&(build, Hash::of(program), ranks, options, layout, seats))))
 }
 
 fn room(Preparation { options, seats, .. }: &Preparation) -> Room {
-    seats.iter().map(|seat| seat.memory_bytes).chain(options.machine_bytes).collect()
+    let in_all = [options.machine_bytes, options.free_disk_bytes].map(Option::unwrap_or_default);
+    seats.iter().map(|seat| seat.memory_bytes).chain(in_all).collect()
 }
 
 fn recall(entry: &Path, room: &Room) -> Option<Prepared> {
@@ -58,7 +59,7 @@ fn recall(entry: &Path, room: &Room) -> Option<Prepared> {
     for portion in &prepared.workers {
         held[portion.seat] += portion.bytes;
     }
-    *held.last_mut()? = prepared.workers.iter().map(|portion| portion.bytes).sum();
+    held[planned.len() - 2] = prepared.workers.iter().map(|portion| portion.bytes).sum();
     let mut each = planned.iter().zip(room).zip(held);
     if !each.all(|((&planned, &now), held)| still_suits(planned, now, held)) {
         return None;
@@ -70,7 +71,7 @@ fn recall(entry: &Path, room: &Room) -> Option<Prepared> {
     Some(prepared)
 }
 
-/// Free memory is never twice the same. A plan stands while there is about as much, and room for
+/// Free room is never twice the same. A plan stands while there is about as much, and room for
 /// its backlogs, which may take half of what the ranks left.
 fn still_suits(planned: u64, now: u64, held: u64) -> bool {
     planned.abs_diff(now) <= planned / 8 && planned.midpoint(held) <= now
