@@ -77,9 +77,9 @@ same as if the step had exchanged last. Making one step's exchanges real would a
 the last exchange, but would cut the kernel in two, and still refuses an older time level.
 
 **Messages across a rule's edge.** Refusing every tag that is used on both sides would be complete,
-but `linear_solve` traces the model's `apply` on both. So a message is refused only if nothing inside
-can match it. With one tag on both sides, two messages that crossed each way ended in a deadlock of
-the reverse pass; if the outer one had no derivative, that would pass unseen.
+but `linear_solve` traces the model's `apply` on both. Refusing a message only if nothing inside could
+match it missed two that crossed each way with one tag. So each end now carries a mark, and matching
+compares them.
 
 What stays:
 

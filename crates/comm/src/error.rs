@@ -55,6 +55,11 @@ pub enum Error {
         "{at} expects {expected:?} elements, but {sent} sent {found:?} elements; give the receive that `dtype`"
     )]
     WrongType { at: Place, expected: DType, sent: Place, found: DType },
+    #[error(
+        "{at} receives what {sent} sent, and only one of them is inside a function with a custom \
+         rule, so the derivative would be lost. Move both ends to the same side"
+    )]
+    CrossesRule { at: Place, sent: Place },
     #[error("{stops} stops its time loop, but rank {} goes on", goes_on.0)]
     Disagreement { stops: Place, goes_on: Rank },
     #[error("{at} {misuse}")]
@@ -168,7 +173,9 @@ impl Error {
             Self::Deadlock { stuck, .. } => stuck.iter_mut().map(|stuck| &mut stuck.at).collect(),
             Self::Mismatch(sums) => sums.iter_mut().map(|sum| &mut sum.started).collect(),
             Self::Unreceived { sent, .. } | Self::Backlog { sent, .. } => vec![sent],
-            Self::Truncated { at, sent, .. } | Self::WrongType { at, sent, .. } => vec![at, sent],
+            Self::Truncated { at, sent, .. }
+            | Self::WrongType { at, sent, .. }
+            | Self::CrossesRule { at, sent } => vec![at, sent],
             Self::Disagreement { stops: at, .. } | Self::Misuse { at, .. } => vec![at],
         }
     }

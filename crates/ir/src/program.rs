@@ -20,11 +20,13 @@ pub struct Site {
     pub line: u32,
     /// In step `n` of a time loop, it is part of the model's step `n * stride + later`.
     pub later: u8,
+    /// In sweeps, whether it came from inside a function with a custom rule.
+    pub in_custom: bool,
 }
 
 impl Site {
     pub fn at(line: u32) -> Self {
-        Self { line, later: 0 }
+        Self { line, ..Self::default() }
     }
 }
 

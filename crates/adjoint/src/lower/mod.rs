@@ -52,7 +52,7 @@ pub fn lower(
         hoisted = reverse(&mut emitter, position, phase);
         needed.extend(&phase.initial);
         for block in Sweeps::blocks_mut(std::slice::from_mut(phase)) {
-            erase_derivative_marks(block, &mut Names::default());
+            erase_derivative_marks(block, &mut Names::default(), false);
             prune(block);
             needed.extend(block.captures());
         }
@@ -85,20 +85,21 @@ fn split(main: Block) -> Vec<Phase> {
 }
 
 /// Leaves only the forward meaning of `StopGradient` and `Custom`.
-fn erase_derivative_marks(block: &mut Block, names: &mut Names) {
+fn erase_derivative_marks(block: &mut Block, names: &mut Names, in_custom: bool) {
     let mut insts = Vec::with_capacity(block.insts.len());
     for mut inst in std::mem::take(&mut block.insts) {
         inst.args.iter_mut().for_each(|arg| *arg = names.of(*arg));
+        inst.site.in_custom = in_custom;
         match &mut inst.op {
             Op::StopGradient => names.bind(&inst.outs, &inst.args),
             Op::Custom { forward, .. } => {
                 names.bind(&forward.params, &inst.args);
-                erase_derivative_marks(forward, names);
+                erase_derivative_marks(forward, names, true);
                 insts.append(&mut forward.insts);
                 names.bind(&inst.outs, &forward.results);
             }
             op => {
-                op.blocks_mut().for_each(|nested| erase_derivative_marks(nested, names));
+                op.blocks_mut().for_each(|nested| erase_derivative_marks(nested, names, in_custom));
                 insts.push(inst);
             }
         }

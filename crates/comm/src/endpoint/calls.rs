@@ -126,6 +126,11 @@ impl Endpoint {
                 false => Error::WrongType { at, expected: expected.dtype, sent, found: dtype },
             }));
         }
+        // The end that is inside has no adjoint.
+        if self.step.pass == Pass::First && message.header.site.in_custom != site.in_custom {
+            let (at, sent) = (self.place(site), message.header.origin());
+            return self.stop(Error::CrossesRule { at, sent }.into());
+        }
         let Stamp { source, sequence, step, .. } = stamp;
         let age = self.step.number.wrapping_sub(step) as u32;
         let event = Event::Received { from: source, age, sequence, tag, count: count as u32 };

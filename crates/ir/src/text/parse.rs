@@ -133,7 +133,8 @@ impl<'a> Parser<'a> {
         if self.take("at") {
             let name = Syntax::parse(self)?;
             let later = if self.take("later") { self.parsed("a count of steps")? } else { 0 };
-            self.site = Some(Site { later, ..self.new_site(name) });
+            let in_custom = self.take("in_custom");
+            self.site = Some(Site { later, in_custom, ..self.new_site(name) });
         }
         Ok(self.site.unwrap_or_else(|| self.new_site(format!("line {}", self.line).into())))
     }

@@ -39,7 +39,10 @@ impl<'a, 'f> Printer<'a, 'f> {
         match self.tables.sites.get(site.line as usize) {
             Some(name) if self.site.replace(site) != Some(site) => {
                 self.line(&format!("at {name:?}"))?;
-                if site.later > 0 { write!(self, " later {}", site.later) } else { Ok(()) }
+                if site.later > 0 {
+                    write!(self, " later {}", site.later)?;
+                }
+                if site.in_custom { write!(self, " in_custom") } else { Ok(()) }
             }
             _ => Ok(()),
         }

@@ -203,6 +203,17 @@ fn a_message_may_not_cross_the_edge_of_a_custom_function() {
             assert_fails(ranks, &data, &["messages.rs", "same side"], |comm| model(comm, ends));
         }
     }
+    // With one tag, only the order of matching tells that these two messages cross.
+    assert_fails(3, &data, &["messages.rs", "same side"], |comm| {
+        let (next, last, own) = ((comm.rank() + 1) % 3, (comm.rank() + 2) % 3, own_row(comm));
+        comm.send(own, next, 0);
+        let inside = |x: Traced| {
+            comm.send(x, next, 0);
+            comm.recv(&own.ty(), last, 0).data
+        };
+        add_own_misfit(custom(own, inside, |_, _, cotangent| cotangent));
+        add_own_misfit(comm.recv(&own.ty(), last, 0).data);
+    });
     assert_result(&gradient(3, &data, |comm| model(comm, [true; 2])), 12.0, &[2.0; 3]);
     assert_result(&gradient(3, &data, |comm| model(comm, [false; 2])), 18.0, &[3.0; 3]);
 }

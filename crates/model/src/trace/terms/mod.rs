@@ -6,7 +6,6 @@
 //! is a shared value that several ranks have mixed into their own parts.
 
 mod cells;
-mod crossings;
 mod hints;
 mod inside;
 mod origin;
@@ -33,7 +32,6 @@ pub(super) fn count_once(
     hints: &[Hints],
     on_one_rank: impl FnOnce() -> Option<(Program, Vec<Hints>)>,
 ) -> Result<(), Error> {
-    crossings::check(program)?;
     if program.ranks.len() == 1 {
         return Ok(());
     }
