@@ -1,7 +1,9 @@
 """Clusters start and stop on command, and an interrupted run leaves nothing running."""
 
+import fcntl
 import os
 import signal
+import subprocess
 
 import psutil
 import pytest
@@ -79,3 +81,23 @@ def test_up_and_down(desk):
         assert (kept["reused"], kept["checksum"]) == (True, run.checksum)
     finally:
         ebbtide("down", dir=folder)
+
+
+def test_a_command_returns_only_when_its_node_has_left_the_folder(empty_desk):
+    """The node is paused as the command ends, which stands for a long clean-up."""
+    desk, gate = empty_desk, empty_desk.folder / "gate.py"
+    os.mkfifo(desk.folder / "pipe")
+    gate.write_text(f"print('tracing', flush=True)\nopen({str(desk.folder / 'pipe')!r}).read()\n")
+    client = desk.start("gradient", f"{gate}:absent", desk.save({"x": 1.0}), ranks=1)
+    read_until(client.stderr, "tracing")
+    (node,) = nodes(desk.store)
+    node.suspend()
+    try:
+        (desk.folder / "pipe").write_text("")
+        with pytest.raises(subprocess.TimeoutExpired):
+            client.wait(timeout=2)
+    finally:
+        node.resume()
+    finish(client)
+    with open(desk.store / "node.lock") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)

@@ -1,24 +1,22 @@
 //! The cluster of one node that needs no set-up. Clients with the same folder share the node.
 
 use crate::error::At;
-use crate::system::{Folder, start_node};
+use crate::system::{Folder, Presence, start_node};
 use crate::{Error, Result};
 use ebbtide_store::Hash;
-use std::fs::File;
 use std::net::{Ipv4Addr, TcpListener};
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::{Duration, Instant};
 
 const START_PATIENCE: Duration = Duration::from_secs(60);
-/// A node with jobs that outlive their clients stays, so it is not awaited for longer than this.
-const EXIT_PATIENCE: Duration = Duration::from_millis(250);
+/// Only for a node that hangs. Deleting checkpoints on a shared file system may take many seconds.
+const EXIT_PATIENCE: Duration = Duration::from_secs(120);
 
 pub struct Embedded {
     executable: PathBuf,
     pub folder: Folder,
-    /// The node stays for as long as any client holds this.
-    presence: File,
+    presence: Presence,
 }
 
 impl Embedded {
@@ -27,8 +25,8 @@ impl Embedded {
             Some(dir) => Folder::create(dir)?,
             None => Folder::create(&default_dir(executable)?)?,
         };
-        let presence = folder.clients()?;
-        presence.lock_shared().at(format_args!("cannot lock {folder}"))?;
+        let presence = Presence(folder.clients()?);
+        presence.arrive().at(format_args!("cannot lock {folder}"))?;
         let this = Self { executable: executable.into(), folder, presence };
         this.ensure_node()?;
         Ok(this)
@@ -46,14 +44,16 @@ impl Embedded {
 }
 
 impl Drop for Embedded {
-    /// The last client sees the node out, so that a command leaves no process behind.
+    /// The last client sees the node out, so that nothing works in the folder once a command has
+    /// returned. It does not wait for a node that stays for jobs which outlive their clients.
     fn drop(&mut self) {
-        let lock = &self.presence;
-        _ = lock.unlock();
-        let last = lock.try_lock().is_ok() || lock.try_lock_shared().is_err();
-        _ = lock.unlock();
+        self.presence.leave();
         let start = Instant::now();
-        while last && self.folder.is_taken() && start.elapsed() < EXIT_PATIENCE {
+        while self.folder.is_taken()
+            && !self.presence.node_stays()
+            && !self.presence.has_clients()
+            && start.elapsed() < EXIT_PATIENCE
+        {
             std::thread::sleep(Duration::from_millis(1));
         }
     }

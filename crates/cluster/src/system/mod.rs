@@ -5,6 +5,7 @@ mod http;
 mod local;
 mod logs;
 mod network;
+mod presence;
 mod processes;
 
 pub(crate) use folder::Folder;
@@ -12,6 +13,7 @@ pub(crate) use http::{CHECKSUM_HEADER, Failure};
 pub(crate) use local::start_node;
 pub use local::{LocalNode, down, up};
 pub(crate) use network::dial;
+pub(crate) use presence::Presence;
 
 use crate::credentials::{Credentials, port_of};
 use crate::error::At;
@@ -262,12 +264,11 @@ impl<'a> Process<'a> {
         Ok(End::Succession)
     }
 
-    /// Each client holds a shared lock, which the system takes back however the client ends.
     async fn outlive_clients(&self, node: &Node) -> Result<End> {
         loop {
             let (clients, (locked, alone)) =
-                (self.folder.clients()?, tokio::sync::oneshot::channel());
-            std::thread::spawn(move || locked.send(clients.lock().map(|()| clients)));
+                (Presence(self.folder.clients()?), tokio::sync::oneshot::channel());
+            std::thread::spawn(move || locked.send(clients.until_deserted()));
             let alone = alone.await.map_err(Error::unavailable)?.at(&self.folder)?;
             if node.has_detached_jobs().await != Ok(true) {
                 _ = timeout(Duration::from_secs(1), node.clean()).await;
@@ -275,7 +276,7 @@ impl<'a> Process<'a> {
                 std::mem::forget(alone);
                 return Ok(End::Stop);
             }
-            drop(alone);
+            alone.stay();
             sleep(POLL_INTERVAL).await;
         }
     }
