@@ -97,7 +97,7 @@ class Desk:
         """The result of a run that must have computed it."""
         report = parsed(finish(process))
         with np.load(self.out) as saved:
-            arrays = dict(saved)
+            arrays = {name: saved[name] for name in saved if name != "provenance"}
         self.out.unlink()
         assert not report["reused"]
         assert report["steps"] == len(arrays.get("volume", ()))

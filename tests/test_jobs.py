@@ -1,5 +1,7 @@
 """Jobs outlive their clients."""
 
+import json
+
 import numpy as np
 import pytest
 from cases import FRUGAL, coastal, endless
@@ -24,7 +26,9 @@ def test_submit_wait_result_verify(desk, place):
     assert ask("status", job, **place)["stage"] == "saved"
     assert job in [listed["job"] for listed in ask("status", **place)["jobs"]]
     assert ask("result", job, out=desk.out, **place)["checksum"] == direct.checksum
-    assert {name: x.tobytes() for name, x in np.load(desk.out).items()} == direct.bits()
+    fetched = dict(np.load(desk.out))
+    assert json.loads(fetched.pop("provenance").item())["model"] == "coastal"
+    assert {name: x.tobytes() for name, x in fetched.items()} == direct.bits()
     verified = ask("verify", job, **place)
     assert verified["checksum"] == direct.checksum
     assert verified["copies"] >= (2 if "cluster" in place else 1)

@@ -13,8 +13,9 @@ from ebbtide.gauges import read_gauges, with_gauges
 from ebbtide.jobs import Job, list_jobs, submit
 from ebbtide.profiling import Profile, profile
 from ebbtide.program import TracedModel, load, trace
-from ebbtide.results import Report, Result
+from ebbtide.results import Result
 from ebbtide.run import Cluster, forward, gradient, plan
+from ebbtide.summaries import Report
 from ebbtide.tracing import numpy_math, numpy_products  # noqa: F401 (they register themselves)
 from ebbtide.tracing.array import Array, asarray, full, ones, zeros
 from ebbtide.tracing.comm import ANY_SOURCE, ANY_TAG, MAX, MIN, PROC_NULL, PROD, SUM, Comm
@@ -23,6 +24,7 @@ from ebbtide.tracing.control import (
     check,
     custom_gradient,
     for_loop,
+    label_output,
     record,
     stop_gradient,
     time_loop,
@@ -91,6 +93,7 @@ __all__ = [
     "gradient",
     "inspect",
     "interpolate_in_time",
+    "label_output",
     "linear_solve",
     "list_jobs",
     "load",

@@ -1,7 +1,8 @@
 """Named axes. A model sees one layout, whatever the order and direction of a file's axes."""
 
 import re
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
+from functools import cache
 from typing import TYPE_CHECKING, Any, NamedTuple
 
 import numpy as np
@@ -65,13 +66,32 @@ class Label(NamedTuple):
         turned = stored.transpose([self.dims.index(dim) for dim in self.order])
         return np.flip(turned, tuple(map(self.order.index, self.flipped)))
 
-    def restore(self, values: NDArray[Any], leading: tuple[str, ...] = ()) -> "xarray.DataArray":
+    def restore(self, values: NDArray[Any]) -> "xarray.DataArray":
         """From the model's layout to the user's, with its coordinates."""
         import xarray
 
-        order = (*leading, *self.order)
-        values = np.flip(values, tuple(map(order.index, self.flipped)))
-        return xarray.DataArray(values, self.coords, order).transpose(*leading, *self.dims)
+        values = np.flip(values, tuple(map(self.order.index, self.flipped)))
+        return xarray.DataArray(values, self.coords, self.order).transpose(*self.dims)
+
+
+def label_among(labels: Iterable[Label], names: tuple[str, ...], shape: tuple[int, ...]) -> Label:
+    """For an array that a model made, whose last axes have these names: the layout and coordinates
+    of the inputs that have such axes. With no names, its last axes are those of the maps that have
+    their shape, if the maps agree."""
+    labels = list(labels)
+    if not names:
+        maps = [x.order for x in labels if x.dims[1:] and x.model_shape == shape[-len(x.dims) :]]
+        names = max(maps, key=len, default=())
+        names = names if all(dims == names[-len(dims) :] for dims in maps) else ()
+    names = names[max(len(names) - len(shape), 0) :]
+    order = (*(f"dim_{i}" for i in range(len(shape) - len(names))), *names)
+    sizes = dict(zip(order, shape, strict=True))
+    fitting = [x for x in labels if {*x.dims} <= {*names} and x.shape == (*map(sizes.get, x.dims),)]
+    last = max((x.dims for x in fitting if x.dims[1:]), key=len, default=())
+    dims = (*(dim for dim in order if dim not in last), *last)
+    coords = {key: c for x in fitting if x.dims for key, c in x.coords.items()}
+    flipped = tuple({dim for x in fitting for dim in x.flipped})
+    return Label(dims, tuple(map(sizes.__getitem__, dims)), coords, None, order, flipped)
 
 
 class Axes:
@@ -82,8 +102,9 @@ class Axes:
         self._named = {name: x for name, x in variables.items() if hasattr(x, "dims")}
         self._largest_first = sorted((x.dims for x in self._named.values()), key=len, reverse=True)
         self._flipped: dict[str, bool] = {}
+        self.role = cache(self._role)
 
-    def role(self, dim: str) -> str | None:
+    def _role(self, dim: str) -> str | None:
         """`time`, `y` or `x`, if the axis's coordinate or its name says so."""
         coordinate = self._named.get(dim)
         attrs = getattr(coordinate, "attrs", {})

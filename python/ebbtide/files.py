@@ -1,9 +1,11 @@
 """Users' arrays: in dicts, in xarray datasets, and in `.npz`, NetCDF and Zarr files."""
 
+import json
 import os
 import shutil
 import tempfile
 from collections.abc import Callable, Iterable, Mapping
+from contextlib import suppress
 from functools import cached_property
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
@@ -75,7 +77,11 @@ class Dataset:
         return self._labels.get(name)
 
     def labels(self) -> dict[str, Label]:
-        return {name: label for name in self._labelled if (label := self.label(name))}
+        """An input that could not be laid out is one that the model did not use."""
+        for name in self._labelled:
+            with suppress(InputError):
+                self.label(name)
+        return {name: self._labels[name] for name in self._labelled if name in self._labels}
 
     def labelled(self, name: str, values: NDArray[Any]) -> "xarray.DataArray":
         """Values in the model's layout, with the layout, coordinates and units of an input."""
@@ -258,13 +264,19 @@ def _open(path: Path) -> Mapping[Any, Any]:
 
 
 def save_arrays(arrays: Mapping[Any, Any], path: Path) -> None:
-    """Writes an xarray dataset or a dict whole. An `.npz` gets the coordinates as arrays."""
+    """Writes an xarray dataset or a dict whole. An `.npz` gets a dataset's coordinates as arrays,
+    and its attributes, units and axes as JSON in the array `provenance`."""
     import xarray
 
     kind = format_of(path)
     if kind == "npz":
         plain: Any = {name: np.asarray(x) for name, x in _variables(arrays).items()}
         plain |= {name: x.astype(str) for name, x in plain.items() if x.dtype.kind in "OT"}
+        if isinstance(arrays, xarray.Dataset):
+            variables = arrays.variables.items()
+            units = {name: x.attrs["units"] for name, x in variables if "units" in x.attrs}
+            labels = {"units": units, "axes": {name: x.dims for name, x in variables}}
+            plain["provenance"] = json.dumps(arrays.attrs | labels, default=str)
         return write_whole(path, lambda to: np.savez(to, **plain))
     # Packing belongs to the file that the arrays came from, whose format may be another.
     dataset = arrays if isinstance(arrays, xarray.Dataset) else xarray.Dataset(arrays)

@@ -1,16 +1,59 @@
 """Jobs that go on after the Python that submitted them has ended."""
 
 from collections.abc import Callable
+from datetime import datetime
 from typing import Any, Unpack
 
 from ebbtide import _native
+from ebbtide.errors import Error
 from ebbtide.files import Dataset, Source
 from ebbtide.program import Model
-from ebbtide.results import Report, Result
+from ebbtide.results import Result
 from ebbtide.run import Cluster, Options, Place, Progress, connected, parse, problem, watcher
+from ebbtide.summaries import Report, Summarised, html_table, labelled_lines
 
 
-class Job:
+class JobReport(Report):
+    """How a job stands."""
+
+    __slots__ = ()
+
+    def __repr__(self) -> str:
+        return labelled_lines(self._rows())
+
+    def _rows(self) -> dict[str, str]:
+        submitted, started, ended = (self.times[key] for key in ("submitted", "started", "ended"))
+        return {
+            "job": self.job,
+            "owners": ", ".join(self.owners),
+            "series": self.series or "",
+            "submitted": datetime.fromtimestamp(submitted).isoformat(" ", "seconds"),
+            "ranks": str(self.ranks),
+            "took": f"{ended - started:.1f} s" if started and ended else "",
+            "misfit": "" if self.misfit is None else repr(self.misfit),
+            "stage": " ".join(self._summary.split()),
+        }
+
+
+class JobList(list[JobReport]):
+    """It prints as a table, with a row for each job."""
+
+    def __repr__(self) -> str:
+        table = self._table()
+        widths = [max(map(len, column)) for column in zip(*table, strict=True)]
+        return "\n".join("  ".join(map(str.ljust, row, widths)).rstrip() for row in table)
+
+    def _repr_html_(self) -> str:
+        headings, *rows = self._table()
+        return html_table(rows, headings)
+
+    def _table(self) -> list[list[str]]:
+        rows = [job._rows() for job in self] or [{"no jobs": ""}]
+        headings = [key for key in rows[0] if not self or any(row[key] for row in rows)]
+        return [headings, *([row[key] for key in headings] for row in rows[: len(self)])]
+
+
+class Job(Summarised):
     """A submitted gradient. Another program reaches it by its `id`, on the same cluster.
 
     `inputs` only gives the result its coordinates.
@@ -29,23 +72,27 @@ class Job:
         self._inputs = {} if inputs is None else inputs
 
     def __repr__(self) -> str:
-        return f"Job({self.id!r})"
+        """It asks the cluster."""
+        try:
+            return repr(self.status())
+        except Error as error:
+            return labelled_lines({"job": self.id, "stage": f"not known: {error}"})
 
-    def status(self) -> Report:
+    def status(self) -> JobReport:
         """Its `stage`, and how far it has come."""
-        return Report(*self._ask(_native.status))
+        return JobReport(*self._ask(_native.status))
 
-    def wait(self, progress: Progress = True) -> Report:
+    def wait(self, progress: Progress = True) -> JobReport:
         """Returns once the job is saved, and raises its error if it fails."""
-        return Report(*self._ask(_native.wait_for_job, watcher(progress)))
+        return JobReport(*self._ask(_native.wait_for_job, watcher(progress)))
 
     def result(self, progress: Progress = True) -> Result:
         """Waits for the result, and fetches it."""
         self.wait(progress)
         return Result(self._ask(_native.result), Dataset(self._inputs))
 
-    def cancel(self) -> Report:
-        return Report(*self._ask(_native.cancel))
+    def cancel(self) -> JobReport:
+        return JobReport(*self._ask(_native.cancel))
 
     def verify(self) -> Report:
         """Reads every copy of the result, and gives its `checksum` and the sound `copies`."""
@@ -73,7 +120,7 @@ def submit(
     return Job(id, cluster=cluster, dir=dir, inputs=inputs)
 
 
-def list_jobs(*, cluster: Cluster | Place | None = None, dir: Place | None = None) -> list[Report]:
+def list_jobs(*, cluster: Cluster | Place | None = None, dir: Place | None = None) -> JobList:
     """The status of every job, each with its id as `job`."""
     with connected(cluster, dir) as connection:
-        return [Report(*status) for status in _native.list_jobs(connection._client)]
+        return JobList(JobReport(*status) for status in _native.list_jobs(connection._client))

@@ -7,8 +7,9 @@ from typing import Any, Unpack
 from ebbtide import _native
 from ebbtide.files import Dataset, Source
 from ebbtide.program import Model
-from ebbtide.results import Report, Result
+from ebbtide.results import Result
 from ebbtide.run import Cluster, Options, Place, Progress, connected, parse, problem, watcher
+from ebbtide.summaries import Report
 
 
 class Profile(Report):

@@ -1,5 +1,6 @@
 """From a model, as a function or by name, to the program that runs."""
 
+import inspect
 import os
 import sys
 import types
@@ -12,17 +13,20 @@ import numpy as np
 from ebbtide import _native
 from ebbtide.errors import InputError, TraceError
 from ebbtide.files import Dataset, Source
+from ebbtide.summaries import Summarised, labelled_lines
 from ebbtide.tracing.comm import Comm
+from ebbtide.tracing.control import NOTES
 from ebbtide.tracing.inputs import TRACING, Inputs
 from ebbtide.tracing.side_effects import CHECKED
 
 
-class TracedModel:
+class TracedModel(Summarised):
     """A model traced for some rank count. It runs with any inputs of the same shapes, as long as
     those that shaped it keep their values."""
 
     def __init__(self, program: Any) -> None:
         self._program = program
+        self.name: str = program.notes.get("model", "unnamed")
         self.ranks: int = program.ranks
         #: The shapes of the inputs that ranks read while they run.
         self.inputs: dict[str, tuple[int, ...]] = {
@@ -48,12 +52,14 @@ class TracedModel:
     def __repr__(self) -> str:
         read = ", ".join(f"{name} {list(shape)}" for name, shape in self.inputs.items())
         rows = {
+            "model": self.name,
             "ranks": self.ranks,
             "inputs": read,
-            "shaped by": ", ".join(self.shaped_by),
+            "shaped by": ", ".join(name for name in self.shaped_by if name in self.inputs),
+            "without": ", ".join(name for name in self.shaped_by if name not in self.inputs),
             "wrt": ", ".join(self.default_wrt),
         }
-        return "\n".join(f"{label:<12}{text}" for label, text in rows.items() if text)
+        return labelled_lines(rows)
 
 
 Model = Callable[[Comm, Inputs], Any] | TracedModel | str | os.PathLike[str]
@@ -97,12 +103,25 @@ def traced(model: Model, dataset: Dataset, ranks: int | None, wrt: Iterable[str]
             )
 
     dataset.widen(wrt)
-    token, checked = TRACING.set(dataset), CHECKED.set(set())
+    notes = {"model": _name_of(found)}
+    token, checked, noted = TRACING.set(dataset), CHECKED.set(set()), NOTES.set(notes)
     try:
-        return TracedModel(_native.trace(count, dataset, trace_rank))
+        return TracedModel(_native.trace(count, dataset, trace_rank, notes))
     finally:
+        NOTES.reset(noted)
         TRACING.reset(token)
         CHECKED.reset(checked)
+
+
+def _name_of(function: Any) -> str:
+    """As the command line would name it, however it was given."""
+    from ebbtide import models
+
+    function = inspect.unwrap(getattr(function, "func", function))
+    name = getattr(function, "__qualname__", type(function).__qualname__)
+    file = Path(getattr(getattr(function, "__code__", None), "co_filename", ""))
+    is_ours = name in models.__all__ and getattr(models, name) is function
+    return f"{file.name}:{name}" if file.suffix == ".py" and not is_ours else name
 
 
 def _find(name: str) -> Callable[[Comm, Inputs], Any] | TracedModel:

@@ -7,33 +7,19 @@ from pathlib import Path
 from types import SimpleNamespace
 from typing import TYPE_CHECKING, Any
 
+import numpy as np
 from numpy.typing import NDArray
 
-from ebbtide import _native
-from ebbtide.files import Dataset, format_of, save_arrays
+from ebbtide.axes import label_among
+from ebbtide.errors import InputError
+from ebbtide.files import Dataset, save_arrays
+from ebbtide.summaries import Summarised
 
 if TYPE_CHECKING:
     import xarray
 
 
-class Report:
-    """A plan or a job's progress. It prints as a summary, and `vars(report)` lists its figures."""
-
-    __slots__ = ("__dict__", "_summary")
-
-    def __init__(self, summary: str, figures: str) -> None:
-        self._summary = summary
-        vars(self).update(json.loads(figures))
-
-    def __repr__(self) -> str:
-        return self._summary
-
-    if TYPE_CHECKING:
-
-        def __getattr__(self, name: str) -> Any: ...
-
-
-class Result:
+class Result(Summarised):
     """A saved result. Printing it gives a summary."""
 
     def __init__(self, outcome: Any, inputs: Dataset) -> None:
@@ -45,6 +31,8 @@ class Result:
         #: The number of points at which a derivative was a convention.
         self.kinks: int = outcome.kinks
         self.stats = SimpleNamespace(**json.loads(outcome.stats))
+        #: The model, inputs and version that made it.
+        self.provenance: dict[str, Any] = json.loads(outcome.provenance(inputs.path))
 
     def __repr__(self) -> str:
         return str(self._outcome)
@@ -60,46 +48,45 @@ class Result:
         return {name: self._as_output(name, x) for name, x in self._outcome.outputs()}
 
     def to_dataset(self) -> "xarray.Dataset":
-        """`misfit`, each output under its name, and each gradient as `gradient_NAME`."""
+        """`misfit`, each output under its name, and each gradient as `gradient_NAME`, with the
+        provenance as attributes."""
         import xarray
 
-        arrays = self.outputs | {f"gradient_{name}": x for name, x in self.gradient.items()}
+        arrays = {"misfit": self._as_output("misfit", np.array(self.misfit)), **self.outputs}
+        arrays |= {f"gradient_{name}": x for name, x in self.gradient.items()}
         for name, array in arrays.items():
-            unnamed = [dim for i, dim in enumerate(array.dims) if dim == f"dim_{i}"]
-            arrays[name] = array.rename({dim: f"{name}_{dim}" for dim in unnamed})
-        made_by = {"source": f"ebbtide {_native.VERSION}", "checksum": self.checksum}
-        # The coordinates' packing belongs to the inputs' file, whose format may be another.
-        return xarray.Dataset({"misfit": self.misfit, **arrays}, attrs=made_by).drop_encoding()
+            # An output may have the name of one of the inputs' coordinates or axes.
+            array = array.drop_vars(arrays.keys() & array.coords.keys())
+            own = [dim for i, dim in enumerate(array.dims) if dim == f"dim_{i}"]
+            renames = {dim: f"{name}_{dim}" for dim in own}
+            renames |= {dim: f"{dim}_axis" for dim in array.dims if dim in arrays}
+            arrays[name] = array.rename(renames)
+        return xarray.Dataset(arrays, attrs=self.provenance).drop_encoding()
 
     def save(self, path: str | os.PathLike[str]) -> None:
         """Writes an `.npz`, NetCDF or Zarr file whole. On failure, nothing is left or lost."""
-        if format_of(Path(path)) == "npz":
-            self._outcome.save_npz(path)
-        else:
-            save_arrays(self.to_dataset(), Path(path))
+        save_arrays(self.to_dataset(), Path(path))
 
     def _as_gradient(self, name: str, values: NDArray[Any]) -> "xarray.DataArray":
         import xarray
 
         label = self._labels.get(name)
-        if label is None:
-            return xarray.DataArray(values, name=name)
         attrs = {"long_name": f"derivative of the misfit with respect to {name}"}
+        if label is None:
+            return xarray.DataArray(values, name=name, attrs=attrs)
+        if label.model_shape != values.shape:
+            raise InputError(
+                f"the inputs' `{name}` has shape {label.model_shape}, but its gradient has "
+                f"{values.shape}: they are not this job's"
+            )
         if label.units:
-            attrs["units"] = f"1/({label.units})"
+            above = self._outcome.notes.get("units of misfit", "1")
+            attrs["units"] = above if str(label.units) == "1" else f"{above}/({label.units})"
         return label.restore(values).rename(name).assign_attrs(attrs)
 
     def _as_output(self, name: str, values: NDArray[Any]) -> "xarray.DataArray":
-        """An output takes the axes of the input maps that its last axes match, if they agree."""
-        import xarray
-
-        fitting = {
-            label.order: label
-            for label in reversed(self._labels.values())
-            if len(label.shape) > 1 and label.model_shape == values.shape[-len(label.shape) :]
-        }
-        longest = max(fitting, key=len, default=())
-        if not longest or any(dims != longest[-len(dims) :] for dims in fitting):
-            return xarray.DataArray(values, name=name)
-        leading = tuple(f"dim_{i}" for i in range(values.ndim - len(longest)))
-        return fitting[longest].restore(values, leading).rename(name)
+        notes = self._outcome.notes
+        names = tuple(json.loads(notes.get(f"axes of {name}", "[]")))
+        array = label_among(self._labels.values(), names, values.shape).restore(values)
+        units = notes.get(f"units of {name}")
+        return array.rename(name).assign_attrs({"units": units} if units else {})

@@ -10,7 +10,8 @@ from ebbtide.errors import Error, InputError
 from ebbtide.files import Dataset, Source
 from ebbtide.installation import find_command
 from ebbtide.program import Model, traced
-from ebbtide.results import Report, Result
+from ebbtide.results import Result
+from ebbtide.summaries import Report
 
 Place = str | os.PathLike[str]
 Progress = bool | Callable[[Report], object]

@@ -5,8 +5,8 @@ from typing import Unpack
 from ebbtide import _native
 from ebbtide.files import Dataset, Source
 from ebbtide.program import Model
-from ebbtide.results import Report
 from ebbtide.run import Cluster, Options, Place, Progress, connected, parse, problem, watcher
+from ebbtide.summaries import Report
 
 
 def check_gradient(

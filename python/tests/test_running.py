@@ -78,7 +78,8 @@ def test_files_in_and_out(gradient, tmp_path, suffix):
     gradient(model, PLAIN | {"scale": 2.0}).save(out)
     result.save(out)
     saved = np.load(out) if suffix == "npz" else xr.open_dataset(out)
-    assert set(saved) == {"misfit", "total", "final", "gradient_depth", "gradient_scale"}
+    arrays = {"misfit", "total", "final", "gradient_depth", "gradient_scale"}
+    assert set(saved) == arrays | ({"provenance"} if suffix == "npz" else set())
     assert saved["misfit"] == result.misfit
     assert_array_equal(saved["gradient_depth"], result.gradient["depth"])
     if suffix != "npz":

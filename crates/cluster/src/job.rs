@@ -276,6 +276,7 @@ pub struct Times {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Saved {
     pub job: JobId,
+    pub origin: crate::Origin,
     pub outcome: Outcome,
     pub machines: usize,
     pub recoveries: u32,

@@ -12,7 +12,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let problem = Problem::from_npz(load_program(program)?, inputs)?;
     let options = Options { fresh: true, ..Options::default() };
     let outcome = watching(|watch| client.gradient(&problem, &options, watch))?;
-    outcome.save_npz(out)?;
+    outcome.save_npz(out, Some(inputs))?;
     println!("{}", outcome.to_json());
     Ok(())
 }

@@ -2,19 +2,21 @@
 
 use crate::files::npz;
 use crate::{JobId, Result, Tensor, Tensors};
-use ebbtide_cluster::{Saved, sealed::Format};
+use ebbtide_cluster::{Origin, Saved, sealed::Format};
 use ebbtide_schedule::Size;
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 use std::fmt;
 use std::io::{self, Read, Write};
 use std::path::Path;
 use std::time::Instant;
 
-const RESULT: Format = Format { kind: "result", version: 2 };
+const RESULT: Format = Format { kind: "result", version: 3 };
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Outcome {
     pub job: JobId,
+    pub origin: Origin,
     pub misfit: f64,
     /// Empty after a plain forward run.
     pub gradient: Tensors,
@@ -48,10 +50,11 @@ pub struct Stats {
 
 impl Outcome {
     pub(crate) fn new(saved: Saved, asked: Instant) -> Self {
-        let Saved { job, outcome, machines, recoveries, reused, .. } = saved;
+        let Saved { job, origin, outcome, machines, recoveries, reused, .. } = saved;
         let counted = &outcome.statistics;
         Self {
             job,
+            origin,
             checksum: outcome.checksum(),
             stats: Stats {
                 forward_s: counted.forward_s,
@@ -93,6 +96,26 @@ impl Outcome {
         })
     }
 
+    /// What made it, as the attributes of a saved file. `inputs` is the inputs' file, if it is known.
+    pub fn provenance(&self, inputs: Option<&Path>) -> serde_json::Value {
+        let origin = &self.origin;
+        let hashes = origin.inputs.iter().map(|(name, hash)| format!("{name}: {hash}"));
+        let mut provenance = serde_json::json!({
+            "source": format!("ebbtide {}", origin.version),
+            "model": origin.model(),
+            "program_checksum": origin.program,
+            "ranks": origin.ranks,
+            "input_checksums": Vec::from_iter(hashes).join("\n"),
+            "job": self.job,
+            "checksum": self.checksum,
+        });
+        if let Some(path) = inputs {
+            let whole = std::path::absolute(path).unwrap_or_else(|_| path.into());
+            provenance["inputs"] = whole.to_string_lossy().into();
+        }
+        provenance
+    }
+
     pub fn write(&self, to: impl Write) -> io::Result<()> {
         RESULT.write(self, to)
     }
@@ -101,22 +124,28 @@ impl Outcome {
         RESULT.read(from)
     }
 
-    /// Saves `misfit`, each output under its name, and each gradient as `gradient_NAME`.
-    pub fn save_npz(&self, path: &Path) -> Result<()> {
+    /// Saves `misfit`, each output under its name, and each gradient as `gradient_NAME`. `provenance`
+    /// holds [`Self::provenance`] as JSON, with the `units` that the model gave its outputs.
+    pub fn save_npz(&self, path: &Path, inputs: Option<&Path>) -> Result<()> {
         let misfit = Tensor { shape: Vec::new(), elements: vec![self.misfit] };
         let outputs = self.outputs.iter().map(|(name, array)| (name.to_string(), array));
         let gradient =
             self.gradient.iter().map(|(name, array)| (format!("gradient_{name}"), array));
-        npz::write(
-            path,
-            [("misfit".to_owned(), &misfit)].into_iter().chain(outputs).chain(gradient),
-        )
+        let arrays = [("misfit".to_owned(), &misfit)].into_iter().chain(outputs).chain(gradient);
+        let mut provenance = self.provenance(inputs);
+        let units = |name| Some((name, self.origin.notes.get(&*format!("units of {name}"))?));
+        let units = BTreeMap::from_iter(self.outputs.keys().filter_map(units));
+        provenance["units"] = serde_json::json!(units);
+        npz::write(path, arrays, ("provenance", &provenance.to_string()))
     }
 }
 
 impl fmt::Display for Outcome {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         let stats = &self.stats;
+        let ranks = self.origin.ranks;
+        let plural = if ranks == 1 { "" } else { "s" };
+        writeln!(f, "model       {}, on {ranks} rank{plural}", self.origin.model())?;
         writeln!(f, "misfit      {:?}", self.misfit)?;
         for (name, gradient) in &self.gradient {
             let norm = crate::check::norm(gradient.elements.iter().copied());

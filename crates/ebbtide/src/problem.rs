@@ -13,7 +13,7 @@ use std::io::{self, Read, Write};
 use std::path::Path;
 use std::sync::Arc;
 
-const PROBLEM: Format = Format { kind: "problem", version: 5 };
+const PROBLEM: Format = Format { kind: "problem", version: 6 };
 
 /// Whole arrays, by name.
 pub type Tensors = BTreeMap<Arc<str>, Tensor>;
@@ -28,7 +28,9 @@ pub struct Problem {
 impl Problem {
     /// Calls `model` once for each rank.
     pub fn trace(ranks: usize, inputs: Arrays, model: impl Fn(&Comm) + Sync) -> Result<Self> {
-        let program = ebbtide_model::trace(ranks, Arc::new(inputs.clone()), model)?;
+        let name = std::any::type_name_of_val(&model);
+        let mut program = ebbtide_model::trace(ranks, Arc::new(inputs.clone()), model)?;
+        program.notes.insert("model".into(), name.into());
         let tensor = |(name, (ty, values)): (String, (Type, Arc<[f64]>))| {
             (name.into(), Tensor { shape: ty.shape.to_vec(), elements: values.to_vec() })
         };

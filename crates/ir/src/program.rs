@@ -79,9 +79,14 @@ pub struct RankProgram {
     pub main: Block,
 }
 
+/// Text by name, such as a model's own name under `model`.
+pub type Notes = BTreeMap<Arc<str>, Arc<str>>;
+
 /// A traced model.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Program {
+    /// They change no result, but are saved with it.
+    pub notes: Notes,
     /// The global arrays that ranks read while they run.
     pub inputs: BTreeMap<Arc<str>, Type>,
     /// The hashes of the inputs whose values shaped the program while it was traced.

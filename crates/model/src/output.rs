@@ -44,8 +44,8 @@ pub fn record(name: &str, x: impl Into<Traced>) {
 pub fn record_part(name: &str, shape: &[usize], place: &[Pick], x: impl Into<Traced>) {
     let plain = !name.is_empty() && !name.contains(|c: char| c == '/' || c.is_control());
     ensure!(plain, Malformed, "{name:?} cannot name an array in a result's file");
-    let taken = name == "misfit" || name.starts_with("gradient_");
-    ensure!(!taken, Malformed, "a result's file keeps `misfit` and `gradient_...` for itself");
+    let taken = ["misfit", "provenance"].contains(&name) || name.starts_with("gradient_");
+    ensure!(!taken, Malformed, "a result's file keeps `misfit`, `provenance` and `gradient_...`");
     let op = Op::Record { output: name.into(), shape: shape.into(), selection: place.into() };
     emit_effect(op, &[x.into()]);
 }

@@ -18,6 +18,10 @@ pub fn report(facts: &(impl std::fmt::Display + serde::Serialize)) -> Report {
     (facts.to_string(), serde_json::to_string(facts).expect("reports have string keys"))
 }
 
+fn texts(notes: &ebbtide::ir::Notes) -> BTreeMap<&str, &str> {
+    notes.iter().map(|(name, text)| (&**name, &**text)).collect()
+}
+
 #[pyclass(frozen)]
 pub struct Program(pub Arc<ebbtide::Program>);
 
@@ -55,6 +59,11 @@ impl Program {
     /// The `Program::coasts` of the grid that has this shape, if there is one.
     fn coasts(&self, shape: Vec<usize>) -> Vec<usize> {
         self.0.coasts.get(&shape[..]).map_or_else(Vec::new, |coasts| coasts.to_vec())
+    }
+
+    #[getter]
+    fn notes(&self) -> BTreeMap<&str, &str> {
+        texts(&self.0.notes)
     }
 
     fn text(&self, rank: usize) -> PyResult<String> {
@@ -239,8 +248,14 @@ impl Outcome {
         to_numpy(py, &self.0.outputs)
     }
 
-    fn save_npz(&self, path: PathBuf) -> PyResult<()> {
-        self.0.save_npz(&path).map_err(from_job)
+    /// As JSON.
+    fn provenance(&self, inputs: Option<PathBuf>) -> String {
+        self.0.provenance(inputs.as_deref()).to_string()
+    }
+
+    #[getter]
+    fn notes(&self) -> BTreeMap<&str, &str> {
+        texts(&self.0.origin.notes)
     }
 
     fn __str__(&self) -> String {

@@ -7,6 +7,7 @@ use crate::run::Program;
 use crate::site::{Answer, attempt, or_raise, traced};
 use ebbtide_model::{self as model, Cause, DType, Pick, Type};
 use pyo3::prelude::*;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 /// An `ebbtide.files.Dataset`, which has loaded any array that the library asks about.
@@ -35,14 +36,23 @@ impl model::Dataset for Dataset {
     }
 }
 
+/// `notes` is a dict, which the model may add to as it is traced.
 #[pyfunction]
-pub fn trace(ranks: usize, dataset: Bound<PyAny>, model: Bound<PyAny>) -> PyResult<Program> {
+pub fn trace(
+    ranks: usize,
+    dataset: Bound<PyAny>,
+    model: Bound<PyAny>,
+    notes: Bound<PyAny>,
+) -> PyResult<Program> {
     let names = dataset.getattr("names")?.extract()?;
     let dataset = Arc::new(Dataset { arrays: dataset.unbind(), names });
     let program = model::trace_serially(ranks, dataset, |comm| {
         or_raise(model.call1((Comm(comm.clone()),)));
     });
-    Ok(Program(Arc::new(program.map_err(from_trace)?)))
+    let mut program = program.map_err(from_trace)?;
+    let notes: BTreeMap<String, String> = notes.extract()?;
+    program.notes = notes.into_iter().map(|(name, text)| (name.into(), text.into())).collect();
+    Ok(Program(Arc::new(program)))
 }
 
 #[pyclass(frozen)]

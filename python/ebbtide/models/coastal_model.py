@@ -50,6 +50,7 @@ def coastal(comm: eb.Comm, inputs: eb.Inputs) -> None:
     eb.default_wrt("depth", "log_drag", "log_mix")
     if comm.rank == 0:
         check_inputs(inputs, MAPS)
+        label_outputs(inputs)
     sea = Sea(comm, inputs)
     grid, steps = sea.grid, len(inputs["tide"])
     score = by_readings if "reading_time" in inputs else by_records
@@ -75,6 +76,17 @@ def coastal(comm: eb.Comm, inputs: eb.Inputs) -> None:
     if inputs.get("final_fields", False):
         for name, field in final._replace(salt=final.salt + OCEAN_SALT)._asdict().items():
             grid.record(name, field)
+
+
+def label_outputs(inputs: eb.Inputs) -> None:
+    step = inputs["tide"].dims or ("step",)
+    cells = inputs["mask"].dims or ("y", "x")
+    eb.label_output("misfit", units="1")
+    eb.label_output("volume", units="m3", dims=step)
+    for name, units in {"eta": "m", "u": "m s-1", "v": "m s-1", "salt": "1e-3"}.items():
+        eb.label_output(name, units=units, dims=("layer", *cells))
+        if name in SIGMAS:
+            eb.label_output(f"gauge_{name}", units=units, dims=(*step, "gauge"))
 
 
 def by_records(sea: "Sea", inputs: eb.Inputs) -> tuple[eb.Gauges, Observe]:

@@ -5,9 +5,11 @@ be in the state, which is any nest of tuples, lists, dicts and dataclasses aroun
 requests.
 """
 
+import json
 import math
 import operator
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
+from contextvars import ContextVar
 from functools import wraps
 from typing import Any, TypeVar
 
@@ -19,6 +21,7 @@ from ebbtide.tracing.nest import leaves, outline, rebuild
 from ebbtide.tracing.side_effects import call_again, call_branch
 
 State = TypeVar("State")
+NOTES: ContextVar[dict[str, str]] = ContextVar("what the model being traced says of itself")
 
 
 def time_loop(
@@ -173,6 +176,17 @@ def record(name: str, x: Any, *, shape: Any = None, at: Any = ()) -> None:
             "offset: give a slice or a list for each axis, as in `at=np.s_[first:last, :]`"
         )
     return _native.record_part(name, x, shape, place)
+
+
+def label_output(name: str, *, units: str | None = None, dims: Sequence[str] | None = None) -> None:
+    """Gives an output, or `misfit`, its units and the names of its last axes. An axis gets the
+    coordinates of the inputs that have it."""
+    if isinstance(dims, str) or len({*(dims or ())}) != len(dims or ()):
+        refuse(f"`dims` must be a list of different names, not {dims!r}")
+    if units:
+        NOTES.get()[f"units of {name}"] = str(units)
+    if dims:
+        NOTES.get()[f"axes of {name}"] = json.dumps(list(dims))
 
 
 def like(expected: Any, given: Any, what: str) -> list[Any]:

@@ -233,7 +233,9 @@ impl Lead {
         let nodes = seats.iter().map(|seat| seat.address.clone()).collect();
         let (began, machines) = (self.began.as_secs_f64(), seats.len());
         let profile = prepared.profile.clone().map(|profile| Profile { began, nodes, ..profile });
-        let order = Order::Merge(Merging { job, plan, shares, machines, recoveries, profile });
+        let origin = crate::Origin::new(&self.charge.spec, prepared.notes.clone());
+        let order =
+            Order::Merge(Merging { job, origin, plan, shares, machines, recoveries, profile });
         match Hired::start(&*self.node.host, order)?.answer().await? {
             Event::Merged(result, misfit) => Ok((result, misfit)),
             _ => Err(Trouble::out_of_turn()),

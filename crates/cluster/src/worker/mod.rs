@@ -125,11 +125,11 @@ fn obey(settings: &Settings, line: &Arc<Line>, orders: mpsc::Receiver<Order>) ->
 }
 
 pub fn merge(merging: Merging) -> Result<Saved> {
-    let Merging { job, plan, shares, machines, recoveries, mut profile } = merging;
+    let Merging { job, origin, plan, shares, machines, recoveries, mut profile } = merging;
     let shares = shares.into_par_iter().map(|share| wire::decode(&share)).collect::<Result<_>>()?;
     let outcome = ebbtide_runtime::merge(&wire::decode(&plan)?, shares)?;
     profile.iter_mut().for_each(|profile| profile.merged = ebbtide_runtime::wall_clock());
-    Ok(Saved { job, outcome, machines, recoveries, profile, reused: false })
+    Ok(Saved { job, origin, outcome, machines, recoveries, profile, reused: false })
 }
 
 impl Event {

@@ -50,9 +50,10 @@ pub fn prepare(preparation: Preparation, cache: &Path) -> Result<Prepared> {
         seats: workers.iter().map(|portion| portion.seat).collect(),
         ..Profile::default()
     });
+    let notes = program.notes.clone();
     // The process is about to be killed, and freeing half a million values takes time.
     std::mem::forget((program, job));
-    Ok(Prepared { plan, steps, kernels: kernels?, workers, profile })
+    Ok(Prepared { plan, steps, kernels: kernels?, workers, profile, notes })
 }
 
 fn compile(job: &Job, vectors: Vectors, cache: &Path) -> Result<Bytes> {

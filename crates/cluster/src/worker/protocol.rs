@@ -98,6 +98,7 @@ pub struct Prepared {
     /// In the order of their seats.
     pub workers: Vec<Portion>,
     pub profile: Option<Profile>,
+    pub notes: ebbtide_ir::Notes,
 }
 
 /// One worker's portion of a job.
@@ -143,6 +144,7 @@ pub struct Assignment {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Merging {
     pub job: JobId,
+    pub origin: crate::Origin,
     pub plan: Bytes,
     pub shares: Vec<Bytes>,
     pub machines: usize,

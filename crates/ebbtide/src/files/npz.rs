@@ -74,6 +74,7 @@ fn column_major(row_major: usize, shape: &[usize]) -> usize {
 pub fn write<'a>(
     path: &Path,
     arrays: impl IntoIterator<Item = (String, &'a Tensor)>,
+    (text_name, text): (&str, &str),
 ) -> Result<()> {
     write_whole(path, |file| {
         let mut archive = ZipWriter::new(file);
@@ -90,6 +91,12 @@ pub fn write<'a>(
             writer.finish()?;
             entry.flush()?;
         }
+        archive.start_file(format!("{text_name}.npy"), stored)?;
+        let unicode = format!("<U{}", text.chars().count()).parse().map_err(io::Error::other)?;
+        let options = npyz::WriteOptions::<str>::new().dtype(DType::Plain(unicode)).shape(&[]);
+        let mut writer = options.writer(&mut archive).begin_nd()?;
+        writer.push(text)?;
+        writer.finish()?;
         archive.finish()?;
         Ok(())
     })

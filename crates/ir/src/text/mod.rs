@@ -15,6 +15,9 @@ use syntax::Syntax;
 
 impl Display for Program {
     fn fmt(&self, f: &mut Formatter) -> fmt::Result {
+        for (name, text) in &self.notes {
+            writeln!(f, "note {name:?}: {text:?}")?;
+        }
         for (name, ty) in &self.inputs {
             writeln!(f, "input {name:?}: {ty}")?;
         }
@@ -90,6 +93,10 @@ impl std::str::FromStr for Program {
         let (from, mut program) = (&mut Parser::new(text), Self::default());
         while !from.at_end() {
             match from.word()? {
+                "note" => {
+                    let name = Syntax::parse(from)?;
+                    program.notes.insert(name, from.after(":")?);
+                }
                 "input" => {
                     let name = Syntax::parse(from)?;
                     program.inputs.insert(name, from.after(":")?);
@@ -109,7 +116,11 @@ impl std::str::FromStr for Program {
                     let main = Block::parse(from)?;
                     program.ranks.push(RankProgram { main, tables: from.take_tables() });
                 }
-                _ => return Err(from.expected("`input`, `shaped_by`, `wrt`, `coasts` or `rank`")),
+                _ => {
+                    return Err(
+                        from.expected("`note`, `input`, `shaped_by`, `wrt`, `coasts` or `rank`")
+                    );
+                }
             }
         }
         Ok(program)

@@ -92,7 +92,7 @@ pub enum Command {
         /// Where to save the result: .npz, .nc or .zarr
         #[arg(long, value_name = "FILE")]
         out: PathBuf,
-        /// The job's inputs, which give a .nc or .zarr file its coordinates
+        /// The job's inputs, which give the result their coordinates and layout
         #[arg(long, value_name = "FILE")]
         inputs: Option<PathBuf>,
         #[command(flatten)]

@@ -67,8 +67,10 @@ impl<'a> Destination<'a> {
 
     pub fn save(self, outcome: &Outcome) -> Result<()> {
         drop(self.reservation);
-        match self.inputs.filter(|_| !has_suffix(self.path, "npz")) {
-            None => outcome.save_npz(self.path),
+        // An `.npz` of inputs has no coordinates to pass on, so no Python is needed.
+        let is_plain = |inputs| has_suffix(inputs, "npz") && has_suffix(self.path, "npz");
+        match self.inputs.filter(|&inputs| !is_plain(inputs)) {
+            None => outcome.save_npz(self.path, self.inputs),
             Some(inputs) => {
                 let mut result = Vec::new();
                 outcome.write(&mut result).map_err(Error::io("write", self.path))?;

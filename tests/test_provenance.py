@@ -1,0 +1,83 @@
+"""Every saved result has its coordinates and units, and says what made it."""
+
+import json
+
+import numpy as np
+import pytest
+import xarray as xr
+from blake3 import blake3
+from harness import ask
+
+import ebbtide as eb
+
+MODEL = """
+import ebbtide as eb
+
+def square(comm, inputs):
+    grid = eb.Grid(comm, inputs["depth"].shape)
+    area = grid.read(inputs["depth"]) ** 2
+    grid.record("area", area)
+    eb.add_misfit(area)
+    eb.label_output("area", units="m2")
+    eb.label_output("misfit", units="m2")
+"""
+DEPTH = np.arange(6.0).reshape(2, 3)
+# Stored with x first and north first, so the model sees DEPTH.
+INPUTS = xr.Dataset(
+    {"depth": (("lon", "lat"), DEPTH[::-1].T, {"units": "m"})},
+    {"lon": [1.0, 2.0, 3.0], "lat": ("lat", [51.0, 50.0], {"units": "degrees_north"})},
+)
+
+
+def load(path):
+    if path.suffix != ".npz":
+        return xr.load_dataset(path)
+    arrays = dict(np.load(path))
+    attrs = json.loads(arrays.pop("provenance").item())
+    axes, units = attrs.pop("axes"), attrs.pop("units")
+    labels = {name: {"units": text} for name, text in units.items()}
+    return xr.Dataset({k: (axes[k], x, labels.get(k)) for k, x in arrays.items()}, attrs=attrs)
+
+
+@pytest.fixture
+def model(desk):
+    (desk.folder / "sø.py").write_text(MODEL)
+    return f"{desk.folder}/sø.py:square"
+
+
+@pytest.mark.parametrize("suffix", ["npz", "nc", "zarr"])
+def test_python_and_the_commands_save_the_same(desk, model, suffix):
+    inputs, program = desk.folder / "inputs.nc", desk.folder / "square.program"
+    INPUTS.to_netcdf(inputs)
+    eb.trace(model, inputs, ranks=2).save(program)
+    outs = [desk.folder / f"{way}.{suffix}" for way in ("python", "command", "program", "fetched")]
+    options = {"ranks": 2, "wrt": "depth", "interpret": True, "dir": desk.store}
+    result = eb.gradient(model, inputs, **options)
+    result.save(outs[0])
+    job = ask("gradient", model, inputs, out=outs[1], **options)["job"]
+    ask("gradient", program, inputs, out=outs[2], **options)
+    ask("result", job, inputs=inputs, out=outs[3], dir=desk.store)
+
+    for saved in map(load, outs):
+        xr.testing.assert_equal(saved.gradient_depth, 2 * INPUTS.depth)
+        xr.testing.assert_equal(saved.area, INPUTS.depth**2)
+        units = [saved[name].units for name in ("gradient_depth", "area", "misfit", "lat")]
+        assert units == ["m2/(m)", "m2", "m2", "degrees_north"]
+        assert saved.attrs == {
+            "source": f"ebbtide {eb.__version__}",
+            "model": "sø.py:square",
+            "program_checksum": blake3(program.read_bytes()).hexdigest(),
+            "ranks": 2,
+            "inputs": str(inputs),
+            "input_checksums": f"depth: {blake3(DEPTH.tobytes()).hexdigest()}",
+            "job": job,
+            "checksum": result.checksum,
+        }
+
+
+def test_an_npz_that_is_saved_without_python(desk, model):
+    inputs, options = desk.save({"depth": DEPTH}), {"wrt": "depth", "ranks": 1, "dir": desk.store}
+    ask("gradient", model, inputs, out=desk.out, interpret=True, **options)
+    saved = json.loads(np.load(desk.out)["provenance"].item())
+    assert saved.pop("units") == {"area": "m2"}
+    assert saved == eb.gradient(model, inputs, interpret=True, **options).provenance
