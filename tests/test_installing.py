@@ -11,7 +11,8 @@ from pathlib import Path
 
 import numpy as np
 import pytest
-from harness import EXECUTABLE, PATIENCE_S, words
+from faults import Cluster
+from harness import EXECUTABLE, PATIENCE_S, ask, ebbtide, eventually, words
 
 CHECKOUT = Path(__file__).parents[1]
 PIP = [sys.executable, "-m", "pip", "--quiet", "--disable-pip-version-check"]
@@ -137,3 +138,29 @@ def test_the_compiler_that_is_asked_for_is_the_only_one_tried(user):
     (user.bin / "rustc").unlink()
     user.environment["RUSTC"] = RUSTC
     user.check(user.gradient(EXECUTABLE))
+
+
+def test_one_node_compiles_for_the_rest(user, tmp_path, monkeypatch):
+    monkeypatch.setenv("RUSTC", "/nowhere/rustc")
+    cluster = Cluster(tmp_path / "cluster", 3)
+    try:
+        on = {"cluster": cluster.folder}
+        assert "/nowhere/rustc: No such file" in user.gradient(EXECUTABLE, **on).stderr
+
+        # A node that is down may have a compiler, so the job waits for it.
+        *others, last = cluster.nodes.values()
+        last.kill()
+        monkeypatch.chdir(user.home)
+        job = ask("submit", "model.py:growth", "inputs.npz", wrt="rate", ranks=2, **on)["job"]
+        eventually(lambda: "waiting, since" in ebbtide("status", job, **on).stdout, "the reason")
+        monkeypatch.setenv("RUSTC", str(RUSTC))
+        cluster.up()
+        assert ebbtide("wait", job, **on).returncode == 0
+        user.check(ebbtide("result", job, out="result.npz", **on))
+
+        for machines in (1, 2):
+            user.check(user.gradient(EXECUTABLE, machines=machines, **on))
+        logs = "".join((node.dir / "node.log").read_text() for node in others)
+        assert f"so {last.address} prepares the job" in logs
+    finally:
+        cluster.down()

@@ -23,6 +23,9 @@ pub trait Host: Send + Sync {
         None
     }
     fn start_worker(&self) -> io::Result<WorkerLink>;
+    fn has_compiler(&self) -> bool {
+        true
+    }
     fn scratch_file(&self) -> Result<Box<dyn ScratchFile>>;
     /// An empty file that a worker writes too.
     fn cache_file(&self) -> Result<Box<dyn ScratchFile>> {

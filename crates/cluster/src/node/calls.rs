@@ -5,6 +5,7 @@ use super::crew::Task;
 use crate::controller::ledger::{NodeId, Stamp};
 use crate::controller::{Ask, Message};
 use crate::error::At;
+use crate::worker::Preparation;
 use crate::{Error, Host, Result, wire};
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -24,6 +25,8 @@ pub enum Request {
     Raft(NodeId, Message),
     Testify,
     Leader(Ask),
+    HasCompiler,
+    Prepare(Preparation),
     Shelf(store::Request),
     /// The lead numbers the tasks that must not be done twice.
     Crew {

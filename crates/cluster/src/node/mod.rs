@@ -3,6 +3,7 @@
 mod caches;
 mod calls;
 mod checkpoints;
+mod compilers;
 mod crew;
 mod heartbeat;
 mod hired;
@@ -135,6 +136,8 @@ impl Node {
                 let (vote, last_entry, memento) = (log.vote(), log.last(), self.memento());
                 Ok(wire::encode(&Testimony { id: log.id(), vote, last_entry, memento }))
             }
+            Request::HasCompiler => Ok(wire::encode(&self.has_compiler())),
+            Request::Prepare(job) => Ok(wire::encode(&self.prepare_here(job).await)),
             Request::Shelf(request) => Ok(wire::encode(&self.shelf.serve_peer(request))),
             Request::Crew { epoch, turn, task } => self.work(epoch, turn, task).await,
         }

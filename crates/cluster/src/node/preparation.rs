@@ -2,12 +2,11 @@
 
 use super::Node;
 use super::crew::Task;
-use super::hired::Hired;
 use super::lead::Lead;
 use super::trouble::Trouble;
 use crate::controller::ledger::{Cause, Seat};
 use crate::controller::{Charge, overhead_bytes};
-use crate::worker::{Event, Order, Preparation, Prepared};
+use crate::worker::{Event, Preparation, Prepared};
 use crate::{Capacity, Error, wire};
 use ebbtide_store::Hash;
 use serde::{Deserialize, Serialize};
@@ -99,9 +98,8 @@ impl Lead {
         tracing::info!("job {}: planning and compiling", self.charge.job);
         let (program, outlook) = (self.node.store.get(blobs[blobs.len() - 1]), self.node.outlook());
         let program = program.await.map_err(|error| outlook.on_input(error.into()))?;
-        let order =
-            Order::Prepare(Preparation { program, ranks: spec.ranks, options, layout, seats });
-        let prepared = match Hired::start(&*self.node.host, order)?.answer().await {
+        let preparation = Preparation { program, ranks: spec.ranks, options, layout, seats };
+        let prepared = match self.node.prepare(preparation).await {
             Ok(Event::Prepared(prepared)) => Arc::new(prepared),
             Ok(_) => return Err(Trouble::out_of_turn()),
             Err(Trouble::Fatal(refusal))

@@ -302,6 +302,10 @@ impl Host for System {
         self.processes.start()
     }
 
+    fn has_compiler(&self) -> bool {
+        ebbtide_kernels::Compiler::find(&self.scratch).is_ok()
+    }
+
     fn scratch_file(&self) -> Result<Box<dyn ScratchFile>> {
         Ok(Box::new(Unnamed(tempfile::tempfile_in(&self.scratch).at(self.scratch.display())?)))
     }

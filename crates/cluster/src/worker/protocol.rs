@@ -80,7 +80,7 @@ pub struct Need {
     pub part: Part,
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Preparation {
     pub program: Bytes,
     pub ranks: u32,
