@@ -70,6 +70,11 @@ pub unsafe fn prefetch_row(array: *mut f64, row: isize, columns: isize) {
     }
 }
 
+/// Stands for `core::hint::cold_path`, which the oldest compiler that we accept lacks.
+#[cold]
+#[inline]
+fn seldom() {}
+
 /// Moves through one row of every layer in address order, a vector at a time.
 pub struct Ahead {
     pub offset: isize,
@@ -82,7 +87,7 @@ impl Ahead {
     #[inline(always)]
     pub fn advance(&mut self, columns: isize, layer_stride: isize) {
         if self.column >= columns {
-            core::hint::cold_path();
+            seldom();
             self.offset = index(self.offset + layer_stride - self.column);
             self.column = 0;
         }
