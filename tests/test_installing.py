@@ -11,7 +11,7 @@ from pathlib import Path
 
 import numpy as np
 import pytest
-from faults import Cluster
+from faults import Node
 from harness import EXECUTABLE, PATIENCE_S, ask, ebbtide, eventually, words
 
 CHECKOUT = Path(__file__).parents[1]
@@ -140,27 +140,37 @@ def test_the_compiler_that_is_asked_for_is_the_only_one_tried(user):
     user.check(user.gradient(EXECUTABLE))
 
 
-def test_one_node_compiles_for_the_rest(user, tmp_path, monkeypatch):
-    monkeypatch.setenv("RUSTC", "/nowhere/rustc")
-    cluster = Cluster(tmp_path / "cluster", 3)
+def test_one_node_compiles_for_the_rest(user, monkeypatch):
+    monkeypatch.chdir(user.home)
+    on = {"cluster": user.home / "cluster"}
+
+    def up(rustc):
+        """Starts the nodes that are down. The last has one core, too few to be given the job."""
+        monkeypatch.setenv("RUSTC", str(rustc))
+        return Node(**ask("up", nodes=3, threads=5, dir=on["cluster"])["nodes"][-1])
+
     try:
-        on = {"cluster": cluster.folder}
+        last = up("/nowhere/rustc")
         assert "/nowhere/rustc: No such file" in user.gradient(EXECUTABLE, **on).stderr
 
         # A node that is down may have a compiler, so the job waits for it.
-        *others, last = cluster.nodes.values()
         last.kill()
-        monkeypatch.chdir(user.home)
-        job = ask("submit", "model.py:growth", "inputs.npz", wrt="rate", ranks=2, **on)["job"]
+        job = ask("submit", *TRACE[1:], wrt="rate", ranks=2, machines=1, **on)["job"]
         eventually(lambda: "waiting, since" in ebbtide("status", job, **on).stdout, "the reason")
-        monkeypatch.setenv("RUSTC", str(RUSTC))
-        cluster.up()
+
+        # It comes back with one, and dies while compiling.
+        begun = user.home / "begun"
+        hang = f"touch {begun}; while [ -e {begun} ]; do sleep 0.1; done; exit 1"
+        user.script("rustc", f'case "$*" in *kernels.rs*) {hang};; esac; exec {RUSTC} "$@"')
+        last = up(user.bin / "rustc")
+        eventually(begun.exists, "the compiler")
+        last.kill()
+        begun.unlink()
+
+        last = up(RUSTC)
         assert ebbtide("wait", job, **on).returncode == 0
         user.check(ebbtide("result", job, out="result.npz", **on))
-
-        for machines in (1, 2):
-            user.check(user.gradient(EXECUTABLE, machines=machines, **on))
-        logs = "".join((node.dir / "node.log").read_text() for node in others)
-        assert f"so {last.address} prepares the job" in logs
+        logs = "".join(log.read_text() for log in on["cluster"].glob("*/node.log"))
+        assert logs.count(f"so {last.address} prepares the job") >= 2
     finally:
-        cluster.down()
+        ebbtide("down", dir=on["cluster"])

@@ -18,7 +18,7 @@ def test_the_small_model(tmp_path, monkeypatch):
     Path("heat.py").write_text(re.search(r"```python\n(.*?)```", README, re.DOTALL)[1])
     printed = subprocess.check_output([sys.executable, "heat.py"], text=True, timeout=PATIENCE_S)
 
-    gradient, check = re.findall(r"^ebbtide (.*)", README, re.MULTILINE)
+    gradient, check = re.findall(r"^ebbtide (.* heat.py.*)", README, re.MULTILINE)
     done = ebbtide(*shlex.split(gradient))
     assert done.returncode == 0, done.stderr
     assert np.load("gradient.npz")["misfit"] == float(printed.split()[0])
