@@ -94,6 +94,10 @@ class Job(Summarised):
     def cancel(self) -> JobReport:
         return JobReport(*self._ask(_native.cancel))
 
+    def remove(self) -> None:
+        """Gives up the saved result, which is deleted once it has no owner."""
+        self._ask(_native.remove)
+
     def verify(self) -> Report:
         """Reads every copy of the result, and gives its `checksum` and the sound `copies`."""
         return Report(*self._ask(_native.verify))

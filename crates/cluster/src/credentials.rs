@@ -21,7 +21,7 @@ pub const FILE_NAME: &str = "cluster.json";
 /// Tells a node's connection from a user's, on the same port.
 pub const NODE_PROTOCOL: &[u8] = b"ebbtide-node/1";
 
-const FORMAT: u32 = 1;
+const FORMAT: u32 = 2;
 const SERVER_NAME: &str = "ebbtide";
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -33,6 +33,14 @@ pub struct Credentials {
     pub token: String,
     /// Only nodes and the administrator have it.
     key: Option<String>,
+}
+
+/// Who has shown a token.
+#[derive(Clone, Debug)]
+pub struct Bearer {
+    pub user: String,
+    /// In microseconds since 1970. The nodes' own token has none, and cannot be revoked.
+    pub granted: Option<u64>,
 }
 
 /// Writes the file that every node of a new cluster is started with.
@@ -47,14 +55,15 @@ pub fn init(file: &Path, controllers: &[String]) -> Result<()> {
 
 /// Writes the file with which `user` reaches the cluster.
 pub fn grant(cluster: &Path, user: &str, file: &Path) -> Result<()> {
-    let plain = |c: char| c.is_ascii_alphanumeric() || "-_.@".contains(c);
-    if user.is_empty() || user.len() > 64 || !user.chars().all(plain) {
-        let rule = "a user's name has 1 to 64 letters, digits or any of - _ . @";
-        return Err(Error::Rejected(rule.into()));
-    }
+    crate::account::check_name(user)?;
     let credentials = Credentials::read(cluster)?;
-    let token = format!("{user}:{}", credentials.signature(user)?);
+    let token = credentials.token(user, token_clock())?;
     Credentials { token, key: None, ..credentials }.create(file)
+}
+
+/// Dates tokens and their revocations. Both are made by the operator, and so by one clock.
+pub fn token_clock() -> u64 {
+    std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64
 }
 
 pub fn port_of(address: &str) -> Result<u16> {
@@ -72,7 +81,7 @@ impl Credentials {
         let made = rcgen::generate_simple_self_signed([SERVER_NAME.into()]).map_err(unusable)?;
         let (certificate, key) = (made.cert.pem(), Some(made.signing_key.serialize_pem()));
         let mut this = Self { format: FORMAT, addresses, certificate, token: String::new(), key };
-        this.token = format!("{ADMIN}:{}", this.signature(ADMIN)?);
+        this.token = this.token(ADMIN, 0)?;
         Ok(this)
     }
 
@@ -110,11 +119,14 @@ impl Credentials {
         self.write(file)
     }
 
-    /// The user whose token this is.
-    pub fn admit(&self, token: &str) -> Option<String> {
-        let (user, signature) = token.split_once(':')?;
+    /// Whose token this is, if it is of this cluster.
+    pub fn admit(&self, token: &str) -> Option<Bearer> {
+        let (claim, signature) = token.rsplit_once(':')?;
+        let (user, granted) = claim.split_once(':')?;
+        let granted = Some(granted.parse().ok()?).filter(|&granted| granted > 0);
         // BLAKE3's hashes compare in constant time.
-        (blake3::Hash::from_hex(signature).ok()? == self.signature(user).ok()?).then(|| user.into())
+        let is_ours = blake3::Hash::from_hex(signature).ok()? == self.signature(claim).ok()?;
+        is_ours.then(|| Bearer { user: user.into(), granted })
     }
 
     pub fn user_tls(&self) -> Result<Arc<ClientConfig>> {
@@ -176,9 +188,14 @@ impl Credentials {
         PrivateKeyDer::from_pem_slice(self.key()?).map_err(unusable)
     }
 
-    fn signature(&self, user: &str) -> Result<blake3::Hash> {
-        let key = blake3::derive_key("ebbtide tokens, format 1", self.key()?);
-        Ok(blake3::keyed_hash(&key, user.as_bytes()))
+    fn token(&self, user: &str, granted: u64) -> Result<String> {
+        let claim = format!("{user}:{granted}");
+        Ok(format!("{claim}:{}", self.signature(&claim)?))
+    }
+
+    fn signature(&self, claim: &str) -> Result<blake3::Hash> {
+        let key = blake3::derive_key("ebbtide tokens, format 2", self.key()?);
+        Ok(blake3::keyed_hash(&key, claim.as_bytes()))
     }
 }
 

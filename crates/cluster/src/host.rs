@@ -63,6 +63,15 @@ pub struct Machine {
     pub up: bool,
     pub controller: bool,
     pub leader: bool,
+    pub drain: Option<Drain>,
+}
+
+/// How far the operator has got in taking a machine out of use.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Drain {
+    Draining,
+    /// Its jobs, its part of the store and its vote have gone to others, as far as there are any.
+    Drained,
 }
 
 /// What a node starts from.

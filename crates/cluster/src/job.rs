@@ -2,7 +2,7 @@
 
 use crate::{Error, Profile, Result, limits, wire};
 use ebbtide_kernels::Isa;
-use ebbtide_runtime::{Forecast, Options, Outcome, Progress};
+use ebbtide_runtime::{Forecast, Goal, Options, Outcome, Progress};
 use ebbtide_store::Hash;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -16,6 +16,11 @@ use std::sync::Arc;
 pub struct JobId(u64);
 
 impl JobId {
+    /// Which page of the archive would hold its receipt.
+    pub(crate) fn page(self) -> u8 {
+        self.0 as u8
+    }
+
     /// The name under which the store finds the job's result, with no controller.
     pub(crate) fn label(self) -> Hash {
         Hash::of(format!("result of {self}").as_bytes())
@@ -177,6 +182,13 @@ impl Spec {
 
     pub fn uploads(&self) -> impl Iterator<Item = Upload> {
         self.inputs.values().map(|input| input.upload).chain([self.program])
+    }
+
+    /// The size of its gradients, or more if the model chooses them.
+    pub(crate) fn gradient_bytes(&self) -> u64 {
+        let Goal::Gradient { wrt } = &self.options.goal else { return 0 };
+        let inputs = self.inputs.iter().filter(|(name, _)| wrt.is_empty() || wrt.contains(name));
+        inputs.map(|(_, input)| input.upload.len).sum()
     }
 
     pub(crate) fn check(&self) -> Result<()> {

@@ -7,6 +7,7 @@
 //!
 //! `controller` and `node` reach the world only through a [`Host`]. `system` is the real one.
 
+mod account;
 mod client;
 mod controller;
 mod credentials;
@@ -23,9 +24,10 @@ mod system;
 pub mod wire;
 pub mod worker;
 
+pub use account::{Access, Allowance, Change, EVERYONE, Terms, Usage, Users};
 pub use client::{Client, Memo, Submission, Traffic, Watch};
 pub use controller::Log;
-pub use credentials::{grant, init};
+pub use credentials::{grant, init, token_clock};
 pub use error::{Error, Result};
 pub use host::*;
 pub use job::*;

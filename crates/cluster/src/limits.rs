@@ -11,6 +11,14 @@ pub const REQUEST_BYTES: u64 = 1 << 20;
 /// A message between nodes, or between a node and its worker.
 pub const FRAME_BYTES: u64 = 3 << 30;
 pub const UNFINISHED_JOBS: u64 = 10_000;
+/// Unless the operator says otherwise.
+pub const UNFINISHED_JOBS_OF_A_USER: u64 = 1000;
+/// What one user has reserved and not yet used in a job.
+pub const LOOSE_UPLOADS: u64 = 10_000;
+/// Those with whom one user shares jobs.
+pub const GUESTS: u64 = 1000;
+pub const WEIGHT: u64 = 1000;
+pub const LISTED_RESULTS: u64 = 50_000;
 /// The name of a series.
 pub const NAME_BYTES: u64 = 128;
 pub const THREADS: u64 = 4096;

@@ -60,7 +60,7 @@ impl Client {
 
     /// The schedule that a gradient would follow on this cluster if it were idle, or the refusal.
     pub fn plan(&self, problem: &Problem, options: &Options) -> Result<Plan> {
-        let up = self.machines()?.into_iter().filter(|machine| machine.up);
+        let up = self.machines()?.into_iter().filter(|m| m.up && m.drain.is_none());
         let mut sizes: Vec<u64> = up.map(|machine| machine.capacity.memory_bytes).collect();
         sizes.sort();
         sizes.truncate(options.machines.unwrap_or(usize::MAX));
@@ -69,6 +69,24 @@ impl Client {
 
     pub fn machines(&self) -> Result<Vec<Machine>> {
         Ok(self.0.machines()?)
+    }
+
+    /// What each user has and may have: all of them for the operator, and otherwise oneself.
+    pub fn users(&self) -> Result<crate::Users> {
+        Ok(self.0.users()?)
+    }
+
+    pub fn change(&self, change: &crate::Change) -> Result<()> {
+        Ok(self.0.change(change)?)
+    }
+
+    /// Gives up a saved result, which is deleted once it has no owner.
+    pub fn remove(&self, job: JobId) -> Result<()> {
+        let status = self.0.status(job)?;
+        if status.stage != ebbtide_cluster::Stage::Saved {
+            return Err(crate::Error::Input(format!("job {job} has no result to remove")));
+        }
+        self.change(&crate::Change::Remove { job, saved_by: status.times.ended })
     }
 
     /// Queues a gradient, which goes on after this client has gone.

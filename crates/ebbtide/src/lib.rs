@@ -33,7 +33,10 @@ pub mod profile;
 mod progress;
 
 pub use client::{Client, Watch, plan};
-pub use ebbtide_cluster::{Capacity, JobId, Machine, Origin, Times, Traffic, Vectors};
+pub use ebbtide_cluster::{
+    Access, Allowance, Capacity, Change, Drain, JobId, Machine, Origin, Terms, Times, Traffic,
+    Usage, Users, Vectors,
+};
 pub use ebbtide_ir as ir;
 pub use ebbtide_ir::Program;
 pub use ebbtide_model::{Error as TraceError, *};

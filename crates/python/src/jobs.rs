@@ -45,6 +45,11 @@ pub fn cancel(py: Python, client: &Client, id: &str) -> PyResult<Report> {
 }
 
 #[pyfunction]
+pub fn remove(py: Python, client: &Client, id: &str) -> PyResult<()> {
+    py.detach(|| client.0.remove(job(id)?)).map_err(from_job)
+}
+
+#[pyfunction]
 pub fn verify(py: Python, client: &Client, id: &str) -> PyResult<Report> {
     Ok(report(&py.detach(|| client.0.verify(job(id)?)).map_err(from_job)?))
 }

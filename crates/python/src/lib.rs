@@ -35,7 +35,7 @@ mod _native {
     #[pymodule_export]
     use crate::grid::Grid;
     #[pymodule_export]
-    use crate::jobs::{cancel, list_jobs, result, status, submit, verify, wait_for_job};
+    use crate::jobs::{cancel, list_jobs, remove, result, status, submit, verify, wait_for_job};
     #[pymodule_export]
     use crate::mesh::Mesh;
     #[pymodule_export]

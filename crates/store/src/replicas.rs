@@ -4,7 +4,7 @@ use crate::{Blob, CHUNK_BYTES, ChunkId, Error, Group, Hash, Reply, Request, Resu
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::stream::{self, FuturesUnordered, StreamExt, TryStreamExt};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -20,6 +20,10 @@ const LIKELY_HOLDERS: usize = 16;
 pub trait Peers: Send + Sync {
     /// All the nodes, and whether each is thought to be up. Each has a disk of its own.
     fn nodes(&self) -> BTreeMap<String, bool>;
+    /// Those whose chunks should go to others. They are still read from.
+    fn draining(&self) -> BTreeSet<String> {
+        BTreeSet::new()
+    }
     /// Reaches a node's [`Shelf`](crate::Shelf). Fails in the end if the node does not answer.
     async fn ask(&self, node: &str, request: Request) -> Result<Reply>;
 }
@@ -155,7 +159,10 @@ impl Store {
             .iter()
             .flat_map(|first| (0..=NEIGHBOURS).map(|next| (*first + next) % drawn.len()));
         let mut ring: Vec<_> = ring.into_iter().map(|(node, up)| up.then_some(node)).collect();
-        places.filter_map(|i| ring[i].take()).collect()
+        let mut ranked: Vec<_> = places.filter_map(|i| ring[i].take()).collect();
+        let draining = self.peers.draining();
+        ranked.sort_by_key(|node| draining.contains(node));
+        ranked
     }
 
     async fn put_chunk(

@@ -9,6 +9,9 @@ use tokio::time::Instant;
 
 /// How often every chunk is read, and its other copies are counted again.
 const SCRUB_INTERVAL: Duration = Duration::from_secs(3600);
+/// However large the shelf, a round spends only about so long on each, and the next goes on.
+const SCRUBBING: Duration = Duration::from_millis(200);
+const SPREADING: Duration = Duration::from_secs(10);
 
 /// What is to become of a group.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -16,6 +19,10 @@ pub enum Fate {
     /// It may still be being written.
     Open,
     Kept {
+        copies: usize,
+    },
+    /// Kept for so long that there is no use in asking again. Its death will be told unasked.
+    Lasting {
         copies: usize,
     },
     /// It will never be wanted again.
@@ -27,12 +34,23 @@ pub struct Upkeep {
     store: Store,
     /// Groups whose chunks on this shelf were last seen to have all their copies.
     settled: BTreeSet<Group>,
+    /// The copies that each should have.
+    lasting: BTreeMap<Group, usize>,
+    /// The groups that have yet to be read in this scrub, and when it began.
+    unscrubbed: Vec<Group>,
     scrubbed: Instant,
 }
 
 impl Upkeep {
     pub fn new(shelf: Arc<Shelf>, store: Store) -> Self {
-        Self { shelf, store, settled: BTreeSet::new(), scrubbed: Instant::now() }
+        Self {
+            shelf,
+            store,
+            settled: BTreeSet::new(),
+            lasting: BTreeMap::new(),
+            unscrubbed: Vec::new(),
+            scrubbed: Instant::now(),
+        }
     }
 
     /// To be called when a node has come, gone or restarted.
@@ -40,35 +58,58 @@ impl Upkeep {
         self.settled.clear();
     }
 
-    /// One round over the shelf's groups. What fails is tried again in the next round.
-    pub async fn tend(&mut self, fates: &[(Group, Fate)]) -> Result<()> {
+    /// The groups on the shelf whose fates must be asked for.
+    pub fn unsure(&self) -> Result<Vec<Group>> {
+        let mut groups = self.shelf.groups()?;
+        groups.retain(|group| !self.lasting.contains_key(group));
+        Ok(groups)
+    }
+
+    /// One round over the shelf's groups. What fails is tried again in the next round. Tells whether
+    /// all that is kept has its copies.
+    pub async fn tend(&mut self, fates: &[(Group, Fate)]) -> Result<bool> {
         self.shelf.clean(fates)?;
-        if self.scrubbed.elapsed() >= SCRUB_INTERVAL {
-            self.scrub()?;
+        let mut kept = Vec::new();
+        for &(group, fate) in fates {
+            match fate {
+                Fate::Open => {}
+                Fate::Kept { copies } => kept.push((group, copies)),
+                Fate::Lasting { copies } => _ = self.lasting.insert(group, copies),
+                Fate::Dead => _ = (self.settled.remove(&group), self.lasting.remove(&group)),
+            }
         }
+        self.scrub()?;
         for id in self.shelf.take_damaged() {
             if !matches!(self.fetch_again(id).await, Ok(()) | Err(Error::Lost(_))) {
                 self.shelf.note_damaged(id);
             }
         }
-        let mut failed = BTreeSet::new();
-        for &(group, fate) in fates {
-            if let Fate::Kept { copies } = fate
-                && !self.settled.contains(&group)
-                && self.spread(group, copies, &mut failed).await?
-            {
-                self.settled.insert(group);
-            } else if fate == Fate::Dead {
-                self.settled.remove(&group);
+        // The newest are the likeliest to lack a copy.
+        kept.extend(self.lasting.iter().rev().map(|(&group, &copies)| (group, copies)));
+        kept.retain(|(group, _)| !self.settled.contains(group));
+        let (start, mut failed, mut is_tidy) = (Instant::now(), BTreeSet::new(), true);
+        let mut has_gained = false;
+        for (group, copies) in kept {
+            if has_gained && start.elapsed() > SPREADING {
+                return Ok(false);
+            }
+            match self.spread(group, copies, &mut failed).await? {
+                true => has_gained |= self.settled.insert(group),
+                false => is_tidy = false,
             }
         }
-        Ok(())
+        Ok(is_tidy)
     }
 
     fn scrub(&mut self) -> Result<()> {
-        self.scrubbed = Instant::now();
-        self.settled.clear();
-        for group in self.shelf.groups()? {
+        let start = Instant::now();
+        if self.unscrubbed.is_empty() && self.scrubbed.elapsed() >= SCRUB_INTERVAL {
+            (self.unscrubbed, self.scrubbed) = (self.shelf.groups()?, start);
+        }
+        while start.elapsed() < SCRUBBING
+            && let Some(group) = self.unscrubbed.pop()
+        {
+            self.settled.remove(&group);
             for id in self.shelf.chunks(group)? {
                 self.shelf.get(id)?;
             }

@@ -129,6 +129,14 @@ impl Client {
         self.runtime.block_on(self.link.get("/v1/machines", PATIENCE))
     }
 
+    pub fn users(&self) -> Result<crate::Users> {
+        self.runtime.block_on(self.link.get("/v1/users", PATIENCE))
+    }
+
+    pub fn change(&self, change: &crate::Change) -> Result<()> {
+        self.runtime.block_on(self.link.send(Method::POST, "/v1/changes", change, PATIENCE))
+    }
+
     /// Returns once the job is saved or has failed.
     pub fn wait(&self, job: JobId, watch: Watch) -> Result<Status> {
         self.follow(self.status(job)?, watch)

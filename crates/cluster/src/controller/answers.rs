@@ -1,13 +1,15 @@
 //! What nodes ask of the leader.
 
 use super::ledger::{
-    Applied, Checkpoint, Command, Epoch, Job, Ledger, Member, NodeId, Owners, Seat, Stamp, State,
+    Applied, Checkpoint, Command, Epoch, Job, Ledger, Member, NodeId, Notices, Owners, Seat, Stamp,
+    State,
 };
 use super::raft::LogId;
-use super::{Controller, Raft};
-use crate::credentials::ADMIN;
+use super::{Controller, Motive, Raft};
 use crate::metrics::METRICS;
-use crate::{Error, JobId, Machine, Result, Spec, Stage, Status, Times, Upload, wire};
+use crate::{
+    Access, Change, Drain, Error, JobId, Machine, Result, Spec, Stage, Status, Times, Upload, wire,
+};
 use bytes::Bytes;
 use ebbtide_runtime::Progress;
 use ebbtide_store::{Blob, Group};
@@ -29,7 +31,8 @@ pub enum Ask {
     /// Gives a [`View`], as soon as there is news for the node.
     Beat(Beat),
     Commit(Command),
-    Fates(Vec<Group>),
+    /// Gives their fates and those of the results removed since the stamp, with the next stamp to ask with.
+    Fates(Vec<Group>, Stamp),
     /// Gives the uploads' blobs, if they are all reserved.
     Pinned(Vec<Upload>),
     /// Whether any job is to go on with no client.
@@ -49,6 +52,9 @@ pub enum Ask {
         job: JobId,
     },
     Machines,
+    Users {
+        user: String,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -57,6 +63,8 @@ pub struct Beat {
     /// Whether the node wants to stop, and so to be given no more work.
     pub leaving: bool,
     pub roster_stamp: Stamp,
+    /// That of the latest roster under which it has seen all its chunks in their places.
+    pub tidy_stamp: Stamp,
     /// The epochs that it takes part in, with the headway of those that it leads.
     pub epochs: BTreeMap<Stamp, Option<Headway>>,
     pub round_trip: Option<Duration>,
@@ -91,14 +99,15 @@ pub struct View {
 pub struct Roster {
     pub stamp: Stamp,
     pub members: Vec<Member>,
+    pub notices: Notices,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Duty {
     /// Also stands for an epoch that the node is known to lead already.
     Follow,
-    /// For a lead: the job would get many more cores if it began again.
-    Outgrow,
+    /// For a lead: the job should begin again elsewhere.
+    Move(Motive),
     Lead(Box<Charge>),
 }
 
@@ -113,6 +122,8 @@ pub struct Charge {
     pub resume: Vec<Checkpoint>,
     pub recoveries: u32,
     pub impatient: bool,
+    /// Whether an idle cluster would give it more.
+    pub is_shrunk: bool,
     /// How often the job has shunned a machine or a link.
     pub blames: usize,
 }
@@ -124,14 +135,12 @@ impl Controller {
         Ok(match ask {
             Ask::Ping => wire::encode(&()),
             Ask::Beat(beat) => wire::encode(&self.beat(beat).await?),
-            Ask::Commit(command) => {
-                let applied = self.commit(command).await?;
-                if let Applied::Submitted(job) = applied {
-                    self.attend(job);
-                }
-                wire::encode(&applied)
+            Ask::Commit(command) => wire::encode(&self.carry_out(command).await?),
+            Ask::Fates(mut groups, since) => {
+                let ledger = self.ledger.borrow();
+                groups.extend(ledger.buried_since(since));
+                wire::encode(&(ledger.fates(&groups), ledger.stamp))
             }
-            Ask::Fates(groups) => wire::encode(&self.ledger.borrow().fates(&groups)),
             Ask::Pinned(uploads) => {
                 let ledger = self.ledger.borrow();
                 let blobs = uploads.into_iter().map(|upload| ledger.pinned(upload));
@@ -142,17 +151,17 @@ impl Controller {
                 wire::encode(&self.ledger.borrow().jobs.values().any(detached))
             }
             Ask::Status { user, job, hold } => {
-                self.status(&self.ledger.borrow(), &user, job)?;
-                if !hold.is_zero() {
+                let status = || self.with_job(job, |ledger, _| self.status(ledger, &user, job));
+                if !hold.is_zero() && !status().await??.stage.is_final() {
                     self.attend(job);
                     self.hold(hold, |ledger| !ledger.jobs.get(&job).is_some_and(Job::is_live))
                         .await;
                 }
-                wire::encode(&self.status(&self.ledger.borrow(), &user, job)?)
+                wire::encode(&status().await??)
             }
             Ask::Jobs { user } => {
                 let ledger = self.ledger.borrow();
-                let saved = ledger.saved.iter().filter(|(_, r)| may_see(&user, &r.owners));
+                let saved = ledger.saved.iter().filter(|(_, r)| ledger.may_see(&user, &r.owners));
                 let mut saved: Vec<_> = saved.map(|(id, r)| (r.result.group.lease, id)).collect();
                 saved.sort();
                 let mut jobs = saved.split_off(saved.len().saturating_sub(SAVED_LISTED));
@@ -163,19 +172,57 @@ impl Controller {
             }
             Ask::Machines => {
                 let voters = settled_voters(self.raft()?);
+                let ledger = self.ledger.borrow();
+                let mut busy = BTreeMap::<_, usize>::new();
+                for seat in ledger.epochs().flat_map(|epoch| &epoch.seats) {
+                    *busy.entry(seat.boot).or_default() += seat.share.cores;
+                }
+                let hearsay = self.hearsay.lock().unwrap();
+                let successors = hearsay.voters(&ledger, &voters, self.voters);
+                let drain = |member: &Member| {
+                    let &since = ledger.notices.drained.get(&member.address)?;
+                    let is_relieved = self.voters == 1 || successors == voters;
+                    let is_tidy =
+                        member.down_since.is_some() || hearsay.is_tidy(member.boot, since);
+                    let is_done = is_relieved && is_tidy && !busy.contains_key(&member.boot);
+                    Some(if is_done { Drain::Drained } else { Drain::Draining })
+                };
                 let machine = |member: &Member| Machine {
+                    drain: drain(member),
                     address: member.address.clone(),
                     capacity: member.capacity,
                     up: member.down_since.is_none(),
                     controller: voters.contains(&member.id),
                     leader: member.id == self.log.id(),
                 };
-                wire::encode(
-                    &self.ledger.borrow().members.values().map(machine).collect::<Vec<_>>(),
-                )
+                wire::encode(&ledger.members.values().map(machine).collect::<Vec<_>>())
             }
-            Ask::Result { user, job } => wire::encode(&self.result(&user, job)?),
+            Ask::Result { user, job } => wire::encode(
+                &self.with_job(job, |ledger, _| self.result(ledger, &user, job)).await??,
+            ),
+            Ask::Users { user } => wire::encode(&self.ledger.borrow().users(&user)),
         })
+    }
+
+    /// Commits a command, once the ledger has the receipt that it is about.
+    async fn carry_out(&self, mut command: Command) -> Result<Applied> {
+        match &mut command {
+            Command::Submit { user, spec, searched, .. } => {
+                let id = self.ledger.borrow().id_for(user, spec);
+                *searched = self.with_job(id, |_, lacking| lacking).await?.map(|page| (id, page));
+            }
+            Command::Change(_, Change::Remove { job, .. })
+                if self.with_job(*job, |_, lacking| lacking.is_some()).await? =>
+            {
+                return Ok(Applied::Done);
+            }
+            _ => {}
+        }
+        let applied = self.commit(command).await?;
+        if let Applied::Submitted(job) = applied {
+            self.attend(job);
+        }
+        Ok(applied)
     }
 
     /// The voters by this node's own log, which may be newer than anything that a leader has said.
@@ -206,18 +253,23 @@ impl Controller {
         let (committed, voters) = standing(self.raft()?);
         let ledger = self.ledger.borrow();
         let hearsay = self.hearsay.lock().unwrap();
+        let is_drained = |seat: &Seat| ledger.notices.drained.contains_key(&seat.address);
         let duties = ledger.jobs.iter().filter_map(|(&id, job)| {
             let epoch = job.epoch().filter(seated)?;
             let duty = match epoch.seats[0].boot == boot {
                 true if !beat.epochs.contains_key(&epoch.id) => charge(&ledger, id, job, epoch),
-                true if hearsay.outgrown == Some(epoch.id) => Duty::Outgrow,
-                _ => Duty::Follow,
+                true if epoch.seats.iter().any(is_drained) => Duty::Move(Motive::Drain),
+                true => {
+                    hearsay.queue.moves.get(&epoch.id).copied().map_or(Duty::Follow, Duty::Move)
+                }
+                false => Duty::Follow,
             };
             Some((epoch.id, duty))
         });
         let roster = || Roster {
             stamp: ledger.members_stamp,
             members: ledger.members.values().cloned().collect(),
+            notices: ledger.notices.clone(),
         };
         Ok(View {
             stamp: ledger.stamp,
@@ -239,12 +291,11 @@ impl Controller {
         }
     }
 
-    fn result(&self, user: &str, job: JobId) -> Result<Option<Blob>> {
-        let ledger = self.ledger.borrow();
+    fn result(&self, ledger: &Ledger, user: &str, job: JobId) -> Result<Option<Blob>> {
         if !ledger.jobs.contains_key(&job) && !ledger.saved.contains_key(&job) {
             return Ok(None);
         }
-        match self.status(&ledger, user, job)?.stage {
+        match self.status(ledger, user, job)?.stage {
             Stage::Saved => Ok(Some(ledger.saved[&job].result)),
             Stage::Failed(error) if !error.is_transient() => Err(error),
             Stage::Failed(error) => Err(Error::Rejected(format!("job {job} failed: {error}"))),
@@ -253,9 +304,9 @@ impl Controller {
     }
 
     fn status(&self, ledger: &Ledger, user: &str, id: JobId) -> Result<Status> {
-        if let Some(receipt) = ledger.saved.get(&id).filter(|r| may_see(user, &r.owners)) {
+        if let Some(receipt) = ledger.saved.get(&id).filter(|r| ledger.may_see(user, &r.owners)) {
             let steps = receipt.steps;
-            let (owners, series) = as_seen_by(user, &receipt.owners);
+            let (owners, series) = as_seen_by(ledger, user, &receipt.owners);
             return Ok(Status {
                 job: id,
                 stage: Stage::Saved,
@@ -275,7 +326,7 @@ impl Controller {
                 misfit: Some(receipt.misfit),
             });
         }
-        let job = ledger.jobs.get(&id).filter(|job| may_see(user, &job.owners));
+        let job = ledger.jobs.get(&id).filter(|job| ledger.may_see(user, &job.owners));
         let job = job.ok_or_else(|| Error::no_job(id))?;
         let hearsay = self.hearsay.lock().unwrap();
         let headway = job.epoch().and_then(|epoch| hearsay.headway.get(&epoch.id));
@@ -283,14 +334,19 @@ impl Controller {
         let checkpoint = job.checkpoints.last().map(|checkpoint| checkpoint.reached.progress);
         let setback = job.setbacks.last().map(|setback| setback.reason.clone());
         let (stage, note) = match &job.state {
-            State::Queued => (Stage::Queued, hearsay.waits.get(&id).cloned().or(setback)),
+            _ if job.owners.get(user).is_some_and(|claim| claim.is_withdrawn) => {
+                (Stage::Failed(Error::CANCELLED), None)
+            }
+            State::Queued => {
+                (Stage::Queued, hearsay.waits.get(&id).map(|why| why.to_string()).or(setback))
+            }
             State::Running(_) => match headway {
                 Some(headway) => (headway.stage.clone(), headway.note.clone().or(setback)),
                 None => (Stage::Starting, setback),
             },
             State::Failed(error) => (Stage::Failed(error.clone()), None),
         };
-        let (owners, series) = as_seen_by(user, &job.owners);
+        let (owners, series) = as_seen_by(ledger, user, &job.owners);
         Ok(Status {
             job: id,
             stage,
@@ -312,15 +368,12 @@ impl Controller {
     }
 }
 
-fn may_see(user: &str, owners: &Owners) -> bool {
-    user == ADMIN || owners.contains_key(user)
-}
-
 /// The owners that `user` may know of, and the series that the job is in for them.
-fn as_seen_by(user: &str, owners: &Owners) -> (Vec<String>, Option<String>) {
-    let known = owners.keys().filter(|owner| user == ADMIN || user == *owner);
-    let claim = owners.get(user).or(owners.values().next());
-    (known.cloned().collect(), claim.and_then(|claim| claim.series.clone()))
+fn as_seen_by(ledger: &Ledger, user: &str, owners: &Owners) -> (Vec<String>, Option<String>) {
+    let known = owners.keys().filter(|owner| ledger.allows(owner, user, Access::Read));
+    let known: Vec<_> = known.cloned().collect();
+    let claim = owners.get(user).or_else(|| owners.get(known.first()?));
+    (known, claim.and_then(|claim| claim.series.clone()))
 }
 
 fn times(submitted: Stamp, started: Option<Stamp>, ended: Option<Stamp>) -> Times {
@@ -359,6 +412,7 @@ fn charge(ledger: &Ledger, id: JobId, job: &Job, epoch: &Epoch) -> Duty {
         resume: epoch.resume.clone(),
         recoveries: job.epochs - 1,
         impatient: epoch.impatient,
+        is_shrunk: epoch.is_shrunk,
         blames: job.blames.len(),
     }))
 }

@@ -11,7 +11,9 @@ use tracing::{info, warn};
 /// Whether a command is news, judged before it is applied. Some may come twice.
 pub fn is_news(command: &Command, ledger: &Ledger) -> bool {
     match command {
-        Command::Stop(id, _) => ledger.jobs.get(id).is_some_and(Job::is_live),
+        Command::Stop(id, _) | Command::Cancel(_, id) => {
+            ledger.jobs.get(id).is_some_and(Job::is_live)
+        }
         _ => true,
     }
 }
@@ -25,6 +27,10 @@ pub fn note(command: &Command, applied: &Applied, ledger: &Ledger) {
             let reused = ledger.saved.contains_key(job);
             info!(event = "submitted", %job, user, ranks, series, reused);
         }
+        (Command::Cancel(_, job), _) if !ledger.jobs.get(job).is_some_and(Job::is_live) => {
+            note_failure(*job, &Error::CANCELLED);
+        }
+        (Command::Change(user, change), _) => info!(event = "changed", user, ?change),
         (Command::Join(member), _) => {
             info!(event = "machine_up", machine = member.address, cores = member.capacity.cores);
         }
@@ -130,9 +136,8 @@ fn read_queue(ledger: &Ledger, now: Stamp, readings: &Readings) {
     readings.levels("jobs", "Unfinished jobs", &counts);
     let longest = queued().map(|job| seconds(job.changed, now)).fold(0.0, f64::max);
     readings.level("queue_longest_wait_seconds", "Of the jobs that are queued now", longest);
-    let bytes = ledger.saved.values().map(|receipt| receipt.result.len).sum::<u64>();
-    readings.level("results", "Saved results", ledger.saved.len() as f64);
-    readings.level("results_bytes", "One copy of every saved result", bytes as f64);
+    readings.level("results", "Saved results", ledger.results.count as f64);
+    readings.level("results_bytes", "One copy of every saved result", ledger.results.bytes as f64);
 }
 
 fn read_machines(ledger: &Ledger, readings: &Readings) {

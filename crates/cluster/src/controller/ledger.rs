@@ -3,8 +3,16 @@
 //! Applying a command reads no clock and draws no random number, so every controller that applies
 //! the same log holds the same ledger.
 
+mod accounts;
+mod admission;
+mod results;
+
+pub use accounts::Notices;
+pub use admission::Legacy;
+pub use results::{EXPIRY_INTERVAL, Filing, Page};
+
 use crate::worker::Reached;
-use crate::{Capacity, Error, JobId, Result, Spec, Upload, limits, wire};
+use crate::{Allowance, Capacity, Change, Error, JobId, Result, Spec, Upload};
 use ebbtide_runtime::{Boundary, Progress};
 use ebbtide_store::{Blob, Fate, Group, Hash};
 use serde::{Deserialize, Serialize};
@@ -28,24 +36,34 @@ const LATEST_KEPT: usize = 2;
 /// Older ones of the first pass, from which a resumed reverse pass recomputes.
 const ANCHORS_KEPT: usize = 30;
 
+/// Reserves the archive's pages. No user can have this name.
+const ARCHIVIST: &str = "";
+
 /// Bounds each of a job's lists of past events.
 const REMEMBERED: usize = 64;
 
 const UPLOADS_KEPT: Duration = Duration::from_secs(3600);
 const ABSENT_MEMBERS_KEPT: Duration = Duration::from_secs(24 * 3600);
 const STOPPED_JOBS_KEPT: Duration = Duration::from_secs(7 * 24 * 3600);
+const LEGACIES_KEPT: Duration = Duration::from_secs(600);
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Ledger {
     pub stamp: Stamp,
     pub members: BTreeMap<NodeId, Member>,
-    /// When `members` last changed.
+    pub notices: Notices,
+    /// When `members` or `notices` last changed.
     pub members_stamp: Stamp,
     /// The jobs that have no result.
     pub jobs: BTreeMap<JobId, Job>,
+    /// The latest results.
     pub saved: BTreeMap<JobId, Receipt>,
-    saved_by_identity: BTreeMap<Hash, JobId>,
+    pub results: results::Results,
+    pub legacies: BTreeMap<admission::Line, Legacy>,
     pins: BTreeMap<Hash, Pin>,
+    accounts: BTreeMap<String, accounts::Account>,
+    /// Everyone's, but for what their own says.
+    allowance: Allowance,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -65,6 +83,8 @@ pub struct Job {
     requests: Vec<u64>,
     pub owners: Owners,
     pub submitted: Stamp,
+    /// Its place among its owner's jobs: when it was submitted, or the first of its line.
+    pub turn: Stamp,
     /// When its first epoch began.
     pub started: Option<Stamp>,
     /// When it was last submitted or stopped running.
@@ -80,8 +100,8 @@ pub struct Job {
     pub blames: Vec<(Boot, Boot)>,
     /// How often its blames have lapsed.
     pub pardons: u32,
-    /// The machines of its latest epoch, by seat.
-    seated: Vec<Boot>,
+    /// The machines of its latest epoch, or of the job that it follows, by seat.
+    pub seated: Vec<Boot>,
 }
 
 /// By user.
@@ -91,6 +111,12 @@ pub type Owners = BTreeMap<String, Claim>;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Claim {
     pub series: Option<String>,
+    /// The user has cancelled the job, which may go on for others.
+    pub is_withdrawn: bool,
+    /// When the user last submitted it, or it was saved.
+    asked: Stamp,
+    /// The same by the time that retention counts, which is known at the next expiry.
+    kept_from: Option<Duration>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -110,6 +136,9 @@ pub struct Epoch {
     pub resume: Vec<Checkpoint>,
     /// Whether a checkpoint whose holders are away counts as lost.
     pub impatient: bool,
+    /// Whether it has less than an idle cluster would give it.
+    pub is_shrunk: bool,
+    is_planned: bool,
     last_serial: u64,
 }
 
@@ -148,8 +177,8 @@ pub enum Cause {
     Blame { by: Boot, on: Boot },
     /// No whole copy of the checkpoint was found.
     LostCheckpoint(Boundary),
-    /// The machines have too little memory free.
-    Shortage,
+    /// The machines have too little memory free. The job needs this much, or 0 if that is not known.
+    Shortage { least_bytes: u64 },
     /// The nodes that hold its inputs or its checkpoint are out of reach. If they are known to be
     /// down, there is no use in trying again before the members change from how they were `as_of`.
     HoldersAway { as_of: Option<Stamp> },
@@ -157,6 +186,9 @@ pub enum Cause {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Receipt {
+    identity: Hash,
+    /// When it last changed, or came from the archive.
+    touched: Stamp,
     pub owners: Owners,
     pub result: Blob,
     pub misfit: f64,
@@ -175,7 +207,8 @@ pub struct Receipt {
 struct Pin {
     group: Group,
     used: Stamp,
-    submitted: bool,
+    /// Who reserved it, and its length, until a job has used it.
+    loose: Option<(String, u64)>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -185,25 +218,42 @@ pub enum Command {
     Join(Member),
     Down(Boot),
     /// Keeps uploads for a while, whether or not their bytes have come yet.
-    Pin(Vec<Upload>),
+    Pin(String, Vec<Upload>),
+    /// The same for a page of the archive.
+    PinPage(Upload),
     /// The blobs are those that the submitting node found whole.
     Submit {
         user: String,
         spec: Box<Spec>,
         blobs: Vec<Blob>,
+        /// The page of the archive in which the leader did not find the job.
+        searched: Option<(JobId, Blob)>,
     },
-    /// Fails a job that no epoch could: by a user's wish, or for want of machines.
+    Cancel(String, JobId),
+    Change(String, Change),
+    /// Brings receipts back from this page, unless it has been replaced.
+    Recall(Blob, Page),
+    /// Replaces a page by one that has these receipts, or lacks them, as they were at these stamps.
+    File {
+        page: u8,
+        old: Option<Blob>,
+        new: Blob,
+        filed: Vec<(JobId, Stamp)>,
+    },
+    /// Fails a job that no epoch could, for want of machines.
     Stop(JobId, Error),
     Begin {
         job: JobId,
         seats: Vec<Seat>,
         impatient: bool,
+        is_shrunk: bool,
     },
     /// Refused unless the epoch is the job's current one. This is the fence.
     Report(JobId, Stamp, Report),
     /// Lets a job try again the machines and links that it has shunned.
     Pardon(JobId),
-    Expire,
+    /// Tells how long the leader has lived since its last one.
+    Expire(Duration),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -230,6 +280,12 @@ pub enum Applied {
     Submitted(JobId),
 }
 
+impl Claim {
+    fn new(series: Option<String>, now: Stamp) -> Self {
+        Self { series, is_withdrawn: false, asked: now, kept_from: None }
+    }
+}
+
 impl Epoch {
     pub fn cores(&self) -> usize {
         self.seats.iter().map(|seat| seat.share.cores).sum()
@@ -250,6 +306,11 @@ impl Job {
 
     pub fn is_live(&self) -> bool {
         !matches!(self.state, State::Failed(_))
+    }
+
+    /// The owners who still want it.
+    pub fn claimants(&self) -> impl Iterator<Item = &str> {
+        self.owners.iter().filter(|(_, claim)| !claim.is_withdrawn).map(|(user, _)| &**user)
     }
 
     fn keep(&mut self, checkpoint: Checkpoint) {
@@ -318,23 +379,30 @@ impl Ledger {
         match command {
             Command::Join(member) => self.join(member),
             Command::Down(boot) => self.take_down(|m| m.boot == boot, "stopped answering"),
-            Command::Pin(uploads) => self.pin(&uploads),
-            Command::Submit { user, spec, blobs } => {
-                return self.submit(user, *spec, &blobs).map(Applied::Submitted);
+            Command::Pin(user, uploads) => self.reserve(&user, &uploads)?,
+            Command::PinPage(page) => self.pin(ARCHIVIST, &[page]),
+            Command::Submit { user, spec, blobs, searched } => {
+                return self.submit(user, *spec, &blobs, searched).map(Applied::Submitted);
             }
+            Command::Cancel(user, job) => self.cancel(&user, job)?,
+            Command::Change(user, change) => self.change(&user, change)?,
+            Command::Recall(page, receipts) => self.recall(page, receipts),
+            Command::File { page, old, new, filed } => self.file(page, (old, new), &filed)?,
             Command::Stop(id, error) => {
                 if let Some(job) = self.jobs.get_mut(&id).filter(|job| job.is_live()) {
                     job.stop(State::Failed(error), now);
                 }
             }
-            Command::Begin { job, seats, impatient } => self.begin(job, seats, impatient)?,
+            Command::Begin { job, seats, impatient, is_shrunk } => {
+                self.begin(job, seats, impatient, is_shrunk)?
+            }
             Command::Report(id, epoch, report) => self.report(id, epoch, report)?,
             Command::Pardon(id) => {
                 if let Some(job) = self.jobs.get_mut(&id) {
                     (job.blames, job.pardons) = (Vec::new(), job.pardons + 1);
                 }
             }
-            Command::Expire => self.expire(),
+            Command::Expire(lived) => self.expire(lived),
         }
         Ok(Applied::Done)
     }
@@ -362,8 +430,10 @@ impl Ledger {
             checkpoints.map(|group| (group, Fate::Kept { copies: CHECKPOINT_COPIES }));
         let durable = Fate::Kept { copies: DURABLE_COPIES };
         let pins = self.pins.values();
-        let pins = pins.map(|pin| (pin.group, if pin.submitted { durable } else { Fate::Open }));
+        let pins =
+            pins.map(|pin| (pin.group, if pin.loose.is_none() { durable } else { Fate::Open }));
         let known: BTreeMap<_, _> = checkpoints.chain(pins).collect();
+        let is_buried = |group: Group| self.results.buried.contains_key(&group.lease);
         let fate = |group: Group| match known.get(&group) {
             Some(&fate) => fate,
             None if group.lease > self.stamp => Fate::Open,
@@ -371,7 +441,9 @@ impl Ledger {
                 Fate::Open
             }
             // Even a result that this ledger does not know: an earlier one may have reported it.
-            None if group.serial == RESULT_SERIAL => durable,
+            None if group.serial == RESULT_SERIAL && !is_buried(group) => {
+                Fate::Lasting { copies: DURABLE_COPIES }
+            }
             None => Fate::Dead,
         };
         groups.iter().map(|&group| (group, fate(group))).collect()
@@ -402,82 +474,13 @@ impl Ledger {
         }
     }
 
-    fn pin(&mut self, uploads: &[Upload]) {
-        let now = self.stamp;
-        for (serial, upload) in (0..).zip(uploads) {
-            let new = Pin { group: Group { lease: now, serial }, used: now, submitted: false };
-            self.pins.entry(upload.hash).or_insert(new).used = now;
-        }
-    }
-
-    fn submit(&mut self, user: String, spec: Spec, blobs: &[Blob]) -> Result<JobId> {
-        let (identity, now) = (spec.identity(), self.stamp);
-        let own_id = match spec.fresh {
-            Some(nonce) => Hash::of(&wire::encode(&(identity, nonce))).into(),
-            None => identity.into(),
-        };
-        let earlier = self.saved_by_identity.get(&identity).filter(|_| spec.fresh.is_none());
-        let id = earlier.copied().or_else(|| self.twin(identity, &spec)).unwrap_or(own_id);
-        let claim = Claim { series: spec.series.clone() };
-        if let Some(receipt) = self.saved.get_mut(&id) {
-            receipt.owners.insert(user, claim);
-            return Ok(id);
-        }
-        if !spec.uploads().all(|upload| self.pinned(upload).is_some_and(|b| blobs.contains(&b))) {
-            return Err(Error::unavailable("the uploads expired before the job was submitted"));
-        }
-        let live = self.jobs.values().filter(|job| job.is_live()).count();
-        limits::check("unfinished jobs", live as u64 + 1, limits::UNFINISHED_JOBS)?;
-        for upload in spec.uploads() {
-            self.pins.entry(upload.hash).and_modify(|pin| pin.submitted = true);
-        }
-        let job = self.jobs.entry(id).or_insert_with(|| Job {
-            spec: spec.clone(),
-            identity,
-            requests: Vec::new(),
-            owners: Owners::new(),
-            submitted: now,
-            started: None,
-            changed: now,
-            state: State::Queued,
-            epochs: 0,
-            checkpoints: Vec::new(),
-            setbacks: Vec::new(),
-            blames: Vec::new(),
-            pardons: 0,
-            seated: Vec::new(),
-        });
-        job.owners.insert(user, claim);
-        if spec.request.is_some_and(|request| job.requests.contains(&request)) {
-            return Ok(id);
-        }
-        job.requests.extend(spec.request);
-        keep_last(&mut job.requests, REMEMBERED);
-        let detached = spec.detached || (job.is_live() && job.spec.detached);
-        if !job.is_live() {
-            (job.submitted, job.started, job.setbacks) = (now, None, Vec::new());
-            (job.blames, job.pardons) = (Vec::new(), 0);
-            job.epochs = if job.checkpoints.is_empty() { 0 } else { job.epochs };
-        }
-        if job.epoch().is_none() {
-            job.spec = spec;
-            job.stop(State::Queued, now);
-        }
-        job.spec.detached = detached;
-        Ok(id)
-    }
-
-    /// The unfinished job that a submission continues. A fresh one is asked for to see how its own
-    /// settings fare, so it continues only a job that has those too.
-    fn twin(&self, identity: Hash, spec: &Spec) -> Option<JobId> {
-        let alike = |job: &Job| job.spec.options == spec.options && job.spec.layout == spec.layout;
-        let twins = self.jobs.iter().filter(|(_, job)| job.identity == identity);
-        let twins = twins.filter(|(_, job)| spec.fresh.is_none() || alike(job));
-        let best = twins.max_by_key(|(_, job)| (job.is_live(), job.checkpoints.len(), job.changed));
-        best.map(|(&id, _)| id)
-    }
-
-    fn begin(&mut self, id: JobId, mut seats: Vec<Seat>, impatient: bool) -> Result<()> {
+    fn begin(
+        &mut self,
+        id: JobId,
+        mut seats: Vec<Seat>,
+        impatient: bool,
+        is_shrunk: bool,
+    ) -> Result<()> {
         let all_up = seats.iter().all(|seat| self.up().any(|member| member.boot == seat.boot));
         match self.jobs.get_mut(&id) {
             Some(job @ Job { state: State::Queued, .. }) if all_up => {
@@ -488,6 +491,8 @@ impl Ledger {
                     seats,
                     resume,
                     impatient,
+                    is_shrunk,
+                    is_planned: false,
                     last_serial: 0,
                 });
                 job.epochs += 1;
@@ -514,13 +519,19 @@ impl Ledger {
                 }
             }
             Report::Planned(bytes) => {
+                current.is_planned = true;
                 for (Seat { share, .. }, bytes) in current.seats.iter_mut().zip(bytes) {
                     share.memory_bytes = share.memory_bytes.min(bytes);
                 }
             }
             Report::Shed => keep_last(&mut job.checkpoints, 1),
             Report::Saved { result, steps, misfit } => {
+                let wanted = job.owners.iter().filter(|(_, claim)| !claim.is_withdrawn);
+                let owners = wanted
+                    .map(|(user, claim)| (user.clone(), Claim::new(claim.series.clone(), now)));
                 let receipt = Receipt {
+                    identity: job.identity,
+                    touched: now,
                     result,
                     steps,
                     misfit,
@@ -532,14 +543,14 @@ impl Ledger {
                     machines: current.seats.len(),
                     resumed_from: current.resumed_from(),
                     recoveries: job.epochs - 1,
-                    owners: std::mem::take(&mut job.owners),
+                    owners: owners.collect(),
                 };
                 for upload in job.spec.uploads() {
                     self.pins.entry(upload.hash).and_modify(|pin| pin.used = now);
                 }
-                self.saved_by_identity.insert(job.identity, id);
-                self.saved.insert(id, receipt);
-                self.jobs.remove(&id);
+                let job = self.jobs.remove(&id).ok_or_else(ended)?;
+                self.bequeath(&job);
+                self.save(id, receipt);
             }
             Report::Failed(error) => job.stop(State::Failed(error), now),
             Report::Interrupted(setback) => job.interrupt(setback, now),
@@ -548,7 +559,8 @@ impl Ledger {
         Ok(())
     }
 
-    fn expire(&mut self) {
+    fn expire(&mut self, lived: Duration) {
+        self.age_results(lived);
         let now = self.stamp;
         let within = |since: Stamp, time: Duration| u128::from(now - since) < time.as_micros();
         self.jobs.retain(|_, job| {
@@ -556,7 +568,10 @@ impl Ledger {
             wanted || within(job.changed, STOPPED_JOBS_KEPT)
         });
         let live = self.jobs.values().filter(|job| job.is_live());
-        let needed: BTreeSet<_> = live.flat_map(|job| job.spec.uploads()).map(|u| u.hash).collect();
+        let needed = live.flat_map(|job| job.spec.uploads()).map(|upload| upload.hash);
+        let pages = self.results.pages.values().map(|page| page.hash);
+        let needed: BTreeSet<_> = needed.chain(pages).collect();
+        self.legacies.retain(|_, legacy| within(legacy.ended, LEGACIES_KEPT));
         self.pins.retain(|hash, pin| needed.contains(hash) || within(pin.used, UPLOADS_KEPT));
         let members = self.members.len();
         self.members.retain(|_, m| m.down_since.is_none_or(|t| within(t, ABSENT_MEMBERS_KEPT)));

@@ -4,13 +4,16 @@
 //! them a voter when one is lost.
 
 mod answers;
+mod archive;
 mod chronicle;
 pub mod ledger;
 mod log;
 mod placement;
+mod queue;
 mod raft;
 mod rejoin;
 mod schedule;
+mod shares;
 mod silence;
 #[cfg(test)]
 mod tests;
@@ -18,6 +21,7 @@ mod tests;
 pub use answers::{Ask, Beat, Charge, Duty, Headway, Roster, View};
 pub use log::Log;
 pub use placement::{PROCESS_BYTES, overhead_bytes};
+pub use queue::Motive;
 pub use raft::Message;
 pub use rejoin::{Memento, Survey, Testimony};
 
@@ -45,6 +49,8 @@ const QUORUM_PATIENCE: Duration = Duration::from_secs(5);
 pub struct Controller {
     pub log: Log,
     host: Arc<dyn Host>,
+    /// Reaches the store, for the archive.
+    calls: Calls,
     /// How many voters to keep.
     voters: usize,
     raft: OnceLock<Raft>,
@@ -57,10 +63,11 @@ pub struct Controller {
 }
 
 impl Controller {
-    pub fn new(log: Log, host: Arc<dyn Host>, voters: usize) -> Self {
+    pub fn new(log: Log, host: Arc<dyn Host>, calls: Calls, voters: usize) -> Self {
         Self {
             log,
             host,
+            calls,
             voters,
             raft: OnceLock::new(),
             floor: Mutex::default(),
@@ -81,7 +88,12 @@ impl Controller {
                 self.found(raft, calls, &memento).await;
             }
             self.catch_up(raft, calls, &memento).await;
-            futures::join!(self.schedule(raft), self.knock(raft, calls), self.replace_voters(raft))
+            futures::join!(
+                self.schedule(raft),
+                self.knock(raft, calls),
+                self.replace_voters(raft),
+                self.keep_archive(raft)
+            )
         };
         let wait = raft.wait(None);
         tokio::select! {

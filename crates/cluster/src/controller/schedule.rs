@@ -1,7 +1,10 @@
 //! The leader's own work: starting epochs, and keeping up the voters.
 
-use super::ledger::{Boot, Cause, Command, Job, Ledger, NodeId, Report, Seat, Stamp, State};
-use super::placement::{Offer, place};
+use super::ledger::{
+    Boot, Cause, Command, EXPIRY_INTERVAL, Job, Ledger, Member, NodeId, Report, Stamp, State,
+};
+use super::placement::{Offer, Placing, take};
+use super::queue::Queue;
 use super::raft::{Raft, Vote};
 use super::silence::{DOUBTFUL, DOWN, Silences, TICK, Ticks};
 use super::{Beat, Controller, Headway, with_quorum};
@@ -9,6 +12,7 @@ use crate::metrics::METRICS;
 use crate::{Error, JobId};
 use openraft::async_runtime::WatchReceiver;
 use openraft::{BasicNode, ChangeMembers};
+use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::time::Duration;
@@ -19,15 +23,11 @@ const REPLACED: Ticks = 150;
 const UNATTENDED: Ticks = 50;
 /// How long a job that names its number of machines waits for them to come up.
 const MACHINES_AWAITED: Ticks = 100;
-/// Once a job has waited this long for room, no later job passes it.
-const PASSED_OVER: Ticks = 600;
 /// A job waits for the holders of its checkpoint for as long as it has run, within these bounds.
 const HOLDERS_AWAITED: (Ticks, Ticks) = (1200, 18_000);
 /// How long a job shuns a machine or a link. Each time that it has gone back doubles this.
 const SHUNNED: Ticks = 600;
 const LONGEST_BACKOFF: Ticks = 30;
-const OUTGROWN_INTERVAL: Ticks = 10;
-const EXPIRY_INTERVAL: Ticks = 6000;
 
 /// What the leader has heard in this term. The next leader hears it afresh.
 #[derive(Default)]
@@ -43,12 +43,13 @@ pub struct Hearsay {
     deadlines: BTreeMap<JobId, Ticks>,
     /// Since when each job has shunned this many machines and links.
     shunning: BTreeMap<(JobId, usize), Ticks>,
-    next_expiry: Ticks,
-    /// An epoch that could have many more cores than it has, which no other job waits for.
-    pub outgrown: Option<Stamp>,
+    last_expiry: Option<Ticks>,
+    /// The members, by their stamp, as of which each node has seen all its chunks in their places.
+    tidy: BTreeMap<Boot, Stamp>,
+    pub queue: Queue,
     pub headway: BTreeMap<Stamp, Headway>,
     /// Why each queued job is not running.
-    pub waits: BTreeMap<JobId, String>,
+    pub waits: BTreeMap<JobId, Cow<'static, str>>,
 }
 
 impl Hearsay {
@@ -61,6 +62,7 @@ impl Hearsay {
         let was_fit = self.is_fit(beat.member.boot);
         self.silences.hear(beat);
         self.round_trips.extend(beat.round_trip.map(|time| (beat.member.boot, time)));
+        self.tidy.insert(beat.member.boot, beat.tidy_stamp);
         self.leaving.extend(beat.leaving.then_some(beat.member.boot));
         self.headway.extend(beat.epochs.iter().filter_map(|(&id, way)| Some((id, way.clone()?))));
         !was_fit
@@ -73,6 +75,11 @@ impl Hearsay {
 
     pub fn is_leaving(&self, boot: Boot) -> bool {
         self.leaving.contains(&boot)
+    }
+
+    /// Whether the node has seen to its chunks' other copies since then.
+    pub fn is_tidy(&self, boot: Boot, since: Stamp) -> bool {
+        self.tidy.get(&boot).is_some_and(|&stamp| stamp >= since)
     }
 
     fn is_fit(&self, boot: Boot) -> bool {
@@ -94,7 +101,7 @@ impl Hearsay {
     }
 
     /// The next thing to do. Each command is applied before the next is chosen.
-    fn decide(&mut self, ledger: &Ledger) -> Option<Command> {
+    pub(super) fn decide(&mut self, ledger: &Ledger) -> Option<Command> {
         self.forget_the_past(ledger);
         if let Some(command) = self.silences.take_down(ledger).or_else(|| self.pardon(ledger)) {
             return Some(command);
@@ -113,16 +120,21 @@ impl Hearsay {
                 _ => {}
             }
         }
-        queue.sort_by_key(|(_, job)| job.submitted);
-        if let Some(command) = self.start_one(ledger, &queue) {
+        if let Some(command) = self.expire(ledger) {
             return Some(command);
         }
-        if self.silences.now.is_multiple_of(OUTGROWN_INTERVAL) {
-            self.outgrown = queue.is_empty().then(|| self.find_outgrown(ledger)).flatten();
-        }
-        (self.silences.now >= self.next_expiry).then(|| {
-            self.next_expiry = self.silences.now + EXPIRY_INTERVAL;
-            Command::Expire
+        self.start_one(ledger, &queue)
+    }
+
+    /// A short retention needs it more often, and receipts are filed only once it has dated them.
+    fn expire(&mut self, ledger: &Ledger) -> Option<Command> {
+        let keep_s = if ledger.is_overfull() { Some(0) } else { ledger.shortest_keep_s() };
+        let tenth = keep_s.map(|keep_s| Duration::from_secs(keep_s.max(10)) / 10);
+        let interval = tenth.unwrap_or(EXPIRY_INTERVAL).min(EXPIRY_INTERVAL);
+        let lived = self.last_expiry.map(|last| TICK * (self.silences.now - last) as u32);
+        lived.is_none_or(|lived| lived >= interval).then(|| {
+            self.last_expiry = Some(self.silences.now);
+            Command::Expire(lived.unwrap_or_default())
         })
     }
 
@@ -138,13 +150,8 @@ impl Hearsay {
     }
 
     fn start_one(&mut self, ledger: &Ledger, queue: &[(JobId, &Job)]) -> Option<Command> {
-        if queue.is_empty() {
-            return None;
-        }
-        let offers = self.offers(ledger, None);
-        // A new leader has yet to hear from the nodes, and would squeeze jobs onto the first.
-        let unheard = ledger.up().any(|member| !self.silences.has_heard(member.boot));
-        let mut held_back = unheard && self.silences.now < DOUBTFUL;
+        let offers = self.offers(ledger);
+        let (mut ready, mut impatient) = (Vec::new(), BTreeSet::new());
         for &(id, job) in queue {
             let waited = self.silences.now
                 - *self.queued.entry((id, job.changed)).or_insert(self.silences.now);
@@ -154,10 +161,11 @@ impl Hearsay {
                 let patience = run.clamp(HOLDERS_AWAITED.0, HOLDERS_AWAITED.1);
                 self.deadlines.entry(id).or_insert(self.silences.now + patience);
             }
-            let impatient =
-                self.deadlines.get(&id).is_some_and(|&deadline| self.silences.now >= deadline);
+            if self.deadlines.get(&id).is_some_and(|&deadline| self.silences.now >= deadline) {
+                impatient.insert(id);
+            }
             let hopeless = cause == Some(Cause::HoldersAway { as_of: Some(ledger.members_stamp) });
-            if waited < backoff(job) || (hopeless && !impatient) {
+            if waited < backoff(job) || (hopeless && !impatient.contains(&id)) {
                 continue;
             }
             let machines = job.spec.layout.machines.unwrap_or(1).min(job.spec.ranks as usize);
@@ -165,51 +173,40 @@ impl Hearsay {
                 let short =
                     format!("{machines} machines were asked for, and {} are up", offers.len());
                 if waited < MACHINES_AWAITED {
-                    self.waits.insert(id, short);
+                    self.waits.insert(id, short.into());
                     continue;
                 } else if machines > ledger.members.len() {
                     return Some(Command::Stop(id, Error::Refused(short)));
                 }
             }
-            if !held_back && let Some(seats) = place(job, &offers) {
-                return Some(Command::Begin { job: id, seats, impatient });
-            }
             self.waits.insert(id, "waiting for cores or memory to come free".into());
-            held_back |= waited > PASSED_OVER;
+            ready.push((id, job));
         }
-        None
+        // A new leader has yet to hear from the nodes, and would squeeze jobs onto the first.
+        let is_unheard = |member: &Member| !self.silences.has_heard(member.boot);
+        if self.silences.now < DOUBTFUL && ledger.up().any(is_unheard) {
+            return None;
+        }
+        let (job, Placing { seats, is_shrunk }) =
+            self.queue.choose(self.silences.now, ledger, &ready, offers)?;
+        Some(Command::Begin { job, seats, impatient: impatient.contains(&job), is_shrunk })
     }
 
-    fn find_outgrown(&self, ledger: &Ledger) -> Option<Stamp> {
-        let cores = |seats: &[Seat]| seats.iter().map(|seat| seat.share.cores).sum::<usize>();
-        ledger.jobs.values().find_map(|job| {
-            let epoch =
-                job.epoch().filter(|epoch| cores(&epoch.seats) < job.spec.ranks as usize)?;
-            let anew = place(job, &self.offers(ledger, Some(epoch.id)))?;
-            (4 * cores(&anew) >= 5 * cores(&epoch.seats)).then_some(epoch.id)
-        })
-    }
-
-    /// What is free, or would be without one epoch.
-    fn offers<'a>(&self, ledger: &'a Ledger, without: Option<Stamp>) -> Vec<Offer<'a>> {
-        let fit = ledger.up().filter(|member| self.is_fit(member.boot));
+    /// What is free, in the order of the machines' boots.
+    fn offers<'a>(&self, ledger: &'a Ledger) -> Vec<Offer<'a>> {
+        let fit =
+            ledger.up().filter(|member| self.is_fit(member.boot) && !ledger.is_drained(member));
         let round_trip = |boot| self.round_trips.get(&boot).copied();
         let offer =
             |member| Offer { member, free: member.capacity, round_trip: round_trip(member.boot) };
-        let mut offers: BTreeMap<_, _> = fit.map(|member| (member.boot, offer(member))).collect();
-        for seat in
-            ledger.epochs().filter(|epoch| Some(epoch.id) != without).flat_map(|epoch| &epoch.seats)
-        {
-            if let Some(Offer { free, .. }) = offers.get_mut(&seat.boot) {
-                free.cores = free.cores.saturating_sub(seat.share.cores);
-                free.memory_bytes = free.memory_bytes.saturating_sub(seat.share.memory_bytes);
-            }
-        }
-        offers.into_values().collect()
+        let mut offers: Vec<_> = fit.map(offer).collect();
+        offers.sort_by_key(|offer| offer.member.boot);
+        ledger.epochs().for_each(|epoch| take(&mut offers, &epoch.seats));
+        offers
     }
 
-    /// The voters that there should be, with their addresses.
-    fn voters(
+    /// The voters that there should be. One that is drained stays only for want of another.
+    pub(super) fn voters(
         &self,
         ledger: &Ledger,
         current: &BTreeSet<NodeId>,
@@ -219,9 +216,12 @@ impl Hearsay {
             Some(member) => self.silences.of(member.boot) > REPLACED,
             None => self.silences.now > DOWN,
         };
+        let is_drained = |id: &NodeId| ledger.members.get(id).is_some_and(|m| ledger.is_drained(m));
         let spares = ledger.up().filter(|m| !current.contains(&m.id) && self.is_fit(m.boot));
         let (lost, sound): (Vec<NodeId>, Vec<NodeId>) = current.iter().partition(|id| lost(id));
-        sound.into_iter().chain(spares.map(|member| member.id)).chain(lost).take(count).collect()
+        let mut able: Vec<_> = sound.into_iter().chain(spares.map(|member| member.id)).collect();
+        able.sort_by_key(is_drained);
+        able.into_iter().chain(lost).take(count).collect()
     }
 }
 
@@ -290,9 +290,13 @@ impl Controller {
                 // An earlier leader left a change half done.
                 _ = with_quorum(raft.change_membership(current, false)).await;
             } else if wanted != current {
-                let learn = |(id, node)| timeout(CATCHING_UP, raft.add_learner(id, node, true));
-                let learnt = futures::future::join_all(newcomers.into_iter().map(learn)).await;
-                if learnt.iter().all(|learnt| matches!(learnt, Ok(Ok(_)))) {
+                // One at a time, since Raft refuses a change while another is under way.
+                let mut have_learnt = true;
+                for (id, node) in newcomers {
+                    let learnt = timeout(CATCHING_UP, raft.add_learner(id, node, true)).await;
+                    have_learnt &= matches!(learnt, Ok(Ok(_)));
+                }
+                if have_learnt {
                     tracing::warn!(event = "replacing_controller");
                     _ = with_quorum(raft.change_membership(wanted, false)).await;
                 }

@@ -1,7 +1,11 @@
 //! The ledger and placement by themselves. `tests/simulation` runs them in whole clusters.
 
+mod fairness;
+mod lab;
+mod results;
+
 use super::ledger::*;
-use super::placement::{Offer, place};
+use super::placement::{Offer, Placing, place};
 use crate::node::Request;
 use crate::worker::Reached;
 use crate::*;
@@ -36,13 +40,16 @@ fn member(boot: Boot, cores: usize, memory_bytes: u64) -> Member {
 
 impl Ledger {
     fn pin_program(&mut self, now: Stamp) -> Blob {
-        self.apply(now, Command::Pin(vec![spec(1).program])).unwrap();
+        self.apply(now, Command::Pin("ada".into(), vec![spec(1).program])).unwrap();
         self.pinned(spec(1).program).unwrap()
     }
 
     fn queue(&mut self, spec: Spec) -> JobId {
         let blobs = vec![self.pin_program(0)];
-        match self.apply(0, Command::Submit { user: "ada".into(), spec: spec.into(), blobs }) {
+        match self.apply(
+            0,
+            Command::Submit { user: "ada".into(), spec: spec.into(), blobs, searched: None },
+        ) {
             Ok(Applied::Submitted(job)) => job,
             other => panic!("{other:?}"),
         }
@@ -52,7 +59,11 @@ impl Ledger {
         let member = member(1, 1, 1);
         let seat = Seat { boot: 1, address: "1".into(), share: member.capacity };
         self.apply(0, Command::Join(member)).unwrap();
-        self.apply(0, Command::Begin { job, seats: vec![seat], impatient: false }).unwrap();
+        self.apply(
+            0,
+            Command::Begin { job, seats: vec![seat], impatient: false, is_shrunk: false },
+        )
+        .unwrap();
         self.stamp
     }
 
@@ -71,10 +82,15 @@ fn checkpoint(lease: Stamp, serial: u64) -> Report {
 fn an_upload_that_expires_and_comes_again_is_safe_from_a_late_clean_up() {
     let mut ledger = Ledger::default();
     let old = ledger.pin_program(HOUR);
-    ledger.apply(3 * HOUR, Command::Expire).unwrap();
+    ledger.apply(3 * HOUR, Command::Expire(Duration::ZERO)).unwrap();
     let new = ledger.pin_program(3 * HOUR);
     assert_eq!((ledger.fate(old.group), ledger.fate(new.group)), (Fate::Dead, Fate::Open));
-    let stale = Command::Submit { user: "ada".into(), spec: spec(1).into(), blobs: vec![old] };
+    let stale = Command::Submit {
+        user: "ada".into(),
+        spec: spec(1).into(),
+        blobs: vec![old],
+        searched: None,
+    };
     assert!(ledger.apply(0, stale).is_err());
 }
 
@@ -98,7 +114,7 @@ fn a_spare_takes_the_seat_of_the_machine_that_it_replaces() {
     let mut begin = |boots: [Boot; 4], lost| {
         let seat = |boot| Seat { boot, address: String::new(), share: member(boot, 1, 1).capacity };
         let seats = boots.map(seat).into();
-        ledger.apply(0, Command::Begin { job, seats, impatient: false }).unwrap();
+        ledger.apply(0, Command::Begin { job, seats, impatient: false, is_shrunk: false }).unwrap();
         let seats = ledger.jobs[&job].epoch().unwrap().seats.clone();
         ledger.apply(0, Command::Down(lost)).unwrap();
         seats.iter().map(|seat| seat.boot).collect::<Vec<_>>()
@@ -167,7 +183,8 @@ fn a_job_gets_only_what_is_free_and_always_gets_an_idle_cluster() {
             Offer { member, free, round_trip: None }
         });
         let offers: Vec<_> = offers.collect();
-        let Some(seats) = place(job, &offers) else {
+        let allowed = (seed % 4 > 1).then(|| 1 + dice.below(50) as usize);
+        let Some(Placing { seats, .. }) = place(job, &offers, allowed) else {
             assert!(!idle, "seed {seed}");
             continue;
         };
@@ -193,7 +210,7 @@ fn a_job_does_without_one_end_of_a_failed_link() {
         let mut job = ledger.jobs[&id].clone();
         job.blames = blames.into();
         let mut boots: Vec<_> =
-            place(&job, &offers).unwrap().iter().map(|seat| seat.boot).collect();
+            place(&job, &offers, None).unwrap().seats.iter().map(|seat| seat.boot).collect();
         boots.sort();
         boots
     };
@@ -222,7 +239,12 @@ fn mutated_messages_are_refused_or_understood() {
     let ask = |command| wire::encode(&Request::Leader(super::Ask::Commit(command))).to_vec();
     let samples = [
         ask(Command::Report(job, epoch, checkpoint(epoch, 2))),
-        ask(Command::Submit { user: "ada".into(), spec: spec(3).into(), blobs: Vec::new() }),
+        ask(Command::Submit {
+            user: "ada".into(),
+            spec: spec(3).into(),
+            blobs: Vec::new(),
+            searched: None,
+        }),
         wire::encode(&ledger).to_vec(),
         serde_json::to_vec(&spec(3)).unwrap(),
         wire::seal(&ledger),
@@ -259,7 +281,10 @@ fn a_job_leaves_out_the_machines_that_would_not_shorten_it() {
         let id = ledger.queue(Spec { forecast: Some(forecast), layout, ..spec(512) });
         let round_trip = micros.map(Duration::from_micros);
         let offer = |member| Offer { member, free: member.capacity, round_trip };
-        place(&ledger.jobs[&id], &members.iter().map(offer).collect::<Vec<_>>()).unwrap().len()
+        place(&ledger.jobs[&id], &members.iter().map(offer).collect::<Vec<_>>(), None)
+            .unwrap()
+            .seats
+            .len()
     };
     assert_eq!(used(100.0, 0, Some(1000), None), 1);
     assert!(used(100.0, 0, Some(10), None) > 16, "the network is fast");

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use ebbtide_store as store;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::ErrorKind;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -47,6 +47,10 @@ pub struct Calls {
 impl Calls {
     pub fn address(&self) -> &str {
         &self.address
+    }
+
+    pub fn node(&self) -> Result<Arc<Node>> {
+        self.node.upgrade().ok_or_else(|| Error::unavailable("the node is stopping"))
     }
 
     pub async fn call<T: DeserializeOwned>(
@@ -88,6 +92,12 @@ impl Calls {
 impl store::Peers for Calls {
     fn nodes(&self) -> BTreeMap<String, bool> {
         self.node.upgrade().map_or_else(BTreeMap::new, |node| node.shelves())
+    }
+
+    fn draining(&self) -> BTreeSet<String> {
+        let drained =
+            |node: Arc<Node>| node.known.borrow().roster.notices.drained.keys().cloned().collect();
+        self.node.upgrade().map_or_else(BTreeSet::new, drained)
     }
 
     async fn ask(&self, address: &str, request: store::Request) -> store::Result<store::Reply> {

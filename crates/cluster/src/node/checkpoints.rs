@@ -80,11 +80,8 @@ impl Lead {
             let note = spoilt.as_ref().map(|why| format!("no checkpoint: {why}"));
             self.tell(|headway| headway.note = note);
             match ending {
-                // More cores are not worth the work since the last checkpoint.
-                Some(Move::Grow) if spoilt.is_some() => last_call.set(self.find_move(prepared)),
-                Some(Move::Grow) => {
-                    return Trouble::setback(Cause::Departure, "moving to more machines");
-                }
+                Some(Move::Asked(_)) if spoilt.is_some() => last_call.set(self.find_move(prepared)),
+                Some(Move::Asked(why)) => return Trouble::setback(Cause::Departure, why),
                 Some(Move::Leave(trouble)) => return trouble,
                 None => {}
             }

@@ -6,8 +6,8 @@ use super::checkpoints::{Capture, Stored};
 use super::hired::Hired;
 use super::preparation::{Ready, Terms};
 use super::trouble::Trouble;
-use crate::controller::Headway;
 use crate::controller::ledger::{Cause, Checkpoint, Stamp};
+use crate::controller::{Headway, Motive};
 use crate::worker::{Arrays, Assignment, Briefing, Event, Order, Portion, Pulse};
 use crate::{Error, JobId, Result, ScratchFile, wire};
 use bytes::Bytes;
@@ -17,7 +17,7 @@ use futures::future::try_join_all;
 use futures::stream::{self, StreamExt, TryStreamExt};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 use tokio::sync::{mpsc, watch};
@@ -85,8 +85,8 @@ pub struct Crew {
     pub ended: CancellationToken,
     /// Set on the lead alone.
     pub headway: Mutex<Option<Headway>>,
-    /// Whether the leader says that the job could have many more cores.
-    pub outgrown: AtomicBool,
+    /// Why the leader says that the job should move.
+    pub motive: Mutex<Option<Motive>>,
     /// The number of the last task.
     turn: AtomicU64,
     inputs: Mutex<Arrays<Arc<dyn ScratchFile>>>,
@@ -147,7 +147,7 @@ impl Crew {
             epoch,
             ended: CancellationToken::new(),
             headway: Mutex::default(),
-            outgrown: AtomicBool::new(false),
+            motive: Mutex::default(),
             turn: AtomicU64::new(0),
             inputs: Mutex::default(),
             stored: Arc::default(),

@@ -34,6 +34,11 @@ impl Node {
                     member: self.me.clone(),
                     leaving: *self.leaving.borrow(),
                     roster_stamp: known.roster.stamp,
+                    tidy_stamp: if self.shared_disk {
+                        u64::MAX
+                    } else {
+                        self.tidy_stamp.load(Relaxed)
+                    },
                     epochs: epochs.collect(),
                     round_trip: self.host.round_trip(),
                     hold: if leads || *self.leaving.borrow() { LEADING_HOLD } else { IDLE_HOLD },
@@ -76,7 +81,8 @@ impl Node {
             }
             for (id, duty) in std::mem::take(&mut view.duties) {
                 let crew = known.crews.entry(id).or_insert_with(|| Arc::new(Crew::new(id)));
-                crew.outgrown.store(matches!(duty, Duty::Outgrow), Relaxed);
+                *crew.motive.lock().unwrap() =
+                    if let Duty::Move(why) = duty { Some(why) } else { None };
                 if let Duty::Lead(charge) = duty {
                     self.lead(crew, *charge);
                 }

@@ -1,5 +1,6 @@
 //! One machine of a cluster.
 
+mod accounts;
 mod caches;
 mod calls;
 mod checkpoints;
@@ -14,24 +15,25 @@ mod preparation;
 mod readings;
 mod service;
 mod trouble;
+mod upkeep;
 
 pub(crate) use calls::{Calls, Request};
 
 use crate::controller::ledger::{Member, Stamp};
-use crate::controller::{Ask, Controller, Memento, Roster, Testimony, View};
+use crate::controller::{Controller, Memento, Roster, Testimony, View};
 use crate::metrics::METRICS;
 use crate::{Error, Host, Result, Setup, wire};
 use bytes::Bytes;
 use crew::Crew;
-use ebbtide_store::{Copies, Disk, Fate, Group, Shelf, Store, Upkeep};
+use ebbtide_store::{Copies, Disk, Shelf, Store};
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 use tokio::sync::watch;
 use tokio::time::sleep;
 
 const MEMENTO_FILE: &str = "memento";
-const UPKEEP_INTERVAL: Duration = Duration::from_secs(2);
 
 pub struct Node {
     host: Arc<dyn Host>,
@@ -47,6 +49,8 @@ pub struct Node {
     leader: watch::Sender<Option<String>>,
     known: watch::Sender<Known>,
     leaving: watch::Sender<bool>,
+    /// That of the latest roster under which all its chunks had their other copies in place.
+    tidy_stamp: AtomicU64,
     prepared: preparation::PreparedJobs,
     inputs: inputs::Files,
     caches: caches::Caches,
@@ -74,13 +78,15 @@ impl Node {
         Arc::new_cyclic(|node| {
             let calls = Calls { node: node.clone(), host: host.clone(), address: address.clone() };
             Self {
-                controller: log.map(|log| Controller::new(log, host.clone(), founders.len())),
+                controller: log
+                    .map(|log| Controller::new(log, host.clone(), calls.clone(), founders.len())),
                 store: Store::new(Arc::new(calls.clone()), address.clone()),
                 shelf: Arc::new(Shelf::new(disk.clone(), place)),
                 me: Member { id, boot, address, capacity, down_since: None },
                 known: watch::Sender::new(Known { memento, ..Known::default() }),
                 leader: watch::Sender::default(),
                 leaving: watch::Sender::new(false),
+                tidy_stamp: AtomicU64::new(0),
                 prepared: Default::default(),
                 inputs: Default::default(),
                 caches: Default::default(),
@@ -192,32 +198,5 @@ impl Node {
                 kept = memento;
             }
         }
-    }
-
-    async fn keep_shelf(self: Arc<Self>) {
-        let mut upkeep = Upkeep::new(self.shelf.clone(), self.store.clone());
-        let mut roster_stamp = 0;
-        self.joined().await;
-        loop {
-            let stamp = self.known.borrow().roster.stamp;
-            if std::mem::replace(&mut roster_stamp, stamp) != stamp {
-                upkeep.nodes_changed();
-            }
-            if let Ok(fates) = self.fates().await
-                && let Err(error) = upkeep.tend(&fates).await
-            {
-                tracing::warn!(event = "upkeep_failed", reason = %error);
-            }
-            sleep(UPKEEP_INTERVAL).await;
-        }
-    }
-
-    async fn fates(&self) -> Result<Vec<(Group, Fate)>> {
-        self.ask_leader(Ask::Fates(self.shelf.groups()?)).await
-    }
-
-    /// Deletes what is dead, as a node does before it stops.
-    pub(crate) async fn clean(&self) -> Result<()> {
-        Ok(self.shelf.clean(&self.fates().await?)?)
     }
 }

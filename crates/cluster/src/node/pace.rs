@@ -3,9 +3,9 @@
 use super::crew::Standing;
 use super::lead::Lead;
 use super::trouble::Trouble;
+use crate::controller::Motive;
 use crate::controller::ledger::Cause;
 use crate::worker::Prepared;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 const WINDOW: Duration = Duration::from_secs(5);
@@ -30,13 +30,14 @@ struct Effort {
 enum Verdict {
     Stay,
     Shun(usize),
-    Grow,
+    Asked(Motive),
 }
 
 pub enum Move {
     /// Away from a node that is slow, or wants to stop.
     Leave(Trouble),
-    Grow,
+    /// At the leader's wish, which is not worth the work since the last checkpoint.
+    Asked(&'static str),
 }
 
 impl Lead {
@@ -53,7 +54,7 @@ impl Lead {
         Move::Leave(Trouble::setback(Cause::Departure, format_args!("node {address} was stopped")))
     }
 
-    /// Returns only if it finds a straggler, or that many more cores are free.
+    /// Returns only if it finds a straggler, or the leader asks it to move.
     async fn find_better_machines(&self, prepared: &Prepared) -> Move {
         let mut efforts =
             vec![Effort { work: 0.0, threads: 0, busy_s: 0.0 }; self.charge.seats.len()];
@@ -76,8 +77,7 @@ impl Lead {
                     Verdict::Stay
                 }
                 Some(seat) => Verdict::Shun(seat),
-                None if self.crew.outgrown.load(Relaxed) => Verdict::Grow,
-                None => Verdict::Stay,
+                None => self.crew.motive.lock().unwrap().map_or(Verdict::Stay, Verdict::Asked),
             };
             (verdict, windows) = (latest, if latest == verdict { windows + 1 } else { 1 });
             match verdict {
@@ -87,7 +87,11 @@ impl Lead {
                     let cause = Cause::Blame { by: seat.boot, on: seat.boot };
                     return Move::Leave(Trouble::setback(cause, reason));
                 }
-                Verdict::Grow if windows >= LASTING + self.charge.recoveries => return Move::Grow,
+                Verdict::Asked(Motive::Grow) if windows >= LASTING + self.charge.recoveries => {
+                    return Move::Asked("moving to more machines");
+                }
+                Verdict::Asked(Motive::Drain) => return Move::Asked("leaving a drained machine"),
+                Verdict::Asked(Motive::Share) => return Move::Asked("making way for another user"),
                 _ => {}
             }
         }

@@ -10,7 +10,7 @@ use crate::worker::{Event, Preparation, Prepared};
 use crate::{Capacity, Error, wire};
 use ebbtide_store::Hash;
 use serde::{Deserialize, Serialize};
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -80,8 +80,10 @@ impl Lead {
             ..share
         };
         let seats: Vec<_> = seats.iter().map(|seat| for_ranks(seat.share)).collect();
-        let (mut options, layout) = (spec.options.clone(), spec.layout.clone());
+        let (mut options, mut layout) = (spec.options.clone(), spec.layout.clone());
         options.networked = seats.len() > 1;
+        // Only a job that has its machines to itself may run more threads than it has cores.
+        layout.threads = layout.threads.filter(|_| self.has_all_cores());
         if !self.charge.resume.is_empty() {
             // A job that is under way is not refused because the disks have filled since.
             options.free_disk_bytes = Some(u64::MAX);
@@ -103,10 +105,11 @@ impl Lead {
             Ok(Event::Prepared(prepared)) => Arc::new(prepared),
             Ok(_) => return Err(Trouble::out_of_turn()),
             Err(Trouble::Fatal(refusal))
-                if is_for_want_of_memory(&refusal) && self.is_cramped() =>
+                if let Some(least_bytes) = memory_lacked(&refusal)
+                    && self.is_cramped(least_bytes) =>
             {
                 let reason = format!("waiting for more memory: {refusal}");
-                return Err(Trouble::setback(Cause::Shortage, reason));
+                return Err(Trouble::setback(Cause::Shortage { least_bytes }, reason));
             }
             Err(trouble) => return Err(self.blame(0, trouble)),
         };
@@ -135,21 +138,38 @@ impl Lead {
         std::future::pending().await
     }
 
-    /// Whether the job may be given more memory later: when machines return, or other jobs end.
-    fn is_cramped(&self) -> bool {
+    fn has_all_cores(&self) -> bool {
         let known = self.node.known.borrow();
+        let wholes: BTreeMap<_, _> =
+            known.roster.members.iter().map(|m| (m.boot, m.capacity.cores)).collect();
+        self.charge.seats.iter().all(|seat| wholes.get(&seat.boot) == Some(&seat.share.cores))
+    }
+
+    /// Whether the job may be given more memory later: when machines return, or other jobs end.
+    fn is_cramped(&self, least_bytes: u64) -> bool {
+        let known = self.node.known.borrow();
+        if least_bytes
+            > known.roster.members.iter().map(|member| member.capacity.memory_bytes).sum()
+        {
+            return false;
+        }
         let is_shared = |seat: &Seat| {
             let member = known.roster.members.iter().find(|member| member.boot == seat.boot);
             member.is_some_and(|member| seat.share.memory_bytes < member.capacity.memory_bytes)
         };
         let some_are_down = known.roster.members.iter().any(|member| member.down_since.is_some());
-        self.charge.seats.iter().any(is_shared) || (self.charge.recoveries > 0 && some_are_down)
+        self.charge.is_shrunk
+            || self.charge.seats.iter().any(is_shared)
+            || (self.charge.recoveries > 0 && some_are_down)
     }
 }
 
-fn is_for_want_of_memory(error: &Error) -> bool {
+/// The memory that the job needs, or 0 if that is not known, if it was refused for want of it.
+fn memory_lacked(error: &Error) -> Option<u64> {
     match error {
-        Error::Job(ebbtide_runtime::Error::Refused(refusal)) => refusal.of_machines,
-        other => matches!(other, Error::Refused(_)),
+        Error::Job(ebbtide_runtime::Error::Refused(refusal)) => {
+            refusal.of_machines.then_some(refusal.least_bytes)
+        }
+        other => matches!(other, Error::Refused(_)).then_some(0),
     }
 }

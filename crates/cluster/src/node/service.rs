@@ -18,10 +18,10 @@ const JOIN_PATIENCE: Duration = Duration::from_secs(6);
 
 impl Node {
     /// Keeps room for uploads, and gives those whose bytes are still needed.
-    pub async fn reserve(&self, uploads: Vec<Upload>) -> Result<Vec<Upload>> {
+    pub async fn reserve(&self, user: &str, uploads: Vec<Upload>) -> Result<Vec<Upload>> {
         limits::check("uploads", uploads.len() as u64, limits::INPUTS + 1)?;
         uploads.iter().copied().try_for_each(Upload::check)?;
-        self.ask_leader::<Applied>(Ask::Commit(Command::Pin(uploads.clone()))).await?;
+        self.ask_leader::<Applied>(Ask::Commit(Command::Pin(user.into(), uploads.clone()))).await?;
         Ok(self.missing(&self.reserved(uploads).await?).await)
     }
 
@@ -30,9 +30,25 @@ impl Node {
         if upload.hash != hash {
             return Err(Error::Rejected(format!("the upload does not have the hash {hash}")));
         }
-        let blob = self.reserved(vec![upload]).await?[0];
+        self.keep(self.reserved(vec![upload]).await?[0], bytes).await
+    }
+
+    pub(crate) async fn keep(&self, blob: Blob, bytes: Bytes) -> Result<()> {
+        self.ready().await?;
         self.store.put(blob.group, bytes, self.copies(DURABLE_COPIES)).await?;
         Ok(())
+    }
+
+    /// It is lost only if every node has been asked.
+    pub(crate) async fn read_kept(&self, blob: Blob, what: &str) -> Result<Bytes> {
+        let outlook = self.outlook();
+        self.store.get(blob).await.map_err(|error| match error.into() {
+            Error::Lost(_) if !outlook.is_complete() => {
+                Error::Unavailable(format!("the nodes that hold {what} are down"))
+            }
+            Error::Lost(_) => Error::Lost(format!("{what} is damaged")),
+            other => other,
+        })
     }
 
     /// Once this returns, the job and its inputs are as safe as a result.
@@ -42,7 +58,8 @@ impl Node {
         if let Some(Upload { hash, .. }) = self.missing(&blobs).await.first() {
             return Err(Error::Lost(format!("upload {hash} is not in the store")));
         }
-        let command = Command::Submit { user: user.into(), spec: Box::new(spec), blobs };
+        let command =
+            Command::Submit { user: user.into(), spec: Box::new(spec), blobs, searched: None };
         match self.ask_leader(Ask::Commit(command)).await? {
             Applied::Submitted(job) => self.status(user, job, Duration::ZERO).await,
             other => unreachable!("a submission gave {other:?}"),
@@ -60,21 +77,14 @@ impl Node {
 
     pub async fn cancel(&self, user: &str, job: JobId) -> Result<Status> {
         self.status(user, job, Duration::ZERO).await?;
-        self.ask_leader::<Applied>(Ask::Commit(Command::Stop(job, Error::CANCELLED))).await?;
+        self.ask_leader::<Applied>(Ask::Commit(Command::Cancel(user.into(), job))).await?;
         self.status(user, job, Duration::ZERO).await
     }
 
     /// The result as it is stored, checked against the hash that comes with it.
     pub async fn result(&self, user: &str, job: JobId) -> Result<(Hash, Bytes)> {
         let blob = self.result_blob(user, job).await?;
-        let outlook = self.outlook();
-        let bytes = self.store.get(blob).await.map_err(|error| match error.into() {
-            Error::Lost(_) if !outlook.is_complete() => {
-                Error::Unavailable(format!("the nodes that hold the result of job {job} are down"))
-            }
-            Error::Lost(_) => Error::Lost(format!("the saved result of job {job} is damaged")),
-            other => other,
-        })?;
+        let bytes = self.read_kept(blob, &format!("the saved result of job {job}")).await?;
         Ok((blob.hash, bytes))
     }
 
@@ -121,7 +131,7 @@ impl Node {
         checks.collect::<Vec<_>>().await.into_iter().flatten().collect()
     }
 
-    async fn ready(&self) -> Result<()> {
+    pub(crate) async fn ready(&self) -> Result<()> {
         let joined = timeout(JOIN_PATIENCE, self.joined()).await;
         joined.map_err(|_| Error::unavailable("the node has not found the leader"))
     }

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 const STORM: Duration = Duration::from_secs(50);
 const CALM: Duration = Duration::from_secs(180);
-const RESULT_FOLDER_END: &str = "-ffffffffffffffff/";
+pub const RESULT_FOLDER_END: &str = "-ffffffffffffffff/";
 
 #[derive(Clone, Copy, Debug)]
 pub enum Fault {
@@ -64,14 +64,7 @@ pub fn simulate() {
         storm.world.outside.spawn(user.clone().chatter_until(STORM));
     }
 
-    while now() < STORM {
-        storm.pass(chance::millis(100..5000));
-        if storm.active.len() < at_once {
-            let fault = storm.choose();
-            storm.begin(fault);
-        }
-    }
-    storm.pass_until("the faults end", |storm| storm.active.is_empty());
+    storm.rage(STORM, at_once);
     let promises = storm.complete("P4: the jobs finish", futures::future::join_all(users));
     let promises: Vec<_> = promises.into_iter().flat_map(Result::unwrap).collect();
     let (repairman, kept) = (user.clone(), promises.clone());
@@ -107,6 +100,7 @@ impl Storm {
     pub fn new(machines: usize, controllers: usize, victim: Option<usize>) -> (Self, User) {
         let (world, excuses) = (World::new(machines, controllers), Arc::<Excuses>::default());
         let user = User {
+            name: "user",
             machines: (0..machines).collect(),
             network: world.network.clone(),
             disks: world.machines.iter().map(|machine| machine.disk.clone()).collect(),
@@ -114,6 +108,17 @@ impl Storm {
             excuses: excuses.clone(),
         };
         (Self { world, excuses, victim, backups: Vec::new(), active: Vec::new() }, user)
+    }
+
+    pub fn rage(&mut self, end: Duration, at_once: usize) {
+        while now() < end {
+            self.pass(chance::millis(100..5000));
+            if self.active.len() < at_once {
+                let fault = self.choose();
+                self.begin(fault);
+            }
+        }
+        self.pass_until("the faults end", |storm| storm.active.is_empty());
     }
 
     /// Begins a fault that lasts until the storm relents.
@@ -269,7 +274,7 @@ impl Storm {
         }
     }
 
-    fn pass_until(&mut self, goal: &str, reached: impl Fn(&Self) -> bool) {
+    pub fn pass_until(&mut self, goal: &str, reached: impl Fn(&Self) -> bool) {
         let start = now();
         while !reached(self) {
             assert!(now() < start + CALM, "{goal}: not within {CALM:?}");

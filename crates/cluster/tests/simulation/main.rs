@@ -11,6 +11,7 @@ mod chance;
 mod disk;
 mod faults;
 mod scenes;
+mod tenants;
 mod users;
 mod worker;
 mod world;
@@ -22,6 +23,7 @@ use std::process::{Command, Output};
 const SEED: &str = "EBBTIDE_SEED";
 const SCENE: &str = "EBBTIDE_SCENE";
 const STORM: &str = "storm";
+const TENANTS: &str = "tenants";
 /// From this seed on, jobs have so little memory that they keep payloads or snapshots on disk.
 const CRAMPED: u64 = 1_000_000;
 
@@ -49,6 +51,7 @@ fn one_seed() {
         let scene = std::env::var(SCENE).unwrap_or(STORM.into());
         scenes::SCENES
             .into_iter()
+            .chain([(TENANTS, tenants::simulate as fn())])
             .find(|(name, _)| *name == scene)
             .map_or(faults::simulate as fn(), |s| s.1)();
     })
@@ -58,9 +61,18 @@ fn one_seed() {
 
 #[test]
 fn the_promises_hold() {
-    let seeds = std::env::var("EBBTIDE_SEEDS").unwrap_or("0..200".into());
+    assert_all_pass(STORM, seeds("0..200"));
+}
+
+#[test]
+fn results_go_only_as_their_owners_and_the_retention_say() {
+    assert_all_pass(TENANTS, seeds("0..50"));
+}
+
+fn seeds(default: &str) -> Range<u64> {
+    let seeds = std::env::var("EBBTIDE_SEEDS").unwrap_or(default.into());
     let (first, end) = seeds.split_once("..").expect("a range such as 0..100");
-    assert_all_pass(STORM, first.parse().unwrap()..end.parse().unwrap());
+    first.parse().unwrap()..end.parse().unwrap()
 }
 
 #[test]

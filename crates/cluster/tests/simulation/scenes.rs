@@ -3,19 +3,22 @@
 
 use crate::chance;
 use crate::faults::{Fault, Storm};
-use crate::users::User;
+use crate::users::{Plan, STEPS, User, work};
 use crate::world::{address, machine_at, now};
-use ebbtide_cluster::{JobId, Node, Stage, Status};
+use ebbtide_cluster::{Change, Drain, JobId, Machine, Node, Stage, Status};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub const SCENES: [(&str, fn()); 6] = [
+pub const SCENES: [(&str, fn()); 8] = [
     ("pause", a_machine_that_was_paused_is_used_again),
     ("cut", a_link_that_was_cut_is_tried_again),
     ("death", a_dead_process_is_noticed_at_once),
     ("spare", a_recovery_does_nothing_twice),
     ("silence", a_short_silence_costs_nothing),
     ("growth", no_work_is_given_up_for_more_machines),
+    ("drain", drained_machines_can_be_destroyed),
+    ("share", long_jobs_make_way_for_another_user),
 ];
 
 fn a_machine_that_was_paused_is_used_again() {
@@ -95,6 +98,56 @@ fn no_work_is_given_up_for_more_machines() {
     assert_eq!(scene.status().recoveries, before.recoveries, "it moved with no checkpoint");
     scene.storm.relent();
     scene.until("the move", |status| runs_on(status, 3));
+}
+
+/// Three of six, the leader among them, would otherwise take the majority and some results with them.
+fn drained_machines_can_be_destroyed() {
+    let mut scene = Scene::new(6, 3);
+    let (user, short) = (scene.user.clone(), work(Plan::Wait, STEPS));
+    let checksum = short.expected.clone().unwrap();
+    let saved = scene.storm.complete("a result", async move {
+        let job = user.submit(&short).await;
+        while user.status(job, Duration::from_secs(1)).await.stage != Stage::Saved {}
+        job
+    });
+    let mut victims = vec![scene.leader(), machine_at(&scene.status().nodes[0])];
+    victims.extend((0..6).map(|_| chance::below(6)).chain(0..6));
+    let mut drained = BTreeSet::new();
+    victims.into_iter().for_each(|victim| _ = drained.len() < 3 && drained.insert(victim));
+    let (operator, before) = (User { name: "admin", ..scene.user.clone() }, scene.status());
+    for &machine in &drained {
+        let drain = Change::Drain { address: address(machine), undo: false };
+        scene.storm.complete("a drain", operator.clone().change(drain));
+    }
+    scene.storm.complete("the draining", async move {
+        let is_done =
+            |machine: &&Machine| machine.drain == Some(Drain::Drained) && !machine.controller;
+        let machines = async || operator.ask(async |node: Arc<Node>| node.machines().await).await;
+        while machines().await.unwrap().iter().filter(is_done).count() < 3 {
+            tokio::time::sleep(Duration::from_millis(200)).await;
+        }
+    });
+    drained.iter().for_each(|&machine| scene.storm.hold(Fault::Crash(machine)));
+    scene.user.machines.retain(|machine| !drained.contains(machine));
+    let after = scene.until("the move", |status| runs_on(status, 3));
+    assert!(after.resumed_from.unwrap().fraction >= before.progress.fraction, "no work is lost");
+    let user = scene.user.clone();
+    scene.storm.complete("the result", async move { user.result("user", saved, &checksum).await });
+}
+
+fn long_jobs_make_way_for_another_user() {
+    let mut scene = Scene::new(3, 3);
+    for _ in 0..6 {
+        scene.storm.complete("a submission", scene.user.clone().submit_long_job());
+    }
+    scene.storm.pass(Duration::from_secs(130));
+    let (light, start) = (User { name: "light", ..scene.user.clone() }, now());
+    scene.storm.complete("another user's job", async move {
+        let job = light.submit(&work(Plan::Wait, STEPS)).await;
+        assert_eq!(light.status(job, Duration::from_secs(2)).await.stage, Stage::Queued);
+        while light.status(job, Duration::from_secs(1)).await.stage != Stage::Saved {}
+    });
+    assert!(now() - start < Duration::from_secs(75), "it took {:?}", now() - start);
 }
 
 fn runs_on(status: &Status, machines: usize) -> bool {

@@ -14,14 +14,14 @@ use std::time::Duration;
 use tokio::time::{sleep, timeout};
 
 const RANKS: usize = 6;
-const STEPS: u64 = 24;
-const HOLD: Duration = Duration::from_millis(400);
+pub const STEPS: u64 = 24;
+pub const HOLD: Duration = Duration::from_millis(400);
 const CRAMPED_BYTES: u64 = 1000 << 10;
 
 thread_local!(pub static IS_CRAMPED: Cell<bool> = const { Cell::new(false) });
 
 #[derive(Clone, Copy, Debug, PartialEq)]
-enum Plan {
+pub enum Plan {
     Wait,
     Cancel,
     /// The inputs make the model fail its own check.
@@ -38,6 +38,7 @@ pub struct Excuses {
 
 #[derive(Clone)]
 pub struct User {
+    pub name: &'static str,
     pub network: Network,
     pub disks: Vec<Disk>,
     pub controllers: usize,
@@ -49,14 +50,20 @@ pub struct User {
 /// A result that a user has been given, and its checksum.
 pub type Promise = (JobId, String);
 
-struct Work {
+pub struct Work {
     spec: Spec,
     uploads: [Bytes; 2],
-    expected: Result<String, runtime::Error>,
+    pub expected: Result<String, runtime::Error>,
+}
+
+impl Work {
+    pub fn reusable(self) -> Self {
+        Self { spec: Spec { fresh: None, ..self.spec }, ..self }
+    }
 }
 
 /// All jobs have the same program, so that only their inputs tell their results apart.
-fn work(plan: Plan, steps: u64) -> Work {
+pub fn work(plan: Plan, steps: u64) -> Work {
     let needs_disk = IS_CRAMPED.get() && chance::one_in(3);
     let steps = if needs_disk { 3 * steps } else { steps };
     let x: Vec<_> = (0..RANKS).map(|_| chance::below(1000) as f64 / 1000.0).collect();
@@ -141,16 +148,16 @@ impl User {
         }
     }
 
-    async fn submit(&self, work: &Work) -> JobId {
-        let request = Some(chance::any());
+    pub async fn submit(&self, work: &Work) -> JobId {
+        let (name, request) = (self.name, Some(chance::any()));
         loop {
             let (spec, uploads) = (Spec { request, ..work.spec.clone() }, work.uploads.clone());
             let submit = async move |node: Arc<Node>| {
-                let missing = node.reserve(spec.uploads().collect()).await?;
+                let missing = node.reserve(name, spec.uploads().collect()).await?;
                 for bytes in uploads.into_iter().filter(|b| missing.contains(&Upload::of(b))) {
                     node.upload(Upload::of(&bytes).hash, bytes).await?;
                 }
-                node.submit("user", spec).await
+                node.submit(name, spec).await
             };
             match self.ask(submit).await {
                 Ok(status) => return status.job,
@@ -165,14 +172,16 @@ impl User {
     }
 
     pub async fn status(&self, job: JobId, hold: Duration) -> Status {
-        let status = self.ask(async move |node: Arc<Node>| node.status("user", job, hold).await);
+        let name = self.name;
+        let status = self.ask(async move |node: Arc<Node>| node.status(name, job, hold).await);
         status.await.expect("P4: a job that was accepted is never forgotten")
     }
 
     /// Makes the log so long that it is cut, and that a controller may need a snapshot to catch up.
     pub async fn chatter_until(self, end: Duration) {
         while now() < end {
-            let reserve = || self.ask(async |node: Arc<Node>| node.reserve(Vec::new()).await);
+            let reserve =
+                || self.ask(async |node: Arc<Node>| node.reserve("user", Vec::new()).await);
             futures::future::try_join_all((0..5).map(|_| reserve())).await.unwrap();
             sleep(Duration::from_millis(200)).await;
         }

@@ -1,9 +1,11 @@
 //! Workers as tasks, which move their real ranks a little in every turn.
 
 use crate::chance;
-use crate::world::{Network, machine_at};
+use crate::world::{CAPACITY, Network, machine_at};
 use bytes::Bytes;
-use ebbtide_cluster::worker::{self, Assignment, Event, InputFile, Need, Order, Pulse, Tools};
+use ebbtide_cluster::worker::{
+    self, Assignment, Event, InputFile, Need, Order, Portion, Pulse, Tools,
+};
 use ebbtide_cluster::{Result, ScratchFile, WorkerLink};
 use ebbtide_comm::testing::MemoryVolume;
 use ebbtide_comm::{self as comm, Fault, Transport};
@@ -41,6 +43,30 @@ pub struct Presence {
     streams: BTreeMap<u32, Vec<u8>>,
     pub doomed: bool,
     pub frozen_turns: u32,
+    /// Once it has ranks.
+    load: Option<Load>,
+}
+
+#[derive(Clone, Copy)]
+struct Load {
+    epoch: u64,
+    threads: usize,
+    bytes: u64,
+}
+
+impl Workers {
+    /// A job that asks for a process for each rank has a thread in each, so its largest counts.
+    fn check_that_all_fit(&self, machine: usize) {
+        let here = self.running.values().filter(|worker| worker.machine == machine);
+        let loads: Vec<_> = here.filter_map(|worker| worker.load).collect();
+        let threads: BTreeMap<_, _> = loads.iter().map(|load| (load.epoch, load.threads)).collect();
+        let bytes: u64 = loads.iter().map(|load| load.bytes).sum();
+        assert!(
+            threads.values().sum::<usize>() <= CAPACITY.cores,
+            "machine {machine}: {threads:?}"
+        );
+        assert!(bytes <= CAPACITY.memory_bytes, "machine {machine} holds {bytes} bytes");
+    }
 }
 
 struct File(Network, usize);
@@ -180,13 +206,17 @@ async fn run(network: Network, machine: usize, mut line: Line) -> Option<()> {
         let workers = &mut network.shared().workers;
         let (turns, streams) = Default::default();
         workers.ports += 1;
-        let presence = Presence { machine, turns, streams, doomed: false, frozen_turns: 0 };
+        let presence =
+            Presence { machine, turns, streams, doomed: false, frozen_turns: 0, load: None };
         workers.running.insert(workers.ports, presence);
         Arc::new(Port(network.clone(), workers.ports))
     };
     line.events.send(Event::Listening(port.1)).await.ok()?;
     let Order::Run(assignment) = line.next_order().await? else { panic!("an order out of turn") };
     let (me, count) = (assignment.worker, assignment.portion.pieces.len());
+    let Portion { threads, bytes, .. } = assignment.portion;
+    port.with(|me| me.load = Some(Load { epoch: assignment.briefing.epoch, threads, bytes }));
+    network.shared().workers.check_that_all_fit(machine);
     let mut peers: Vec<_> = (0..).zip(&assignment.briefing.peers).map(Peer::new).collect();
     peers.remove(me as usize);
     let cache = assignment.cache.as_deref().map(number);

@@ -18,6 +18,8 @@ use tokio::time::sleep;
 /// Machines take turns at living this long.
 pub const TICK: Duration = Duration::from_millis(20);
 
+pub const CAPACITY: Capacity = Capacity { cores: 4, memory_bytes: 1 << 30, vectors: Vectors::Sse2 };
+
 static NOW_MS: AtomicU64 = AtomicU64::new(0);
 
 pub fn now() -> Duration {
@@ -216,7 +218,7 @@ impl World {
                 disk: disk.clone(),
             }),
             address: address(machine),
-            capacity: Capacity { cores: 4, memory_bytes: 1 << 30, vectors: Vectors::Sse2 },
+            capacity: CAPACITY,
             founders: (0..self.controllers).map(address).collect(),
             disk: Arc::new(disk),
             shared_disk: false,

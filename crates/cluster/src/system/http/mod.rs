@@ -53,8 +53,10 @@ pub fn routes(node: Arc<Node>, credentials: Credentials) -> Router {
         .route("/v1/jobs/{job}/result", get(result))
         .route("/v1/jobs/{job}/copies", get(copies))
         .route("/v1/machines", get(machines))
+        .route("/v1/users", get(users))
+        .route("/v1/changes", post(change))
         .merge(monitoring::routes())
-        .layer(middleware::from_fn_with_state(Arc::new(credentials), admit))
+        .layer(middleware::from_fn_with_state((Arc::new(credentials), node.clone()), admit))
         .layer(middleware::from_fn(monitoring::observe))
         .with_state(node)
 }
@@ -69,14 +71,26 @@ pub async fn serve(
     served.await.map_err(io::Error::other)
 }
 
-async fn admit(State(keys): State<Arc<Credentials>>, mut request: Request, next: Next) -> Response {
+async fn admit(
+    State((keys, node)): State<(Arc<Credentials>, Arc<Node>)>,
+    mut request: Request,
+    next: Next,
+) -> Response {
     let header = request.headers().get(header::AUTHORIZATION).and_then(|value| value.to_str().ok());
-    let Some(user) = header.and_then(|header| keys.admit(header.strip_prefix("Bearer ")?)) else {
+    let Some(bearer) = header.and_then(|header| keys.admit(header.strip_prefix("Bearer ")?)) else {
         let error = Error::Rejected("the token is missing, or not of this cluster".into());
         return (StatusCode::UNAUTHORIZED, error).into_response();
     };
-    request.extensions_mut().insert(User(user.clone()));
-    (Extension(User(user)), next.run(request).await).into_response()
+    match node.has_revoked(&bearer).await {
+        Ok(false) => {}
+        Ok(true) => {
+            let error = Error::Rejected("the token has been revoked: ask for a new file".into());
+            return (StatusCode::UNAUTHORIZED, error).into_response();
+        }
+        Err(error) => return error.into_response(),
+    }
+    request.extensions_mut().insert(User(bearer.user.clone()));
+    (Extension(User(bearer.user)), next.run(request).await).into_response()
 }
 
 impl IntoResponse for Error {
@@ -104,8 +118,8 @@ async fn parse<T: DeserializeOwned>(body: Body) -> Result<T> {
     parsed.map_err(|error| Error::Rejected(format!("cannot parse the request: {error}")))
 }
 
-async fn reserve(node: Served, body: Body) -> Result<Json<Vec<Upload>>> {
-    node.reserve(parse(body).await?).await.map(Json)
+async fn reserve(node: Served, Extension(user): By, body: Body) -> Result<Json<Vec<Upload>>> {
+    node.reserve(&user.0, parse(body).await?).await.map(Json)
 }
 
 async fn upload(node: Served, Path(hash): Path<Hash>, body: Body) -> Result<Json<()>> {
@@ -140,6 +154,14 @@ async fn result(node: Served, Extension(user): By, Path(job): Path<JobId>) -> Re
 
 async fn copies(node: Served, Extension(user): By, Path(job): Path<JobId>) -> Result<Json<usize>> {
     node.copies_of_result(&user.0, job).await.map(Json)
+}
+
+async fn users(node: Served, Extension(user): By) -> Result<Json<crate::Users>> {
+    node.users(&user.0).await.map(Json)
+}
+
+async fn change(node: Served, Extension(user): By, body: Body) -> Result<Json<()>> {
+    node.change(&user.0, parse(body).await?).await.map(Json)
 }
 
 async fn machines(node: Served) -> Result<Json<Vec<crate::Machine>>> {

@@ -150,6 +150,8 @@ pub enum Command {
         #[arg(long, value_name = "FILE")]
         out: PathBuf,
     },
+    #[command(flatten)]
+    Accounts(crate::accounts::Command),
     /// Run one machine of a real cluster
     Node(ebbtide_cluster::NodeOptions),
     #[command(hide = true)]

@@ -2,7 +2,7 @@
 
 use crate::arguments::Asking;
 use crate::output::print;
-use ebbtide::{Client, Error, Machine, Result};
+use ebbtide::{Client, Drain, Error, Machine, Result};
 use ebbtide_schedule::Size;
 use serde_json::json;
 use std::num::NonZeroUsize;
@@ -35,8 +35,13 @@ pub fn up(
 
 pub fn machines(asking: &Asking) -> Result<()> {
     let machines = connect(asking)?.machines()?;
-    let line = |Machine { address, capacity, up, controller, leader, .. }: &Machine| {
-        let state = if *up { "up" } else { "down" };
+    let line = |Machine { address, capacity, up, controller, leader, drain, .. }: &Machine| {
+        let state = match drain {
+            _ if !*up => "down",
+            None => "up",
+            Some(Drain::Draining) => "draining",
+            Some(Drain::Drained) => "drained",
+        };
         let role = if *leader {
             "leader"
         } else if *controller {
@@ -46,7 +51,7 @@ pub fn machines(asking: &Asking) -> Result<()> {
         };
         let (cores, memory, vectors) =
             (capacity.cores, Size(capacity.memory_bytes), capacity.vectors);
-        format!("{address:24} {state:4}  {role:10} {cores:4} cores {memory:>10}  {vectors:?}")
+        format!("{address:24} {state:8}  {role:10} {cores:4} cores {memory:>10}  {vectors:?}")
     };
     let text = Vec::from_iter(machines.iter().map(line)).join("\n");
     print(asking.json, text, json!({ "machines": machines }))

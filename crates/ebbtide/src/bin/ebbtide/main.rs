@@ -1,5 +1,6 @@
 //! The `ebbtide` command.
 
+mod accounts;
 mod arguments;
 mod calibrate;
 mod clusters;
@@ -67,6 +68,7 @@ fn dispatch(command: Command) -> Result<()> {
         Command::Machines { asking } => clusters::machines(&asking),
         Command::Init { file, controllers } => Ok(ebbtide_cluster::init(&file, &controllers)?),
         Command::Grant { user, cluster, out } => Ok(ebbtide_cluster::grant(&cluster, &user, &out)?),
+        Command::Accounts(command) => accounts::dispatch(command),
         Command::Node(options) => Ok(ebbtide_cluster::run_node(options)?),
         Command::Worker => ebbtide_cluster::run_worker(),
     }

@@ -1,0 +1,261 @@
+"""Uneven traffic from 400 users. Every answer is checked, and the waits are reported.
+
+    python bench/load.py [--kill]                     on a cluster that it starts on this machine
+    python bench/load.py --cluster cluster.json       on a running one, with the nodes' file
+
+Five users submit bursts of jobs. The rest submit one or two each, most of them around the middle
+of the run, and some run chains in which each job depends on the last. A few jobs repeat another
+user's, and a few have impossible budgets.
+
+Tracing the programs needs the `ebbtide` package. With a `--programs` folder that an earlier run has
+filled (`--users 0` does nothing else), the binary and NumPy are enough.
+"""
+
+import argparse
+import json
+import os
+import random
+import secrets
+import signal
+import subprocess
+import tempfile
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
+from dataclasses import asdict, dataclass, field, replace
+from pathlib import Path
+from typing import Any
+
+import load_model
+import numpy as np
+from remote import Watcher, ask, ebbtide, local_cluster
+
+# Ranks, and how often a job has so many.
+SIZES = {16: 40, 32: 25, 64: 15, 128: 10, 256: 6, 512: 4}
+HEAVY_USERS = 5
+TOLERANCE = 1e-10
+
+
+@dataclass(frozen=True)
+class Wish:
+    at: float
+    user: str
+    kind: str
+    ranks: int
+    scale: float
+    jobs: int = 1
+
+
+@dataclass
+class Record:
+    """One job, as its user saw it. Times are seconds from the start of the run."""
+
+    wish: Wish
+    asked: float
+    answered: float = 0.0
+    status: dict[str, Any] = field(default_factory=dict)
+    checksum: str | None = None
+    fault: str | None = None
+
+
+def traffic(users: int, seconds: float, burst: int, seed: int) -> list[Wish]:
+    dice, wishes = random.Random(seed), []
+
+    def wish(at: float, user: int, kind: str, jobs: int = 1) -> Wish:
+        (ranks,) = dice.choices(list(SIZES), list(SIZES.values()))
+        return Wish(at * seconds, f"user{user}", kind, ranks, 1 + dice.random(), jobs)
+
+    for user in range(min(HEAVY_USERS, users)):
+        wishes += [wish(0.1 * user, user, "heavy") for _ in range(burst)]
+    for user in range(HEAVY_USERS, users):
+        for _ in range(1 + (dice.random() < 0.2)):
+            at, draw = dice.triangular(0, 1), dice.random()
+            if draw < 0.03:
+                wishes.append(wish(at / 2, user, "chain", jobs=8))
+            elif draw < 0.06:
+                wishes.append(wish(at, user, "impossible"))
+            elif draw < 0.11:
+                twin = dice.choice([other for other in wishes if other.kind in ("heavy", "light")])
+                wishes.append(replace(twin, at=twin.at + at, user=f"user{user}", kind="duplicate"))
+            else:
+                wishes.append(wish(at, user, "light"))
+    return sorted(wishes, key=lambda wish: wish.at)
+
+
+def prepare(folder: Path, ranks: int, tile: int, steps: int) -> tuple[Path, Any, Any]:
+    """A program, its inputs and their answer."""
+    inputs = load_model.make_inputs(round(tile * ranks**0.5), steps)
+    program = folder / f"plate-{ranks}-{tile}-{steps}"
+    known = program.with_suffix(".npz")
+    if not program.exists():
+        np.savez(known, **inputs, **load_model.answer(inputs))
+        ebbtide("trace", f"{load_model.__file__}:plate", known, "--ranks", ranks, "--out", program)
+    return program, inputs, dict(np.load(known))
+
+
+class Run:
+    def __init__(self, folder: Path, programs: dict[int, tuple[Path, Any, Any]]) -> None:
+        self.folder, self.programs = folder, programs
+        self.records: list[Record] = []
+        self.start = time.monotonic()
+        # An earlier run's results must not stand in for this one's.
+        self.salt = 1 + secrets.randbits(40) / 2**40
+        # Like a script, a user submits one job at a time.
+        self.turns: dict[str, threading.Lock] = {}
+
+    def now(self) -> float:
+        return time.monotonic() - self.start
+
+    def pursue(self, wish: Wish) -> None:
+        for _ in range(wish.jobs):
+            record = Record(wish, self.now())
+            self.records.append(record)
+            try:
+                with tempfile.TemporaryDirectory(dir=self.folder) as desk:
+                    self.gradient(record, Path(desk))
+            except Exception as error:
+                record.fault = str(error)
+                return
+            wish = replace(wish, scale=1 + (record.status["misfit"] or 0) % 1)
+
+    def gradient(self, record: Record, desk: Path) -> None:
+        wish, scale = record.wish, record.wish.scale * self.salt
+        (program, inputs, known), file = self.programs[wish.ranks], self.folder / wish.user
+        options = ["--wrt", "kappa", "--cluster", file]
+        options += ["--series", "calibration"] if wish.kind == "chain" else []
+        options += ["--memory", "1KiB"] if wish.kind == "impossible" else []
+        with self.turns.setdefault(wish.user, threading.Lock()):
+            np.savez(desk / "inputs.npz", **inputs | {"scale": scale})
+            record.asked = self.now()
+            job = ask("submit", program, desk / "inputs.npz", *options)["job"]
+        record.status = status = Watcher(file).ended(job)
+        record.answered = self.now()
+        if wish.kind == "impossible":
+            if "Refused" not in str(status["stage"]):
+                raise RuntimeError(f"an impossible budget gave {status['stage']}")
+            return
+        report = ask("result", job, "--out", desk / "out.npz", "--cluster", file)
+        record.checksum = report["checksum"]
+        with np.load(desk / "out.npz") as result:
+            for name in ("misfit", "gradient_kappa"):
+                error = np.linalg.norm(result[name] / scale - known[name])
+                if not error <= TOLERANCE * np.linalg.norm(known[name]):
+                    raise RuntimeError(f"job {job} has a wrong {name}")
+        if (report["steps"], report["misfit"]) != (inputs["steps"], status["misfit"]):
+            raise RuntimeError(f"job {job} reports {report} and {status}")
+
+
+def check_duplicates(records: list[Record]) -> None:
+    runs: dict[tuple[int, float], object] = {}
+    for record in records:
+        if record.checksum:
+            run = (record.status["job"], record.status["times"], record.checksum)
+            if runs.setdefault((record.wish.ranks, record.wish.scale), run) != run:
+                record.fault = "a duplicate had a run of its own"
+
+
+def report(records: list[Record]) -> None:
+    print("            jobs    wait, s: median  worst 1%    of it queued: median  worst 1%")
+    sound = [record for record in records if not record.fault]
+    for kind in ("light", "chain", "duplicate", "impossible", "heavy"):
+        if ours := [record for record in sound if record.wish.kind == kind]:
+            waits = np.percentile([record.answered - record.asked for record in ours], [50, 99])
+            line = f"{kind:10} {len(ours):5} {waits[0]:18.2f} {waits[1]:9.2f}"
+            if kind != "duplicate":
+                times = [record.status["times"] for record in ours]
+                queued = np.percentile([t["started"] - t["submitted"] for t in times], [50, 99])
+                line += f" {queued[0]:23.2f} {queued[1]:9.2f}"
+            print(line)
+    saved = {record.status["job"]: record.status for record in sound if record.checksum}
+    if saved:
+        starts, ends = (
+            np.sort([s["times"][t] for s in saved.values()]) for t in ("started", "ended")
+        )
+        moments = np.linspace(starts[0], ends[-1], 1000)
+        running = np.searchsorted(starts, moments) - np.searchsorted(ends, moments)
+        recovered = sum(status["recoveries"] > 0 for status in saved.values())
+        print(
+            f"{len(saved)} gradients in {ends[-1] - starts[0]:.0f} s, {recovered} of them resumed. "
+            f"Running at once: median {np.median(running):.0f}, most {running.max()}."
+        )
+    faults = [record for record in records if record.fault]
+    for record in faults[:10]:
+        print(f"{record.wish}: {record.fault}")
+    print(f"{len(faults)} of {len(records)} answers were wrong or missing.")
+
+
+def strike(cluster: Path, processes: dict[str, int], command: str | None) -> None:
+    """The machine is one that runs a job, and no controller if there is such a one."""
+    machines = ask("machines", "--cluster", cluster)["machines"]
+    busy = {node for job in ask("status", "--cluster", cluster)["jobs"] for node in job["nodes"]}
+    machines.sort(key=lambda m: (m["leader"], m["address"] not in busy, m["controller"]))
+    machine, leader = machines[0]["address"], machines[-1]["address"]
+    print(f"At the peak, {machine} and the leader {leader} are to die.", flush=True)
+    if command:
+        subprocess.run(["sh", "-c", command, "sh", machine, leader], check=True)
+    else:
+        for address in (machine, leader):
+            os.kill(processes[address], signal.SIGKILL)
+
+
+def parse() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
+    option = parser.add_argument
+    option("--cluster", type=Path, help="the nodes' file of a running cluster")
+    option("--nodes", type=int, default=8, help="of the cluster that is started without it")
+    option("--cores", type=int, default=64, help="of those nodes together")
+    option("--users", type=int, default=400)
+    option("--seconds", type=float, default=60, help="in which the jobs come; the peak is halfway")
+    option("--burst", type=int, default=100, help="the jobs of each heavy user")
+    option("--tile", type=int, default=16, help="the side of a rank's tile")
+    option("--steps", type=int, default=1000)
+    option("--seed", type=int, default=0)
+    option("--programs", type=Path, help="a folder that keeps the traced programs")
+    option("--kill", action="store_true", help="a machine and the leader, at the peak")
+    option("--kill-with", metavar="COMMAND", help="the same on --cluster: it gets them as $1 $2")
+    option("--record", type=Path, help="a file for what each job's user saw, as JSON")
+    options = parser.parse_args()
+    if options.kill and options.cluster:
+        parser.error("--cluster needs --kill-with")
+    return options
+
+
+def main() -> None:
+    options = parse()
+    with ExitStack() as stack:
+        folder = Path(stack.enter_context(tempfile.TemporaryDirectory()))
+        (kept := options.programs or folder).mkdir(exist_ok=True)
+        programs = {ranks: prepare(kept, ranks, options.tile, options.steps) for ranks in SIZES}
+        wishes = traffic(options.users, options.seconds, options.burst, options.seed)
+        if not wishes:
+            return
+        cluster, processes = options.cluster or folder / "cluster", {}
+        if not options.cluster:
+            processes = stack.enter_context(local_cluster(cluster, options.nodes, options.cores))
+        for user in {wish.user for wish in wishes}:
+            ebbtide("grant", user, "--cluster", cluster, "--out", folder / user)
+        run = Run(folder, programs)
+        with ThreadPoolExecutor(len(wishes) + 1) as pool:
+
+            def at_peak() -> None:
+                if options.kill or options.kill_with:
+                    time.sleep(options.seconds / 2)
+                    strike(cluster, processes, options.kill_with)
+
+            print(f"The peak is at {time.time() + options.seconds / 2:.0f}, Unix time.", flush=True)
+            tasks = [pool.submit(at_peak)]
+            for wish in wishes:
+                time.sleep(max(0, wish.at - run.now()))
+                tasks.append(pool.submit(run.pursue, wish))
+        for task in tasks:
+            task.result()
+    check_duplicates(run.records)
+    report(run.records)
+    if options.record:
+        options.record.write_text(json.dumps([asdict(record) for record in run.records]))
+    raise SystemExit(any(record.fault for record in run.records))
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,28 @@
+//! What any node does for the operator, and for users about their own accounts.
+
+use super::Node;
+use crate::controller::Ask;
+use crate::controller::ledger::{Applied, Command};
+use crate::credentials::Bearer;
+use crate::{Change, Result, Users};
+
+impl Node {
+    pub async fn users(&self, user: &str) -> Result<Users> {
+        self.ask_leader(Ask::Users { user: user.into() }).await
+    }
+
+    pub async fn change(&self, user: &str, change: Change) -> Result<()> {
+        change.check()?;
+        self.ask_leader::<Applied>(Ask::Commit(Command::Change(user.into(), change)))
+            .await
+            .map(drop)
+    }
+
+    /// The leader tells every node of a revocation at once.
+    pub(crate) async fn has_revoked(&self, bearer: &Bearer) -> Result<bool> {
+        let Some(granted) = bearer.granted else { return Ok(false) };
+        self.ready().await?;
+        let known = self.known.borrow();
+        Ok(known.roster.notices.revoked.get(&bearer.user).is_some_and(|&until| granted <= until))
+    }
+}

@@ -1,0 +1,192 @@
+//! The commands with which a cluster is shared: the operator's, and users' for their own results.
+
+use crate::arguments::Asking;
+use crate::clusters::connect;
+use crate::output::print;
+use ebbtide::{Access, Allowance, Change, Client, Drain, JobId, Result, Terms, Usage};
+use ebbtide_schedule::Size;
+use serde_json::json;
+use std::time::Duration;
+
+const NO_LIMIT: &str = "none";
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Show users' shares, jobs and storage, and their limits
+    Users {
+        #[command(flatten)]
+        asking: Asking,
+    },
+    /// Set a user's share and limits, or with no user everyone's default
+    Limit {
+        user: Option<String>,
+        /// A busy cluster is shared in proportion to these [at first: 1]
+        #[arg(long, value_name = "N")]
+        weight: Option<u32>,
+        /// The most unfinished jobs [at first: 1000]
+        #[arg(long, value_name = "N")]
+        jobs: Option<u64>,
+        /// The most that results and unfinished jobs may take, or `none` [at first: none]
+        #[arg(long, value_name = "SIZE", value_parser = size_limit)]
+        storage: Option<u64>,
+        /// Delete results that were not asked for in this time, as in `90days`, or `none` [at first: none]
+        #[arg(long, value_name = "TIME", value_parser = time_limit)]
+        retention: Option<u64>,
+        /// Put back to the default whatever is not given
+        #[arg(long)]
+        reset: bool,
+        /// How many saved jobs the controllers keep at hand, of all users [at first: 8192]
+        #[arg(long, value_name = "N", conflicts_with = "user")]
+        listed: Option<u64>,
+        #[command(flatten)]
+        asking: Asking,
+    },
+    /// Move a machine's jobs, data and vote to others, and wait until it can be switched off
+    Drain {
+        /// As `machines` lists it
+        address: String,
+        /// Put it back to work
+        #[arg(long)]
+        undo: bool,
+        #[command(flatten)]
+        asking: Asking,
+    },
+    /// Void the files that a user has been granted so far
+    Revoke {
+        user: String,
+        #[command(flatten)]
+        asking: Asking,
+    },
+    /// Let another user, or `everyone`, see your jobs and fetch their results
+    Share {
+        user: String,
+        /// Let them cancel your jobs too
+        #[arg(long)]
+        cancel: bool,
+        /// Take it back
+        #[arg(long, conflicts_with = "cancel")]
+        undo: bool,
+        #[command(flatten)]
+        asking: Asking,
+    },
+    /// Delete saved results of yours
+    Remove {
+        #[arg(required_unless_present = "older_than", conflicts_with = "older_than")]
+        ids: Vec<JobId>,
+        /// All that you have not asked for in this time, as in `30days`
+        #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+        older_than: Option<Duration>,
+        /// For the operator: whose to delete
+        #[arg(long, requires = "older_than")]
+        user: Option<String>,
+        #[command(flatten)]
+        asking: Asking,
+    },
+}
+
+pub fn dispatch(command: Command) -> Result<()> {
+    match command {
+        Command::Users { asking } => users(&connect(&asking)?, asking.json),
+        Command::Limit { user, weight, jobs, storage, retention, reset, listed, asking } => {
+            let client = connect(&asking)?;
+            let allowance = Allowance { weight, jobs, storage_bytes: storage, keep_s: retention };
+            listed.map_or(Ok(()), |count| client.change(&Change::List(count)))?;
+            client.change(&Change::Allow { user, allowance, reset })?;
+            users(&client, asking.json)
+        }
+        Command::Drain { address, undo, asking } => drain(address, undo, &asking),
+        Command::Revoke { user, asking } => {
+            let done = format!("{user} needs a new file from `ebbtide grant`");
+            change(&Change::Revoke { user, until: ebbtide_cluster::token_clock() }, &done, &asking)
+        }
+        Command::Share { user, cancel, undo, asking } => {
+            let (access, may) = match (undo, cancel) {
+                (true, _) => (None, "is no longer invited to"),
+                (_, true) => (Some(Access::Cancel), "may read and cancel"),
+                _ => (Some(Access::Read), "may read"),
+            };
+            let done = format!("{user} {may} your jobs");
+            change(&Change::Share { with: user, access }, &done, &asking)
+        }
+        Command::Remove { ids, older_than, user, asking } => {
+            let client = connect(&asking)?;
+            ids.into_iter().try_for_each(|job| client.remove(job))?;
+            if let Some(age) = older_than {
+                client.change(&Change::RemoveOlder { user, age_s: age.as_secs() })?;
+            }
+            print(asking.json, "removed", json!({ "done": "removed" }))
+        }
+    }
+}
+
+fn change(change: &Change, done: &str, asking: &Asking) -> Result<()> {
+    connect(asking)?.change(change)?;
+    print(asking.json, done, json!({ "done": done }))
+}
+
+fn drain(address: String, undo: bool, asking: &Asking) -> Result<()> {
+    let client = connect(asking)?;
+    client.change(&Change::Drain { address: address.clone(), undo })?;
+    if !undo {
+        eprintln!("draining {address}; it goes on if this command is interrupted");
+    }
+    let machine = loop {
+        match client.machines()?.into_iter().find(|machine| machine.address == address) {
+            Some(machine) if machine.drain == Some(Drain::Draining) => {}
+            machine => break machine,
+        }
+        std::thread::sleep(Duration::from_millis(250));
+    };
+    let state = match &machine {
+        None => "is not a member",
+        Some(machine) if machine.drain.is_none() => "takes jobs",
+        Some(machine) if machine.controller => {
+            "is drained, but stays a controller: no other can take its place"
+        }
+        Some(_) => "is drained, and can be switched off",
+    };
+    print(asking.json, format!("{address} {state}"), json!({ "machine": machine }))
+}
+
+fn users(client: &Client, json: bool) -> Result<()> {
+    let users = client.users()?;
+    let line = |name: &str,
+                terms: &Terms,
+                [running, cores, queued, results, stored]: [String; 5]| {
+        let storage = terms.storage_bytes.map_or(NO_LIMIT.into(), |bytes| Size(bytes).to_string());
+        let retention = terms.keep_s.map_or(NO_LIMIT.into(), |seconds| {
+            humantime::format_duration(Duration::from_secs(seconds)).to_string()
+        });
+        let Terms { weight, jobs, .. } = terms;
+        format!(
+            "{name:16} {weight:6} {running:>7} {cores:>5} {queued:>6} {jobs:8} {results:>7} {stored:>10} {storage:>10}  {retention}"
+        )
+    };
+    let mut lines = vec![
+        "user             weight running cores queued may have results     stored  may store  retention".into(),
+        line("(default)", &users.default, Default::default()),
+    ];
+    for (name, usage) in &users.users {
+        let Usage { terms, running, queued, cores, results, result_bytes, shared_with } = usage;
+        let [running, cores, queued, results] =
+            [*running, *cores as u64, *queued, *results].map(|n| n.to_string());
+        lines.push(line(
+            name,
+            terms,
+            [running, cores, queued, results, Size(*result_bytes).to_string()],
+        ));
+        lines.extend(shared_with.iter().map(|(guest, access)| match access {
+            Access::Read => format!("  {guest} may read"),
+            Access::Cancel => format!("  {guest} may read and cancel"),
+        }));
+    }
+    print(json, lines.join("\n"), json!(users))
+}
+
+fn size_limit(text: &str) -> Result<u64> {
+    if text == NO_LIMIT { Ok(u64::MAX) } else { ebbtide::parse_size(text) }
+}
+
+fn time_limit(text: &str) -> Result<u64, humantime::DurationError> {
+    if text == NO_LIMIT { Ok(u64::MAX) } else { Ok(humantime::parse_duration(text)?.as_secs()) }
+}

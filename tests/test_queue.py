@@ -1,0 +1,136 @@
+"""A cluster that several users share, through the commands that they and the operator type."""
+
+import json
+
+import pytest
+from cases import FRUGAL, coastal, endless
+from harness import ask, ebbtide, eventually
+
+import ebbtide as eb
+
+
+@pytest.fixture
+def grant(cluster, tmp_path):
+    def grant(user, name=None):
+        file = tmp_path / f"{name or user}.json"
+        assert ebbtide("grant", user, cluster=cluster, out=file).returncode == 0
+        return file
+
+    return grant
+
+
+def refusal(*arguments, status=1, **options):
+    done = ebbtide(*arguments, **options)
+    assert done.returncode == status, done.stderr
+    return done.stderr
+
+
+def saved(file, seed):
+    job = eb.submit("coastal", coastal(seed=seed), ranks=2, cluster=file)
+    job.wait(progress=False)
+    return job.id
+
+
+def usage(file):
+    (own,) = ask("users", cluster=file)["users"].values()
+    return own
+
+
+def result_folders(cluster):
+    return {path.name for path in cluster.glob("node*/store/*-ffffffffffffffff")}
+
+
+def test_jobs_are_shared_only_as_their_owner_says(grant, desk):
+    ada, bob = grant("ada"), grant("bob")
+    job = saved(ada, 20)
+    running = eb.submit("coastal", endless(), ranks=1, cluster=ada, **FRUGAL).id
+    assert "no job" in refusal("result", job, out=desk.out, cluster=bob)
+    ask("share", "bob", cluster=ada)
+    assert ask("result", job, out=desk.out, cluster=bob)["job"] == job
+    assert "only its owners" in refusal("remove", job, cluster=bob)
+    assert "not cancel" in refusal("cancel", running, cluster=bob)
+    ask("share", "bob", cancel=True, cluster=ada)
+    assert ask("cancel", running, cluster=bob)["stage"] == "cancelled"
+    ask("share", "bob", undo=True, cluster=ada)
+    assert ask("status", cluster=bob)["jobs"] == []
+
+
+def test_a_duplicate_shares_the_run_until_both_have_cancelled(cluster, grant):
+    users = [grant("cy"), grant("di")]
+    first, second = (eb.submit("coastal", endless(), ranks=2, cluster=u, **FRUGAL) for u in users)
+    assert first.id == second.id
+    assert first.cancel().stage == "cancelled"
+    assert second.status().stage != "cancelled"
+    second.cancel()
+    assert ask("status", first.id, cluster=cluster)["stage"] == "cancelled"
+
+
+def test_only_the_operator_sets_limits_and_they_refuse_by_name(cluster, grant, desk):
+    eve, inputs = grant("eve"), desk.save(coastal(seed=21))
+    for command in (["limit", "eve", "--weight", 9], ["revoke", "ada"], ["drain", "a:1"]):
+        assert "only the operator" in refusal(*command, cluster=eve)
+    assert "can be 0" in refusal("limit", "eve", weight=0, cluster=cluster)
+    ask("limit", "eve", jobs=0, cluster=cluster)
+    submit = ("submit", "coastal", inputs, "--ranks", 2)
+    assert "eve has 0 unfinished jobs" in refusal(*submit, cluster=eve, status=2)
+    ask("limit", "eve", reset=True, storage="10kB", cluster=cluster)
+    assert "eve would pass a storage quota" in refusal(*submit, cluster=eve, status=2)
+    ask("limit", "eve", storage="none", cluster=cluster)
+    saved(eve, 21)
+    assert usage(eve)["results"] == 1
+
+
+def test_a_revoked_token_is_void_and_a_new_one_is_not(cluster, grant):
+    old = grant("fay")
+    job = saved(old, 22)
+    ask("revoke", "fay", cluster=cluster)
+    eventually(lambda: "revoked" in ebbtide("status", cluster=old).stderr, "the revocation")
+    assert ask("status", job, cluster=grant("fay", "new"))["stage"] == "saved"
+    keys = json.loads(old.read_text())
+    user, granted, signature = keys["token"].split(":")
+    old.write_text(json.dumps(keys | {"token": f"{user}:{granted}0:{signature}"}))
+    assert "not of this cluster" in refusal("status", cluster=old)
+    ask("revoke", "admin", cluster=cluster)
+    assert ask("machines", cluster=cluster)
+
+
+def test_filed_results_are_found_and_go_only_when_told(cluster, grant):
+    gus, hal, before = grant("gus"), grant("hal"), result_folders(cluster)
+    ask("limit", listed=0, cluster=cluster)
+    try:
+        jobs = [saved(gus, seed) for seed in (23, 24, 25)]
+        ours = result_folders(cluster) - before
+        eventually(lambda: not ask("status", cluster=gus)["jobs"], "the receipts to be filed")
+        assert eb.gradient("coastal", coastal(seed=23), ranks=2, cluster=hal).stats.reused
+        eb.Job(jobs[1], cluster=gus).remove()
+        assert "no job" in refusal("status", jobs[1], cluster=gus)
+        assert ask("verify", jobs[2], cluster=gus)["copies"] >= 2
+        ask("remove", older_than="1day", cluster=gus)
+        assert usage(gus)["results"] == 2
+        ask("limit", "gus", retention="1s", cluster=cluster)
+        eventually(lambda: len(result_folders(cluster) & ours) == 1, "the retention")
+        assert usage(gus)["result_bytes"] == 0
+        assert ask("verify", jobs[0], cluster=hal)["copies"] == 3
+        ask("remove", older_than="0s", cluster=hal)
+        eventually(lambda: not result_folders(cluster) & ours, "the removal")
+    finally:
+        ask("limit", listed=8192, cluster=cluster)
+
+
+def test_a_job_leaves_a_drained_machine_and_uses_an_added_one(tmp_path):
+    try:
+        ask("up", nodes=3, threads=3, dir=tmp_path)
+        job = eb.submit("coastal", endless(), ranks=3, cluster=tmp_path, **FRUGAL)
+        eventually(lambda: job.status().forward_steps, "the job to run")
+        added = ask("up", nodes=4, threads=4, dir=tmp_path)["nodes"][3]["address"]
+        lead = job.status().nodes[0]
+        machine = ask("drain", lead, cluster=tmp_path)["machine"]
+        assert (machine["drain"], machine["controller"]) == ("Drained", False)
+        nodes = eventually(lambda: job.status().nodes, "the job to go on")
+        assert (lead in nodes, added in nodes) == (False, True)
+        assert job.status().resumed_from
+        assert ask("drain", lead, undo=True, cluster=tmp_path)["machine"]["drain"] is None
+        assert "no machine" in refusal("drain", "nowhere:1", cluster=tmp_path)
+        job.cancel()
+    finally:
+        ebbtide("down", dir=tmp_path)
