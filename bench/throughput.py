@@ -38,7 +38,7 @@ def main() -> None:
     machines = [m for m in ask("machines", *place)["machines"] if m["up"] and not m["drain"]]
     cores = sum(machine["capacity"]["cores"] for machine in machines)
     answer = dict(np.load(options.answer)) if options.answer else {}
-    dice, ours = np.random.default_rng(), set()
+    dice, ours = np.random.default_rng(), set[str]()
     saved: list[Any] = []
 
     with tempfile.TemporaryDirectory() as folder:

@@ -228,7 +228,7 @@ def test_between_iterations_only_new_values_cost_anything(calibrate, tmp_path):
         fit(comm, inputs)
 
     def count(best):
-        plans = (tmp_path / "empty/node.log").read_text().count("planning and compiling")
+        plans = (tmp_path / "empty/node.log").read_text().count('"preparing"')
         stats = best.stats
         counts.append([stats.gradients, len(traces), plans, stats.hashed_bytes, stats.sent_bytes])
 

@@ -97,7 +97,7 @@ impl Lead {
             self.node.retain(ready.clone());
             return Ok(ready);
         }
-        tracing::info!("job {}: planning and compiling", self.charge.job);
+        tracing::info!(event = "preparing", job = %self.charge.job);
         let (program, outlook) = (self.node.store.get(blobs[blobs.len() - 1]), self.node.outlook());
         let program = program.await.map_err(|error| outlook.on_input(error.into()))?;
         let preparation = Preparation { program, ranks: spec.ranks, options, layout, seats };
