@@ -26,7 +26,7 @@ def main() -> None:
     parser.add_argument("--cluster", type=Path)
     options = parser.parse_args()
     job = BENCHMARKS["main"]
-    inputs = make_inputs(replace(job.case, steps=20))
+    inputs = make_inputs(replace(job.case, steps=40))
     marks = []
 
     with tempfile.TemporaryDirectory() as folder:
@@ -36,7 +36,8 @@ def main() -> None:
             ranks=job.ranks,
             memory=job.memory,
             bounds={"depth": (2, 100), "log_drag": (-9, -3), "log_mix": (-9, -1)},
-            prior_sigma={"depth": 1.0, "log_drag": 0.5, "log_mix": 0.5},
+            scale={"depth": 1.0, "log_drag": 0.5, "log_mix": 0.5},
+            prior_sigma=100,  # With a firm prior, so short a run would converge at once.
             smoothing=10,
             iterations=options.iterations,
             tolerance=0,
