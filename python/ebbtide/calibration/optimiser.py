@@ -27,6 +27,7 @@ SAME_BITS = {
 }
 # The caller judges convergence, until the cost falls only by rounding. Each trial is a gradient.
 SETTINGS = {"gtol": 0, "ftol": 1e-12, "maxls": 10, "maxiter": 2**30, "maxfun": 2**30}
+MOST_REMEMBERED = 2**25  # numbers
 
 
 class Optimiser:
@@ -45,7 +46,7 @@ class Optimiser:
 
     def points(self, lower: Vector, upper: Vector) -> Iterator[Vector | None]:
         """From zero on, each point to `tell` of. `None` says that the last one is an iterate."""
-        _send((lower, upper), self._process.stdin)
+        _send((lower, upper, memory(lower.size)), self._process.stdin)
         while not isinstance(message := pickle.load(self._process.stdout), bool):
             yield message
         self.converged = message
@@ -62,6 +63,11 @@ class Optimiser:
         return self._process.wait()
 
 
+def memory(variables: int) -> int:
+    """How many steps L-BFGS-B remembers. More of them save gradients, and cost time and memory."""
+    return min(max(MOST_REMEMBERED // (2 * variables), 10), 100)
+
+
 def _send(message: object, to: IO[bytes]) -> None:
     pickle.dump(message, to, protocol=5)
     to.flush()
@@ -74,7 +80,7 @@ def _serve(questions: IO[bytes], answers: IO[bytes]) -> None:
         _send(point, questions)
         return pickle.load(answers)
 
-    lower, upper = pickle.load(answers)
+    lower, upper, pairs = pickle.load(answers)
     is_bounded = np.isfinite(lower).any() or np.isfinite(upper).any()
     found = minimize(
         ask,
@@ -83,7 +89,7 @@ def _serve(questions: IO[bytes], answers: IO[bytes]) -> None:
         method="L-BFGS-B",
         bounds=Bounds(lower, upper) if is_bounded else None,
         callback=lambda intermediate_result: _send(None, questions),
-        options=SETTINGS,
+        options=SETTINGS | {"maxcor": pairs},
     )
     _send(bool(found.success), questions)
 
