@@ -43,7 +43,6 @@ class Control:
         self._require(np.isfinite(self.mean), "`prior_mean` must be finite", self.mean)
         scale = self._positive("scale", given["scale"])
         self.scale = self._default_scale() if scale is None else scale
-        self.roughness = float(given.get("roughness") or 0)
         self.lengths = self._lengths(given["smoothing"])
         self.smooth = Smoother(free, self.lengths)
         # Smoothing averages variables away. With this unit, those of size 1 still make a change of
@@ -58,24 +57,12 @@ class Control:
 
     def cost(self, z: Vector, gradient: Vector) -> tuple[float, Vector]:
         """The prior's term, and the gradient for `z` of that and the misfit together."""
-        if self.roughness:
-            return self._with_roughness(z, gradient)
         gradient = self.smooth.transposed(self.unit * gradient)
         if self.sigma is None:
             return 0.0, gradient
         spread = self.sigma * math.sqrt(self.smooth.footprint)
         departure = (self.start - self.mean + self.unit * z) / spread
         return 0.5 * float(np.sum(departure * departure)), gradient + departure * self.unit / spread
-
-    def _with_roughness(self, z: Vector, gradient: Vector) -> tuple[float, Vector]:
-        """In place of smoothing and a prior, a penalty on the change's steps between neighbours."""
-        change, slope = np.full(self._free.shape, np.nan), np.zeros(self._free.shape)
-        change[self._free], penalty = self.unit * z, 0.0
-        for axis in range(change.ndim):
-            steps = np.nan_to_num(np.diff(change, axis=axis))
-            penalty += 0.5 * self.roughness * float(np.sum(steps * steps))
-            slope -= self.roughness * np.diff(steps, axis=axis, prepend=0, append=0)
-        return penalty, self.unit * (gradient + slope[self._free])
 
     def describe(self, values: Vector) -> str:
         if not self._free.ndim:
@@ -93,7 +80,6 @@ class Control:
     def digest(self) -> bytes:
         sigma = () if self.sigma is None else self.sigma
         parts = self._free, self.lower, self.upper, self.scale, self.mean, sigma, self.lengths
-        parts = (*parts, self.roughness)  # type: ignore[assignment]
         return b"".join(hashlib.sha256(np.asarray(part).tobytes()).digest() for part in parts)
 
     def _bounds(self, bounds: Any) -> tuple[Vector, Vector]:

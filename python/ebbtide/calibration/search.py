@@ -34,7 +34,6 @@ def calibrate(
     prior_mean: Setting = None,
     prior_sigma: Setting = None,
     smoothing: Setting = None,
-    roughness: Setting = None,
     mask: Setting = None,
     iterations: int = 50,
     tolerance: float = 1e-5,
@@ -76,7 +75,6 @@ def calibrate(
             prior_mean=prior_mean,
             prior_sigma=prior_sigma,
             smoothing=smoothing,
-            roughness=roughness,
         )
         digests = [objective._native.fingerprint().encode(), *(c.digest() for c in controls.each)]
         identity = hashlib.sha256(b"".join(digests)).hexdigest()[:16]
