@@ -59,6 +59,7 @@ class Logbook:
 
     def keep(self, fingerprint: str, entry: Entry) -> None:
         arrays = {"version": VERSION, **entry._asdict()}
+        self.folder.mkdir(mode=0o700, parents=True, exist_ok=True)  # It may have been deleted.
         write_whole(self._path(fingerprint), lambda to: np.savez(to, **arrays))
 
     def _path(self, fingerprint: str) -> Path:

@@ -1,5 +1,6 @@
 """A model as a function of some of its inputs, which any optimiser can call."""
 
+import threading
 from collections.abc import Mapping
 from contextlib import ExitStack
 from typing import TYPE_CHECKING, Any, Unpack
@@ -47,6 +48,7 @@ class Objective:
         #: For each input of `wrt`, the cells that may change.
         self.free = {name: self._free_cells(name, masks[name], program) for name in self.wrt}
         self._outcome: Any = None
+        self._turn = threading.Lock()
         self._watcher, self._stack = watcher(progress), ExitStack()
         self._cluster = self._stack.enter_context(connected(cluster, dir))
 
@@ -58,8 +60,9 @@ class Objective:
             given = {name: spread(name, x, name, self._dataset) for name, x in values.items()}
             misfit, gradient = self(self._pack({n: self._dataset[n] for n in self.wrt} | given))
             return misfit, self._labelled(self._unpack(gradient, elsewhere=0.0))
-        self._move_to(values)
-        return self._evaluate()
+        with self._turn:  # Some optimisers call from several threads.
+            self._move_to(values)
+            return self._evaluate()
 
     @property
     def start(self) -> Vector:

@@ -40,6 +40,7 @@ def draw(
             )
     row[0].plot(inputs.gauge_lon, inputs.gauge_lat, ".", color="crimson", markersize=4)
     row[0].set_ylabel("latitude")
+    row[0].locator_params(nbins=4)
 
     left, right = below.subplots(1, 2, sharex=True)
     left.axhline(inputs.sizes["reading"] / 2, color="grey", linestyle=":", label="noise alone")

@@ -15,6 +15,7 @@ from ebbtide.tutorial.model import GRAVITY, PERIOD
 
 USUAL_DRAG = 0.004
 LEAST_DEPTH = 4.0  # metres, since this model has no tidal flats
+MOST_CELLS = 25_000_000  # about 20 degrees square of GEBCO's grid
 RIM = 3  # the cells along the map's edge that follow the open sea
 # The open sea's tide crosses the map in this many seconds, which drives currents through it.
 CROSSING = 5400.0
@@ -30,8 +31,8 @@ def invent_gebco(path: str | Path) -> None:
         rough = ndimage.gaussian_filter(rng.normal(size=y.shape), (cells, 1.7 * cells))
         return rough / rough.std()
 
-    ashore = (x - 0.2 * np.sin(5 * y)) / (0.55 + 0.8 * (y - 0.5) ** 2)
-    elevation = 18 * (ashore**2 - 1) + 6 * relief(12) + 2 * relief(3)
+    ashore = (x - 0.12 * np.sin(5 * y)) / 0.75
+    elevation = 13 * (ashore**4 - 1) + 5 * relief(8) + 2 * relief(2.5)
     attrs = {"standard_name": "height_above_reference_ellipsoid", "units": "m"}
     xr.Dataset(
         {"elevation": (("lat", "lon"), elevation.round().astype(np.int16), attrs)},
@@ -85,6 +86,8 @@ def _read_depths(path: str | Path) -> xr.Dataset:
     file = Dataset(path)
     signs = {"elevation": -1, "bathymetry": 1, "depth": 1}
     name = next((name for name in file.names if name.lower() in signs), None)
+    if name is not None and np.size(file.variables[name]) > MOST_CELLS:
+        raise InputError(f"{path} has over {MOST_CELLS:,} cells: take a smaller area")
     if name is None or file[name].ndim != 2:
         found = ", ".join(file.names)
         raise InputError(f"{path} has no map named {' or '.join(signs)}, only {found}")
