@@ -1,16 +1,17 @@
 """Smoothing that stops at coasts, at a cost that does not grow with its length."""
 
 import math
-from collections.abc import Iterable, Sequence
-from functools import partial
+from collections.abc import Callable, Iterable, Sequence
 
 import numpy as np
 from numpy.typing import NDArray
 
 Vector = NDArray[np.float64]
+Step = Callable[[Vector], Vector]
 
-# Each round lets a change turn one more corner, and brings the kernel nearer to a Gaussian.
-ROUNDS = 3
+# Each round's part of the kernel's variance. A step along one axis leaves streaks beside an island,
+# so the rounds grow shorter, and each wipes out those of the round before.
+ROUNDS = (0.5, 0.35, 0.12, 0.03)
 
 
 class Smoother:
@@ -22,7 +23,7 @@ class Smoother:
 
     def __init__(self, free: NDArray[np.bool_], lengths: Sequence[float]) -> None:
         lines = [Lines(free, axis, length) for axis, length in enumerate(lengths) if length > 0]
-        self._steps = ROUNDS * [each for each in lines if each.are_joined]
+        self._steps = [each.step(part) for part in ROUNDS for each in lines if each.are_joined]
         self.is_identity = not self._steps
         #: In open water, how many independent values it takes to make the mean in one cell.
         self.footprint = math.prod(map(_footprint, free.shape, lengths))
@@ -35,33 +36,37 @@ class Smoother:
 
 
 class Lines:
-    """One symmetric step along an axis: a tridiagonal system over all the free cells."""
+    """The free cells in the order of their lines along one axis."""
 
     def __init__(self, free: NDArray[np.bool_], axis: int, length: float) -> None:
-        from scipy.linalg.lapack import dpttrf, dpttrs  # Too slow to load with the package.
-
         numbers = np.full(free.shape, -1)
         numbers[free] = np.arange(np.count_nonzero(free))
         # A cell of land after each line parts it from the next.
         walls = np.full_like(numbers.take([0], axis), -1)
         in_line = np.moveaxis(np.concatenate([numbers, walls], axis), axis, -1).ravel()
         places = np.flatnonzero(in_line >= 0)
-        coupling = (np.diff(places) == 1) * (length * length / (2 * ROUNDS))
-        self.are_joined = bool(coupling.any())
-        if self.are_joined:
-            self._order = in_line[places]
-            diagonal = 1 + np.append(coupling, 0) + np.append(0, coupling)
-            self._solve = partial(dpttrs, *dpttrf(diagonal, -coupling)[:2], overwrite_b=True)
+        self._order = in_line[places]
+        self._coupling = (np.diff(places) == 1) * (length * length / 2)
+        self.are_joined = bool(self._coupling.any())
 
-    def diffuse(self, values: Vector) -> Vector:
-        diffused = np.empty_like(values)
-        diffused[self._order] = self._solve(values[self._order])[0]
-        return diffused
+    def step(self, part: float) -> Step:
+        """One symmetric tridiagonal solve over all the lines."""
+        from scipy.linalg.lapack import dpttrf, dpttrs  # Too slow to load with the package.
+
+        order, coupling = self._order, part * self._coupling
+        factors = dpttrf(1 + np.append(coupling, 0) + np.append(0, coupling), -coupling)[:2]
+
+        def diffuse(values: Vector) -> Vector:
+            diffused = np.empty_like(values)
+            diffused[order] = dpttrs(*factors, values[order], overwrite_b=True)[0]
+            return diffused
+
+        return diffuse
 
 
-def _through(steps: Iterable[Lines], values: Vector) -> Vector:
+def _through(steps: Iterable[Step], values: Vector) -> Vector:
     for step in steps:
-        values = step.diffuse(values)
+        values = step(values)
     return values
 
 
@@ -69,5 +74,5 @@ def _footprint(cells: int, length: float) -> float:
     if length == 0 or cells < 2:
         return 1.0
     impulse = (np.arange(cells) == cells // 2).astype(float)
-    kernel = _through(ROUNDS * [Lines(np.ones(cells, bool), 0, length)], impulse)
+    kernel = _through(map(Lines(np.ones(cells, bool), 0, length).step, ROUNDS), impulse)
     return 1 / float(np.sum(kernel * kernel))

@@ -51,7 +51,7 @@ def main() -> None:
     parser = argparse.ArgumentParser("python -m ebbtide.tutorial", description=__doc__)
     parser.add_argument("bathymetry", nargs="?", type=Path, help="a GEBCO file [default: invented]")
     parser.add_argument("--out", type=Path, default="out", help="the folder for files and maps")
-    parser.add_argument("--cells", type=count, default=10_000, help="the most wet cells to keep")
+    parser.add_argument("--cells", type=count, default=15_000, help="the most wet cells to keep")
     parser.add_argument("--gauges", type=count, default=100)
     parser.add_argument("--iterations", type=count, default=60)
     try:

@@ -44,7 +44,7 @@ def invent_gebco(path: str | Path) -> None:
     ).to_netcdf(path)
 
 
-def read_sea(path: str | Path, cells: int = 10_000) -> xr.Dataset:
+def read_sea(path: str | Path, cells: int = 15_000) -> xr.Dataset:
     """The largest body of water in a file, on a grid with at most about so many wet cells."""
     fine = _read_depths(path)
     block = math.ceil(math.sqrt(int((fine.depth > 0).sum()) / cells)) or 1
