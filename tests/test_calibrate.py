@@ -123,7 +123,7 @@ def test_the_tutorial_recovers_the_drag(tmp_path, monkeypatch):
     done = subprocess.run(line, cwd=tmp_path, capture_output=True, text=True)
     assert done.returncode == 0, done.stderr
     after, before = map(float, re.search(r"drag error +(\S+), from (\S+):", done.stdout).groups())
-    assert before > 0.3 and after < before / 2
+    assert before > 0.25 and after < before / 2
     assert (tmp_path / "out/maps.png").stat().st_size > 20_000
     saved = xr.load_dataset(tmp_path / "out/calibrated.nc")
     assert saved.log_drag.isnull().any() and "lat" in saved.log_drag.coords

@@ -50,18 +50,9 @@ class Result(Summarised):
     def to_dataset(self) -> "xarray.Dataset":
         """`misfit`, each output under its name, and each gradient as `gradient_NAME`, with the
         provenance as attributes."""
-        import xarray
-
         arrays = {"misfit": self._as_output("misfit", np.array(self.misfit)), **self.outputs}
         arrays |= {f"gradient_{name}": x for name, x in self.gradient.items()}
-        for name, array in arrays.items():
-            # An output may have the name of one of the inputs' coordinates or axes.
-            array = array.drop_vars(arrays.keys() & array.coords.keys())
-            own = [dim for i, dim in enumerate(array.dims) if dim == f"dim_{i}"]
-            renames = {dim: f"{name}_{dim}" for dim in own}
-            renames |= {dim: f"{dim}_axis" for dim in array.dims if dim in arrays}
-            arrays[name] = array.rename(renames)
-        return xarray.Dataset(arrays, attrs=self.provenance).drop_encoding()
+        return as_dataset(arrays, self.provenance)
 
     def save(self, path: str | os.PathLike[str]) -> None:
         """Writes an `.npz`, NetCDF or Zarr file whole. On failure, nothing is left or lost."""
@@ -90,3 +81,17 @@ class Result(Summarised):
         array = label_among(self._labels.values(), names, values.shape).restore(values)
         units = notes.get(f"units of {name}")
         return array.rename(name).assign_attrs({"units": units} if units else {})
+
+
+def as_dataset(arrays: "dict[str, xarray.DataArray]", attrs: dict[str, Any]) -> "xarray.Dataset":
+    """Axes with no name become each array's own."""
+    import xarray
+
+    for name, array in arrays.items():
+        # An output may have the name of one of the inputs' coordinates or axes.
+        array = array.drop_vars(arrays.keys() & array.coords.keys())
+        own = [dim for i, dim in enumerate(array.dims) if dim == f"dim_{i}"]
+        renames = {dim: f"{name}_{dim}" for dim in own}
+        renames |= {dim: f"{dim}_axis" for dim in array.dims if dim in arrays}
+        arrays[name] = array.rename(renames)
+    return xarray.Dataset(arrays, attrs=attrs).drop_encoding()

@@ -1,5 +1,6 @@
 """Calibration from Python. `tests/test_calibrate.py` has the command, and interruptions."""
 
+import json
 import os
 import time
 
@@ -233,11 +234,21 @@ def test_between_iterations_only_new_values_cost_anything(calibrate, tmp_path):
         counts.append([stats.gradients, len(traces), plans, stats.hashed_bytes, stats.sent_bytes])
 
     with eb.Cluster(dir=tmp_path / "empty") as empty:
-        calibrate(bay(), model, iterations=6, callback=count, cluster=empty)
+        best = calibrate(bay(), model, iterations=6, callback=count, cluster=empty)
+        series = [job.series for job in eb.list_jobs(cluster=empty)]
+    assert series == best.stats.gradients * [best.provenance["series"]]
     first, last = np.array(counts)[[0, -1]]
     more, size = last[0] - first[0], bay().x.nbytes
     assert more >= 6 and first[2] == 1 and min(first[3:]) > 4 * size
     assert (last - first).tolist() == [more, 0, 0, more * size, more * size]
+
+
+def test_a_flipped_and_transposed_file_gives_the_same_fields(calibrate):
+    settings = {"bounds": ("least", None), "smoothing": (1, 2), "iterations": 3}
+    plain = bay().assign(least=bay().target / 2)
+    turned = plain.transpose().isel(lat=slice(None, None, -1))
+    expected, found = (calibrate(given, **settings).fields["x"] for given in (plain, turned))
+    assert found.identical(expected.transpose().isel(lat=slice(None, None, -1)))
 
 
 def test_a_callback_can_stop_it(calibrate):
@@ -252,14 +263,18 @@ def test_a_callback_can_stop_it(calibrate):
 @pytest.mark.parametrize("name", ["best.nc", "best.zarr", "best.npz"])
 def test_the_result_is_saved_with_its_coordinates(calibrate, forward, tmp_path, name):
     given = bay()
-    best = calibrate(given, wrt=["x", "offset"], iterations=3)
+    best = calibrate(given, wrt=["x", "offset"], bounds=(-5, 5), iterations=3)
     best.save(tmp_path / name)
     saved = np.load(tmp_path / name) if name == "best.npz" else xr.load_dataset(tmp_path / name)
     np.testing.assert_array_equal(saved["x"], best.fields["x"])
     np.testing.assert_array_equal(saved["lat"], given.lat)
     assert len(saved["history_misfit"]) == 4 and saved["misfit"] == best.misfit
     assert name == "best.npz" or saved.x.attrs["units"] == "m"
-    assert forward(fit, given.assign(best.fields), ranks=2).misfit == best.misfit
+    made_by = json.loads(saved["provenance"].item()) if name == "best.npz" else saved.attrs
+    assert "fit" in made_by["model"] and json.loads(made_by["settings"])["bounds"]["x"] == [-5, 5]
+    again = forward(fit, given.assign(best.fields), ranks=2)
+    assert again.misfit == best.misfit
+    assert again.provenance["input_checksums"] == made_by["input_checksums"]
     assert "x [6, 8], 42 free" in repr(best) and "<img" in best._repr_html_()
 
 

@@ -4,6 +4,7 @@ Nothing here uses BLAS or an elementary function, whose last bits depend on the 
 """
 
 import hashlib
+import json
 import math
 from collections.abc import Mapping
 from typing import Any
@@ -145,6 +146,11 @@ class Controls:
             Control(name, dataset, cells, {key: given[key][name] for key in given})
             for name, cells in free.items()
         ]
+        #: The settings as text, for a result to say how it was made.
+        self.settings = json.dumps(
+            {key: each for key, each in given.items() if any(x is not None for x in each.values())},
+            default=lambda x: np.asarray(x).tolist() if np.size(x) <= 3 else "an array",
+        )
         self.lower = np.concatenate([(c.lower - c.start) / c.unit for c in self.each])
         self.upper = np.concatenate([(c.upper - c.start) / c.unit for c in self.each])
 

@@ -27,6 +27,8 @@ KEPT_SECONDS = 30 * 24 * 3600
 class Entry(NamedTuple):
     misfit: float
     gradient: Vector
+    #: Of the job, as JSON.
+    provenance: str
     #: Why the model failed, if it did. It would fail in the same way again.
     failure: str = ""
 
@@ -54,7 +56,8 @@ class Logbook:
             np.load(file) as saved,
         ):
             if saved["version"] == VERSION:
-                return Entry(float(saved["misfit"]), saved["gradient"], str(saved["failure"]))
+                texts = str(saved["provenance"]), str(saved["failure"])
+                return Entry(float(saved["misfit"]), saved["gradient"], *texts)
         return None
 
     def keep(self, fingerprint: str, entry: Entry) -> None:

@@ -15,6 +15,7 @@ from ebbtide.files import Dataset, Source
 from ebbtide.program import Model, TracedModel, traced
 from ebbtide.results import Result
 from ebbtide.run import Cluster, Options, Place, Progress, connected, parse, problem, watcher
+from ebbtide.summaries import LABEL_WIDTH, Summarised
 
 if TYPE_CHECKING:
     import xarray
@@ -22,7 +23,7 @@ if TYPE_CHECKING:
 Vector = NDArray[np.float64]
 
 
-class Objective:
+class Objective(Summarised):
     """Call it with a vector like `start`, or with a dict of whole fields. It gives the misfit, and
     the gradient in the same form. A vector holds the free cells of each input of `wrt` in turn."""
 
@@ -95,7 +96,7 @@ class Objective:
 
     def __repr__(self) -> str:
         return "\n".join(
-            f"{'wrt':<12}{name} {list(free.shape)}, {np.count_nonzero(free)} values free"
+            f"{'wrt':<{LABEL_WIDTH}}{name} {list(free.shape)}, {np.count_nonzero(free)} values free"
             for name, free in self.free.items()
         )
 

@@ -2,7 +2,6 @@
 
 import base64
 import hashlib
-import html
 import io
 import os
 import time
@@ -14,10 +13,11 @@ from typing import TYPE_CHECKING, Any, NamedTuple
 
 import numpy as np
 
-from ebbtide import _native
 from ebbtide.calibration.controls import Controls
 from ebbtide.calibration.objective import Objective, Vector
 from ebbtide.files import save_arrays
+from ebbtide.results import as_dataset
+from ebbtide.summaries import LABEL_WIDTH, html_table
 
 if TYPE_CHECKING:
     import xarray
@@ -59,9 +59,11 @@ class Calibration:
         history: Sequence[Iteration],
         stats: Stats,
         logbook: Path,
+        made_by: dict[str, Any],
     ) -> None:
         self._objective, self._controls = objective, controls
         self._values, self._history = values, list(history)
+        self._made_by = made_by
         self.misfit, self.iterations = history[-1].misfit, len(history) - 1
         #: The misfit and the prior's term together.
         self.cost = history[-1].misfit + history[-1].prior
@@ -92,16 +94,23 @@ class Calibration:
         """SHA-256 of the misfit, and then of the free cells' values."""
         return hashlib.sha256(np.append(self.misfit, self._values).data).hexdigest()
 
+    @property
+    def provenance(self) -> dict[str, Any]:
+        """That of the job that ran with these fields, with the calibration's own."""
+        path = self._objective._dataset.path
+        own = {"checksum": self.checksum, "settings": self._controls.settings, "end": self._end()}
+        # A job's id may differ from run to run, and a resumed calibration saves the same file.
+        jobs = {name: text for name, text in self._made_by.items() if name != "job"}
+        return jobs | own | ({"inputs": path} if path else {})
+
     def to_dataset(self) -> "xarray.Dataset":
-        """The fields under their own names, `misfit`, and each column as `history_NAME`."""
+        """The fields under their own names, `misfit`, and each column as `history_NAME`, with the
+        provenance as attributes."""
         import xarray
 
-        arrays = self.fields | {f"history_{name}": x for name, x in self.history.items()}
-        for name, array in arrays.items():
-            unnamed = [dim for i, dim in enumerate(array.dims) if dim == f"dim_{i}"]
-            arrays[name] = array.rename({dim: f"{name}_{dim}" for dim in unnamed})
-        made_by = {"source": f"ebbtide {_native.VERSION}", "checksum": self.checksum}
-        return xarray.Dataset({"misfit": self.misfit, **arrays}, attrs=made_by)
+        history = {f"history_{name}": x for name, x in self.history.items()}
+        arrays = {"misfit": xarray.DataArray(self.misfit), **self.fields, **history}
+        return as_dataset(arrays, self.provenance)
 
     def save(self, path: str | os.PathLike[str]) -> None:
         """Writes an `.npz`, NetCDF or Zarr file whole. On failure, nothing is left or lost."""
@@ -123,19 +132,22 @@ class Calibration:
         return axes.figure
 
     def __repr__(self) -> str:
-        return "\n".join(f"{label:<11} {text}" for label, text in self._rows())
+        return "\n".join(f"{label:<{LABEL_WIDTH}}{text}" for label, text in self._rows())
 
     def _repr_html_(self) -> str:
         picture = io.BytesIO()
         self.plot().savefig(picture, format="png")
         source = "data:image/png;base64," + base64.b64encode(picture.getvalue()).decode()
-        return f'<pre>{html.escape(repr(self))}</pre><img alt="The cost\'s fall" src="{source}">'
+        return html_table(self._rows()) + f'<img alt="The cost\'s fall" src="{source}">'
 
     def _ended(self, converged: bool, reason: str, stats: Stats) -> "Calibration":
         self.converged, self.reason = converged, reason
         total_s = time.monotonic() - stats.began
         self.stats = replace(stats, total_s=total_s, **self._objective.traffic)
         return self
+
+    def _end(self) -> str:
+        return f"{'converged' if self.converged else 'not converged'}: {self.reason}"
 
     def _latest_line(self) -> str:
         first, last = self._history[0], self._history[-1]
@@ -148,19 +160,19 @@ class Calibration:
 
     def _rows(self) -> list[tuple[str, str]]:
         stats, prior = self.stats, self._history[-1].prior
-        rows = [("misfit", f"{self.misfit:.8g}, from {self._history[0].misfit:.8g}")]
+        rows = [("model", self._made_by["model"])]
+        rows += [("misfit", f"{self.misfit:.8g}, from {self._history[0].misfit:.8g}")]
         rows += [("prior", f"{prior:.8g}")] if prior else []
         for control, values in zip(
             self._controls.each, self._controls.split(self._values), strict=True
         ):
             rows.append(("field", control.describe(values)))
-        state = "converged" if self.converged else "not converged"
         saved = stats.gradients - stats.computed
         notes = [f"{saved} already saved"] if saved else []
         notes += [f"{stats.failed} where the model failed"] if stats.failed else []
         return [
             *rows,
-            ("iterations", f"{self.iterations}, {state}: {self.reason}"),
+            ("iterations", f"{self.iterations}, {self._end()}"),
             ("gradients", ", ".join([str(stats.gradients), *notes])),
             ("wait", f"{stats.total_s:.1f} s, {stats.sweeps_s:.1f} of them in the sweeps"),
             ("checksum", self.checksum),

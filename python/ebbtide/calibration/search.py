@@ -80,13 +80,17 @@ def calibrate(
         identity = hashlib.sha256(b"".join(digests)).hexdigest()[:16]
         shelf = default_shelf(dir) if logbook is None else Path(logbook)
         book = Logbook(shelf, identity, options.get("fresh", False))
-        objective._native.set_series(options.get("series") or book.folder.name)
+        series = options.get("series") or book.folder.name
+        objective._native.set_series(series)
         search = Search(objective, controls, book, stats)
 
         history: list[Iteration] = []
         for point in search.descend(optimiser):
             history.append(Iteration(point.misfit, point.prior, point.steepness, stats.gradients))
-            best = Calibration(objective, controls, point.values, history, stats, book.folder)
+            made_by = json.loads(point.provenance) | {"series": series}
+            best = Calibration(
+                objective, controls, point.values, history, stats, book.folder, made_by
+            )
             if progress is True:
                 print(best._latest_line(), file=sys.stderr, flush=True)
             try:
@@ -113,6 +117,7 @@ class Point(NamedTuple):
     gradient: Vector
     #: The gradient's norm, without the variables that it presses against a bound.
     steepness: float
+    provenance: str
 
     @property
     def cost(self) -> float:
@@ -172,7 +177,7 @@ class Search:
         prior, gradient = self._controls.cost(z, entry.gradient * follows)
         unblocked = self._unblocked(z, gradient)
         steepness = math.sqrt(np.sum(unblocked * unblocked))
-        return Point(z, values, entry.misfit, prior, gradient, steepness)
+        return Point(z, values, entry.misfit, prior, gradient, steepness, entry.provenance)
 
     def _unblocked(self, z: Vector, gradient: Vector) -> Vector:
         is_blocked = np.where(gradient > 0, z <= self._controls.lower, z >= self._controls.upper)
@@ -185,11 +190,11 @@ class Search:
         entry = self._logbook.find(fingerprint)
         if entry is None:
             try:
-                entry = Entry(*objective._evaluate())
+                entry = Entry(*objective._evaluate(), objective._outcome.provenance(None))
             except RunError as error:
                 if not stats.gradients:
                     raise
-                entry = Entry(math.nan, np.empty(0), str(error))
+                entry = Entry(math.nan, np.empty(0), "{}", str(error))
                 stats.computed += 1
             else:
                 job = json.loads(objective._outcome.stats)
