@@ -57,6 +57,17 @@ def test_an_interrupted_trace_leaves_no_process(empty_desk):
     assert_all_end(started)
 
 
+def test_machines_that_each_hold_a_part_of_the_inputs_give_the_bits_of_one(desk):
+    inputs, folder = desk.save(coastal(nx=512, ny=1536, nz=1, steps=20)), desk.folder / "cluster"
+    try:
+        ask("up", nodes=4, dir=folder)
+        runs = [desk.gradient(inputs, ranks=12, cluster=folder, machines=n) for n in (1, 4)]
+    finally:
+        ebbtide("down", dir=folder)
+    assert [run.report["machines"] for run in runs] == [1, 4]
+    assert runs[0].checksum == runs[1].checksum
+
+
 def test_up_and_down(desk):
     inputs, folder = desk.save(coastal()), desk.folder / "cluster"
     try:

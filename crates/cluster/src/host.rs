@@ -8,7 +8,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use ebbtide_store::Disk;
 use serde::{Deserialize, Serialize};
-use std::io::{self, Write};
+use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -43,7 +43,8 @@ pub struct WorkerLink {
 }
 
 /// A file that this node's workers can read, and that vanishes when it is dropped.
-pub trait ScratchFile: Write + Send + Sync {
+pub trait ScratchFile: Send + Sync {
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
     fn path(&self) -> PathBuf;
 }
 

@@ -11,6 +11,7 @@ mod account;
 mod client;
 mod controller;
 mod credentials;
+mod crowd;
 mod error;
 mod host;
 mod job;

@@ -9,7 +9,7 @@ use std::io;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 /// Starts every encoded value. Raise it whenever a type that is sent or kept changes.
-const FORMAT: u8 = 17;
+const FORMAT: u8 = 18;
 
 pub fn encode<T: Serialize + ?Sized>(value: &T) -> Bytes {
     postcard::to_extend(value, vec![FORMAT]).expect("every type here can be encoded").into()
@@ -21,6 +21,21 @@ pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
         Some((&FORMAT, body)) => postcard::from_bytes(body).map_err(|e| unreadable(e.to_string())),
         _ => Err(unreadable(format!("it is not in format {FORMAT}, which this version reads"))),
     }
+}
+
+/// Encodes a value that many machines will be sent.
+pub fn deflate(value: &impl Serialize) -> Bytes {
+    let (plain, mut packed) = (encode(value), Vec::new());
+    let mut reader = flate2::bufread::DeflateEncoder::new(&plain[..], flate2::Compression::new(4));
+    io::copy(&mut reader, &mut packed).expect("memory can be written");
+    packed.into()
+}
+
+pub fn inflate<T: DeserializeOwned>(packed: &[u8]) -> Result<T> {
+    let mut plain = Vec::new();
+    let read = io::copy(&mut flate2::bufread::DeflateDecoder::new(packed), &mut plain);
+    read.map_err(|why| Error::Rejected(format!("unreadable data: {why}")))?;
+    decode(&plain)
 }
 
 /// Encodes a value for a disk, behind its checksum.

@@ -1,10 +1,14 @@
 //! The global arrays that a job reads and writes.
 
-use ebbtide_ir::{Pick, selection_runs};
+use ebbtide_ir::{Op, Pick, RankProgram, selection_runs};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
+
+/// Lone elements are read with their page. A list of indices would else take a system call for each.
+const PAGE: usize = 512;
 
 /// A job's inputs, by name.
 pub type Inputs = BTreeMap<Arc<str>, Input>;
@@ -24,8 +28,6 @@ impl Input {
         picks: &[Pick],
         into: &mut [f64],
     ) -> io::Result<()> {
-        // A list of indices would otherwise take a system call for each.
-        const PAGE: usize = 512;
         let shape = &self.shape[usize::from(record.is_some())..];
         let elements: usize = shape.iter().product();
         let start = record.unwrap_or(0) as usize * elements;
@@ -48,6 +50,44 @@ impl Input {
         });
         outcome
     }
+}
+
+/// Which blocks of an input, each of `len` elements, a rank may ever ask its [`Source`] for.
+pub fn blocks_read(rank: &RankProgram, name: &str, shape: &[usize], len: usize) -> BTreeSet<u64> {
+    let mut blocks = BTreeSet::new();
+    let mut note = |run: Range<usize>| {
+        blocks.extend((run.start / len..run.end.div_ceil(len)).map(|block| block as u64));
+    };
+    rank.main.visit(&mut |inst| match &inst.op {
+        Op::Read { input, selection } if **input == *name => {
+            let (records, shape) = shape.split_at(inst.args.len());
+            let [records, elements] = [records, shape].map(|axes| axes.iter().product::<usize>());
+            if elements <= len {
+                return note(0..records * elements);
+            }
+            for run in runs_of_pages(shape, selection, len) {
+                let starts = (0..records).map(|record| record * elements);
+                starts.for_each(|start| note(start + run.start..start + run.end.min(elements)));
+            }
+        }
+        _ => {}
+    });
+    blocks
+}
+
+/// Covers a selection with whole pages, and bridges every gap of less than `gap` elements.
+fn runs_of_pages(shape: &[usize], picks: &[Pick], gap: usize) -> Vec<Range<usize>> {
+    let mut runs: Vec<Range<usize>> = Vec::new();
+    selection_runs(shape, picks, |far, _, len| {
+        let run = far - far % PAGE..(far + len).next_multiple_of(PAGE);
+        match runs.last_mut() {
+            Some(last) if (last.start..last.end + gap).contains(&run.start) => {
+                last.end = last.end.max(run.end);
+            }
+            _ => runs.push(run),
+        }
+    });
+    runs
 }
 
 /// Where an input's elements come from. Ranks ask for short runs, from many threads, and for a

@@ -72,18 +72,36 @@ pub struct Blob {
     pub group: Group,
     pub hash: Hash,
     pub len: u64,
+    /// With `None`, its chunks are scattered over all the nodes.
+    pub home: Option<Home>,
+}
+
+/// A point on the ring of nodes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Home(u64);
+
+impl Home {
+    /// A hash, because machines with like names tend to share a rack.
+    pub(crate) fn of(node: &str) -> Self {
+        let hash = Hash::of(node.as_bytes());
+        Self(u64::from_be_bytes(std::array::from_fn(|i| hash.0[i])))
+    }
 }
 
 impl Blob {
     /// Where the blob's label of this name is kept.
     pub fn label(self, name: Hash) -> ChunkId {
-        ChunkId { group: self.group, name, index: 0 }
+        ChunkId::label(self.group, name)
+    }
+
+    pub fn chunk(self, index: u64) -> ChunkId {
+        ChunkId { group: self.group, name: self.hash, index, home: self.home }
     }
 
     /// An empty blob has one chunk too.
     pub fn chunks(self) -> impl Iterator<Item = ChunkId> {
         let count = self.len.div_ceil(CHUNK_BYTES as u64).max(1);
-        (0..count).map(move |index| ChunkId { group: self.group, name: self.hash, index })
+        (0..count).map(move |index| self.chunk(index))
     }
 }
 
@@ -93,16 +111,24 @@ pub struct ChunkId {
     /// The hash of the chunk's blob, or the name of a label.
     pub name: Hash,
     pub index: u64,
+    pub home: Option<Home>,
 }
 
 impl ChunkId {
+    pub(crate) fn label(group: Group, name: Hash) -> Self {
+        Self { group, name, index: 0, home: None }
+    }
+
     pub(crate) fn path(self) -> String {
-        format!("{}/{}-{}", self.group.folder(), self.name, self.index)
+        let home = self.home.map_or(String::new(), |home| format!("-{:x}", home.0));
+        format!("{}/{}-{}{home}", self.group.folder(), self.name, self.index)
     }
 
     pub(crate) fn from_file(group: Group, file: &str) -> Option<Self> {
-        let (name, index) = file.split_once('-')?;
-        Some(Self { group, name: name.parse().ok()?, index: index.parse().ok()? })
+        let mut parts = file.splitn(3, '-');
+        let (name, index) = (parts.next()?.parse().ok()?, parts.next()?.parse().ok()?);
+        let home = parts.next().map(|home| u64::from_str_radix(home, 16)).transpose().ok()?;
+        Some(Self { group, name, index, home: home.map(Home) })
     }
 
     /// The checksum covers the name too, so a whole chunk in the wrong place counts as damaged. It

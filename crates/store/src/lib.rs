@@ -6,11 +6,12 @@
 
 mod blob;
 mod disk;
+mod ranking;
 mod replicas;
 mod shelf;
 mod upkeep;
 
-pub use blob::{Blob, CHUNK_BYTES, ChunkId, Group, Hash, Sealed};
+pub use blob::{Blob, CHUNK_BYTES, ChunkId, Group, Hash, Home, Sealed};
 pub use disk::{Disk, FileDisk, blocking};
 pub use replicas::{Copies, Peers, Store};
 pub use shelf::{Reply, Request, Shelf};

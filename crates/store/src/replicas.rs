@@ -1,8 +1,12 @@
 //! Spreading blobs over the nodes' shelves, and reading them back.
 
-use crate::{Blob, CHUNK_BYTES, ChunkId, Error, Group, Hash, Reply, Request, Result, blocking};
+use crate::ranking::{USUAL_HOLDERS, ranked};
+use crate::{
+    Blob, CHUNK_BYTES, ChunkId, Error, Group, Hash, Home, Reply, Request, Result, blocking,
+};
 use async_trait::async_trait;
 use bytes::Bytes;
+use futures::future::TryFutureExt;
 use futures::stream::{self, FuturesUnordered, StreamExt, TryStreamExt};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -23,6 +27,10 @@ pub trait Peers: Send + Sync {
     /// Those whose chunks should go to others. They are still read from.
     fn draining(&self) -> BTreeSet<String> {
         BTreeSet::new()
+    }
+    /// How many times as long as usual an answer may take.
+    fn slack(&self) -> u32 {
+        1
     }
     /// Reaches a node's [`Shelf`](crate::Shelf). Fails in the end if the node does not answer.
     async fn ask(&self, node: &str, request: Request) -> Result<Reply>;
@@ -48,8 +56,26 @@ impl Store {
         Self { peers, me }
     }
 
+    /// Scatters a blob over all the nodes.
     pub async fn put(&self, group: Group, bytes: Bytes, copies: Copies) -> Result<Blob> {
-        let blob = Blob { group, hash: blocking(|| Hash::of(&bytes)), len: bytes.len() as u64 };
+        self.put_at(None, group, bytes, copies).await
+    }
+
+    /// Keeps a blob on this node and its neighbours. One copy then needs no network, and however
+    /// large the cluster, the rest go over the same few links.
+    pub async fn put_here(&self, group: Group, bytes: Bytes, copies: Copies) -> Result<Blob> {
+        self.put_at(Some(Home::of(&self.me)), group, bytes, copies).await
+    }
+
+    async fn put_at(
+        &self,
+        home: Option<Home>,
+        group: Group,
+        bytes: Bytes,
+        copies: Copies,
+    ) -> Result<Blob> {
+        let blob =
+            Blob { group, hash: blocking(|| Hash::of(&bytes)), len: bytes.len() as u64, home };
         let writes = blob.chunks().map(|id| {
             let start = id.index as usize * CHUNK_BYTES;
             let payload = bytes.slice(start..bytes.len().min(start + CHUNK_BYTES));
@@ -77,19 +103,30 @@ impl Store {
                     whole.reserve_exact(len - whole.len());
                     whole.extend_from_slice(&payload);
                 }
-                Ok::<_, Error>(())
             };
             self.read(blob, append).await?;
         }
         Ok(lone.unwrap_or(whole.into()))
     }
 
-    /// Hands over a blob chunk by chunk. It is whole only if this succeeds.
-    pub async fn read<E: From<Error>>(
+    /// Hands over some of a blob's chunks, each with its index. Their seals vouch for them.
+    pub async fn read_chunks<E: From<Error>>(
         &self,
         blob: Blob,
-        mut take: impl FnMut(Bytes) -> Result<(), E>,
+        indices: &[u64],
+        mut take: impl FnMut(u64, Bytes) -> Result<(), E>,
     ) -> Result<(), E> {
+        let read = |&index| self.get_chunk(blob.chunk(index)).map_ok(move |read| (index, read.0));
+        let reads: Vec<_> = indices.iter().map(read).collect();
+        let mut reads = stream::iter(reads).buffer_unordered(CHUNKS_AT_ONCE);
+        while let Some((index, payload)) = reads.try_next().await? {
+            take(index, payload)?;
+        }
+        Ok(())
+    }
+
+    /// Hands over a blob chunk by chunk. It is whole only if this succeeds.
+    async fn read(&self, blob: Blob, mut take: impl FnMut(Bytes)) -> Result<()> {
         let reads: Vec<_> = blob.chunks().map(|id| self.get_chunk(id)).collect();
         let mut reads = stream::iter(reads).buffered(CHUNKS_AT_ONCE);
         let (mut hasher, mut lone) = (blake3::Hasher::new(), None);
@@ -99,10 +136,10 @@ impl Store {
             } else {
                 hasher.update(&payload);
             }
-            take(payload)?;
+            take(payload);
         }
         if lone.unwrap_or_else(|| Hash(hasher.finalize().into())) != blob.hash {
-            return Err(Error::Lost(format!("blob {}", blob.hash)).into());
+            return Err(Error::Lost(format!("blob {}", blob.hash)));
         }
         Ok(())
     }
@@ -114,8 +151,14 @@ impl Store {
             let likely = self.ranked(id).into_iter().take(LIKELY_HOLDERS).collect();
             self.gather(likely, Request::Check(id), copies).await.0.len()
         });
-        let counts = stream::iter(counts.collect::<Vec<_>>()).buffer_unordered(CHUNKS_AT_ONCE);
-        counts.fold(enough, async |least, count| least.min(count)).await
+        let mut counts = stream::iter(counts.collect::<Vec<_>>()).buffer_unordered(CHUNKS_AT_ONCE);
+        let mut least = enough;
+        while least > 0
+            && let Some(count) = counts.next().await
+        {
+            least = least.min(count);
+        }
+        least
     }
 
     /// Makes a blob findable by a name alone, for as long as its group is kept.
@@ -140,27 +183,8 @@ impl Store {
         postcard::from_bytes(&payload).map_err(|_| Error::Lost(format!("label {name}")))
     }
 
-    /// The nodes that are up, in the order in which they should hold a chunk.
-    ///
-    /// The first is drawn by rendezvous hashing, which spreads the load, and its neighbours on a fixed
-    /// ring follow it. If they were drawn too, any two nodes would between them hold both copies of
-    /// some chunk of every checkpoint.
     pub(crate) fn ranked(&self, id: ChunkId) -> Vec<String> {
-        const NEIGHBOURS: usize = 2;
-        let mut ring: Vec<_> = self.peers.nodes().into_iter().collect();
-        // Machines with like names tend to share a rack.
-        ring.sort_by_cached_key(|(node, _)| Hash::of(node.as_bytes()));
-        let key = blake3::hash(id.path().as_bytes());
-        let mut drawn: Vec<_> = (0..ring.len()).collect();
-        drawn.sort_by_cached_key(|&i| {
-            *blake3::keyed_hash(key.as_bytes(), ring[i].0.as_bytes()).as_bytes()
-        });
-        let places = drawn
-            .iter()
-            .flat_map(|first| (0..=NEIGHBOURS).map(|next| (*first + next) % drawn.len()));
-        let mut ring: Vec<_> = ring.into_iter().map(|(node, up)| up.then_some(node)).collect();
-        let mut ranked: Vec<_> = places.filter_map(|i| ring[i].take()).collect();
-        let draining = self.peers.draining();
+        let (mut ranked, draining) = (ranked(self.peers.nodes(), id), self.peers.draining());
         ranked.sort_by_key(|node| draining.contains(node));
         ranked
     }
@@ -186,9 +210,13 @@ impl Store {
     /// Gives the payload and its hash.
     pub(crate) async fn get_chunk(&self, id: ChunkId) -> Result<(Bytes, Hash)> {
         let mut nodes = self.ranked(id);
-        if let Some(place) = nodes.iter().take(3).position(|node| *node == self.me) {
-            nodes[..=place].rotate_right(1);
+        let usual = USUAL_HOLDERS.min(nodes.len());
+        let holders = &mut nodes[..usual];
+        if id.home.is_none() {
+            // A job's machines all read its inputs at once, and so share out the holders.
+            holders.sort_by_cached_key(|node| Hash::of(format!("{node} {}", self.me).as_bytes()));
         }
+        holders.sort_by_key(|node| *node != self.me);
         self.fetch(nodes, Request::Get(id), id.name).await
     }
 
@@ -209,8 +237,9 @@ impl Store {
         }
     }
 
-    /// Asks nodes in order until enough have said yes or none is left. A node that is slow, fails or
-    /// lacks the chunk brings in the next. Gives the replies, and the failure that says the most.
+    /// Asks nodes in order until enough have said yes or none is left. A node that is slow or fails
+    /// brings in the next, and one that lacks the chunk two, so that even a search of all is short.
+    /// Gives the replies, and the failure that says the most.
     async fn gather(
         &self,
         nodes: Vec<String>,
@@ -225,9 +254,10 @@ impl Store {
         let mut open: FuturesUnordered<_> = asks.by_ref().take(copies.wanted).collect();
         let (mut replies, mut failure) = (Vec::new(), None);
         while replies.len() < copies.required {
-            match tokio::time::timeout(PATIENCE, open.next()).await {
+            match tokio::time::timeout(PATIENCE * self.peers.slack(), open.next()).await {
                 Ok(None) => break,
-                Ok(Some(Ok(Ok(Reply::Missing)))) | Err(_) => {}
+                Err(_) => {}
+                Ok(Some(Ok(Ok(Reply::Missing)))) => open.extend(asks.next()),
                 Ok(Some(Ok(Ok(reply)))) => {
                     replies.push(reply);
                     continue;

@@ -67,7 +67,7 @@ impl Shelf {
             Request::Check(id) => self.get(id)?.map(|_| Reply::Whole),
             Request::List(group) => Some(Reply::Listing(self.chunks(group)?)),
             Request::Find(name) => {
-                let ids = self.groups()?.into_iter().map(|group| ChunkId { group, name, index: 0 });
+                let ids = self.groups()?.into_iter().map(|group| ChunkId::label(group, name));
                 ids.rev().find_map(|id| found(id, self.get(id).ok()?))
             }
         };

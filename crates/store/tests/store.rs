@@ -152,3 +152,43 @@ async fn two_copies_of_many_blobs_outlive_most_pairs_of_nodes() {
     }
     assert_eq!(fatal, 12, "of 66 pairs");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_blob_that_is_put_here_stays_with_its_writer_and_one_neighbour() {
+    let (nodes, two) = (Nodes::new(12), Copies { required: 2, wanted: 2 });
+    let holders = || Vec::from_iter((0..12).filter(|&node| !nodes.files(node).is_empty()));
+    let mut blobs = Vec::new();
+    for len in [0, 1, 2, 3, CHUNK_BYTES + 1] {
+        blobs.push(nodes.store(5).put_here(GROUP, content(len), two).await.unwrap());
+    }
+    let first = holders();
+    assert!(first.len() == 2 && first.contains(&5), "{first:?}");
+
+    // Each is lost in turn, and the other passes the blobs on.
+    for lost in first {
+        nodes.down.lock().unwrap().insert(lost);
+        for node in holders().into_iter().filter(|&node| node != lost) {
+            nodes.upkeep(node).tend(&[(GROUP, Fate::Kept { copies: 2 })]).await.unwrap();
+        }
+    }
+    assert_eq!(holders().len(), 4);
+    for blob in blobs {
+        assert_eq!(nodes.store(0).get(blob).await.unwrap(), content(blob.len as usize));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn some_chunks_are_read_without_the_rest() {
+    let (nodes, whole) = (Nodes::new(1), content(2 * CHUNK_BYTES + 5));
+    let (store, one) = (nodes.store(0), Copies { required: 1, wanted: 1 });
+    let blob = store.put(GROUP, whole.clone(), one).await.unwrap();
+    std::fs::write(&nodes.files(0)[1], "rot").unwrap();
+    let mut found = BTreeMap::new();
+    let mut keep = |index, chunk| {
+        found.insert(index, chunk);
+        Ok::<_, Error>(())
+    };
+    store.read_chunks(blob, &[0, 2], &mut keep).await.unwrap();
+    assert!(matches!(store.read_chunks(blob, &[1], &mut keep).await, Err(Error::Lost(_))));
+    assert!(found == [(0, whole.slice(..CHUNK_BYTES)), (2, whole.slice(2 * CHUNK_BYTES..))].into());
+}

@@ -1,14 +1,15 @@
 //! What nodes ask of the leader.
 
 use super::ledger::{
-    Applied, Checkpoint, Command, Epoch, Job, Ledger, Member, NodeId, Notices, Owners, Seat, Stamp,
-    State,
+    Applied, Checkpoint, Command, Epoch, Job, Ledger, Member, NodeId, Owners, Seat, Stamp, State,
 };
 use super::raft::LogId;
+use super::roster::Amendment;
 use super::{Controller, Motive, Raft};
 use crate::metrics::METRICS;
 use crate::{
-    Access, Change, Drain, Error, JobId, Machine, Result, Spec, Stage, Status, Times, Upload, wire,
+    Access, Change, Drain, Error, JobId, Machine, Result, Spec, Stage, Status, Times, Upload,
+    crowd, wire,
 };
 use bytes::Bytes;
 use ebbtide_runtime::Progress;
@@ -21,6 +22,7 @@ use tokio::time::timeout;
 
 /// How many of the saved jobs a listing shows.
 const SAVED_LISTED: usize = 100;
+const ROSTER_CALM: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[derive(strum::IntoStaticStr)]
@@ -86,20 +88,12 @@ pub struct View {
     pub committed: Option<LogId>,
     /// The controllers, with their addresses.
     pub voters: BTreeMap<NodeId, String>,
-    /// Left out if the node has it.
-    pub roster: Option<Roster>,
+    pub roster: Option<Amendment>,
     pub duties: BTreeMap<Stamp, Duty>,
     /// Whether any job runs, anywhere.
     pub busy: bool,
     /// Whether any job runs on a node that is leaving.
     pub handing_over: bool,
-}
-
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Roster {
-    pub stamp: Stamp,
-    pub members: Vec<Member>,
-    pub notices: Notices,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -246,9 +240,16 @@ impl Controller {
         let news = |ledger: &Ledger| {
             let epochs: BTreeSet<_> =
                 ledger.epochs().filter(seated).map(|epoch| &epoch.id).collect();
-            ledger.members_stamp != beat.roster_stamp || !epochs.into_iter().eq(beat.epochs.keys())
+            !epochs.into_iter().eq(beat.epochs.keys())
         };
-        self.hold(beat.hold, news).await;
+        // In a large cluster, not every change of the members may set off a beat from each of them.
+        let slack = crowd::slack(self.ledger.borrow().members.len());
+        let calm = beat.hold.min(ROSTER_CALM * (slack - 1));
+        if !calm.is_zero() {
+            self.hold(calm, news).await;
+        }
+        let any_news = |ledger: &Ledger| ledger.members_stamp != beat.roster_stamp || news(ledger);
+        self.hold(beat.hold - calm, any_news).await;
 
         let (committed, voters) = standing(self.raft()?);
         let ledger = self.ledger.borrow();
@@ -266,16 +267,11 @@ impl Controller {
             };
             Some((epoch.id, duty))
         });
-        let roster = || Roster {
-            stamp: ledger.members_stamp,
-            members: ledger.members.values().cloned().collect(),
-            notices: ledger.notices.clone(),
-        };
         Ok(View {
             stamp: ledger.stamp,
             committed,
             voters,
-            roster: (ledger.members_stamp != beat.roster_stamp).then(roster),
+            roster: self.rosters.lock().unwrap().since(beat.roster_stamp, &ledger),
             duties: duties.collect(),
             busy: ledger.epochs().next().is_some(),
             handing_over: ledger

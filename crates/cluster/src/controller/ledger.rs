@@ -30,7 +30,6 @@ pub type Boot = u64;
 /// The serial of an epoch's result. Its checkpoints count up from 1.
 pub const RESULT_SERIAL: u64 = u64::MAX;
 pub const DURABLE_COPIES: usize = 3;
-pub const CHECKPOINT_COPIES: usize = 2;
 /// The newest, and one to fall back to.
 const LATEST_KEPT: usize = 2;
 /// Older ones of the first pass, from which a resumed reverse pass recomputes.
@@ -417,7 +416,7 @@ impl Ledger {
 
     pub fn pinned(&self, upload: Upload) -> Option<Blob> {
         let Upload { hash, len } = upload;
-        self.pins.get(&hash).map(|pin| Blob { group: pin.group, hash, len })
+        self.pins.get(&hash).map(|pin| Blob { group: pin.group, hash, len, home: None })
     }
 
     /// A group that is dead stays dead, so a node may act on this answer however late it comes.
@@ -426,8 +425,8 @@ impl Ledger {
         let checkpoints = self.jobs.values().flat_map(|job| &job.checkpoints);
         let checkpoints = checkpoints.chain(self.epochs().flat_map(|epoch| &epoch.resume));
         let checkpoints = checkpoints.flat_map(|c| [c.manifest.group, c.fixed]);
-        let checkpoints =
-            checkpoints.map(|group| (group, Fate::Kept { copies: CHECKPOINT_COPIES }));
+        let copies = crate::crowd::checkpoint_copies(self.members.len());
+        let checkpoints = checkpoints.map(|group| (group, Fate::Kept { copies }));
         let durable = Fate::Kept { copies: DURABLE_COPIES };
         let pins = self.pins.values();
         let pins =

@@ -12,18 +12,20 @@ mod placement;
 mod queue;
 mod raft;
 mod rejoin;
+mod roster;
 mod schedule;
 mod shares;
 mod silence;
 #[cfg(test)]
 mod tests;
 
-pub use answers::{Ask, Beat, Charge, Duty, Headway, Roster, View};
+pub use answers::{Ask, Beat, Charge, Duty, Headway, View};
 pub use log::Log;
 pub use placement::{PROCESS_BYTES, overhead_bytes};
 pub use queue::Motive;
 pub use raft::Message;
 pub use rejoin::{Memento, Survey, Testimony};
+pub use roster::Roster;
 
 use crate::metrics::METRICS;
 use crate::node::Calls;
@@ -58,6 +60,7 @@ pub struct Controller {
     floor: Mutex<Option<LogId>>,
     ledger: watch::Sender<Ledger>,
     hearsay: Mutex<Hearsay>,
+    rosters: Mutex<roster::Rosters>,
     /// Wakes the scheduler when the hearsay changes in a way that could start a job.
     news: Notify,
 }
@@ -73,6 +76,7 @@ impl Controller {
             floor: Mutex::default(),
             ledger: watch::Sender::default(),
             hearsay: Mutex::default(),
+            rosters: Mutex::default(),
             news: Notify::new(),
         }
     }

@@ -25,6 +25,16 @@ pub struct Memento {
     pub members: Vec<String>,
 }
 
+impl Memento {
+    /// With only as many members as a survey asks, drawn so that not all nodes ask the same.
+    pub fn abridged(&self, draw: u64) -> Self {
+        let (head, tail) = self.members.split_at(draw as usize % self.members.len().max(1));
+        let members = tail.iter().chain(head).take(WITNESSES + self.controllers.len());
+        let (committed, controllers) = (self.committed, self.controllers.clone());
+        Self { committed, controllers, members: members.cloned().collect() }
+    }
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Testimony {
     pub id: NodeId,

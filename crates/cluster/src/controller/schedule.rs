@@ -1,7 +1,7 @@
 //! The leader's own work: starting epochs, and keeping up the voters.
 
 use super::ledger::{
-    Boot, Cause, Command, EXPIRY_INTERVAL, Job, Ledger, Member, NodeId, Report, Stamp, State,
+    Boot, Cause, Command, EXPIRY_INTERVAL, Job, Ledger, NodeId, Report, Stamp, State,
 };
 use super::placement::{Offer, Placing, take};
 use super::queue::Queue;
@@ -183,8 +183,7 @@ impl Hearsay {
             ready.push((id, job));
         }
         // A new leader has yet to hear from the nodes, and would squeeze jobs onto the first.
-        let is_unheard = |member: &Member| !self.silences.has_heard(member.boot);
-        if self.silences.now < DOUBTFUL && ledger.up().any(is_unheard) {
+        if ledger.up().any(|member| self.silences.is_awaited(member.boot)) {
             return None;
         }
         let (job, Placing { seats, is_shrunk }) =

@@ -3,7 +3,9 @@
 use super::ledger::{Boot, Cause, Command, Ledger, Member, NodeId};
 use super::raft::Raft;
 use super::{Ask, Beat, Controller};
+use crate::crowd;
 use crate::node::{Calls, Request};
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::time::Duration;
@@ -21,6 +23,8 @@ pub const DOUBTFUL: Ticks = 20;
 /// and after this long loses what it has.
 pub const DOWN: Ticks = 40;
 const KNOCK_PATIENCE: Duration = Duration::from_millis(300);
+/// When many are late it is the leader that is slow, and calling them all would make it slower.
+const KNOCKS_AT_ONCE: usize = 16;
 
 /// When the leader last heard from each node in its term.
 #[derive(Default)]
@@ -28,6 +32,7 @@ pub struct Silences {
     pub now: Ticks,
     /// The leader before, which had been silent for a whole election when this term began.
     pub predecessor: Option<NodeId>,
+    members: usize,
     heard: BTreeMap<Boot, Heard>,
     /// Their machines answer that nothing listens, which no load can cause.
     closed: BTreeSet<Boot>,
@@ -49,12 +54,20 @@ impl Silences {
         self.heard.contains_key(&boot)
     }
 
+    /// Whether a new leader has yet to hear from the node, and still expects to.
+    pub fn is_awaited(&self, boot: Boot) -> bool {
+        !self.has_heard(boot) && self.of(boot) < DOUBTFUL
+    }
+
+    /// Silence counts for less in a large cluster.
     pub fn of(&self, boot: Boot) -> Ticks {
-        self.now - self.heard.get(&boot).map_or(0, |heard| heard.at)
+        let ticks = self.now - self.heard.get(&boot).map_or(0, |heard| heard.at);
+        ticks / Ticks::from(crowd::slack(self.members))
     }
 
     /// A node that others have found silent, and for longer, is not given the full time again.
-    pub fn take_down(&self, ledger: &Ledger) -> Option<Command> {
+    pub fn take_down(&mut self, ledger: &Ledger) -> Option<Command> {
+        self.members = ledger.members.len();
         let is_accused = |boot| {
             let mut latest = ledger.jobs.values().filter_map(|job| job.setbacks.last());
             latest.any(|s| matches!(s.cause, Cause::Blame { by, on } if on == boot && by != on))
@@ -92,7 +105,9 @@ impl Controller {
                 // Nodes that leave together stay listed, so that the next allocation's controller
                 // does not begin with its first node alone.
                 let staying = ledger.up().filter(|member| !hearsay.is_leaving(member.boot));
-                staying.filter(|member| hearsay.silences.is_late(member)).cloned().collect()
+                let mut late: Vec<_> = staying.filter(|m| hearsay.silences.is_late(m)).collect();
+                late.sort_by_key(|member| Reverse(hearsay.silences.of(member.boot)));
+                late.into_iter().take(KNOCKS_AT_ONCE).cloned().collect()
             };
             let knocks = late.iter().map(|Member { address, boot, .. }| async move {
                 if calls.is_refused(address, Request::Leader(Ask::Ping), KNOCK_PATIENCE).await {

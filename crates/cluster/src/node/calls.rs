@@ -94,6 +94,10 @@ impl store::Peers for Calls {
         self.node.upgrade().map_or_else(BTreeMap::new, |node| node.shelves())
     }
 
+    fn slack(&self) -> u32 {
+        self.node.upgrade().map_or(1, |node| node.slack())
+    }
+
     fn draining(&self) -> BTreeSet<String> {
         let drained =
             |node: Arc<Node>| node.known.borrow().roster.notices.drained.keys().cloned().collect();

@@ -5,19 +5,19 @@ use super::crew::{BLOBS_AT_ONCE, Crew, Task};
 use super::lead::Lead;
 use super::pace::Move;
 use super::trouble::Trouble;
-use crate::controller::ledger::{CHECKPOINT_COPIES, Cause, Checkpoint, Report};
+use crate::controller::ledger::{Cause, Checkpoint, Report};
 use crate::worker::{Event, Need, Order, Prepared, Reached};
-use crate::{Error, Result, wire};
+use crate::{Error, Result, crowd, wire};
 use bytes::Bytes;
 use ebbtide_runtime::{Boundary, Part};
-use ebbtide_store::{Blob, Group};
-use futures::future::try_join_all;
+use ebbtide_store::{Blob, Copies, Group};
+use futures::future::{join_all, try_join_all};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::pin::pin;
 use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
-use tokio::sync::{OnceCell, Semaphore};
+use tokio::sync::Semaphore;
 
 /// Time for the workers' pulses to stop saying that a checkpoint is due.
 const SETTLING: Duration = Duration::from_secs(1);
@@ -26,10 +26,13 @@ const SETTLING: Duration = Duration::from_secs(1);
 type Pieces = BTreeMap<u32, Vec<Blob>>;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-struct Manifest {
+pub struct Manifest {
     fixed: Pieces,
     moving: Pieces,
 }
+
+/// A manifest that could not be read is no trouble until a rank needs its checkpoint.
+pub type Manifests = BTreeMap<Boundary, Result<Manifest, Trouble>>;
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Capture {
@@ -53,7 +56,27 @@ struct Fixed {
     pieces: Pieces,
 }
 
+impl Node {
+    fn checkpoint_copies(&self) -> Copies {
+        self.copies(crowd::checkpoint_copies(self.size()))
+    }
+}
+
 impl Lead {
+    /// Those of the checkpoints that the epoch begins with. Each lists every rank, so they are read
+    /// once, and not by every machine.
+    pub async fn manifests(&self) -> Manifests {
+        let reads = self.charge.resume.iter().map(|checkpoint| async move {
+            let (at, outlook) = (checkpoint.reached.boundary, self.node.outlook());
+            let read = async { wire::decode(&self.node.store.get(checkpoint.manifest).await?) };
+            (
+                at,
+                read.await.map_err(|error| outlook.on_checkpoint(at, error, self.charge.impatient)),
+            )
+        });
+        join_all(reads.collect::<Vec<_>>()).await.into_iter().collect()
+    }
+
     /// Returns only when the epoch cannot go on. If the job is to move, it takes a last checkpoint.
     pub async fn keep_checkpoints(&self, prepared: &Prepared) -> Trouble {
         let (mut standings, mut last_call) =
@@ -62,7 +85,10 @@ impl Lead {
             (None, self.charge.spec.layout.checkpoint_interval_s.unwrap_or(0));
         for number in 1.. {
             let due = async {
-                tokio::time::sleep(SETTLING.max(Duration::from_secs(least_s))).await;
+                tokio::time::sleep(
+                    (SETTLING * self.node.slack()).max(Duration::from_secs(least_s)),
+                )
+                .await;
                 _ = standings.wait_for(|all| all.iter().all(|standing| standing.due)).await;
             };
             let ending = tokio::select! {
@@ -132,8 +158,9 @@ impl Lead {
             manifest.fixed.len() == ranks && manifest.moving.len() == ranks,
             "a rank is missing"
         );
-        let copies = self.node.copies(CHECKPOINT_COPIES);
-        let blob = self.node.store.put(capture.moving, wire::encode(&manifest), copies).await?;
+        let copies = self.node.checkpoint_copies();
+        let blob =
+            self.node.store.put_here(capture.moving, wire::encode(&manifest), copies).await?;
         self.report(Report::Checkpoint(Checkpoint { manifest: blob, fixed, reached })).await;
         *stored = Some(Fixed { stage: reached.stage, group: fixed, pieces: manifest.fixed });
         Ok(())
@@ -164,7 +191,7 @@ impl Crew {
         if from.is_none() {
             return Ok(Ok(Captured { written: Manifest::default(), reached: vec![None] }));
         }
-        let copies = node.copies(CHECKPOINT_COPIES);
+        let copies = node.checkpoint_copies();
         let (room, writes) = (Arc::new(Semaphore::new(BLOBS_AT_ONCE)), Mutex::new(Vec::new()));
         let reached = try_join_all(hands.iter_mut().map(|hand| async {
             loop {
@@ -177,7 +204,7 @@ impl Crew {
                 let group = if part == Part::Fixed { fixed } else { moving };
                 writes.lock().unwrap().push(tokio::spawn(async move {
                     let _turn = turn;
-                    (rank, part, store.put(group, piece, copies).await)
+                    (rank, part, store.put_here(group, piece, copies).await)
                 }));
             }
         }));
@@ -199,40 +226,36 @@ fn latest(proposals: Vec<Option<Boundary>>) -> Option<Boundary> {
     proposals.into_iter().try_fold(Boundary(0), |latest, proposal| Some(latest.max(proposal?)))
 }
 
+/// Cuts the manifests down to some ranks.
+pub fn excerpts(manifests: &Manifests, ranks: impl Iterator<Item = u32> + Clone) -> Manifests {
+    let of = |all: &Pieces| ranks.clone().filter_map(|r| Some((r, all.get(&r)?.clone()))).collect();
+    let excerpt =
+        |whole: &Manifest| Manifest { fixed: of(&whole.fixed), moving: of(&whole.moving) };
+    let each = manifests.iter();
+    each.map(|(&at, read)| (at, read.as_ref().map(excerpt).map_err(Trouble::clone))).collect()
+}
+
 /// The checkpoints that an epoch began with, read as its ranks come to need them.
 pub struct Stored {
     node: Weak<Node>,
-    manifests: BTreeMap<Boundary, (Blob, OnceCell<Manifest>)>,
+    manifests: Manifests,
     impatient: bool,
     room: Semaphore,
 }
 
 impl Stored {
-    pub fn new(node: Weak<Node>, checkpoints: Vec<Checkpoint>, impatient: bool) -> Self {
-        let entry = |c: Checkpoint| (c.reached.boundary, (c.manifest, OnceCell::new()));
-        let manifests = checkpoints.into_iter().map(entry).collect();
+    pub fn new(node: Weak<Node>, manifests: Manifests, impatient: bool) -> Self {
         Self { node, manifests, impatient, room: Semaphore::new(BLOBS_AT_ONCE) }
     }
 
     pub async fn read(&self, need: Need) -> Result<Bytes, Trouble> {
         let node = self.node.upgrade().ok_or_else(Trouble::out_of_turn)?;
-        let (blob, manifest) =
-            self.manifests.get(&need.boundary).ok_or_else(Trouble::out_of_turn)?;
-        let read = async {
-            let _turn = self.room.acquire().await;
-            let fetch = async || wire::decode(&node.store.get(*blob).await?);
-            let manifest = manifest.get_or_try_init(fetch).await?;
-            let pieces = if need.part == Part::Fixed { &manifest.fixed } else { &manifest.moving };
-            let pieces = pieces.get(&need.rank).map_or(&[][..], Vec::as_slice);
-            Ok(node.store.get_joined(pieces).await?)
-        };
-        let outlook = node.outlook();
-        read.await.map_err(|error| match outlook.holders_away("a checkpoint", &error) {
-            Some(trouble) if !self.impatient => trouble,
-            _ => Trouble::setback(
-                Cause::LostCheckpoint(need.boundary),
-                format_args!("a checkpoint is lost: {error}"),
-            ),
-        })
+        let manifest = self.manifests.get(&need.boundary).ok_or_else(Trouble::out_of_turn)?;
+        let manifest = manifest.as_ref().map_err(Trouble::clone)?;
+        let pieces = if need.part == Part::Fixed { &manifest.fixed } else { &manifest.moving };
+        let pieces = pieces.get(&need.rank).map_or(&[][..], Vec::as_slice);
+        let (outlook, _turn) = (node.outlook(), self.room.acquire().await);
+        let read = node.store.get_joined(pieces).await;
+        read.map_err(|error| outlook.on_checkpoint(need.boundary, error.into(), self.impatient))
     }
 }

@@ -2,17 +2,17 @@
 
 use super::Node;
 use super::caches::Fate;
-use super::checkpoints::{Capture, Stored};
+use super::checkpoints::{Capture, Manifests, Stored};
 use super::hired::Hired;
+use super::inputs::{Delivery, InputCopy};
 use super::preparation::{Ready, Terms};
 use super::trouble::Trouble;
-use crate::controller::ledger::{Cause, Checkpoint, Stamp};
+use crate::controller::ledger::{Cause, Stamp};
 use crate::controller::{Headway, Motive};
 use crate::worker::{Arrays, Assignment, Briefing, Event, Order, Portion, Pulse};
-use crate::{Error, JobId, Result, ScratchFile, wire};
+use crate::{Error, JobId, Result, wire};
 use bytes::Bytes;
 use ebbtide_runtime::Progress;
-use ebbtide_store::Blob;
 use futures::future::try_join_all;
 use futures::stream::{self, StreamExt, TryStreamExt};
 use serde::{Deserialize, Serialize};
@@ -41,7 +41,7 @@ pub enum Task {
     },
     /// Gives a [`Ready`] job that suits these terms, if the node has one.
     Recall(Terms),
-    Fetch(JobId, Arrays<Blob>),
+    Fetch(JobId, Arrays<Delivery>),
     /// Starts this many workers, and gives their ports.
     Hire(usize),
     Start(Box<Start>),
@@ -60,7 +60,7 @@ pub struct Start {
     pub briefing: Briefing,
     /// By worker.
     pub portions: BTreeMap<u32, Portion>,
-    pub resume: Vec<Checkpoint>,
+    pub resume: Manifests,
     /// Whether to stop hoping that the checkpoint's holders will come back.
     pub impatient: bool,
 }
@@ -89,7 +89,7 @@ pub struct Crew {
     pub motive: Mutex<Option<Motive>>,
     /// The number of the last task.
     turn: AtomicU64,
-    inputs: Mutex<Arrays<Arc<dyn ScratchFile>>>,
+    inputs: Mutex<Arrays<Arc<InputCopy>>>,
     /// Set when the workers start.
     stored: Arc<OnceLock<Stored>>,
     pub hands: tokio::sync::Mutex<Vec<Hand>>,
@@ -124,7 +124,7 @@ impl Node {
             let known = known.wait_for(|known| known.view.stamp >= epoch).await;
             known.ok().and_then(|known| known.crews.get(&epoch).cloned())
         };
-        let crew = timeout(NEWS_PATIENCE, told).await.map_err(|_| {
+        let crew = timeout(NEWS_PATIENCE * self.slack(), told).await.map_err(|_| {
             Error::Unavailable(format!("node {} does not hear from the leader", self.me.address))
         })?;
         let reply = match &crew {
@@ -183,7 +183,7 @@ impl Crew {
             biased;
             _ = state.wait_for(|state| state.trouble.is_some() || state.is_done() != done) => {}
             _ = leaves.wait_for(|now| *now != leaving) => {}
-            () = tokio::time::sleep(REPORT_INTERVAL) => {}
+            () = tokio::time::sleep(REPORT_INTERVAL * node.slack()) => {}
         }
         let state = self.state.borrow();
         state.trouble.clone().map_or(Ok(()), Err)?;
@@ -198,9 +198,14 @@ impl Crew {
         })
     }
 
-    async fn fetch(&self, node: &Node, job: JobId, inputs: Arrays<Blob>) -> Result<(), Trouble> {
-        let fetches = inputs.into_iter().map(|(name, (shape, blob))| async move {
-            let file = node.input_file(job, blob, self.fate()).await?;
+    async fn fetch(
+        &self,
+        node: &Node,
+        job: JobId,
+        inputs: Arrays<Delivery>,
+    ) -> Result<(), Trouble> {
+        let fetches = inputs.into_iter().map(|(name, (shape, delivery))| async move {
+            let file = node.input_file(job, delivery, self.fate()).await?;
             self.inputs.lock().unwrap().insert(name, (shape, file));
             Ok(())
         });

@@ -2,9 +2,9 @@
 
 use super::crew::Crew;
 use super::{Node, Request};
-use crate::controller::{Ask, Beat, Controller, Duty, Survey, View};
+use crate::controller::{Ask, Beat, Controller, Duty, Survey, Testimony, View};
 use crate::{Error, Result};
-use futures::future::select_ok;
+use futures::future::{join_all, select_ok};
 use serde::de::DeserializeOwned;
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -19,6 +19,7 @@ const LEADING_HOLD: Duration = Duration::from_millis(200);
 const LEADER_PATIENCE: Duration = Duration::from_millis(1500);
 /// How long a request waits for there to be a leader, and for its answer.
 const ELECTION_PATIENCE: Duration = Duration::from_secs(6);
+const LINK_INTERVAL: Duration = Duration::from_secs(15);
 /// Slurm sends SIGKILL 30 s after SIGTERM.
 const HANDOVER_LIMIT: Duration = Duration::from_secs(25);
 
@@ -26,6 +27,7 @@ impl Node {
     pub(super) async fn beat(self: Arc<Self>) {
         let (mut pause, mut leaving) = (Backoff::default(), self.leaving.subscribe());
         loop {
+            let slack = self.slack();
             let beat = {
                 let known = self.known.borrow();
                 let epochs = known.crews.iter().map(|(&id, crew)| (id, crew.headway()));
@@ -41,10 +43,14 @@ impl Node {
                     },
                     epochs: epochs.collect(),
                     round_trip: self.host.round_trip(),
-                    hold: if leads || *self.leaving.borrow() { LEADING_HOLD } else { IDLE_HOLD },
+                    hold: if leads || *self.leaving.borrow() {
+                        LEADING_HOLD
+                    } else {
+                        IDLE_HOLD * slack
+                    },
                 }
             };
-            let patience = beat.hold + LEADER_PATIENCE;
+            let patience = beat.hold + LEADER_PATIENCE * slack;
             let answer = tokio::select! {
                 biased;
                 _ = leaving.changed() => continue,
@@ -60,6 +66,19 @@ impl Node {
         }
     }
 
+    /// Calls every controller now and then, so that a new leader of a large cluster is not met by
+    /// a handshake from each of its nodes.
+    pub(super) async fn keep_links(self: Arc<Self>) {
+        loop {
+            sleep(LINK_INTERVAL).await;
+            let controllers = self.memento().controllers;
+            let calls = controllers.iter().filter(|_| self.slack() > 1).map(|address| {
+                self.calls.call::<Testimony>(address, Request::Testify, LINK_INTERVAL)
+            });
+            join_all(calls.collect::<Vec<_>>()).await;
+        }
+    }
+
     /// Ends the epochs that are over before it begins the new ones, whose memory they hold.
     fn obey(self: &Arc<Self>, mut view: View) {
         self.known.send_modify(|known| {
@@ -67,9 +86,10 @@ impl Node {
             if view.stamp < known.view.stamp && self.founders.len() > 1 {
                 return;
             }
-            if let Some(roster) = view.roster.take() {
-                known.memento.members = roster.members.iter().map(|m| m.address.clone()).collect();
-                known.roster = roster;
+            if let Some(amendment) = view.roster.take() {
+                known.roster.amend(amendment);
+                let addresses = known.roster.members.iter().map(|member| member.address.clone());
+                known.memento.members = addresses.collect();
             }
             known.memento.committed = view.committed;
             if self.founders.len() > 1 {
@@ -109,9 +129,9 @@ impl Node {
         self.leaving.send_replace(true);
         let start = Instant::now();
         let free = || {
-            let known = self.known.borrow();
+            let (patience, known) = (ELECTION_PATIENCE * self.slack(), self.known.borrow());
             let lingered = start.elapsed() > LINGER;
-            let forsaken = known.heard.is_none_or(|heard| heard.elapsed() > ELECTION_PATIENCE);
+            let forsaken = known.heard.is_none_or(|heard| heard.elapsed() > patience);
             let needed = known.view.busy && (known.view.handing_over || !lingered);
             forsaken || (known.crews.is_empty() && !needed)
         };
@@ -126,16 +146,17 @@ impl Node {
 
     /// The leader may get the request more than once.
     pub(super) async fn ask_leader<T: DeserializeOwned>(&self, ask: Ask) -> Result<T> {
+        let patience = ELECTION_PATIENCE * self.slack();
         let persist = async {
             let mut pause = Backoff::default();
             loop {
-                match self.try_leader(ask.clone(), ELECTION_PATIENCE).await {
+                match self.try_leader(ask.clone(), patience).await {
                     Err(error) if error.is_transient() => pause.wait().await,
                     answer => return answer,
                 }
             }
         };
-        timeout(ELECTION_PATIENCE, persist).await.unwrap_or_else(|_| Err(no_leader()))
+        timeout(patience, persist).await.unwrap_or_else(|_| Err(no_leader()))
     }
 
     async fn try_leader<T: DeserializeOwned>(&self, ask: Ask, patience: Duration) -> Result<T> {
@@ -171,7 +192,11 @@ impl Node {
             let controllers = Survey::take(&self.calls, memento.clone()).await.controllers;
             self.first_to_lead(controllers.into_iter().collect()).await
         };
-        if self.founders.len() == 1 {
+        // In a large cluster, a survey by every node would swamp the election that they wait for.
+        let (slack, heard) = (self.slack(), self.known.borrow().heard);
+        let is_recent =
+            heard.is_some_and(|heard| heard.elapsed() < ELECTION_PATIENCE * (slack - 1));
+        if self.founders.len() == 1 || is_recent {
             return self.first_to_lead(usual).await;
         }
         let searches: [futures::future::BoxFuture<_>; 2] =
@@ -183,7 +208,8 @@ impl Node {
         let pings = candidates.into_iter().map(|address| {
             Box::pin(async move {
                 let ping = Request::Leader(Ask::Ping);
-                self.calls.call(&address, ping, LEADER_PATIENCE / 2).await.map(|()| address)
+                let patience = LEADER_PATIENCE / 2 * self.slack();
+                self.calls.call(&address, ping, patience).await.map(|()| address)
             })
         });
         let pings: Vec<_> = pings.collect();

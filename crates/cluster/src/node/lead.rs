@@ -1,5 +1,6 @@
 //! Leading one epoch of a job, from its program to its saved result.
 
+use super::checkpoints::{Manifests, excerpts};
 use super::crew::{Crew, Standing, Start, Task, slowest};
 use super::heartbeat::Backoff;
 use super::hired::Hired;
@@ -12,7 +13,7 @@ use crate::{Error, Profile, Result, Stage, limits};
 use bytes::Bytes;
 use ebbtide_store::{Blob, Group};
 use futures::future::{FutureExt, try_join_all};
-use futures::stream::{FuturesUnordered, StreamExt};
+use futures::stream::{self, FuturesUnordered, StreamExt, TryStreamExt};
 use serde::de::DeserializeOwned;
 use std::collections::BTreeMap;
 use std::panic::AssertUnwindSafe;
@@ -26,6 +27,8 @@ use tokio::time::{Instant, sleep, timeout};
 const REPORT_PATIENCE: Duration = Duration::from_secs(6);
 /// Tasks move data, and may take long. A node that is gone fails its reports much sooner.
 const TASK_PATIENCE: Duration = Duration::from_secs(900);
+/// Seats that bulk is sent to, or fetched from, together. More would only hold up the reports.
+const SEATS_AT_ONCE: usize = 32;
 /// How long after a link has failed its cause may still show itself.
 const ECHO: Duration = Duration::from_millis(400);
 /// Time for every node to delete what has been shed.
@@ -89,9 +92,9 @@ impl Lead {
 
     async fn attempt(&self) -> Result<Report, Trouble> {
         let compute = async {
-            let (ready, ()) = futures::try_join!(self.prepare(), self.deliver_inputs())?;
+            let (ready, resume) = futures::try_join!(self.prepare(), self.manifests().map(Ok))?;
             let prepared = ready.prepared.clone();
-            futures::join!(self.start(&prepared), self.give_back_memory(&prepared)).0?;
+            futures::join!(self.start(&prepared, &resume), self.give_back_memory(&prepared)).0?;
             let mut standings = self.standings.subscribe();
             tokio::select! {
                 biased;
@@ -100,7 +103,7 @@ impl Lead {
                 trouble = self.brief_understudy(&ready) => return Err(trouble),
             }
             self.tell(|headway| headway.stage = Stage::Saving);
-            let shares = self.ask_all::<Vec<Bytes>>(|_| Task::Collect).await?;
+            let shares = self.ask_in_turn::<Vec<Bytes>>(|_| Task::Collect).await?;
             Ok((prepared, shares.concat()))
         };
         let (prepared, shares) = tokio::select! {
@@ -120,18 +123,8 @@ impl Lead {
         self.report(Report::Planned(bytes)).await;
     }
 
-    async fn deliver_inputs(&self) -> Result<(), Trouble> {
-        let inputs = self.charge.spec.inputs.iter().zip(&self.charge.blobs);
-        let inputs =
-            inputs.map(|((name, input), &blob)| (name.clone(), (input.shape.clone(), blob)));
-        let inputs: BTreeMap<_, _> = inputs.collect();
-        self.ask_all::<()>(|_| Task::Fetch(self.charge.job, inputs.clone())).await.map(drop)
-    }
-
-    async fn start(&self, prepared: &Prepared) -> Result<(), Trouble> {
+    async fn start(&self, prepared: &Prepared, resume: &Manifests) -> Result<(), Trouble> {
         let Charge { job, spec, seats, .. } = &self.charge;
-        let impatient = self.charge.impatient;
-        let resume = &self.charge.resume;
         let mut placement = vec![0; spec.ranks as usize];
         let mut portions = vec![BTreeMap::new(); seats.len()];
         for (worker, portion) in (0..).zip(&prepared.workers) {
@@ -140,7 +133,8 @@ impl Lead {
         }
         *self.seats_of_workers.lock().unwrap() = prepared.workers.iter().map(|w| w.seat).collect();
 
-        let ports = self.ask_all::<Vec<u16>>(|seat| Task::Hire(portions[seat].len())).await?;
+        let hire = self.ask_all::<Vec<u16>>(|seat| Task::Hire(portions[seat].len()));
+        let (ports, ()) = futures::try_join!(hire, self.deliver_inputs(&portions))?;
         let peers = seats.iter().zip(ports).flat_map(|(seat, ports)| {
             let host = seat.address.rsplit_once(':').map_or(&*seat.address, |(host, _)| host);
             ports.into_iter().map(move |port| format!("{host}:{port}"))
@@ -155,13 +149,16 @@ impl Lead {
                 placement: placement.clone(),
                 peers: peers.clone(),
                 delays: spec.layout.delays,
-                resume: resume.iter().map(|checkpoint| checkpoint.reached.boundary).collect(),
+                slack: self.node.slack(),
+                resume: resume.keys().copied().collect(),
             };
-            let (portions, resume) = (portions[seat].clone(), resume.clone());
+            let portions = portions[seat].clone();
+            let ranks = portions.values().flat_map(|portion| portion.pieces.keys().copied());
+            let (resume, impatient) = (excerpts(resume, ranks), self.charge.impatient);
             Task::Start(Box::new(Start { briefing, portions, resume, impatient }))
         };
         self.tell(|headway| headway.steps = prepared.steps);
-        self.ask_all::<()>(start).await?;
+        self.ask_in_turn::<()>(start).await?;
         if resume.is_empty() {
             self.tell(|headway| headway.stage = Stage::Running);
         }
@@ -193,8 +190,8 @@ impl Lead {
         let mut misses = 0;
         loop {
             let Standing { done, leaving, .. } = self.standings.borrow()[seat];
-            let asked = Instant::now();
-            match self.call(seat, Task::Report { done, leaving }, REPORT_PATIENCE).await {
+            let (asked, patience) = (Instant::now(), REPORT_PATIENCE * self.node.slack());
+            match self.call(seat, Task::Report { done, leaving }, patience).await {
                 Ok(Ok(standing)) => {
                     misses = 0;
                     self.standings.send_modify(|all| all[seat] = standing);
@@ -202,7 +199,7 @@ impl Lead {
                 }
                 Ok(Err(trouble)) => return (seat, trouble),
                 // One reset connection is no verdict, nor is a silence that this node slept through.
-                Err(_) if misses == 0 && !is_about(asked.elapsed(), REPORT_PATIENCE) => misses += 1,
+                Err(_) if misses == 0 && !is_about(asked.elapsed(), patience) => misses += 1,
                 Err(error) => return (seat, self.unreachable(seat, error)),
             }
         }
@@ -276,6 +273,15 @@ impl Lead {
         task: impl Fn(usize) -> Task,
     ) -> Result<Vec<T>, Trouble> {
         try_join_all((0..self.charge.seats.len()).map(|seat| self.ask(seat, task(seat)))).await
+    }
+
+    /// For tasks that move much data to or from this node.
+    async fn ask_in_turn<T: DeserializeOwned>(
+        &self,
+        task: impl Fn(usize) -> Task,
+    ) -> Result<Vec<T>, Trouble> {
+        let asks = stream::iter(0..self.charge.seats.len()).map(|seat| self.ask(seat, task(seat)));
+        asks.buffered(SEATS_AT_ONCE).try_collect().await
     }
 
     pub async fn ask<T: DeserializeOwned>(&self, seat: usize, task: Task) -> Result<T, Trouble> {

@@ -22,7 +22,7 @@ pub(crate) use calls::{Calls, Request};
 use crate::controller::ledger::{Member, Stamp};
 use crate::controller::{Controller, Memento, Roster, Testimony, View};
 use crate::metrics::METRICS;
-use crate::{Error, Host, Result, Setup, wire};
+use crate::{Error, Host, Result, Setup, crowd, wire};
 use bytes::Bytes;
 use crew::Crew;
 use ebbtide_store::{Copies, Disk, Shelf, Store};
@@ -109,6 +109,7 @@ impl Node {
         // Tasks of their own, so that a slow disk holds up no heartbeat.
         let mut chores = tokio::task::JoinSet::new();
         chores.spawn(self.clone().beat());
+        chores.spawn(self.clone().keep_links());
         if !self.shared_disk {
             chores.spawn(self.clone().remember());
         }
@@ -150,7 +151,16 @@ impl Node {
     }
 
     fn memento(&self) -> Memento {
-        self.known.borrow().memento.clone()
+        self.known.borrow().memento.abridged(self.me.boot)
+    }
+
+    /// How many nodes the cluster has, up or down.
+    fn size(&self) -> usize {
+        self.known.borrow().memento.members.len().max(self.founders.len())
+    }
+
+    fn slack(&self) -> u32 {
+        crowd::slack(self.size())
     }
 
     /// The nodes with disks of their own, and whether each is up. Until the leader says, all are.
@@ -172,8 +182,7 @@ impl Node {
 
     /// From three nodes on, two copies come before any promise, however many nodes are down.
     fn copies(&self, wanted: usize) -> Copies {
-        let nodes = self.known.borrow().memento.members.len().max(self.founders.len());
-        let up = self.shelves_up();
+        let (nodes, up) = (self.size(), self.shelves_up());
         let required = if !self.shared_disk && nodes >= 3 { 2 } else { up.min(2) };
         Copies { required, wanted }
     }
@@ -189,10 +198,11 @@ impl Node {
     }
 
     async fn remember(self: Arc<Self>) {
-        let mut kept = self.memento();
+        let whole = || self.known.borrow().memento.clone();
+        let mut kept = whole();
         loop {
-            sleep(Duration::from_millis(500)).await;
-            let memento = self.memento();
+            sleep(Duration::from_millis(500) * self.slack()).await;
+            let memento = whole();
             let write = || self.disk.write(MEMENTO_FILE, &[&wire::seal(&memento)]);
             if memento != kept && ebbtide_store::blocking(write).is_ok() {
                 kept = memento;

@@ -17,6 +17,8 @@ use std::time::Duration;
 /// A job that is over sooner is not worth an understudy.
 const UNDERSTUDY_AFTER: Duration = Duration::from_secs(2);
 
+const SEATS_ASKED: usize = 16;
+
 /// The last few that this node has used or been given. A calibration asks for the same again and
 /// again, and so does a recovery.
 pub type PreparedJobs = Mutex<VecDeque<Ready>>;
@@ -120,7 +122,8 @@ impl Lead {
 
     async fn recall(&self, terms: &Terms) -> Result<Option<Ready>, Trouble> {
         let mut ready = self.node.recall(terms);
-        for seat in 1..self.charge.seats.len() {
+        // The last lead and its understudy keep their seats, or have moved to the front.
+        for seat in 1..self.charge.seats.len().min(SEATS_ASKED) {
             if ready.is_none() && self.charge.recoveries > 0 {
                 ready = self.ask(seat, Task::Recall(terms.clone())).await?;
             }

@@ -127,7 +127,7 @@ impl Node {
             (self.store.copies(blob.chunks(), required).await < required)
                 .then_some(Upload { hash, len })
         });
-        let checks = stream::iter(checks.collect::<Vec<_>>()).buffered(4);
+        let checks = stream::iter(checks.collect::<Vec<_>>()).buffered(8);
         checks.collect::<Vec<_>>().await.into_iter().flatten().collect()
     }
 

@@ -3,6 +3,7 @@
 use super::Node;
 use crate::Error;
 use crate::controller::ledger::{Cause, Setback, Stamp};
+use ebbtide_runtime::Boundary;
 use serde::{Deserialize, Serialize};
 use std::fmt::Display;
 
@@ -59,7 +60,7 @@ impl Outlook<'_> {
     }
 
     /// Gives `None` if the data will not come back.
-    pub fn holders_away(&self, what: &str, error: &Error) -> Option<Trouble> {
+    fn holders_away(&self, what: &str, error: &Error) -> Option<Trouble> {
         let (as_of, why) = match error {
             Error::Lost(_) if !self.is_complete() => {
                 (Some(self.roster_stamp), "waiting for nodes that are down")
@@ -71,6 +72,14 @@ impl Outlook<'_> {
             Cause::HoldersAway { as_of },
             format_args!("cannot read {what}: {why}"),
         ))
+    }
+
+    /// An `impatient` job has stopped hoping that the holders will come back.
+    pub fn on_checkpoint(&self, at: Boundary, error: Error, impatient: bool) -> Trouble {
+        self.holders_away("a checkpoint", &error).filter(|_| !impatient).unwrap_or_else(|| {
+            let reason = format!("a checkpoint is lost: {error}");
+            Trouble::setback(Cause::LostCheckpoint(at), reason)
+        })
     }
 
     pub fn on_input(&self, error: Error) -> Trouble {

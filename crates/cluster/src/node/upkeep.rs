@@ -26,7 +26,7 @@ impl Node {
             }
             let start = Instant::now();
             let unsure = upkeep.unsure();
-            let rest = INTERVAL.max(REST_A_LISTING * start.elapsed());
+            let rest = (INTERVAL * self.slack()).max(REST_A_LISTING * start.elapsed());
             if let Ok(unsure) = unsure
                 && let Ok((fates, as_of)) = self.fates(unsure, heard).await
             {

@@ -23,11 +23,12 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use ebbtide_store::FileDisk;
 use std::fs::File;
-use std::io::{self, Write};
+use std::io;
 use std::net::{IpAddr, Ipv4Addr, TcpListener};
 use std::num::NonZeroUsize;
 use std::ops::RangeInclusive;
 use std::os::fd::{AsFd, AsRawFd};
+use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
@@ -139,6 +140,8 @@ impl<'a> Process<'a> {
             TcpListener::bind((ip.unwrap_or(Ipv4Addr::UNSPECIFIED.into()), port))
         };
         let listener = listener.at(format_args!("cannot listen on port {port}"))?;
+        // A whole cluster may call at once. The system lowers this to its own limit.
+        rustix::net::listen(&listener, i32::MAX).map_err(io::Error::from).at(&address)?;
         let address = format!("{host}:{}", listener.local_addr().at(&address)?.port());
         Ok(Self { options, folder: Folder::create(&options.dir)?, listener, address })
     }
@@ -322,17 +325,11 @@ impl Host for System {
 /// Has no name in any folder, so that not even a crash leaves it behind.
 struct Unnamed(File);
 
-impl Write for Unnamed {
-    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.0.write(bytes)
-    }
-
-    fn flush(&mut self) -> io::Result<()> {
-        self.0.flush()
-    }
-}
-
 impl ScratchFile for Unnamed {
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.0.write_all_at(bytes, offset)
+    }
+
     fn path(&self) -> PathBuf {
         format!("/proc/{}/fd/{}", std::process::id(), self.0.as_raw_fd()).into()
     }

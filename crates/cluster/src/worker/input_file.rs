@@ -27,6 +27,11 @@ pub fn paginate(start: usize, bytes: &[u8]) -> Vec<u8> {
     stored
 }
 
+/// Where in the file that part goes.
+pub fn place_of(start: usize) -> u64 {
+    (start / PAGE_BYTES * STORED_PAGE_BYTES) as u64
+}
+
 /// It takes in the page's number, so that no other page will do.
 fn checksum(number: usize, page: &[u8]) -> [u8; 8] {
     XxHash3_64::oneshot_with_seed(number as u64, page).to_le_bytes()

@@ -7,7 +7,7 @@ mod protocol;
 mod ranks;
 mod saver;
 
-pub use input_file::{InputFile, paginate};
+pub use input_file::{InputFile, paginate, place_of};
 pub use prepare::prepare;
 pub use prepared::recall_or_prepare;
 pub use protocol::*;

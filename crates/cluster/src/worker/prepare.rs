@@ -2,13 +2,15 @@
 
 use super::{Portion, Preparation, Prepared};
 use crate::sealed::PROGRAM;
-use crate::{Capacity, Error, Laps, Profile, Result, Vectors, wire};
+use crate::{Capacity, Error, Laps, Profile, Result, Vectors, limits, wire};
 use bytes::Bytes;
 use ebbtide_ir::Program;
-use ebbtide_runtime::{Graph, Job, Size};
+use ebbtide_runtime::{Graph, Job, Size, blocks_read};
+use ebbtide_store::CHUNK_BYTES;
 use rayon::prelude::*;
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
+use std::sync::Arc;
 
 pub fn prepare(preparation: Preparation, cache: &Path) -> Result<Prepared> {
     let Preparation { program, ranks, options, layout, seats } = preparation;
@@ -38,6 +40,7 @@ pub fn prepare(preparation: Preparation, cache: &Path) -> Result<Prepared> {
             bytes: ranks.iter().map(|&rank| job.graph.ranks[rank as usize].bytes).sum(),
             work: ranks.iter().map(|&rank| job.graph.ranks[rank as usize].work).sum(),
             seat,
+            chunks: chunks_read(&program, ranks),
             is_profiled: layout.profile,
             threads: threads.min(ranks.len()),
             pieces: ranks.iter().map(|&rank| (rank, pieces[rank as usize].clone())).collect(),
@@ -56,9 +59,22 @@ pub fn prepare(preparation: Preparation, cache: &Path) -> Result<Prepared> {
     Ok(Prepared { plan, steps, kernels: kernels?, workers, profile, notes })
 }
 
+fn chunks_read(program: &Program, ranks: &[u32]) -> BTreeMap<Arc<str>, BTreeSet<u64>> {
+    const LEN: usize = CHUNK_BYTES / size_of::<f64>();
+    // No larger one can have been uploaded, so its job is about to be refused.
+    let most = limits::BLOB_BYTES as usize / size_of::<f64>();
+    let inputs = program.inputs.par_iter().filter(|(_, ty)| ty.elements() <= most);
+    let of_input = inputs.map(|(name, ty)| {
+        let of_rank =
+            |&rank: &u32| blocks_read(&program.ranks[rank as usize], name, &ty.shape, LEN);
+        (name.clone(), ranks.par_iter().flat_map_iter(of_rank).collect())
+    });
+    of_input.collect()
+}
+
 fn compile(job: &Job, vectors: Vectors, cache: &Path) -> Result<Bytes> {
     let binary = job.source.build(vectors.into(), cache).map_err(super::ranks::from_kernels)?;
-    Ok(wire::encode(&binary))
+    Ok(wire::deflate(&binary))
 }
 
 /// Each seat's ranks, in order. Those that overfill a seat's memory go where there is most room.

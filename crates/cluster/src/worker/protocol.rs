@@ -5,7 +5,7 @@ use crate::{Capacity, Error, JobId, Layout, Profile, Vectors};
 use bytes::Bytes;
 use ebbtide_runtime::{Boundary, Options, Part, Progress};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -111,6 +111,8 @@ pub struct Portion {
     /// The most that its ranks will hold.
     pub bytes: u64,
     pub pieces: BTreeMap<u32, Bytes>,
+    /// By input, the chunks that its ranks read.
+    pub chunks: BTreeMap<Arc<str>, BTreeSet<u64>>,
     pub is_profiled: bool,
 }
 
@@ -126,6 +128,8 @@ pub struct Briefing {
     /// Each worker's `host:port`.
     pub peers: Vec<String>,
     pub delays: Option<u64>,
+    /// How many times as long as usual a link may be silent.
+    pub slack: u32,
     /// The stored checkpoints, in order. The ranks go on from the last.
     pub resume: Vec<Boundary>,
 }

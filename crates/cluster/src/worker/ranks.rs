@@ -93,7 +93,7 @@ pub(super) fn run(
         epoch: briefing.epoch,
         worker: comm::Worker(*worker),
         listener,
-        stall: stall(&peers),
+        stall: stall(&peers) * briefing.slack,
         peers,
         client: settings.credentials.node_tls(&[])?,
         server: settings.credentials.worker_server_tls()?,
@@ -104,7 +104,7 @@ pub(super) fn run(
         let source = Arc::new(InputFile(File::open(path).at(path.display())?));
         Ok((name.clone(), Input { shape: shape.clone(), source }))
     });
-    let kernels: Binary = wire::decode(&briefing.kernels)?;
+    let kernels: Binary = wire::inflate(&briefing.kernels)?;
     let cache = cache.as_ref().and_then(|at| File::options().read(true).write(true).open(at).ok());
     let shelves = cache.as_ref().and_then(|_| tempfile::tempfile_in(&settings.scratch).ok());
     let tools = Tools {

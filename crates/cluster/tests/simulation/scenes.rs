@@ -10,7 +10,10 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub const SCENES: [(&str, fn()); 8] = [
+/// Too costly for many seeds.
+pub const CROWD: &str = "crowd";
+
+pub const SCENES: [(&str, fn()); 9] = [
     ("pause", a_machine_that_was_paused_is_used_again),
     ("cut", a_link_that_was_cut_is_tried_again),
     ("death", a_dead_process_is_noticed_at_once),
@@ -19,6 +22,7 @@ pub const SCENES: [(&str, fn()); 8] = [
     ("growth", no_work_is_given_up_for_more_machines),
     ("drain", drained_machines_can_be_destroyed),
     ("share", long_jobs_make_way_for_another_user),
+    (CROWD, a_large_cluster_is_patient_and_outlives_ten_losses),
 ];
 
 fn a_machine_that_was_paused_is_used_again() {
@@ -148,6 +152,24 @@ fn long_jobs_make_way_for_another_user() {
         while light.status(job, Duration::from_secs(1)).await.stage != Stage::Saved {}
     });
     assert!(now() - start < Duration::from_secs(75), "it took {:?}", now() - start);
+}
+
+fn a_large_cluster_is_patient_and_outlives_ten_losses() {
+    const MACHINES: usize = 260;
+    let mut scene = Scene::new(MACHINES, 3);
+    scene.user.machines = vec![0];
+    let seated = scene.status().nodes.iter().map(|node| machine_at(node)).max().unwrap();
+    scene.storm.hold(Fault::Pause(seated));
+    scene.storm.pass(Duration::from_secs(5));
+    scene.storm.relent();
+    scene.storm.pass(Duration::from_secs(3));
+    assert_eq!(scene.status().recoveries, 0);
+
+    let lost = (3..MACHINES).filter(|&machine| machine != seated).take(9).chain([seated]);
+    lost.for_each(|machine| scene.storm.hold(Fault::Crash(machine)));
+    let start = now();
+    let after = scene.until("a recovery", |status| status.recoveries > 0 && runs_on(status, 3));
+    assert!(after.resumed_from.is_some() && now() - start < Duration::from_secs(12));
 }
 
 fn runs_on(status: &Status, machines: usize) -> bool {

@@ -100,17 +100,14 @@ fn trouble(cache: &MemoryVolume) {
     }
 }
 
-impl Write for File {
-    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.0.shared().workers.files[self.1].write(bytes)
-    }
-
-    fn flush(&mut self) -> io::Result<()> {
-        Ok(())
-    }
-}
-
 impl ScratchFile for File {
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        let mut shared = self.0.shared();
+        let mut file = io::Cursor::new(&mut shared.workers.files[self.1]);
+        file.set_position(offset);
+        file.write_all(bytes)
+    }
+
     fn path(&self) -> PathBuf {
         self.1.to_string().into()
     }

@@ -118,8 +118,12 @@ impl Lab {
     }
 
     pub fn save(&mut self, job: JobId, epoch: Stamp, len: u64) -> Blob {
-        let result =
-            Blob { group: Group { lease: epoch, serial: RESULT_SERIAL }, hash: Hash([0; 32]), len };
+        let result = Blob {
+            group: Group { lease: epoch, serial: RESULT_SERIAL },
+            hash: Hash([0; 32]),
+            len,
+            home: None,
+        };
         let saved = Report::Saved { result, steps: 1, misfit: 0.0 };
         self.apply(Command::Report(job, epoch, saved)).unwrap();
         result

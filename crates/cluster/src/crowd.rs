@@ -1,0 +1,14 @@
+//! What changes when a cluster is large.
+
+/// How many times as long as usual a cluster waits for a sign of life, and between such signs. Among
+/// a thousand machines some are always late, and one false alarm stops a job on all of them. This also
+/// bounds the heartbeats that reach the leader, and the reports that reach a job's lead.
+pub fn slack(nodes: usize) -> u32 {
+    nodes.div_ceil(250).max(1) as u32
+}
+
+/// Two have been synced when a checkpoint counts. A large cluster loses machines by the rack, and
+/// of ten among a hundred, two are more often neighbours than not.
+pub fn checkpoint_copies(nodes: usize) -> usize {
+    if nodes < 64 { 2 } else { 3 }
+}

@@ -1,0 +1,51 @@
+//! A machine is sent only the blocks of an input that its ranks are foreseen to read.
+
+use super::*;
+use ebbtide_ir::{Pick, Span};
+use ebbtide_model::{add_misfit, input, time_loop};
+use std::collections::BTreeSet;
+use std::sync::Mutex;
+
+const SHAPE: [usize; 3] = [3, 70, 101];
+const BLOCK: usize = 1024;
+
+#[derive(Default)]
+struct Spy(Mutex<BTreeSet<u64>>);
+
+impl Source for Spy {
+    fn read(&self, start: usize, into: &mut [f64]) -> std::io::Result<()> {
+        self.0.lock().unwrap().extend((start..start + into.len()).map(|at| (at / BLOCK) as u64));
+        into.fill(1.0);
+        Ok(())
+    }
+}
+
+#[test]
+fn a_rank_reads_the_blocks_that_were_foreseen() {
+    let backwards = Pick::Span(Span { start: 69, step: -33, len: 3 });
+    let rows = [(0..70).into(), (9..12).into(), backwards, Pick::List([40, 5, 41].into())];
+    let columns = [(0..101).into(), (95..101).into(), (7..8).into(), Pick::List([100, 0].into())];
+    for (row, column) in rows.iter().flat_map(|row| columns.iter().map(move |c| (row, c))) {
+        for is_streamed in [false, true] {
+            let picks: [Pick; 3] = [(1..3).into(), row.clone(), column.clone()];
+            let elements = vec![1.0; SHAPE.iter().product()];
+            let case = Case::new(1, &[("x", &SHAPE, &elements)], |_| {
+                let x = input("x");
+                match is_streamed {
+                    true => {
+                        time_loop(3, (), |(), n| add_misfit(x.read_picks(Some(n), &picks[1..])))
+                    }
+                    false => add_misfit(x.read_picks(None, &picks)),
+                }
+            });
+            let spy = Arc::new(Spy::default());
+            let inputs = [("x".into(), Input { shape: SHAPE.into(), source: spy.clone() })].into();
+            run(&case.program, &inputs, &case.options, &Local::default()).unwrap();
+            let foreseen = blocks_read(&case.program.ranks[0], "x", &SHAPE, BLOCK);
+            let read = spy.0.lock().unwrap();
+            // A run of a streamed record may be rounded out into the next block at either end.
+            let is_near = |block: &u64| read.iter().any(|other| other.abs_diff(*block) <= 1);
+            assert!(read.is_subset(&foreseen) && foreseen.iter().all(is_near), "{picks:?}");
+        }
+    }
+}
