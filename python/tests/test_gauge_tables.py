@@ -41,6 +41,9 @@ def read(tmp_path):
 SAME = {
     "clean": CLEAN,
     "bom and crlf": changed("\n", "\r\n").encode("utf-8-sig"),
+    "minus sign": changed("-1.5", "\u22121.5"),
+    "semicolons": changed(",", ";"),
+    "headings in a note": "# " + CLEAN,
     "old mac": changed("\n", "\r"),
     "windows-1252": CLEAN.encode("cp1252"),
     "utf-16 with tabs": changed(",", "\t").encode("utf-16"),
@@ -110,8 +113,9 @@ def test_workbooks_and_data_frames(read, tmp_path):
         (changed("time", "Zeit"), "`Zeit`.* name one `time`"),
         (changed("lon", "level"), "could both be `eta`"),
         ("time,level\n", "no readings"),
+        ("1933,4,12,1\n#N/A,4,13,2\n1933,4,14,3\n", "line 2.* not a date"),
         ("", "is empty"),
-        (bytes(range(256)), "gauges.csv: "),
+        (bytes(range(256)), "gauges.csv: it is not text"),
     ],
     ids=lambda value: value if "\n" not in str(value) and len(value) < 70 else "",
 )
@@ -156,6 +160,8 @@ def test_noos_has_its_place_and_zone_in_notes(read):
 def test_dates_over_three_columns_with_no_headings(read):
     table = read("1933,4,12,2000\n1933,4,13,-32767\n1933,4,14,2100\n", units="mm", datum="mean")
     assert table["time"].dt.day.tolist() == [12, 14]
+    assert table["mean_over"].tolist() == 2 * [pd.Timedelta(days=1)]
+    pd.testing.assert_frame_equal(eb.read_gauges(table), table)
     np.testing.assert_allclose(table["eta"], [-0.05, 0.05])
 
 

@@ -183,6 +183,31 @@ def test_each_uneven_reading_counts_once_at_its_nearest_step(forward):
         assert_allclose(result.misfit, 0.5 * np.nansum(np.square(errors)) / 0.05**2, rtol=1e-13)
 
 
+@pytest.mark.parametrize(("nx", "ny", "ranks"), [(18, 18, 3), (64, 40, 2)])
+def test_dates_alone_are_compared_with_daily_means(gradient, tmp_path, nx, ny, ranks):
+    dt, day = 25.0, 3456
+    case = Case(nx=nx, ny=ny, nz=1, steps=2 * day + 200, gauges=2)
+    sea = make_inputs(case) | {"dt": dt, "gauge_series": True}
+    daily, instant = (f"{y},{x}" for y, x in zip(sea["gauge_y"], sea["gauge_x"], strict=True))
+    (tmp_path / "daily.csv").write_text(
+        "y,x,date,level\n" + "".join(f"{daily},2024-01-0{d},0.{d}\n" for d in range(1, 5))
+    )
+    (tmp_path / "instant.csv").write_text(f"y,x,time,level\n{instant},2024-01-02 00:00,0.5\n")
+    tables = [tmp_path / "daily.csv", tmp_path / "instant.csv"]
+    result = gradient(coastal, placed(sea, tables, start="2024-01-01 23:00"), ranks=ranks)
+
+    series, midnight = result.outputs["gauge_eta"].values, 144
+    means = series[midnight : midnight + 2 * day, 0].reshape(2, day).mean(axis=1)
+    errors = [*(means - [0.2, 0.3]), series[midnight - 1, 1] - 0.5]
+    assert_allclose(result.misfit, 0.5 * np.square(errors).sum() / 0.05**2, rtol=1e-12)
+
+
+def test_the_gradient_of_means(cluster):
+    inputs = placed(table=TABLE.assign(time=TABLE.time - pd.Timedelta(minutes=4)), mean_over="4min")
+    options = {"wrt": "log_drag", "cluster": cluster, "interpret": True, "progress": False}
+    assert eb.check_gradient(coastal, inputs, ranks=3, **options).passed
+
+
 def test_a_gap_weighs_as_little_as_a_gauge_that_is_left_out(run, expected):
     gaps = placed(table=TABLE.assign(eta=TABLE.eta.mask(TABLE.station == "B")))
     gaps["observed_salt"] = gaps.observed_salt.where(gaps.reading_gauge != 1)

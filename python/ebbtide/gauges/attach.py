@@ -18,7 +18,7 @@ POSITIONS = {
     True: {"lat": "gauge_lat", "lon": "gauge_lon"},
     False: {"y": "gauge_northing", "x": "gauge_easting"},
 }
-REPLACED = ("gauge_y", "gauge_x", "observe_every", "reading_", "observed_")
+REPLACED = ("gauge_y", "gauge_x", "gauge_mean_over", "observe_every", "reading_", "observed_")
 
 
 def with_gauges(
@@ -66,6 +66,9 @@ def with_gauges(
         },
         {"gauge": np.array(names, str)},
     )
+    if "mean_over" in gauges:
+        seconds = gauges["mean_over"].dt.total_seconds().to_numpy()
+        new["gauge_mean_over"] = "gauge", seconds, {"units": "s"}
     for name in readings.columns.difference(KEYS):
         units = {"units": "m"} if name == "eta" else {}
         new[f"observed_{name}"] = "reading", readings[name].to_numpy(float), units

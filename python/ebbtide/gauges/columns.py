@@ -1,173 +1,147 @@
-"""What a table's columns hold, from their headings."""
+"""A table's columns, by what they hold."""
 
 import re
-from collections.abc import Mapping, Sequence
-from typing import Any, NamedTuple
+from collections.abc import Mapping
+from functools import reduce
+from pathlib import Path
 
+import numpy as np
 import pandas as pd
 
 from ebbtide.errors import InputError
-from ebbtide.gauges.sheet import Sheet, is_gap, usual_width
-from ebbtide.units import METRES
+from ebbtide.gauges.headings import Heading, listed, renamed, slug
+from ebbtide.gauges.layout import under_headings
+from ebbtide.gauges.sheet import decimal_mark, numbers, read_sheet, refuse
+from ebbtide.gauges.table import Table, TableOptions
+from ebbtide.gauges.times import are_dates, durations, parse_times
+from ebbtide.units import SECONDS
 
-# Where several columns could serve as `station`, the first of these that fits is taken.
-ROLES = [
-    ("station", r"(station|gauge|gage|site)(_?name)?"),
-    ("station", r"name|location"),
-    ("station", r"(station|gauge|gage|site)_?(id|code|no|number)|id"),
-    ("lat", r"lat(itude)?"),
-    ("lon", r"lon(g|gitude)?|lng"),
-    ("y", r"y|northing|row"),
-    ("x", r"x|easting|col(umn)?"),
-    ("time", r"time|date_?(and_)?time|time_?stamp|t"),
-    ("date", r"date"),
-    ("year", r"year|yyyy|yr"),
-    ("month", r"month|mon"),
-    ("day", r"day|dd"),
-    ("hour", r"hour|hh|hr"),
-    ("minute", r"minute|min"),
-    ("second", r"second|sec|ss"),
-    ("zone", r"(time_?)?zone|tz"),
-    ("units", r"units?"),
-    ("eta", r"eta|zeta|ssh|wl|(water_?|sea_?|tide_)?level|(sea_surface|water|tide)_height"),
-    ("salt", r"salt|sal|salinity"),
-]
-TIME_ROLES = {"time", "date", "year", "month", "day", "hour", "minute", "second"}
-SUFFIXES = {*METRES, "s", "seconds", "hours", "days", "utc", "gmt", "local", "psu", "deg"}
+PLACES = ["lat", "lon", "y", "x"]
+PATTERN = re.compile(r"\b(?:[ymdhs]{2,}|iso ?8601)\b[-/.:, ]*", re.IGNORECASE)
 
 
-class Heading(NamedTuple):
-    """`Water Level (cm)` has the name `water_level`, the unit `cm` and the role `eta`."""
+class Columns:
+    """A table's columns by their roles, and what its notes say."""
 
-    name: str
-    unit: str
-    role: str | None
-    precedence: int = 0
-
-    @staticmethod
-    def of(text: Any) -> "Heading":
-        name, *rest = re.split(r"[(\[]", str(text), maxsplit=1)
-        name, unit = slug(name), "".join(rest).strip(")] ")
-        stem, _, suffix = name.rpartition("_")
-        spellings = [(name, unit), *([(stem, suffix)] if suffix in SUFFIXES else [])]
-        for spelling, its_unit in spellings:
-            for precedence, (role, pattern) in enumerate(ROLES):
-                if re.fullmatch(pattern, spelling):
-                    return Heading(spelling, its_unit, role, precedence)
-        return Heading(name, unit, None)
-
-
-def slug(text: Any) -> str:
-    return re.sub(r"[\W_]+", "_", str(text).casefold()).strip("_")
-
-
-def renamed(headings: Sequence[Any], columns: Mapping[str, str]) -> list[Heading]:
-    """A column that the user has named keeps its unit, and is the only one in its role."""
-    wanted = {slug(old): Heading.of(new) for old, new in columns.items()}
-    taken = {heading.role for heading in wanted.values()}
-    found = []
-    for text in headings:
-        old = Heading.of(text)
-        new = wanted.pop(slug(text), None) or wanted.pop(old.name, None)
-        if new:
-            found.append(new._replace(unit=new.unit or old.unit, role=new.role or new.name))
+    def __init__(self, table: Table, options: TableOptions) -> None:
+        columns, notes, self.separator = options.get("columns") or {}, [], None
+        if isinstance(table, pd.DataFrame):
+            is_indexed = any(table.index.names) or table.index.dtype.kind in "mM"
+            rows = table.rename_axis([name or "time" for name in table.index.names])
+            rows = rows.reset_index(drop=not is_indexed).rename_axis("row")
+            rows = rows if isinstance(columns, Mapping) else rows.set_axis(list(columns), axis=1)
         else:
-            found.append(old._replace(role=None) if old.role in taken else old)
-    for name in wanted:
-        raise InputError(f"it has no column `{name}`, only {listed(headings)}")
-    return found
+            sheet = read_sheet(Path(table))
+            rows, notes, self.separator = under_headings(sheet, columns), *sheet[1:]
+        pairs = (note.partition(":") for note in notes)
+        self.notes = {slug(key): value.strip() for key, _, value in pairs}
+        self.texts, self.index = list(rows.columns), rows.index
+        headings = renamed(self.texts, columns if isinstance(columns, Mapping) else {})
+        self.unknown: list[tuple[Heading, pd.Series]] = []
+        self.known: dict[str, tuple[Heading, pd.Series]] = {}
+        for i, heading in sorted(enumerate(headings), key=lambda pair: pair[1].precedence):
+            column = rows.iloc[:, i]
+            if column.dtype == object:
+                column = column.map(lambda cell: str(cell).strip(), na_action="ignore")
+            if heading.role is None:
+                self.unknown.append((heading, column))
+            elif heading.role not in self.known:
+                self.known[heading.role] = heading, column
+            elif heading.role != "station":
+                both = listed([self[heading.role].name, column.name])
+                raise InputError(
+                    f"the columns {both} could both be `{heading.role}`: choose with `columns`"
+                )
+
+    def __contains__(self, role: str) -> bool:
+        return role in self.known
+
+    def __getitem__(self, role: str) -> "pd.Series":
+        return self.known[role][1]
+
+    def unit(self, role: str) -> str:
+        return self.known[role][0].unit
+
+    def positions(self, decimal: str) -> pd.DataFrame:
+        pair = ["lat", "lon"] if "lat" in self or "lon" in self else ["y", "x"]
+        if (pair[0] in self) != (pair[1] in self):
+            raise InputError(f"it must have both `{pair[0]}` and `{pair[1]}`: {listed(self.texts)}")
+        found = {role: self._degrees(role, decimal) for role in pair if role in self}
+        return pd.DataFrame(found, self.index)
+
+    def _degrees(self, role: str, decimal: str) -> "pd.Series":
+        """`124.2 W` is -124.2, and so is 124.2 under the heading `lon (W)`."""
+        column, side = self[role], pd.Series("", self.index)
+        if not pd.api.types.is_numeric_dtype(column):
+            parts = column.str.extract(r"^(.*\d)\s*°?\s*([NSEW]?)$")
+            column, side = parts[0].fillna(column).rename(column.name), parts[1].fillna("")
+        is_reversed = re.search(r"(^|[^a-z])(s|w|south|west)$", self.unit(role).lower())
+        values = numbers(column, decimal)
+        values = values.mask(side.isin(["S", "W"]) | ((side == "") & bool(is_reversed)), -values)
+        limit = {"lat": 90, "lon": 360}.get(role, np.inf)
+        if (beyond := values.abs() > limit).any():
+            refuse(self[role], beyond, f"is beyond {limit} degrees. Are the columns swapped?")
+        return values
+
+    def decimal(self, given: str | None, quantities: "list[pd.Series]") -> str:
+        if given not in (None, ".", ","):
+            raise InputError(f"`decimal` is `{given}`, but must be '.' or ','")
+        places = [self[role] for role in PLACES if role in self]
+        counts = [self["time"]] if "time" in self and _count_of(self.unit("time")) else []
+        others = [column for _, column in self.unknown]
+        return given or decimal_mark([*places, *quantities, *counts], others, self.separator)
+
+    def times(
+        self, rows: "pd.Series", stations: "pd.Series", decimal: str, options: TableOptions
+    ) -> pd.DataFrame:
+        """The `time` of some rows, and `mean_over` if they are means."""
+        # A heading may hold a count's unit, a zone, or only a pattern such as `yyyy-mm-dd`.
+        stated = [self.unit(role) for role in ("time", "date") if role in self]
+        unit = next(filter(_count_of, stated), "")
+        zones = [PATTERN.sub("", text).strip() for text in stated if text != unit]
+        zones += [self.notes.get(key, "") for key in ("timezone", "time_zone")]
+        day_first = options.get("day_first")
+        order = re.search(r"\b(dd\Wmm|mm\Wdd)\Wyy", " ".join(stated).lower())
+        if day_first is None and order:
+            day_first = order[1].startswith("d")
+        zone, stamps = options.get("zone") or next(filter(None, zones), None), self._stamps(rows)
+        times = parse_times(
+            stamps, stations=stations, unit=unit, zone=zone, day_first=day_first, decimal=decimal
+        ).to_frame("time")
+
+        span = options.get("mean_over")
+        if span is None and "mean_over" in self:
+            span = self["mean_over"][rows]
+        if span is None and not unit and are_dates(stamps):
+            span = "1 day"
+        return times if span is None else times.assign(mean_over=durations(span))
+
+    def _stamps(self, rows: "pd.Series") -> "pd.Series":
+        """One text for each row, however many columns its time is spread over."""
+
+        def text(role: str) -> "pd.Series":
+            whole = self[role][rows].astype(str).str.replace(r"\.0$| 00:00:00$", "", regex=True)
+            return whole.str.zfill(2) if role in ("minute", "second") else whole
+
+        def joined(roles: list[str], separator: str) -> "pd.Series":
+            return reduce(lambda a, b: (a + separator + b).rename(a.name), map(text, roles))
+
+        if {"year", "month", "day"} <= self.known.keys():
+            pieces = [joined(["year", "month", "day"], "-")]
+        elif "date" in self:
+            pieces = [text("date") if {"time", "hour"} & self.known.keys() else self["date"][rows]]
+        elif "time" in self:
+            pieces = []
+        else:
+            raise InputError(f"it needs a date, or a year, month and day: {listed(self.texts)}")
+        if "time" in self:
+            pieces.append(self["time"][rows])
+        elif "hour" in self:
+            pieces.append(joined([key for key in ("hour", "minute", "second") if key in self], ":"))
+        if "zone" in self:
+            pieces.append(self["zone"][rows].fillna(""))
+        return reduce(lambda a, b: (a.astype(str) + " " + b.astype(str)).rename(a.name), pieces)
 
 
-def listed(headings: Any) -> str:
-    return ", ".join(f"`{heading}`" for heading in headings)
-
-
-def under_headings(sheet: Sheet, columns: Mapping[str, str] | Sequence[str]) -> pd.DataFrame:
-    """The rows of data, without the titles above them, and with a heading for each column."""
-    cells = sheet.cells.rename_axis("line")
-    known = {slug(name) for name in columns} if isinstance(columns, Mapping) else set()
-    filled = cells != ""
-    begins_with_digit = cells.head(200).apply(lambda column: column.str.match(r"[-+\u2212]?\.?\d"))
-
-    def score(row: Sequence[str]) -> int:
-        return sum(bool(Heading.of(text).role or slug(text) in known) for text in row if text)
-
-    # Data begins at the first row that is about as full as most, and has two numbers or dates.
-    is_data = (begins_with_digit.sum(axis=1) >= 2) & (cells.head(200).apply(score, axis=1) == 0)
-    is_data |= (
-        begins_with_digit.any(axis=1)
-        & cells.head(200).apply(_has_a_date, axis=1)
-        & (filled.head(200).sum(axis=1) >= max(usual_width(cells) - 1, 2))
-    )
-    above = cells.head(int(is_data.argmax()) if is_data.any() else 1)
-    notes = [re.split(r"\s+" if sheet.separator == " " else r"[\t;|,]", n) for n in sheet.notes]
-    header = max(above.index[::-1], key=lambda line: score(above.loc[line]), default=None)
-    rows = cells.iloc[len(above) :]
-    width = int(filled.iloc[len(above) :].any().sum())
-
-    if not isinstance(columns, Mapping):
-        rows = rows.loc[:, (rows != "").any()]
-        if len(columns) != width:
-            raise InputError(f"it has {width} columns, but `columns` names {len(columns)}")
-        return rows.set_axis(list(columns), axis=1)
-    if header is not None and (score(above.loc[header]) or filled.loc[header].sum() >= width):
-        return _headed(cells, header, len(above), sheet.separator)
-    rows = rows.loc[:, (rows != "").any()]
-    if notes and len(notes[-1]) == width and score(notes[-1]):
-        return rows.set_axis(notes[-1], axis=1)
-    return rows.set_axis(_unheaded(rows), axis=1)
-
-
-def _has_a_date(row: "pd.Series") -> bool:
-    return any(re.match(r"\d+[-/.]\w+[-/.]\d+|\d{8}", text) for text in row)
-
-
-def _headed(cells: pd.DataFrame, header: int, first: int, separator: str | None) -> pd.DataFrame:
-    headings, rows = cells.loc[header], cells.iloc[first:]
-    # Tables from ERDDAP, among others, have their units in a row below the headings.
-    for _, below in cells.iloc[:first].loc[header + 1 :].iterrows():
-        if below.str.match(r"[-+]?\d").any():
-            rows = cells.loc[below.name :]
-            break
-        if not below.str.fullmatch("[-=: ]*").all():
-            units = below.str.strip("()[]")
-            headings = headings.where(units == "", headings + " (" + units + ")")
-    rows = rows[(rows != cells.loc[header]).any(axis=1)]  # Joined files repeat their headings.
-    spill = rows.loc[:, headings == ""]
-    last = headings[headings != ""].index[-1]
-    if separator == " " and (headings != "").sum() + 1 == usual_width(rows):
-        for column in rows.columns[1:][rows.iloc[0, 1:].str.match(r"\d\d?:\d\d")][:1]:
-            at = rows.columns.get_loc(column)
-            stamp = rows.iloc[:, at - 1] + " " + rows[column]
-            rows = rows.assign(**{"_": ""}).drop(columns=column)
-            rows.iloc[:, at - 1] = stamp
-            rows, spill = rows.set_axis(cells.columns, axis=1), spill.iloc[:0]
-    if (extra := (spill.loc[:, spill.columns > last] != "").any(axis=1)).any():
-        raise InputError(
-            f"line {extra.idxmax()} has more cells than the table has headings. Is there a decimal "
-            "comma between commas, or a name with a space between spaces?"
-        )
-    rows = rows.loc[:, headings != ""].set_axis(list(headings[headings != ""]), axis=1)
-    if separator == " " and (short := (rows == "").any(axis=1)).any() and rows.shape[1] > 2:
-        raise InputError(
-            f"line {short.idxmax()} has too few cells, and between spaces it is unclear which is "
-            "missing: write NaN for it"
-        )
-    return rows
-
-
-def _unheaded(rows: pd.DataFrame) -> list[str]:
-    """With no headings, a table can only be one station's times and levels."""
-    width, first = rows.shape[1], rows.iloc[0].tolist()
-    if width == 2:
-        return ["time", "eta"]
-    if width == 3 and ":" in first[1]:
-        return ["date", "time", "eta"]
-    is_whole = all(rows[column].str.fullmatch(r"\d{1,4}").all() for column in rows.columns[:-1])
-    is_level = not rows.iloc[:, -1][~is_gap(rows.iloc[:, -1])].empty
-    if 4 <= width <= 7 and is_whole and is_level and len(first[0]) == 4:
-        return [*["year", "month", "day", "hour", "minute", "second"][: width - 1], "eta"]
-    raise InputError(
-        f"its {width} columns have no headings that are known: name them with `columns`, such as "
-        "station, lat, lon, time and eta"
-    )
+def _count_of(unit: str) -> bool:
+    return unit.partition(" since ")[0].lower() in SECONDS

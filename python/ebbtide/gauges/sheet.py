@@ -3,22 +3,22 @@
 import csv
 import io
 import re
-from collections import Counter
-from collections.abc import Iterable
 from itertools import zip_longest
 from pathlib import Path
 from typing import Any, NamedTuple, NoReturn
 
-import charset_normalizer
 import numpy as np
 import pandas as pd
+from bs4 import UnicodeDammit
 
 from ebbtide.errors import InputError
 
-GAPS = r"|-+|\.|\?|\*+|nan|nat|#?n/?a|n\.a\.|null|none|missing|#\w+[!?]|#div/0!"
+FAILED_FORMULA = r"#N/A|#DIV/0!|#[A-Z]+[!?]"
+GAPS = rf"|-+|\.|\?|\*+|nan|nat|n/?a|n\.a\.|null|none|missing|{FAILED_FORMULA}"
+NOTE = re.compile(rf"\s*(?!{FAILED_FORMULA})#")
 # The separators that are least likely to be part of a value come first.
 SEPARATORS = "\t;|,"
-ENCODINGS = ["utf_8", "utf_16", "utf_16_le", "utf_16_be", "utf_32", "cp1252", "latin_1"]
+MOST_COLUMNS = 2000
 
 
 class Sheet(NamedTuple):
@@ -31,17 +31,35 @@ class Sheet(NamedTuple):
 
 def read_sheet(path: Path) -> Sheet:
     try:
-        if path.suffix.lower() == ".xlsx":
-            cells = pd.read_excel(path, header=None, dtype=str, keep_default_na=False)
-            return Sheet(_tidy(cells.set_axis(cells.index + 1)), [], None)
-        text = charset_normalizer.from_bytes(path.read_bytes(), cp_isolation=ENCODINGS).best()
+        content = path.read_bytes()
+    except OSError as error:
+        raise InputError(f"it cannot be read: {error.strerror}") from error
+    return _from_workbook(content) if path.suffix.lower() == ".xlsx" else _from_text(content)
+
+
+def _from_workbook(content: bytes) -> Sheet:
+    try:
+        plainly = {"header": None, "dtype": str, "keep_default_na": False}
+        sheets = pd.read_excel(io.BytesIO(content), None, engine="openpyxl", **plainly)
     except Exception as error:
-        raise InputError(f"it cannot be read: {getattr(error, 'strerror', error)}") from error
-    if text is None:
+        raise InputError(f"it cannot be read as a workbook: {error}") from error
+    tables = [name for name, cells in sheets.items() if min(cells.shape) > 1] or list(sheets)[:1]
+    if len(tables) > 1:
+        raise InputError(
+            f"the sheets {', '.join(tables)} each hold a table: save one as CSV, or give "
+            "`pandas.read_excel(path, sheet_name)`"
+        )
+    cells = sheets[tables[0]]
+    return Sheet(_tidy(cells.set_axis(cells.index + 1)), [], None)
+
+
+def _from_text(content: bytes) -> Sheet:
+    text = UnicodeDammit(content, user_encodings=["utf-8", "windows-1252"]).unicode_markup or ""
+    if "\0" in text:
         raise InputError("it is not text: save it as CSV in UTF-8, or as .xlsx")
-    lines = io.StringIO(str(text).lstrip("\ufeff").rstrip("\x1a"), newline=None).readlines()
-    notes = [line.strip("# \t\n") for line in lines if line.lstrip().startswith("#")]
-    lines = ["\n" if re.match(r'\s*#|"?sep=', line) else line for line in lines]
+    lines = io.StringIO(text.lstrip("\ufeff").rstrip("\x1a"), newline=None).readlines()
+    notes = [line.strip("# \t\n") for line in lines if NOTE.match(line)]
+    lines = ["\n" if NOTE.match(line) or re.match('"?sep=', line) else line for line in lines]
     separator = _separator([line for line in lines if line.strip()])
     if separator == " ":
         lines = [" ".join(line.split()) for line in lines]
@@ -50,6 +68,8 @@ def read_sheet(path: Path) -> Sheet:
         rows = [(reader.line_num, row) for row in reader]
     except csv.Error as error:
         raise InputError(f"line {reader.line_num}: {error}. Is a quote left open?") from error
+    if widest := next((line for line, row in rows if len(row) > MOST_COLUMNS), None):
+        raise InputError(f"line {widest} has more than {MOST_COLUMNS} cells")
     columns = zip_longest(*(row for _, row in rows), fillvalue="")
     cells = pd.DataFrame(dict(enumerate(columns)), [line for line, _ in rows])
     return Sheet(_tidy(cells), notes, separator)
@@ -71,10 +91,6 @@ def _tidy(cells: pd.DataFrame) -> pd.DataFrame:
     return cells.loc[filled.any(axis=1), filled.any(axis=0)]
 
 
-def usual_width(cells: pd.DataFrame) -> int:
-    return (cells != "").sum(axis=1).mode().max()
-
-
 def is_gap(column: "pd.Series") -> "pd.Series":
     return column.isna() | column.astype(str).str.fullmatch(GAPS, case=False)
 
@@ -86,29 +102,27 @@ def refuse(column: "pd.Series", where: Any, why: str) -> NoReturn:
     raise InputError(f"{row}: `{column.iloc[first]}` in the column `{column.name}` {why}")
 
 
-def decimal_mark(columns: "Iterable[pd.Series]", separator: str | None) -> str:
+def decimal_mark(
+    needed: "list[pd.Series]", others: "list[pd.Series]", separator: str | None
+) -> str:
     """`1,234` is read by the numbers around it, since `1,5` and `0.125` can be read in one way."""
-    texts = [column for column in columns if not pd.api.types.is_numeric_dtype(column)]
-    clear: Counter[str] = Counter()
-    unclear = {}
-    for column in texts:
-        for mark in ".,":
-            has_it = column.str.fullmatch(rf"[^{mark}]*[{mark}]\d+([eE]\S+)?", na=False)
-            could_group = column.str.fullmatch(rf"\D?[1-9]\d{{0,2}}[{mark}]\d{{3}}", na=False)
-            if (has_it & ~could_group).any():
-                clear[mark] += (has_it & ~could_group).sum()
-            elif could_group.any():
-                unclear[mark] = column, could_group
-    if clear:
-        return clear.most_common(1)[0][0]
-    usual = "," if separator == ";" else "."
-    for mark in unclear.keys() - {usual}:
-        refuse(
-            *unclear[mark],
-            f"may have a decimal mark or a separator of thousands: give `decimal` as '{mark}' or "
-            f"'{usual}'",
-        )
-    return usual if unclear else "."
+
+    def matching(columns: "list[pd.Series]", pattern: str) -> "list[tuple[pd.Series, pd.Series]]":
+        texts = (column for column in columns if pd.api.types.is_string_dtype(column.dropna()))
+        return [(column, column.str.fullmatch(pattern, na=False)) for column in texts]
+
+    grouping = r"\D?[1-9]\d{{0,2}}[{0}]\d{{3}}"
+    plain = rf"(?!{grouping}$)\D?(\d+[^{{0}}\d])*\d*[{{0}}]\d+([eE]\S+|\W*[NSEW])?"
+    for columns in (needed, others):
+        counts = {m: sum(hit.sum() for _, hit in matching(columns, plain.format(m))) for m in ".,"}
+        if any(counts.values()):
+            return max(counts, key=counts.__getitem__)
+    usual, unusual = ",." if separator == ";" else ".,"
+    for column, unclear in matching(needed, grouping.format(unusual)):
+        if unclear.any():
+            why = "may have a decimal mark or a separator of thousands: give `decimal`, '.' or ','"
+            refuse(column, unclear, why)
+    return usual
 
 
 def numbers(column: "pd.Series", decimal: str) -> "pd.Series":

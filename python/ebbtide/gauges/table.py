@@ -9,7 +9,7 @@ if TYPE_CHECKING:
 
 Table: TypeAlias = "str | os.PathLike[str] | pandas.DataFrame"
 #: The columns that say whose a reading is, where and when. All others are quantities.
-KEYS = ["station", "lat", "lon", "y", "x", "time"]
+KEYS = ["station", "lat", "lon", "y", "x", "time", "mean_over"]
 
 
 class TableOptions(TypedDict, total=False):
@@ -27,6 +27,8 @@ class TableOptions(TypedDict, total=False):
     datum: float | str | None
     #: The zone of the times that state none. The default is UTC.
     zone: str | None
+    #: How long each reading is a mean over, from its time on. Dates alone are daily means.
+    mean_over: Any
     day_first: bool | None
     decimal: str | None
     #: The numbers that stand for a gap.
@@ -40,7 +42,7 @@ def read_gauges(
 
     The columns are `station`, its `lat` and `lon` or `y` and `x` if they are known, `time` in UTC,
     and the quantities: `eta` for a level in metres, and `salt`. Gaps are left out, or are NaN
-    beside another quantity's reading.
+    beside another quantity's reading. Means have `mean_over`, and the time at which they begin.
     """
     from ebbtide.gauges.tidy import is_table, joined, tidied
 

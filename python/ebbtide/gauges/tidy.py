@@ -2,7 +2,7 @@
 
 import os
 import re
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
@@ -11,13 +11,12 @@ import numpy as np
 import pandas as pd
 
 from ebbtide.errors import InputError
-from ebbtide.gauges.columns import TIME_ROLES, Heading, listed, renamed, slug, under_headings
-from ebbtide.gauges.sheet import decimal_mark, numbers, read_sheet, refuse
+from ebbtide.gauges.columns import PLACES, Columns
+from ebbtide.gauges.headings import TIME_ROLES, listed, slug
+from ebbtide.gauges.sheet import numbers, refuse
 from ebbtide.gauges.table import KEYS, Table, TableOptions
-from ebbtide.gauges.times import parse_times
-from ebbtide.units import METRES, SECONDS
+from ebbtide.units import METRES
 
-PLACES = ["lat", "lon", "y", "x"]
 NOT_QUANTITIES = {*KEYS, *TIME_ROLES, "zone", "units"}
 # Archives write these for a gap. They count as one only far from a station's other values.
 SENTINELS = r"9{2,}(\.9*)?|3276[78]\.?|8{3,}\.?|214748364[78]\.?"
@@ -35,76 +34,6 @@ def naming(table: Table) -> Iterator[None]:
     except InputError as error:
         name = "the table" if isinstance(table, pd.DataFrame) else os.fspath(table)
         raise InputError(f"{name}: {error}") from error.__cause__
-
-
-class Columns:
-    """A table's columns by their roles, and what its notes say."""
-
-    def __init__(self, table: Table, options: TableOptions) -> None:
-        columns, notes, self.separator = options.get("columns") or {}, [], None
-        if isinstance(table, pd.DataFrame):
-            is_indexed = any(table.index.names) or table.index.dtype.kind in "mM"
-            rows = table.rename_axis([name or "time" for name in table.index.names])
-            rows = rows.reset_index(drop=not is_indexed).rename_axis("row")
-            rows = rows if isinstance(columns, Mapping) else rows.set_axis(list(columns), axis=1)
-        else:
-            sheet = read_sheet(Path(table))
-            rows, notes, self.separator = under_headings(sheet, columns), *sheet[1:]
-        pairs = (note.partition(":") for note in notes)
-        self.notes = {slug(key): value.strip() for key, _, value in pairs}
-        self.texts, self.index = list(rows.columns), rows.index
-        headings = renamed(self.texts, columns if isinstance(columns, Mapping) else {})
-        self.unknown: list[tuple[Heading, pd.Series]] = []
-        self.known: dict[str, tuple[Heading, pd.Series]] = {}
-        for i, heading in sorted(enumerate(headings), key=lambda pair: pair[1].precedence):
-            column = rows.iloc[:, i]
-            if column.dtype == object:
-                column = column.map(lambda cell: str(cell).strip(), na_action="ignore")
-            if heading.role is None:
-                self.unknown.append((heading, column))
-            elif heading.role not in self.known:
-                self.known[heading.role] = heading, column
-            elif heading.role != "station":
-                both = listed([self[heading.role].name, column.name])
-                raise InputError(
-                    f"the columns {both} could both be `{heading.role}`: choose with `columns`"
-                )
-
-    def __contains__(self, role: str) -> bool:
-        return role in self.known
-
-    def __getitem__(self, role: str) -> "pd.Series":
-        return self.known[role][1]
-
-    def unit(self, role: str) -> str:
-        return self.known[role][0].unit
-
-    def positions(self, decimal: str) -> pd.DataFrame:
-        pair = ["lat", "lon"] if "lat" in self or "lon" in self else ["y", "x"]
-        if (pair[0] in self) != (pair[1] in self):
-            raise InputError(f"it must have both `{pair[0]}` and `{pair[1]}`: {listed(self.texts)}")
-        found = {role: self._degrees(role, decimal) for role in pair if role in self}
-        return pd.DataFrame(found, self.index)
-
-    def _degrees(self, role: str, decimal: str) -> "pd.Series":
-        """`124.2 W` is -124.2, and so is 124.2 under the heading `lon (W)`."""
-        column, side = self[role], pd.Series("", self.index)
-        if not pd.api.types.is_numeric_dtype(column):
-            parts = column.str.extract(r"^(.*\d)\s*°?\s*([NSEW]?)$")
-            column, side = parts[0].fillna(column).rename(column.name), parts[1].fillna("")
-        is_reversed = re.search(r"(^|[^a-z])(s|w|south|west)$", self.unit(role).lower())
-        values = numbers(column, decimal)
-        values = values.mask(side.isin(["S", "W"]) | ((side == "") & bool(is_reversed)), -values)
-        limit = {"lat": 90, "lon": 360}.get(role, np.inf)
-        if (beyond := values.abs() > limit).any():
-            refuse(self[role], beyond, f"is beyond {limit} degrees. Are the columns swapped?")
-        return values
-
-    def decimal(self, given: str | None, quantities: "list[pd.Series]") -> str:
-        if given not in (None, ".", ","):
-            raise InputError(f"`decimal` is `{given}`, but must be '.' or ','")
-        places = [self[role] for role in PLACES if role in self]
-        return given or decimal_mark([*places, *quantities], self.separator)
 
 
 def tidied(table: Table, options: TableOptions) -> pd.DataFrame:
@@ -136,8 +65,8 @@ def tidied(table: Table, options: TableOptions) -> pd.DataFrame:
         if not is_read.any():
             raise InputError("it has no readings, only gaps")
         first = next(iter(parts.values()))
-        times = _times(columns, is_read, first["station"], decimal, options)
-        readings = pd.concat([part[is_read].assign(time=times) for part in parts.values()])
+        times = columns.times(is_read, first["station"], decimal, options)
+        readings = pd.concat([part[is_read].join(times) for part in parts.values()])
         readings = readings.dropna(subset=quantities, how="all")
         return _located(readings, columns, stations, options)
 
@@ -238,52 +167,6 @@ def _in_metres(
     return (levels - datum) * factor
 
 
-def _times(
-    columns: Columns, rows: Any, stations: "pd.Series", decimal: str, options: TableOptions
-) -> "pd.Series":
-    def text(role: str) -> Any:
-        whole = columns[role][rows].astype(str).str.removesuffix(".0")
-        return whole.str.zfill(2) if role in ("minute", "second") else whole
-
-    clock = [text(role) for role in ("hour", "minute", "second") if role in columns]
-    clock = [clock[0].str.cat(clock[1:], sep=":")] if len(clock) > 1 else clock
-    if {"year", "month", "day"} <= columns.known.keys():
-        pieces = [text("year").str.cat([text("month"), text("day")], sep="-")]
-    elif "date" in columns:
-        dates = columns["date"][rows]
-        has_clock = "time" in columns or clock
-        pieces = [dates.astype(str).str.removesuffix(" 00:00:00") if has_clock else dates]
-    elif "time" in columns:
-        pieces, clock = [], []
-    else:
-        raise InputError(
-            f"its times need a date, or a year, month and day: {listed(columns.texts)}"
-        )
-    pieces += [columns["time"][rows]] if "time" in columns else clock
-    pieces += [columns["zone"][rows].fillna("")] if "zone" in columns else []
-    stamps = pieces[0]
-    for piece in pieces[1:]:
-        stamps = (stamps.astype(str) + " " + piece.astype(str)).str.strip().rename(pieces[0].name)
-
-    # A heading may hold a count's unit, a zone, or only a pattern such as `yyyy-mm-dd`.
-    units = [columns.unit(role) for role in ("time", "date") if role in columns]
-    unit = next((unit for unit in units if unit.partition(" since ")[0].lower() in SECONDS), "")
-    pattern = " ".join(units).lower()
-    zones = [
-        re.sub(r"(?i)\b(?:[ymdhs]{2,}|iso ?8601)\b[-/.:, ]*", "", text).strip()
-        for text in units
-        if text != unit
-    ]
-    stated = next(filter(None, [*zones, *map(columns.notes.get, ["timezone", "time_zone"])]), None)
-    day_first = options.get("day_first")
-    if day_first is None and (order := re.search(r"\b(dd\Wmm|mm\Wdd)\Wyy", pattern)):
-        day_first = order[1].startswith("d")
-    zone = options.get("zone") or stated
-    return parse_times(
-        stamps, stations=stations, unit=unit, zone=zone, day_first=day_first, decimal=decimal
-    )
-
-
 def _located(
     readings: pd.DataFrame, columns: Columns, stations: pd.DataFrame | None, options: TableOptions
 ) -> pd.DataFrame:
@@ -329,11 +212,17 @@ def joined(tables: list[pd.DataFrame]) -> pd.DataFrame:
         raise InputError("some tables have dates, and others only the time since the start")
     rows = pd.concat(tables, ignore_index=True)
     quantities = [name for name in rows if name not in KEYS]
+    places = _one_position_each(rows)
+    if "mean_over" in rows:
+        spans = rows["mean_over"].fillna(pd.Timedelta(0)).groupby(rows["station"])
+        for station in spans.nunique().loc[lambda kinds: kinds > 1].index:
+            raise InputError(f"gauge `{station}` has means beside other readings: name them apart")
+        places = places.join(spans.first(), how="outer")
     groups = rows.groupby(["station", "time"])[quantities]
     low, high = groups.min(), groups.max()
     for station, time in low.index[(low < high).any(axis=1)]:
         raise InputError(f"gauge `{station}` has two different readings for {time}")
-    readings = low.reset_index().join(_one_position_each(rows), on="station")
+    readings = low.reset_index().join(places, on="station")
     order = pd.Index(rows["station"].unique()).get_indexer(readings["station"])
     readings = readings.iloc[np.argsort(order, kind="stable")].reset_index(drop=True)
     return readings[[name for name in KEYS if name in readings] + quantities]

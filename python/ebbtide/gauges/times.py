@@ -5,6 +5,7 @@ from datetime import timedelta, timezone, tzinfo
 from typing import Any
 from zoneinfo import ZoneInfo
 
+import numpy as np
 import pandas as pd
 
 from ebbtide.errors import InputError
@@ -92,6 +93,23 @@ def parse_times(
     return times
 
 
+def durations(given: Any) -> Any:
+    """One or a column. A bare number other than 0 has no unit, and is refused."""
+    texts = pd.Series(given).astype(str)
+    spans = pd.to_timedelta(texts, errors="coerce")
+    is_bare = pd.to_numeric(texts, errors="coerce").fillna(0) != 0
+    for text in texts[is_bare | ~(spans >= pd.Timedelta(0))]:
+        raise InputError(f"`mean_over` is `{text}`, but must be a duration such as '1h', or 0")
+    return spans if np.ndim(given) else spans.iloc[0]
+
+
+def are_dates(column: "pd.Series") -> bool:
+    """Whether all are written as dates, with no time of day."""
+    if column.dtype.kind in "mM":
+        return False
+    return all(_split(some)["hour"].isna().all() for some in (column.head(), column))
+
+
 def _split(column: "pd.Series") -> pd.DataFrame:
     text, found = column.astype(str).str.upper().str.replace(r"\s+", " ", regex=True), []
     for pattern in DATES:
@@ -125,7 +143,7 @@ def _assemble(column: "pd.Series", parts: pd.DataFrame, day_first: bool | None) 
         given = {"month": counts["month"].fillna(counts[month])}
         given |= {"year": year, "day": counts["day"].fillna(counts[day])}
         dates = pd.to_datetime(pd.DataFrame(given).fillna(0), errors="coerce")
-        return (dates + clock).dt.round("us").dt.as_unit("us")
+        return (dates + clock).where(year.notna()).dt.round("us").dt.as_unit("us")
 
     orders = {True: read("first", "next"), False: read("next", "first")}
     if day_first is None:

@@ -8,7 +8,6 @@ For speed, constants and 2-D factors are always combined before they meet a 3-D 
 """
 
 import math
-from collections.abc import Callable
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -35,7 +34,7 @@ MAPS = {
 
 
 Field = Any  # a traced array, which NumPy's own annotations do not know
-Observe = Callable[[Field, Field, Field], None]  # the step's number, the level and the salt
+Sums = dict[str, Field]  # at gauges whose readings are means over time
 
 
 class State(NamedTuple):
@@ -53,26 +52,27 @@ def coastal(comm: eb.Comm, inputs: eb.Inputs) -> None:
         label_outputs(inputs)
     sea = Sea(comm, inputs)
     grid, steps = sea.grid, len(inputs["tide"])
-    score = by_readings if "reading_time" in inputs else by_records
-    gauges, observe = score(sea, inputs)
+    observer = Table(sea, inputs) if "reading_time" in inputs else Records(sea, inputs)
+    gauges = observer.gauges
     keeps_series = bool(inputs.get("gauge_series", False))
 
-    def step(state: State, n: Field) -> State:
+    def step(carried: tuple[State, Sums], n: Field) -> tuple[State, Sums]:
+        state, sums = carried
         u, v = grid.exchange(*sea.momentum(state))
         eta, salt = sea.transport(State(state.eta, u, v, state.salt), inputs["tide"][n])
         eta, salt = grid.exchange(eta, salt)
 
         level, surface = grid.interior(eta), grid.interior(salt)[0]
-        observe(n, level, surface)
+        sums = observer.observe(n, level, surface, sums)
         if keeps_series:
             gauges.record("gauge_eta", gauges.sample(level))
             gauges.record("gauge_salt", gauges.sample(surface) + OCEAN_SALT)
         volume = comm.sum(level) * sea.dx**2
         eb.check(np.isfinite(volume), "the water's volume is not finite: try a smaller `dt`")
         eb.record("volume", volume)
-        return State(eta, u, v, salt)
+        return State(eta, u, v, salt), sums
 
-    final = grid.time_loop(step, sea.at_rest(), steps=steps)
+    final, _ = grid.time_loop(step, (sea.at_rest(), observer.start), steps=steps)
     if inputs.get("final_fields", False):
         for name, field in final._replace(salt=final.salt + OCEAN_SALT)._asdict().items():
             grid.record(name, field)
@@ -89,38 +89,52 @@ def label_outputs(inputs: eb.Inputs) -> None:
             eb.label_output(f"gauge_{name}", units=units, dims=(*step, "gauge"))
 
 
-def by_records(sea: "Sea", inputs: eb.Inputs) -> tuple[eb.Gauges, Observe]:
+class Records:
     """Gauges in given cells, which are all read after every `observe_every` steps."""
-    gauges = sea.grid.gauges(inputs["gauge_y"], inputs["gauge_x"])
-    every = int(inputs["observe_every"])
 
-    def compare(eta: Field, salt: Field, record: Field) -> None:
-        modelled = gauges.collect([gauges.sample(eta), gauges.sample(salt) + OCEAN_SALT])
-        if modelled is not None:
-            for row, (name, sigma) in enumerate(SIGMAS.items()):
-                observed = inputs["observed_" + name][record]
-                error = np.where(np.isnan(observed), 0.0, modelled[row] - observed)
-                eb.add_misfit(0.5 / sigma**2 * error**2)
+    def __init__(self, sea: "Sea", inputs: eb.Inputs) -> None:
+        self.gauges = sea.grid.gauges(inputs["gauge_y"], inputs["gauge_x"])
+        self.inputs, self.every = inputs, int(inputs["observe_every"])
+        self.start: Sums = {}
 
-    def observe(n: Field, eta: Field, salt: Field) -> None:
-        eb.when(n % every == every - 1, lambda: compare(eta, salt, n // every))
+    def observe(self, n: Field, eta: Field, salt: Field, sums: Sums) -> Sums:
+        gauges, every = self.gauges, self.every
 
-    return gauges, observe
+        def compare() -> None:
+            record = n // every
+            modelled = gauges.collect([gauges.sample(eta), gauges.sample(salt) + OCEAN_SALT])
+            if modelled is not None:
+                for row, (name, sigma) in enumerate(SIGMAS.items()):
+                    observed = self.inputs["observed_" + name][record]
+                    error = np.where(np.isnan(observed), 0.0, modelled[row] - observed)
+                    eb.add_misfit(0.5 / sigma**2 * error**2)
+
+        eb.when(n % every == every - 1, compare)
+        return sums
 
 
-def by_readings(sea: "Sea", inputs: eb.Inputs) -> tuple[eb.Gauges, Observe]:
-    """A table of readings, each with its own position and time."""
-    readings = eb.Readings(sea.grid, inputs, dt=sea.dt, steps=len(inputs["tide"]))
+class Table:
+    """Readings that each have their own position and time."""
 
-    def observe(n: Field, eta: Field, salt: Field) -> None:
+    def __init__(self, sea: "Sea", inputs: eb.Inputs) -> None:
+        self.readings = readings = eb.Readings(
+            sea.grid, inputs, dt=sea.dt, steps=len(inputs["tide"])
+        )
+        self.gauges, self.names = readings.gauges, [q for q in SIGMAS if q in readings.names]
+        self.start = {name: readings.no_sums() for name in self.names if readings.has_means}
+
+    def observe(self, n: Field, eta: Field, salt: Field, sums: Sums) -> Sums:
+        def field(name: str) -> Field:
+            return eta if name == "eta" else salt + OCEAN_SALT
+
         def compare(error: Any) -> None:
-            for name, field in {"eta": eta, "salt": salt + OCEAN_SALT}.items():
-                if name in readings.names:
-                    eb.add_misfit(0.5 / SIGMAS[name] ** 2 * error(name, field) ** 2)
+            for name in self.names:
+                off = error(name, sums=sums[name]) if sums else error(name, field(name))
+                eb.add_misfit(0.5 / SIGMAS[name] ** 2 * off**2)
 
-        readings.when_due(n, compare)
-
-    return readings.gauges, observe
+        sums = {name: self.readings.add_up(n, x, field(name)) for name, x in sums.items()}
+        self.readings.when_due(n, compare)
+        return sums
 
 
 class Sea:

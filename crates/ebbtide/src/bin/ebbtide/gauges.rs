@@ -47,6 +47,9 @@ pub struct Gauges {
     /// The zone of times that state none, as +01:00 or Europe/Oslo [default: the table's, or UTC]
     #[arg(long, allow_hyphen_values = true)]
     zone: Option<String>,
+    /// How long each reading is a mean over, such as 1h [default: a day for dates alone, else 0]
+    #[arg(long, value_name = "DURATION")]
+    mean_over: Option<String>,
     /// Whether 01/02/2024 is in February
     #[arg(long, value_name = "BOOL", num_args = 0..=1, require_equals = true)]
     #[arg(default_missing_value = "true")]
