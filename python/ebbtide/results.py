@@ -10,9 +10,9 @@ from typing import TYPE_CHECKING, Any
 import numpy as np
 from numpy.typing import NDArray
 
-from ebbtide.axes import label_among
 from ebbtide.errors import InputError
 from ebbtide.files import Dataset, save_arrays
+from ebbtide.files.axes import label_among
 from ebbtide.summaries import Summarised
 
 if TYPE_CHECKING:

@@ -39,6 +39,10 @@ def placed(inputs=SEA, table=TABLE, **options):
     return eb.with_gauges(inputs, table, **{"start": START} | options)
 
 
+def timed(*minutes):
+    return pd.Timestamp("2024-01-01") + pd.to_timedelta(minutes, unit="min")
+
+
 def curvilinear(degrees=0.0):
     """As NEMO has it: no axis has a coordinate, and positions are plain variables."""
     y, x = np.meshgrid(LAT - 50, (LON + 0.3) * 0.64, indexing="ij")
@@ -103,7 +107,8 @@ def test_any_layout_gives_one_answer_in_its_own_layout(run, expected, layout):
 
 
 def test_rows_and_columns_survive_a_transpose(run, expected):
-    assert run(LAYOUTS["transposed"](SEA)).checksum == expected.checksum
+    dated = SEA.assign_coords(time=timed(4, 8, 12)).isel(time=BACKWARDS)
+    assert run(LAYOUTS["transposed"](dated)).checksum == expected.checksum
 
 
 @pytest.mark.parametrize(
@@ -119,6 +124,17 @@ def test_rows_and_columns_survive_a_transpose(run, expected):
         (lambda: PLAIN | {"depth": SEA.depth.T}, "`log_drag` has no named axes"),
         (lambda: dict(SEA.data_vars) | {"depth": SEA.depth.assign_coords(lat=LAT + 1)}, "one grid"),
         (lambda: SEA.assign(depth=SEA.depth.assign_attrs(units="ft")), "`depth` is in ft"),
+        (lambda: dict(SEA.isel(lon=BACKWARDS).data_vars) | {"lon": LON}, "not the coordinate"),
+        (
+            lambda: (
+                dict(SEA.isel(step=BACKWARDS).data_vars)
+                | {"tide": np.zeros(12), "a": SEA.tide[::-1]}
+            ),
+            "`tide` has no named",
+        ),
+        (lambda: SEA.rename(step="k").isel(k=BACKWARDS), "times of `tide` do not rise"),
+        (lambda: SEA.assign_coords(time=timed(4, 8, 15)), "`observed_eta` are not 240 s apart"),
+        (lambda: SEA.assign_coords(step=("step", np.arange(12), {"units": "h"})), "not 60 s apart"),
         (lambda: placed(start=None), "give `start`"),
         (lambda: placed(start="01/02/2024"), "one clear time"),
         (lambda: placed(start="2023-03-31"), "no reading falls within the run"),

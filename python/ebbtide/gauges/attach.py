@@ -107,5 +107,5 @@ def _merged(dataset: Dataset, new: Any) -> Any:
         # What is returned may be saved in another format, or over this very file.
         plain = {name: decoded(x).load() for name, x in kept.variables.items()}
         kept = xarray.Dataset(plain, attrs=kept.attrs).set_coords(list(kept.coords))
-        source.close()
+        dataset.let_go()
     return kept.assign(new.data_vars)

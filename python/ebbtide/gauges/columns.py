@@ -9,12 +9,12 @@ import numpy as np
 import pandas as pd
 
 from ebbtide.errors import InputError
+from ebbtide.files.units import SECONDS
 from ebbtide.gauges.headings import Heading, listed, renamed, slug
 from ebbtide.gauges.layout import under_headings
 from ebbtide.gauges.sheet import decimal_mark, numbers, read_sheet, refuse
 from ebbtide.gauges.table import Table, TableOptions
 from ebbtide.gauges.times import are_dates, durations, parse_times
-from ebbtide.units import SECONDS
 
 PLACES = ["lat", "lon", "y", "x"]
 PATTERN = re.compile(r"\b(?:[ymdhs]{2,}|iso ?8601)\b[-/.:, ]*", re.IGNORECASE)

@@ -5,7 +5,7 @@ from collections.abc import Mapping, Sequence
 from typing import Any, NamedTuple
 
 from ebbtide.errors import InputError
-from ebbtide.units import METRES
+from ebbtide.files.units import METRES
 
 # Where several columns could serve as `station`, the first of these that fits is taken.
 ROLES = [

@@ -6,9 +6,9 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from ebbtide.axes import is_geographic
 from ebbtide.errors import InputError
 from ebbtide.files import Dataset
+from ebbtide.files.axes import is_geographic
 
 EARTH_RADIUS = 6371e3
 MOST_NAMED = 20

@@ -11,11 +11,11 @@ import numpy as np
 import pandas as pd
 
 from ebbtide.errors import InputError
+from ebbtide.files.units import METRES
 from ebbtide.gauges.columns import PLACES, Columns
 from ebbtide.gauges.headings import TIME_ROLES, listed, slug
 from ebbtide.gauges.sheet import numbers, refuse
 from ebbtide.gauges.table import KEYS, Table, TableOptions
-from ebbtide.units import METRES
 
 NOT_QUANTITIES = {*KEYS, *TIME_ROLES, "zone", "units"}
 # Archives write these for a gap. They count as one only far from a station's other values.
@@ -164,7 +164,9 @@ def _in_metres(
         return levels - levels.groupby(stations).transform("mean")
     if isinstance(datum, str) or not np.isfinite(datum):
         raise InputError(f"`datum` is `{datum}`, but must be a number or 'mean'")
-    return (levels - datum) * factor
+    converted = (levels - datum) * factor
+    # Rounding makes 2014 mm the very number that 2.014 m is.
+    return converted.where(converted == levels, converted.round(12))
 
 
 def _located(

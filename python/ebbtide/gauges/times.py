@@ -9,8 +9,8 @@ import numpy as np
 import pandas as pd
 
 from ebbtide.errors import InputError
+from ebbtide.files.units import SECONDS
 from ebbtide.gauges.sheet import is_gap, numbers, refuse
-from ebbtide.units import SECONDS
 
 OFFSET = r"(?:UTC|GMT|Z)?\s*(?:([-+])(\d\d?):?(\d\d)?)?"
 CLOCK = (

@@ -7,9 +7,9 @@ from numpy.typing import NDArray
 
 from ebbtide.errors import InputError
 from ebbtide.files import Dataset
+from ebbtide.files.units import SECONDS
 from ebbtide.gauges.attach import POSITIONS
 from ebbtide.gauges.places import Chart
-from ebbtide.units import SECONDS
 
 # Days that begin at local midnight shift by an hour when the clocks change.
 SLACK = 0.05
@@ -45,8 +45,8 @@ def timetable(dataset: Dataset, mask: str, dt: float, steps: int) -> Timetable:
     if label and label.units and SECONDS.get(label.units) != 1:
         raise InputError(f"`reading_time` must be in seconds from the start, not in {label.units}")
     chart = Chart(dataset, mask, geographic=geographic)
-    names = np.asarray(dataset.variables["gauge"]) if "gauge" in dataset.names else numbers
-    placed = chart.place(names.tolist(), y, x)
+    names = dataset.texts("gauge") if "gauge" in dataset.names else numbers.tolist()
+    placed = chart.place(names, y, x)
 
     # Gauges are found by their numbers, so that some of them can be selected.
     by_number = np.argsort(numbers)

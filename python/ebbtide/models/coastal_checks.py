@@ -6,9 +6,9 @@ from typing import Any
 import numpy as np
 
 import ebbtide as eb
+from ebbtide.files.units import METRES, SECONDS
 from ebbtide.gauges.places import latitude_and_longitude
 from ebbtide.tracing.inputs import TRACING
-from ebbtide.units import METRES, SECONDS
 
 MOST_LAYERS = 1000
 HIGHEST_LEVEL = 30.0  # metres, which is more than any tide or surge
@@ -82,6 +82,26 @@ def check_orientation(inputs: eb.Inputs, maps: list[str]) -> None:
             not change.size or np.nanmedian(change) > 0,
             f"`{name}` does not rise along the {'yx'[axis]} axis of `mask`, but the model takes "
             f"that axis to run {way}: flip or transpose the maps and their coordinates",
+        )
+
+
+def check_series(inputs: eb.Inputs, dt: float) -> None:
+    check_times(inputs, "tide", dt)
+    if "reading_time" not in inputs:
+        for name in ("observed_eta", "observed_salt"):
+            check_times(inputs, name, dt * int(inputs["observe_every"]))
+
+
+def check_times(inputs: eb.Inputs, name: str, interval: float) -> None:
+    """A series is taken in its order, at even intervals. Its coordinate must not say otherwise."""
+    if found := TRACING.get().along(name):
+        times, are_seconds = found
+        require((np.diff(times) > 0).all(), f"the times of `{name}` do not rise: sort them")
+        drift = np.abs(times - times[:1] - interval * np.arange(len(times))).max(initial=0)
+        require(
+            not are_seconds or drift <= interval / 2,
+            f"the times of `{name}` are not {interval:g} s apart, as the model takes them to be: "
+            "interpolate it, or for readings, use `eb.with_gauges`",
         )
 
 

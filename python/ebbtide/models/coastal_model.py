@@ -13,7 +13,7 @@ from typing import Any, NamedTuple
 import numpy as np
 
 import ebbtide as eb
-from ebbtide.models.coastal_checks import check_inputs
+from ebbtide.models.coastal_checks import check_inputs, check_series
 
 GRAVITY, CORIOLIS, HALINE, OCEAN_SALT = 9.81, 1e-4, 7.6e-4, 35.0
 WIND_X, WIND_Y = 5e-5, -2e-5  # kinematic stress, m2/s2
@@ -51,6 +51,8 @@ def coastal(comm: eb.Comm, inputs: eb.Inputs) -> None:
         check_inputs(inputs, MAPS)
         label_outputs(inputs)
     sea = Sea(comm, inputs)
+    if comm.rank == 0:
+        check_series(inputs, sea.dt)
     grid, steps = sea.grid, len(inputs["tide"])
     observer = Table(sea, inputs) if "reading_time" in inputs else Records(sea, inputs)
     gauges = observer.gauges

@@ -2,7 +2,6 @@
 
 import re
 from collections.abc import Iterable, Mapping
-from functools import cache
 from typing import TYPE_CHECKING, Any, NamedTuple
 
 import numpy as np
@@ -102,7 +101,7 @@ class Axes:
         self._named = {name: x for name, x in variables.items() if hasattr(x, "dims")}
         self._largest_first = sorted((x.dims for x in self._named.values()), key=len, reverse=True)
         self._flipped: dict[str, bool] = {}
-        self.role = cache(self._role)
+        self._roles = {dim: self._role(dim) for dim in set().union(*self._largest_first)}
 
     def _role(self, dim: str) -> str | None:
         """`time`, `y` or `x`, if the axis's coordinate or its name says so."""
@@ -121,12 +120,12 @@ class Axes:
 
     def of_map(self, dims: tuple[str, ...]) -> tuple[str, str] | None:
         """The y and x among some axes, if they have one of each."""
-        y, x = ([dim for dim in dims if self.role(dim) == role] for role in "yx")
+        y, x = ([dim for dim in dims if self._roles[dim] == role] for role in "yx")
         return (y[0], x[0]) if len(y) == len(x) == 1 else None
 
     def order(self, dims: tuple[str, ...]) -> tuple[str, ...]:
         last = self.of_map(dims) or ()
-        first = [dim for dim in dims if self.role(dim) == "time"]
+        first = [dim for dim in dims if self._roles[dim] == "time"]
         others = [dim for dim in dims if dim not in (*first, *last)]
         example = next((given for given in self._largest_first if {*others} <= {*given}), dims)
         return (*first, *sorted(others, key=example.index), *last)
@@ -138,7 +137,7 @@ class Axes:
         return tuple(dim for dim in dims if self._flipped[dim])
 
     def _descends(self, dim: str) -> bool:
-        role = self.role(dim)
+        role = self._roles[dim]
         spans_a_map = any(dim in (self.of_map(dims) or ()) for dims in {*self._largest_first})
         if role is None or (role != "time" and not spans_a_map):
             return False
