@@ -102,3 +102,12 @@ only within a row. Some variants were only patched into the source, to bound a g
   prefetching works. With masks, divisions, prefetches and all cache misses patched away, it still took
   290 cycles against 446. It has 340 arithmetic operations a step, where the forward kernel has 127,
   and 105 of them repeat the forward steps.
+
+## Zeros that were not yet there
+
+Only the gaps between a ring's *stored vectors* were cleared, since the stores zero their own spare lanes. But a
+row's right margin is the first lanes of the next line, which may not have been stored yet. Where vectors
+filled a line exactly, as in frames 8, 24 or 40 wide, a stencil then read what another kernel had left there.
+The load generator found it: a heat model on 45 x 45 cells and 128 ranks had the right misfit and a gradient 1.2%
+wrong, with AVX2 and AVX-512. The differential test had poisoned scratch memory with NaN, which only sent the
+kernel to its guarded form, and that second run found the lines written. It now runs on a finite poison too.

@@ -1,6 +1,9 @@
 """A cluster that several users share, through the commands that they and the operator type."""
 
 import json
+import subprocess
+import sys
+from pathlib import Path
 
 import pytest
 from cases import FRUGAL, coastal, endless
@@ -134,3 +137,11 @@ def test_a_job_leaves_a_drained_machine_and_uses_an_added_one(tmp_path):
         job.cancel()
     finally:
         ebbtide("down", dir=tmp_path)
+
+
+def test_the_load_generator_gets_every_answer(cluster):
+    script = Path(__file__).parents[1] / "bench/load.py"
+    options = ["--users", "40", "--burst", "2", "--seconds", "2", "--steps", "10", "--tile", "4"]
+    command = [sys.executable, script, "--cluster", cluster, *options]
+    done = subprocess.run(command, capture_output=True, text=True)
+    assert done.returncode == 0, done.stdout + done.stderr

@@ -143,6 +143,14 @@ fn run_compiled(
             let mut outs: Vec<Array> = inst.outs.iter().map(poison).collect();
             let (args, mut scratch) = (Vec::from_iter(&args), vec![f64::NAN; call.scratch]);
             let verdict = library.run(call, &args, &mut outs, &mut scratch, &mut false);
+            // A NaN only sends a kernel to its guarded form, which finds the scratch memory written.
+            let mut again: Vec<Array> = inst.outs.iter().map(poison).collect();
+            scratch.fill(12345.0);
+            library.run(call, &args, &mut again, &mut scratch, &mut false);
+            let is_same = |(a, b): (&f64, &f64)| a == b || (a.is_nan() && b.is_nan());
+            let all_same =
+                outs.iter().zip(&again).all(|(a, b)| a.iter().zip(b.iter()).all(is_same));
+            assert!(all_same || verdict == Verdict::Failed, "it reads scratch memory unwritten");
             *calls += 1;
             if verdict == Verdict::Failed {
                 return None;
@@ -213,6 +221,33 @@ fn forward_kernels_have_the_interpreters_bits() {
 #[test]
 fn guarded_products_have_them_up_to_the_sign_of_zero() {
     compare(seeds(), true);
+}
+
+/// As in the adjoint of a stencil. At some widths a ring's vectors fill its lines to the last lane.
+#[test]
+fn the_cells_round_a_ring_are_zero_at_every_width() {
+    let spread = |nx: usize| {
+        let mut b = Builder::new();
+        let [x] = b.open(&[Type::new(DType::Float, &[4, nx])])[..] else { unreachable!() };
+        let costly = b.unary(Unary::Tanh, x).and_then(|y| b.binary(Binary::Scale, x, y)).unwrap();
+        let offsets = [[-1, 0], [-1, -2], [0, -1], [-2, -1], [0, 0], [0, -2]];
+        let moved = offsets.map(|offset| b.window(costly, &offset, &[6, nx + 2]).unwrap());
+        let sum = moved.into_iter().reduce(|a, c| b.binary(Binary::Add, a, c).unwrap()).unwrap();
+        let results = [b.bool(true), sum];
+        sweeps(b, &results)
+    };
+    let plain: Vec<_> = (2..42).map(spread).collect();
+    let mut fused = plain.clone();
+    let (source, dir) = (fuse(&mut fused), tempfile::tempdir().unwrap());
+    for isa in isas() {
+        let library = source.build(isa, dir.path()).unwrap().load(dir.path()).unwrap();
+        for ((plain, fused), nx) in plain.iter().zip(&fused).zip(2..) {
+            let args = vec![Array::filled(4 * nx, 0.5)];
+            let found = run_compiled(fused, &library, &args, &mut 0).unwrap();
+            let expected = PreparedBlock::new(&plain.phases[0].first, &plain.tables).eval(args);
+            assert!(found[1][..] == expected.unwrap()[1][..], "width {nx}, {isa:?}");
+        }
+    }
 }
 
 #[test]

@@ -36,7 +36,7 @@ pub fn start(layout: &Layout, id: usize) -> String {
     format!("at(scratch, COLUMNS + {gaps} + {lines} * pitch + (({low} - origin) & {}))", WIDEST - 1)
 }
 
-/// The statements that zero all that the stages will not store.
+/// The statements that zero what lies round the rings' cells.
 pub fn prepare(layout: &Layout, regions: &Regions) -> String {
     let mut text = String::new();
     if are_padded(regions) && !layout.rings.is_empty() {
@@ -44,10 +44,9 @@ pub fn prepare(layout: &Layout, regions: &Regions) -> String {
         line!(text, "at(scratch, COLUMNS).write_bytes(0, {len});");
         for (&id, &Ring { stage, rows, layers }) in &layout.rings {
             let bounds = layout.stages[stage].bounds;
-            let (low, high) = (bounds.low[1], bounds.high[1]);
-            let stored = format!("vectors({low}, nx - {high}, origin).map(|i| i - {low})");
+            let width = format!("nx - {}", bounds.low[1] + bounds.high[1]);
             let (start, lines) = (start(layout, id), rows * layers);
-            line!(text, "clear_between({start}, {lines}, pitch, {stored}, {RING_MARGIN});");
+            line!(text, "clear_between({start}, {lines}, pitch, {width}, {RING_MARGIN});");
         }
     }
     text

@@ -169,20 +169,15 @@ pub unsafe fn clear_margins(
     }
 }
 
-/// Zeroes what lies between the stored parts of a ring's lines, and a margin before and after them.
+/// Zeroes what lies between the cells of a ring's lines, and a margin before and after them. A
+/// line's vectors store zeros there too, but its neighbour may be read before it has been stored.
 #[inline(never)]
-pub unsafe fn clear_between(
-    ring: *mut f64,
-    lines: isize,
-    pitch: isize,
-    [left, right]: [isize; 2],
-    margin: isize,
-) {
-    at(ring, left - margin).write_bytes(0, margin as usize);
-    at(ring, left + lines * pitch).write_bytes(0, margin as usize);
-    let unstored = right.max(left)..left + pitch;
-    for line in 0..if unstored.is_empty() { 0 } else { lines } {
-        at(ring, line * pitch + unstored.start).write_bytes(0, unstored.len());
+pub unsafe fn clear_between(ring: *mut f64, lines: isize, pitch: isize, width: isize, margin: isize) {
+    at(ring, -margin).write_bytes(0, margin as usize);
+    at(ring, lines * pitch).write_bytes(0, margin as usize);
+    let between = width.max(0)..pitch;
+    for line in 0..if between.is_empty() { 0 } else { lines } {
+        at(ring, line * pitch + between.start).write_bytes(0, between.len());
     }
 }
 
