@@ -113,7 +113,8 @@ def check_logs(watched):
 
     def story(job):
         events = [line["event"] for line in lines if line.get("job") == job]
-        return [event for event in events if not event.startswith(("epoch", "check", "inter"))]
+        passing = ("epoch", "prep", "check", "inter")
+        return [event for event in events if not event.startswith(passing)]
 
     assert story(watched.saved) == ["submitted", "started", "saved"]
     assert list(dict.fromkeys(story(watched.job))) == [
