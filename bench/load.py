@@ -34,6 +34,7 @@ from remote import Watcher, ask, ebbtide, local_cluster
 # Ranks, and how often a job has so many.
 SIZES = {16: 40, 32: 25, 64: 15, 128: 10, 256: 6, 512: 4}
 HEAVY_USERS = 5
+CROWD = 50
 TOLERANCE = 1e-10
 
 
@@ -155,11 +156,11 @@ def check_duplicates(records: list[Record]) -> None:
                 record.fault = "a duplicate had a run of its own"
 
 
-def report(records: list[Record]) -> None:
+def tabulate(title: str, records: list[Record]) -> None:
+    print(title)
     print("            jobs    wait, s: median  worst 1%    of it queued: median  worst 1%")
-    sound = [record for record in records if not record.fault]
     for kind in ("light", "chain", "duplicate", "impossible", "heavy"):
-        if ours := [record for record in sound if record.wish.kind == kind]:
+        if ours := [record for record in records if record.wish.kind == kind]:
             waits = np.percentile([record.answered - record.asked for record in ours], [50, 99])
             line = f"{kind:10} {len(ours):5} {waits[0]:18.2f} {waits[1]:9.2f}"
             if kind != "duplicate":
@@ -167,13 +168,23 @@ def report(records: list[Record]) -> None:
                 queued = np.percentile([t["started"] - t["submitted"] for t in times], [50, 99])
                 line += f" {queued[0]:23.2f} {queued[1]:9.2f}"
             print(line)
+
+
+def report(records: list[Record]) -> None:
+    sound = [record for record in records if not record.fault]
+    tabulate("All jobs", sound)
     saved = {record.status["job"]: record.status for record in sound if record.checksum}
     if saved:
         starts, ends = (
             np.sort([s["times"][t] for s in saved.values()]) for t in ("started", "ended")
         )
-        moments = np.linspace(starts[0], ends[-1], 1000)
-        running = np.searchsorted(starts, moments) - np.searchsorted(ends, moments)
+
+        def running_at(moments: Any) -> Any:
+            return np.searchsorted(starts, moments) - np.searchsorted(ends, moments)
+
+        crowded = [r for r in sound if running_at(r.status["times"]["submitted"]) >= CROWD]
+        tabulate(f"Those that came while {CROWD} or more were running", crowded)
+        running = running_at(np.linspace(starts[0], ends[-1], 1000))
         recovered = sum(status["recoveries"] > 0 for status in saved.values())
         print(
             f"{len(saved)} gradients in {ends[-1] - starts[0]:.0f} s, {recovered} of them resumed. "

@@ -16,7 +16,7 @@ use crate::{Allowance, Capacity, Change, Error, JobId, Result, Spec, Upload};
 use ebbtide_runtime::{Boundary, Progress};
 use ebbtide_store::{Blob, Fate, Group, Hash};
 use serde::{Deserialize, Serialize};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 /// Microseconds since 1970, nudged forward so that it grows with every command. Epochs and leases
@@ -59,6 +59,8 @@ pub struct Ledger {
     pub saved: BTreeMap<JobId, Receipt>,
     pub results: results::Results,
     pub legacies: BTreeMap<admission::Line, Legacy>,
+    /// The latest numbered submissions, each by a hash, with the job that it gave.
+    requests: VecDeque<(u64, JobId)>,
     pins: BTreeMap<Hash, Pin>,
     accounts: BTreeMap<String, accounts::Account>,
     /// Everyone's, but for what their own says.
@@ -78,8 +80,6 @@ pub struct Member {
 pub struct Job {
     pub spec: Spec,
     identity: Hash,
-    /// The latest submissions that have asked for it.
-    requests: Vec<u64>,
     pub owners: Owners,
     pub submitted: Stamp,
     /// Its place among its owner's jobs: when it was submitted, or the first of its line.
@@ -480,9 +480,9 @@ impl Ledger {
         impatient: bool,
         is_shrunk: bool,
     ) -> Result<()> {
-        let all_up = seats.iter().all(|seat| self.up().any(|member| member.boot == seat.boot));
+        let has_room = self.has_room_for(&seats);
         match self.jobs.get_mut(&id) {
-            Some(job @ Job { state: State::Queued, .. }) if all_up => {
+            Some(job @ Job { state: State::Queued, .. }) if has_room => {
                 job.reseat(&mut seats);
                 let resume = job.checkpoints.clone();
                 job.state = State::Running(Epoch {
@@ -500,6 +500,22 @@ impl Ledger {
             }
             _ => Err(Error::Rejected("the job or its machines have changed".into())),
         }
+    }
+
+    /// A decision whose commit was given up on may yet be applied, after the next has been made.
+    fn has_room_for(&self, seats: &[Seat]) -> bool {
+        let mut free: BTreeMap<_, _> =
+            self.up().map(|member| (member.boot, member.capacity)).collect();
+        self.epochs().flat_map(|epoch| &epoch.seats).chain(seats).all(
+            |Seat { boot, share, .. }| {
+                free.get_mut(boot).is_some_and(|free| {
+                    let fits = share.cores <= free.cores && share.memory_bytes <= free.memory_bytes;
+                    free.cores = free.cores.saturating_sub(share.cores);
+                    free.memory_bytes = free.memory_bytes.saturating_sub(share.memory_bytes);
+                    fits
+                })
+            },
+        )
     }
 
     fn report(&mut self, id: JobId, epoch: Stamp, report: Report) -> Result<()> {

@@ -104,6 +104,10 @@ pub fn place(job: &Job, offers: &[Offer], allowed: Option<usize>) -> Option<Plac
     Some(Placing { seats, is_shrunk: size.is_shrunk })
 }
 
+pub fn cores(job: &Job, offers: &[Offer], allowed: usize) -> usize {
+    size(job, offers, Some(allowed)).map_or(0, |size| size.cores)
+}
+
 /// The whole machines to keep for a job that does not fit yet: those that are nearest to being free.
 pub fn awaited(job: &Job, offers: &[Offer], allowed: Option<usize>) -> Vec<Seat> {
     let Some(Size { offers, machines, cores, bytes, .. }) = size(job, offers, allowed) else {

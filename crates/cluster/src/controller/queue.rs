@@ -19,14 +19,15 @@ pub const OVERDUE: Ticks = 300;
 pub const UNDISTURBED: Ticks = 1200;
 /// A saved job's seats are kept for the next of its line for a tenth of its time, within these bounds.
 const SEATS_KEPT: (Ticks, Ticks) = (10, 300);
-/// Bounds the work of one decision.
+/// These bound the work of one decision.
+const MOST_STARTS: usize = 32;
 const MOST_ATTEMPTS: usize = 64;
 const GROWTH_INTERVAL: Ticks = 10;
 
 /// Why a running job should take a checkpoint, and begin again elsewhere.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Motive {
-    /// It could have many more cores, which no other job waits for.
+    /// It could have many more cores: no other job waits for them, or they are its user's due.
     Grow,
     Drain,
     Share,
@@ -50,6 +51,9 @@ enum Entry<'a> {
     Heir(&'a Legacy),
 }
 
+/// By user.
+type Lines<'a> = BTreeMap<&'a str, Vec<Entry<'a>>>;
+
 /// One decision's view of the cluster.
 struct Round<'a> {
     ledger: &'a Ledger,
@@ -60,37 +64,59 @@ struct Round<'a> {
 }
 
 impl Queue {
-    /// `ready` are the queued jobs that wait only for room.
+    /// The jobs to start, of those that are `ready` and wait only for room. They are committed
+    /// together, since one commit for each would leave cores idle when jobs are short.
     pub fn choose<'a>(
         &mut self,
         now: Ticks,
         ledger: &'a Ledger,
-        ready: &[(JobId, &'a Job)],
-        offers: Vec<Offer<'a>>,
-    ) -> Option<(JobId, Placing)> {
+        mut ready: Vec<(JobId, &'a Job)>,
+        mut offers: Vec<Offer<'a>>,
+    ) -> Vec<(JobId, Placing)> {
         self.note_the_time(now, ledger);
-        let mut lines = self.lines(now, ledger, ready);
-        let entries =
-            lines.iter().flat_map(|(&user, line)| line.iter().map(move |e| (user, e.cores())));
+        let is_crowded = ready.len() + ledger.epochs().count() > 1;
+        let machine_cores = offers.iter().map(|o| o.member.capacity.cores).max().unwrap_or(1);
         let whole = placement::total(offers.iter().map(|offer| &offer.member.capacity));
-        let mut round = Round {
-            shares: self.history.shares(now, ledger, whole, entries),
-            machine_cores: offers.iter().map(|o| o.member.capacity.cores).max().unwrap_or(1),
-            is_crowded: ready.len() + ledger.epochs().count() > 1,
-            ledger,
-            offers,
-        };
-        self.moves.retain(|_, motive| *motive == Motive::Grow && ready.is_empty());
-        if ready.is_empty() {
-            self.blocked.clear();
-            if now.is_multiple_of(GROWTH_INTERVAL) {
-                let heirs = lines.values().flatten();
-                heirs.for_each(|heir| take(&mut round.offers, heir.seats()));
-                self.moves =
-                    round.find_outgrown().map(|id| (id, Motive::Grow)).into_iter().collect();
+        let mut chosen: Vec<(JobId, Placing)> = Vec::new();
+        while chosen.len() < MOST_STARTS {
+            let lines = self.lines(now, ledger, &ready);
+            let waiting =
+                lines.iter().flat_map(|(&user, line)| line.iter().map(move |e| (user, e.cores())));
+            let running = ledger.jobs.values().filter_map(|job| Some((job, &*job.epoch()?.seats)));
+            let starting = chosen.iter().map(|(id, placing)| (&ledger.jobs[id], &*placing.seats));
+            let shares = self.history.shares(now, ledger, whole, running.chain(starting), waiting);
+            let round = Round { ledger, shares, offers: offers.clone(), machine_cores, is_crowded };
+            if ready.is_empty() {
+                self.rest(now, round, &lines, chosen.is_empty());
+                break;
             }
-            return None;
+            let Some((id, placing)) = self.next(now, round, lines) else { break };
+            take(&mut offers, &placing.seats);
+            ready.retain(|&(other, _)| other != id);
+            chosen.push((id, placing));
         }
+        chosen
+    }
+
+    /// With no job waiting, a running one may have what is free.
+    fn rest(&mut self, now: Ticks, mut round: Round, lines: &Lines, is_calm: bool) {
+        self.blocked.clear();
+        self.moves.retain(|_, motive| *motive == Motive::Grow && is_calm);
+        if is_calm && now.is_multiple_of(GROWTH_INTERVAL) {
+            lines.values().flatten().for_each(|heir| take(&mut round.offers, heir.seats()));
+            self.moves = round.find_outgrown().map(|id| (id, Motive::Grow)).into_iter().collect();
+        }
+    }
+
+    fn next<'a>(
+        &mut self,
+        now: Ticks,
+        mut round: Round<'a>,
+        mut lines: Lines<'a>,
+    ) -> Option<(JobId, Placing)> {
+        let is_settled = |epoch: &Epoch| now - self.seen[&epoch.id] >= UNDISTURBED;
+        let stunted = round.find_stunted(&lines, is_settled);
+        self.moves = stunted.map(|id| (id, Motive::Grow)).into_iter().collect();
 
         let mut users: Vec<_> = lines.keys().copied().collect();
         let key = |user: &str| (round.shares[user].standing(), lines[user][0].turn());
@@ -111,7 +137,6 @@ impl Queue {
             if let Some(placing) = round.place(user, job, &round.offers) {
                 return Some((id, placing));
             }
-            let is_settled = |epoch: &Epoch| now - self.seen[&epoch.id] >= UNDISTURBED;
             let (victims, seats) = round.find_victims(user, job, is_settled).unwrap_or_default();
             self.moves.extend(victims.into_iter().map(|epoch| (epoch, Motive::Share)));
             match seats.is_empty() {
@@ -157,12 +182,7 @@ impl Queue {
     }
 
     /// Each user's entries, in turn. A job that several have asked for stands in each one's line.
-    fn lines<'a>(
-        &self,
-        now: Ticks,
-        ledger: &'a Ledger,
-        ready: &[(JobId, &'a Job)],
-    ) -> BTreeMap<&'a str, Vec<Entry<'a>>> {
+    fn lines<'a>(&self, now: Ticks, ledger: &'a Ledger, ready: &[(JobId, &'a Job)]) -> Lines<'a> {
         let mut lines = BTreeMap::<_, Vec<_>>::new();
         for &(id, job) in ready {
             job.claimants()
@@ -281,6 +301,23 @@ impl Round<'_> {
         let (before, after) = (level(&self.shares[user]), level(&shares[user]));
         let losers = victims.iter().flat_map(|(victim, _)| victim.claimants());
         losers.map(|owner| level(&shares[owner])).all(|left| left >= before.midpoint(after))
+    }
+
+    /// A job that began in a rush must not stay small for as long as others keep the queue full. It
+    /// may start again on half of what it is allowed, so that must be four times what it has.
+    fn find_stunted(&self, lines: &Lines, is_settled: impl Fn(&Epoch) -> bool) -> Option<Stamp> {
+        let cores = placement::total(self.offers.iter().map(|offer| &offer.member.capacity)).0;
+        let of_a_weight =
+            cores as f64 / self.shares.values().map(|share| share.weight).sum::<f64>();
+        self.running().filter(|(_, epoch)| epoch.is_shrunk && is_settled(epoch)).find_map(
+            |(job, epoch)| {
+                let share = self.shares[job.claimants().find(|user| !lines.contains_key(user))?];
+                let allowed = (of_a_weight * share.weight - share.cores) as usize + epoch.cores();
+                let is_stunted = |cores| cores >= 4 * epoch.cores();
+                (is_stunted(allowed) && is_stunted(placement::cores(job, &self.offers, allowed)))
+                    .then_some(epoch.id)
+            },
+        )
     }
 
     fn find_outgrown(&self) -> Option<Stamp> {

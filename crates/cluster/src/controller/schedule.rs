@@ -100,18 +100,18 @@ impl Hearsay {
         self.waits.clear();
     }
 
-    /// The next thing to do. Each command is applied before the next is chosen.
-    pub(super) fn decide(&mut self, ledger: &Ledger) -> Option<Command> {
+    /// The next things to do. They are applied before any more are chosen.
+    pub(super) fn decide(&mut self, ledger: &Ledger) -> Vec<Command> {
         self.forget_the_past(ledger);
         if let Some(command) = self.silences.take_down(ledger).or_else(|| self.pardon(ledger)) {
-            return Some(command);
+            return vec![command];
         }
         let wanted = |id, job: &Job| job.spec.detached || self.attended.contains_key(id);
         let mut queue = Vec::new();
         for (id, job) in &ledger.jobs {
             match &job.state {
                 State::Running(epoch) if !wanted(id, job) && self.silences.now > UNATTENDED => {
-                    return Some(Command::Report(*id, epoch.id, Report::Unattended));
+                    return vec![Command::Report(*id, epoch.id, Report::Unattended)];
                 }
                 State::Queued if wanted(id, job) => queue.push((*id, job)),
                 State::Queued => {
@@ -121,9 +121,9 @@ impl Hearsay {
             }
         }
         if let Some(command) = self.expire(ledger) {
-            return Some(command);
+            return vec![command];
         }
-        self.start_one(ledger, &queue)
+        self.start(ledger, &queue)
     }
 
     /// A short retention needs it more often, and receipts are filed only once it has dated them.
@@ -149,7 +149,7 @@ impl Hearsay {
         Some(Command::Pardon(id))
     }
 
-    fn start_one(&mut self, ledger: &Ledger, queue: &[(JobId, &Job)]) -> Option<Command> {
+    fn start(&mut self, ledger: &Ledger, queue: &[(JobId, &Job)]) -> Vec<Command> {
         let offers = self.offers(ledger);
         let (mut ready, mut impatient) = (Vec::new(), BTreeSet::new());
         for &(id, job) in queue {
@@ -176,7 +176,7 @@ impl Hearsay {
                     self.waits.insert(id, short.into());
                     continue;
                 } else if machines > ledger.members.len() {
-                    return Some(Command::Stop(id, Error::Refused(short)));
+                    return vec![Command::Stop(id, Error::Refused(short))];
                 }
             }
             self.waits.insert(id, "waiting for cores or memory to come free".into());
@@ -184,11 +184,15 @@ impl Hearsay {
         }
         // A new leader has yet to hear from the nodes, and would squeeze jobs onto the first.
         if ledger.up().any(|member| self.silences.is_awaited(member.boot)) {
-            return None;
+            return Vec::new();
         }
-        let (job, Placing { seats, is_shrunk }) =
-            self.queue.choose(self.silences.now, ledger, &ready, offers)?;
-        Some(Command::Begin { job, seats, impatient: impatient.contains(&job), is_shrunk })
+        let begin = |(job, Placing { seats, is_shrunk })| Command::Begin {
+            job,
+            seats,
+            impatient: impatient.contains(&job),
+            is_shrunk,
+        };
+        self.queue.choose(self.silences.now, ledger, ready, offers).into_iter().map(begin).collect()
     }
 
     /// What is free, in the order of the machines' boots.
@@ -250,17 +254,16 @@ impl Controller {
             if !raft.is_leader() || self.confirm_lead().await.is_err() {
                 continue;
             }
-            let command = {
+            let commands = {
                 let ledger = ledger.borrow_and_update();
                 let mut hearsay = self.hearsay.lock().unwrap();
                 hearsay.silences.now += Ticks::from(ticked);
                 hearsay.silences.predecessor = predecessor;
                 METRICS.deciding.observe_closure_duration(|| hearsay.decide(&ledger))
             };
-            if let Some(command) = command {
-                // What was refused, or lost with the lead, is decided again.
-                _ = self.commit(command).await;
-            }
+            // What was refused, or lost with the lead, is decided again.
+            futures::future::join_all(commands.into_iter().map(|command| self.commit(command)))
+                .await;
         }
     }
 

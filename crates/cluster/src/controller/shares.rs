@@ -1,6 +1,7 @@
 //! How much of the cluster each user has, has had of late, and is due.
 
 use super::ledger::{Job, Ledger, Seat};
+use super::placement::total;
 use super::silence::Ticks;
 use std::collections::BTreeMap;
 
@@ -53,22 +54,22 @@ impl Share {
 
 impl History {
     /// `waiting` tells the cores that users could use besides those that they hold.
-    pub fn shares<'a>(
+    pub fn shares<'a, 'b>(
         &mut self,
         now: Ticks,
-        ledger: &'a Ledger,
+        ledger: &Ledger,
         (cores, bytes): (usize, u64),
+        running: impl Iterator<Item = (&'a Job, &'b [Seat])>,
         waiting: impl Iterator<Item = (&'a str, usize)>,
     ) -> Shares<'a> {
         let mut shares = Shares::new();
-        for (job, epoch) in ledger.jobs.values().filter_map(|job| Some((job, job.epoch()?))) {
-            let memory: u64 = epoch.seats.iter().map(|seat| seat.share.memory_bytes).sum();
-            let held = (epoch.cores() as f64 / cores.max(1) as f64)
-                .max(memory as f64 / bytes.max(1) as f64);
+        for (job, seats) in running {
+            let own = total(seats.iter().map(|seat| &seat.share));
+            let held = (own.0 as f64 / cores.max(1) as f64).max(own.1 as f64 / bytes.max(1) as f64);
             for user in job.claimants() {
                 let share = shares.entry(user).or_default();
                 share.held += held / job.claimants().count() as f64;
-                share.cores += cores_of_each(job, &epoch.seats);
+                share.cores += cores_of_each(job, seats);
             }
         }
         for (user, cores) in waiting {

@@ -1,6 +1,6 @@
 //! Taking in uploads and jobs, or refusing them, and letting a job's owners go.
 
-use super::{Claim, Job, Ledger, Owners, Pin, REMEMBERED, Seat, Stamp, State, keep_last};
+use super::{Claim, Job, Ledger, Owners, Pin, Seat, Stamp, State};
 use crate::{Access, Error, JobId, Result, Spec, Upload, limits, wire};
 use ebbtide_runtime::Size;
 use ebbtide_store::{Blob, Group, Hash};
@@ -12,6 +12,7 @@ const RESERVED_PLACES: u64 = limits::UNFINISHED_JOBS / 10;
 const FEW: u64 = 3;
 /// Failed and cancelled jobs, whose checkpoints and causes are kept for a while.
 const STOPPED_KEPT: usize = 2000;
+const REQUESTS_KEPT: usize = 10_000;
 
 /// Names jobs that follow one another: their user, their series and their program.
 pub type Line = (String, Option<String>, Hash);
@@ -70,7 +71,26 @@ impl Ledger {
         saved.or(twin.map(|(id, _)| id)).copied().unwrap_or_else(own_id)
     }
 
+    /// A copy of a submission that comes late must undo neither a cancellation nor a removal.
     pub(super) fn submit(
+        &mut self,
+        user: String,
+        spec: Spec,
+        blobs: &[Blob],
+        searched: Option<(JobId, Blob)>,
+    ) -> Result<JobId> {
+        let hash = |number| Hash::of(&wire::encode(&(&user, number, spec.identity(), spec.fresh)));
+        let key = spec.request.map(|number| bytemuck::cast::<_, [u64; 4]>(hash(number).0)[0]);
+        if let Some(&(_, id)) = self.requests.iter().find(|&&(old, _)| Some(old) == key) {
+            return Ok(id);
+        }
+        let id = self.admit(user, spec, blobs, searched)?;
+        self.requests.extend(key.map(|key| (key, id)));
+        self.requests.drain(..self.requests.len().saturating_sub(REQUESTS_KEPT));
+        Ok(id)
+    }
+
+    fn admit(
         &mut self,
         user: String,
         spec: Spec,
@@ -88,9 +108,6 @@ impl Ledger {
             return Ok(id);
         }
         let earlier = self.jobs.get(&id);
-        if earlier.is_some_and(|job| spec.request.is_some_and(|n| job.requests.contains(&n))) {
-            return Ok(id);
-        }
         if !spec.uploads().all(|upload| self.pinned(upload).is_some_and(|b| blobs.contains(&b))) {
             return Err(Error::unavailable("the uploads expired before the job was submitted"));
         }
@@ -106,8 +123,6 @@ impl Ledger {
         }
         let job = self.jobs.get_mut(&id).expect("it is there by now");
         job.owners.insert(user, claim);
-        job.requests.extend(spec.request);
-        keep_last(&mut job.requests, REMEMBERED);
         let detached = spec.detached || (job.is_live() && job.spec.detached);
         if !job.is_live() {
             (job.submitted, job.turn, job.started) = (now, now, None);
@@ -239,7 +254,6 @@ impl Job {
         Self {
             identity: spec.identity(),
             spec,
-            requests: Vec::new(),
             owners: Owners::new(),
             submitted: now,
             turn: legacy.as_ref().map_or(now, |legacy| legacy.turn),

@@ -79,6 +79,27 @@ fn long_jobs_make_way_once_and_no_more() {
 }
 
 #[test]
+fn a_job_that_began_in_a_rush_grows_though_the_queue_stays_full() {
+    let mut lab = Lab::new(4, 8);
+    flood(&mut lab, "heavy", 500, 80.0);
+    let long = lab.submit("ada", job(64, 1), 1e6);
+    (0..40).for_each(|user| _ = lab.submit(&format!("u{user}"), job(64, 1), 10.0));
+    lab.pass(60);
+    assert_eq!(cores(&lab.runs[&long].seats), 1);
+    lab.pass(120);
+    assert!(cores(&lab.runs[&long].seats) >= 8 && lab.ledger.jobs[&long].epoch().is_some());
+}
+
+#[test]
+fn a_decision_that_is_applied_late_takes_nothing_twice() {
+    let mut lab = Lab::new(1, 8);
+    let (first, job) = (lab.submit("ada", job(8, 30), 80.0), lab.submit("ada", job(8, 30), 80.0));
+    lab.tick();
+    let seats = lab.runs[&first].seats.clone();
+    assert!(lab.apply(Command::Begin { job, seats, impatient: false, is_shrunk: false }).is_err());
+}
+
+#[test]
 fn jobs_that_cannot_be_divided_do_not_take_turns_at_moving() {
     for machines in [1, 3] {
         let mut lab = Lab::new(machines, 8);

@@ -167,7 +167,12 @@ impl Lab {
                 hold: Duration::ZERO,
             });
         }
-        while let Some(command) = self.hearsay.decide(&self.ledger) {
+        let mut commands = Vec::new();
+        loop {
+            if commands.is_empty() {
+                commands = self.hearsay.decide(&self.ledger);
+            }
+            let Some(command) = commands.pop() else { return };
             self.apply(command.clone()).unwrap();
             if let Command::Begin { job, seats, .. } = command {
                 assert!(

@@ -175,7 +175,11 @@ fn the_ledger_levels_off_at_two_thousand_gradients_a_day() {
     let (mut shelved, mut sizes, mut first) = (Shelved::new(), Vec::new(), None);
     for number in 1..=2000 * days {
         shelved.lab.now += 43;
-        let spec = Spec { series: Some(format!("series {}", number / 50)), ..job(1, 1) };
+        let spec = Spec {
+            series: Some(format!("series {}", number / 50)),
+            request: Some(number),
+            ..job(1, 1)
+        };
         let spec = shelved.lab.vary(spec, 8);
         let (id, _) = shelved.gradient(&format!("user{}", number % 400), &spec).unwrap();
         first.get_or_insert((id, spec));
