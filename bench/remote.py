@@ -13,7 +13,7 @@ from http.client import HTTPConnection, HTTPException
 from pathlib import Path
 from typing import Any
 
-EXECUTABLE = shutil.which("ebbtide") or str(Path(sys.executable).with_name("ebbtide"))
+EXECUTABLE = shutil.which("ebbtide", path=Path(sys.executable).parent) or "ebbtide"
 PATIENCE_S = 120
 
 

@@ -128,7 +128,7 @@ def check_logs(watched):
     assert {line["event"] for line in lines if f"`{line['event']}`" not in MANUAL} == set()
     assert max(map(len, text.splitlines())) < 1000
     keys = json.loads((folder / "cluster.json").read_text())
-    for secret in ("sesame", keys["token"].split(":")[1], keys["key"].splitlines()[1]):
+    for secret in ("sesame", keys["token"].split(":")[-1], keys["key"].splitlines()[1]):
         assert secret not in text
     assert [file.read_text() for file in folder.glob("node*/node.stderr")] == [""] * 3
 
