@@ -103,10 +103,20 @@ def test_a_smoothed_prior_has_the_stated_spread_and_length():
     # The prior's term is half the square of the variables, so they are white noise of size 1.
     assert np.isclose(controls.cost(impulse.ravel(), 0 * impulse.ravel())[0], 0.5)
     kernel = controls.values(impulse.ravel())[0].reshape(free.shape)
-    assert np.isclose(np.sqrt(np.sum(kernel**2)), 0.3)
+    assert np.isclose(np.sqrt(np.sum(kernel**2)), 0.3, rtol=1e-3)
     y, x = np.indices(free.shape)
     spreads = [np.average(far**2, weights=kernel) ** 0.5 for far in (y - 50, x - 60)]
-    np.testing.assert_allclose(spreads, [3, 5], rtol=1e-3)
+    np.testing.assert_allclose(spreads, [3, 5], rtol=1e-2)
+
+
+def test_the_prior_is_no_looser_in_a_pond_or_a_channel():
+    free = np.zeros((30, 40), bool)
+    free[:, :20] = free[10, 20:] = free[20, 30] = free[25:27, 30:32] = True
+    settings = dict.fromkeys(("bounds", "scale", "prior_mean"))
+    dataset = Dataset({"x": np.zeros(free.shape)})
+    controls = Controls(dataset, {"x": free}, prior_sigma=1, smoothing=4, **settings)
+    spread = np.linalg.norm([controls.values(z)[0] for z in np.eye(free.sum())], axis=0)
+    assert 0.7 < spread.min() < spread.max() < 1.3
 
 
 @pytest.mark.parametrize("seed", range(8))

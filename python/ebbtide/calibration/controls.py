@@ -24,9 +24,9 @@ ROUNDING = 1e-9
 class Control:
     """The free cells of one input. For variables `z`, the model sees
 
-        start + unit * smooth(z),
+        start + scale * smooth(gain * z),
 
-    kept within the bounds. The optimiser's own bounds, and the prior, act on `start + unit * z`.
+    kept within the bounds. The optimiser's own bounds, and the prior, act on that without `smooth`.
     """
 
     def __init__(
@@ -46,22 +46,27 @@ class Control:
         self.scale = self._default_scale() if scale is None else scale
         self.lengths = self._lengths(given["smoothing"])
         self.smooth = Smoother(free, self.lengths)
-        # Smoothing averages variables away. With this unit, those of size 1 still make a change of
-        # size `scale`, and the prior's term for a cell still has the standard deviation `sigma`.
-        self.unit = self.scale * math.sqrt(self.smooth.footprint)
+        # Smoothing averages variables away. With this gain, those of size 1 still make a change of
+        # size `scale`, and a cell's prior still has the standard deviation `sigma`.
+        self.gain = np.sqrt(self.smooth.footprint)
+        self.unit = self.scale * self.gain
+
+    def change(self, z: Vector) -> Vector:
+        """In units of the scale."""
+        return self.smooth(self.gain * z)
 
     def values(self, z: Vector) -> tuple[Vector, NDArray[np.bool_]]:
         """What the model sees, and where that follows `z`."""
-        unbounded = self.start + self.unit * self.smooth(z)
+        unbounded = self.start + self.scale * self.change(z)
         values = np.clip(unbounded, self.lower, self.upper)
         return values, self.smooth.is_identity | (abs(unbounded - values) <= ROUNDING * self.scale)
 
     def cost(self, z: Vector, gradient: Vector) -> tuple[float, Vector]:
         """The prior's term, and the gradient for `z` of that and the misfit together."""
-        gradient = self.smooth.transposed(self.unit * gradient)
+        gradient = self.gain * self.smooth.transposed(self.scale * gradient)
         if self.sigma is None:
             return 0.0, gradient
-        spread = self.sigma * math.sqrt(self.smooth.footprint)
+        spread = self.sigma * self.gain
         departure = (self.start - self.mean + self.unit * z) / spread
         return 0.5 * float(np.sum(departure * departure)), gradient + departure * self.unit / spread
 
@@ -165,8 +170,7 @@ class Controls:
 
     def reach(self, z: Vector) -> float:
         """The greatest change that `z` makes in any cell, in units of the scale."""
-        pairs = zip(self.each, self.split(z), strict=True)
-        return max(float(np.max(abs(c.unit * c.smooth(part) / c.scale))) for c, part in pairs)
+        return max(float(abs(x).max()) for x in map(Control.change, self.each, self.split(z)))
 
     def split(self, vector: Vector) -> list[Vector]:
         return np.split(vector, np.cumsum([c.start.size for c in self.each[:-1]], dtype=int))

@@ -23,10 +23,11 @@ class Smoother:
 
     def __init__(self, free: NDArray[np.bool_], lengths: Sequence[float]) -> None:
         lines = [Lines(free, axis, length) for axis, length in enumerate(lengths) if length > 0]
-        self._steps = [each.step(part) for part in ROUNDS for each in lines if each.are_joined]
+        lines = [each for each in lines if each.are_joined]
+        self._steps = [each.step(part) for part in ROUNDS for each in lines]
         self.is_identity = not self._steps
-        #: In open water, how many independent values it takes to make the mean in one cell.
-        self.footprint = math.prod(map(_footprint, free.shape, lengths))
+        #: For each cell, about how many values its mean is of: fewer where land is near.
+        self.footprint: Vector | float = math.prod(each.footprint() for each in lines)
 
     def __call__(self, values: Vector) -> Vector:
         return _through(self._steps, values)
@@ -45,7 +46,7 @@ class Lines:
         walls = np.full_like(numbers.take([0], axis), -1)
         in_line = np.moveaxis(np.concatenate([numbers, walls], axis), axis, -1).ravel()
         places = np.flatnonzero(in_line >= 0)
-        self._order = in_line[places]
+        self._order, self._length, self._longest = in_line[places], length, free.shape[axis]
         self._coupling = (np.diff(places) == 1) * (length * length / 2)
         self.are_joined = bool(self._coupling.any())
 
@@ -63,6 +64,17 @@ class Lines:
 
         return diffuse
 
+    def footprint(self) -> Vector:
+        """Half of open water's on either side, or the water up to the coast if that is less."""
+        starts = np.flatnonzero(np.append(True, self._coupling == 0))
+        sizes = np.diff(starts, append=len(self._order))
+        behind = np.arange(len(self._order)) + 0.5 - np.repeat(starts, sizes)
+        ahead = np.repeat(sizes, sizes) - behind
+        half = _open_footprint(self._length, self._longest) / 2
+        cells = np.empty_like(behind)
+        cells[self._order] = np.minimum(behind, half) + np.minimum(ahead, half)
+        return cells
+
 
 def _through(steps: Iterable[Step], values: Vector) -> Vector:
     for step in steps:
@@ -70,9 +82,7 @@ def _through(steps: Iterable[Step], values: Vector) -> Vector:
     return values
 
 
-def _footprint(cells: int, length: float) -> float:
-    if length == 0 or cells < 2:
-        return 1.0
-    impulse = (np.arange(cells) == cells // 2).astype(float)
-    kernel = _through(map(Lines(np.ones(cells, bool), 0, length).step, ROUNDS), impulse)
+def _open_footprint(length: float, reach: int) -> float:
+    impulse = (np.arange(-reach, reach + 1) == 0).astype(float)
+    kernel = _through(map(Lines(np.ones(impulse.size, bool), 0, length).step, ROUNDS), impulse)
     return 1 / float(np.sum(kernel * kernel))
