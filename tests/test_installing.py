@@ -149,6 +149,9 @@ def test_one_node_compiles_for_the_rest(user, monkeypatch):
         monkeypatch.setenv("RUSTC", str(rustc))
         return Node(**ask("up", nodes=3, threads=5, dir=on["cluster"])["nodes"][-1])
 
+    def logs():
+        return "".join(log.read_text() for log in on["cluster"].glob("*/node.log"))
+
     try:
         last = up("/nowhere/rustc")
         assert "/nowhere/rustc: No such file" in user.gradient(EXECUTABLE, **on).stderr
@@ -166,11 +169,12 @@ def test_one_node_compiles_for_the_rest(user, monkeypatch):
         eventually(begun.exists, "the compiler")
         last.kill()
         begun.unlink()
+        # Were it back at once, the same call would reach it again, and the loss would go unseen.
+        eventually(lambda: "cannot compile: " in logs(), "the loss to end the epoch")
 
         last = up(RUSTC)
         assert ebbtide("wait", job, **on).returncode == 0
         user.check(ebbtide("result", job, out="result.npz", **on))
-        logs = "".join(log.read_text() for log in on["cluster"].glob("*/node.log"))
-        assert logs.count(f"so {last.address} prepares the job") >= 2
+        assert logs().count(f"so {last.address} prepares the job") >= 2
     finally:
         ebbtide("down", dir=on["cluster"])
