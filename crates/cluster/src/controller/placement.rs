@@ -49,7 +49,12 @@ pub fn place(job: &Job, offers: &[Offer], allowed: Option<usize>) -> Option<Plac
     let size = size(job, offers, allowed)?;
     let is_sharing = allowed.is_some() && !is_starved(job);
     let free = size.offers.iter().map(|&(offer, _)| (offer.member, usable(&job.spec, offer.free)));
-    let mut free: Vec<_> = free.filter(|(_, free)| free.cores > 0).collect();
+    // Cores with no memory would stand idle, while their ranks crowded onto the other machines.
+    let is_of_use = |(Member { capacity: whole, .. }, free): &(&Member, Capacity)| {
+        let of_core = (size.bytes / size.cores as u64).min(whole.memory_bytes / whole.cores as u64);
+        free.cores > 0 && free.memory_bytes >= of_core
+    };
+    let mut free: Vec<_> = free.filter(is_of_use).collect();
     free.sort_by_key(|(_, free)| Reverse((free.cores, free.memory_bytes)));
     let fewest_with = |cores, most: usize| {
         let count = fewest(free.iter().map(|(_, free)| free), |_| (cores, size.bytes))?;

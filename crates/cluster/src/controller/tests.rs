@@ -200,6 +200,27 @@ fn a_job_gets_only_what_is_free_and_always_gets_an_idle_cluster() {
 }
 
 #[test]
+fn a_job_gets_no_machine_whose_memory_is_all_held() {
+    let mut spec = spec(12);
+    spec.options.rank_bytes = Some(96 << 20);
+    (spec.layout.machines, spec.layout.threads) = (Some(3), Some(1));
+    let mut ledger = Ledger::default();
+    let job = ledger.queue(spec);
+    let members: Vec<_> = (0..5).map(|boot| member(boot, 5, 16 << 30)).collect();
+    let is_placed = |held: Boot, allowed| {
+        let offer = |member| {
+            let &Member { boot, capacity, .. } = member;
+            let left = Capacity { cores: 1, memory_bytes: 0, ..capacity };
+            Offer { member, free: if boot < held { left } else { capacity }, round_trip: None }
+        };
+        place(&ledger.jobs[&job], &Vec::from_iter(members.iter().map(offer)), allowed).is_some()
+    };
+    for allowed in [None, Some(3)] {
+        assert!(is_placed(2, allowed) && !is_placed(3, allowed));
+    }
+}
+
+#[test]
 fn a_job_does_without_one_end_of_a_failed_link() {
     let mut ledger = Ledger::default();
     let id = ledger.queue(spec(100));
