@@ -423,6 +423,22 @@ def test_a_full_disk_refuses_new_work_and_loses_nothing(desk):
     assert not later["reused"]
 
 
+def test_a_disk_that_fills_under_the_compiler_is_called_full(empty_desk):
+    desk, kernels = empty_desk, empty_desk.store / "kernels"
+    kernels.mkdir()
+    # There is room for the kernels' source, and not for what rustc makes of it.
+    script = """
+        mount -t tmpfs -o size=400k none "$1" || exit 77
+        "$0" gradient coastal "$2" --ranks 2 --dir "$3" --out "$4"
+    """
+    words = [EXECUTABLE, kernels, desk.save(coastal()), desk.store, desk.out]
+    line = ["unshare", "-rm", "sh", "-c", script, *words]
+    done = subprocess.run(line, capture_output=True, text=True, timeout=PATIENCE_S)
+    if done.returncode == 77 or done.stderr.startswith("unshare:"):
+        pytest.skip("this system lets no user mount a small disk")
+    assert (done.returncode, "the disk is full" in done.stderr) == (2, True), done.stderr
+
+
 def test_open_messages_and_sums_outlive_a_machine(start_cluster, desk):
     model, inputs = (
         f"{MODELS}:laggard",

@@ -56,6 +56,9 @@ pub struct Binary {
 const FLAGS: &str = "--edition=2021 --crate-type=cdylib --crate-name=kernels -Copt-level=3 \
     -Cpanic=abort -Ccodegen-units=64 -Clto=off -Cstrip=debuginfo";
 
+/// A build that fails with less than this free is put down to the disk.
+const COMPILER_ROOM_BYTES: usize = 64 << 20;
+
 impl Source {
     pub fn kernels(&self) -> usize {
         self.kernels.len()
@@ -117,6 +120,8 @@ fn compile(text: String, isa: Isa, cache: &Path) -> Result<Vec<u8>, Error> {
         .output()
         .map_err(failed)?;
     if !output.status.success() {
+        // A full disk is the machine's fault, which rustc and its linker report in many ways.
+        std::fs::write(work.path().join("room"), vec![0; COMPILER_ROOM_BYTES]).map_err(failed)?;
         return Err(Error::Compile(
             String::from_utf8_lossy(&output.stderr).chars().take(4000).collect(),
         ));
