@@ -14,28 +14,36 @@ that they send and get back while machines fail, and the record is held against 
 | `saved_stays_saved` | A result outlives one machine at once and two after repair, and ends with three copies. |
 | `jobs_are_not_forgotten` | An acknowledged job stays known. |
 | `resumes_from_newest_checkpoint` | It does so by itself, unless two disks are lost at once. |
+| `stopping_loses_no_work` | On SIGTERM, it takes a checkpoint first. |
+| `controllers_are_replaced` | No answer names two leaders, and the controllers end as many as they began. |
 | `ends_are_final` | A failed or cancelled job stays so, and only its owner cancels it. |
-| `only_models_fail` | A model's error or a refusal ends a job, and is not retried. Nothing else ends one. |
-| `no_recovery_without_a_fault` | Load alone is not taken for a failure. |
-| `available` | Requests are answered while at most one machine is hurt, the leader included. |
+| `only_models_fail` | Only a model's error or a refusal ends a job. With every disk full, a refusal must say so. |
+| `no_recovery_without_a_fault` | Neither load, nor a fault of another job's machine, is taken for a failure. |
+| `losses_are_noticed` | A job gives up on a dead, silent or cut-off machine within 12 s. |
+| `available` | Requests are answered while at most one machine is stopped, and a status within 24 s. |
 | `progress` | Every job ends within 300 s of the last fault. |
 | `within_budget` | `peak_rank_bytes` is within the budget. This is the product's own count. |
+| `repeats_as_planned` | An unbroken job keeps to `--max-recompute`, and uses its kept payloads. |
+| `placed_as_asked` | It has the machines that it asked for. |
 | `private` | Another user, or a borrowed token, sees and changes nothing. |
 
-Not checked here: Slurm, a controller's old disk, the loss of most controllers for good, the hourly scrub,
-and the shunning of stragglers (a machine was loaded twice, and the main job stayed on it).
+Not checked here: accuracy against the serial reference (P1), speed (P6), Slurm, the loss of most
+controllers for good, the hourly scrub, and the shunning of stragglers (a machine was loaded three times,
+and the main job stayed on it).
 
 ## Method
 
-Eighteen virtual machines of four cores, three of them controllers, and one more for the clients. Their
-traffic passes through tunnels that use their own cores, and their speed varies from run to run.
+Eighteen virtual machines, three of them controllers, and one more for the clients. They had four cores
+in runs 1 to 4, and five after. Their traffic passes through tunnels that use their own cores, and their
+speed varies from run to run.
 
-`clients.py` keeps six kinds of job going: the main job's grid for 2,000 steps (512 ranks of 48 MiB on
-sixteen machines), a smaller coastal job, drifters with receives from any source, a stream of tiny
-gradients, a model that fails its own check, and a job that cannot fit. The first four come in pairs that
-differ in one input value. References come from unbroken runs of the first build. Later builds gave the
-same bits. A power cut drops unsynced writes. A fault *hit* if a job was seen running on its machines in
-the 2 s before it.
+`clients.py` keeps eight kinds of job going: the main job's grid for 2,000 steps (512 ranks of 48 MiB on
+sixteen machines), a smaller coastal job, one that needs the disk level, drifters with receives from any
+source, a model with streamed forcing, a stream of tiny gradients, a model that fails its own check, and
+a job that cannot fit. The first six come in pairs that differ in one input value. Runs 1 to 4 lacked the
+disk level and the forcing. Since run 5, references come from one machine with `--disk 0`, where nothing
+is compressed or kept. A power cut drops unsynced writes. A fault *hit* if a job was seen running on its
+machines in the 2 s before it.
 
 ## Runs
 
@@ -45,56 +53,64 @@ the 2 s before it.
 | 2 | `8436191` | 18 (17) | 15,130 | 436 | 3 of `resumes_from_newest_checkpoint` |
 | 3 | `1606159` | 18 (14) | 14,489 | 400 | none |
 | 4 | `b04dfcc` | 7 (7) | 7,483 | 177 | none |
+| 5 | `8fbd431` | 22 (20) | 30,739 | 927 | 4 of `repeats_as_planned` |
+| 6 | The same, with `cbb7911`'s fix and a `REST` of 25 | 11 (11) | 11,802 | 331 | 12 of `only_models_fail` |
 
-1. Power cuts of one machine, and twice of all, once with a disk lost. The leader paused, and its disk
-   lost. Cuts of one and of six machines, and two one-way cuts. 3% packet loss and slow disks everywhere.
-   A pause. One machine destroyed and replaced, then two destroyed at once.
-2. Power cuts of all with three machines 50 s late, of two first controllers, and twice of all in 8 s.
-   Three machines cut off for 45 s, and a one-way cut. The leader killed, and its disk lost. Workers
-   killed, clocks two hours ahead, a bit flipped in all of a node's chunks, a full disk, a loaded machine,
-   and 25% packet loss on one.
-3. The faults and seed of run 2.
-4. The leader paused. A power cut of all with eight machines 50 s late, and eight cut off for 45 s. Slow
-   disks with packet loss. One machine destroyed, then two.
+- **Runs 1 to 4** had power cuts of one machine and of all, cuts, pauses, packet loss, slow and full
+  disks, flipped bits, clocks two hours ahead, and machines destroyed, two at once too.
+- **Run 5.** Power cuts of the leader, and of all with every kernel and prepared job damaged. Cuts of one
+  machine and of six, and two one-way cuts. Pauses, the leader's too. A follower and then the leader back
+  with an old disk, the leader with an empty one, and a follower with a damaged log. A machine destroyed
+  and replaced. SIGTERM, killed workers, a loaded machine and a full disk. Bits flipped in chunks,
+  in copies of an input and in a worker's scratch files. Slow disks with 3% packet loss. Nine of these
+  cost the main job a machine in its reverse sweep.
+- **Run 6.** Bits flipped in the main job's kept payloads on three machines, and in copies of an input.
+  A power cut of one, and of all with the leader's disk lost. Every disk full for 20 s. Two disks lost at
+  once. 20% packet loss on one machine.
 
-**The violation.** If two machines were merely away for about 25 s, a job gave up its checkpoints one by
-one, though no disk was lost. Any two machines held both copies of some chunk. Run 1 showed the mechanism
-after its two destroyed machines, and pausing two of six local nodes sent a job from its reverse sweep
-back to its inputs. The checker had excused any fault of two machines, and was made stricter before run 2.
-A job now waits for the holders. In run 3 the main job never had to, so run 4 took away more machines: it
-waited twice, and went on from its newest checkpoint.
+No run gave a wrong bit or lost a result. One worker of the main grid was also measured from outside: at
+most 3,216 MiB resident for 28 or 29 ranks of 128 MiB.
 
-## Costs
+## What was found
 
-All on sixteen machines at 128 MiB a rank. No unbroken run had a recovery, the longest taking 741 s.
+**A damaged copy of an input gave a wrong gradient, which was saved.** Each node keeps a job's inputs in
+files for its workers, and these alone had no checksums. This came from reading the code, and a local
+test confirmed it. Run 5 flipped only low bits there, and the result did not change. Every page now has a
+checksum. Hashing the whole file at the end was the other way, but the damage would be in checkpoints by then.
+In run 6 the workers refused damaged copies in two jobs, which ended with the right bits.
 
-**Checkpoints** (target: under 5%). Waits for 2,000 steps, in turn with a build whose `LEAST_INTERVAL` is
-days. There is no option for that, so no benchmark repeats it. Each first pair includes compiling.
+**A job could be given machines with no free memory** (run 5). Placement checked only the total, and a
+job that is being planned holds all of its machines' memory. The ranks then crowded onto the machine that
+had some. Four of 26 jobs repeated no step from kept payloads and took twice as long, while they reported three
+machines. That cause is inferred: a history does not show ranks, but a test of placement reproduces it.
+A machine now counts only if it has one core's share of memory.
 
-| Commit | Without, s | With, s | Added |
-|---|---|---|---|
-| `2be8671` | 62.1, 56.1, 55.1, 56.9, 60.3 | 62.7, 62.0, 62.6, 69.2, 68.4 | 12% in all; 15% without the first pair |
-| `e700d50` | 67.9, 58.9, 60.2, 58.8 | 69.7, 61.9, 65.0, 59.2 | 4.1% in all; 4.6% without the first pair |
+**A disk that filled under `rustc` failed the job as a compiler error** (run 6), so it was not refused by
+name, and no other machine was tried. A failed build now tests the disk for room.
 
-The last row's pairs range from 0.7 to 8.0%, so it is at the target, not clearly under it.
+The last two fixes have regression tests, and **have not been run on real machines**. Nor has anything
+that came after `8fbd431`, such as the fair queue.
 
-**A lost machine** (target: under 15 s), by `bench/losses.py`, with one spare. The victim goes silent and
-returns with an empty disk. The bits were the same. Each row is one unbroken run and one broken, so a
-single figure is uncertain by some seconds.
+**Two machines that were merely away cost a job its checkpoints** (run 2), since any two held both copies
+of some chunk. [A job now waits for the holders](recovery.md#where-the-copies-go), as it did in runs 4 and 5.
 
-| Commit | Steps | Wait, s | Added by each loss, s | Median | Worst |
+### Within the promises, but costly
+
+- With a spare up, the main job twice waited 12 to 15 s in the queue after a loss, behind small jobs.
+- One full disk stays on offer. Every new job tried it first and was moved, about twice a second.
+- Damage to kept payloads is found one machine at a time, and each costs an epoch.
+- With every disk full for 20 s, three jobs that had finished computing were refused, and did not wait.
+
+## What checkpoints cost
+
+The figure is in [the manual](../docs/performance.md#what-durable-checkpoints-add). At `e700d50` it was
+4.1%, of a slower job. Each checkpoint cost about 0.5 s, and one came every
+4.7 s. The spacing rule supposes that storing one slows the ranks by at most a half, which no longer fits.
+
+| `REST` | Without, s | With, s | Checkpoints | Added in all | Median pair |
 |---|---|---|---|---|---|
-| `2be8671` | 20,000 | 741, then 946 | forward 9.1, -1.0, 6.3, 13.6; reverse 14.7, 22.2, 40.0, 18.8, 16.4, 23.8, 5.5, 35.6 | 15.5 | 40.0 |
-| `1606159` | 8,000 | 253, then 571 | forward 8.2, 6.6, 7.2; reverse 16.5, 18.9, 36.9, 44.5, 31.1, 36.9, 37.9, 73.6 | 31.1 | 73.6 |
+| 10 | 41.2, 35.9, 36.3, 39.9 | 41.6, 41.6, 40.7, 45.6 | 8 to 10 | 10.6% | 13.2% |
+| 25 | 44.1, 47.9, 47.8, 41.9 | 50.5, 46.3, 44.2, 48.1 | 3 or 4 | 4.1% | 5.6% |
 
-The target is met in the forward sweep and missed in the reverse sweep, where every machine must rebuild
-its snapshots. The rows differ in length, and in the time between reverse losses (80 s and 37 s).
-
-**Spacing the checkpoints made this worse, and at `b04dfcc` that is not mended.** A resumed reverse sweep
-takes a checkpoint after one step, and then none for 35 s or more. Six losses in a row each threw away a
-whole epoch. Run 4 shows it too: in six epochs the checkpoint moved from step 17 to step 21, and the last
-55 s had none. The likely cause is that the first checkpoint's duration includes the wait for the
-snapshots to be rebuilt, and the rest after it is ten times that.
-
-One thing is unexplained: the last main job of run 2 took 115 s for its reverse sweep, about twice the
-usual, with no fault and little else running.
+The second row's pairs range from -7 to 15%, so it does not show that the target is met. It would also
+throw away some 3 s more at each loss, which has a target of its own.

@@ -102,6 +102,15 @@ class History:
         lost = [f for f in self.faults if f["kind"] == "destroy" and start < f["start"] < end]
         return any(len(fault["nodes"]) > 1 for fault in lost)
 
+    def refused_for_room(self, event):
+        """Whether it names a full disk, for a job that met a time when every disk was."""
+        said = event["message"] + ((event["answer"] or {}).get("note") or "")
+        if "the disk is full" not in said:
+            return False
+        everyone = {node for e in self.owned for node in (e["answer"] or {}).get("nodes", ())}
+        faults = self.faults_during(self.jobs.get(event["job"], [event])[0]["start"], event["end"])
+        return any(f["kind"] == "full disk" and everyone <= set(f["nodes"]) for f in faults)
+
     def unbroken(self):
         """The result of each job that had no recovery, and the kinds of fault in its time."""
         for events in self.jobs.values():
@@ -255,7 +264,7 @@ def ends_are_final(history):
 def only_models_fail(history):
     """A model's error or a refusal ends the job at once, and nothing else ends one."""
     for event in history.owned:
-        if not (event["case"] or event["job"]):
+        if not (event["case"] or event["job"]) or history.refused_for_room(event):
             continue
         case, answer = history.case(event), event["answer"] or {}
         error, note = case.get("error"), answer.get("note") or ""
