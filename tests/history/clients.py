@@ -27,11 +27,15 @@ DRAIN_S = 300
 REFERENCE_BYTES = 16 << 30
 
 
-def digest(file):
+def digest(file, answer):
     """Covers all the arrays of a result, and owes nothing to the product's own checksum."""
     with zipfile.ZipFile(file) as archive:
-        entries = [name.encode() + archive.read(name) for name in sorted(archive.namelist())]
-    return hashlib.sha256(b"".join(entries)).hexdigest()
+        entries = {name: archive.read(name) for name in sorted(archive.namelist())}
+    origin = json.loads(entries["provenance.npy"].split(b"\n", 1)[1].decode("utf-32-le"))
+    # Each fresh job has an id of its own, and only a client that was given the inputs names them.
+    origin |= {"job": origin["job"] == (answer or {}).get("job"), "inputs": None}
+    entries["provenance.npy"] = json.dumps(origin, sort_keys=True).encode()
+    return hashlib.sha256(b"".join(n.encode() + data for n, data in entries.items())).hexdigest()
 
 
 def run(executable, words, timeout):
@@ -46,12 +50,13 @@ def run(executable, words, timeout):
             status, answer, message = done.returncode, done.stdout, done.stderr
         except subprocess.TimeoutExpired:
             status, answer, message = None, "", "no answer"
+        answer = json.loads(answer) if answer else None
         return event | {
             "end": time.time(),
             "exit": status,
-            "answer": json.loads(answer) if answer else None,
+            "answer": answer,
             "message": "\n".join(message.splitlines()[-3:]) if status != 0 else "",
-            "file": digest(out) if out.exists() else None,
+            "file": digest(out, answer) if out.exists() else None,
         }
 
 
