@@ -3,6 +3,8 @@
 import json
 import os
 import time
+from contextlib import suppress
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -231,8 +233,19 @@ def test_only_old_logbooks_are_cleared_away(calibrate, tmp_path):
     assert (old.exists(), recent.exists(), own.exists()) == (False, True, True)
 
 
+def working_copies(store):
+    """The node's nameless files that hold something, and when each was last written."""
+    found = set()
+    for link in Path(f"/proc/{int((store / 'node.lock').read_text())}/fd").iterdir():
+        with suppress(FileNotFoundError):
+            file = link.stat()
+            if link.readlink().is_relative_to(store) and file.st_nlink == 0 and file.st_size:
+                found.add((file.st_ino, file.st_mtime_ns))
+    return found
+
+
 def test_between_iterations_only_new_values_cost_anything(calibrate, tmp_path):
-    traces, counts = [], []
+    traces, counts, copies = [], [], []
 
     def model(comm, inputs):
         traces.append(comm.rank)
@@ -242,6 +255,7 @@ def test_between_iterations_only_new_values_cost_anything(calibrate, tmp_path):
         plans = (tmp_path / "empty/node.log").read_text().count('"preparing"')
         stats = best.stats
         counts.append([stats.gradients, len(traces), plans, stats.hashed_bytes, stats.sent_bytes])
+        copies.append(working_copies(tmp_path / "empty"))
 
     with eb.Cluster(dir=tmp_path / "empty") as empty:
         best = calibrate(bay(), model, iterations=6, callback=count, cluster=empty)
@@ -251,6 +265,8 @@ def test_between_iterations_only_new_values_cost_anything(calibrate, tmp_path):
     more, size = last[0] - first[0], bay().x.nbytes
     assert more >= 6 and first[2] == 1 and min(first[3:]) > 4 * size
     assert (last - first).tolist() == [more, 0, 0, more * size, more * size]
+    # The node does not fetch the five unchanged inputs again, nor hoard old values of the sixth.
+    assert len(copies[0] & copies[-1]) == 5 and len(copies[-1]) <= len(copies[0]) + 1
 
 
 def test_a_flipped_and_transposed_file_gives_the_same_fields(calibrate):

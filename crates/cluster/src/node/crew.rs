@@ -10,7 +10,7 @@ use super::trouble::Trouble;
 use crate::controller::ledger::{Cause, Stamp};
 use crate::controller::{Headway, Motive};
 use crate::worker::{Arrays, Assignment, Briefing, Event, Order, Portion, Pulse};
-use crate::{Error, JobId, Result, wire};
+use crate::{Error, Result, wire};
 use bytes::Bytes;
 use ebbtide_runtime::Progress;
 use futures::future::try_join_all;
@@ -41,7 +41,7 @@ pub enum Task {
     },
     /// Gives a [`Ready`] job that suits these terms, if the node has one.
     Recall(Terms),
-    Fetch(JobId, Arrays<Delivery>),
+    Fetch(Arrays<Delivery>),
     /// Starts this many workers, and gives their ports.
     Hire(usize),
     Start(Box<Start>),
@@ -164,7 +164,7 @@ impl Crew {
         match task {
             Task::Report { done, leaving } => wire::encode(&self.report(node, done, leaving).await),
             Task::Recall(terms) => wire::encode(&Ok::<_, Trouble>(node.recall(&terms))),
-            Task::Fetch(job, inputs) => wire::encode(&self.fetch(node, job, inputs).await),
+            Task::Fetch(inputs) => wire::encode(&self.fetch(node, inputs).await),
             Task::Hire(count) => wire::encode(&self.hire(node, count).await),
             Task::Start(start) => wire::encode(&self.start(node, *start).await),
             Task::Retain(ready) => {
@@ -198,14 +198,9 @@ impl Crew {
         })
     }
 
-    async fn fetch(
-        &self,
-        node: &Node,
-        job: JobId,
-        inputs: Arrays<Delivery>,
-    ) -> Result<(), Trouble> {
+    async fn fetch(&self, node: &Node, inputs: Arrays<Delivery>) -> Result<(), Trouble> {
         let fetches = inputs.into_iter().map(|(name, (shape, delivery))| async move {
-            let file = node.input_file(job, delivery, self.fate()).await?;
+            let file = node.input_file(delivery, self.fate()).await?;
             self.inputs.lock().unwrap().insert(name, (shape, file));
             Ok(())
         });

@@ -8,7 +8,7 @@ use super::lead::Lead;
 use super::trouble::Trouble;
 use crate::error::At;
 use crate::worker::{Portion, paginate, place_of};
-use crate::{JobId, Result, ScratchFile};
+use crate::{Result, ScratchFile, wire};
 use bytes::Bytes;
 use ebbtide_store::{Blob, CHUNK_BYTES, Hash, blocking};
 use futures::future::try_join_all;
@@ -17,18 +17,23 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
+use tokio_util::sync::CancellationToken;
 
-/// How long a file outlasts an unfinished epoch, in case the job goes on here.
+/// How long a file outlasts its epoch, in case the job, or its series, goes on here.
 const LINGER: Duration = Duration::from_secs(10);
 /// The lead of many seats hands out an input of this size itself, or they would all call its holders.
 const SMALL_BYTES: u64 = 256 << 10;
 const MANY_SEATS: usize = 4;
 
-pub type Files = Arc<Mutex<BTreeMap<(JobId, Hash), Weak<InputCopy>>>>;
+/// By [`Delivery::slot`].
+pub type Files = Arc<Mutex<BTreeMap<Hash, Weak<InputCopy>>>>;
 
 /// What one machine needs of one input.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Delivery {
+    /// The same for this input in every epoch of the job, and in every job of its series.
+    slot: Hash,
+    is_in_series: bool,
     blob: Blob,
     chunks: BTreeSet<u64>,
     /// The blob, if it is small.
@@ -37,7 +42,10 @@ pub struct Delivery {
 
 pub struct InputCopy {
     file: Box<dyn ScratchFile>,
+    hash: Hash,
     held: Mutex<BTreeSet<u64>>,
+    /// Its slot has newer values, so no later job will want it.
+    outdated: CancellationToken,
 }
 
 impl InputCopy {
@@ -64,6 +72,8 @@ impl Lead {
         });
         let enclosed = try_join_all(enclose.collect::<Vec<_>>()).await;
         let enclosed = enclosed.map_err(|error| outlook.on_input(error.into()))?;
+        let series = self.charge.spec.series.as_ref().map(|name| (name, self.charge.spec.program));
+        let (owner, is_in_series) = (series.ok_or(self.charge.job), series.is_some());
         let fetch = |seat: usize| {
             let each =
                 inputs.iter().zip(blobs).zip(&enclosed).map(|(((name, input), &blob), all)| {
@@ -73,9 +83,11 @@ impl Lead {
                     let exists = |index: &u64| index * (CHUNK_BYTES as u64) < blob.len;
                     let chunks: BTreeSet<_> = read.flatten().copied().filter(exists).collect();
                     let enclosed = all.clone().filter(|_| !chunks.is_empty());
-                    (name.clone(), (input.shape.clone(), Delivery { blob, chunks, enclosed }))
+                    let slot = Hash::of(&wire::encode(&(owner, name)));
+                    let delivery = Delivery { slot, is_in_series, blob, chunks, enclosed };
+                    (name.clone(), (input.shape.clone(), delivery))
                 });
-            Task::Fetch(self.charge.job, each.collect())
+            Task::Fetch(each.collect())
         };
         self.ask_all::<()>(fetch).await.map(drop)
     }
@@ -84,11 +96,11 @@ impl Lead {
 impl Node {
     pub(super) async fn input_file(
         &self,
-        job: JobId,
-        Delivery { blob, chunks, enclosed }: Delivery,
+        delivery: Delivery,
         fate: impl Future<Output = Fate> + Send + 'static,
     ) -> Result<Arc<InputCopy>> {
-        let copy = self.hold_copy((job, blob.hash), fate)?;
+        let copy = self.hold_copy(&delivery, fate)?;
+        let Delivery { blob, chunks, enclosed, .. } = delivery;
         let place = format!("scratch space of node {}", self.me.address);
         let add = |index, chunk: Bytes| copy.add(index, &chunk).at(&place);
         let lacking: Vec<_> = chunks.difference(&copy.held.lock().unwrap()).copied().collect();
@@ -99,27 +111,32 @@ impl Node {
         Ok(copy)
     }
 
-    /// The copy that an earlier epoch has left, or an empty one.
+    /// The copy that an earlier epoch or job has left, or an empty one.
     fn hold_copy(
         &self,
-        key: (JobId, Hash),
+        &Delivery { slot, is_in_series, blob: Blob { hash, .. }, .. }: &Delivery,
         fate: impl Future<Output = Fate> + Send + 'static,
     ) -> Result<Arc<InputCopy>> {
-        let kept = self.inputs.lock().unwrap().get(&key).and_then(Weak::upgrade);
+        let kept = self.inputs.lock().unwrap().get(&slot).and_then(Weak::upgrade);
         let copy = match kept {
-            Some(copy) => copy,
-            None => Arc::new(InputCopy { file: self.host.scratch_file()?, held: Mutex::default() }),
+            Some(copy) if copy.hash == hash => copy,
+            older => {
+                older.inspect(|older| older.outdated.cancel());
+                let (file, held, outdated) =
+                    (self.host.scratch_file()?, Mutex::default(), CancellationToken::new());
+                Arc::new(InputCopy { file, hash, held, outdated })
+            }
         };
         let (mut files, held) = (self.inputs.lock().unwrap(), copy.clone());
         files.retain(|_, file| file.strong_count() > 0);
-        files.insert(key, Arc::downgrade(&copy));
+        files.insert(slot, Arc::downgrade(&copy));
         let files = self.inputs.clone();
         tokio::spawn(async move {
             match fate.await {
-                Fate::Done => {}
+                Fate::Done if !is_in_series => {}
                 // It may be what was damaged, so the next epoch fetches it anew.
-                Fate::Faulty => drop(files.lock().unwrap().remove(&key)),
-                Fate::Interrupted => tokio::time::sleep(LINGER).await,
+                Fate::Faulty => drop(files.lock().unwrap().remove(&slot)),
+                _ => _ = held.outdated.run_until_cancelled(tokio::time::sleep(LINGER)).await,
             }
             drop(held);
         });
