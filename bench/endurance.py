@@ -1,6 +1,6 @@
-"""Runs many gradients in a row on three local nodes, each with new parameter values, and watches
+"""Runs a series of gradients on three local nodes, each with new parameter values, and watches
 the memory, open files and disk that the nodes and the client hold. Every tenth answer is checked
-against one rank's.
+against one rank's. Results are kept for a few seconds, or the disk would grow by each of them.
 """
 
 import argparse
@@ -23,8 +23,8 @@ from ebbtide.models.coastal_model import coastal
 
 CASE = Case(nx=128, ny=128, nz=4, steps=400)
 NODES, RANKS, SAMPLES = 3, 12, 10
-# Longer than a node takes to delete what is dead.
-SETTLING_S = 5
+# Longer than a node takes to delete what has lapsed.
+SETTLING_S = 15
 MIB = 1 << 20
 
 
@@ -56,7 +56,9 @@ def run(folder: Path, pids: list[int], gradients: int) -> None:
             for name in PARAMETERS:
                 inputs[name] = inputs[name] + 1e-3 * rng.normal(size=inputs[name].shape)
             started = time.monotonic()
-            result = eb.gradient(many, inputs, cluster=cluster, machines=NODES, progress=False)
+            result = eb.gradient(
+                many, inputs, cluster=cluster, machines=NODES, series="endurance", progress=False
+            )
             seconds = time.monotonic() - started
             if result.stats.reused or result.stats.steps != CASE.steps:
                 raise SystemExit("the steps did not run")
@@ -85,6 +87,8 @@ def main() -> None:
         up = [EXECUTABLE, "up", "--nodes", NODES, "--threads", NODES, "--dir", folder, "--json"]
         nodes = json.loads(subprocess.check_output(list(map(str, up))))["nodes"]
         try:
+            limit = [str(EXECUTABLE), "limit", "--retention", "10s", "--cluster", folder]
+            subprocess.run(limit, check=True)
             run(Path(folder), [node["pid"] for node in nodes], given.gradients)
         finally:
             subprocess.run([EXECUTABLE, "down", "--dir", folder], check=True)

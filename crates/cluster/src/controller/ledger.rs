@@ -206,6 +206,8 @@ pub struct Receipt {
 struct Pin {
     group: Group,
     used: Stamp,
+    /// The reservations that no submission has followed yet.
+    awaited: u32,
     /// Who reserved it, and its length, until a job has used it.
     loose: Option<(String, u64)>,
 }

@@ -95,6 +95,31 @@ fn an_upload_that_expires_and_comes_again_is_safe_from_a_late_clean_up() {
 }
 
 #[test]
+fn the_next_job_of_a_series_frees_the_inputs_that_it_replaces_unless_another_awaits_them() {
+    let mut ledger = Ledger::default();
+    let [fixed, first, second, third] = [0, 1, 2, 3].map(|value| Upload::of(&[value; 8]));
+    let run = |ledger: &mut Ledger, varied| {
+        let input = |upload| crate::InputSpec { shape: Vec::new(), upload };
+        let inputs = [("a".into(), input(fixed)), ("b".into(), input(varied))].into();
+        let spec = Box::new(Spec { inputs, series: Some("tides".into()), ..spec(1) });
+        ledger.apply(0, Command::Pin("ada".into(), spec.uploads().collect())).unwrap();
+        let blobs = spec.uploads().filter_map(|upload| ledger.pinned(upload)).collect();
+        let submit = Command::Submit { user: "ada".into(), spec, blobs, searched: None };
+        let Ok(Applied::Submitted(job)) = ledger.apply(0, submit) else { panic!("refused") };
+        let epoch = ledger.start(job);
+        let result = ledger.pinned(fixed).unwrap();
+        let saved = Report::Saved { result, steps: 1, misfit: 0.0 };
+        ledger.apply(0, Command::Report(job, epoch, saved)).unwrap();
+    };
+    run(&mut ledger, first);
+    run(&mut ledger, second);
+    ledger.apply(0, Command::Pin("bob".into(), vec![second])).unwrap();
+    run(&mut ledger, third);
+    let kept = [fixed, first, second, third].map(|upload| ledger.pinned(upload).is_some());
+    assert_eq!(kept, [true, false, true, true]);
+}
+
+#[test]
 fn an_old_epoch_commits_nothing() {
     let mut ledger = Ledger::default();
     let job = ledger.queue(spec(1));

@@ -6,6 +6,7 @@ use ebbtide_runtime::Size;
 use ebbtide_store::{Blob, Group, Hash};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 
 /// The last places in the queue are for users who have fewer unfinished jobs than `FEW`.
 const RESERVED_PLACES: u64 = limits::UNFINISHED_JOBS / 10;
@@ -26,6 +27,7 @@ pub struct Legacy {
     pub ended: Stamp,
     /// Whether a next job is likely: the line has a name, or has gone on before.
     pub is_awaited: bool,
+    uploads: Vec<Hash>,
 }
 
 impl Ledger {
@@ -44,8 +46,9 @@ impl Ledger {
         let now = self.stamp;
         for (serial, &Upload { hash, len }) in (0..).zip(uploads) {
             let group = Group { lease: now, serial };
-            let new = || Pin { group, used: now, loose: Some((user.into(), len)) };
-            self.pins.entry(hash).or_insert_with(new).used = now;
+            let new = || Pin { group, used: now, awaited: 0, loose: Some((user.into(), len)) };
+            let pin = self.pins.entry(hash).or_insert_with(new);
+            (pin.used, pin.awaited) = (now, pin.awaited.saturating_add(1));
         }
     }
 
@@ -119,7 +122,10 @@ impl Ledger {
         if !self.jobs.contains_key(&id) {
             self.forget_stopped();
             let legacy = self.legacies.remove(&line(&user, &claim, &spec));
+            let of_series = legacy.iter().filter(|_| spec.series.is_some());
+            let earlier = of_series.flat_map(|legacy| legacy.uploads.clone()).collect();
             self.jobs.insert(id, Job::new(spec.clone(), now, legacy));
+            self.drop_superseded(earlier);
         }
         let job = self.jobs.get_mut(&id).expect("it is there by now");
         job.owners.insert(user, claim);
@@ -174,17 +180,32 @@ impl Ledger {
                     started: epoch.id,
                     ended: self.stamp,
                     is_awaited: claim.series.is_some() || job.turn < job.submitted,
+                    uploads: job.spec.uploads().map(|upload| upload.hash).collect(),
                 };
                 self.legacies.insert(own, legacy);
             }
         }
     }
 
+    /// A calibration never comes back to its old parameter values, so they do not get their hour.
+    fn drop_superseded(&mut self, mut uploads: BTreeSet<Hash>) {
+        if uploads.is_empty() {
+            return;
+        }
+        let live = self.jobs.values().filter(|job| job.is_live());
+        let needed = live.flat_map(|job| job.spec.uploads()).map(|upload| upload.hash);
+        for hash in needed.chain(self.results.pages.values().map(|page| page.hash)) {
+            uploads.remove(&hash);
+        }
+        self.pins.retain(|hash, pin| pin.awaited > 0 || !uploads.contains(hash));
+    }
+
     fn adopt_uploads(&mut self, spec: &Spec, whole: &[Blob]) {
-        for upload in spec.uploads() {
-            if self.pinned(upload).is_some_and(|blob| whole.contains(&blob)) {
-                self.pins.entry(upload.hash).and_modify(|pin| pin.loose = None);
-            }
+        let is_whole = |upload: &Upload| self.pinned(*upload).is_some_and(|b| whole.contains(&b));
+        let hashes: BTreeSet<_> = spec.uploads().filter(is_whole).map(|u| u.hash).collect();
+        for hash in hashes {
+            let pin = self.pins.get_mut(&hash).expect("it was just read");
+            (pin.loose, pin.awaited) = (None, pin.awaited.saturating_sub(1));
         }
     }
 
