@@ -175,6 +175,6 @@ def test_one_node_compiles_for_the_rest(user, monkeypatch):
         last = up(RUSTC)
         assert ebbtide("wait", job, **on).returncode == 0
         user.check(ebbtide("result", job, out="result.npz", **on))
-        assert logs().count(f"so {last.address} prepares the job") >= 2
+        assert logs().count(f'"compiler_borrowed","machine":"{last.address}"') >= 2
     finally:
         ebbtide("down", dir=on["cluster"])

@@ -61,6 +61,9 @@ pub struct Capacity {
 pub struct Machine {
     pub address: String,
     pub capacity: Capacity,
+    /// What jobs hold of it.
+    pub used_cores: usize,
+    pub used_bytes: u64,
     pub up: bool,
     pub controller: bool,
     pub leader: bool,

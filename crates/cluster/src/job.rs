@@ -260,12 +260,14 @@ pub struct Status {
     pub checkpoint: Option<Progress>,
     /// Where the checkpoint stood that the latest start went on from.
     pub resumed_from: Option<Progress>,
-    /// What it waits for, or what interrupted it.
+    /// What it waits for, what interrupted it, or why it failed.
     pub note: Option<String>,
     /// Those who have asked for it, as far as the asker may know.
     pub owners: Vec<String>,
     /// The one under which the asker, or else its first owner, last submitted it.
     pub series: Option<String>,
+    /// Whose series that is.
+    pub series_owner: Option<String>,
     pub times: Times,
     pub ranks: u32,
     /// Those that it holds, or held when it was saved.

@@ -89,6 +89,15 @@ impl Client {
         self.change(&crate::Change::Remove { job, saved_by: status.times.ended })
     }
 
+    /// Serves the cluster's web page on loopback for ever, and tells `announce` the link to it.
+    pub fn serve_page(
+        self,
+        port: u16,
+        announce: impl FnOnce(&str),
+    ) -> Result<std::convert::Infallible> {
+        Ok(self.0.serve_page(port, announce)?)
+    }
+
     /// Queues a gradient, which goes on after this client has gone.
     pub fn submit(&self, problem: &Problem, options: &Options) -> Result<JobId> {
         with_submission(problem, options, options.gradient_goal(), false, |job| self.0.submit(job))

@@ -4,6 +4,7 @@ use crate::{Error, Result, Vectors};
 use ebbtide_cluster::Layout;
 use ebbtide_runtime::Goal;
 
+// A node reads these from users' forms too, so none may name a file.
 /// Of these, only `wrt` can change a bit of the answer.
 #[derive(Clone, Debug, Default, clap::Args)]
 pub struct Options {

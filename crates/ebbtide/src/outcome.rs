@@ -1,17 +1,17 @@
 //! What a job gives back.
 
-use crate::files::npz;
+use crate::files::{npz, write_whole};
 use crate::{JobId, Result, Tensor, Tensors};
 use ebbtide_cluster::{Origin, Saved, sealed::Format};
 use ebbtide_schedule::Size;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::fmt;
-use std::io::{self, Read, Write};
+use std::io::{self, Read, Seek, Write};
 use std::path::Path;
 use std::time::Instant;
 
-const RESULT: Format = Format { kind: "result", version: 3 };
+const RESULT: Format = Format { kind: "result", version: 4 };
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Outcome {
@@ -127,6 +127,10 @@ impl Outcome {
     /// Saves `misfit`, each output under its name, and each gradient as `gradient_NAME`. `provenance`
     /// holds [`Self::provenance`] as JSON, with the `units` that the model gave its outputs.
     pub fn save_npz(&self, path: &Path, inputs: Option<&Path>) -> Result<()> {
+        write_whole(path, |file| self.write_npz(file, inputs))
+    }
+
+    pub fn write_npz(&self, file: impl Write + Seek, inputs: Option<&Path>) -> io::Result<()> {
         let misfit = Tensor { shape: Vec::new(), elements: vec![self.misfit] };
         let outputs = self.outputs.iter().map(|(name, array)| (name.to_string(), array));
         let gradient =
@@ -136,7 +140,7 @@ impl Outcome {
         let units = |name| Some((name, self.origin.notes.get(&*format!("units of {name}"))?));
         let units = BTreeMap::from_iter(self.outputs.keys().filter_map(units));
         provenance["units"] = serde_json::json!(units);
-        npz::write(path, arrays, ("provenance", &provenance.to_string()))
+        npz::write(file, arrays, ("provenance", &provenance.to_string()))
     }
 }
 

@@ -33,6 +33,8 @@ pub struct Outcome {
 pub struct Statistics {
     pub forward_s: f64,
     pub reverse_s: f64,
+    /// The time that all the ranks have run for, together.
+    pub busy_s: f64,
     /// The steps of time loops in the first pass.
     pub steps: u64,
     pub recomputed_steps: u64,
@@ -49,6 +51,7 @@ impl Statistics {
     pub(crate) fn include(&mut self, other: &Self) {
         self.forward_s = self.forward_s.max(other.forward_s);
         self.reverse_s = self.reverse_s.max(other.reverse_s);
+        self.busy_s += other.busy_s;
         self.steps = self.steps.max(other.steps);
         self.recomputed_steps = self.recomputed_steps.max(other.recomputed_steps);
         self.offline_steps = self.offline_steps.max(other.offline_steps);

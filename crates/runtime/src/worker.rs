@@ -263,6 +263,7 @@ impl Worker {
             turned = turned.max(ending.times.turned.unwrap_or(turned));
         }
         let statistics = &mut share.statistics;
+        statistics.busy_s = progress.busy_s;
         statistics.forward_s = (turned - self.started).as_secs_f64();
         if !self.around.plan.wrt.is_empty() {
             statistics.reverse_s = total_s - statistics.forward_s;

@@ -8,7 +8,7 @@ use std::str::FromStr;
 pub const CHUNK_BYTES: usize = 2 << 20;
 
 /// Starts every chunk. The digit is the version of the format.
-const MAGIC: &[u8; 8] = b"ebbchnk2";
+const MAGIC: &[u8; 8] = b"ebbchnk3";
 
 /// A BLAKE3 hash.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -34,14 +34,22 @@ impl FromStr for Hash {
     }
 }
 
+/// Hexadecimal in JSON. Elsewhere that would double what most of the ledger is made of.
 impl Serialize for Hash {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.collect_str(self)
+        if serializer.is_human_readable() {
+            serializer.collect_str(self)
+        } else {
+            self.0.serialize(serializer)
+        }
     }
 }
 
 impl<'de> Deserialize<'de> for Hash {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        if !deserializer.is_human_readable() {
+            return Deserialize::deserialize(deserializer).map(Self);
+        }
         String::deserialize(deserializer)?.parse().map_err(de::Error::custom)
     }
 }

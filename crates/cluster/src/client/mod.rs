@@ -3,6 +3,7 @@
 mod embedded;
 mod link;
 mod memo;
+mod window;
 
 pub use memo::{Memo, Traffic};
 

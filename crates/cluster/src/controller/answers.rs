@@ -54,6 +54,11 @@ pub enum Ask {
         job: JobId,
     },
     Machines,
+    /// Gives JSON.
+    Look {
+        user: String,
+        look: super::Look,
+    },
     Users {
         user: String,
     },
@@ -79,6 +84,7 @@ pub struct Headway {
     pub progress: Progress,
     pub steps: u64,
     pub note: Option<String>,
+    pub spent: crate::Spent,
 }
 
 /// What the ledger means for one node.
@@ -167,9 +173,11 @@ impl Controller {
             Ask::Machines => {
                 let voters = settled_voters(self.raft()?);
                 let ledger = self.ledger.borrow();
-                let mut busy = BTreeMap::<_, usize>::new();
+                let mut busy = BTreeMap::<_, (usize, u64)>::new();
                 for seat in ledger.epochs().flat_map(|epoch| &epoch.seats) {
-                    *busy.entry(seat.boot).or_default() += seat.share.cores;
+                    let (cores, bytes) = busy.entry(seat.boot).or_default();
+                    *cores += seat.share.cores;
+                    *bytes += seat.share.memory_bytes;
                 }
                 let hearsay = self.hearsay.lock().unwrap();
                 let successors = hearsay.voters(&ledger, &voters, self.voters);
@@ -185,6 +193,8 @@ impl Controller {
                     drain: drain(member),
                     address: member.address.clone(),
                     capacity: member.capacity,
+                    used_cores: busy.get(&member.boot).map_or(0, |used| used.0),
+                    used_bytes: busy.get(&member.boot).map_or(0, |used| used.1),
                     up: member.down_since.is_none(),
                     controller: voters.contains(&member.id),
                     leader: member.id == self.log.id(),
@@ -194,6 +204,7 @@ impl Controller {
             Ask::Result { user, job } => wire::encode(
                 &self.with_job(job, |ledger, _| self.result(ledger, &user, job)).await??,
             ),
+            Ask::Look { user, look } => wire::encode(&self.look(&user, look).await?.to_string()),
             Ask::Users { user } => wire::encode(&self.ledger.borrow().users(&user)),
         })
     }
@@ -299,10 +310,10 @@ impl Controller {
         }
     }
 
-    fn status(&self, ledger: &Ledger, user: &str, id: JobId) -> Result<Status> {
+    pub(super) fn status(&self, ledger: &Ledger, user: &str, id: JobId) -> Result<Status> {
         if let Some(receipt) = ledger.saved.get(&id).filter(|r| ledger.may_see(user, &r.owners)) {
             let steps = receipt.steps;
-            let (owners, series) = as_seen_by(ledger, user, &receipt.owners);
+            let (owners, series_owner, series) = as_seen_by(ledger, user, &receipt.owners);
             return Ok(Status {
                 job: id,
                 stage: Stage::Saved,
@@ -316,6 +327,7 @@ impl Controller {
                 note: None,
                 owners,
                 series,
+                series_owner,
                 times: times(receipt.submitted, Some(receipt.started), Some(receipt.ended)),
                 ranks: receipt.ranks,
                 cores: receipt.cores,
@@ -340,9 +352,12 @@ impl Controller {
                 Some(headway) => (headway.stage.clone(), headway.note.clone().or(setback)),
                 None => (Stage::Starting, setback),
             },
-            State::Failed(error) => (Stage::Failed(error.clone()), None),
+            State::Failed(error) => {
+                let why = (*error != Error::CANCELLED).then(|| error.to_string());
+                (Stage::Failed(error.clone()), why)
+            }
         };
-        let (owners, series) = as_seen_by(ledger, user, &job.owners);
+        let (owners, series_owner, series) = as_seen_by(ledger, user, &job.owners);
         Ok(Status {
             job: id,
             stage,
@@ -356,6 +371,7 @@ impl Controller {
             note,
             owners,
             series,
+            series_owner,
             times: times(job.submitted, job.started, (!job.is_live()).then_some(job.changed)),
             ranks: job.spec.ranks,
             cores: job.epoch().map_or(0, Epoch::cores),
@@ -364,12 +380,18 @@ impl Controller {
     }
 }
 
-/// The owners that `user` may know of, and the series that the job is in for them.
-fn as_seen_by(ledger: &Ledger, user: &str, owners: &Owners) -> (Vec<String>, Option<String>) {
+/// The owners that `user` may know of, and in whose series of what name the job is for them.
+fn as_seen_by(
+    ledger: &Ledger,
+    user: &str,
+    owners: &Owners,
+) -> (Vec<String>, Option<String>, Option<String>) {
     let known = owners.keys().filter(|owner| ledger.allows(owner, user, Access::Read));
     let known: Vec<_> = known.cloned().collect();
-    let claim = owners.get(user).or_else(|| owners.get(known.first()?));
-    (known, claim.and_then(|claim| claim.series.clone()))
+    let claim = owners.get_key_value(user).or_else(|| owners.get_key_value(known.first()?));
+    let series = claim.and_then(|(owner, claim)| Some((owner.clone(), claim.series.clone()?)));
+    let (series_owner, series) = series.unzip();
+    (known, series_owner, series)
 }
 
 fn times(submitted: Stamp, started: Option<Stamp>, ended: Option<Stamp>) -> Times {

@@ -71,7 +71,7 @@ fn note_start(id: JobId, ledger: &Ledger) {
 
 fn note_report(job: JobId, epoch: Stamp, report: &Report, ledger: &Ledger) {
     match report {
-        Report::Checkpoint(checkpoint) => {
+        Report::Checkpoint(checkpoint, _) => {
             METRICS.checkpoints.inc();
             let fraction = checkpoint.reached.progress.fraction;
             info!(event = "checkpoint", %job, epoch, fraction);
@@ -103,7 +103,7 @@ fn note_failure(job: JobId, error: &Error) {
     }
 }
 
-fn seconds(from: Stamp, to: Stamp) -> f64 {
+pub fn seconds(from: Stamp, to: Stamp) -> f64 {
     Duration::from_micros(to.saturating_sub(from)).as_secs_f64()
 }
 
@@ -130,11 +130,19 @@ impl Controller {
     }
 }
 
+pub fn queued(ledger: &Ledger) -> impl Iterator<Item = &Job> {
+    ledger.jobs.values().filter(|job| matches!(job.state, State::Queued))
+}
+
+pub fn longest_wait_s(ledger: &Ledger, now: Stamp) -> f64 {
+    queued(ledger).map(|job| seconds(job.changed, now)).fold(0.0, f64::max)
+}
+
 fn read_queue(ledger: &Ledger, now: Stamp, readings: &Readings) {
-    let queued = || ledger.jobs.values().filter(|job| job.is_live() && job.epoch().is_none());
-    let counts = [("queued", queued().count() as f64), ("running", ledger.epochs().count() as f64)];
+    let counts =
+        [("queued", queued(ledger).count() as f64), ("running", ledger.epochs().count() as f64)];
     readings.levels("jobs", "Unfinished jobs", &counts);
-    let longest = queued().map(|job| seconds(job.changed, now)).fold(0.0, f64::max);
+    let longest = longest_wait_s(ledger, now);
     readings.level("queue_longest_wait_seconds", "Of the jobs that are queued now", longest);
     readings.level("results", "Saved results", ledger.results.count as f64);
     readings.level("results_bytes", "One copy of every saved result", ledger.results.bytes as f64);

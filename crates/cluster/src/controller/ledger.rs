@@ -11,8 +11,9 @@ pub use accounts::Notices;
 pub use admission::Legacy;
 pub use results::{EXPIRY_INTERVAL, Filing, Page};
 
+use super::chronicle::seconds;
 use crate::worker::Reached;
-use crate::{Allowance, Capacity, Change, Error, JobId, Result, Spec, Upload};
+use crate::{Allowance, Attempt, Capacity, Change, Error, JobId, Result, Spec, Spent, Upload};
 use ebbtide_runtime::{Boundary, Progress};
 use ebbtide_store::{Blob, Fate, Group, Hash};
 use serde::{Deserialize, Serialize};
@@ -40,6 +41,7 @@ const ARCHIVIST: &str = "";
 
 /// Bounds each of a job's lists of past events.
 const REMEMBERED: usize = 64;
+const ATTEMPTS_KEPT: usize = 16;
 
 const UPLOADS_KEPT: Duration = Duration::from_secs(3600);
 const ABSENT_MEMBERS_KEPT: Duration = Duration::from_secs(24 * 3600);
@@ -91,6 +93,8 @@ pub struct Job {
     pub state: State,
     /// The epochs that it has begun.
     pub epochs: u32,
+    /// The latest of them, since it was last submitted afresh.
+    pub attempts: Vec<Attempt>,
     /// Oldest first.
     pub checkpoints: Vec<Checkpoint>,
     /// What has interrupted it since its last checkpoint.
@@ -200,6 +204,7 @@ pub struct Receipt {
     pub machines: usize,
     pub recoveries: u32,
     pub resumed_from: Option<Progress>,
+    pub attempts: Vec<Attempt>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -261,13 +266,15 @@ pub enum Command {
 pub enum Report {
     /// The memory that each seat needs, now that the job has been planned.
     Planned(Vec<u64>),
-    Checkpoint(Checkpoint),
+    /// With the time that the epoch took to get there.
+    Checkpoint(Checkpoint, Spent),
     /// The disks are full: all checkpoints but the newest may go.
     Shed,
     Saved {
         result: Blob,
         steps: u64,
         misfit: f64,
+        spent: Spent,
     },
     Failed(Error),
     Interrupted(Setback),
@@ -348,7 +355,28 @@ impl Job {
         if let State::Failed(Error::Job(ebbtide_runtime::Error::Model(_))) = state {
             self.checkpoints.clear();
         }
+        self.end_attempt(now);
         (self.state, self.changed) = (state, now);
+    }
+
+    fn begin_attempt(&mut self, epoch: Epoch) {
+        self.attempts.push(Attempt {
+            began: seconds(0, epoch.id),
+            ended: None,
+            machines: epoch.seats.len(),
+            resumed_from: epoch.resumed_from(),
+            interruption: None,
+            spent: None,
+        });
+        keep_last(&mut self.attempts, ATTEMPTS_KEPT);
+        self.state = State::Running(epoch);
+    }
+
+    /// Gives the attempt, if one was under way.
+    fn end_attempt(&mut self, now: Stamp) -> Option<&mut Attempt> {
+        let attempt = self.attempts.last_mut().filter(|attempt| attempt.ended.is_none())?;
+        attempt.ended = Some(seconds(0, now));
+        Some(attempt)
     }
 
     fn interrupt(&mut self, setback: Setback, now: Stamp) {
@@ -366,6 +394,9 @@ impl Job {
         } else {
             State::Queued
         };
+        if let Some(attempt) = self.end_attempt(now) {
+            attempt.interruption = Some(setback.reason.clone());
+        }
         self.setbacks.push(setback);
         keep_last(&mut self.setbacks, REMEMBERED);
         keep_last(&mut self.blames, REMEMBERED);
@@ -487,7 +518,7 @@ impl Ledger {
             Some(job @ Job { state: State::Queued, .. }) if has_room => {
                 job.reseat(&mut seats);
                 let resume = job.checkpoints.clone();
-                job.state = State::Running(Epoch {
+                job.begin_attempt(Epoch {
                     id: self.stamp,
                     seats,
                     resume,
@@ -529,10 +560,13 @@ impl Ledger {
             _ => return Err(ended()),
         };
         match report {
-            Report::Checkpoint(checkpoint) => {
+            Report::Checkpoint(checkpoint, spent) => {
                 if checkpoint.manifest.group.serial > current.last_serial {
                     current.last_serial = checkpoint.manifest.group.serial;
                     job.keep(checkpoint);
+                    if let Some(last) = job.attempts.last_mut() {
+                        last.spent = Some(spent);
+                    }
                 }
             }
             Report::Planned(bytes) => {
@@ -542,13 +576,18 @@ impl Ledger {
                 }
             }
             Report::Shed => keep_last(&mut job.checkpoints, 1),
-            Report::Saved { result, steps, misfit } => {
+            Report::Saved { result, steps, misfit, spent } => {
+                let mut attempts = std::mem::take(&mut job.attempts);
+                if let Some(last) = attempts.last_mut() {
+                    (last.ended, last.spent) = (Some(seconds(0, now)), Some(spent));
+                }
                 let wanted = job.owners.iter().filter(|(_, claim)| !claim.is_withdrawn);
                 let owners = wanted
                     .map(|(user, claim)| (user.clone(), Claim::new(claim.series.clone(), now)));
                 let receipt = Receipt {
                     identity: job.identity,
                     touched: now,
+                    attempts,
                     result,
                     steps,
                     misfit,

@@ -8,6 +8,7 @@ mod archive;
 mod chronicle;
 pub mod ledger;
 mod log;
+mod looks;
 mod placement;
 mod queue;
 mod raft;
@@ -21,6 +22,7 @@ mod tests;
 
 pub use answers::{Ask, Beat, Charge, Duty, Headway, View};
 pub use log::Log;
+pub use looks::{Filter, Look};
 pub use placement::{PROCESS_BYTES, overhead_bytes};
 pub use queue::Motive;
 pub use raft::Message;

@@ -75,7 +75,10 @@ impl Ledger {
 fn checkpoint(lease: Stamp, serial: u64) -> Report {
     let manifest = Blob { group: Group { lease, serial }, hash: Hash([0; 32]), len: 0, home: None };
     let reached = Reached { boundary: Boundary(serial), stage: 0, progress: Default::default() };
-    Report::Checkpoint(Checkpoint { manifest, fixed: Group { lease, serial: 1 }, reached })
+    Report::Checkpoint(
+        Checkpoint { manifest, fixed: Group { lease, serial: 1 }, reached },
+        Default::default(),
+    )
 }
 
 #[test]

@@ -7,7 +7,7 @@ use super::pace::Move;
 use super::trouble::Trouble;
 use crate::controller::ledger::{Cause, Checkpoint, Report};
 use crate::worker::{Event, Need, Order, Prepared, Reached};
-use crate::{Error, Result, crowd, wire};
+use crate::{Error, Result, Spent, crowd, wire};
 use bytes::Bytes;
 use ebbtide_runtime::{Boundary, Part};
 use ebbtide_store::{Blob, Copies, Group};
@@ -127,9 +127,10 @@ impl Lead {
             fixed: self.group(2 * number - 1),
             moving: self.group(2 * number),
         };
+        let spent = self.spent();
         let captured = self.ask_all::<Result<Captured>>(|_| Task::Capture(capture)).await?;
         Ok(async {
-            self.commit(capture, captured.into_iter().collect::<Result<_>>()?, fixed).await
+            self.commit(capture, spent, captured.into_iter().collect::<Result<_>>()?, fixed).await
         }
         .await)
     }
@@ -137,6 +138,7 @@ impl Lead {
     async fn commit(
         &self,
         capture: Capture,
+        spent: Spent,
         captured: Vec<Captured>,
         stored: &mut Option<Fixed>,
     ) -> Result<()> {
@@ -161,7 +163,7 @@ impl Lead {
         let copies = self.node.checkpoint_copies();
         let blob =
             self.node.store.put_here(capture.moving, wire::encode(&manifest), copies).await?;
-        self.report(Report::Checkpoint(Checkpoint { manifest: blob, fixed, reached })).await;
+        self.report(Report::Checkpoint(Checkpoint { manifest: blob, fixed, reached }, spent)).await;
         *stored = Some(Fixed { stage: reached.stage, group: fixed, pieces: manifest.fixed });
         Ok(())
     }

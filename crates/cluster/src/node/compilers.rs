@@ -28,7 +28,7 @@ impl Node {
             Ok(None) => return here,
             Err(silence) => return Err(away(format!("waiting, since {silence}, and {why}"))),
         };
-        tracing::info!("this node has no compiler, so {other} prepares the job");
+        tracing::info!(event = "compiler_borrowed", machine = other);
         let reply = tokio::select! {
             biased;
             reply = self.calls.call(&other, Request::Prepare(preparation), PREPARING_PATIENCE) => reply,

@@ -9,7 +9,7 @@ use super::{Node, Request};
 use crate::controller::ledger::{Applied, Cause, Command, DURABLE_COPIES, RESULT_SERIAL, Report};
 use crate::controller::{Ask, Charge, Headway, PROCESS_BYTES};
 use crate::worker::{Briefing, Event, Merging, Order, Prepared};
-use crate::{Error, Profile, Result, Stage, limits};
+use crate::{Error, Profile, Result, Spent, Stage, limits};
 use bytes::Bytes;
 use ebbtide_store::{Blob, Group};
 use futures::future::{FutureExt, try_join_all};
@@ -42,6 +42,7 @@ pub struct Lead {
     turns: AtomicU64,
     /// On the wall clock.
     began: Duration,
+    born: Instant,
     /// By seat.
     pub standings: watch::Sender<Vec<Standing>>,
     /// Each worker's seat, once they are placed.
@@ -52,7 +53,13 @@ impl Node {
     pub(super) fn lead(self: &Arc<Self>, crew: &Arc<Crew>, charge: Charge) {
         let progress =
             charge.resume.last().map(|checkpoint| checkpoint.reached.progress).unwrap_or_default();
-        let headway = Headway { stage: Stage::Starting, progress, steps: 0, note: None };
+        let headway = Headway {
+            stage: Stage::Starting,
+            progress,
+            steps: 0,
+            note: None,
+            spent: Spent::default(),
+        };
         if crew.headway.lock().unwrap().replace(headway).is_some() {
             return;
         }
@@ -62,6 +69,7 @@ impl Node {
             standings: watch::Sender::new(vec![Standing::default(); charge.seats.len()]),
             turns: AtomicU64::new(0),
             began: self.host.wall_clock(),
+            born: Instant::now(),
             seats_of_workers: Mutex::default(),
             charge,
         };
@@ -112,7 +120,8 @@ impl Lead {
             computed = compute => computed?,
         };
         let (result, misfit) = self.merge(&prepared, shares).await?;
-        Ok(Report::Saved { result: self.save(result).await?, steps: prepared.steps, misfit })
+        let result = self.save(result).await?;
+        Ok(Report::Saved { result, steps: prepared.steps, misfit, spent: self.spent() })
     }
 
     async fn give_back_memory(&self, prepared: &Prepared) {
@@ -157,7 +166,10 @@ impl Lead {
             let (resume, impatient) = (excerpts(resume, ranks), self.charge.impatient);
             Task::Start(Box::new(Start { briefing, portions, resume, impatient }))
         };
-        self.tell(|headway| headway.steps = prepared.steps);
+        self.tell(|headway| {
+            headway.steps = prepared.steps;
+            headway.spent.threads = prepared.workers.iter().map(|portion| portion.threads).sum();
+        });
         self.ask_in_turn::<()>(start).await?;
         if resume.is_empty() {
             self.tell(|headway| headway.stage = Stage::Running);
@@ -209,6 +221,7 @@ impl Lead {
         let standings = self.standings.borrow();
         if let Some(progress) = slowest(standings.iter().filter_map(|standing| standing.progress)) {
             self.tell(|headway| {
+                headway.spent.busy_s = standings.iter().map(|standing| standing.busy_s).sum();
                 // Ranks that resume have none until they have read their checkpoint.
                 if progress.fraction > 0.0 {
                     headway.progress = progress;
@@ -234,7 +247,10 @@ impl Lead {
         let order =
             Order::Merge(Merging { job, origin, plan, shares, machines, recoveries, profile });
         match Hired::start(&*self.node.host, order)?.answer().await? {
-            Event::Merged(result, misfit) => Ok((result, misfit)),
+            Event::Merged(result, misfit, sweeps) => {
+                self.tell(|headway| headway.spent.settle(&sweeps));
+                Ok((result, misfit))
+            }
             _ => Err(Trouble::out_of_turn()),
         }
     }
@@ -332,8 +348,17 @@ impl Lead {
         Group { lease: self.crew.epoch, serial }
     }
 
+    pub fn spent(&self) -> Spent {
+        let mut spent = Spent::default();
+        self.tell(|headway| spent = headway.spent);
+        spent
+    }
+
     pub fn tell(&self, change: impl FnOnce(&mut Headway)) {
-        self.crew.headway.lock().unwrap().as_mut().map(change);
+        if let Some(headway) = &mut *self.crew.headway.lock().unwrap() {
+            headway.clock(self.born.elapsed());
+            change(headway);
+        }
     }
 }
 

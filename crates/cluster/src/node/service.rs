@@ -1,8 +1,8 @@
 //! What any node does for users. The HTTP interface is a thin layer over this.
 
 use super::Node;
-use crate::controller::Ask;
 use crate::controller::ledger::{Applied, Command, DURABLE_COPIES};
+use crate::controller::{Ask, Look};
 use crate::credentials::ADMIN;
 use crate::{Error, JobId, Machine, Result, Spec, Status, Upload, limits};
 use bytes::Bytes;
@@ -99,9 +99,14 @@ impl Node {
         self.ask_leader(Ask::Machines).await
     }
 
+    /// As JSON.
+    pub(crate) async fn look(&self, user: &str, look: Look) -> Result<String> {
+        self.ask_leader(Ask::Look { user: user.into(), look }).await
+    }
+
     /// A result outlives the controllers that knew of it. They alone know whose it is, so without
     /// them only the administrator may have it.
-    async fn result_blob(&self, user: &str, job: JobId) -> Result<Blob> {
+    pub(crate) async fn result_blob(&self, user: &str, job: JobId) -> Result<Blob> {
         let error = match self.ask_leader(Ask::Result { user: user.into(), job }).await {
             Ok(Some(blob)) => return self.ready().await.map(|()| blob),
             Ok(None) => Error::no_job(job),

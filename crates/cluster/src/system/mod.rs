@@ -9,7 +9,7 @@ mod presence;
 mod processes;
 
 pub(crate) use folder::Folder;
-pub(crate) use http::{CHECKSUM_HEADER, Failure};
+pub(crate) use http::{CHECKSUM_HEADER, Failure, HEADERS, serve};
 pub(crate) use local::start_node;
 pub use local::{LocalNode, down, up};
 pub(crate) use network::dial;
@@ -200,7 +200,9 @@ impl<'a> Process<'a> {
             node => node?,
         };
         let listener = self.listener.try_clone().at(&self.address)?;
-        tokio::spawn(network::accept(listener, &credentials, node.clone())?);
+        let errands = http::Errands::new(&credentials, &self.address, self.folder.part("scratch")?);
+        let routes = http::routes(node.clone(), credentials.clone(), errands);
+        tokio::spawn(network::accept(listener, &credentials, node.clone(), routes)?);
         tracing::info!(event = "node_listening", address = self.address, version = VERSION);
         let duties = async {
             if self.options.managed {

@@ -90,9 +90,9 @@ pub fn accept(
     listener: std::net::TcpListener,
     credentials: &Credentials,
     node: Arc<Node>,
+    routes: axum::Router,
 ) -> Result<impl Future<Output = ()> + use<>> {
     let tls = TlsAcceptor::from(credentials.node_server_tls()?);
-    let routes = http::routes(node.clone(), credentials.clone());
     listener.set_nonblocking(true).at("the node's port")?;
     let listener = TcpListener::from_std(listener).at("the node's port")?;
     Ok(async move {

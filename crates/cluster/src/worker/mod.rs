@@ -19,7 +19,7 @@ use crate::error::At;
 use crate::{Error, Result, Saved, wire};
 use bytes::Bytes;
 use ebbtide_ir::Rank;
-use ebbtide_runtime::{Boundary, CheckpointSource, Part, Share, free_disk};
+use ebbtide_runtime::{Boundary, CheckpointSource, Part, Share, Statistics, free_disk};
 use rayon::prelude::*;
 use rustix::process::{Signal, getpid, kill_process_group};
 use serde::de::DeserializeOwned;
@@ -134,7 +134,8 @@ pub fn merge(merging: Merging) -> Result<Saved> {
 
 impl Event {
     pub fn merged(saved: &Saved) -> Self {
-        Self::Merged(wire::encode(saved), saved.outcome.misfit)
+        let sweeps = Statistics { workers: Vec::new(), ..saved.outcome.statistics };
+        Self::Merged(wire::encode(saved), saved.outcome.misfit, sweeps)
     }
 
     /// How a worker tells that its ranks have stopped.

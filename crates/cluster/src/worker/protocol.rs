@@ -45,8 +45,8 @@ pub enum Event {
     Captured(Option<Reached>),
     Need(Need),
     Done(Bytes),
-    /// The result as it is stored, and its misfit.
-    Merged(Bytes, f64),
+    /// The result as it is stored, its misfit, and its sweeps' figures.
+    Merged(Bytes, f64, ebbtide_runtime::Statistics),
     Failed(Error),
     /// The link to this worker broke or stalled.
     LinkFailed(u32, String),

@@ -1,12 +1,11 @@
 //! NumPy's `.npz` archives, so that a saved program can be run where there is no Python.
 
-use super::write_whole;
 use crate::{Error, Result, Tensor, Tensors};
 use npyz::{DType, NpyFile, Order, TypeChar, WriterBuilder};
 use rayon::prelude::*;
 use std::collections::BTreeSet;
 use std::fs::File;
-use std::io::{self, BufReader, BufWriter, Read, Write};
+use std::io::{self, BufReader, BufWriter, Read, Seek, Write};
 use std::path::Path;
 use zip::{CompressionMethod, ZipArchive, ZipWriter, result::ZipError, write::SimpleFileOptions};
 
@@ -72,32 +71,29 @@ fn column_major(row_major: usize, shape: &[usize]) -> usize {
 }
 
 pub fn write<'a>(
-    path: &Path,
+    file: impl Write + Seek,
     arrays: impl IntoIterator<Item = (String, &'a Tensor)>,
     (text_name, text): (&str, &str),
-) -> Result<()> {
-    write_whole(path, |file| {
-        let mut archive = ZipWriter::new(file);
-        let stored = SimpleFileOptions::default()
-            .compression_method(CompressionMethod::Stored)
-            .large_file(true);
-        for (name, array) in arrays {
-            archive.start_file(format!("{name}.npy"), stored)?;
-            let shape: Vec<u64> = array.shape.iter().map(|&extent| extent as u64).collect();
-            let mut entry = BufWriter::with_capacity(1 << 16, &mut archive);
-            let options = npyz::WriteOptions::<f64>::new().default_dtype().shape(&shape);
-            let mut writer = options.writer(&mut entry).begin_nd()?;
-            writer.extend(array.elements.iter().copied())?;
-            writer.finish()?;
-            entry.flush()?;
-        }
-        archive.start_file(format!("{text_name}.npy"), stored)?;
-        let unicode = format!("<U{}", text.chars().count()).parse().map_err(io::Error::other)?;
-        let options = npyz::WriteOptions::<str>::new().dtype(DType::Plain(unicode)).shape(&[]);
-        let mut writer = options.writer(&mut archive).begin_nd()?;
-        writer.push(text)?;
+) -> io::Result<()> {
+    let mut archive = ZipWriter::new(file);
+    let stored =
+        SimpleFileOptions::default().compression_method(CompressionMethod::Stored).large_file(true);
+    for (name, array) in arrays {
+        archive.start_file(format!("{name}.npy"), stored)?;
+        let shape: Vec<u64> = array.shape.iter().map(|&extent| extent as u64).collect();
+        let mut entry = BufWriter::with_capacity(1 << 16, &mut archive);
+        let options = npyz::WriteOptions::<f64>::new().default_dtype().shape(&shape);
+        let mut writer = options.writer(&mut entry).begin_nd()?;
+        writer.extend(array.elements.iter().copied())?;
         writer.finish()?;
-        archive.finish()?;
-        Ok(())
-    })
+        entry.flush()?;
+    }
+    archive.start_file(format!("{text_name}.npy"), stored)?;
+    let unicode = format!("<U{}", text.chars().count()).parse().map_err(io::Error::other)?;
+    let options = npyz::WriteOptions::<str>::new().dtype(DType::Plain(unicode)).shape(&[]);
+    let mut writer = options.writer(&mut archive).begin_nd()?;
+    writer.push(text)?;
+    writer.finish()?;
+    archive.finish()?;
+    Ok(())
 }

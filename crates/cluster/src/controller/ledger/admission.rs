@@ -132,6 +132,7 @@ impl Ledger {
         let detached = spec.detached || (job.is_live() && job.spec.detached);
         if !job.is_live() {
             (job.submitted, job.turn, job.started) = (now, now, None);
+            job.attempts.clear();
             (job.setbacks, job.blames, job.pardons) = (Vec::new(), Vec::new(), 0);
             job.epochs = if job.checkpoints.is_empty() { 0 } else { job.epochs };
         }
@@ -282,6 +283,7 @@ impl Job {
             changed: now,
             state: State::Queued,
             epochs: 0,
+            attempts: Vec::new(),
             checkpoints: Vec::new(),
             setbacks: Vec::new(),
             blames: Vec::new(),

@@ -124,7 +124,7 @@ impl Lab {
             len,
             home: None,
         };
-        let saved = Report::Saved { result, steps: 1, misfit: 0.0 };
+        let saved = Report::Saved { result, steps: 1, misfit: 0.0, spent: Default::default() };
         self.apply(Command::Report(job, epoch, saved)).unwrap();
         result
     }

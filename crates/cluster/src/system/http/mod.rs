@@ -1,12 +1,18 @@
-//! The HTTP interface, which `docs/cluster.md` describes.
+//! The HTTP interface, which `docs/http.md` describes.
 
+mod errands;
+mod forms;
 mod monitoring;
+mod page;
+mod results;
+
+pub use errands::Errands;
 
 use crate::credentials::Credentials;
 use crate::{Error, JobId, Node, Result, Spec, Status, Upload, limits};
 use axum::body::{Body, HttpBody};
-use axum::extract::{Path, Query, Request, State};
-use axum::http::{StatusCode, header};
+use axum::extract::{DefaultBodyLimit, Path, Query, Request, State};
+use axum::http::{HeaderMap, HeaderName, StatusCode, header};
 use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post, put};
@@ -24,6 +30,19 @@ use tokio::io::{AsyncRead, AsyncWrite};
 
 /// Carries the BLAKE3 hash of a result's body.
 pub const CHECKSUM_HEADER: &str = "ebbtide-checksum";
+
+/// On every answer. The page may load nothing from elsewhere, turn no text into markup, and pass
+/// its link to no one.
+pub const HEADERS: [(HeaderName, &str); 4] = [
+    (
+        header::CONTENT_SECURITY_POLICY,
+        "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; \
+         require-trusted-types-for 'script'",
+    ),
+    (header::REFERRER_POLICY, "no-referrer"),
+    (header::X_CONTENT_TYPE_OPTIONS, "nosniff"),
+    (header::CACHE_CONTROL, "no-store"),
+];
 
 /// The body of every response that is not a success.
 #[derive(Serialize, Deserialize)]
@@ -44,19 +63,24 @@ struct Wait {
 type Served = State<Arc<Node>>;
 type By = Extension<User>;
 
-pub fn routes(node: Arc<Node>, credentials: Credentials) -> Router {
+pub fn routes(node: Arc<Node>, credentials: Credentials, errands: Errands) -> Router {
+    let large = DefaultBodyLimit::max(limits::BLOB_BYTES as usize);
     Router::new()
+        .route("/v1/submit", post(forms::submit).layer(large))
         .route("/v1/uploads", post(reserve))
         .route("/v1/uploads/{hash}", put(upload))
         .route("/v1/jobs", get(jobs).post(submit))
         .route("/v1/jobs/{job}", get(status).delete(cancel))
-        .route("/v1/jobs/{job}/result", get(result))
         .route("/v1/jobs/{job}/copies", get(copies))
         .route("/v1/machines", get(machines))
         .route("/v1/users", get(users))
         .route("/v1/changes", post(change))
+        .merge(results::routes())
+        .merge(page::routes())
         .merge(monitoring::routes())
+        .layer(Extension(Arc::new(errands)))
         .layer(middleware::from_fn_with_state((Arc::new(credentials), node.clone()), admit))
+        .layer(middleware::map_response(finish))
         .layer(middleware::from_fn(monitoring::observe))
         .with_state(node)
 }
@@ -76,8 +100,7 @@ async fn admit(
     mut request: Request,
     next: Next,
 ) -> Response {
-    let header = request.headers().get(header::AUTHORIZATION).and_then(|value| value.to_str().ok());
-    let Some(bearer) = header.and_then(|header| keys.admit(header.strip_prefix("Bearer ")?)) else {
+    let Some(bearer) = keys.admit(token(request.headers())) else {
         let error = Error::Rejected("the token is missing, or not of this cluster".into());
         return (StatusCode::UNAUTHORIZED, error).into_response();
     };
@@ -91,6 +114,24 @@ async fn admit(
     }
     request.extensions_mut().insert(User(bearer.user.clone()));
     (Extension(User(bearer.user)), next.run(request).await).into_response()
+}
+
+fn token(headers: &HeaderMap) -> &str {
+    let header = headers.get(header::AUTHORIZATION).and_then(|value| value.to_str().ok());
+    header.and_then(|header| header.strip_prefix("Bearer ")).unwrap_or_default()
+}
+
+/// Gives the router's own refusals the form of all others.
+async fn finish(response: Response) -> Response {
+    let status = response.status();
+    if status.is_success() || response.extensions().get::<Error>().is_some() {
+        return (HEADERS, response).into_response();
+    }
+    let (head, body) = response.into_parts();
+    let text = axum::body::to_bytes(body, 4096).await.unwrap_or_default();
+    let why =
+        if text.is_empty() { status.to_string() } else { String::from_utf8_lossy(&text).into() };
+    (status, head.extensions, HEADERS, Error::Rejected(why)).into_response()
 }
 
 impl IntoResponse for Error {
@@ -145,11 +186,6 @@ async fn status(
 
 async fn cancel(node: Served, Extension(user): By, Path(job): Path<JobId>) -> Result<Json<Status>> {
     node.cancel(&user.0, job).await.map(Json)
-}
-
-async fn result(node: Served, Extension(user): By, Path(job): Path<JobId>) -> Result<Response> {
-    let (hash, bytes) = node.result(&user.0, job).await?;
-    Ok(([(CHECKSUM_HEADER, hash.to_string())], bytes).into_response())
 }
 
 async fn copies(node: Served, Extension(user): By, Path(job): Path<JobId>) -> Result<Json<usize>> {

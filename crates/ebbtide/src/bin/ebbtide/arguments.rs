@@ -134,6 +134,14 @@ pub enum Command {
         #[command(flatten)]
         asking: Asking,
     },
+    /// Print a link to a cluster's web page, and keep it open
+    Web {
+        /// The port on this machine [default: any that is free]
+        #[arg(long, value_name = "N")]
+        port: Option<u16>,
+        #[command(flatten)]
+        asking: Asking,
+    },
     /// Write the file that every node of a real cluster gets
     Init {
         file: PathBuf,
@@ -154,6 +162,12 @@ pub enum Command {
     Accounts(crate::accounts::Command),
     /// Run one machine of a real cluster
     Node(ebbtide_cluster::NodeOptions),
+    #[command(hide = true)]
+    Errand {
+        cluster: PathBuf,
+        #[command(subcommand)]
+        errand: crate::web::Errand,
+    },
     #[command(hide = true)]
     Worker,
 }

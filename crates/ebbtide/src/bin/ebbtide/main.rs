@@ -11,6 +11,7 @@ mod output;
 mod profile;
 mod python;
 mod run;
+mod web;
 
 use arguments::Command;
 use clap::Parser;
@@ -70,6 +71,8 @@ fn dispatch(command: Command) -> Result<()> {
         Command::Grant { user, cluster, out } => Ok(ebbtide_cluster::grant(&cluster, &user, &out)?),
         Command::Accounts(command) => accounts::dispatch(command),
         Command::Node(options) => Ok(ebbtide_cluster::run_node(options)?),
+        Command::Web { port, asking } => web::serve(port, &asking),
+        Command::Errand { cluster, errand } => web::run(&cluster, &errand),
         Command::Worker => ebbtide_cluster::run_worker(),
     }
 }

@@ -1,0 +1,149 @@
+// One job: its sweeps, its recoveries, where its time goes, and its gradient.
+
+import { get } from "./api.js";
+import { h, show } from "./dom.js";
+import { count, counted, duration, moment, percent, real } from "./format.js";
+import { Maps } from "./maps.js";
+import { bar, card, figures, seriesLink, stageOf, table, tag } from "./parts.js";
+
+const PHASES = ["preparing", "starting", "forward", "reverse", "saving"];
+const MEANINGS = {
+  queued: "Waiting for machines",
+  preparing: "Planning, compiling and delivering inputs",
+  starting: "Starting workers and reading a checkpoint",
+  forward: "The first pass",
+  reverse: "The adjoint, with its recomputation",
+  saving: "Merging and storing the result",
+  lost: "After the last checkpoint of an attempt that ended early",
+  other: "Attempts that are no longer listed",
+};
+
+export function job(id) {
+  const [body, maps] = [h("div.stack"), new Maps()];
+  return {
+    nodes: [body, maps.node],
+    load: () => get(`jobs/${encodeURIComponent(id)}/history`),
+    draw(history, { now }) {
+      const { status } = history;
+      const saved = status.stage === "Saved";
+      show(body, title(status), facts(history, now), sweeps(history), time(history, now), attempts(history, now));
+      maps.of(saved ? status.job : null);
+    },
+  };
+}
+
+function title(status) {
+  const { job, series, series_owner, stage } = status;
+  return h(
+    "div.row.title",
+    h("h1", "Job ", job),
+    tag(stageOf(status)),
+    series && h("p", "in ", seriesLink(series_owner, series)),
+    stage === "Saved" && h("a.last", { href: `v1/jobs/${job}/result.npz`, download: `${job}.npz` }, "Download .npz"),
+  );
+}
+
+function facts({ status }, now) {
+  const { owners, ranks, cores, machines, times, misfit, recoveries, note } = status;
+  return h(
+    "section.card",
+    figures(
+      misfit != null && ["Misfit", real(misfit, 7)],
+      [owners.length > 1 ? "Users" : "User", owners.join(", ")],
+      ["Ranks", count(ranks)],
+      machines > 0 && ["Machines", count(machines), `with ${counted(cores, "core")}`],
+      ["Submitted", moment(times.submitted)],
+      [times.ended ? "Took" : "So far", duration((times.ended ?? now) - times.submitted)],
+      ["Recoveries", count(recoveries)],
+    ),
+    note && h(status.stage.Failed ? "p.failure" : "p.faint", note),
+  );
+}
+
+function sweeps({ status, reverses, attempts }) {
+  const { steps, progress, checkpoint, stage } = status;
+  if (!steps) return checkpoint && card("Steps", h("p.faint", `The newest checkpoint is at ${place(checkpoint)}.`));
+  const sweep = (name, kind, key) => {
+    const done = stage === "Saved" ? steps : progress[key];
+    const holds = checkpoint && (checkpoint.reversed_steps > 0) === (kind === "reverse");
+    const mark = holds && h("span.mark", { style: `left: ${(100 * checkpoint[key]) / steps}%`, title: "The newest checkpoint" });
+    return h("div.sweep", h("span", name), bar([[kind, done / steps]], mark), h("span.number.faint", `${count(done)} of ${count(steps)}`));
+  };
+  const { spent, resumed_from } = attempts.at(-1) ?? {};
+  const repeated = spent?.recomputed_steps;
+  const gained = progress.fraction - (resumed_from?.fraction ?? 0);
+  const left = stage === "Running" && spent && gained > 0.01 && ((spent.forward_s + spent.reverse_s) * (1 - progress.fraction)) / gained;
+  const remarks = [
+    stage !== "Saved" && `${percent(progress.fraction)} of the work is done${left ? `, with about ${duration(left)} to go` : ""}.`,
+    repeated > 0 && `${counted(repeated, "step")} recomputed.`,
+    checkpoint && `The mark is the newest checkpoint, at ${place(checkpoint)}.`,
+  ].filter(Boolean);
+  return card(
+    "Steps",
+    sweep("Forward", "forward", "forward_steps"),
+    reverses && sweep("Reverse", "reverse", "reversed_steps"),
+    remarks.length > 0 && h("p.faint", remarks.join(" ")),
+  );
+}
+
+function place({ forward_steps, reversed_steps }) {
+  return reversed_steps ? `reverse step ${count(reversed_steps)}` : `forward step ${count(forward_steps)}`;
+}
+
+/** The job's whole life as `[kind, seconds]`, in order. */
+function spans({ status: { times, stage }, attempts }, now) {
+  const all = [];
+  let at = times.submitted;
+  const reach = (kind, end) => {
+    if (end > at) all.push([kind, end - at]);
+    at = Math.max(at, end);
+  };
+  if (times.started) reach("queued", times.started);
+  attempts.forEach(({ began, ended, spent }, i) => {
+    reach(i ? "queued" : "other", began);
+    const end = ended ?? now;
+    for (const phase of spent ? PHASES : []) reach(phase, Math.min(end, at + spent[`${phase}_s`]));
+    // The rest has passed since the job last told of itself.
+    const isSaved = stage === "Saved" && i === attempts.length - 1;
+    if (ended) reach(isSaved ? "saving" : "lost", end);
+    else reach(stage === "Saving" ? "saving" : (PHASES.findLast((phase) => spent?.[`${phase}_s`]) ?? "preparing"), end);
+  });
+  reach("queued", times.ended ?? now);
+  return all;
+}
+
+function time(history, now) {
+  const all = spans(history, now);
+  const sum = (spans) => spans.reduce((total, [, seconds]) => total + seconds, 0);
+  const whole = sum(all);
+  const line = bar(all.map(([kind, seconds]) => [kind, seconds / whole, `${kind}: ${duration(seconds)}`]));
+  line.classList.add("tall");
+  const entry = ([kind, meaning]) => {
+    const seconds = sum(all.filter(([other]) => other === kind));
+    return seconds >= 0.005 && h("span", { title: meaning }, tag(kind), " ", h("b", duration(seconds)));
+  };
+  return card("Where the time goes", line, h("div.row.legend", Object.entries(MEANINGS).map(entry)), effort(history.attempts.at(-1)?.spent));
+}
+
+function effort(spent) {
+  if (!spent?.busy_s || !(spent.forward_s + spent.reverse_s)) return null;
+  const busy = Math.min(100, Math.round((100 * spent.busy_s) / (spent.threads * (spent.forward_s + spent.reverse_s))));
+  const split = `${busy}% of the time in ranks, and ${100 - busy}% waiting for messages`;
+  return h("p.faint", `During the sweeps, ${counted(spent.threads, "thread")} spent ${split}.`);
+}
+
+function attempts({ status, attempts }, now) {
+  if (!attempts.some((attempt) => attempt.interruption) && attempts.length < 2) return null;
+  const ending = (attempt) => attempt.interruption ?? (attempt === attempts.at(-1) && status.stage !== "Queued" ? tag(stageOf(status)) : "stopped");
+  return card(
+    "Attempts",
+    table(
+      attempts,
+      ["Began", ".wide", ({ began }) => moment(began)],
+      ["From", ".prose", ({ resumed_from }) => (resumed_from ? place(resumed_from) : "the start")],
+      ["Machines", ".number.wide", ({ machines }) => count(machines)],
+      ["Ran for", ".number", ({ began, ended }) => duration((ended ?? now) - began)],
+      ["End", ".prose", ending],
+    ),
+  );
+}

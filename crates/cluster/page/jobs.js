@@ -1,0 +1,67 @@
+// The queue, and the jobs that have ended.
+
+import { get } from "./api.js";
+import { h, show } from "./dom.js";
+import { count, duration, moment, percent, real } from "./format.js";
+import { Listing, bar, figures, jobLink, seriesLink, stageOf, table, tag } from "./parts.js";
+
+const STATES = ["all", "running", "queued", "saved", "failed"];
+
+export function jobs(refresh) {
+  let state = "all";
+  const buttons = STATES.map((name) => {
+    const button = h("button");
+    button.onclick = () => {
+      state = name;
+      list.go(0);
+    };
+    return button;
+  });
+  const top = h("section.card");
+  const list = new Listing("Find a job, user or calibration", refresh, buttons);
+  return {
+    nodes: [top, list.node],
+    load: () => get("listing", { ...list.query, ...(state !== "all" && { state }) }),
+    draw({ counts, matching, jobs }, cluster) {
+      show(top, summary(cluster));
+      counts.all = Object.values(counts).reduce((a, b) => a + b);
+      STATES.forEach((name, i) => {
+        show(buttons[i], name[0].toUpperCase(), name.slice(1), " ", h("span.faint", count(counts[name])));
+        buttons[i].ariaPressed = name === state;
+      });
+      list.show(matching, rows(jobs, cluster), "There are no jobs here.");
+    },
+  };
+}
+
+function summary({ running, queued, longest_wait_s, machines_up, machines_down, cores, cores_used }) {
+  return figures(
+    ["Running, of all users", count(running)],
+    ["Queued, of all users", count(queued)],
+    ["Longest in the queue", queued ? duration(longest_wait_s) : "–"],
+    ["Cores in use", count(cores_used), `of ${count(cores)}`],
+    ["Machines up", count(machines_up), machines_down > 0 && tag("down", `${count(machines_down)} down`)],
+  );
+}
+
+function rows(jobs, { now }) {
+  return table(
+    jobs,
+    ["Job", "", (job) => jobLink(job.job)],
+    ["User", ".text.short", (job) => h("span", { title: job.owners.join(", ") }, job.owners.join(", "))],
+    ["Calibration", ".text.wide", (job) => job.series && seriesLink(job.series_owner, job.series)],
+    ["Stage", "", (job) => tag(stageOf(job))],
+    ["Progress or misfit", ".text", headway],
+    ["Ranks", ".number.wide", (job) => count(job.ranks)],
+    ["Recoveries", ".number.wide", (job) => job.recoveries || null],
+    ["Submitted", ".number.wide", (job) => moment(job.times.submitted)],
+    ["Time", ".number.wide", ({ times }) => duration((times.ended ?? now) - times.submitted)],
+  );
+}
+
+function headway(job) {
+  const [stage, { fraction }] = [stageOf(job), job.progress];
+  if (job.misfit != null) return real(job.misfit, 6);
+  if (job.nodes.length) return [bar([[stage, fraction]]), h("span.faint.wide", percent(fraction))];
+  return h("span.faint", { title: job.note }, job.note);
+}

@@ -1,0 +1,64 @@
+// The machines: all at a glance, and a page of them in full.
+
+import { get } from "./api.js";
+import { h, show } from "./dom.js";
+import { count, size } from "./format.js";
+import { Listing, PAGE, bar, figures, table, tag } from "./parts.js";
+
+const state = (machine) => (!machine.up ? "down" : (machine.drain?.toLowerCase() ?? "up"));
+const role = (machine) => (machine.leader ? "leader" : machine.controller ? "controller" : "");
+const byAddress = new Intl.Collator("en", { numeric: true }).compare;
+
+export function machines(refresh) {
+  const top = h("section.card.stack");
+  const list = new Listing("Find an address, state or role", refresh, h("h2", "Machines"));
+  return {
+    nodes: [top, list.node],
+    load: () => get("machines"),
+    draw(all) {
+      all.sort((a, b) => byAddress(a.address, b.address));
+      show(top, totals(all), h("div.fleet", all.map(square)), legend());
+      const { find, skip } = list.query;
+      const found = all.filter((m) => `${m.address} ${state(m)} ${role(m)}`.includes(find));
+      // Those that an operator has come to look for are on the first page.
+      const urgency = (m) => 4 * (state(m) !== "up") + 2 * m.leader + m.controller;
+      found.sort((a, b) => urgency(b) - urgency(a));
+      list.show(found.length, rows(found.slice(skip, skip + PAGE)), "There are no machines.");
+    },
+  };
+}
+
+function totals(all) {
+  const up = all.filter((machine) => machine.up);
+  const sum = (amount) => up.reduce((total, machine) => total + amount(machine), 0);
+  return figures(
+    ["Machines up", count(up.length), `of ${count(all.length)}`],
+    ["Controllers up", count(sum((m) => m.controller)), `of ${all.filter((m) => m.controller).length}`],
+    ["Cores in use", count(sum((m) => m.used_cores)), `of ${count(sum((m) => m.capacity.cores))}`],
+    ["Memory in use", size(sum((m) => m.used_bytes)), `of ${size(sum((m) => m.capacity.memory_bytes))}`],
+  );
+}
+
+function square(machine) {
+  const { address, used_cores, capacity } = machine;
+  const [kind, part] = state(machine) === "up" ? ["used", used_cores / capacity.cores] : [state(machine), 1];
+  const title = `${address}: ${state(machine)}, ${used_cores} of ${capacity.cores} cores in use`;
+  return h(`span.${kind}`, { style: `--part: ${100 * part}%`, title });
+}
+
+function legend() {
+  return h("div.row.legend.faint", { style: "margin: 0" }, tag("used", "cores in use"), tag("draining", "draining or drained"), tag("down"));
+}
+
+function rows(machines) {
+  return table(
+    machines,
+    ["Address", ".prose", (m) => h("code", m.address)],
+    ["State", "", (m) => tag(state(m))],
+    ["Role", "", role],
+    ["", ".text.wide", (m) => bar([["used", m.used_cores / m.capacity.cores]])],
+    ["Cores", ".number", (m) => `${m.used_cores} of ${m.capacity.cores}`],
+    ["Memory", ".number.wide", (m) => `${size(m.used_bytes)} of ${size(m.capacity.memory_bytes)}`],
+    ["Vectors", ".number.wide", (m) => m.capacity.vectors.toUpperCase()],
+  );
+}

@@ -1,0 +1,64 @@
+//! A job's attempts, and where their time went. Every job has this, since it takes no measurement
+//! that a job does not make anyway.
+
+use crate::Stage;
+use crate::controller::Headway;
+use ebbtide_runtime::{Progress, Statistics};
+use serde::{Deserialize, Serialize};
+use std::time::Duration;
+
+/// One epoch, as users see it. Times are in seconds since 1970.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Attempt {
+    pub began: f64,
+    pub ended: Option<f64>,
+    pub machines: usize,
+    pub resumed_from: Option<Progress>,
+    pub interruption: Option<String>,
+    /// If it did not finish, as far as its last checkpoint.
+    pub spent: Option<Spent>,
+}
+
+/// The five phases follow one another.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Spent {
+    pub preparing_s: f64,
+    pub starting_s: f64,
+    pub forward_s: f64,
+    pub reverse_s: f64,
+    pub saving_s: f64,
+    pub threads: usize,
+    /// The time that all the threads have spent in ranks, together.
+    pub busy_s: f64,
+    pub recomputed_steps: u64,
+}
+
+impl Spent {
+    fn total_s(&self) -> f64 {
+        self.preparing_s + self.starting_s + self.forward_s + self.reverse_s + self.saving_s
+    }
+
+    /// Takes the workers' own times for the sweeps, which a lead sees only five times a second.
+    pub(crate) fn settle(&mut self, sweeps: &Statistics) {
+        let running_s = self.starting_s + self.forward_s + self.reverse_s;
+        (self.forward_s, self.reverse_s) = (sweeps.forward_s, sweeps.reverse_s);
+        self.starting_s = (running_s - self.forward_s - self.reverse_s).max(0.0);
+        (self.busy_s, self.recomputed_steps) = (sweeps.busy_s, sweeps.recomputed_steps);
+    }
+}
+
+impl Headway {
+    /// Gives the present phase all of the epoch's `age` that no phase has yet.
+    pub(crate) fn clock(&mut self, age: Duration) {
+        let Self { stage, progress, spent, .. } = self;
+        let lap = (age.as_secs_f64() - spent.total_s()).max(0.0);
+        *match stage {
+            Stage::Starting if spent.threads == 0 => &mut spent.preparing_s,
+            Stage::Starting => &mut spent.starting_s,
+            Stage::Running if progress.reversed_steps == 0 => &mut spent.forward_s,
+            Stage::Running => &mut spent.reverse_s,
+            _ => &mut spent.saving_s,
+        } += lap;
+        spent.recomputed_steps = spent.recomputed_steps.max(progress.recomputed_steps);
+    }
+}

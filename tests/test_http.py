@@ -1,0 +1,184 @@
+"""The manual's HTTP interface is the real one, and curl is enough to use it."""
+
+import json
+import re
+import shlex
+
+import numpy as np
+import pytest
+from cases import coastal
+from harness import ask, ebbtide
+from manual import DOCS, blocks, shell
+
+MANUAL = (DOCS / "http.md").read_text()
+TRACE, EXAMPLE = blocks(MANUAL, "sh")
+API = next(line for line in EXAMPLE.splitlines() if line.startswith("api()"))
+
+
+class Ada:
+    """A user who has run the manual's example."""
+
+    def __init__(self, cluster, folder):
+        self.folder, self.file = folder, folder / "ada.json"
+        (folder / "heat.py").write_text(
+            blocks((DOCS.parent / "README.md").read_text(), "python")[0]
+        )
+        start = np.random.default_rng(0).random((300, 24))
+        plate = {"kappa": np.full_like(start, 0.2), "start": start, "observed": start / 2}
+        np.savez(folder / "plate.npz", **plate)
+        assert ebbtide("grant", "ada", cluster=cluster, out=self.file).returncode == 0
+        *_, self.misfit, self.job = shell(f"{TRACE}{EXAMPLE}echo $job", folder).split()
+
+    def ask(self, path, *words, token=None):
+        """The status and the JSON of an answer."""
+        api = API
+        if token:
+            config = (self.folder / "curlrc").read_text()
+            (self.folder / "other").write_text(re.sub('Bearer [^"]+', f"Bearer {token}", config))
+            api = API.replace("curlrc", "other")
+        command = shlex.join(["api", path, "--write-out", "\n%{http_code}", *words])
+        body, status = shell(f"{api}\n{command} || true", self.folder).rsplit("\n", 1)
+        return int(status), json.loads(body)
+
+    def get(self, path, *words, **options):
+        status, answer = self.ask(path, *words, **options)
+        assert status == 200, answer
+        return answer
+
+
+@pytest.fixture(scope="module")
+def ada(cluster, tmp_path_factory):
+    return Ada(cluster, tmp_path_factory.mktemp("ada"))
+
+
+def form(**fields):
+    fields = {"program": "@heat.program", "inputs": "@plate.npz", "wrt": "kappa"} | fields
+    return [word for k, v in fields.items() if v is not None for word in ("-F", f"{k}={v}")]
+
+
+def keys(value):
+    if isinstance(value, dict):
+        return set(value) | keys(list(value.values()))
+    return set().union(*map(keys, value)) if isinstance(value, list) else set()
+
+
+def test_curl_gets_what_the_command_gets(ada):
+    files = (ada.folder / "heat.program", ada.folder / "plate.npz")
+    options = {"wrt": "kappa", "cluster": ada.file}
+    assert ask("submit", *files, **options)["job"] == ada.job
+    report = ask("gradient", *files, out=ada.folder / "again.npz", fresh=True, **options)
+    assert (report["reused"], report["steps"], report["misfit"]) == (False, 1000, float(ada.misfit))
+    fetched, again = (np.load(ada.folder / name) for name in ("gradient.npz", "again.npz"))
+    assert set(fetched) == set(again) >= {"misfit", "heat", "gradient_kappa"}
+    for name in ("misfit", "heat", "gradient_kappa"):
+        assert fetched[name].tobytes() == again[name].tobytes()
+
+    (map,) = ada.get(f"/v1/jobs/{ada.job}/maps")["maps"]
+    means = fetched["gradient_kappa"].reshape(150, 2, 24).mean(axis=1)
+    np.testing.assert_allclose(np.reshape(map["cells"], (map["rows"], map["columns"])), means)
+
+
+def test_every_route_and_field_is_in_the_manual(ada):
+    sources = (DOCS.parent / "crates/cluster/src/system/http").glob("*.rs")
+    routes = re.findall(r'route\(\s*"(.+?)"', "".join(file.read_text() for file in sources))
+    routes = {route.replace("{job}", "ID").replace("{hash}", "HASH") for route in routes}
+    assert set(re.findall(r"`(?:GET|POST|PUT|DELETE) (/[^`?]+)", MANUAL)) == routes
+
+    job = ada.get("/v1/submit", *form(series="spring", fresh=""))["job"]
+    assert job != ada.job
+    ask("wait", job, cluster=ada.file)
+    paths = [f"jobs/{job}/history", f"jobs/{job}/maps", "series/jobs?owner=ada&name=spring"]
+    paths += ["jobs", "listing", "series", "cluster", "machines", "users"]
+    fields = keys([ada.get(f"/v1/{path}") for path in paths]) - {"ada", "bob"}
+    assert {"spent", "cells", "least_misfit", "used_cores"} <= fields
+    assert {field for field in fields if f"`{field}`" not in MANUAL} == set()
+
+
+def test_the_phases_of_a_job_add_up_to_its_time(ada):
+    history = ada.get(f"/v1/jobs/{ada.job}/history")
+    report = ask("result", ada.job, cluster=ada.file, out=ada.folder / "kept.npz")
+    (attempt,) = history["attempts"]
+    spent = attempt["spent"]
+    for key in ("forward_s", "reverse_s", "recomputed_steps"):
+        assert spent[key] == report[key]
+    phases = [
+        spent[f"{key}_s"] for key in ("preparing", "starting", "forward", "reverse", "saving")
+    ]
+    assert min(phases) >= 0 and spent["preparing_s"] > 0 and spent["saving_s"] > 0
+    assert spent["busy_s"] > 0 and spent["threads"] == history["status"]["cores"]
+    assert sum(phases) <= attempt["ended"] - attempt["began"] + 0.01
+
+
+def test_the_manuals_changes_are_taken(ada, cluster):
+    operator = json.loads((cluster / "cluster.json").read_text())["token"]
+    job = ada.get("/v1/submit", *form(fresh=""))["job"]
+    ask("wait", job, cluster=ada.file)
+    address = ada.get("/v1/machines")[0]["address"]
+    changes = re.findall(r"^\| `(\{.*\})` \|", MANUAL, re.MULTILINE)
+    assert len(changes) == 7
+    for change in changes:
+        change = change.replace("ID", job).replace("ADDRESS", address)
+        change = change.replace('"undo": false', '"undo": true')
+        token = None if re.match('{"(Share|Remove)', change) else operator
+        assert ada.get("/v1/changes", "--data", change, token=token) is None
+    assert ada.get("/v1/users")["users"]["ada"]["shared_with"] == {"bob": "Read"}
+    assert ada.ask(f"/v1/jobs/{job}/result.npz")[0] == 400
+
+
+def test_nothing_of_a_job_reaches_another_user(ada, cluster, tmp_path):
+    assert ebbtide("grant", "eve", cluster=cluster, out=tmp_path / "eve.json").returncode == 0
+    eve = json.loads((tmp_path / "eve.json").read_text())["token"]
+    assert ada.get("/v1/submit", *form(series="private"))["job"] == ada.job
+    for part in ("history", "maps", "result.npz"):
+        assert ada.ask(f"/v1/jobs/{ada.job}/{part}", token=eve)[0] == 400
+    lists = ["listing", "series", "series/jobs?owner=ada&name=private", "listing?find=priv"]
+    assert all(ada.job in str(seen := ada.get(f"/v1/{p}")) or "private" in str(seen) for p in lists)
+    assert ada.job not in str([ada.get(f"/v1/{path}", token=eve) for path in lists])
+
+    # Not even once she has asked for the very same job.
+    assert ada.get("/v1/submit", *form(), token=eve)["job"] == ada.job
+    seen = [ada.get(f"/v1/{path}", token=eve) for path in [*lists, f"jobs/{ada.job}/history"]]
+    assert [seen[0]["matching"], seen[1]["matching"], seen[2], seen[3]["matching"]] == [1, 0, [], 0]
+    assert not re.search("'ada'|private", str(seen))
+
+
+@pytest.mark.parametrize(
+    ("path", "words", "status", "message"),
+    [
+        ("/v1/submit", form(inputs=None), 400, "needs the files"),
+        ("/v1/submit", form(program="@heat.py"), 400, "`program`: it is not a program"),
+        ("/v1/submit", form(inputs="@heat.py"), 400, "cannot read `inputs`"),
+        ("/v1/submit", form(inputs="@gradient.npz"), 400, "is missing"),
+        ("/v1/submit", form(memory="lots"), 400, "not a size"),
+        ("/v1/submit", form(out="/tmp/x"), 400, "unexpected argument '--out'"),
+        ("/v1/submit", form(help=""), 400, "unexpected argument '--help'"),
+        ("/v1/submit", form(series="@plate.npz"), 422, "past the limit"),
+        ("/v1/submit", [*form(), "-H", f"Content-Length: {2**31 + 1}"], 422, "past the limit"),
+        ("/v1/submit", ["--data", "{}"], 400, "multipart/form-data"),
+        ("/v1/jobs/nonsense", [], 400, "not a job's id"),
+        ("/v1/jobs/ID/maps?name=start", [], 400, "no gradient for `start`"),
+        ("/v1/jobs/ID/maps?layer=1", [], 400, "1 layers"),
+        ("/v1/listing?state=odd", [], 400, "unknown variant"),
+        ("/v2/jobs", [], 404, "Not Found"),
+        ("/v1/machines", ["-X", "DELETE"], 405, "Method Not Allowed"),
+    ],
+)
+def test_a_wrong_request_is_told_why(ada, path, words, status, message):
+    found, answer = ada.ask(path.replace("ID", ada.job), *words)
+    assert (found, message in answer["message"]) == (status, True), answer
+
+
+def test_a_form_is_refused_if_a_shaping_input_has_changed(ada):
+    inputs = coastal()
+    np.savez(ada.folder / "coast.npz", **inputs)
+    shell("ebbtide trace coastal coast.npz --ranks 2 --out coast.program", ada.folder)
+    np.savez(ada.folder / "coast.npz", **inputs | {"steps": inputs["steps"] + 10})
+    status, answer = ada.ask("/v1/submit", *form(program="@coast.program", inputs="@coast.npz"))
+    assert (status, "shaped this program" in answer["message"]) == (400, True), answer
+
+
+def test_a_refused_job_gives_its_refusal_for_a_result(ada):
+    job = ada.get("/v1/submit", *form(memory="1KiB", fresh=""))["job"]
+    refusal = ebbtide("wait", job, cluster=ada.file).stderr
+    status, answer = ada.ask(f"/v1/jobs/{job}/result.npz")
+    assert (status, f"refused: {answer['message']}" in refusal) == (422, True), answer

@@ -1,0 +1,194 @@
+"""The web page, in Chromium, on a real cluster."""
+
+import json
+import signal
+from http.client import HTTPConnection
+from urllib.parse import urlsplit
+
+import numpy as np
+import psutil
+import pytest
+from browser import Browser, link
+from cases import FRUGAL, endless, with_land
+from faults import Cluster
+from harness import MODELS, ebbtide, eventually
+from test_security import request, upload
+
+MARKUP = "<img src=x onerror=alert(1)> & \"#/?'</script>"
+PIXELS = """const canvas = document.querySelectorAll('canvas[role=img]')[arguments[0]];
+return [...canvas.getContext('2d').getImageData(0, 0, canvas.width, canvas.height).data]"""
+
+
+@pytest.fixture(scope="module")
+def browser(tmp_path_factory):
+    browser = Browser(tmp_path_factory.mktemp("profile"))
+    yield browser
+    browser.driver.quit()
+
+
+def grant(user, cluster, folder):
+    assert ebbtide("grant", user, cluster=cluster, out=folder / f"{user}.json").returncode == 0
+    return folder / f"{user}.json"
+
+
+def test_a_calibration_leads_to_its_curve_its_jobs_and_their_maps(browser, cluster, desk):
+    ada, bob = (grant(user, cluster, desk.folder) for user in ("ada", "bob"))
+    inputs = with_land()
+    runs = []
+    for change in (0.3, 0.1, 0.2):
+        file = desk.save(inputs | {"log_drag": inputs["log_drag"] + change})
+        runs.append(desk.gradient(file, ranks=2, cluster=ada, series=MARKUP))
+    misfits = [run.report["misfit"] for run in runs]
+    best = runs[np.argmin(misfits)]
+
+    with link(cluster=ada) as url:
+        browser.open(url)
+        browser.counts("tbody tr", 3)
+        assert (browser.texts("#user"), browser.texts("td a[title]")) == (["ada"], [MARKUP] * 3)
+        assert browser.fits_a_phone()
+        browser.click("Calibrations")
+        browser.sees("Least misfit")
+        browser.click("<img")
+        browser.counts("circle", 3)
+        assert (browser.texts("h1"), browser.texts("main img")) == ([MARKUP], [])
+        shown = [
+            float(t.split(": ")[1].replace("\N{MINUS SIGN}", "-")) for t in browser.texts("circle")
+        ]
+        np.testing.assert_allclose(shown, misfits, rtol=1e-6)
+        heights = browser.run(
+            "return [...document.querySelectorAll('circle')].map(c => c.cy.baseVal.value)"
+        )
+        assert list(np.argsort(heights)[::-1]) == list(np.argsort(misfits))
+
+        browser.counts("canvas[role=img]", 3)
+        gradient = best.arrays["gradient_depth"]
+        red, _, blue, alpha = np.reshape(browser.run(PIXELS, 0), (*gradient.shape, 4))[
+            ::-1
+        ].transpose(2, 0, 1)
+        assert np.array_equal(alpha == 0, gradient == 0) and not alpha[inputs["mask"] == 0].any()
+        strong = abs(gradient) > np.quantile(abs(gradient), 0.95)
+        assert np.array_equal((red > blue)[strong], (gradient > 0)[strong])
+        assert browser.fits_a_phone()
+
+        browser.click(best.report["job"])
+        browser.sees("60 of 60", ".sweep")
+        browser.sees("waiting for messages")
+        spans = browser.run("return [...document.querySelectorAll('.tall span')].map(s => s.title)")
+        assert {"forward", "reverse", "saving"} <= {title.split(":")[0] for title in spans}
+        assert browser.fits_a_phone()
+        status, body = get(browser.find("a[download]").get_attribute("href"))
+        (desk.folder / "download.npz").write_bytes(body)
+        assert np.array_equal(np.load(desk.folder / "download.npz")["gradient_depth"], gradient)
+        asked = browser.run("return performance.getEntriesByType('resource').map(r => r.name)")
+        assert asked and all(name.startswith(url) for name in asked)
+        assert (status, browser.complaints()) == (200, [])
+
+    with link(cluster=bob) as url:
+        browser.open(url)
+        browser.sees("There are no jobs here")
+        browser.open(f"{url}#/jobs/{best.report['job']}")
+        browser.sees("there is no job")
+
+
+def get(url, method="GET"):
+    parts = urlsplit(url)
+    connection = HTTPConnection(parts.netloc, timeout=60)
+    connection.request(method, parts.path)
+    answer = connection.getresponse()
+    return answer.status, answer.read()
+
+
+def test_only_the_link_gets_in_and_it_only_looks(cluster):
+    with link(cluster=cluster) as url, link(cluster=cluster) as other:
+        mine, others = urlsplit(url), urlsplit(other)
+        assert (get(url + "v1/jobs")[0], get(url[:-1])[0]) == (200, 307)
+        for path in ("/", "/v1/jobs", others.path, mine.path[:-2] + "/", "/x" + mine.path):
+            assert get(f"http://{mine.netloc}{path}")[0] == 403
+        for method in ("POST", "PUT", "DELETE"):
+            assert get(url + "v1/jobs", method)[0] == 405
+        sockets = [s for child in psutil.Process().children() for s in child.net_connections()]
+        ours = {s.laddr.ip for s in sockets if s.status == "LISTEN" and s.laddr.port == mine.port}
+        assert ours == {"127.0.0.1"}
+    assert request(cluster, "GET", "/", token="")[0] == 401
+
+
+def test_the_embedded_cluster_shows_a_line_and_a_failure(browser, empty_desk):
+    desk = empty_desk
+    with link(dir=desk.store) as url:
+        file = desk.save({"x": np.linspace(2, 3, 1000)})
+        job = desk.gradient(file, f"{MODELS}:squares", ranks=2, wrt="x").report["job"]
+        browser.open(f"{url}#/jobs/{job}")
+        browser.counts("figure polyline", 1)
+        browser.sees("From 4 to 6.")
+        message = desk.failure(file, f"{MODELS}:steep", ranks=2, wrt="x")
+        browser.click("Jobs")
+        browser.click("Failed")
+        browser.counts("tbody tr", 1)
+        browser.find("tbody a").click()
+        browser.sees(message.split("error: ")[1].strip())
+        assert browser.complaints() == []
+
+
+def test_a_job_is_followed_through_the_loss_of_the_leader(browser, desk):
+    cluster = Cluster(desk.folder / "cluster", 3)
+    try:
+        job = cluster.submit(desk.save(endless()), ranks=3, delays=None, **FRUGAL)
+        with link(cluster=cluster.folder) as url:
+            browser.open(f"{url}#/jobs/{job.id}")
+            browser.sees("The mark is the newest checkpoint")
+            lost = cluster.leader()
+            other = next(node for node in cluster.nodes.values() if node is not lost)
+            with cluster.without(other, signal.SIGSTOP):
+                lost.kill()
+                browser.sees("This is how things stood", "#trouble")
+                browser.sees("The mark is the newest checkpoint")
+            browser.sees("forward step", "tbody tr:last-child")
+            browser.sees("lost", ".legend")
+            eventually(lambda: browser.texts("#trouble") == [""], "the warning to go")
+            assert browser.fits_a_phone()
+            cluster.nodes[lost.address].kill()
+            browser.click("Machines")
+            browser.sees(f"{lost.address}down", "tbody tr:first-child")
+            browser.counts(".fleet .down", 1)
+        browser.sees("does not answer", "#trouble")
+    finally:
+        cluster.down()
+
+
+def test_long_lists_come_a_page_at_a_time(browser, desk):
+    """The jobs are real, and wait for a drained machine. The machines are copies of that one."""
+    cluster = Cluster(desk.folder / "cluster", 1)
+    try:
+        options = {"goal": "Forward", "max_recompute": 2, "compiled": True, "networked": False}
+        spec = {"program": upload(cluster.folder, b"never read"), "inputs": {}, "layout": {}}
+        spec |= {"options": options, "detached": False}
+        cluster.ask("drain", *cluster.nodes)
+        for n in range(1, 121):
+            body = json.dumps(spec | {"ranks": n, "series": f"run {n % 60}"})
+            assert request(cluster.folder, "POST", "/v1/jobs", body)[0] == 200
+        with link(cluster=cluster.folder) as url:
+            browser.open(url)
+            browser.sees("1 to 50 of 120")
+            browser.click("Next")
+            browser.sees("51 to 100 of 120")
+            assert browser.texts("td:nth-child(6)") == [str(n) for n in range(51, 101)]
+            browser.find("input").send_keys("RUN 17")
+            eventually(lambda: browser.texts("td:nth-child(6)") == ["17", "77"], "the search")
+            browser.click("Calibrations")
+            browser.sees("1 to 50 of 60")
+
+            browser.run("""const real = fetch;
+                window.fetch = async (url, options) => {
+                  const answer = await real(url, options);
+                  if (!url.startsWith("v1/machines")) return answer;
+                  const one = { ...(await answer.json())[0], drain: null };
+                  const copy = (_, n) => ({ ...one, address: `node${n}:7400`, up: n != 987 });
+                  return Response.json(Array.from({ length: 1000 }, copy));
+                };""")
+            browser.click("Machines")
+            browser.counts(".fleet span", 1000)
+            browser.sees("node987:7400down", "tbody tr:first-child")
+            assert (len(browser.texts("tbody tr")), browser.fits_a_phone()) == (50, True)
+            assert browser.complaints() == []
+    finally:
+        cluster.down()
