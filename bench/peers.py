@@ -1,9 +1,11 @@
 """Runs other implementations of the coastal model, one MPI rank on each core.
 
 Their folder holds `forward.cpp`, a hand-tuned forward run; `to_raw.py`, which writes its input;
-and `tuned_jax.py`, a gradient in JAX and mpi4jax.
+and `tuned_jax.py`, a gradient in JAX and mpi4jax. An expert's gradient with Enzyme is built
+elsewhere, as `gradient-NX` for each width of grid.
 """
 
+import argparse
 import os
 import re
 import subprocess
@@ -21,18 +23,21 @@ JAX_ALLOCATOR = {
     "GLIBC_TUNABLES": "glibc.malloc.hugetlb=1",
 }
 CXX = ["mpicxx", "-std=c++17", "-O3", "-march=native", "-ffast-math", "-Wno-ignored-attributes"]
-# Both peers are built with fast-math, so they are held to less than Ebbtide is.
+# The peers are built with fast-math, so they are held to less than Ebbtide is.
 TOLERANCE = 1e-8
 # Past this a run takes minutes: a warm-up tells nothing, and JAX runs out of memory.
 SMALL_CELL_STEPS = 10**9
+# With this many, the expert's gradient takes the main job's budget of 512 x 128 MiB.
+MAIN_SNAPSHOTS = 142
 
 
 class Peers:
     def __init__(
-        self, folder: Path, python: Path, benchmark: Benchmark, cores: list[int], solved: Path
+        self, arguments: argparse.Namespace, benchmark: Benchmark, cores: list[int], solved: Path
     ) -> None:
         """`solved` holds the inputs with a checked answer, by which the peers check their own."""
-        self.folder, self.python, self.benchmark = folder, python, benchmark
+        folder, self.enzyme = arguments.peers, arguments.enzyme
+        self.folder, self.python, self.benchmark = folder, arguments.peer_python, benchmark
         self.cores, self.solved = cores, solved
         self.raw, self.forward = solved.with_suffix(".raw"), solved.with_name("forward")
         subprocess.run([sys.executable, folder / "to_raw.py", solved, self.raw], check=True)
@@ -49,6 +54,11 @@ class Peers:
             printed = self.launch(JAX_ALLOCATOR, self.python, script, self.solved, window)
             core_s = 1e-9 * figure(r"gradient: (\S+) core-ns", printed) * self.benchmark.cell_steps
             times[f"tuned_jax.py, window {window}"] = core_s / len(self.cores)
+        tried = (case.observe_every, case.steps) if small else (MAIN_SNAPSHOTS,)
+        for snapshots in tried if self.enzyme else ():
+            program = self.enzyme / f"gradient-{case.nx}"
+            printed = self.launch({}, program, self.raw, snapshots, 3 if small else 1)
+            times[f"Enzyme, {snapshots} snapshots"] = figure(r"gradient: (\S+) s", printed)
         return times
 
     def launch(self, settings: dict[str, str], *line: object) -> str:

@@ -29,6 +29,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--first-core", type=int, default=0, help="a case takes the cores from this one on")
     add("--peers", type=Path, help="a folder with forward.cpp, to_raw.py and tuned_jax.py")
     add("--peer-python", type=Path, default=Path(sys.executable), help="a Python with mpi4jax")
+    add("--enzyme", type=Path, help="with --peers, a folder of the expert's built gradients")
     add("--main-answer", type=Path, help="a fuller answer to the main job, to check as well")
     add("--options", type=shlex.split, default=[], help="more, as in --options='--vectors avx2'")
     add("--json", type=Path, help="where to save every run's figures")
@@ -65,7 +66,7 @@ def measure(name: str, arguments: argparse.Namespace, work: Path) -> dict[str, A
         if arguments.peers and not peers:
             solved = work / "solved.npz"
             np.savez(solved, **arrays, **np.load(out))
-            peers = Peers(arguments.peers, arguments.peer_python, benchmark, cores, solved)
+            peers = Peers(arguments, benchmark, cores, solved)
         runs["forward"].append(run("forward"))
         for peer, seconds in (peers.seconds() if peers else {}).items():
             peer_runs[peer].append(seconds)
@@ -95,8 +96,9 @@ def show(name: str, benchmark: Benchmark, figures: dict[str, Any]) -> None:
     if "forward.cpp" in usual:
         cpp = usual["forward.cpp"]
         print(f"  in runs of forward.cpp: forward {forward / cpp:.2f}, gradient {sweeps / cpp:.2f}")
-    if jax := [seconds for row, seconds in usual.items() if "jax" in row]:
-        print(f"  the gradient is {min(jax) / sweeps:.2f} times as fast as tuned_jax.py's best")
+    for peer in ("tuned_jax.py", "Enzyme"):
+        if rows := [seconds for row, seconds in usual.items() if row.startswith(peer)]:
+            print(f"  the gradient is {min(rows) / sweeps:.2f} times as fast as {peer}'s best")
     outside = [run["total_s"] - run["forward_s"] - run["reverse_s"] for run in gradients]
     print(f"  outside the sweeps: {outside[0]:.2f} s with compiling, {min(outside):.2f} s at best")
 
