@@ -26,7 +26,7 @@ pub use builder::{BuildError, Builder, Built, Probed, Received, Request};
 pub use eval::{BlockError, EvalError, Prepared, PreparedBlock};
 pub use exact_sum::ExactSum;
 pub use op::*;
-pub use pool::{DEPOT_BYTES, Meter, THREAD_CACHE_BYTES, tidy_pool};
+pub use pool::{DEPOT_BYTES, Meter, THREAD_CACHE_BYTES, stock_pool, tidy_pool};
 pub use problem::*;
 pub use program::*;
 pub use selection::*;

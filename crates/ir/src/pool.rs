@@ -22,6 +22,7 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 pub(crate) const LINE: usize = 64;
 /// The most that one thread keeps to itself.
 pub const THREAD_CACHE_BYTES: usize = 2 * CACHE_BYTES + TINY_BLOCKS * TINY_BYTES + HUGE_PAGE;
+const PAGE: usize = 4 << 10;
 const HUGE_PAGE: usize = 2 << 20;
 /// Small and large blocks have a cache each, so that a run of snapshots evicts no halo buffers.
 const CACHE_BYTES: usize = 2 << 20;
@@ -33,6 +34,7 @@ const REFILL_BLOCKS: usize = 4;
 /// up blocks that are about to be wanted again.
 pub const DEPOT_BYTES: usize = 16 << 20;
 const MAPPING_BYTES: usize = 64 << 20;
+const STOCKED_AT_ONCE: usize = 4 * HUGE_PAGE;
 
 /// Small blocks come in eight sizes for each doubling, so that strips of nearly one length share.
 #[inline]
@@ -101,6 +103,27 @@ fn with_cache<T>(bytes: usize, act: impl FnOnce(&mut Cache) -> T) -> Option<T> {
 /// from all over the heap would leave no room between them for larger ones.
 pub fn tidy_pool() {
     heap().merge_depot();
+}
+
+/// Touches fresh pages ahead of need, until the pool has `bytes` in all or they are not wanted.
+/// Some hypervisors serve page faults one at a time, so every thread that met one would queue.
+pub fn stock_pool(bytes: usize, is_wanted: impl Fn() -> bool) {
+    let lacking = || bytes.saturating_sub(heap().touched_bytes);
+    let whole = lacking();
+    if whole < MAPPING_BYTES {
+        return;
+    }
+    let mut next = map(whole + HUGE_PAGE).start.next_multiple_of(HUGE_PAGE);
+    while lacking() >= STOCKED_AT_ONCE && is_wanted() {
+        for page in (next..next + STOCKED_AT_ONCE).step_by(PAGE) {
+            // SAFETY: the pool grows by as much as is taken from this mapping, so the page is in it.
+            unsafe { std::ptr::with_exposed_provenance_mut::<u8>(page).write_volatile(0) };
+        }
+        let mut heap = heap();
+        heap.touched_bytes += STOCKED_AT_ONCE;
+        heap.release(next, STOCKED_AT_ONCE);
+        next += STOCKED_AT_ONCE;
+    }
 }
 
 struct Cache {
@@ -193,6 +216,7 @@ struct Heap {
     fresh: Fresh,
     /// What threads had left when they ended.
     left_over: Vec<Fresh>,
+    touched_bytes: usize,
 }
 
 fn heap() -> MutexGuard<'static, Heap> {
@@ -208,6 +232,7 @@ impl Heap {
             by_length: BTreeSet::new(),
             fresh: 0..0,
             left_over: Vec::new(),
+            touched_bytes: 0,
         }
     }
 
@@ -244,6 +269,7 @@ impl Heap {
             // The rest of the old mapping was never touched, so it costs no memory.
             *fresh = next.unwrap_or_else(|| map(bytes.max(MAPPING_BYTES)));
         }
+        self.touched_bytes += bytes;
         fresh.start += bytes;
         fresh.start - bytes
     }

@@ -58,6 +58,8 @@ pub struct Worker {
     keeper: Option<Arc<Keeper>>,
     shelves: Option<Arc<Allotment>>,
     tasks: Vec<Mutex<Task>>,
+    /// What the snapshots of the first pass will take.
+    stored_bytes: usize,
     started: Instant,
     /// Filled in when the run ends.
     profile: Option<WorkerProfile>,
@@ -102,6 +104,8 @@ impl Worker {
         let shelves = snapshots.map(|volume| Arc::new(Allotment::new(volume, disk_bytes, 0)));
         let keeper = (plan.keeps_payloads && placement.iter().any(|other| *other != worker))
             .then(|| Keeper::new(keeping(plan, &pieces, payloads, disk_bytes), scheduler.clone()));
+        let stored = pieces.iter().map(|piece| plan.stored_bytes(&piece.snapshot_bytes));
+        let stored_bytes = stored.sum::<u64>() as usize;
         let config = comm::Config {
             window: plan.window,
             record: (plan.phases.iter().any(|phase| phase.schedule.steps > 0))
@@ -146,6 +150,7 @@ impl Worker {
         let (tasks, started) = (tasks.collect(), Instant::now());
         Ok(Self {
             tasks,
+            stored_bytes,
             around,
             exchange,
             keeper,
@@ -188,6 +193,7 @@ impl Worker {
             let lanes = (0..scheduler.threads()).map(|lane| scope.spawn(move || this.serve(lane)));
             let lanes: Vec<_> = lanes.collect();
             this.keeper.iter().for_each(|keeper| _ = scope.spawn(|| keeper.serve()));
+            scope.spawn(|| ebbtide_ir::stock_pool(this.stored_bytes, || !scheduler.is_finished()));
             while !scheduler.await_finish(WATCH_EVERY) {
                 this.exchange.nudge();
                 this.shelves.iter().for_each(|shelves| shelves.give_way());

@@ -139,6 +139,12 @@ impl Plan {
         each.map(|(phase, bytes)| phase.schedule.disk.states * bytes).sum()
     }
 
+    /// What the snapshots of a rank's first pass take in memory, given the same.
+    pub(crate) fn stored_bytes(&self, snapshot_bytes: &[u64]) -> u64 {
+        let each = self.phases.iter().zip(snapshot_bytes);
+        each.map(|(phase, bytes)| phase.schedule.stored.saturating_sub(1) * bytes).sum()
+    }
+
     /// The steps, numbered over the whole run, from the first reversed loop to the last.
     pub(crate) fn reversed_steps(&self) -> Range<u64> {
         let loops = self.phases.iter().filter(|phase| phase.is_loop && phase.schedule.steps > 0);
