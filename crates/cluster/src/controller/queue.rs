@@ -74,19 +74,6 @@ impl Queue {
         mut offers: Vec<Offer<'a>>,
     ) -> Vec<(JobId, Placing)> {
         self.note_the_time(now, ledger);
-        if !ready.is_empty() {
-            ready.sort_by_key(|(_, job)| job.submitted);
-            let mut chosen = Vec::new();
-            for (id, job) in ready {
-                if let Some(placing) = place(job, &offers, None) {
-                    take(&mut offers, &placing.seats);
-                    chosen.push((id, placing));
-                } else if now - *self.blocked.entry(id).or_insert(now) > 2 * OVERDUE {
-                    break;
-                }
-            }
-            return chosen;
-        }
         let is_crowded = ready.len() + ledger.epochs().count() > 1;
         let machine_cores = offers.iter().map(|o| o.member.capacity.cores).max().unwrap_or(1);
         let whole = placement::total(offers.iter().map(|offer| &offer.member.capacity));
