@@ -61,8 +61,9 @@ pub struct Ledger {
     pub saved: BTreeMap<JobId, Receipt>,
     pub results: results::Results,
     pub legacies: BTreeMap<admission::Line, Legacy>,
-    /// The latest numbered submissions, each by a hash, with the job that it gave.
-    requests: VecDeque<(u64, JobId)>,
+    /// The latest numbered submissions, each by a hash, with the job that it gave and when, by
+    /// the time that retention counts.
+    requests: VecDeque<(u64, JobId, Duration)>,
     pins: BTreeMap<Hash, Pin>,
     accounts: BTreeMap<String, accounts::Account>,
     /// Everyone's, but for what their own says.

@@ -84,11 +84,15 @@ impl Ledger {
     ) -> Result<JobId> {
         let hash = |number| Hash::of(&wire::encode(&(&user, number, spec.identity(), spec.fresh)));
         let key = spec.request.map(|number| bytemuck::cast::<_, [u64; 4]>(hash(number).0)[0]);
-        if let Some(&(_, id)) = self.requests.iter().find(|&&(old, _)| Some(old) == key) {
-            return Ok(id);
+        if let Some(&(_, id, when)) = self.requests.iter().rfind(|&&(old, ..)| Some(old) == key) {
+            // But a client that has had no answer for longer than its retention still wants one.
+            let age_s = (self.results.lived - when).as_secs();
+            if self.jobs.contains_key(&id) || self.terms(&user).keep_s.is_none_or(|s| age_s < s) {
+                return Ok(id);
+            }
         }
         let id = self.admit(user, spec, blobs, searched)?;
-        self.requests.extend(key.map(|key| (key, id)));
+        self.requests.extend(key.map(|key| (key, id, self.results.lived)));
         self.requests.drain(..self.requests.len().saturating_sub(REQUESTS_KEPT));
         Ok(id)
     }
