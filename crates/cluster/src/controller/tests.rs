@@ -111,7 +111,7 @@ fn the_next_job_of_a_series_frees_the_inputs_that_it_replaces_unless_another_awa
         let Ok(Applied::Submitted(job)) = ledger.apply(0, submit) else { panic!("refused") };
         let epoch = ledger.start(job);
         let result = ledger.pinned(fixed).unwrap();
-        let saved = Report::Saved { result, steps: 1, misfit: 0.0 };
+        let saved = Report::Saved { result, steps: 1, misfit: 0.0, spent: Default::default() };
         ledger.apply(0, Command::Report(job, epoch, saved)).unwrap();
     };
     run(&mut ledger, first);
