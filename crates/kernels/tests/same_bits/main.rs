@@ -1,88 +1,11 @@
 //! Random stencils, cut and compiled for every vector width, against the plain interpreter.
 
+mod generate;
+
 use ebbtide_ir::*;
 use ebbtide_kernels::{Isa, Library, Verdict, fuse};
 use fastrand::Rng;
-
-const UNARY: [Unary; 13] = {
-    use Unary::*;
-    [Neg, Abs, Sqrt, Floor, Sign, Exp, Tanh, Sin, Cbrt, Log, Ceil, Trunc, Round]
-};
-const BINARY: [Binary; 12] = {
-    use Binary::*;
-    [Add, Add, Add, Sub, Sub, Sub, Mul, Mul, Mul, Div, Min, Max]
-};
-
-/// The structure comes from `seed` alone, so tiles of different sizes mostly share kernels.
-/// With `scaled`, products are guarded, and nothing is sensitive to the sign of a zero.
-fn stencil(seed: u64, [ny, nx]: [usize; 2], scaled: bool) -> Sweeps {
-    let mut rng = Rng::with_seed(seed);
-    let nz = rng.usize(2..6);
-    let shapes: [&[usize]; 7] =
-        [&[nz, ny, nx], &[nz, ny, nx], &[ny, nx], &[ny, nx], &[nz, 1, 1], &[nx], &[ny, 1]];
-    let mut b = Builder::new();
-    let mut values = b.open(&shapes.map(|shape| Type::new(DType::Float, shape)));
-    let (inputs, length) = (values.len(), rng.usize(5..60));
-    while values.len() < inputs + length {
-        let mut pick = || values[rng.usize(..values.len()).max(rng.usize(..values.len()))];
-        let [x, y, z, w] = [pick(), pick(), pick(), pick()];
-        let shape = b.type_of(x).shape.to_vec();
-        let layer = |rng: &mut Rng| {
-            let mut region: Vec<Span> = shape.iter().map(|&extent| (0..extent).into()).collect();
-            (region[0].start, region[0].len) = (rng.usize(..shape[0]), 1);
-            region
-        };
-        let made = match rng.usize(..21) {
-            0 => b.unary(UNARY[rng.usize(..UNARY.len())], x),
-            1..=4 => match BINARY[rng.usize(..BINARY.len())] {
-                Binary::Mul | Binary::Div if scaled => b.binary(Binary::Scale, x, y),
-                binary => b.binary(binary, x, y),
-            },
-            5 => {
-                let number = b.float([0.0, 0.5, -2.0][rng.usize(..3)]);
-                b.binary(Binary::Mul, x, number)
-            }
-            6 => b.binary(Binary::Less, x, y).and_then(|test| b.select(test, z, w)),
-            7..=9 => {
-                let offset: Vec<isize> =
-                    shape.iter().map(|_| rng.isize(-2..=2) / rng.isize(1..3)).collect();
-                b.window(x, &offset, &shape)
-            }
-            10 | 11 => {
-                // Trim or pad, work there, and come back.
-                let by = [rng.isize(-1..=1), rng.isize(-2..=2), rng.isize(-7..=3)];
-                let by = &by[3 - shape.len()..];
-                let resized =
-                    shape.iter().zip(by).map(|(&n, by)| n.saturating_add_signed(-by).max(1));
-                let resized: Vec<usize> = resized.collect();
-                let back: Vec<isize> = by.iter().map(|by| -by / 2).collect();
-                let (p, q) =
-                    (b.window(x, by, &resized).unwrap(), b.window(x, &back, &resized).unwrap());
-                let sum = b.binary(Binary::Add, p, q).unwrap();
-                values.extend(rng.bool().then_some(sum));
-                b.window(sum, &back, &shape)
-            }
-            12 => b.reduce(Reduction::Sum, x, 0),
-            13 => b.cumsum(x, 0, rng.bool()),
-            14 if scaled => {
-                let args = [values[2], values[1], values[4], x];
-                b.infer(Op::Tridiagonal { axis: 0, scaled }, &args, None).map(|outs| outs[0])
-            }
-            14 => b.tridiagonal([y, z, w], x, 0),
-            15 => b.slice(x, &layer(&mut rng)),
-            16 => {
-                let part = b.slice(x, &layer(&mut rng)).unwrap();
-                b.update(x, &layer(&mut rng), part, rng.bool())
-            }
-            17..=19 => indexing(&mut b, &mut rng, [x, y]),
-            _ => b.broadcast(x, &[nz, ny, nx]),
-        };
-        values.extend(made.ok());
-    }
-    let mut results = vec![b.bool(true)];
-    results.extend(values[inputs..].iter().rev().step_by(rng.usize(2..12)));
-    sweeps(b, &results)
-}
+use generate::{chain, stencil};
 
 fn sweeps(mut b: Builder, results: &[Value]) -> Sweeps {
     let first = b.close(results).unwrap();
@@ -90,26 +13,6 @@ fn sweeps(mut b: Builder, results: &[Value]) -> Sweeps {
     let phase =
         Phase { steps: Some(1), initial: vec![], finals: vec![], first, lagging, reverse: None };
     Sweeps { tables: b.into_tables(), phases: vec![phase] }
-}
-
-/// Integer arithmetic on `x`, and a gather from `table`. In one case in six it may leave its range.
-fn indexing(b: &mut Builder, rng: &mut Rng, [x, table]: [Value; 2]) -> Result<Value, BuildError> {
-    let (len, risk) = (b.type_of(table).elements(), rng.usize(..18));
-    let with = |b: &mut Builder, binary, x, number: i64| {
-        let number = b.int(number)?;
-        b.binary(binary, x, number)
-    };
-    let (size, zero) = (b.unary(Unary::Abs, x)?, b.float(0.0));
-    let is_small = with(b, Binary::Less, size, 1000)?;
-    let tame = if risk == 0 { x } else { b.select(is_small, x, zero)? };
-    let whole = with(b, Binary::Mul, tame, 3).and_then(|x| b.unary(Unary::Trunc, x))?;
-    let whole = b.cast(whole, DType::Int)?;
-    let product = with(b, Binary::Mul, whole, if risk == 1 { 1 << 51 } else { -7 })?;
-    let index = with(b, Binary::Mod, product, len as i64 + i64::from(risk == 2))?;
-    let table = b.reshape(table, &[len])?;
-    let found = b.gather(table, 0, index)?;
-    // The sign of an integer's zero would show in the angle.
-    if rng.bool() { b.binary(Binary::Atan2, product, whole) } else { Ok(found) }
 }
 
 fn arguments(sweeps: &Sweeps, rng: &mut Rng) -> Vec<Array> {
@@ -171,11 +74,12 @@ fn isas() -> impl Iterator<Item = Isa> {
     [Isa::Sse2, Isa::Avx2, Isa::Avx512].into_iter().filter(|&isa| isa <= Isa::best())
 }
 
-fn compare(seeds: std::ops::Range<u64>, scaled: bool) {
-    let sizes = |seed: u64| [[6, 19], [9, 8 + seed as usize % 9], [1 + seed as usize % 3, 4]];
-    let cases: Vec<_> = seeds.flat_map(|seed| sizes(seed).map(|size| (seed, size))).collect();
-    let plain: Vec<Sweeps> =
-        cases.iter().map(|&(seed, size)| stencil(seed, size, scaled)).collect();
+type Generator = fn(u64, [usize; 2], bool) -> Sweeps;
+
+fn compare(generate: Generator, sizes: fn(u64) -> Vec<[usize; 2]>, scaled: bool) {
+    let sized = |seed| sizes(seed).into_iter().map(move |size| (seed, size));
+    let cases: Vec<_> = seeds().flat_map(sized).collect();
+    let plain: Vec<_> = cases.iter().map(|&(seed, size)| generate(seed, size, scaled)).collect();
     let mut fused = plain.clone();
     let source = fuse(&mut fused);
     let bits = |array: &Array| -> Vec<u64> {
@@ -213,41 +117,25 @@ fn seeds() -> std::ops::Range<u64> {
     first..first + 24
 }
 
+fn few_sizes(seed: u64) -> Vec<[usize; 2]> {
+    vec![[6, 19], [9, 8 + seed as usize % 9], [1 + seed as usize % 3, 4]]
+}
+
+/// At some widths a ring's vectors fill its lines to the last lane.
+fn every_width(seed: u64) -> Vec<[usize; 2]> {
+    (2..42).map(|width| [2 + (seed as usize + width) % 5, width]).collect()
+}
+
 #[test]
 fn forward_kernels_have_the_interpreters_bits() {
-    compare(seeds(), false);
+    compare(stencil, few_sizes, false);
+    compare(chain, every_width, false);
 }
 
 #[test]
 fn guarded_products_have_them_up_to_the_sign_of_zero() {
-    compare(seeds(), true);
-}
-
-/// As in the adjoint of a stencil. At some widths a ring's vectors fill its lines to the last lane.
-#[test]
-fn the_cells_round_a_ring_are_zero_at_every_width() {
-    let spread = |nx: usize| {
-        let mut b = Builder::new();
-        let [x] = b.open(&[Type::new(DType::Float, &[4, nx])])[..] else { unreachable!() };
-        let costly = b.unary(Unary::Tanh, x).and_then(|y| b.binary(Binary::Scale, x, y)).unwrap();
-        let offsets = [[-1, 0], [-1, -2], [0, -1], [-2, -1], [0, 0], [0, -2]];
-        let moved = offsets.map(|offset| b.window(costly, &offset, &[6, nx + 2]).unwrap());
-        let sum = moved.into_iter().reduce(|a, c| b.binary(Binary::Add, a, c).unwrap()).unwrap();
-        let results = [b.bool(true), sum];
-        sweeps(b, &results)
-    };
-    let plain: Vec<_> = (2..42).map(spread).collect();
-    let mut fused = plain.clone();
-    let (source, dir) = (fuse(&mut fused), tempfile::tempdir().unwrap());
-    for isa in isas() {
-        let library = source.build(isa, dir.path()).unwrap().load(dir.path()).unwrap();
-        for ((plain, fused), nx) in plain.iter().zip(&fused).zip(2..) {
-            let args = vec![Array::filled(4 * nx, 0.5)];
-            let found = run_compiled(fused, &library, &args, &mut 0).unwrap();
-            let expected = PreparedBlock::new(&plain.phases[0].first, &plain.tables).eval(args);
-            assert!(found[1][..] == expected.unwrap()[1][..], "width {nx}, {isa:?}");
-        }
-    }
+    compare(stencil, few_sizes, true);
+    compare(chain, every_width, true);
 }
 
 #[test]

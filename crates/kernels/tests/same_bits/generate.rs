@@ -1,0 +1,146 @@
+//! Writes random kernels.
+
+use crate::sweeps;
+use ebbtide_ir::*;
+use fastrand::Rng;
+
+const UNARY: [Unary; 13] = {
+    use Unary::*;
+    [Neg, Abs, Sqrt, Floor, Sign, Exp, Tanh, Sin, Cbrt, Log, Ceil, Trunc, Round]
+};
+const BINARY: [Binary; 12] = {
+    use Binary::*;
+    [Add, Add, Add, Sub, Sub, Sub, Mul, Mul, Mul, Div, Min, Max]
+};
+
+/// The structure comes from `seed` alone, so tiles of different sizes mostly share kernels.
+/// With `scaled`, products are guarded, and nothing is sensitive to the sign of a zero.
+pub fn stencil(seed: u64, [ny, nx]: [usize; 2], scaled: bool) -> Sweeps {
+    let mut rng = Rng::with_seed(seed);
+    let nz = rng.usize(2..6);
+    let shapes: [&[usize]; 7] =
+        [&[nz, ny, nx], &[nz, ny, nx], &[ny, nx], &[ny, nx], &[nz, 1, 1], &[nx], &[ny, 1]];
+    let mut b = Builder::new();
+    let mut values = b.open(&shapes.map(|shape| Type::new(DType::Float, shape)));
+    let (inputs, length) = (values.len(), rng.usize(5..60));
+    while values.len() < inputs + length {
+        let mut pick = || values[rng.usize(..values.len()).max(rng.usize(..values.len()))];
+        let [x, y, z, w] = [pick(), pick(), pick(), pick()];
+        let shape = b.type_of(x).shape.to_vec();
+        let layer = |rng: &mut Rng| {
+            let mut region: Vec<Span> = shape.iter().map(|&extent| (0..extent).into()).collect();
+            (region[0].start, region[0].len) = (rng.usize(..shape[0]), 1);
+            region
+        };
+        let made = match rng.usize(..21) {
+            0 => b.unary(UNARY[rng.usize(..UNARY.len())], x),
+            1..=4 => match BINARY[rng.usize(..BINARY.len())] {
+                Binary::Mul | Binary::Div if scaled => b.binary(Binary::Scale, x, y),
+                binary => b.binary(binary, x, y),
+            },
+            5 => {
+                let number = b.float([0.0, 0.5, -2.0][rng.usize(..3)]);
+                b.binary(Binary::Mul, x, number)
+            }
+            6 => b.binary(Binary::Less, x, y).and_then(|test| b.select(test, z, w)),
+            7..=9 => {
+                let offset: Vec<isize> =
+                    shape.iter().map(|_| rng.isize(-2..=2) / rng.isize(1..3)).collect();
+                b.window(x, &offset, &shape)
+            }
+            10 | 11 => {
+                // Trim or pad, work there, and come back.
+                let by = [rng.isize(-1..=1), rng.isize(-2..=2), rng.isize(-7..=3)];
+                let by = &by[3 - shape.len()..];
+                let resized =
+                    shape.iter().zip(by).map(|(&n, by)| n.saturating_add_signed(-by).max(1));
+                let resized: Vec<usize> = resized.collect();
+                let back: Vec<isize> = by.iter().map(|by| -by / 2).collect();
+                let (p, q) =
+                    (b.window(x, by, &resized).unwrap(), b.window(x, &back, &resized).unwrap());
+                let sum = b.binary(Binary::Add, p, q).unwrap();
+                values.extend(rng.bool().then_some(sum));
+                b.window(sum, &back, &shape)
+            }
+            12 => b.reduce(Reduction::Sum, x, 0),
+            13 => b.cumsum(x, 0, rng.bool()),
+            14 if scaled => {
+                let args = [values[2], values[1], values[4], x];
+                b.infer(Op::Tridiagonal { axis: 0, scaled }, &args, None).map(|outs| outs[0])
+            }
+            14 => b.tridiagonal([y, z, w], x, 0),
+            15 => b.slice(x, &layer(&mut rng)),
+            16 => {
+                let part = b.slice(x, &layer(&mut rng)).unwrap();
+                b.update(x, &layer(&mut rng), part, rng.bool())
+            }
+            17..=19 => indexing(&mut b, &mut rng, [x, y]),
+            _ => b.broadcast(x, &[nz, ny, nx]),
+        };
+        values.extend(made.ok());
+    }
+    let mut results = vec![b.bool(true)];
+    results.extend(values[inputs..].iter().rev().step_by(rng.usize(2..12)));
+    sweeps(b, &results)
+}
+
+/// Integer arithmetic on `x`, and a gather from `table`. In one case in six it may leave its range.
+fn indexing(b: &mut Builder, rng: &mut Rng, [x, table]: [Value; 2]) -> Result<Value, BuildError> {
+    let (len, risk) = (b.type_of(table).elements(), rng.usize(..18));
+    let with = |b: &mut Builder, binary, x, number: i64| {
+        let number = b.int(number)?;
+        b.binary(binary, x, number)
+    };
+    let (size, zero) = (b.unary(Unary::Abs, x)?, b.float(0.0));
+    let is_small = with(b, Binary::Less, size, 1000)?;
+    let tame = if risk == 0 { x } else { b.select(is_small, x, zero)? };
+    let whole = with(b, Binary::Mul, tame, 3).and_then(|x| b.unary(Unary::Trunc, x))?;
+    let whole = b.cast(whole, DType::Int)?;
+    let product = with(b, Binary::Mul, whole, if risk == 1 { 1 << 51 } else { -7 })?;
+    let index = with(b, Binary::Mod, product, len as i64 + i64::from(risk == 2))?;
+    let table = b.reshape(table, &[len])?;
+    let found = b.gather(table, 0, index)?;
+    // The sign of an integer's zero would show in the angle.
+    if rng.bool() { b.binary(Binary::Atan2, product, whole) } else { Ok(found) }
+}
+
+/// Costly values that are each read at several offsets, as in the adjoint of several steps. Such
+/// a kernel is all rings, which [`stencil`] seldom needs.
+pub fn chain(seed: u64, [ny, nx]: [usize; 2], scaled: bool) -> Sweeps {
+    let mut rng = Rng::with_seed(seed);
+    let (nz, halo) = (rng.usize(1..4), rng.usize(1..=4));
+    let padded = |halo: usize| [nz, ny + 2 * halo, nx + 2 * halo];
+    let mut b = Builder::new();
+    let (whole, mut now) = (padded(halo), if scaled { 0 } else { halo });
+    let shapes: [&[usize]; 3] = [&padded(now), &whole, &whole[1..]];
+    let [mut x, field, flat] = b.open(&shapes.map(|shape| Type::new(DType::Float, shape)))[..]
+    else {
+        unreachable!()
+    };
+    let mut results = vec![b.bool(true)];
+    let mut link = |b: &mut Builder, x: Value| {
+        let from = now;
+        now = if scaled { now + rng.usize(..3) } else { now.saturating_sub(rng.usize(..3)) }
+            .min(halo);
+        let factor = b.broadcast(if rng.bool() { field } else { flat }, &whole)?;
+        let inset = (halo - from) as isize;
+        let factor = b.window(factor, &[0, inset, inset], &padded(from))?;
+        let factor = b.unary([Unary::Tanh, Unary::Exp][rng.usize(..2)], factor)?;
+        let mut costly = b.binary(if scaled { Binary::Scale } else { Binary::Mul }, x, factor)?;
+        if rng.u8(..4) == 0 {
+            costly = b.cumsum(costly, 0, rng.bool())?;
+        }
+        let (centre, reach) = (from as isize - now as isize, rng.isize(1..=2));
+        let mut moved = |b: &mut Builder| {
+            let [y, x] = [(); 2].map(|()| centre + rng.isize(-reach..=reach));
+            b.window(costly, &[0, y, x], &padded(now))
+        };
+        let first = moved(b)?;
+        (0..4).try_fold(first, |sum, _| moved(b).and_then(|term| b.binary(Binary::Add, sum, term)))
+    };
+    for links_left in (0..2 + seed % 3).rev() {
+        x = link(&mut b, x).unwrap();
+        results.extend((links_left == 0 || seed % 5 == links_left).then_some(x));
+    }
+    sweeps(b, &results)
+}
