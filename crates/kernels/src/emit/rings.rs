@@ -3,7 +3,7 @@
 use super::WIDEST;
 use crate::schedule::expansion::RING_MARGIN;
 use crate::schedule::regions::Regions;
-use crate::schedule::stages::{Layout, Ring};
+use crate::schedule::stages::Layout;
 
 /// Between two rings is room for a margin of each, and for starting on a cache line.
 const GAP: usize = 2 * RING_MARGIN as usize + WIDEST;
@@ -36,18 +36,12 @@ pub fn start(layout: &Layout, id: usize) -> String {
     format!("at(scratch, COLUMNS + {gaps} + {lines} * pitch + (({low} - origin) & {}))", WIDEST - 1)
 }
 
-/// The statements that zero what lies round the rings' cells.
+/// Zeroes the rings whole. A line's margin lies in the next line, which may be read before it has
+/// been stored.
 pub fn prepare(layout: &Layout, regions: &Regions) -> String {
-    let mut text = String::new();
-    if are_padded(regions) && !layout.rings.is_empty() {
-        let len = format!("{} * pitch as usize + {}", tallest(layout), 2 * GAP);
-        line!(text, "at(scratch, COLUMNS).write_bytes(0, {len});");
-        for (&id, &Ring { stage, rows, layers }) in &layout.rings {
-            let bounds = layout.stages[stage].bounds;
-            let width = format!("nx - {}", bounds.low[1] + bounds.high[1]);
-            let (start, lines) = (start(layout, id), rows * layers);
-            line!(text, "clear_between({start}, {lines}, pitch, {width}, {RING_MARGIN});");
-        }
+    if !are_padded(regions) || layout.rings.is_empty() {
+        return String::new();
     }
-    text
+    let [gaps, lines] = before(layout, None);
+    format!("at(scratch, COLUMNS).write_bytes(0, {gaps} + {lines} * pitch as usize);\n")
 }

@@ -169,18 +169,6 @@ pub unsafe fn clear_margins(
     }
 }
 
-/// Zeroes what lies between the cells of a ring's lines, and a margin before and after them. A
-/// line's vectors store zeros there too, but its neighbour may be read before it has been stored.
-#[inline(never)]
-pub unsafe fn clear_between(ring: *mut f64, lines: isize, pitch: isize, width: isize, margin: isize) {
-    at(ring, -margin).write_bytes(0, margin as usize);
-    at(ring, lines * pitch).write_bytes(0, margin as usize);
-    let between = width.max(0)..pitch;
-    for line in 0..if between.is_empty() { 0 } else { lines } {
-        at(ring, line * pitch + between.start).write_bytes(0, between.len());
-    }
-}
-
 #[inline(always)]
 pub unsafe fn op_scale<const GUARDED: bool>(a: V, b: V) -> V {
     if GUARDED { keep(and(truth(a), truth(b)), op_mul(a, b)) } else { op_mul(a, b) }
