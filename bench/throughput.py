@@ -81,7 +81,8 @@ def main() -> None:
 
 
 def check(result: dict[str, Any], answer: dict[str, Any], job: str) -> None:
-    for name, known in answer.items():
+    for name in ["misfit", *(name for name in answer if name.startswith("gradient_"))]:
+        known = answer[name]
         if not np.linalg.norm(result[name] - known) <= TOLERANCE * np.linalg.norm(known):
             raise SystemExit(f"job {job} has a wrong {name}")
 

@@ -198,6 +198,9 @@ fn size<'a>(job: &Job, offers: &'a [Offer], allowed: Option<usize>) -> Option<Si
         if spec.layout.machines.is_none() {
             machines =
                 fewest(&idle[..most], |count| (cores, need(count).unwrap_or(0))).unwrap_or(most);
+            if machines > 1 {
+                cores = total(&idle[..machines]).0.min(most_cores);
+            }
         }
         cores = cores.max(machines);
     }

@@ -37,6 +37,16 @@ fn a_full_queue_gives_each_job_one_machine_and_an_empty_one_all() {
 }
 
 #[test]
+fn jobs_that_need_the_memory_of_several_machines_get_all_their_cores() {
+    let mut lab = Lab::new(6, 8);
+    (0..20).for_each(|_| _ = lab.submit("ada", job(512, 70), 1e4));
+    lab.tick();
+    let sizes: Vec<_> =
+        lab.ledger.epochs().map(|epoch| (epoch.seats.len(), epoch.cores())).collect();
+    assert_eq!(sizes, [(3, 24); 2]);
+}
+
+#[test]
 fn busy_users_share_by_weight() {
     let mut lab = Lab::new(8, 8);
     lab.allow("ada", Allowance { weight: Some(3), ..Allowance::default() });

@@ -9,6 +9,7 @@ use serde_json::json;
 use std::time::Duration;
 
 const NO_LIMIT: &str = "none";
+const DAY_S: u64 = 24 * 3600;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -154,8 +155,10 @@ fn users(client: &Client, json: bool) -> Result<()> {
                 terms: &Terms,
                 [running, cores, queued, results, stored]: [String; 5]| {
         let storage = terms.storage_bytes.map_or(NO_LIMIT.into(), |bytes| Size(bytes).to_string());
-        let retention = terms.keep_s.map_or(NO_LIMIT.into(), |seconds| {
-            humantime::format_duration(Duration::from_secs(seconds)).to_string()
+        // Months have no fixed length, so 90 days would be shown with hours and minutes.
+        let retention = terms.keep_s.map_or(NO_LIMIT.into(), |seconds| match seconds % DAY_S {
+            0 => format!("{}days", seconds / DAY_S),
+            _ => humantime::format_duration(Duration::from_secs(seconds)).to_string(),
         });
         let Terms { weight, jobs, .. } = terms;
         format!(
