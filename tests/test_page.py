@@ -12,9 +12,15 @@ from browser import Browser, link
 from cases import FRUGAL, endless, with_land
 from faults import Cluster
 from harness import MODELS, ebbtide, eventually
+from selenium.webdriver import Keys
 from test_security import request, upload
 
 MARKUP = "<img src=x onerror=alert(1)> & \"#/?'</script>"
+MANY = """import ebbtide as eb
+def many(comm, inputs):
+    for name in ("<i>c", *"abdefg"):
+        eb.add_misfit(inputs[name] ** 2)
+"""
 PIXELS = """const canvas = document.querySelectorAll('canvas[role=img]')[arguments[0]];
 return [...canvas.getContext('2d').getImageData(0, 0, canvas.width, canvas.height).data]"""
 
@@ -126,6 +132,26 @@ def test_the_embedded_cluster_shows_a_line_and_a_failure(browser, empty_desk):
         browser.counts("tbody tr", 1)
         browser.find("tbody a").click()
         browser.sees(message.split("error: ")[1].strip())
+        assert browser.complaints() == []
+
+
+def test_gradients_of_any_shape_and_number_can_be_seen(browser, desk):
+    model = desk.folder / "many.py"
+    model.write_text(MANY)
+    layers = np.arange(1.0, 4).reshape(3, 1, 1) * np.ones((3, 4, 5))
+    inputs = {"a": layers, "b": np.array(1.5), "<i>c": np.zeros((2, 2))}
+    inputs |= {name: np.ones(2) for name in "defg"}
+    with link(dir=desk.store) as url:
+        run = desk.gradient(desk.save(inputs), f"{model}:many", ranks=1, wrt=",".join(inputs))
+        browser.open(f"{url}#/jobs/{run.report['job']}")
+        browser.counts("figure", 6)
+        assert browser.texts("figcaption b") == ["<i>c", *"abdef"]
+        assert browser.texts("figure h1") == ["3"]
+        browser.sees("From 2 to 2.", "figure:nth-child(2)")
+        browser.find("figure input").send_keys(Keys.DELETE, "2", Keys.ENTER)
+        browser.sees("From 6 to 6.", "figure:nth-child(2)")
+        browser.click("g")
+        browser.sees("g", "figure:nth-child(7) b")
         assert browser.complaints() == []
 
 

@@ -41,8 +41,10 @@ impl Spent {
     /// Takes the workers' own times for the sweeps, which a lead sees only five times a second.
     pub(crate) fn settle(&mut self, sweeps: &Statistics) {
         let running_s = self.starting_s + self.forward_s + self.reverse_s;
-        (self.forward_s, self.reverse_s) = (sweeps.forward_s, sweeps.reverse_s);
-        self.starting_s = (running_s - self.forward_s - self.reverse_s).max(0.0);
+        self.forward_s = sweeps.forward_s.min(running_s);
+        // Each is its slowest worker's, so the two may overlap.
+        self.reverse_s = sweeps.reverse_s.min(running_s - self.forward_s);
+        self.starting_s = running_s - self.forward_s - self.reverse_s;
         (self.busy_s, self.recomputed_steps) = (sweeps.busy_s, sweeps.recomputed_steps);
     }
 }
