@@ -111,3 +111,17 @@ filled a line exactly, as in frames 8, 24 or 40 wide, a stencil then read what a
 The load generator found it: a heat model on 45 x 45 cells and 128 ranks had the right misfit and a gradient 1.2%
 wrong, with AVX2 and AVX-512. The differential test had poisoned scratch memory with NaN, which only sent the
 kernel to its guarded form, and that second run found the lines written. It now runs on a finite poison too.
+
+The first mend cleared each line's spare lanes, and was not enough. Random kernels seldom had rings, so we
+added chains of stencils at every width from 2 to 41. One of its first 24 seeds showed the same fault in a ring
+whose stage is wider than its cells. Rings are now zeroed whole, which is less code, and 600 more seeds passed
+at each vector width. Neither fault showed in 60,000 compiled random programs.
+
+## Where the limit is
+
+On an idle EPYC (Zen 5), with all 32 cores at work, the main job's kernels took 250 microseconds for two steps of a
+tile and 850 for their adjoint. With one cached tile a core they took no less, so since the exchanges were halved,
+memory no longer bounds them, and a wavefront across tiles has nothing to gain. By a profile, the momentum loop
+issues about three of the four vector instructions that a cycle allows, and the salt's solve runs at the latency of
+its chain of divisions. `forward.cpp` avoids both with fused multiply-add and leading minors. Minors can overflow, so
+a general solve cannot use them.

@@ -64,3 +64,12 @@ an account of 395 MB.
 In a gradient of 64 ranks, kernels took 79% of the time and page faults 4%. Most of the rest was halo
 copies and message handling, where the profile points at cache misses on small arrays: strips and
 tickets.
+
+## The first touch of memory
+
+The main job's first pass took 73 s and a plain run 55, and the difference was in page faults. On these virtual
+machines, memory that the host had not yet backed came at 0.5 GB/s with 1 thread or with 32, against 33 GB/s once backed. All ranks
+store a snapshot in the same step, so every thread stood in that queue. One more thread now touches the snapshots'
+memory from the start, and hands it to the pool. For a quarter of the main grid on 12 threads, under load, two pairs of
+first passes took 16.2 and 8.0 s without it, and 12.4 and 4.1 with it. The price: on a machine with several sockets, a
+snapshot's pages are no longer near the thread that first wrote them. We had no such machine to try.
