@@ -2,6 +2,7 @@
 
 import json
 import re
+import runpy
 import shlex
 
 import numpy as np
@@ -177,6 +178,17 @@ def test_a_form_is_refused_if_a_shaping_input_has_changed(ada):
     np.savez(ada.folder / "coast.npz", **inputs | {"steps": inputs["steps"] + 10})
     status, answer = ada.ask("/v1/submit", *form(program="@coast.program", inputs="@coast.npz"))
     assert (status, "shaped this program" in answer["message"]) == (400, True), answer
+
+
+def test_a_posted_job_fails_if_a_shaping_input_has_changed(ada):
+    inputs = coastal()
+    np.savez(ada.folder / "coast.npz", **inputs)
+    shell("ebbtide trace coastal coast.npz --ranks 2 --out coast.program", ada.folder)
+    program = (ada.folder / "coast.program").read_bytes()
+    client = runpy.run_path(str(DOCS.parent / "bench/https.py"))["Session"](ada.file)
+    assert client.gradient(program, 2, inputs)
+    with pytest.raises(RuntimeError, match="`mask` shaped this program"):
+        client.gradient(program, 2, inputs | {"mask": np.ones_like(inputs["mask"])})
 
 
 def test_a_refused_job_gives_its_refusal_for_a_result(ada):

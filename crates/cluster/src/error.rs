@@ -35,6 +35,10 @@ impl Error {
         Self::Unavailable(reason.to_string())
     }
 
+    pub(crate) fn rejected(reason: impl Display) -> Self {
+        Self::Rejected(reason.to_string())
+    }
+
     pub(crate) fn no_job(job: crate::JobId) -> Self {
         Self::Rejected(format!("there is no job {job} of yours on this cluster"))
     }

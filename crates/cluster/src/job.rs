@@ -2,6 +2,7 @@
 
 use crate::{Error, Profile, Result, limits, wire};
 use ebbtide_kernels::Isa;
+use ebbtide_model::{ABSENT, check_unchanged, shaping_hash};
 use ebbtide_runtime::{Forecast, Goal, Options, Outcome, Progress};
 use ebbtide_store::Hash;
 use serde::{Deserialize, Serialize};
@@ -168,6 +169,13 @@ pub struct Spec {
 }
 
 impl Spec {
+    /// Our own clients have checked this already, but any client may post a specification.
+    pub(crate) fn check_shaping(&self, shaped_by: &BTreeMap<Arc<str>, [u8; 32]>) -> Result<()> {
+        let hash = |input: &InputSpec| shaping_hash(&input.shape, input.upload.hash.0);
+        check_unchanged(shaped_by, |name| Ok(self.inputs.get(name).map_or(ABSENT, hash)))
+            .map_err(Error::rejected)
+    }
+
     /// The hash of all that decides the result.
     pub fn identity(&self) -> Hash {
         let version = ebbtide_runtime::NUMERICS_VERSION;

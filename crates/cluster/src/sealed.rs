@@ -5,7 +5,7 @@ use serde::{Serialize, de::DeserializeOwned};
 use std::io::{self, Read, Write};
 
 /// A program is uploaded as it is saved.
-pub const PROGRAM: Format = Format { kind: "program", version: 6 };
+pub const PROGRAM: Format = Format { kind: "program", version: 7 };
 
 /// The name of a kind of file. Its version changes with the layout of the value.
 pub struct Format {

@@ -13,7 +13,7 @@ use std::io::{self, Read, Write};
 use std::path::Path;
 use std::sync::Arc;
 
-const PROBLEM: Format = Format { kind: "problem", version: 6 };
+const PROBLEM: Format = Format { kind: "problem", version: 7 };
 
 /// Whole arrays, by name.
 pub type Tensors = BTreeMap<Arc<str>, Tensor>;

@@ -73,7 +73,7 @@ impl Usage {
             };
             program.inputs.insert(name.clone(), ty.clone());
             if let Some(values) = self.shaping.get(name) {
-                program.shaped_by.insert(name.clone(), shaping_hash(&ty.shape, values));
+                program.shaped_by.insert(name.clone(), hash_of(&ty.shape, values));
             }
         }
         for (shape, land) in self.land.iter().filter(|(_, land)| land.contains(&true)) {
@@ -84,41 +84,58 @@ impl Usage {
     }
 }
 
-/// What [`Program::shaped_by`] holds for an input.
-pub fn shaping_hash(shape: &[usize], values: &[f64]) -> [u8; 32] {
-    let mut bytes = ShapeText(shape).to_string().into_bytes();
-    let canonical = |x: &f64| if x.is_nan() { f64::NAN } else { *x };
-    bytes.extend(values.iter().map(canonical).flat_map(f64::to_le_bytes));
-    blake3::hash(&bytes).into()
+/// What [`Program::shaped_by`] holds for an input, given the BLAKE3 of its little-endian doubles.
+/// A cluster names inputs by that, and so can check one without reading it.
+pub fn shaping_hash(shape: &[usize], contents: [u8; 32]) -> [u8; 32] {
+    blake3::hash(&[ShapeText(shape).to_string().as_bytes(), &contents].concat()).into()
 }
 
-/// Refuses to run a program on inputs other than those that shaped it, or to differentiate it for
-/// one of those or past a custom rule, where part of the derivative would be missing.
+fn hash_of(shape: &[usize], values: &[f64]) -> [u8; 32] {
+    let bytes = Vec::from_iter(values.iter().flat_map(|x| x.to_le_bytes()));
+    shaping_hash(shape, blake3::hash(&bytes).into())
+}
+
+/// Both [`check_wrt`] and [`check_unchanged`].
 pub fn check_shaping(
     program: &Program,
     dataset: &dyn Dataset,
     wrt: &[impl AsRef<str>],
 ) -> Result<(), Error> {
-    trace::check_closures(program, &Vec::from_iter(wrt.iter().map(AsRef::as_ref)))?;
-    for (name, traced_with) in &program.shaped_by {
-        let now = match dataset.ty(name) {
-            Some(ty) => shaping_hash(&ty.shape, &dataset.values(name).map_err(Error::Foreign)?),
-            None => ABSENT,
-        };
-        if now != *traced_with {
+    check_unchanged(&program.shaped_by, |name| match dataset.ty(name) {
+        Some(ty) => Ok(hash_of(&ty.shape, &dataset.values(name).map_err(Error::Foreign)?)),
+        None => Ok(ABSENT),
+    })?;
+    check_wrt(program, wrt)
+}
+
+/// Refuses inputs other than those that shaped a program.
+pub fn check_unchanged(
+    shaped_by: &BTreeMap<Arc<str>, [u8; 32]>,
+    hash_now: impl Fn(&str) -> Result<[u8; 32], Error>,
+) -> Result<(), Error> {
+    for (name, traced_with) in shaped_by {
+        if hash_now(name)? != *traced_with {
             return Err(Error::Job(format!(
                 "input `{name}` shaped this program and has changed since; trace the model again"
             )));
         }
-        if now != ABSENT && wrt.iter().any(|wanted| wanted.as_ref() == &**name) {
-            return Err(Error::Job(format!(
-                "the model takes the plain values of input `{name}`, so its gradient would be \
-                 incomplete; read it as a traced array instead. `np.array`, `int`, `float`, \
-                 `math` functions and writing into a plain array all take plain values"
-            )));
-        }
     }
     Ok(())
+}
+
+/// Refuses to differentiate a program for an input that shaped it, or past a custom rule, where
+/// part of the derivative would be missing.
+pub fn check_wrt(program: &Program, wrt: &[impl AsRef<str>]) -> Result<(), Error> {
+    let wrt = Vec::from_iter(wrt.iter().map(AsRef::as_ref));
+    trace::check_closures(program, &wrt)?;
+    let is_plain = |name: &&str| program.shaped_by.get(*name).is_some_and(|hash| *hash != ABSENT);
+    wrt.into_iter().find(is_plain).map_or(Ok(()), |name| {
+        Err(Error::Job(format!(
+            "the model takes the plain values of input `{name}`, so its gradient would be \
+             incomplete; read it as a traced array instead. `np.array`, `int`, `float`, \
+             `math` functions and writing into a plain array all take plain values"
+        )))
+    })
 }
 
 /// One of the job's global arrays.

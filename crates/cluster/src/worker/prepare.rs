@@ -22,6 +22,7 @@ pub fn prepare(preparation: Preparation, cache: &Path) -> Result<Prepared> {
         return Err(Error::Rejected(format!("the program does not have {ranks} ranks")));
     }
     let job = ebbtide_runtime::prepare(&program, &options)?;
+    ebbtide_model::check_wrt(&program, &job.plan.wrt).map_err(Error::rejected)?;
     laps.end("differentiating and planning");
     let widths: BTreeSet<Vectors> = seats.iter().map(|seat| seat.vectors).collect();
     let compile = |vectors: Vectors| Ok((vectors, compile(&job, vectors, cache)?));
@@ -54,9 +55,10 @@ pub fn prepare(preparation: Preparation, cache: &Path) -> Result<Prepared> {
         ..Profile::default()
     });
     let notes = program.notes.clone();
+    let shaped_by = program.shaped_by.clone();
     // The process is about to be killed, and freeing half a million values takes time.
     std::mem::forget((program, job));
-    Ok(Prepared { plan, steps, kernels: kernels?, workers, profile, notes })
+    Ok(Prepared { plan, steps, kernels: kernels?, workers, profile, notes, shaped_by })
 }
 
 fn chunks_read(program: &Program, ranks: &[u32]) -> BTreeMap<Arc<str>, BTreeSet<u64>> {

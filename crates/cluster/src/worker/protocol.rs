@@ -99,6 +99,7 @@ pub struct Prepared {
     pub workers: Vec<Portion>,
     pub profile: Option<Profile>,
     pub notes: ebbtide_ir::Notes,
+    pub shaped_by: BTreeMap<Arc<str>, [u8; 32]>,
 }
 
 /// One worker's portion of a job.
