@@ -2,16 +2,17 @@
 //!
 //! That is whatever came from other ranks, and how many turns each reversed inner loop took. A
 //! value from inside a loop is handed out as a stack, with a row for each turn. Single numbers that
-//! took a pass over an array to find are kept too.
+//! took a pass over an array to find are kept too, and so are a few samples of a field.
 
 use super::Reverser;
+use super::recover::Recoveries;
 use crate::emit::{Names, Runs};
 use ebbtide_ir::{Binary, Block, DType, Inst, Op, Tables, Type, Value};
 use rustc_hash::FxHashSet;
 
 /// The single numbers that a step takes from computed arrays on its way to the next state, such as
 /// the greatest speed. A repeated step finds them anyway.
-pub fn summaries(body: &Block, tables: &Tables) -> FxHashSet<Value> {
+pub fn summaries(body: &Block, next: &Recoveries, tables: &Tables) -> FxHashSet<Value> {
     let made: FxHashSet<_> = body.insts.iter().flat_map(|inst| &inst.outs).collect();
     let mut needed = FxHashSet::from_iter(body.results[1..].iter().copied());
     let mut summaries = FxHashSet::default();
@@ -30,7 +31,38 @@ pub fn summaries(body: &Block, tables: &Tables) -> FxHashSet<Value> {
             summaries.insert(inst.outs[0]);
         }
     }
+    let computed = made.into_iter().filter(|&&value| !next.covers(value)).collect();
+    add_samples(body, &computed, false, tables, &mut summaries);
     summaries
+}
+
+/// The few cells that a branch picks from a computed field, as gauges do. To find them again, the
+/// reverse step would compute the whole field, even in the steps that skip the branch.
+fn add_samples(
+    block: &Block,
+    made: &FxHashSet<&Value>,
+    is_branch: bool,
+    tables: &Tables,
+    samples: &mut FxHashSet<Value>,
+) {
+    const CELLS_FOR_EACH_SAMPLE: usize = 8;
+    let mut computed = FxHashSet::<Value>::default();
+    for inst in &block.insts {
+        let is_computed = |value| made.contains(value) || computed.contains(value);
+        match inst.op {
+            Op::When { .. } if !is_branch => {
+                inst.op.blocks().for_each(|b| add_samples(b, made, true, tables, samples));
+            }
+            Op::Gather { .. } if is_branch && is_computed(&inst.args[0]) => {
+                let [field, picked] = [inst.args[0], inst.outs[0]].map(|x| tables[x].elements());
+                if CELLS_FOR_EACH_SAMPLE * picked <= field {
+                    samples.insert(inst.outs[0]);
+                }
+            }
+            _ if is_branch && inst.args.iter().any(is_computed) => computed.extend(&inst.outs),
+            _ => {}
+        }
+    }
 }
 
 impl Reverser<'_> {

@@ -113,8 +113,9 @@ impl<'a> Reverser<'a> {
     fn new(e: &'a mut Emitter, rank: &'a mut RankReverser, phase: usize, body: &'a Block) -> Self {
         let mut definitions = FxHashMap::default();
         body.visit(&mut |inst| definitions.extend(inst.outs.iter().map(|&out| (out, inst))));
+        let in_next_state = Recoveries::new(body, &body.results[1..], &definitions, &e.tables);
         Self {
-            summaries: keep::summaries(body, &e.tables),
+            summaries: keep::summaries(body, &in_next_state, &e.tables),
             e,
             activity: rank.activity,
             loose: rank.loose,

@@ -189,6 +189,25 @@ fn a_total_is_kept_only_if_repeated_steps_find_it_anyway() {
 }
 
 #[test]
+fn a_branch_keeps_a_few_samples_but_not_a_large_part_of_a_field() {
+    let kept = |cells: &'static [usize]| {
+        let values = Vec::from_iter((0..16).map(|i| 0.1 * f64::from(i)));
+        let case = with("u", &[16], &values).serial(|| {
+            add_misfit(time_loop(3, read("u"), |u, n| {
+                let field = u.sin();
+                when(n.eq(1), || add_misfit(field.take(cells, 0).pow(2)), || ());
+                field + u
+            }));
+        });
+        case.expect_differences();
+        let reverse = case.sweeps()[0].phases[1].reverse.clone().unwrap();
+        (reverse.kept, count(&reverse.step, "sin"))
+    };
+    assert_eq!(kept(&[9, 2]), (1, 0));
+    assert_eq!(kept(&[9, 2, 7]), (0, 1));
+}
+
+#[test]
 fn multiples_of_a_scalar_share_one_reduction() {
     let reverse = reverse_of(|u| {
         let dt = u.get(index![0]);
