@@ -78,7 +78,7 @@ impl Disk for FileDisk {
 
     fn remove(&self, path: &str) -> io::Result<()> {
         let path = self.root.join(path);
-        let removed = if path.is_dir() { fs::remove_dir_all(path) } else { fs::remove_file(path) };
+        let removed = if path.is_dir() { remove_folder(&path) } else { fs::remove_file(path) };
         if_present(removed).map(drop)
     }
 
@@ -86,6 +86,24 @@ impl Disk for FileDisk {
         let space = rustix::fs::statvfs(&self.root)?;
         Ok(space.f_bavail.saturating_mul(space.f_frsize))
     }
+}
+
+/// A disk may take a millisecond to free each file, and a checkpoint has one for each rank, so many
+/// are freed side by side. The last call removes, or reports, whatever that has left.
+fn remove_folder(folder: &Path) -> io::Result<()> {
+    const THREADS: usize = 16;
+    const FILES_FOR_A_THREAD: usize = 16;
+    let files = Vec::from_iter(fs::read_dir(folder)?.flatten().map(|entry| entry.path()));
+    std::thread::scope(|scope| {
+        let remove = |some: &[PathBuf]| some.iter().for_each(|file| _ = fs::remove_file(file));
+        let mut shares = files.chunks(files.len().div_ceil(THREADS).max(FILES_FOR_A_THREAD));
+        let own = shares.next().unwrap_or_default();
+        for share in shares {
+            _ = std::thread::Builder::new().spawn_scoped(scope, move || remove(share));
+        }
+        remove(own);
+    });
+    fs::remove_dir_all(folder)
 }
 
 fn sync_folder(folder: &Path) -> io::Result<()> {

@@ -80,15 +80,22 @@ pub fn down(dir: &Path) -> Result<()> {
     let paths = nodes.map(|entry| entry.path()).filter(|path| path.is_dir()).chain([dir.into()]);
     let folders = paths.map(|path| Folder::create(&path)).collect::<Result<Vec<_>>>()?;
     for signals in [&[Signal::TERM, Signal::CONT][..], &[Signal::KILL]] {
-        for pid in folders.iter().filter_map(Folder::owner) {
+        let owners = Vec::from_iter(folders.iter().filter_map(Folder::owner));
+        for &pid in &owners {
             signals.iter().for_each(|&signal| _ = kill_process(pid, signal));
         }
-        wait_while(|| folders.iter().any(Folder::is_taken));
+        // A process that is ending lets go of its locks before it is gone.
+        wait_while(|| folders.iter().any(Folder::is_taken) || owners.iter().any(is_alive));
     }
     match folders.iter().find(|folder| folder.is_taken()) {
         Some(folder) => Err(Error::Unavailable(format!("the node in {folder} will not stop"))),
         None => Ok(()),
     }
+}
+
+fn is_alive(pid: &Pid) -> bool {
+    let status = std::fs::read_to_string(format!("/proc/{pid}/status"));
+    status.is_ok_and(|status| !status.contains("\nState:\tZ"))
 }
 
 fn is_killed(pid: Pid) -> bool {

@@ -180,7 +180,11 @@ impl<'a> Process<'a> {
             }
             runtime.shutdown_timeout(Duration::from_secs(5));
             match end? {
-                End::Stop => return Ok(()),
+                End::Stop => {
+                    // The folder is taken until the last thread has ended.
+                    std::mem::forget(lock);
+                    return Ok(());
+                }
                 End::Succession => {}
                 End::Failed(error) if self.options.embedded => return Err(error),
                 End::Failed(error) => {
