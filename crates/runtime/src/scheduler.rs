@@ -2,7 +2,8 @@
 //!
 //! Every rank has a home thread, whose queue it joins when it is woken. A thread takes the rank
 //! that was woken last, because that one's neighbour has only just run, but first any that feed
-//! other workers. A thread with nothing to do borrows from a busy one, then spins, then sleeps.
+//! other workers, and last any that have given way. A thread with nothing to do borrows from a busy
+//! one, then spins, then sleeps.
 
 use crate::{Error, ModelFailure};
 use ebbtide_comm::{Exchange, Halt, Host};
@@ -23,6 +24,11 @@ const SPIN: Duration = Duration::from_micros(200);
 /// A task is waiting when neither is set. It is in a queue when only `WOKEN` is.
 const WOKEN: u8 = 1;
 const RUNNING: u8 = 2;
+/// It goes behind all the others when it is next queued.
+const GIVES_WAY: u8 = 4;
+
+/// The urgent tasks, the others, and those that have given way. Each is in the order of waking.
+type Queues = [VecDeque<usize>; 3];
 
 /// Where one of the worker's ranks runs. Tasks are numbered in rank order.
 pub struct Seat {
@@ -34,8 +40,7 @@ pub struct Seat {
 #[derive(Default)]
 #[repr(align(128))]
 struct Lane {
-    /// The urgent tasks, and the others. Each is in the order of waking.
-    queues: Mutex<[VecDeque<usize>; 2]>,
+    queues: Mutex<Queues>,
     queued: AtomicUsize,
     is_busy: AtomicBool,
     is_asleep: AtomicBool,
@@ -111,10 +116,21 @@ impl Scheduler {
     }
 
     pub async fn offer_pause(&self, task: usize) {
-        let mut pauses = self.is_stepwise.load(Relaxed);
+        if self.is_stepwise.load(Relaxed) {
+            self.pause(task, WOKEN).await;
+        }
+    }
+
+    /// Lets the tasks go first that others may be waiting for.
+    pub async fn give_way(&self, task: usize) {
+        self.pause(task, WOKEN | GIVES_WAY).await;
+    }
+
+    async fn pause(&self, task: usize, state: u8) {
+        let mut pauses = true;
         poll_fn(|_| match std::mem::take(&mut pauses) {
             true => {
-                self.wake_task(task);
+                self.states[task].0.fetch_or(state, SeqCst);
                 Poll::Pending
             }
             false => Poll::Ready(()),
@@ -148,7 +164,7 @@ impl Scheduler {
         let mut index = self.lanes.iter().map(|lane| lane.queued.load(SeqCst) as u64).sum();
         index = choice.checked_rem(index).unwrap_or(0);
         let chosen =
-            self.lanes.iter().flat_map(|lane| [(lane, 0), (lane, 1)]).find_map(|(lane, class)| {
+            self.lanes.iter().flat_map(|lane| [(lane, 0), (lane, 1), (lane, 2)]).find_map(|(lane, class)| {
                 lane.take(|queues| {
                     let task = queues[class].remove(index as usize);
                     index = index.saturating_sub(queues[class].len() as u64);
@@ -182,8 +198,9 @@ impl Scheduler {
     fn enqueue(&self, task: usize) {
         let seat = &self.seats[task];
         let lane = &self.lanes[seat.home];
+        let gives_way = self.states[task].0.load(SeqCst) & GIVES_WAY != 0;
         let mut queues = lane.queues.lock();
-        queues[usize::from(!seat.feeds_other_workers)].push_back(task);
+        queues[if gives_way { 2 } else { usize::from(!seat.feeds_other_workers) }].push_back(task);
         lane.queued.fetch_add(1, SeqCst);
         drop(queues);
         if !self.rouse(lane) && lane.is_busy.load(SeqCst) {
@@ -210,7 +227,9 @@ impl Scheduler {
     }
 
     fn find(&self, lane: usize) -> Option<usize> {
-        self.lanes[lane].take(|[urgent, rest]| urgent.pop_front().or_else(|| rest.pop_back()))
+        self.lanes[lane].take(|[urgent, rest, last]| {
+            urgent.pop_front().or_else(|| rest.pop_back()).or_else(|| last.pop_front())
+        })
     }
 
     /// Takes the task that has waited longest behind another, from the nearest thread.
@@ -218,7 +237,7 @@ impl Scheduler {
         let others = self.lanes[lane + 1..].iter().chain(&self.lanes[..lane]);
         let mut busy = others.filter(|other| other.is_busy.load(Relaxed));
         busy.find_map(|other| {
-            other.take(|[urgent, rest]| urgent.pop_front().or_else(|| rest.pop_front()))
+            other.take(|queues| queues.iter_mut().find_map(VecDeque::pop_front))
         })
     }
 
@@ -257,7 +276,7 @@ impl Scheduler {
 }
 
 impl Lane {
-    fn take(&self, pop: impl FnOnce(&mut [VecDeque<usize>; 2]) -> Option<usize>) -> Option<usize> {
+    fn take(&self, pop: impl FnOnce(&mut Queues) -> Option<usize>) -> Option<usize> {
         if self.queued.load(SeqCst) == 0 {
             return None;
         }

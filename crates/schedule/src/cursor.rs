@@ -26,7 +26,6 @@ pub struct Cursor {
     stack: Vec<u64>,
     /// The next state that the first pass stores.
     wanted: Option<u64>,
-    /// The steps before this one remain to be reversed.
     end: u64,
     durable: Vec<u64>,
     holding: Holding,
@@ -67,6 +66,11 @@ impl Cursor {
     /// can be loaded instead of recomputed.
     pub fn turn(&mut self, end: u64, durable: Vec<u64>) {
         (self.end, self.durable) = (end, durable);
+    }
+
+    /// The steps before this one remain to be reversed.
+    pub fn end(&self) -> u64 {
+        self.end
     }
 
     /// Says what became of the disk level. Until then, none of it is used.

@@ -168,9 +168,18 @@ impl Endpoint {
         self.is_offline
     }
 
+    pub fn keeps_payloads(&self) -> bool {
+        self.kept.is_some()
+    }
+
+    /// Whether a step could be repeated offline.
+    pub fn is_kept_by_all(&self, step: u64) -> bool {
+        self.kept.as_ref().is_some_and(|kept| kept.is_held(step, None))
+    }
+
     pub(super) fn can_go_offline(&self, step: Step) -> bool {
-        step.pass == Pass::Repeat
-            && self.kept.as_ref().is_some_and(|k| !k.stays_online && k.is_held(step.number, None))
+        let stays_online = self.kept.as_ref().is_some_and(|kept| kept.stays_online);
+        step.pass == Pass::Repeat && !stays_online && self.is_kept_by_all(step.number)
     }
 
     /// Whether a rank has what the step under way would send to it.

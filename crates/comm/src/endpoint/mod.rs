@@ -167,7 +167,6 @@ impl Endpoint {
         (self.step, self.in_step, self.closure) = (step, true, Closure::default());
         (self.made.messages, self.made.receives, self.made.sums) = (0, 0, 0);
         self.made.sums_by_context.clear();
-        self.adjoint_sums.clear();
         self.matcher.enter(step.number, 0);
         let is_keeping = step.pass == Pass::First;
         self.kept.iter_mut().filter(|_| is_keeping).for_each(|kept| kept.open(self.turn, step));
@@ -177,6 +176,14 @@ impl Endpoint {
         self.absorb(true);
         self.kept.iter_mut().for_each(|kept| kept.hand_over(settled));
         Poll::Ready(())
+    }
+
+    /// Sets a reversed step aside, so that others can be repeated offline before it is begun again.
+    /// It may only have sent cotangents so far. All ranks must interrupt the same steps.
+    pub fn interrupt_step(&mut self) {
+        assert!(self.in_step && self.step.pass == Pass::Reverse);
+        (self.tick, self.in_step) = (self.tick + 1, false);
+        self.flush_soon();
     }
 
     /// `stops` is the line of the loop's test, if that has just failed in the first pass.
@@ -204,6 +211,7 @@ impl Endpoint {
             return Poll::Ready(());
         }
         ready!(self.mind_backlog());
+        self.adjoint_sums.clear();
         self.end_turn(stops.map(|site| self.place(site)));
         Poll::Ready(())
     }

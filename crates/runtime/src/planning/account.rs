@@ -40,6 +40,8 @@ struct PhaseAccount {
     deferred: f64,
     reverse: f64,
     snapshot: f64,
+    /// What a repeated step holds at most.
+    again: f64,
 }
 
 /// How many steps can be under way at once: as many as fit in the memory of about two states. It
@@ -95,7 +97,7 @@ impl Account {
                     (state + lowered.start.peak_bytes as f64).max(lowered.step.peak_bytes as f64);
                 if is_loop {
                     let references = (SNAPSHOT_BYTES + 2 * size_of::<Array>() * made.len()) as f64;
-                    own.snapshot = state + references;
+                    (own.snapshot, own.again) = (state + references, lowered.again.peak_bytes as f64);
                     working = (own.snapshot + lowered.step.peak_bytes as f64)
                         .max(state + lowered.start.peak_bytes as f64)
                         .max(state + adjoint + lowered.again.peak_bytes as f64);
@@ -121,6 +123,12 @@ impl Account {
             account.constant += RECORD_BYTES as f64 + events * EVENT_BYTES as f64;
         }
         account
+    }
+
+    /// How many snapshots' memory it takes to repeat one of a phase's steps.
+    pub fn repeat_room(&self, phase: usize) -> u64 {
+        let PhaseAccount { snapshot, again, .. } = self.phases[phase];
+        (again / snapshot.max(1.0)).ceil() as u64
     }
 
     /// What it takes to keep payloads on disk.

@@ -163,7 +163,9 @@ pub fn prepare(program: &Program, options: &Options) -> Result<Job, Error> {
         let (steps, is_loop) = (outlines[p].steps, ranks[0].phases[p].steps.is_some());
         offset += steps + 1;
         let stride = is_loop.then(|| strides.next()).flatten().unwrap_or(1);
-        PhasePlan { steps, stride, is_loop, schedule, offset: offset - steps - 1, costs: cost(p) }
+        let repeat_room = accounts.iter().map(|account| account.repeat_room(p)).fold(1, u64::max);
+        let (offset, costs) = (offset - steps - 1, cost(p));
+        PhasePlan { steps, stride, is_loop, schedule, offset, repeat_room, costs }
     });
     let phases: Vec<PhasePlan> = phases.collect();
     let graph = Graph::new(program, |rank| {

@@ -58,6 +58,8 @@ pub struct PhasePlan {
     pub schedule: Schedule,
     /// The number of its first step over the whole run. One number is left spare after its last.
     pub offset: u64,
+    /// How many snapshots' memory it takes to repeat a step, on any rank.
+    pub(crate) repeat_room: u64,
     /// For all the ranks together.
     pub(crate) costs: StepCosts,
 }

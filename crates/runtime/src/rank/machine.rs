@@ -4,7 +4,7 @@ use super::ledger::Ledger;
 use super::link::{Link, unmetered};
 use super::watch::Watch;
 use super::{Stop, Surroundings, Times};
-use crate::code::{Code, Instruction, Kind, Operand, Target};
+use crate::code::{Code, Instruction, Kind, Message, Operand, Target};
 use crate::origin::Symptom;
 use crate::{Boundary, ModelFailure};
 use ebbtide_comm::{Endpoint, Pass, Step};
@@ -86,13 +86,41 @@ pub struct Machine {
 impl Machine {
     /// Replaces a block's arguments by its results.
     pub async fn call(&mut self, code: &Code, values: &mut Vec<Array>) -> Result<(), Stop> {
-        // What a step kept, such as dozens of tickets, has left the cache by its reversal.
-        values.iter().for_each(Array::prefetch);
-        self.slots.put_all(&code[code.params], values);
+        self.take_arguments(code, values);
+        self.finish(code, &mut 0, values).await
+    }
+
+    /// Starts a reversed step, and stops before it could first wait. Gives the instruction from
+    /// which to [`finish`](Self::finish).
+    pub async fn send_cotangents(
+        &mut self,
+        code: &Code,
+        arguments: &mut Vec<Array>,
+    ) -> Result<usize, Stop> {
+        use Message::{ReverseSums, SendAdjoint, SendSumAdjoint};
+        self.take_arguments(code, arguments);
+        let stops = |m: &Message| !matches!(m, SendAdjoint | SendSumAdjoint | ReverseSums { .. });
         let mut next = 0;
-        poll_fn(|_| self.resume(code, &mut next)).await?;
-        values.extend(code[code.results].iter().map(|&result| self.slots.fetch(result)));
+        poll_fn(|_| self.resume(code, &mut next, stops)).await?;
+        Ok(next)
+    }
+
+    /// Runs the rest of a block, and gives its results.
+    pub async fn finish(
+        &mut self,
+        code: &Code,
+        next: &mut usize,
+        results: &mut Vec<Array>,
+    ) -> Result<(), Stop> {
+        poll_fn(|_| self.resume(code, next, |_| false)).await?;
+        results.extend(code[code.results].iter().map(|&result| self.slots.fetch(result)));
         Ok(())
+    }
+
+    fn take_arguments(&mut self, code: &Code, arguments: &mut Vec<Array>) {
+        // What a step kept, such as dozens of tickets, has left the cache by its reversal.
+        arguments.iter().for_each(Array::prefetch);
+        self.slots.put_all(&code[code.params], arguments);
     }
 
     /// Repeats a call to the endpoint until it is ready.
@@ -111,7 +139,7 @@ impl Machine {
         if self.around.scheduler.is_halted() { Err(Stop::Halted) } else { Ok(()) }
     }
 
-    fn resume(&mut self, code: &Code, next: &mut usize) -> Poll<Result<(), Stop>> {
+    fn resume(&mut self, code: &Code, next: &mut usize, stops_at: fn(&Message) -> bool) -> Poll<Result<(), Stop>> {
         self.heed_halt()?;
         while let Some(Instruction { kind, args, outs, site }) = code.instructions.get(*next) {
             let (args, outs, site) = (&code[*args], &code[*outs], *site);
@@ -132,6 +160,7 @@ impl Machine {
                         None => self.slots.put(outs[0], out),
                     }
                 }
+                Kind::Message(message) if stops_at(message) => break,
                 Kind::Message(message) => {
                     ready!(self.link.perform(message, args, outs, slots, site))
                 }

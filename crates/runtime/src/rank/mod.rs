@@ -6,6 +6,7 @@ mod durable;
 mod ledger;
 mod link;
 mod machine;
+mod recompute;
 mod saved;
 mod shelf;
 mod timeline;

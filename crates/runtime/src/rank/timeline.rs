@@ -4,13 +4,14 @@ use super::checksum::checksum;
 use super::durable::{Durable, Resumed};
 use super::link::Crossing;
 use super::machine::Machine;
+use super::recompute::Recomputation;
 use super::shelf::{Shelf, Shelved};
 use super::{Counters, Stop};
 use crate::code::{self, PhaseCode, ReverseCode};
 use crate::{Boundary, PhasePlan};
 use ebbtide_comm::{Endpoint, Pass, Step};
 use ebbtide_ir::{Array, Site};
-use ebbtide_schedule::{Action, Cursor};
+use ebbtide_schedule::Cursor;
 use std::collections::VecDeque;
 use std::mem::take;
 use std::sync::atomic::Ordering::Relaxed;
@@ -169,15 +170,15 @@ impl Timeline {
         let repeats = cursor.repeats().map(move |steps| offset + steps.start..offset + steps.end);
         self.machine.link.with(|endpoint| endpoint.foresee(|| Box::new(repeats)));
 
-        let mut values = Vec::new();
+        let (mut values, mut recomputation) = (Vec::new(), Recomputation::new(code, plan, states));
         for n in (0..steps).rev() {
             self.pass(Boundary::reverse(plan.offset + n), phase, &next, &adjoint).await?;
-            let state = self.recover(code, plan, states).await?;
+            let state = self.recover(&mut recomputation).await?;
             self.begin(plan.step(n, Pass::Reverse)).await?;
             values.extend_from_slice(&state[..states]);
             values.append(&mut next);
             values.append(&mut adjoint);
-            self.machine.call(&code.step, &mut values).await?;
+            self.reverse_step(&mut recomputation, &mut values).await?;
             std::mem::swap(&mut adjoint, &mut values);
             self.machine.watch.end_step(&adjoint);
             let lent = &code.step[code.step.params][..states];
@@ -216,48 +217,7 @@ impl Timeline {
         Ok((next, adjoint))
     }
 
-    /// Follows the schedule as far as the state before the step that is reversed next.
-    async fn recover(
-        &mut self,
-        code: &ReverseCode,
-        plan: &PhasePlan,
-        states: usize,
-    ) -> Result<Vec<Array>, Stop> {
-        let mut is_at_top = false;
-        loop {
-            let trail = self.trails.last_mut().expect("a phase is under way");
-            let (top, end) = (trail.snapshots.len() - 1, trail.steps);
-            match trail.cursor.next().expect("a step is left") {
-                Action::Reverse(_) => return Ok(trail.snapshots.remove(top).values),
-                Action::Load(n) => {
-                    let snapshot = self.load(Boundary::forward(plan.offset + n))?;
-                    self.trail().snapshots.push(snapshot);
-                }
-                Action::Unshelve(n) => self.unshelve(plan, n)?,
-                action @ (Action::Advance { from, to } | Action::Shelve { from, to }) => {
-                    let shelves = matches!(action, Action::Shelve { .. });
-                    self.machine.link.0.stay_online(shelves);
-                    if !std::mem::replace(&mut is_at_top, true) {
-                        self.machine.link.restore(&trail.snapshots[top].crossing);
-                    }
-                    let mut values = trail.snapshots[top].values[..states].to_vec();
-                    for n in from..to {
-                        values.truncate(states);
-                        self.begin(plan.step(n, Pass::Repeat)).await?;
-                        self.machine.call(&code.again, &mut values).await?;
-                        self.end(plan, None).await?;
-                        if shelves {
-                            self.shelve(plan, n + 1, &values).map_err(super::shelf::fault)?;
-                        }
-                    }
-                    self.shelf.pause();
-                    self.push(values, to + 1 < end);
-                }
-            }
-        }
-    }
-
-    async fn begin(&mut self, step: Step) -> Result<(), Stop> {
+    pub async fn begin(&mut self, step: Step) -> Result<(), Stop> {
         self.machine.step = step;
         crate::profile::begin_step(step);
         self.machine.around.scheduler.offer_pause(self.task).await;
@@ -266,7 +226,7 @@ impl Timeline {
         Ok(())
     }
 
-    async fn end(&mut self, plan: &PhasePlan, stops: Option<Site>) -> Result<(), Stop> {
+    pub async fn end(&mut self, plan: &PhasePlan, stops: Option<Site>) -> Result<(), Stop> {
         if let Step { in_loop: Some(_), pass, .. } = self.machine.step {
             let count = &self.counters().steps[pass as usize];
             count.store(count.load(Relaxed) + plan.stride, Relaxed);
@@ -293,11 +253,11 @@ impl Timeline {
         &self.machine.around.counters[self.task]
     }
 
-    fn trail(&mut self) -> &mut Trail {
+    pub fn trail(&mut self) -> &mut Trail {
         self.trails.last_mut().expect("a phase is under way")
     }
 
-    fn push(&mut self, values: Vec<Array>, may_repeat: bool) {
+    pub fn push(&mut self, values: Vec<Array>, may_repeat: bool) {
         let crossing = self.machine.link.snapshot(may_repeat);
         self.trail().snapshots.push(Snapshot { values, crossing });
     }

@@ -1,0 +1,139 @@
+//! Follows the schedule of a reversal, and so supplies the state before each step.
+//!
+//! A step that is repeated from kept payloads needs no network. Such steps run early, while a
+//! reversed step's cotangents travel, and take the room of the states that have been reversed. What
+//! runs when depends only on the plan and on which steps are kept, so it is the same on all ranks.
+
+use super::Stop;
+use super::timeline::Timeline;
+use crate::code::ReverseCode;
+use crate::{Boundary, PhasePlan};
+use ebbtide_comm::{Endpoint, Pass};
+use ebbtide_ir::Array;
+use ebbtide_schedule::Action;
+use std::collections::VecDeque;
+
+pub struct Recomputation<'a> {
+    code: &'a ReverseCode,
+    plan: &'a PhasePlan,
+    /// How many of a snapshot's values are the state.
+    states: usize,
+    /// The most steps to repeat during one that is reversed.
+    pace: u64,
+    /// The states that the schedule has given up, in the order of their reversal.
+    ready: VecDeque<Vec<Array>>,
+    /// What is left of the schedule's last action.
+    action: Option<Action>,
+    /// The state that an unfinished advance has come to.
+    advanced: Option<Vec<Array>>,
+    /// Whether the endpoint stands at the state on top of the stack.
+    is_at_top: bool,
+}
+
+impl<'a> Recomputation<'a> {
+    pub fn new(code: &'a ReverseCode, plan: &'a PhasePlan, states: usize) -> Self {
+        let pace = plan.schedule.repeats().div_ceil(plan.steps.max(1));
+        let (ready, action, advanced) = Default::default();
+        Self { code, plan, states, pace, ready, action, advanced, is_at_top: false }
+    }
+}
+
+impl Timeline {
+    /// Gives the state before the step that is reversed next.
+    pub async fn recover(&mut self, work: &mut Recomputation<'_>) -> Result<Vec<Array>, Stop> {
+        loop {
+            if let Some(state) = work.ready.pop_front() {
+                return Ok(state);
+            }
+            match self.next_action(work) {
+                Some(action) => self.act(work, action).await?,
+                None => assert!(!work.ready.is_empty(), "a step is left"),
+            }
+        }
+    }
+
+    /// Replaces the arguments of a reversed step by its results.
+    pub async fn reverse_step(
+        &mut self,
+        work: &mut Recomputation<'_>,
+        values: &mut Vec<Array>,
+    ) -> Result<(), Stop> {
+        let (code, step) = (&work.code.step, self.machine.step);
+        if self.early_action(work).is_none() {
+            return self.machine.call(code, values).await;
+        }
+        // A rank that fails here still owes its neighbours the repeated steps.
+        let sent = self.machine.send_cotangents(code, values).await;
+        self.machine.link.with(Endpoint::interrupt_step);
+        for _ in 0..work.pace {
+            let Some(action) = self.early_action(work) else { break };
+            self.machine.around.scheduler.give_way(self.task).await;
+            self.act(work, action).await?;
+        }
+        self.begin(step).await?;
+        self.machine.finish(code, &mut sent?, values).await
+    }
+
+    /// The next action, if it may come before its time.
+    fn early_action(&mut self, work: &mut Recomputation) -> Option<Action> {
+        let (plan, is_keeping) = (work.plan, self.machine.link.0.keeps_payloads());
+        let action = is_keeping.then(|| self.next_action(work))??;
+        let Action::Advance { from, .. } = action else { return None };
+        let held = (self.trail().snapshots.len() + work.ready.len()) as u64;
+        let has_room = held + plan.repeat_room <= plan.schedule.snapshots;
+        (has_room && self.machine.link.0.is_kept_by_all(plan.offset + from)).then_some(action)
+    }
+
+    /// The next action that makes a state. Those that the schedule gives up before it become ready.
+    fn next_action(&mut self, work: &mut Recomputation) -> Option<Action> {
+        let trail = self.trail();
+        loop {
+            work.action = work.action.or_else(|| trail.cursor.next());
+            if work.action.take_if(|action| matches!(action, Action::Reverse(_))).is_none() {
+                return work.action;
+            }
+            work.ready.extend(trail.snapshots.pop().map(|snapshot| snapshot.values));
+            work.is_at_top = false;
+        }
+    }
+
+    /// Does an action, or one step of it.
+    async fn act(&mut self, work: &mut Recomputation<'_>, action: Action) -> Result<(), Stop> {
+        let plan = work.plan;
+        work.action = None;
+        let (from, to, rest) = match action {
+            Action::Advance { from, to } => (from, to, Action::Advance { from: from + 1, to }),
+            Action::Shelve { from, to } => (from, to, Action::Shelve { from: from + 1, to }),
+            Action::Load(n) => {
+                let snapshot = self.load(Boundary::forward(plan.offset + n))?;
+                self.trail().snapshots.push(snapshot);
+                return Ok(());
+            }
+            Action::Unshelve(n) => return self.unshelve(plan, n),
+            Action::Reverse(_) => unreachable!("it makes no state"),
+        };
+        let shelves = matches!(action, Action::Shelve { .. });
+        self.machine.link.0.stay_online(shelves);
+        let top = self.trails.last().and_then(|trail| trail.snapshots.last());
+        let top = top.expect("an advance starts from a snapshot");
+        if !std::mem::replace(&mut work.is_at_top, true) {
+            self.machine.link.restore(&top.crossing);
+        }
+        let mut values = work.advanced.take().unwrap_or_else(|| top.values[..work.states].into());
+        self.begin(plan.step(from, Pass::Repeat)).await?;
+        self.machine.call(&work.code.again, &mut values).await?;
+        self.end(plan, None).await?;
+        if shelves {
+            self.shelve(plan, from + 1, &values).map_err(super::shelf::fault)?;
+        }
+        if from + 1 < to {
+            values.truncate(work.states);
+            (work.action, work.advanced) = (Some(rest), Some(values));
+        } else {
+            self.shelf.pause();
+            let may_repeat = to + 1 < self.trail().cursor.end();
+            self.push(values, may_repeat);
+        }
+        Ok(())
+    }
+}
