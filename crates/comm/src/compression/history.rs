@@ -38,6 +38,7 @@ pub struct History {
     past: VecDeque<Box<[f64]>>,
     payloads: usize,
     recipe: Recipe,
+    next_trial: usize,
 }
 
 impl History {
@@ -58,13 +59,20 @@ impl History {
     }
 
     pub fn recipe_for(&mut self, payload: &[f64]) -> Recipe {
-        if [0, 1, DEPTH].contains(&self.payloads) || self.payloads.is_multiple_of(TRIAL_INTERVAL) {
+        let is_due = self.past.len() == DEPTH && self.payloads >= self.next_trial;
+        if is_due || self.payloads < 2 {
+            self.next_trial = if is_due { self.payloads + TRIAL_INTERVAL } else { 0 };
             let layers = (1..=MOST_LAYERS).filter(|&layers| self.len.is_multiple_of(layers));
             let orders = |layers| (0..=self.past.len()).map(move |order| Recipe { order, layers });
             let best = layers.flat_map(orders).min_by_key(|&recipe| self.cost(recipe, payload));
             self.recipe = best.expect("there is a guess of zero");
         }
-        self.recipe
+        Recipe { order: self.recipe.order.min(self.past.len()), ..self.recipe }
+    }
+
+    /// The payloads that follow will rest on none before them.
+    pub fn forget(&mut self) {
+        self.past.clear();
     }
 
     /// Takes in the next payload. `code` is given each word with the bits that are predicted for

@@ -8,7 +8,8 @@ mod history;
 
 use crate::message::{Header, Kind};
 use ebbtide_ir::{Array, Context, Rank};
-use history::{DEPTH, History, Recipe};
+pub(crate) use history::DEPTH;
+use history::{History, Recipe};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
@@ -44,13 +45,28 @@ pub(crate) struct Packing {
 }
 
 /// The sending end of one rank's routes, or the receiving end of one link's.
-#[derive(Default)]
 pub(crate) struct Compressor {
     histories: FxHashMap<Route, History>,
     bytes: usize,
+    most_bytes: usize,
+}
+
+impl Default for Compressor {
+    fn default() -> Self {
+        Self::within(MOST_BYTES)
+    }
 }
 
 impl Compressor {
+    pub fn within(most_bytes: usize) -> Self {
+        Self { histories: Default::default(), bytes: 0, most_bytes: most_bytes.min(MOST_BYTES) }
+    }
+
+    /// Lets a new compressor unpack what is packed from now on.
+    pub fn forget(&mut self) {
+        self.histories.values_mut().for_each(History::forget);
+    }
+
     /// `None` if the payload is to travel plain. Otherwise it must be [`pack`](Self::pack)ed next.
     pub fn choose(&mut self, route: Route, payload: &[f64]) -> Option<Packing> {
         let len = payload.len();
@@ -90,7 +106,7 @@ impl Compressor {
         let size = |len: usize| DEPTH * len * size_of::<f64>();
         let held = self.histories.get(&route).map_or(0, |history| size(history.len()));
         let bytes = self.bytes - held + size(len);
-        (len >= LEAST_ELEMENTS && bytes <= MOST_BYTES).then(|| {
+        (len >= LEAST_ELEMENTS && bytes <= self.most_bytes).then(|| {
             self.bytes = bytes;
             self.histories.entry(route).or_default().resized(len)
         })

@@ -4,13 +4,13 @@
 //! would from the network. So one that is received late needs nothing special.
 
 use super::Endpoint;
+use crate::compression::Compressor;
 use crate::exchange::Outcome;
+use crate::frame::Frame;
 use crate::kept::{BLOCKS, Blocks};
 use crate::message::{Kind, Message};
 use crate::{Keeper, Pass, Repeats, Step};
 use ebbtide_ir::{Array, Rank};
-use serde::{Deserialize, Serialize};
-use std::borrow::Cow;
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::task::{Poll, ready};
@@ -25,6 +25,9 @@ pub(super) struct Kept {
     /// The steps of the first pass for which more may come.
     unsettled: VecDeque<Noted>,
     last_bytes: usize,
+    compressor: Compressor,
+    /// The step after the last that it has packed, or in reverse unpacked.
+    next: u64,
     is_closed: bool,
     stays_online: bool,
     /// How many reversals it has begun, and how many steps it has taken from the keeper.
@@ -37,21 +40,8 @@ pub(super) struct Kept {
 struct Noted {
     turn: u64,
     step: u64,
-    part: Vec<u8>,
+    messages: Vec<Message>,
     sums: Vec<(i64, Arc<Outcome>)>,
-}
-
-/// A rank's part of a step is a row of these.
-#[derive(Serialize, Deserialize)]
-enum Item<'a> {
-    Message(Cow<'a, Message>),
-    Totals(i64, Cow<'a, Array>),
-}
-
-impl Item<'_> {
-    fn write(&self, part: &mut Vec<u8>) {
-        postcard::to_io(self, part).expect("memory can be written");
-    }
 }
 
 impl Kept {
@@ -61,8 +51,8 @@ impl Kept {
             self.keeper.start_at(number);
         }
         if in_loop.is_some() && self.keeper.wants(number) {
-            let part = Vec::with_capacity(self.last_bytes);
-            self.unsettled.push_back(Noted { turn, step: number, part, sums: Vec::new() });
+            let (messages, sums) = Default::default();
+            self.unsettled.push_back(Noted { turn, step: number, messages, sums });
         }
     }
 
@@ -76,17 +66,45 @@ impl Kept {
     pub fn hand_over(&mut self, settled: u64) {
         let has_totals =
             |noted: &Noted| noted.sums.iter().all(|(_, sum)| sum.result.get().is_some());
-        while let Some(Noted { step, mut part, sums, .. }) =
+        while let Some(noted) =
             self.unsettled.pop_front_if(|noted| noted.turn < settled && has_totals(noted))
         {
-            for (request, sum) in sums {
-                Item::Totals(request, Cow::Borrowed(&sum.result.wait().0)).write(&mut part);
-            }
-            // Numbers in headers grow longer.
-            self.last_bytes = part.len() + part.len() / 64;
-            part.shrink_to(self.last_bytes);
+            let (step, part) = (noted.step, self.pack(noted));
             self.keeper.put(self.seat, step, part);
         }
+    }
+
+    /// A rank's part of a step is its totals, and then a frame for each message.
+    fn pack(&mut self, Noted { step, messages, sums, .. }: Noted) -> Vec<u8> {
+        let keeping = &self.keeper.keeping;
+        if std::mem::replace(&mut self.next, step + 1) <= keeping.run_start(step) {
+            self.compressor.forget();
+        }
+        let mut part = Vec::with_capacity(self.last_bytes);
+        let totals = Vec::from_iter(sums.iter().map(|(of, sum)| (of, &sum.result.wait().0)));
+        postcard::to_io(&totals, &mut part).expect("memory can be written");
+        for Message { header, payload } in messages {
+            let frame = Frame::Message { destination: keeping.ranks[self.seat], header };
+            frame.encode(&payload, Some(&mut self.compressor), &mut part);
+        }
+        self.last_bytes = part.capacity().min(4 * part.len());
+        part.shrink_to_fit();
+        part
+    }
+
+    /// Gives the messages of a step, and takes in its totals.
+    fn unpack(&mut self, step: u64, part: &[u8]) -> Vec<Message> {
+        if step == self.keeper.keeping.run_start(step) {
+            self.compressor = Compressor::default();
+        }
+        let mut rest;
+        (self.totals, rest) = postcard::take_from_bytes(part).unwrap_or_default();
+        let message = || match Frame::decode(&mut rest, &mut self.compressor) {
+            Ok(Some((Frame::Message { header, .. }, payload))) => Some(Message { header, payload }),
+            Ok(None) => None,
+            _ => unreachable!("its checksum was right"),
+        };
+        std::iter::from_fn(message).collect()
     }
 
     pub fn totals(&self, request: i64) -> Option<Array> {
@@ -106,11 +124,14 @@ impl Endpoint {
     pub fn keep(&mut self, keeper: Arc<Keeper>) {
         let seat =
             keeper.keeping.ranks.binary_search(&self.rank).expect("the rank is the keeper's");
+        let history_bytes = keeper.keeping.history_bytes() / keeper.keeping.ranks.len();
         self.kept = Some(Kept {
             keeper,
             seat,
             unsettled: VecDeque::new(),
             last_bytes: 0,
+            compressor: Compressor::within(history_bytes),
+            next: 0,
             is_closed: false,
             stays_online: false,
             reversals: 0,
@@ -128,6 +149,7 @@ impl Endpoint {
             kept.unsettled.iter().flat_map(|n| &n.sums).for_each(|(_, sum)| _ = sum.result.wait());
             kept.hand_over(u64::MAX);
             kept.keeper.close();
+            kept.next = 0;
         }
         let (keeper, config) = (kept.keeper.clone(), &self.exchange.config);
         let held = ready!(keeper.held(self.rank));
@@ -197,7 +219,7 @@ impl Endpoint {
             && config.placement[header.stamp.source.0 as usize] != config.worker
             && let Some(noted) = kept.unsettled.iter_mut().rfind(|n| n.step == header.stamp.step)
         {
-            Item::Message(Cow::Borrowed(message)).write(&mut noted.part);
+            noted.messages.push(message.clone());
         }
     }
 
@@ -207,22 +229,17 @@ impl Endpoint {
         let Some(kept) = self.kept.as_mut().filter(|kept| kept.is_held(step, here)) else {
             return Poll::Ready(());
         };
-        let part = ready!(kept.keeper.take(kept.seat, kept.taken, step));
-        kept.taken += 1;
-        kept.totals.clear();
-        let mut rest = &part[..];
-        while !rest.is_empty() {
-            let item;
-            (item, rest) = postcard::take_from_bytes(rest).expect("its checksum was right");
-            match item {
-                Item::Totals(request, totals) => kept.totals.push((request, totals.into_owned())),
-                Item::Message(message) => {
-                    let mut message = message.into_owned();
-                    message.header.kind = Kind::Ordinary(Pass::Repeat);
-                    self.repeated.push(message);
-                }
+        let mut messages = loop {
+            let next = kept.keeper.keeping.lead_in(kept.next, step);
+            let part = ready!(kept.keeper.take(kept.seat, kept.taken, next));
+            (kept.taken, kept.next) = (kept.taken + 1, next + 1);
+            let messages = kept.unpack(next, &part);
+            if next == step {
+                break messages;
             }
-        }
+        };
+        messages.iter_mut().for_each(|m| m.header.kind = Kind::Ordinary(Pass::Repeat));
+        self.repeated.append(&mut messages);
         self.measure();
         Poll::Ready(())
     }

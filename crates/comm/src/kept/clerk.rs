@@ -18,6 +18,8 @@ pub(super) struct Clerk {
     block: Option<usize>,
     repeats: Option<Flatten<Repeats>>,
     expected: VecDeque<u64>,
+    /// The step after the last that has been expected.
+    next: u64,
 }
 
 impl Clerk {
@@ -25,7 +27,7 @@ impl Clerk {
         let identity = postcard::to_stdvec(&(keeping.identity, &keeping.steps, &keeping.ranks));
         let identity = blake3::hash(&identity.expect("memory can be written")).into();
         let log = keeping.volume.clone().map(|on| Log::open(on, identity, keeping.disk_bytes));
-        Self { log, block: None, repeats: None, expected: VecDeque::new() }
+        Self { log, block: None, repeats: None, expected: VecDeque::new(), next: 0 }
     }
 
     /// Whether it could write a block, and has not.
@@ -131,8 +133,9 @@ impl Keeper {
         {
             match repeats.find(is_held) {
                 Some(step) => {
-                    log.expect(step);
-                    clerk.expected.push_back(step);
+                    let steps = self.keeping.lead_in(clerk.next, step)..=step;
+                    clerk.expected.extend(steps.inspect(|&step| log.expect(step)));
+                    clerk.next = step + 1;
                 }
                 None => clerk.repeats = None,
             }

@@ -13,7 +13,7 @@ use std::io;
 use std::sync::Arc;
 use twox_hash::XxHash3_64;
 
-const VERSION: u32 = 1;
+const VERSION: u32 = 2;
 /// Room for an encoded [`Extent`].
 const HEAD_BYTES: usize = 32;
 /// A damaged head must not make the worker allocate without bound.
@@ -127,7 +127,10 @@ impl Log {
 
     /// Each rank's part of a step, and the length of the page that they keep in memory.
     pub fn read(&mut self, step: u64) -> io::Result<(Vec<Bytes>, usize)> {
-        let page = self.page(step).ok_or_else(|| io::Error::other("their space was needed"))?;
+        if self.allotment.has_given_way() {
+            return Err(io::Error::other("their space was needed"));
+        }
+        let Some(page) = self.page(step) else { return Ok(Default::default()) };
         self.opened.take_if(|(opened, _)| *opened != page);
         let (_, parts) = match &mut self.opened {
             Some(opened) => opened,

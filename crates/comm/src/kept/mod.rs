@@ -5,11 +5,13 @@
 //! is over every worker learns which the others hold. A repeated step sends nothing to a worker that
 //! holds its block. If all of them do, the step is *offline*: no other worker hears of it.
 //!
-//! Ranks only copy bytes to and from the worker's [`Keeper`]. Its own thread uses the disk.
+//! Ranks pack and unpack their own parts of a step, and leave the disk to the worker's [`Keeper`].
+//! A part is packed as its difference from those before it, back to the start of a short *run*.
 
 mod clerk;
 mod log;
 
+use crate::compression::DEPTH;
 use crate::{Host, Volume, lock};
 use bytes::Bytes;
 use clerk::Clerk;
@@ -24,6 +26,9 @@ use std::task::Poll;
 pub(crate) const BLOCKS: usize = 96;
 /// Lets a model with small messages go on for a while as the disk hesitates.
 const LEAST_STEP_BYTES: usize = 4 << 10;
+
+/// A longer run packs better, but has more steps to read before one in its middle.
+const RUN_STEPS: u64 = 32;
 
 /// One bit for each block.
 pub(crate) type Blocks = u128;
@@ -50,9 +55,10 @@ pub struct Keeping {
 impl Keeping {
     /// The memory for a rank that receives at most `step_bytes` in a step. Each step that is read
     /// ahead holds a page, of up to a step and a half, and the messages of the ranks that have begun
-    /// it. In the first pass, the same memory holds what is on its way to the disk.
+    /// it. In the first pass, the same memory holds what is on its way to the disk. The last few
+    /// steps are held besides, to pack or unpack the next.
     pub fn rank_bytes(window: u32, step_bytes: f64) -> f64 {
-        3.0 * (Self::depth(window) + 1) as f64 * step_bytes.max(LEAST_STEP_BYTES as f64)
+        Self::steps_held(window) as f64 * step_bytes.max(LEAST_STEP_BYTES as f64)
     }
 
     /// How many steps are read ahead of the worker's slowest rank.
@@ -60,8 +66,27 @@ impl Keeping {
         (window as usize / 2).max(2)
     }
 
+    fn steps_held(window: u32) -> usize {
+        3 * (Self::depth(window) + 1) + DEPTH
+    }
+
     fn step_bytes(&self) -> usize {
-        self.memory_bytes / (3 * (Self::depth(self.window) + 1))
+        self.memory_bytes / Self::steps_held(self.window)
+    }
+
+    /// What the ranks together may hold to pack with.
+    pub(crate) fn history_bytes(&self) -> usize {
+        DEPTH * self.step_bytes()
+    }
+
+    /// The first step of a step's run. No run is in two blocks.
+    pub(crate) fn run_start(&self, step: u64) -> u64 {
+        step - (step - self.steps.start) % self.block_steps() % RUN_STEPS
+    }
+
+    /// The first step that must be unpacked for this one, if the last was the one before `next`.
+    pub(crate) fn lead_in(&self, next: u64, step: u64) -> u64 {
+        if next <= step { next.max(self.run_start(step)) } else { self.run_start(step) }
     }
 
     fn block_steps(&self) -> u64 {
@@ -111,6 +136,7 @@ struct Desk {
 /// A step that has been read.
 struct Ready {
     step: u64,
+    /// None for a step outside the loops.
     parts: Vec<Bytes>,
     untaken: usize,
     page_bytes: usize,
@@ -137,9 +163,10 @@ impl Keeper {
         })
     }
 
-    /// The most of its memory that has waited to be written or taken, from 0 to 1.
+    /// The most of its memory that has been in use, from 0 to 1.
     pub fn peak_share(&self) -> f64 {
-        lock(&self.desk).peak_bytes as f64 / self.keeping.memory_bytes as f64
+        let bytes = lock(&self.desk).peak_bytes + self.keeping.history_bytes();
+        bytes as f64 / self.keeping.memory_bytes as f64
     }
 
     pub(crate) fn wants(&self, step: u64) -> bool {
@@ -161,7 +188,7 @@ impl Keeper {
             return;
         }
         // The clerk holds a step and a page besides.
-        let room = self.keeping.memory_bytes - 3 * self.keeping.step_bytes();
+        let room = self.keeping.memory_bytes - (3 + DEPTH) * self.keeping.step_bytes();
         if desk.bytes + part.capacity() > room {
             return self.give_up(&mut desk, |block| Some(block) == self.keeping.block(step));
         }
@@ -199,7 +226,7 @@ impl Keeper {
         }
     }
 
-    /// A rank's part of the `nth` step that is repeated from this worker's blocks. Only a few steps
+    /// A rank's part of the `nth` step that is read from this worker's blocks. Only a few steps
     /// are read ahead, so this is also what keeps the ranks together while they are offline.
     pub(crate) fn take(&self, seat: usize, nth: usize, step: u64) -> Poll<Bytes> {
         let desk = &mut *lock(&self.desk);
@@ -209,7 +236,7 @@ impl Keeper {
         };
         assert_eq!(ready.step, step, "steps are repeated in the order that was foreseen");
         ready.untaken -= 1;
-        let part = std::mem::take(&mut ready.parts[seat]);
+        let part = ready.parts.get_mut(seat).map(std::mem::take).unwrap_or_default();
         if let Some(taken) = desk.ready.pop_front_if(|ready| ready.untaken == 0) {
             (desk.released, desk.bytes) = (desk.released + 1, desk.bytes - taken.page_bytes);
             self.call(desk);
