@@ -65,7 +65,7 @@ pub(crate) struct Stamp {
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Header {
     pub turn: u64,
-    /// Orders the steps that were repeated offline, which share the turn that follows them.
+    /// Orders the steps that share a turn.
     pub tick: u64,
     pub stamp: Stamp,
     pub kind: Kind,

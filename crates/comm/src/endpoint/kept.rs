@@ -187,7 +187,7 @@ impl Endpoint {
 
     /// Whether the step that is under way, or else the last one, is repeated without the network.
     pub fn is_offline(&self) -> bool {
-        self.is_offline
+        self.shares_turn && self.is_kept_by_all(self.step.number)
     }
 
     pub fn keeps_payloads(&self) -> bool {

@@ -46,10 +46,11 @@ pub struct Endpoint {
     rank: Rank,
     /// How many turns this rank has ended.
     turn: u64,
-    /// The same, with the steps that it has repeated offline. No other worker waits for those, so
-    /// they count as the start of the turn that follows them.
+    /// The same, with the steps that are no turns: those that it has repeated offline, which count
+    /// as the start of the turn that follows them, and those that have interrupted a turn.
     tick: u64,
-    is_offline: bool,
+    shares_turn: bool,
+    is_interrupted: bool,
     /// The step that is under way, or else the last one.
     step: Step,
     in_step: bool,
@@ -117,7 +118,8 @@ impl Endpoint {
             rank,
             turn: 0,
             tick: 0,
-            is_offline: false,
+            shares_turn: false,
+            is_interrupted: false,
             kept: None,
             conference: None,
             step: Step { number: 0, in_loop: None, pass: Pass::First },
@@ -153,8 +155,9 @@ impl Endpoint {
             self.dice = self.dice.take().or(delays.map(|seed| Dice::new(seed, self.rank.0.into())));
         }
         let window = u64::from(self.exchange.config.window);
-        self.is_offline = self.can_go_offline(step);
-        if !self.is_offline {
+        self.is_interrupted &= step.pass == Pass::Repeat;
+        self.shares_turn = self.is_interrupted || self.can_go_offline(step);
+        if !self.shares_turn {
             ready!(self.await_settled((self.turn + 1).saturating_sub(window)));
         }
         if step.pass == Pass::Repeat {
@@ -178,11 +181,12 @@ impl Endpoint {
         Poll::Ready(())
     }
 
-    /// Sets a reversed step aside, so that others can be repeated offline before it is begun again.
-    /// It may only have sent cotangents so far. All ranks must interrupt the same steps.
+    /// Sets a reversed step aside, so that others can be repeated in its turn before it is begun
+    /// again. It may only have sent cotangents so far, and those others may start sums only if all
+    /// workers have kept them. All ranks must interrupt the same steps.
     pub fn interrupt_step(&mut self) {
         assert!(self.in_step && self.step.pass == Pass::Reverse);
-        (self.tick, self.in_step) = (self.tick + 1, false);
+        (self.tick, self.in_step, self.is_interrupted) = (self.tick + 1, false, true);
         self.flush_soon();
     }
 
@@ -206,8 +210,9 @@ impl Endpoint {
         if self.step.pass != Pass::Reverse {
             self.boundary = self.step.number + 1;
         }
-        if self.is_offline {
+        if self.shares_turn {
             (self.tick, self.in_step) = (self.tick + 1, false);
+            self.flush_soon();
             return Poll::Ready(());
         }
         ready!(self.mind_backlog());
@@ -413,7 +418,7 @@ impl Endpoint {
 
     /// Blocks the rank for good.
     fn stop<T>(&mut self, halt: Halt) -> Poll<T> {
-        if self.is_offline {
+        if self.shares_turn {
             // No census would find it, and the first pass has shown that the model is not to blame.
             self.exchange.fault(Fault::Kept("a repeated step failed".into()));
         }

@@ -113,7 +113,7 @@ impl Endpoint {
         assert!(!self.in_step);
         let cotangents = self.cotangents.iter().filter(|_| with_cotangents);
         let messages = self.matcher.messages.iter().chain(&self.repeated).chain(cotangents);
-        let turn = self.turn + u64::from(self.is_offline);
+        let turn = self.turn + u64::from(self.shares_turn);
         let captured = Arc::new(Captured {
             turn,
             boundary: self.boundary,

@@ -57,7 +57,7 @@ impl Endpoint {
         counts[index].1 += 1;
         let key = SumKey { turn: self.turn, context, ordinal, group: kind.group, totals };
         let outcome = match &self.kept {
-            Some(kept) if self.is_offline => {
+            Some(kept) if self.shares_turn => {
                 let Some(totals) = kept.totals(request) else {
                     return self.misuse(Misuse::Diverged, site);
                 };

@@ -138,7 +138,9 @@ impl Account {
 
     pub fn needs(&self, window: u32, keeps_payloads: bool) -> Vec<Need> {
         let (Backlog { forward, reverse }, [each, once]) = (self.backlog(window), self.incoming);
-        let keeping = if keeps_payloads { self.keeping_bytes(window) } else { 0.0 };
+        // Each turn under way may then bring the messages of a step that is repeated early.
+        let keeping = self.keeping_bytes(window) + f64::from(window) * each;
+        let keeping = if keeps_payloads { keeping } else { 0.0 };
         let window = f64::from(window);
         let backlog = self.lasting_copies() * forward + LIVE_COPIES * reverse;
         let always = self.constant + window * each + once + backlog + keeping;

@@ -164,8 +164,9 @@ pub fn prepare(program: &Program, options: &Options) -> Result<Job, Error> {
         offset += steps + 1;
         let stride = is_loop.then(|| strides.next()).flatten().unwrap_or(1);
         let repeat_room = accounts.iter().map(|account| account.repeat_room(p)).fold(1, u64::max);
+        let repeats_sums = ranks.iter().any(|sweeps| repeats_sums(&sweeps.phases[p]));
         let (offset, costs) = (offset - steps - 1, cost(p));
-        PhasePlan { steps, stride, is_loop, schedule, offset, repeat_room, costs }
+        PhasePlan { steps, stride, is_loop, schedule, offset, repeat_room, repeats_sums, costs }
     });
     let phases: Vec<PhasePlan> = phases.collect();
     let graph = Graph::new(program, |rank| {
@@ -211,6 +212,11 @@ fn disk_limits(options: &Options, ranks: usize, window: u32) -> DiskLimits {
         byte_cost: cores * cost::DISK_BYTE,
         fixed_cost: cores * cost::DISK_LEVEL,
     }
+}
+
+fn repeats_sums(phase: &ebbtide_ir::Phase) -> bool {
+    let starts = |inst: &ebbtide_ir::Inst| f64::from(matches!(inst.op, Op::StartSum { .. }));
+    phase.reverse.as_ref().is_some_and(|reverse| account::worst(&reverse.again, false, &starts) > 0.0)
 }
 
 fn repeats(schedules: &[Schedule]) -> f64 {

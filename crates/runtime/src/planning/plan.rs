@@ -60,6 +60,8 @@ pub struct PhasePlan {
     pub offset: u64,
     /// How many snapshots' memory it takes to repeat a step, on any rank.
     pub(crate) repeat_room: u64,
+    /// Whether a repeated step starts a sum on any rank.
+    pub(crate) repeats_sums: bool,
     /// For all the ranks together.
     pub(crate) costs: StepCosts,
 }

@@ -1,8 +1,9 @@
 //! Follows the schedule of a reversal, and so supplies the state before each step.
 //!
-//! A step that is repeated from kept payloads needs no network. Such steps run early, while a
-//! reversed step's cotangents travel, and take the room of the states that have been reversed. What
-//! runs when depends only on the plan and on which steps are kept, so it is the same on all ranks.
+//! Where payloads are kept, a repeated step waits for the network little or not at all. Such steps
+//! run *early*, while a reversed step's cotangents travel, and take the room of the states that have
+//! been reversed. What runs when depends only on the plan and on which steps are kept, so it is the
+//! same on all ranks.
 
 use super::Stop;
 use super::timeline::Timeline;
@@ -13,13 +14,14 @@ use ebbtide_ir::Array;
 use ebbtide_schedule::Action;
 use std::collections::VecDeque;
 
+/// The most steps to repeat during one that is reversed. Only the first may use the network.
+const EARLY_STEPS: usize = 2;
+
 pub struct Recomputation<'a> {
     code: &'a ReverseCode,
     plan: &'a PhasePlan,
     /// How many of a snapshot's values are the state.
     states: usize,
-    /// The most steps to repeat during one that is reversed.
-    pace: u64,
     /// The states that the schedule has given up, in the order of their reversal.
     ready: VecDeque<Vec<Array>>,
     /// What is left of the schedule's last action.
@@ -32,9 +34,8 @@ pub struct Recomputation<'a> {
 
 impl<'a> Recomputation<'a> {
     pub fn new(code: &'a ReverseCode, plan: &'a PhasePlan, states: usize) -> Self {
-        let pace = plan.schedule.repeats().div_ceil(plan.steps.max(1));
         let (ready, action, advanced) = Default::default();
-        Self { code, plan, states, pace, ready, action, advanced, is_at_top: false }
+        Self { code, plan, states, ready, action, advanced, is_at_top: false }
     }
 }
 
@@ -59,14 +60,14 @@ impl Timeline {
         values: &mut Vec<Array>,
     ) -> Result<(), Stop> {
         let (code, step) = (&work.code.step, self.machine.step);
-        if self.early_action(work).is_none() {
+        if self.early_action(work, 0).is_none() {
             return self.machine.call(code, values).await;
         }
         // A rank that fails here still owes its neighbours the repeated steps.
         let sent = self.machine.send_cotangents(code, values).await;
         self.machine.link.with(Endpoint::interrupt_step);
-        for _ in 0..work.pace {
-            let Some(action) = self.early_action(work) else { break };
+        for nth in 0..EARLY_STEPS {
+            let Some(action) = self.early_action(work, nth) else { break };
             self.machine.around.scheduler.give_way(self.task).await;
             self.act(work, action).await?;
         }
@@ -75,13 +76,14 @@ impl Timeline {
     }
 
     /// The next action, if it may come before its time.
-    fn early_action(&mut self, work: &mut Recomputation) -> Option<Action> {
+    fn early_action(&mut self, work: &mut Recomputation, nth: usize) -> Option<Action> {
         let (plan, is_keeping) = (work.plan, self.machine.link.0.keeps_payloads());
         let action = is_keeping.then(|| self.next_action(work))??;
         let Action::Advance { from, .. } = action else { return None };
         let held = (self.trail().snapshots.len() + work.ready.len()) as u64;
         let has_room = held + plan.repeat_room <= plan.schedule.snapshots;
-        (has_room && self.machine.link.0.is_kept_by_all(plan.offset + from)).then_some(action)
+        let is_offline = self.machine.link.0.is_kept_by_all(plan.offset + from);
+        (has_room && (is_offline || nth == 0 && !plan.repeats_sums)).then_some(action)
     }
 
     /// The next action that makes a state. Those that the schedule gives up before it become ready.
