@@ -163,14 +163,15 @@ impl Scheduler {
     pub fn serve_once(&self, choice: u64, mut poll: impl FnMut(usize) -> Poll<()>) -> bool {
         let mut index = self.lanes.iter().map(|lane| lane.queued.load(SeqCst) as u64).sum();
         index = choice.checked_rem(index).unwrap_or(0);
-        let chosen =
-            self.lanes.iter().flat_map(|lane| [(lane, 0), (lane, 1), (lane, 2)]).find_map(|(lane, class)| {
+        let chosen = self.lanes.iter().flat_map(|lane| [(lane, 0), (lane, 1), (lane, 2)]).find_map(
+            |(lane, class)| {
                 lane.take(|queues| {
                     let task = queues[class].remove(index as usize);
                     index = index.saturating_sub(queues[class].len() as u64);
                     task
                 })
-            });
+            },
+        );
         chosen.map(|task| self.run(task, &mut poll)).is_some()
     }
 
@@ -236,9 +237,7 @@ impl Scheduler {
     fn borrow(&self, lane: usize) -> Option<usize> {
         let others = self.lanes[lane + 1..].iter().chain(&self.lanes[..lane]);
         let mut busy = others.filter(|other| other.is_busy.load(Relaxed));
-        busy.find_map(|other| {
-            other.take(|queues| queues.iter_mut().find_map(VecDeque::pop_front))
-        })
+        busy.find_map(|other| other.take(|queues| queues.iter_mut().find_map(VecDeque::pop_front)))
     }
 
     fn await_work(&self, lane: usize, exchange: &Exchange) -> Option<usize> {

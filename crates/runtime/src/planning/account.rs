@@ -97,7 +97,8 @@ impl Account {
                     (state + lowered.start.peak_bytes as f64).max(lowered.step.peak_bytes as f64);
                 if is_loop {
                     let references = (SNAPSHOT_BYTES + 2 * size_of::<Array>() * made.len()) as f64;
-                    (own.snapshot, own.again) = (state + references, lowered.again.peak_bytes as f64);
+                    (own.snapshot, own.again) =
+                        (state + references, lowered.again.peak_bytes as f64);
                     working = (own.snapshot + lowered.step.peak_bytes as f64)
                         .max(state + lowered.start.peak_bytes as f64)
                         .max(state + adjoint + lowered.again.peak_bytes as f64);

@@ -216,7 +216,10 @@ fn disk_limits(options: &Options, ranks: usize, window: u32) -> DiskLimits {
 
 fn repeats_sums(phase: &ebbtide_ir::Phase) -> bool {
     let starts = |inst: &ebbtide_ir::Inst| f64::from(matches!(inst.op, Op::StartSum { .. }));
-    phase.reverse.as_ref().is_some_and(|reverse| account::worst(&reverse.again, false, &starts) > 0.0)
+    phase
+        .reverse
+        .as_ref()
+        .is_some_and(|reverse| account::worst(&reverse.again, false, &starts) > 0.0)
 }
 
 fn repeats(schedules: &[Schedule]) -> f64 {

@@ -139,7 +139,12 @@ impl Machine {
         if self.around.scheduler.is_halted() { Err(Stop::Halted) } else { Ok(()) }
     }
 
-    fn resume(&mut self, code: &Code, next: &mut usize, stops_at: fn(&Message) -> bool) -> Poll<Result<(), Stop>> {
+    fn resume(
+        &mut self,
+        code: &Code,
+        next: &mut usize,
+        stops_at: fn(&Message) -> bool,
+    ) -> Poll<Result<(), Stop>> {
         self.heed_halt()?;
         while let Some(Instruction { kind, args, outs, site }) = code.instructions.get(*next) {
             let (args, outs, site) = (&code[*args], &code[*outs], *site);
