@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 const MOST_FRAME_BYTES: usize = 8 * MOST_ELEMENTS + 1024;
 const LENGTH_BYTES: usize = 4;
 /// Workers refuse each other unless they agree on this.
-pub(crate) const PROTOCOL_VERSION: u32 = 2;
+pub(crate) const PROTOCOL_VERSION: u32 = 3;
 /// A frame of no length, which only shows that its link is alive.
 pub(crate) const PING: [u8; LENGTH_BYTES] = [0; LENGTH_BYTES];
 

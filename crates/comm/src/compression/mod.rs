@@ -169,6 +169,26 @@ mod tests {
     }
 
     #[test]
+    fn what_is_smooth_only_in_layers_shrinks() {
+        let (mut dice, mut ends) = (Dice::new(1, 0), Default::default());
+        let columns = Vec::from_iter((0..40).map(|_| dice.below(1 << 52) as f64 * 1e-13));
+        let cell = |i: usize| (columns[i % 40] + 0.01 * (i / 40) as f64).sin();
+        let bytes = send(&mut ends, route(0), &Vec::from_iter((0..40 * 32).map(cell)));
+        assert!(bytes < 40 * 32 * 4, "{bytes}");
+    }
+
+    #[test]
+    fn a_new_compressor_takes_over_once_the_past_is_forgotten() {
+        let mut ends = <[Compressor; 2]>::default();
+        let mut run = |steps: std::ops::Range<usize>| -> usize {
+            ends[0].forget();
+            ends[1] = Compressor::default();
+            steps.map(|step| send(&mut ends, route(0), &wave(step, 512))).sum()
+        };
+        assert!(run(0..32).max(run(32..64)) < 32 * 512 * 4);
+    }
+
+    #[test]
     fn histories_stay_within_their_limit() {
         let (mut ends, zeros) = (<[Compressor; 2]>::default(), vec![0.0; 20_000]);
         let packed = (0..9).filter(|&tag| send(&mut ends, route(tag), &zeros) < 160_000).count();

@@ -6,6 +6,7 @@ use ebbtide_comm::Volume;
 use ebbtide_comm::testing::MemoryVolume;
 use ebbtide_model::*;
 use ebbtide_runtime::Error;
+use std::collections::BTreeSet;
 use std::sync::atomic::Ordering::Relaxed;
 
 const WORKERS: usize = 3;
@@ -102,6 +103,29 @@ fn a_worker_repeats_steps_while_the_others_stand_still() {
         }
     });
     assert!(outcome.is_ok() && repeated >= Some(99), "{repeated:?}");
+}
+
+#[test]
+fn repeats_are_spread_among_the_reversed_steps_and_stay_within_the_budget() {
+    let case = heat(6, [90, 80], 150);
+    let (job, expected) = (case.prepare(Some(3 << 19)).unwrap(), bits(&case.outcome().unwrap()));
+    for has_failed in [false, true] {
+        let (volumes, mut repeated, mut busy) = (volumes(), 0, BTreeSet::new());
+        if has_failed {
+            volumes[1].fails_beyond.store(0, Relaxed);
+        }
+        let outcome = case.run_in_turns(&job, &on(&volumes), None, |workers| {
+            let Progress { recomputed_steps, reversed_steps, .. } = workers[0].progress();
+            if std::mem::replace(&mut repeated, recomputed_steps) < recomputed_steps {
+                busy.insert(reversed_steps);
+            }
+        });
+        let outcome = outcome.unwrap();
+        let Statistics { offline_steps, peak_rank_bytes, .. } = outcome.statistics;
+        assert!(busy.len() > 75, "{busy:?}");
+        assert_eq!((bits(&outcome), offline_steps == 0), (expected.clone(), has_failed));
+        assert!(peak_rank_bytes <= job.plan.rank_bytes);
+    }
 }
 
 #[test]
