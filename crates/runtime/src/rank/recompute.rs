@@ -94,7 +94,10 @@ impl Timeline {
             if work.action.take_if(|action| matches!(action, Action::Reverse(_))).is_none() {
                 return work.action;
             }
-            work.ready.extend(trail.snapshots.pop().map(|snapshot| snapshot.values));
+            let top = trail.snapshots.len() - 1;
+            work.ready.push_back(std::mem::take(&mut trail.snapshots[top].values));
+            // A checkpoint needs what crossed the first state, until the phase is reversed.
+            trail.snapshots.truncate(top.max(1));
             work.is_at_top = false;
         }
     }
