@@ -32,7 +32,7 @@ pub fn prepare(preparation: Preparation, cache: &Path) -> Result<Prepared> {
     );
     laps.end("compiling");
     let weights: Vec<_> = seats.iter().map(|seat| seat.cores as f64).collect();
-    let dealt = within_memory(&job.graph, &job.graph.partition(&weights), &seats)?;
+    let dealt = within_memory(&job.graph, &job.graph.place(&weights), &seats)?;
     let mut workers = Vec::new();
     for (seat, ranks) in dealt.iter().enumerate() {
         let groups = ranks.chunks(layout.ranks_per_process.unwrap_or(usize::MAX));

@@ -2,6 +2,7 @@
 
 pub(crate) mod account;
 mod backlog;
+mod borders;
 mod cost;
 mod forecast;
 mod graph;

@@ -115,11 +115,11 @@ impl Subgraph {
 }
 
 #[cfg(test)]
-mod tests {
+pub(super) mod tests {
     use crate::{Graph, Load};
 
     /// Tiles with eight neighbours, under a numbering that tells nothing.
-    fn tiles(ny: i32, nx: i32) -> Graph {
+    pub fn tiles(ny: i32, nx: i32) -> Graph {
         let number = |y: i32, x: i32| ((y * nx + x) * 37 % (ny * nx)) as u32;
         let mut ranks = vec![Load::default(); (ny * nx) as usize];
         for (y, x) in (0..ny).flat_map(|y| (0..nx).map(move |x| (y, x))) {
