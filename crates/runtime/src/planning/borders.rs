@@ -8,7 +8,9 @@ use super::Graph;
 const TRIALS_A_RANK: usize = 4000;
 const MOST_TRIALS: usize = 2 << 20;
 /// How much worse the first trials may make things, where a part with the mean border costs 1.
-const FIRST_TOLERANCE: f64 = 1.6;
+const FIRST_TOLERANCE: f64 = 3.0;
+/// A part costs this power of its border, so that the longest count for most.
+const POWER: i32 = 8;
 
 struct Parts<'a> {
     graph: &'a Graph,
@@ -80,7 +82,7 @@ impl<'a> Parts<'a> {
             let cost = |parts: &Self| {
                 [from, to]
                     .iter()
-                    .map(|&part| (parts.borders[part] / mean_border).powi(4))
+                    .map(|&part| (parts.borders[part] / mean_border).powi(POWER))
                     .sum::<f64>()
             };
             let tolerance = FIRST_TOLERANCE * (1.0 - trial as f64 / trials as f64);
@@ -118,7 +120,7 @@ mod tests {
 
     #[test]
     fn ragged_borders_shrink_and_no_part_gets_busier_or_empty() {
-        let (mut graph, weights) = (tiles(17, 15), [[1.0; 6], [2.0; 6]].concat());
+        let (mut graph, weights) = (tiles(25, 21), [&[1.0; 29][..], &[0.5; 2]].concat());
         graph.ranks.iter_mut().step_by(5).for_each(|load| load.work = 0.5);
         let measure = |of_rank: Vec<usize>| {
             let own = |part| graph.ranks.iter().zip(&of_rank).filter(move |(_, of)| **of == part);
