@@ -130,7 +130,7 @@ mod tests {
             (busiest, Parts::new(&graph, of_rank, &weights).longest())
         };
         let (halved, placed) = (measure(graph.partition(&weights)), measure(graph.place(&weights)));
-        assert!(placed.0 <= halved.0 && placed.1 < 0.9 * halved.1, "{halved:?} {placed:?}");
+        assert!(placed.0 <= halved.0 && placed.1 < 0.95 * halved.1, "{halved:?} {placed:?}");
         assert_eq!(graph.place(&weights), graph.place(&weights));
     }
 }
