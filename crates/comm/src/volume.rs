@@ -95,7 +95,10 @@ impl Volume for File {
     }
 
     fn clear(&self) {
-        _ = self.set_len(0);
+        // Once a file has been cut to nothing, even from nothing, ext4 writes it all out on closing.
+        if self.metadata().is_ok_and(|file| file.len() > 0) {
+            _ = self.set_len(0);
+        }
     }
 
     fn free_bytes(&self) -> u64 {

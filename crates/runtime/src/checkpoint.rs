@@ -23,9 +23,9 @@ use std::time::{Duration, Instant};
 
 /// The share of a worker's time that checkpoints may take.
 const OVERHEAD: f64 = 0.02;
-/// Whoever stores a checkpoint shares the ranks' cores and links, and slows them by up to a half
-/// while it does. So it rests this many times as long as it worked.
-const REST: u32 = 10;
+/// Whoever stores a checkpoint shares the ranks' cores and links, and all but stops a job that
+/// waits for the network. So it rests this many times as long as it worked.
+const REST: u32 = 25;
 const LEAST_INTERVAL: Duration = Duration::from_secs(2);
 
 /// A moment between two steps that all ranks pass, whatever the schedule. Later ones are greater.
