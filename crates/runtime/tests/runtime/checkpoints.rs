@@ -253,8 +253,8 @@ fn the_rest_after_a_checkpoint_counts_the_saving_but_not_the_way_there() {
     let (slow_to_save, ended, _) = save(Duration::ZERO, 4 * SLOW);
     let (slow_to_arrive, _, rest) = save(SLOW, Duration::ZERO);
     std::thread::sleep(rest.max(Duration::from_secs(2)));
-    assert!(slow_to_arrive.is_due());
-    assert!(!slow_to_save.is_due() || ended.elapsed() >= 40 * SLOW);
+    assert!(slow_to_arrive.is_due(false));
+    assert!(!slow_to_save.is_due(false) || ended.elapsed() >= 40 * SLOW);
 }
 
 #[test]
