@@ -60,7 +60,7 @@ receive has a context of its own, which the first cannot match, so the sum may l
 - **Smaller machines.** Thirty-two of 4 cores took 3.4 and 3.7 s, and 7.0 and 8.0 s in reverse; sixteen of 8
   took 3.2 to 3.4, and 8.0.
 - **Annealing the placement.** The busiest of 32 machines has 1.4 times the mean border. In a study on the
-  tiles' outlines alone, swaps cut that by 8 to 12%, or some 4% of the wait. It was not built into the planner.
+  tiles' outlines alone, swaps cut that by 8 to 12%, or some 4% of the wait. It was [built later](early-repeats.md#shorter-borders).
 
 ## Choosing the machines
 
@@ -69,15 +69,9 @@ take a second epoch. A small job would also have queued for cores that it did no
 rough forecast from the traced program, and placement stays a pure function of the job and the offers. Its
 constants come from the bare network's figures above. It knows nothing of compression, or of a slow machine.
 
-## What is left
+## What was left
 
-In reverse, a rank's adjoint, its cotangents' transfer and its recomputation mostly follow one another, since
-a core has only two ranks to choose from. Recomputing the next stretch while cotangents travel would hide one of them.
-
-At 77e7bed, on other machines, the main job took 133 s (37 and 88 in the sweeps), so the faster kernels
-that followed did not show: the network sets the pace.
-
-Three times out of three, a plain run that began straight after the main gradient took 13 to 20 s longer than
-one that did not. In the two that were watched, it was all at the start. The run with losses also followed a
-gradient, which may be why its first loss seems the worst. Freeing the gradient's memory or its kept
-payloads is suspected, but nothing was profiled. It matters, since a calibration is a chain of gradients.
+At f47d86c the main job took 138 to 146 s. At 77e7bed, on other machines, it took 133 s (37 and 88 in the
+sweeps), so the faster kernels in between did not show: the network set the pace. In reverse, a rank's
+adjoint, its cotangents' transfer and its recomputation followed one another, and a plain run that began
+straight after a gradient took 13 to 20 s longer. [Early repeats](early-repeats.md) takes up both.

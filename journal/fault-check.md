@@ -103,7 +103,7 @@ of some chunk. [A job now waits for the holders](recovery.md#where-the-copies-go
 
 ## What checkpoints cost
 
-The figure is in [the manual](../docs/performance.md#what-durable-checkpoints-add). At `e700d50` it was
+At `8fbd431` they added 13% to 4,000 steps of the main job on 18 machines of 5 cores. At `e700d50` it was
 4.1%, of a slower job. Each checkpoint cost about 0.5 s, and one came every
 4.7 s. The spacing rule supposes that storing one slows the ranks by at most a half, which no longer fits.
 

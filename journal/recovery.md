@@ -35,7 +35,7 @@ lone controller that has lost its log does not reuse one.
 | Rule | Measured |
 |---|---|
 | 50 times the worker's own cost, and at least the checkpoint's duration | Every 3 s, and 16% on the wait: the main grid, 2,000 steps, 16 machines of 4 cores |
-| At least ten times its duration (chosen) | 4.1% over four pairs of runs, which ranged from 0.7% to 8.0% |
+| At least ten times its duration (chosen, and [25 times](early-repeats.md#checkpoints) across machines) | 4.1% over four pairs of runs, which ranged from 0.7% to 8.0% |
 
 The worker's cost was the wrong measure. Over 17 checkpoints of 28 MB, the thread that saves took
 0.27 s of processor time, and the node, which hashes and syncs, 1.9 s.
