@@ -1,10 +1,18 @@
 //! What changes when a cluster is large.
 
+use std::time::Duration;
+
 /// How many times as long as usual a cluster waits for a sign of life, and between such signs. Among
 /// a thousand machines some are always late, and one false alarm stops a job on all of them. This also
 /// bounds the heartbeats that reach the leader, and the reports that reach a job's lead.
 pub fn slack(nodes: usize) -> u32 {
     nodes.div_ceil(250).max(1) as u32
+}
+
+/// The slack of a node that has yet to join, and so cannot know how many others are trying to. If
+/// they all gave up and called again at the usual pace, the controllers would answer none.
+pub fn newcomers_slack(waited: Duration) -> u32 {
+    (waited.as_secs() / 2).clamp(1, 8) as u32
 }
 
 /// Two have been synced when a checkpoint counts. A large cluster loses machines by the rack, and

@@ -132,7 +132,7 @@ impl Controller {
         while self.log.last().is_none() {
             let founders = match self.voters {
                 1 => Some([(self.log.id(), calls.address().to_owned())].into()),
-                _ => Survey::take(calls, memento()).await.founders(),
+                _ => Survey::take(calls, memento(), 1).await.founders(),
             };
             let Some(founders) = founders else {
                 sleep(SURVEY_INTERVAL).await;
@@ -205,7 +205,7 @@ impl Controller {
 async fn survey(calls: &Calls, memento: impl Fn() -> Memento) -> Survey {
     let start = Instant::now();
     loop {
-        let survey = Survey::take(calls, memento()).await;
+        let survey = Survey::take(calls, memento(), 1).await;
         if survey.heard_all() || (survey.heard_most() && start.elapsed() > REJOIN_GRACE) {
             return survey;
         }

@@ -50,13 +50,13 @@ pub struct Survey {
 }
 
 impl Survey {
-    pub async fn take(calls: &Calls, mut memento: Memento) -> Self {
+    pub async fn take(calls: &Calls, mut memento: Memento, slack: u32) -> Self {
         loop {
             let others = memento.members.iter().filter(|m| !memento.controllers.contains(m));
             let asks =
                 memento.controllers.iter().chain(others.take(WITNESSES)).map(|address| async {
                     let testimony =
-                        calls.call::<Testimony>(address, Request::Testify, PATIENCE).await;
+                        calls.call::<Testimony>(address, Request::Testify, PATIENCE * slack).await;
                     Some((address.clone(), testimony.ok()?))
                 });
             let asks: Vec<_> = asks.collect();

@@ -3,7 +3,7 @@
 use super::crew::Crew;
 use super::{Node, Request};
 use crate::controller::{Ask, Beat, Controller, Duty, Survey, Testimony, View};
-use crate::{Error, Result};
+use crate::{Error, Result, crowd};
 use futures::future::{join_all, select_ok};
 use serde::de::DeserializeOwned;
 use std::collections::BTreeSet;
@@ -19,6 +19,7 @@ const LEADING_HOLD: Duration = Duration::from_millis(200);
 const LEADER_PATIENCE: Duration = Duration::from_millis(1500);
 /// How long a request waits for there to be a leader, and for its answer.
 const ELECTION_PATIENCE: Duration = Duration::from_secs(6);
+const RETRY_SPREAD: Duration = Duration::from_millis(500);
 const LINK_INTERVAL: Duration = Duration::from_secs(15);
 /// Slurm sends SIGKILL 30 s after SIGTERM.
 const HANDOVER_LIMIT: Duration = Duration::from_secs(25);
@@ -26,8 +27,11 @@ const HANDOVER_LIMIT: Duration = Duration::from_secs(25);
 impl Node {
     pub(super) async fn beat(self: Arc<Self>) {
         let (mut pause, mut leaving) = (Backoff::default(), self.leaving.subscribe());
+        let born = Instant::now();
         loop {
-            let slack = self.slack();
+            let hold = IDLE_HOLD * self.slack();
+            let is_new = self.known.borrow().memento.members.is_empty();
+            let slack = if is_new { crowd::newcomers_slack(born.elapsed()) } else { self.slack() };
             let beat = {
                 let known = self.known.borrow();
                 let epochs = known.crews.iter().map(|(&id, crew)| (id, crew.headway()));
@@ -43,25 +47,21 @@ impl Node {
                     },
                     epochs: epochs.collect(),
                     round_trip: self.host.round_trip(),
-                    hold: if leads || *self.leaving.borrow() {
-                        LEADING_HOLD
-                    } else {
-                        IDLE_HOLD * slack
-                    },
+                    hold: if leads || *self.leaving.borrow() { LEADING_HOLD } else { hold },
                 }
             };
             let patience = beat.hold + LEADER_PATIENCE * slack;
             let answer = tokio::select! {
                 biased;
                 _ = leaving.changed() => continue,
-                answer = self.try_leader(Ask::Beat(beat), patience) => answer,
+                answer = self.try_leader(Ask::Beat(beat), patience, slack) => answer,
             };
             match answer {
                 Ok(view) => {
                     self.obey(view);
                     pause = Backoff::default();
                 }
-                Err(_) => pause.wait().await,
+                Err(_) => self.stand_back(&mut pause, slack).await,
             }
         }
     }
@@ -146,12 +146,13 @@ impl Node {
 
     /// The leader may get the request more than once.
     pub(super) async fn ask_leader<T: DeserializeOwned>(&self, ask: Ask) -> Result<T> {
-        let patience = ELECTION_PATIENCE * self.slack();
+        let slack = self.slack();
+        let patience = ELECTION_PATIENCE * slack;
         let persist = async {
             let mut pause = Backoff::default();
             loop {
-                match self.try_leader(ask.clone(), patience).await {
-                    Err(error) if error.is_transient() => pause.wait().await,
+                match self.try_leader(ask.clone(), patience, slack).await {
+                    Err(error) if error.is_transient() => self.stand_back(&mut pause, slack).await,
                     answer => return answer,
                 }
             }
@@ -159,11 +160,24 @@ impl Node {
         timeout(patience, persist).await.unwrap_or_else(|_| Err(no_leader()))
     }
 
-    async fn try_leader<T: DeserializeOwned>(&self, ask: Ask, patience: Duration) -> Result<T> {
+    /// In a crowd, at random, so that those who have failed together do not come back together.
+    async fn stand_back(&self, pause: &mut Backoff, slack: u32) {
+        match slack {
+            1 => pause.wait().await,
+            _ => sleep(RETRY_SPREAD * slack * (self.host.random() % 100) as u32 / 100).await,
+        }
+    }
+
+    async fn try_leader<T: DeserializeOwned>(
+        &self,
+        ask: Ask,
+        patience: Duration,
+        slack: u32,
+    ) -> Result<T> {
         let known = self.leader.borrow().clone();
         let leader = match known {
             Some(leader) => leader,
-            None => self.find_leader().await?,
+            None => self.find_leader(slack).await?,
         };
         self.leader.send_replace(Some(leader.clone()));
         // The heartbeat is the least patient, and so the first to find a paused leader's successor.
@@ -180,7 +194,7 @@ impl Node {
         answer
     }
 
-    async fn find_leader(&self) -> Result<String> {
+    async fn find_leader(&self, slack: u32) -> Result<String> {
         let memento = self.memento();
         let mut usual: BTreeSet<_> =
             memento.controllers.iter().chain(&self.founders).cloned().collect();
@@ -188,27 +202,27 @@ impl Node {
         usual.extend(self.controller.iter().flat_map(Controller::voter_addresses));
         let successors = async {
             // The controllers may all have been replaced while this node was away.
-            sleep(LEADER_PATIENCE / 10).await;
-            let controllers = Survey::take(&self.calls, memento.clone()).await.controllers;
-            self.first_to_lead(controllers.into_iter().collect()).await
+            sleep(LEADER_PATIENCE / 10 * slack).await;
+            let controllers = Survey::take(&self.calls, memento.clone(), slack).await.controllers;
+            self.first_to_lead(controllers.into_iter().collect(), slack).await
         };
         // In a large cluster, a survey by every node would swamp the election that they wait for.
-        let (slack, heard) = (self.slack(), self.known.borrow().heard);
+        let heard = self.known.borrow().heard;
         let is_recent =
             heard.is_some_and(|heard| heard.elapsed() < ELECTION_PATIENCE * (slack - 1));
         if self.founders.len() == 1 || is_recent {
-            return self.first_to_lead(usual).await;
+            return self.first_to_lead(usual, slack).await;
         }
         let searches: [futures::future::BoxFuture<_>; 2] =
-            [Box::pin(self.first_to_lead(usual)), Box::pin(successors)];
+            [Box::pin(self.first_to_lead(usual, slack)), Box::pin(successors)];
         Ok(select_ok(searches).await?.0)
     }
 
-    async fn first_to_lead(&self, candidates: BTreeSet<String>) -> Result<String> {
+    async fn first_to_lead(&self, candidates: BTreeSet<String>, slack: u32) -> Result<String> {
         let pings = candidates.into_iter().map(|address| {
             Box::pin(async move {
                 let ping = Request::Leader(Ask::Ping);
-                let patience = LEADER_PATIENCE / 2 * self.slack();
+                let patience = LEADER_PATIENCE / 2 * slack;
                 self.calls.call(&address, ping, patience).await.map(|()| address)
             })
         });

@@ -18,6 +18,7 @@ use tokio_rustls::{TlsAcceptor, TlsConnector, client};
 const HANDSHAKE_PATIENCE: Duration = Duration::from_secs(10);
 /// A connection that brings no request for this long is closed.
 const IDLE_LIMIT: Duration = Duration::from_secs(600);
+const MOST_DIALS: u32 = 4;
 const IDLE_FOR_EACH_PEER: usize = 16;
 
 pub type Connection = client::TlsStream<BufReader<TcpStream>>;
@@ -60,7 +61,17 @@ impl Pool {
                 Err(_) => _ = self.idle.lock().unwrap().remove(address),
             }
         }
-        self.exchange(address, dial(&self.tls, address).await?, request).await
+        let mut dials = 1;
+        loop {
+            let began = Instant::now();
+            let call =
+                async { self.exchange(address, dial(&self.tls, address).await?, request).await };
+            match call.await {
+                // One that calls a thousand at once may be too slow for some of the handshakes.
+                Err(_) if began.elapsed() >= HANDSHAKE_PATIENCE && dials < MOST_DIALS => dials += 1,
+                reply => return reply,
+            }
+        }
     }
 
     async fn exchange(
