@@ -44,6 +44,9 @@ pub struct Hearsay {
     /// Since when each job has shunned this many machines and links.
     shunning: BTreeMap<(JobId, usize), Ticks>,
     last_expiry: Option<Ticks>,
+    /// How many machines were up when a job gave up waiting for more. While that lasts, later jobs
+    /// do not wait, or each gradient of a calibration would.
+    settled_for: Option<usize>,
     /// The members, by their stamp, as of which each node has seen all its chunks in their places.
     tidy: BTreeMap<Boot, Stamp>,
     pub queue: Queue,
@@ -151,6 +154,7 @@ impl Hearsay {
 
     fn start(&mut self, ledger: &Ledger, queue: &[(JobId, &Job)]) -> Vec<Command> {
         let offers = self.offers(ledger);
+        self.settled_for.take_if(|up| *up != offers.len());
         let (mut ready, mut impatient) = (Vec::new(), BTreeSet::new());
         for &(id, job) in queue {
             let waited = self.silences.now
@@ -172,12 +176,14 @@ impl Hearsay {
             if machines > offers.len() && job.epochs == 0 {
                 let short =
                     format!("{machines} machines were asked for, and {} are up", offers.len());
-                if waited < MACHINES_AWAITED {
+                let are_known = machines <= ledger.members.len();
+                if waited < MACHINES_AWAITED && !(are_known && self.settled_for.is_some()) {
                     self.waits.insert(id, short.into());
                     continue;
-                } else if machines > ledger.members.len() {
+                } else if !are_known {
                     return vec![Command::Stop(id, Error::Refused(short))];
                 }
+                self.settled_for = Some(offers.len());
             }
             self.waits.insert(id, "waiting for cores or memory to come free".into());
             ready.push((id, job));

@@ -47,6 +47,24 @@ fn jobs_that_need_the_memory_of_several_machines_get_all_their_cores() {
 }
 
 #[test]
+fn only_the_first_job_waits_for_a_machine_that_stays_down() {
+    fn wait_for(machines: usize, lab: &mut Lab) -> (u64, usize) {
+        let mut spec = job(6, 6);
+        spec.layout.machines = Some(machines);
+        let id = lab.submit("ada", spec, 6.0);
+        lab.finish(id, 20);
+        (lab.wait(id), lab.runs[&id].seats.len())
+    }
+    let mut lab = Lab::new(4, 2);
+    lab.apply(Command::Down(4)).unwrap();
+    assert_eq!(wait_for(4, &mut lab), (10, 3));
+    assert_eq!(wait_for(4, &mut lab), (0, 3));
+    lab.apply(Command::Down(3)).unwrap();
+    assert_eq!(wait_for(4, &mut lab), (10, 2), "another loss may be a short one");
+    assert_eq!(wait_for(3, &mut lab), (0, 2));
+}
+
+#[test]
 fn busy_users_share_by_weight() {
     let mut lab = Lab::new(8, 8);
     lab.allow("ada", Allowance { weight: Some(3), ..Allowance::default() });
