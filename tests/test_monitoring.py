@@ -4,7 +4,7 @@ import json
 import re
 import socket
 import subprocess
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from types import SimpleNamespace
 from urllib.parse import urlencode
 from urllib.request import ProxyHandler, build_opener
@@ -12,7 +12,7 @@ from urllib.request import ProxyHandler, build_opener
 import pytest
 from cases import FRUGAL, coastal, endless
 from faults import Cluster
-from harness import Desk, eventually
+from harness import Desk, ebbtide, eventually, start
 from manual import DOCS, blocks, program, shell
 from test_security import request
 
@@ -148,3 +148,23 @@ def test_a_full_log_gives_way_to_a_new_one(tmp_path):
     logs = [log.read_text() for log in sorted(folder.glob("node.log*"))]
     assert json.loads(logs[0].splitlines()[-1])["event"] == "node_stopping"
     assert (len(logs[1]), logs[2:]) == (16 * 2**20 + 1, ["1", "2"])
+
+
+def test_a_new_cluster_says_whom_it_awaits(tmp_path):
+    file, log = tmp_path / "cluster.json", tmp_path / "node" / "node.log"
+    with ExitStack() as stack:
+        # These two are bound but do not listen, so that no other program can answer for them.
+        own, *absent = held = [stack.enter_context(socket.socket()) for _ in range(3)]
+        for each in held:
+            each.bind(("127.0.0.1", 0))
+        address, *others = (f"127.0.0.1:{each.getsockname()[1]}" for each in (own, *absent))
+        own.close()
+        assert ebbtide("init", file, controllers=",".join([address, *others])).returncode == 0
+        node = start("node", cluster=file, dir=log.parent, address=address)
+        stack.callback(node.communicate)
+        stack.callback(node.kill)
+        assert "all its first controllers" in ebbtide("machines", cluster=file).stderr
+    lines = map(json.loads, log.read_text().splitlines())
+    awaited = [line["silent"] for line in lines if line["event"] == "awaiting_controllers"]
+    assert sorted(awaited[-1].split(", ")) == sorted(others)
+    assert len(awaited) < 5, "it is logged only when it changes"

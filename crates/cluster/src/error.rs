@@ -39,6 +39,13 @@ impl Error {
         Self::Rejected(reason.to_string())
     }
 
+    pub(crate) fn no_leader() -> Self {
+        Self::unavailable(
+            "no leader can be reached: most of the controllers must be up, and a new cluster \
+             needs all its first controllers",
+        )
+    }
+
     pub(crate) fn no_job(job: crate::JobId) -> Self {
         Self::Rejected(format!("there is no job {job} of yours on this cluster"))
     }

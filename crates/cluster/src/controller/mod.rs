@@ -129,10 +129,19 @@ impl Controller {
 
     /// Makes the first log, unless there has ever been one.
     async fn found(&self, raft: &Raft, calls: &Calls, memento: impl Fn() -> Memento) {
+        let mut awaited = String::new();
         while self.log.last().is_none() {
             let founders = match self.voters {
                 1 => Some([(self.log.id(), calls.address().to_owned())].into()),
-                _ => Survey::take(calls, memento(), 1).await.founders(),
+                _ => {
+                    let survey = Survey::take(calls, memento(), 1).await;
+                    let silent = survey.silent().join(", ");
+                    if silent != awaited && !silent.is_empty() {
+                        tracing::info!(event = "awaiting_controllers", silent);
+                        awaited = silent;
+                    }
+                    survey.founders()
+                }
             };
             let Some(founders) = founders else {
                 sleep(SURVEY_INTERVAL).await;

@@ -81,6 +81,12 @@ impl Survey {
         self.of_controllers().count() == self.controllers.len()
     }
 
+    /// The controllers that did not answer.
+    pub fn silent(&self) -> Vec<String> {
+        let addresses = self.controllers.iter();
+        addresses.filter(|&address| !self.heard.contains_key(address)).cloned().collect()
+    }
+
     pub fn heard_most(&self) -> bool {
         2 * self.of_controllers().count() > self.controllers.len()
     }

@@ -157,7 +157,7 @@ impl Node {
                 }
             }
         };
-        timeout(patience, persist).await.unwrap_or_else(|_| Err(no_leader()))
+        timeout(patience, persist).await.unwrap_or_else(|_| Err(Error::no_leader()))
     }
 
     /// In a crowd, at random, so that those who have failed together do not come back together.
@@ -186,7 +186,7 @@ impl Node {
         let answer = tokio::select! {
             biased;
             answer = self.calls.call(&leader, Request::Leader(ask), patience) => answer,
-            _ = succeeded => return Err(no_leader()),
+            _ = succeeded => return Err(Error::no_leader()),
         };
         if answer.as_ref().is_err_and(Error::is_transient) {
             self.leader.send_replace(None);
@@ -227,12 +227,8 @@ impl Node {
             })
         });
         let pings: Vec<_> = pings.collect();
-        select_ok(pings).await.map(|(leader, _)| leader).map_err(|_| no_leader())
+        select_ok(pings).await.map(|(leader, _)| leader).map_err(|_| Error::no_leader())
     }
-}
-
-fn no_leader() -> Error {
-    Error::unavailable("no leader can be reached: most of the controllers must be up")
 }
 
 /// Pauses that start short, because a cluster of one has its leader within milliseconds.

@@ -138,6 +138,6 @@ impl Node {
 
     pub(crate) async fn ready(&self) -> Result<()> {
         let joined = timeout(JOIN_PATIENCE, self.joined()).await;
-        joined.map_err(|_| Error::unavailable("the node has not found the leader"))
+        joined.map_err(|_| Error::no_leader())
     }
 }
