@@ -1,6 +1,7 @@
 """Jobs outlive their clients."""
 
 import json
+from datetime import datetime
 
 import numpy as np
 import pytest
@@ -32,6 +33,18 @@ def test_submit_wait_result_verify(desk, place):
     verified = ask("verify", job, **place)
     assert verified["checksum"] == direct.checksum
     assert verified["copies"] >= (2 if "cluster" in place else 1)
+
+
+def test_the_list_tells_jobs_apart(desk):
+    place = {"dir": desk.folder / "own store"}
+    job = ask("submit", "coastal", desk.save(coastal()), ranks=2, series="spring", **place)
+    saved = ask("wait", job["job"], **place)
+    headings, row = map(str.split, ebbtide("status", **place).stdout.splitlines())
+    listed = dict(zip(headings, row, strict=True))
+    assert float(listed.pop("misfit")) == pytest.approx(saved["misfit"])
+    submitted = datetime.fromisoformat(listed.pop("submitted"))
+    assert submitted.timestamp() == int(saved["times"]["submitted"])
+    assert listed == job | {"user": "admin", "ranks": "2", "series": "spring", "stage": "saved"}
 
 
 def test_cancel(desk, place):

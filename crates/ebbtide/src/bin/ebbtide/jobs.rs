@@ -6,7 +6,10 @@ use crate::output::{Destination, print, print_outcome};
 use crate::run;
 use ebbtide::{JobId, Progress, Result};
 use serde_json::json;
+use std::array;
+use std::iter::once;
 use std::path::Path;
+use std::time::{Duration, UNIX_EPOCH};
 
 pub fn submit(job: &Job) -> Result<()> {
     let (client, problem) = run::connect_and_load(job)?;
@@ -20,8 +23,7 @@ pub fn status(id: Option<JobId>, asking: &Asking) -> Result<()> {
         return print_progress(asking, &client.status(id)?);
     }
     let jobs = client.jobs()?;
-    let lines: Vec<_> = jobs.iter().map(line).collect();
-    let text = if jobs.is_empty() { "no jobs".to_owned() } else { lines.join("\n") };
+    let text = if jobs.is_empty() { "no jobs".to_owned() } else { table(&jobs) };
     print(asking.json, text, json!({ "jobs": jobs }))
 }
 
@@ -44,6 +46,31 @@ pub fn cancel(id: JobId, asking: &Asking) -> Result<()> {
 pub fn verify(id: JobId, asking: &Asking) -> Result<()> {
     let verified = connect(asking)?.verify(id)?;
     print(asking.json, &verified, json!(verified))
+}
+
+/// An id says nothing, so each job has what its owner would know it by.
+fn table(jobs: &[Progress]) -> String {
+    let row = |job: &Progress| {
+        let submitted = UNIX_EPOCH + Duration::from_secs(job.times.submitted as u64);
+        [
+            job.job.to_string(),
+            job.owners.join(","),
+            humantime::format_rfc3339(submitted).to_string(),
+            job.ranks.to_string(),
+            job.series.clone().unwrap_or_default(),
+            job.misfit.map(|misfit| format!("{misfit:.6e}")).unwrap_or_default(),
+            job.to_string(),
+        ]
+    };
+    let headings = ["job", "user", "submitted", "ranks", "series", "misfit", "stage"];
+    let rows = Vec::from_iter(once(headings.map(String::from)).chain(jobs.iter().map(row)));
+    let widths: [usize; 7] =
+        array::from_fn(|i| rows.iter().map(|row| row[i].chars().count()).max().unwrap_or(0));
+    let line = |row: &[String; 7]| {
+        let cells = row.iter().zip(widths).map(|(cell, width)| format!("{cell:width$}  "));
+        String::from_iter(cells).trim_end().to_owned()
+    };
+    Vec::from_iter(rows.iter().map(line)).join("\n")
 }
 
 fn line(progress: &Progress) -> String {
