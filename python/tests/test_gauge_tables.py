@@ -179,3 +179,19 @@ def test_a_column_for_each_station(read):
         ["Pier A", 1, 3, hour, 2],
         ["B", 2, 4, hour, 3],
     ]
+
+
+def test_levels_that_cannot_be_metres_need_their_unit(read):
+    millimetres = changed("0.125", "125", "-1.5", "-1500", ",2\n", ",2000\n")
+    with pytest.raises(eb.InputError, match="levels of `Helsingør` go from -1500 to 125"):
+        read(millimetres)
+    assert read(millimetres, units="mm").to_numpy().tolist() == EXPECTED
+    assert read(millimetres, units="m")["eta"].tolist() == [125, -1500, 2000]
+
+    odd_gap = CLEAN + "Drogden,55.5,-12.75,2024-03-14 14:00,-777\n"
+    with pytest.raises(eb.InputError, match="`missing`"):
+        read(odd_gap)
+    assert read(odd_gap, missing=-777).to_numpy().tolist() == EXPECTED
+
+    mountain_lake = changed("0.125", "3812.1", "-1.5", "3811.5")
+    assert read(mountain_lake)["eta"].tolist() == [3812.1, 3811.5, 2]

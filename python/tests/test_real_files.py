@@ -173,9 +173,9 @@ def test_every_gauge_on_land_or_off_the_grid_is_named():
         placed(table=table)
     south, antipode, hill = str(refusal.value).splitlines()
     assert "`south`" in south and "`antipode`" in antipode and "off the grid" in antipode
-    assert "`hill`" in hill and "on land" in hill
+    assert "`hill`" in hill and "on land, where `mask` is not positive" in hill
 
-    reach = float(hill.split("within=")[1].split("`")[0])
+    reach = float(hill.split("`within` of ")[1].split()[0])
     moved = placed(table=table[3:], within=reach).sel(gauge="hill")
     assert reach - 1 < moved.gauge_moved <= reach
     assert moved.mask.sel(lat=moved.gauge_lat, lon=moved.gauge_lon) == 1

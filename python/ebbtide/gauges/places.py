@@ -26,7 +26,7 @@ class Chart:
     """Where the cells of a mask are: by latitude and longitude, or in the map's own y and x."""
 
     def __init__(self, dataset: Dataset, mask: str, *, geographic: bool) -> None:
-        self.wet, self.geographic = dataset[mask] > 0, geographic
+        self.mask, self.wet, self.geographic = mask, dataset[mask] > 0, geographic
         if self.wet.ndim != 2:
             raise InputError(f"`{mask}` has shape {self.wet.shape}, but must have the axes (y, x)")
         label = dataset.label(mask)
@@ -72,8 +72,9 @@ class Chart:
             else:
                 reach = f"{np.ceil(moved[gauge]):.0f}"
                 faults.append(
-                    f"{where} is on land. The nearest wet cell is {reach}"
-                    f"{' m' if self.geographic else ''} away: `within={reach}` moves it there"
+                    f"{where} is on land, where `{self.mask}` is not positive. The nearest wet "
+                    f"cell is {reach}{' m' if self.geographic else ''} away: a `within` of "
+                    f"{reach} moves it there"
                 )
         if len(faults) > MOST_NAMED:
             faults[MOST_NAMED:] = [f"and {len(faults) - MOST_NAMED} more"]

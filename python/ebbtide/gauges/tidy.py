@@ -21,6 +21,8 @@ NOT_QUANTITIES = {*KEYS, *TIME_ROLES, "zone", "units"}
 # Archives write these for a gap. They count as one only far from a station's other values.
 SENTINELS = r"9{2,}(\.9*)?|3276[78]\.?|8{3,}\.?|214748364[78]\.?"
 HUGE = 1e19
+# No sea's level ranges over so many metres: the greatest tides have 16.
+WIDEST_RANGE = 30
 
 
 def is_table(given: Any) -> bool:
@@ -153,6 +155,14 @@ def _in_metres(
         factor = columns["units"].map(metres).astype(float)
         if (unknown := factor.isna() & levels.notna()).any():
             refuse(columns["units"], unknown, "is not m, cm, mm or ft")
+    elif not (given or stated):
+        ranges = levels.groupby(stations).agg(["min", "max"])
+        for name, low, high in ranges[ranges["max"] - ranges["min"] > WIDEST_RANGE].itertuples():
+            raise InputError(
+                f"it states no unit, and the levels of `{name}` go from {low:g} to {high:g}, "
+                "which is no sea's in metres: give `units` as m, cm, mm or ft, or `missing` if "
+                "one of these stands for a gap"
+            )
     if factor is None:
         raise InputError(
             f"`{given or stated}` is no unit of length: give `units` as m, cm, mm or ft"

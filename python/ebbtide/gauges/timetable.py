@@ -36,6 +36,11 @@ def window(n: Any, phase: Any, period: Any) -> Any:
 
 
 def timetable(dataset: Dataset, mask: str, dt: float, steps: int) -> Timetable:
+    if "reading_time" not in dataset.names:
+        raise InputError(
+            "the model compares with gauges, but the inputs have no readings: add a table of them "
+            "with `eb.with_gauges` or `ebbtide gauges`"
+        )
     geographic = "gauge_lat" in dataset.names
     of_gauges = [*POSITIONS[geographic].values(), "gauge_number"]
     of_gauges += ["gauge_mean_over"] if "gauge_mean_over" in dataset.names else []
