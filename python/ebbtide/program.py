@@ -1,5 +1,6 @@
 """From a model, as a function or by name, to the program that runs."""
 
+import importlib
 import inspect
 import os
 import sys
@@ -68,7 +69,8 @@ Model = Callable[[Comm, Inputs], Any] | TracedModel | str | os.PathLike[str]
 def trace(model: Model, inputs: Source, *, ranks: int | None = None) -> TracedModel:
     """Traces a model once for each rank, so that many jobs can share the work.
 
-    `model` is a function, `"coastal"`, `"file.py:function"`, or the path of a saved program.
+    `model` is a function, `"coastal"`, `"file.py:function"`, `"package.module:function"`, or the
+    path of a saved program.
     """
     return traced(model, Dataset(inputs), ranks, wrt=())
 
@@ -130,17 +132,30 @@ def _find(name: str) -> Callable[[Comm, Inputs], Any] | TracedModel:
     if name in models.__all__:
         return getattr(models, name)
     file, _, function = name.rpartition(":")
-    if file.endswith(".py"):
-        found = getattr(_run_file(Path(file)), function, None)
+    is_module = all(part.isidentifier() for part in file.split(".")) and not os.path.isfile(name)
+    if file.endswith(".py") or is_module:
+        module = _run_file(Path(file)) if file.endswith(".py") else _imported(file)
+        found = getattr(module, function, None)
         if not callable(found):
             raise InputError(f"{file} has no function named `{function}`")
         return found
     if name.endswith(".py") or not os.path.isfile(name):
         raise InputError(
             f"`{name}` is no model. Give {', '.join(models.__all__)}, file.py:function, "
-            "or the path of a saved program"
+            "package.module:function, or the path of a saved program"
         )
     return load(name)
+
+
+def _imported(name: str) -> Any:
+    try:
+        return importlib.import_module(name)
+    except ModuleNotFoundError as error:
+        if not f"{name}.".startswith(f"{error.name}."):
+            raise  # It is there, and one of its own imports is not.
+        raise InputError(
+            f"no module `{name}` is installed. A model in a file is given as file.py:function"
+        ) from None
 
 
 def _run_file(path: Path) -> Any:

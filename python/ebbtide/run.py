@@ -79,7 +79,8 @@ def gradient(
 ) -> Result:
     """The misfit, and its gradient for the inputs that `wrt` names.
 
-    `model` is a function, a `TracedModel`, `"coastal"`, `"file.py:function"` or a program file.
+    `model` is a function, a `TracedModel`, `"coastal"`, `"file.py:function"`,
+    `"package.module:function"` or a program file.
     `inputs` is a dict, an xarray dataset, or an `.npz`, NetCDF or Zarr file. `progress` is shown
     on standard error, or given to a function about ten times a second.
     """
@@ -161,7 +162,9 @@ def parse(options: Options) -> Any:
     for name, value in options.items():
         if name not in Options.__annotations__:
             known = ", ".join(Options.__annotations__)
-            raise TypeError(f"there is no option named `{name}`, only {known}")
+            raise TypeError(
+                f"there is no option named `{name}`, only the function's own arguments and {known}"
+            )
         flag = "--" + name.replace("_", "-")
         if value is True:
             flags.append(flag)

@@ -176,6 +176,26 @@ def test_a_model_file_is_read_afresh_and_imports_its_neighbours(forward, tmp_pat
         forward(f"{tmp_path}/sea.py:g", {})
 
 
+def test_a_model_in_an_installed_module(forward, tmp_path, monkeypatch):
+    monkeypatch.syspath_prepend(tmp_path)
+    (tmp_path / "some_seas").mkdir()
+    source = "import ebbtide\ndef f(comm, inputs): ebbtide.add_misfit(3.0)"
+    (tmp_path / "some_seas" / "north.py").write_text(source)
+    (tmp_path / "some_seas" / "broken.py").write_text("import some_sea")
+    assert forward("some_seas.north:f", {}).misfit == 3
+    for absent in ("some_seas.south", "no_seas.north"):
+        with pytest.raises(eb.InputError, match=f"no module `{absent}`"):
+            forward(f"{absent}:f", {})
+    with pytest.raises(ModuleNotFoundError, match="'some_sea'"):
+        forward("some_seas.broken:f", {})
+
+
+def test_a_model_that_needs_readings_says_how_to_add_them():
+    sea = {"mask": np.ones((3, 4)), "dx": 1.0, "dy": 1.0, "dt": 1.0, "steps": 2}
+    with pytest.raises(eb.InputError, match="with_gauges"):
+        eb.trace("ebbtide.tutorial:tides", sea)
+
+
 def test_a_plan_and_a_refusal():
     plan = eb.plan(model, PLAIN, ranks=2, memory="64MiB")
     assert (plan.ranks, plan.steps, plan.budget_bytes) == (2, 3, 64 * 2**20)

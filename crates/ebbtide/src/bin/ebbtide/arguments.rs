@@ -174,7 +174,7 @@ pub enum Command {
 
 #[derive(Args, Clone)]
 pub struct Model {
-    /// `coastal`, `file.py:function`, or a program that `trace` saved
+    /// `coastal`, `file.py:function`, `package.module:function`, or a program that `trace` saved
     pub model: String,
     /// The model's inputs: .npz, NetCDF or Zarr
     pub inputs: PathBuf,
