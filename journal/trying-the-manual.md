@@ -87,3 +87,36 @@ What stays:
   what was written, and `check` says that the answer depends on the rank count.
 - Clipping the cotangent of a padded field clips each rank's part of it, and so depends on the tiling.
 - A prior that is, for one rank, the very same expression as its own term is refused.
+
+# A third trial: from a wheel to a cluster
+
+A wheel went into a fresh environment. Following the manual, the tutorial ran on two real seas, a real
+gauge's record was moved into the Øresund and calibrated against, and three nodes on loopback served
+two users, a browser and curl. One calibration of 12 iterations had the same checksum unbroken, after
+a kill of the command, and after a kill of the cluster's leader in its fourth iteration.
+
+| On 6 cores, at a load average of 130 or more | Seconds |
+|---|---|
+| `pip install` of the libraries, and of the wheel | 28, and 1 |
+| `ebbtide demo` | 20 |
+| The tutorial on the Øresund and on the Salish Sea, side by side | 75 and 167 |
+| `ebbtide gauges`, for 724 to 29,030 readings | 1 to 3 |
+| `trace`, and a gradient with curl | 1.2 |
+| Draining a node under a running job | 10 |
+
+| Tried | Gave | Now |
+|---|---|---|
+| A calibration with `--machines 3`, once one was down | Every gradient waited 10 s for it: 82 s in all, of which 8 were sweeps | Only the first waits: 25 s, with the same checksum |
+| A UHSLC record, which states no unit | Levels of 1,779 to 2,975 m | Refused until `units` is given |
+| Two of three first controllers started | After 18 s, "the node has not found the leader", and nothing in the logs | The error gives the rule, and the logs the missing address |
+| `ebbtide status` | Ids, each with "saved" | A table with user, time, series and misfit |
+| The tutorial's model from the command line | It could be named only by its path among the installed packages | `package.module:function` |
+| That model with no gauges added | "no input named `gauge_northing`" | Says how to add them |
+| GEBCO's `elevation` as the mask | Advice that would move a gauge from the sea to the land | Says that wet means positive |
+| The command on the calibration page | It read a file that nothing had made | The page makes it, and a test runs it |
+
+Millimetres are told by a station's range and not by its values, since a lake may lie at 3,800 m. The
+wait for machines stays for the first job, because a node that restarts is back within it.
+
+What stays: a calibration's log has each gradient's progress between its iterations' lines, and `--ranks`
+must be given on the command line though Python takes 1.

@@ -9,6 +9,7 @@ import numpy as np
 import pytest
 
 import ebbtide as eb
+from ebbtide.installation import find_command
 from ebbtide.run import Options
 from ebbtide.tracing.array import FUNCTIONS
 
@@ -24,6 +25,10 @@ def test_the_code_runs(page, tmp_path, monkeypatch):
     (tmp_path / "page.py").write_text("\n".join(blocks))
     monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path))
     subprocess.run([sys.executable, "page.py"], cwd=tmp_path, check=True)
+    if page in ("calibration.md", "first-steps.md"):  # Their commands use the files that they save.
+        (commands,) = re.findall(r"```sh\n(ebbtide .*?)```", (DOCS / page).read_text(), re.DOTALL)
+        monkeypatch.setenv("PATH", str(find_command().parent), prepend=":")
+        subprocess.run(["sh", "-ec", commands], cwd=tmp_path, check=True)
 
 
 def test_the_listed_numpy_functions_are_those_that_trace():
