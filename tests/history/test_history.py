@@ -5,6 +5,7 @@ import json
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
+from itertools import takewhile
 from math import inf
 
 import promises
@@ -26,7 +27,9 @@ def record(folder):
     def checkpointed(recoveries):
         def look():
             lines = events.read_text().split("\n")[:-1]
-            answers = (json.loads(line)["answer"] or {} for line in reversed(lines))
+            # No status comes during an election, and an older one does not show that a job runs.
+            latest = takewhile(lambda e: e["end"] > time.time() - 1, map(json.loads, lines[::-1]))
+            answers = (event["answer"] or {} for event in latest)
             status = next((a for a in answers if len(a.get("nodes", ())) == 3), None)
             ready = status and status["checkpoint"] and status["recoveries"] >= recoveries
             return ready and status["stage"] in RUNNING and status
