@@ -172,9 +172,15 @@ def test_one_node_compiles_for_the_rest(user, monkeypatch):
         # Were it back at once, the same call would reach it again, and the loss would go unseen.
         eventually(lambda: "cannot compile: " in logs(), "the loss to end the epoch")
 
+        # It dies again, and is back at once.
+        last = up(user.bin / "rustc")
+        eventually(begun.exists, "the compiler")
+        last.kill()
+        begun.unlink()
         last = up(RUSTC)
         assert ebbtide("wait", job, **on).returncode == 0
         user.check(ebbtide("result", job, out="result.npz", **on))
         assert logs().count(f'"compiler_borrowed","machine":"{last.address}"') >= 2
+        user.check(user.gradient(EXECUTABLE, machines=2, **on))
     finally:
         ebbtide("down", dir=on["cluster"])

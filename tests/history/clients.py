@@ -25,15 +25,21 @@ POLL_S = 0.25
 DRAIN_S = 300
 # For all the ranks of a reference that is made on one machine.
 REFERENCE_BYTES = 16 << 30
+MISLABELLED = "a file that names another job or other inputs"
 
 
-def digest(file, answer):
+def digest(file, words, answer):
     """Covers all the arrays of a result, and owes nothing to the product's own checksum."""
     with zipfile.ZipFile(file) as archive:
         entries = {name: archive.read(name) for name in sorted(archive.namelist())}
     origin = json.loads(entries["provenance.npy"].split(b"\n", 1)[1].decode("utf-32-le"))
     # Each fresh job has an id of its own, and only a client that was given the inputs names them.
-    origin |= {"job": origin["job"] == (answer or {}).get("job"), "inputs": None}
+    if words[0] == "result":
+        job, inputs = words[1], None
+    else:
+        job, inputs = (answer or {}).get("job"), str(Path(words[2]).absolute())
+    if (origin.pop("job"), origin.pop("inputs", None)) != (job, inputs):
+        return MISLABELLED
     entries["provenance.npy"] = json.dumps(origin, sort_keys=True).encode()
     return hashlib.sha256(b"".join(n.encode() + data for n, data in entries.items())).hexdigest()
 
@@ -56,7 +62,7 @@ def run(executable, words, timeout):
             "exit": status,
             "answer": answer,
             "message": "\n".join(message.splitlines()[-3:]) if status != 0 else "",
-            "file": digest(out, answer) if out.exists() else None,
+            "file": digest(out, words, answer) if out.exists() else None,
         }
 
 
@@ -79,7 +85,7 @@ def record_references(executable, workload, where):
         words = ["gradient", *arguments, "--fresh", *where]
         event = run(executable, words, None)
         answer = event["answer"]
-        if not answer or answer["recoveries"] or answer["reused"]:
+        if event["file"] in (None, MISLABELLED) or answer["recoveries"] or answer["reused"]:
             raise SystemExit(f"{name} did not run unbroken: {event}")
         case |= {"checksum": answer["checksum"], "file": event["file"]}
         print(name, json.dumps(answer), flush=True)

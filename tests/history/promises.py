@@ -5,7 +5,7 @@
 FAULTS has a JSON object on each line: its `kind`, the `nodes` that it hit by address, and its
 `start` and `end` on the clients' clock. A disk that is lost or comes back old is a fault of the
 kind `destroy`. A `power` cut, a `blackout` or a `stop` by SIGTERM keeps the disk, and a `pause`
-or a `cut` of links the processes too. Other kinds, such as `slow disk` and `full disk`, stop no
+or a `cut` of links the processes too. Other kinds, such as `drain` and `full disk`, stop no
 machine. A `damaged cache` of kernels or prepared jobs excuses nothing.
 
 Each promise yields `None` for a piece of evidence that bears it out, and a sentence for one that
@@ -103,13 +103,17 @@ class History:
         return any(len(fault["nodes"]) > 1 for fault in lost)
 
     def refused_for_room(self, event):
-        """Whether it names a full disk, for a job that met a time when every disk was."""
+        """Whether it is refused by name, for a job that met a time when every disk was full."""
         said = event["message"] + ((event["answer"] or {}).get("note") or "")
         if "the disk is full" not in said:
             return False
-        everyone = {node for e in self.owned for node in (e["answer"] or {}).get("nodes", ())}
-        faults = self.faults_during(self.jobs.get(event["job"], [event])[0]["start"], event["end"])
-        return any(f["kind"] == "full disk" and everyone <= set(f["nodes"]) for f in faults)
+        if event["command"] in ("gradient", "wait", "submit") and event["exit"] != 2:
+            return False
+        lists = [e["answer"] for e in self.owned if e["command"] == "machines" and e["answer"]]
+        everyone = {machine["address"] for answer in lists for machine in answer["machines"]}
+        asked = self.jobs.get(event["job"], [event])[0]["start"]
+        full = [f for f in self.faults if f["kind"] == "full disk" and everyone <= set(f["nodes"])]
+        return any(asked < fault["end"] and fault["start"] < event["end"] for fault in full)
 
     def unbroken(self):
         """The result of each job that had no recovery, and the kinds of fault in its time."""
@@ -405,9 +409,20 @@ def read_lines(file):
     return [json.loads(line) for line in Path(file).read_text().splitlines()]
 
 
-def main(workload, events, faults=None):
+def read(workload, events, faults=None):
     cases = json.loads(Path(workload).read_text())
-    history = History(cases, read_lines(events), read_lines(faults) if faults else [])
+    return History(cases, read_lines(events), read_lines(faults) if faults else [])
+
+
+def report(verdicts):
+    """Tells whether any promise was broken."""
+    for name, (evidence, violations) in verdicts.items():
+        print(f"{name}: {len(violations)} violations in {evidence} checks")
+        print("".join(f"    {violation}\n" for violation in violations[:5]), end="")
+    return any(violations for _, violations in verdicts.values())
+
+
+def tell(history):
     print(f"{len(history.events)} requests, {len(history.jobs)} jobs")
     for fault, found in history.hits():
         leader = ", the leader too" * (history.leader_at(fault["start"]) in fault["nodes"])
@@ -416,12 +431,8 @@ def main(workload, events, faults=None):
         print(f"{fault['start']:.0f} {fault['kind']} of {len(fault['nodes'])}{leader}: {hit}")
     ends = [(history.case(e[0]), history.statuses(job)[-1:]) for job, e in history.jobs.items()]
     print(Counter(f"{case['family']} {e['answer']['stage']}" for case, last in ends for e in last))
-    verdicts = check(history)
-    for name, (evidence, violations) in verdicts.items():
-        print(f"{name}: {len(violations)} violations in {evidence} checks")
-        print("".join(f"    {violation}\n" for violation in violations[:5]), end="")
-    sys.exit(any(violations for _, violations in verdicts.values()))
+    return report(check(history))
 
 
 if __name__ == "__main__":
-    main(*sys.argv[1:])
+    sys.exit(tell(read(*sys.argv[1:])))

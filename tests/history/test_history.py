@@ -126,6 +126,22 @@ LIES = [
 ]
 
 
+def check_that_few_refusals_are_excused(cases, events):
+    event = next(filter(sent("gradient", "bob"), events))
+    listing = next(filter(sent("machines", "admin"), events))
+    nodes = [machine["address"] for machine in listing["answer"]["machines"]]
+    full = {"kind": "full disk", "nodes": nodes, "start": event["start"], "end": event["end"]}
+
+    def is_excused(fault, exit=2, message="the disk is full"):
+        refusal = event | {"exit": exit, "message": message, "answer": None, "job": None}
+        return not any(promises.only_models_fail(History(cases, [listing, refusal], [fault])))
+
+    assert is_excused(full)
+    assert not is_excused(full, exit=1) and not is_excused(full, message="rustc failed")
+    assert not is_excused(full | {"nodes": nodes[1:]})
+    assert not is_excused(full | {"start": 0, "end": event["start"] - 1})
+
+
 def test_a_history_keeps_the_promises_and_no_lie_passes(tmp_path):
     cases, events, faults = record(tmp_path)
     history = History(cases, events, faults)
@@ -139,6 +155,7 @@ def test_a_history_keeps_the_promises_and_no_lie_passes(tmp_path):
         return any(getattr(promises, name)(History(cases, events, faults)))
 
     assert violations("no_recovery_without_a_fault", events, [])
+    check_that_few_refusals_are_excused(cases, events)
     assert len({lie[0] for lie in LIES}) + 1 == len(PROMISES)
     for name, chosen, count, changes in LIES:
         doctored = copy.deepcopy(events)
