@@ -9,7 +9,7 @@ use std::io;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 /// Starts every encoded value. Raise it whenever a type that is sent or kept changes.
-const FORMAT: u8 = 20;
+const FORMAT: u8 = 21;
 
 pub fn encode<T: Serialize + ?Sized>(value: &T) -> Bytes {
     postcard::to_extend(value, vec![FORMAT]).expect("every type here can be encoded").into()

@@ -135,7 +135,8 @@ impl Client {
     }
 
     pub fn change(&self, change: &crate::Change) -> Result<()> {
-        self.runtime.block_on(self.link.send(Method::POST, "/v1/changes", change, PATIENCE))
+        let path = format!("/v1/changes?request={}", random());
+        self.runtime.block_on(self.link.send(Method::POST, &path, change, PATIENCE))
     }
 
     /// Returns once the job is saved or has failed.
@@ -149,7 +150,7 @@ impl Client {
 
     /// The job's checkpoints are kept for a week, in case it is submitted again.
     pub fn cancel(&self, job: JobId) -> Result<Status> {
-        let path = format!("/v1/jobs/{job}");
+        let path = format!("/v1/jobs/{job}?request={}", random());
         self.runtime.block_on(self.link.send(Method::DELETE, &path, &(), PATIENCE))
     }
 

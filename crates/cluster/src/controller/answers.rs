@@ -1,7 +1,8 @@
 //! What nodes ask of the leader.
 
 use super::ledger::{
-    Applied, Checkpoint, Command, Epoch, Job, Ledger, Member, NodeId, Owners, Seat, Stamp, State,
+    Applied, Checkpoint, Command, Epoch, Job, Ledger, Member, NodeId, Owners, Receipt, Seat, Stamp,
+    State,
 };
 use super::raft::LogId;
 use super::roster::Amendment;
@@ -216,7 +217,7 @@ impl Controller {
                 let id = self.ledger.borrow().id_for(user, spec);
                 *searched = self.with_job(id, |_, lacking| lacking).await?.map(|page| (id, page));
             }
-            Command::Change(_, Change::Remove { job, .. })
+            Command::Change(_, Change::Remove { job, .. }, _)
                 if self.with_job(*job, |_, lacking| lacking.is_some()).await? =>
             {
                 return Ok(Applied::Done);
@@ -311,10 +312,12 @@ impl Controller {
     }
 
     pub(super) fn status(&self, ledger: &Ledger, user: &str, id: JobId) -> Result<Status> {
-        if let Some(receipt) = ledger.saved.get(&id).filter(|r| ledger.may_see(user, &r.owners)) {
+        let is_theirs = |receipt: &Receipt| ledger.may_see(user, &receipt.owners);
+        let receipt = ledger.saved.get(&id);
+        if let Some(receipt) = receipt.filter(|r| is_theirs(r) || r.withdrawn.contains(user)) {
             let steps = receipt.steps;
             let (owners, series_owner, series) = as_seen_by(ledger, user, &receipt.owners);
-            return Ok(Status {
+            let saved = Status {
                 job: id,
                 stage: Stage::Saved,
                 progress: Progress { forward_steps: steps, fraction: 1.0, ..Progress::default() },
@@ -332,6 +335,12 @@ impl Controller {
                 ranks: receipt.ranks,
                 cores: receipt.cores,
                 misfit: Some(receipt.misfit),
+            };
+            return Ok(if is_theirs(receipt) {
+                saved
+            } else {
+                let (stage, owners) = (Stage::Failed(Error::CANCELLED), vec![user.into()]);
+                Status { stage, owners, misfit: None, ..saved }
             });
         }
         let job = ledger.jobs.get(&id).filter(|job| ledger.may_see(user, &job.owners));

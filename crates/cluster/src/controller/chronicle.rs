@@ -11,7 +11,7 @@ use tracing::{info, warn};
 /// Whether a command is news, judged before it is applied. Some may come twice.
 pub fn is_news(command: &Command, ledger: &Ledger) -> bool {
     match command {
-        Command::Stop(id, _) | Command::Cancel(_, id) => {
+        Command::Stop(id, _) | Command::Cancel(_, id, _) => {
             ledger.jobs.get(id).is_some_and(Job::is_live)
         }
         _ => true,
@@ -27,10 +27,10 @@ pub fn note(command: &Command, applied: &Applied, ledger: &Ledger) {
             let reused = ledger.saved.contains_key(job);
             info!(event = "submitted", %job, user, ranks, series, reused);
         }
-        (Command::Cancel(_, job), _) if !ledger.jobs.get(job).is_some_and(Job::is_live) => {
+        (Command::Cancel(_, job, _), _) if !ledger.jobs.get(job).is_some_and(Job::is_live) => {
             note_failure(*job, &Error::CANCELLED);
         }
-        (Command::Change(user, change), _) => info!(event = "changed", user, ?change),
+        (Command::Change(user, change, _), _) => info!(event = "changed", user, ?change),
         (Command::Join(member), _) => {
             info!(event = "machine_up", machine = member.address, cores = member.capacity.cores);
         }

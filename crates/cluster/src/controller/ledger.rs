@@ -55,6 +55,8 @@ pub struct Ledger {
     pub notices: Notices,
     /// When `members` or `notices` last changed.
     pub members_stamp: Stamp,
+    /// When members went down: by stamp, and by the time that retention counts.
+    absences: BTreeMap<Stamp, Duration>,
     /// The jobs that have no result.
     pub jobs: BTreeMap<JobId, Job>,
     /// The latest results.
@@ -64,6 +66,8 @@ pub struct Ledger {
     /// The latest numbered submissions, each by a hash, with the job that it gave and when, by
     /// the time that retention counts.
     requests: VecDeque<(u64, JobId, Duration)>,
+    /// The latest numbered changes and cancellations, each by a hash.
+    done: VecDeque<u64>,
     pins: BTreeMap<Hash, Pin>,
     accounts: BTreeMap<String, accounts::Account>,
     /// Everyone's, but for what their own says.
@@ -179,6 +183,8 @@ pub enum Cause {
     Crash,
     /// One node cannot reach another, or is held up by it. A node may blame itself.
     Blame { by: Boot, on: Boot },
+    /// This node has no room on its disk.
+    Full(Boot),
     /// No whole copy of the checkpoint was found.
     LostCheckpoint(Boundary),
     /// The machines have too little memory free. The job needs this much, or 0 if that is not known.
@@ -194,6 +200,8 @@ pub struct Receipt {
     /// When it last changed, or came from the archive.
     touched: Stamp,
     pub owners: Owners,
+    /// Those who cancelled the job while it went on for others.
+    pub withdrawn: BTreeSet<String>,
     pub result: Blob,
     pub misfit: f64,
     pub submitted: Stamp,
@@ -236,8 +244,9 @@ pub enum Command {
         /// The page of the archive in which the leader did not find the job.
         searched: Option<(JobId, Blob)>,
     },
-    Cancel(String, JobId),
-    Change(String, Change),
+    /// These two are carried out once for each request number.
+    Cancel(String, JobId, Option<u64>),
+    Change(String, Change, Option<u64>),
     /// Brings receipts back from this page, unless it has been replaced.
     Recall(Blob, Page),
     /// Replaces a page by one that has these receipts, or lacks them, as they were at these stamps.
@@ -385,6 +394,7 @@ impl Job {
         const MOST_CRASHES: usize = 20;
         match setback.cause {
             Cause::Blame { by, on } => self.blames.push((by, on)),
+            Cause::Full(boot) => self.blames.push((boot, boot)),
             Cause::LostCheckpoint(at) => self.checkpoints.retain(|c| c.reached.boundary != at),
             _ => {}
         }
@@ -417,8 +427,12 @@ impl Ledger {
             Command::Submit { user, spec, blobs, searched } => {
                 return self.submit(user, *spec, &blobs, searched).map(Applied::Submitted);
             }
-            Command::Cancel(user, job) => self.cancel(&user, job)?,
-            Command::Change(user, change) => self.change(&user, change)?,
+            Command::Cancel(user, job, request) => {
+                self.once((&user, job), request, |ledger| ledger.cancel(&user, job))?
+            }
+            Command::Change(user, change, request) => {
+                self.once((&user, &change), request, |ledger| ledger.change(&user, change.clone()))?
+            }
             Command::Recall(page, receipts) => self.recall(page, receipts),
             Command::File { page, old, new, filed } => self.file(page, (old, new), &filed)?,
             Command::Stop(id, error) => {
@@ -585,7 +599,9 @@ impl Ledger {
                 let wanted = job.owners.iter().filter(|(_, claim)| !claim.is_withdrawn);
                 let owners = wanted
                     .map(|(user, claim)| (user.clone(), Claim::new(claim.series.clone(), now)));
+                let withdrawn = job.owners.iter().filter(|(_, claim)| claim.is_withdrawn);
                 let receipt = Receipt {
+                    withdrawn: withdrawn.map(|(user, _)| user.clone()).collect(),
                     identity: job.identity,
                     touched: now,
                     attempts,
@@ -630,10 +646,18 @@ impl Ledger {
         let needed: BTreeSet<_> = needed.chain(pages).collect();
         self.legacies.retain(|_, legacy| within(legacy.ended, LEGACIES_KEPT));
         self.pins.retain(|hash, pin| needed.contains(hash) || within(pin.used, UPLOADS_KEPT));
-        let members = self.members.len();
-        self.members.retain(|_, m| m.down_since.is_none_or(|t| within(t, ABSENT_MEMBERS_KEPT)));
+        self.forget_absent_members();
+    }
+
+    /// What only a forgotten member holds counts as lost, so no wrong clock may hurry this.
+    fn forget_absent_members(&mut self) {
+        let (lived, members) = (self.results.lived, self.members.len());
+        let dated = |since| (since, self.absences.get(&since).copied().unwrap_or(lived));
+        self.absences = self.members.values().filter_map(|m| m.down_since).map(dated).collect();
+        let is_recent = |since| lived - self.absences[&since] < ABSENT_MEMBERS_KEPT;
+        self.members.retain(|_, member| member.down_since.is_none_or(is_recent));
         if self.members.len() != members {
-            self.members_stamp = now;
+            self.members_stamp = self.stamp;
         }
     }
 }

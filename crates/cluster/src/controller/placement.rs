@@ -19,6 +19,8 @@ pub struct Offer<'a> {
     pub free: Capacity,
     /// To other machines. Nodes that share one machine have none.
     pub round_trip: Option<Duration>,
+    /// Whether a job has lately found no room on its disk.
+    pub is_full: bool,
 }
 
 /// What one rank costs a machine besides its own budget.
@@ -160,7 +162,12 @@ fn change(
 
 fn size<'a>(job: &Job, offers: &'a [Offer], allowed: Option<usize>) -> Option<Size<'a>> {
     let (spec, ranks) = (&job.spec, job.spec.ranks as usize);
-    let offers = without_blamed(offers, &job.blames).into_iter();
+    let mut offers = without_blamed(offers, &job.blames);
+    // A job that lacks memory tries them all the same, since it may need nothing of their disks.
+    let full = offers.iter().filter(|offer| offer.is_full).count();
+    let spares_full = (1..offers.len()).contains(&full) && shortages(job).next().is_none();
+    offers.retain(|offer| !(spares_full && offer.is_full));
+    let offers = offers.into_iter();
     let mut offers: Vec<_> =
         offers.map(|offer| (offer, usable(spec, offer.member.capacity))).collect();
     offers.sort_by_key(|(_, whole)| Reverse((whole.cores, whole.memory_bytes)));
@@ -210,7 +217,7 @@ fn size<'a>(job: &Job, offers: &'a [Offer], allowed: Option<usize>) -> Option<Si
         None => of_core * cores as u64 / 2,
     };
     let bytes = bytes.min(total(&idle[..machines]).1);
-    Some(Size { offers, machines, cores, bytes, is_shrunk: cores < most_cores })
+    Some(Size { offers, machines, cores, bytes, is_shrunk: cores < most_cores || spares_full })
 }
 
 /// It has twice been given too little memory. Now it waits for whole machines, on which a refusal is final.

@@ -4,7 +4,7 @@
 //! passed by those that do, until it is overdue: then machines are kept for it, and if need be,
 //! taken from users who have more than their due.
 
-use super::ledger::{Epoch, Job, Ledger, Legacy, Seat, Stamp};
+use super::ledger::{Cause, Epoch, Job, Ledger, Legacy, Seat, Stamp};
 use super::placement::{self, Offer, Placing, place, take};
 use super::shares::{History, Share, Shares, cores_of_each};
 use super::silence::{TICK, Ticks};
@@ -147,6 +147,22 @@ impl Queue {
             lines.values_mut().for_each(|line| line.retain(|e| e.job().is_none_or(|j| j.0 != id)));
         }
 
+        // A job that a fault has stopped had its turn already, and others must not take its machines.
+        let jobs = lines
+            .iter()
+            .flat_map(|(&user, line)| line.iter().filter_map(move |e| Some((user, e.job()?))));
+        let mut displaced: Vec<_> = jobs.filter(|(_, (_, job))| round.is_displaced(job)).collect();
+        displaced.sort_by_key(|(_, (_, job))| job.turn);
+        displaced.truncate(MOST_ATTEMPTS);
+        for &(user, (id, job)) in &displaced {
+            if let Some(placing) = round.place(user, job, &round.offers) {
+                return Some((id, placing));
+            }
+        }
+        if let Some(&(user, (_, job))) = displaced.first() {
+            round.reserve(user, job);
+        }
+
         let mut attempts = 0;
         for user in users {
             let mut tried = Vec::new();
@@ -233,6 +249,15 @@ impl Round<'_> {
 
     fn place(&self, user: &str, job: &Job, offers: &[Offer]) -> Option<Placing> {
         place(job, offers, self.allowed(user, job))
+    }
+
+    /// Whether it was stopped by a fault, and not to make way or for want of something.
+    fn is_displaced(&self, job: &Job) -> bool {
+        let is_gone = |boot| self.offers.binary_search_by_key(boot, |o| o.member.boot).is_err();
+        job.setbacks.last().is_some_and(|setback| match setback.cause {
+            Cause::Departure => job.seated.iter().any(is_gone),
+            cause => matches!(cause, Cause::Crash | Cause::Blame { .. } | Cause::Full(_)),
+        })
     }
 
     fn reserve(&mut self, user: &str, job: &Job) {

@@ -1,7 +1,7 @@
 //! The leader's own work: starting epochs, and keeping up the voters.
 
 use super::ledger::{
-    Boot, Cause, Command, EXPIRY_INTERVAL, Job, Ledger, NodeId, Report, Stamp, State,
+    Boot, Cause, Command, EXPIRY_INTERVAL, Job, Ledger, Member, NodeId, Report, Stamp, State,
 };
 use super::placement::{Offer, Placing, take};
 use super::queue::Queue;
@@ -43,6 +43,8 @@ pub struct Hearsay {
     deadlines: BTreeMap<JobId, Ticks>,
     /// Since when each job has shunned this many machines and links.
     shunning: BTreeMap<(JobId, usize), Ticks>,
+    /// When a job last found each machine's disk full.
+    full: BTreeMap<Boot, Ticks>,
     last_expiry: Option<Ticks>,
     /// How many machines were up when a job gave up waiting for more. While that lasts, later jobs
     /// do not wait, or each gradient of a calibration would.
@@ -100,6 +102,7 @@ impl Hearsay {
             .retain(|id, _| ledger.jobs.get(id).is_some_and(|job| !job.setbacks.is_empty()));
         self.shunning
             .retain(|(id, n), _| ledger.jobs.get(id).is_some_and(|j| j.blames.len() == *n));
+        self.full.retain(|_, found| now - *found < SHUNNED);
         self.waits.clear();
     }
 
@@ -153,6 +156,13 @@ impl Hearsay {
     }
 
     fn start(&mut self, ledger: &Ledger, queue: &[(JobId, &Job)]) -> Vec<Command> {
+        for (_, job) in
+            queue.iter().filter(|(id, job)| !self.queued.contains_key(&(*id, job.changed)))
+        {
+            if let Some(Cause::Full(boot)) = job.setbacks.last().map(|setback| setback.cause) {
+                self.full.insert(boot, self.silences.now);
+            }
+        }
         let offers = self.offers(ledger);
         self.settled_for.take_if(|up| *up != offers.len());
         let (mut ready, mut impatient) = (Vec::new(), BTreeSet::new());
@@ -205,9 +215,12 @@ impl Hearsay {
     fn offers<'a>(&self, ledger: &'a Ledger) -> Vec<Offer<'a>> {
         let fit =
             ledger.up().filter(|member| self.is_fit(member.boot) && !ledger.is_drained(member));
-        let round_trip = |boot| self.round_trips.get(&boot).copied();
-        let offer =
-            |member| Offer { member, free: member.capacity, round_trip: round_trip(member.boot) };
+        let offer = |member: &'a Member| Offer {
+            member,
+            free: member.capacity,
+            round_trip: self.round_trips.get(&member.boot).copied(),
+            is_full: self.full.contains_key(&member.boot),
+        };
         let mut offers: Vec<_> = fit.map(offer).collect();
         offers.sort_by_key(|offer| offer.member.boot);
         ledger.epochs().for_each(|epoch| take(&mut offers, &epoch.seats));

@@ -208,7 +208,7 @@ fn a_job_gets_only_what_is_free_and_always_gets_an_idle_cluster() {
                 free.cores = dice.below(free.cores as u64 + 1) as usize;
                 free.memory_bytes = dice.below(free.memory_bytes + 1);
             }
-            Offer { member, free, round_trip: None }
+            Offer { member, free, round_trip: None, is_full: false }
         });
         let offers: Vec<_> = offers.collect();
         let allowed = (seed % 4 > 1).then(|| 1 + dice.below(50) as usize);
@@ -239,7 +239,12 @@ fn a_job_gets_no_machine_whose_memory_is_all_held() {
         let offer = |member| {
             let &Member { boot, capacity, .. } = member;
             let left = Capacity { cores: 1, memory_bytes: 0, ..capacity };
-            Offer { member, free: if boot < held { left } else { capacity }, round_trip: None }
+            Offer {
+                member,
+                free: if boot < held { left } else { capacity },
+                round_trip: None,
+                is_full: false,
+            }
         };
         place(&ledger.jobs[&job], &Vec::from_iter(members.iter().map(offer)), allowed).is_some()
     };
@@ -253,8 +258,10 @@ fn a_job_does_without_one_end_of_a_failed_link() {
     let mut ledger = Ledger::default();
     let id = ledger.queue(spec(100));
     let members: Vec<_> = (0..4).map(|n| member(n, 4, 1 << 30)).collect();
-    let offers: Vec<_> =
-        members.iter().map(|m| Offer { member: m, free: m.capacity, round_trip: None }).collect();
+    let offers: Vec<_> = members
+        .iter()
+        .map(|m| Offer { member: m, free: m.capacity, round_trip: None, is_full: false })
+        .collect();
     let used = |blames: &[(Boot, Boot)]| {
         let mut job = ledger.jobs[&id].clone();
         job.blames = blames.into();
@@ -329,7 +336,7 @@ fn a_job_leaves_out_the_machines_that_would_not_shorten_it() {
         let mut ledger = Ledger::default();
         let id = ledger.queue(Spec { forecast: Some(forecast), layout, ..spec(512) });
         let round_trip = micros.map(Duration::from_micros);
-        let offer = |member| Offer { member, free: member.capacity, round_trip };
+        let offer = |member| Offer { member, free: member.capacity, round_trip, is_full: false };
         place(&ledger.jobs[&id], &members.iter().map(offer).collect::<Vec<_>>(), None)
             .unwrap()
             .seats

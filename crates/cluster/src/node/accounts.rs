@@ -11,9 +11,9 @@ impl Node {
         self.ask_leader(Ask::Users { user: user.into() }).await
     }
 
-    pub async fn change(&self, user: &str, change: Change) -> Result<()> {
+    pub async fn change(&self, user: &str, change: Change, request: Option<u64>) -> Result<()> {
         change.check()?;
-        self.ask_leader::<Applied>(Ask::Commit(Command::Change(user.into(), change)))
+        self.ask_leader::<Applied>(Ask::Commit(Command::Change(user.into(), change, request)))
             .await
             .map(drop)
     }

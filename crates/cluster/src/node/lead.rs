@@ -339,7 +339,7 @@ impl Lead {
             Trouble::Fatal(Error::Full(reason))
                 if self.charge.blames + 1 < self.node.shelves_up() =>
             {
-                Trouble::setback(Cause::Blame { by: by.boot, on: by.boot }, reason)
+                Trouble::setback(Cause::Full(by.boot), reason)
             }
             other => other,
         }

@@ -75,9 +75,9 @@ impl Node {
         self.ask_leader(Ask::Jobs { user: user.into() }).await
     }
 
-    pub async fn cancel(&self, user: &str, job: JobId) -> Result<Status> {
+    pub async fn cancel(&self, user: &str, job: JobId, request: Option<u64>) -> Result<Status> {
         self.status(user, job, Duration::ZERO).await?;
-        self.ask_leader::<Applied>(Ask::Commit(Command::Cancel(user.into(), job))).await?;
+        self.ask_leader::<Applied>(Ask::Commit(Command::Cancel(user.into(), job, request))).await?;
         self.status(user, job, Duration::ZERO).await
     }
 

@@ -3,7 +3,7 @@
 
 use crate::chance;
 use crate::faults::{Fault, Storm};
-use crate::users::{Plan, STEPS, User, work};
+use crate::users::{Plan, STEPS, User, Work, work};
 use crate::world::{address, machine_at, now};
 use ebbtide_cluster::{Change, Drain, JobId, Machine, Node, Stage, Status};
 use std::collections::BTreeSet;
@@ -13,7 +13,7 @@ use std::time::Duration;
 /// Too costly for many seeds.
 pub const CROWD: &str = "crowd";
 
-pub const SCENES: [(&str, fn()); 9] = [
+pub const SCENES: [(&str, fn()); 11] = [
     ("pause", a_machine_that_was_paused_is_used_again),
     ("cut", a_link_that_was_cut_is_tried_again),
     ("death", a_dead_process_is_noticed_at_once),
@@ -22,6 +22,8 @@ pub const SCENES: [(&str, fn()); 9] = [
     ("growth", no_work_is_given_up_for_more_machines),
     ("drain", drained_machines_can_be_destroyed),
     ("share", long_jobs_make_way_for_another_user),
+    ("late", requests_that_come_late_undo_nothing),
+    ("quitter", a_job_that_went_on_for_others_stays_cancelled),
     (CROWD, a_large_cluster_is_patient_and_outlives_ten_losses),
 ];
 
@@ -152,6 +154,65 @@ fn long_jobs_make_way_for_another_user() {
         while light.status(job, Duration::from_secs(1)).await.stage != Stage::Saved {}
     });
     assert!(now() - start < Duration::from_secs(75), "it took {:?}", now() - start);
+}
+
+/// A paused node holds copies of a removal and a cancellation, which another node has carried out.
+fn requests_that_come_late_undo_nothing() {
+    let (mut storm, mut user) = Storm::new(4, 3, None);
+    storm.pass(Duration::from_secs(10));
+    user.machines.retain(|&machine| machine != 3);
+    let (long, short) = (Arc::new(work(Plan::Wait, 20 * STEPS)), work(Plan::Wait, STEPS));
+    let submit = |user: User, work: Arc<Work>| async move { user.submit(&work).await };
+    let job = storm.complete("a submission", submit(user.clone(), long.clone()));
+    let removal = async |node: Arc<Node>| {
+        node.change("user", Change::RemoveOlder { user: None, age_s: 0 }, Some(1)).await
+    };
+    let cancellation = async move |node: Arc<Node>| node.cancel("user", job, Some(2)).await;
+
+    storm.hold(Fault::Pause(3));
+    let network = user.network.clone();
+    let late = storm.world.outside.spawn(async move {
+        tokio::join!(network.visit(None, 3, removal), network.visit(None, 3, cancellation))
+    });
+    let (asker, checksum) = (user.clone(), short.expected.clone().unwrap());
+    let saved = storm.complete("what comes after", async move {
+        asker.ask(removal).await.unwrap();
+        assert!(asker.ask(cancellation).await.unwrap().stage.is_final());
+        let saved = asker.submit(&short).await;
+        while asker.status(saved, Duration::from_secs(1)).await.stage != Stage::Saved {}
+        assert_eq!(asker.submit(&long).await, job);
+        saved
+    });
+    storm.relent();
+    let (removed, cancelled) = storm.complete("the late copies", late).unwrap();
+    removed.unwrap().unwrap();
+    assert!(!cancelled.unwrap().unwrap().stage.is_final());
+    storm.complete("the result", async move { user.result("user", saved, &checksum).await });
+}
+
+fn a_job_that_went_on_for_others_stays_cancelled() {
+    let (mut storm, user) = Storm::new(3, 3, None);
+    storm.pass(Duration::from_secs(10));
+    let (quitter, work) =
+        (User { name: "quitter", ..user.clone() }, work(Plan::Wait, 3 * STEPS).reusable());
+    storm.complete("both users", async move {
+        let job = user.submit(&work).await;
+        assert_eq!(quitter.submit(&work).await, job);
+        let cancel = async move |node: Arc<Node>| node.cancel("quitter", job, None).await;
+        let cancelled = quitter.ask(cancel).await.unwrap().stage;
+        assert!(matches!(cancelled, Stage::Failed(_)));
+        while user.status(job, Duration::from_secs(1)).await.stage != Stage::Saved {}
+        let status = quitter.status(job, Duration::ZERO).await;
+        assert_eq!((status.stage, status.misfit), (cancelled, None));
+        assert!(
+            quitter
+                .ask(async move |node: Arc<Node>| node.result("quitter", job).await)
+                .await
+                .is_err()
+        );
+        quitter.submit(&work).await;
+        quitter.result("quitter", job, work.expected.as_ref().unwrap()).await;
+    });
 }
 
 fn a_large_cluster_is_patient_and_outlives_ten_losses() {

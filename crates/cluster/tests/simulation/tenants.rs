@@ -9,7 +9,7 @@ use crate::world::{now, tell};
 use ebbtide_cluster::*;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 use tokio::time::sleep;
 
@@ -83,8 +83,11 @@ fn folders(user: &User, part: &str) -> BTreeSet<String> {
 
 impl User {
     pub async fn change(self, change: Change) {
-        let name = self.name;
-        self.ask(async move |node: Arc<Node>| node.change(name, change).await).await.unwrap();
+        static NUMBER: AtomicU64 = AtomicU64::new(0);
+        let (name, request) = (self.name, Some(NUMBER.fetch_add(1, Relaxed)));
+        self.ask(async move |node: Arc<Node>| node.change(name, change, request).await)
+            .await
+            .unwrap();
     }
 
     async fn drain_until(self, end: Duration) {

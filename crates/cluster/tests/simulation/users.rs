@@ -207,7 +207,8 @@ impl User {
         tell(format_args!("job {job} is accepted; its user will {plan:?}"));
         if plan == Plan::Cancel {
             sleep(chance::millis(0..12_000)).await;
-            let cancel = self.ask(async move |node: Arc<Node>| node.cancel("user", job).await);
+            let cancel =
+                self.ask(async move |node: Arc<Node>| node.cancel("user", job, None).await);
             if let cancelled @ Stage::Failed(_) = cancel.await.unwrap().stage {
                 sleep(Duration::from_secs(8)).await;
                 assert_eq!(

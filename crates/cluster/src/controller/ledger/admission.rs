@@ -82,8 +82,7 @@ impl Ledger {
         blobs: &[Blob],
         searched: Option<(JobId, Blob)>,
     ) -> Result<JobId> {
-        let hash = |number| Hash::of(&wire::encode(&(&user, number, spec.identity(), spec.fresh)));
-        let key = spec.request.map(|number| bytemuck::cast::<_, [u64; 4]>(hash(number).0)[0]);
+        let key = spec.request.map(|number| key_of(&(&user, number, spec.identity(), spec.fresh)));
         if let Some(&(_, id, when)) = self.requests.iter().rfind(|&&(old, ..)| Some(old) == key) {
             // But a client that has had no answer for longer than its retention still wants one.
             let age_s = (self.results.lived - when).as_secs();
@@ -95,6 +94,22 @@ impl Ledger {
         self.requests.extend(key.map(|key| (key, id, self.results.lived)));
         self.requests.drain(..self.requests.len().saturating_sub(REQUESTS_KEPT));
         Ok(id)
+    }
+
+    /// A copy of a request that comes late must not undo what its user has done since.
+    pub(super) fn once(
+        &mut self,
+        what: impl Serialize,
+        request: Option<u64>,
+        act: impl FnOnce(&mut Self) -> Result<()>,
+    ) -> Result<()> {
+        let key = request.map(|number| key_of(&(what, number)));
+        if !key.is_some_and(|key| self.done.contains(&key)) {
+            act(self)?;
+            self.done.extend(key);
+            self.done.drain(..self.done.len().saturating_sub(REQUESTS_KEPT));
+        }
+        Ok(())
     }
 
     fn admit(
@@ -295,6 +310,10 @@ impl Job {
             seated: legacy.iter().flat_map(|legacy| &legacy.seats).map(|seat| seat.boot).collect(),
         }
     }
+}
+
+fn key_of(request: &impl Serialize) -> u64 {
+    bytemuck::cast::<_, [u64; 4]>(Hash::of(&wire::encode(request)).0)[0]
 }
 
 fn line(user: &str, claim: &Claim, spec: &Spec) -> Line {

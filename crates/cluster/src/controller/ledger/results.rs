@@ -134,6 +134,7 @@ impl Ledger {
             self.charge(&user, *result);
         }
         let receipt = self.saved.get_mut(&id).expect("it was just read");
+        receipt.withdrawn.remove(&user);
         receipt.owners.insert(user, claim);
         receipt.touched = self.stamp;
         Ok(())

@@ -232,11 +232,43 @@ fn a_shared_job_is_spoilt_by_neither_a_cancellation_nor_a_budget() {
     assert_eq!(lab.ledger.jobs[&id].spec, spec);
 
     lab.change("ada", Change::Share { with: "cy".into(), access: Some(Access::Read) }).unwrap();
-    assert!(lab.apply(Command::Cancel("cy".into(), id)).is_err());
-    lab.apply(Command::Cancel("ada".into(), id)).unwrap();
+    assert!(lab.apply(Command::Cancel("cy".into(), id, None)).is_err());
+    lab.apply(Command::Cancel("ada".into(), id, None)).unwrap();
     assert!(lab.ledger.jobs[&id].claimants().eq(["bob"]) && lab.ledger.jobs[&id].is_live());
     lab.change("bob", Change::Share { with: EVERYONE.into(), access: Some(Access::Cancel) })
         .unwrap();
-    lab.apply(Command::Cancel("cy".into(), id)).unwrap();
+    lab.apply(Command::Cancel("cy".into(), id, None)).unwrap();
     assert!(!lab.ledger.jobs[&id].is_live());
+}
+
+#[test]
+fn a_job_that_loses_a_machine_keeps_the_rest_from_small_ones() {
+    let mut lab = Lab::new(5, 4);
+    let mut spec = job(16, 4);
+    spec.layout.machines = Some(4);
+    let large = lab.submit("ada", spec, 1e6);
+    lab.pass(1);
+    // Each is too large to leave half a machine, so the large job cannot squeeze in beside it.
+    (0..400).for_each(|n| _ = lab.submit(&format!("u{}", n % 4), job(4, 15), (8 + n % 9) as f64));
+    lab.pass(20);
+    lab.apply(Command::Down(lab.runs[&large].seats[0].boot)).unwrap();
+    lab.pass(5);
+    assert!(lab.ledger.jobs[&large].epoch().is_some());
+}
+
+#[test]
+fn a_full_disk_is_tried_by_one_job_a_minute() {
+    let (mut lab, mut tries) = (Lab::new(3, 4), 0);
+    flood(&mut lab, "ada", 300, 8.0);
+    for _ in 0..100 {
+        lab.pass(1);
+        let running = lab.ledger.jobs.iter().filter_map(|(&id, job)| Some((id, job.epoch()?)));
+        let stuck = running.filter(|(_, epoch)| epoch.seats.iter().any(|seat| seat.boot == 1));
+        for (id, epoch) in Vec::from_iter(stuck.map(|(id, epoch)| (id, epoch.id))) {
+            let setback = Setback { reason: String::new(), cause: Cause::Full(1) };
+            lab.apply(Command::Report(id, epoch, Report::Interrupted(setback))).unwrap();
+            tries += 1;
+        }
+    }
+    assert_eq!(tries, 2);
 }

@@ -59,7 +59,7 @@ impl Lab {
     }
 
     pub fn change(&mut self, user: &str, change: Change) -> Result<()> {
-        self.apply(Command::Change(user.into(), change)).map(drop)
+        self.apply(Command::Change(user.into(), change, None)).map(drop)
     }
 
     pub fn allow(&mut self, user: &str, allowance: Allowance) {

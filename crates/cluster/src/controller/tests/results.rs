@@ -87,6 +87,18 @@ fn a_wrong_clock_hurries_no_retention() {
     assert!(shelved.receipt(id).is_none());
 }
 
+#[test]
+fn a_wrong_clock_has_no_machine_forgotten() {
+    let mut lab = Lab::new(2, 8);
+    lab.apply(Command::Down(2)).unwrap();
+    lab.now += 1_000_000_000;
+    for _ in 0..=24 * 6 {
+        assert_eq!(lab.ledger.members.len(), 2);
+        lab.apply(Command::Expire(EXPIRY_INTERVAL)).unwrap();
+    }
+    assert_eq!(lab.ledger.members.len(), 1);
+}
+
 /// Filings and recalls are committed long after they were made, among submissions and removals of
 /// the same few jobs. A plain table says who owns what.
 #[test]

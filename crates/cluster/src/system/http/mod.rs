@@ -60,6 +60,13 @@ struct Wait {
     wait_ms: u64,
 }
 
+/// Tells the copies of one request from a new one.
+#[derive(Deserialize)]
+struct Numbered {
+    #[serde(default = "super::random")]
+    request: u64,
+}
+
 type Served = State<Arc<Node>>;
 type By = Extension<User>;
 
@@ -184,8 +191,13 @@ async fn status(
     node.status(&user.0, job, Duration::from_millis(wait_ms)).await.map(Json)
 }
 
-async fn cancel(node: Served, Extension(user): By, Path(job): Path<JobId>) -> Result<Json<Status>> {
-    node.cancel(&user.0, job).await.map(Json)
+async fn cancel(
+    node: Served,
+    Extension(user): By,
+    Path(job): Path<JobId>,
+    Query(Numbered { request }): Query<Numbered>,
+) -> Result<Json<Status>> {
+    node.cancel(&user.0, job, Some(request)).await.map(Json)
 }
 
 async fn copies(node: Served, Extension(user): By, Path(job): Path<JobId>) -> Result<Json<usize>> {
@@ -196,8 +208,13 @@ async fn users(node: Served, Extension(user): By) -> Result<Json<crate::Users>> 
     node.users(&user.0).await.map(Json)
 }
 
-async fn change(node: Served, Extension(user): By, body: Body) -> Result<Json<()>> {
-    node.change(&user.0, parse(body).await?).await.map(Json)
+async fn change(
+    node: Served,
+    Extension(user): By,
+    Query(Numbered { request }): Query<Numbered>,
+    body: Body,
+) -> Result<Json<()>> {
+    node.change(&user.0, parse(body).await?, Some(request)).await.map(Json)
 }
 
 async fn machines(node: Served) -> Result<Json<Vec<crate::Machine>>> {
