@@ -142,12 +142,20 @@ def test_the_compiler_that_is_asked_for_is_the_only_one_tried(user):
 
 def test_one_node_compiles_for_the_rest(user, monkeypatch):
     monkeypatch.chdir(user.home)
-    on = {"cluster": user.home / "cluster"}
+    on, begun = {"cluster": user.home / "cluster"}, user.home / "begun"
 
     def up(rustc):
         """Starts the nodes that are down. The last has one core, too few to be given the job."""
         monkeypatch.setenv("RUSTC", str(rustc))
         return Node(**ask("up", nodes=3, threads=5, dir=on["cluster"])["nodes"][-1])
+
+    def die_while_compiling():
+        node = up(user.bin / "rustc")
+        eventually(begun.exists, "the compiler")
+        # A machine dies all at once, so the node must not live to report its worker's death.
+        node.process.suspend()
+        node.kill()
+        begun.unlink()
 
     def logs():
         return "".join(log.read_text() for log in on["cluster"].glob("*/node.log"))
@@ -162,21 +170,14 @@ def test_one_node_compiles_for_the_rest(user, monkeypatch):
         eventually(lambda: "waiting, since" in ebbtide("status", job, **on).stdout, "the reason")
 
         # It comes back with one, and dies while compiling.
-        begun = user.home / "begun"
         hang = f"touch {begun}; while [ -e {begun} ]; do sleep 0.1; done; exit 1"
         user.script("rustc", f'case "$*" in *kernels.rs*) {hang};; esac; exec {RUSTC} "$@"')
-        last = up(user.bin / "rustc")
-        eventually(begun.exists, "the compiler")
-        last.kill()
-        begun.unlink()
+        die_while_compiling()
         # Were it back at once, the same call would reach it again, and the loss would go unseen.
         eventually(lambda: "cannot compile: " in logs(), "the loss to end the epoch")
 
         # It dies again, and is back at once.
-        last = up(user.bin / "rustc")
-        eventually(begun.exists, "the compiler")
-        last.kill()
-        begun.unlink()
+        die_while_compiling()
         last = up(RUSTC)
         assert ebbtide("wait", job, **on).returncode == 0
         user.check(ebbtide("result", job, out="result.npz", **on))
