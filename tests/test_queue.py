@@ -114,7 +114,9 @@ def test_filed_results_are_found_and_go_only_when_told(cluster, grant):
         eventually(lambda: len(result_folders(cluster) & ours) == 1, "the retention")
         assert usage(gus)["result_bytes"] == 0
         assert ask("verify", jobs[0], cluster=hal)["copies"] == 3
+        eventually(lambda: not ask("status", cluster=hal)["jobs"], "the receipt to be filed again")
         ask("remove", older_than="0s", cluster=hal)
+        assert usage(hal)["result_bytes"] == 0
         eventually(lambda: not result_folders(cluster) & ours, "the removal")
     finally:
         ask("limit", listed=8192, cluster=cluster)

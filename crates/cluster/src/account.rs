@@ -133,6 +133,8 @@ pub struct Users {
     pub default: Terms,
     /// All for the operator, and otherwise the asker alone.
     pub users: BTreeMap<String, Usage>,
+    /// Whether the counts may still include filed results that have been removed.
+    pub removing: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

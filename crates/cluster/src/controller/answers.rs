@@ -10,7 +10,7 @@ use super::{Controller, Motive, Raft};
 use crate::metrics::METRICS;
 use crate::{
     Access, Change, Drain, Error, JobId, Machine, Result, Spec, Stage, Status, Times, Upload,
-    crowd, wire,
+    Users, crowd, wire,
 };
 use bytes::Bytes;
 use ebbtide_runtime::Progress;
@@ -206,7 +206,10 @@ impl Controller {
                 &self.with_job(job, |ledger, _| self.result(ledger, &user, job)).await??,
             ),
             Ask::Look { user, look } => wire::encode(&self.look(&user, look).await?.to_string()),
-            Ask::Users { user } => wire::encode(&self.ledger.borrow().users(&user)),
+            Ask::Users { user } => {
+                let ledger = self.ledger.borrow();
+                wire::encode(&Users { removing: self.is_removing(&ledger), ..ledger.users(&user) })
+            }
         })
     }
 

@@ -17,7 +17,7 @@ const RECALLED_AT_ONCE: usize = 500;
 const MOST_BURIED: usize = 100_000;
 
 /// When each page was last searched for lapsed results, and under which rules.
-type Searches = BTreeMap<u8, (Instant, Stamp)>;
+pub type Searches = BTreeMap<u8, (Instant, Stamp)>;
 
 impl Controller {
     /// Reads the ledger at a moment when it has the job, if the cluster has. `read` is also given
@@ -43,12 +43,18 @@ impl Controller {
         }
     }
 
+    /// Whether filed results that the latest rules have taken may still be counted.
+    pub(super) fn is_removing(&self, ledger: &Ledger) -> bool {
+        let (searches, results) = (&self.hearsay.lock().unwrap().searches, &ledger.results);
+        let is_done = |page| searches.get(page).is_some_and(|&(_, r)| r == results.rules_stamp);
+        ledger.may_have_lapsed() && !results.pages.keys().all(is_done)
+    }
+
     pub(super) async fn keep_archive(&self, raft: &Raft) -> Infallible {
-        let mut searches = Searches::new();
         loop {
             sleep(REST).await;
             while raft.is_leader() {
-                match self.tend_archive(&mut searches).await {
+                match self.tend_archive().await {
                     Ok(true) => {}
                     Ok(false) => break,
                     Err(error) => {
@@ -61,18 +67,19 @@ impl Controller {
     }
 
     /// Tells whether there was anything to do.
-    async fn tend_archive(&self, searches: &mut Searches) -> Result<bool> {
+    async fn tend_archive(&self) -> Result<bool> {
         let (filing, due, rules) = {
             let ledger = self.ledger.borrow();
             let old = |filing: &Filing| ledger.results.pages.get(&filing.page).copied();
             let filing = ledger.filing().map(|filing| (old(&filing), filing));
-            (filing, due_page(&ledger, searches), ledger.results.rules_stamp)
+            let due = due_page(&ledger, &self.hearsay.lock().unwrap().searches);
+            (filing, due, ledger.results.rules_stamp)
         };
         if let Some((old, filing)) = filing {
             self.file(old, filing).await?;
         } else if let Some((number, page)) = due {
             if !self.recall_lapsed(page).await? {
-                searches.insert(number, (Instant::now(), rules));
+                self.hearsay.lock().unwrap().searches.insert(number, (Instant::now(), rules));
             }
         } else {
             return Ok(false);

@@ -52,6 +52,7 @@ pub struct Hearsay {
     /// The members, by their stamp, as of which each node has seen all its chunks in their places.
     tidy: BTreeMap<Boot, Stamp>,
     pub queue: Queue,
+    pub searches: super::archive::Searches,
     pub headway: BTreeMap<Stamp, Headway>,
     /// Why each queued job is not running.
     pub waits: BTreeMap<JobId, Cow<'static, str>>,

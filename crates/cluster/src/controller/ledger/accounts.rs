@@ -81,7 +81,7 @@ impl Ledger {
                 }
             }
         }
-        Users { default: self.allowance.settled(), users }
+        Users { default: self.allowance.settled(), users, removing: false }
     }
 
     pub(super) fn account(&mut self, user: &str) -> &mut Account {

@@ -9,6 +9,7 @@ use serde_json::json;
 use std::time::Duration;
 
 const NO_LIMIT: &str = "none";
+const POLL: Duration = Duration::from_millis(250);
 const DAY_S: u64 = 24 * 3600;
 
 #[derive(clap::Subcommand)]
@@ -114,6 +115,10 @@ pub fn dispatch(command: Command) -> Result<()> {
             ids.into_iter().try_for_each(|job| client.remove(job))?;
             if let Some(age) = older_than {
                 client.change(&Change::RemoveOlder { user, age_s: age.as_secs() })?;
+                // Filed results count against a quota until their pages have been searched.
+                while client.users()?.removing {
+                    std::thread::sleep(POLL);
+                }
             }
             print(asking.json, "removed", json!({ "done": "removed" }))
         }
@@ -136,7 +141,7 @@ fn drain(address: String, undo: bool, asking: &Asking) -> Result<()> {
             Some(machine) if machine.drain == Some(Drain::Draining) => {}
             machine => break machine,
         }
-        std::thread::sleep(Duration::from_millis(250));
+        std::thread::sleep(POLL);
     };
     let state = match &machine {
         None => "is not a member",
