@@ -97,9 +97,66 @@ of some chunk. [A job now waits for the holders](recovery.md#where-the-copies-go
 ### Within the promises, but costly
 
 - With a spare up, the main job twice waited 12 to 15 s in the queue after a loss, behind small jobs.
-- One full disk stays on offer. Every new job tried it first and was moved, about twice a second.
+  A job that a fault has stopped now goes first, and has machines kept for it at once.
+- Every new job tried a machine with a full disk first and was moved, about twice a second. New jobs now
+  avoid it for a minute: 2 tries in 100 s, where there were 100. Both changes were tested on the scheduler
+  alone (`controller/tests/fairness.rs`), and not on real machines.
 - Damage to kept payloads is found one machine at a time, and each costs an epoch.
 - With every disk full for 20 s, three jobs that had finished computing were refused, and did not wait.
+
+## Many users, on one machine
+
+`tests/history/storm.py` checks what came after `8fbd431`. It too was written by someone who wrote none of
+the system. Seven node processes, three of them with no compiler, serve small jobs of the kinds above and
+ten more users. Only two receipts are kept at hand, so the archive is always at work. The leader and a
+busy node are each killed, stopped, paused, drained and then wiped, and restarted with an empty and with an
+old disk. Once, all are killed. The machine's load was 100 to 270 on 32 cores. The promises above are
+checked, and these from [the queue's page](../docs/queue.md):
+
+| In `tests/history/tenants.py` | Promise |
+|---|---|
+| `kept_until_removed` | A result stays, with its bits and its times, whatever its other owners remove. |
+| `removed_for_good`, `accounts_add_up` | A removed one does not come back, and `users` counts what is held. |
+| `retention` | A result goes after its retention, and no sooner. |
+| `quotas` | No user passes a limit on jobs or storage. A refusal names it, and `remove` makes room. |
+| `sharing` | A guest reads while invited and never removes. Only the operator sets limits. |
+| `revoking` | A revoked file is void within 3 s, and a new one works. |
+| `one_cancels_for_one` | A shared job goes on for the others, and stays cancelled for who cancelled it. |
+| `draining` | A drained machine has no job and no vote, and stays drained through a restart. |
+| `nothing_given_twice` | No machine gives out more cores or memory than it has. |
+
+Not checked here: the order of turns, weights, making way, series, the web page, cut links, full disks,
+lost unsynced writes, and large clusters.
+
+| | Code | Seed | Faults (hit) | Requests | Violations |
+|---|---|---|---|---|---|
+| 7 | `e8633ea` | 1 | 13 (11) | 10,931 | 24 of `one_cancels_for_one` |
+| 8 | With the first three fixes below | 1 | 9 (8) | 21,235 | 1 of `quotas` |
+| 9 | With all four | 1 | 13 (11) | 10,761 | none |
+| 10 | The same | 2 | 13 (10) | 12,115 | none |
+
+Run 8 ended early: the leader died of a SIGHUP, which nothing in the product sends, and was not restarted.
+That counts as its ninth fault. The simulation ran 900 new seeds of `tenants` and 600 of the storm before
+the fixes, with one failure, and 2,000 and 1,000 more after the first three, with none.
+
+**Who had cancelled a shared job was told that there was none**, once it was saved for another user
+(run 7). A receipt now names those who withdrew.
+
+**A late copy of a request undid what its user had done since.** Only submissions were numbered. A paused
+node that wakes carries out what it holds, so `remove --older-than` could take a result that was saved
+after the command had returned, and `cancel` could stop a job that had been submitted again. This came
+from reading the code, and the scene `late` confirmed it. Changes and cancellations now have numbers too.
+
+**A clock that jumped a day ahead had a machine forgotten** that had been down for seconds (`tenants`,
+seed 5349). What only such a machine holds would have counted as lost. Absence now goes by the time that
+retention counts.
+
+**`remove --older-than` returned before it had made room** (run 8), since filed results go in the
+background. The command now waits for them.
+
+**Seed 15 of `tenants` lost nothing** when it failed before `a9c5d24`. Run again on that commit's parent, it
+ends with one result too many. A node that was paused for 27 s held a copy of a submission, and passed it
+on 0.1 s after the user had removed the result. That commit's list of request numbers is the right cure.
 
 ## What checkpoints cost
 
