@@ -134,10 +134,12 @@ lost unsynced writes, and large clusters.
 | 8 | With the first three fixes below | 1 | 9 (8) | 21,235 | 1 of `quotas` |
 | 9 | With all four | 1 | 13 (11) | 10,761 | none |
 | 10 | The same | 2 | 13 (10) | 12,115 | none |
+| 11 | `8679a36` | 3 | 13 (9) | 14,123 | none |
 
 Run 8 ended early: the leader died of a SIGHUP, which nothing in the product sends, and was not restarted.
 That counts as its ninth fault. The simulation ran 900 new seeds of `tenants` and 600 of the storm before
-the fixes, with one failure, and 2,000 and 1,000 more after the first three, with none.
+the fixes, with one failure, then 2,000 and 1,000 after the first three, and 500 of each at `8679a36`,
+with none.
 
 **Who had cancelled a shared job was told that there was none**, once it was saved for another user
 (run 7). A receipt now names those who withdrew.
