@@ -28,7 +28,8 @@ lone controller that has lost its log does not reuse one.
   independent check on real machines found that. The simulation had excused it.
 - **Chosen: the first copy drawn, the rest on its neighbours in a ring.** Of the 66 pairs among 12
   nodes, 12 hold both copies of something. A job also waits for holders that are down, for as long as it
-  has run, between 2 and 30 minutes. The simulation now excuses no lost checkpoint.
+  has run, between 2 and 30 minutes. The simulation now excuses no lost checkpoint. Inputs and results
+  are still placed so. A checkpoint's first copy [stays where it was written](scale.md#checkpoints).
 
 ## How often
 
