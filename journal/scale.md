@@ -43,12 +43,15 @@ Three hundred nodes on one machine passed at once, with ten losses. A thousand d
   joined. Newcomers now grow more patient as they wait, and pause at random. On the same cores 200 then
   joined in a minute. With the controllers at a higher priority, on all the cores, 1,000 joined in 16 s.
 - **A starved lead missed the 10 s for a handshake** with one of its thousand peers, and blamed that
-  peer, in nine epochs running. A slow dial is now repeated. That rehearsal was not run again: it starves the whole machine.
+  peer, in nine epochs running. A slow dial is now repeated. The job then ran with no recovery, though its
+  nodes also had a higher priority than before, so the cure is not proved. One node was wrongly declared down while they joined.
 - **Unequal machines.** At 100 real machines, a budget of 128 MiB was more than the small ones had for
   their share of the ranks. The rest went where there was memory, to four machines with five threads, and a
   step took 40 ms instead of 27. This stands: planning for the machine with the least memory a core would mend it.
 
 ## Left as it is
+
+Requests for 1,000 real machines, and then for 500, found none free. So nothing that begins past 250 nodes has met a real network.
 
 Every recovery onto fewer machines plans again, which takes 35 s of processor time for 4,096 ranks. Dealing
 the ranks anew under the old plan would spare that. Each worker also looks up every peer's name.
