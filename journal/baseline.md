@@ -42,6 +42,20 @@ the 4.0 on the EPYC at 1,000 steps. The reverse pass began at about 30 ms a step
 that ran beside it, durable checkpoints, and reading 53 GiB of cold snapshots could each be the cause;
 one run cannot tell them apart. The attempts to speed up the adjoint are in `kernel-scheduling.md`.
 
+The tag then took turns with `fa2d5df` on an idle 32-core virtual EPYC with AVX2, on the main grid for
+2,000 steps. The median wait was 1.5 times shorter.
+
+| Seconds, three runs | The tag | `fa2d5df` |
+|---|---|---|
+| First pass | 39, 37, 40 | 19.9, 21.9, 22.5 |
+| Reverse pass | 145, 140, 166 | 94, 100, 96 |
+| Repeats for each step | 1.57 | 1.41 |
+| Wait | 191, 184, 213 | 123, 131, 128 |
+
+`docs/performance.md` compares it with `2bd40c6` for 1,000 steps, at 1.7 to 1.9 times. The two are not a
+trend: 42 MiB was chosen to give the main job's recomputation, and `2bd40c6` repeats only 0.94 of its steps
+in it, against the tag's 1.34.
+
 ## Where the time goes
 
 - Profiles of the tagged run put 68% of the first pass in kernels, and 82% of the reverse pass. The
