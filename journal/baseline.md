@@ -56,7 +56,7 @@ The tag then took turns with `fa2d5df` on an idle 32-core virtual EPYC with AVX2
 trend: 42 MiB was chosen to give the main job's recomputation, and `2bd40c6` repeats only 0.94 of its steps
 in it, against the tag's 1.34.
 
-## Where the time goes
+## Where the time went at the tag
 
 - Profiles of the tagged run put 68% of the first pass in kernels, and 82% of the reverse pass. The
   rest is halo copies and messages, which are slow because their data has left the cache. An adjoint

@@ -119,5 +119,4 @@ as long as one again (1.7 s), though fusing and `rustc` together take 5 to 6 tim
 - Coupled, small: kernels are under half. Sums along rows are 6%, and the rest is spread thin.
 - Drifters, large: two ranks have nearly all the work, and every step is repeated, since the planner
   prices fresh pages high.
-- Not tried: sums inside kernels, arrays with a short last axis, touching pages while a job compiles,
-  and the 40 to 80 ms that a small job waits outside its sweeps.
+- Not tried: sums inside kernels, arrays with a short last axis, and touching pages while a job compiles.

@@ -146,6 +146,10 @@ fn drain(address: String, undo: bool, asking: &Asking) -> Result<()> {
     let state = match &machine {
         None => "is not a member",
         Some(machine) if machine.drain.is_none() => "takes jobs",
+        Some(machine) if !machine.up => {
+            "is drained, but was down, so its data could not be copied from it: keep its disk \
+             until `verify` finds three copies of the results that matter"
+        }
         Some(machine) if machine.controller => {
             "is drained, but stays a controller: no other can take its place"
         }
