@@ -115,7 +115,7 @@ kernel to its guarded form, and that second run found the lines written. It now 
 The first mend cleared each line's spare lanes, and was not enough. Random kernels seldom had rings, so we
 added chains of stencils at every width from 2 to 41. One of its first 24 seeds showed the same fault in a ring
 whose stage is wider than its cells. Rings are now zeroed whole, which is less code, and 600 more seeds passed
-at each vector width. Neither fault showed in 60,000 compiled random programs.
+at each vector width. Neither fault showed in some 60,000 compiled random programs.
 
 ## Where the limit is
 

@@ -74,3 +74,19 @@ another number of steps on the tight budget, and 21,572 gave another misfit in a
 In the remaining one, a square underflowed to zero under a root. The engine refused the gradient as
 not finite, and the tape's was NaN too: the suite had been wrong to expect a gradient from every
 program. It now accepts that refusal only when the tape agrees.
+
+## The long run, compiled
+
+A program costs 2.5 s of processor time with a job's flags, and a third of that with `rustc`'s optimiser off, which
+still tests the source that we generate. Every other check was made too. The commits run from `8fbd431` to `d5cd5d5`.
+
+| Programs | `rustc` | Result |
+|---|---|---|
+| 35,712 | as for a job | One wrong gradient |
+| 65,808 | with the optimiser off | One derivative outside the tolerance |
+
+- **Seed 1100407** had an update whose region was empty along a fourth axis. A kernel took it for one of a whole layer.
+- **Seed 7003941** differs from the tape by 1.8e-13 of a derivative, where 1e-13 is allowed. The likely cause, not
+  confirmed, is that the engine takes the slope of `tanh` as `1 - y * y`, which cancels where the tape's form does not.
+- **They missed** two faults in the zeros round a kernel's rings, since these programs seldom have rings. See
+  `kernel-scheduling.md`.

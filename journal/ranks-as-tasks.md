@@ -73,3 +73,6 @@ store a snapshot in the same step, so every thread stood in that queue. One more
 memory from the start, and hands it to the pool. For a quarter of the main grid on 12 threads, under load, two pairs of
 first passes took 16.2 and 8.0 s without it, and 12.4 and 4.1 with it. The price: on a machine with several sockets, a
 snapshot's pages are no longer near the thread that first wrote them. We had no such machine to try.
+
+On the whole main job the first pass then took 10 s longer than a plain run, where it had taken 18, in one run each. Case B,
+whose eight ranks have eight cores, was slower afterwards, on a slower host. Whether this thread is the cause is open.
