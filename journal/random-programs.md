@@ -86,7 +86,7 @@ still tests the source that we generate. Every other check was made too. The com
 | 65,808 | with the optimiser off | One derivative outside the tolerance |
 
 - **Seed 1100407** had an update whose region was empty along a fourth axis. A kernel took it for one of a whole layer.
-- **Seed 7003941** differs from the tape by 1.8e-13 of a derivative, where 1e-13 is allowed. The likely cause, not
-  confirmed, is that the engine takes the slope of `tanh` as `1 - y * y`, which cancels where the tape's form does not.
+- **Seed 7003941** differs from the tape by 1.8e-13 of a derivative, where 1e-13 is allowed. That is the size of rounding, but
+  the cause has not been found.
 - **They missed** two faults in the zeros round a kernel's rings, since these programs seldom have rings. See
   `kernel-scheduling.md`.
