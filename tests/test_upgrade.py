@@ -1,0 +1,107 @@
+"""What users stored with each release opens whole. See `released/record.py` for what that is."""
+
+import fcntl
+import json
+import tarfile
+import tempfile
+from contextlib import contextmanager
+from pathlib import Path
+
+import numpy as np
+import pytest
+from harness import ask, ebbtide, eventually, start
+
+from ebbtide.calibration.logbook import Logbook
+
+RELEASES = sorted(path.parent for path in Path(__file__).parent.glob("released/*/facts.json"))
+
+
+@pytest.fixture(params=RELEASES, ids=lambda release: release.name)
+def facts(request, tmp_path, monkeypatch):
+    """Unpacks what a release stored into the working folder, and gives what it said of it."""
+    with tarfile.open(request.param / "stored.tar.gz") as archive:
+        archive.extractall(tmp_path, filter="data")
+    monkeypatch.chdir(tmp_path)
+    return json.loads((request.param / "facts.json").read_text())
+
+
+@contextmanager
+def running(addresses):
+    """The addresses are in the logs, so tests on one machine take turns at them."""
+    with open(Path(tempfile.gettempdir()) / "ebbtide-released.lock", "a") as turn:
+        fcntl.flock(turn, fcntl.LOCK_EX)
+        nodes = [
+            start("node", cluster="cluster.json", dir=f"node{index}", address=address, threads=1)
+            for index, address in enumerate(addresses)
+        ]
+        try:
+            yield
+        finally:
+            for node in nodes:
+                node.kill()
+                print(node.communicate()[1])
+
+
+def test_a_cluster_keeps_its_results_accounts_and_queue(facts):
+    facts, admin, ada = facts["cluster"], {"cluster": "cluster.json"}, {"cluster": "ada.json"}
+    with running(facts["addresses"]):
+        eventually(lambda: ebbtide("machines", **admin).returncode == 0, "a leader")
+        for saved in facts["saved"]:
+            # Bob reads them because Ada has shared them.
+            found = ask("result", saved["job"], out="out.npz", cluster="bob.json")
+            assert found["checksum"] == saved["checksum"]
+        assert ask("verify", facts["profiled"], **ada)["copies"] >= 2
+        assert ebbtide("result", facts["removed"], out="out.npz", **ada).returncode != 0
+        assert "x is too large" in ebbtide("wait", facts["failed"], **ada).stderr
+        for user in ("eve", "mallory"):
+            refused = ebbtide("status", cluster=f"{user}.json")
+            assert refused.returncode != 0
+            assert "revoked" in refused.stderr
+
+        for name, inputs, model in [
+            ("running", "long.npz", f"{RELEASES[0].with_name('models.py')}:ring"),
+            ("queued", "queued.npz", "ring.ebb"),
+        ]:
+            ask("wait", facts[name]["job"], **ada)
+            ask("result", facts[name]["job"], out="found.npz", **ada)
+            ask("gradient", model, inputs, ranks=3, dir="apart", out="expected.npz")
+            assert_close("found.npz", "expected.npz")
+
+        users = ask("users", **admin)["users"]
+        terms = users["ada"]["terms"]
+        assert (terms["weight"], terms["jobs"], terms["storage_bytes"]) == (3, 7, 2**30)
+        assert users["ada"]["results"] == len(facts["saved"]) + 3
+        assert users["bob"]["terms"]["weight"] == 2
+    assert not list(Path().glob("node*/*.damaged"))
+
+
+def assert_close(found, expected):
+    """The numerics may have changed since. The Rust tests pin the bits."""
+    with np.load(found) as found, np.load(expected) as expected:
+        for name in ("misfit", "gradient_x", "total"):
+            np.testing.assert_allclose(found[name], expected[name], rtol=1e-9)
+
+
+def test_an_embedded_cluster_keeps_its_result_and_a_saved_program_runs(facts):
+    saved = facts["embedded"]["saved"]
+    found = ask("result", saved["job"], out="found.npz", dir="embedded")
+    assert found["checksum"] == saved["checksum"]
+    again = ask("gradient", "ring.ebb", "short.npz", out="again.npz", dir="embedded", fresh=True)
+    assert (again["reused"], again["steps"]) == (False, 8)
+    assert_close("found.npz", "again.npz")
+
+
+def test_a_calibration_goes_on_from_its_logbook(facts):
+    before = facts["embedded"]["calibration"]
+    shelf, name = Path(before["logbook"]).parent, Path(before["logbook"]).name
+    book = Logbook(shelf, name.removeprefix("calibration-"), fresh=False)
+    entries = [book.find(path.stem) for path in book.folder.glob("*.npz")]
+    assert {step["misfit"] for step in before["history"]} <= {entry.misfit for entry in entries}
+
+    # With an empty store, so that only the logbook can know the gradients.
+    options = {"dir": "apart", "logbook": shelf, "iterations": 3, "out": "out.npz"}
+    after = ask("calibrate", "ring.ebb", "short.npz", **options)
+    assert after["misfit"] == pytest.approx(before["misfit"], rel=1e-6)
+    saved = ask("gradient", "ring.ebb", "short.npz", dir="apart", out="out.npz")
+    if saved["job"] == facts["embedded"]["saved"]["job"]:  # The numerics are still the same.
+        assert (after["computed"], after["checksum"]) == (0, before["checksum"])
