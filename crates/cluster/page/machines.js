@@ -36,6 +36,7 @@ function totals(all) {
     ["Controllers up", count(sum((m) => m.controller)), `of ${all.filter((m) => m.controller).length}`],
     ["Cores in use", count(sum((m) => m.used_cores)), `of ${count(sum((m) => m.capacity.cores))}`],
     ["Memory in use", size(sum((m) => m.used_bytes)), `of ${size(sum((m) => m.capacity.memory_bytes))}`],
+    ["Chunks to repair", count(sum((m) => m.backlog.chunks)), `${count(sum((m) => m.backlog.lone_chunks))} with one copy`],
   );
 }
 
@@ -59,6 +60,7 @@ function rows(machines) {
     ["", ".text.wide", (m) => bar([["used", m.used_cores / m.capacity.cores]])],
     ["Cores", ".number", (m) => `${m.used_cores} of ${m.capacity.cores}`],
     ["Memory", ".number.wide", (m) => `${size(m.used_bytes)} of ${size(m.capacity.memory_bytes)}`],
+    ["To repair", ".number.wide", (m) => count(m.backlog.chunks)],
     ["Vectors", ".number.wide", (m) => m.capacity.vectors.toUpperCase()],
   );
 }

@@ -6,7 +6,7 @@ use crate::worker::{Event, Order};
 use crate::{Result, Vectors};
 use async_trait::async_trait;
 use bytes::Bytes;
-use ebbtide_store::Disk;
+use ebbtide_store::{Backlog, Disk};
 use serde::{Deserialize, Serialize};
 use std::io;
 use std::path::PathBuf;
@@ -68,6 +68,8 @@ pub struct Machine {
     pub controller: bool,
     pub leader: bool,
     pub drain: Option<Drain>,
+    /// What it has yet to do, for its part of the store to have all its copies.
+    pub backlog: Backlog,
 }
 
 /// How far the operator has got in taking a machine out of use.

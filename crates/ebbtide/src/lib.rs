@@ -34,8 +34,8 @@ mod progress;
 
 pub use client::{Client, Watch, plan};
 pub use ebbtide_cluster::{
-    Access, Allowance, Capacity, Change, Drain, JobId, Machine, Origin, Terms, Times, Traffic,
-    Usage, Users, Vectors,
+    Access, Allowance, Backlog, Capacity, Change, Drain, JobId, Machine, Origin, Terms, Times,
+    Traffic, Usage, Users, Vectors,
 };
 pub use ebbtide_ir as ir;
 pub use ebbtide_ir::Program;

@@ -7,12 +7,14 @@
 mod blob;
 mod disk;
 mod ranking;
+mod repair;
 mod replicas;
 mod shelf;
 mod upkeep;
 
 pub use blob::{Blob, CHUNK_BYTES, ChunkId, Group, Hash, Home, Sealed};
 pub use disk::{Disk, FileDisk, blocking};
+pub use repair::Backlog;
 pub use replicas::{Copies, Peers, Store};
 pub use shelf::{Reply, Request, Shelf};
 pub use upkeep::{Fate, Upkeep};

@@ -16,7 +16,7 @@ pub enum Request {
     Get(ChunkId),
     /// Reads the chunk, but does not send it.
     Check(ChunkId),
-    List(Group),
+    List(Vec<Group>),
     /// Looks in every group for the first chunk with this name.
     Find(Hash),
 }
@@ -65,7 +65,10 @@ impl Shelf {
             Request::Put(id, sealed) => self.put(id, &sealed).map(|()| Some(Reply::Whole))?,
             Request::Get(id) => found(id, self.get(id)?),
             Request::Check(id) => self.get(id)?.map(|_| Reply::Whole),
-            Request::List(group) => Some(Reply::Listing(self.chunks(group)?)),
+            Request::List(groups) => {
+                let chunks = groups.into_iter().map(|group| self.chunks(group));
+                Some(Reply::Listing(chunks.collect::<Result<Vec<_>>>()?.concat()))
+            }
             Request::Find(name) => {
                 let ids = self.groups()?.into_iter().map(|group| ChunkId::label(group, name));
                 ids.rev().find_map(|id| found(id, self.get(id).ok()?))

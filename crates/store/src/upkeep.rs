@@ -1,17 +1,17 @@
 //! Keeping one node's shelf in order: clean-up, scrubbing and repair.
 
-use crate::{ChunkId, Error, Group, Reply, Request, Result, Shelf, Store};
+use crate::repair::Repair;
+use crate::{Backlog, ChunkId, Error, Group, Result, Shelf, Store};
 use serde::{Deserialize, Serialize};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::Instant;
 
 /// How often every chunk is read, and its other copies are counted again.
 const SCRUB_INTERVAL: Duration = Duration::from_secs(3600);
-/// However large the shelf, a round spends only about so long on each, and the next goes on.
+/// However large the shelf, a round spends only about so long on that, and the next goes on.
 const SCRUBBING: Duration = Duration::from_millis(200);
-const SPREADING: Duration = Duration::from_secs(10);
 
 /// What is to become of a group.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -32,10 +32,9 @@ pub enum Fate {
 pub struct Upkeep {
     shelf: Arc<Shelf>,
     store: Store,
-    /// Groups whose chunks on this shelf were last seen to have all their copies.
-    settled: BTreeSet<Group>,
-    /// The copies that each should have.
-    lasting: BTreeMap<Group, usize>,
+    repair: Repair,
+    /// The groups whose fates need not be asked for again.
+    lasting: BTreeSet<Group>,
     /// The groups that have yet to be read in this scrub, and when it began.
     unscrubbed: Vec<Group>,
     scrubbed: Instant,
@@ -44,61 +43,66 @@ pub struct Upkeep {
 impl Upkeep {
     pub fn new(shelf: Arc<Shelf>, store: Store) -> Self {
         Self {
+            repair: Repair::new(shelf.clone(), store.clone()),
             shelf,
             store,
-            settled: BTreeSet::new(),
-            lasting: BTreeMap::new(),
+            lasting: BTreeSet::new(),
             unscrubbed: Vec::new(),
             scrubbed: Instant::now(),
         }
     }
 
-    /// To be called when a node has come, gone or restarted.
-    pub fn nodes_changed(&mut self) {
-        self.settled.clear();
+    /// To be called with a greater `version` when a node has come, gone, restarted or been drained.
+    pub fn nodes_changed(&mut self, version: u64) {
+        self.repair.nodes_changed(version);
+    }
+
+    /// The version of the nodes since which every chunk here has been seen in all its places.
+    pub fn placed_as_of(&self) -> u64 {
+        self.repair.placed_as_of()
+    }
+
+    pub fn backlog(&self) -> Backlog {
+        self.repair.backlog()
     }
 
     /// The groups on the shelf whose fates must be asked for.
     pub fn unsure(&self) -> Result<Vec<Group>> {
         let mut groups = self.shelf.groups()?;
-        groups.retain(|group| !self.lasting.contains_key(group));
+        groups.retain(|group| !self.lasting.contains(group));
         Ok(groups)
     }
 
-    /// One round over the shelf's groups. What fails is tried again in the next round. Tells whether
-    /// all that is kept has its copies.
-    pub async fn tend(&mut self, fates: &[(Group, Fate)]) -> Result<bool> {
-        self.shelf.clean(fates)?;
-        let mut kept = Vec::new();
+    /// Deletes what is dead, takes in what is to be kept, and scrubs for a moment. What fails is
+    /// tried again in the next round.
+    pub async fn tend(&mut self, fates: &[(Group, Fate)]) -> Result<()> {
         for &(group, fate) in fates {
             match fate {
                 Fate::Open => {}
-                Fate::Kept { copies } => kept.push((group, copies)),
-                Fate::Lasting { copies } => _ = self.lasting.insert(group, copies),
-                Fate::Dead => _ = (self.settled.remove(&group), self.lasting.remove(&group)),
+                Fate::Kept { copies } => self.repair.keep(group, copies),
+                Fate::Lasting { copies } => {
+                    self.repair.keep(group, copies);
+                    self.lasting.insert(group);
+                }
+                Fate::Dead => {
+                    self.repair.forget(group);
+                    self.lasting.remove(&group);
+                }
             }
         }
+        self.shelf.clean(fates)?;
         self.scrub()?;
         for id in self.shelf.take_damaged() {
             if !matches!(self.fetch_again(id).await, Ok(()) | Err(Error::Lost(_))) {
                 self.shelf.note_damaged(id);
             }
         }
-        // The newest are the likeliest to lack a copy.
-        kept.extend(self.lasting.iter().rev().map(|(&group, &copies)| (group, copies)));
-        kept.retain(|(group, _)| !self.settled.contains(group));
-        let (start, mut failed, mut is_tidy) = (Instant::now(), BTreeSet::new(), true);
-        let mut has_gained = false;
-        for (group, copies) in kept {
-            if has_gained && start.elapsed() > SPREADING {
-                return Ok(false);
-            }
-            match self.spread(group, copies, &mut failed).await? {
-                true => has_gained |= self.settled.insert(group),
-                false => is_tidy = false,
-            }
-        }
-        Ok(is_tidy)
+        Ok(())
+    }
+
+    /// Counts and makes copies for a few seconds at most. Tells whether it got anything done.
+    pub async fn repair(&mut self) -> bool {
+        self.repair.take_turn().await
     }
 
     fn scrub(&mut self) -> Result<()> {
@@ -109,7 +113,7 @@ impl Upkeep {
         while start.elapsed() < SCRUBBING
             && let Some(group) = self.unscrubbed.pop()
         {
-            self.settled.remove(&group);
+            self.repair.count_again(group);
             for id in self.shelf.chunks(group)? {
                 self.shelf.get(id)?;
             }
@@ -120,55 +124,6 @@ impl Upkeep {
     async fn fetch_again(&self, id: ChunkId) -> Result<()> {
         let (payload, hash) = self.store.get_chunk(id).await?;
         self.shelf.put(id, &id.seal(payload, hash))
-    }
-
-    /// Sends this shelf's chunks to the nodes that should have them and do not, passing over those
-    /// that have `failed` in this round. Tells whether every chunk now has its copies.
-    async fn spread(
-        &self,
-        group: Group,
-        copies: usize,
-        failed: &mut BTreeSet<String>,
-    ) -> Result<bool> {
-        let mut listings = BTreeMap::new();
-        let mut complete = true;
-        for id in self.shelf.chunks(group)? {
-            let nodes = self.store.ranked(id);
-            let mut lacking = copies.min(nodes.len());
-            for node in nodes {
-                if lacking == 0 || failed.contains(&node) {
-                    continue;
-                }
-                match self.supply(&node, id, &mut listings).await {
-                    Ok(()) => lacking -= 1,
-                    Err(Error::Lost(_)) => break,
-                    Err(_) => _ = failed.insert(node),
-                }
-            }
-            complete &= lacking == 0;
-        }
-        Ok(complete)
-    }
-
-    async fn supply(
-        &self,
-        node: &str,
-        id: ChunkId,
-        listings: &mut BTreeMap<String, BTreeSet<ChunkId>>,
-    ) -> Result<()> {
-        let peers = &self.store.peers;
-        if !listings.contains_key(node) {
-            let held = match peers.ask(node, Request::List(id.group)).await? {
-                Reply::Listing(held) => held,
-                _ => Vec::new(),
-            };
-            listings.insert(node.to_owned(), held.into_iter().collect());
-        }
-        if !listings[node].contains(&id) {
-            let sealed = self.shelf.get(id)?.ok_or_else(|| Error::Lost(id.path()))?;
-            peers.ask(node, Request::Put(id, sealed)).await?;
-        }
-        Ok(())
     }
 }
 

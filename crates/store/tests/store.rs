@@ -18,6 +18,8 @@ struct Nodes {
     down: Mutex<BTreeSet<usize>>,
     /// Thought to be up, but never answers.
     paused: Mutex<Option<usize>>,
+    /// How long each request takes.
+    delay: Mutex<Duration>,
 }
 
 #[async_trait]
@@ -32,6 +34,8 @@ impl Peers for Nodes {
         if *self.paused.lock().unwrap() == Some(node) {
             std::future::pending::<()>().await;
         }
+        let delay = *self.delay.lock().unwrap();
+        tokio::time::sleep(delay).await;
         self.shelves[node].serve_peer(request)
     }
 }
@@ -41,7 +45,8 @@ impl Nodes {
         let root = tempfile::tempdir().unwrap();
         let disk = |n: usize| Arc::new(FileDisk::open(&root.path().join(n.to_string())).unwrap());
         let shelves = (0..count).map(|n| Arc::new(Shelf::new(disk(n), n.to_string()))).collect();
-        Arc::new(Self { root, shelves, down: Mutex::default(), paused: Mutex::default() })
+        let (down, paused, delay) = Default::default();
+        Arc::new(Self { root, shelves, down, paused, delay })
     }
 
     fn store(self: &Arc<Self>, node: usize) -> Store {
@@ -50,6 +55,12 @@ impl Nodes {
 
     fn upkeep(self: &Arc<Self>, node: usize) -> Upkeep {
         Upkeep::new(self.shelves[node].clone(), self.store(node))
+    }
+
+    async fn repair(self: &Arc<Self>, node: usize, fates: &[(Group, Fate)]) {
+        let mut upkeep = self.upkeep(node);
+        upkeep.tend(fates).await.unwrap();
+        upkeep.repair().await;
     }
 
     fn files(&self, node: usize) -> Vec<PathBuf> {
@@ -132,9 +143,36 @@ async fn repair_replaces_a_lost_nodes_copies() {
     nodes.down.lock().unwrap().insert(3);
     assert_eq!(nodes.store(0).copies(blob.chunks(), 3).await, 2);
     for node in 0..3 {
-        nodes.upkeep(node).tend(KEPT).await.unwrap();
+        nodes.repair(node, KEPT).await;
     }
     assert_eq!(nodes.store(0).copies(blob.chunks(), 3).await, 3);
+}
+
+#[tokio::test(start_paused = true)]
+async fn repair_takes_the_rarest_first_and_ends_though_the_nodes_change_at_every_turn() {
+    let (nodes, mut fates) = (Nodes::new(3), Vec::new());
+    // Node 0 has them all. Every third has no other copy, and the rest have one.
+    for lease in 0..300 {
+        let (group, copies) = (Group { lease, serial: 0 }, if lease % 3 == 0 { 1 } else { 2 });
+        *nodes.down.lock().unwrap() = (copies..3).collect();
+        let copies = Copies { required: copies, wanted: copies };
+        nodes.store(0).put(group, content(1), copies).await.unwrap();
+        fates.push((group, Fate::Lasting { copies: 3 }));
+    }
+    nodes.down.lock().unwrap().clear();
+    *nodes.delay.lock().unwrap() = Duration::from_millis(300);
+    let mut upkeep = nodes.upkeep(0);
+    upkeep.tend(&fates).await.unwrap();
+    assert_eq!(upkeep.backlog(), Backlog { uncounted: 300, chunks: 0, lone_chunks: 0 });
+    for version in 10..20 {
+        upkeep.nodes_changed(version);
+        upkeep.repair().await;
+        let Backlog { chunks, lone_chunks, .. } = upkeep.backlog();
+        assert!(lone_chunks == 0 || chunks == 300, "a third copy came before a second");
+        assert!(version > 10 || (1..100).contains(&lone_chunks));
+        assert_eq!(upkeep.placed_as_of() >= 10, chunks == 0);
+    }
+    assert_eq!([1, 2].map(|node| nodes.files(node).len()), [300, 300]);
 }
 
 #[tokio::test(start_paused = true)]
@@ -168,7 +206,7 @@ async fn a_blob_that_is_put_here_stays_with_its_writer_and_one_neighbour() {
     for lost in first {
         nodes.down.lock().unwrap().insert(lost);
         for node in holders().into_iter().filter(|&node| node != lost) {
-            nodes.upkeep(node).tend(&[(GROUP, Fate::Kept { copies: 2 })]).await.unwrap();
+            nodes.repair(node, &[(GROUP, Fate::Kept { copies: 2 })]).await;
         }
     }
     assert_eq!(holders().len(), 4);

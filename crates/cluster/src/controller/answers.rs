@@ -14,7 +14,7 @@ use crate::{
 };
 use bytes::Bytes;
 use ebbtide_runtime::Progress;
-use ebbtide_store::{Blob, Group};
+use ebbtide_store::{Backlog, Blob, Group};
 use openraft::async_runtime::WatchReceiver;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -71,12 +71,19 @@ pub struct Beat {
     /// Whether the node wants to stop, and so to be given no more work.
     pub leaving: bool,
     pub roster_stamp: Stamp,
-    /// That of the latest roster under which it has seen all its chunks in their places.
-    pub tidy_stamp: Stamp,
+    pub shelving: Shelving,
     /// The epochs that it takes part in, with the headway of those that it leads.
     pub epochs: BTreeMap<Stamp, Option<Headway>>,
     pub round_trip: Option<Duration>,
     pub hold: Duration,
+}
+
+/// How a node's part of the store stands.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Shelving {
+    /// That of the latest roster since which it has seen all its chunks in their places.
+    pub tidy_stamp: Stamp,
+    pub backlog: Backlog,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -192,6 +199,7 @@ impl Controller {
                 };
                 let machine = |member: &Member| Machine {
                     drain: drain(member),
+                    backlog: hearsay.backlog(member),
                     address: member.address.clone(),
                     capacity: member.capacity,
                     used_cores: busy.get(&member.boot).map_or(0, |used| used.0),

@@ -20,7 +20,7 @@ mod silence;
 #[cfg(test)]
 mod tests;
 
-pub use answers::{Ask, Beat, Charge, Duty, Headway, View};
+pub use answers::{Ask, Beat, Charge, Duty, Headway, Shelving, View};
 pub use log::Log;
 pub use looks::{Filter, Look};
 pub use placement::{PROCESS_BYTES, overhead_bytes};

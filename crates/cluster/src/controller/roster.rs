@@ -11,6 +11,8 @@ const CHANGES_KEPT: usize = 1024;
 #[derive(Clone, Debug, Default)]
 pub struct Roster {
     pub stamp: Stamp,
+    /// The stamp with which the places of chunks last changed: by a member, or by a drain.
+    pub places_stamp: Stamp,
     /// In the order of their ids.
     pub members: Vec<Member>,
     pub notices: Notices,
@@ -36,6 +38,10 @@ pub struct Rosters {
 
 impl Roster {
     pub fn amend(&mut self, Amendment { stamp, outdated, members, notices }: Amendment) {
+        let has_same_members = outdated.as_ref().is_some_and(BTreeSet::is_empty);
+        if !has_same_members || notices.drained != self.notices.drained {
+            self.places_stamp = stamp;
+        }
         self.members
             .retain(|member| outdated.as_ref().is_some_and(|ids| !ids.contains(&member.id)));
         self.members.extend(members);

@@ -7,9 +7,10 @@ use super::placement::{Offer, Placing, take};
 use super::queue::Queue;
 use super::raft::{Raft, Vote};
 use super::silence::{DOUBTFUL, DOWN, Silences, TICK, Ticks};
-use super::{Beat, Controller, Headway, with_quorum};
+use super::{Beat, Controller, Headway, Shelving, with_quorum};
 use crate::metrics::METRICS;
 use crate::{Error, JobId};
+use ebbtide_store::Backlog;
 use openraft::async_runtime::WatchReceiver;
 use openraft::{BasicNode, ChangeMembers};
 use std::borrow::Cow;
@@ -49,8 +50,7 @@ pub struct Hearsay {
     /// How many machines were up when a job gave up waiting for more. While that lasts, later jobs
     /// do not wait, or each gradient of a calibration would.
     settled_for: Option<usize>,
-    /// The members, by their stamp, as of which each node has seen all its chunks in their places.
-    tidy: BTreeMap<Boot, Stamp>,
+    shelving: BTreeMap<Boot, Shelving>,
     pub queue: Queue,
     pub searches: super::archive::Searches,
     pub headway: BTreeMap<Stamp, Headway>,
@@ -68,7 +68,7 @@ impl Hearsay {
         let was_fit = self.is_fit(beat.member.boot);
         self.silences.hear(beat);
         self.round_trips.extend(beat.round_trip.map(|time| (beat.member.boot, time)));
-        self.tidy.insert(beat.member.boot, beat.tidy_stamp);
+        self.shelving.insert(beat.member.boot, beat.shelving);
         self.leaving.extend(beat.leaving.then_some(beat.member.boot));
         self.headway.extend(beat.epochs.iter().filter_map(|(&id, way)| Some((id, way.clone()?))));
         !was_fit
@@ -85,7 +85,12 @@ impl Hearsay {
 
     /// Whether the node has seen to its chunks' other copies since then.
     pub fn is_tidy(&self, boot: Boot, since: Stamp) -> bool {
-        self.tidy.get(&boot).is_some_and(|&stamp| stamp >= since)
+        self.shelving.get(&boot).is_some_and(|shelving| shelving.tidy_stamp >= since)
+    }
+
+    pub fn backlog(&self, member: &Member) -> Backlog {
+        let shelving = self.shelving.get(&member.boot).filter(|_| member.down_since.is_none());
+        shelving.map(|shelving| shelving.backlog).unwrap_or_default()
     }
 
     fn is_fit(&self, boot: Boot) -> bool {

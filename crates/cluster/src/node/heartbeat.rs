@@ -2,13 +2,12 @@
 
 use super::crew::Crew;
 use super::{Node, Request};
-use crate::controller::{Ask, Beat, Controller, Duty, Survey, Testimony, View};
+use crate::controller::{Ask, Beat, Controller, Duty, Shelving, Survey, Testimony, View};
 use crate::{Error, Result, crowd};
 use futures::future::{join_all, select_ok};
 use serde::de::DeserializeOwned;
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -40,10 +39,9 @@ impl Node {
                     member: self.me.clone(),
                     leaving: *self.leaving.borrow(),
                     roster_stamp: known.roster.stamp,
-                    tidy_stamp: if self.shared_disk {
-                        u64::MAX
-                    } else {
-                        self.tidy_stamp.load(Relaxed)
+                    shelving: match self.shared_disk {
+                        true => Shelving { tidy_stamp: u64::MAX, ..Shelving::default() },
+                        false => *self.shelving.lock().unwrap(),
                     },
                     epochs: epochs.collect(),
                     round_trip: self.host.round_trip(),

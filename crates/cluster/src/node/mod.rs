@@ -20,15 +20,14 @@ mod upkeep;
 pub(crate) use calls::{Calls, Request};
 
 use crate::controller::ledger::{Member, Stamp};
-use crate::controller::{Controller, Memento, Roster, Testimony, View};
+use crate::controller::{Controller, Memento, Roster, Shelving, Testimony, View};
 use crate::metrics::METRICS;
 use crate::{Error, Host, Result, Setup, crowd, wire};
 use bytes::Bytes;
 use crew::Crew;
 use ebbtide_store::{Copies, Disk, Shelf, Store};
 use std::collections::BTreeMap;
-use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 use tokio::sync::watch;
 use tokio::time::sleep;
@@ -49,8 +48,7 @@ pub struct Node {
     leader: watch::Sender<Option<String>>,
     known: watch::Sender<Known>,
     leaving: watch::Sender<bool>,
-    /// That of the latest roster under which all its chunks had their other copies in place.
-    tidy_stamp: AtomicU64,
+    shelving: Mutex<Shelving>,
     prepared: preparation::PreparedJobs,
     inputs: inputs::Files,
     caches: caches::Caches,
@@ -86,7 +84,7 @@ impl Node {
                 known: watch::Sender::new(Known { memento, ..Known::default() }),
                 leader: watch::Sender::default(),
                 leaving: watch::Sender::new(false),
-                tidy_stamp: AtomicU64::new(0),
+                shelving: Mutex::default(),
                 prepared: Default::default(),
                 inputs: Default::default(),
                 caches: Default::default(),

@@ -2,7 +2,7 @@
 
 use super::Node;
 use crate::metrics::Readings;
-use ebbtide_store::blocking;
+use ebbtide_store::{Backlog, blocking};
 use std::sync::atomic::Ordering::Relaxed;
 
 impl Node {
@@ -18,6 +18,14 @@ impl Node {
         readings.level("node_jobs", "The jobs that have a part on this node", epochs as f64);
         if let Ok(bytes) = blocking(|| self.disk.free_bytes()) {
             readings.level("store_free_bytes", "On this node's disk", bytes as f64);
+        }
+        let Backlog { uncounted, chunks, lone_chunks } = self.shelving.lock().unwrap().backlog;
+        for (name, help, count) in [
+            ("repair_uncounted", "Stored things whose copies it has yet to count", uncounted),
+            ("repair_chunks", "Chunks that it has yet to send to another node", chunks),
+            ("repair_lone_chunks", "Those of them that have no other copy", lone_chunks),
+        ] {
+            readings.level(name, help, count as f64);
         }
         let tally = &self.shelf.tally;
         for (name, help, count) in [

@@ -2,13 +2,12 @@
 
 use super::Node;
 use crate::Result;
-use crate::controller::Ask;
 use crate::controller::ledger::Stamp;
+use crate::controller::{Ask, Shelving};
 use ebbtide_store::{Fate, Group, Upkeep};
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep_until};
 
 const INTERVAL: Duration = Duration::from_secs(2);
 /// Listing years of results takes a while, so the rests grow to this many times as long.
@@ -17,28 +16,39 @@ const REST_A_LISTING: u32 = 30;
 impl Node {
     pub(super) async fn keep_shelf(self: Arc<Self>) {
         let mut upkeep = Upkeep::new(self.shelf.clone(), self.store.clone());
-        let (mut roster_stamp, mut heard) = (0, 0);
+        let (mut members_stamp, mut heard) = (0, 0);
         self.joined().await;
         loop {
-            let stamp = self.known.borrow().roster.stamp;
-            if std::mem::replace(&mut roster_stamp, stamp) != stamp {
-                upkeep.nodes_changed();
-            }
             let start = Instant::now();
             let unsure = upkeep.unsure();
             let rest = (INTERVAL * self.slack()).max(REST_A_LISTING * start.elapsed());
+            // A drain is not over until what came before it has been listed.
+            let mut listed_under = None;
             if let Ok(unsure) = unsure
                 && let Ok((fates, as_of)) = self.fates(unsure, heard).await
             {
+                listed_under = Some(members_stamp);
                 match upkeep.tend(&fates).await {
-                    Ok(is_tidy) => {
-                        heard = as_of;
-                        self.tidy_stamp.fetch_max(if is_tidy { stamp } else { 0 }, Relaxed);
-                    }
+                    Ok(()) => heard = as_of,
                     Err(error) => tracing::warn!(event = "upkeep_failed", reason = %error),
                 }
             }
-            sleep(rest).await;
+            // Repair needs no leader, and rests only when it can do no more.
+            let end = Instant::now() + rest;
+            while Instant::now() < end {
+                let stamp = self.known.borrow().roster.places_stamp;
+                if std::mem::replace(&mut members_stamp, stamp) != stamp {
+                    upkeep.nodes_changed(stamp);
+                }
+                let is_busy = upkeep.repair().await;
+                let placed = listed_under.map_or(0, |stamp| upkeep.placed_as_of().min(stamp));
+                let backlog = upkeep.backlog();
+                let tidy_stamp = placed.max(self.shelving.lock().unwrap().tidy_stamp);
+                *self.shelving.lock().unwrap() = Shelving { tidy_stamp, backlog };
+                if !is_busy {
+                    sleep_until(end).await;
+                }
+            }
         }
     }
 

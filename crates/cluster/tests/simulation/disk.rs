@@ -104,7 +104,8 @@ impl ebbtide_store::Disk for Disk {
     fn list(&self, folder: &str) -> io::Result<Vec<String>> {
         let prefix = if folder.is_empty() { String::new() } else { format!("{folder}/") };
         let state = self.state();
-        let inside = state.contents.files.keys().filter_map(|path| path.strip_prefix(&prefix));
+        let from = state.contents.files.range(prefix.clone()..);
+        let inside = from.map_while(|(path, _)| path.strip_prefix(&prefix));
         let names: BTreeSet<_> = inside.filter_map(|path| path.split('/').next()).collect();
         Ok(names.into_iter().map(String::from).collect())
     }

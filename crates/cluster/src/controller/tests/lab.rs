@@ -161,7 +161,7 @@ impl Lab {
                 member: member.clone(),
                 leaving: false,
                 roster_stamp: 0,
-                tidy_stamp: 0,
+                shelving: Default::default(),
                 epochs: Default::default(),
                 round_trip: None,
                 hold: Duration::ZERO,

@@ -1,15 +1,16 @@
 //! The commands with which a cluster is shared: the operator's, and users' for their own results.
 
 use crate::arguments::Asking;
-use crate::clusters::connect;
+use crate::clusters::{connect, repair};
 use crate::output::print;
 use ebbtide::{Access, Allowance, Change, Client, Drain, JobId, Result, Terms, Usage};
 use ebbtide_schedule::Size;
 use serde_json::json;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 const NO_LIMIT: &str = "none";
 const POLL: Duration = Duration::from_millis(250);
+const NEWS_INTERVAL: Duration = Duration::from_secs(5);
 const DAY_S: u64 = 24 * 3600;
 
 #[derive(clap::Subcommand)]
@@ -136,9 +137,15 @@ fn drain(address: String, undo: bool, asking: &Asking) -> Result<()> {
     if !undo {
         eprintln!("draining {address}; it goes on if this command is interrupted");
     }
+    let mut told = Instant::now();
     let machine = loop {
         match client.machines()?.into_iter().find(|machine| machine.address == address) {
-            Some(machine) if machine.drain == Some(Drain::Draining) => {}
+            Some(machine) if machine.drain == Some(Drain::Draining) => {
+                if let Some(news) = repair([&machine]).filter(|_| told.elapsed() > NEWS_INTERVAL) {
+                    eprintln!("{news}");
+                    told = Instant::now();
+                }
+            }
             machine => break machine,
         }
         std::thread::sleep(POLL);
@@ -148,7 +155,8 @@ fn drain(address: String, undo: bool, asking: &Asking) -> Result<()> {
         Some(machine) if machine.drain.is_none() => "takes jobs",
         Some(machine) if !machine.up => {
             "is drained, but was down, so its data could not be copied from it: keep its disk \
-             until `verify` finds three copies of the results that matter"
+             until `machines` shows nothing to repair, and `verify` finds three copies of the \
+             results that matter"
         }
         Some(machine) if machine.controller => {
             "is drained, but stays a controller: no other can take its place"

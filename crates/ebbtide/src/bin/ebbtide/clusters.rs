@@ -2,7 +2,7 @@
 
 use crate::arguments::Asking;
 use crate::output::print;
-use ebbtide::{Client, Drain, Error, Machine, Result};
+use ebbtide::{Backlog, Client, Drain, Error, Machine, Result};
 use ebbtide_schedule::Size;
 use serde_json::json;
 use std::num::NonZeroUsize;
@@ -53,6 +53,18 @@ pub fn machines(asking: &Asking) -> Result<()> {
             (capacity.cores, Size(capacity.memory_bytes), capacity.vectors);
         format!("{address:24} {state:8}  {role:10} {cores:4} cores {memory:>10}  {vectors:?}")
     };
-    let text = Vec::from_iter(machines.iter().map(line)).join("\n");
+    let text = Vec::from_iter(machines.iter().map(line).chain(repair(&machines))).join("\n");
     print(asking.json, text, json!({ "machines": machines }))
+}
+
+/// What these machines have yet to repair, if anything.
+pub fn repair<'a>(machines: impl IntoIterator<Item = &'a Machine>) -> Option<String> {
+    let backlog: Backlog = machines.into_iter().map(|machine| machine.backlog).sum();
+    let Backlog { uncounted, chunks, lone_chunks } = backlog;
+    (backlog != Backlog::default()).then(|| {
+        format!(
+            "repair: {chunks} chunks to send, {lone_chunks} of them with no other copy; \
+             {uncounted} stored items to check"
+        )
+    })
 }

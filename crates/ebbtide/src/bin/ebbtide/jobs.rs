@@ -1,7 +1,7 @@
 //! The commands for jobs that outlive their clients.
 
 use crate::arguments::{Asking, Job};
-use crate::clusters::connect;
+use crate::clusters::{connect, repair};
 use crate::output::{Destination, print, print_outcome};
 use crate::run;
 use ebbtide::{JobId, Progress, Result};
@@ -24,6 +24,9 @@ pub fn status(id: Option<JobId>, asking: &Asking) -> Result<()> {
     }
     let jobs = client.jobs()?;
     let text = if jobs.is_empty() { "no jobs".to_owned() } else { table(&jobs) };
+    if let Some(news) = repair(&client.machines()?) {
+        eprintln!("{news}");
+    }
     print(asking.json, text, json!({ "jobs": jobs }))
 }
 

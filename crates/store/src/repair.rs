@@ -1,0 +1,292 @@
+//! Giving the chunks of one shelf their other copies.
+//!
+//! Repair takes turns at two things. It counts the copies of the groups that were counted longest
+//! ago, and it copies the chunks that have the fewest. A change of the nodes makes every count stale
+//! but forgets none, so however often they change, both go on from where they were.
+
+use crate::{ChunkId, Error, Group, Hash, Reply, Request, Result, Shelf, Store, blocking};
+use futures::stream::{self, StreamExt};
+use serde::{Deserialize, Serialize};
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+use tokio::time::Instant;
+
+/// No more is begun after this long in one turn.
+const TURN: Duration = Duration::from_secs(1);
+const GROUPS_COUNTED_AT_ONCE: usize = 256;
+/// The copies are counted again after this many, since the other holders are at work too.
+const CHUNKS_IN_A_BATCH: usize = 64;
+const REQUESTS_AT_ONCE: usize = 16;
+/// A chunk that is out of place may have copies on this many of the next nodes.
+const FORMER_HOLDERS: usize = 3;
+
+/// What one node has yet to do.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Backlog {
+    /// Results, inputs and checkpoints whose copies have not been counted since the nodes changed.
+    pub uncounted: u64,
+    /// Chunks that are yet to be sent to a node which should have them.
+    pub chunks: u64,
+    /// Those of them that have no other copy.
+    pub lone_chunks: u64,
+}
+
+impl std::iter::Sum for Backlog {
+    fn sum<I: Iterator<Item = Self>>(backlogs: I) -> Self {
+        backlogs.fold(Self::default(), |all, one| Self {
+            uncounted: all.uncounted + one.uncounted,
+            chunks: all.chunks + one.chunks,
+            lone_chunks: all.lone_chunks + one.lone_chunks,
+        })
+    }
+}
+
+pub(crate) struct Repair {
+    shelf: Arc<Shelf>,
+    store: Store,
+    /// Grows whenever the nodes change.
+    version: u64,
+    groups: BTreeMap<Group, Standing>,
+    /// Until when each node that has failed is passed over.
+    shunned: Mutex<BTreeMap<String, Instant>>,
+}
+
+#[derive(Default)]
+struct Standing {
+    wanted: usize,
+    /// The versions under which it was last counted, and last had all its copies in place.
+    counted: u64,
+    placed: u64,
+    /// Its chunks that are out of place, and the fewest copies that any of them has.
+    chunks: u32,
+    lone_chunks: u32,
+    copies: usize,
+    /// Batches since it was last in place. What cannot be copied must not hold up what can.
+    tries: u32,
+}
+
+/// A chunk that is not yet on all the nodes that should have it.
+struct Want {
+    id: ChunkId,
+    copies: usize,
+    /// How many more copies it should have, and the nodes that lack it, best first.
+    lacking: usize,
+    takers: Vec<String>,
+}
+
+/// What each node has of the groups that it was asked about.
+type Listings = BTreeMap<String, BTreeSet<ChunkId>>;
+
+impl Repair {
+    pub fn new(shelf: Arc<Shelf>, store: Store) -> Self {
+        Self { shelf, store, version: 1, groups: BTreeMap::new(), shunned: Mutex::default() }
+    }
+
+    pub fn nodes_changed(&mut self, version: u64) {
+        self.version = version.max(self.version + 1);
+        self.shunned.lock().unwrap().clear();
+    }
+
+    pub fn keep(&mut self, group: Group, copies: usize) {
+        let standing = self.groups.entry(group).or_default();
+        if std::mem::replace(&mut standing.wanted, copies) != copies {
+            standing.counted = 0;
+        }
+    }
+
+    pub fn forget(&mut self, group: Group) {
+        self.groups.remove(&group);
+    }
+
+    pub fn count_again(&mut self, group: Group) {
+        if let Some(standing) = self.groups.get_mut(&group) {
+            standing.counted = standing.counted.min(self.version - 1);
+        }
+    }
+
+    pub fn placed_as_of(&self) -> u64 {
+        self.groups.values().map(|standing| standing.placed).min().unwrap_or(self.version)
+    }
+
+    pub fn backlog(&self) -> Backlog {
+        let backlog = |standing: &Standing| Backlog {
+            uncounted: u64::from(standing.counted < self.version),
+            chunks: standing.chunks.into(),
+            lone_chunks: standing.lone_chunks.into(),
+        };
+        self.groups.values().map(backlog).sum()
+    }
+
+    /// Tells whether it got anything done.
+    pub async fn take_turn(&mut self) -> bool {
+        self.count_stalest().await | self.copy_rarest().await
+    }
+
+    async fn count_stalest(&mut self) -> bool {
+        let stale = self.groups.iter().filter(|(_, standing)| standing.counted < self.version);
+        let mut stale = Vec::from_iter(stale.map(|(&group, standing)| (standing.counted, group)));
+        stale.sort_unstable();
+        let end = Instant::now() + TURN;
+        for batch in stale.chunks(GROUPS_COUNTED_AT_ONCE) {
+            self.count(batch.iter().map(|&(_, group)| group).collect()).await;
+            if Instant::now() >= end {
+                break;
+            }
+        }
+        !stale.is_empty()
+    }
+
+    async fn copy_rarest(&mut self) -> bool {
+        let short = self.groups.iter().filter(|(_, standing)| standing.chunks > 0);
+        // Each holder has an order of its own, so that two seldom send the same chunk.
+        let lot = |group: Group| Hash::of((group.folder() + &self.store.me).as_bytes());
+        let mut queue: Vec<_> =
+            short.map(|(&g, s)| (s.copies, s.tries, Reverse(s.wanted), lot(g), g)).collect();
+        queue.sort_unstable();
+        let (end, mut has_copied) = (Instant::now() + TURN, false);
+        for equals in Vec::from_iter(queue.chunk_by(|a, b| a.0 == b.0)) {
+            let mut groups =
+                Vec::from_iter(equals.iter().map(|entry| entry.4)).into_iter().peekable();
+            while groups.peek().is_some() && Instant::now() < end {
+                let (mut batch, mut chunks) = (Vec::new(), 0);
+                while let Some(group) = groups.next_if(|_| chunks < CHUNKS_IN_A_BATCH) {
+                    chunks += self.groups[&group].chunks as usize;
+                    batch.push(group);
+                }
+                has_copied |= self.copy(batch).await;
+            }
+        }
+        has_copied
+    }
+
+    /// Gives the groups' chunks one more copy each, and tells whether it made any.
+    async fn copy(&mut self, groups: Vec<Group>) -> bool {
+        let mut wants = self.count(groups.clone()).await;
+        wants.sort_by_key(|want| want.copies);
+        let sends: Vec<_> = wants.iter_mut().map(|want| self.send(want)).collect();
+        let sent: Vec<_> = stream::iter(sends).buffer_unordered(REQUESTS_AT_ONCE).collect().await;
+        // A group that could not be listed has no wants, and yet is not in place.
+        let touched = BTreeSet::from_iter(wants.iter().map(|want| want.id.group));
+        for group in groups {
+            self.standing(group).tries += 1;
+        }
+        wants.retain(|want| want.lacking > 0);
+        self.note(touched, &wants);
+        sent.contains(&true)
+    }
+
+    async fn send(&self, want: &mut Want) -> bool {
+        let Ok(Some(sealed)) = self.shelf.get(want.id) else { return false };
+        for node in &want.takers {
+            if self.ask(node, Request::Put(want.id, sealed.clone())).await.is_ok() {
+                (want.copies, want.lacking) = (want.copies + 1, want.lacking - 1);
+                return true;
+            }
+        }
+        false
+    }
+
+    /// Asks the nodes that should have the groups' chunks, and gives those that any lacks.
+    async fn count(&mut self, groups: Vec<Group>) -> Vec<Want> {
+        let (mut listed, mut chunks) = (Vec::new(), Vec::new());
+        for group in groups {
+            let version = self.version;
+            let (ids, standing) = (self.shelf.chunks(group), self.standing(group));
+            standing.counted = version;
+            let Ok(ids) = ids else {
+                standing.chunks = standing.chunks.max(1);
+                continue;
+            };
+            let wanted = standing.wanted;
+            listed.push(group);
+            chunks.extend(ids.into_iter().map(|id| {
+                let nodes = blocking(|| self.store.ranked(id));
+                (id, wanted.min(nodes.len()), nodes)
+            }));
+        }
+        let mut listings = Listings::new();
+        let usual = chunks.iter().map(|(id, wanted, nodes)| (id.group, &nodes[..*wanted]));
+        self.list(usual.collect(), &mut listings).await;
+        let has = |listings: &Listings, node: &String, id: &ChunkId| {
+            *node == self.store.me || listings.get(node).is_some_and(|held| held.contains(id))
+        };
+        chunks
+            .retain(|(id, wanted, nodes)| !nodes[..*wanted].iter().all(|n| has(&listings, n, id)));
+
+        // Only now, so that a large cluster in which nothing is amiss calls none but neighbours.
+        let next = chunks.iter().map(|(id, wanted, nodes)| {
+            (id.group, &nodes[*wanted..nodes.len().min(wanted + FORMER_HOLDERS)])
+        });
+        self.list(next.collect(), &mut listings).await;
+        let want = |(id, wanted, mut nodes): (ChunkId, usize, Vec<String>)| {
+            let copies = nodes.iter().filter(|node| has(&listings, node, &id)).count();
+            // The next node stands in for one that fails.
+            nodes.retain(|node| !self.is_shunned(node));
+            let in_place = nodes.iter().take(wanted).filter(|node| has(&listings, node, &id));
+            let lacking = wanted - in_place.count();
+            nodes.retain(|node| !has(&listings, node, &id));
+            (lacking > 0).then_some(Want { id, copies, lacking, takers: nodes })
+        };
+        let wants: Vec<_> = chunks.into_iter().filter_map(want).collect();
+        self.note(listed, &wants);
+        wants
+    }
+
+    /// One request to each node, however many groups it is asked about.
+    async fn list(&self, questions: Vec<(Group, &[String])>, listings: &mut Listings) {
+        let mut by_node = BTreeMap::<&String, BTreeSet<Group>>::new();
+        for (group, nodes) in questions {
+            for node in nodes.iter().filter(|node| **node != self.store.me) {
+                by_node.entry(node).or_default().insert(group);
+            }
+        }
+        let asks = by_node.into_iter().map(|(node, groups)| async move {
+            (node, self.ask(node, Request::List(groups.into_iter().collect())).await)
+        });
+        let mut replies = stream::iter(Vec::from_iter(asks)).buffer_unordered(REQUESTS_AT_ONCE);
+        while let Some((node, reply)) = replies.next().await {
+            if let Ok(Reply::Listing(held)) = reply {
+                listings.entry(node.clone()).or_default().extend(held);
+            }
+        }
+    }
+
+    /// A node that fails is passed over for longer than its failure took, so that one which hangs
+    /// leaves time for the others.
+    async fn ask(&self, node: &str, request: Request) -> Result<Reply> {
+        if self.is_shunned(node) {
+            return Err(Error::Unavailable(format!("node {node} has just failed")));
+        }
+        let asked = Instant::now();
+        self.store.peers.ask(node, request).await.inspect_err(|_| {
+            let until = Instant::now() + asked.elapsed() + 2 * TURN;
+            self.shunned.lock().unwrap().insert(node.into(), until);
+        })
+    }
+
+    fn is_shunned(&self, node: &str) -> bool {
+        self.shunned.lock().unwrap().get(node).is_some_and(|&until| Instant::now() < until)
+    }
+
+    /// `wants` are all that these groups have.
+    fn note(&mut self, groups: impl IntoIterator<Item = Group>, wants: &[Want]) {
+        let mut copies = BTreeMap::<_, Vec<_>>::new();
+        wants.iter().for_each(|want| copies.entry(want.id.group).or_default().push(want.copies));
+        for group in groups {
+            let (copies, version) = (copies.remove(&group).unwrap_or_default(), self.version);
+            let standing = self.standing(group);
+            standing.chunks = copies.len() as u32;
+            standing.lone_chunks = copies.iter().filter(|&&copies| copies == 1).count() as u32;
+            match copies.into_iter().min() {
+                Some(fewest) => standing.copies = fewest,
+                None => (standing.placed, standing.tries) = (version, 0),
+            }
+        }
+    }
+
+    fn standing(&mut self, group: Group) -> &mut Standing {
+        self.groups.get_mut(&group).expect("no group is forgotten during a turn")
+    }
+}
