@@ -1,11 +1,13 @@
 //! Random stencils, cut and compiled for every vector width, against the plain interpreter.
 
 mod generate;
+mod steps;
 
 use ebbtide_ir::*;
 use ebbtide_kernels::{Isa, Library, Verdict, fuse};
 use fastrand::Rng;
 use generate::{chain, stencil};
+use steps::steps;
 
 fn sweeps(mut b: Builder, results: &[Value]) -> Sweeps {
     let first = b.close(results).unwrap();
@@ -76,9 +78,23 @@ fn isas() -> impl Iterator<Item = Isa> {
 
 type Generator = fn(u64, [usize; 2], bool) -> Sweeps;
 
-fn compare(generate: Generator, sizes: fn(u64) -> Vec<[usize; 2]>, scaled: bool) {
-    let sized = |seed| sizes(seed).into_iter().map(move |size| (seed, size));
-    let cases: Vec<_> = seeds().flat_map(sized).collect();
+type Sizes = fn(u64) -> Vec<[usize; 2]>;
+
+/// How many seeds go into one library, and how many are tried unless more are asked for.
+const BATCH: usize = 24;
+
+/// `EBBTIDE_SEEDS=24..1000` tries other seeds.
+fn compare(generate: Generator, sizes: Sizes, scaled: bool) {
+    let range = std::env::var("EBBTIDE_SEEDS").unwrap_or(format!("0..{BATCH}"));
+    let (first, end) = range.split_once("..").expect("EBBTIDE_SEEDS is a range, such as 0..100");
+    let seeds = Vec::from_iter(first.parse::<u64>().unwrap()..end.parse().unwrap());
+    assert!(!seeds.is_empty());
+    seeds.chunks(BATCH).for_each(|seeds| compare_batch(generate, seeds, sizes, scaled));
+}
+
+fn compare_batch(generate: Generator, seeds: &[u64], sizes: Sizes, scaled: bool) {
+    let sized = |&seed: &u64| sizes(seed).into_iter().map(move |size| (seed, size));
+    let cases: Vec<_> = seeds.iter().flat_map(sized).collect();
     let plain: Vec<_> = cases.iter().map(|&(seed, size)| generate(seed, size, scaled)).collect();
     let mut fused = plain.clone();
     let source = fuse(&mut fused);
@@ -99,7 +115,7 @@ fn compare(generate: Generator, sizes: fn(u64) -> Vec<[usize; 2]>, scaled: bool)
         let library = source.build(isa, dir.path()).unwrap().load(dir.path()).unwrap();
         let mut calls = 0;
         for ((plain, fused), &(seed, size)) in plain.iter().zip(&fused).zip(&cases) {
-            let args = arguments(plain, &mut Rng::with_seed(seed));
+            let args = arguments(plain, &mut Rng::with_seed(seed << 8 | size[1] as u64));
             let expected =
                 PreparedBlock::new(&plain.phases[0].first, &plain.tables).eval(args.clone());
             let found = run_compiled(fused, &library, &args, &mut calls);
@@ -111,12 +127,6 @@ fn compare(generate: Generator, sizes: fn(u64) -> Vec<[usize; 2]>, scaled: bool)
     }
 }
 
-/// `EBBTIDE_FIRST_SEED` moves on to other stencils.
-fn seeds() -> std::ops::Range<u64> {
-    let first = std::env::var("EBBTIDE_FIRST_SEED").map_or(0, |seed| seed.parse().unwrap());
-    first..first + 24
-}
-
 fn few_sizes(seed: u64) -> Vec<[usize; 2]> {
     vec![[6, 19], [9, 8 + seed as usize % 9], [1 + seed as usize % 3, 4]]
 }
@@ -124,6 +134,23 @@ fn few_sizes(seed: u64) -> Vec<[usize; 2]> {
 /// At some widths a ring's vectors fill its lines to the last lane.
 fn every_width(seed: u64) -> Vec<[usize; 2]> {
     (2..42).map(|width| [2 + (seed as usize + width) % 5, width]).collect()
+}
+
+/// A kernel is compiled for the extents that all its calls share, so every third seed has one size.
+fn uneven_ranks(seed: u64) -> Vec<[usize; 2]> {
+    let mut sizes = every_width(seed);
+    sizes.extend([[1, 17], [23, 1], [19, 64 + seed as usize % 16]]);
+    if seed % 3 == 2 { vec![sizes[Rng::with_seed(seed).usize(..sizes.len())]] } else { sizes }
+}
+
+#[test]
+fn several_steps_of_a_model_have_the_interpreters_bits() {
+    compare(steps, uneven_ranks, false);
+}
+
+#[test]
+fn their_adjoints_have_them_up_to_the_sign_of_zero() {
+    compare(steps, uneven_ranks, true);
 }
 
 #[test]
