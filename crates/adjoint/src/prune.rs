@@ -1,7 +1,7 @@
 //! Removes dead code: instructions, the results of branches, and the state of loops.
 
 use crate::graph::{Graph, Node, Shared};
-use ebbtide_ir::{Block, Inst, Op, Sweeps, Value};
+use ebbtide_ir::{Block, Inst, Op, Sweeps, Value, array_ops, message_ops, result_ops};
 use rayon::prelude::*;
 
 /// Keeps a block's effects and results, and what they need.
@@ -88,7 +88,12 @@ impl Needs {
                 self.graph.link(this, Shared::Sum(*context));
                 self.graph.link(Shared::Sum(*context), this);
             }
-            op => {
+            op @ (array_ops!()
+            | Op::Step
+            | Op::Read { .. }
+            | result_ops!()
+            | message_ops!()
+            | Op::Fused(_)) => {
                 self.all(this, &inst.args);
                 if op.communicates() || (self.run == Run::First && op.has_effects()) {
                     self.graph.link(Node::Source, this);

@@ -5,9 +5,12 @@
 
 mod array;
 mod builder;
+pub mod cost;
+pub mod elementwise;
 mod encoding;
 mod eval;
 mod exact_sum;
+mod families;
 pub mod math;
 mod op;
 mod pool;

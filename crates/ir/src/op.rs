@@ -1,9 +1,11 @@
 //! The operations. Each comment gives `(arguments) -> outputs`; shapes come from the values' types.
+//!
+//! Saved programs hold the variants by position, so new ones go last.
 
 use crate::{Block, Rank, Region, Selection, Type};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
-use strum::{EnumString, IntoStaticStr};
+use strum::{EnumString, IntoStaticStr, VariantArray};
 
 /// As a source or tag: match any.
 pub const ANY: i64 = -1;
@@ -133,7 +135,7 @@ impl Op {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-#[derive(EnumString, IntoStaticStr)]
+#[derive(EnumString, IntoStaticStr, VariantArray)]
 #[strum(serialize_all = "snake_case")]
 pub enum Unary {
     /// The same number under another element type. Narrowing needs `Trunc` or a comparison first.
@@ -160,7 +162,7 @@ pub enum Unary {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-#[derive(EnumString, IntoStaticStr)]
+#[derive(EnumString, IntoStaticStr, VariantArray)]
 #[strum(serialize_all = "snake_case")]
 pub enum Binary {
     Add,

@@ -4,6 +4,7 @@
 //! Arithmetic takes any element types and widens them, so no `Cast` is needed to mix them.
 
 use crate::DType::{Bool, Float, Int};
+use crate::elementwise::Gives;
 use crate::problem::require;
 use crate::*;
 use smallvec::{SmallVec, smallvec};
@@ -30,13 +31,27 @@ pub fn output_types(
     let is_ticket = |ty: &Type| *ty == Type::ticket() || *ty == int();
     let of = |values: &[Value]| values.iter().map(|&v| tables[v].clone()).collect::<Types>();
     let owned = |types: &[&Type]| types.iter().map(|&ty| ty.clone()).collect::<Types>();
+    let elementwise = |gives, widest: DType, role| match gives {
+        Gives::Stated => stated().map(|ty| ty.dtype),
+        Gives::Float => Ok(Float),
+        Gives::Widest => Ok(widest),
+        Gives::Number | Gives::CheckedNumber => Ok(widest.join(Int)),
+        Gives::Comparison => Ok(Bool),
+        Gives::Logic => boolean(&Type::scalar(widest), role).map(|()| Bool),
+    };
 
+    #[allow(unreachable_patterns, reason = "the last arm names whole families")]
     let ty = match (op, &args[..]) {
         (Op::Const(numbers), []) => constant(numbers, stated()?)?,
         (Op::Step, []) => int(),
-        (Op::Unary(Unary::Cast), [x]) => x.with_dtype(stated()?.dtype),
-        (Op::Unary(f), [x]) => x.with_dtype(unary(*f, x)?),
-        (Op::Binary(f), [a, b]) => Type { dtype: binary(*f, a, b)?, shape: joint_shape(&args)? },
+        (Op::Unary(f), [x]) => {
+            x.with_dtype(elementwise(f.definition().gives, x.dtype, "the argument of `not`")?)
+        }
+        (Op::Binary(f), [a, b]) => {
+            let (gives, joint) = (f.definition().gives, a.dtype.join(b.dtype));
+            let dtype = elementwise(gives, joint, "each side of `&` and `|`")?;
+            Type { dtype, shape: joint_shape(&args)? }
+        }
         (Op::Select, [condition, a, b]) => {
             boolean(condition, "the condition of `where`")?;
             Type { dtype: a.dtype.join(b.dtype), shape: joint_shape(&args)? }
@@ -168,7 +183,13 @@ pub fn output_types(
             same_types(&owned(x), &of(&fused.body.params), "a kernel must take its arguments'")?;
             return Ok(of(&fused.body.results));
         }
-        _ => return malformed(op, "other arguments"),
+        // Spelt out, so that a new operation needs a rule above.
+        (Op::Const(_) | Op::Unary(_) | Op::Binary(_) | Op::Select | Op::Broadcast, _)
+        | (Op::Reshape | Op::Transpose { .. } | Op::Window { .. } | Op::Slice(_), _)
+        | (Op::Update { .. } | Op::Gather { .. } | Op::Scatter { .. } | Op::Reduce { .. }, _)
+        | (Op::Cumsum { .. } | Op::Tridiagonal { .. } | Op::StopGradient | impure_ops!(), _) => {
+            return malformed(op, "other arguments");
+        }
     };
     check_size(&ty.shape)?;
     Ok(smallvec![ty])
@@ -245,27 +266,6 @@ fn constant(numbers: &[f64], ty: &Type) -> Result<Type, Problem> {
         Some(x) => Err(Problem::DType(format!("{x:?} does not fit type {}", ty.dtype))),
         None => Ok(ty.clone()),
     }
-}
-
-fn unary(f: Unary, x: &Type) -> Result<DType, Problem> {
-    use Unary::*;
-    Ok(match f {
-        Not => boolean(x, "the argument of `not`").map(|()| Bool)?,
-        Neg | Abs | Sign | Floor | Ceil | Trunc | Round => x.dtype.join(Int),
-        Cast | Sqrt | Cbrt | Exp | Expm1 | Log | Log1p | Sin | Cos | Tanh | Atan => Float,
-    })
-}
-
-fn binary(f: Binary, a: &Type, b: &Type) -> Result<DType, Problem> {
-    use Binary::*;
-    let joint = a.dtype.join(b.dtype);
-    Ok(match f {
-        Add | Sub | Mul | Mod => joint.join(Int),
-        Min | Max => joint,
-        Div | Scale | Pow | Atan2 => Float,
-        Less | LessEqual | Equal | NotEqual => Bool,
-        And | Or => boolean(&a.with_dtype(joint), "each side of `&` and `|`").map(|()| Bool)?,
-    })
 }
 
 fn reduced(x: &Type, kind: Reduction, axis: usize) -> Result<Type, Problem> {

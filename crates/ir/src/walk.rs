@@ -1,6 +1,7 @@
 //! The small questions and rewrites that every pass needs.
 
-use crate::{Block, DType, Inst, Op, Tables, Unary, Value};
+use crate::elementwise::Gives;
+use crate::*;
 use rustc_hash::FxHashSet;
 use std::sync::Arc;
 
@@ -13,7 +14,9 @@ impl Op {
             }
             Self::Repeat { body, .. } | Self::TimeLoop { body, .. } => [Some(body), None],
             Self::Fused(fused) => [Some(&fused.body), None],
-            _ => [None, None],
+            array_ops!() | Self::Step | Self::Read { .. } | result_ops!() | message_ops!() => {
+                [None, None]
+            }
         };
         blocks.into_iter().flatten()
     }
@@ -25,7 +28,9 @@ impl Op {
             }
             Self::Repeat { body, .. } | Self::TimeLoop { body, .. } => [Some(body), None],
             Self::Fused(fused) => [Some(&mut Arc::make_mut(fused).body), None],
-            _ => [None, None],
+            array_ops!() | Self::Step | Self::Read { .. } | result_ops!() | message_ops!() => {
+                [None, None]
+            }
         };
         blocks.into_iter().flatten()
     }
@@ -33,54 +38,26 @@ impl Op {
     /// Whether the outputs depend on the arguments alone, so that the interpreter can evaluate it.
     /// `Step`, `Read` and control flow are not pure: they need a running rank.
     pub fn is_pure(&self) -> bool {
-        use Op::*;
-        matches!(
-            self,
-            Const(_)
-                | Unary(_)
-                | Binary(_)
-                | Select
-                | Broadcast
-                | Reshape
-                | Transpose { .. }
-                | Window { .. }
-                | Slice(_)
-                | Update { .. }
-                | Gather { .. }
-                | Scatter { .. }
-                | Reduce { .. }
-                | Cumsum { .. }
-                | Tridiagonal { .. }
-                | StopGradient
-                | Fused(_)
-        )
+        match self {
+            array_ops!() | Self::Fused(_) => true,
+            impure_ops!() => false,
+        }
     }
 
     /// Whether this operation itself, leaving nested blocks aside, takes part in communication.
     pub fn communicates(&self) -> bool {
-        use Op::*;
-        matches!(
-            self,
-            Send(_)
-                | Post { .. }
-                | Wait(_)
-                | Choose { .. }
-                | Probe { .. }
-                | StartSum { .. }
-                | FinishSum { .. }
-                | SendAdjoint
-                | ReceiveAdjoint
-                | ReverseSums { .. }
-        )
+        matches!(self, message_ops!())
     }
 
     /// Whether it must run even if nothing uses its outputs. Nested blocks count.
     pub fn has_effects(&self) -> bool {
-        use Op::*;
-        self.communicates()
-            || matches!(self, AddGradient { .. } | AddMisfit | Record { .. } | Check { .. })
-            || matches!(self, CountKinks | TimeLoop { .. })
-            || self.blocks().any(|block| block.insts.iter().any(|inst| inst.op.has_effects()))
+        match self {
+            result_ops!() | message_ops!() | Self::TimeLoop { .. } => true,
+            Self::When { .. } | Self::Repeat { .. } | Self::Custom { .. } | Self::Fused(_) => {
+                self.blocks().any(|block| block.insts.iter().any(|inst| inst.op.has_effects()))
+            }
+            array_ops!() | Self::Step | Self::Read { .. } => false,
+        }
     }
 }
 
@@ -88,18 +65,25 @@ impl Inst {
     /// Whether it computes integers or narrows a type. The interpreter checks that such results
     /// fit their type and makes their zeros positive, so nothing else may perform it unchecked.
     pub fn is_range_checked(&self, tables: &Tables) -> bool {
-        use crate::Binary::{Add, Mod, Mul, Sub};
-        use crate::Reduction::{Product, Sum};
         let out = || tables[self.outs[0]].dtype;
+        let by_type = |gives| match gives {
+            Gives::Stated => out().join(tables[self.args[0]].dtype) != out(),
+            Gives::CheckedNumber => out() == DType::Int,
+            Gives::Float | Gives::Widest | Gives::Number | Gives::Comparison | Gives::Logic => {
+                false
+            }
+        };
         match self.op {
-            Op::Unary(Unary::Cast) => out().join(tables[self.args[0]].dtype) != out(),
-            Op::Unary(Unary::Neg)
-            | Op::Binary(Add | Sub | Mul | Mod)
-            | Op::Update { add: true, .. }
-            | Op::Scatter { add: true, .. }
-            | Op::Reduce { kind: Sum | Product, .. }
-            | Op::Cumsum { .. } => out() == DType::Int,
-            _ => false,
+            Op::Unary(f) => by_type(f.definition().gives),
+            Op::Binary(f) => by_type(f.definition().gives),
+            Op::Update { add, .. } | Op::Scatter { add, .. } => add && out() == DType::Int,
+            Op::Reduce { kind: Reduction::Sum | Reduction::Product, .. } | Op::Cumsum { .. } => {
+                out() == DType::Int
+            }
+            Op::Reduce { kind: Reduction::Min | Reduction::Max, .. } => false,
+            Op::Const(_) | Op::Select | Op::Broadcast | Op::Reshape | Op::Transpose { .. } => false,
+            Op::Window { .. } | Op::Slice(_) | Op::Gather { .. } | Op::Tridiagonal { .. } => false,
+            Op::StopGradient | Op::Fused(_) | impure_ops!() => false,
         }
     }
 

@@ -1,7 +1,9 @@
 //! What a kernel computes, without the extents and numbers that vary from rank to rank.
 
 use crate::frame::{Bounds, Offset, extents, last_three};
-use ebbtide_ir::{Binary, Block, DType, Inst, Op, Tables, Unary, Value};
+use ebbtide_ir::cost::{GATHER, SIMPLE};
+use ebbtide_ir::elementwise::{Nan, Traits, Vector};
+use ebbtide_ir::{Binary, Block, DType, Inst, Op, Tables, Unary, Value, impure_ops};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -74,6 +76,23 @@ pub enum Pointwise {
         table: usize,
         last: usize,
     },
+}
+
+impl Pointwise {
+    pub fn traits(self) -> Traits {
+        let own = |cost, name| Traits {
+            cost,
+            vector: Vector::Arithmetic(name),
+            nan: Nan::MayHide,
+            blows_up: false,
+        };
+        match self {
+            Self::Unary(f) => f.definition().traits,
+            Self::Binary(f) => f.definition().traits,
+            Self::Select => own(SIMPLE, "select"),
+            Self::Gather { .. } => own(GATHER, "gather"),
+        }
+    }
 }
 
 /// A call's numbers start with the frame's rows and columns, and the pitch of a stored row.
@@ -163,7 +182,11 @@ impl Graph {
             Op::Reduce { .. } => Kind::Sum,
             Op::Cumsum { reverse, .. } => Kind::Cumsum { reverse: *reverse },
             Op::Tridiagonal { scaled, .. } => Kind::Tridiagonal { scaled: *scaled },
-            other => unreachable!("{other:?} is not fusable"),
+            other @ (Op::Transpose { .. }
+            | Op::Gather { .. }
+            | Op::Scatter { .. }
+            | Op::Fused(_)
+            | impure_ops!()) => unreachable!("{other:?} is not fusable"),
         }
     }
 
@@ -184,16 +207,14 @@ impl Graph {
 
     /// Whether a NaN from an unguarded `Scale` could change an output without showing in it.
     pub fn can_hide_nan(&self) -> bool {
-        use {Binary::*, Pointwise as P};
         let scaled = self.scaled();
         let is_checked = self.checks.iter().any(|&(id, _)| scaled[id]);
         is_checked
             || self.nodes.iter().any(|node| match node.kind {
-                Kind::Pointwise(
-                    P::Binary(Add | Sub | Mul | Div | Scale) | P::Unary(Unary::Neg),
-                ) => false,
-                Kind::Pointwise(P::Select) => scaled[node.args[0]],
-                Kind::Pointwise(_) => node.args.iter().any(|&arg| scaled[arg]),
+                Kind::Pointwise(Pointwise::Select) => scaled[node.args[0]],
+                Kind::Pointwise(op) => {
+                    op.traits().nan == Nan::MayHide && node.args.iter().any(|&arg| scaled[arg])
+                }
                 _ => false,
             })
     }

@@ -10,7 +10,10 @@ pub use channels::Channels;
 
 use crate::graph::{Graph, Node, Shared};
 use crate::lower::Simplified;
-use ebbtide_ir::{Binary, Block, Context, DType, Inst, Op, Tables, Unary, Value};
+use ebbtide_ir::{
+    Block, Context, DType, Inst, Op, Tables, Unary, Value, array_ops, control_ops, impure_ops,
+    result_ops,
+};
 use rayon::prelude::*;
 
 /// One rank's share of the answer.
@@ -136,7 +139,11 @@ impl<'a> Flow<'a> {
                     self.link(Shared::Rule(context), rule);
                 }
             }
-            _ => {
+            Op::Step | Op::Read { .. } | Op::Post { .. } | Op::Choose { .. } | Op::Probe { .. } => {
+            }
+            Op::Record { .. } | Op::Check { .. } | Op::AddGradient { .. } | Op::CountKinks => {}
+            Op::SendAdjoint | Op::ReceiveAdjoint | Op::ReverseSums { .. } | Op::Fused(_) => {}
+            array_ops!() => {
                 for &position in differentiable(inst, self.tables) {
                     self.link(args[position], outs[0]);
                 }
@@ -168,11 +175,10 @@ impl<'a> Flow<'a> {
 
 /// The positions of the arguments that an array operation has a derivative for.
 fn differentiable(inst: &Inst, tables: &Tables) -> &'static [usize] {
-    use {Binary::*, Unary::*};
     match inst.op {
-        Op::Unary(Cast) if tables[inst.args[0]] != tables[inst.outs[0]] => &[],
-        Op::Unary(Sign | Floor | Ceil | Trunc | Round | Not) => &[],
-        Op::Binary(Less | LessEqual | Equal | NotEqual | And | Or) => &[],
+        Op::Unary(Unary::Cast) if tables[inst.args[0]] != tables[inst.outs[0]] => &[],
+        Op::Unary(f) if f.definition().derivative.is_none() => &[],
+        Op::Binary(f) if f.definition().derivative.is_none() => &[],
         Op::Unary(_) | Op::Broadcast | Op::Reshape | Op::Transpose { .. } => &[0],
         Op::Window { .. } | Op::Slice(_) | Op::Gather { .. } => &[0],
         Op::Reduce { .. } | Op::Cumsum { .. } => &[0],
@@ -180,7 +186,7 @@ fn differentiable(inst: &Inst, tables: &Tables) -> &'static [usize] {
         Op::Select => &[1, 2],
         Op::Scatter { .. } => &[0, 2],
         Op::Tridiagonal { .. } => &[0, 1, 2, 3],
-        _ => &[],
+        Op::Const(_) | Op::StopGradient | Op::Fused(_) | impure_ops!() => &[],
     }
 }
 
@@ -191,7 +197,9 @@ fn contexts(custom: &Inst) -> Vec<Context> {
         block.visit(&mut |inst| match inst.op {
             Op::Send(channel) | Op::Wait(channel) => contexts.push(channel.context),
             Op::StartSum { context, .. } => contexts.push(context),
-            _ => {}
+            Op::Post { .. } | Op::Choose { .. } | Op::Probe { .. } | Op::FinishSum { .. } => {}
+            Op::SendAdjoint | Op::ReceiveAdjoint | Op::ReverseSums { .. } | Op::Fused(_) => {}
+            array_ops!() | Op::Step | Op::Read { .. } | result_ops!() | control_ops!() => {}
         });
     }
     contexts

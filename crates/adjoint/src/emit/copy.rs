@@ -1,7 +1,7 @@
 //! Copies existing code through the emitter, which simplifies it on the way.
 
 use super::{Emitter, Runs};
-use ebbtide_ir::{Block, Inst, Op, Type, Value};
+use ebbtide_ir::{Block, Inst, Op, Type, Value, array_ops, message_ops, result_ops};
 use rustc_hash::FxHashMap;
 
 /// What the values of the original are called in the copy. One that is not listed keeps its name.
@@ -48,7 +48,10 @@ impl Emitter {
                 let body = self.nested(body, Runs::steps(steps), &args, names, types);
                 Op::TimeLoop { steps, stride, body }
             }
-            op => op.clone(),
+            op @ (array_ops!() | Op::Step | Op::Read { .. } | result_ops!() | message_ops!()) => {
+                op.clone()
+            }
+            Op::Fused(_) => unreachable!("kernels are made later"),
         };
         self.site = inst.site;
         match inst.outs.first().map(|&out| self.original_type(out, types)) {

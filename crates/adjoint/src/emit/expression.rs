@@ -1,6 +1,6 @@
 //! Instructions that may be shared and moved.
 
-use ebbtide_ir::{DType, Op, Type, Unary, Value};
+use ebbtide_ir::{DType, Op, Type, Unary, Value, control_ops, message_ops, result_ops};
 use std::hash::{Hash, Hasher};
 
 /// An instruction with one output and no effects.
@@ -18,7 +18,23 @@ impl Expression {
             Op::Gather { .. } | Op::Scatter { .. } => true,
             Op::Read { .. } => !self.args.is_empty(),
             Op::Unary(Unary::Cast) => self.ty.dtype != DType::Float,
-            _ => self.ty.dtype == DType::Int && !self.args.is_empty(),
+            Op::Const(_) | Op::Step => false,
+            Op::Unary(_)
+            | Op::Binary(_)
+            | Op::Select
+            | Op::Broadcast
+            | Op::Reshape
+            | Op::Transpose { .. }
+            | Op::Window { .. }
+            | Op::Slice(_)
+            | Op::Update { .. }
+            | Op::Reduce { .. }
+            | Op::Cumsum { .. }
+            | Op::Tridiagonal { .. }
+            | Op::StopGradient => self.ty.dtype == DType::Int,
+            Op::Fused(_) | result_ops!() | message_ops!() | control_ops!() => {
+                unreachable!("it is no expression")
+            }
         }
     }
 }

@@ -4,7 +4,8 @@
 //! value, though hoisted like any other, is written again inside the loop that uses it.
 
 use super::{Emitter, Expression};
-use ebbtide_ir::{Binary, Op, Type, Unary, Value};
+use ebbtide_ir::cost::SIMPLE;
+use ebbtide_ir::{Op, Type, Unary, Value};
 
 /// The most instructions that are repeated for one value.
 const MOST_COST: usize = 8;
@@ -30,7 +31,7 @@ impl Emitter {
         let is_light = match op {
             Op::Broadcast | Op::Window { .. } => true,
             Op::Reshape => significant(&self.tables[args[0]]) == significant(ty),
-            Op::Binary(Binary::Div | Binary::Pow | Binary::Atan2 | Binary::Mod) => false,
+            Op::Binary(_) if op.cost() > SIMPLE => false,
             Op::Binary(_) | Op::Select | Op::Unary(Unary::Neg | Unary::Abs | Unary::Not) => {
                 long_axes(ty) > width
             }

@@ -1,16 +1,24 @@
 //! Shorthands for the instructions that rules are written in.
 
 use super::Emitter;
-use ebbtide_ir::{Binary, DType, Op, Reduction, Type, Unary, Value, output_types};
+use ebbtide_ir::elementwise::Writer;
+use ebbtide_ir::{DType, Op, Reduction, Type, Unary, Value, output_types};
 use std::sync::Arc;
+
+impl Writer for Emitter {
+    fn apply(&mut self, op: Op, args: &[Value]) -> Value {
+        let ty = output_types(&op, args, None, &self.tables).expect("rules keep types").remove(0);
+        self.expression(op, args.to_vec(), ty)
+    }
+
+    fn float(&mut self, x: f64) -> Value {
+        self.constant(DType::Float, x)
+    }
+}
 
 impl Emitter {
     pub fn shape(&self, x: Value) -> Arc<[usize]> {
         self.tables[x].shape.clone()
-    }
-
-    pub fn float(&mut self, x: f64) -> Value {
-        self.constant(DType::Float, x)
     }
 
     pub fn int(&mut self, n: i64) -> Value {
@@ -24,41 +32,6 @@ impl Emitter {
     /// The type of a value's cotangent.
     pub fn floats(&self, like: Value) -> Type {
         self.tables[like].with_dtype(DType::Float)
-    }
-
-    /// Any pure operation whose type follows from its arguments.
-    pub fn apply(&mut self, op: Op, args: &[Value]) -> Value {
-        let ty = output_types(&op, args, None, &self.tables).expect("rules keep types").remove(0);
-        self.expression(op, args.to_vec(), ty)
-    }
-
-    pub fn unary(&mut self, f: Unary, x: Value) -> Value {
-        self.apply(Op::Unary(f), &[x])
-    }
-
-    pub fn binary(&mut self, f: Binary, a: Value, b: Value) -> Value {
-        self.apply(Op::Binary(f), &[a, b])
-    }
-
-    /// `f(a, number)`.
-    pub fn with_number(&mut self, f: Binary, a: Value, number: f64) -> Value {
-        let b = self.float(number);
-        self.binary(f, a, b)
-    }
-
-    pub fn reciprocal(&mut self, x: Value) -> Value {
-        let one = self.float(1.0);
-        self.binary(Binary::Div, one, x)
-    }
-
-    pub fn select(&mut self, condition: Value, a: Value, b: Value) -> Value {
-        self.apply(Op::Select, &[condition, a, b])
-    }
-
-    /// `x` where the condition holds, and zero elsewhere.
-    pub fn only_where(&mut self, condition: Value, x: Value) -> Value {
-        let zero = self.float(0.0);
-        self.select(condition, x, zero)
     }
 
     pub fn cast(&mut self, x: Value, dtype: DType) -> Value {

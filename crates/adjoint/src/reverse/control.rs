@@ -2,6 +2,7 @@
 
 use super::Reverser;
 use crate::emit::Runs;
+use ebbtide_ir::elementwise::Writer;
 use ebbtide_ir::{Binary, Block, DType, Inst, Op, Type, Value};
 
 /// Something whose cotangent a reversed loop carries, under its four forward names. For an outer

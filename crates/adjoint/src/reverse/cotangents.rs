@@ -3,38 +3,10 @@
 //! A cotangent is a list of terms until something reads it. No terms is a zero that costs nothing.
 
 use super::Reverser;
+use ebbtide_ir::elementwise::{Scaled, Writer};
 use ebbtide_ir::{Binary, Inst, Op, Reduction, Unary, Value};
 use rustc_hash::FxHashMap;
 use std::collections::hash_map::Entry;
-
-/// `by * value`, not yet multiplied out. Signs end up in subtractions, a chain of constant factors
-/// in one product, and a factor on a sum over layers is applied after the sum.
-#[derive(Clone, Copy)]
-pub struct Scaled {
-    pub value: Value,
-    pub by: f64,
-}
-
-impl From<Value> for Scaled {
-    fn from(value: Value) -> Self {
-        Self { value, by: 1.0 }
-    }
-}
-
-impl std::ops::Neg for Scaled {
-    type Output = Self;
-
-    fn neg(self) -> Self {
-        Self { by: -self.by, ..self }
-    }
-}
-
-impl Scaled {
-    /// The same factor on another value.
-    pub fn on(self, value: Value) -> Self {
-        Self { value, ..self }
-    }
-}
 
 /// An addition to a few cells, made in place by an `Update` or a `Scatter`.
 pub struct Patch {

@@ -7,6 +7,7 @@
 use super::Reverser;
 use super::recover::Recoveries;
 use crate::emit::{Names, Runs};
+use ebbtide_ir::elementwise::Writer;
 use ebbtide_ir::{Binary, Block, DType, Inst, Op, Tables, Type, Value};
 use rustc_hash::FxHashSet;
 

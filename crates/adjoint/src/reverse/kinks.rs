@@ -3,7 +3,8 @@
 //! There the rule that zero times anything is zero decides the derivative, and users are told.
 
 use super::Reverser;
-use ebbtide_ir::{Binary, Block, DType, Inst, Op, Reduction, Unary, Value};
+use ebbtide_ir::elementwise::Writer;
+use ebbtide_ir::{Binary, Block, DType, Inst, Op, Reduction, Unary, Value, impure_ops};
 use rustc_hash::FxHashMap;
 use {Binary::*, Unary::*};
 
@@ -52,7 +53,16 @@ impl<'a> Reverser<'a> {
             Op::Unary(Sqrt | Cbrt) => &inst.args[..],
             Op::Binary(Pow) if self.activity.value(inst.args[0]) => &inst.args[..1],
             Op::Binary(Atan2) => &inst.args[..],
-            _ => return,
+            Op::Unary(Cast | Neg | Abs | Sign | Floor | Ceil | Trunc | Round | Not) => return,
+            Op::Unary(Exp | Expm1 | Log | Log1p | Sin | Cos | Tanh | Atan) => return,
+            Op::Binary(Add | Sub | Mul | Div | Scale | Min | Max | Pow | Mod) => return,
+            Op::Binary(Less | LessEqual | Equal | NotEqual | And | Or) => return,
+            Op::Const(_) | Op::Select | Op::Broadcast | Op::Reshape | Op::Transpose { .. } => {
+                return;
+            }
+            Op::Window { .. } | Op::Slice(_) | Op::Update { .. } | Op::Gather { .. } => return,
+            Op::Scatter { .. } | Op::Reduce { .. } | Op::Cumsum { .. } => return,
+            Op::Tridiagonal { .. } | Op::StopGradient | Op::Fused(_) | impure_ops!() => return,
         };
         let is_positive = |&x: &Value| self.least(x, SIGN_DEPTH) == Least::Positive;
         let y = inst.outs[0];

@@ -7,6 +7,7 @@
 mod control;
 mod cotangents;
 mod delay;
+mod elementwise;
 mod keep;
 mod kinks;
 mod limits;
@@ -22,7 +23,9 @@ use crate::emit::{Emitter, Names, Runs};
 use crate::prune::prune;
 use control::Carried;
 use cotangents::Cotangents;
-use ebbtide_ir::{Block, Context, Inst, Op, Phase, Reverse, Value};
+use ebbtide_ir::{
+    Block, Context, Inst, Op, Phase, Reverse, Value, array_ops, message_ops, result_ops,
+};
 use recover::Recoveries;
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -207,8 +210,9 @@ impl<'a> Reverser<'a> {
                 Op::When { then, otherwise } => self.when(inst, [then, otherwise]),
                 Op::Repeat { most, body } => self.repeat(inst, *most, body),
                 Op::Custom { reverse, .. } => self.custom(inst, reverse),
-                op if op.communicates() => self.message(inst),
-                _ => {
+                Op::TimeLoop { .. } | Op::Fused(_) => unreachable!("it is in no traced step"),
+                message_ops!() => self.message(inst),
+                array_ops!() | Op::Step | Op::Read { .. } | result_ops!() => {
                     self.count_kinks(inst, &mut kinks);
                     self.rule(inst);
                 }

@@ -2,6 +2,7 @@
 
 use super::Reverser;
 use crate::emit::Runs;
+use ebbtide_ir::elementwise::Writer;
 use ebbtide_ir::{Binary, Block, Inst, Op, Value};
 
 impl Reverser<'_> {

@@ -1,9 +1,10 @@
 //! The transpose of each array operation. Throughout, `y` is its output and `g` is `y`'s cotangent.
 
 use super::Reverser;
-use super::cotangents::{Patch, Scaled};
+use super::cotangents::Patch;
 use super::recover::{is_padding, opposite};
-use ebbtide_ir::{Binary, DType, Inst, Op, Reduction, Region, Type, Unary, Value};
+use ebbtide_ir::elementwise::{Scaled, Writer};
+use ebbtide_ir::{Binary, DType, Inst, Op, Reduction, Region, Type, Unary, Value, impure_ops};
 use {Binary::*, Unary::*};
 
 impl Reverser<'_> {
@@ -42,7 +43,7 @@ impl Reverser<'_> {
 
         let (x, shape) = (args[0], self.e.shape(args[0]));
         let term = match *op {
-            Op::Unary(f) => self.unary(f, self.primal.of(x), y, g),
+            Op::Unary(f) => self.unary(f, x, y, g),
             Op::Binary(f) => return self.binary(f, [args[0], args[1]], y, g),
             Op::Select => return self.select(args, g),
             Op::Broadcast => g,
@@ -68,7 +69,9 @@ impl Reverser<'_> {
                 g.on(self.e.apply(Op::Cumsum { axis, reverse: !reverse }, &[g.value]))
             }
             Op::Tridiagonal { axis, .. } => return self.tridiagonal(args, axis, y, g),
-            _ => unreachable!("`{}` is never active", op.name()),
+            Op::Const(_) | Op::StopGradient | Op::Fused(_) | impure_ops!() => {
+                unreachable!("`{}` is never active", op.name())
+            }
         };
         self.add(x, term);
     }
@@ -83,115 +86,6 @@ impl Reverser<'_> {
             Op::Binary(Div) => Some((args[0], 1.0 / number(1)?)),
             _ => None,
         }
-    }
-
-    fn unary(&mut self, f: Unary, x: Value, y: Value, g: Scaled) -> Scaled {
-        let y = self.output(y);
-        let e = &mut *self.e;
-        let (number, slope) = match f {
-            Cast => return g,
-            Neg => return -g,
-            Abs => (1.0, e.unary(Sign, x)),
-            Sqrt => (0.5, e.reciprocal(y)),
-            Cbrt => {
-                let square = e.binary(Mul, y, y);
-                (1.0 / 3.0, e.reciprocal(square))
-            }
-            Exp => (1.0, y),
-            Expm1 => (1.0, e.unary(Exp, x)),
-            Log => (1.0, e.reciprocal(x)),
-            Log1p => {
-                let sum = e.with_number(Add, x, 1.0);
-                (1.0, e.reciprocal(sum))
-            }
-            Sin => (1.0, e.unary(Cos, x)),
-            Cos => (-1.0, e.unary(Sin, x)),
-            Tanh => {
-                let square = e.binary(Mul, y, y);
-                (-1.0, e.with_number(Sub, square, 1.0))
-            }
-            Atan => {
-                let square = e.binary(Mul, x, x);
-                let sum = e.with_number(Add, square, 1.0);
-                (1.0, e.reciprocal(sum))
-            }
-            Sign | Floor | Ceil | Trunc | Round | Not => unreachable!("{f:?} is never active"),
-        };
-        let term = self.times(g, slope);
-        self.times_number(term, number)
-    }
-
-    /// Both terms are written; the one for an inactive argument is pruned.
-    fn binary(&mut self, f: Binary, args: [Value; 2], y: Value, g: Scaled) {
-        let [a, b] = args.map(|arg| self.primal.of(arg));
-        let terms = match f {
-            Add => [g, g],
-            Sub => [g, -g],
-            Mul | Scale => [self.times(g, b), self.times(g, a)],
-            Div => self.quotient(a, b, y, g),
-            Min | Max => {
-                // A tie gives half to each, so that max(u, 0) + min(u, 0) has slope 1 everywhere.
-                let (low, high) = if f == Min { (a, b) } else { (b, a) };
-                let tie = self.e.binary(Equal, a, b);
-                let half = self.e.with_number(Mul, g.value, 0.5);
-                let shared = self.e.only_where(tie, half);
-                [(low, high), (high, low)].map(|(low, high)| {
-                    let wins = self.e.binary(Less, low, high);
-                    g.on(self.e.select(wins, g.value, shared))
-                })
-            }
-            Pow => self.power(a, b, y, g),
-            Atan2 => {
-                let [aa, bb] = [a, b].map(|x| self.e.binary(Mul, x, x));
-                let norm = self.e.binary(Add, aa, bb);
-                let inverse = self.e.reciprocal(norm);
-                let g = self.times(g, inverse);
-                [self.times(g, b), -self.times(g, a)]
-            }
-            Mod => {
-                let whole = self.e.binary(Sub, a, self.primal.of(y));
-                let quotient = self.e.binary(Div, whole, b);
-                let quotient = self.e.unary(Round, quotient);
-                [g, -self.times(g, quotient)]
-            }
-            Less | LessEqual | Equal | NotEqual | And | Or => unreachable!("{f:?} is never active"),
-        };
-        args.into_iter().zip(terms).for_each(|(arg, term)| self.add(arg, term));
-    }
-
-    /// One division serves both terms, and every other quotient with this divisor.
-    fn quotient(&mut self, a: Value, b: Value, y: Value, g: Scaled) -> [Scaled; 2] {
-        if let Some(number) = self.e.literal(b) {
-            return [self.times_number(g, 1.0 / number), g];
-        }
-        if let Some(number) = self.e.literal(a).filter(|number| number.is_normal()) {
-            // The quotient is the reciprocal but for a constant, and is usually needed anyway.
-            let y = self.output(y);
-            let once = self.times(g, y);
-            let twice = self.times(once, y);
-            return [g, self.times_number(twice, -1.0 / number)];
-        }
-        let inverse = self.e.reciprocal(b);
-        let over_b = self.times(g, inverse);
-        let y = match self.recoveries.covers(y) {
-            true => self.output(y),
-            false => self.e.binary(Mul, a, inverse),
-        };
-        [over_b, -self.times(over_b, y)]
-    }
-
-    fn power(&mut self, a: Value, b: Value, y: Value, g: Scaled) -> [Scaled; 2] {
-        let lower = match self.e.literal(b) {
-            Some(2.0) => a,
-            Some(number) => self.e.with_number(Pow, a, number - 1.0),
-            None => {
-                let less = self.e.with_number(Sub, b, 1.0);
-                self.e.binary(Pow, a, less)
-            }
-        };
-        let (y, log) = (self.output(y), self.e.unary(Log, a));
-        let (times_b, times_y) = (self.times(g, b), self.times(g, y));
-        [self.times(times_b, lower), self.times(times_y, log)]
     }
 
     fn select(&mut self, args: &[Value], g: Scaled) {

@@ -217,7 +217,7 @@ impl Systems {
 
     pub fn solve(&self, out: &mut [f64], [lower, diagonal, upper, rhs]: [&[f64]; 4]) {
         const WIDTH: usize = 16;
-        let times = |a, b| if self.scaled { super::elementwise::scale(a, b) } else { a * b };
+        let times = |a, b| if self.scaled { crate::elementwise::scale(a, b) } else { a * b };
         let (row, along) = (self.across.row, self.along);
         let mut ratios = Array::scratch(along.len * row.len.min(WIDTH));
         let ratios = ratios.make_mut();

@@ -4,7 +4,7 @@
 mod along;
 mod assembly;
 mod block;
-mod elementwise;
+pub(crate) mod loops;
 mod strided;
 
 pub use block::{BlockError, PreparedBlock};
@@ -12,6 +12,7 @@ pub use block::{BlockError, PreparedBlock};
 use crate::*;
 use along::{Along, Systems};
 use assembly::Assembly;
+use loops::Rows;
 use strided::{Nest, View};
 
 /// How a pure instruction can fail.
@@ -124,7 +125,9 @@ impl Prepared {
                 let args = std::array::from_fn(|arg| &tables[inst.args[arg]]);
                 Work::Tridiagonal(Systems::new(args, axis, scaled).into())
             }
-            op => panic!("`{}` is not a single pure operation", op.name()),
+            op @ (Op::Fused(_) | impure_ops!()) => {
+                panic!("`{}` is not a single pure operation", op.name())
+            }
         };
         let checked = inst.is_range_checked(tables).then_some(out.dtype);
         Self { work, len: out.elements(), checked }
@@ -195,9 +198,11 @@ impl Prepared {
         match &self.work {
             Work::Constant(_) | Work::Keep => {}
             Work::Fill(x) => out.fill(*x),
-            Work::Unary(f) => elementwise::unary(*f, out, args[0]),
-            Work::Binary(f, nest) => elementwise::binary(*f, nest, out, args[0], args[1]),
-            Work::Select(nest) => elementwise::select(nest, out, args[0], args[1], args[2]),
+            Work::Unary(f) => (f.definition().value)(out, args[0]),
+            Work::Binary(f, nest) => {
+                (f.definition().value)(Rows { nest, out, a: args[0], b: args[1] })
+            }
+            Work::Select(nest) => loops::select(nest, out, args[0], args[1], args[2]),
             Work::Copy { nest, pads: false } => nest.copy(out, args[0]),
             Work::Copy { nest, pads: true } => nest.pad(out, args[0]),
             Work::Update { nest, add: false } => nest.overwrite(out, args[1]),

@@ -150,7 +150,9 @@ impl<'a> Rules<'a> for Traced<'a> {
                 self.check_tag(channel, inst.args[1])?;
             }
             Op::StartSum { group: Group::Only(members), .. } => self.check_group(members)?,
-            _ => {}
+            Op::Step | Op::AddMisfit | Op::Check { .. } | Op::Wait(_) | Op::Choose { .. } => {}
+            Op::StartSum { group: Group::All, .. } | Op::FinishSum { .. } => {}
+            Op::When { .. } | Op::Repeat { .. } | Op::Custom { .. } | array_ops!() => {}
         }
         Ok(())
     }

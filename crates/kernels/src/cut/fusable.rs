@@ -1,7 +1,7 @@
 //! Which instructions a kernel can perform, and which of them can share a frame.
 
 use crate::frame::{extents, last_three};
-use ebbtide_ir::{Inst, Op, Reduction, Region, Span, Tables, Unary, Value};
+use ebbtide_ir::{Inst, Op, Reduction, Region, Span, Tables, Unary, Value, impure_ops};
 use rustc_hash::FxHashMap;
 
 /// A window that reaches further than this is a copy rather than part of a stencil.
@@ -71,7 +71,10 @@ pub fn role(inst: &Inst, tables: &Tables) -> Role {
         {
             Role::Work
         }
-        _ => Role::Plain,
+        Op::Const(_) | Op::Reshape | Op::Transpose { .. } | Op::Window { .. } => Role::Plain,
+        Op::Slice(_) | Op::Update { .. } | Op::Gather { .. } | Op::Scatter { .. } => Role::Plain,
+        Op::Reduce { .. } | Op::Cumsum { .. } | Op::Tridiagonal { .. } => Role::Plain,
+        Op::Fused(_) | impure_ops!() => Role::Plain,
     }
 }
 

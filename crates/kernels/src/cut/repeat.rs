@@ -5,7 +5,7 @@
 
 use super::Cutter;
 use super::fusable::{Role, table};
-use ebbtide_ir::{Binary, Op, Unary, Value};
+use ebbtide_ir::{Op, Value};
 use rustc_hash::FxHashSet;
 use std::collections::BTreeSet;
 
@@ -41,7 +41,7 @@ impl Cutter<'_> {
                 let is_ours = maker(source).is_some() && !wanted.contains(source);
                 self.tables[*source].elements() * (READ + if is_ours { WRITE } else { 0 })
             });
-            let arithmetic = work.iter().map(|&at| cells * additions(&self.insts[at].op));
+            let arithmetic = work.iter().map(|&at| cells * self.insts[at].op.cost());
             traffic.chain(arithmetic).sum::<usize>()
         };
         let mut tables = all.iter().filter_map(|&at| self.made_by.get(&table(&self.insts[at])?));
@@ -63,17 +63,5 @@ impl Cutter<'_> {
     /// Reading an array later than before would make an update in between copy it.
     fn can_repeat(&self, at: usize) -> bool {
         self.is_pointwise(at) && !self.sources(at).any(|source| self.overwritten.contains(&source))
-    }
-}
-
-fn additions(op: &Op) -> usize {
-    use {Binary::*, Unary::*};
-    match op {
-        Op::Binary(Pow | Atan2) => 120,
-        Op::Unary(Cbrt | Exp | Expm1 | Log | Log1p | Sin | Cos | Tanh | Atan) | Op::Binary(Mod) => {
-            40
-        }
-        Op::Unary(Sqrt) | Op::Binary(Div) | Op::Gather { .. } => 12,
-        _ => 1,
     }
 }

@@ -6,7 +6,7 @@ use crate::frame::Offset;
 use crate::graph::{Fit, Pointwise};
 use crate::schedule::column::{Action, Buffer, Layer};
 use crate::schedule::stages::Stage;
-use ebbtide_ir::{Binary, Unary};
+use ebbtide_ir::elementwise::Vector;
 use std::collections::{BTreeMap, BTreeSet};
 
 pub struct Body<'a> {
@@ -148,14 +148,16 @@ impl<'a> Body<'a> {
                 let table = array(self.memory.graph, Buffer::Input(table));
                 format!("gather({table}, keep(is_index({0}, number{last}), {0}))", args[0])
             }
-            Pointwise::Unary(Unary::Not) => format!("not({})", truth(0)),
-            Pointwise::Binary(Binary::And) => format!("and({}, {})", truth(0), truth(1)),
-            Pointwise::Binary(Binary::Or) => format!("or({}, {})", truth(0), truth(1)),
-            Pointwise::Unary(unary) => format!("{}({})", function(unary), args[0]),
-            Pointwise::Binary(Binary::Scale) => {
-                format!("op_scale::<GUARDED>({}, {})", args[0], args[1])
-            }
-            Pointwise::Binary(binary) => format!("{}({}, {})", function(binary), args[0], args[1]),
+            Pointwise::Unary(_) | Pointwise::Binary(_) => match op.traits().vector {
+                Vector::Identity => args[0].clone(),
+                Vector::Arithmetic(name) | Vector::Comparison(name) => {
+                    format!("{name}({})", args.join(", "))
+                }
+                Vector::Guarded(name) => format!("{name}::<GUARDED>({})", args.join(", ")),
+                Vector::Logic(name) => {
+                    format!("{name}({})", Vec::from_iter((0..args.len()).map(truth)).join(", "))
+                }
+            },
         };
         if !is_test(op) {
             return call;
@@ -224,15 +226,5 @@ fn at_layer(
 }
 
 fn is_test(op: Pointwise) -> bool {
-    use Binary::*;
-    matches!(
-        op,
-        Pointwise::Unary(Unary::Not)
-            | Pointwise::Binary(Less | LessEqual | Equal | NotEqual | And | Or)
-    )
-}
-
-/// The prelude names its functions after the operations.
-fn function(op: impl std::fmt::Debug) -> String {
-    format!("op_{op:?}").to_lowercase()
+    matches!(op.traits().vector, Vector::Comparison(_) | Vector::Logic(_))
 }

@@ -3,8 +3,7 @@
 use super::column::{Action, Buffer};
 use super::stages::{Layout, Stage};
 use crate::frame::Bounds;
-use crate::graph::Pointwise;
-use ebbtide_ir::{Binary, Unary};
+use ebbtide_ir::cost::DIVISION;
 use rustc_hash::FxHashSet;
 
 /// Prices, in halves of an addition. Times change little when any one is halved or doubled.
@@ -39,9 +38,9 @@ fn stage_cost(Stage { bounds, roots, column, passes, .. }: &Stage) -> usize {
             Action::Load { .. } => LOAD + NEW_ROW,
             Action::Store(Buffer::Ring(_)) => RING_STORE,
             Action::Store(_) | Action::Sum | Action::Cumsum { .. } => 2,
-            Action::Pivot => 24,
+            Action::Pivot => 2 * DIVISION,
             Action::Eliminate { .. } | Action::Substitute { .. } => 6,
-            Action::Pointwise(op) => match pointwise_cost(op) {
+            Action::Pointwise(op) => match 2 * op.traits().cost {
                 slow @ 3.. if step.layers == 1 && !passes.passes.is_empty() => slow * AWAITED,
                 cost => cost,
             },
@@ -67,14 +66,4 @@ fn stage_cost(Stage { bounds, roots, column, passes, .. }: &Stage) -> usize {
 fn area(cells: &Bounds) -> usize {
     let [rows, columns] = [0, 1].map(|axis| (cells.low[axis] + cells.high[axis]).min(8) as usize);
     (34 - rows) * (36 - 2 * columns)
-}
-
-fn pointwise_cost(op: Pointwise) -> usize {
-    use {Binary::*, Unary::*};
-    match op {
-        Pointwise::Unary(Cbrt | Exp | Expm1 | Log | Log1p | Sin | Cos | Tanh | Atan) => 80,
-        Pointwise::Binary(Pow | Atan2 | Mod) => 160,
-        Pointwise::Unary(Sqrt) | Pointwise::Binary(Div) => 24,
-        _ => 2,
-    }
 }

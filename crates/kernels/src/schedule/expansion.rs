@@ -159,10 +159,8 @@ impl Expansion<'_> {
 
 /// Whether zeros, or a neighbouring row's values, may well make it infinite or NaN.
 fn can_overflow(kind: Kind) -> bool {
-    use {Binary::*, Unary::*};
     match kind {
-        Kind::Pointwise(Pointwise::Unary(op)) => matches!(op, Sqrt | Exp | Expm1 | Log | Log1p),
-        Kind::Pointwise(Pointwise::Binary(op)) => matches!(op, Div | Pow | Mod),
+        Kind::Pointwise(op) => op.traits().blows_up,
         _ => matches!(kind, Kind::Tridiagonal { .. }),
     }
 }

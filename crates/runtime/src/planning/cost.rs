@@ -1,6 +1,6 @@
 //! A static model of time, in nanoseconds. Its ratios are better than its absolute values.
 
-use ebbtide_ir::{Binary, Block, Inst, Op, Sweeps, Tables, Unary, Value};
+use ebbtide_ir::{Block, Inst, Op, Sweeps, Tables, Value};
 use serde::{Deserialize, Serialize};
 
 const STEP: f64 = 200.0;
@@ -94,16 +94,10 @@ pub fn fused_time(block: &Block, tables: &Tables) -> f64 {
 }
 
 fn operations(inst: &Inst, tables: &Tables) -> f64 {
-    use Unary::{Atan, Cbrt, Cos, Exp, Expm1, Log, Log1p, Sin, Sqrt, Tanh};
-    let each = match &inst.op {
+    let counted = match &inst.op {
         Op::Fused(call) => return call.body.insts.iter().map(|i| operations(i, tables)).sum(),
-        Op::Reduce { .. } => return tables[inst.args[0]].elements() as f64,
-        Op::Binary(Binary::Pow | Binary::Atan2) => 80.0,
-        Op::Unary(Cbrt | Exp | Expm1 | Log | Log1p | Sin | Cos | Tanh | Atan) => 40.0,
-        Op::Tridiagonal { .. } => 24.0,
-        Op::Unary(Sqrt) | Op::Binary(Binary::Div | Binary::Mod) => 12.0,
-        Op::Unary(_) | Op::Binary(_) | Op::Select | Op::Cumsum { .. } | Op::Window { .. } => 1.0,
-        _ => return 0.0,
+        Op::Reduce { .. } => inst.args.first(),
+        _ => inst.outs.first(),
     };
-    each * tables[inst.outs[0]].elements() as f64
+    counted.map_or(0.0, |&array| inst.op.cost() as f64 * tables[array].elements() as f64)
 }

@@ -1,0 +1,173 @@
+//! The operations of one argument.
+
+use super::Vector::{Arithmetic, Identity, Logic};
+use super::{ChainRule, Definition, Gives, Nan, Scaled, Traits};
+use crate::Binary::{Add, Mul, Sub};
+use crate::cost::{DIVISION, FUNCTION};
+use crate::eval::loops::{map, map_lanes};
+use crate::{Unary, Value, math};
+
+type Loop = fn(&mut [f64], &[f64]);
+/// From the argument `x`, the output `y` and its cotangent `g`, to the cotangent of `x`.
+type Rule = fn(&mut dyn ChainRule, [Value; 2], Scaled) -> Scaled;
+
+impl Unary {
+    #[inline]
+    pub fn definition(self) -> Definition<Loop, Rule> {
+        use Unary::*;
+        match self {
+            Cast => Definition {
+                gives: Gives::Stated,
+                value: |out, x| map(out, x, |x| x),
+                derivative: Some(|_, _, g| g),
+                traits: Traits::simple(Identity, Nan::Shows),
+            },
+            Neg => Definition {
+                gives: Gives::CheckedNumber,
+                value: |out, x| map(out, x, |x| -x),
+                derivative: Some(|_, _, g| -g),
+                traits: Traits::simple(Arithmetic("op_neg"), Nan::Shows),
+            },
+            Abs => Definition {
+                gives: Gives::Number,
+                value: |out, x| map(out, x, f64::abs),
+                derivative: Some(|e, [x, _], g| {
+                    let sign = e.unary(Sign, x);
+                    chain(e, g, 1.0, sign)
+                }),
+                traits: Traits::simple(Arithmetic("op_abs"), Nan::MayHide),
+            },
+            Sign => Definition {
+                gives: Gives::Number,
+                value: |out, x| map(out, x, math::sign),
+                derivative: None,
+                traits: Traits::simple(Arithmetic("op_sign"), Nan::MayHide),
+            },
+            Floor => Definition {
+                gives: Gives::Number,
+                value: |out, x| map(out, x, math::floor),
+                derivative: None,
+                traits: Traits::simple(Arithmetic("op_floor"), Nan::MayHide),
+            },
+            Ceil => Definition {
+                gives: Gives::Number,
+                value: |out, x| map(out, x, math::ceil),
+                derivative: None,
+                traits: Traits::simple(Arithmetic("op_ceil"), Nan::MayHide),
+            },
+            Trunc => Definition {
+                gives: Gives::Number,
+                value: |out, x| map(out, x, math::trunc),
+                derivative: None,
+                traits: Traits::simple(Arithmetic("op_trunc"), Nan::MayHide),
+            },
+            Round => Definition {
+                gives: Gives::Number,
+                value: |out, x| map(out, x, math::round),
+                derivative: None,
+                traits: Traits::simple(Arithmetic("op_round"), Nan::MayHide),
+            },
+            Sqrt => Definition {
+                gives: Gives::Float,
+                value: |out, x| map(out, x, f64::sqrt),
+                derivative: Some(|e, [_, y], g| over(e, g, 0.5, y)),
+                traits: Traits::unbounded(DIVISION, "op_sqrt"),
+            },
+            Cbrt => Definition {
+                gives: Gives::Float,
+                value: |out, x| map(out, x, math::cbrt),
+                derivative: Some(|e, [_, y], g| {
+                    let square = e.binary(Mul, y, y);
+                    over(e, g, 1.0 / 3.0, square)
+                }),
+                traits: Traits::bounded(FUNCTION, "op_cbrt"),
+            },
+            Exp => Definition {
+                gives: Gives::Float,
+                value: |out, x| map(out, x, math::exp),
+                derivative: Some(|e, [_, y], g| chain(e, g, 1.0, y)),
+                traits: Traits::unbounded(FUNCTION, "op_exp"),
+            },
+            Expm1 => Definition {
+                gives: Gives::Float,
+                value: |out, x| map(out, x, math::expm1),
+                derivative: Some(|e, [x, _], g| {
+                    let exp = e.unary(Exp, x);
+                    chain(e, g, 1.0, exp)
+                }),
+                traits: Traits::unbounded(FUNCTION, "op_expm1"),
+            },
+            Log => Definition {
+                gives: Gives::Float,
+                value: |out, x| map(out, x, math::log),
+                derivative: Some(|e, [x, _], g| over(e, g, 1.0, x)),
+                traits: Traits::unbounded(FUNCTION, "op_log"),
+            },
+            Log1p => Definition {
+                gives: Gives::Float,
+                value: |out, x| map(out, x, math::log1p),
+                derivative: Some(|e, [x, _], g| {
+                    let sum = e.with_number(Add, x, 1.0);
+                    over(e, g, 1.0, sum)
+                }),
+                traits: Traits::unbounded(FUNCTION, "op_log1p"),
+            },
+            Sin => Definition {
+                gives: Gives::Float,
+                value: |out, x| map_lanes(out, x, math::sin_lanes, math::sin),
+                derivative: Some(|e, [x, _], g| {
+                    let cos = e.unary(Cos, x);
+                    chain(e, g, 1.0, cos)
+                }),
+                traits: Traits::bounded(FUNCTION, "op_sin"),
+            },
+            Cos => Definition {
+                gives: Gives::Float,
+                value: |out, x| map_lanes(out, x, math::cos_lanes, math::cos),
+                derivative: Some(|e, [x, _], g| {
+                    let sin = e.unary(Sin, x);
+                    chain(e, g, -1.0, sin)
+                }),
+                traits: Traits::bounded(FUNCTION, "op_cos"),
+            },
+            Tanh => Definition {
+                gives: Gives::Float,
+                value: |out, x| map(out, x, math::tanh),
+                derivative: Some(|e, [_, y], g| {
+                    let square = e.binary(Mul, y, y);
+                    let less = e.with_number(Sub, square, 1.0);
+                    chain(e, g, -1.0, less)
+                }),
+                traits: Traits::bounded(FUNCTION, "op_tanh"),
+            },
+            Atan => Definition {
+                gives: Gives::Float,
+                value: |out, x| map(out, x, math::atan),
+                derivative: Some(|e, [x, _], g| {
+                    let square = e.binary(Mul, x, x);
+                    let sum = e.with_number(Add, square, 1.0);
+                    over(e, g, 1.0, sum)
+                }),
+                traits: Traits::bounded(FUNCTION, "op_atan"),
+            },
+            Not => Definition {
+                gives: Gives::Logic,
+                value: |out, x| map(out, x, |x| (x == 0.0).into()),
+                derivative: None,
+                traits: Traits::simple(Logic("not"), Nan::MayHide),
+            },
+        }
+    }
+}
+
+/// `g * number * factor`.
+fn chain(e: &mut dyn ChainRule, g: Scaled, number: f64, factor: Value) -> Scaled {
+    let term = e.times(g, factor);
+    e.times_number(term, number)
+}
+
+/// `g * number / divisor`.
+fn over(e: &mut dyn ChainRule, g: Scaled, number: f64, divisor: Value) -> Scaled {
+    let inverse = e.reciprocal(divisor);
+    chain(e, g, number, inverse)
+}
