@@ -1,9 +1,12 @@
 """However a file stores its numbers, a model sees their values, and NaN where there are none."""
 
+import os
+
 import netCDF4
 import numpy as np
 import pytest
 import xarray as xr
+import zarr
 from numpy.testing import assert_array_equal
 
 import ebbtide as eb
@@ -16,7 +19,13 @@ def write(path, values, dtype, format="NETCDF4", **attributes):
     """Stores the values as they are. `None` is never written."""
     with netCDF4.Dataset(path, "w", format=format) as file:
         file.createDimension("n", len(values))
-        variable = file.createVariable("v", dtype, "n", fill_value=attributes.pop("fill", None))
+        variable = file.createVariable(
+            "v",
+            dtype,
+            "n",
+            fill_value=attributes.pop("fill", None),
+            endian="big" if ">" in dtype else "native",
+        )
         variable.setncatts(attributes)
         variable.set_auto_maskandscale(False)
         for i, value in enumerate(values):
@@ -26,6 +35,7 @@ def write(path, values, dtype, format="NETCDF4", **attributes):
 
 
 PACKED = {"scale_factor": 0.5, "add_offset": 10.0}
+UNSIGNED = {"_Unsigned": "true"}
 
 
 @pytest.mark.parametrize(
@@ -40,6 +50,26 @@ PACKED = {"scale_factor": 0.5, "add_offset": 10.0}
         ([1, None, 3], "f4", {}, [1, NAN, 3]),
         ([1, None, -43], "i2", {}, [1, NAN, -43]),
         ([6, 12, 36], "i4", {"units": "hours since 2024-01-01"}, [6, 12, 36]),
+        ([1, -7, -5], "i2", UNSIGNED | {"valid_range": np.int16([0, -6])}, [1, 65529, NAN]),
+        ([1, -6, -5], "i1", UNSIGNED | {"valid_range": np.int16([2, 250])}, [NAN, 250, NAN]),
+        ([1, -2, -1], "i1", UNSIGNED | PACKED | {"missing_value": np.int8(-1)}, [10.5, 137, NAN]),
+        ([1, -32767, -1], "i2", UNSIGNED | {"fill": -1}, [1, 32769, NAN]),
+        ([1, 254, 200], "u1", {"_Unsigned": "false", "valid_min": np.int8(-2)}, [1, -2, NAN]),
+        ([-11, 0, 50], "f4", PACKED | {"valid_range": np.float32([-10, 50])}, [NAN, 10, 35]),
+        ([1, 2, 3], "i2", {"scale_factor": -2.0, "valid_min": np.int16(2)}, [NAN, -4, -6]),
+        (
+            [1, 0.1, 1e20],
+            "f4",
+            {"missing_value": 1e20, "valid_max": 1e30},
+            [1, np.float32(0.1), NAN],
+        ),
+        ([0, 0.1, 1], "f4", {"valid_max": 0.1}, [0, np.float32(0.1), NAN]),
+        ([1, -999, None], "f8", {"missing_value": "-999"}, [1, NAN, NAN]),
+        ([0, 255, 7], "u1", {"missing_value": -1}, [0, 255, 7]),
+        ([0, -127, 7], "i1", {}, [0, -127, 7]),
+        ([1, -32767, None], "i2", {"fill": 5}, [1, -32767, NAN]),
+        *[([1, None, 3], kind, {}, [1, NAN, 3]) for kind in ("u2", "u4", "u8", "i4", "i8", ">i2")],
+        ([2, None, 4], "f4", PACKED, [11, NAN, 12]),
     ],
 )
 def test_values_from_a_file_or_however_xarray_opened_it(
@@ -50,10 +80,91 @@ def test_values_from_a_file_or_however_xarray_opened_it(
         assert_array_equal(Dataset(source)["v"], expected)
 
 
-def test_a_classic_file_that_was_cut_short_is_refused(tmp_path):
-    path = write(tmp_path / "a.nc", range(100), "i2", "NETCDF3_CLASSIC")
-    assert_array_equal(Dataset(path)["v"], range(100))
-    path.write_bytes(path.read_bytes()[:-8])
+def test_random_packings_give_what_netcdf4_gives(tmp_path):
+    random = np.random.default_rng(0)
+    for _ in range(150):
+        dtype = random.choice(["i2", "u2", "i4", "u4", "f4", "f8"])
+        stored = random.integers(-20, 20, 12).astype(dtype)
+        is_unsigned = dtype[0] == "i" and random.random() < 0.5
+        real = np.float64 if dtype[1] != "2" else random.choice([np.float32, np.float64])
+        ends = np.sort(stored[:2].view(f"u{dtype[1]}") if is_unsigned else stored[:2]).view(dtype)
+        choices = {
+            "scale_factor": real(random.choice([0.01, -0.3, 7])),
+            "add_offset": real(273.15),
+            "valid_range": ends,
+            "fill": stored[2],
+            "missing_value": stored[3:5],
+        }
+        attributes = {key: x for key, x in choices.items() if random.random() < 0.5}
+        values = [*stored] if is_unsigned else [*stored, None]
+        path = write(
+            tmp_path / "a.nc", values, dtype, **attributes, **UNSIGNED if is_unsigned else {}
+        )
+        with netCDF4.Dataset(path) as file:
+            expected = file["v"][:].astype(float).filled(NAN)
+        np.testing.assert_allclose(Dataset(path)["v"], expected, rtol=1e-6, err_msg=str(attributes))
+
+
+def test_unsigned_may_be_written_with_a_capital(tmp_path):
+    assert_array_equal(Dataset(write(tmp_path / "a.nc", [-1], "i1", _Unsigned="True"))["v"], [255])
+
+
+def test_a_range_that_outlived_its_packing_is_refused(tmp_path):
+    path = write(tmp_path / "a.nc", [-4, 7], "i2", **PACKED, valid_range=np.int16([-4, 9]))
+    with pytest.raises(eb.InputError, match="computed from"):
+        Dataset(xr.load_dataset(path).drop_encoding())["v"]
+
+
+def write_zarr(path, version, dtype, **options):
+    """Its last value is never written."""
+    group = zarr.open_group(path, mode="w", zarr_format=version)
+    names = {"dimension_names": ["n"]} if version == 3 else {}
+    array = group.create_array("v", shape=(3,), chunks=(1,), dtype=dtype, **names, **options)
+    array[:2], array.attrs["_ARRAY_DIMENSIONS"] = [0, 65535], ["n"]
+    return path
+
+
+@pytest.mark.parametrize("version", [2, 3])
+@pytest.mark.parametrize("dtype", ["f8", "u2"])
+def test_a_zarr_fill_is_missing_unless_it_is_zero(tmp_path, version, dtype):
+    for fill, last in (0, 0), (99, NAN):
+        path = write_zarr(tmp_path / "a.zarr", version, dtype, fill_value=fill)
+        assert_array_equal(Dataset(path)["v"], [0, 65535, last])
+
+
+def test_zeros_that_xarray_may_have_meant_as_missing_are_refused(tmp_path):
+    path = tmp_path / "a.zarr"
+    data = xr.Dataset({"v": ("n", [1, NAN]), "count": ("n", [0, 1])})
+    data.to_zarr(path, zarr_format=2, encoding={"v": {"_FillValue": 0}})
+    assert_array_equal(Dataset(path)["count"], [0, 1])
+    with pytest.raises(eb.InputError, match="whether its zeros are missing"):
+        Dataset(path)["v"]
+    zarr.open_array(path / "v").attrs["missing_value"] = 0
+    assert_array_equal(Dataset(path)["v"], [1, NAN])
+
+
+@pytest.mark.parametrize("format", ["CLASSIC", "64BIT_OFFSET", "64BIT_DATA"])
+@pytest.mark.parametrize("records", [None, 3])
+def test_a_classic_file_that_was_cut_anywhere_is_refused(tmp_path, format, records):
+    path = tmp_path / "a.nc"
+    with netCDF4.Dataset(path, "w", format=f"NETCDF3_{format}") as file:
+        file.createDimension("n", records)
+        file.createVariable("one", "f8")[...] = 1
+        for name in "vw":
+            file.createVariable(name, "i4", "n")[:] = [1, 2, 0]
+    assert_array_equal(Dataset(path)["w"], [1, 2, 0])
+    whole = path.read_bytes()
+    for length in range(len(whole)):
+        path.write_bytes(whole[:length])
+        with pytest.raises(eb.InputError, match=r"a\.nc cannot be read"):
+            Dataset(path)
+
+
+def test_a_large_classic_file_that_lacks_one_byte_is_refused(tmp_path):
+    path, data = tmp_path / "a.nc", xr.Dataset({"v": ("n", np.ones(2**21))})
+    data.to_netcdf(path, format="NETCDF3_64BIT_DATA", engine="netcdf4")
+    assert Dataset(path)["v"].all()
+    os.truncate(path, path.stat().st_size - 1)
     with pytest.raises(eb.InputError, match=r"a\.nc cannot be read: it is shorter"):
         Dataset(path)
 

@@ -8,6 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from ebbtide.errors import InputError
+from ebbtide.files.values import holds_times
 
 if TYPE_CHECKING:
     import xarray
@@ -15,11 +16,12 @@ if TYPE_CHECKING:
 # What CF, NEMO, ROMS, MITgcm, WRF and CMIP files call their axes.
 NAMES = {
     "time": r"t|time|steps?|time_\w+|\w+_time",
-    "y": r"y|j|n[yj]|[yj]_\w+|y[cghqtuv](_ocean)?|n?lat(itude)?|rlat|eta_\w+|south_north\w*"
-    r"|north(ing)?|rows?",
-    "x": r"x|i|n[xi]|[xi]_\w+|x[cghqtuv](_ocean)?|n?lon(gitude)?|rlon|xi_\w+|west_east\w*"
-    r"|east(ing)?|col(umn)?s?",
+    "y": r"y|j|n[yj]|[yj]_\w+|y[cghqtuv](_ocean)?|yp1|[nrs]?lat(itude)?([cghqtuv]|_\w+)?"
+    r"|eta_\w+|south_north\w*|north(ing)?|rows?",
+    "x": r"x|i|n[xi]|[xi]_\w+|x[cghqtuv](_ocean)?|xp1|[nrs]?lon(gitude)?([cghqtuv]|_\w+)?"
+    r"|xi_\w+|west_east\w*|east(ing)?|col(umn)?s?",
 }
+VERTICAL = r"[nk]?[zk]\w?|[zks]_\w+|\w*(depth|lev|layer|height|sigma|bottom_top)\w*"
 GEOGRAPHIC = {
     "y": ("latitude", r"degrees?_?n(orth)?", r"(nav_)?lat(itude)?(_rho)?"),
     "x": ("longitude", r"degrees?_?e(ast)?", r"(nav_)?lon(gitude)?(_rho)?"),
@@ -100,8 +102,10 @@ class Axes:
     def __init__(self, variables: Mapping[str, Any]) -> None:
         self._named = {name: x for name, x in variables.items() if hasattr(x, "dims")}
         self._largest_first = sorted((x.dims for x in self._named.values()), key=len, reverse=True)
+        self._sizes = {dim: n for x in self._named.values() for dim, n in x.sizes.items()}
         self._flipped: dict[str, bool] = {}
         self._roles = {dim: self._role(dim) for dim in set().union(*self._largest_first)}
+        self._roles |= {dim: self._staggered_role(dim) for dim, x in self._roles.items() if not x}
 
     def _role(self, dim: str) -> str | None:
         """`time`, `y` or `x`, if the axis's coordinate or its name says so."""
@@ -109,7 +113,8 @@ class Axes:
         attrs = getattr(coordinate, "attrs", {})
         stated = {"T": "time", "Y": "y", "X": "x"}.get(str(attrs.get("axis")))
         if coordinate is not None and (
-            coordinate.dtype.kind == "M" or " since " in str(attrs.get("units"))
+            (coordinate.dtype.kind != "m" and holds_times(coordinate))
+            or " since " in str(attrs.get("units")).lower()
         ):
             stated = "time"
         return (
@@ -117,6 +122,50 @@ class Axes:
             or next((role for role in "yx" if self._geographic(role, dim)), None)
             or next((role for role, names in NAMES.items() if _matches(names, dim)), None)
         )
+
+    def _staggered_role(self, dim: str) -> str | None:
+        """`y` or `x`, for an axis of any name whose points lie between those of a map's side."""
+        beside = {self._roles[other] for other in self._beside(dim)}
+        roles = {
+            self._roles[side]
+            for side in self._twins(dim, "yx")
+            if self._roles[side] not in beside and self._is_between(dim, side)
+        }
+        return roles.pop() if len(roles) == 1 and not self._is_vertical(dim) else None
+
+    def _is_between(self, dim: str, side: str) -> bool:
+        ours, theirs = self._positions(dim), self._positions(side)
+        if (
+            ours is None
+            or theirs is None
+            or ours.dtype.kind != "f"
+            or theirs.dtype.kind not in "fiu"
+        ):
+            return False
+        is_ours = np.argsort(np.concatenate([ours, theirs])) < ours.size
+        return bool((is_ours[1:] != is_ours[:-1]).all()) and not np.isin(ours, theirs).any()
+
+    def _is_vertical(self, dim: str) -> bool:
+        attrs = getattr(self._named.get(dim), "attrs", {})
+        return attrs.get("axis") == "Z" or "positive" in attrs or _matches(VERTICAL, dim)
+
+    def _beside(self, dim: str) -> set[str]:
+        """The axes that share a variable with it."""
+        return {other for dims in {*self._largest_first} if dim in dims for other in dims} - {dim}
+
+    def _twins(self, dim: str, roles: Iterable[str]) -> list[str]:
+        """The axes with these roles whose place it could take, as faces take that of cells."""
+        others = sorted(self._sizes.keys() - self._beside(dim) - {dim})
+        return [
+            other
+            for other in others
+            if self._roles[other] in {*roles}
+            and abs(self._sizes[other] - self._sizes[dim]) <= 1
+            and (self._roles[other] == "time" or self._spans_a_map(other))
+        ]
+
+    def _spans_a_map(self, dim: str) -> bool:
+        return any(dim in (self.of_map(dims) or ()) for dims in {*self._largest_first})
 
     def of_map(self, dims: tuple[str, ...]) -> tuple[str, str] | None:
         """The y and x among some axes, if they have one of each."""
@@ -133,25 +182,67 @@ class Axes:
     def flipped(self, dims: tuple[str, ...]) -> tuple[str, ...]:
         for dim in dims:
             if dim not in self._flipped:
-                self._flipped[dim] = self._descends(dim)
+                self._flipped[dim] = self._is_flipped(dim)
         return tuple(dim for dim in dims if self._flipped[dim])
 
-    def _descends(self, dim: str) -> bool:
+    def _is_flipped(self, dim: str) -> bool:
+        """An axis's own coordinate decides. With none, it goes with its twins, if that is clear."""
+        role, positions = self._roles[dim], self._positions(dim)
+        if self._sizes[dim] < 2 or (role is None and self._is_vertical(dim)):
+            return False
+        twins = self._twins(dim, [role] if role else "yx")
+        if role is None:
+            twins = [twin for twin in twins if self._stands_in_for(dim, twin)]
+        placed = [twin for twin in twins if self._positions(twin) is not None]
+        if role and positions is not None and not self._only_counts(dim):
+            return bool(role == "time" or placed or self._spans_a_map(dim)) and self._descends(dim)
+        placed = [twin for twin in placed if not self._only_counts(twin)]
+        falling = [twin for twin in placed if self._descends(twin)]
+        if not falling:
+            return False
+        is_akin = any(x[0].lower() == dim[0].lower() or self._stands_in_for(dim, x) for x in placed)
+        if role in ("y", "x") and positions is None and falling == placed and is_akin:
+            return True
+        raise InputError(
+            f"`{falling[0]}` falls, so it is flipped, and nothing says whether the axis `{dim}` "
+            f"goes with it: give `{dim}` a coordinate with CF's attribute `axis`"
+        )
+
+    def _stands_in_for(self, dim: str, twin: str) -> bool:
+        """Whether it is found beside the other side of the twin's map."""
+        other_side = {"y": "x", "x": "y"}.get(self._roles[twin] or "")
+        shared = self._beside(dim) & self._beside(twin)
+        return other_side is not None and any(self._roles[x] == other_side for x in shared)
+
+    def _only_counts(self, dim: str) -> bool:
+        """Whether its coordinate may be no more than the numbers of its rows."""
+        values, attrs = self._positions(dim), getattr(self._named.get(dim), "attrs", {})
+        if values is None or values.dtype.kind not in "iu" or {"units", "axis"} & attrs.keys():
+            return False
+        is_count = values[0] in (0, 1) and bool((np.diff(values) == 1).all())
+        return is_count and self._roles[dim] != "time" and self._coordinate(dim) == dim
+
+    def _coordinate(self, dim: str) -> str:
         role = self._roles[dim]
-        spans_a_map = any(dim in (self.of_map(dims) or ()) for dims in {*self._largest_first})
-        if role is None or (role != "time" and not spans_a_map):
-            return False
-        geographic = spans_a_map and self._geographic(role, dim)
-        name = geographic or dim
-        if name not in self._named or self._named[name].dtype.kind not in "fiumM":
-            return False
-        values = np.asarray(self._named[name])
-        if values.shape != (values.size,) or values.size < 2:
-            return False
-        if geographic and role == "x":
-            values = np.unwrap(values.astype(float), period=360)
+        return (role in ("y", "x") and self._geographic(role, dim)) or dim
+
+    def _positions(self, dim: str) -> NDArray[Any] | None:
+        """An axis's coordinate, if it has one that can rise or fall."""
+        name = self._coordinate(dim)
+        x = self._named.get(name)
+        if x is None or x.dims != (dim,) or x.size < 2:
+            return None
+        if x.dtype.kind not in "fiu":
+            return np.asarray(x) if holds_times(x) else None
+        if self._roles[dim] == "x" and (is_geographic("x", name, x) or _matches(r"s?lon.*", name)):
+            return np.unwrap(np.asarray(x, float), period=360)
+        return np.asarray(x)
+
+    def _descends(self, dim: str) -> bool:
+        values: Any = self._positions(dim)
         descends = bool((values[1:] < values[:-1]).all())
-        if spans_a_map and not descends and not (values[1:] > values[:-1]).all():
+        if self._spans_a_map(dim) and not descends and not (values[1:] > values[:-1]).all():
+            name = self._coordinate(dim)
             raise InputError(
                 f"the coordinate `{name}` neither rises nor falls throughout, so cells that are "
                 f"stored side by side are not neighbours: use `dataset.sortby({name!r})`"

@@ -11,8 +11,9 @@ from numpy.typing import NDArray
 
 from ebbtide.errors import InputError
 from ebbtide.files.axes import Axes, Label, is_geographic
-from ebbtide.files.reading import decoded, gathered, is_npz, open_arrays, variables_of
+from ebbtide.files.reading import gathered, is_npz, open_arrays, variables_of
 from ebbtide.files.units import SECONDS
+from ebbtide.files.values import counted, date_units, decoded, holds_times
 
 if TYPE_CHECKING:
     import xarray
@@ -39,6 +40,7 @@ class Dataset:
             for name, x in ({} if is_npz(self.source) else self.variables).items()
             if hasattr(x, "dims")
         }
+        self._date_units = date_units(self._labelled.values())
         self._coords = self._read_coords()
         self.axes = Axes(self._labelled | self._coords)
         self._loaded: dict[str, NDArray[Any]] = {}
@@ -68,7 +70,10 @@ class Dataset:
                 key: c for key, c in self._coords.items() if c.sizes.items() <= x.sizes.items()
             }
             layout = self.axes.order(x.dims), self.axes.flipped(x.dims)
-            self._labels[name] = Label(x.dims, x.shape, coords, x.attrs.get("units"), *layout)
+            units = x.attrs.get("units")
+            if x.dtype.kind in "mMO" and self._read(name, holds_times):
+                units = self._read(name, self._numbers).attrs["units"]
+            self._labels[name] = Label(x.dims, x.shape, coords, units, *layout)
         return self._labels.get(name)
 
     def labels(self) -> dict[str, Label]:
@@ -109,7 +114,7 @@ class Dataset:
         holders = [self.source] if hasattr(self.source, "coords") else self.source.values()
         declared = {key for x in holders for key in getattr(x, "coords", ())}
         return {
-            key: self._read(key, lambda x: x.to_base_variable().compute())
+            key: self._read(key, _coordinate)
             for key, x in self._labelled.items()
             if key in declared or (x.ndim and any(is_geographic(role, key, x) for role in "yx"))
         }
@@ -122,6 +127,16 @@ class Dataset:
         finally:
             self.let_go()
 
+    def _numbers(self, given: Any) -> Any:
+        array = given if hasattr(given, "dims") else np.asanyarray(given)
+        if not holds_times(array):
+            return decoded(array) if hasattr(array, "dims") else array
+        if not hasattr(array, "dims"):
+            import xarray
+
+            array = xarray.Variable([f"dim_{i}" for i in range(array.ndim)], array)
+        return counted(array, self._date_units)
+
     def texts(self, name: str) -> list[Any]:
         """An input that need not hold numbers, such as the names of stations."""
         return self._read(name, lambda x: np.asarray(x).tolist())
@@ -131,13 +146,30 @@ class Dataset:
         it is in seconds, as it is if it holds times."""
         label = self.label(name)
         coordinate = label.coords.get(label.order[0]) if label and label.order else None
-        if not label or coordinate is None or coordinate.dtype.kind not in "fiumM":
+        if not label or coordinate is None:
             return None
-        values = coordinate.values[:: -1 if label.order[0] in label.flipped else 1]
-        if values.dtype.kind in "mM":
-            return (values - values[:1]) / np.timedelta64(1, "s"), True
-        unit = str(coordinate.attrs.get("units")).partition(" since ")[0].lower()
+        if holds_times(coordinate):
+            coordinate = counted(coordinate, self._date_units)
+        if coordinate.dtype.kind not in "fiu":
+            return None
+        values = coordinate.values[:: -1 if label.order[0] in label.flipped else 1].astype(float)
+        unit = str(coordinate.attrs.get("units")).lower().partition(" since ")[0]
         return values * SECONDS.get(unit, 1.0), unit in SECONDS
+
+    def connectivity(self, name: str) -> tuple[int, bool]:
+        """What UGRID's attributes say of a table of node numbers: what they count from, and
+        whether the model sees a column for each element."""
+        label = self.label(name)
+        if label is None:
+            return 0, False
+        element_axes = {
+            x.attrs.get(f"{kind}_dimension")
+            for x in self._labelled.values()
+            for kind in ("edge", "face", "volume")
+            if any(k.startswith(f"{kind}_") and str(v) == name for k, v in x.attrs.items())
+        }
+        start = self._read(name, lambda x: int(x.attrs.get("start_index", 0)))
+        return start, len(label.order) == 2 and label.order[1] in element_axes
 
     def flipped_axis(self) -> str | None:
         """An axis of a map that the model sees from its other end, if there is one."""
@@ -148,7 +180,7 @@ class Dataset:
         if name not in self.names:
             raise InputError(f"there is no input named `{name}`, only {', '.join(self.names)}")
         label = self.label(name)
-        given = self._read(name, lambda x: np.asanyarray(decoded(x) if label else x))
+        given = self._read(name, lambda x: np.asanyarray(self._numbers(x)))
         array = np.asarray(given)
         kind = {"f": np.float64, "i": np.int64, "u": np.int64, "b": np.bool_}.get(array.dtype.kind)
         if kind is None:
@@ -171,6 +203,14 @@ class Dataset:
                     f"the input `{name}` has no named axes, so it cannot be matched with "
                     f"`{other}`, which is stored transposed or flipped: make it a DataArray"
                 )
+
+
+def _coordinate(variable: Any) -> Any:
+    """Dates stay dates, for results. Numbers that cannot be decoded matter only if read."""
+    variable = variable.to_base_variable().compute()
+    with suppress(ValueError):
+        variable = decoded(variable)
+    return variable
 
 
 def _frozen(array: Any, dtype: Any) -> NDArray[Any]:

@@ -1,4 +1,4 @@
-"""Opening users' files, and decoding what they hold."""
+"""Opening users' files, and finding the arrays in them."""
 
 from collections.abc import Callable, Mapping
 from pathlib import Path
@@ -8,12 +8,11 @@ import numpy as np
 from numpy.typing import NDArray
 
 from ebbtide.errors import InputError
+from ebbtide.files.values import AS_NUMBERS, UNCLEAR_ZERO
 
 FORMATS = {".npz": "npz", ".nc": "netcdf4", ".nc4": "netcdf4", ".zarr": "zarr"}
-PACKING = {"scale_factor", "add_offset", "_FillValue", "missing_value"}
-NEVER_WRITTEN = {"f4": 15 * 2.0**119, "f8": 15 * 2.0**119, "i2": -32767, "i4": -2147483647}
-# Times stay numbers in the file's own units, since a model computes with numbers.
-AS_NUMBERS: Any = {"decode_times": False, "decode_timedelta": False}
+# Values are decoded when they are read, in the same way as those of a dataset in memory.
+AS_STORED: Any = {"mask_and_scale": False, **AS_NUMBERS}
 
 
 def format_of(path: Path) -> str:
@@ -34,28 +33,60 @@ def open_arrays(path: Path) -> tuple[Mapping[Any, Any], Callable[[], None]]:
         import xarray
 
         if kind == "zarr":
-            options = {"engine": kind, "consolidated": False, **AS_NUMBERS}
-            return xarray.open_dataset(path, **options), lambda: None
+            return _open_zarr(path), lambda: None
         stores: Any = xarray.backends.NetCDF4DataStore
         store = stores.open(str(path.absolute()))
         try:
-            _check_whole(path, store.ds.data_model)
-            return xarray.open_dataset(store, **AS_NUMBERS), store.close
+            if store.ds.disk_format == "NETCDF3" and not _is_whole(path, store.ds):
+                raise ValueError("it is shorter than its header says. Was it copied whole?")
+            return xarray.open_dataset(store, **AS_STORED), store.close
         finally:
             store.close()
     except Exception as error:
         raise InputError(f"{path} cannot be read: {error}") from error
 
 
-def _check_whole(path: Path, data_model: str) -> None:
-    """NetCDF's own library reads zeros past the end of a classic file. SciPy's does not."""
-    if data_model in ("NETCDF3_CLASSIC", "NETCDF3_64BIT_OFFSET"):
-        from scipy.io import netcdf_file
+def _is_whole(path: Path, file: Any) -> bool:
+    """NetCDF reads zeros past the end of a classic file, but not of an image of it in memory."""
+    import netCDF4
 
-        try:
-            netcdf_file(path, mmap=True).close()
-        except ValueError:
-            raise ValueError("it is shorter than its header says. Was it copied whole?") from None
+    def last_values(dataset: Any) -> list[bytes]:
+        dataset.set_auto_maskandscale(False)
+        dataset.set_auto_chartostring(False)
+        filled = [x for x in dataset.variables.values() if 0 not in x.shape]
+        return [np.asarray(x[(-1,) * x.ndim]).tobytes() for x in filled]
+
+    if not file.variables:  # A header that ends early lists none.
+        return False
+    image: Any = np.memmap(path, mode="r")
+    if image.size < 2**24:  # It reads ahead of the header, which may be most of a small file.
+        image = image.tobytes() + b"\1" * 2**16
+    try:
+        with netCDF4.Dataset("image", memory=image) as copy:
+            return last_values(copy) == last_values(file)
+    except (OSError, RuntimeError, ValueError):
+        return False
+
+
+def _open_zarr(path: Path) -> Any:
+    """Zarr gives every array a fill value. Its default of 0 marks nothing as missing."""
+    import xarray
+    import zarr
+
+    dataset = xarray.open_dataset(path, engine="zarr", consolidated=False, **AS_STORED)
+    for name, array in zarr.open_group(path, mode="r", use_consolidated=False).arrays():
+        variable, fill = dataset.variables[name], array.metadata.fill_value
+        if array.metadata.zarr_format == 2:
+            variable.attrs.pop("_FillValue", None)
+            variable.attrs |= {k: x for k, x in array.attrs.items() if k == "_FillValue"}
+        if variable.dtype.kind not in "fiu" or "_FillValue" in variable.attrs or fill is None:
+            continue
+        if fill != 0:
+            variable.attrs["_FillValue"] = fill
+        elif array.metadata.zarr_format == 2 and (path / ".zmetadata").exists():
+            # xarray leaves that file, and keeps a `_FillValue` nowhere but in the fill value.
+            variable.encoding[UNCLEAR_ZERO] = "missing_value" not in variable.attrs
+    return dataset
 
 
 def is_npz(source: Any) -> bool:
@@ -75,9 +106,16 @@ def gathered(arrays: Mapping[Any, Any]) -> dict[str, Any]:
     """The arrays of a dict each have their own coordinates, which must be the same cells."""
     found = {str(name): x for name, x in arrays.items()}
     first: dict[str, tuple[str, Any]] = {}
+    origins: dict[str, str] = {}
     for name, x in found.items():
         for dim in getattr(x, "indexes", ()) if hasattr(x, "coords") else ():
             other, expected = first.setdefault(dim, (name, x[dim].values))
+            units = str(x[dim].attrs.get("units"))
+            if " since " in units and origins.setdefault(dim, units) != units:
+                raise InputError(
+                    f"the inputs `{name}` and `{other}` count `{dim}` in different units: open "
+                    "them with their times decoded"
+                )
             if not _same_cells(x[dim].values, expected):
                 x = x.isel({dim: slice(None, None, -1)})
             if not _same_cells(x[dim].values, expected):
@@ -101,39 +139,10 @@ def gathered(arrays: Mapping[Any, Any]) -> dict[str, Any]:
 
 
 def _same_cells(a: NDArray[Any], b: NDArray[Any]) -> bool:
-    """One file may hold in single precision what another holds in double."""
+    """One file may hold in single precision what another holds in double. Yet times that count
+    from long ago differ by less than that."""
     if a.shape == b.shape and a.dtype.kind == b.dtype.kind == "f":
-        return np.allclose(a, b, rtol=np.finfo(np.float32).eps, atol=1e-9)
+        rounding = np.finfo(np.float32).eps * np.abs(b) + 1e-9
+        spacing = np.abs(np.diff(b)).min(initial=np.inf)
+        return bool((np.abs(a - b) <= np.minimum(rounding, spacing / 10)).all())
     return np.array_equal(a, b)
-
-
-def decoded(variable: Any) -> Any:
-    """An xarray variable as plain numbers, with NaN for all that the CF conventions call missing.
-    Times are numbers in the units of their file."""
-    import xarray
-
-    if variable.dtype.kind in "MO" and "units" in variable.encoding:
-        variable = xarray.coders.CFDatetimeCoder().encode(variable)
-    if PACKING & variable.attrs.keys():
-        alone = xarray.Dataset({"only": variable})
-        variable = xarray.decode_cf(alone, **AS_NUMBERS)["only"].variable
-    if variable.dtype.kind not in "fiu":
-        return variable
-
-    # xarray leaves alone the valid range, and NetCDF's mark of what was never written.
-    values, attrs, encoding = variable.values, dict(variable.attrs), variable.encoding
-    has_fill = encoding.get("_FillValue") is not None
-    limits = attrs.pop("valid_min", -np.inf), attrs.pop("valid_max", np.inf)
-    low, high = limits = attrs.pop("valid_range", limits)
-    if {"scale_factor", "add_offset"} & encoding.keys() and any(
-        np.asarray(limit).dtype.kind in "iu" for limit in limits
-    ):
-        packed = np.array([low - 0.5, high + 0.5])
-        low, high = sorted(packed * encoding.get("scale_factor", 1) + encoding.get("add_offset", 0))
-    missing = (values < low) | (values > high)
-    never = NEVER_WRITTEN.get(np.dtype(encoding.get("dtype", values.dtype)).str[1:])
-    if never and "dtype" in encoding and not has_fill:
-        never = never * encoding.get("scale_factor", 1.0) + encoding.get("add_offset", 0.0)
-        missing |= np.abs(values - never) <= abs(encoding.get("scale_factor", 0.0)) / 2
-    values = np.where(missing, np.nan, values) if missing.any() else values
-    return xarray.Variable(variable.dims, values, attrs)

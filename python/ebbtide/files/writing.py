@@ -5,6 +5,7 @@ import os
 import shutil
 import tempfile
 from collections.abc import Callable, Mapping
+from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
@@ -39,21 +40,41 @@ def save_arrays(arrays: Mapping[Any, Any], path: Path) -> None:
 
 
 def write_whole(path: Path, write: Callable[[Path], object]) -> None:
-    """Has `write` make a file or folder aside, syncs it, and only then gives it its name."""
+    """Has `write` make a file or folder aside, syncs it, and only then gives it its name. A link is
+    written through, not replaced."""
     try:
-        stage = Path(tempfile.mkdtemp(prefix=f".{path.name}.", dir=path.parent))
+        target = path.resolve()
+        stage = Path(tempfile.mkdtemp(prefix=f".{path.name}.", dir=target.parent))
         try:
             staged = stage / path.name
             write(staged)
+            if target.exists():
+                _keep_access(target.stat(), staged)
             for part in [*staged.rglob("*"), staged]:
                 _sync(part)
-            _replace(staged, path, aside=stage / "replaced")
-            _sync(path.parent)
+            _replace(staged, target, aside=stage / "replaced")
+            _sync(target.parent)
         finally:
             shutil.rmtree(stage)
     except (OSError, RuntimeError) as error:  # netCDF4 reports a full disk as a RuntimeError
         cause = getattr(error, "strerror", None) or error
         raise InputError(f"{path} cannot be written: {cause}") from error
+
+
+def spare(source: str | None, out: str | os.PathLike[str]) -> None:
+    """Refuses to write `out` in place of a file that it is made from, or inside or around it."""
+    if source is not None:
+        read, written = Path(source).resolve(), Path(out).resolve()
+        if read.exists() and (read.is_relative_to(written) or written.is_relative_to(read)):
+            raise InputError(f"writing {out} would overwrite {source}")
+
+
+def _keep_access(old: os.stat_result, new: Path) -> None:
+    """The new file is open to those who could use the old one, and to no other group."""
+    with suppress(OSError):
+        os.chown(new, -1, old.st_gid)
+    has_group = new.stat().st_gid == old.st_gid
+    new.chmod(old.st_mode & (0o777 if has_group else 0o707))
 
 
 def _replace(staged: Path, path: Path, aside: Path) -> None:

@@ -1,0 +1,161 @@
+"""From what a file stores to plain numbers, with NaN where there are none.
+
+xarray does all the decoding. It leaves alone the valid range and NetCDF's mark of what was never
+written, so those are put through the same decoder as the values, and compared with them.
+"""
+
+import datetime
+import warnings
+from collections.abc import Iterable, Mapping
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+PACKING = ("scale_factor", "add_offset", "_Unsigned")
+FILLS = ("_FillValue", "missing_value")
+# Times stay numbers in the file's own units, since a model computes with numbers.
+AS_NUMBERS: Any = {"decode_times": False, "decode_timedelta": False}
+#: In the encoding of a Zarr array whose fill value of 0 may or may not have been chosen.
+UNCLEAR_ZERO = "unclear_zero"
+DATE_UNITS = "seconds since 1970-01-01"
+
+
+def decoded(variable: Any) -> Any:
+    """An xarray variable, unpacked, and with NaN for all that the CF conventions call missing."""
+    import xarray
+
+    if variable.dtype.kind not in "fiu":
+        return variable
+    if variable.encoding.get(UNCLEAR_ZERO) and not variable.values.all():
+        raise ValueError(
+            "its fill value is 0, and nothing says whether its zeros are missing. If they are, "
+            "give it a `missing_value` of 0, and if not, one that is none of its values"
+        )
+    attrs = dict(variable.attrs)
+    coding = {key: attrs.pop(key) for key in (*PACKING, *FILLS) if key in attrs}
+    values = _unpacked(variable.values, coding)
+    coding = variable.encoding | coding
+    stored = np.dtype(coding.get("dtype", variable.dtype)).newbyteorder("=")
+    limits = attrs.pop("valid_min", -np.inf), attrs.pop("valid_max", np.inf)
+    missing = _outside(values, attrs.pop("valid_range", limits), stored, coding)
+    for mark in _marks(stored, coding):
+        missing |= values == _unpacked(_as_stored(mark, stored, coding), coding)
+    values = np.where(missing, np.nan, values) if missing.any() else values
+    return xarray.Variable(variable.dims, values, attrs)
+
+
+def _unpacked(stored: NDArray[Any], coding: Mapping[str, Any]) -> NDArray[Any]:
+    import xarray
+
+    attrs = {key: coding[key] for key in (*PACKING, *FILLS) if coding.get(key) is not None}
+    if "_Unsigned" in attrs:
+        attrs["_Unsigned"] = str(attrs["_Unsigned"]).lower()
+    if not attrs:
+        return stored
+    alone = xarray.Dataset({"only": ("n", stored.ravel(), attrs)})
+    with warnings.catch_warnings(action="ignore", category=xarray.SerializationWarning):
+        return xarray.decode_cf(alone, **AS_NUMBERS)["only"].values.reshape(stored.shape)
+
+
+def _as_stored(number: Any, stored: np.dtype[Any], coding: Mapping[str, Any]) -> NDArray[Any]:
+    """The nearest that a variable can hold, since its attributes are often of a wider type."""
+    if stored.kind == "f":
+        with np.errstate(over="ignore"):
+            return np.asarray(number).astype(stored)
+    kinds = "iu" if "_Unsigned" in coding else stored.kind
+    least, most = (np.iinfo(f"{kind}{stored.itemsize}") for kind in (kinds[0], kinds[-1]))
+    return np.asarray(min(max(int(number), least.min), most.max)).astype(stored)
+
+
+def _marks(stored: np.dtype[Any], coding: Mapping[str, Any]) -> list[Any]:
+    """Stored numbers that mean no value. xarray misses those of another type than the values."""
+    import netCDF4
+    import pandas
+
+    stated = [x for key in FILLS for x in np.ravel(coding.get(key, [])).tolist()]
+    marks = [x for x in pandas.to_numeric(stated, errors="coerce") if np.isfinite(x)]
+    if stored.kind != "f":
+        marks = [
+            x for x in marks if (int(_as_stored(x, stored, coding)) - x) % 256**stored.itemsize == 0
+        ]
+    # NetCDF's default is an ordinary number in bytes, in integers that are read with another sign,
+    # and in those that it did not store. Only Zarr has `chunks`.
+    is_netcdf = "dtype" in coding and "chunks" not in coding
+    if stored.kind == "f" or (is_netcdf and stored.itemsize > 1 and "_Unsigned" not in coding):
+        has_own = coding.get("_FillValue") is not None and stored.kind != "f"
+        default = netCDF4.default_fillvals.get(stored.str[1:])
+        marks += [default] if default and not has_own else []
+    return marks
+
+
+def _outside(values: NDArray[Any], limits: Any, stored: np.dtype[Any], coding: Any) -> Any:
+    """A valid range is in stored numbers. Only floats that limit integers are in unpacked ones."""
+    packing = {key: coding[key] for key in PACKING if key in coding}
+    step = np.asarray(packing.get("scale_factor", 0.0)).item()
+    outside, is_packed_type = np.zeros(values.shape, bool), False
+    for limit, side in zip(map(np.ravel, limits), (-1, 1), strict=True):
+        number = limit.item() if limit.dtype.kind in "iu" else float(limit.item())
+        if not np.isfinite(number):
+            continue
+        is_packed_type |= limit.dtype.kind in "iu" and limit.itemsize < 8
+        if isinstance(number, float) and stored.kind != "f":
+            edge: Any = np.float64(number + side * abs(step) / 2)
+        else:
+            edge = _unpacked(_as_stored(number, stored, coding), packing)[()]
+            side = -side if step < 0 else side
+        outside |= values > edge if side > 0 else values < edge
+    is_computed = "dtype" not in coding and not packing and stored.kind == "f"
+    if is_computed and outside.any() and (is_packed_type or (outside | np.isnan(values)).all()):
+        raise ValueError(
+            "its valid range seems to be that of the numbers that it was computed from: delete "
+            "`valid_range`, `valid_min` and `valid_max` from its attributes"
+        )
+    return outside
+
+
+def holds_times(array: Any) -> bool:
+    """Whether it has dates or durations: NumPy's, Python's, pandas's or cftime's."""
+    if array.dtype.kind != "O":
+        return array.dtype.kind in "mM"
+    import cftime
+
+    kinds = datetime.date, datetime.timedelta, cftime.datetime
+    return array.size > 0 and isinstance(np.asarray(array).flat[0], kinds)
+
+
+def date_units(variables: Iterable[Any]) -> str:
+    """For dates that have no units: those of the others if they agree, so that all compare."""
+    stated = {str((x.attrs | x.encoding).get("units")) for x in variables}
+    stated = {units for units in stated if " since " in units}
+    return stated.pop() if len(stated) == 1 else DATE_UNITS
+
+
+def counted(variable: Any, units: str) -> Any:
+    """Dates or durations as numbers, in the units of their file. Dates with none take `units`."""
+    import cftime
+    import pandas
+    import xarray
+
+    times, encoding = np.asarray(variable).ravel(), variable.encoding
+    known = ~pandas.isna(times)
+    times = times[known]
+    first = times[0] if times.size else None
+    if times.dtype.kind == "m" or isinstance(first, datetime.timedelta):
+        units = encoding.get("units", "seconds")
+        counts = pandas.to_timedelta(times) / pandas.Timedelta(1, units)
+    else:
+        units, calendar = encoding.get("units", units), encoding.get("calendar", "standard")
+        if isinstance(first, cftime.datetime):
+            calendar = first.calendar
+        else:
+            times = pandas.to_datetime(times, utc=True).tz_localize(None).to_numpy()
+        how = {"units": units, "calendar": calendar, "dtype": np.dtype(float)}
+        dates = xarray.Variable("n", times, encoding=how)
+        counts = xarray.coders.CFDatetimeCoder().encode(dates).values if times.size else []
+    numbers = np.full(known.shape, np.nan)
+    numbers[known] = counts
+    if np.dtype(encoding.get("dtype", float)).kind in "iu" and (numbers % 1 == 0).all():
+        numbers = numbers.astype(np.int64)
+    attrs = variable.attrs | {"units": units}
+    return xarray.Variable(variable.dims, numbers.reshape(variable.shape), attrs)
