@@ -6,13 +6,14 @@ import sys
 import traceback
 from collections.abc import Callable
 from pathlib import Path
+from typing import Any
 
 import numpy as np
 
 from ebbtide import _native
 from ebbtide.calibration.command import calibrate
 from ebbtide.errors import Error, Refused
-from ebbtide.files import Dataset, write_whole
+from ebbtide.files import Dataset, spare, write_whole
 from ebbtide.results import Result
 from ebbtide.run import problem
 
@@ -56,6 +57,20 @@ def explain(error: BaseException) -> str:
     return "".join(report.format()).rstrip()
 
 
+def guard_outputs(outputs: list[str]) -> None:
+    """Refuses a model that opens, as a file of its own, what the command is about to replace."""
+
+    def watch(event: str, arguments: tuple[Any, ...]) -> None:
+        if event == "open" and isinstance(arguments[0], str | bytes | os.PathLike):
+            path = os.fsdecode(arguments[0])
+            if os.path.isfile(path):
+                for out in existing:
+                    spare(path, out)
+
+    if existing := [os.path.abspath(out) for out in outputs if os.path.exists(out)]:
+        sys.addaudithook(watch)
+
+
 def main() -> int:
     """Standard output carries the task's answer, or why it failed."""
     tasks: dict[str, Callable[..., bytes | None]]
@@ -63,6 +78,7 @@ def main() -> int:
     tasks["gauges"] = gauges
     tasks["calibrate"] = calibrate
     task, *arguments = sys.argv[1:]
+    guard_outputs(json.loads(os.environ.pop("EBBTIDE_OUTPUTS", "[]")))
     with os.fdopen(os.dup(sys.stdout.fileno()), "wb") as answer:
         os.dup2(sys.stderr.fileno(), sys.stdout.fileno())  # for whatever a model prints
         try:

@@ -11,7 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from ebbtide.errors import InputError
-from ebbtide.files import Dataset, save_arrays
+from ebbtide.files import Dataset, save_arrays, spare
 from ebbtide.files.axes import label_among
 from ebbtide.summaries import Summarised
 
@@ -24,7 +24,7 @@ class Result(Summarised):
 
     def __init__(self, outcome: Any, inputs: Dataset) -> None:
         self._outcome = outcome
-        self._labels = inputs.labels()
+        self._labels, self._source = inputs.labels(), inputs.path
         self.misfit: float = outcome.misfit
         #: BLAKE3 of the misfit and the gradients.
         self.checksum: str = outcome.checksum
@@ -56,6 +56,7 @@ class Result(Summarised):
 
     def save(self, path: str | os.PathLike[str]) -> None:
         """Writes an `.npz`, NetCDF or Zarr file whole. On failure, nothing is left or lost."""
+        spare(self._source, path)
         save_arrays(self.to_dataset(), Path(path))
 
     def _as_gradient(self, name: str, values: NDArray[Any]) -> "xarray.DataArray":

@@ -10,7 +10,6 @@ use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
 use rustls::server::WebPkiClientVerifier;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use serde::{Deserialize, Serialize};
-use std::io::Write;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -102,14 +101,8 @@ impl Credentials {
 
     /// Writes the file whole, for its owner's eyes only.
     pub fn write(&self, file: &Path) -> Result<()> {
-        let folder = file.parent().unwrap_or(Path::new(""));
-        let write = || {
-            let mut staged = tempfile::NamedTempFile::new_in(folder)?;
-            staged.write_all(&serde_json::to_vec_pretty(self)?)?;
-            staged.as_file().sync_data()?;
-            std::io::Result::Ok(staged.persist(file).map(drop)?)
-        };
-        write().at(file.display())
+        let text = serde_json::to_vec_pretty(self).expect("it holds only text and numbers");
+        crate::system::durable::write(file, &text).at(file.display())
     }
 
     fn create(&self, file: &Path) -> Result<()> {

@@ -30,7 +30,7 @@ pub mod worker;
 pub use account::{Access, Allowance, Change, EVERYONE, Terms, Usage, Users};
 pub use client::{Client, Memo, Submission, Traffic, Watch};
 pub use controller::Log;
-pub use credentials::{grant, init, token_clock};
+pub use credentials::{FILE_NAME, grant, init, token_clock};
 pub use ebbtide_store::Backlog;
 pub use error::{Error, Result};
 pub use history::{Attempt, Spent};

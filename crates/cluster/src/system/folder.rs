@@ -1,13 +1,14 @@
 //! A node's folder, and the locks in it.
 
+use super::durable;
 use crate::credentials::{Credentials, FILE_NAME};
 use crate::error::At;
 use crate::{Error, Log, Result, wire};
 use ebbtide_store::Hash;
 use rustix::process::Pid;
-use std::fs::{self, DirBuilder, File, TryLockError};
+use std::fs::{self, File, TryLockError};
 use std::io::{ErrorKind, Write};
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -30,7 +31,7 @@ impl std::fmt::Display for Folder {
 
 impl Folder {
     pub fn create(path: &Path) -> Result<Self> {
-        DirBuilder::new().recursive(true).mode(0o700).create(path).at(path.display())?;
+        durable::create_folder(path).at(path.display())?;
         Ok(Self(path.canonicalize().at(path.display())?))
     }
 
@@ -75,7 +76,17 @@ impl Folder {
         lock.is_ok_and(|lock| matches!(lock.try_lock_shared(), Err(TryLockError::WouldBlock)))
     }
 
+    /// The process of this machine that holds the folder. On a shared file system the holder may
+    /// be elsewhere, and here its id is a stranger's.
     pub fn owner(&self) -> Option<Pid> {
+        let identity = |path: PathBuf| path.metadata().ok().map(|file| (file.dev(), file.ino()));
+        let (pid, lock) = (self.holder_id()?, identity(self.0.join(NODE_LOCK))?);
+        let mut open = fs::read_dir(format!("/proc/{pid}/fd")).ok()?.flatten();
+        open.any(|file| identity(file.path()) == Some(lock)).then_some(pid)
+    }
+
+    /// What the holder's own machine calls it.
+    pub fn holder_id(&self) -> Option<Pid> {
         let pid = fs::read_to_string(self.0.join(NODE_LOCK)).ok().filter(|_| self.is_taken())?;
         Pid::from_raw(pid.trim().parse().ok()?)
     }
@@ -105,7 +116,7 @@ impl Folder {
         match fs::read(&path).ok().and_then(|sealed| wire::unseal::<Hash>(&sealed).ok()) {
             Some(theirs) if theirs == ours => {}
             Some(_) => return Err(Error::Rejected(format!("{self} holds another cluster's data"))),
-            None => fs::write(&path, wire::seal(&ours)).at(path.display())?,
+            None => durable::write(&path, &wire::seal(&ours)).at(path.display())?,
         }
         Ok(credentials)
     }

@@ -1,6 +1,6 @@
 //! Nodes in the background of this machine.
 
-use super::{Folder, machine, random};
+use super::{Folder, durable, machine, random};
 use crate::credentials::{Credentials, FILE_NAME};
 use crate::error::At;
 use crate::{Error, Result, limits};
@@ -21,6 +21,8 @@ const MOST_NODES: u64 = 1000;
 const START_PATIENCE: Duration = Duration::from_secs(60);
 /// Longer than a node takes to hand over its jobs.
 const STOP_PATIENCE: Duration = Duration::from_secs(30);
+/// A process that is starting or ending holds its folder for a moment without showing it.
+const OWNER_PATIENCE: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Debug, Serialize)]
 pub struct LocalNode {
@@ -72,20 +74,30 @@ pub fn up(
     places.into_iter().map(Place::describe).collect()
 }
 
-/// Stops the nodes in `dir`. Their jobs take a checkpoint, and go on when they are next up.
+/// Stops this machine's nodes in `dir`. Their jobs take a checkpoint, and go on when next up.
 pub fn down(dir: &Path) -> Result<()> {
     Credentials::read(dir)?;
     let entries = std::fs::read_dir(dir).at(dir.display())?.flatten();
     let nodes = entries.filter(|entry| entry.file_name().to_string_lossy().starts_with("node"));
     let paths = nodes.map(|entry| entry.path()).filter(|path| path.is_dir()).chain([dir.into()]);
     let folders = paths.map(|path| Folder::create(&path)).collect::<Result<Vec<_>>>()?;
+    let is_foreign = |folder: &Folder| folder.is_taken() && folder.owner().is_none();
+    wait_while(OWNER_PATIENCE, || folders.iter().any(is_foreign));
+    let (foreign, folders): (Vec<_>, Vec<_>) = folders.into_iter().partition(is_foreign);
     for signals in [&[Signal::TERM, Signal::CONT][..], &[Signal::KILL]] {
         let owners = Vec::from_iter(folders.iter().filter_map(Folder::owner));
         for &pid in &owners {
             signals.iter().for_each(|&signal| _ = kill_process(pid, signal));
         }
         // A process that is ending lets go of its locks before it is gone.
-        wait_while(|| folders.iter().any(Folder::is_taken) || owners.iter().any(is_alive));
+        let is_running = || folders.iter().any(Folder::is_taken) || owners.iter().any(is_alive);
+        wait_while(STOP_PATIENCE, is_running);
+    }
+    if let Some(folder) = foreign.iter().find(|folder| folder.is_taken()) {
+        return Err(Error::Rejected(format!(
+            "the node in {folder} runs on another machine, in another container or as another \
+             user: run `ebbtide down` there"
+        )));
     }
     match folders.iter().find(|folder| folder.is_taken()) {
         Some(folder) => Err(Error::Unavailable(format!("the node in {folder} will not stop"))),
@@ -105,9 +117,9 @@ fn is_killed(pid: Pid) -> bool {
     pending.is_some_and(|mask| mask >> (Signal::KILL.as_raw() - 1) & 1 == 1)
 }
 
-fn wait_while(stopping: impl Fn() -> bool) {
+fn wait_while(patience: Duration, stopping: impl Fn() -> bool) {
     let start = Instant::now();
-    while stopping() && start.elapsed() < STOP_PATIENCE {
+    while stopping() && start.elapsed() < patience {
         std::thread::sleep(Duration::from_millis(10));
     }
 }
@@ -127,7 +139,7 @@ impl Place {
     fn new(root: &Folder, index: usize) -> Result<Self> {
         let folder = Folder::create(&node_folder(root.path(), index))?;
         // A killed process keeps its locks for a moment.
-        wait_while(|| folder.owner().is_some_and(is_killed));
+        wait_while(STOP_PATIENCE, || folder.holder_id().is_some_and(is_killed));
         // Beside the node's folder, so that the node keeps its address if it loses its disk.
         let note = folder.path().with_extension("address");
         let (address, listener) = match std::fs::read_to_string(&note) {
@@ -142,7 +154,7 @@ impl Place {
                 let listener = persistently(|| TcpListener::bind((Ipv4Addr::LOCALHOST, port())));
                 let listener = listener.at("cannot listen")?;
                 let address = listener.local_addr().at("cannot listen")?.to_string();
-                std::fs::write(&note, &address).at(note.display())?;
+                durable::write(&note, address.as_bytes()).at(note.display())?;
                 (address, Some(listener))
             }
         };
@@ -150,7 +162,8 @@ impl Place {
     }
 
     fn describe(self) -> Result<LocalNode> {
-        let stopped = || Error::Unavailable(format!("the node in {} has stopped", self.folder));
+        let stopped =
+            || Error::Unavailable(format!("the node in {} is not running here", self.folder));
         let pid = self.folder.owner().ok_or_else(stopped)?.as_raw_pid() as u32;
         Ok(LocalNode { pid, dir: self.folder.path().into(), address: self.address })
     }

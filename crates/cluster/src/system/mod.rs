@@ -1,5 +1,6 @@
 //! A node as a real process: its options, its folder, its signals and its [`Host`].
 
+pub(crate) mod durable;
 mod folder;
 mod http;
 mod local;

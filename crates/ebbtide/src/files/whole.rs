@@ -3,9 +3,9 @@
 use crate::{Error, Result};
 use rustix::fs::{FallocateFlags, fallocate};
 use rustix::io::Errno;
-use std::fs::{File, Permissions};
+use std::fs::{File, Metadata, Permissions};
 use std::io::{self, BufWriter};
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
 use std::path::{Path, PathBuf};
 
 /// The file that a path stands for, and its folder. A link is written through, not replaced.
@@ -22,9 +22,10 @@ pub fn write_whole(
 ) -> Result<()> {
     let attempt = || {
         let (file, folder) = place(path)?;
-        let staged = tempfile::Builder::new()
-            .permissions(Permissions::from_mode(0o666))
-            .tempfile_in(&folder)?;
+        let replaced = file.metadata().ok();
+        let mode = Permissions::from_mode(if replaced.is_some() { 0o600 } else { 0o666 });
+        let staged = tempfile::Builder::new().permissions(mode).tempfile_in(&folder)?;
+        replaced.map_or(Ok(()), |replaced| keep_access(&replaced, staged.as_file()))?;
         let mut writer = BufWriter::new(staged.as_file());
         write(&mut writer)?;
         writer.into_inner()?.sync_all()?;
@@ -32,6 +33,13 @@ pub fn write_whole(
         File::open(folder)?.sync_all()
     };
     attempt().map_err(Error::io("write", path))
+}
+
+/// The new file is open to those who could use the old one, and to no other group.
+fn keep_access(old: &Metadata, new: &File) -> io::Result<()> {
+    let has_group =
+        new.metadata()?.gid() == old.gid() || fchown(new, None, Some(old.gid())).is_ok();
+    new.set_permissions(Permissions::from_mode(old.mode() & if has_group { 0o777 } else { 0o707 }))
 }
 
 /// Room on the disk for a file that a long run will write, so that a missing folder or a full disk

@@ -12,10 +12,10 @@ use std::path::PathBuf;
 #[derive(clap::Args)]
 pub struct Calibration {
     #[command(flatten)]
-    job: Job,
+    pub job: Job,
     /// Where to save the calibrated inputs and the history: .npz, .nc or .zarr
     #[arg(long, value_name = "FILE")]
-    out: PathBuf,
+    pub out: PathBuf,
     #[command(flatten)]
     settings: Settings,
     #[command(flatten)]

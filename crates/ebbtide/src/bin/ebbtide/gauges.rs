@@ -1,6 +1,5 @@
 //! Adding gauge tables to a model's inputs. Python reads them.
 
-use crate::output::spare;
 use crate::python;
 use ebbtide::{Error, Result};
 use serde::Serialize;
@@ -16,7 +15,7 @@ pub struct Gauges {
     tables: Vec<PathBuf>,
     /// Where to save the inputs with the readings
     #[arg(long, value_name = "FILE")]
-    out: PathBuf,
+    pub out: PathBuf,
     /// When the run begins, such as 2024-03-31T06:00
     #[arg(long, value_name = "TIME")]
     start: Option<String>,
@@ -62,8 +61,13 @@ pub struct Gauges {
     missing: Option<Vec<f64>>,
 }
 
+impl Gauges {
+    pub fn sources(&self) -> Vec<PathBuf> {
+        self.tables.iter().chain(&self.stations).chain([&self.inputs]).cloned().collect()
+    }
+}
+
 pub fn run(gauges: &Gauges) -> Result<()> {
-    spare(&gauges.inputs, &gauges.out)?;
     let arguments = serde_json::to_string(gauges).map_err(|why| Error::Input(why.to_string()))?;
     let summary = python::run("gauges", &[arguments.as_ref()], &[])?;
     crate::output::print(false, String::from_utf8_lossy(&summary), serde_json::Value::Null)

@@ -8,6 +8,7 @@ mod demo;
 mod gauges;
 mod jobs;
 mod output;
+mod overwrites;
 mod profile;
 mod python;
 mod run;
@@ -45,6 +46,7 @@ fn main() -> ExitCode {
 }
 
 fn dispatch(command: Command) -> Result<()> {
+    python::OUTPUTS.set(overwrites::check(&command)?).expect("a process runs one command");
     match command {
         Command::Gradient { job, out } => run::gradient(&job, &out),
         Command::Forward { job, out } => run::forward(&job, &out),

@@ -25,16 +25,6 @@ pub fn has_suffix(path: &Path, suffix: &str) -> bool {
     path.extension().is_some_and(|found| found == suffix)
 }
 
-/// Refuses to put `out` in place of the file that it is made from.
-pub fn spare(source: &Path, out: &Path) -> Result<()> {
-    match (source.canonicalize(), out.canonicalize()) {
-        (Ok(source), Ok(out)) if source == out => {
-            Err(Error::Input(format!("--out would overwrite {}", source.display())))
-        }
-        _ => Ok(()),
-    }
-}
-
 /// A result's file, known to be writable before the job runs.
 pub struct Destination<'a> {
     path: &'a Path,
@@ -56,7 +46,6 @@ impl<'a> Destination<'a> {
         if inputs.is_none() && !has_suffix(path, "npz") {
             return refuse("--inputs is needed for its coordinates");
         }
-        inputs.map_or(Ok(()), |inputs| spare(inputs, path))?;
         Ok(Self { path, inputs, reservation: Reservation::new(path)? })
     }
 

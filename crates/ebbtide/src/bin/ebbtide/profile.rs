@@ -1,7 +1,7 @@
 //! `ebbtide profile`.
 
 use crate::arguments::{Job, Profiling};
-use crate::output::{Destination, print, spare};
+use crate::output::{Destination, print};
 use crate::{clusters, run};
 use ebbtide::files::Reservation;
 use ebbtide::profile::Part;
@@ -20,7 +20,6 @@ pub fn run(Profiling { job, forward, trace, out }: &Profiling) -> Result<()> {
             let why = format!("cannot write {}: a trace is a .json file", trace.display());
             return Err(Error::Input(why));
         }
-        spare(model.model.as_ref(), trace)?;
         Reservation::new(trace)?;
     }
     let (client, connecting_s) = timed(|| clusters::connect(asking))?;

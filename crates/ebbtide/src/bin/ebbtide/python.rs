@@ -6,10 +6,15 @@ use rustix::process::{Signal, set_parent_process_death_signal};
 use std::ffi::OsStr;
 use std::io::Write;
 use std::os::unix::process::CommandExt;
+use std::path::PathBuf;
 use std::process::{Command, Stdio};
+use std::sync::OnceLock;
 
 /// The installer writes this script, so it starts the very Python that has the package.
 const LAUNCHER: &str = "ebbtide-python";
+
+/// What the command will write. Only Python can see whether a model opens one of these itself.
+pub static OUTPUTS: OnceLock<Vec<PathBuf>> = OnceLock::new();
 
 /// Runs a task of the Python package with `input` on its standard input, and gives its output.
 /// A task that fails writes the reason there instead.
@@ -18,6 +23,8 @@ pub fn run(task: &str, arguments: &[&OsStr], input: &[u8]) -> Result<Vec<u8>> {
     let python = if beside.exists() { beside } else { LAUNCHER.into() };
     let mut command = Command::new(&python);
     command.arg(task).args(arguments);
+    let outputs = OUTPUTS.get().into_iter().flatten().map(|out| out.to_string_lossy());
+    command.env("EBBTIDE_OUTPUTS", serde_json::Value::from_iter(outputs).to_string());
     // A model keeps the terminal, for a debugger.
     command.stdin(if input.is_empty() { Stdio::inherit() } else { Stdio::piped() });
     command.stdout(Stdio::piped());

@@ -1,8 +1,8 @@
 //! The commands that take a model and its inputs.
 
 use crate::arguments::{Job, Model};
-use crate::output::{Destination, has_suffix, print, print_outcome, spare};
-use crate::{clusters, python};
+use crate::output::{Destination, has_suffix, print, print_outcome};
+use crate::{clusters, overwrites, python};
 use ebbtide::files::Reservation;
 use ebbtide::{Client, Error, Options, Outcome, Problem, Result, Watch};
 use serde_json::json;
@@ -94,7 +94,7 @@ pub fn check(job: &Job) -> Result<()> {
 }
 
 pub fn trace(model: &Model, out: &Path) -> Result<()> {
-    spare(&model.inputs, out)?;
+    overwrites::require_program(out)?;
     Reservation::new(out)?;
     ebbtide::save_program(&load(model, &[])?.program, out)
 }

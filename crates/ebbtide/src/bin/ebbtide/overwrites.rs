@@ -1,0 +1,69 @@
+//! No command puts its output in place of something that it reads.
+
+use crate::arguments::{Asking, Command, Job, Model};
+use ebbtide::{Error, Result};
+use std::fs::File;
+use std::io::Read;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+
+/// Refuses a command whose arguments clash, and otherwise gives the files that it will write.
+pub fn check(command: &Command) -> Result<Vec<PathBuf>> {
+    let (sources, outputs) = match command {
+        Command::Gradient { job, out } | Command::Forward { job, out } => (of_job(job), vec![out]),
+        Command::Calibrate(it) => (of_job(&it.job), vec![&it.out]),
+        Command::Profile(it) => (of_job(&it.job), it.out.iter().chain(&it.trace).collect()),
+        Command::Trace { model, out } => (of_model(model), vec![out]),
+        Command::Gauges(it) => (it.sources(), vec![&it.out]),
+        Command::Result { out, inputs, asking, .. } => {
+            (inputs.iter().cloned().chain(of_cluster(asking)).collect(), vec![out])
+        }
+        _ => return Ok(Vec::new()),
+    };
+    for out in &outputs {
+        // A Zarr store is a folder, so either may lie inside the other.
+        let clashes = |source: &&PathBuf| holds(out, source) || holds(source, out);
+        if let Some(source) = sources.iter().find(clashes) {
+            let (out, source) = (out.display(), source.display());
+            return Err(Error::Input(format!("writing {out} would overwrite {source}")));
+        }
+    }
+    Ok(outputs.into_iter().cloned().collect())
+}
+
+/// A program may have any name, even that of a module which the model imports.
+pub fn require_program(out: &Path) -> Result<()> {
+    const START: &[u8] = b"ebbtide program ";
+    let begins_well = || {
+        let mut start = Vec::new();
+        let read = File::open(out)?.take(START.len() as u64).read_to_end(&mut start);
+        read.map(|_| START.starts_with(&start))
+    };
+    if !out.exists() || (out.is_file() && begins_well().map_err(Error::io("read", out))?) {
+        return Ok(());
+    }
+    Err(Error::Input(format!("--out would overwrite {}, which is not a program", out.display())))
+}
+
+fn of_job(job: &Job) -> Vec<PathBuf> {
+    of_model(&job.model).into_iter().chain(of_cluster(&job.asking)).collect()
+}
+
+fn of_model(Model { model, inputs, .. }: &Model) -> Vec<PathBuf> {
+    let script = model.rsplit_once(':').map(|(file, _)| file);
+    let files = script.into_iter().chain([model.as_str()]).map(PathBuf::from);
+    files.filter(|file| file.is_file()).chain([inputs.clone()]).collect()
+}
+
+fn of_cluster(Asking { cluster, dir, .. }: &Asking) -> Option<PathBuf> {
+    let place = cluster.as_ref().or(dir.as_ref())?;
+    Some(if place.is_file() { place.clone() } else { place.join(ebbtide_cluster::FILE_NAME) })
+}
+
+/// Whether `inner` is `outer`, or is inside it, by whatever links and mounts they are reached.
+fn holds(outer: &Path, inner: &Path) -> bool {
+    let identity = |path: &Path| path.metadata().ok().map(|file| (file.dev(), file.ino()));
+    let inner = std::path::absolute(inner).unwrap_or_default();
+    let existing = inner.ancestors().find_map(|path| path.canonicalize().ok()).unwrap_or_default();
+    identity(outer).is_some_and(|outer| existing.ancestors().any(|at| identity(at) == Some(outer)))
+}

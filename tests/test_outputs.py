@@ -1,0 +1,127 @@
+"""A command's output replaces none of its inputs, is no more public than the file that it
+replaces, and `down` ends only its own machine's nodes. A new cluster's folder is synced."""
+
+import fcntl
+import re
+import shutil
+import subprocess
+import sys
+
+import numpy as np
+import pytest
+import xarray as xr
+from harness import EXECUTABLE, ask, ebbtide
+
+import ebbtide as eb
+
+MODEL = """
+import numpy as np
+import ebbtide as eb
+from helper import POWER
+
+def model(comm, inputs):
+    eb.default_wrt("h")
+    eb.add_misfit(np.load("weights.npz")["w"] * inputs["h"] ** POWER)
+"""
+JOB = "model.py:model in.npz --ranks 1"
+
+
+@pytest.fixture
+def folder(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    monkeypatch.setenv("PYTHONDONTWRITEBYTECODE", "1")
+    (tmp_path / "model.py").write_text(MODEL)
+    (tmp_path / "helper.py").write_text("POWER = 2")
+    np.savez("in.npz", h=np.ones(2))
+    np.savez("weights.npz", w=np.ones(2))
+    xr.Dataset({"h": ("n", np.ones(2))}).to_zarr("in.zarr", zarr_format=2)
+    for name in "table.nc", "saved.npz", "cluster.json":
+        (tmp_path / name).write_text("precious")
+    (tmp_path / "link.npz").symlink_to("in.npz")
+    return tmp_path
+
+
+@pytest.mark.parametrize(
+    "line",
+    [
+        f"trace {JOB} --out model.py",
+        f"trace {JOB} --out helper.py",
+        f"trace {JOB} --out link.npz",
+        "trace model:model in.npz --ranks 1 --out model.py",
+        "trace model.py:model in.zarr --ranks 1 --out in.zarr/h/1",
+        f"gradient {JOB} --out weights.npz --dir STORE",
+        f"calibrate {JOB} --out weights.npz --dir STORE",
+        f"calibrate {JOB} --out ./in.npz --dir STORE",
+        "forward saved.npz in.npz --out saved.npz --dir STORE",
+        f"profile {JOB} --cluster cluster.json --trace cluster.json",
+        "gauges in.zarr table.nc --out table.nc",
+        "gauges in.zarr other.csv --stations table.nc --out table.nc",
+    ],
+)
+def test_no_output_replaces_an_input(folder, store, line):
+    def contents():
+        return {path: path.read_bytes() for path in folder.rglob("*") if path.is_file()}
+
+    before = contents()
+    done = ebbtide(*[store if word == "STORE" else word for word in line.split()])
+    assert done.returncode == 1
+    assert "would overwrite" in done.stderr
+    assert contents() == before
+
+
+def test_python_does_not_save_over_the_inputs(folder, store):
+    def model(comm, inputs):
+        eb.add_misfit(inputs["h"] ** 2)
+
+    options = {"wrt": "h", "dir": store, "interpret": True, "progress": False}
+    for run in eb.gradient, eb.calibrate:
+        with pytest.raises(eb.InputError, match="would overwrite"):
+            run(model, "in.npz", **options).save("link.npz")
+
+
+@pytest.mark.parametrize("out", ["a.program", "a.npz", "a.nc", "a.zarr"])
+def test_a_replaced_file_keeps_its_mode_and_its_links(folder, store, out):
+    def write(out):
+        command = "trace" if "program" in out else f"forward --interpret --dir {store}"
+        done = ebbtide(*f"{command} {JOB}".split(), out=out)
+        assert done.returncode == 0, done.stderr
+
+    write(out)
+    file, link, mode = folder / out, folder / f"to-{out}", 0o700 if "zarr" in out else 0o600
+    file.chmod(mode)
+    link.symlink_to(out)
+    before = file.stat()
+    write(link.name)
+    assert link.is_symlink()
+    assert file.stat().st_ino != before.st_ino
+    assert file.stat().st_mode & 0o777 == mode
+
+
+def test_down_leaves_alone_a_process_id_from_another_machine(tmp_path):
+    ask("up", nodes=1, dir=tmp_path)
+    assert ebbtide("down", dir=tmp_path).returncode == 0
+    waiting = [sys.executable, "-c", "import sys; sys.stdin.read()"]
+    with (
+        subprocess.Popen(waiting, stdin=subprocess.PIPE) as stranger,
+        open(tmp_path / "node0" / "node.lock", "w") as lock,
+    ):
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        print(stranger.pid, file=lock, flush=True)
+        done = ebbtide("down", dir=tmp_path)
+        assert stranger.poll() is None
+    assert done.returncode == 1
+    assert "another machine" in done.stderr
+
+
+@pytest.mark.skipif(not shutil.which("strace"), reason="only strace can see a sync")
+def test_a_new_folder_and_its_cluster_file_are_synced(tmp_path):
+    folder, log = tmp_path / "new" / "cluster", tmp_path / "calls"
+    watch = ["strace", "-y", "-o", log, "-e", "trace=fsync,/^rename"]
+    try:
+        subprocess.run([*watch, EXECUTABLE, "up", "--nodes", "1", "--dir", folder], check=True)
+    finally:
+        ebbtide("down", dir=folder)
+    before, after = log.read_text().split(f'{folder}/cluster.json"')
+    synced = re.compile(r"fsync\(\d+<(.*)>\)").findall
+    assert {str(tmp_path), str(folder.parent)} <= {*synced(before)}
+    assert synced(after)[0] == str(folder)
