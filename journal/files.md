@@ -24,6 +24,41 @@ given other files does not repeat them.
 On a GEBCO grid of the Øresund, the transposed copy and both flipped ones give the original's bits. On
 the Salish Sea's rotated NEMO grid, the transposed copy does, and the flipped ones are refused.
 
+### Staggered axes
+
+Only axes with a known name were flipped, so `lat` turned and `lat_v` did not, and velocities met the
+wrong cells. More names would not end that. An axis now has twins, found by length and by which
+variables share it. Its own coordinate decides if it has one. If not, it follows its twins where its
+name says that it is y or x, and is refused otherwise. That rests on reasoning and on made-up grids.
+
+## Stored values
+
+The valid range and NetCDF's default fill were unpacked by our own arithmetic, which knew nothing of
+`_Unsigned`, took the range of packed floats for an unpacked one, and listed four types.
+
+| Option | Why not, or why |
+|---|---|
+| netCDF4's masked arrays | They serve neither Zarr nor a dataset that xarray has opened, so a second decoder would remain. |
+| Pack the values again, and compare stored numbers | A value that was changed in memory may not fit its old type. |
+| Put the limits and marks through xarray's decoder, as the values are | Chosen. There is one path and no unpacking of ours. In a test, 150 random packings give what netCDF4 gives. |
+
+Zarr 2 keeps its default fill of 0 and xarray's `_FillValue` of 0 in the same field. Either reading
+is silently wrong for someone. xarray consolidates a store by default and Zarr does not, so zeros are
+refused in a consolidated store and are values elsewhere. A store that xarray wrote with a
+`_FillValue` of 0 and without consolidating is still misread.
+
+SciPy found a cut classic file, but cannot read CDF-5. NetCDF itself reports a read past the end of an
+image in memory. That alone refused 7 of 16 whole files, all small, since the library reads ahead of
+the header. So a small image is padded with ones, and each variable's last value is compared with
+the file's. The first version of that read the padding as counts when the header was cut, and the
+tests took 170 s. Such a header lists no variables, which is now checked first.
+
+## Meshes with mixed faces
+
+No value for an absent corner is right for every model. Repeating a node suits fluxes along edges and
+spoils sums over corners, and zero does the reverse. So `at_corners` asks the model for one.
+`start_index` is applied in `Mesh` and not on loading, since a model may already subtract it.
+
 ## Readings in time
 
 | Option | Why not, or why |
