@@ -89,6 +89,18 @@ def test_new_dates_take_the_units_of_the_others(tmp_path):
     assert_array_equal(Dataset(opened)["time"], [0.5, 1.5])
 
 
+@pytest.mark.parametrize("calendar", ["standard", "proleptic_gregorian"])
+def test_new_dates_count_from_an_old_origin_in_its_calendar(tmp_path, calendar):
+    opened = xr.load_dataset(stored(tmp_path / "a.nc", "days since 0001-01-01", [730120], calendar))
+    same = np.datetime64(str(opened["time"].values[0]), "ns")
+    assert Dataset(opened.assign(same=same))["same"] == 730120
+
+
+def test_months_of_thirty_days(tmp_path):
+    path = stored(tmp_path / "a.nc", "months since 2000-01-01", [1, 2], "360_day")
+    assert_array_equal(Dataset(xr.load_dataset(path))["time"], [1, 2])
+
+
 @pytest.mark.parametrize(("shift", "origin"), [(1, "1-1-1"), (0, "1-1-2")])
 def test_series_at_other_times_are_not_taken_for_the_same(shift, origin):
     def series(shift, origin):

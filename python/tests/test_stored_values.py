@@ -69,6 +69,7 @@ UNSIGNED = {"_Unsigned": "true"}
         ([0, -127, 7], "i1", {}, [0, -127, 7]),
         ([1, -32767, None], "i2", {"fill": 5}, [1, -32767, NAN]),
         *[([1, None, 3], kind, {}, [1, NAN, 3]) for kind in ("u2", "u4", "u8", "i4", "i8", ">i2")],
+        ([1, -56, -1], "i1", {"valid_range": np.int16([0, 254])}, [1, 200, NAN]),
         ([2, None, 4], "f4", PACKED, [11, NAN, 12]),
     ],
 )
@@ -105,8 +106,25 @@ def test_random_packings_give_what_netcdf4_gives(tmp_path):
         np.testing.assert_allclose(Dataset(path)["v"], expected, rtol=1e-6, err_msg=str(attributes))
 
 
-def test_unsigned_may_be_written_with_a_capital(tmp_path):
-    assert_array_equal(Dataset(write(tmp_path / "a.nc", [-1], "i1", _Unsigned="True"))["v"], [255])
+@pytest.mark.parametrize(
+    ("stored", "dtype", "attributes", "expected"),
+    [
+        (-1, "i1", {"_Unsigned": "True"}, 255),
+        (30000, "i2", {"scale_factor": np.int16(10)}, 300000),
+        (30000, "i2", {"scale_factor": 10, "fill": -1}, 300000),
+        (123456789, "i4", {"scale_factor": np.float32(1)}, 123456789),
+        (0.1, "f8", {"scale_factor": np.float32(2), "add_offset": np.float32(0)}, 0.2),
+    ],
+)
+def test_packings_that_xarray_alone_gets_wrong(tmp_path, stored, dtype, attributes, expected):
+    assert Dataset(write(tmp_path / "a.nc", [stored], dtype, **attributes))["v"] == [expected]
+
+
+def test_values_that_cannot_be_trusted_are_refused(tmp_path):
+    with pytest.raises(eb.InputError, match="ends before it begins"):
+        Dataset(write(tmp_path / "a.nc", [1], "i2", valid_range=np.int16([9, 0])))["v"]
+    with pytest.raises(eb.InputError, match="overflow"):
+        Dataset(xr.load_dataset(write(tmp_path / "b.nc", [9], "i2", scale_factor=np.int16(9))))["v"]
 
 
 def test_a_range_that_outlived_its_packing_is_refused(tmp_path):

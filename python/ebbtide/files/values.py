@@ -18,7 +18,7 @@ FILLS = ("_FillValue", "missing_value")
 AS_NUMBERS: Any = {"decode_times": False, "decode_timedelta": False}
 #: In the encoding of a Zarr array whose fill value of 0 may or may not have been chosen.
 UNCLEAR_ZERO = "unclear_zero"
-DATE_UNITS = "seconds since 1970-01-01"
+UNIX_TIME = "seconds since 1970-01-01", "proleptic_gregorian"
 
 
 def decoded(variable: Any) -> Any:
@@ -32,8 +32,10 @@ def decoded(variable: Any) -> Any:
             "its fill value is 0, and nothing says whether its zeros are missing. If they are, "
             "give it a `missing_value` of 0, and if not, one that is none of its values"
         )
-    attrs = dict(variable.attrs)
-    coding = {key: attrs.pop(key) for key in (*PACKING, *FILLS) if key in attrs}
+    if variable.dtype.kind != "f" and variable.encoding.get("scale_factor", 1) != 1:
+        raise ValueError("xarray unpacked it in integers, which overflow: give its file's path")
+    coding = _coding(variable)
+    attrs = {key: x for key, x in variable.attrs.items() if key not in coding}
     values = _unpacked(variable.values, coding)
     coding = variable.encoding | coding
     stored = np.dtype(coding.get("dtype", variable.dtype)).newbyteorder("=")
@@ -45,12 +47,29 @@ def decoded(variable: Any) -> Any:
     return xarray.Variable(variable.dims, values, attrs)
 
 
+def _coding(variable: Any) -> dict[str, Any]:
+    """The attributes that are still to be applied, in the forms that xarray gets right."""
+    attrs, dtype = variable.attrs, variable.dtype
+    coding = {key: attrs[key] for key in (*PACKING, *FILLS) if key in attrs}
+    for key in coding.keys() & {"scale_factor", "add_offset"}:
+        # xarray unpacks in the type of these, which may not hold the values.
+        if (
+            np.result_type(dtype, np.float32) != np.float32
+            or np.ravel(coding[key]).dtype.kind != "f"
+        ):
+            coding[key] = np.float64(np.ravel(coding[key]).item())
+    if "_Unsigned" in coding:
+        coding["_Unsigned"] = str(coding["_Unsigned"]).lower()
+    elif dtype == np.int8 and "valid_range" in attrs:
+        low, high = attrs["valid_range"]  # NetCDF's older way to say that bytes are unsigned
+        coding |= {"_Unsigned": "true"} if low >= 0 and 127 < high <= 255 else {}
+    return coding
+
+
 def _unpacked(stored: NDArray[Any], coding: Mapping[str, Any]) -> NDArray[Any]:
     import xarray
 
     attrs = {key: coding[key] for key in (*PACKING, *FILLS) if coding.get(key) is not None}
-    if "_Unsigned" in attrs:
-        attrs["_Unsigned"] = str(attrs["_Unsigned"]).lower()
     if not attrs:
         return stored
     alone = xarray.Dataset({"only": ("n", stored.ravel(), attrs)})
@@ -93,18 +112,21 @@ def _outside(values: NDArray[Any], limits: Any, stored: np.dtype[Any], coding: A
     """A valid range is in stored numbers. Only floats that limit integers are in unpacked ones."""
     packing = {key: coding[key] for key in PACKING if key in coding}
     step = np.asarray(packing.get("scale_factor", 0.0)).item()
-    outside, is_packed_type = np.zeros(values.shape, bool), False
+    edges: dict[int, Any] = {-1: -np.inf, 1: np.inf}
+    is_packed_type = False
     for limit, side in zip(map(np.ravel, limits), (-1, 1), strict=True):
         number = limit.item() if limit.dtype.kind in "iu" else float(limit.item())
         if not np.isfinite(number):
             continue
         is_packed_type |= limit.dtype.kind in "iu" and limit.itemsize < 8
         if isinstance(number, float) and stored.kind != "f":
-            edge: Any = np.float64(number + side * abs(step) / 2)
+            edges[side] = np.float64(number + side * abs(step) / 2)
         else:
-            edge = _unpacked(_as_stored(number, stored, coding), packing)[()]
-            side = -side if step < 0 else side
-        outside |= values > edge if side > 0 else values < edge
+            edge = _unpacked(_as_stored(number, stored, coding), packing)
+            edges[-side if step < 0 else side] = edge[()]
+    if edges[-1] > edges[1]:
+        raise ValueError("its valid range ends before it begins")
+    outside = (values < edges[-1]) | (values > edges[1])
     is_computed = "dtype" not in coding and not packing and stored.kind == "f"
     if is_computed and outside.any() and (is_packed_type or (outside | np.isnan(values)).all()):
         raise ValueError(
@@ -124,15 +146,20 @@ def holds_times(array: Any) -> bool:
     return array.size > 0 and isinstance(np.asarray(array).flat[0], kinds)
 
 
-def date_units(variables: Iterable[Any]) -> str:
-    """For dates that have no units: those of the others if they agree, so that all compare."""
-    stated = {str((x.attrs | x.encoding).get("units")) for x in variables}
-    stated = {units for units in stated if " since " in units}
-    return stated.pop() if len(stated) == 1 else DATE_UNITS
+def date_units(variables: Iterable[Any]) -> tuple[str, str]:
+    """The units and calendar for dates that have none: those of the others if they agree, so that
+    all can be compared."""
+    stated = {_clock(x.attrs | x.encoding) for x in variables}
+    stated = {clock for clock in stated if " since " in clock[0]}
+    return stated.pop() if len(stated) == 1 else UNIX_TIME
 
 
-def counted(variable: Any, units: str) -> Any:
-    """Dates or durations as numbers, in the units of their file. Dates with none take `units`."""
+def _clock(attrs: Mapping[str, Any]) -> tuple[str, str]:
+    return str(attrs.get("units")), str(attrs.get("calendar", "standard"))
+
+
+def counted(variable: Any, clock: tuple[str, str]) -> Any:
+    """Dates or durations as numbers, in the units of their file. Dates with none take `clock`."""
     import cftime
     import pandas
     import xarray
@@ -145,14 +172,14 @@ def counted(variable: Any, units: str) -> Any:
         units = encoding.get("units", "seconds")
         counts = pandas.to_timedelta(times) / pandas.Timedelta(1, units)
     else:
-        units, calendar = encoding.get("units", units), encoding.get("calendar", "standard")
+        units, calendar = _clock(encoding) if "units" in encoding else clock
         if isinstance(first, cftime.datetime):
-            calendar = first.calendar
+            counts = cftime.date2num(times, units, first.calendar)
         else:
             times = pandas.to_datetime(times, utc=True).tz_localize(None).to_numpy()
-        how = {"units": units, "calendar": calendar, "dtype": np.dtype(float)}
-        dates = xarray.Variable("n", times, encoding=how)
-        counts = xarray.coders.CFDatetimeCoder().encode(dates).values if times.size else []
+            how = {"units": units, "calendar": calendar, "dtype": np.dtype(float)}
+            dates = xarray.Variable("n", times, encoding=how)
+            counts = xarray.coders.CFDatetimeCoder().encode(dates).values if times.size else []
     numbers = np.full(known.shape, np.nan)
     numbers[known] = counts
     if np.dtype(encoding.get("dtype", float)).kind in "iu" and (numbers % 1 == 0).all():
