@@ -66,7 +66,7 @@ def spare(source: str | None, out: str | os.PathLike[str]) -> None:
     if source is not None:
         read, written = Path(source).resolve(), Path(out).resolve()
         if read.exists() and (read.is_relative_to(written) or written.is_relative_to(read)):
-            raise InputError(f"writing {out} would overwrite {source}")
+            raise InputError(f"cannot write {out}: it would overwrite {source}")
 
 
 def _keep_access(old: os.stat_result, new: Path) -> None:

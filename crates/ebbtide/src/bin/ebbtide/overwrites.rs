@@ -25,7 +25,7 @@ pub fn check(command: &Command) -> Result<Vec<PathBuf>> {
         let clashes = |source: &&PathBuf| holds(out, source) || holds(source, out);
         if let Some(source) = sources.iter().find(clashes) {
             let (out, source) = (out.display(), source.display());
-            return Err(Error::Input(format!("writing {out} would overwrite {source}")));
+            return Err(Error::Input(format!("cannot write {out}: it would overwrite {source}")));
         }
     }
     Ok(outputs.into_iter().cloned().collect())
