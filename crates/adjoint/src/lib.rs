@@ -1,9 +1,9 @@
 //! Reverse-mode differentiation of whole programs, messages included.
 //!
-//! [`differentiate`] simplifies each rank's program (`emit`, `prune`), finds with all ranks what
-//! derivatives flow through (`activity`), cuts it into phases (`lower`) and gives each its reverse
-//! (`reverse`). It knows nothing of memory budgets, schedules or placement, so none of them can
-//! change a bit of a gradient.
+//! The `compiler` crate runs these passes in order. [`differentiate`] finds with all ranks what
+//! derivatives flow through (`activity`), cuts each rank's program into phases (`lower`) and gives
+//! each its reverse (`reverse`). Nothing here knows of memory budgets, schedules or placement, so
+//! none of them can change a bit of a gradient.
 
 mod activity;
 mod emit;
@@ -13,12 +13,16 @@ mod lower;
 mod prune;
 mod reverse;
 
+pub use emit::{Hoisted, hoist};
+pub use lower::{lag, renumber};
+pub use prune::{prune, prune_repeats};
+
 use activity::{Activity, Channels};
-use ebbtide_ir::{Context, DType, Inst, Op, Program, Sweeps};
-use lower::Simplified;
+use ebbtide_ir::{Context, DType, Inst, Op, Sweeps, Type};
 use rayon::prelude::*;
 use reverse::RankReverser;
 use rustc_hash::FxHashSet;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 /// Why a program cannot be differentiated as asked.
@@ -35,44 +39,43 @@ pub enum Error {
     LoopTooLong { site: Arc<str> },
 }
 
-/// Each rank's sweeps for the gradient of the misfit with respect to the inputs named in `wrt`.
-/// With none, they make a plain forward run. The program must have been verified.
-pub fn differentiate(program: &Program, wrt: &[impl AsRef<str>]) -> Result<Vec<Sweeps>, Error> {
-    let wrt: Vec<_> = wrt.iter().map(AsRef::as_ref).collect();
-    wrt.iter().try_for_each(|name| check_input(program, name))?;
-
-    let ranks: Vec<_> = program.ranks.par_iter().map(lower::simplify).collect();
-    let loose: FxHashSet<_> =
-        ranks.par_iter().flat_map_iter(|rank| loose::loose_sums(&rank.main)).collect();
-    let after_choices: FxHashSet<_> =
-        ranks.par_iter().flat_map_iter(lower::sums_after_choices).collect();
-    let mut ranks = with_reverses(ranks, &wrt, &loose)?;
-    prune::prune_repeats(&mut ranks);
-    let finish = |mut rank: Sweeps| {
-        for phase in &mut rank.phases {
-            lower::lag(phase, &rank.tables, &after_choices, &loose);
-        }
-        lower::renumber(rank)
-    };
-    Ok(ranks.into_par_iter().map(finish).collect())
+/// The sums across ranks that need care, by their contexts.
+pub struct Sums {
+    /// Those that some rank does not finish in the block that starts them.
+    loose: FxHashSet<Context>,
+    /// Those that some rank starts after an open choice.
+    after_choices: FxHashSet<Context>,
 }
 
-fn check_input(program: &Program, name: &str) -> Result<(), Error> {
-    match program.inputs.get(name).map(|ty| ty.dtype) {
+impl Sums {
+    pub fn of(ranks: &[Hoisted]) -> Self {
+        Self {
+            loose: ranks.par_iter().flat_map_iter(|rank| loose::loose_sums(&rank.main)).collect(),
+            after_choices: ranks.par_iter().flat_map_iter(lower::sums_after_choices).collect(),
+        }
+    }
+}
+
+fn check_input(inputs: &BTreeMap<Arc<str>, Type>, name: &str) -> Result<(), Error> {
+    match inputs.get(name).map(|ty| ty.dtype) {
         Some(DType::Float) => Ok(()),
         Some(dtype) => Err(Error::NotReal { name: name.into(), dtype }),
         None => {
-            let known = Vec::from_iter(program.inputs.keys().cloned()).join(", ");
+            let known = Vec::from_iter(inputs.keys().cloned()).join(", ");
             Err(Error::UnknownInput { name: name.into(), known })
         }
     }
 }
 
-fn with_reverses(
-    ranks: Vec<Simplified>,
+/// Each rank's sweeps for the gradient of the misfit with respect to the inputs named in `wrt`.
+/// With none, they make a plain forward run.
+pub fn differentiate(
+    ranks: Vec<Hoisted>,
+    inputs: &BTreeMap<Arc<str>, Type>,
     wrt: &[&str],
-    loose: &FxHashSet<Context>,
+    sums: &Sums,
 ) -> Result<Vec<Sweeps>, Error> {
+    wrt.iter().try_for_each(|name| check_input(inputs, name))?;
     let channels = Channels::new(&ranks);
     let activities = Activity::of_ranks(&ranks, &channels, wrt);
     let each = || ranks.par_iter().zip(&activities);
@@ -84,8 +87,8 @@ fn with_reverses(
     let phases = each().map(|(rank, activity)| activity.phases(&rank.main));
     let is_reversed = phases.reduce_with(either).unwrap_or_default();
 
-    let lower = |(rank, activity): (Simplified, Activity)| {
-        let mut reverser = RankReverser::new(&activity, loose);
+    let lower = |(rank, activity): (Hoisted, Activity)| {
+        let mut reverser = RankReverser::new(&activity, &sums.loose);
         lower::lower(rank, |emitter, position, phase| match is_reversed[position] {
             true => reverser.reverse(emitter, position, phase),
             false => Vec::new(),

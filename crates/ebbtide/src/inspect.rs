@@ -1,6 +1,7 @@
 //! Shows how one rank's part of a gradient is computed.
 
 use crate::{Error, Options, Problem, Result};
+use ebbtide_compiler::{Pass, compile, listings};
 use ebbtide_ir::{Block, Rank, Sweeps};
 use ebbtide_runtime::{Local, Plan, prepare};
 use ebbtide_schedule::{Action, Cursor, DiskLevel, Holding, Schedule};
@@ -24,27 +25,47 @@ pub struct Inspection {
 
 /// Peers may depend on data, so this runs the gradient, on the threads of this process.
 pub fn inspect(problem: &Problem, options: &Options, rank: u32) -> Result<Inspection> {
+    check_rank(problem, rank)?;
+    let goal = options.gradient_goal();
+    problem.check(&goal)?;
+    let inputs = problem.read_inputs()?.into_iter();
+    let inputs = inputs.map(|(name, input)| (name.into(), input.clone().into())).collect();
+    let job = prepare(&problem.program, &options.planning(goal))?;
+    let unfused = compile(&problem.program, &job.plan.wrt, false)
+        .map_err(|error| Error::Input(error.to_string()))?;
+    let layout = options.layout(false);
+    let local = Local { threads: layout.threads, delays: layout.delays, ..Local::default() };
+    Ok(Inspection {
+        rank,
+        program: program(&unfused.ranks[rank as usize], &job.plan),
+        record: local.record(&job, &inputs, Rank(rank))?,
+        schedule: schedule(&job.plan),
+    })
+}
+
+/// One rank's program as the compiler's pass of this name leaves it. Nothing is run.
+pub fn inspect_pass(problem: &Problem, options: &Options, rank: u32, pass: &str) -> Result<String> {
+    check_rank(problem, rank)?;
+    let pass: Pass = pass.parse().map_err(|_| {
+        let known = Vec::from_iter(Pass::ALL.iter().map(Pass::to_string)).join(", ");
+        Error::Input(format!("there is no pass `{pass}`: the passes are {known}"))
+    })?;
+    let goal = options.gradient_goal();
+    problem.check(&goal)?;
+    let wrt = prepare(&problem.program, &options.planning(goal))?.plan.wrt;
+    let listings = listings(&problem.program, &wrt, Rank(rank))
+        .map_err(|error| Error::Input(error.to_string()))?;
+    Ok(listings.into_iter().filter(|listing| listing.0 == pass).map(|listing| listing.1).collect())
+}
+
+fn check_rank(problem: &Problem, rank: u32) -> Result<()> {
     let ranks = problem.program.ranks.len();
     if rank as usize >= ranks {
         return Err(Error::Input(format!(
             "there is no rank {rank}: the model has {ranks}, from 0"
         )));
     }
-    let goal = options.gradient_goal();
-    problem.check(&goal)?;
-    let inputs = problem.read_inputs()?.into_iter();
-    let inputs = inputs.map(|(name, input)| (name.into(), input.clone().into())).collect();
-    let job = prepare(&problem.program, &options.planning(goal))?;
-    let unfused = ebbtide_adjoint::differentiate(&problem.program, &job.plan.wrt)
-        .map_err(|error| Error::Input(error.to_string()))?;
-    let layout = options.layout(false);
-    let local = Local { threads: layout.threads, delays: layout.delays, ..Local::default() };
-    Ok(Inspection {
-        rank,
-        program: program(&unfused[rank as usize], &job.plan),
-        record: local.record(&job, &inputs, Rank(rank))?,
-        schedule: schedule(&job.plan),
-    })
+    Ok(())
 }
 
 fn program(sweeps: &Sweeps, plan: &Plan) -> String {

@@ -42,7 +42,7 @@ pub use ebbtide_ir::Program;
 pub use ebbtide_model::{Error as TraceError, *};
 pub use ebbtide_runtime::{Plan, Tensor};
 pub use error::{Error, Result};
-pub use inspect::{Inspection, inspect};
+pub use inspect::{Inspection, inspect, inspect_pass};
 pub use meter::watching;
 pub use objective::Objective;
 pub use options::{Options, parse_size};

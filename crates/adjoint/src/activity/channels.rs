@@ -1,7 +1,7 @@
 //! Which sends and receives might meet, as far as can be told without knowing their peers.
 
+use crate::Hoisted;
 use crate::graph::Shared;
-use crate::lower::Simplified;
 use ebbtide_ir::{Block, Channel, Context, NOBODY, Op};
 use rayon::prelude::*;
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -15,7 +15,7 @@ pub struct Channels {
 }
 
 impl Channels {
-    pub fn new(ranks: &[Simplified]) -> Self {
+    pub fn new(ranks: &[Hoisted]) -> Self {
         let surpluses: Vec<_> = ranks.par_iter().map(surplus).collect();
         let all = || surpluses.iter().flatten();
         let untagged = all().filter(|((c, _), _)| c.tag.is_none()).map(|((c, _), _)| c.context);
@@ -45,14 +45,14 @@ impl Channels {
 /// By channel and phase, the most messages that a step sends, less the fewest that it receives.
 type Surplus = FxHashMap<(Channel, usize), f64>;
 
-fn surplus(rank: &Simplified) -> Surplus {
+fn surplus(rank: &Hoisted) -> Surplus {
     let mut counter = Counter { rank, surplus: Surplus::default(), phase: 0 };
     counter.block(&rank.main, 1.0, true);
     counter.surplus
 }
 
 struct Counter<'a> {
-    rank: &'a Simplified,
+    rank: &'a Hoisted,
     surplus: Surplus,
     phase: usize,
 }

@@ -8,8 +8,8 @@ mod channels;
 
 pub use channels::Channels;
 
+use crate::Hoisted;
 use crate::graph::{Graph, Node, Shared};
-use crate::lower::Simplified;
 use ebbtide_ir::{
     Block, Context, DType, Inst, Op, Tables, Unary, Value, array_ops, control_ops, impure_ops,
     result_ops,
@@ -23,7 +23,7 @@ pub struct Activity<'a> {
 }
 
 impl<'a> Activity<'a> {
-    pub fn of_ranks(ranks: &[Simplified], channels: &'a Channels, wrt: &[&str]) -> Vec<Self> {
+    pub fn of_ranks(ranks: &[Hoisted], channels: &'a Channels, wrt: &[&str]) -> Vec<Self> {
         let flows: Vec<_> = ranks.par_iter().map(|rank| Flow::new(rank, channels, wrt)).collect();
         let mut varied: Vec<_> = flows.par_iter().map(Flow::downstream).collect();
         Graph::search_together(&mut varied);
@@ -82,7 +82,7 @@ struct Flow<'a> {
 }
 
 impl<'a> Flow<'a> {
-    fn new(rank: &'a Simplified, channels: &'a Channels, wrt: &'a [&'a str]) -> Self {
+    fn new(rank: &'a Hoisted, channels: &'a Channels, wrt: &'a [&'a str]) -> Self {
         let tables = &rank.emitter.tables;
         let (edges, misfits) = Default::default();
         let mut flow = Self { edges, misfits, tables, channels, wrt, phase: 0 };

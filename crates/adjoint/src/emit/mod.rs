@@ -5,10 +5,12 @@
 
 mod copy;
 mod expression;
+mod hoist;
 mod light;
 mod ops;
 
 pub use copy::Names;
+pub use hoist::{Hoisted, hoist};
 
 use ebbtide_ir::{Block, DType, Inst, Op, Site, Tables, Type, Value, output_types};
 use expression::Expression;

@@ -1,7 +1,7 @@
 //! Lets a step go on without waiting for the sums that only checks, records and misfits read.
 
-use super::Simplified;
-use ebbtide_ir::{Block, Context, Inst, Op, Phase, Tables, Value};
+use crate::{Hoisted, Sums};
+use ebbtide_ir::{Block, Context, Inst, Op, Phase, Sweeps, Tables, Value};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 /// The most elements that a step may leave behind for its lagging block. Whole fields would fill
@@ -10,7 +10,7 @@ const MOST_DEFERRED: usize = 1024;
 
 /// The sums that this rank starts after an open choice in the same step. Waiting for one of them
 /// may decide which messages exist when the choice is made.
-pub fn sums_after_choices(Simplified { emitter, main }: &Simplified) -> Vec<Context> {
+pub fn sums_after_choices(Hoisted { emitter, main }: &Hoisted) -> Vec<Context> {
     let mut wild = FxHashSet::default();
     main.visit(&mut |inst| {
         let may_be_any = |&x| emitter.literal(x).is_none_or(|x| x == ebbtide_ir::ANY as f64);
@@ -36,12 +36,11 @@ pub fn sums_after_choices(Simplified { emitter, main }: &Simplified) -> Vec<Cont
 
 /// Moves what can wait from a time loop's `first` to its `lagging`. A loose sum cannot, since
 /// its adjoint goes by the step in which the record says that it was finished.
-pub fn lag(
-    phase: &mut Phase,
-    tables: &Tables,
-    after_choices: &FxHashSet<Context>,
-    loose: &FxHashSet<Context>,
-) {
+pub fn lag(rank: &mut Sweeps, sums: &Sums) {
+    rank.phases.iter_mut().for_each(|phase| lag_phase(phase, &rank.tables, sums));
+}
+
+fn lag_phase(phase: &mut Phase, tables: &Tables, Sums { after_choices, loose }: &Sums) {
     let can_wait = sums_that_can_wait(&phase.first, after_choices, loose);
     if phase.steps.is_none() || can_wait.is_empty() {
         return;

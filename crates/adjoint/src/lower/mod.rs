@@ -9,30 +9,15 @@ mod renumber;
 pub use lagging::{lag, sums_after_choices};
 pub use renumber::renumber;
 
-use crate::emit::{Emitter, Names, Runs};
+use crate::emit::{Emitter, Hoisted, Names};
 use crate::prune::prune;
-use ebbtide_ir::{Block, DType, Inst, Op, Phase, RankProgram, Site, Sweeps, Type, Value};
+use ebbtide_ir::{Block, DType, Inst, Op, Phase, Site, Sweeps, Type, Value};
 use rustc_hash::FxHashSet;
-
-/// A rank's program without repeated, dead or needlessly looped work.
-pub struct Simplified {
-    pub emitter: Emitter,
-    pub main: Block,
-}
-
-pub fn simplify(rank: &RankProgram) -> Simplified {
-    let mut emitter = Emitter::new(rank.tables.sites.clone());
-    emitter.open(Runs::AtMostOnce);
-    emitter.inline(&rank.main, &mut Names::default(), Some(&rank.tables.types));
-    let mut main = emitter.close(Vec::new());
-    prune(&mut main);
-    Simplified { emitter, main }
-}
 
 /// Cuts the program into phases, and hands each to `reverse` with its position, the last first.
 /// `reverse` returns the instructions that it needs run before the phase.
 pub fn lower(
-    Simplified { mut emitter, main }: Simplified,
+    Hoisted { mut emitter, main }: Hoisted,
     mut reverse: impl FnMut(&mut Emitter, usize, &mut Phase) -> Vec<Inst>,
 ) -> Sweeps {
     let mut phases = split(main);

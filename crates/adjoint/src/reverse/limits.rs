@@ -1,11 +1,11 @@
 //! Refuses, with their source line, the few programs that have no reverse.
 
 use crate::Error;
+use crate::Hoisted;
 use crate::activity::Activity;
-use crate::lower::Simplified;
 use ebbtide_ir::{Block, MAX_AXES, MAX_ELEMENTS, Op, Tables, Value};
 
-pub fn check_limits(rank: &Simplified, activity: &Activity) -> Result<(), Error> {
+pub fn check_limits(rank: &Hoisted, activity: &Activity) -> Result<(), Error> {
     let tables = &rank.emitter.tables;
     Place { tables, activity, phase: 0, loops: 0, turns: 1.0 }.block(&rank.main)
 }

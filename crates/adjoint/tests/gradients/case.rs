@@ -1,4 +1,4 @@
-use ebbtide_adjoint::differentiate;
+use ebbtide_compiler::{compile, listings};
 use ebbtide_ir::{Program, Sweeps};
 use ebbtide_model::{Arrays, Comm, DType, Traced, Type, input, trace};
 use ebbtide_runtime::{Error, Goal, Inputs, Local, Options, Outcome, Tensor, run};
@@ -36,9 +36,9 @@ impl Case {
     }
 
     pub fn sweeps(&self) -> Vec<Sweeps> {
-        let ranks = differentiate(&self.program, &self.wrt()).unwrap();
-        ranks.iter().for_each(|rank| rank.verify().unwrap_or_else(|e| panic!("{e}\n{rank}")));
-        ranks
+        // This verifies what each pass makes.
+        listings(&self.program, &self.wrt(), ebbtide_ir::Rank(0)).unwrap_or_else(|e| panic!("{e}"));
+        compile(&self.program, &self.wrt(), false).unwrap().ranks
     }
 
     pub fn try_gradient(&self) -> Result<Outcome, Error> {

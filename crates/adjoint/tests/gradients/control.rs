@@ -100,14 +100,14 @@ fn an_inner_loop_too_long_to_reverse_is_refused() {
     let case = with("x", &[4096], &[1.0; 4096]).serial(|| {
         add_misfit(while_loop(1 << 30, read("x"), |_, i| i.lt(3), |x, _| x * x));
     });
-    let error = ebbtide_adjoint::differentiate(&case.program, &["x"]).unwrap_err().to_string();
+    let error = ebbtide_compiler::compile(&case.program, &["x"], false).unwrap_err().to_string();
     assert!(error.contains("control.rs") && error.contains("too many turns"), "{error}");
 }
 
 #[test]
 fn an_input_that_is_not_read_is_refused() {
     let case = inputs().serial(|| add_misfit(read("p")));
-    let error = ebbtide_adjoint::differentiate(&case.program, &["q"]).unwrap_err().to_string();
+    let error = ebbtide_compiler::compile(&case.program, &["q"], false).unwrap_err().to_string();
     assert!(error.contains("`q`") && error.contains("it reads: p"), "{error}");
 }
 

@@ -60,7 +60,7 @@ fn listing_of_a_gauge() {
 #[test]
 fn a_plain_run_has_no_reverse() {
     let case = with("p", &[], &[1.0]).serial(|| add_misfit(time_loop(3, read("p"), |u, _| u * u)));
-    let ranks = ebbtide_adjoint::differentiate(&case.program, &[] as &[&str]).unwrap();
+    let ranks = ebbtide_compiler::compile(&case.program, &[] as &[&str], false).unwrap().ranks;
     assert_eq!(reversed(&ranks[0]), [false; 3]);
 }
 

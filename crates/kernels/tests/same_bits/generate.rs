@@ -144,3 +144,30 @@ pub fn chain(seed: u64, [ny, nx]: [usize; 2], scaled: bool) -> Sweeps {
     }
     sweeps(b, &results)
 }
+
+/// Solutions of nearly the same size, each spread over the whole frame, as the cotangents of
+/// several fields are. Their rings share a stage that is wider than some of them.
+pub fn fan(seed: u64, [ny, nx]: [usize; 2], scaled: bool) -> Sweeps {
+    let mut rng = Rng::with_seed(seed);
+    let whole = [rng.usize(2..4), ny + 4, nx + 4];
+    let mut b = Builder::new();
+    let [x, field] = b.open(&[(); 2].map(|()| Type::new(DType::Float, &whole)))[..] else {
+        unreachable!()
+    };
+    let mut terms = Vec::new();
+    for branch in 0..rng.usize(2..=3) {
+        let [above, below, left, right] = [(); 4].map(|()| rng.usize(..=branch.min(1) * 2));
+        let shape = [whole[0], whole[1] - above - below, whole[2] - left - right];
+        let inset = [0, above as isize, left as isize];
+        let [x, band] = [x, field].map(|array| b.window(array, &inset, &shape).unwrap());
+        let system = [band, b.float(5.0 + branch as f64), band, x];
+        let solved = b.infer(Op::Tridiagonal { axis: 0, scaled }, &system, None).unwrap()[0];
+        for [down, right] in [[-1, -1], [-1, 1], [1, -1], [1, 1]] {
+            let offset = [0, down - inset[1], right * rng.isize(1..=2) - inset[2]];
+            terms.push(b.window(solved, &offset, &whole).unwrap());
+        }
+    }
+    let sum = terms.into_iter().reduce(|sum, term| b.binary(Binary::Add, sum, term).unwrap());
+    let results = [b.bool(true), sum.unwrap()];
+    sweeps(b, &results)
+}

@@ -6,8 +6,9 @@ mod steps;
 use ebbtide_ir::*;
 use ebbtide_kernels::{Isa, Library, Verdict, fuse};
 use fastrand::Rng;
-use generate::{chain, stencil};
+use generate::{chain, fan, stencil};
 use steps::steps;
+use strum::VariantArray;
 
 fn sweeps(mut b: Builder, results: &[Value]) -> Sweeps {
     let first = b.close(results).unwrap();
@@ -163,6 +164,43 @@ fn forward_kernels_have_the_interpreters_bits() {
 fn guarded_products_have_them_up_to_the_sign_of_zero() {
     compare(stencil, few_sizes, true);
     compare(chain, every_width, true);
+}
+
+#[test]
+fn rings_that_share_a_stage_are_not_read_before_they_are_written() {
+    compare(fan, every_width, true);
+}
+
+#[test]
+fn every_elementwise_operation_has_vector_code_with_the_interpreters_bits() {
+    let mut b = Builder::new();
+    let special = [0.0, -0.0, 0.5, -1.0, 2.5, -7.0, 1e-310, 1e300, f64::INFINITY, f64::NAN];
+    let shapes = [[special.len(), 1], [1, special.len()]];
+    let [x, y] = b.open(&shapes.map(|shape| Type::new(DType::Float, &shape)))[..] else {
+        unreachable!()
+    };
+    let [x, y] = [x, y].map(|array| b.broadcast(array, &[special.len(); 2]).unwrap());
+    let [p, q] = [Binary::Less, Binary::NotEqual].map(|f| b.binary(f, x, y).unwrap());
+    let mut results = Vec::new();
+    for &f in Unary::VARIANTS.iter().filter(|&&f| f != Unary::Cast) {
+        results.push(b.unary(f, y).or_else(|_| b.unary(f, p)).unwrap());
+    }
+    // The sign of a guarded product's zero is free, so the random kernels test that one.
+    for &f in Binary::VARIANTS.iter().filter(|&&f| f != Binary::Scale) {
+        results.push(b.binary(f, x, y).or_else(|_| b.binary(f, p, q)).unwrap());
+    }
+    let plain = sweeps(b, &results);
+    let args = vec![Array::from(&special[..]); 2];
+    let expected = PreparedBlock::new(&plain.phases[0].first, &plain.tables).eval(args.clone());
+    let expected = format!("{:?}", Vec::from_iter(expected.unwrap().iter().map(|x| x.to_vec())));
+    let mut ranks = [plain];
+    let (source, dir) = (fuse(&mut ranks), tempfile::tempdir().unwrap());
+    assert!(ranks[0].phases[0].first.insts.iter().all(|inst| matches!(inst.op, Op::Fused(_))));
+    for isa in isas() {
+        let library = source.build(isa, dir.path()).unwrap().load(dir.path()).unwrap();
+        let found = run_compiled(&ranks[0], &library, &args, &mut 0).unwrap();
+        assert_eq!(format!("{:?}", Vec::from_iter(found.iter().map(|x| x.to_vec()))), expected);
+    }
 }
 
 #[test]

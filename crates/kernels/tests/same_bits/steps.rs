@@ -44,7 +44,7 @@ pub fn steps(seed: u64, tile: [usize; 2], adjoint: bool) -> Sweeps {
 
     let wrt: &[&str] = [&["u", "v", "h"][..], &["u", "mixing", "depth"]][seed as usize % 2];
     let wrt = if adjoint { wrt } else { &[] };
-    let mut sweeps = ebbtide_adjoint::differentiate(&program, wrt).unwrap().remove(0);
+    let mut sweeps = ebbtide_compiler::compile(&program, wrt, false).unwrap().ranks.remove(0);
     let phase = &mut sweeps.phases[0];
     phase.first = pure(phase.reverse.take().map_or(phase.first.clone(), |reverse| reverse.step));
     phase.steps = Some(1);

@@ -18,6 +18,7 @@ use crate::code::Sizes;
 use account::Account;
 use cost::StepCosts;
 use ebbtide_comm::{Allotment, MOST_STEPS, Reserve, Volume};
+use ebbtide_compiler::{Compiled, compile};
 use ebbtide_ir::{Op, Program, Rank, Sweeps};
 use ebbtide_schedule::{DiskLimits, Limits, Need, Phase, Refusal, Schedule, peak_bytes};
 use rayon::prelude::*;
@@ -114,12 +115,8 @@ pub fn prepare(program: &Program, options: &Options) -> Result<Job, Error> {
     }
     program.verify().map_err(Error::invalid)?;
     let wrt = wrt(program, &options.goal)?;
-    let mut ranks = ebbtide_adjoint::differentiate(program, &wrt).map_err(Error::invalid)?;
-    let source =
-        if options.compiled { ebbtide_kernels::fuse(&mut ranks) } else { Default::default() };
-    let faulty =
-        |error| Error::Invalid(format!("Ebbtide made a faulty program of this model: {error}"));
-    ranks.par_iter().try_for_each(Sweeps::verify).map_err(faulty)?;
+    let Compiled { ranks, source } =
+        compile(program, &wrt, options.compiled).map_err(Error::invalid)?;
 
     let sizes = Sizes::new(&ranks);
     let (accounts, costs): (Vec<Account>, Vec<Vec<StepCosts>>) = ranks

@@ -1,0 +1,25 @@
+//! The pass that sends a whole traced program through the emitter.
+
+use super::{Emitter, Names, Runs};
+use ebbtide_ir::{Block, RankProgram};
+
+/// A rank's program without repeated or needlessly looped work.
+pub struct Hoisted {
+    /// It goes on to write the adjoint, with what it knows of the forward values.
+    pub(crate) emitter: Emitter,
+    pub main: Block,
+}
+
+pub fn hoist(rank: &RankProgram) -> Hoisted {
+    let mut emitter = Emitter::new(rank.tables.sites.clone());
+    emitter.open(Runs::AtMostOnce);
+    emitter.inline(&rank.main, &mut Names::default(), Some(&rank.tables.types));
+    let main = emitter.close(Vec::new());
+    Hoisted { emitter, main }
+}
+
+impl Hoisted {
+    pub fn to_program(&self) -> RankProgram {
+        RankProgram { tables: self.emitter.tables.clone(), main: self.main.clone() }
+    }
+}

@@ -1,0 +1,109 @@
+//! The compiler's passes, in order, from a traced [`Program`] to each rank's [`Sweeps`].
+//!
+//! [`run`] is the list. The work of most passes is in `adjoint` and `kernels`.
+
+mod simplify;
+mod watch;
+
+use ebbtide_adjoint as adjoint;
+use ebbtide_ir::{Program, Rank, Sweeps, VerifyError};
+use ebbtide_kernels::Source;
+use rayon::prelude::*;
+use watch::Watch;
+
+/// The passes' names, in their order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, strum::Display, strum::EnumString, strum::VariantArray)]
+#[strum(serialize_all = "kebab-case")]
+pub enum Pass {
+    /// Computes equal expressions once, and outside the loops in which they do not change.
+    Hoist,
+    /// Removes dead code.
+    Prune,
+    /// Cuts the program into phases, and gives a reverse to those that derivatives flow through.
+    Differentiate,
+    /// Takes checks, records and misfits out of repeated steps.
+    PruneRepeats,
+    /// Lets a step go on without the sums that its next state does not need.
+    Lag,
+    /// Removes operations that change no bit.
+    Simplify,
+    /// Gives each definition a name of its own.
+    Renumber,
+    /// Turns pure stretches into kernels.
+    Fuse,
+}
+
+impl Pass {
+    pub const ALL: &[Self] = <Self as strum::VariantArray>::VARIANTS;
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error(transparent)]
+    Differentiation(#[from] adjoint::Error),
+    #[error("Ebbtide made a faulty program of this model, as found after `{pass}`: {fault}")]
+    Faulty { pass: Pass, fault: VerifyError },
+}
+
+#[derive(Debug)]
+pub struct Compiled {
+    pub ranks: Vec<Sweeps>,
+    /// The kernels. Empty unless the last pass was [`Pass::Fuse`].
+    pub source: Source,
+}
+
+fn run(program: &Program, wrt: &[&str], fuses: bool, watch: &mut Watch) -> Result<Compiled, Error> {
+    let mut hoisted: Vec<_> = program.ranks.par_iter().map(adjoint::hoist).collect();
+    watch.hoisted(Pass::Hoist, program, &hoisted)?;
+
+    hoisted.par_iter_mut().for_each(|rank| adjoint::prune(&mut rank.main));
+    watch.hoisted(Pass::Prune, program, &hoisted)?;
+
+    let sums = adjoint::Sums::of(&hoisted);
+    let mut ranks = adjoint::differentiate(hoisted, &program.inputs, wrt, &sums)?;
+    watch.sweeps(Pass::Differentiate, &ranks)?;
+
+    adjoint::prune_repeats(&mut ranks);
+    watch.sweeps(Pass::PruneRepeats, &ranks)?;
+
+    ranks.par_iter_mut().for_each(|rank| adjoint::lag(rank, &sums));
+    watch.sweeps(Pass::Lag, &ranks)?;
+
+    ranks.par_iter_mut().for_each(simplify::simplify);
+    watch.sweeps(Pass::Simplify, &ranks)?;
+
+    ranks = ranks.into_par_iter().map(adjoint::renumber).collect();
+    watch.sweeps(Pass::Renumber, &ranks)?;
+
+    let mut source = Source::default();
+    if fuses {
+        source = ebbtide_kernels::fuse(&mut ranks);
+        watch.sweeps(Pass::Fuse, &ranks)?;
+    }
+    Ok(Compiled { ranks, source })
+}
+
+/// Compiles a verified program for the gradient of its misfit with respect to the inputs named in
+/// `wrt`. With none, it makes a plain forward run.
+///
+/// The result is always verified, and in a debug build so is that of every pass.
+pub fn compile(program: &Program, wrt: &[impl AsRef<str>], fuses: bool) -> Result<Compiled, Error> {
+    let last = if fuses { Pass::Fuse } else { Pass::Renumber };
+    let only = (!cfg!(debug_assertions)).then_some(last);
+    run(program, &names(wrt), fuses, &mut Watch::new(only, None))
+}
+
+/// The text of one rank after each pass. Every pass's result is verified, on all ranks.
+pub fn listings(
+    program: &Program,
+    wrt: &[impl AsRef<str>],
+    rank: Rank,
+) -> Result<Vec<(Pass, String)>, Error> {
+    let mut watch = Watch::new(None, Some(rank));
+    run(program, &names(wrt), true, &mut watch)?;
+    Ok(watch.listings)
+}
+
+fn names(wrt: &[impl AsRef<str>]) -> Vec<&str> {
+    wrt.iter().map(AsRef::as_ref).collect()
+}
