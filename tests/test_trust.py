@@ -69,3 +69,12 @@ def test_inspect(desk):
     assert "reverse 2 to 0" in shown["schedule"]
     assert eb.inspect(small_models.ring, inputs, ranks=3, rank=1, wrt="x").record == shown["record"]
     assert "rank 3" in ebbtide("inspect", *job, ranks=3, rank=3, wrt="x").stderr
+
+
+def test_inspect_after_a_pass(desk):
+    job = f"{MODELS}:ring", desk.save({"x": np.linspace(0.5, 1.5, 6)})
+    for name, has_adjoint in ("hoist", False), ("differentiate", True):
+        program = ask("inspect", *job, ranks=3, wrt="x", after=name)["program"]
+        assert "= send(" in program
+        assert ("= receive_adjoint(" in program) == has_adjoint
+    assert "hoist, prune" in ebbtide("inspect", *job, ranks=3, wrt="x", after="unroll").stderr

@@ -44,6 +44,9 @@ pub enum Command {
         /// The rank to show
         #[arg(long, value_name = "R", default_value_t = 0)]
         rank: u32,
+        /// Show only the program, as this pass of the compiler leaves it
+        #[arg(long, value_name = "PASS")]
+        after: Option<String>,
     },
     /// Compute a gradient afresh, and show where its time went
     Profile(Profiling),

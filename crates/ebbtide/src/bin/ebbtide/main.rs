@@ -53,7 +53,7 @@ fn dispatch(command: Command) -> Result<()> {
         Command::Calibrate(calibration) => calibrate::run(&calibration),
         Command::Plan { job } => run::plan(&job),
         Command::Check { job } => run::check(&job),
-        Command::Inspect { job, rank } => run::inspect(&job, rank),
+        Command::Inspect { job, rank, after } => run::inspect(&job, rank, after.as_deref()),
         Command::Profile(profiling) => profile::run(&profiling),
         Command::Trace { model, out } => run::trace(&model, &out),
         Command::Gauges(gauges) => gauges::run(&gauges),

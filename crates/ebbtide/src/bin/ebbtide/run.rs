@@ -63,12 +63,17 @@ pub fn plan(job: &Job) -> Result<()> {
     print(asking.json, &plan, json!(plan))
 }
 
-pub fn inspect(job: &Job, rank: u32) -> Result<()> {
+pub fn inspect(job: &Job, rank: u32, after: Option<&str>) -> Result<()> {
     let Job { model, options, asking } = job;
     let elsewhere =
         [("cluster", asking.cluster.is_some()), ("machines", options.machines.is_some())];
     note_unused("an inspection", &[&worker_options(job)[..], &elsewhere].concat());
-    let inspection = ebbtide::inspect(&load(model, &options.wrt)?, options, rank)?;
+    let problem = load(model, &options.wrt)?;
+    if let Some(pass) = after {
+        let text = ebbtide::inspect_pass(&problem, options, rank, pass)?;
+        return print(asking.json, &text, json!({ "rank": rank, "pass": pass, "program": text }));
+    }
+    let inspection = ebbtide::inspect(&problem, options, rank)?;
     print(asking.json, &inspection, json!(inspection))
 }
 
