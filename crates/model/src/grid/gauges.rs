@@ -12,10 +12,48 @@ pub struct Gauges {
     grid: Grid,
     /// For each gauge, the cell at or before it.
     cells: Vec<[usize; 2]>,
-    /// For each gauge, how far it is towards the next row and column. `None` if all are on cells.
-    fractions: Option<Vec<[f64; 2]>>,
+    /// For each gauge, how it interpolates. `None` if all are on cells.
+    stencils: Option<Vec<Stencil>>,
     /// For each rank, its gauges.
     owned: Vec<Vec<usize>>,
+}
+
+/// A bilinear blend of the points around a gauge that are in water.
+#[derive(Clone, Debug)]
+struct Stencil {
+    /// For each of two rows and two columns, the offset of the point that is read. A point on land
+    /// or with no weight may hold NaN, so one that counts is read in its place.
+    points: [[[usize; 2]; 2]; 2],
+    /// The weights of the second row and of the second column.
+    fractions: [f64; 2],
+}
+
+impl Stencil {
+    /// The points in water share all the weight, in their usual proportions. `None` if there are none.
+    fn new([down, along]: [f64; 2], in_water: impl Fn([usize; 2]) -> bool) -> Option<Stencil> {
+        let (rows, columns) = ([1.0 - down, down], [1.0 - along, along]);
+        let weight = |y: usize, x: usize| rows[y] * columns[x];
+        let mut counts = [0, 1].map(|y| [0, 1].map(|x| weight(y, x) > 0.0 && in_water([y, x])));
+        // Water that touches only at a corner is on the other side of the land.
+        for x in [0, 1] {
+            if counts == [[x == 0, x == 1], [x == 1, x == 0]] {
+                let is_first_nearer = weight(0, x) > weight(1, 1 - x);
+                counts[usize::from(is_first_nearer)] = [false; 2];
+            }
+        }
+        let row = |y: usize| match counts[y] {
+            [true, true] => Some(([[y, 0], [y, 1]], 1.0)),
+            [true, false] => Some(([[y, 0]; 2], columns[0])),
+            [false, true] => Some(([[y, 1]; 2], columns[1])),
+            [false, false] => None,
+        };
+        let (first, second) = (row(0).or(row(1))?, row(1).or(row(0))?);
+        let down = match first.1 == second.1 {
+            true => down,
+            false => down * second.1 / (rows[0] * first.1 + down * second.1),
+        };
+        Some(Stencil { points: [first.0, second.0], fractions: [down, along] })
+    }
 }
 
 impl Grid {
@@ -30,11 +68,11 @@ impl Grid {
 
     /// Gauges that interpolate a field of the given points bilinearly. Positions are `[y, x]` in
     /// cells, with the first cell's centre at 0. Between the outermost points and the edge of the
-    /// grid, the field is taken to be level.
+    /// grid, the field is taken to be level. Only points with water on every side are used.
     #[track_caller]
     pub fn bilinear_gauges(&self, positions: &[[f64; 2]], point: Point) -> Gauges {
         ensure!(self.width > 0, Bounds, "bilinear gauges need a grid with a halo");
-        let (mut cells, mut fractions) = (Vec::new(), Vec::new());
+        let (mut cells, mut stencils) = (Vec::new(), Vec::new());
         for (gauge, &position) in positions.iter().enumerate() {
             let place = [0, 1].map(|axis| {
                 let (extent, given) = (self.shape[axis] as f64, position[axis]);
@@ -47,20 +85,38 @@ impl Grid {
                 }
             });
             let [Some(y), Some(x)] = place else { self.refuse_gauge(gauge, position) };
-            let nearest = [y.round() as usize % self.shape[0], x.round() as usize % self.shape[1]];
-            self.check_gauge(gauge, position, nearest);
+            let holder = self.cell_at(position.map(|place| (place + 0.5).floor() as isize));
+            self.check_gauge(gauge, position, holder);
+            let in_water = |[down, along]: [usize; 2]| {
+                let (y, x) = (y as isize + down as isize, x as isize + along as isize);
+                let [north, east] = point.offset();
+                let around = [[y, x], [y + north, x], [y, x + east], [y + north, x + east]];
+                around.map(|cell| self.cell_at(cell)).iter().all(|&[y, x]| self.is_wet(y, x))
+            };
+            let Some(stencil) = Stencil::new([y.fract(), x.fract()], in_water) else {
+                let [y, x] = position;
+                fail!(Bounds, "gauge {gauge} at ({y}, {x}) has only points on the coast around it")
+            };
             cells.push([y as usize, x as usize]);
-            fractions.push([y.fract(), x.fract()]);
+            stencils.push(stencil);
         }
-        self.place_gauges(cells, Some(fractions))
+        self.place_gauges(cells, Some(stencils))
     }
 
-    fn place_gauges(&self, cells: Vec<[usize; 2]>, fractions: Option<Vec<[f64; 2]>>) -> Gauges {
+    /// Past an edge, this wraps round or else gives the outermost cell.
+    fn cell_at(&self, place: [isize; 2]) -> [usize; 2] {
+        [0, 1].map(|axis| match (self.periodic[axis], self.shape[axis] as isize) {
+            (true, extent) => place[axis].rem_euclid(extent) as usize,
+            (false, extent) => place[axis].clamp(0, extent - 1) as usize,
+        })
+    }
+
+    fn place_gauges(&self, cells: Vec<[usize; 2]>, stencils: Option<Vec<Stencil>>) -> Gauges {
         let mut owned = vec![Vec::new(); self.comm.size()];
         for (gauge, &[y, x]) in cells.iter().enumerate() {
             owned[self.owner(y, x).expect("cells near water have owners")].push(gauge);
         }
-        Gauges { grid: self.clone(), cells, fractions, owned }
+        Gauges { grid: self.clone(), cells, stencils, owned }
     }
 
     #[track_caller]
@@ -105,16 +161,11 @@ impl Gauges {
             }
             false => field,
         };
-        let Some(fractions) = &self.fractions else { return self.pick(near(field, 0), |_| [0, 0]) };
+        let Some(stencils) = &self.stencils else { return self.pick(near(field, 0), |_| [0, 0]) };
         let field = if padded { near(field, 1) } else { self.grid.exchange(&[field])[0] };
-        // A neighbour with no weight is not read, since it may be a NaN on land.
-        let corner = |y: usize, x: usize| {
-            self.pick(field, |g| {
-                [y * fractions[g][0].ceil() as usize, x * fractions[g][1].ceil() as usize]
-            })
-        };
+        let corner = |y: usize, x: usize| self.pick(field, |gauge| stencils[gauge].points[y][x]);
         let blend = |axis: usize, before: Traced, after: Traced| {
-            let weights: Vec<_> = self.own().iter().map(|&gauge| fractions[gauge][axis]).collect();
+            let weights: Vec<_> = self.own().iter().map(|&g| stencils[g].fractions[axis]).collect();
             before + Traced::from(&weights[..]) * (after - before)
         };
         blend(0, blend(1, corner(0, 0), corner(0, 1)), blend(1, corner(1, 0), corner(1, 1)))
