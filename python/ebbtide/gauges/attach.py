@@ -8,7 +8,7 @@ import numpy as np
 from ebbtide.errors import InputError
 from ebbtide.files import Dataset, Source, decoded
 from ebbtide.gauges.places import Chart
-from ebbtide.gauges.table import KEYS, Table, TableOptions, read_gauges
+from ebbtide.gauges.table import KEYS, SIGMA, Table, TableOptions, read_gauges
 
 if TYPE_CHECKING:
     import pandas
@@ -18,6 +18,8 @@ POSITIONS = {
     True: {"lat": "gauge_lat", "lon": "gauge_lon"},
     False: {"y": "gauge_northing", "x": "gauge_easting"},
 }
+#: Before a quantity's name, this names the input with its standard errors.
+SIGMAS = "reading_sigma_"
 REPLACED = ("gauge_y", "gauge_x", "gauge_mean_over", "observe_every", "reading_", "observed_")
 
 
@@ -52,6 +54,8 @@ def with_gauges(
         )
     y, x = (gauges[column].to_numpy(float, copy=True) for column in columns)
     chart = Chart(dataset, mask, geographic=geographic)
+    for unit in [] if geographic else readings.attrs.get("map_units", []):
+        chart.check_unit(unit)
     placed = chart.place(names, y, x, within)
     moved = placed.moved > 0
     y[moved], x[moved] = (z[placed.rows, placed.columns][moved] for z in (chart.y, chart.x))
@@ -70,8 +74,10 @@ def with_gauges(
         seconds = gauges["mean_over"].dt.total_seconds().to_numpy()
         new["gauge_mean_over"] = "gauge", seconds, {"units": "s"}
     for name in readings.columns.difference(KEYS):
-        units = {"units": "m"} if name == "eta" else {}
-        new[f"observed_{name}"] = "reading", readings[name].to_numpy(float), units
+        quantity = name.removesuffix(SIGMA)
+        units = {"units": "m"} if quantity == "eta" else {}
+        prefix = "observed_" if name == quantity else SIGMAS
+        new[prefix + quantity] = "reading", readings[name].to_numpy(float), units
     return _merged(dataset, new)
 
 
@@ -106,6 +112,9 @@ def _merged(dataset: Dataset, new: Any) -> Any:
     if dataset.path:
         # What is returned may be saved in another format, or over this very file.
         plain = {name: decoded(x).load() for name, x in kept.variables.items()}
+        for name, x in kept.variables.items():
+            if "coordinates" in x.encoding:
+                plain[name].encoding["coordinates"] = x.encoding["coordinates"]
         kept = xarray.Dataset(plain, attrs=kept.attrs).set_coords(list(kept.coords))
         dataset.let_go()
     return kept.assign(new.data_vars)

@@ -9,7 +9,8 @@ import pandas as pd
 
 from ebbtide.errors import InputError
 from ebbtide.files import format_of, save_arrays
-from ebbtide.gauges.attach import with_gauges
+from ebbtide.gauges.attach import SIGMAS, with_gauges
+from ebbtide.gauges.table import SIGMA
 
 
 def run(inputs: str, tables: list[str], out: str, columns: list[str], **options: Any) -> str:
@@ -31,7 +32,8 @@ def run(inputs: str, tables: list[str], out: str, columns: list[str], **options:
         return pd.DataFrame({name.removeprefix(prefix): placed[name].values for name in names})
 
     gauges = frame("gauge_").drop(columns="number")
-    readings = frame("observed_").groupby(np.asarray(placed["reading_gauge"]))
+    readings = frame("observed_").join(frame(SIGMAS).add_suffix(SIGMA))
+    readings = readings.groupby(np.asarray(placed["reading_gauge"]))
     hours = pd.Series(placed["reading_time"].values / 3600).groupby(placed["reading_gauge"].values)
     gauges["readings"] = hours.size()
     for name, values in {

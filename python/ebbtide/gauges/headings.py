@@ -1,11 +1,11 @@
 """What a table's columns hold, from their headings."""
 
 import re
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from typing import Any, NamedTuple
 
 from ebbtide.errors import InputError
-from ebbtide.files.units import METRES
+from ebbtide.gauges.statements import LENGTHS, zones_in
 
 # Where several columns could serve as `station`, the first of these that fits is taken.
 ROLES = [
@@ -24,57 +24,94 @@ ROLES = [
     ("hour", r"hour|hh|hr"),
     ("minute", r"minute|min"),
     ("second", r"second|sec|ss"),
-    ("zone", r"(time_?)?zone|tz"),
+    ("zone", r"(time_?)?zone|tz(_cd)?|(utc|gmt|tz)_?offset"),
     ("mean_over", r"mean_over"),
-    ("units", r"units?"),
+    ("units", r"units?|uom|unit_of_measure(ment)?"),
+    ("datum", r"(vertical_)?datum"),
     ("eta", r"eta|zeta|ssh|wl|(water_?|sea_?|tide_)?level|(sea_surface|water|tide)_height"),
     ("salt", r"salt|sal|salinity"),
+    ("ignore", r"ignore"),
 ]
 TIME_ROLES = {"time", "date", "year", "month", "day", "hour", "minute", "second"}
-SUFFIXES = {*METRES, "s", "seconds", "hours", "days", "utc", "gmt", "local", "psu", "deg"}
+# Columns about another column. The rest of their heading may say which.
+COMPANIONS = {
+    "sigma": r"sigma|(standard|std)_?err(or)?|uncertainty",
+    "flag": r"q[acf]|qa_?qc|qartod|[a-z]*flags?|qual(ity|ifiers?)?|status|grade"
+    r"|(is_)?(valid|good|bad)|use|usable|suspect|rejected|flagged",
+    "remark": r"remarks?|comments?|notes?",
+}
+SUFFIXES = {*LENGTHS, "s", "seconds", "hours", "days", "utc", "gmt", "local", "psu", "deg"}
 
 
 class Heading(NamedTuple):
     """`Water Level (cm)` has the name `water_level`, the unit `cm` and the role `eta`."""
 
+    text: str
     name: str
     unit: str
     role: str | None
     precedence: int = 0
+    #: For a companion, the name of the column that it is about, if it says.
+    subject: str = ""
+    #: For the flags of a named format, whether each marks a good reading, if it is known.
+    verdict: Callable[[str], bool | None] | None = None
 
     @staticmethod
-    def of(text: Any) -> "Heading":
-        name, *rest = re.split(r"[(\[]", str(text), maxsplit=1)
+    def of(given: Any) -> "Heading":
+        text = str(given)
+        name, *rest = re.split(r"[(\[]|, | in (?=\w)", text, maxsplit=1)
         name, unit = slug(name), "".join(rest).strip(")] ")
         unit = unit if unit.strip("-") else ""
         stem, _, suffix = name.rpartition("_")
         spellings = [(name, unit), *([(stem, suffix)] if suffix in SUFFIXES else [])]
+        timed = re.match(r"(date_?time|time_?stamp|time|date)_(?!zone)", name)
+        spellings += [(timed[1], unit)] if timed and zones_in(text) else []
         for spelling, its_unit in spellings:
             for precedence, (role, pattern) in enumerate(ROLES):
                 if re.fullmatch(pattern, spelling):
-                    return Heading(spelling, its_unit, role, precedence)
-        return Heading(name, unit, None)
+                    return Heading(text, spelling, its_unit, role, precedence)
+        spelling, its_unit = spellings[1] if suffix in SUFFIXES else spellings[0]
+        for role, pattern in COMPANIONS.items():
+            if match := re.search(rf"(^|_)({pattern})(_|$)", spelling):
+                subject = spelling[: match.start()] or spelling[match.end() :]
+                subject = re.sub(r"^(obs\w*|measurement|reading|value|data)$", "", subject)
+                return Heading(text, name, its_unit, role, subject=subject)
+        return Heading(text, name, unit, None)
 
 
 def slug(text: Any) -> str:
     return re.sub(r"[\W_]+", "_", str(text).casefold()).strip("_")
 
 
-def renamed(headings: Sequence[Any], columns: Mapping[str, str]) -> list[Heading]:
-    """A column that the user has named keeps its unit, and is the only one in its role."""
+def renamed(headings: list[Heading], columns: Mapping[str, str] | Sequence[str]) -> list[Heading]:
+    """A column that the user has named is the only one in its role. All that its old heading
+    states still holds, and a flag stays one unless it is named `ignore`."""
+    if not isinstance(columns, Mapping):
+        if len(columns) != len(headings):
+            raise InputError(f"it has {len(headings)} columns, but `columns` names {len(columns)}")
+        return [_named(old, Heading.of(new)) for old, new in zip(headings, columns, strict=True)]
     wanted = {slug(old): Heading.of(new) for old, new in columns.items()}
-    taken = {heading.role for heading in wanted.values()}
-    found = []
-    for text in headings:
-        old = Heading.of(text)
-        new = wanted.pop(slug(text), None) or wanted.pop(old.name, None)
-        if new:
-            found.append(new._replace(unit=new.unit or old.unit, role=new.role or new.name))
+    taken = {heading.role for heading in wanted.values()} - COMPANIONS.keys()
+    found, unused = [], set(wanted)
+    for old in headings:
+        key = slug(old.text) if slug(old.text) in wanted else old.name
+        if key in unused or (key in wanted and wanted[key].role == "ignore"):
+            new = wanted[key]
+            found.append(_named(old, new._replace(role=new.role or new.name)))
+            unused.discard(key)
         else:
-            found.append(old._replace(role=None) if old.role in taken else old)
-    for name in wanted:
-        raise InputError(f"it has no column `{name}`, only {listed(headings)}")
+            found.append(old._replace(role=None) if old.role in taken - {"ignore"} else old)
+    for name in unused:
+        raise InputError(f"it has no column `{name}`, only {listed(h.text for h in headings)}")
     return found
+
+
+def _named(old: Heading, new: Heading) -> Heading:
+    if old.role == "flag" and new.role in (None, "flag"):
+        return old
+    text = f"{old.text} {new.text}" if new.unit else old.text or new.text
+    name = old.name if new.role and old.name else new.name
+    return new._replace(text=text, name=name, unit=new.unit or old.unit)
 
 
 def listed(headings: Any) -> str:

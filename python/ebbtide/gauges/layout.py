@@ -2,26 +2,64 @@
 
 import re
 from collections.abc import Iterable, Mapping, Sequence
+from dataclasses import dataclass
 
 import pandas as pd
 
 from ebbtide.errors import InputError
 from ebbtide.gauges.headings import Heading, slug
 from ebbtide.gauges.sheet import Sheet
+from ebbtide.gauges.statements import Statements
 
 MOST_TITLES = 200
 NUMBER = re.compile(r"[-+\u2212]?[.,]?\d")
 DATE = re.compile(r"\d+[-/. ]\w+[-/. ]\d+|\d{8}")
+NOOS_UNIT = r"Unit\s*:\s*waterlevel\w*$"
+NOOS_POSITION = r"Position\s*:\s*\(\s*(-?[\d.]+)\s*,\s*(-?[\d.]+)\s*\)"
 CLOCK = re.compile(r"\d\d?:\d\d")
 
 
-def under_headings(sheet: Sheet, columns: Mapping[str, str] | Sequence[str]) -> pd.DataFrame:
-    """The rows of data, indexed by their lines, with a heading for each column."""
-    cells = sheet.cells.rename_axis("line")
+@dataclass
+class Block:
+    """Rows of data by their lines, in numbered columns, and all that is said about them."""
+
+    rows: pd.DataFrame
+    headings: list[Heading]
+    stated: Statements
+    #: Whether its format is written in several units, with nothing to show which.
+    needs_unit: bool = False
+
+
+def block(rows: pd.DataFrame, stated: Statements) -> Block:
+    headings = [Heading.of(text) for text in rows.columns]
+    return Block(rows.set_axis(range(len(headings)), axis=1), headings, stated)
+
+
+def any_layout(sheet: Sheet, columns: Mapping[str, str] | Sequence[str]) -> Block:
+    """A table in no named format. Every line that is not data may state something."""
+    rows, titles, notes = _find_rows(sheet, columns)
+    first, filled = rows.iloc[:, 0], (rows != "").sum(axis=1)
+    is_footer = (filled == 1) & first.str.contains(r"^[^\d\s][^:=]*[\s:=]")
+    titles = pd.concat([titles, rows[is_footer].set_axis(range(rows.shape[1]), axis=1)]).fillna("")
+    between = {" ": " ", ",": ","}.get(sheet.separator or "", "\t")
+    lines = [between.join(filter(None, row)) for row in titles.to_numpy().tolist()]
+    # NOOS has its longitude first, and names its quantity in place of a unit.
+    stated = Statements().read(x for x in notes + lines if not re.match(NOOS_UNIT, x))
+    for position in filter(None, (re.fullmatch(NOOS_POSITION, note) for note in notes)):
+        stated.state("lon", position[1])
+        stated.state("lat", position[2])
+    return block(rows[~is_footer], stated)
+
+
+def _find_rows(
+    sheet: Sheet, columns: Mapping[str, str] | Sequence[str]
+) -> tuple[pd.DataFrame, pd.DataFrame, list[str]]:
+    """The rows of data under their headings, the titles, and the notes."""
+    cells = sheet.cells
     renames = {slug(name) for name in columns} if isinstance(columns, Mapping) else set()
 
     def known(row: Iterable[str]) -> int:
-        return sum(bool(Heading.of(text).role or slug(text) in renames) for text in row if text)
+        return sum(_is_known(text) or slug(text) in renames for text in row if text)
 
     def is_data(row: list[str]) -> bool:
         """A title may have a date, but not as many cells as a row."""
@@ -33,24 +71,32 @@ def under_headings(sheet: Sheet, columns: Mapping[str, str] | Sequence[str]) -> 
     top = cells.head(MOST_TITLES).to_numpy().tolist()
     first = next((i for i, row in enumerate(top) if is_data(row)), 1)
     rows = cells.iloc[first:].loc[:, lambda rows: (rows != "").any()]
-    if not isinstance(columns, Mapping):
-        if len(columns) != rows.shape[1]:
-            raise InputError(f"it has {rows.shape[1]} columns, but `columns` names {len(columns)}")
-        return rows.set_axis(list(columns), axis=1)
 
     header = max(reversed(range(first)), key=lambda i: known(top[i]), default=None)
     if header is not None and (known(top[header]) or sum(map(bool, top[header])) >= width):
-        return _headed(cells.iloc[header], cells.iloc[header + 1 :], sheet.separator)
+        is_listed = not isinstance(columns, Mapping)
+        if not is_listed or sum(map(bool, top[header])) == len(columns):
+            headed = under(cells.iloc[header], cells.iloc[header + 1 :], sheet.separator)
+            if not is_listed or headed.shape[1] == len(columns):
+                return headed, cells.iloc[:header], sheet.notes
     # NumPy, among others, writes the headings as a note.
     noted = re.split(r"\s+" if sheet.separator == " " else r"[\t;|,]", "".join(sheet.notes[-1:]))
     is_header = len(noted) == rows.shape[1] and known(noted)
-    return rows.set_axis(noted if is_header else _unheaded(rows), axis=1)
+    if is_header:
+        return rows.set_axis(noted, axis=1), cells.iloc[:first], sheet.notes[:-1]
+    headings = _unheaded(rows) if isinstance(columns, Mapping) else [""] * rows.shape[1]
+    return rows.set_axis(headings, axis=1), cells.iloc[:first], sheet.notes
 
 
-def _headed(headings: "pd.Series", rows: pd.DataFrame, separator: str | None) -> pd.DataFrame:
+def _is_known(text: str) -> bool:
+    """A cell of data or of a title may well be `good`, or speak of `quality`."""
+    return Heading.of(text).role not in (None, "flag", "remark")
+
+
+def under(headings: "pd.Series", rows: pd.DataFrame, separator: str | None) -> pd.DataFrame:
     rows = rows[(rows != headings).any(axis=1)]  # Files that were joined repeat their headings.
     # A rule, or a row of units as ERDDAP writes, may lie between the headings and the data.
-    while len(rows) and not any(map(NUMBER.match, rows.iloc[0])):
+    while len(rows) and not any(map(NUMBER.match, rows.iloc[0].str.replace("1e-3", ""))):
         units, rows = rows.iloc[0].str.strip("()[]-=: "), rows.iloc[1:]
         headings = headings.mask((units != "") & (headings != ""), headings + " (" + units + ")")
     is_headed = headings != ""

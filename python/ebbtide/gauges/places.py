@@ -8,10 +8,13 @@ from numpy.typing import NDArray
 
 from ebbtide.errors import InputError
 from ebbtide.files import Dataset
-from ebbtide.files.axes import is_geographic
+from ebbtide.files.units import METRES
+from ebbtide.gauges.coordinates import holes, true_coordinates
 
 EARTH_RADIUS = 6371e3
 MOST_NAMED = 20
+# A step from a cell that is so many times its other one crosses a hole in the coordinates.
+LEAP = 10
 
 
 class Placed(NamedTuple):
@@ -30,22 +33,32 @@ class Chart:
         if self.wet.ndim != 2:
             raise InputError(f"`{mask}` has shape {self.wet.shape}, but must have the axes (y, x)")
         label = dataset.label(mask)
-        if geographic:
-            names = latitude_and_longitude(dataset, mask)
-            if names is None:
-                raise InputError(
-                    f"the gauges have latitudes and longitudes, but the cells of `{mask}` have "
-                    "none: add the inputs `lat` and `lon`, with one or two axes"
-                )
-        else:
-            names = label.order if label else ("y", "x")
+        own = label.order if label else ("y", "x")
+        names = true_coordinates(dataset, mask) if geographic else own
         #: The inputs that hold the positions. Without them, positions are rows and columns.
         self.names = [name for name in names if name in dataset.names]
+        labels = filter(None, map(dataset.label, self.names))
+        self._units = {str(label.units).lower() for label in labels} & METRES.keys()
         y, x = (
             dataset[name] if name in self.names else np.arange(extent)
             for name, extent in zip(names, self.wet.shape, strict=True)
         )
-        self.y, self.x = np.broadcast_arrays(y[:, None] if y.ndim == 1 else y, x)
+        y, x = y[:, None] if y.ndim == 1 else y, x
+        y, x = np.broadcast_arrays(*(z.reshape(z.shape[-2:]) for z in (y, x)))
+        is_curved = geographic and any(dataset[name].ndim > 1 for name in names)
+        is_hole = holes(y, x, self.wet) if is_curved else ~np.isfinite(y + x)
+        self.y, self.x = (np.where(is_hole, np.nan, z) for z in (y, x))
+
+    def check_unit(self, unit: str) -> None:
+        """That a table's `y` and `x`, which count this unit or `cells`, are the map's own."""
+        is_counted = np.array_equal([self.y, self.x], np.indices(self.wet.shape))
+        fits = is_counted if unit == "cells" else bool(self.names)
+        if not fits or any(METRES[own] != METRES.get(unit, METRES[own]) for own in self._units):
+            has = f"in {min(self._units)}" if self._units else "of its own" if self.names else ""
+            raise InputError(
+                f"the gauges' positions are in {unit}, but `{self.mask}` has "
+                f"{'coordinates ' + has if has else 'only rows and columns'}: convert them"
+            )
 
     def place(
         self, names: Sequence[Any], y: NDArray[Any], x: NDArray[Any], within: float = 0.0
@@ -55,20 +68,27 @@ class Chart:
         centres, gauges = self._points(self.y, self.x), self._points(y, x)
         known = np.isfinite(centres).all(axis=-1)
         if not (known & self.wet).any():
-            raise InputError("the mask has no wet cell")
+            raise InputError(f"`{self.mask}` has no wet cell with a position")
         cells, _ = _nearest(centres, known, gauges)
-        ashore = ~self.wet[tuple(cells.T)]
-        outside = ~np.array([_holds(centres, *pair) for pair in zip(cells, gauges, strict=True)])
+        sites = np.array([_site(centres, *pair) for pair in zip(cells, gauges, strict=True)])
+        ashore = ~self.wet[tuple(cells.T)] | (sites == "hole")
+        outside = sites == "outside"
+        unknown = (sites == "hole") & (self.wet & ~known).any()
         moved = np.zeros(len(gauges))
         if ashore.any():
             cells[ashore], moved[ashore] = _nearest(centres, known & self.wet, gauges[ashore])
 
         faults = []
-        for gauge in np.flatnonzero(outside | (moved > within)).tolist():
+        for gauge in np.flatnonzero(outside | unknown | (moved > within)).tolist():
             where = f"gauge `{names[gauge]}` at {self._text(f'{y[gauge]:g}', f'{x[gauge]:g}')}"
             if outside[gauge]:
                 spans = (f"{np.nanmin(z):g} to {np.nanmax(z):g}" for z in (self.y, self.x))
                 faults.append(f"{where} is off the grid, which spans {self._text(*spans)}")
+            elif unknown[gauge]:
+                faults.append(
+                    f"{where} is in no cell that has a position, and some wet cells have none: "
+                    f"fill the holes in `{'` and `'.join(self.names)}`"
+                )
             else:
                 reach = f"{np.ceil(moved[gauge]):.0f}"
                 faults.append(
@@ -94,25 +114,6 @@ class Chart:
         return EARTH_RADIUS * np.stack(outward, axis=-1)
 
 
-def latitude_and_longitude(dataset: Dataset, name: str) -> tuple[str, ...] | None:
-    """The inputs that say where on Earth the cells of a map are."""
-    label, shape = dataset.label(name), dataset[name].shape
-
-    def fits(role: str, axis: int, other: str) -> bool:
-        theirs = dataset.label(other)
-        if not is_geographic(role, other, dataset.variables[other] if theirs else None):
-            return False
-        if label and theirs:
-            return theirs.order in (label.order, (label.order[axis],))
-        return dataset[other].shape in (shape, (shape[axis],))
-
-    found = [
-        next((other for other in dataset.names if fits(role, axis, other)), "")
-        for axis, role in enumerate("yx")
-    ]
-    return tuple(found) if all(found) else None
-
-
 def _nearest(centres: NDArray[Any], among: NDArray[Any], points: NDArray[Any]) -> tuple[Any, Any]:
     from scipy.spatial import KDTree
 
@@ -120,15 +121,30 @@ def _nearest(centres: NDArray[Any], among: NDArray[Any], points: NDArray[Any]) -
     return np.argwhere(among)[found], distance
 
 
-def _holds(centres: NDArray[Any], cell: NDArray[Any], point: NDArray[Any]) -> bool:
-    """Whether a point lies in the cell nearest to it, and not past the edge of the grid."""
-    sides, is_edge = [], []
+def _site(centres: NDArray[Any], cell: NDArray[Any], point: NDArray[Any]) -> str:
+    """Whether a point is `inside` the cell nearest to it, `outside` the grid, or in a `hole`."""
+    sides, beyond = [], []
     for axis, step in enumerate(np.eye(2, dtype=int)):
-        ends = [np.clip(cell + way * step, 0, np.array(centres.shape[:2]) - 1) for way in (-1, 1)]
-        before, after = (end if np.isfinite(centres[*end]).all() else cell for end in ends)
-        sides.append((centres[*after] - centres[*before]) / max(after[axis] - before[axis], 1))
-        is_edge.append([before[axis] == cell[axis], after[axis] == cell[axis]])
+        ends = [cell - step, cell + step]
+        is_edge = np.array([not 0 <= end[axis] < centres.shape[axis] for end in ends])
+        before, after = (centres[*end % centres.shape[:2]] for end in ends)
+        steps = np.array([centres[*cell] - before, after - centres[*cell]])
+        lengths = np.where(is_edge, np.nan, np.linalg.norm(steps, axis=1))
+        is_sound = np.isfinite(lengths) & ~(lengths > LEAP * lengths[::-1])
+        sides.append(steps[is_sound].mean(0) if is_sound.any() else _near_step(centres, cell, axis))
+        beyond.append(np.select([is_edge, is_sound], ["outside", "inside"], "hole"))
     offset = point - centres[*cell]
     along = np.linalg.lstsq(np.transpose(sides), offset)[0]
-    is_past = np.column_stack([-along, along]) > 0.5 + 1e-3
-    return np.linalg.norm(offset) <= np.linalg.norm(sides) and not (is_past & is_edge).any()
+    passed = set(np.array(beyond)[np.column_stack([-along, along]) > 0.5 + 1e-3])
+    if np.linalg.norm(offset) > np.linalg.norm(sides):
+        passed.add("hole" if "hole" in np.ravel(beyond) else "outside")
+    return next((site for site in ("outside", "hole") if site in passed), "inside")
+
+
+def _near_step(centres: NDArray[Any], cell: NDArray[Any], axis: int) -> Any:
+    """For a cell between two holes, the nearest step along an axis that is known."""
+    steps = np.diff(centres, axis=axis)
+    known = np.argwhere(np.isfinite(steps).all(axis=-1))
+    if not len(known):
+        return np.zeros(centres.shape[-1])
+    return steps[*known[np.argmin(np.square(known - cell).sum(axis=1))]]

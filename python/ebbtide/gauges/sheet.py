@@ -15,14 +15,15 @@ from ebbtide.errors import InputError
 
 FAILED_FORMULA = r"#N/A|#DIV/0!|#[A-Z]+[!?]"
 GAPS = rf"|-+|\.|\?|\*+|nan|nat|n/?a|n\.a\.|null|none|missing|{FAILED_FORMULA}"
-NOTE = re.compile(rf"\s*(?!{FAILED_FORMULA})#")
+NOTE = re.compile(rf"\s*\"?(?!{FAILED_FORMULA})#")
 # The separators that are least likely to be part of a value come first.
 SEPARATORS = "\t;|,"
 MOST_COLUMNS = 2000
 
 
 class Sheet(NamedTuple):
-    """Cells as text, indexed by their line. `notes` holds the lines that begin with `#`."""
+    """Cells as text, indexed by their line. `notes` holds the lines that begin with `#`, and a
+    workbook's other sheets."""
 
     cells: pd.DataFrame
     notes: list[str]
@@ -50,7 +51,11 @@ def _from_workbook(content: bytes) -> Sheet:
             "`pandas.read_excel(path, sheet_name)`"
         )
     cells = sheets[tables[0]]
-    return Sheet(_tidy(cells.set_axis(cells.index + 1)), [], None)
+    cells = _tidy(cells.set_axis(cells.index + 1))
+    is_note = cells.iloc[:, 0].str.match(NOTE.pattern)
+    others = [rows for name, rows in sheets.items() if name != tables[0]]
+    noted = [row for rows in (cells[is_note], *others) for row in rows.fillna("").to_numpy()]
+    return Sheet(_tidy(cells[~is_note]), [" ".join(row).strip("# ") for row in noted], None)
 
 
 def _from_text(content: bytes) -> Sheet:
@@ -58,7 +63,7 @@ def _from_text(content: bytes) -> Sheet:
     if "\0" in text:
         raise InputError("it is not text: save it as CSV in UTF-8, or as .xlsx")
     lines = io.StringIO(text.lstrip("\ufeff").rstrip("\x1a"), newline=None).readlines()
-    notes = [line.strip("# \t\n") for line in lines if NOTE.match(line)]
+    notes = [line.strip('"#,; \t\n') for line in lines if NOTE.match(line)]
     lines = ["\n" if NOTE.match(line) or re.match('"?sep=', line) else line for line in lines]
     separator = _separator([line for line in lines if line.strip()])
     if separator == " ":
@@ -88,7 +93,7 @@ def _tidy(cells: pd.DataFrame) -> pd.DataFrame:
     filled = cells != ""
     if not filled.any(axis=None):
         raise InputError("it is empty")
-    return cells.loc[filled.any(axis=1), filled.any(axis=0)]
+    return cells.loc[filled.any(axis=1), filled.any(axis=0)].rename_axis("line")
 
 
 def is_gap(column: "pd.Series") -> "pd.Series":

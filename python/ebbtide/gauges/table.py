@@ -10,6 +10,9 @@ if TYPE_CHECKING:
 Table: TypeAlias = "str | os.PathLike[str] | pandas.DataFrame"
 #: The columns that say whose a reading is, where and when. All others are quantities.
 KEYS = ["station", "lat", "lon", "y", "x", "time", "mean_over"]
+PLACES = KEYS[1:5]
+#: After a quantity's name, this names its standard errors.
+SIGMA = "_sigma"
 
 
 class TableOptions(TypedDict, total=False):
@@ -20,7 +23,7 @@ class TableOptions(TypedDict, total=False):
     #: The name, and the latitude and longitude, of a table's only station.
     station: str | None
     position: tuple[float, float] | None
-    #: A table with each station's position.
+    #: A table with each station's position, its standard error `sigma`, or both.
     stations: "Table | None"
     #: The unit of the levels, and the level that is the model's zero, in that unit, or "mean".
     units: str | None
@@ -33,6 +36,8 @@ class TableOptions(TypedDict, total=False):
     decimal: str | None
     #: The numbers that stand for a gap.
     missing: float | Iterable[float] | None
+    #: The quality flags of the readings to keep, where the table does not explain them.
+    good: Any
 
 
 def read_gauges(
@@ -43,11 +48,15 @@ def read_gauges(
     The columns are `station`, its `lat` and `lon` or `y` and `x` if they are known, `time` in UTC,
     and the quantities: `eta` for a level in metres, and `salt`. Gaps are left out, or are NaN
     beside another quantity's reading. Means have `mean_over`, and the time at which they begin.
+    Standard errors are in `eta_sigma` and `salt_sigma`.
     """
-    from ebbtide.gauges.tidy import is_table, joined, tidied
+    from ebbtide.gauges.records import joined
+    from ebbtide.gauges.tidy import is_table, read_stations, tidied
 
     for name in options.keys() - TableOptions.__annotations__.keys():
         known = ", ".join(TableOptions.__annotations__)
         raise TypeError(f"there is no option named `{name}`, only {known}")
     tables: Any = [table] if is_table(table) else table
-    return joined([tidied(each, options) for each in tables])
+    stations = read_stations(options)
+    parts = [part for each in tables for part in tidied(each, stations, options)]
+    return joined(parts, stations, options)

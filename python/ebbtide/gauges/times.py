@@ -1,9 +1,7 @@
 """Dates and times as tables spell them."""
 
 import re
-from datetime import timedelta, timezone, tzinfo
 from typing import Any
-from zoneinfo import ZoneInfo
 
 import numpy as np
 import pandas as pd
@@ -11,8 +9,8 @@ import pandas as pd
 from ebbtide.errors import InputError
 from ebbtide.files.units import SECONDS
 from ebbtide.gauges.sheet import is_gap, numbers, refuse
+from ebbtide.gauges.zones import STANDARD, abbreviations, clear_zone, in_utc, is_utc
 
-OFFSET = r"(?:UTC|GMT|Z)?\s*(?:([-+])(\d\d?):?(\d\d)?)?"
 CLOCK = (
     r"(?:[T ,_]+(?P<hour>\d\d?)(?:[:.](?P<minute>\d\d)(?:[:.](?P<second>\d\d(?:[.,]\d+)?))?)?"
     r"\s*(?P<half>[AP]\.?M\.?)?)?"
@@ -30,24 +28,6 @@ DATES = [
 PARTS = ["year", "month", "day", "first", "next", "hour", "minute", "second", "half", "zone"]
 
 
-def time_zone(name: str) -> tzinfo:
-    """Abbreviations other than UTC's are refused: CET, say, may or may not have summer time."""
-    if match := re.fullmatch(OFFSET, name.strip(), re.IGNORECASE):
-        sign, hours, minutes = match.groups("0")
-        offset = timedelta(hours=int(hours), minutes=int(minutes))
-        if offset < timedelta(hours=24):
-            return timezone(-offset if sign == "-" else offset)
-    try:
-        if "/" in name:
-            return ZoneInfo(name)
-    except (KeyError, ValueError, OSError):
-        pass
-    raise InputError(
-        f"the time zone `{name}` is unknown or ambiguous: give `zone` as an offset such as "
-        "'+01:00', or as a place such as 'Europe/Amsterdam'"
-    )
-
-
 def moment(given: Any, zone: str | None) -> pd.Timestamp:
     """One date and time, in UTC."""
     try:
@@ -58,39 +38,64 @@ def moment(given: Any, zone: str | None) -> pd.Timestamp:
         ) from error
 
 
+def _origin(text: str, stated: str, zone: str | None) -> pd.Timestamp:
+    return parse_times(pd.Series([text], name="since"), stated=stated, zone=zone).iloc[0]
+
+
 def parse_times(
     column: "pd.Series",
     *,
     stations: "pd.Series | None" = None,
     unit: str = "",
+    stated: str = "",
     zone: str | None = None,
-    day_first: bool | None = None,
+    order: str = "",
     decimal: str = ".",
 ) -> "pd.Series":
-    """Times in UTC, or durations if the heading's `unit` is one of time. `zone` is for the times
-    that state none."""
+    """Times in UTC, or durations if the heading's `unit` is one of time. A time's own zone comes
+    first, then the one that its table has `stated`, and last `zone`. `order` is such as `dmy`."""
     if (gaps := is_gap(column)).any():
         refuse(column, gaps, "leaves a reading with no time")
     if column.dtype.kind == "m":
         return column
     if column.dtype.kind == "M":
         is_aware = column.dt.tz is not None
-        return column.dt.tz_convert("UTC") if is_aware else _in_utc(column, column, zone, stations)
+        if is_aware:
+            return column.dt.tz_convert("UTC")
+        return in_utc(column, column, stated, zone, stations)
     span, _, origin = unit.partition(" since ")
     if span.lower() in SECONDS:
         elapsed = pd.to_timedelta(numbers(column, decimal) * SECONDS[span.lower()], unit="s")
         is_dated = origin and origin.lower() != "start"
-        return moment(origin, zone) + elapsed if is_dated else elapsed
+        return _origin(origin, stated, zone) + elapsed if is_dated else elapsed
 
     parts = _split(column)
-    local = _assemble(column, parts, day_first)
+    local = _assemble(column, parts, order)
+    zones = parts["zone"].fillna("").astype(str)
+    for name in zones.unique():
+        if name and not clear_zone(name) and name != STANDARD and name not in abbreviations():
+            refuse(column, zones == name, f"ends in `{name}`, which is no known time zone")
     times = pd.Series(pd.NaT, column.index, "datetime64[us, UTC]")
-    for stated, rows in parts.groupby(parts["zone"].fillna("")).groups.items():
-        # A `zone` that was given explains an abbreviation, but cannot overrule an offset.
-        is_clear = stated and re.fullmatch(OFFSET, stated)
-        name = stated if is_clear else zone or stated
-        times[rows] = _in_utc(column[rows], local[rows], name, stations)
+    for own, rows in parts.groupby(zones).groups.items():
+        times[rows] = in_utc(column[rows], local[rows], own or stated, zone, stations)
+    _check_zones(column, zones, stations, bool(stated or zone))
     return times
+
+
+def _check_zones(
+    column: "pd.Series", zones: "pd.Series", stations: "pd.Series | None", has_default: bool
+) -> None:
+    behind = zones[zones.str.match(r"-\d\d:\d\d")]
+    groups = pd.Series(0, zones.index) if stations is None else stations[zones.index]
+    if (behind.groupby(groups).nunique() > 2).any():
+        why = "may be a span of time, since its offset keeps changing: give only its beginning"
+        refuse(column, zones.isin(behind), why)
+    is_local = zones.isin([x for x in zones.unique() if x and not is_utc(x)])
+    if (
+        not has_default
+        and (bare := (zones == "") & is_local.groupby(groups).transform("any")).any()
+    ):
+        refuse(column, bare, "has no zone, though other times of its station have: give `zone`")
 
 
 def durations(given: Any) -> Any:
@@ -101,6 +106,13 @@ def durations(given: Any) -> Any:
     for text in texts[is_bare | ~(spans >= pd.Timedelta(0))]:
         raise InputError(f"`mean_over` is `{text}`, but must be a duration such as '1h', or 0")
     return spans if np.ndim(given) else spans.iloc[0]
+
+
+def own_zones(column: "pd.Series") -> list[str]:
+    """The zones that the first of some times are written with."""
+    if column.dtype.kind in "mM":
+        return [str(column.dt.tz)] if getattr(column.dt, "tz", None) else []
+    return list(_split(column.head())["zone"].dropna())
 
 
 def are_dates(column: "pd.Series") -> bool:
@@ -127,49 +139,61 @@ def _split(column: "pd.Series") -> pd.DataFrame:
     return pd.concat(found).reindex(column.index)
 
 
-def _assemble(column: "pd.Series", parts: pd.DataFrame, day_first: bool | None) -> "pd.Series":
+def _assemble(column: "pd.Series", parts: pd.DataFrame, order: str) -> "pd.Series":
     month = parts["month"].replace({name: str(i + 1) for i, name in enumerate(MONTHS)})
     second = parts["second"].fillna("0").astype(str).str.replace(",", ".")
     counts = parts[PARTS[:-2]].assign(month=month, second=second)
     counts = counts.apply(pd.to_numeric, errors="coerce").fillna({"hour": 0, "minute": 0})
-    year = counts["year"].mask(counts["year"] < 100, 1969 + (counts["year"] - 69) % 100)
     half = parts["half"].fillna("").astype(str).str[:1]
     hour = counts["hour"].where(half == "", counts["hour"] % 12 + 12 * (half == "P"))
     seconds = 3600 * hour + 60 * counts["minute"] + counts["second"]
     is_clock = (seconds <= 86400) & (counts["minute"] < 60) & (counts["second"] < 61)
+    is_clock &= (half != "A") | (counts["hour"] <= 12)
     clock = pd.to_timedelta(seconds.where(is_clock), unit="s")
+    _check_clocks(column, counts)
 
-    def read(day: str, month: str) -> "pd.Series":
-        given = {"month": counts["month"].fillna(counts[month])}
-        given |= {"year": year, "day": counts["day"].fillna(counts[day])}
+    is_numeric = counts["first"].notna()
+
+    def read(order: str) -> "pd.Series":
+        """Only a date that is all short numbers has an order to choose."""
+        written = dict(zip(order, (counts[x] for x in ("first", "next", "year")), strict=True))
+        given = {x: counts[x].mask(is_numeric, written[x[0]]) for x in ("year", "month", "day")}
+        year = given["year"]
+        given["year"] = year.mask(year < 100, 1969 + (year - 69) % 100)
         dates = pd.to_datetime(pd.DataFrame(given).fillna(0), errors="coerce")
         return (dates + clock).where(year.notna()).dt.round("us").dt.as_unit("us")
 
-    orders = {True: read("first", "next"), False: read("next", "first")}
-    if day_first is None:
-        is_dotted = column.astype(str).str.match(r"\d\d?\.").all()  # No country writes month.day.
-        valid = {order: times.notna().sum() for order, times in orders.items()}
-        day_first = is_dotted or valid[True] >= valid[False]
-        differs = (orders[True] != orders[False]) & orders[True].notna() & orders[False].notna()
-        if not is_dotted and valid[True] == valid[False] == len(column) and differs.any():
-            refuse(column, differs, "may have the day or the month first: give `day_first`")
-    if (wrong := orders[day_first].isna()).any():
-        refuse(column, wrong, "is no real date and time")
-    return orders[day_first]
-
-
-def _in_utc(
-    column: "pd.Series", local: "pd.Series", zone: str | None, stations: "pd.Series | None"
-) -> "pd.Series":
-    """When summer time ends, an hour comes twice. The order of a station's rows tells which."""
-    place = time_zone(zone or "UTC")
-    times = local.dt.tz_localize(place, ambiguous="NaT", nonexistent="NaT")
+    if order == "ydm":
+        raise InputError("its dates have the day between the year and the month: write 2024-03-31")
+    # No country writes month.day.
+    is_dotted = column[is_numeric].astype(str).str.match(r"\d\d?\.").all()
+    orders = ["dmy", *([] if is_dotted else ["mdy"])]
+    orders += ["ymd"] if (counts["year"][is_numeric] < 100).any() else []
+    readings = {each: read(each) for each in ([order] if order else orders)}
+    times = max(readings.values(), key=lambda times: times.notna().sum())
     if times.isna().any():
-        groups = pd.Series(0, local.index) if stations is None else stations[local.index]
-        for _, own in local.groupby(groups):
-            try:
-                times[own.index] = own.dt.tz_localize(place, ambiguous="infer")
-            except ValueError:
-                why = f"is skipped or repeated as the clocks change in {zone}: add its offset"
-                refuse(column[own.index], times[own.index].isna(), why)
-    return times.dt.tz_convert("UTC")
+        refuse(column, times.isna(), "is no real date and time")
+    for each, other in readings.items():
+        if other.notna().all() and (other != times).any():
+            first = "year" if each == "ymd" else "month"
+            why = f"may have the day or the {first} first: give `day_first`"
+            why += ", or put `(yy-mm-dd)` in the heading" if "ymd" in readings else ""
+            refuse(column, other != times, why)
+    years = times.dt.year[counts["year"] < 100]
+    if years.max() - years.min() > 50:
+        refuse(
+            column, times.dt.year == years.max(), "may be in either century: write its year whole"
+        )
+    return times
+
+
+def _check_clocks(column: "pd.Series", counts: pd.DataFrame) -> None:
+    """`12.50` is a time of day in some countries, and half past twelve in decimal hours."""
+    is_dotted = column.astype(str).str.contains(r"[T ,_]\d\d?\.\d\d(?![.\d])")
+    if is_dotted.any() and "hh.mm" not in str(column.name).lower():
+        minutes = counts["minute"][is_dotted]
+        hours = counts["hour"][is_dotted]
+        # Decimal hours that went on for so long would have passed .59, unless they were halves.
+        if minutes.any() and (hours.nunique() < 3 or minutes.isin([0, 25, 50]).all()):
+            why = "may be in hours and minutes, or in decimal hours: put `(hh.mm)` in the heading"
+            refuse(column, is_dotted & (counts["minute"] > 0), why)

@@ -23,11 +23,12 @@ class Timetable(NamedTuple):
     phase: NDArray[Any]
     period: NDArray[Any]
     #: For each reading within the run, in the run's order: its place among all the readings, its
-    #: gauge, its last step and its number of steps.
+    #: gauge, its last step, its number of steps, and its turn among its gauge's in that step.
     reading: NDArray[Any]
     gauge: NDArray[Any]
     step: NDArray[Any]
     length: NDArray[Any]
+    turn: NDArray[Any]
 
 
 def window(n: Any, phase: Any, period: Any) -> Any:
@@ -73,6 +74,8 @@ def timetable(dataset: Dataset, mask: str, dt: float, steps: int) -> Timetable:
             + ": check `start`, and the zone"
         )
     reading = reading[np.lexsort((times[reading], whose[reading], last[reading]))]
+    order = np.arange(reading.size)
+    is_new = np.append(True, (np.diff(last[reading]) != 0) | (np.diff(whose[reading]) != 0))
     return Timetable(
         [mask, *chart.names, *of_gauges, "reading_time", "reading_gauge"],
         placed.rows.tolist(),
@@ -83,6 +86,7 @@ def timetable(dataset: Dataset, mask: str, dt: float, steps: int) -> Timetable:
         gauge[reading],
         last[reading].astype(int),
         (last - first + 1)[reading],
+        order - np.maximum.accumulate(order * is_new),
     )
 
 

@@ -7,7 +7,7 @@ import numpy as np
 
 import ebbtide as eb
 from ebbtide.files.units import METRES, SECONDS
-from ebbtide.gauges.places import latitude_and_longitude
+from ebbtide.gauges.coordinates import latitudes_and_longitudes
 from ebbtide.tracing.inputs import TRACING
 
 MOST_LAYERS = 1000
@@ -72,12 +72,15 @@ def check_orientation(inputs: eb.Inputs, maps: list[str]) -> None:
             is_plain or dataset.axes.of_map(dims),
             f"`{name}` has the axes {dims}, and nothing says which runs north: name them y and x",
         )
-    names = latitude_and_longitude(dataset, "mask")
-    if names is None or all(inputs[name].dims and inputs[name].ndim == 1 for name in names):
+    names = [found[0] for found in latitudes_and_longitudes(dataset, "mask") if found]
+    if len(names) < 2 or all(inputs[name].dims and inputs[name].ndim == 1 for name in names):
         return
     for axis, (name, way) in enumerate(zip(names, ["north", "east"], strict=True)):
         degrees = np.asarray(inputs[name])
-        change = (np.diff(degrees, axis=min(axis, degrees.ndim - 1)) + 180) % 360 - 180
+        change = np.diff(degrees, axis=max(axis - 2, -degrees.ndim))
+        # Coordinates that are filled in over land do not change there.
+        is_known = np.abs(change) > 0
+        change = ((change[is_known] if is_known.any() else change) + 180) % 360 - 180
         require(
             not change.size or np.nanmedian(change) > 0,
             f"`{name}` does not rise along the {'yx'[axis]} axis of `mask`, but the model takes "

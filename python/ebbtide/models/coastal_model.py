@@ -18,7 +18,7 @@ from ebbtide.models.coastal_checks import check_inputs, check_series
 GRAVITY, CORIOLIS, HALINE, OCEAN_SALT = 9.81, 1e-4, 7.6e-4, 35.0
 WIND_X, WIND_Y = 5e-5, -2e-5  # kinematic stress, m2/s2
 VISCOSITY = 0.02  # in cells squared for each step
-SIGMAS = {"eta": 0.05, "salt": 0.5}  # the gauges' standard errors
+SIGMAS = {"eta": 0.05, "salt": 0.5}  # the standard errors of readings that have none of their own
 DOMAIN_LENGTH, SECONDS_PER_METRE = 102400.0, 0.02  # these give `dx` and `dt` their defaults
 LARGE_TILE = 1024  # columns
 
@@ -132,7 +132,7 @@ class Table:
         def compare(error: Any) -> None:
             for name in self.names:
                 off = error(name, sums=sums[name]) if sums else error(name, field(name))
-                eb.add_misfit(0.5 / SIGMAS[name] ** 2 * off**2)
+                eb.add_misfit(0.5 / error.sigma(name, SIGMAS[name]) ** 2 * off**2)
 
         sums = {name: self.readings.add_up(n, x, field(name)) for name, x in sums.items()}
         self.readings.when_due(n, compare)

@@ -8,13 +8,13 @@ import numpy as np
 
 from ebbtide.errors import InputError
 from ebbtide.files import Dataset
+from ebbtide.gauges.attach import SIGMAS
 from ebbtide.gauges.timetable import Timetable, timetable, window
 from ebbtide.tracing.array import Array, asarray, zeros
-from ebbtide.tracing.control import when
+from ebbtide.tracing.control import check, for_loop, when
 from ebbtide.tracing.grid import Gauges, Grid
 from ebbtide.tracing.inputs import TRACING, Inputs
 
-Error = Callable[..., Any]
 #: All ranks of a trace share one.
 TIMETABLES: WeakKeyDictionary[Dataset, dict[Any, Timetable]] = WeakKeyDictionary()
 
@@ -41,19 +41,38 @@ class Readings:
             for name in inputs
             if name.startswith("observed_") and dataset[name].shape == dataset["reading_time"].shape
         ]
+        for name in self.names:
+            if (
+                SIGMAS + name in inputs
+                and inputs[SIGMAS + name].shape != inputs["reading_time"].shape
+            ):
+                raise InputError(f"`{SIGMAS}{name}` must have one value for each reading")
         #: Whether any reading is a mean over several steps, which needs `add_up`.
         self.has_means = bool((table.period > 1).any())
         self._windows = table.phase[self.gauges.own], table.period[self.gauges.own]
 
-        own = np.isin(table.gauge, self.gauges.own)
-        due, first, counts = np.unique(table.step[own], return_index=True, return_counts=True)
-        self._most = counts.max(initial=0)
-        if self._most:
-            self._due, self._first = asarray(due), asarray(np.append(first, own.sum()))
-            self._gauge = asarray(np.searchsorted(self.gauges.own, table.gauge[own]))
-            self._length = asarray(table.length[own]) if self.has_means else None
-            reading = table.reading[own]
-            self._observed = {name: inputs["observed_" + name][reading] for name in self.names}
+        # Every rank takes the same turns, so that no misfit can depend on who has which gauge.
+        due, starts = np.unique(table.step, return_index=True)
+        turns = np.maximum.reduceat(table.turn, starts) + 1
+        self._most_turns, self._count = int(turns.max()), len(self.gauges.own)
+        if not self._count:
+            return
+        own = np.flatnonzero(np.isin(table.gauge, self.gauges.own))
+        place = np.searchsorted(self.gauges.own, table.gauge[own])
+        keys = self._key(table.step[own], table.turn[own], place)
+        own, keys = own[np.argsort(keys)], np.sort(keys)
+        # A last key that nothing matches ends every search, on a rank with no readings too.
+        own, keys = np.append(own, 0), np.append(keys, self._key(steps, 0, 0))
+        self._due, self._turns, self._keys = asarray(due), asarray(turns), asarray(keys)
+        self._length = asarray(table.length[own]) if self.has_means else None
+        reading = table.reading[own]
+        self._observed = {name: inputs["observed_" + name][reading] for name in self.names}
+        self._sigmas = {
+            name: inputs[SIGMAS + name][reading] for name in self.names if SIGMAS + name in inputs
+        }
+
+    def _key(self, step: Any, turn: Any, place: Any) -> Any:
+        return (step * self._most_turns + turn) * self._count + place
 
     def no_sums(self) -> Array:
         """What `add_up` starts from."""
@@ -62,37 +81,77 @@ class Readings:
     def add_up(self, n: Array, sums: Any, field: Any) -> Any:
         """At each of this rank's gauges, a field's sum since the present mean began. Keep it in the
         state, and add to it in every step."""
-        if not self._most:
+        if not self._count:
             return sums
         goes_on = window(n, *self._windows) == window(n - 1, *self._windows)
         return np.where(goes_on, sums, 0.0) + self.gauges.sample(field)
 
-    def when_due(self, n: Array, compare: Callable[[Error], object]) -> None:
-        """Calls `compare(error)` if this rank has readings for the end of step `n`. For each of
-        them, `error(name, field)` gives the field's value less the reading's, or 0 in a gap.
-        Means need `error(name, sums=...)`, which serves the other readings too."""
-        if not self._most:
+    def when_due(self, n: Array, compare: Callable[["Errors"], object]) -> None:
+        """Calls `compare(error)` on the ranks that have gauges, if there are readings for the end
+        of step `n`. If a gauge has several, it is called once for each."""
+        if not self._count:
             return
-        turn: Any = np.minimum(np.searchsorted(self._due, n), len(self._due) - 1)
+        at: Any = np.minimum(np.searchsorted(self._due, n), len(self._due) - 1)
 
-        def error(name: str, field: Any = None, *, sums: Any = None) -> Any:
-            if self.has_means and sums is None:
-                raise InputError(
-                    "some readings are means over time, so the model must `add_up` its field. If "
-                    "they are values at an instant, give the table `mean_over=0`"
-                )
-            if name not in self.names:
-                raise InputError(f"the gauges have no `{name}`, only {', '.join(self.names)}")
-            wanted, end = self._first[turn] + np.arange(self._most), self._first[turn + 1]
-            reading = np.minimum(wanted, end - 1)
-            observed = self._observed[name][reading]
-            samples = self.gauges.sample(field) if sums is None else sums
-            modelled = samples[..., self._gauge[reading]]
-            if self._length is not None:
-                modelled = modelled / self._length[reading]
-            return np.where((wanted >= end) | np.isnan(observed), 0.0, modelled - observed)
+        def take(turn: Any) -> None:
+            compare(Errors(self, self._key(n, turn, np.arange(self._count))))
 
         def branch() -> None:
-            compare(error)
+            if self._most_turns == 1:
+                return take(0)
+            for_loop(
+                lambda _, turn: when(turn < self._turns[at], lambda: take(turn)) or (),
+                (),
+                self._most_turns,
+            )
 
-        when(self._due[turn] == n, branch)
+        when(self._due[at] == n, branch)
+
+
+class Errors:
+    """Compares fields with the readings of one time. The last axis of all that it gives is that of
+    `readings.gauges.own`, whichever gauges have a reading."""
+
+    def __init__(self, readings: Readings, keys: Array) -> None:
+        self._readings = readings
+        self._at: Any = np.minimum(np.searchsorted(readings._keys, keys), len(readings._keys) - 1)
+        self._is_due = readings._keys[self._at] == keys
+
+    def __call__(self, name: str, field: Any = None, *, sums: Any = None) -> Any:
+        """At each gauge, the field's value less the reading's, or 0 where there is none. Means
+        need `sums` in place of the field, and that serves the other readings too."""
+        readings = self._readings
+        if readings.has_means and sums is None:
+            raise InputError(
+                "some readings are means over time, so the model must `add_up` its field. If "
+                "they are values at an instant, give the table `mean_over=0`"
+            )
+        modelled = readings.gauges.sample(field) if sums is None else sums
+        if readings._length is not None:
+            modelled = modelled / readings._length[self._at]
+        return np.where(self.present(name), modelled - readings._observed[name][self._at], 0.0)
+
+    def present(self, name: str) -> Any:
+        """Whether each gauge has a reading."""
+        if name not in self._readings.names:
+            known = ", ".join(self._readings.names)
+            raise InputError(f"the gauges have no `{name}`, only {known}")
+        return self._is_due & ~np.isnan(self._readings._observed[name][self._at])
+
+    def sigma(self, name: str, default: float | None = None) -> Any:
+        """Each reading's standard error, or `default` for one that has none. It is positive where
+        there is no reading too, so it is always safe to divide by."""
+        present = self.present(name)
+        if name not in self._readings._sigmas:
+            if default is None:
+                raise InputError(
+                    f"the readings of `{name}` have no standard errors: give their table, or that "
+                    "of the `stations`, a column `sigma`"
+                )
+            return default
+        sigma: Any = self._readings._sigmas[name][self._at]
+        if default is not None:
+            sigma = np.where(np.isnan(sigma), default, sigma)
+        sigma = np.where(present, sigma, 1.0)
+        check((sigma > 0) & np.isfinite(sigma), f"a reading of `{name}` has no positive `sigma`")
+        return sigma

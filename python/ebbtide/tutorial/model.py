@@ -9,7 +9,7 @@ import ebbtide as eb
 GRAVITY = 9.81
 PERIOD, AMPLITUDE = 44712.0, 1.0  # of the moon's tide, in seconds and metres
 RAMP = 3600.0  # the seconds over which it sets in
-GAUGE_ERROR = 0.005  # metres
+GAUGE_ERROR = 0.005  # metres, for readings that have no standard error of their own
 
 
 def tides(comm: eb.Comm, inputs: eb.Inputs) -> None:
@@ -57,9 +57,11 @@ def tides(comm: eb.Comm, inputs: eb.Inputs) -> None:
 
         level = grid.interior(eta)
         readings.gauges.record("level", readings.gauges.sample(level))
-        readings.when_due(
-            n, lambda error: eb.add_misfit(0.5 * (error("eta", level) / GAUGE_ERROR) ** 2)
-        )
+
+        def compare(error: Any) -> None:
+            eb.add_misfit(0.5 * (error("eta", level) / error.sigma("eta", GAUGE_ERROR)) ** 2)
+
+        readings.when_due(n, compare)
         return eta, u, v
 
     at_rest = eb.zeros(grid.padded_shape)

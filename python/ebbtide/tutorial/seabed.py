@@ -10,7 +10,8 @@ from scipy import ndimage
 
 from ebbtide.errors import InputError
 from ebbtide.files import Dataset
-from ebbtide.gauges.places import EARTH_RADIUS, latitude_and_longitude
+from ebbtide.gauges.coordinates import holes, true_coordinates
+from ebbtide.gauges.places import EARTH_RADIUS
 from ebbtide.tutorial.model import GRAVITY, PERIOD
 
 USUAL_DRAG = 0.004
@@ -91,11 +92,10 @@ def _read_depths(path: str | Path) -> xr.Dataset:
     if name is None or file[name].ndim != 2:
         found = ", ".join(file.names)
         raise InputError(f"{path} has no map named {' or '.join(signs)}, only {found}")
-    positions = latitude_and_longitude(file, name)
-    if positions is None:
-        raise InputError(f"{path} does not give the latitudes and longitudes of `{name}`")
-    lat, lon = (file[each] for each in positions)
+    lat, lon = (file[each] for each in true_coordinates(file, name))
     lat, lon = np.broadcast_arrays(lat[:, None] if lat.ndim == 1 else lat, lon)
+    if holes(lat, lon, np.full(lat.shape, True)).any():
+        raise InputError(f"the coordinates in {path} have holes, so its cells cannot be merged")
     depth = np.maximum(signs[name.lower()] * file[name], 0.0)
     maps = {"depth": depth, "lat": lat, "lon": np.unwrap(lon, period=360)}
     return xr.Dataset({key: (("y", "x"), values) for key, values in maps.items()})

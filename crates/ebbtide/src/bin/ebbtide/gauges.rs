@@ -34,7 +34,7 @@ pub struct Gauges {
     /// The position of a table's only station
     #[arg(long, value_name = "LAT,LON", value_delimiter = ',', allow_hyphen_values = true)]
     position: Option<Vec<f64>>,
-    /// A table with each station's position
+    /// A table with each station's position, its standard error `sigma`, or both
     #[arg(long, value_name = "FILE")]
     stations: Option<PathBuf>,
     /// The unit of the levels: m, cm, mm or ft [default: the table's, or m]
@@ -59,6 +59,9 @@ pub struct Gauges {
     /// Numbers that stand for a gap
     #[arg(long, value_name = "NUMBERS", value_delimiter = ',', allow_hyphen_values = true)]
     missing: Option<Vec<f64>>,
+    /// The quality flags of the readings to keep, where the table does not explain them
+    #[arg(long, value_name = "FLAGS", value_delimiter = ',', allow_hyphen_values = true)]
+    good: Option<Vec<String>>,
 }
 
 impl Gauges {
