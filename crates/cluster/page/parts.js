@@ -32,7 +32,8 @@ export function table(rows, ...columns) {
 }
 
 /** The word for a job's stage. */
-export function stageOf({ stage, progress }) {
+export function stageOf({ stage, progress, misfit }) {
+  if (stage.Failed?.Lost && misfit !== null) return "lost";
   if (stage.Failed) return stage.Failed.Job === "Cancelled" ? "cancelled" : "failed";
   if (stage === "Running") return progress.reversed_steps || progress.recomputed_steps ? "reverse" : "forward";
   return stage.toLowerCase();

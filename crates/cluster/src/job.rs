@@ -284,6 +284,13 @@ pub struct Status {
     pub misfit: Option<f64>,
 }
 
+impl Status {
+    /// Whether it was saved, and has no copy left.
+    pub fn is_lost(&self) -> bool {
+        matches!(self.stage, Stage::Failed(Error::Lost(_))) && self.misfit.is_some()
+    }
+}
+
 /// Seconds since 1970, by the controllers' clock.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Times {

@@ -83,7 +83,7 @@ impl Client {
     /// Gives up a saved result, which is deleted once it has no owner.
     pub fn remove(&self, job: JobId) -> Result<()> {
         let status = self.0.status(job)?;
-        if status.stage != ebbtide_cluster::Stage::Saved {
+        if status.stage != ebbtide_cluster::Stage::Saved && !status.is_lost() {
             return Err(crate::Error::Input(format!("job {job} has no result to remove")));
         }
         self.change(&crate::Change::Remove { job, saved_by: status.times.ended })

@@ -9,7 +9,8 @@ use std::time::Instant;
 #[derive(Clone, Debug, Serialize)]
 pub struct Progress {
     pub job: JobId,
-    /// One of `queued`, `starting`, `forward`, `reverse`, `saving`, `saved`, `cancelled`, `failed`.
+    /// One of `queued`, `starting`, `forward`, `reverse`, `saving`, `saved`, `cancelled`, `failed`,
+    /// or `lost` for a saved result that has no copy left.
     pub stage: &'static str,
     /// The time steps of one sweep.
     pub steps: u64,
@@ -52,6 +53,7 @@ impl From<&Status> for Progress {
             Stage::Failed(ebbtide_cluster::Error::Job(ebbtide_runtime::Error::Cancelled)) => {
                 "cancelled"
             }
+            Stage::Failed(_) if status.is_lost() => "lost",
             Stage::Failed(why) => {
                 note = Some(why.to_string());
                 "failed"

@@ -11,6 +11,7 @@ use futures::stream::{self, FuturesUnordered, StreamExt, TryStreamExt};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
+use tokio::time::timeout;
 
 /// Chunks of one blob that are in flight together.
 const CHUNKS_AT_ONCE: usize = 8;
@@ -43,6 +44,8 @@ pub struct Copies {
     /// Started at once, and finished in the background.
     pub wanted: usize,
 }
+
+const ONE: Copies = Copies { required: 1, wanted: 1 };
 
 #[derive(Clone)]
 pub struct Store {
@@ -161,6 +164,42 @@ impl Store {
         least
     }
 
+    /// The groups of those blobs that have a chunk which is on no node that is up, each with
+    /// [`Error::Lost`] if all those nodes have answered. What its usual holders list is not read.
+    pub async fn unheld(&self, blobs: &[Blob]) -> BTreeMap<Group, Error> {
+        let mut unseen = BTreeSet::from_iter(blobs.iter().flat_map(|blob| blob.chunks()));
+        let mut by_node = BTreeMap::<_, BTreeSet<_>>::new();
+        blocking(|| {
+            for &id in &unseen {
+                for node in self.ranked(id).into_iter().take(USUAL_HOLDERS) {
+                    by_node.entry(node).or_default().insert(id.group);
+                }
+            }
+        });
+        let mut listings = FuturesUnordered::from_iter(by_node.iter().map(|(node, groups)| {
+            self.peers.ask(node, Request::List(groups.iter().copied().collect()))
+        }));
+        while !unseen.is_empty()
+            && let Ok(Some(reply)) = timeout(PATIENCE * self.peers.slack(), listings.next()).await
+        {
+            if let Ok(Reply::Listing(held)) = reply {
+                held.iter().for_each(|id| _ = unseen.remove(id));
+            }
+        }
+        let unseen = Vec::from_iter(unseen);
+        let searches = unseen.chunk_by(|a, b| a.group == b.group).map(|chunks| async move {
+            for &id in chunks {
+                let (found, error) = self.gather(self.ranked(id), Request::Check(id), ONE).await;
+                if found.is_empty() {
+                    return Some((id.group, error.unwrap_or_else(|| Error::Lost(id.path()))));
+                }
+            }
+            None
+        });
+        let searches = stream::iter(searches.collect::<Vec<_>>()).buffer_unordered(CHUNKS_AT_ONCE);
+        searches.collect::<Vec<_>>().await.into_iter().flatten().collect()
+    }
+
     /// Makes a blob findable by a name alone, for as long as its group is kept.
     pub async fn label(&self, blob: Blob, name: Hash, copies: Copies) -> Result<()> {
         let payload = postcard::to_stdvec(&blob).expect("a blob's name can be encoded");
@@ -226,8 +265,7 @@ impl Store {
         request: Request,
         name: Hash,
     ) -> Result<(Bytes, Hash)> {
-        let (mut found, error) =
-            self.gather(nodes, request, Copies { required: 1, wanted: 1 }).await;
+        let (mut found, error) = self.gather(nodes, request, ONE).await;
         match found.pop() {
             Some(Reply::Chunk(id, sealed)) => {
                 let hash = id.verify(&sealed).ok_or_else(Error::arrived_damaged)?;
@@ -254,7 +292,7 @@ impl Store {
         let mut open: FuturesUnordered<_> = asks.by_ref().take(copies.wanted).collect();
         let (mut replies, mut failure) = (Vec::new(), None);
         while replies.len() < copies.required {
-            match tokio::time::timeout(PATIENCE * self.peers.slack(), open.next()).await {
+            match timeout(PATIENCE * self.peers.slack(), open.next()).await {
                 Ok(None) => break,
                 Err(_) => {}
                 Ok(Some(Ok(Ok(Reply::Missing)))) => open.extend(asks.next()),

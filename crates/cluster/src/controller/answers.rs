@@ -160,7 +160,10 @@ impl Controller {
             }
             Ask::Status { user, job, hold } => {
                 let status = || self.with_job(job, |ledger, _| self.status(ledger, &user, job));
-                if !hold.is_zero() && !status().await??.stage.is_final() {
+                let is_final = status().await??.stage.is_final();
+                if let Some(result) = self.with_job(job, |l, _| l.result_of(job)).await? {
+                    self.look_for(job, result).await;
+                } else if !hold.is_zero() && !is_final {
                     self.attend(job);
                     self.hold(hold, |ledger| !ledger.jobs.get(&job).is_some_and(Job::is_live))
                         .await;
@@ -225,8 +228,17 @@ impl Controller {
     async fn carry_out(&self, mut command: Command) -> Result<Applied> {
         match &mut command {
             Command::Submit { user, spec, searched, .. } => {
-                let id = self.ledger.borrow().id_for(user, spec);
-                *searched = self.with_job(id, |_, lacking| lacking).await?.map(|page| (id, page));
+                loop {
+                    let id = self.ledger.borrow().id_for(user, spec);
+                    let found = self.with_job(id, |ledger, page| (ledger.result_of(id), page));
+                    let (result, page) = found.await?;
+                    *searched = page.map(|page| (id, page));
+                    let Some(result) = result else { break };
+                    let Some(Error::Lost(_)) = self.look_for(id, result).await else { break };
+                    // Another job takes its place, the same for all who ask. The old one is left
+                    // as it is, since its holders may still come back.
+                    spec.fresh = Some(result.group.lease);
+                }
             }
             Command::Change(_, Change::Remove { job, .. }, _)
                 if self.with_job(*job, |_, lacking| lacking.is_some()).await? =>
@@ -315,7 +327,10 @@ impl Controller {
             return Ok(None);
         }
         match self.status(ledger, user, job)?.stage {
-            Stage::Saved => Ok(Some(ledger.saved[&job].result)),
+            // A result that was lost may have come back, which reading it will show.
+            Stage::Saved | Stage::Failed(Error::Lost(_)) if ledger.saved.contains_key(&job) => {
+                Ok(ledger.result_of(job))
+            }
             Stage::Failed(error) if !error.is_transient() => Err(error),
             Stage::Failed(error) => Err(Error::Rejected(format!("job {job} failed: {error}"))),
             _ => Err(Error::Rejected(format!("job {job} has not finished"))),
@@ -328,9 +343,11 @@ impl Controller {
         if let Some(receipt) = receipt.filter(|r| is_theirs(r) || r.withdrawn.contains(user)) {
             let steps = receipt.steps;
             let (owners, series_owner, series) = as_seen_by(ledger, user, &receipt.owners);
+            let trouble = self.hearsay.lock().unwrap().losses.of(id, receipt.result);
+            let note = trouble.as_ref().map(Error::to_string);
             let saved = Status {
                 job: id,
-                stage: Stage::Saved,
+                stage: trouble.filter(|e| !e.is_transient()).map_or(Stage::Saved, Stage::Failed),
                 progress: Progress { forward_steps: steps, fraction: 1.0, ..Progress::default() },
                 steps,
                 machines: receipt.machines,
@@ -338,7 +355,7 @@ impl Controller {
                 recoveries: receipt.recoveries,
                 checkpoint: None,
                 resumed_from: receipt.resumed_from,
-                note: None,
+                note,
                 owners,
                 series,
                 series_owner,
@@ -351,7 +368,7 @@ impl Controller {
                 saved
             } else {
                 let (stage, owners) = (Stage::Failed(Error::CANCELLED), vec![user.into()]);
-                Status { stage, owners, misfit: None, ..saved }
+                Status { stage, owners, misfit: None, note: None, ..saved }
             });
         }
         let job = ledger.jobs.get(&id).filter(|job| ledger.may_see(user, &job.owners));

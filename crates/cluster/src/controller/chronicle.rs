@@ -117,7 +117,10 @@ impl Controller {
         let term = raft.metrics().borrow_watched().current_term;
         readings.level("controller_term", "Rises with every election", term as f64);
         let ledger = self.ledger.borrow();
-        let silences = &self.hearsay.lock().unwrap().silences;
+        let hearsay = self.hearsay.lock().unwrap();
+        let (silences, (lost, away)) = (&hearsay.silences, hearsay.losses.counts());
+        let states = [("lost", lost as f64), ("away", away as f64)];
+        readings.levels("results_missing", "Saved results that no machine that is up has", &states);
         let silence = ledger.up().map(|member| silences.of(member.boot)).max().unwrap_or(0);
         readings.level(
             "controller_longest_silence_seconds",

@@ -9,6 +9,7 @@ mod chronicle;
 pub mod ledger;
 mod log;
 mod looks;
+mod losses;
 mod placement;
 mod queue;
 mod raft;
@@ -98,7 +99,8 @@ impl Controller {
                 self.schedule(raft),
                 self.knock(raft, calls),
                 self.replace_voters(raft),
-                self.keep_archive(raft)
+                self.keep_archive(raft),
+                self.audit(raft)
             )
         };
         let wait = raft.wait(None);

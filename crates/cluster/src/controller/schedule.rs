@@ -52,6 +52,7 @@ pub struct Hearsay {
     settled_for: Option<usize>,
     shelving: BTreeMap<Boot, Shelving>,
     pub queue: Queue,
+    pub losses: super::losses::Losses,
     pub searches: super::archive::Searches,
     pub headway: BTreeMap<Stamp, Headway>,
     /// Why each queued job is not running.

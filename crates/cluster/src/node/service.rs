@@ -1,13 +1,14 @@
 //! What any node does for users. The HTTP interface is a thin layer over this.
 
 use super::Node;
-use crate::controller::ledger::{Applied, Command, DURABLE_COPIES};
+use crate::controller::ledger::{Applied, Command, DURABLE_COPIES, Stamp};
 use crate::controller::{Ask, Look};
 use crate::credentials::ADMIN;
-use crate::{Error, JobId, Machine, Result, Spec, Status, Upload, limits};
+use crate::{Error, JobId, Machine, Result, Spec, Stage, Status, Upload, limits};
 use bytes::Bytes;
-use ebbtide_store::{Blob, Hash, blocking};
+use ebbtide_store::{self as store, Blob, Group, Hash, blocking};
 use futures::stream::{self, StreamExt};
+use std::collections::BTreeMap;
 use std::time::Duration;
 use tokio::time::timeout;
 
@@ -51,7 +52,7 @@ impl Node {
         })
     }
 
-    /// Once this returns, the job and its inputs are as safe as a result.
+    /// Once this returns, the job and its inputs are as safe as a result, or its result can be read.
     pub async fn submit(&self, user: &str, spec: Spec) -> Result<Status> {
         spec.check()?;
         let blobs = self.reserved(spec.uploads().collect()).await?;
@@ -60,10 +61,19 @@ impl Node {
         }
         let command =
             Command::Submit { user: user.into(), spec: Box::new(spec), blobs, searched: None };
-        match self.ask_leader(Ask::Commit(command)).await? {
-            Applied::Submitted(job) => self.status(user, job, Duration::ZERO).await,
+        let status = match self.ask_leader(Ask::Commit(command)).await? {
+            Applied::Submitted(job) => self.status(user, job, Duration::ZERO).await?,
             other => unreachable!("a submission gave {other:?}"),
+        };
+        // Only reading shows damage. The next try finds the result, or has it computed again.
+        if status.misfit.is_some() {
+            let (job, blob) = (status.job, self.result_blob(user, status.job).await?);
+            if status.is_lost() || self.store.copies(blob.chunks(), 1).await == 0 {
+                let why = format!("no sound copy of the result of job {job} can be reached");
+                return Err(Error::Unavailable(status.note.unwrap_or(why)));
+            }
         }
+        Ok(status)
     }
 
     /// Answers as soon as the job has ended, or after `hold`. Holding counts as waiting for it.
@@ -84,14 +94,43 @@ impl Node {
     /// The result as it is stored, checked against the hash that comes with it.
     pub async fn result(&self, user: &str, job: JobId) -> Result<(Hash, Bytes)> {
         let blob = self.result_blob(user, job).await?;
-        let bytes = self.read_kept(blob, &format!("the saved result of job {job}")).await?;
-        Ok((blob.hash, bytes))
+        match self.read_kept(blob, &format!("the saved result of job {job}")).await {
+            Ok(bytes) => Ok((blob.hash, bytes)),
+            Err(error) => Err(self.why_unread(user, job, error).await),
+        }
     }
 
-    /// Reads every copy of the result, and counts those of its rarest chunk.
+    /// The leader judges whether a result's holders are still worth waiting for.
+    pub(crate) async fn why_unread(&self, user: &str, job: JobId, error: Error) -> Error {
+        match self.status(user, job, Duration::ZERO).await {
+            Ok(Status { stage: Stage::Failed(lost), .. }) => lost,
+            Ok(Status { note: Some(why), .. }) if error.is_transient() => Error::Unavailable(why),
+            _ => error,
+        }
+    }
+
+    /// Reads every copy of the result, and counts those of its rarest chunk. None is an error.
     pub async fn copies_of_result(&self, user: &str, job: JobId) -> Result<usize> {
         let blob = self.result_blob(user, job).await?;
-        Ok(self.store.copies(blob.chunks().chain([blob.label(job.label())]), DURABLE_COPIES).await)
+        let count =
+            || self.store.copies(blob.chunks().chain([blob.label(job.label())]), DURABLE_COPIES);
+        if let copies @ 1.. = count().await {
+            return Ok(copies);
+        }
+        // Reading searches further than counting does, and a label can be made again.
+        self.result(user, job).await?;
+        self.store.label(blob, job.label(), self.copies(DURABLE_COPIES)).await?;
+        Ok(count().await.max(1))
+    }
+
+    /// Which of these no node that is up has whole, and the stamp of the roster that was asked.
+    pub(crate) async fn unheld(
+        &self,
+        blobs: &[Blob],
+    ) -> Option<(Stamp, BTreeMap<Group, store::Error>)> {
+        self.ready().await.ok()?;
+        let roster_stamp = self.known.borrow().roster.stamp;
+        Some((roster_stamp, self.store.unheld(blobs).await))
     }
 
     /// From the leader, because operators judge by it whether another controller may go.

@@ -78,6 +78,10 @@ impl Ledger {
         self.results.pages.get(&job.page()).copied().filter(|_| !is_known)
     }
 
+    pub fn result_of(&self, job: JobId) -> Option<Blob> {
+        self.saved.get(&job).map(|receipt| receipt.result)
+    }
+
     pub fn is_overfull(&self) -> bool {
         self.saved.len() + self.results.erased.len() > self.results.listed()
     }

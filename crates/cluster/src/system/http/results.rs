@@ -53,7 +53,9 @@ async fn archive(
     node.result_blob(&user.0, job).await?;
     let file = errands.file()?;
     let words = vec!["fetch".into(), job.to_string().into(), file.path().into()];
-    errands.run::<()>(super::token(&headers), words).await?;
+    if let Err(error) = errands.run::<()>(super::token(&headers), words).await {
+        return Err(node.why_unread(&user.0, job, error).await);
+    }
     let length = file.0.metadata().at(errands.scratch.display())?.len();
     let bytes = ReaderStream::with_capacity(tokio::fs::File::from(file.0), 1 << 20);
     let kind = [(CONTENT_TYPE, "application/zip")];

@@ -1,0 +1,69 @@
+"""A result that has no copy left is said to be lost, wherever it is asked for."""
+
+import shutil
+
+import pytest
+from cases import coastal
+from faults import Cluster
+from harness import ebbtide, eventually
+from test_security import request
+
+RESULTS = "*-ffffffffffffffff"
+
+
+@pytest.fixture
+def saved(desk):
+    """A cluster with a spare machine, and a job whose result has its three copies."""
+    cluster, inputs = Cluster(desk.folder / "cluster", 4), desk.save(coastal())
+    try:
+        job = cluster.ask("submit", "coastal", inputs, ranks=2)["job"]
+        cluster.ask("wait", job)
+        eventually(lambda: cluster.ask("verify", job)["copies"] == 3, "three copies")
+        yield cluster, inputs, job
+    finally:
+        cluster.down()
+
+
+def test_a_lost_result_is_reported_and_computed_again(saved):
+    cluster, inputs, job = saved
+    checksum = cluster.ask("verify", job)["checksum"]
+    spare = next(m["address"] for m in cluster.machines() if not m["controller"])
+    cluster.nodes[spare].destroy()
+    eventually(lambda: not all(m["up"] for m in cluster.machines()), "the death to be noticed")
+    eventually(lambda: cluster.ask("verify", job)["copies"] == 3, "repair")
+
+    def remove_copies():
+        for folder in cluster.copies(RESULTS):
+            shutil.rmtree(folder, ignore_errors=True)
+        return cluster.ask("status", job)["note"]
+
+    # The machine that is down may have a copy, until the operator gives it up.
+    assert "no machine that answers" in eventually(remove_copies, "the copies to be gone")
+    assert cluster.ask("status", job)["stage"] == "saved"
+    assert request(cluster.folder, "GET", f"/v1/jobs/{job}/result")[0] == 503
+    cluster.ask("drain", spare)
+    eventually(lambda: cluster.ask("status", job)["stage"] == "lost", "the loss")
+
+    assert [listed["stage"] for listed in cluster.ask("status")["jobs"]] == ["lost"]
+    for form in ("result", "result.npz", "maps", "copies"):
+        assert request(cluster.folder, "GET", f"/v1/jobs/{job}/{form}")[0] == 410
+    for command in ("verify", "wait"):
+        done = ebbtide(command, job, cluster=cluster.folder)
+        assert (done.returncode, done.stdout) == (1, "") and "is lost" in done.stderr
+
+    again = cluster.ask("submit", "coastal", inputs, ranks=2)["job"]
+    cluster.ask("wait", again)
+    assert cluster.ask("verify", again)["checksum"] == checksum
+    cluster.ask("remove", job)
+    assert [listed["job"] for listed in cluster.ask("status")["jobs"]] == [again]
+
+
+def test_verify_never_passes_with_no_copies(saved):
+    """The label by which a result is found without controllers is a part of it."""
+    cluster, _, job = saved
+    chunks = cluster.copies(f"{RESULTS}/*")
+    label = min(chunks, key=lambda chunk: chunk.stat().st_size).name
+    for chunk in chunks:
+        if chunk.name == label:
+            chunk.write_bytes(b"rot")
+    assert cluster.ask("verify", job)["copies"] >= 2
