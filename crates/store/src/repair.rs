@@ -119,12 +119,7 @@ impl Repair {
         self.groups.values().map(backlog).sum()
     }
 
-    /// Tells whether it got anything done.
-    pub async fn take_turn(&mut self) -> bool {
-        self.count_stalest().await | self.copy_rarest().await
-    }
-
-    async fn count_stalest(&mut self) -> bool {
+    pub async fn count_stalest(&mut self) -> bool {
         let stale = self.groups.iter().filter(|(_, standing)| standing.counted < self.version);
         let mut stale = Vec::from_iter(stale.map(|(&group, standing)| (standing.counted, group)));
         stale.sort_unstable();
@@ -138,7 +133,7 @@ impl Repair {
         !stale.is_empty()
     }
 
-    async fn copy_rarest(&mut self) -> bool {
+    pub async fn copy_rarest(&mut self) -> bool {
         let short = self.groups.iter().filter(|(_, standing)| standing.chunks > 0);
         // Each holder has an order of its own, so that two seldom send the same chunk.
         let lot = |group: Group| Hash::of((group.folder() + &self.store.me).as_bytes());

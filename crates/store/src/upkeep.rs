@@ -100,9 +100,14 @@ impl Upkeep {
         Ok(())
     }
 
-    /// Counts and makes copies for a few seconds at most. Tells whether it got anything done.
-    pub async fn repair(&mut self) -> bool {
-        self.repair.take_turn().await
+    /// Counts and makes copies for a few seconds, and tells how things stand after each. Gives
+    /// whether it got anything done.
+    pub async fn repair(&mut self, tell: impl Fn(&Self)) -> bool {
+        let has_counted = self.repair.count_stalest().await;
+        tell(self);
+        let has_copied = self.repair.copy_rarest().await;
+        tell(self);
+        has_counted || has_copied
     }
 
     fn scrub(&mut self) -> Result<()> {

@@ -60,7 +60,7 @@ impl Nodes {
     async fn repair(self: &Arc<Self>, node: usize, fates: &[(Group, Fate)]) {
         let mut upkeep = self.upkeep(node);
         upkeep.tend(fates).await.unwrap();
-        upkeep.repair().await;
+        upkeep.repair(|_| {}).await;
     }
 
     fn files(&self, node: usize) -> Vec<PathBuf> {
@@ -166,7 +166,7 @@ async fn repair_takes_the_rarest_first_and_ends_though_the_nodes_change_at_every
     assert_eq!(upkeep.backlog(), Backlog { uncounted: 300, chunks: 0, lone_chunks: 0 });
     for version in 10..20 {
         upkeep.nodes_changed(version);
-        upkeep.repair().await;
+        upkeep.repair(|_| {}).await;
         let Backlog { chunks, lone_chunks, .. } = upkeep.backlog();
         assert!(lone_chunks == 0 || chunks == 300, "a third copy came before a second");
         assert!(version > 10 || (1..100).contains(&lone_chunks));

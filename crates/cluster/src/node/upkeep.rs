@@ -40,12 +40,12 @@ impl Node {
                 if std::mem::replace(&mut members_stamp, stamp) != stamp {
                     upkeep.nodes_changed(stamp);
                 }
-                let is_busy = upkeep.repair().await;
-                let placed = listed_under.map_or(0, |stamp| upkeep.placed_as_of().min(stamp));
-                let backlog = upkeep.backlog();
-                let tidy_stamp = placed.max(self.shelving.lock().unwrap().tidy_stamp);
-                *self.shelving.lock().unwrap() = Shelving { tidy_stamp, backlog };
-                if !is_busy {
+                let tell = |upkeep: &Upkeep| {
+                    let placed = listed_under.map_or(0, |stamp| upkeep.placed_as_of().min(stamp));
+                    let (backlog, mut shelving) = (upkeep.backlog(), self.shelving.lock().unwrap());
+                    *shelving = Shelving { tidy_stamp: placed.max(shelving.tidy_stamp), backlog };
+                };
+                if !upkeep.repair(tell).await {
                     sleep_until(end).await;
                 }
             }
