@@ -14,6 +14,7 @@ from pathlib import Path
 import numpy as np
 
 sys.path.insert(0, str(Path(__file__).parents[1]))
+import cases
 from harness import ask, ebbtide, eventually, start
 
 ADDRESSES = [f"127.21.0.{number}:21007" for number in (1, 2, 3)]
@@ -94,7 +95,10 @@ def main(folder):
     with tempfile.TemporaryDirectory() as work, chdir(work):
         shutil.copy(Path(__file__).with_name("models.py"), ".")
         do("trace", "models.py:ring", inputs("short", 1), ranks=3, out="ring.ebb")
-        facts = {"embedded": embedded(), "cluster": cluster()}
+        np.savez("coastal.npz", **cases.coastal(nx=14, ny=12, steps=20, gauges=4))
+        do("trace", "coastal", "coastal.npz", ranks=2, out="coastal.ebb")
+        coastal = ask("gradient", "coastal.ebb", "coastal.npz", dir="apart", out="out.npz")
+        facts = {"coastal": coastal["checksum"], "embedded": embedded(), "cluster": cluster()}
         shutil.rmtree("apart")
         for name in ("out.npz", "other.npz", "models.py"):
             Path(name).unlink()

@@ -5,6 +5,7 @@
 
 use crate::error::At;
 use crate::{Error, Result};
+use ebbtide_persist::{damaged, unknown};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
 use rustls::server::WebPkiClientVerifier;
@@ -91,12 +92,21 @@ impl Credentials {
             Error::Rejected(format!("cannot read the cluster's file {}: {why}", file.display()))
         };
         let text = std::fs::read(&file).map_err(|error| bad(&error))?;
-        let this: Self = serde_json::from_slice(&text).map_err(|error| bad(&error))?;
-        match this.format {
-            FORMAT if this.addresses.is_empty() => Err(bad(&"it has no addresses")),
-            FORMAT => Ok(this),
-            other => Err(bad(&format!("it is in format {other}, and this version reads {FORMAT}"))),
+        Self::parse(&text).map_err(|error| bad(&error))
+    }
+
+    pub fn parse(text: &[u8]) -> std::io::Result<Self> {
+        #[derive(Deserialize)]
+        struct Versioned {
+            format: u32,
         }
+        let Versioned { format } = serde_json::from_slice(text).map_err(damaged)?;
+        if format != FORMAT {
+            let why = format!("it is in format {format}, and this version reads {FORMAT}");
+            return Err(unknown(why));
+        }
+        let this: Self = serde_json::from_slice(text).map_err(damaged)?;
+        if this.addresses.is_empty() { Err(damaged("it has no addresses")) } else { Ok(this) }
     }
 
     /// Writes the file whole, for its owner's eyes only.

@@ -1,5 +1,6 @@
 //! Failures, told apart by what a caller should do about them.
 
+use ebbtide_persist::{Verdict, is_full};
 use serde::{Deserialize, Serialize};
 use std::fmt::Display;
 use std::io;
@@ -80,15 +81,24 @@ impl From<ebbtide_store::Error> for Error {
 /// Says which file or address an I/O error is about.
 pub(crate) trait At<T> {
     fn at(self, place: impl Display) -> Result<T>;
+    /// For what a node cannot start without. It waits unless the error is [`Error::Rejected`].
+    fn needed_at(self, place: impl Display) -> Result<T>;
 }
 
 impl<T, E: Into<io::Error>> At<T> for Result<T, E> {
     fn at(self, place: impl Display) -> Result<T> {
-        self.map_err(Into::into).map_err(|error| match error.kind() {
-            io::ErrorKind::StorageFull
-            | io::ErrorKind::QuotaExceeded
-            | io::ErrorKind::FileTooLarge => ebbtide_store::Error::Full(place.to_string()).into(),
-            _ => Error::Unavailable(format!("{place}: {error}")),
+        self.map_err(Into::into).map_err(|error| match is_full(&error) {
+            true => ebbtide_store::Error::Full(place.to_string()).into(),
+            false => Error::Unavailable(format!("{place}: {error}")),
         })
+    }
+
+    fn needed_at(self, place: impl Display) -> Result<T> {
+        match self.map_err(Into::into) {
+            Err(error) if Verdict::of(&error) != Verdict::Wait => {
+                Err(Error::Rejected(format!("{place}: {error}")))
+            }
+            other => other.at(place),
+        }
     }
 }

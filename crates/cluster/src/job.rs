@@ -1,6 +1,7 @@
 //! A job as its user sees it: what is asked for, and how it stands.
 
-use crate::{Error, Profile, Result, limits, wire};
+use crate::stored::name_of;
+use crate::{Error, Profile, Result, limits};
 use ebbtide_kernels::Isa;
 use ebbtide_model::{ABSENT, check_unchanged, shaping_hash};
 use ebbtide_runtime::{Forecast, Goal, Options, Outcome, Progress};
@@ -166,6 +167,14 @@ pub struct Spec {
     pub request: Option<u64>,
     /// Groups the jobs of one calibration. It is no part of the job's identity.
     pub series: Option<String>,
+    /// The node that takes the job fills it in, so that an upgrade changes no job's id.
+    #[serde(default = "first_numerics")]
+    pub numerics: u32,
+}
+
+/// Those of the first release, whose specifications did not say.
+fn first_numerics() -> u32 {
+    3
 }
 
 impl Spec {
@@ -178,14 +187,17 @@ impl Spec {
 
     /// The hash of all that decides the result.
     pub fn identity(&self) -> Hash {
-        let version = ebbtide_runtime::NUMERICS_VERSION;
-        Hash::of(&wire::encode(&(
-            version,
-            self.program,
-            self.ranks,
-            &self.inputs,
-            &self.options.goal,
-        )))
+        name_of(&(self.numerics, self.program, self.ranks, &self.inputs, &self.options.goal))
+    }
+
+    /// Tells apart jobs of one identity that cannot share a run. It names each setting, so that a
+    /// new one changes no id in an old log.
+    pub(crate) fn identity_with_settings(&self) -> Hash {
+        let Self { options: o, layout: l, .. } = self;
+        let room = (o.rank_bytes, o.machine_bytes, o.disk_bytes, o.free_disk_bytes);
+        let options = (&o.goal, room, o.max_recompute, o.compiled, o.networked);
+        let spread = (l.machines, l.threads, l.ranks_per_process, l.vectors);
+        name_of(&(self.identity(), options, spread, l.delays, l.checkpoint_interval_s, l.profile))
     }
 
     pub fn uploads(&self) -> impl Iterator<Item = Upload> {

@@ -23,14 +23,15 @@ mod node;
 mod origin;
 mod profile;
 pub mod sealed;
+pub mod stored;
 mod system;
 pub mod wire;
 pub mod worker;
 
 pub use account::{Access, Allowance, Change, EVERYONE, Terms, Usage, Users};
 pub use client::{Client, Memo, Submission, Traffic, Watch};
-pub use controller::Log;
-pub use credentials::{FILE_NAME, grant, init, token_clock};
+pub use controller::{Log, LogFile};
+pub use credentials::{Bearer, FILE_NAME, grant, init, token_clock};
 pub use ebbtide_store::Backlog;
 pub use error::{Error, Result};
 pub use history::{Attempt, Spent};

@@ -1,30 +1,28 @@
 //! Ebbtide's own files: a line that names the kind and version, a checksum, and the value.
 
+use ebbtide_persist::audit::Audit;
+use ebbtide_persist::{Schema, damaged, schema};
 use ebbtide_store::Hash;
 use serde::{Serialize, de::DeserializeOwned};
 use std::io::{self, Read, Write};
 
 /// A program is uploaded as it is saved.
-pub const PROGRAM: Format = Format { kind: "program", version: 7 };
+pub static PROGRAM: Format = Format { kind: "program", schema: schema!("formats/program.jsonl") };
 
-/// The name of a kind of file. Its version changes with the layout of the value.
+/// A kind of file. The newest version is written, and all are read.
 pub struct Format {
     pub kind: &'static str,
-    pub version: u32,
+    pub schema: Schema,
 }
 
 impl Format {
-    fn header(&self) -> String {
-        format!("ebbtide {} {}\n", self.kind, self.version)
-    }
-
     pub fn write(&self, value: &impl Serialize, mut to: impl Write) -> io::Result<()> {
         to.write_all(&self.encode(value))?;
         to.flush()
     }
 
     pub fn encode(&self, value: &impl Serialize) -> Vec<u8> {
-        let header = self.header();
+        let header = format!("ebbtide {} {}\n", self.kind, self.schema.version());
         let start = [header.as_bytes(), &[0; size_of::<Hash>()]].concat();
         let mut bytes = postcard::to_extend(value, start).expect("every type here can be encoded");
         let (checksum, body) = bytes[header.len()..].split_at_mut(size_of::<Hash>());
@@ -39,14 +37,39 @@ impl Format {
     }
 
     pub fn decode<T: DeserializeOwned>(&self, bytes: &[u8]) -> io::Result<T> {
-        let invalid = |why: String| io::Error::new(io::ErrorKind::InvalidData, why);
-        let sealed = bytes.strip_prefix(self.header().as_bytes()).ok_or_else(|| {
-            invalid(format!("it is not a {} saved by this version of Ebbtide", self.kind))
-        })?;
-        match sealed.split_first_chunk() {
-            Some((checksum, body)) if Hash::of(body).0 == *checksum => postcard::from_bytes(body)
-                .map_err(|why| invalid(format!("the {} is malformed: {why}", self.kind))),
-            _ => Err(invalid(format!("the {} is damaged: its checksum is wrong", self.kind))),
-        }
+        let kind = self.kind;
+        let other = || damaged(format!("it is not a {kind} saved by Ebbtide"));
+        let (version, sealed) = self.split(bytes).ok_or_else(other)?;
+        let body =
+            verified(sealed).map_err(|why| damaged(format!("the {kind} is damaged: {why}")))?;
+        self.schema.decode(version, kind, body)
     }
+
+    /// For the test that holds `T` to the schema.
+    pub fn audit<T: DeserializeOwned>(&self) -> Audit<'_> {
+        Audit::new(&self.schema).root::<T>(self.kind)
+    }
+
+    fn split<'a>(&self, bytes: &'a [u8]) -> Option<(u32, &'a [u8])> {
+        let rest = bytes.strip_prefix(format!("ebbtide {} ", self.kind).as_bytes())?;
+        let end = rest.iter().position(|&byte| byte == b'\n')?;
+        Some((str::from_utf8(&rest[..end]).ok()?.parse().ok()?, &rest[end + 1..]))
+    }
+}
+
+pub(crate) fn checksummed(bytes: &[u8]) -> Vec<u8> {
+    [&Hash::of(bytes).0[..], bytes].concat()
+}
+
+/// What follows the checksum.
+pub(crate) fn verified(checksummed: &[u8]) -> io::Result<&[u8]> {
+    match checksummed.split_first_chunk() {
+        Some((&hash, bytes)) if Hash::of(bytes) == Hash(hash) => Ok(bytes),
+        _ => Err(damaged("its checksum is wrong")),
+    }
+}
+
+#[test]
+fn programs_agree_with_their_schema() {
+    PROGRAM.audit::<ebbtide_ir::Program>().assert_passes(env!("CARGO_MANIFEST_DIR"));
 }

@@ -1,25 +1,31 @@
-//! How values are encoded, for sending and for keeping.
+//! How values are encoded between processes of one build. Nothing that must last is: see `stored`.
 
+use crate::sealed::{checksummed, verified};
 use crate::{Error, Result, limits};
 use bytes::Bytes;
-use ebbtide_store::Hash;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use std::io;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
-/// Starts every encoded value. Raise it whenever a type that is sent or kept changes.
-const FORMAT: u8 = 21;
+/// Starts every encoded value. Raise it in a release that changes a type that is sent.
+const FORMAT: u8 = 22;
+/// Follows it, so that no job runs on a mixture of engines.
+const BUILD: [u8; 4] = (ebbtide_runtime::BUILD as u32).to_le_bytes();
 
 pub fn encode<T: Serialize + ?Sized>(value: &T) -> Bytes {
-    postcard::to_extend(value, vec![FORMAT]).expect("every type here can be encoded").into()
+    let header = [&[FORMAT][..], &BUILD].concat();
+    postcard::to_extend(value, header).expect("every type here can be encoded").into()
 }
 
 pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
     let unreadable = |why: String| Error::Rejected(format!("unreadable data: {why}"));
-    match bytes.split_first() {
-        Some((&FORMAT, body)) => postcard::from_bytes(body).map_err(|e| unreadable(e.to_string())),
-        _ => Err(unreadable(format!("it is not in format {FORMAT}, which this version reads"))),
+    match bytes.strip_prefix(&[FORMAT]).and_then(|rest| rest.strip_prefix(&BUILD)) {
+        Some(body) => postcard::from_bytes(body).map_err(|e| unreadable(e.to_string())),
+        // Its sender may be about to be upgraded, so this fails no job.
+        None => {
+            Err(Error::unavailable("another version of Ebbtide spoke: all nodes need the same"))
+        }
     }
 }
 
@@ -38,17 +44,13 @@ pub fn inflate<T: DeserializeOwned>(packed: &[u8]) -> Result<T> {
     decode(&plain)
 }
 
-/// Encodes a value for a disk, behind its checksum.
+/// Encodes a value for a cache on disk, behind its checksum.
 pub fn seal(value: &impl Serialize) -> Vec<u8> {
-    let bytes = encode(value);
-    [&Hash::of(&bytes).0[..], &bytes].concat()
+    checksummed(&encode(value))
 }
 
 pub fn unseal<T: DeserializeOwned>(sealed: &[u8]) -> Result<T> {
-    match sealed.split_first_chunk() {
-        Some((&hash, bytes)) if Hash::of(bytes) == Hash(hash) => decode(bytes),
-        _ => Err(Error::Lost("a checksum is wrong".into())),
-    }
+    decode(verified(sealed).map_err(|why| Error::Lost(why.to_string()))?)
 }
 
 /// The length of the frame that `header` starts.

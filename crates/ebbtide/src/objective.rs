@@ -1,7 +1,7 @@
 //! Many gradients of one problem, as an optimiser asks for them.
 
 use crate::{Error, Options, Problem, Result};
-use ebbtide_cluster::{Memo, Traffic, Upload, wire};
+use ebbtide_cluster::{Memo, Traffic, Upload, stored};
 use ebbtide_ir::RankProgram;
 use rayon::prelude::*;
 use std::sync::Arc;
@@ -20,7 +20,7 @@ impl Objective {
     pub fn new(problem: Problem, options: Options) -> Result<Self> {
         problem.check(&options.gradient_goal())?;
         let hash =
-            |rank: &RankProgram| Upload::of(&wire::encode(&(&rank.tables.types, &rank.main)));
+            |rank: &RankProgram| Upload::of(&stored::naming(&(&rank.tables.types, &rank.main)));
         let instructions = problem.program.ranks.par_iter().map(hash).collect();
         Ok(Self { problem, options, memo: Memo::default(), instructions })
     }
@@ -59,7 +59,7 @@ impl Objective {
         let values: Vec<_> = program.inputs.par_iter().map(hash).collect();
         let version = ebbtide_runtime::NUMERICS_VERSION;
         let all = (version, &self.instructions, &program.inputs, values, self.wrt());
-        Upload::of(&wire::encode(&all)).hash.to_string()
+        stored::name_of(&all).to_string()
     }
 
     pub fn traffic(&self) -> Traffic {

@@ -3,6 +3,7 @@
 use crate::files::{npz, write_whole};
 use crate::{JobId, Result, Tensor, Tensors};
 use ebbtide_cluster::{Origin, Saved, sealed::Format};
+use ebbtide_persist::schema;
 use ebbtide_schedule::Size;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -11,7 +12,7 @@ use std::io::{self, Read, Seek, Write};
 use std::path::Path;
 use std::time::Instant;
 
-const RESULT: Format = Format { kind: "result", version: 4 };
+static RESULT: Format = Format { kind: "result", schema: schema!("formats/result.jsonl") };
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Outcome {
@@ -186,4 +187,9 @@ impl fmt::Display for Verified {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         write!(f, "checksum {}, sound copies: {}", self.checksum, self.copies)
     }
+}
+
+#[test]
+fn results_agree_with_their_schema() {
+    RESULT.audit::<Outcome>().assert_passes(env!("CARGO_MANIFEST_DIR"));
 }

@@ -5,6 +5,7 @@ use crate::{Error, Options, Program, Result, Tensor};
 use ebbtide_cluster::sealed::{Format, PROGRAM};
 use ebbtide_ir::{Block, Inst, Op, Type};
 use ebbtide_model::{Arrays, Comm, check_shaping};
+use ebbtide_persist::schema;
 use ebbtide_runtime::Goal;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -13,7 +14,7 @@ use std::io::{self, Read, Write};
 use std::path::Path;
 use std::sync::Arc;
 
-const PROBLEM: Format = Format { kind: "problem", version: 7 };
+static PROBLEM: Format = Format { kind: "problem", schema: schema!("formats/problem.jsonl") };
 
 /// Whole arrays, by name.
 pub type Tensors = BTreeMap<Arc<str>, Tensor>;
@@ -124,4 +125,9 @@ pub fn save_program(program: &Program, path: &Path) -> Result<()> {
 
 pub fn load_program(path: &Path) -> Result<Program> {
     File::open(path).and_then(|file| PROGRAM.read(file)).map_err(Error::io("read", path))
+}
+
+#[test]
+fn problems_agree_with_their_schema() {
+    PROBLEM.audit::<Problem>().assert_passes(env!("CARGO_MANIFEST_DIR"));
 }

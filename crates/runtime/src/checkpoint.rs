@@ -96,6 +96,7 @@ impl Drop for Checkpoint {
 
 /// Where a new epoch's ranks find what an earlier one wrote. It is read from their own threads.
 pub trait CheckpointSource: Send + Sync {
+    /// Only an error that shows [damage](ebbtide_persist::Verdict) condemns the checkpoint.
     fn read(&self, boundary: Boundary, rank: Rank, part: Part) -> io::Result<Vec<u8>>;
 }
 

@@ -26,3 +26,10 @@ pub use outcome::*;
 pub use planning::*;
 pub use profile::*;
 pub use worker::*;
+
+/// Differs between any two builds of the engine whose sources differ, and so whenever
+/// [`NUMERICS_VERSION`] does. No build uses another's checkpoints.
+pub const BUILD: u64 = match u64::from_str_radix(env!("EBBTIDE_BUILD"), 10) {
+    Ok(build) => build,
+    Err(_) => panic!("the build script gives a number"),
+};

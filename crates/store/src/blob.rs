@@ -75,6 +75,7 @@ impl Group {
     }
 }
 
+/// A label holds one with no version, so its layout can never change.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Blob {
     pub group: Group,
@@ -173,4 +174,11 @@ impl Sealed {
         let (&checksum, payload) = file.strip_prefix(MAGIC)?.split_first_chunk()?;
         Some(Self { checksum, payload: file.slice_ref(payload) })
     }
+}
+
+#[test]
+fn labels_keep_their_layout() {
+    let (group, hash) = (Group { lease: 1, serial: 2 }, Hash([7; 32]));
+    let label = postcard::to_stdvec(&Blob { group, hash, len: 3, home: Some(Home(4)) }).unwrap();
+    assert_eq!(label, [&[1, 2][..], &[7; 32], &[3, 1, 4]].concat());
 }

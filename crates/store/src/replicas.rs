@@ -96,7 +96,8 @@ impl Store {
 
     /// The blobs' bytes, one after another. A lone chunk is not copied.
     pub async fn get_joined(&self, blobs: &[Blob]) -> Result<Bytes> {
-        let (len, mut whole) = (blobs.iter().map(|blob| blob.len as usize).sum(), Vec::new());
+        let (len, mut whole) =
+            (blobs.iter().map(|blob| blob.len as usize).sum::<usize>(), Vec::new());
         let mut lone = None;
         for &blob in blobs {
             let append = |payload: Bytes| {

@@ -1,6 +1,7 @@
 //! One node's chunks.
 
 use crate::{ChunkId, Disk, Error, Group, Hash, Result, Sealed, blocking};
+use ebbtide_persist::{Verdict, is_full};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::io::{self, ErrorKind};
@@ -33,7 +34,7 @@ pub struct Shelf {
     disk: Arc<dyn Disk>,
     /// Names the disk in messages.
     place: String,
-    /// Chunks that were found damaged and removed, for repair to fetch again.
+    /// Chunks that were found damaged, for repair to fetch again.
     damaged: Mutex<BTreeSet<ChunkId>>,
     pub tally: Tally,
 }
@@ -87,20 +88,32 @@ impl Shelf {
         })
     }
 
-    /// A damaged chunk is never returned.
+    /// A damaged chunk is never returned. One that cannot be read stays until a whole copy replaces
+    /// it, since it may be the last, and its disk may recover.
     pub(crate) fn get(&self, id: ChunkId) -> Result<Option<Sealed>> {
         self.with_disk(|disk| {
-            let Some(file) = disk.read(&id.path())? else { return Ok(None) };
+            let file = match ebbtide_persist::read(|| disk.read(&id.path())) {
+                Err(error) if Verdict::of(&error) == Verdict::Damaged => {
+                    self.found_damaged(id, &error);
+                    None
+                }
+                read => read?,
+            };
+            let Some(file) = file else { return Ok(None) };
             self.tally.read_bytes.fetch_add(file.len() as u64, Relaxed);
             let whole = Sealed::from_stored(file).filter(|sealed| id.verify(sealed).is_some());
             if whole.is_none() {
-                self.tally.damaged_chunks.fetch_add(1, Relaxed);
-                tracing::warn!(event = "chunk_damaged", chunk = id.path());
-                self.note_damaged(id);
+                self.found_damaged(id, &"its checksum is wrong");
                 disk.remove(&id.path())?;
             }
             Ok(whole)
         })
+    }
+
+    fn found_damaged(&self, id: ChunkId, reason: &dyn std::fmt::Display) {
+        self.tally.damaged_chunks.fetch_add(1, Relaxed);
+        tracing::warn!(event = "chunk_damaged", chunk = id.path(), %reason);
+        self.note_damaged(id);
     }
 
     pub fn groups(&self) -> Result<Vec<Group>> {
@@ -127,11 +140,9 @@ impl Shelf {
     }
 
     fn with_disk<T>(&self, work: impl FnOnce(&dyn Disk) -> io::Result<T>) -> Result<T> {
-        blocking(|| work(&*self.disk)).map_err(|error| match error.kind() {
-            ErrorKind::StorageFull | ErrorKind::QuotaExceeded | ErrorKind::FileTooLarge => {
-                Error::Full(self.place.clone())
-            }
-            _ => Error::Unavailable(format!("{}: {error}", self.place)),
+        blocking(|| work(&*self.disk)).map_err(|error| match is_full(&error) {
+            true => Error::Full(self.place.clone()),
+            false => Error::Unavailable(format!("{}: {error}", self.place)),
         })
     }
 }

@@ -12,7 +12,7 @@ use crate::error::At;
 use crate::system::{CHECKSUM_HEADER, random};
 use crate::{
     Error, InputSpec, JobId, Laps, Layout, Machine, Result, Saved, Spec, Stage, Status, Upload,
-    Verified, limits, wire,
+    Verified, limits, stored,
 };
 use bytes::Bytes;
 use ebbtide_ir::Program;
@@ -202,6 +202,7 @@ impl Client {
             detached,
             request: Some(random()),
             series: series.clone(),
+            numerics: ebbtide_runtime::NUMERICS_VERSION,
         };
         spec.check()?;
         let contents = elements.into_iter().chain([(encoded.0, &encoded.1[..])]);
@@ -266,7 +267,7 @@ impl Client {
         if response.headers().get(CHECKSUM_HEADER).is_none_or(|sent| *sent != checksum) {
             return Err(Error::Unavailable(format!("the result of job {job} arrived damaged")));
         }
-        let saved = wire::decode(response.body());
-        saved.map_err(|error| Error::Lost(format!("the saved result of job {job}: {error}")))
+        let saved = stored::decode(response.body());
+        saved.map_err(|error| Error::Rejected(format!("job {job}: {error}")))
     }
 }

@@ -2,7 +2,7 @@
 
 use super::ledger::{Command, Filing, Ledger, Page, Stamp};
 use super::{Controller, Raft};
-use crate::{Error, JobId, Result, Upload, wire};
+use crate::{Error, JobId, Result, Upload, stored};
 use ebbtide_store::{Blob, blocking};
 use std::collections::BTreeMap;
 use std::convert::Infallible;
@@ -93,7 +93,7 @@ impl Controller {
             None => Page::new(),
         };
         let (page, filed) = (filing.page, filing.stamps());
-        let bytes = blocking(|| wire::encode(&filing.onto(receipts)));
+        let bytes = blocking(|| stored::encode(&filing.onto(receipts)));
         let upload = Upload::of(&bytes);
         self.commit(Command::PinPage(upload)).await?;
         let pinned = self.ledger.borrow().pinned(upload);
@@ -128,7 +128,7 @@ impl Controller {
                 tracing::error!(event = "archive_damaged", reason = why);
                 Ok(Page::new())
             }
-            bytes => blocking(|| wire::decode(&bytes?)),
+            bytes => blocking(|| stored::decode(&bytes?)),
         }
     }
 }

@@ -192,6 +192,8 @@ pub enum Cause {
     /// The nodes that hold its inputs or its checkpoint are out of reach. If they are known to be
     /// down, there is no use in trying again before the members change from how they were `as_of`.
     HoldersAway { as_of: Option<Stamp> },
+    /// Another build of Ebbtide wrote the checkpoints, so the job starts again without them.
+    Upgrade,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -396,6 +398,7 @@ impl Job {
             Cause::Blame { by, on } => self.blames.push((by, on)),
             Cause::Full(boot) => self.blames.push((boot, boot)),
             Cause::LostCheckpoint(at) => self.checkpoints.retain(|c| c.reached.boundary != at),
+            Cause::Upgrade => self.checkpoints.clear(),
             _ => {}
         }
         let crashes = self.setbacks.iter().filter(|earlier| earlier.cause == Cause::Crash).count();

@@ -2,11 +2,11 @@
 
 use super::ledger::NodeId;
 use super::raft::{Entry, Image, LogId, Types, Vote};
-use crate::wire;
+use crate::stored::{self, Stored, unseal};
+use ebbtide_persist::{Verdict, unknown};
 use ebbtide_store::blocking;
 use openraft::storage::{IOFlushed, LogState, RaftLogReader, RaftLogStorage};
 use redb::{Database, ReadableTable, StorageBackend, Table, TableDefinition};
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::fmt::Debug;
@@ -14,6 +14,7 @@ use std::io;
 use std::ops::RangeBounds;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
 
 /// Entries by index, and the two keys below.
 const RECORDS: TableDefinition<u64, &[u8]> = TableDefinition::new("records");
@@ -21,6 +22,13 @@ const HEAD: u64 = u64::MAX;
 const IMAGE: u64 = u64::MAX - 1;
 
 type Records<'a> = Table<'a, u64, &'static [u8]>;
+
+/// Where a log is kept.
+pub trait LogFile {
+    /// Makes an empty file if there is none.
+    fn open(&self) -> io::Result<impl StorageBackend>;
+    fn put_aside(&self) -> io::Result<()>;
+}
 
 #[derive(Clone)]
 pub struct Log {
@@ -37,15 +45,38 @@ struct Memory {
 }
 
 #[derive(Clone, Serialize, Deserialize)]
-struct Head {
+pub struct Head {
     id: NodeId,
     vote: Option<Vote>,
     purged: Option<LogId>,
 }
 
 impl Log {
-    /// Reads and checks all of it. An empty log takes `new_id`. Damage is `InvalidData`.
-    pub fn open(backend: impl StorageBackend, new_id: NodeId) -> io::Result<Self> {
+    /// How long a file may stay unreadable before it counts as damaged. A lone controller's queue is
+    /// worth the wait.
+    pub const PATIENCE: Duration = Duration::from_secs(20);
+
+    /// A log that is shown to be damaged is put aside, and an empty one takes `new_id`. Any other
+    /// error leaves the file as it is. The caller has been trying for as long as it has `waited`.
+    pub fn open(file: &impl LogFile, new_id: NodeId, waited: Duration) -> io::Result<Self> {
+        let error = match Self::check_and_load(file.open()?, new_id) {
+            Ok(log) => return Ok(log),
+            Err(error) if Verdict::of(&error) == Verdict::Wait && waited >= Self::PATIENCE => {
+                // Redb does not tell a failed read from a failed write. A locked file is in use.
+                let is_locked = error.kind() == io::ErrorKind::WouldBlock;
+                if is_locked { error } else { read_through(&file.open()?).err().unwrap_or(error) }
+            }
+            Err(error) => error,
+        };
+        if Verdict::of(&error) != Verdict::Damaged {
+            return Err(error);
+        }
+        tracing::error!(event = "raft_log_put_aside", reason = %error);
+        file.put_aside()?;
+        Self::check_and_load(file.open()?, new_id)
+    }
+
+    fn check_and_load(backend: impl StorageBackend, new_id: NodeId) -> io::Result<Self> {
         let open = AssertUnwindSafe(|| Self::load(backend, new_id));
         catch_unwind(open).unwrap_or_else(|_| Err(damaged("it cannot be parsed")))
     }
@@ -95,7 +126,7 @@ impl Log {
             // A snapshot that was built slowly must not replace one that was installed meanwhile.
             let mut memory = self.memory();
             let stale = memory.image.as_ref().is_some_and(|old| old.applied() > image.applied());
-            if stale { Ok(()) } else { insert(records, IMAGE, memory.image.insert(image)) }
+            if stale { Ok(()) } else { insert(records, IMAGE, &*memory.image.insert(image)) }
         })
     }
 
@@ -182,23 +213,38 @@ fn commit(
     blocking(transact).map_err(from_redb)
 }
 
-fn insert(records: &mut Records, key: u64, value: &impl Serialize) -> Result<(), redb::Error> {
-    records.insert(key, &wire::seal(value)[..])?;
+fn insert(records: &mut Records, key: u64, value: &impl Stored) -> Result<(), redb::Error> {
+    records.insert(key, &stored::seal(value)[..])?;
     Ok(())
 }
 
-fn unseal<T: DeserializeOwned>(record: &[u8]) -> io::Result<T> {
-    wire::unseal(record).map_err(damaged)
+fn read_through(file: &impl StorageBackend) -> io::Result<()> {
+    let (len, mut block) = (file.len().map_err(from_backend)?, vec![0; 1 << 16]);
+    (0..len).step_by(block.len()).try_for_each(|offset| {
+        let part = (len - offset).min(block.len() as u64) as usize;
+        ebbtide_persist::read(|| file.read(offset, &mut block[..part]).map_err(from_backend))
+    })
 }
 
+fn from_backend(error: redb::BackendError) -> io::Error {
+    from_redb(redb::StorageError::from(error))
+}
+
+/// Gives each error the kind by which a [`Verdict`] sorts it.
 fn from_redb(error: impl Into<redb::Error>) -> io::Error {
+    use redb::Error::*;
     match error.into() {
-        redb::Error::Io(error) if error.kind() != io::ErrorKind::UnexpectedEof => error,
-        error @ redb::Error::PreviousIo => io::Error::other(error.to_string()),
-        error => damaged(error),
+        Io(error) => error,
+        DatabaseAlreadyOpen | LockProtocolMismatch | WouldBlock => {
+            io::Error::new(io::ErrorKind::WouldBlock, "the controller's log is locked")
+        }
+        error @ (PreviousIo | DatabaseClosed | Backend(_)) => io::Error::other(error.to_string()),
+        // The disk's format has been checked, so an odd version here is a flipped bit.
+        error @ (Corrupted(_) | UpgradeRequired(_)) => damaged(error),
+        error => unknown(format!("the controller's log cannot be used: {error}")),
     }
 }
 
 fn damaged(why: impl std::fmt::Display) -> io::Error {
-    io::Error::new(io::ErrorKind::InvalidData, format!("the controller's log is damaged: {why}"))
+    ebbtide_persist::damaged(format!("the controller's log is damaged: {why}"))
 }

@@ -22,11 +22,11 @@ mod silence;
 mod tests;
 
 pub use answers::{Ask, Beat, Charge, Duty, Headway, Shelving, View};
-pub use log::Log;
+pub use log::{Head, Log, LogFile};
 pub use looks::{Filter, Look};
 pub use placement::{PROCESS_BYTES, overhead_bytes};
 pub use queue::Motive;
-pub use raft::Message;
+pub use raft::{Entry, Image, Message};
 pub use rejoin::{Memento, Survey, Testimony};
 pub use roster::Roster;
 

@@ -3,7 +3,7 @@
 use super::ledger::{Applied, Command, Ledger, NodeId, Stamp};
 use super::log::Log;
 use crate::node::{Calls, Request};
-use crate::{Error, Result, wire};
+use crate::{Error, Result, stored, wire};
 use bytes::Bytes;
 use futures::{Stream, TryStreamExt};
 use openraft::alias::{EntryOf, LogIdOf, SnapshotMetaOf, SnapshotOf, StoredMembershipOf, VoteOf};
@@ -30,6 +30,8 @@ pub type LogId = LogIdOf<Types>;
 pub type Vote = VoteOf<Types>;
 type Snapshot = SnapshotOf<Types, Bytes>;
 
+/// A later release applies the logged ones again, and must come to the same ledger. So a command
+/// keeps its meaning for good, and whatever it takes from its build is written in it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Proposal {
     pub wall_clock: Stamp,
@@ -93,7 +95,7 @@ pub struct Machine {
 
 impl Machine {
     fn restore(&mut self, image: &Image) -> Result<()> {
-        self.ledger.send_replace(wire::decode(&image.ledger)?);
+        self.ledger.send_replace(stored::decode(&image.ledger)?);
         self.meta = image.meta.clone();
         Ok(())
     }
@@ -131,7 +133,7 @@ impl RaftStateMachine<Types> for Machine {
     }
 
     async fn get_snapshot_builder(&mut self) -> Builder {
-        let ledger = wire::encode(&*self.ledger.borrow());
+        let ledger = stored::encode(&*self.ledger.borrow());
         Builder { log: self.log.clone(), image: Image { meta: self.meta.clone(), ledger } }
     }
 

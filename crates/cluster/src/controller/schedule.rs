@@ -257,7 +257,7 @@ impl Hearsay {
 /// The first setback is retried at once.
 fn backoff(job: &Job) -> Ticks {
     match job.setbacks.last().map(|setback| setback.cause) {
-        None | Some(Cause::Departure | Cause::LostCheckpoint(_)) => 0,
+        None | Some(Cause::Departure | Cause::LostCheckpoint(_) | Cause::Upgrade) => 0,
         Some(_) => ((1 << (job.setbacks.len() - 1).min(16)) - 1).min(LONGEST_BACKOFF),
     }
 }

@@ -30,6 +30,7 @@ fn spec(ranks: u32) -> Spec {
         detached: true,
         request: None,
         series: None,
+        numerics: 3,
     }
 }
 
@@ -349,4 +350,24 @@ fn a_job_leaves_out_the_machines_that_would_not_shorten_it() {
     assert!(used(1.0, 100 << 30, Some(1000), None) == 4, "it needs their memory");
     assert_eq!(used(100.0, 0, Some(1000), Some(7)), 7);
     assert_eq!(used(100.0, 0, None, None), 64);
+}
+
+/// A log is applied again after an upgrade, and its later commands name the jobs of its earlier ones.
+#[test]
+fn ids_are_as_the_first_release_made_them() {
+    use ebbtide_runtime::Goal;
+    let released = |value: &[u8]| JobId::from(Hash::of(&[&[21], value].concat()));
+    let upload = |byte| Upload { hash: Hash([byte; 32]), len: 8 };
+    let mut spec = Spec { program: upload(1), ..spec(2) };
+    spec.inputs.insert("x".into(), crate::InputSpec { shape: vec![1], upload: upload(2) });
+    spec.options = Options { goal: Goal::Forward, rank_bytes: Some(5), ..Options::default() };
+    spec.layout = Layout { threads: Some(6), ..Layout::default() };
+    let identity = [&[3][..], &[1; 32], &[8, 2, 1, 1, b'x', 1, 1], &[2; 32], &[8, 0]].concat();
+    assert_eq!(JobId::from(spec.identity()), released(&identity));
+
+    let (options, layout) = ([0, 1, 5, 0, 0, 0], [0, 1, 6, 0, 0, 0, 0, 0]);
+    let settings =
+        [&spec.identity().0[..], &options, &2f64.to_le_bytes(), &[1, 0], &layout].concat();
+    assert_eq!(JobId::from(spec.identity_with_settings()), released(&settings));
+    assert_ne!(Spec { numerics: 4, ..spec.clone() }.identity(), spec.identity());
 }

@@ -19,10 +19,10 @@ impl Node {
     }
 
     /// The leader tells every node of a revocation at once.
-    pub(crate) async fn has_revoked(&self, bearer: &Bearer) -> Result<bool> {
+    pub async fn has_revoked(&self, bearer: &Bearer) -> Result<bool> {
         let Some(granted) = bearer.granted else { return Ok(false) };
         self.ready().await?;
-        let known = self.known.borrow();
-        Ok(known.roster.notices.revoked.get(&bearer.user).is_some_and(|&until| granted <= until))
+        let told = self.known.borrow().roster.notices.revoked.get(&bearer.user).copied();
+        Ok(told.max(self.revocations.until(&bearer.user)).is_some_and(|until| granted <= until))
     }
 }

@@ -7,9 +7,9 @@ use super::pace::Move;
 use super::trouble::Trouble;
 use crate::controller::ledger::{Cause, Checkpoint, Report};
 use crate::worker::{Event, Need, Order, Prepared, Reached};
-use crate::{Error, Result, Spent, crowd, wire};
+use crate::{Error, Result, Spent, crowd, stored};
 use bytes::Bytes;
-use ebbtide_runtime::{Boundary, Part};
+use ebbtide_runtime::{BUILD, Boundary, Part};
 use ebbtide_store::{Blob, Copies, Group};
 use futures::future::{join_all, try_join_all};
 use serde::{Deserialize, Serialize};
@@ -29,6 +29,9 @@ type Pieces = BTreeMap<u32, Vec<Blob>>;
 pub struct Manifest {
     fixed: Pieces,
     moving: Pieces,
+    /// The only one that may use the checkpoint.
+    #[serde(default)]
+    build: u64,
 }
 
 /// A manifest that could not be read is no trouble until a rank needs its checkpoint.
@@ -65,16 +68,21 @@ impl Node {
 impl Lead {
     /// Those of the checkpoints that the epoch begins with. Each lists every rank, so they are read
     /// once, and not by every machine.
-    pub async fn manifests(&self) -> Manifests {
+    pub async fn manifests(&self) -> Result<Manifests, Trouble> {
         let reads = self.charge.resume.iter().map(|checkpoint| async move {
             let (at, outlook) = (checkpoint.reached.boundary, self.node.outlook());
-            let read = async { wire::decode(&self.node.store.get(checkpoint.manifest).await?) };
+            let read = async { stored::decode(&self.node.store.get(checkpoint.manifest).await?) };
             (
                 at,
                 read.await.map_err(|error| outlook.on_checkpoint(at, error, self.charge.impatient)),
             )
         });
-        join_all(reads.collect::<Vec<_>>()).await.into_iter().collect()
+        let manifests: Manifests = join_all(reads.collect::<Vec<_>>()).await.into_iter().collect();
+        if manifests.values().flatten().any(|manifest| manifest.build != BUILD) {
+            let reason = "another version of Ebbtide took its checkpoints, so it starts again";
+            return Err(Trouble::setback(Cause::Upgrade, reason));
+        }
+        Ok(manifests)
     }
 
     /// Returns only when the epoch cannot go on. If the job is to move, it takes a last checkpoint.
@@ -147,7 +155,7 @@ impl Lead {
         if !all.all(|other| *other == Some(reached)) {
             return Ok(());
         }
-        let mut manifest = Manifest::default();
+        let mut manifest = Manifest { build: BUILD, ..Manifest::default() };
         for Captured { written, .. } in captured {
             manifest.fixed.extend(written.fixed);
             manifest.moving.extend(written.moving);
@@ -162,7 +170,7 @@ impl Lead {
         );
         let copies = self.node.checkpoint_copies();
         let blob =
-            self.node.store.put_here(capture.moving, wire::encode(&manifest), copies).await?;
+            self.node.store.put_here(capture.moving, stored::encode(&manifest), copies).await?;
         self.report(Report::Checkpoint(Checkpoint { manifest: blob, fixed, reached }, spent)).await;
         *stored = Some(Fixed { stage: reached.stage, group: fixed, pieces: manifest.fixed });
         Ok(())
@@ -231,8 +239,11 @@ fn latest(proposals: Vec<Option<Boundary>>) -> Option<Boundary> {
 /// Cuts the manifests down to some ranks.
 pub fn excerpts(manifests: &Manifests, ranks: impl Iterator<Item = u32> + Clone) -> Manifests {
     let of = |all: &Pieces| ranks.clone().filter_map(|r| Some((r, all.get(&r)?.clone()))).collect();
-    let excerpt =
-        |whole: &Manifest| Manifest { fixed: of(&whole.fixed), moving: of(&whole.moving) };
+    let excerpt = |whole: &Manifest| Manifest {
+        fixed: of(&whole.fixed),
+        moving: of(&whole.moving),
+        ..*whole
+    };
     let each = manifests.iter();
     each.map(|(&at, read)| (at, read.as_ref().map(excerpt).map_err(Trouble::clone))).collect()
 }

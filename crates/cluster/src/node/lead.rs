@@ -100,7 +100,7 @@ impl Lead {
 
     async fn attempt(&self) -> Result<Report, Trouble> {
         let compute = async {
-            let (ready, resume) = futures::try_join!(self.prepare(), self.manifests().map(Ok))?;
+            let (ready, resume) = futures::try_join!(self.prepare(), self.manifests())?;
             let prepared = ready.prepared.clone();
             self.charge.spec.check_shaping(&prepared.shaped_by).map_err(Trouble::Fatal)?;
             futures::join!(self.start(&prepared, &resume), self.give_back_memory(&prepared)).0?;

@@ -13,16 +13,20 @@ mod lead;
 mod pace;
 mod preparation;
 mod readings;
+mod revocations;
 mod service;
 mod trouble;
 mod upkeep;
 
 pub(crate) use calls::{Calls, Request};
+pub(crate) use checkpoints::Manifest;
+pub(crate) use revocations::Revoked;
 
-use crate::controller::ledger::{Member, Stamp};
-use crate::controller::{Controller, Memento, Roster, Shelving, Testimony, View};
+use crate::controller::ledger::{Command, Member, Stamp};
+use crate::controller::{Ask, Controller, Memento, Roster, Shelving, Testimony, View};
+use crate::error::At;
 use crate::metrics::METRICS;
-use crate::{Error, Host, Result, Setup, crowd, wire};
+use crate::{Change, Error, Host, Result, Setup, crowd, stored, wire};
 use bytes::Bytes;
 use crew::Crew;
 use ebbtide_store::{Copies, Disk, Shelf, Store};
@@ -52,6 +56,7 @@ pub struct Node {
     prepared: preparation::PreparedJobs,
     inputs: inputs::Files,
     caches: caches::Caches,
+    revocations: revocations::Revocations,
 }
 
 /// What this node has heard from the leader.
@@ -66,14 +71,17 @@ struct Known {
 }
 
 impl Node {
-    pub fn new(setup: Setup) -> Arc<Self> {
+    /// Its disk has been [claimed](stored::claim).
+    pub fn new(setup: Setup) -> Result<Arc<Self>> {
         let Setup { host, address, capacity, founders, disk, shared_disk, place, log } = setup;
-        let kept = disk.read(MEMENTO_FILE).ok().flatten().and_then(|kept| wire::unseal(&kept).ok());
+        let kept = stored::unless_damaged(stored::read(&*disk, MEMENTO_FILE)).needed_at(&place)?;
         let memento =
             kept.unwrap_or_else(|| Memento { controllers: founders.clone(), ..Memento::default() });
+        let is_alone = founders == [&*address] && log.as_ref().is_some_and(|l| l.last().is_none());
+        let revocations = revocations::Revocations::read(&*disk, &place, is_alone)?;
         let boot = host.random();
         let id = log.as_ref().map_or(boot, |log| log.id());
-        Arc::new_cyclic(|node| {
+        Ok(Arc::new_cyclic(|node| {
             let calls = Calls { node: node.clone(), host: host.clone(), address: address.clone() };
             Self {
                 controller: log
@@ -88,13 +96,14 @@ impl Node {
                 prepared: Default::default(),
                 inputs: Default::default(),
                 caches: Default::default(),
+                revocations,
                 host,
                 founders,
                 calls,
                 disk,
                 shared_disk,
             }
-        })
+        }))
     }
 
     /// Returns only if the node cannot go on.
@@ -108,6 +117,7 @@ impl Node {
         let mut chores = tokio::task::JoinSet::new();
         chores.spawn(self.clone().beat());
         chores.spawn(self.clone().keep_links());
+        chores.spawn(self.clone().keep_revocations());
         if !self.shared_disk {
             chores.spawn(self.clone().remember());
         }
@@ -135,7 +145,16 @@ impl Node {
         };
         match request {
             Request::Raft(to, message) => controller()?.receive(to, message).await,
-            Request::Leader(ask) => controller()?.answer(ask).await,
+            Request::Leader(ask) => {
+                let revoked = match &ask {
+                    Ask::Commit(Command::Change(_, Change::Revoke { user, until }, _)) => {
+                        Some([(user.clone(), *until)].into())
+                    }
+                    _ => None,
+                };
+                let answer = controller()?.answer(ask).await?;
+                revoked.map_or(Ok(()), |revoked| self.keep_revoked(revoked)).map(|()| answer)
+            }
             Request::Testify => {
                 let log = &controller()?.log;
                 let (vote, last_entry, memento) = (log.vote(), log.last(), self.memento());
@@ -201,7 +220,7 @@ impl Node {
         loop {
             sleep(Duration::from_millis(500) * self.slack()).await;
             let memento = whole();
-            let write = || self.disk.write(MEMENTO_FILE, &[&wire::seal(&memento)]);
+            let write = || self.disk.write(MEMENTO_FILE, &[&stored::seal(&memento)]);
             if memento != kept && ebbtide_store::blocking(write).is_ok() {
                 kept = memento;
             }

@@ -54,6 +54,7 @@ impl Node {
 
     /// Once this returns, the job and its inputs are as safe as a result, or its result can be read.
     pub async fn submit(&self, user: &str, spec: Spec) -> Result<Status> {
+        let spec = Spec { numerics: ebbtide_runtime::NUMERICS_VERSION, ..spec };
         spec.check()?;
         let blobs = self.reserved(spec.uploads().collect()).await?;
         if let Some(Upload { hash, .. }) = self.missing(&blobs).await.first() {

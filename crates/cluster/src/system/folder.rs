@@ -3,11 +3,11 @@
 use super::durable;
 use crate::credentials::{Credentials, FILE_NAME};
 use crate::error::At;
-use crate::{Error, Log, Result, wire};
-use ebbtide_store::Hash;
+use crate::{Error, Log, LogFile, Result, stored};
+use ebbtide_store::{Disk, FileDisk, Hash};
 use rustix::process::Pid;
 use std::fs::{self, File, TryLockError};
-use std::io::{ErrorKind, Write};
+use std::io::{self, Write};
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -110,15 +110,16 @@ impl Folder {
     }
 
     /// Ties the folder to one cluster, whose clean-up would delete another's data.
-    pub fn enrol(&self, credentials: Credentials) -> Result<Credentials> {
-        let path = self.0.join(ENROLMENT);
-        let ours = Hash::of(credentials.certificate.as_bytes());
-        match fs::read(&path).ok().and_then(|sealed| wire::unseal::<Hash>(&sealed).ok()) {
+    pub fn enrol(&self, credentials: &Credentials) -> Result<()> {
+        let (disk, ours) = (self.disk()?, Hash::of(credentials.certificate.as_bytes()));
+        match stored::unless_damaged(stored::read::<Hash>(&disk, ENROLMENT)).needed_at(self)? {
             Some(theirs) if theirs == ours => {}
             Some(_) => return Err(Error::Rejected(format!("{self} holds another cluster's data"))),
-            None => durable::write(&path, &wire::seal(&ours)).at(path.display())?,
+            None => {
+                durable::write(&self.0.join(ENROLMENT), &stored::seal(&ours)).needed_at(self)?
+            }
         }
-        Ok(credentials)
+        Ok(())
     }
 
     /// Tells the folder's other nodes, and its clients, where its controller now is.
@@ -127,8 +128,13 @@ impl Folder {
             let reason = format!("{self} belongs to a cluster; reach that with --cluster");
             return Err(Error::Rejected(reason));
         }
-        let mut credentials = match Credentials::read(&self.0) {
-            Ok(credentials) if credentials.node_server_tls().is_ok() => credentials,
+        // New keys void every user's file, so only damage or absence calls for them.
+        let disk = self.disk()?;
+        let file = ebbtide_persist::read(|| disk.read(FILE_NAME));
+        let kept = file.and_then(|file| file.map(|text| Credentials::parse(&text)).transpose());
+        let kept = stored::unless_damaged(kept).needed_at(self.0.join(FILE_NAME).display())?;
+        let mut credentials = match kept {
+            Some(credentials) if credentials.node_server_tls().is_ok() => credentials,
             _ => Credentials::generate(Vec::new())?,
         };
         credentials.addresses = vec![address.into()];
@@ -136,28 +142,39 @@ impl Folder {
         Ok(credentials)
     }
 
-    /// A damaged log is put aside, and the node starts as a new one.
-    pub fn open_log(&self) -> Result<Log> {
-        let path = self.0.join(RAFT_LOG);
-        let open = || {
-            let backend = redb::backends::FileBackend::new(self.open(RAFT_LOG)?);
-            File::open(&self.0).and_then(|folder| folder.sync_all()).at(self)?;
-            Ok::<_, Error>(Log::open(backend, super::random()))
-        };
-        match open()? {
-            Err(error) if error.kind() == ErrorKind::InvalidData => {
-                tracing::error!(event = "raft_log_put_aside", reason = %error);
-                fs::rename(&path, path.with_extension("damaged")).at(path.display())?;
-                open()?
-            }
-            log => log,
-        }
-        .at(path.display())
+    pub fn open_store(&self) -> Result<FileDisk> {
+        let disk = Self(self.part("store")?).disk()?;
+        stored::claim(&disk).needed_at(self)?;
+        Ok(disk)
+    }
+
+    pub fn open_log(&self, waited: Duration) -> Result<Log> {
+        Log::open(self, super::random(), waited).needed_at(self.0.join(RAFT_LOG).display())
+    }
+
+    fn disk(&self) -> Result<FileDisk> {
+        FileDisk::open(&self.0).needed_at(self)
     }
 
     fn open(&self, name: &str) -> Result<File> {
         let path = self.0.join(name);
-        let mut options = File::options();
-        options.read(true).write(true).create(true).mode(0o600).open(&path).at(path.display())
+        open_private(&path).at(path.display())
     }
+}
+
+impl LogFile for Folder {
+    fn open(&self) -> io::Result<impl redb::StorageBackend> {
+        let file = open_private(&self.0.join(RAFT_LOG))?;
+        File::open(&self.0)?.sync_all()?;
+        Ok(redb::backends::FileBackend::new(file))
+    }
+
+    fn put_aside(&self) -> io::Result<()> {
+        let path = self.0.join(RAFT_LOG);
+        fs::rename(&path, path.with_extension("damaged"))
+    }
+}
+
+fn open_private(path: &Path) -> io::Result<File> {
+    File::options().read(true).write(true).create(true).truncate(false).mode(0o600).open(path)
 }

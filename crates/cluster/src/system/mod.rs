@@ -19,10 +19,10 @@ pub(crate) use presence::Presence;
 use crate::credentials::{Credentials, port_of};
 use crate::error::At;
 use crate::worker::Settings;
-use crate::{Capacity, Error, Host, Node, Result, ScratchFile, Setup, WorkerLink};
+use crate::{Capacity, Error, Host, Log, Node, Result, ScratchFile, Setup, WorkerLink};
 use async_trait::async_trait;
 use bytes::Bytes;
-use ebbtide_store::FileDisk;
+use std::cell::Cell;
 use std::fs::File;
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, TcpListener};
@@ -32,7 +32,7 @@ use std::os::fd::{AsFd, AsRawFd};
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::{sleep, timeout};
 
@@ -109,6 +109,8 @@ struct Process<'a> {
     folder: Folder,
     listener: TcpListener,
     address: String,
+    /// Whether it has had a life, so that whoever started it no longer waits to hear.
+    has_lived: Cell<bool>,
 }
 
 /// Why one life of a node has ended.
@@ -144,7 +146,8 @@ impl<'a> Process<'a> {
         // A whole cluster may call at once. The system lowers this to its own limit.
         rustix::net::listen(&listener, i32::MAX).map_err(io::Error::from).at(&address)?;
         let address = format!("{host}:{}", listener.local_addr().at(&address)?.port());
-        Ok(Self { options, folder: Folder::create(&options.dir)?, listener, address })
+        let folder = Folder::create(&options.dir)?;
+        Ok(Self { options, folder, listener, address, has_lived: Cell::new(false) })
     }
 
     fn run(&self) -> Result<()> {
@@ -154,7 +157,7 @@ impl<'a> Process<'a> {
                 lock = self.folder.take()?;
             }
             let credentials = match (&self.options.cluster, &lock) {
-                (Some(file), Some(_)) => self.folder.enrol(Credentials::read(file)?)?,
+                (Some(file), Some(_)) => Credentials::read(file)?,
                 (Some(_), None) => {
                     return Err(Error::Rejected(format!("another node is using {}", self.folder)));
                 }
@@ -200,10 +203,12 @@ impl<'a> Process<'a> {
     async fn live(&self, credentials: Credentials, lock: &mut Option<File>) -> Result<End> {
         let mut terminate = signal(SignalKind::terminate()).at("SIGTERM")?;
         let mut interrupt = signal(SignalKind::interrupt()).at("SIGINT")?;
-        let node = match self.assemble(&credentials, lock.is_some()) {
-            Err(full @ Error::Full(_)) if !self.options.managed => return Ok(End::Failed(full)),
-            node => node?,
+        let node = tokio::select! {
+            node = self.await_storage(&credentials, lock.is_some()) => node?,
+            _ = terminate.recv() => return Ok(End::Stop),
+            _ = interrupt.recv() => return Ok(End::Stop),
         };
+        self.has_lived.set(true);
         let listener = self.listener.try_clone().at(&self.address)?;
         let errands = http::Errands::new(&credentials, &self.address, self.folder.part("scratch")?);
         let routes = http::routes(node.clone(), credentials.clone(), errands);
@@ -235,7 +240,36 @@ impl<'a> Process<'a> {
         }
     }
 
-    fn assemble(&self, credentials: &Credentials, has_log: bool) -> Result<Arc<Node>> {
+    /// Waits for as long as the trouble may pass, unless a command is waiting to hear of it.
+    async fn await_storage(&self, credentials: &Credentials, has_log: bool) -> Result<Arc<Node>> {
+        let is_awaited = self.options.embedded || (self.options.managed && !self.has_lived.get());
+        let (start, mut told) = (Instant::now(), None);
+        loop {
+            let waited = start.elapsed();
+            match self.assemble(credentials, has_log, waited) {
+                Err(error @ Error::Full(_)) if is_awaited => return Err(error),
+                Err(error) if is_awaited && waited >= Log::PATIENCE => return Err(error),
+                Err(error @ (Error::Unavailable(_) | Error::Full(_))) => {
+                    if told.replace(error.clone()).as_ref() != Some(&error) {
+                        tracing::error!(event = "awaiting_storage", reason = %error);
+                    }
+                }
+                settled => return settled,
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    fn assemble(
+        &self,
+        credentials: &Credentials,
+        has_log: bool,
+        waited: Duration,
+    ) -> Result<Arc<Node>> {
+        if self.options.cluster.is_some() {
+            self.folder.enrol(credentials)?;
+        }
+        let disk = Arc::new(self.folder.open_store()?);
         let (options, machine) = (self.options, machine());
         let settings = Settings {
             credentials: credentials.clone(),
@@ -249,8 +283,7 @@ impl<'a> Process<'a> {
             scratch: settings.scratch.clone(),
             processes: processes::Launcher::new(&settings),
         };
-        let store = self.folder.part("store")?;
-        Ok(Node::new(Setup {
+        Node::new(Setup {
             host: Arc::new(host),
             address: self.address.clone(),
             capacity: Capacity {
@@ -259,11 +292,11 @@ impl<'a> Process<'a> {
                 ..machine
             },
             founders: credentials.addresses.clone(),
-            disk: Arc::new(FileDisk::open(&store).at(store.display())?),
+            disk,
             shared_disk: options.cluster.is_none(),
             place: format!("{} on {}", self.folder, self.address),
-            log: has_log.then(|| self.folder.open_log()).transpose()?,
-        }))
+            log: has_log.then(|| self.folder.open_log(waited)).transpose()?,
+        })
     }
 
     async fn await_succession(&self, old: &Credentials, lock: &mut Option<File>) -> Result<End> {

@@ -135,7 +135,7 @@ pub fn merge(merging: Merging) -> Result<Saved> {
 impl Event {
     pub fn merged(saved: &Saved) -> Self {
         let sweeps = Statistics { workers: Vec::new(), ..saved.outcome.statistics };
-        Self::Merged(wire::encode(saved), saved.outcome.misfit, sweeps)
+        Self::Merged(crate::stored::encode(saved), saved.outcome.misfit, sweeps)
     }
 
     /// How a worker tells that its ranks have stopped.

@@ -1,13 +1,14 @@
-//! A disk that loses what was not synced, fills up, flips bits and goes back in time.
+//! A disk that loses what was not synced, fills up, flips bits, gives errors and goes back in time.
 
 use crate::chance;
 use bytes::Bytes;
 use redb::{BackendError, StorageBackend};
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind};
+use std::ops::Bound;
 use std::sync::{Arc, Mutex, MutexGuard};
 
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct Contents {
     /// A write of the store's is whole and synced when it returns.
     pub files: BTreeMap<String, Bytes>,
@@ -25,6 +26,23 @@ pub struct State {
     pub off: bool,
     /// Every file that was ever written here.
     pub history: BTreeSet<String>,
+    /// Files that give EIO until they are replaced.
+    pub unreadable: BTreeSet<String>,
+    pub log_trouble: Option<LogTrouble>,
+    /// One whose making was cut short does not count, since it never held anything.
+    pub logs_put_aside: usize,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum LogTrouble {
+    /// By another process, or by a thread that is stuck in an earlier life of the node.
+    Locked,
+    SyncsFail,
+    ReadsFail,
+}
+
+fn eio() -> io::Error {
+    io::Error::from_raw_os_error(libc::EIO)
 }
 
 #[derive(Clone, Debug, Default)]
@@ -52,8 +70,8 @@ impl Contents {
         self.log = self.synced_log.clone();
     }
 
-    pub fn forget_log(&mut self) {
-        *self = Self { files: std::mem::take(&mut self.files), ..Self::default() };
+    pub fn set_log(&mut self, log: Vec<u8>) {
+        (self.synced_log, self.log, self.unsynced) = (log.clone(), log, Vec::new());
     }
 
     pub fn damage_file(&mut self, wanted: impl Fn(&str) -> bool) {
@@ -93,12 +111,15 @@ impl ebbtide_store::Disk for Disk {
     fn write(&self, path: &str, parts: &[&[u8]]) -> io::Result<()> {
         let mut state = self.writable(true)?;
         state.history.insert(path.into());
+        state.unreadable.remove(path);
         state.contents.files.insert(path.into(), parts.concat().into());
         Ok(())
     }
 
     fn read(&self, path: &str) -> io::Result<Option<Bytes>> {
-        Ok(self.state().contents.files.get(path).cloned())
+        let state = self.state();
+        let file = state.contents.files.get(path).cloned();
+        if file.is_some() && state.unreadable.contains(path) { Err(eio()) } else { Ok(file) }
     }
 
     fn list(&self, folder: &str) -> io::Result<Vec<String>> {
@@ -122,13 +143,35 @@ impl ebbtide_store::Disk for Disk {
     }
 }
 
+impl ebbtide_cluster::LogFile for Disk {
+    fn open(&self) -> io::Result<impl StorageBackend> {
+        Ok(self.clone())
+    }
+
+    fn put_aside(&self) -> io::Result<()> {
+        let mut state = self.state();
+        state.logs_put_aside += usize::from(state.contents.log.starts_with(b"redb"));
+        state.contents.set_log(Vec::new());
+        state.log_trouble = None;
+        Ok(())
+    }
+}
+
 impl StorageBackend for Disk {
+    fn try_lock_range(&self, _: Bound<u64>, _: Bound<u64>) -> Result<bool, BackendError> {
+        let is_locked = self.state().log_trouble == Some(LogTrouble::Locked);
+        if is_locked { Ok(false) } else { Err(BackendError::Unsupported) }
+    }
+
     fn len(&self) -> Result<u64, BackendError> {
         Ok(self.state().contents.log.len() as u64)
     }
 
     fn read(&self, offset: u64, out: &mut [u8]) -> Result<(), BackendError> {
         let state = self.state();
+        if state.log_trouble == Some(LogTrouble::ReadsFail) {
+            return Err(eio().into());
+        }
         let bytes = state.contents.log.get(offset as usize..).and_then(|log| log.get(..out.len()));
         out.copy_from_slice(bytes.ok_or(io::Error::from(ErrorKind::UnexpectedEof))?);
         Ok(())
@@ -140,6 +183,9 @@ impl StorageBackend for Disk {
     }
 
     fn sync_data(&self) -> Result<(), BackendError> {
+        if self.state().log_trouble == Some(LogTrouble::SyncsFail) {
+            return Err(eio().into());
+        }
         self.writable(false)?.contents.sync();
         Ok(())
     }

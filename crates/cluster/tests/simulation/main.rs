@@ -11,7 +11,9 @@ mod chance;
 mod disk;
 mod faults;
 mod scenes;
+mod storage;
 mod tenants;
+mod upgrade;
 mod users;
 mod worker;
 mod world;
@@ -51,6 +53,8 @@ fn one_seed() {
         let scene = std::env::var(SCENE).unwrap_or(STORM.into());
         scenes::SCENES
             .into_iter()
+            .chain(storage::SCENES)
+            .chain(upgrade::SCENES)
             .chain([(TENANTS, tenants::simulate as fn())])
             .find(|(name, _)| *name == scene)
             .map_or(faults::simulate as fn(), |s| s.1)();
@@ -85,6 +89,13 @@ fn faults_cost_no_more_than_they_must() {
 #[test]
 fn the_promises_hold_with_payloads_and_snapshots_on_disk() {
     assert_all_pass(STORM, CRAMPED..CRAMPED + 50);
+}
+
+#[test]
+fn errors_of_disks_and_upgrades_lose_nothing() {
+    for (scene, _) in storage::SCENES.into_iter().chain(upgrade::SCENES) {
+        assert_all_pass(scene, seeds("0..8"));
+    }
 }
 
 fn assert_all_pass(scene: &str, seeds: Range<u64>) {

@@ -152,7 +152,7 @@ impl User {
         assert!(stranger.await.is_err());
         let result = self.ask(async move |node: Arc<Node>| node.result(name, job).await);
         let (hash, bytes) = result.await.map_err(excuse).ok()?;
-        let Saved { outcome, .. } = wire::decode(&bytes).unwrap();
+        let Saved { outcome, .. } = stored::decode(&bytes).unwrap();
         assert_eq!(Ok(outcome.checksum()), work.expected, "P2");
         assert_eq!(Some(outcome.misfit), status.misfit);
         Some((hash.to_string(), status))

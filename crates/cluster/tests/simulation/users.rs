@@ -5,7 +5,9 @@ use crate::disk::Disk;
 use crate::world::{Network, now, tell};
 use bytes::Bytes;
 use ebbtide_cluster::*;
-use ebbtide_model::{ANY, Arrays, Index, Traced, add_misfit, check, input, time_loop, trace};
+use ebbtide_model::{
+    ANY, Arrays, Index, Traced, add_misfit, check, input, record, time_loop, trace,
+};
 use ebbtide_runtime::{self as runtime, Goal, Job, Local, Options, Tensor};
 use std::cell::Cell;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -26,6 +28,8 @@ pub enum Plan {
     Cancel,
     /// The inputs make the model fail its own check.
     Fail,
+    /// The model records so much that its outputs go to disk.
+    Record,
 }
 
 /// What the users are allowed to know of the faults, to judge what they see.
@@ -81,6 +85,9 @@ pub fn work(plan: Plan, steps: u64) -> Work {
         let (end, last) = time_loop(steps, (start, pass_on(x)), |(u, request), n| {
             check(last_good_step.gt(n), "the model has had enough");
             let u = u + 0.1 * x * (u * request.wait().data).sin();
+            if plan == Plan::Record {
+                record("u", u.broadcast_to(&[512]));
+            }
             (u, pass_on(if is_cramped { u.mean() } else { u }))
         });
         add_misfit(end * last.wait().data);
@@ -126,6 +133,7 @@ pub fn work(plan: Plan, steps: u64) -> Work {
         detached: true,
         request: None,
         series: None,
+        numerics: runtime::NUMERICS_VERSION,
     };
     Work { spec, uploads, expected }
 }
@@ -287,7 +295,7 @@ impl User {
     pub async fn result(&self, user: &'static str, job: JobId, checksum: &str) -> (String, Saved) {
         let result = self.ask(async move |node: Arc<Node>| node.result(user, job).await).await;
         let (hash, bytes) = result.expect("P3: a saved result is never lost");
-        let saved: Saved = wire::decode(&bytes).unwrap();
+        let saved: Saved = stored::decode(&bytes).unwrap();
         assert_eq!(saved.outcome.checksum(), checksum, "P2: no fault changes a bit");
         (hash.to_string(), saved)
     }

@@ -30,6 +30,7 @@ pub struct Workers {
     /// By port.
     pub running: BTreeMap<u16, Presence>,
     pub preparations: usize,
+    pub is_scratch_full: bool,
     ports: u16,
     pub files: Vec<Vec<u8>>,
     pub caches: Vec<Arc<MemoryVolume>>,
@@ -145,11 +146,13 @@ impl CheckpointSource for Fetched {
     }
 }
 
-#[derive(Default)]
-struct Scratch(Mutex<Vec<u8>>);
+struct Scratch(Mutex<Vec<u8>>, Network);
 
 impl comm::Disk for Scratch {
     fn append(&self, bytes: &[u8]) -> io::Result<u64> {
+        if self.1.shared().workers.is_scratch_full {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
         let mut all = self.0.lock().unwrap();
         all.extend(bytes);
         Ok((all.len() - bytes.len()) as u64)
@@ -222,7 +225,7 @@ async fn run(network: Network, machine: usize, mut line: Line) -> Option<()> {
     let tools = Tools {
         inputs: inputs(&network, &assignment),
         transport: port.clone(),
-        disk: Arc::new(Scratch::default()),
+        disk: Arc::new(Scratch(Mutex::default(), network.clone())),
         payloads: cache.clone().map(|cache| cache as _),
         snapshots: snapshots.clone().map(|volume| volume as _),
         library: Arc::default(),

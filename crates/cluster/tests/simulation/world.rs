@@ -5,7 +5,8 @@ use crate::disk::Disk;
 use crate::worker::{self, Workers};
 use async_trait::async_trait;
 use bytes::Bytes;
-use ebbtide_cluster::{Capacity, Host, Log, Node, ScratchFile, Setup, Vectors, WorkerLink};
+use ebbtide_cluster::{Capacity, Host, Log, Node, ScratchFile, Setup, Vectors, WorkerLink, stored};
+use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::io::{self, ErrorKind};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -101,12 +102,19 @@ impl Network {
     }
 }
 
+thread_local! {
+    /// Those of the machines, if their disks come from a real cluster. No two have the same host.
+    pub static ADDRESSES: RefCell<Vec<String>> = const { RefCell::new(Vec::new()) };
+}
+
 pub fn address(machine: usize) -> String {
-    format!("{machine}:1")
+    ADDRESSES.with_borrow(|real| real.get(machine).cloned()).unwrap_or(format!("{machine}:1"))
 }
 
 pub fn machine_at(address: &str) -> usize {
-    address.split(':').next().unwrap().parse().unwrap()
+    let host = address.split(':').next();
+    let real = ADDRESSES.with_borrow(|all| all.iter().position(|a| a.split(':').next() == host));
+    real.unwrap_or_else(|| host.unwrap().parse().unwrap())
 }
 
 struct Surroundings {
@@ -160,6 +168,8 @@ pub struct Machine {
     pub disk: Disk,
     pub paused: bool,
     process: Option<Process>,
+    /// When it first failed to open its disk.
+    waiting_since: Option<Duration>,
 }
 
 struct Process {
@@ -195,21 +205,15 @@ impl World {
         self.machines[machine].process.is_some()
     }
 
-    /// Does nothing if the node runs, or cannot write its log.
+    /// Does nothing if the node runs, or cannot use its disk.
     pub fn start(&mut self, machine: usize) {
         if self.is_running(machine) {
             return;
         }
-        let disk = self.machines[machine].disk.clone();
-        let mut log = quietly(|| Log::open(disk.clone(), chance::any()));
-        if let Err(error) = &log
-            && error.kind() == ErrorKind::InvalidData
-        {
-            tell(format_args!("machine {machine}: {error}"));
-            disk.state().contents.forget_log();
-            log = Log::open(disk.clone(), chance::any());
-        }
-        let Ok(log) = log else { return };
+        let Machine { disk, waiting_since, .. } = &mut self.machines[machine];
+        let (disk, waited) = (disk.clone(), now() - *waiting_since.get_or_insert(now()));
+        let open = || stored::claim(&disk).and_then(|()| Log::open(&disk, chance::any(), waited));
+        let Ok(log) = quietly(open) else { return };
         let runtime = runtime();
         let node = Node::new(Setup {
             host: Arc::new(Surroundings {
@@ -225,6 +229,8 @@ impl World {
             place: format!("machine {machine}"),
             log: Some(log),
         });
+        let Ok(node) = node else { return };
+        self.machines[machine].waiting_since = None;
         let (door, mut errands) = mpsc::unbounded_channel::<Errand>();
         self.network.shared().doors[machine] = Some(door);
         let (host, liver) = (node.clone(), node.clone());
@@ -239,7 +245,7 @@ impl World {
 
     pub fn cut_power(&mut self, machine: usize) {
         self.network.shared().doors[machine] = None;
-        let Machine { disk, process, paused } = &mut self.machines[machine];
+        let Machine { disk, process, paused, .. } = &mut self.machines[machine];
         disk.state().off = true;
         (*process, *paused) = (None, false);
         let mut disk = disk.state();

@@ -8,6 +8,7 @@ use crate::code::PhaseCode;
 use crate::{Boundary, Error, Part, PhasePlan};
 use ebbtide_comm::{Endpoint, Open};
 use ebbtide_ir::Array;
+use ebbtide_persist::Verdict;
 use std::future::poll_fn;
 use std::io;
 use std::sync::Arc;
@@ -115,7 +116,7 @@ impl Timeline {
             self.trails = moving.phases.into_iter().zip(plans).map(trail).collect();
             Ok((moving.values, moving.adjoint))
         };
-        resume().map_err(|error| unusable(from, error))
+        resume().map_err(|error| failed_to_resume(from, error))
     }
 
     /// The states of a phase that earlier epochs stored, in order.
@@ -136,7 +137,7 @@ impl Timeline {
                 saved::read(&bytes, self.durable.fingerprint)?;
             Ok(Snapshot { values, crossing })
         };
-        load().map_err(|error| unusable(boundary, error))
+        load().map_err(|error| failed_to_resume(boundary, error))
     }
 
     fn fetch(&self, boundary: Boundary, part: Part) -> io::Result<Vec<u8>> {
@@ -146,6 +147,14 @@ impl Timeline {
     }
 }
 
-fn unusable(boundary: Boundary, error: io::Error) -> Stop {
-    Stop::Fault(Box::new(Error::Checkpoint { boundary, cause: error.to_string() }))
+/// Resuming also writes to this machine's disk, whose faults must not cost the job its checkpoint.
+fn failed_to_resume(boundary: Boundary, error: io::Error) -> Stop {
+    match Verdict::of(&error) {
+        Verdict::Damaged => {
+            Stop::Fault(Box::new(Error::Checkpoint { boundary, cause: error.to_string() }))
+        }
+        Verdict::Wait | Verdict::Stop => {
+            Stop::machine(format!("cannot go on from a checkpoint: {error}"))
+        }
+    }
 }

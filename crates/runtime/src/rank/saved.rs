@@ -1,17 +1,17 @@
 //! What a rank holds at a boundary, and its stored form.
+//!
+//! Each part starts with the build and its rank's fingerprint. The fixed values or a [`Moving`]
+//! follow, and after that the ledger's rows that were on disk.
 
 use super::ledger::{Entry, Ledger};
 use super::link::Crossing;
-use crate::Part;
+use crate::{BUILD, Part};
 use ebbtide_comm::Disk;
 use ebbtide_ir::Array;
+use ebbtide_persist::damaged;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::io;
-
-/// Each part starts with this and its rank's fingerprint. The fixed values or a [`Moving`] follow,
-/// and after that the ledger's rows that were on disk.
-const VERSION: u32 = 2;
 
 pub struct Saved {
     /// Of the rank's program: no other may resume from this.
@@ -44,7 +44,7 @@ pub struct SavedPhase {
 
 impl Saved {
     pub fn write(&self, part: Part, disk: &dyn Disk, out: &mut dyn io::Write) -> io::Result<()> {
-        put(&(VERSION, self.fingerprint), out)?;
+        put(&(BUILD, self.fingerprint), out)?;
         match part {
             Part::Fixed => put(&self.fixed, out),
             Part::Moving => {
@@ -60,15 +60,15 @@ pub fn read<T: DeserializeOwned>(
     mut bytes: &[u8],
     fingerprint: [u8; 32],
 ) -> io::Result<(T, impl Iterator<Item = io::Result<Entry>>)> {
-    if take::<(u32, [u8; 32])>(&mut bytes)? != (VERSION, fingerprint) {
-        return Err(io::Error::other("it was written by another program or another version"));
+    if take::<(u64, [u8; 32])>(&mut bytes)? != (BUILD, fingerprint) {
+        return Err(damaged("it was written by another program or another build"));
     }
     let part = take(&mut bytes)?;
     Ok((part, std::iter::from_fn(move || (!bytes.is_empty()).then(|| take(&mut bytes)))))
 }
 
 fn take<T: DeserializeOwned>(bytes: &mut &[u8]) -> io::Result<T> {
-    let (value, rest) = postcard::take_from_bytes(bytes).map_err(io::Error::other)?;
+    let (value, rest) = postcard::take_from_bytes(bytes).map_err(damaged)?;
     *bytes = rest;
     Ok(value)
 }

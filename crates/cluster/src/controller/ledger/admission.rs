@@ -1,7 +1,8 @@
 //! Taking in uploads and jobs, or refusing them, and letting a job's owners go.
 
 use super::{Claim, Job, Ledger, Owners, Pin, Seat, Stamp, State};
-use crate::{Access, Error, JobId, Result, Spec, Upload, limits, wire};
+use crate::stored::name_of;
+use crate::{Access, Error, JobId, Result, Spec, Upload, limits};
 use ebbtide_runtime::Size;
 use ebbtide_store::{Blob, Group, Hash};
 use serde::{Deserialize, Serialize};
@@ -66,9 +67,9 @@ impl Ledger {
         let twins = self.jobs.iter().filter(|(_, job)| job.identity == identity && suits(job));
         let twin = twins.max_by_key(|(_, job)| (job.is_live(), job.checkpoints.len(), job.changed));
         let own_id = || match spec.fresh {
-            Some(nonce) => Hash::of(&wire::encode(&(identity, nonce))).into(),
+            Some(nonce) => name_of(&(identity, nonce)).into(),
             None if !self.jobs.contains_key(&identity.into()) => identity.into(),
-            None => Hash::of(&wire::encode(&(identity, &spec.options, &spec.layout))).into(),
+            None => spec.identity_with_settings().into(),
         };
         let saved = self.results.by_identity.get(&identity).filter(|_| spec.fresh.is_none());
         saved.or(twin.map(|(id, _)| id)).copied().unwrap_or_else(own_id)
@@ -313,7 +314,7 @@ impl Job {
 }
 
 fn key_of(request: &impl Serialize) -> u64 {
-    bytemuck::cast::<_, [u64; 4]>(Hash::of(&wire::encode(request)).0)[0]
+    bytemuck::cast::<_, [u64; 4]>(name_of(request).0)[0]
 }
 
 fn line(user: &str, claim: &Claim, spec: &Spec) -> Line {

@@ -3,7 +3,7 @@
 use super::{By, CHECKSUM_HEADER, Errands, Served};
 use crate::error::At;
 use crate::map::Map;
-use crate::{Error, JobId, Node, Result, Saved, ScratchFile, wire};
+use crate::{Error, JobId, Node, Result, Saved, ScratchFile, stored};
 use axum::body::Body;
 use axum::extract::{Path, Query};
 use axum::http::HeaderMap;
@@ -71,7 +71,7 @@ async fn maps(
     let _turn = DRAWING.acquire().await;
     let (_, bytes) = node.result(&user.0, job).await?;
     blocking(|| {
-        let gradients = wire::decode::<Saved>(&bytes)?.outcome.gradients;
+        let gradients = stored::decode::<Saved>(&bytes)?.outcome.gradients;
         if let Some(name) = name.as_deref().filter(|name| !gradients.contains_key(*name)) {
             return Err(Error::Rejected(format!("job {job} has no gradient for `{name}`")));
         }

@@ -1,0 +1,100 @@
+//! The disks that the first release left, in `tests/released`, under this build.
+
+use crate::chance;
+use crate::disk::Disk;
+use crate::faults::Storm;
+use crate::storage::until;
+use crate::users::{HOLD, User};
+use crate::world::{ADDRESSES, now};
+use ebbtide_cluster::{Bearer, JobId, Node, Stage, stored};
+use ebbtide_persist::Verdict;
+use ebbtide_store::Hash;
+use serde_json::Value;
+use std::fs;
+use std::path::Path;
+use std::process::Command;
+use std::sync::Arc;
+use std::time::Duration;
+
+const RELEASE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/released/0.1.0");
+
+pub const SCENES: [(&str, fn()); 2] = [
+    ("upgrade", an_upgrade_amid_faults_loses_nothing),
+    ("downgrade", a_newer_releases_disk_is_left_alone),
+];
+
+fn an_upgrade_amid_faults_loses_nothing() {
+    let (mut storm, user, facts) = released();
+    let job = |facts: &Value| facts["job"].as_str().unwrap().parse::<JobId>().unwrap();
+
+    // It is far too long to finish here, but it takes checkpoints of its own, from its first steps.
+    let (long, watcher) = (job(&facts["running"]), user.clone());
+    let is_anew = |at: ebbtide_runtime::Progress| at.forward_steps < 500 && at.reversed_steps == 0;
+    let restart = storm.world.outside.spawn(async move {
+        while !watcher.status(long, HOLD).await.checkpoint.is_some_and(is_anew) {}
+    });
+    storm.rage(now() + chance::millis(0..20_000), 2);
+    storm.complete("a new start", restart).unwrap();
+    let asker = user.clone();
+    let cancel = async move |node: Arc<Node>| node.cancel("ada", long, None).await;
+    storm.complete("a cancellation", async move { asker.ask(cancel).await.unwrap() });
+    until(&mut storm, &user, job(&facts["queued"]), |status| status.stage == Stage::Saved);
+
+    let saved = facts["saved"].as_array().unwrap().iter();
+    let saved = Vec::from_iter(saved.map(|x| (job(x), x["checksum"].as_str().unwrap().to_owned())));
+    storm.complete("the results and the revocations", async move {
+        for (job, checksum) in saved {
+            user.result("bob", job, &checksum).await;
+        }
+        for (name, is_revoked) in [("ada", false), ("eve", true), ("mallory", true)] {
+            let bearer = Bearer { user: name.into(), granted: Some(1) };
+            let ask = async move |node: Arc<Node>| node.has_revoked(&bearer).await;
+            assert_eq!(user.ask(ask).await, Ok(is_revoked), "{name}");
+        }
+        assert!(user.disks.iter().all(|disk| disk.state().logs_put_aside == 0));
+    });
+}
+
+fn a_newer_releases_disk_is_left_alone() {
+    let (mut storm, user, _) = released();
+    let (machine, version) = (chance::below(3), [127]);
+    let disk = &user.disks[machine];
+    let format = [&Hash::of(&version).0[..], &version].concat();
+    disk.state().contents.files.insert("format".into(), format.into());
+    disk.state().contents.set_log(b"in a layout that is yet to be invented".repeat(200));
+    let before = disk.state().contents.clone();
+    storm.pass(Duration::from_secs(40));
+    assert!(!storm.world.is_running(machine) && disk.state().contents == before);
+    assert_eq!(Verdict::of(&stored::claim(disk).unwrap_err()), Verdict::Stop);
+}
+
+fn released() -> (Storm, User, Value) {
+    let mut facts: Value =
+        serde_json::from_slice(&fs::read(format!("{RELEASE}/facts.json")).unwrap()).unwrap();
+    let facts = facts["cluster"].take();
+    ADDRESSES.set(serde_json::from_value(facts["addresses"].clone()).unwrap());
+    let folder =
+        tempfile::Builder::new().prefix(&std::process::id().to_string()).tempdir().unwrap();
+    let mut tar = Command::new("tar");
+    tar.args(["-xzf", &format!("{RELEASE}/stored.tar.gz"), "-C"]).arg(folder.path());
+    assert!(tar.status().unwrap().success());
+    let (storm, user) = Storm::new(3, 3, None);
+    for (index, disk) in user.disks.iter().enumerate() {
+        let node = folder.path().join(format!("node{index}"));
+        disk.state().contents.set_log(fs::read(node.join("raft.redb")).unwrap());
+        copy(&node.join("store"), "", disk);
+    }
+    (storm, User { name: "ada", ..user }, facts)
+}
+
+fn copy(folder: &Path, prefix: &str, disk: &Disk) {
+    for entry in fs::read_dir(folder).unwrap().map(Result::unwrap) {
+        let name = format!("{prefix}{}", entry.file_name().display());
+        match entry.path().is_dir() {
+            true => copy(&entry.path(), &format!("{name}/"), disk),
+            false => {
+                _ = disk.state().contents.files.insert(name, fs::read(entry.path()).unwrap().into())
+            }
+        }
+    }
+}

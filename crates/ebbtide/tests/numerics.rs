@@ -1,0 +1,44 @@
+//! Saved results are found again by the version of the numerics, so no bit may change without it.
+
+use ebbtide::{Problem, load_program};
+use ebbtide_runtime::{Local, NUMERICS_VERSION, Options, run};
+use std::process::Command;
+
+const RELEASE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/released/0.1.0");
+
+/// Saved programs, so that no change to tracing or to a model has a part in this.
+const CASES: [(&str, &str); 2] = [("ring.ebb", "short.npz"), ("coastal.ebb", "coastal.npz")];
+
+/// Each version's checksums for the cases. A new version gets a line, and no line is ever changed.
+const PINNED: &[(u32, [&str; 2])] = &[(
+    3,
+    [
+        "5ab1c2b50769dcbc30d64f2b5e34eb5358eb3f8adc8fe7b07738953fb6b506b2",
+        "3a0319d5abf1cbf0a724f254f893682969828a2be500e092a5baf7de8d323303",
+    ],
+)];
+
+#[test]
+fn the_bits_are_those_of_the_numerics_version() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut tar = Command::new("tar");
+    tar.args(["-xzf", &format!("{RELEASE}/stored.tar.gz"), "-C"]).arg(folder.path());
+    assert!(tar.status().unwrap().success());
+    let checksums = CASES.map(|(program, inputs)| {
+        let program = load_program(&folder.path().join(program)).unwrap();
+        let problem = Problem::from_npz(program, &folder.path().join(inputs)).unwrap();
+        let is_read =
+            |(name, _): &(_, _)| problem.program.inputs.contains_key::<std::sync::Arc<str>>(name);
+        let inputs = problem.inputs.clone().into_iter().filter(is_read);
+        let inputs = inputs.map(|(name, tensor)| (name, tensor.into())).collect();
+        // Other tests hold the kernels to the interpreter.
+        let options = Options { compiled: false, ..Options::default() };
+        run(&problem.program, &inputs, &options, &Local::default()).unwrap().checksum()
+    });
+    assert_eq!(
+        PINNED.last(),
+        Some(&(NUMERICS_VERSION, checksums.each_ref().map(String::as_str))),
+        "if the bits are meant to change, raise NUMERICS_VERSION and add a line"
+    );
+    assert!(PINNED.is_sorted_by(|older, newer| older.0 < newer.0));
+}
