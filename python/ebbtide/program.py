@@ -6,6 +6,7 @@ import os
 import sys
 import types
 from collections.abc import Callable, Iterable
+from contextvars import copy_context
 from pathlib import Path
 from typing import Any
 
@@ -16,14 +17,16 @@ from ebbtide.errors import InputError, TraceError
 from ebbtide.files import Dataset, Source
 from ebbtide.summaries import Summarised, labelled_lines
 from ebbtide.tracing.comm import Comm
+from ebbtide.tracing.contents import OWN_PACKAGES, package_of
 from ebbtide.tracing.control import NOTES
 from ebbtide.tracing.inputs import TRACING, Inputs
-from ebbtide.tracing.side_effects import CHECKED
+from ebbtide.tracing.looks import WatchedDataset, check_looks
+from ebbtide.tracing.reach import LARGE, LargeArrays
 
 
 class TracedModel(Summarised):
     """A model traced for some rank count. It runs with any inputs of the same shapes, as long as
-    those that shaped it keep their values."""
+    those that shaped it keep their values, and all else that it looked at stays the same."""
 
     def __init__(self, program: Any) -> None:
         self._program = program
@@ -85,14 +88,16 @@ def traced(model: Model, dataset: Dataset, ranks: int | None, wrt: Iterable[str]
     if isinstance(found, TracedModel):
         if ranks not in (None, found.ranks):
             raise InputError(f"the model was traced for {found.ranks} ranks, not {ranks}")
+        check_looks(found._program.notes, dataset)
         return found
     count = 1 if ranks is None else ranks
     if not isinstance(count, int | np.integer) or count < 1:
         raise InputError(f"`ranks` is {ranks!r}, but must be an integer, 1 or more")
 
     def trace_rank(comm: Any) -> None:
+        LARGE.get().next_rank()
         try:
-            returned = found(Comm(comm), Inputs(dataset))
+            returned = found(Comm(comm), Inputs(watched))
         except ValueError as error:
             # NumPy puts a vaguer message of its own in front of ours.
             if isinstance(error.__cause__, TraceError):
@@ -104,15 +109,20 @@ def traced(model: Model, dataset: Dataset, ranks: int | None, wrt: Iterable[str]
                 "returns nothing: it calls `eb.add_misfit(x)` and `eb.record(name, x)`"
             )
 
-    dataset.widen(wrt)
-    notes = {"model": _name_of(found)}
-    token, checked, noted = TRACING.set(dataset), CHECKED.set(set()), NOTES.set(notes)
-    try:
+    def trace_ranks(large: LargeArrays) -> TracedModel:
+        TRACING.set(watched)
+        NOTES.set(notes)
+        LARGE.set(large)
+        OWN_PACKAGES.set({package_of(found)})
         return TracedModel(_native.trace(count, dataset, trace_rank, notes))
-    finally:
-        NOTES.reset(noted)
-        TRACING.reset(token)
-        CHECKED.reset(checked)
+
+    notes = {"model": _name_of(found)}
+    watched, large = WatchedDataset(dataset, notes), LargeArrays(trusts_earlier_ranks=True)
+    watched.widen(wrt)
+    program = copy_context().run(trace_ranks, large)
+    if large.has_changed():
+        return copy_context().run(trace_ranks, LargeArrays(trusts_earlier_ranks=False))
+    return program
 
 
 def _name_of(function: Any) -> str:

@@ -40,6 +40,7 @@ impl Problem {
 
     /// Takes the arrays that the program needs from an `.npz` archive.
     pub fn from_npz(program: Program, path: &Path) -> Result<Self> {
+        npz::check_looks(path, &program.notes)?;
         let names = program.inputs.keys().chain(program.shaped_by.keys());
         let inputs = npz::read(path, names.map(|name| &**name))?;
         Ok(Self { program: Arc::new(program), inputs })

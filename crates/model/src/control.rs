@@ -3,7 +3,7 @@
 use crate::error::ensure;
 use crate::state::{conform, flatten, flatten_like, refill};
 use crate::trace::{block, continue_block, emit, emit_all, keeping_site};
-use crate::{State, Traced};
+use crate::{Request, State, Traced};
 use ebbtide_ir::{DType, Op, Type};
 
 fn types(arrays: &[Traced]) -> Vec<Type> {
@@ -67,13 +67,26 @@ pub fn while_loop<S: State>(
     go_on: impl Fn(&S, Traced) -> Traced,
     body: impl Fn(S, Traced) -> S,
 ) -> S {
+    let go_on = |state, turn| (go_on(&state, turn), state);
+    polling_loop(most, initial, go_on, body)
+}
+
+/// A [`while_loop`] whose test gives the state back, so that it may complete the state's requests.
+#[track_caller]
+pub fn polling_loop<S: State>(
+    most: u64,
+    initial: S,
+    go_on: impl Fn(S, Traced) -> (Traced, S),
+    body: impl Fn(S, Traced) -> S,
+) -> S {
+    let (begin, initial) = keeping_site(|| go_on(initial, 0.into()));
     let arrays = flatten(&initial);
-    let begin = keeping_site(|| go_on(&initial, 0.into()));
     let params = [vec![Type::scalar(DType::Int)], types(&arrays)].concat();
     let body = block(&params, |params| {
         let next = keeping_site(|| body(refill(&initial, &params[1..]), params[0]));
         let next = flatten_like(&initial, &next);
-        [vec![go_on(&refill(&initial, &next), params[0] + 1)], next].concat()
+        let (more, next) = go_on(refill(&initial, &next), params[0] + 1);
+        [vec![more], flatten(&next)].concat()
     });
     refill(
         &initial,
@@ -94,18 +107,31 @@ pub fn when<S: State>(
     then: impl FnOnce() -> S,
     otherwise: impl FnOnce() -> S,
 ) -> S {
+    when_completing(condition, then, || (otherwise(), Vec::new())).0
+}
+
+/// A [`when`] whose branches may complete requests from outside them. `otherwise` also lists each
+/// of those, as the first branch left it and as it leaves it itself. They come back merged.
+#[track_caller]
+pub fn when_completing<S: State>(
+    condition: impl Into<Traced>,
+    then: impl FnOnce() -> S,
+    otherwise: impl FnOnce() -> (S, Vec<(Request, Request)>),
+) -> (S, Vec<Request>) {
     let condition = condition.into();
     let mut form = None;
     let then = block(&[], |_| flatten(form.insert(then())));
-    let form = form.expect("the branch was traced");
-    let (first, mut last) = (flatten(&form), Vec::new());
+    let (mut form, mut last) = ((form.expect("the branch was traced"), Vec::new()), Vec::new());
     let otherwise = block(&[], |_| {
-        last = flatten_like(&form, &keeping_site(otherwise));
+        let (state, pairs) = keeping_site(otherwise);
+        let requests: Vec<_>;
+        (form.1, requests) = pairs.into_iter().unzip();
+        last = flatten_like(&form, &(state, requests));
         last.clone()
     });
     // The first branch may have given a plain number where the second gives more.
     let then = continue_block(then, || {
-        first.iter().zip(last).map(|(&x, like)| conform(x, like)).collect()
+        flatten(&form).into_iter().zip(last).map(|(x, like)| conform(x, like)).collect()
     });
     refill(
         &form,

@@ -30,15 +30,18 @@ pub fn unary(py: Python, name: &str, x: Operand) -> Answer {
     traced(py, || {
         let x = x.get();
         by_name!(name, x(), [
-                sign floor ceil trunc sqrt cbrt exp exp2 expm1 log log2 log10 log1p sin cos tan
+                sign sqrt cbrt exp exp2 expm1 log log2 log10 log1p sin cos tan
                 sinh cosh tanh arcsin arccos arctan arcsinh arccosh arctanh isnan isinf isfinite
                 signbit stop_gradient
             ]
             "positive" => x,
             "negative" => -x,
-            "absolute" if x.dtype() == DType::Bool => x,
+            "absolute" | "floor" | "ceil" | "trunc" if x.dtype() == DType::Bool => x,
+            "floor" => x.floor(),
+            "ceil" => x.ceil(),
+            "trunc" => x.trunc(),
             "absolute" => x.abs(),
-            "rint" => x.round(),
+            "rint" => x.cast(DType::Float).round(),
             "invert" => !x,
             _ => unknown(name),
         )

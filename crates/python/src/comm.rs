@@ -129,7 +129,8 @@ impl Comm {
     }
 }
 
-#[pyclass]
+#[pyclass(frozen, from_py_object)]
+#[derive(Clone)]
 pub struct Request(pub model::Request);
 
 #[pymethods]
@@ -138,19 +139,19 @@ impl Request {
         traced(py, || self.0.wait())
     }
 
-    fn test(&mut self, py: Python) -> Answer {
-        traced(py, || self.0.test())
+    /// Also gives the request as it is afterwards.
+    fn test(&self, py: Python) -> Answer {
+        let mut request = self.0.clone();
+        traced(py, || (request.test(), request))
     }
 }
 
-/// Completes one or some of the requests, which then know that they are complete.
+/// Completes one or some of the requests, and also gives them as they are afterwards.
 #[pyfunction]
-pub fn wait_among(py: Python, mut requests: Vec<PyRefMut<Request>>, only_one: bool) -> Answer {
-    let mut open: Vec<_> = requests.iter().map(|request| request.0.clone()).collect();
-    let answer = match only_one {
-        true => traced(py, || model::waitany(&mut open)),
-        false => traced(py, || model::waitsome(&mut open)),
-    };
-    requests.iter_mut().zip(open).for_each(|(request, after)| request.0 = after);
-    answer
+pub fn wait_among(py: Python, requests: Vec<Request>, only_one: bool) -> Answer {
+    let mut open: Vec<_> = requests.into_iter().map(|request| request.0).collect();
+    match only_one {
+        true => traced(py, || (model::waitany(&mut open), open)),
+        false => traced(py, || (model::waitsome(&mut open), open)),
+    }
 }

@@ -1,12 +1,14 @@
 //! Loops, branches and custom rules, whose bodies are Python functions of flat states.
 
-use crate::comm::Comm;
-use crate::operand::{Export, Leaf, Operand, carried};
-use crate::site::{Answer, or_raise, traced};
+use crate::comm::{Comm, Request};
+use crate::operand::{Export, Handle, Leaf, Operand, carried};
+use crate::site::{Answer, attempt, or_raise, traced};
 use ebbtide_model::{self as model, Carried, ConjugateGradient, DType, Traced};
 use pyo3::conversion::FromPyObjectOwned;
 use pyo3::prelude::*;
 use pyo3::types::PyTuple;
+
+const NOTHING: Vec<Traced> = Vec::new();
 
 /// Calls back into the model, with a tuple or a list of arguments.
 pub fn call<'py, T: FromPyObjectOwned<'py>>(body: &Bound<'py, PyAny>, arguments: impl Export) -> T {
@@ -43,22 +45,47 @@ pub fn while_loop(
     body: Bound<PyAny>,
 ) -> Answer {
     traced(py, || {
-        let go_on = |state: &Vec<Carried>, turn| truth(call(&go_on, (state.clone(), turn)));
+        let go_on = |state: Vec<Carried>, turn| {
+            let (more, state) = call(&go_on, (state, turn));
+            (truth(more), carried(state))
+        };
         let body = |state, turn| carried(call(&body, (state, turn)));
-        model::while_loop(most, carried(state), go_on, body)
+        model::polling_loop(most, carried(state), go_on, body)
     })
 }
 
 #[pyfunction]
 pub fn same_each_time(py: Python, name: &str, body: Bound<PyAny>, again: Bound<PyAny>) -> Answer {
-    let take = |body| carried(call(body, Vec::<Traced>::new()));
-    traced(py, || model::same_each_time(name, || take(&body), || take(&again)))
+    let body = || {
+        let (state, has_changed) = call(&body, NOTHING);
+        (carried(state), has_changed)
+    };
+    traced(py, || model::same_each_time(name, body, || carried(call(&again, NOTHING))))
+}
+
+#[pyclass(frozen)]
+pub struct Moment(model::Moment);
+
+#[pymethods]
+impl Moment {
+    #[new]
+    fn now(py: Python) -> PyResult<Self> {
+        attempt(py, || Self(model::Moment::now()))
+    }
+
+    fn precedes(&self, x: &Handle) -> bool {
+        self.0.precedes(x.value)
+    }
 }
 
 #[pyfunction]
 pub fn when(py: Python, condition: Operand, then: Bound<PyAny>, otherwise: Bound<PyAny>) -> Answer {
-    let branch = |body| carried(call(body, Vec::<Traced>::new()));
-    traced(py, || model::when(truth(condition), || branch(&then), || branch(&otherwise)))
+    let otherwise = || {
+        let (state, pairs): (_, Vec<(Request, Request)>) = call(&otherwise, NOTHING);
+        (carried(state), pairs.into_iter().map(|(a, b)| (a.0, b.0)).collect())
+    };
+    let then = || carried(call(&then, NOTHING));
+    traced(py, || model::when_completing(truth(condition), then, otherwise))
 }
 
 #[pyfunction]

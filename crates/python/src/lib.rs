@@ -29,8 +29,8 @@ mod _native {
     use crate::comm::wait_among;
     #[pymodule_export]
     use crate::control::{
-        conjugate_gradient, custom, interpolate_in_time, linear_solve, same_each_time, time_loop,
-        when, while_loop,
+        Moment, conjugate_gradient, custom, interpolate_in_time, linear_solve, same_each_time,
+        time_loop, when, while_loop,
     };
     #[pymodule_export]
     use crate::grid::Grid;

@@ -22,12 +22,18 @@ pub fn dtype(name: &str) -> PyResult<DType> {
 /// What a Python `Array` holds. It knows its type even after its trace has ended.
 #[pyclass(frozen)]
 pub struct Handle {
-    value: Traced,
+    pub value: Traced,
     ty: Type,
 }
 
 #[pymethods]
 impl Handle {
+    /// Equal for handles of one value.
+    #[getter]
+    fn identity(&self) -> String {
+        format!("{:?}", self.value)
+    }
+
     #[getter]
     fn shape<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyTuple>> {
         PyTuple::new(py, self.ty.shape.iter())
@@ -199,7 +205,7 @@ impl<'py> FromPyObject<'_, 'py> for Leaf {
 
     fn extract(object: Borrowed<'_, 'py, PyAny>) -> PyResult<Self> {
         Ok(Self(match object.getattr_opt(intern!(object.py(), "_request"))? {
-            Some(request) => Ok(request.cast::<crate::comm::Request>()?.borrow().0.clone()),
+            Some(request) => Ok(request.cast::<crate::comm::Request>()?.get().0.clone()),
             None => Err(object.extract()?),
         }))
     }

@@ -6,7 +6,10 @@ use pyo3::intern;
 use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
 use pyo3::types::PyString;
+use rustc_hash::FxHashMap;
+use std::cell::RefCell;
 use std::path::MAIN_SEPARATOR;
+use std::rc::Rc;
 
 pub type Answer = PyResult<Py<PyAny>>;
 
@@ -37,24 +40,50 @@ pub fn refuse(message: &str) -> ! {
 
 /// `file:line` of the innermost frame outside the tracing layer and NumPy. The file's folder is
 /// left out, so that a job is the same job wherever its model is kept.
-fn site(py: Python) -> PyResult<String> {
+fn site(py: Python) -> PyResult<Rc<str>> {
     static GET_FRAME: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
-    static LIBRARIES: PyOnceLock<Vec<String>> = PyOnceLock::new();
-    let libraries = LIBRARIES.get_or_try_init(py, || {
-        py.import("ebbtide.tracing")?.getattr("LIBRARY_PATHS")?.extract()
-    })?;
     let mut frame = GET_FRAME.import(py, "sys", "_getframe")?.call0()?;
     while !frame.is_none() {
-        let file = frame.getattr(intern!(py, "f_code"))?.getattr(intern!(py, "co_filename"))?;
-        let file = file.cast::<PyString>()?.to_string_lossy();
-        if !libraries.iter().any(|library| file.starts_with(library)) {
-            let line: u32 = frame.getattr(intern!(py, "f_lineno"))?.extract()?;
-            let name = file.rsplit(MAIN_SEPARATOR).next().unwrap_or_default();
-            return Ok(format!("{name}:{line}"));
+        if let Some(site) = known_site(&frame)? {
+            return Ok(site);
         }
         frame = frame.getattr(intern!(py, "f_back"))?;
     }
     Ok("python".into())
+}
+
+/// Every rank comes through the same places, and Python is slow to find a line's number.
+fn known_site(frame: &Bound<PyAny>) -> PyResult<Option<Rc<str>>> {
+    const MOST: usize = 1 << 16;
+    /// By the code's address, which holding it reserves, and the place in it.
+    type Sites = FxHashMap<(usize, isize), (Py<PyAny>, Option<Rc<str>>)>;
+    thread_local!(static SITES: RefCell<Sites> = RefCell::default());
+    let py = frame.py();
+    let code = frame.getattr(intern!(py, "f_code"))?;
+    let key = (code.as_ptr().addr(), frame.getattr(intern!(py, "f_lasti"))?.extract()?);
+    if let Some(site) = SITES.with_borrow(|sites| Some(sites.get(&key)?.1.clone())) {
+        return Ok(site);
+    }
+    let site = own_site(frame, &code)?;
+    if SITES.with_borrow(|sites| sites.len() >= MOST) {
+        SITES.take();
+    }
+    SITES.with_borrow_mut(|sites| sites.insert(key, (code.unbind(), site.clone())));
+    Ok(site)
+}
+
+/// A frame's `file:line`, unless it is a library's.
+fn own_site(frame: &Bound<PyAny>, code: &Bound<PyAny>) -> PyResult<Option<Rc<str>>> {
+    let libraries: Vec<String> =
+        frame.py().import("ebbtide.tracing")?.getattr("LIBRARY_PATHS")?.extract()?;
+    let file = code.getattr("co_filename")?;
+    let file = file.cast::<PyString>()?.to_string_lossy();
+    if libraries.iter().any(|library| file.starts_with(library)) {
+        return Ok(None);
+    }
+    let line: u32 = frame.getattr("f_lineno")?.extract()?;
+    let name = file.rsplit(MAIN_SEPARATOR).next().unwrap_or_default();
+    Ok(Some(format!("{name}:{line}").into()))
 }
 
 /// For a name that the Python layer should never have given.

@@ -203,7 +203,7 @@ class Operand:
             self._lacks(name)
         try:
             return FUNCTIONS[function](*args, **options)
-        except (TypeError, ValueError) as error:
+        except (TypeError, ValueError, OverflowError) as error:
             cause = _misuse(FUNCTIONS[function], args, options) or error
         refuse(f"`np.{name}` cannot be traced with these arguments: {cause}")
 

@@ -17,8 +17,10 @@ import numpy as np
 
 from ebbtide import _native
 from ebbtide.tracing.array import Array, as_shape, asarray, refuse
-from ebbtide.tracing.nest import leaves, outline, rebuild
-from ebbtide.tracing.side_effects import call_again, call_branch
+from ebbtide.tracing.nest import leaves, outline, rebuild, strays
+from ebbtide.tracing.reach import Reach
+from ebbtide.tracing.request import Completions
+from ebbtide.tracing.side_effects import call_branch, call_for_all_turns
 
 State = TypeVar("State")
 NOTES: ContextVar[dict[str, str]] = ContextVar("what the model being traced says of itself")
@@ -43,7 +45,7 @@ def time_loop(
             new = step(rebuild(state, flat), n)
             return [*like(state, new, "a step"), False if until is None else until(new)]
 
-        *new, stop = same_each_time("step", call, step, until)
+        *new, stop = call_for_all_turns("step", call, step, until, is_sure=steps > 0)
         return new, stop
 
     return rebuild(state, _native.time_loop(count_of(steps, "steps"), leaves(state), body))
@@ -72,19 +74,21 @@ def _repeat(go_on: Any, body: Any, state: State, most: int, *, counts: bool) -> 
         return (rebuild(state, flat), turn) if counts else (rebuild(state, flat),)
 
     def test(flat: Any, turn: Array) -> Any:
-        return same_each_time("test", lambda: [go_on(*given(flat, turn))], go_on)[0]
+        def call() -> list[Any]:
+            arguments = given(flat, turn)
+            held = leaves(arguments[0])  # The test may complete their requests.
+            return [go_on(*arguments), *held]
+
+        more, *held = call_for_all_turns("test", call, go_on, is_sure=True)
+        return more, held
 
     def advance(flat: Any, turn: Array) -> Any:
-        what = "a loop's body"
-        return same_each_time("body", lambda: like(state, body(*given(flat, turn)), what), body)
+        def call() -> list[Any]:
+            return like(state, body(*given(flat, turn)), "a loop's body")
+
+        return call_for_all_turns("body", call, body, is_sure=counts and most > 0)
 
     return rebuild(state, _native.while_loop(count_of(most, "turns"), leaves(state), test, advance))
-
-
-def same_each_time(role: str, call: Callable[[], list[Any]], *functions: Any) -> list[Any]:
-    """Makes a call of the model's `functions`, which stands for all the turns of a loop."""
-    name = " ".join(getattr(function, "__qualname__", "") for function in functions)
-    return _native.same_each_time(f"{role} {name}", call, lambda: call_again(call, *functions))
 
 
 def when(
@@ -94,17 +98,24 @@ def when(
 
     A branch may communicate, record and add to the misfit.
     """
-    first = None
+    first, completions = None, Completions()
+
+    def trace_branch(side: int, branch: Callable[[], Any]) -> Any:
+        with completions.branch(side):
+            result = branch()
+            return rebuild(result, leaves(result))
 
     def trace_then() -> Any:
         nonlocal first
-        first = call_branch(then)
+        first = call_branch("this branch", lambda: trace_branch(0, then), then)
         return leaves(first)
 
     def trace_otherwise() -> Any:
-        return like(first, call_branch(otherwise), "`otherwise`")
+        second = call_branch("this branch", lambda: trace_branch(1, otherwise), otherwise)
+        return like(first, second, "`otherwise`"), completions.pairs()
 
-    flat = _native.when(condition, trace_then, trace_otherwise)
+    flat, requests = _native.when(condition, trace_then, trace_otherwise)
+    completions.merge(requests)
     return rebuild(first, flat)
 
 
@@ -132,7 +143,8 @@ def custom_gradient(reverse: Callable[..., Any]) -> Callable[[Callable[..., Any]
 
             def back(x: Any, y: Any, cotangent: Any) -> Any:
                 given = rebuild(arguments, x), rebuild(result, y), rebuild(result, cotangent)
-                return like(arguments, reverse(*given), "the reverse rule")
+                found = call_branch("this reverse rule", lambda: reverse(*given), reverse)
+                return like(arguments, found, "the reverse rule")
 
             flat = _native.custom(leaves(arguments), forward, back)
             return rebuild(result, flat)
@@ -192,6 +204,9 @@ def label_output(name: str, *, units: str | None = None, dims: Sequence[str] | N
 def like(expected: Any, given: Any, what: str) -> list[Any]:
     if outline(given) != outline(expected):
         refuse(f"{what} must return the structure {outline(expected)}, not {outline(given)}")
+    before, after = strays(expected), strays(given)
+    if (before or after) and (change := Reach(before).change(after)):
+        refuse(f"{what} changes `{change.name}`, which is not carried: make it a dataclass's field")
     return leaves(given)
 
 

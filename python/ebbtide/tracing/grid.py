@@ -9,9 +9,10 @@ from ebbtide import _native
 from ebbtide.errors import InputError
 from ebbtide.tracing.array import Array, as_shape, refuse
 from ebbtide.tracing.comm import Comm
-from ebbtide.tracing.control import State, count_of, like, same_each_time
+from ebbtide.tracing.control import State, count_of, like
 from ebbtide.tracing.inputs import TRACING, Input, native_input
 from ebbtide.tracing.nest import leaves, rebuild
+from ebbtide.tracing.side_effects import call_for_all_turns
 
 Point = Literal["centre", "east", "north", "corner"]
 
@@ -89,7 +90,7 @@ class Grid:
             def call() -> list[Any]:
                 return like(state, step(rebuild(state, flat), n), "a step")
 
-            return same_each_time("step", call, step)
+            return call_for_all_turns("step", call, step, is_sure=steps > 0)
 
         return rebuild(state, self._grid.time_loop(count_of(steps, "steps"), leaves(state), body))
 

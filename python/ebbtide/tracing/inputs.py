@@ -8,10 +8,10 @@ import numpy as np
 from numpy.typing import NDArray
 
 from ebbtide import _native
-from ebbtide.files import Dataset
 from ebbtide.tracing.array import Array, Operand, refuse
+from ebbtide.tracing.looks import WatchedDataset
 
-TRACING: ContextVar[Dataset] = ContextVar("the inputs of the model being traced")
+TRACING: ContextVar[WatchedDataset] = ContextVar("the inputs of the model being traced")
 
 
 class Input(Operand):
@@ -25,11 +25,11 @@ class Input(Operand):
 
     __slots__ = ("_dataset", "_input", "name")
 
-    def __init__(self, name: str, dataset: Dataset) -> None:
+    def __init__(self, name: str, dataset: WatchedDataset) -> None:
         self.name, self._dataset, self._input = name, dataset, _native.Input(name)
 
     def __repr__(self) -> str:
-        return f"<input {self.name!r}: {self.dtype} {self.shape}>"
+        return f"<input {self.name!r}: {self._dataset[self.name].dtype} {self.shape}>"
 
     @property
     def _handle(self) -> Any:
@@ -41,18 +41,16 @@ class Input(Operand):
 
     @property
     def dtype(self) -> np.dtype[Any]:
-        return self._dataset[self.name].dtype
+        return np.dtype(self._dataset.look("type", self.name))
 
     @property
     def dims(self) -> tuple[str, ...] | None:
         """The names of its axes, in the order in which the model sees them, if it has any."""
-        label = self._dataset.label(self.name)
-        return label and label.order
+        return self._dataset.look("axes", self.name)
 
     @property
     def units(self) -> str | None:
-        label = self._dataset.label(self.name)
-        return label and label.units
+        return self._dataset.look("units", self.name)
 
     def __getitem__(self, index: Any) -> Array:
         return self._input.read(index)
@@ -84,10 +82,12 @@ class Input(Operand):
 class Inputs(Mapping[str, Input]):
     """The second argument of a model. `in` and `get` serve optional inputs."""
 
-    def __init__(self, dataset: Dataset) -> None:
+    def __init__(self, dataset: WatchedDataset) -> None:
         self._dataset = dataset
 
     def __getitem__(self, name: str) -> Input:
+        if isinstance(name, str) and name not in self._dataset.names:
+            _native.has_input(name)  # The model may catch the error, and go on without it.
         self._dataset[name]  # An array that is missing, or cannot be loaded, says so here.
         return Input(name, self._dataset)
 
@@ -100,10 +100,10 @@ class Inputs(Mapping[str, Input]):
         return self[name] if name in self else default  # noqa: SIM401 (this is `get`)
 
     def __iter__(self) -> Iterator[str]:
-        return iter(self._dataset.names)
+        return iter(self._dataset.look("names"))
 
     def __len__(self) -> int:
-        return len(self._dataset.names)
+        return len(self._dataset.look("names"))
 
 
 def default_wrt(*names: str) -> None:

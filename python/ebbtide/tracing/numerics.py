@@ -6,6 +6,7 @@ from typing import Any
 from ebbtide import _native
 from ebbtide.tracing.array import Array
 from ebbtide.tracing.comm import Comm
+from ebbtide.tracing.side_effects import call_branch, call_for_all_turns
 
 Mapping = Callable[[Array], Any]
 
@@ -44,7 +45,11 @@ def linear_solve(apply: Mapping, b: Any, solve: Mapping, solve_transposed: Mappi
     It is differentiated through that equation, so derivatives reach all that `apply` uses. `solve`
     and `solve_transposed` map a right-hand side to its solution, and are never differentiated.
     """
-    return _native.linear_solve(b, (apply, solve, solve_transposed))
+
+    def checked(function: Mapping) -> Mapping:
+        return lambda x: call_branch("this function of a solve", lambda: function(x), function)
+
+    return _native.linear_solve(b, tuple(map(checked, (apply, solve, solve_transposed))))
 
 
 def conjugate_gradient(
@@ -61,4 +66,9 @@ def conjugate_gradient(
     `b` holds this rank's own rows. It stops when the residual's norm is `tolerance` times that of
     `b`, and fails the job if that takes more than `most` iterations.
     """
-    return _native.conjugate_gradient(comm._comm, b, (apply, precondition), tolerance, most)
+
+    def checked(function: Mapping) -> Mapping:
+        return lambda x: call_for_all_turns("map", lambda: [function(x)], function, is_sure=True)[0]
+
+    functions = checked(apply), checked(precondition)
+    return _native.conjugate_gradient(comm._comm, b, functions, tolerance, most)

@@ -40,11 +40,16 @@ def _real(x: Any) -> Array:
     return astype(x, float)
 
 
+def _number(x: Any) -> Array:
+    x = asarray(x)
+    return astype(x, int) if x.dtype == bool else x
+
+
 FUNCTIONS |= {
-    np.square: lambda x: x * x,
-    np.reciprocal: lambda x: astype(1 / x, x.dtype),
+    np.square: lambda x: _number(x) ** 2,
+    np.reciprocal: lambda x: astype(1 / x, _number(x).dtype),
     np.fabs: lambda x: abs(_real(x)),
-    np.float_power: lambda a, b: _real(a) ** b,
+    np.float_power: lambda a, b: _real(a) ** (_real(b) + 0.0),  # It takes no short cut by `sqrt`.
     np.deg2rad: lambda x: x * (math.pi / 180),
     np.radians: np.deg2rad,
     np.rad2deg: lambda x: x * (180 / math.pi),
@@ -68,6 +73,8 @@ def where(condition: Any, *choices: Any) -> Array:
 @implements(np.select)
 def select(condlist: Any, choicelist: Any, default: Any = 0) -> Array:
     for condition, choice in reversed(list(zip(condlist, choicelist, strict=True))):
+        if asarray(condition).dtype != bool:
+            refuse("the conditions of `np.select` must be booleans")
         default = where(condition, choice, default)
     return default
 
@@ -84,7 +91,7 @@ def clip(a: Any, a_min: Any = None, a_max: Any = None, *, min: Any = None, max: 
 def round_to(a: Any, decimals: int = 0) -> Array:
     scale = 10.0 ** abs(decimals)
     rounded = np.rint(a * scale) / scale if decimals > 0 else np.rint(a / scale) * scale
-    return astype(rounded, a.dtype)
+    return astype(rounded, int) if a.dtype == int else rounded
 
 
 @implements(np.isclose)
@@ -115,10 +122,12 @@ def sinc(x: Any) -> Array:
 
 @implements(np.nan_to_num)
 def nan_to_num(x: Any, *, nan: Any = 0.0, posinf: Any = None, neginf: Any = None) -> Array:
-    greatest = np.finfo(float).max
-    x = where(x == np.inf, greatest if posinf is None else posinf, x)
-    x = where(x == -np.inf, -greatest if neginf is None else neginf, x)
-    return where(np.isnan(x), nan, x)
+    x, greatest = asarray(x), np.finfo(float).max
+    if x.dtype != float:
+        return x
+    mended = where(x == np.inf, greatest if posinf is None else posinf, x)
+    mended = where(x == -np.inf, -greatest if neginf is None else neginf, mended)
+    return where(np.isnan(x), nan, mended)
 
 
 def _reduce(
@@ -126,7 +135,7 @@ def _reduce(
 ) -> Array:
     if dtype is not None:
         return astype(_reduce(name, astype(a, dtype), axis, keepdims=keepdims), dtype)
-    a = asarray(a)
+    a = _number(a) if axis == () and name in ("sum", "prod") else asarray(a)
     if axis is not None:
         return _native.reduce(name, a, normalize_axis_tuple(axis, a.ndim), keepdims)
     # Flattened, so that elements that tie for the least or the greatest get equal shares.
@@ -188,9 +197,11 @@ def average(a: Any, axis: int | None = None, weights: Any = None) -> Array:
     if weights is None:
         return mean(a, axis)
     weights = asarray(weights)
-    if weights.shape != a.shape and axis is not None:
+    if weights.shape != a.shape:
+        if axis is None or weights.shape != (a.shape[axis],):
+            refuse(f"weights of shape {weights.shape} fit neither shape {a.shape} nor its `axis`")
         weights = _lined_up(weights, a, axis)
-    return total(a * weights, axis) / total(broadcast_to(weights, a.shape), axis)
+    return total(_real(a) * weights, axis) / total(broadcast_to(weights, a.shape), axis)
 
 
 def _lined_up(line: Array, a: Array, axis: int) -> Array:
@@ -232,7 +243,10 @@ def median(a: Any, axis: int | None = None) -> Array:
 @implements(np.linalg.norm)
 def norm(x: Any, ord: Any = None, axis: Axes = None, keepdims: bool = False) -> Any:
     x = _real(x)
-    of_vectors = (x.ndim if axis is None else np.size(axis)) == 1
+    axes = x.ndim if axis is None else np.size(axis)
+    if axes not in (1, 2) and (ord, axis) != (None, None):
+        refuse(f"a norm is over one axis or two, not {axes}")
+    of_vectors = axes == 1
     if ord is None or ord == (2 if of_vectors else "fro"):
         return np.sqrt(total(x**2, axis, keepdims=keepdims))
     if not of_vectors or isinstance(ord, str) or ord <= 0:
@@ -245,6 +259,10 @@ def norm(x: Any, ord: Any = None, axis: Axes = None, keepdims: bool = False) -> 
 @implements(np.diff)
 def diff(a: Any, n: int = 1, axis: int = -1, prepend: Any = None, append: Any = None) -> Array:
     a, axis = along(a, axis)
+    if n < 0:
+        refuse(f"the order of a difference cannot be negative, as {n} is")
+    if n == 0:
+        return a
     edge = (*a.shape[:axis], 1, *a.shape[axis + 1 :])
     parts = [asarray(part) for part in (prepend, a, append) if part is not None]
     a = concatenate([part if part.ndim else broadcast_to(part, edge) for part in parts], axis)
@@ -259,16 +277,24 @@ def gradient(f: Any, *spacing: Any, axis: Axes = None) -> Any:
     spacing = spacing if len(spacing) > 1 else (spacing or (1.0,)) * len(axes)
     slopes = []
     for each, dx in zip(axes, spacing, strict=True):
+        if f.shape[each] < 2:
+            refuse("`np.gradient` needs two or more elements along each of its axes")
         part = partial(take, axis=each)
         steps = diff(_real(f), 1, each)
+        before, after = part(f, slice(-2)), part(f, slice(2, None))
+        centred = 0.5 * (after - before)
         if np.ndim(dx):
-            widths = diff(_lined_up(asarray(dx), f, each), 1, each)
+            widths = diff(_lined_up(_real(dx), f, each), 1, each)
             steps, dx = steps / widths, 1
             behind, ahead = part(widths, slice(-1)), part(widths, slice(1, None))
-            weighted = ahead * part(steps, slice(-1)) + behind * part(steps, slice(1, None))
-            centred = weighted / (behind + ahead)
-        else:
-            centred = 0.5 * (part(f, slice(2, None)) - part(f, slice(-2)))
+            weighted = (
+                -ahead / (behind * (behind + ahead)) * before
+                + (ahead - behind) / (behind * ahead) * part(f, slice(1, -1))
+                + behind / (ahead * (behind + ahead)) * after
+            )
+            # On an even axis NumPy leaves out the middle cell, which shows if that is not finite.
+            is_even = (widths == part(widths, slice(1))).all()
+            centred = where(is_even & np.isnan(weighted), centred / ahead, weighted)
         ends = part(steps, slice(1)), part(steps, slice(-1, None))
         slopes.append(concatenate([ends[0], centred, ends[1]], each) / dx)
     return slopes[0] if len(slopes) == 1 else tuple(slopes)
@@ -285,14 +311,19 @@ def trapezoid(y: Any, x: Any = None, dx: Any = 1.0, axis: int = -1) -> Array:
 
 @implements(np.linspace)
 def linspace(start: Any, stop: Any, num: int = 50, endpoint: bool = True) -> Array:
-    start, stop = asarray(start), asarray(stop)
-    parts = np.linspace(0, 1, num, endpoint).reshape(-1, *(1,) * max(start.ndim, stop.ndim))
-    return start * (1 - parts) + stop * parts
+    start, stop = _real(start), _real(stop)
+    steps = np.arange(num).reshape(-1, *(1,) * max(start.ndim, stop.ndim))
+    parts = max(num - 1 if endpoint else num, 1)
+    line = steps * ((stop - start) / parts) + start
+    return where(steps == parts, stop, line)
 
 
 @implements(np.polyval)
 def polyval(p: Any, x: Any) -> Array:
-    value = asarray(x) * 0  # Not `zeros`, which could pass for a rank's own part of something.
+    if not len(p):
+        refuse("a polynomial needs a coefficient")
+    # Not `zeros`, which could pass for a rank's own part of something.
+    value = asarray(x) * False
     for coefficient in p:
         value = value * x + coefficient
     return value
@@ -302,6 +333,10 @@ def polyval(p: Any, x: Any) -> Array:
 def bincount(x: Any, weights: Any = None, minlength: int = 0) -> Array:
     if not minlength:
         refuse("`np.bincount` needs `minlength`, which fixes its size")
+    x = asarray(x)
+    if x.ndim != 1 or (weights is not None and np.shape(weights) != x.shape):
+        refuse("`np.bincount` takes a 1-D array, and one weight for each of its elements")
+    _native.check(x >= 0, "`np.bincount` was given a negative number")
     counts = zeros(minlength, int if weights is None else float)
     return counts.at[x].add(1 if weights is None else weights)
 

@@ -66,7 +66,8 @@ def einsum(subscripts: Any, *operands: Any, optimize: Any = False) -> Array:
 
 def _contract(factors: list[tuple[Array, list[Any]]], wanted: list[Any]) -> Array:
     """The product of arrays with labelled axes. A label is summed once nothing else needs it."""
-    factors = [_diagonals(*factor) for factor in factors]
+    dtype = np.result_type(*(a.dtype for a, _ in factors))
+    factors = [_diagonals(astype(a, dtype), names) for a, names in factors]
     order = list(dict.fromkeys([*wanted, *(name for _, names in factors for name in names)]))
     product: Any = None
     for position, (factor, names) in enumerate(factors):
@@ -108,7 +109,10 @@ def convolve(a: Any, v: Any, mode: str = "full") -> Array:
         refuse("a convolution takes two 1-D arrays, and the mode 'full', 'same' or 'valid'")
     first, count = kept[mode]
     windows = first + np.arange(count)[:, None] + np.arange(m)
-    return FUNCTIONS[np.pad](long, m - 1)[windows] @ short[::-1]
+    terms = FUNCTIONS[np.pad](long, m - 1)[windows] * short[::-1]
+    if mode != "valid":  # The padding must not meet a NaN.
+        terms = FUNCTIONS[np.where]((windows >= m - 1) & (windows < n + m - 1), terms, False)
+    return astype(terms.sum(-1), terms.dtype)
 
 
 @implements(np.correlate)

@@ -15,6 +15,7 @@ from ebbtide.tracing.array import (
     FUNCTIONS,
     Array,
     Axes,
+    Operand,
     as_shape,
     asarray,
     element_type,
@@ -148,11 +149,16 @@ FUNCTIONS[np.fliplr] = lambda m: flip(m, 1)
 def roll(a: Any, shift: Any, axis: Axes = None) -> Array:
     if axis is None:
         return reshape(roll(ravel(a), shift, 0), a.shape)
-    if isinstance(shift, Array):
-        length = a.shape[normalize_axis_index(axis, a.ndim)]  # type: ignore[arg-type]
-        return take(a, (np.arange(length) - shift) % length, axis)  # type: ignore[arg-type]
+    traced = shift if isinstance(shift, Array) else None
+    if traced is not None:
+        shift = _numbered(traced)
     for cells, each in np.broadcast(shift, axis):
-        a = _native.roll(a, cells, each)
+        if traced is None:
+            a = _native.roll(a, cells, each)
+        else:
+            length = a.shape[normalize_axis_index(each, a.ndim)]
+            by = ravel(traced)[cells] if traced.ndim else traced
+            a = take(a, (np.arange(length) - by) % length, each)
     return a
 
 
@@ -192,6 +198,9 @@ def append(arr: Any, values: Any, axis: int | None = None) -> Array:
 @implements(np.take)
 def take(a: Any, indices: Any, axis: int | None = None, *, mode: str = "raise") -> Array:
     a, axis = along(a, axis)
+    if isinstance(indices, list | tuple | np.ndarray | Operand) and 0 not in shape_of(indices):
+        indices = indices if isinstance(indices, np.ndarray) else asarray(indices)
+        indices = indices.astype(int) if indices.dtype == bool else indices  # They are no mask.
     if mode == "wrap":
         indices = np.mod(indices, a.shape[axis])
     elif mode == "clip":
@@ -263,7 +272,7 @@ FUNCTIONS |= {
 
 @implements(np.pad)
 def pad(array: Any, pad_width: Any, mode: Any = "constant", *, constant_values: Any = 0) -> Array:
-    widths = [(int(a), int(b)) for a, b in np.broadcast_to(pad_width, (array.ndim, 2))]
+    widths = [as_shape([*pair]) for pair in np.broadcast_to(pad_width, (array.ndim, 2))]
     if mode == "constant" and not shape_of(constant_values):
         return _native.pad(array, widths, astype(constant_values, array.dtype))
     if mode not in ("edge", "wrap", "reflect", "symmetric"):

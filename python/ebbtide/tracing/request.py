@@ -1,10 +1,17 @@
 """Communication that has been started, and the ways to complete it."""
 
-from collections.abc import Callable, Sequence
+import itertools
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager
+from contextvars import ContextVar
 from typing import Any
 
 from ebbtide import _native
-from ebbtide.tracing.array import Array
+from ebbtide.tracing.array import Array, refuse
+
+SERIALS = itertools.count()
+#: Each request that the branch being traced has tried to complete, as it was before.
+TOUCHED: ContextVar[dict["Request", Any] | None] = ContextVar("touched requests", default=None)
 
 
 class Status:
@@ -27,6 +34,11 @@ class Request:
     """A send, a receive or a collective under way. A loop's state may carry it."""
 
     def __init__(self, request: Any) -> None:
+        self._request, self._serial = request, next(SERIALS)
+
+    def _become(self, request: Any) -> None:
+        if (touched := TOUCHED.get()) is not None:
+            touched.setdefault(self, self._request)
         self._request = request
 
     def wait(self, status: Status | None = None) -> Array:
@@ -38,8 +50,42 @@ class Request:
 
         The answer is no only if no rank can move until it is given, so it is the same in every run.
         """
-        done, answer = self._request.test()
+        (done, answer), after = self._request.test()
+        self._become(after._request)
         return done, deliver(answer, status)
+
+
+def snapshot(leaf: Any) -> Any:
+    """A leaf of a state as it is now. Only a request can change."""
+    return Request(leaf._request) if isinstance(leaf, Request) else leaf
+
+
+class Completions:
+    """What the two branches of a `when` do to requests from outside them. Each branch starts from
+    the requests as they were, and afterwards they are as the branch that ran left them."""
+
+    def __init__(self) -> None:
+        self._left: dict[Request, list[Any]] = {}
+
+    @contextmanager
+    def branch(self, side: int) -> Iterator[None]:
+        touched: dict[Request, Any] = {}
+        start, token = next(SERIALS), TOUCHED.set(touched)
+        try:
+            yield
+        finally:
+            TOUCHED.reset(token)
+        for request, before in touched.items():
+            if request._serial < start:
+                self._left.setdefault(request, [before, before])[side] = request._request
+                request._request = before
+
+    def pairs(self) -> list[tuple[Any, ...]]:
+        return [tuple(pair) for pair in self._left.values()]
+
+    def merge(self, merged: Sequence[Request]) -> None:
+        for request, after in zip(self._left, merged, strict=True):
+            request._become(after._request)
 
 
 class Persistent:
@@ -59,7 +105,7 @@ def waitall(
 
 def waitany(requests: Sequence[Request], status: Status | None = None) -> tuple[Array, Array]:
     """Completes one open request. Gives its position, or -1 if none was open, and its data."""
-    position, answer = _native.wait_among([request._request for request in requests], True)
+    position, answer = _wait_among(requests, only_one=True)
     return position, deliver(answer, status)
 
 
@@ -68,6 +114,15 @@ def waitsome(
 ) -> tuple[Array, list[Array]]:
     """Completes all the open requests that can be, and at least one. Gives a boolean array that
     marks them, and each request's data, which is zeros for the others."""
-    completed, answers = _native.wait_among([request._request for request in requests], False)
+    completed, answers = _wait_among(requests, only_one=False)
     pairs = zip(answers, statuses or [None] * len(requests), strict=True)
     return completed, [deliver(answer, status) for answer, status in pairs]
+
+
+def _wait_among(requests: Sequence[Request], *, only_one: bool) -> Any:
+    if len(set(requests)) < len(requests):
+        refuse("one request is listed twice")
+    answer, afterwards = _native.wait_among([request._request for request in requests], only_one)
+    for request, after in zip(requests, afterwards, strict=True):
+        request._become(after._request)
+    return answer

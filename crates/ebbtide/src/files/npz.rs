@@ -1,8 +1,10 @@
 //! NumPy's `.npz` archives, so that a saved program can be run where there is no Python.
 
 use crate::{Error, Result, Tensor, Tensors};
+use ebbtide_ir::Notes;
 use npyz::{DType, NpyFile, Order, TypeChar, WriterBuilder};
 use rayon::prelude::*;
+use serde_json::Value;
 use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{self, BufReader, BufWriter, Read, Seek, Write};
@@ -28,6 +30,39 @@ pub fn read<'a>(path: &Path, names: impl IntoIterator<Item = &'a str>) -> Result
     let arrays: Vec<io::Result<_>> = names.into_par_iter().map(read).collect();
     let arrays = arrays.into_iter().filter_map(io::Result::transpose);
     arrays.collect::<io::Result<_>>().map_err(Error::io("read", path))
+}
+
+/// Refuses an archive that differs in something that the model looked at, besides numbers and
+/// shapes. The Python package notes each of its questions with the answer, as JSON.
+pub fn check_looks(path: &Path, notes: &Notes) -> Result<()> {
+    let answer = |question: &str| -> io::Result<Value> {
+        let mut archive = ZipArchive::new(BufReader::new(File::open(path)?))?;
+        Ok(match question.strip_prefix("the type of ") {
+            Some(name) => match archive.by_name(&format!("{}.npy", name.trim_matches('`'))) {
+                Err(ZipError::FileNotFound) => Value::Null,
+                entry => match NpyFile::new(entry?)?.dtype() {
+                    DType::Plain(ty) if ty.type_char() == TypeChar::Float => "float64".into(),
+                    DType::Plain(ty) if ty.type_char() == TypeChar::Bool => "bool".into(),
+                    _ => "int64".into(),
+                },
+            },
+            None if question == "the inputs' names" => {
+                let names = archive.file_names().collect::<std::result::Result<Vec<_>, _>>()?;
+                names.iter().map(|name| name.strip_suffix(".npy").unwrap_or(name)).collect()
+            }
+            None => Value::Null, // An archive has no units, axes or coordinates.
+        })
+    };
+    for (key, then) in notes {
+        let Some(question) = key.strip_prefix("looked at ") else { continue };
+        let now = answer(question).map_err(Error::io("read", path))?;
+        if serde_json::from_str::<Value>(then).ok().as_ref() != Some(&now) {
+            return Err(Error::Input(format!(
+                "{question} shaped this program as {then}, and not as {now}; trace the model again"
+            )));
+        }
+    }
+    Ok(())
 }
 
 fn decode(file: NpyFile<impl Read>) -> io::Result<Tensor> {

@@ -1,10 +1,11 @@
 //! Functions of single elements.
 
 use super::Handle;
+use crate::error::ensure;
 use crate::trace::{emit, emit_as};
-use crate::{Traced, constant};
+use crate::{Traced, check, constant};
 use ebbtide_ir::{Binary, DType, Op, Type, Unary};
-use std::f64::consts::{LN_2, LN_10};
+use std::f64::consts::{E, LN_2, LN_10};
 
 /// NumPy's `where`. The side that is not chosen cannot spoil a value or a gradient.
 #[track_caller]
@@ -90,6 +91,14 @@ impl Traced {
         let exponent = exponent.into();
         let dtype = self.dtype().join(exponent.dtype()).join(DType::Int);
         let x = self.cast(dtype);
+        if dtype == DType::Int {
+            const NEGATIVE: &str =
+                "an integer cannot have a negative integer power: make it a float";
+            match exponent.known() {
+                Some(n) => ensure!(n >= 0.0, Bounds, "{NEGATIVE}"),
+                None => check(exponent.ge(0), NEGATIVE),
+            }
+        }
         match exponent.known() {
             Some(0.5) => x.sqrt(),
             Some(1.0) => x,
@@ -117,9 +126,22 @@ impl Traced {
         clip(x, low, high) => high.minimum(low.maximum(x));
         floor_divide(x, y) => {
             let remainder = x % y;
-            ((x - remainder) / y).round().cast(remainder.dtype())
+            let quotient = ((x - remainder) / y).round();
+            if remainder.dtype() != DType::Float || y.known().is_some_and(f64::is_normal) {
+                return quotient.cast(remainder.dtype());
+            }
+            let beside_infinity = select(x.isfinite() & remainder.isinf(), -1.0, quotient);
+            select(y.eq(0), (x / y).stop_gradient(), beside_infinity)
         };
-        hypot(x, y) => (x * x + y * y).sqrt();
+        hypot(x, y) => {
+            // A power of two keeps the squares in range, and changes no bit of the rest.
+            let size = x.stop_gradient().abs() + y.stop_gradient().abs();
+            let (is_huge, is_tiny) = (size.gt(HUGE), size.lt(1.0 / HUGE) & size.gt(0));
+            let scale = |by: f64| select(is_huge, 1.0 / by, select(is_tiny, by, 1.0));
+            let (up, down) = (scale(2f64.powi(600)), scale(2f64.powi(-600)));
+            let length = ((x * up).pow(2) + (y * up).pow(2)).sqrt() * down;
+            select((x.isinf() | y.isinf()) & size.isnan(), f64::INFINITY, length)
+        };
         xor(x, y) => (x | y) & !(x & y);
         fmin(x, y) => select(x.isnan(), y, select(y.isnan(), x, x.minimum(y)));
         fmax(x, y) => select(x.isnan(), y, select(y.isnan(), x, x.maximum(y)));
@@ -129,24 +151,54 @@ impl Traced {
         logaddexp(x, y) => {
             // No `max` or `abs`, whose kinks would cancel but be counted.
             let (low, high) = (select(x.lt(y), x, y), select(x.lt(y), y, x));
-            high + select(high.isinf(), 0.0, (low - high).exp().log1p())
+            high + select(high.isinf() & !low.isnan(), 0.0, (low - high).exp().log1p())
         };
         exp2(x) => Traced::from(2.0).pow(x);
-        log2(x) => x.log() / LN_2;
-        log10(x) => x.log() / LN_10;
+        log2(x) => exact_at_powers(x, 2.0, x.log() / LN_2);
+        log10(x) => exact_at_powers(x, 10.0, x.log() / LN_10);
         tan(x) => x.sin() / x.cos();
-        sinh(x) => 0.5 * (x.expm1() - (-x).expm1());
-        cosh(x) => 0.5 * (x.exp() + (-x).exp());
+        sinh(x) => {
+            let (shift, factor) = short_of_overflow(x);
+            factor * ((x - shift).expm1() - (shift - x).expm1())
+        };
+        cosh(x) => {
+            let (shift, factor) = short_of_overflow(x);
+            factor * ((x - shift).exp() + (shift - x).exp())
+        };
         arcsin(x) => x.arctan2(((1.0 - x) * (1.0 + x)).sqrt());
         arccos(x) => ((1.0 - x) * (1.0 + x)).sqrt().arctan2(x);
         arcsinh(x) => {
             // Worked out for the positive side, where nothing cancels. `abs` would put a kink at 0.
             let sign = select(x.lt(0), -1.0, 1.0);
-            sign * (sign * x + x * x / (1.0 + (1.0 + x * x).sqrt())).log1p()
+            let near = (sign * x + x * x / (1.0 + (1.0 + x * x).sqrt())).log1p();
+            sign * select((sign * x).gt(HUGE), (sign * x).log() + LN_2, near)
         };
-        arccosh(x) => (x - 1.0 + (x - 1.0).sqrt() * (x + 1.0).sqrt()).log1p();
+        arccosh(x) => {
+            let near = (x - 1.0 + (x - 1.0).sqrt() * (x + 1.0).sqrt()).log1p();
+            select(x.gt(HUGE), x.log() + LN_2, near)
+        };
         arctanh(x) => 0.5 * (x.log1p() - (-x).log1p());
     }
+}
+
+/// Past this, a square comes near to overflowing.
+const HUGE: f64 = 1e150;
+
+/// Makes a logarithm whole at the powers of its base, where `floor` would show the last bit.
+#[track_caller]
+fn exact_at_powers(x: Traced, base: f64, logarithm: Traced) -> Traced {
+    let rough = logarithm.stop_gradient();
+    let whole = rough.round();
+    let is_power = whole.isfinite() & Traced::from(base).pow(whole).eq(x);
+    logarithm + select(is_power, whole - rough, 0.0)
+}
+
+/// `exp(x)` overflows before half of it does. Gives how far to move `x` towards zero, and the
+/// factor that then takes the place of that half.
+#[track_caller]
+fn short_of_overflow(x: Traced) -> (Traced, Traced) {
+    let shift = select(x.gt(700), 1.0, select(x.lt(-700), -1.0, 0.0));
+    (shift, select(shift.eq(0), 0.5, 0.5 * E))
 }
 
 /// Does whole-number arithmetic while tracing, so that peers and tags made from ranks stay known.

@@ -75,7 +75,8 @@ impl Traced {
     #[track_caller]
     pub fn var_over(self, axes: &[isize], ddof: f64, keepdims: bool) -> Traced {
         let squares = (self - self.mean_over(axes, true)).pow(2);
-        squares.reduce(Reduction::Sum, axes, keepdims) / (self.count_over(axes) as f64 - ddof)
+        let freedom = (self.count_over(axes) as f64 - ddof).max(0.0);
+        squares.reduce(Reduction::Sum, axes, keepdims) / freedom
     }
 
     fn count_over(self, axes: &[isize]) -> usize {

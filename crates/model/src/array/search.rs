@@ -29,7 +29,9 @@ pub fn interpolate_in_time(
     check(times.diff(0).gt(0), "the times of a series must ascend");
     let covered = time.ge(times.take(0, 0)) & time.le(times.take(-1, 0));
     check(covered, "the time is outside those of the series");
-    let (record, weight) = times.interval(time);
+    let record = times.interval(time);
+    let (low, high) = (times.gather(record, 0), times.gather(record + 1, 0));
+    let weight = (time - low) / (high - low);
     blend(read(record), read(record + 1), weight)
 }
 
@@ -64,11 +66,9 @@ impl Traced {
         passed
     }
 
-    /// The interval of this ascending array that is nearest to each `x`, and how far along it is.
-    fn interval(self, x: Traced) -> (Traced, Traced) {
-        let start = (self.searchsorted(x, Side::Right) - 1).clip(0, self.length() - 2);
-        let (low, high) = (self.gather(start, 0), self.gather(start + 1, 0));
-        (start, (x - low) / (high - low))
+    /// The interval of this ascending array that is nearest to each `x`.
+    fn interval(self, x: Traced) -> Traced {
+        (self.searchsorted(x, Side::Right) - 1).clip(0, self.length() - 2)
     }
 
     /// NumPy's `interp`: the line through `(knots, values)` at these points, level past its ends.
@@ -81,9 +81,16 @@ impl Traced {
             return first.broadcast_to(&self.shape());
         }
         check(knots.diff(0).ge(0), "the knots of an interpolation must ascend");
-        let (start, weight) = knots.interval(self);
-        let inside = blend(values.gather(start, 0), values.gather(start + 1, 0), weight);
-        let inside = select(self.eq(knots.take(-1, 0)) & weight.isnan(), last, inside);
+        let start = knots.interval(self);
+        let (low, high) = (knots.gather(start, 0), knots.gather(start + 1, 0));
+        let (before, after) = (values.gather(start, 0), values.gather(start + 1, 0));
+        // NumPy's own arithmetic, with its second thoughts where an end is not finite.
+        let slope = (after - before) / (high - low);
+        let (rising, falling) = (slope * (self - low) + before, slope * (self - high) + after);
+        let line = select(rising.isnan() | self.eq(high), falling, rising);
+        let is_level = self.eq(low) | before.eq(after) & !self.isnan();
+        let at_end = select(self.eq(high), after, select(is_level, before, line));
+        let inside = select(slope.isfinite(), line, at_end);
         select(self.lt(knots.take(0, 0)), first, select(self.gt(knots.take(-1, 0)), last, inside))
     }
 

@@ -10,7 +10,7 @@ pub use recorder::attempt;
 pub(crate) use recorder::{
     block, continue_block, emit, emit_all, emit_as, emit_effect, keeping_site, with,
 };
-pub use retrace::same_each_time;
+pub use retrace::{Moment, same_each_time};
 pub(crate) use terms::{TileHint, check_closures};
 
 use crate::error::{Error, fail};

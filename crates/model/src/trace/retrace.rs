@@ -12,20 +12,25 @@ use std::collections::{BTreeSet, HashMap};
 
 /// For bindings to languages whose functions may change anything: traces `body`, and refuses it if
 /// `again` traces differently. Of the ranks that go through the same lines in a body of this
-/// `name`, only the first calls `again`, and what that traces is thrown away.
+/// `name`, only the first calls `again`, and so does any whose `body` says that it changed
+/// something. What `again` traces is thrown away.
 pub fn same_each_time<S: State>(
     name: &str,
-    body: impl FnOnce() -> S,
+    body: impl FnOnce() -> (S, bool),
     again: impl FnOnce() -> S,
 ) -> S {
     let calls_before = with(|recorder| recorder.count_calls());
-    let (first, state) = Take::of(body);
-    let is_new = first.is_new(name);
-    let kept = is_new.then(|| first.clone());
+    let (mut state, mut has_changed) = (None, false);
+    let first = Take::of(|| {
+        let given;
+        (given, has_changed) = body();
+        flatten(state.insert(given))
+    });
+    let kept = (first.is_new(name) || has_changed).then(|| first.clone());
     with(|recorder| first.block.insts.into_iter().for_each(|inst| recorder.builder.append(inst)));
     if let Some(first) = kept {
         let calls = with(|recorder| recorder.rewind_calls(&calls_before));
-        let (second, _) = Take::of(again);
+        let second = Take::of(|| flatten(&again()));
         with(|recorder| recorder.calls = calls);
         if let Some(site) = first.difference(second) {
             with(|recorder| recorder.builder.use_site(site));
@@ -37,7 +42,22 @@ pub fn same_each_time<S: State>(
             );
         }
     }
-    state
+    state.expect("the body was called")
+}
+
+/// A point in a rank's trace.
+#[derive(Clone, Copy, Debug)]
+pub struct Moment(u32);
+
+impl Moment {
+    pub fn now() -> Self {
+        Self(with(|recorder| recorder.builder.tables().types.len() as u32))
+    }
+
+    /// Whether `x` was computed later. If so, it cannot be used outside the block that was open.
+    pub fn precedes(self, x: Traced) -> bool {
+        matches!(x.0, Handle::Value { value, .. } if value.0 >= self.0)
+    }
 }
 
 /// One call of a body.
@@ -50,15 +70,13 @@ struct Take {
 }
 
 impl Take {
-    fn of<S: State>(body: impl FnOnce() -> S) -> (Self, S) {
-        let start = with(|recorder| recorder.builder.tables().types.len() as u32);
-        let mut state = None;
+    fn of(body: impl FnOnce() -> Vec<Traced>) -> Self {
+        let (Moment(start), mut results) = (Moment::now(), Vec::new());
         let block = block(&[], |_| {
-            state = Some(body());
+            results = body();
             Vec::new()
         });
-        let state = state.expect("the body was called");
-        (Self { block, results: flatten(&state), start }, state)
+        Self { block, results, start }
     }
 
     /// Whether no rank has gone through just these lines before.

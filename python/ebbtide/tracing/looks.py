@@ -1,0 +1,95 @@
+"""What a model looks at in its inputs besides numbers and shapes: units, axes, types and names.
+
+Each question is noted in the program with its answer, and is asked again of a later job's inputs.
+`npz.rs` answers the same questions where there is no Python.
+"""
+
+import hashlib
+import json
+from collections.abc import Callable, Iterable
+from typing import Any
+
+import numpy as np
+
+from ebbtide.errors import InputError
+from ebbtide.files import Dataset
+
+PREFIX = "looked at "
+# By a short name, each question's wording, and how to answer it.
+QUESTIONS: dict[str, tuple[str, Callable[..., Any]]] = {
+    "names": ("the inputs' names", lambda dataset: dataset.names),
+    "flipped_axis": ("the direction of the maps' axes", lambda dataset: dataset.flipped_axis()),
+    "type": ("the type of", lambda dataset, name: dataset[name].dtype.name),
+    "units": ("the units of", lambda dataset, name: getattr(dataset.label(name), "units", None)),
+    "axes": ("the axes of", lambda dataset, name: getattr(dataset.label(name), "order", None)),
+    "label": ("the coordinates of", lambda dataset, name: dataset.label(name)),
+    "along": ("the first coordinate of", lambda dataset, name: dataset.along(name)),
+}
+
+
+class WatchedDataset(Dataset):
+    """A job's inputs, which note what is asked of them while a model is traced."""
+
+    def __init__(self, dataset: Dataset, notes: dict[str, str]) -> None:
+        self._dataset, self._notes = dataset, notes
+        self._floats: list[str] = []
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(self._dataset, name)
+
+    def __getitem__(self, name: str) -> Any:
+        return self._dataset[name]
+
+    def look(self, question: str, *name: str) -> Any:
+        wording, ask = QUESTIONS[question]
+        key, answer = (
+            PREFIX + " `".join([wording, *name]) + "`" * len(name),
+            ask(self._dataset, *name),
+        )
+        is_fixed = question == "type" and name[0] in self._floats
+        if key not in self._notes and not is_fixed:
+            self._notes[key] = _as_text(answer)
+        return answer
+
+    def widen(self, names: Iterable[str]) -> None:
+        self._floats += names
+        self._dataset.widen(self._floats)
+
+    def label(self, name: str) -> Any:
+        return self.look("label", name)
+
+    def along(self, name: str) -> Any:
+        return self.look("along", name)
+
+    def flipped_axis(self) -> Any:
+        return self.look("flipped_axis")
+
+
+def check_looks(notes: dict[str, str], dataset: Dataset) -> None:
+    """Refuses inputs that answer one of a program's questions in another way."""
+    askers = {PREFIX + wording: ask for wording, ask in QUESTIONS.values()}
+    for key, then in notes.items():
+        if not key.startswith(PREFIX):
+            continue
+        wording, *name = key.removesuffix("`").split(" `", 1)
+        if wording not in askers:
+            raise InputError("this program was saved by a later Ebbtide; trace the model again")
+        is_there = {*name} <= {*dataset.names}
+        if (now := _as_text(askers[wording](dataset, *name) if is_there else None)) != then:
+            raise InputError(
+                f"{key.removeprefix(PREFIX)} shaped this program as {then}, and not as {now}; "
+                "trace the model again"
+            )
+
+
+def _as_text(answer: Any) -> str:
+    return json.dumps(answer, default=_summary, sort_keys=True, ensure_ascii=False)
+
+
+def _summary(x: Any) -> Any:
+    """An array stands as its checksum, and a coordinate with its units and calendar."""
+    values = np.asarray(x)
+    stored = repr(values.tolist()).encode() if values.dtype.hasobject else values.tobytes()
+    attributes = getattr(x, "attrs", {})
+    stated = [str(attributes[key]) for key in ("units", "calendar") if key in attributes]
+    return [*stated, hashlib.sha256(stored).hexdigest()[:16]]
