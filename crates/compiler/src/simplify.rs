@@ -13,10 +13,15 @@ pub fn simplify(Sweeps { tables, phases }: &mut Sweeps) {
     for phase in phases {
         for block in Sweeps::blocks_mut(std::slice::from_mut(phase)) {
             let (names, undoable) = Default::default();
-            let mut simplifier =
-                Simplifier { tables, literals: &mut literals, names, undoable, has_changed: false };
+            let mut simplifier = Simplifier {
+                tables,
+                literals: &mut literals,
+                names,
+                undoable,
+                needs_pruning: false,
+            };
             simplifier.block(block);
-            if simplifier.has_changed {
+            if simplifier.needs_pruning {
                 ebbtide_adjoint::prune(block);
             }
         }
@@ -37,20 +42,20 @@ struct Simplifier<'a> {
     names: FxHashMap<Value, Value>,
     /// The operation and the argument behind each value that a later operation might undo.
     undoable: FxHashMap<Value, (Op, Value)>,
-    has_changed: bool,
+    /// Whether a rewrite has dropped a use, so that other instructions may be dead.
+    needs_pruning: bool,
 }
 
 impl Simplifier<'_> {
     fn block(&mut self, block: &mut Block) {
-        for inst in &mut block.insts {
+        block.insts.retain_mut(|inst| {
             self.rename(&mut inst.args);
             inst.op.blocks_mut().for_each(|nested| self.block(nested));
             self.join_transposes(inst);
-            if let Some(same) = self.same_as(inst).filter(|_| !inst.is_range_checked(self.tables)) {
-                self.replace(inst, same);
-            }
+            let stays = self.same_as(inst).is_none_or(|same| self.replace(inst, same));
             self.learn(inst);
-        }
+            stays
+        });
         self.rename(&mut block.results);
     }
 
@@ -85,17 +90,19 @@ impl Simplifier<'_> {
         }
     }
 
-    fn replace(&mut self, inst: &mut Inst, same: Value) {
+    /// Returns whether the instruction must stay, if only to broadcast.
+    fn replace(&mut self, inst: &mut Inst, same: Value) -> bool {
         let (from, to) = (&self.tables[same], &self.tables[inst.outs[0]]);
-        if from.dtype != to.dtype {
-            return;
+        if from.dtype != to.dtype || inst.is_range_checked(self.tables) {
+            return true;
         }
-        if from.shape == to.shape {
+        self.needs_pruning |= inst.args != [same];
+        if from == to {
             self.names.insert(inst.outs[0], same);
         } else {
             (inst.op, inst.args) = (Op::Broadcast, vec![same]);
         }
-        self.has_changed = true;
+        from != to
     }
 
     fn join_transposes(&mut self, inst: &mut Inst) {
@@ -103,7 +110,7 @@ impl Simplifier<'_> {
             && let Some((Op::Transpose { order: inner }, x)) = self.undoable.get(&inst.args[0])
         {
             (*order, inst.args[0]) = (order.iter().map(|&axis| inner[axis]).collect(), *x);
-            self.has_changed = true;
+            self.needs_pruning = true;
         }
     }
 

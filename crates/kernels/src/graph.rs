@@ -79,6 +79,7 @@ pub enum Pointwise {
 }
 
 impl Pointwise {
+    #[inline(always)]
     pub fn traits(self) -> Traits {
         let own = |cost, name| Traits {
             cost,

@@ -2,7 +2,7 @@
 
 use crate::Hoisted;
 use crate::graph::Shared;
-use ebbtide_ir::{Block, Channel, Context, NOBODY, Op};
+use ebbtide_ir::{Block, Channel, Context, NOBODY, Op, array_ops, result_ops};
 use rayon::prelude::*;
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -87,7 +87,10 @@ impl Counter<'_> {
                     self.phase += 1;
                     continue;
                 }
-                _ => continue,
+                Op::Choose { .. } | Op::Probe { .. } | Op::Custom { .. } | Op::Fused(_) => continue,
+                Op::StartSum { .. } | Op::FinishSum { .. } | Op::ReverseSums { .. } => continue,
+                Op::SendAdjoint | Op::ReceiveAdjoint => continue,
+                array_ops!() | Op::Step | Op::Read { .. } | result_ops!() => continue,
             };
             *self.surplus.entry((*channel, self.phase)).or_default() += count;
         }

@@ -14,7 +14,7 @@ type Loop = fn(Rows);
 type Rule = fn(&mut dyn ChainRule, [Value; 2], Scaled) -> [Scaled; 2];
 
 impl Binary {
-    #[inline]
+    #[inline(always)]
     pub fn definition(self) -> Definition<Loop, Rule> {
         match self {
             Add => Definition {

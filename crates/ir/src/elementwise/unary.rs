@@ -12,7 +12,7 @@ type Loop = fn(&mut [f64], &[f64]);
 type Rule = fn(&mut dyn ChainRule, [Value; 2], Scaled) -> Scaled;
 
 impl Unary {
-    #[inline]
+    #[inline(always)]
     pub fn definition(self) -> Definition<Loop, Rule> {
         use Unary::*;
         match self {
