@@ -3,13 +3,17 @@
 use crate::{ChunkId, Disk, Error, Group, Hash, Result, Sealed, blocking};
 use ebbtide_persist::{Verdict, is_full};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
+use tokio::time::Instant;
 
 /// Left free, so that a full store does not stop the node's other, small writes.
 const RESERVE_BYTES: u64 = 16 << 20;
+/// A chunk that cannot be read is waited for this long, and then counts as missing.
+const UNREADABLE_PATIENCE: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Request {
@@ -36,6 +40,8 @@ pub struct Shelf {
     place: String,
     /// Chunks that were found damaged, for repair to fetch again.
     damaged: Mutex<BTreeSet<ChunkId>>,
+    /// Since when each has failed to be read. Others are not told that the shelf has these.
+    unreadable: Mutex<BTreeMap<ChunkId, Instant>>,
     pub tally: Tally,
 }
 
@@ -49,7 +55,8 @@ pub struct Tally {
 
 impl Shelf {
     pub fn new(disk: Arc<dyn Disk>, place: String) -> Self {
-        Self { disk, place, damaged: Mutex::default(), tally: Tally::default() }
+        let (damaged, unreadable, tally) = Default::default();
+        Self { disk, place, damaged, unreadable, tally }
     }
 
     /// What another node sends may have been damaged on its way.
@@ -68,7 +75,10 @@ impl Shelf {
             Request::Check(id) => self.get(id)?.map(|_| Reply::Whole),
             Request::List(groups) => {
                 let chunks = groups.into_iter().map(|group| self.chunks(group));
-                Some(Reply::Listing(chunks.collect::<Result<Vec<_>>>()?.concat()))
+                let mut chunks = chunks.collect::<Result<Vec<_>>>()?.concat();
+                let unreadable = self.unreadable.lock().unwrap();
+                chunks.retain(|id| !unreadable.contains_key(id));
+                Some(Reply::Listing(chunks))
             }
             Request::Find(name) => {
                 let ids = self.groups()?.into_iter().map(|group| ChunkId::label(group, name));
@@ -84,7 +94,9 @@ impl Shelf {
                 return Err(ErrorKind::StorageFull.into());
             }
             self.tally.written_bytes.fetch_add(sealed.payload.len() as u64, Relaxed);
-            disk.write(&id.path(), &sealed.stored())
+            disk.write(&id.path(), &sealed.stored())?;
+            self.unreadable.lock().unwrap().remove(&id);
+            Ok(())
         })
     }
 
@@ -94,11 +106,20 @@ impl Shelf {
         self.with_disk(|disk| {
             let file = match ebbtide_persist::read(|| disk.read(&id.path())) {
                 Err(error) if Verdict::of(&error) == Verdict::Damaged => {
-                    self.found_damaged(id, &error);
-                    None
+                    let mut unreadable = self.unreadable.lock().unwrap();
+                    let since = unreadable.entry(id).or_insert_with(|| {
+                        self.found_damaged(id, &error);
+                        Instant::now()
+                    });
+                    return if since.elapsed() < UNREADABLE_PATIENCE {
+                        Err(error)
+                    } else {
+                        Ok(None)
+                    };
                 }
                 read => read?,
             };
+            self.unreadable.lock().unwrap().remove(&id);
             let Some(file) = file else { return Ok(None) };
             self.tally.read_bytes.fetch_add(file.len() as u64, Relaxed);
             let whole = Sealed::from_stored(file).filter(|sealed| id.verify(sealed).is_some());
@@ -128,6 +149,7 @@ impl Shelf {
 
     pub(crate) fn remove(&self, group: Group) -> Result<()> {
         self.damaged.lock().unwrap().retain(|id| id.group != group);
+        self.unreadable.lock().unwrap().retain(|id, _| id.group != group);
         self.with_disk(|disk| disk.remove(&group.folder()))
     }
 

@@ -120,7 +120,8 @@ impl Upkeep {
         {
             self.repair.count_again(group);
             for id in self.shelf.chunks(group)? {
-                self.shelf.get(id)?;
+                // Damage is noted for repair, and one bad chunk must not hide the next.
+                _ = self.shelf.get(id);
             }
         }
         Ok(())

@@ -6,7 +6,7 @@ use crate::error::At;
 use crate::{Error, Result, limits};
 use rustix::process::{Pid, Signal, kill_process};
 use serde::Serialize;
-use std::io::{BufRead, BufReader, Write};
+use std::io::{BufRead, BufReader, ErrorKind, Write};
 use std::net::{Ipv4Addr, TcpListener};
 use std::os::fd::OwnedFd;
 use std::os::unix::process::CommandExt;
@@ -148,6 +148,9 @@ impl Place {
                 let listener = persistently(|| TcpListener::bind(&address));
                 let listener = listener.at(format_args!("cannot listen on {address}"))?;
                 (address, Some(listener))
+            }
+            Err(error) if error.kind() != ErrorKind::NotFound => {
+                return Err(error).at(note.display());
             }
             Err(_) => {
                 let port = || (PORTS.start + random() % (PORTS.end - PORTS.start)) as u16;

@@ -9,12 +9,14 @@ use ebbtide_cluster::{Bearer, Change, JobId, Log, Node, Stage, Status};
 use std::sync::Arc;
 use std::time::Duration;
 
-pub const SCENES: [(&str, fn()); 7] = [
+pub const SCENES: [(&str, fn()); 9] = [
     ("locked", || a_lone_log_is_waited_for(LogTrouble::Locked, 40_000)),
     ("hiccup", || a_lone_log_is_waited_for(LogTrouble::SyncsFail, 40_000)),
     ("outage", || a_lone_log_is_waited_for(LogTrouble::ReadsFail, 15_000)),
     ("revoked", a_lost_log_lets_no_revoked_user_in),
     ("sector", chunks_that_cannot_be_read_are_replaced),
+    ("lone sector", a_lone_result_that_cannot_be_read_is_computed_again),
+    ("blink", a_short_run_of_failed_reads_costs_no_checkpoint),
     ("full", a_full_disk_during_a_resume_costs_no_checkpoint),
     ("errors", the_promises_hold_while_disks_give_errors),
 ];
@@ -96,6 +98,26 @@ fn chunks_that_cannot_be_read_are_replaced() {
         assert!(spoilt.iter().all(|path| !disk.state().unreadable.contains(path)));
     }
     storm.complete("the result", async move { user.result("user", job, &checksum).await });
+}
+
+fn a_lone_result_that_cannot_be_read_is_computed_again() {
+    let (mut storm, user) = Storm::new(1, 1, None);
+    storm.pass(Duration::from_secs(10));
+    let work = Arc::new(work(Plan::Wait, STEPS).reusable());
+    saved(&mut storm, &user, work.clone());
+    spoil(&user.disks[0], |path| path.contains(RESULT_FOLDER_END));
+    let (job, checksum) = (saved(&mut storm, &user, work.clone()), work.expected.clone().unwrap());
+    storm.complete("the result", async move { user.result("user", job, &checksum).await });
+}
+
+fn a_short_run_of_failed_reads_costs_no_checkpoint() {
+    let (mut storm, user) = Storm::new(1, 1, None);
+    let before = checkpointed(&mut storm, &user, work(Plan::Wait, 100 * STEPS), 1);
+    storm.begin(Fault::KillWorker);
+    spoil(&user.disks[0], |path| path.contains('/'));
+    storm.pass(chance::millis(2000..9000));
+    user.disks[0].state().unreadable.clear();
+    assert_goes_on(&mut storm, &user, before);
 }
 
 fn a_full_disk_during_a_resume_costs_no_checkpoint() {
