@@ -38,7 +38,9 @@ The reader looked for a zone and a unit in a few places, and ignored the rest. I
 An agency's file is known by its layout and read by that agency's rules, with no search of its prose:
 the USGS writes `retrieved: ... EDT` above times that may be in another zone. Any other table has all its
 words searched, and a statement that cannot be obeyed refuses it. The search is still a list of English
-phrases, so it cannot be complete. Letting an option choose between two statements was considered
+phrases, so it cannot be complete: a second round of about 65 invented statements found some 20 more that
+were ignored. Unread columns are now judged by their cells and not only by their headings, and a
+negative number in a note that is also among the values is suspect in any language. Letting an option choose between two statements was considered
 and dropped, since two joined files with different zones would then pass.
 
 Numeric flags are never guessed: 0 is good at NOAA, 1 is good in QARTOD, and GESLA has one of each
@@ -47,3 +49,6 @@ sense. Even a column that is all 1 needs `good`.
 The layouts were checked against public files and readers of each format, and NOAA's flags against its
 own description. The meanings of the Water Survey of Canada's grades, and the USGS parameter codes other
 than 00065 and 63160, are from memory. A code that is not listed is refused.
+
+Eight small tables, seven in agencies' layouts, were saved again in 383 ways. Two were misread, both
+through full-width brackets in a heading, and are now read rightly. An agency's file whose columns have been reordered is refused.

@@ -15,7 +15,7 @@ def read(tmp_path):
     def read(*contents, **options):
         paths = [tmp_path / f"part{i}.csv" for i in range(len(contents))]
         for path, content in zip(paths, contents, strict=True):
-            path.write_text(content)
+            path.write_text(content, encoding="utf-8")
         return eb.read_gauges(paths, **options)
 
     return read
@@ -42,6 +42,10 @@ def flagged(heading, *flags):
         ("# Time zone: PST (UTC-8)\n" + PLAIN, {}, "20:00"),
         (PLAIN + "All times in UTC+1\n", {}, "11:00"),
         ("# Retrieved 2021-07-01 09:15:02 EDT\n# WEST PIER\n" + PLAIN, {}, "12:00"),
+        ("# Exported 2021-07-01 (UTC)\n" + PLAIN, WEST_COAST, "19:00"),
+        ("# From 2021-06-01T12:00+02:00\n" + PLAIN, {}, "10:00"),
+        ("# Times are 10 hours ahead of UTC\n" + PLAIN, {"zone": "+10:00"}, "02:00"),
+        ("time (UTC\u22125),level\n" + ROWS, {}, "17:00"),
         ("Time UTC+1,level\n" + ROWS, {}, "11:00"),
         ("Zeit (UTC+1),level\n" + ROWS, {"columns": {"Zeit": "time"}}, "11:00"),
         ("Zeit UTC+1,Pegel\n" + ROWS, {"columns": ["time", "eta"]}, "11:00"),
@@ -65,6 +69,8 @@ def test_a_stated_zone_is_obeyed(read, content, options, first):
         ("Units,ft above MLLW\n" + PLAIN, {}, [0.3048, 0.6096]),
         ("# The sensor is 30 cm below the level of the quay\n" + PLAIN, {}, [1, 2]),
         ("# Dates are yyyy-mm-dd hh:mm, as in the data\n" + PLAIN, {}, [1, 2]),
+        ("Water levels in Ft. Myers, at km 3\n" + PLAIN, {}, [1, 2]),
+        ("# NULL VALUE -5\n" + PLAIN.replace(",2", ",-5"), {}, [1]),
         ("time,Level in mm\n" + ROWS, {}, [0.001, 0.002]),
         ("time,Pegel_cm\n" + ROWS, {"columns": {"Pegel_cm": "eta"}}, [0.01, 0.02]),
         ("time,Pegel [cm]\n" + ROWS, {"columns": ["time", "eta"]}, [0.01, 0.02]),
@@ -93,6 +99,11 @@ def test_stated_units_nulls_and_flags_are_obeyed(read, content, options, levels)
         ("Pier, times in PST\n" + PLAIN, {}, "`PST` is unknown"),
         ("# Times are in Pacific time\n" + PLAIN, {}, "is unknown"),
         ("# Time zone: 10\n" + PLAIN, {}, "`10` is unknown"),
+        ("# TIME ZONE HOURS 10\n" + PLAIN, {"zone": "UTC"}, "`zone` cannot make"),
+        ("# Times are 10 hours ahead of UTC\n" + PLAIN, {}, "is unknown"),
+        ("# Start: 2021-06-01 12:00 PDT\n" + PLAIN, {}, "`PDT` is unknown"),
+        ("Pacific Standard Time\n" + PLAIN, {"zone": "UTC"}, "`zone` cannot make"),
+        ("Sensor height (cm): 30\n" + PLAIN, {}, "speaks of `cm`"),
         ("# Time zone: PST\n" + PLAIN, {"zone": "UTC"}, "`zone` cannot make"),
         ("# Time zone: PST\n" + PLAIN, WEST_COAST, "in PST, but America/Los_Angeles was not"),
         ("time (LST/LDT),level\n" + ROWS, {"zone": "-08:00"}, "`zone` cannot make"),
@@ -109,6 +120,18 @@ def test_stated_units_nulls_and_flags_are_obeyed(read, content, options, levels)
         (flagged("unit", "cm", "cm"), {"units": "m"}, "`cm`.* is not the unit `m`"),
         ("time,salinity (mg/L)\n" + ROWS, {}, "must be in psu"),
         ("# Missing values: 2\n" + PLAIN, {}, "give `missing`"),
+        ("# manquant : -1\n" + PLAIN.replace(",2", ",-1"), {}, "give `missing`"),
+        ("# Bad data are set to 2.0\n" + PLAIN, {}, "give `missing`"),
+        ("# Heights in 0.01 m\n" + PLAIN, {}, "no unit of length"),
+        ("# scale_factor = 0.01\n" + PLAIN, {}, "apply that"),
+        (flagged("Versatz", "+02:00"), {}, "name it `zone`"),
+        (flagged("Einheit", "cm"), {}, "name it `units`"),
+        (flagged("code", "ok", "bad"), {}, "name it `flag`"),
+        (flagged("half", "PM"), {}, "apply it"),
+        (flagged("zone", 10), {}, "no clear zone"),
+        (flagged("sigma (%)", 10), {}, "must be in m"),
+        (flagged("QualityCode", 4), {}, "nothing explains"),
+        (flagged("level_cd", "e"), {}, "nothing explains"),
         (flagged("QC", 1, 4), {}, "line 2.* nothing explains `1`, `4`"),
         (flagged("level_flag", "", "X"), {}, "line 3.* give `good`"),
         (flagged("remarks", "", "sensor faulty after storm"), {}, "may mark a bad reading"),

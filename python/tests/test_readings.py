@@ -155,3 +155,12 @@ def test_positions_in_another_unit_than_the_map_are_refused(headings):
     table = pd.DataFrame(dict.fromkeys(headings, 0.2) | {"time (s)": [1], "eta": 0.0})
     with pytest.raises(eb.InputError, match="has coordinates in m"):
         eb.with_gauges(sea, table)
+
+
+def test_a_map_whose_y_and_x_are_not_its_axes(forward):
+    j, i = np.indices((3, 4))
+    maps = {"mask": j >= 0, "level": 4.0 * j + i, "y": 0.5 * j + 0.1 * i, "x": 0.5 * i}
+    sea = xr.Dataset({name: (("j", "i"), z) for name, z in maps.items()})
+    inputs = eb.with_gauges(sea, pd.DataFrame({"y": 1.2, "x": 1, "time (s)": [10], "eta": 0.0}))
+    model = scored(lambda error, level: error("eta", level))
+    assert forward(model, inputs, interpret=True).misfit == 10

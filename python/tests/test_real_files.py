@@ -239,9 +239,10 @@ def test_the_command_adds_a_table(run, expected, tmp_path, source, target):
         sea = SEA.isel(lat=BACKWARDS)
         sea.to_netcdf(inputs) if source == "nc" else sea.to_zarr(inputs, consolidated=False)
     local = TABLE.time.dt.tz_convert("Europe/Oslo").dt.strftime("%d.%m.%Y %H:%M")
-    table = TABLE.assign(time=local).rename(columns={"eta": "Pegel"})
+    table = TABLE.assign(time=local, qc=1).rename(columns={"eta": "Pegel"})
     table.to_csv(tmp_path / "a.csv", sep=";", decimal=",", index=False, encoding="utf-16")
     options = ["--start", "2024-03-31T01:55", "--zone", "Europe/Oslo", "--columns", "Pegel=eta"]
+    options += ["--good", "1,2"]
     line = [find_command(), "gauges", inputs, tmp_path / "a.csv", *options, "--out", out]
     summary = subprocess.check_output(line, text=True)
     assert [line[0] for line in summary.splitlines()[1:]] == list("ABCDE")

@@ -14,15 +14,15 @@ from ebbtide.files.units import SECONDS
 from ebbtide.gauges.formats import by_headings, named_format
 from ebbtide.gauges.headings import COMPANIONS, TIME_ROLES, Heading, listed, renamed, slug
 from ebbtide.gauges.layout import Block, any_layout, block
-from ebbtide.gauges.sheet import decimal_mark, numbers, read_sheet, refuse
-from ebbtide.gauges.statements import Statements, lengths_in, orders_in, zones_in
+from ebbtide.gauges.sheet import decimal_mark, is_gap, numbers, read_sheet, refuse
+from ebbtide.gauges.statements import Statements, lengths_in, orders_in, seeming_role, zones_in
 from ebbtide.gauges.table import PLACES, Table, TableOptions
 from ebbtide.gauges.times import are_dates, durations, own_zones, parse_times
 from ebbtide.gauges.zones import is_utc, one_zone
 
 Column: TypeAlias = "tuple[Heading, pd.Series]"
 DATUMS = r"(?<![A-Z])(M[LH]{1,2}W|MSL|MTL|NAVD|NGVD|STND|NAP|A?CD|ODN|LAT)(?![A-Z])"
-PATTERN = re.compile(r"\b(?:[ymdhs]{2,}|iso ?8601)\b[-/.:, ]*", re.IGNORECASE)
+PATTERN = re.compile(r"\b(?:[ymdhs]{2,}|iso ?8601|ddthh)(?:\b|(?=z))[-/.:, ]*", re.IGNORECASE)
 
 
 def columns_of(
@@ -94,6 +94,20 @@ class Columns:
     def unit(self, role: str) -> str:
         return self.known[role][0].unit
 
+    def check_unread(self, read: list[Heading]) -> None:
+        """Whatever its heading, a column that is not read must not seem to say what others mean."""
+        for heading, cells in self.unknown:
+            if heading in read:
+                continue
+            some = [str(cell).strip() for cell in cells[~is_gap(cells)].unique()[:100]]
+            role = seeming_role(heading.text, some)
+            if role and role not in self:
+                raise InputError(
+                    f"the column `{heading.text}` seems to say what the readings mean: "
+                    + (f"name it `{role}` with `columns`" if role != "other" else "apply it")
+                    + ", or name it `ignore`"
+                )
+
     def subject_of(self, companion: Heading) -> Heading | None:
         """The column that a flag or a standard error names. Of several with one heading, each is
         about the column that it follows."""
@@ -164,7 +178,7 @@ class Columns:
     ) -> tuple[pd.DataFrame, bool | None]:
         """The `time` of some rows, with `mean_over` if they are means; and whether they are stated
         to be in a zone other than UTC, if any is stated."""
-        headings = [self.known[role][0] for role in self.known if role in TIME_ROLES]
+        headings = [heading for heading in self.headings if heading.role in TIME_ROLES]
         units = [self.unit(role) for role in ("time", "date") if role in self]
         unit = next(filter(_count_of, units), "")
         zones = [zone for h in headings for zone in zones_in(h.text.partition(" since ")[0])]
@@ -229,7 +243,10 @@ class Columns:
         elif "hour" in self:
             pieces.append(joined([key for key in ("hour", "minute", "second") if key in self], ":"))
         if "zone" in self:
-            pieces.append(self["zone"][rows].fillna(""))
+            zones = self["zone"][rows].astype(object).fillna("").astype(str)
+            if (is_bare := zones.str.match(r"[1-9]|0.")).any():
+                refuse(zones, is_bare, "is no clear zone: write its offset as `+01:00`")
+            pieces.append(zones.replace("0", "Z"))
         return reduce(lambda a, b: (a.astype(str) + " " + b.astype(str)).rename(a.name), pieces)
 
 

@@ -67,6 +67,29 @@ def true_coordinates(dataset: Dataset, name: str) -> list[str]:
     return [names[0] for names in found]
 
 
+def own_coordinates(dataset: Dataset, name: str) -> list[str]:
+    """The names of a map's y and x. They need not be those of its axes, nor be among the inputs."""
+    label = dataset.label(name)
+    if label is None:
+        return ["y", "x"]
+    found = []
+    for role, axis, way in zip("yx", label.order, ["northing", "easting"], strict=True):
+        fitting = [
+            other
+            for order in (label.order, (axis,))
+            for other, theirs in dataset.labels().items()
+            if theirs.order == order
+            and (order != (axis,) or axis not in dataset.names)
+            and (
+                other.lower() in (role, f"{role}_rho", way)
+                or dataset.variables[other].attrs.get("standard_name")
+                == f"projection_{role}_coordinate"
+            )
+        ]
+        found.append(next(iter(fitting), axis))
+    return found
+
+
 def holes(lat: NDArray[Any], lon: NDArray[Any], wet: NDArray[Any]) -> NDArray[Any]:
     """The cells whose coordinates are a fill value. Models that skip their blocks of land leave
     NaN there, or a huge number, or one such as 0 or -1 that looks like a position."""

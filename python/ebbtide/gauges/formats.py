@@ -68,11 +68,12 @@ def _noaa(table: Block) -> Block:
 
     headings, rows = list(map(known, table.headings)), table.rows
     names = [heading.name for heading in headings]
-    if {"o_or_i", "quality"} <= {*names}:
+    if "o_or_i" in names:
         either, rows = names.index("o_or_i"), rows.copy()
-        is_verified = rows[names.index("quality")].astype(str).str.strip() == "v"
-        rows[either] = rows[either].astype(str).where(is_verified, "0")
-        headings[either] = _flag(headings[either], "0", "1")
+        headings[either] = _flag(headings[either], "0", "1" if "quality" in names else "")
+        if "quality" in names:
+            is_verified = rows[names.index("quality")].astype(str).str.strip() == "v"
+            rows[either] = rows[either].astype(str).where(is_verified, "0")
     return replace(table, rows=rows, headings=headings, needs_unit=True)
 
 
@@ -100,7 +101,10 @@ def _water_survey(table: Block, level: int) -> Block:
 def _usgs(sheet: Sheet) -> Iterator[Block]:
     """An RDB file has a table for each site, with a row of field widths under its headings."""
     cells = sheet.cells
-    starts = [*(cells.iloc[:, 0] == "agency_cd").to_numpy().nonzero()[0], len(cells)]
+    starts = [
+        *cells.iloc[:, 0].str.fullmatch("agency.cd", case=False).to_numpy().nonzero()[0],
+        len(cells),
+    ]
     tables = []
     for start, end in pairwise(starts):
         rows = cells.iloc[start + 1 : end]
@@ -138,7 +142,8 @@ def _usgs_series(old: Heading, notes: list[str]) -> Heading:
 def _gesla(sheet: Sheet) -> Iterator[Block]:
     keys = "SITE NAME|LATITUDE|LONGITUDE|DATUM INFORMATION|TIME ZONE HOURS|NULL VALUE|COLUMN 3"
     found = [(m[1], m[2]) for note in sheet.notes if (m := re.fullmatch(rf"({keys})\s+(.+)", note))]
-    if not {"TIME ZONE HOURS", "NULL VALUE"} & dict(found).keys():
+    is_gesla = "TIME ZONE HOURS" in dict(found) or {"SITE NAME", "NULL VALUE"} <= dict(found).keys()
+    if not is_gesla or not re.fullmatch(r"\d{4}/\d\d/\d\d", sheet.cells.iloc[0, 0]):
         return
     stated = Statements()
     roles = {"SITE NAME": "station", "LATITUDE": "lat", "LONGITUDE": "lon"}

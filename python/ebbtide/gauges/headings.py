@@ -1,6 +1,7 @@
 """What a table's columns hold, from their headings."""
 
 import re
+import unicodedata
 from collections.abc import Callable, Mapping, Sequence
 from typing import Any, NamedTuple
 
@@ -26,7 +27,7 @@ ROLES = [
     ("second", r"second|sec|ss"),
     ("zone", r"(time_?)?zone|tz(_cd)?|(utc|gmt|tz)_?offset"),
     ("mean_over", r"mean_over"),
-    ("units", r"units?|uom|unit_of_measure(ment)?"),
+    ("units", r"(level_|eta_)?units?|uom|unit_of_measure(ment)?"),
     ("datum", r"(vertical_)?datum"),
     ("eta", r"eta|zeta|ssh|wl|(water_?|sea_?|tide_)?level|(sea_surface|water|tide)_height"),
     ("salt", r"salt|sal|salinity"),
@@ -36,8 +37,8 @@ TIME_ROLES = {"time", "date", "year", "month", "day", "hour", "minute", "second"
 # Columns about another column. The rest of their heading may say which.
 COMPANIONS = {
     "sigma": r"sigma|(standard|std)_?err(or)?|uncertainty",
-    "flag": r"q[acf]|qa_?qc|qartod|[a-z]*flags?|qual(ity|ifiers?)?|status|grade"
-    r"|(is_)?(valid|good|bad)|use|usable|suspect|rejected|flagged",
+    "flag": r"q[acf]|^q$|cd$|qa_?qc|qartod|[a-z]*flags?|qual(ity|ifiers?)?|status"
+    r"|grade|(is_)?(valid|good|bad)|use|usable|suspect|rejected|flagged",
     "remark": r"remarks?|comments?|notes?",
 }
 SUFFIXES = {*LENGTHS, "s", "seconds", "hours", "days", "utc", "gmt", "local", "psu", "deg"}
@@ -58,7 +59,7 @@ class Heading(NamedTuple):
 
     @staticmethod
     def of(given: Any) -> "Heading":
-        text = str(given)
+        text = unicodedata.normalize("NFKC", str(given)).replace("\u2212", "-")
         name, *rest = re.split(r"[(\[]|, | in (?=\w)", text, maxsplit=1)
         name, unit = slug(name), "".join(rest).strip(")] ")
         unit = unit if unit.strip("-") else ""
@@ -72,7 +73,7 @@ class Heading(NamedTuple):
                     return Heading(text, spelling, its_unit, role, precedence)
         spelling, its_unit = spellings[1] if suffix in SUFFIXES else spellings[0]
         for role, pattern in COMPANIONS.items():
-            if match := re.search(rf"(^|_)({pattern})(_|$)", spelling):
+            if match := re.search(rf"(^|_)({pattern})(\d|code|level)?(_|$)", spelling):
                 subject = spelling[: match.start()] or spelling[match.end() :]
                 subject = re.sub(r"^(obs\w*|measurement|reading|value|data)$", "", subject)
                 return Heading(text, name, its_unit, role, subject=subject)

@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 from ebbtide.errors import InputError
 from ebbtide.files import Dataset
 from ebbtide.files.units import METRES
-from ebbtide.gauges.coordinates import holes, true_coordinates
+from ebbtide.gauges.coordinates import holes, own_coordinates, true_coordinates
 
 EARTH_RADIUS = 6371e3
 MOST_NAMED = 20
@@ -32,9 +32,7 @@ class Chart:
         self.mask, self.wet, self.geographic = mask, dataset[mask] > 0, geographic
         if self.wet.ndim != 2:
             raise InputError(f"`{mask}` has shape {self.wet.shape}, but must have the axes (y, x)")
-        label = dataset.label(mask)
-        own = label.order if label else ("y", "x")
-        names = true_coordinates(dataset, mask) if geographic else own
+        names = (true_coordinates if geographic else own_coordinates)(dataset, mask)
         #: The inputs that hold the positions. Without them, positions are rows and columns.
         self.names = [name for name in names if name in dataset.names]
         labels = filter(None, map(dataset.label, self.names))

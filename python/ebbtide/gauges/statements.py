@@ -6,13 +6,15 @@ from dataclasses import dataclass, field
 
 from ebbtide.errors import InputError
 from ebbtide.files.units import METRES
-from ebbtide.gauges.zones import CLOCK, STANDARD, abbreviations, clear_zone
+from ebbtide.gauges.zones import CLOCK, STANDARD, abbreviations, clear_zone, is_utc
 
 LENGTHS = METRES | {"dm": 0.1, "inch": 0.0254, "inches": 0.0254}
 LENGTHS |= dict.fromkeys(["decimetre", "decimetres", "decimeter", "decimeters"], 0.1)
+ANY_LENGTH = f"({'|'.join(LENGTHS)})"
 # After a number it is a measurement, as in `3 m below`, and before a slash part of another unit.
-LENGTH = rf"(?<![\w/:.-])(?<!\d )({'|'.join(LENGTHS)})(?![\w/:²³^-]| per | s-1|\.\w)"
+LENGTH = rf"(?<![\w/:.-])(?<!\d ){ANY_LENGTH}(?![\w/:²³^-]| per | s-1|\.\w)"
 ABOUT_LEVELS = r"level|height|stage|tide|elevation|\b(eta|ssh|data|values|readings|units?)\b"
+ABOUT_OTHERS = r"[:=]\s*-?\d|accura|resolution|precision|sensor|offset|bench|rain|wave|error"
 NUMBER = r"(?<![\w.])[-+]?\d+(?:\.\d+)?(?:e[-+]?\d+)?"
 NULL = r"(?:missing|null|no ?data|fill|\bnan\b|\bgaps?\b|invalid|absent|dummy|fehl\w+)"
 LINKS = (
@@ -33,8 +35,17 @@ KEYS = {
     "lon": r"lon(gitude)?",
     "datum": r"(vertical )?datum( information)?",
 }
-# A zone just after a time of day is that stamp's own, as in `Retrieved at 12:00 EDT`.
-STAMP = r"(?<![-+\d:])\d\d?:\d\d(?::[\d.]+)?\s*(?:[AP]M)?\s*(?:[A-Z]{1,5}\b)?\s*(?:[-+]\d[\d:]*)?"
+# The zone in `Retrieved at 12:00 EDT` is that stamp's own, and says nothing of the readings.
+MADE = r"creat|retriev|export|generat|download|print|updat|access|modif|issued"
+STAMP = (
+    r"(?:\d{4}-\d\d-\d\d(?![T ]\d)|(?<![-+\d:])\d\d?:\d\d(?::[\d.]+)?)\s*(?:[AP]M)?\s*"
+    r"\(?(?:[A-Z]{1,5}\b)?\s*(?:[-+]\d[\d:]*)?"
+)
+REGION = "(?:pacific|mountain|central|eastern|atlantic)"
+SPELT_OUT = (
+    rf"(?<!australian )\b(?:{REGION} (?:standard|daylight)"
+    r"|(?:central|eastern|western) european(?: summer)?|british summer|greenwich mean) time"
+)
 ENGLISH = {"WEST", "WET", "CAT", "EAT", "WIT", "MET", "SST", "IST"}
 
 
@@ -75,29 +86,57 @@ class Statements:
         elif key in ("station", "datum"):
             self.state(key, value)
 
-        zones = zones_in(line)
-        if key == "zone":
-            zones = [value] if clear_zone(value) else zones or ["UTC" if value == "0" else value]
-        elif not zones and re.search(r"time[ _]?zone|\btimes\b.*\bin\b.*\btime\b", line, re.I):
-            zones = [line]
-        self.zones += zones
+        if key != "station":
+            self._read_zones(line, value if key == "zone" else "")
+            self._read_units(line, value if key == "unit" else "")
         self.orders += orders_in(line)
-
-        units = lengths_in(line)
-        if key == "unit":
-            self.units += units or [value]
-        elif re.search(ABOUT_LEVELS, line, re.IGNORECASE):
-            self.units += units
-        else:
-            self.other_units += units
         self.read_nulls(line)
-        meanings = rf"(?<![\w.])(\d|[A-Za-z])\s*(?:[=:(-]\s*)+(?:probably )?(?:({GOOD})|{BAD})\b"
+        link = r"[\s=:(-]+" if re.search("(?i)flag|qc|quality", line) else r"\s*[=:(-][\s=:(-]*"
+        meanings = rf"(?<![\w.])(\d|(?-i:[A-Z])){link}(?:probably )?(?:({GOOD})|{BAD})\b"
         for match in re.finditer(meanings, line, re.IGNORECASE):
             self.legend[match[1]] = self.legend.get(match[1], True) and bool(match[2])
 
+    def _read_zones(self, line: str, value: str) -> None:
+        """`value` is what follows a key such as `Time zone`."""
+        if re.search(MADE, line, re.IGNORECASE):
+            line = re.sub(STAMP, " ", line)
+        zones = zones_in(value or line)
+        if value and (clear_zone(value) or value == "0"):
+            zones = ["UTC" if value == "0" else value]
+        elif zones and re.search(
+            r"(?i)ahead|behind|\b(not|plus|minus|add|subtract)\b|offset", line
+        ):
+            # `10 hours ahead of UTC` names a zone that the times are not in.
+            zones = [line] if any(map(is_utc, zones)) else zones
+        elif not zones and (
+            value or re.search(r"(?i)time[ _]?zone|times\b.*\bin\b.*\btime\b", line)
+        ):
+            zones = [value or line]
+        self.zones += zones
+
+    def _read_units(self, line: str, value: str) -> None:
+        units = [unit for unit in lengths_in(line) if LENGTHS[unit] < 1000]
+        text = line.lower().replace("_", " ")
+        if re.search(r"(scale factor|multiplier)\W*(?!1(\.0*)?$)\d|add offset\W*[\d.]*[1-9]", text):
+            raise InputError(f"it says `{line}`: apply that to its values, and take the line out")
+        if re.search(
+            rf"(tenths|hundredths|thousandths) of|\b(in|of) (0\.0*1|1/10+) {ANY_LENGTH}\b", text
+        ):
+            self.units.append(line)
+            return
+        if value:
+            self.units += units or [value]
+            return
+        is_of_levels = re.search(ABOUT_LEVELS, text) and not re.search(ABOUT_OTHERS, text)
+        for unit in units:
+            is_plain = re.search(rf"(\b(in|are|is|units?) |[(\[,:=]\s*){unit}\b", text)
+            (self.units if is_of_levels and is_plain else self.other_units).append(unit)
+
     def read_nulls(self, line: str) -> None:
         text = line.lower().replace("_", " ")
-        if not re.search(NULL, text):
+        # In any language, a negative number that is also among the values is suspect.
+        is_named = re.search(rf"{NULL}|\b(na|{BAD})\b", text)
+        if not is_named and re.search(r"min|low|range|lat|lon|position|zone|utc|gmt", text):
             return
         text = re.sub(r"(?<=\d),(?=\d)", ".", text)
         links = rf"(?:[\s:=,;'\"]|(?:{LINKS}|as)s?(?![a-z]))*"
@@ -108,15 +147,29 @@ class Statements:
         clear = re.findall(NUMBER, " ".join(after + before))
         for number in re.findall(NUMBER, text):
             # A small whole number may be a count of the gaps, or a flag.
-            if number in clear and not (number.isdigit() and int(number) < 99):
+            is_odd = not number.isdigit() or int(number) >= 99
+            if number in clear and is_odd:
                 self.nulls.append(float(number))
-            elif number in clear or not number.isdigit() or int(number) >= 99:
+            elif number in clear or (is_odd if is_named else number.startswith("-")):
                 self.maybe_nulls[float(number)] = line
+
+
+def seeming_role(heading: str, cells: list[str]) -> str | None:
+    """What a column's distinct cells seem to state: a `zone`, `units`, a `flag`, or `other`."""
+    if any(re.fullmatch(BAD, cell, re.IGNORECASE) for cell in cells):
+        return "flag"
+    if cells and all(cell.lower() in LENGTHS for cell in cells) and cells != ["M"]:
+        return "units"
+    if cells and all(re.fullmatch(r"[-+]\d\d:\d\d", x) or zones_in(x) == [x] for x in cells):
+        return "zone"
+    is_half = cells and all(cell.upper() in ("AM", "PM") for cell in cells)
+    return "other" if is_half or re.search(rf"(?i){NULL}.?value|scale.?factor", heading) else None
 
 
 def lengths_in(text: str) -> list[str]:
     text = re.sub(r"(?i)\b(yy|dd|hh)\w*(\W*(mm|dd|yy|hh|ss)\w*)+|\bmm\W*(dd|ss)\S*", "", text)
     text = re.sub(r"\bM\b(?![)\]])", "", text)  # An initial, or a flag.
+    text = re.sub(r"\b(Ft|Foot|Inch)\.? (?!Above|Below)[A-Z][a-z]", "", text)  # Ft Myers
     return re.findall(LENGTH, text.lower().replace("_", " "))
 
 
@@ -128,11 +181,12 @@ def orders_in(text: str) -> list[str]:
 def zones_in(text: str) -> list[str]:
     places = [name for name in re.findall(r"[A-Z]\w+(?:/[A-Z][\w+-]+)+", text) if clear_zone(name)]
     text = re.sub(r"[A-Z]\w+(?:/[A-Z][\w+-]+)+", lambda m: "" if m[0] in places else m[0], text)
-    text = re.sub(STAMP, " ", text).replace("_", " ")
-    text = re.sub(r"(?i)greenwich mean time|(coordinated )?universal time", "UTC", text)
-    is_about_time = re.search(r"(?i)time|date|zone|hour|clock|zeit", text)
+    places += re.findall(r"T\d\d:[\d:.]+([-+]\d\d:\d\d)", text)
+    text = re.sub(r"(?i)(coordinated )?universal time", "UTC", text.replace("_", " "))
+    text = re.sub(SPELT_OUT, lambda name: f"time ({_initials(name[0])})", text, flags=re.IGNORECASE)
+    is_about_time = re.search(r"(?i)time|date|zone|hour|clock|zeit|hora|heure|tijd", text)
     offset = r"\b(?:UTC?|GMT)\b(?:\s*[-+]\s*\d[\d:]*(?:\.\d+)?)?"
-    offset += r"|(?<![\w-])[-+]\d\d:\d\d\b" if is_about_time else ""
+    offset += r"|(?<![\w-])[-+][01]\d:?[034][05]\b" if is_about_time else ""
     found = places + re.findall(offset, text, re.IGNORECASE)
     text = re.sub(offset, " ", text, flags=re.IGNORECASE)
     words = re.findall(r"\b[A-Za-z]{3,5}\b", text)
@@ -140,7 +194,9 @@ def zones_in(text: str) -> list[str]:
         found.append(CLOCK)
     elif re.search(r"(?i)\bLST\b|\b(standard|winter) time", text):
         found.append(CLOCK if re.search(r"(?i)daylight|summer", text) else STANDARD)
-    elif re.search(r"(?i)\b(local|daylight|summer)\b|ortszeit|lokal", text) and is_about_time:
+    elif (
+        re.search(r"(?i)\b(locale?|daylight|summer)\b|ortszeit|lokal", text) and is_about_time
+    ) or re.search(rf"(?i)\btimes?\W+{REGION}|{REGION} time", text):
         found.append("local")
     for word in words:
         is_english = word.upper() in ENGLISH
@@ -149,3 +205,7 @@ def zones_in(text: str) -> list[str]:
         if is_likely and word[-1] in "TZKBAtz" and word.upper() in abbreviations():
             found.append(word.upper())
     return found
+
+
+def _initials(name: str) -> str:
+    return "".join(word[0] for word in name.upper().split())

@@ -20,8 +20,8 @@ from ebbtide.gauges.values import (
     check_nulls,
     check_salinity,
     in_metres,
-    own_unit,
     unit_of_levels,
+    unit_of_sigma,
     without_gaps,
 )
 
@@ -69,6 +69,7 @@ def _tidied(
         )
     name = options.get("station") or columns.stated.constants.get("station")
     all_series = _series(columns, stations)
+    columns.check_unread([series.heading for series in all_series])
     sigmas = [column for heading, column in columns.companions if heading.role == "sigma"]
     decimal = columns.decimal(options.get("decimal"), [s.cells for s in all_series] + sigmas)
 
@@ -81,7 +82,10 @@ def _tidied(
         values = _sound_values(series, part["station"], columns, decimal, options)
         factor = None
         if series.quantity == "eta":
-            factor = unit_of_levels(series.heading, values, columns, options)
+            heading = series.heading
+            if series.station:  # Its name may have a word that is a unit.
+                heading = heading._replace(text=f"({heading.unit})")
+            factor = unit_of_levels(heading, values, columns, options)
             if factor is None:
                 check_metres(values, part["station"])
                 factor, has_unit = 1.0, False
@@ -96,7 +100,9 @@ def _tidied(
             sigma = without_gaps(numbers(cells, decimal), part["station"], columns, options)
             sigma = _positive(cells, sigma.where(values.notna()))
             if factor is not None:
-                sigma = in_metres(sigma, own_unit(heading) or factor)
+                sigma = in_metres(sigma, unit_of_sigma(heading) or factor)
+            elif series.quantity == "salt":
+                check_salinity(heading)
             part[series.quantity + SIGMA] = sigma
 
     quantities = list(dict.fromkeys(series.quantity for series in all_series))
@@ -132,7 +138,8 @@ def _companions(series: Series, among: list[Series], columns: Columns, role: str
         if heading.role != role:
             continue
         subject = columns.subject_of(heading)
-        if subject is None and role == "sigma" and heading.subject:
+        # Such as `sigma_t`, which is a density, and `agency_cd`.
+        if subject is None and heading.subject and (role == "sigma" or heading.name[-3:] == "_cd"):
             continue
         if subject is None and len({other.quantity for other in among}) > 1:
             raise InputError(
@@ -173,8 +180,8 @@ def read_stations(options: TableOptions) -> Stations | None:
                 cells, numbers(cells, decimal).mask(lambda x: x.isin(columns.stated.nulls))
             )
             if quantity.role == "eta":
-                is_bare |= own_unit(heading) is None
-                sigma = in_metres(sigma, own_unit(heading) or 1.0)
+                is_bare |= unit_of_sigma(heading) is None
+                sigma = in_metres(sigma, unit_of_sigma(heading) or 1.0)
             each = pd.DataFrame({"station": names, (quantity.role or quantity.name) + SIGMA: sigma})
             each = each.dropna().drop_duplicates().set_index("station")
             found = found.join(one_each(each, "standard errors", "keep one"), how="outer")

@@ -47,13 +47,16 @@ def check_nulls(values: "pd.Series", columns: Columns, options: TableOptions) ->
 
 
 def check_salinity(heading: Heading) -> None:
-    if not re.fullmatch(SALINITY, slug(re.split(r"[,;]", heading.unit)[0])):
+    if not re.fullmatch(SALINITY, slug(re.split(r"[,;]", heading.unit)[0])) or heading.unit == "%":
         raise InputError(f"its salinity is in `{heading.unit}`, but must be in psu or g/kg")
 
 
-def own_unit(heading: Heading) -> float | None:
-    """The metres in the unit that a heading states. It may have a datum too: `ft above MLLW`."""
-    return _one_unit(lengths_in(heading.text))
+def unit_of_sigma(heading: Heading) -> float | None:
+    """The metres in the unit that its heading states, if it states one."""
+    factor = _one_unit(lengths_in(heading.text))
+    if heading.unit and not factor:
+        raise InputError(f"the standard errors in `{heading.text}` must be in m, cm, mm or ft")
+    return factor
 
 
 def _one_unit(units: list[str]) -> float | None:
@@ -74,7 +77,7 @@ def unit_of_levels(
     if given and given.lower() not in LENGTHS:
         raise InputError(f"`{given}` is no unit of length: give `units` as m, cm, mm or ft")
     asked = LENGTHS[given.lower()] if given else None
-    if re.match(NOT_LENGTHS, heading.unit.lower()) and not own_unit(heading):
+    if re.match(NOT_LENGTHS, heading.unit.lower()) and not lengths_in(heading.text):
         is_inches = heading.unit.lower() == "in" and asked == LENGTHS["inches"]
         if not is_inches:
             raise InputError(f"`{heading.unit}` is no unit of length: convert the levels")

@@ -102,7 +102,15 @@ def _explained(
     column: "pd.Series", local: "pd.Series", stated: str, place: tzinfo, stations: Any
 ) -> "pd.Series":
     offset, offsets = place.utcoffset(None), abbreviations().get(stated)
+    # In `Time zone: 10` only the sign is unclear.
+    hours = [
+        timedelta(hours=float(x))
+        for x in re.findall(r"(?<![\d:.])\d\d?(?:\.\d+)?(?![\d:])", stated)
+    ]
+    if hours and offset is None:
+        raise InputError(f"its times are in `{stated}`: give `zone` as that offset, with its sign")
     if offset is not None:
+        offsets = offsets or {*hours, *(-x for x in hours)}
         if stated == CLOCK or (offsets and offset not in offsets):
             raise InputError(
                 f"its times are in `{stated}`, which `zone` cannot make {place}: {HOW}"
