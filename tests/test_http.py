@@ -95,6 +95,16 @@ def test_every_route_and_field_is_in_the_manual(ada):
     assert {field for field in fields if f"`{field}`" not in MANUAL} == set()
 
 
+def test_a_job_stays_in_every_series_that_has_asked_for_it(ada):
+    job = ada.get("/v1/submit", *form(series="first"))["job"]
+    for series in "second", None, "second":
+        assert ada.get("/v1/submit", *form(series=series))["job"] == job
+    listed = {series["name"]: series["saved"] for series in ada.get("/v1/series")["series"]}
+    for name in "first", "second":
+        assert [x["job"] for x in ada.get(f"/v1/series/jobs?owner=ada&name={name}")] == [job]
+        assert listed[name] == 1
+
+
 def test_the_phases_of_a_job_add_up_to_its_time(ada):
     history = ada.get(f"/v1/jobs/{ada.job}/history")
     report = ask("result", ada.job, cluster=ada.file, out=ada.folder / "kept.npz")

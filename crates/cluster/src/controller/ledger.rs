@@ -112,13 +112,20 @@ pub struct Job {
     pub seated: Vec<Boot>,
 }
 
+/// A job stays in so many series besides its latest, so that one user's claim has a bounded size.
+const EARLIER_SERIES: usize = 100;
+
 /// By user.
 pub type Owners = BTreeMap<String, Claim>;
 
 /// One user's interest in a job.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Claim {
+    /// The series that it was last submitted in.
     pub series: Option<String>,
+    /// Those before that, oldest first. Calibrations from one start share their first gradient.
+    #[serde(default)]
+    earlier_series: Vec<String>,
     /// The user has cancelled the job, which may go on for others.
     pub is_withdrawn: bool,
     /// When the user last submitted it, or it was saved.
@@ -302,7 +309,21 @@ pub enum Applied {
 
 impl Claim {
     fn new(series: Option<String>, now: Stamp) -> Self {
-        Self { series, is_withdrawn: false, asked: now, kept_from: None }
+        let earlier_series = Vec::new();
+        Self { series, earlier_series, is_withdrawn: false, asked: now, kept_from: None }
+    }
+
+    /// Takes the place of a user's former claim, and stays in its series.
+    fn after(mut self, former: Option<&Self>) -> Self {
+        let others = former.into_iter().flat_map(Self::all_series);
+        let mut others =
+            Vec::from_iter(others.filter(|&s| self.series.as_ref() != Some(s)).cloned());
+        self.earlier_series = others.split_off(others.len().saturating_sub(EARLIER_SERIES));
+        self
+    }
+
+    pub fn all_series(&self) -> impl Iterator<Item = &String> {
+        self.earlier_series.iter().chain(&self.series)
     }
 }
 
@@ -600,8 +621,9 @@ impl Ledger {
                     (last.ended, last.spent) = (Some(seconds(0, now)), Some(spent));
                 }
                 let wanted = job.owners.iter().filter(|(_, claim)| !claim.is_withdrawn);
-                let owners = wanted
-                    .map(|(user, claim)| (user.clone(), Claim::new(claim.series.clone(), now)));
+                let owners = wanted.map(|(user, claim)| {
+                    (user.clone(), Claim::new(claim.series.clone(), now).after(Some(claim)))
+                });
                 let withdrawn = job.owners.iter().filter(|(_, claim)| claim.is_withdrawn);
                 let receipt = Receipt {
                     withdrawn: withdrawn.map(|(user, _)| user.clone()).collect(),

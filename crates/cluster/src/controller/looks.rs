@@ -123,7 +123,7 @@ impl<'a> Sight<'a> {
             let mut claims = self.claims(entry);
             find.is_empty()
                 || entry.id.to_string().starts_with(&find)
-                || claims.any(|(owner, claim)| mentions(owner, claim.series.as_deref(), &find))
+                || claims.any(|(owner, claim)| mentions(owner, claim.all_series(), &find))
         };
         let lots = [Lot::Running, Lot::Queued, Lot::Saved, Lot::Failed];
         let mut counts = BTreeMap::from(lots.map(|lot| (lot, 0)));
@@ -147,12 +147,12 @@ impl<'a> Sight<'a> {
         let mut all = BTreeMap::<_, Vec<&Entry>>::new();
         for entry in &entries {
             for (owner, claim) in self.claims(entry) {
-                if let Some(name) = &claim.series {
+                for name in claim.all_series() {
                     all.entry((owner, name)).or_default().push(entry);
                 }
             }
         }
-        all.retain(|(owner, name), _| mentions(owner, Some(name), &find));
+        all.retain(|(owner, name), _| mentions(owner, [*name], &find));
         let latest = |jobs: &[&Entry]| jobs.iter().map(|job| job.submitted).max().unwrap_or(0);
         let mut all = Vec::from_iter(all);
         all.sort_by_cached_key(|(_, jobs)| Stamp::MAX - latest(jobs));
@@ -173,7 +173,8 @@ impl<'a> Sight<'a> {
 
     fn curve(&self, Series { owner, name }: &Series) -> Value {
         let mut jobs = Vec::from_iter(self.entries().filter(|entry| {
-            self.claims(entry).any(|(by, claim)| by == owner && claim.series.as_ref() == Some(name))
+            self.claims(entry)
+                .any(|(by, claim)| by == owner && claim.all_series().any(|its| its == name))
         }));
         jobs.sort_by_key(|job| job.submitted);
         let latest = jobs[jobs.len().saturating_sub(CURVE_POINTS)..].iter();
@@ -213,6 +214,10 @@ impl<'a> Sight<'a> {
     }
 }
 
-fn mentions(owner: &str, series: Option<&str>, lowercase: &str) -> bool {
+fn mentions<'a>(
+    owner: &'a String,
+    series: impl IntoIterator<Item = &'a String>,
+    lowercase: &str,
+) -> bool {
     [owner].into_iter().chain(series).any(|text| text.to_lowercase().contains(lowercase))
 }

@@ -124,6 +124,18 @@ fn the_next_job_of_a_series_frees_the_inputs_that_it_replaces_unless_another_awa
 }
 
 #[test]
+fn a_job_is_saved_in_the_latest_series_that_asked_for_it_while_it_ran() {
+    let mut ledger = Ledger::default();
+    let names = Vec::from_iter((0..150).map(|number| number.to_string()));
+    let submit = |name: &String| ledger.queue(Spec { series: Some(name.clone()), ..spec(1) });
+    let job = Vec::from_iter(names.iter().map(submit))[0];
+    let (epoch, result) = (ledger.start(job), ledger.pin_program(0));
+    let saved = Report::Saved { result, steps: 1, misfit: 0.0, spent: Default::default() };
+    ledger.apply(0, Command::Report(job, epoch, saved)).unwrap();
+    assert!(ledger.saved[&job].owners["ada"].all_series().eq(&names[49..]));
+}
+
+#[test]
 fn an_old_epoch_commits_nothing() {
     let mut ledger = Ledger::default();
     let job = ledger.queue(spec(1));

@@ -148,6 +148,7 @@ impl Ledger {
             self.drop_superseded(earlier);
         }
         let job = self.jobs.get_mut(&id).expect("it is there by now");
+        let claim = claim.after(job.owners.get(&user));
         job.owners.insert(user, claim);
         let detached = spec.detached || (job.is_live() && job.spec.detached);
         if !job.is_live() {

@@ -139,6 +139,7 @@ impl Ledger {
         }
         let receipt = self.saved.get_mut(&id).expect("it was just read");
         receipt.withdrawn.remove(&user);
+        let claim = claim.after(receipt.owners.get(&user));
         receipt.owners.insert(user, claim);
         receipt.touched = self.stamp;
         Ok(())
