@@ -87,6 +87,19 @@ HIDDEN = [
     ("f, g = (lambda x: x), (lambda x: x)", "global f, g; f, g = g, f", "`g`"),
     ("t = 0", "globals()['t'] += 1", "`t`"),
     ("m = [types.ModuleType('clock')]; m[0].t = 0", "m[0].t += 1", "`m[0].t`"),
+    (
+        "class Box: pass\nkey = Box(); key.t = 0; held = {key: 1}; del key",
+        "[*held][0].t += 1",
+        "`held`",
+    ),
+    ("def f(t=[0]): t[0] += 1\nf = np.vectorize(lambda k, f=f: f() or k)", "f(1)", "`t[0]`"),
+    ("class S:\n def __call__(s, t=[0]): t[0] += 1\ns = S()", "s()", "`t[0]`"),
+    ("class M(type): t = 0\nclass S(metaclass=M): pass\ndel M", "type(S).t += 1", ".t`"),
+    ("held = np.zeros(1, [('t', float)])[0]", "held['t'] += 1", "`held"),
+    ("held = np.zeros(4); view = held[:2]; del held", "view.base[3] += 1", "`view"),
+    ("held = queue.SimpleQueue()", "held.put(1)", "cannot see"),
+    ("draw = scipy.stats.norm().rvs", "return x * (draw() < 99)", "draws from"),
+    ("", "return x * (scipy.stats.norm.rvs() < 99)", "draws from"),
     ("", "import sea_clock; sea_clock.advance()", "`sea_clock.time`"),
     ("", "os.environ['SEA_TIME'] = os.environ.get('SEA_TIME', '') + '.'", "`os.environ"),
 ]
@@ -141,6 +154,20 @@ HARMLESS = [
     ("sea = types.SimpleNamespace(flux=eb.asarray(0.0))", "sea.flux = x * 2; return sea.flux"),
     ("", "import json, numpy.linalg; return x * json.loads('2') * numpy.linalg.norm([1])"),
     ("", "return eb.when(x > 0, lambda: np.sqrt(x), lambda: eb.stop_gradient(x))"),
+    ("", "return x * scipy.stats.norm.pdf(0) * scipy.special.erf(1)"),
+    ("", "return x * pd.Timedelta('1h').seconds * (pd.NaT is None) * len(os.sep + sys.platform)"),
+    ("", "return x * np.r_[1, 2][np.s_[0]] * np.mgrid[:2].size * np.finfo(float).eps"),
+    (
+        "line = scipy.interpolate.RegularGridInterpolator([[0, 1]], [1, 2])",
+        "return x * line([0])[0]",
+    ),
+    ("held = np.ma.array([1.0, 2], mask=[0, 1])", "return x * held.filled()[0]"),
+    ("class S(typing.Generic[typing.AnyStr]):\n k: int = 2\ns = S()", "return x * copy.copy(s).k"),
+    ("wrap = contextlib.contextmanager(lambda: (yield))", "with wrap(), np.errstate(): return x"),
+    (
+        "zone = zoneinfo.ZoneInfo",
+        "return x * datetime.datetime(2020, 1, 1, tzinfo=datetime.UTC).day",
+    ),
     ("twice = np.vectorize(lambda k: 2 * k)", "return x * twice(1)"),
 ]
 LOOPS = {
@@ -157,9 +184,10 @@ BRANCHES = {
     "reverse": lambda step, x: eb.custom_gradient(lambda a, y, dy: (step(dy),))(lambda x: x)(x),
 }
 IMPORTS = """
+import contextlib, copy, zoneinfo
 import abc, argparse, array, collections, contextvars, csv, ctypes, dataclasses, datetime, decimal
 import enum, fractions, functools, io, itertools, logging, math, os, pathlib, random, re, sys
-import threading, time, types, typing, warnings
+import queue, scipy.stats, threading, time, types, typing, warnings
 import numpy as np, pandas as pd, scipy.interpolate, scipy.sparse, xarray as xr, ebbtide as eb
 """
 

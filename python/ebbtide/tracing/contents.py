@@ -185,7 +185,8 @@ def module_contents(names: set[str], module: types.ModuleType) -> Contents:
     """Only the members with these `names` count."""
     space = vars(module)
     if _is_trusted(space.get("__name__")):
-        return None, {name: space[name] for name in sorted(names & _objects(module, len(space)))}
+        used = names & _objects(module, len(space))
+        return (None, {name: space[name] for name in sorted(used)}) if used else NOTHING
     members = {name: space[name] for name in sorted(space.keys() & names) if name[:2] != "__"}
     return len(members), members
 
@@ -207,7 +208,8 @@ def _is_object(x: Any) -> bool:
 def _class(kind: type) -> Contents:
     if _is_trusted(kind.__module__) or kind.__flags__ & IMMUTABLE:
         return NOTHING
-    members = dict(vars(kind), __bases__=kind.__bases__)
+    members = vars(kind).copy()
+    members["__bases__"], members["__class__"] = kind.__bases__, type(kind)
     for name in BOOKKEEPING.intersection(members):
         del members[name]
     return len(members), members
@@ -215,7 +217,10 @@ def _class(kind: type) -> Contents:
 
 def _mapping(value: Any) -> Contents:
     keys = [*value.keys()]
-    return keys, dict(zip(enumerate(keys), value.values(), strict=True))
+    members: dict[Any, Any] = dict(zip(enumerate(keys), value.values(), strict=True))
+    if not ATOMS.issuperset(map(type, keys)):
+        members["__keys"] = keys
+    return keys, members
 
 
 def _sequence(value: Any) -> Contents:
@@ -358,6 +363,7 @@ READERS: dict[type, Callable[[Any], Contents]] = {
 BY_NAME: dict[tuple[str, str], Callable[[Any], Contents]] = {
     **{("xarray", name): _labelled for name in ("Dataset", "DataArray", "Variable")},
     **{("pandas", name): _table for name in ("DataFrame", "Series")},
+    ("numpy", "MaskedArray"): lambda x: (None, {"__data": x.data, "__mask": x.mask}),
     ("pandas", "Index"): lambda x: NOTHING,
 }
 

@@ -32,7 +32,8 @@ class WatchedDataset(Dataset):
 
     def __init__(self, dataset: Dataset, notes: dict[str, str]) -> None:
         self._dataset, self._notes = dataset, notes
-        self._floats: list[str] = []
+        self._floats: set[str] = set()
+        self._answers: dict[tuple[str, ...], Any] = {}
 
     def __getattr__(self, name: str) -> Any:
         return getattr(self._dataset, name)
@@ -41,19 +42,21 @@ class WatchedDataset(Dataset):
         return self._dataset[name]
 
     def look(self, question: str, *name: str) -> Any:
-        wording, ask = QUESTIONS[question]
-        key, answer = (
-            PREFIX + " `".join([wording, *name]) + "`" * len(name),
-            ask(self._dataset, *name),
-        )
-        is_fixed = question == "type" and name[0] in self._floats
-        if key not in self._notes and not is_fixed:
-            self._notes[key] = _as_text(answer)
-        return answer
+        if (question, *name) not in self._answers:
+            wording, ask = QUESTIONS[question]
+            answer = self._answers[question, *name] = ask(self._dataset, *name)
+            if question != "type" or name[0] not in self._floats:
+                quoted = (f"`{each}`" for each in name)
+                self._notes[PREFIX + " ".join([wording, *quoted])] = _as_text(answer)
+        return self._answers[question, *name]
 
     def widen(self, names: Iterable[str]) -> None:
-        self._floats += names
-        self._dataset.widen(self._floats)
+        """These inputs are floats whatever their file holds, so their type says nothing of it."""
+        new = [name for name in names if name not in self._floats]
+        self._floats.update(new)
+        self._dataset.widen(new)
+        for name in new:
+            self._answers.pop(("type", name), None)
 
     def label(self, name: str) -> Any:
         return self.look("label", name)

@@ -29,6 +29,16 @@ from ebbtide.tracing.contents import (
 )
 from ebbtide.tracing.request import Request
 
+# Their members may change, but they always have the same ones.
+FROZEN = {
+    tuple,
+    frozenset,
+    slice,
+    types.MethodType,
+    types.BuiltinMethodType,
+    staticmethod,
+    classmethod,
+}
 LARGE_BYTES = 1 << 16
 INSIDE = "\0"  # It ends the name of an object whose parts have no names that a user knows.
 
@@ -78,9 +88,10 @@ def _checksum(array: np.ndarray[Any, Any]) -> int:
 def _array(array: np.ndarray[Any, Any]) -> Contents:
     if array.dtype.hasobject:
         return reader_of(np.ndarray)(array)
-    if array.nbytes < LARGE_BYTES:
-        return (array.shape, array.dtype, array.tobytes()), {}
     owner = array.base if isinstance(array.base, np.ndarray) else array
+    if array.nbytes < LARGE_BYTES:
+        around = {"base": owner} if owner is not array and owner.nbytes < LARGE_BYTES else {}
+        return (array.shape, array.dtype, array.tobytes()), around
     place = array.ctypes.data - owner.ctypes.data, array.strides
     is_frozen = isinstance(owner, np.memmap) and not owner.flags.writeable
     checksum = id(owner) if is_frozen else LARGE.get().checksum(owner)
@@ -119,9 +130,13 @@ class Reach:
     def _walk(self, queue: list[Any]) -> None:
         nodes, readers = self._nodes, self._readers
         for value in queue:
-            if type(value) in ATOMS or id(value) in nodes:
-                continue
             kind = type(value)
+            if kind in ATOMS or id(value) in nodes:
+                continue
+            if issubclass(kind, types.ModuleType):  # It is read once more names are known.
+                nodes[id(value)] = value, NOTHING
+                self._modules.append(value)
+                continue
             contents = readers[kind](value)
             nodes[id(value)] = value, contents
             if contents is NOTHING:
@@ -131,15 +146,13 @@ class Reach:
                 self._has_opaque = True
             elif kind is types.FunctionType:
                 self._names |= usage_of(value.__code__).names
-            elif issubclass(kind, types.ModuleType):
-                self._modules.append(value)
 
     def _widen_modules(self) -> list[Any]:
         """A module may be passed around, so it counts with every name that any of the code uses."""
         new: list[Any] = []
         for module in self._modules:
             known, contents = self._nodes[id(module)][1][1], module_contents(self._names, module)
-            new += (member for key, member in contents[1].items() if key not in known)
+            new += [member for key, member in contents[1].items() if key not in known]
             self._nodes[id(module)] = module, contents
         return new
 
@@ -187,7 +200,7 @@ class Reach:
     def _is_untouched(self) -> bool:
         """A quick test, which says no if in doubt."""
         for value, contents in self._nodes.values():
-            if contents is not NOTHING:
+            if contents is not NOTHING and type(value) not in FROZEN:
                 (mark, then), (new_mark, now) = contents, self._readers[type(value)](value)
                 is_same = len(then) == len(now) and all(
                     map(operator.is_, then.values(), now.values())

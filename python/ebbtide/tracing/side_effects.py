@@ -5,14 +5,19 @@ may change nothing. A body may fill a cache, if a second call then gives the sam
 nothing more: by induction, so would every later call.
 """
 
-from collections.abc import Callable
+import random
+from collections.abc import Callable, Mapping
 from typing import Any, NoReturn
+
+import numpy as np
 
 from ebbtide import _native
 from ebbtide.tracing.array import refuse
 from ebbtide.tracing.contents import OWN_PACKAGES, package_of
 from ebbtide.tracing.reach import Change, Kind, Reach
 
+# A library that is left unread may draw from these.
+GENERATORS = {"random.random": random.random, "np.random.rand": np.random.rand}
 ONCE = "but it is called only once, while tracing, so every turn would get the same numbers"
 
 
@@ -39,7 +44,7 @@ def call_for_all_turns(
             )
 
     def again() -> list[Any]:
-        result, change = _watch(repeated, functions)
+        result, change = _watch(repeated, functions, GENERATORS)
         if change:
             _refuse_body(change)
         return result
@@ -59,8 +64,10 @@ def call_branch(what: str, call: Callable[[], Any], function: Any) -> Any:
     return result
 
 
-def _watch(call: Callable[[], Any], functions: Any) -> tuple[Any, Change | None]:
-    roots = {f"<{i}>": function for i, function in enumerate(functions)}
+def _watch(
+    call: Callable[[], Any], functions: Any, also: Mapping[str, Any] = {}
+) -> tuple[Any, Change | None]:
+    roots = {f"<{i}>": function for i, function in enumerate(functions)} | dict(also)
     OWN_PACKAGES.get().update(map(package_of, functions))
     before, start = Reach(roots), _native.Moment()
     if before.opaque:

@@ -1,7 +1,7 @@
 //! Functions of single elements.
 
 use super::Handle;
-use crate::error::ensure;
+use crate::error::fail;
 use crate::trace::{emit, emit_as};
 use crate::{Traced, check, constant};
 use ebbtide_ir::{Binary, DType, Op, Type, Unary};
@@ -95,7 +95,8 @@ impl Traced {
             const NEGATIVE: &str =
                 "an integer cannot have a negative integer power: make it a float";
             match exponent.known() {
-                Some(n) => ensure!(n >= 0.0, Bounds, "{NEGATIVE}"),
+                Some(n) if n < 0.0 => fail!(Bounds, "{NEGATIVE}"),
+                Some(_) => {}
                 None => check(exponent.ge(0), NEGATIVE),
             }
         }
