@@ -27,6 +27,11 @@ looking up a value in a branch was refused. They got readers of their own. The q
 never succeeded on the coastal model at first, because slices and the fields of named tuples make new
 objects when asked; that took a 512-rank trace from about 1.5 s to 2.8 s.
 
+Checking every rank costs about 0.3 s of processor time on 512 ranks of the coastal model. Keeping
+each call's line number, and giving operators no Python frame, won only a part of that back. On a
+loaded machine, twelve traces took 1.58 to 2.08 s, against 1.24 to 1.76 s before. Checking only the
+first rank would be as quick as before, but misses a change that only a later rank makes.
+
 ## Requests
 
 `test` and `waitany` changed a native request in place, so the second call of a body met a request

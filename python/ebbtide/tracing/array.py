@@ -4,6 +4,8 @@ import inspect
 import math
 import operator
 from collections.abc import Callable, Iterator
+from functools import partial
+from types import MethodType
 from typing import Any, NoReturn, TypeVar
 
 import numpy as np
@@ -50,8 +52,9 @@ def refuse(message: str) -> NoReturn:
 
 
 def _operator(ufunc: np.ufunc) -> Callable[["Operand", Any], "Array"]:
-    name = ufunc.__name__
-    return lambda self, other: _native.binary(name, self, other)
+    """A method with no Python frame of its own, since operators are most of a trace's calls."""
+    bind: Any = property(partial(MethodType, partial(_native.binary, ufunc.__name__)))
+    return bind
 
 
 def _reflected(ufunc: np.ufunc) -> Callable[["Operand", Any], "Array"]:
@@ -198,19 +201,22 @@ class Operand:
         return FUNCTIONS[ufunc](*args)
 
     def __array_function__(self, function: Any, types: Any, args: Any, options: Any) -> Any:
-        name = f"{function.__module__}.{function.__name__}".removeprefix("numpy.")
         if function not in FUNCTIONS:
-            self._lacks(name)
+            self._lacks(_name_of(function))
         try:
             return FUNCTIONS[function](*args, **options)
         except (TypeError, ValueError, OverflowError) as error:
             cause = _misuse(FUNCTIONS[function], args, options) or error
-        refuse(f"`np.{name}` cannot be traced with these arguments: {cause}")
+        refuse(f"`np.{_name_of(function)}` cannot be traced with these arguments: {cause}")
 
     def _lacks(self, name: str) -> NoReturn:
         advice = (text for start, text in ADVICE.items() if name.startswith(start))
         listed = "docs/models.md lists the functions that can"
         refuse(f"`np.{name}` cannot be traced. {next(advice, listed)}")
+
+
+def _name_of(function: Any) -> str:
+    return f"{function.__module__}.{function.__name__}".removeprefix("numpy.")
 
 
 def _misuse(function: Any, args: Any, options: Any) -> str | None:

@@ -6,6 +6,7 @@ from collections.abc import Iterable, Iterator
 from functools import cached_property
 from typing import Any
 
+from ebbtide.tracing.array import Array
 from ebbtide.tracing.request import snapshot
 
 
@@ -28,6 +29,8 @@ def cached_in(owner: Any) -> list[str]:
 
 def strays(nest: Any) -> dict[str, Any]:
     """The attributes of a nest's dataclasses that are no fields, and so are not carried."""
+    if type(nest) is Array:
+        return {}
     found, branches = {}, _fields(nest)
     if branches is not nest:
         known, kind = {*branches, *cached_in(nest)}, type(nest).__name__
@@ -43,6 +46,8 @@ def strays(nest: Any) -> dict[str, Any]:
 
 def leaves(nest: Any) -> list[Any]:
     """The arrays and requests of a nest, in a fixed order. `None` holds nothing."""
+    if type(nest) is Array:
+        return [nest]
     nest = _fields(nest)
     if isinstance(nest, dict):
         nest = [nest[key] for key in sorted(nest, key=repr)]
