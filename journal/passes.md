@@ -44,6 +44,14 @@ something there: what a step keeps for its adjoint has been chosen by then. A ne
 could move it forward. `x * 1` would quieten a signalling NaN, and the bits have never promised a
 NaN's payload.
 
+## The time to prepare
+
+The first list ran each pass over all ranks before the next. Planning 512 ranks of the coastal model
+on one thread then took 7 to 14% more processor time than before. Passes that need only one rank now
+follow each other on it, and the definitions are inlined where they are read. The medians of eight
+runs side by side were 6.8 s (6.4 to 8.2) against the release's 7.0 s (6.3 to 7.4). The machine was
+heavily loaded, so this shows only that no large difference is left.
+
 ## What stayed
 
 `grid/deferred.rs` groups steps while the model is traced. It needs the tile, the halo and which

@@ -52,33 +52,40 @@ pub struct Compiled {
     pub source: Source,
 }
 
-fn run(program: &Program, wrt: &[&str], fuses: bool, watch: &mut Watch) -> Result<Compiled, Error> {
-    let mut hoisted: Vec<_> = program.ranks.par_iter().map(adjoint::hoist).collect();
-    watch.hoisted(Pass::Hoist, program, &hoisted)?;
+/// Passes that need only one rank follow each other on it, while it is in the cache.
+fn run(program: &Program, wrt: &[&str], fuses: bool, watch: &Watch) -> Result<Compiled, Error> {
+    let hoisted = program.ranks.par_iter().enumerate().map(|(rank, traced)| {
+        let mut hoisted = adjoint::hoist(traced);
+        watch.hoisted(Pass::Hoist, rank, &hoisted, program)?;
 
-    hoisted.par_iter_mut().for_each(|rank| adjoint::prune(&mut rank.main));
-    watch.hoisted(Pass::Prune, program, &hoisted)?;
+        adjoint::prune(&mut hoisted.main);
+        watch.hoisted(Pass::Prune, rank, &hoisted, program)?;
+        Ok(hoisted)
+    });
+    let hoisted = hoisted.collect::<Result<Vec<_>, Error>>()?;
 
     let sums = adjoint::Sums::of(&hoisted);
     let mut ranks = adjoint::differentiate(hoisted, &program.inputs, wrt, &sums)?;
-    watch.sweeps(Pass::Differentiate, &ranks)?;
+    watch.all(Pass::Differentiate, &ranks)?;
 
     adjoint::prune_repeats(&mut ranks);
-    watch.sweeps(Pass::PruneRepeats, &ranks)?;
+    watch.all(Pass::PruneRepeats, &ranks)?;
 
-    ranks.par_iter_mut().for_each(|rank| adjoint::lag(rank, &sums));
-    watch.sweeps(Pass::Lag, &ranks)?;
+    ranks.par_iter_mut().enumerate().try_for_each(|(rank, sweeps)| {
+        adjoint::lag(sweeps, &sums);
+        watch.sweeps(Pass::Lag, rank, sweeps)?;
 
-    ranks.par_iter_mut().for_each(simplify::simplify);
-    watch.sweeps(Pass::Simplify, &ranks)?;
+        simplify::simplify(sweeps);
+        watch.sweeps(Pass::Simplify, rank, sweeps)?;
 
-    ranks = ranks.into_par_iter().map(adjoint::renumber).collect();
-    watch.sweeps(Pass::Renumber, &ranks)?;
+        *sweeps = adjoint::renumber(std::mem::take(sweeps));
+        watch.sweeps(Pass::Renumber, rank, sweeps)
+    })?;
 
     let mut source = Source::default();
     if fuses {
         source = ebbtide_kernels::fuse(&mut ranks);
-        watch.sweeps(Pass::Fuse, &ranks)?;
+        watch.all(Pass::Fuse, &ranks)?;
     }
     Ok(Compiled { ranks, source })
 }
@@ -90,7 +97,7 @@ fn run(program: &Program, wrt: &[&str], fuses: bool, watch: &mut Watch) -> Resul
 pub fn compile(program: &Program, wrt: &[impl AsRef<str>], fuses: bool) -> Result<Compiled, Error> {
     let last = if fuses { Pass::Fuse } else { Pass::Renumber };
     let only = (!cfg!(debug_assertions)).then_some(last);
-    run(program, &names(wrt), fuses, &mut Watch::new(only, None))
+    run(program, &names(wrt), fuses, &Watch::new(only, None))
 }
 
 /// The text of one rank after each pass. Every pass's result is verified, on all ranks.
@@ -99,9 +106,9 @@ pub fn listings(
     wrt: &[impl AsRef<str>],
     rank: Rank,
 ) -> Result<Vec<(Pass, String)>, Error> {
-    let mut watch = Watch::new(None, Some(rank));
-    run(program, &names(wrt), true, &mut watch)?;
-    Ok(watch.listings)
+    let watch = Watch::new(None, Some(rank));
+    run(program, &names(wrt), true, &watch)?;
+    Ok(watch.into_listings())
 }
 
 fn names(wrt: &[impl AsRef<str>]) -> Vec<&str> {

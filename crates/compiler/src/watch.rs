@@ -5,39 +5,48 @@ use ebbtide_adjoint::Hoisted;
 use ebbtide_ir::{Program, Rank, Sweeps, VerifyError};
 use rayon::prelude::*;
 use std::fmt::Display;
+use std::sync::Mutex;
 
 pub struct Watch {
     /// The one pass to look at, or `None` for all.
     only: Option<Pass>,
     printed: Option<Rank>,
-    pub listings: Vec<(Pass, String)>,
+    listings: Mutex<Vec<(Pass, String)>>,
 }
 
 impl Watch {
     pub fn new(only: Option<Pass>, printed: Option<Rank>) -> Self {
-        Self { only, printed, listings: Vec::new() }
+        Self { only, printed, listings: Mutex::default() }
     }
 
-    /// Until it is differentiated, a program must keep to the rules of a traced one.
+    /// Until it is differentiated, a rank must keep to the rules of a traced program.
     pub fn hoisted(
-        &mut self,
+        &self,
         pass: Pass,
+        rank: usize,
+        code: &Hoisted,
         traced: &Program,
-        ranks: &[Hoisted],
     ) -> Result<(), Error> {
         if self.skips(pass) {
             return Ok(());
         }
-        let ranks = ranks.par_iter().map(Hoisted::to_program).collect();
-        let program = Program { inputs: traced.inputs.clone(), ranks, ..Program::default() };
-        self.note(pass, program.verify(), &program.ranks)
+        let (rank, code) = (Rank(rank as u32), code.to_program());
+        self.note(pass, rank, traced.verify_rewritten(rank, &code), &code)
     }
 
-    pub fn sweeps(&mut self, pass: Pass, ranks: &[Sweeps]) -> Result<(), Error> {
+    pub fn sweeps(&self, pass: Pass, rank: usize, code: &Sweeps) -> Result<(), Error> {
         if self.skips(pass) {
             return Ok(());
         }
-        self.note(pass, ranks.par_iter().try_for_each(Sweeps::verify), ranks)
+        self.note(pass, Rank(rank as u32), code.verify(), code)
+    }
+
+    pub fn all(&self, pass: Pass, ranks: &[Sweeps]) -> Result<(), Error> {
+        ranks.par_iter().enumerate().try_for_each(|(rank, code)| self.sweeps(pass, rank, code))
+    }
+
+    pub fn into_listings(self) -> Vec<(Pass, String)> {
+        self.listings.into_inner().expect("no pass panicked")
     }
 
     fn skips(&self, pass: Pass) -> bool {
@@ -45,14 +54,19 @@ impl Watch {
     }
 
     fn note(
-        &mut self,
+        &self,
         pass: Pass,
+        rank: Rank,
         verdict: Result<(), VerifyError>,
-        ranks: &[impl Display],
+        code: &impl Display,
     ) -> Result<(), Error> {
-        verdict.map_err(|fault| Error::Faulty { pass, fault })?;
-        let text = self.printed.map(|Rank(rank)| format!("{:#}", ranks[rank as usize]));
-        self.listings.extend(text.map(|text| (pass, text)));
+        verdict.map_err(|fault| Error::Faulty {
+            pass,
+            fault: VerifyError { rank: Some(rank), ..fault },
+        })?;
+        if self.printed == Some(rank) {
+            self.listings.lock().expect("no pass panicked").push((pass, format!("{code:#}")));
+        }
         Ok(())
     }
 }

@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 impl Op {
     /// The blocks nested directly in this operation.
+    #[inline]
     pub fn blocks(&self) -> impl Iterator<Item = &Block> {
         let blocks: [Option<&Block>; 2] = match self {
             Self::When { then: a, otherwise: b } | Self::Custom { forward: a, reverse: b } => {
@@ -21,6 +22,7 @@ impl Op {
         blocks.into_iter().flatten()
     }
 
+    #[inline]
     pub fn blocks_mut(&mut self) -> impl Iterator<Item = &mut Block> {
         let blocks: [Option<&mut Block>; 2] = match self {
             Self::When { then: a, otherwise: b } | Self::Custom { forward: a, reverse: b } => {
@@ -37,6 +39,7 @@ impl Op {
 
     /// Whether the outputs depend on the arguments alone, so that the interpreter can evaluate it.
     /// `Step`, `Read` and control flow are not pure: they need a running rank.
+    #[inline]
     pub fn is_pure(&self) -> bool {
         match self {
             array_ops!() | Self::Fused(_) => true,

@@ -75,14 +75,17 @@ pub enum Nan {
 
 impl Traits {
     /// One instruction of the processor's, or a few, that keeps ordinary numbers finite.
+    #[inline(always)]
     const fn simple(vector: Vector, nan: Nan) -> Self {
         Self { cost: SIMPLE, vector, nan, blows_up: false }
     }
 
+    #[inline(always)]
     const fn bounded(cost: usize, function: &'static str) -> Self {
         Self { cost, vector: Vector::Arithmetic(function), nan: Nan::MayHide, blows_up: false }
     }
 
+    #[inline(always)]
     const fn unbounded(cost: usize, function: &'static str) -> Self {
         Self { blows_up: true, ..Self::bounded(cost, function) }
     }

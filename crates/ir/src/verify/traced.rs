@@ -17,7 +17,8 @@ impl Program {
         require!(allowed, Limit, "a job has from 1 to {MAX_RANKS} ranks, not {ranks}");
         self.inputs.values().try_for_each(|ty| check_size(&ty.shape))?;
 
-        let checked: Vec<_> = (0..ranks).into_par_iter().map(|r| self.verify_rank(r)).collect();
+        let checked: Vec<_> =
+            (0..ranks).into_par_iter().map(|r| self.verify_rank(r, &self.ranks[r])).collect();
         let (mut loops, mut outputs) = (None, BTreeMap::new());
         for (index, checked) in checked.into_iter().enumerate() {
             let on_rank = |error| VerifyError { rank: Some(Rank(index as u32)), ..error };
@@ -51,8 +52,20 @@ impl Program {
         Ok(())
     }
 
-    fn verify_rank(&self, index: usize) -> Result<Traced<'_>, VerifyError> {
-        let RankProgram { tables, main } = &self.ranks[index];
+    /// Checks what a pass made of one of this program's ranks, by the rules for a rank alone.
+    pub fn verify_rewritten(
+        &self,
+        Rank(rank): Rank,
+        code: &RankProgram,
+    ) -> Result<(), VerifyError> {
+        self.verify_rank(rank as usize, code).map(drop)
+    }
+
+    fn verify_rank<'a>(
+        &'a self,
+        index: usize,
+        RankProgram { tables, main }: &'a RankProgram,
+    ) -> Result<Traced<'a>, VerifyError> {
         let values = tables.types.len();
         require!(values <= MAX_VALUES, Limit, "a rank may have at most {MAX_VALUES} values");
         let closed = main.params.is_empty() && main.results.is_empty();
