@@ -161,6 +161,14 @@ def test_zeros_that_xarray_may_have_meant_as_missing_are_refused(tmp_path):
     assert_array_equal(Dataset(path)["v"], [1, NAN])
 
 
+def test_packed_zeros_are_refused_in_a_store_that_is_not_consolidated(tmp_path):
+    packing = {"v": {"_FillValue": 0, "dtype": "u2", "scale_factor": 0.5}}
+    data = xr.Dataset({"v": ("n", [1, NAN])})
+    data.to_zarr(tmp_path / "a.zarr", zarr_format=2, consolidated=False, encoding=packing)
+    with pytest.raises(eb.InputError, match="whether its zeros are missing"):
+        Dataset(tmp_path / "a.zarr")["v"]
+
+
 @pytest.mark.parametrize("format", ["CLASSIC", "64BIT_OFFSET", "64BIT_DATA"])
 @pytest.mark.parametrize("records", [None, 3])
 def test_a_classic_file_that_was_cut_anywhere_is_refused(tmp_path, format, records):

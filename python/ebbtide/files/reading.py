@@ -81,10 +81,11 @@ def _open_zarr(path: Path) -> Any:
             variable.attrs |= {k: x for k, x in array.attrs.items() if k == "_FillValue"}
         if variable.dtype.kind not in "fiu" or "_FillValue" in variable.attrs or fill is None:
             continue
+        is_packed = not variable.attrs.keys().isdisjoint(["scale_factor", "add_offset"])
         if fill != 0:
             variable.attrs["_FillValue"] = fill
-        elif array.metadata.zarr_format == 2 and (path / ".zmetadata").exists():
-            # xarray leaves that file, and keeps a `_FillValue` nowhere but in the fill value.
+        elif array.metadata.zarr_format == 2 and (is_packed or (path / ".zmetadata").exists()):
+            # Both are signs of xarray, which keeps a `_FillValue` nowhere but in the fill value.
             variable.encoding[UNCLEAR_ZERO] = "missing_value" not in variable.attrs
     return dataset
 
