@@ -86,7 +86,11 @@ still tests the source that we generate. Every other check was made too. The com
 | 65,808 | with the optimiser off | One derivative outside the tolerance |
 
 - **Seed 1100407** had an update whose region was empty along a fourth axis. A kernel took it for one of a whole layer.
-- **Seed 7003941** differs from the tape by 1.8e-13 of a derivative, where 1e-13 is allowed. That is the size of rounding, but
-  the cause has not been found.
+- **Seed 7003941** differed from the tape by 1.8e-13 of a derivative, where 1e-13 is allowed. The tape was the wrong
+  one. A scalar's derivative had 74,880 terms of only two values, and the tape added them one by one, so their
+  rounding errors leant one way. It gave -739.9142165562992, the engine -739.9142165564286, and the exact sum
+  of the tape's own terms is -739.9142165564292. The tape now carries each sum's rounding error, and the
+  tolerance is unchanged. Our first guess, that `1 - tanh²` had cancelled, was wrong: giving the tape that
+  rule changed no digit.
 - **They missed** two faults in the zeros round a kernel's rings, since these programs seldom have rings. See
   `kernel-scheduling.md`.

@@ -57,6 +57,12 @@ fn interpreted() {
     assert!(rarest * 10 >= tally.programs);
 }
 
+/// One of its derivatives has 74,880 terms.
+#[test]
+fn a_scalar_that_is_read_very_often() {
+    check(7003941, None).unwrap();
+}
+
 #[test]
 fn compiled() {
     let seeds = seeds(300..300 + (10 * cores()).clamp(12, 400) as u64);

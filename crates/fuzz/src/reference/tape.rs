@@ -50,12 +50,40 @@ impl Tape {
         if let Some(node) = y.node {
             adjoints[node as usize] = Derivative { value: 1.0, scale: 1.0 };
         }
+        // What rounding has dropped from each sum. A scalar may have many thousands of equal terms,
+        // whose errors all lean one way.
+        let mut dropped = vec![0.0; adjoints.len()];
         for &(result, argument, partial) in self.edges.iter().rev() {
+            adjoints[result as usize].value += std::mem::take(&mut dropped[result as usize]);
             let (from, to) = (adjoints[result as usize], &mut adjoints[argument as usize]);
             let times = |a: f64, b: f64| if a == 0.0 || b == 0.0 { 0.0 } else { a * b };
-            to.value += times(from.value, partial);
+            let (sum, error) = two_sum(to.value, times(from.value, partial));
+            to.value = sum;
+            dropped[argument as usize] += error;
             to.scale += times(from.scale, partial.abs());
         }
+        adjoints.iter_mut().zip(dropped).for_each(|(adjoint, error)| adjoint.value += error);
         move |x| x.node.map_or_else(Derivative::default, |node| adjoints[node as usize])
+    }
+}
+
+/// A rounded sum, and its exact error if it is finite.
+fn two_sum(a: f64, b: f64) -> (f64, f64) {
+    let (large, small) = if a.abs() >= b.abs() { (a, b) } else { (b, a) };
+    let sum = a + b;
+    (sum, if sum.is_finite() { large - sum + small } else { 0.0 })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn many_equal_terms_add_up_without_drift() {
+        let mut tape = Tape::default();
+        let x = tape.variable(1.0);
+        let y = tape.push(1.0, [(x, 1.0)]);
+        let total = tape.push(1e4, std::iter::repeat_n((y, 0.1), 100_000));
+        assert_eq!(tape.gradient(total)(x).value, 1e4);
     }
 }
