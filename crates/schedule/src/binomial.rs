@@ -68,8 +68,13 @@ impl Schedule {
         Self { snapshots, stored: self.stored.min(snapshots), ..self }
     }
 
+    /// The fewest states that the first pass can store, if no step is to run more than `runs` times.
+    pub(crate) fn least_stored(self, runs: u64) -> u64 {
+        least(0, self.stored, |stored| reach(self.snapshots, stored, runs) >= self.steps)
+    }
+
     /// The most times that any step runs, the first pass included.
-    fn runs(self) -> u64 {
+    pub(crate) fn runs(self) -> u64 {
         let enough = |runs| reach(self.snapshots, self.stored, runs) >= self.steps;
         let mut high = 1;
         while !enough(high) {

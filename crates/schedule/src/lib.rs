@@ -8,6 +8,7 @@ mod binomial;
 mod cursor;
 mod disk;
 mod planner;
+mod sharing;
 mod size;
 
 pub use binomial::{MOST_STEPS, Schedule};

@@ -2,6 +2,7 @@
 
 use crate::binomial::least;
 use crate::disk::Disks;
+use crate::sharing::{Holder, Sharing};
 use crate::{DiskLimits, Schedule, Size};
 use serde::{Deserialize, Serialize};
 use std::fmt;
@@ -103,11 +104,13 @@ pub fn plan(
             snapshot: total(p, |need| need.snapshot),
         })
         .collect();
-    let within = |rank_bytes: u64, machine_bytes: u64| {
-        let each = distinct.iter().map(|&needs| (needs, rank_bytes));
-        Planner { phases, holders: each.chain([(&together[..], machine_bytes)]).collect() }
-            .cheapest()
+    let holders: Vec<_> = distinct.iter().map(|needs| Holder::new(needs)).collect();
+    let all = Holder::new(&together);
+    let sharing = |rank_bytes: u64, machine_bytes: u64| {
+        let each = holders.iter().map(|holder| (holder, rank_bytes));
+        Sharing { phases, holders: each.chain([(&all, machine_bytes)]).collect() }
     };
+    let within = |rank_bytes, machine_bytes| sharing(rank_bytes, machine_bytes).cheapest();
 
     let steps = phases.iter().map(|phase| phase.steps as f64).sum::<f64>().max(1.0);
     let recompute =
@@ -147,12 +150,13 @@ pub fn plan(
         .rank_bytes
         .is_none_or(|bytes| within(bytes, u64::MAX).filter(can_be_quick).is_some());
     let with =
-        |bytes| if of_machines { within(rank_bytes, bytes) } else { within(bytes, u64::MAX) };
+        |bytes| if of_machines { sharing(rank_bytes, bytes) } else { sharing(bytes, u64::MAX) };
+    let is_enough = |bytes| with(bytes).cheapest().filter(can_be_quick).is_some();
     Err(Refusal {
         of_machines,
         given_bytes: if of_machines { limits.machine_bytes } else { rank_bytes },
-        least_bytes: least(0, u64::MAX, |bytes| with(bytes).filter(can_be_quick).is_some()),
-        least_at_all_bytes: least(0, u64::MAX, |bytes| with(bytes).is_some()),
+        least_bytes: least(0, u64::MAX, is_enough),
+        least_at_all_bytes: least(0, u64::MAX, |bytes| with(bytes).fits()),
         max_recompute: limits.max_recompute,
         recompute: found.map(|plan| recompute(&fullest(&plan))),
     })
@@ -172,71 +176,4 @@ pub fn peak_bytes(needs: &[Need], schedules: &[Schedule]) -> u64 {
 pub(crate) fn cost(phases: &[Phase], plan: &[Schedule]) -> f64 {
     let costs = phases.iter().zip(plan);
     costs.map(|(phase, schedule)| schedule.repeats() as f64 * phase.step_cost).sum()
-}
-
-struct Planner<'a> {
-    phases: &'a [Phase],
-    /// Needs, each with the bytes that it must fit in.
-    holders: Vec<(&'a [Need], u64)>,
-}
-
-impl Planner<'_> {
-    /// What a loop stores in the first pass is memory that later loops cannot use. The last loop
-    /// takes all that it can, and the others' shares are improved one at a time.
-    fn cheapest(&self) -> Option<Vec<Schedule>> {
-        let mut loops: Vec<usize> =
-            (0..self.phases.len()).filter(|&p| self.storable(p) > 0).collect();
-        let mut wishes = vec![0; self.phases.len()];
-        if let Some(last) = loops.pop() {
-            wishes[last] = u64::MAX;
-        }
-        let mut best = self.grant(&wishes)?;
-        loop {
-            let before = cost(self.phases, &best);
-            for &p in &loops {
-                let (most, now) = (self.storable(p), best[p].stored);
-                let moves = (0..=most.ilog2() + 1).map(|power| 1 << power);
-                for wish in moves.flat_map(|by: u64| [now + by, now.saturating_sub(by)]) {
-                    let kept = std::mem::replace(&mut wishes[p], wish);
-                    match self
-                        .grant(&wishes)
-                        .filter(|plan| cost(self.phases, plan) < cost(self.phases, &best))
-                    {
-                        Some(plan) => best = plan,
-                        None => wishes[p] = kept,
-                    }
-                }
-            }
-            if cost(self.phases, &best) == before {
-                return Some(best);
-            }
-        }
-    }
-
-    fn storable(&self, p: usize) -> u64 {
-        if self.phases[p].reversed { self.phases[p].steps.saturating_sub(1) } else { 0 }
-    }
-
-    /// The schedules that store as nearly what is wished as memory allows, if any fit.
-    fn grant(&self, wishes: &[u64]) -> Option<Vec<Schedule>> {
-        let mut left: Vec<u64> = self.holders.iter().map(|&(_, bytes)| bytes).collect();
-        let mut plan = Vec::new();
-        for (p, phase) in self.phases.iter().enumerate() {
-            let mut snapshots = self.storable(p).max(1);
-            let mut stored = self.storable(p).min(wishes[p]);
-            for (&(needs, _), &left) in self.holders.iter().zip(&left) {
-                let fit = |held: u64| Some(left.checked_sub(held)? / needs[p].snapshot.max(1));
-                let later = needs[p + 1..].iter().map(|need| need.first.max(need.reverse));
-                stored = stored.min(fit(later.fold(needs[p].first, u64::max))?);
-                snapshots = snapshots.min(fit(needs[p].reverse)?.saturating_add(1));
-            }
-            stored = stored.min(snapshots);
-            for (&(needs, _), left) in self.holders.iter().zip(&mut left) {
-                *left -= stored * needs[p].snapshot;
-            }
-            let steps = if phase.reversed { phase.steps } else { 0 };
-            plan.push(Schedule { stored, ..Schedule::alone(steps, snapshots) });
-        }
-        Some(plan)
-    }
 }

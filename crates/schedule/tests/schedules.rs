@@ -269,3 +269,19 @@ fn the_disk_is_used_where_it_pays_or_where_nothing_else_will_do() {
     assert!(on(least - 1, 5000, cheap).is_err());
     assert!(refusal.least_bytes < on(120, 0, cheap).unwrap_err().least_bytes);
 }
+
+#[test]
+fn a_thousand_loops_share_memory_as_well_as_one_long_loop_would() {
+    let phases: Vec<_> = (0..1000).map(|p| looping(20 + p * 37 % 100)).collect();
+    let (steps, ranks) = (phases.iter().map(|phase| phase.steps).sum(), [vec![NEED; 1000]]);
+    for snapshots in [12, 50, 400, 20_000, 100_000] {
+        let budget = NEED.reverse + snapshots * NEED.snapshot;
+        let schedules = plan(&phases, &ranks, limits(budget)).unwrap();
+        assert!(peak_bytes(&ranks[0], &schedules) <= budget);
+        let repeats: u64 = schedules.iter().map(|schedule| schedule.repeats()).sum();
+        assert!(repeats <= Schedule::alone(steps, snapshots).repeats());
+    }
+    let hasty = |bytes| plan(&phases, &ranks, Limits { max_recompute: 0.5, ..limits(bytes) });
+    let least = hasty(1000).unwrap_err().least_bytes;
+    assert!(hasty(least).is_ok() && hasty(least - 1).is_err());
+}
