@@ -32,6 +32,21 @@ reverse. The binomial bound extends to that, as `C(s + r, r) - C(s - k - 1 + r, 
 stored states. It equals an exhaustive search for up to 45 steps and 25 snapshots, with every `k`. The
 shares are then improved one loop at a time, which is not proven optimal.
 
+That took the fourth power of the number of loops: 103 s for 200. Now a bisection first finds the fewest
+runs of a step that every loop can keep to, as one long loop would, and only the dearest `256 / loops` are
+then improved one at a time. These are the costs of the first pass and the repeats, against the old
+planner's, on 300 random jobs for each row:
+
+| Loops | Their costs and states | Bisection, refined only up to 8 loops: median, worst | As built: best, median, worst |
+|---|---|---|---|
+| 2 to 8 | Alike | 1.000, 1.038 | 0.993, 1.000, 1.000 |
+| 2 to 8 | Up to 20 and 10 times apart | 1.000, 1.233 | 0.918, 1.000, 1.019 |
+| 9 to 29 | Alike | 1.009, 1.278 | 0.983, 1.000, 1.006 |
+| 9 to 29 | Up to 20 and 10 times apart | 1.024, 1.438 | 0.825, 1.000, 1.059 |
+
+The bisection alone moves whole loops from one count of runs to the next, which is too coarse where one loop
+is long. Refining from its plan alone ends in other local optima, so both starts are tried.
+
 ## Memory has a price
 
 The first planner took the fewest repeats that fitted. With no budget given, one run took 75 GB. It

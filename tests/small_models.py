@@ -102,3 +102,16 @@ def laggard(comm, inputs):
     x = share(comm, inputs["x"])
     x, queue = eb.time_loop(step, (x, [start(x) for _ in range(3)]), steps=int(inputs["steps"]))
     eb.add_misfit(x * sum(mail.wait() for mail, _ in queue))
+
+
+def recorder(comm, inputs):
+    """Records all of x in one step of `every`. If it `asks`, then only while x is positive."""
+    every, asks = int(inputs["every"]), int(inputs["asks"])
+
+    def step(x, n):
+        is_due = (n % every == 0) & (x[0] > 0 if asks else True)
+        eb.when(is_due, lambda: eb.record("x", x))
+        return x * 1.000001
+
+    eb.default_wrt("x")
+    eb.add_misfit(eb.time_loop(step, inputs["x"][:], steps=int(inputs["steps"])))

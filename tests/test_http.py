@@ -105,6 +105,12 @@ def test_a_job_stays_in_every_series_that_has_asked_for_it(ada):
         assert listed[name] == 1
 
 
+def test_a_form_with_an_impossible_budget_gets_no_job(ada):
+    status, answer = ada.ask("/v1/submit", *form(memory="1KiB", fresh=""))
+    assert status == 422
+    assert "a memory budget of 1KiB a rank is too small" in answer["message"]
+
+
 def test_the_phases_of_a_job_add_up_to_its_time(ada):
     history = ada.get(f"/v1/jobs/{ada.job}/history")
     report = ask("result", ada.job, cluster=ada.file, out=ada.folder / "kept.npz")
@@ -202,7 +208,7 @@ def test_a_posted_job_fails_if_a_shaping_input_has_changed(ada):
 
 
 def test_a_refused_job_gives_its_refusal_for_a_result(ada):
-    job = ada.get("/v1/submit", *form(memory="1KiB", fresh=""))["job"]
+    job = ada.get("/v1/submit", *form(machines=4, fresh=""))["job"]
     refusal = ebbtide("wait", job, cluster=ada.file).stderr
     status, answer = ada.ask(f"/v1/jobs/{job}/result.npz")
     assert (status, f"refused: {answer['message']}" in refusal) == (422, True), answer

@@ -63,6 +63,7 @@ impl From<ebbtide_runtime::Error> for Error {
             ebbtide_runtime::Error::Link { .. } | ebbtide_runtime::Error::Checkpoint { .. } => {
                 Self::unavailable(error)
             }
+            ebbtide_runtime::Error::TooLarge(why) => Self::Refused(why),
             own => Self::Job(own),
         }
     }

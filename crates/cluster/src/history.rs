@@ -34,16 +34,29 @@ pub struct Spent {
 }
 
 impl Spent {
+    /// The sweeps' times in the attempts since the last that started from the beginning.
+    pub(crate) fn in_sweeps(attempts: &[Attempt]) -> Self {
+        let first = attempts.iter().rposition(|attempt| attempt.resumed_from.is_none());
+        let spent = || attempts[first.unwrap_or(0)..].iter().filter_map(|attempt| attempt.spent);
+        Self {
+            forward_s: spent().fold(0.0, |sum, spent| sum + spent.forward_s),
+            reverse_s: spent().fold(0.0, |sum, spent| sum + spent.reverse_s),
+            ..Self::default()
+        }
+    }
+
     fn total_s(&self) -> f64 {
         self.preparing_s + self.starting_s + self.forward_s + self.reverse_s + self.saving_s
     }
 
     /// Takes the workers' own times for the sweeps, which a lead sees only five times a second.
-    pub(crate) fn settle(&mut self, sweeps: &Statistics) {
+    /// They include those of `earlier` epochs.
+    pub(crate) fn settle(&mut self, sweeps: &Statistics, earlier: Self) {
         let running_s = self.starting_s + self.forward_s + self.reverse_s;
-        self.forward_s = sweeps.forward_s.min(running_s);
+        self.forward_s = (sweeps.forward_s - earlier.forward_s).max(0.0).min(running_s);
         // Each is its slowest worker's, so the two may overlap.
-        self.reverse_s = sweeps.reverse_s.min(running_s - self.forward_s);
+        self.reverse_s =
+            (sweeps.reverse_s - earlier.reverse_s).max(0.0).min(running_s - self.forward_s);
         self.starting_s = running_s - self.forward_s - self.reverse_s;
         (self.busy_s, self.recomputed_steps) = (sweeps.busy_s, sweeps.recomputed_steps);
     }

@@ -294,6 +294,8 @@ pub struct Status {
     pub cores: usize,
     /// Known once it is saved.
     pub misfit: Option<f64>,
+    /// Whether the asker has submitted it since it was saved, so that nothing ran.
+    pub reused: bool,
 }
 
 impl Status {

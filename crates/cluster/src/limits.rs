@@ -23,6 +23,11 @@ pub const LISTED_RESULTS: u64 = 50_000;
 pub const NAME_BYTES: u64 = 128;
 pub const THREADS: u64 = 4096;
 
+/// The other end would hang up on a larger one, which looks like a crash and would be tried again.
+pub(crate) fn check_frame(frame: &[u8]) -> Result<()> {
+    check("bytes of a job that a worker sends or is sent at once", frame.len() as u64, FRAME_BYTES)
+}
+
 pub(crate) fn check(what: &str, amount: u64, limit: u64) -> Result<()> {
     if amount > limit {
         return Err(Error::Refused(format!("{what}: {amount} is past the limit of {limit}")));

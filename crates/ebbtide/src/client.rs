@@ -216,5 +216,8 @@ fn plan_within(machines: Option<&[u64]>, problem: &Problem, options: &Options) -
     let machine_bytes = machines.map(|sizes| sizes.iter().sum());
     let networked = machines.is_some_and(|sizes| sizes.len().min(problem.program.ranks.len()) > 1);
     let planning = ebbtide_runtime::Options { machine_bytes, networked, ..options.planning(goal) };
-    Ok(ebbtide_runtime::prepare(&problem.program, &planning)?.plan)
+    let plan = ebbtide_runtime::prepare(&problem.program, &planning)?.plan;
+    let largest = machines.and_then(|sizes| sizes.iter().copied().max());
+    plan.result.check_memory(largest.unwrap_or_else(ebbtide_runtime::spare_memory))?;
+    Ok(plan)
 }

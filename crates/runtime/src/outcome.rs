@@ -1,6 +1,7 @@
 //! Merging workers' shares into a job's result.
 
 use crate::origin::{Origin, Symptom};
+use crate::planning::results::check_result;
 use crate::rank::Contribution;
 use crate::{Error, ModelFailure, Plan, Tensor, WorkerProfile};
 use ebbtide_ir::{ExactSum, Rank, add_selected, write_selected};
@@ -100,8 +101,10 @@ pub fn merge(plan: &Plan, shares: Vec<Share>) -> Result<Outcome, Error> {
     for name in &plan.wrt {
         outcome.gradients.insert(name.clone(), gradient(plan, name, &ranks)?);
     }
-    outcome.outputs =
-        plan.outputs.keys().map(|name| (name.clone(), output(plan, name, &ranks))).collect();
+    let mut bytes = outcome.gradients.values().map(|it| 8 * it.elements.len() as u64).sum();
+    for name in plan.outputs.keys() {
+        outcome.outputs.insert(name.clone(), output(plan, name, &ranks, &mut bytes)?);
+    }
     Ok(outcome)
 }
 
@@ -125,14 +128,22 @@ fn gradient(plan: &Plan, name: &str, ranks: &[Contribution]) -> Result<Tensor, E
     }
 }
 
-/// The lowest rank writes last, and so wins.
-fn output(plan: &Plan, name: &str, ranks: &[Contribution]) -> Tensor {
+/// The lowest rank writes last, and so wins. `bytes` counts the whole result.
+fn output(
+    plan: &Plan,
+    name: &str,
+    ranks: &[Contribution],
+    bytes: &mut u64,
+) -> Result<Tensor, Error> {
     let output = &plan.outputs[name];
     let writes = || ranks.iter().rev().flat_map(|rank| rank.writes(name, false));
     let rows: BTreeSet<u64> = writes().filter_map(|(entry, _)| entry.row).collect();
     let rows: Vec<u64> = rows.into_iter().collect();
     let shape: Vec<usize> =
         output.has_rows.then_some(rows.len()).into_iter().chain(output.shape.to_vec()).collect();
+    *bytes =
+        bytes.saturating_add(shape.iter().fold(8, |n, &len| u64::saturating_mul(n, len as u64)));
+    check_result(*bytes)?;
     let mut elements = vec![f64::NAN; shape.iter().product()];
     for (entry, picks) in writes() {
         let row = rows.partition_point(|&row| Some(row) < entry.row);
@@ -140,5 +151,5 @@ fn output(plan: &Plan, name: &str, ranks: &[Contribution]) -> Tensor {
         write_selected(&mut elements[start..], &output.shape, picks, &entry.elements);
     }
     elements.iter_mut().filter(|x| x.is_nan()).for_each(|x| *x = f64::NAN);
-    Tensor { shape, elements }
+    Ok(Tensor { shape, elements })
 }

@@ -125,6 +125,7 @@ impl Worker {
             scheduler,
             resume: Default::default(),
             inspected: Default::default(),
+            parts_bytes: Default::default(),
         });
         let mut shelved = 0;
         let tasks = pieces.into_iter().enumerate().map(|(task, piece)| {

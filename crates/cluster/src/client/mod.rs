@@ -89,9 +89,9 @@ impl Client {
         let mut laps: [Laps; 2] = Default::default();
         laps[0].end("encoding and hashing");
         let mut run = |parcel: &Parcel| {
-            let status = self.runtime.block_on(self.post(parcel))?;
+            let status = self.runtime.block_on(self.post(parcel, true))?;
             laps[0].end("sending the job");
-            let (job, reused) = (status.job, status.stage == Stage::Saved);
+            let (job, reused) = (status.job, status.reused);
             if let Stage::Failed(error) = self.follow(status, watch)?.stage {
                 return Err(error);
             }
@@ -114,7 +114,7 @@ impl Client {
 
     /// The job goes on after this client has gone.
     pub fn submit(&self, submission: &Submission) -> Result<JobId> {
-        Ok(self.runtime.block_on(self.post(&self.pack(submission, true)?))?.job)
+        Ok(self.runtime.block_on(self.post(&self.pack(submission, true)?, false))?.job)
     }
 
     pub fn status(&self, job: JobId) -> Result<Status> {
@@ -214,7 +214,11 @@ impl Client {
     }
 
     /// Uploads only what the cluster lacks.
-    async fn post(&self, Parcel { spec, contents, memo }: &Parcel<'_>) -> Result<Status> {
+    async fn post(
+        &self,
+        Parcel { spec, contents, memo }: &Parcel<'_>,
+        follow: bool,
+    ) -> Result<Status> {
         let uploads =
             contents.iter().map(|(&hash, bytes)| Upload { hash, len: bytes.len() as u64 });
         let uploads: Vec<_> = uploads.collect();
@@ -228,7 +232,9 @@ impl Client {
             self.link.request(Method::PUT, &path, bytes, LONG_PATIENCE).await.map(drop)
         });
         puts.buffer_unordered(UPLOADS_AT_ONCE).try_collect::<()>().await?;
-        self.link.send(Method::POST, "/v1/jobs", spec, LONG_PATIENCE).await
+        self.link
+            .send(Method::POST, &format!("/v1/jobs?follow={follow}"), spec, LONG_PATIENCE)
+            .await
     }
 
     fn follow(&self, status: Status, watch: Watch) -> Result<Status> {

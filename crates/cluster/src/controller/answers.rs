@@ -9,8 +9,8 @@ use super::roster::Amendment;
 use super::{Controller, Motive, Raft};
 use crate::metrics::METRICS;
 use crate::{
-    Access, Change, Drain, Error, JobId, Machine, Result, Spec, Stage, Status, Times, Upload,
-    Users, crowd, wire,
+    Access, Change, Drain, Error, JobId, Machine, Result, Spec, Spent, Stage, Status, Times,
+    Upload, Users, crowd, wire,
 };
 use bytes::Bytes;
 use ebbtide_runtime::Progress;
@@ -38,6 +38,8 @@ pub enum Ask {
     Fates(Vec<Group>, Stamp),
     /// Gives the uploads' blobs, if they are all reserved.
     Pinned(Vec<Upload>),
+    /// Gives a submission's [`Prospect`](super::ledger::Prospect), if it is yet to be planned.
+    Prospect(String, Box<Spec>),
     /// Whether any job is to go on with no client.
     AnyDetached,
     /// Gives a [`Status`] once the job has ended, or after `hold`.
@@ -92,7 +94,7 @@ pub struct Headway {
     pub progress: Progress,
     pub steps: u64,
     pub note: Option<String>,
-    pub spent: crate::Spent,
+    pub spent: Spent,
 }
 
 /// What the ledger means for one node.
@@ -129,6 +131,8 @@ pub struct Charge {
     pub seats: Vec<Seat>,
     pub resume: Vec<Checkpoint>,
     pub recoveries: u32,
+    /// The sweeps' times in earlier epochs, as far as their last checkpoints.
+    pub earlier: Spent,
     pub impatient: bool,
     /// Whether an idle cluster would give it more.
     pub is_shrunk: bool,
@@ -153,6 +157,10 @@ impl Controller {
                 let ledger = self.ledger.borrow();
                 let blobs = uploads.into_iter().map(|upload| ledger.pinned(upload));
                 wire::encode(&blobs.collect::<Option<Vec<_>>>())
+            }
+            Ask::Prospect(user, spec) => {
+                let id = self.ledger.borrow().id_for(&user, &spec);
+                wire::encode(&self.with_job(id, |ledger, _| ledger.prospect(id)).await?)
             }
             Ask::AnyDetached => {
                 let detached = |job: &Job| job.is_live() && job.spec.detached;
@@ -363,6 +371,7 @@ impl Controller {
                 ranks: receipt.ranks,
                 cores: receipt.cores,
                 misfit: Some(receipt.misfit),
+                reused: receipt.is_reused_by(user),
             };
             return Ok(if is_theirs(receipt) {
                 saved
@@ -413,6 +422,7 @@ impl Controller {
             ranks: job.spec.ranks,
             cores: job.epoch().map_or(0, Epoch::cores),
             misfit: None,
+            reused: false,
         })
     }
 }
@@ -466,6 +476,7 @@ fn charge(ledger: &Ledger, id: JobId, job: &Job, epoch: &Epoch) -> Duty {
         seats: epoch.seats.clone(),
         resume: epoch.resume.clone(),
         recoveries: job.epochs - 1,
+        earlier: Spent::in_sweeps(&job.attempts),
         impatient: epoch.impatient,
         is_shrunk: epoch.is_shrunk,
         blames: job.blames.len(),

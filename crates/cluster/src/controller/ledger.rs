@@ -8,7 +8,7 @@ mod admission;
 mod results;
 
 pub use accounts::Notices;
-pub use admission::Legacy;
+pub use admission::{Legacy, Prospect};
 pub use results::{EXPIRY_INTERVAL, Filing, Page};
 
 use super::chronicle::seconds;

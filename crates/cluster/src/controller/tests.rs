@@ -99,6 +99,21 @@ fn an_upload_that_expires_and_comes_again_is_safe_from_a_late_clean_up() {
 }
 
 #[test]
+fn a_submission_that_is_repeated_after_its_job_was_saved_has_reused_nothing() {
+    for fresh in [None, Some(7)] {
+        let (mut ledger, first) = (Ledger::default(), Spec { fresh, request: Some(1), ..spec(1) });
+        let job = ledger.queue(first.clone());
+        let (epoch, result) = (ledger.start(job), ledger.pin_program(0));
+        let saved = Report::Saved { result, steps: 1, misfit: 0.0, spent: Default::default() };
+        ledger.apply(0, Command::Report(job, epoch, saved)).unwrap();
+        assert_eq!(ledger.queue(first), job);
+        assert!(!ledger.saved[&job].is_reused_by("ada"));
+        assert_eq!(ledger.queue(Spec { request: Some(2), ..spec(1) }), job);
+        assert!(ledger.saved[&job].is_reused_by("ada"));
+    }
+}
+
+#[test]
 fn the_next_job_of_a_series_frees_the_inputs_that_it_replaces_unless_another_awaits_them() {
     let mut ledger = Ledger::default();
     let [fixed, first, second, third] = [0, 1, 2, 3].map(|value| Upload::of(&[value; 8]));

@@ -76,6 +76,8 @@ pub struct Standing {
     /// Whether every worker would have a checkpoint.
     pub due: bool,
     pub done: bool,
+    /// Of the shares of the workers that are done.
+    pub share_bytes: u64,
     pub leaving: bool,
 }
 
@@ -194,6 +196,7 @@ impl Crew {
             frozen_s: state.pulses.iter().map(|pulse| pulse.frozen_s).fold(0.0, f64::max),
             due: state.hired && state.pulses.iter().all(|pulse| pulse.due),
             done: state.is_done(),
+            share_bytes: state.shares.iter().map(|share| share.len() as u64).sum(),
             leaving: *node.leaving.borrow(),
         })
     }

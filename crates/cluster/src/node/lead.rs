@@ -112,6 +112,8 @@ impl Lead {
                 trouble = self.brief_understudy(&ready) => return Err(trouble),
             }
             self.tell(|headway| headway.stage = Stage::Saving);
+            let bytes = self.standings.borrow().iter().map(|standing| standing.share_bytes).sum();
+            ebbtide_runtime::check_parts(bytes).map_err(Error::from)?;
             let shares = self.ask_in_turn::<Vec<Bytes>>(|_| Task::Collect).await?;
             Ok((prepared, shares.concat()))
         };
@@ -130,6 +132,7 @@ impl Lead {
         for portion in &prepared.workers {
             bytes[portion.seat] += portion.bytes + PROCESS_BYTES;
         }
+        bytes[0] = bytes[0].max(prepared.saving_bytes);
         self.report(Report::Planned(bytes)).await;
     }
 
@@ -239,17 +242,25 @@ impl Lead {
         prepared: &Prepared,
         shares: Vec<Bytes>,
     ) -> Result<(Bytes, f64), Trouble> {
-        let Charge { job, recoveries, ref seats, .. } = self.charge;
+        let Charge { job, recoveries, earlier, ref seats, .. } = self.charge;
         let plan = prepared.plan.clone();
         let nodes = seats.iter().map(|seat| seat.address.clone()).collect();
         let (began, machines) = (self.began.as_secs_f64(), seats.len());
         let profile = prepared.profile.clone().map(|profile| Profile { began, nodes, ..profile });
         let origin = crate::Origin::new(&self.charge.spec, prepared.notes.clone());
-        let order =
-            Order::Merge(Merging { job, origin, plan, shares, machines, recoveries, profile });
+        let order = Order::Merge(Merging {
+            job,
+            origin,
+            plan,
+            shares,
+            machines,
+            recoveries,
+            earlier,
+            profile,
+        });
         match Hired::start(&*self.node.host, order)?.answer().await? {
             Event::Merged(result, misfit, sweeps) => {
-                self.tell(|headway| headway.spent.settle(&sweeps));
+                self.tell(|headway| headway.spent.settle(&sweeps, earlier));
                 Ok((result, misfit))
             }
             _ => Err(Trouble::out_of_turn()),

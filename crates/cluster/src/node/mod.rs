@@ -14,6 +14,7 @@ mod pace;
 mod preparation;
 mod readings;
 mod revocations;
+mod screening;
 mod service;
 mod trouble;
 mod upkeep;
@@ -54,6 +55,7 @@ pub struct Node {
     leaving: watch::Sender<bool>,
     shelving: Mutex<Shelving>,
     prepared: preparation::PreparedJobs,
+    screening: screening::Screening,
     inputs: inputs::Files,
     caches: caches::Caches,
     revocations: revocations::Revocations,
@@ -94,6 +96,7 @@ impl Node {
                 leaving: watch::Sender::new(false),
                 shelving: Mutex::default(),
                 prepared: Default::default(),
+                screening: Default::default(),
                 inputs: Default::default(),
                 caches: Default::default(),
                 revocations,

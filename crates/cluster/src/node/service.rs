@@ -53,13 +53,15 @@ impl Node {
     }
 
     /// Once this returns, the job and its inputs are as safe as a result, or its result can be read.
-    pub async fn submit(&self, user: &str, spec: Spec) -> Result<Status> {
+    /// It `is_followed` if the client will wait for it.
+    pub async fn submit(&self, user: &str, spec: Spec, is_followed: bool) -> Result<Status> {
         let spec = Spec { numerics: ebbtide_runtime::NUMERICS_VERSION, ..spec };
         spec.check()?;
         let blobs = self.reserved(spec.uploads().collect()).await?;
         if let Some(Upload { hash, .. }) = self.missing(&blobs).await.first() {
             return Err(Error::Lost(format!("upload {hash} is not in the store")));
         }
+        self.screen(user, &spec, blobs[blobs.len() - 1], is_followed).await?;
         let command =
             Command::Submit { user: user.into(), spec: Box::new(spec), blobs, searched: None };
         let status = match self.ask_leader(Ask::Commit(command)).await? {

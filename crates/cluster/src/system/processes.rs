@@ -2,7 +2,7 @@
 
 use crate::wire::{self, read_frame, write_frame};
 use crate::worker::{Event, Order, Settings};
-use crate::{Error, WorkerLink};
+use crate::{Error, WorkerLink, limits};
 use bytes::Bytes;
 use ebbtide_store::blocking;
 use rustix::process::{Pid, Resource, Signal};
@@ -85,7 +85,11 @@ async fn relay(
     let send = async {
         write_frame(&mut to, &settings).await?;
         while let Some(order) = orders.recv().await {
-            write_frame(&mut to, &wire::encode(&order)).await?;
+            let frame = wire::encode(&order);
+            match limits::check_frame(&frame) {
+                Ok(()) => write_frame(&mut to, &frame).await?,
+                Err(refusal) => _ = events.send(Event::Failed(refusal)).await,
+            }
         }
         io::Result::Ok(())
     };

@@ -8,7 +8,7 @@ mod ranks;
 mod saver;
 
 pub use input_file::{InputFile, paginate, place_of};
-pub use prepare::prepare;
+pub use prepare::{prepare, screen};
 pub use prepared::recall_or_prepare;
 pub use protocol::*;
 pub use ranks::{Tools, enlist};
@@ -16,7 +16,7 @@ pub use saver::Saver;
 
 use crate::credentials::Credentials;
 use crate::error::At;
-use crate::{Error, Result, Saved, wire};
+use crate::{Error, Result, Saved, limits, wire};
 use bytes::Bytes;
 use ebbtide_ir::Rank;
 use ebbtide_runtime::{Boundary, CheckpointSource, Part, Share, Statistics, free_disk};
@@ -103,14 +103,21 @@ pub fn run_worker() -> ! {
 }
 
 fn obey(settings: &Settings, line: &Arc<Line>, orders: mpsc::Receiver<Order>) -> Result<()> {
+    // The other machines are taken to be like this one. Any that is not keeps less.
+    let with_disks = |mut preparation: Preparation| {
+        let free = free_disk(&settings.scratch).saturating_mul(preparation.seats.len() as u64);
+        preparation.options.free_disk_bytes.get_or_insert(free);
+        preparation
+    };
     match orders.recv().map_err(Error::unavailable)? {
-        Order::Prepare(mut preparation) => {
-            // The other machines are taken to be like this one. Any that is not keeps less.
-            let free = free_disk(&settings.scratch).saturating_mul(preparation.seats.len() as u64);
-            preparation.options.free_disk_bytes.get_or_insert(free);
+        Order::Screen(preparation) => {
+            screen(with_disks(preparation))?;
+            line.send(&Event::Screened);
+        }
+        Order::Prepare(preparation) => {
             // A group of its own, so that its compilers die with it.
             rustix::process::setpgid(None, None).at("cannot make a process group")?;
-            let prepared = recall_or_prepare(preparation, &settings.kernels)?;
+            let prepared = recall_or_prepare(with_disks(preparation), &settings.kernels)?;
             line.send(&Event::Prepared(prepared));
         }
         Order::Listen(index) => {
@@ -125,9 +132,11 @@ fn obey(settings: &Settings, line: &Arc<Line>, orders: mpsc::Receiver<Order>) ->
 }
 
 pub fn merge(merging: Merging) -> Result<Saved> {
-    let Merging { job, origin, plan, shares, machines, recoveries, mut profile } = merging;
+    let Merging { job, origin, plan, shares, machines, recoveries, earlier, mut profile } = merging;
     let shares = shares.into_par_iter().map(|share| wire::decode(&share)).collect::<Result<_>>()?;
-    let outcome = ebbtide_runtime::merge(&wire::decode(&plan)?, shares)?;
+    let mut outcome = ebbtide_runtime::merge(&wire::decode(&plan)?, shares)?;
+    outcome.statistics.forward_s += earlier.forward_s;
+    outcome.statistics.reverse_s += earlier.reverse_s;
     profile.iter_mut().for_each(|profile| profile.merged = ebbtide_runtime::wall_clock());
     Ok(Saved { job, origin, outcome, machines, recoveries, profile, reused: false })
 }
@@ -180,6 +189,9 @@ impl Line {
 
     fn send(&self, event: &Event) {
         let frame = wire::encode(event);
+        if let Err(refusal) = limits::check_frame(&frame) {
+            return self.send(&Event::Failed(refusal));
+        }
         let mut socket = self.socket.lock().unwrap();
         let sent = socket.write_all(&wire::frame_header(&frame)).and(socket.write_all(&frame));
         sent.unwrap_or_else(|_| die());

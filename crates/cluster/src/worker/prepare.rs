@@ -12,18 +12,41 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::sync::Arc;
 
-pub fn prepare(preparation: Preparation, cache: &Path) -> Result<Prepared> {
-    let Preparation { program, ranks, options, layout, seats } = preparation;
-    let mut laps = Laps::default();
+/// Plans a job for its seats, or refuses it.
+fn plan(preparation: &Preparation, laps: &mut Laps) -> Result<(Program, Job)> {
+    let Preparation { program, ranks, options, seats, .. } = preparation;
     let unreadable = |why| Error::Rejected(format!("unreadable program: {why}"));
-    let program: Program = PROGRAM.decode(&program).map_err(unreadable)?;
+    let program: Program = PROGRAM.decode(program).map_err(unreadable)?;
     laps.end("reading the program");
-    if program.ranks.len() != ranks as usize {
+    if program.ranks.len() != *ranks as usize {
         return Err(Error::Rejected(format!("the program does not have {ranks} ranks")));
     }
-    let job = ebbtide_runtime::prepare(&program, &options)?;
+    let job = ebbtide_runtime::prepare(&program, options)?;
     ebbtide_model::check_wrt(&program, &job.plan.wrt).map_err(Error::rejected)?;
+    job.plan.result.check_memory(seats[0].memory_bytes)?;
     laps.end("differentiating and planning");
+    Ok((program, job))
+}
+
+/// Refuses what `prepare` would on any choice of these seats, of which the first is the largest.
+pub fn screen(mut preparation: Preparation) -> Result<()> {
+    let largest = preparation.seats[0].memory_bytes;
+    let (program, job) = plan(&preparation, &mut Laps::default())?;
+    let is_too_large = job.plan.rank_bytes > largest;
+    std::mem::forget((program, job));
+    if !is_too_large {
+        return Ok(());
+    }
+    preparation.options.rank_bytes = Some(largest);
+    plan(&preparation, &mut Laps::default()).map(drop).map_err(|refusal| {
+        Error::Refused(format!("no machine has room for one of this job's ranks: {refusal}"))
+    })
+}
+
+pub fn prepare(preparation: Preparation, cache: &Path) -> Result<Prepared> {
+    let mut laps = Laps::default();
+    let (program, job) = plan(&preparation, &mut laps)?;
+    let Preparation { layout, seats, .. } = preparation;
     let widths: BTreeSet<Vectors> = seats.iter().map(|seat| seat.vectors).collect();
     let compile = |vectors: Vectors| Ok((vectors, compile(&job, vectors, cache)?));
     let (kernels, pieces) = rayon::join(
@@ -48,6 +71,7 @@ pub fn prepare(preparation: Preparation, cache: &Path) -> Result<Prepared> {
         }));
     }
     let (plan, steps) = (wire::encode(&job.plan), job.plan.steps);
+    let saving_bytes = job.plan.result.saving_bytes;
     let profile = layout.profile.then(|| Profile {
         preparation: laps,
         kernels: job.kernel_lines(),
@@ -58,7 +82,16 @@ pub fn prepare(preparation: Preparation, cache: &Path) -> Result<Prepared> {
     let shaped_by = program.shaped_by.clone();
     // The process is about to be killed, and freeing half a million values takes time.
     std::mem::forget((program, job));
-    Ok(Prepared { plan, steps, kernels: kernels?, workers, profile, notes, shaped_by })
+    Ok(Prepared {
+        plan,
+        steps,
+        saving_bytes,
+        kernels: kernels?,
+        workers,
+        profile,
+        notes,
+        shaped_by,
+    })
 }
 
 fn chunks_read(program: &Program, ranks: &[u32]) -> BTreeMap<Arc<str>, BTreeSet<u64>> {

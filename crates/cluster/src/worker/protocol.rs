@@ -1,7 +1,7 @@
 //! What a node and its worker say to each other. Programs, plans and states pass through the node
 //! as plain bytes: only workers decode them, so no job can bring a node down.
 
-use crate::{Capacity, Error, JobId, Layout, Profile, Vectors};
+use crate::{Capacity, Error, JobId, Layout, Profile, Spent, Vectors};
 use bytes::Bytes;
 use ebbtide_runtime::{Boundary, Options, Part, Progress};
 use serde::{Deserialize, Serialize};
@@ -16,6 +16,8 @@ pub type Arrays<Place> = BTreeMap<Arc<str>, (Vec<usize>, Place)>;
 pub enum Order {
     /// Answered by [`Event::Prepared`].
     Prepare(Preparation),
+    /// Answered by [`Event::Screened`], unless the job is refused.
+    Screen(Preparation),
     /// Answered by [`Event::Listening`]. The number spreads workers over the allowed ports.
     Listen(usize),
     /// Answered, in the end, by [`Event::Done`] with the worker's share.
@@ -36,6 +38,7 @@ pub enum Event {
     /// Sent several times a second, whatever the worker is doing.
     Pulse(Pulse),
     Prepared(Prepared),
+    Screened,
     Listening(u16),
     /// The earliest boundary that can still be captured, if any.
     Proposed(Option<Boundary>),
@@ -94,6 +97,8 @@ pub struct Preparation {
 pub struct Prepared {
     pub plan: Bytes,
     pub steps: u64,
+    /// The memory that the first seat needs for the result, once the ranks have ended.
+    pub saving_bytes: u64,
     pub kernels: BTreeMap<Vectors, Bytes>,
     /// In the order of their seats.
     pub workers: Vec<Portion>,
@@ -154,5 +159,7 @@ pub struct Merging {
     pub shares: Vec<Bytes>,
     pub machines: usize,
     pub recoveries: u32,
+    /// What earlier epochs spent on the way to the checkpoint that this one went on from.
+    pub earlier: Spent,
     pub profile: Option<Profile>,
 }

@@ -165,7 +165,7 @@ impl User {
                 for bytes in uploads.into_iter().filter(|b| missing.contains(&Upload::of(b))) {
                     node.upload(Upload::of(&bytes).hash, bytes).await?;
                 }
-                node.submit(name, spec).await
+                node.submit(name, spec, true).await
             };
             match self.ask(submit).await {
                 Ok(status) => return status.job,

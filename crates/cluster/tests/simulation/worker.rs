@@ -189,6 +189,7 @@ async fn live(network: Network, machine: usize, mut line: Line) -> Option<()> {
             network.shared().workers.preparations += 1;
             worker::prepare(order, Path::new("")).map(Event::Prepared)
         }
+        Order::Screen(order) => worker::screen(order).map(|()| Event::Screened),
         Order::Merge(order) => worker::merge(order).map(|mut saved| {
             // They hold real times, which would make the result's hash differ from run to run.
             saved.outcome.statistics = Default::default();

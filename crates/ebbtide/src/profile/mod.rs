@@ -92,7 +92,7 @@ impl Profile {
         let outcome = Outcome::new(saved, started);
         // The first worker is on the lead's machine, so it has the lead's clock.
         let first = workers[0].started;
-        let stages = stages(&job, asked, first, &outcome);
+        let stages = stages(&job, asked, &workers, &outcome);
         let worker = |profile: WorkerProfile| Worker {
             machine: job.seats[profile.worker as usize],
             late_s: profile.started.min(job.merged - profile.ended_s).max(job.began) - first,
@@ -151,9 +151,13 @@ impl Profile {
 fn stages(
     job: &ebbtide_cluster::Profile,
     asked: f64,
-    sweeps: f64,
+    workers: &[WorkerProfile],
     outcome: &Outcome,
 ) -> Vec<Stage> {
+    // Of the last attempt alone.
+    let slowest = |of: fn(&WorkerProfile) -> f64| workers.iter().map(of).fold(0.0, f64::max);
+    let (forward_s, reverse_s) = (slowest(|w| w.turned_s), slowest(|w| w.ended_s - w.turned_s));
+    let sweeps = workers[0].started;
     let [sending, fetching] = job.client.each_ref().map(|laps| &laps.0);
     let (sent, seen) = (sending.last().map_or(asked, |lap| lap.1), fetching[0].1);
     // The lead's clock is taken for the client's, as far as the order of events allows.
@@ -171,9 +175,9 @@ fn stages(
     end(Part::Before, queue, job.began + skew);
     job.preparation.0.iter().for_each(|(name, at)| end(Part::Before, name, at + skew));
     end(Part::Before, "starting workers", sweeps + skew);
-    end(Part::Sweeps, "first pass", sweeps + skew + stats.forward_s);
+    end(Part::Sweeps, "first pass", sweeps + skew + forward_s);
     if !outcome.gradient.is_empty() {
-        end(Part::Sweeps, "reverse pass", sweeps + skew + stats.forward_s + stats.reverse_s);
+        end(Part::Sweeps, "reverse pass", sweeps + skew + forward_s + reverse_s);
     }
     end(Part::After, "gathering", job.merged + skew);
     fetching.iter().for_each(|(name, at)| end(Part::After, name, *at));

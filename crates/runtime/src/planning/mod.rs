@@ -6,25 +6,29 @@ mod borders;
 mod cost;
 mod forecast;
 mod graph;
+mod machine;
+mod occasions;
 mod partition;
 mod plan;
+pub(crate) mod results;
 
 pub use forecast::Forecast;
 pub use graph::{Graph, Load};
+pub use machine::{free_disk, spare_memory};
 pub use plan::{Output, PhasePlan, Plan};
+pub use results::{ResultSize, check_parts};
 
 use crate::Error;
 use crate::code::Sizes;
 use account::Account;
 use cost::StepCosts;
-use ebbtide_comm::{Allotment, MOST_STEPS, Reserve, Volume};
+use ebbtide_comm::{Allotment, MOST_STEPS, Reserve};
 use ebbtide_compiler::{Compiled, compile};
 use ebbtide_ir::{Op, Program, Rank, Sweeps};
 use ebbtide_schedule::{DiskLimits, Limits, Need, Phase, Refusal, Schedule, peak_bytes};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
-use std::path::Path;
 use std::sync::Arc;
 
 /// Changes whenever the same program and inputs may give other bits.
@@ -117,6 +121,7 @@ pub fn prepare(program: &Program, options: &Options) -> Result<Job, Error> {
     let wrt = wrt(program, &options.goal)?;
     let Compiled { ranks, source } =
         compile(program, &wrt, options.compiled).map_err(Error::invalid)?;
+    let result = ResultSize::new(program, &ranks, &wrt)?;
 
     let sizes = Sizes::new(&ranks);
     let (accounts, costs): (Vec<Account>, Vec<Vec<StepCosts>>) = ranks
@@ -175,6 +180,7 @@ pub fn prepare(program: &Program, options: &Options) -> Result<Job, Error> {
         (work.sum(), peak_bytes(&needs[rank], &schedules))
     });
     let mut plan = Plan::new(program, wrt, phases, window, keeps_payloads, options, &graph);
+    plan.result = result;
     let shelved = |needs: &Vec<Need>| plan.shelf_bytes(needs.iter().map(|need| need.snapshot));
     plan.disk_snapshot_bytes = needs.iter().map(shelved).sum();
     // A backlog may grow into the rest of its rank's budget, but not fill the machines.
@@ -274,18 +280,4 @@ fn outputs(program: &Program) -> BTreeMap<Arc<str>, Output> {
         top.op.blocks().for_each(|block| block.visit(&mut note));
     }
     outputs
-}
-
-/// What the disk of a folder has free.
-pub fn free_disk(folder: &Path) -> u64 {
-    std::fs::File::open(folder).map_or(0, |folder| folder.free_bytes())
-}
-
-/// Four fifths of what this machine has free, or of what its control group allows.
-pub fn spare_memory() -> u64 {
-    let mut system = sysinfo::System::new();
-    system.refresh_memory();
-    let allowed =
-        system.cgroup_limits().map(|limits| limits.total_memory.saturating_sub(limits.rss));
-    system.available_memory().min(allowed.unwrap_or(u64::MAX)) / 5 * 4
 }

@@ -1,7 +1,7 @@
 //! The schedule that all ranks follow, and what it costs.
 
 use super::cost::StepCosts;
-use super::{Graph, Options};
+use super::{Graph, Options, ResultSize};
 use crate::{Boundary, Error, Inputs, Progress};
 use ebbtide_comm::{Pass, Step};
 use ebbtide_ir::{Program, ShapeText, Type};
@@ -36,6 +36,7 @@ pub struct Plan {
     pub rank_bytes: u64,
     /// What all the ranks together will hold at most.
     pub total_bytes: u64,
+    pub result: ResultSize,
     pub phases: Vec<PhasePlan>,
     /// How many steps can be under way at once.
     pub window: u32,
@@ -115,6 +116,7 @@ impl Plan {
             budget_bytes: options.rank_bytes.unwrap_or(rank_bytes),
             rank_bytes,
             total_bytes: bytes().sum(),
+            result: ResultSize::default(),
             window,
             keeps_payloads,
             disk_bytes: options.disk_bytes,
@@ -208,7 +210,12 @@ impl fmt::Display for Plan {
             [self.rank_bytes, self.budget_bytes, self.total_bytes].map(Size);
         writeln!(f, "ranks       {ranks}")?;
         writeln!(f, "steps       {steps}")?;
-        write!(f, "memory      {fullest} of {budget} on the fullest rank, {total} in all")?;
+        writeln!(f, "memory      {fullest} of {budget} on the fullest rank, {total} in all")?;
+        let ResultSize { least_bytes, most_bytes, saving_bytes } = self.result;
+        write!(f, "result      {}, saved in {} of memory", Size(least_bytes), Size(saving_bytes))?;
+        if most_bytes > least_bytes {
+            write!(f, "; data may ask for up to {}", Size(most_bytes))?;
+        }
         if self.wrt.is_empty() {
             return Ok(());
         }

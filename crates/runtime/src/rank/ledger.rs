@@ -32,6 +32,9 @@ pub struct Ledger {
     /// The newest page on disk. Each page starts with the one before it.
     #[serde(skip)]
     spilled: Option<Page>,
+    /// The bytes that have gone to disk since this was last taken.
+    #[serde(skip)]
+    pub newly_spilled: u64,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -75,6 +78,7 @@ impl Ledger {
                 postcard::to_stdvec(&(self.spilled, &self.closed)).map_err(io::Error::other)?;
             let (offset, checksum) = (disk.append(&bytes)?, blake3::hash(&bytes).into());
             self.spilled = Some(Page { offset, len: bytes.len(), checksum });
+            self.newly_spilled += bytes.len() as u64;
             self.closed.clear();
             self.closed_bytes = 0;
         }

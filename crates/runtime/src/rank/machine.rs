@@ -16,6 +16,7 @@ use std::fmt::Display;
 use std::future::poll_fn;
 use std::mem::take;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Poll, ready};
 
 thread_local! {
@@ -306,7 +307,12 @@ impl Machine {
             self.step.in_loop.map(|_| self.step.number << u8::BITS | u64::from(site.later))
         };
         let elements = self.slots.fetch(args[0]);
-        Ok(self.ledger.write((target, row), elements, is_gradient, &*self.around.disk)?)
+        self.ledger.write((target, row), elements, is_gradient, &*self.around.disk)?;
+        match std::mem::take(&mut self.ledger.newly_spilled) {
+            0 => Ok(()),
+            new => crate::check_parts(self.around.parts_bytes.fetch_add(new, Relaxed) + new)
+                .map_err(|error| Stop::Fault(error.into())),
+        }
     }
 
     fn require_finite(&self, terms: Operand, what: impl Display, site: Site) -> Result<(), Stop> {

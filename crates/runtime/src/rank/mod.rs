@@ -49,6 +49,8 @@ pub struct Surroundings {
     pub resume: OnceLock<Resume>,
     /// A rank that is asked for its record as text, and where to send it.
     pub inspected: OnceLock<(Rank, Sender<std::io::Result<String>>)>,
+    /// The bytes of the rows that the ranks have put on disk for the result.
+    pub parts_bytes: AtomicU64,
 }
 
 /// What a rank has done so far, for whoever watches it.

@@ -10,6 +10,7 @@ mod models;
 mod non_finite;
 mod payloads;
 mod record;
+mod result_sizes;
 mod results;
 mod schedules;
 mod shelves;

@@ -1,8 +1,8 @@
 //! Taking in uploads and jobs, or refusing them, and letting a job's owners go.
 
-use super::{Claim, Job, Ledger, Owners, Pin, Seat, Stamp, State};
+use super::{Claim, Job, Ledger, Owners, Pin, Receipt, Seat, Stamp, State};
 use crate::stored::name_of;
-use crate::{Access, Error, JobId, Result, Spec, Upload, limits};
+use crate::{Access, Capacity, Error, JobId, Result, Spec, Upload, limits};
 use ebbtide_runtime::Size;
 use ebbtide_store::{Blob, Group, Hash};
 use serde::{Deserialize, Serialize};
@@ -31,7 +31,33 @@ pub struct Legacy {
     uploads: Vec<Hash>,
 }
 
+/// What a submission that is yet to be planned can hope for.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Prospect {
+    /// Every member, up or down, the one with most memory first.
+    pub machines: Vec<Capacity>,
+    /// Whether other jobs are unfinished, or machines are away, so that it may have to wait.
+    pub may_wait: bool,
+    pub has_checkpoints: bool,
+}
+
 impl Ledger {
+    /// Gives `None` if the job is saved or running, so that a submission's settings do not matter.
+    pub fn prospect(&self, id: JobId) -> Option<Prospect> {
+        let job = self.jobs.get(&id);
+        if self.saved.contains_key(&id) || job.is_some_and(|job| job.epoch().is_some()) {
+            return None;
+        }
+        let mut machines: Vec<_> = self.members.values().map(|member| member.capacity).collect();
+        machines.sort_by_key(|machine| std::cmp::Reverse(machine.memory_bytes));
+        let are_all_fit = self.up().filter(|m| !self.is_drained(m)).count() == machines.len();
+        Some(Prospect {
+            machines,
+            may_wait: !are_all_fit || self.jobs.values().any(Job::is_live),
+            has_checkpoints: job.is_some_and(|job| !job.checkpoints.is_empty()),
+        })
+    }
+
     pub(super) fn reserve(&mut self, user: &str, uploads: &[Upload]) -> Result<()> {
         let new: Vec<_> = uploads.iter().filter(|u| !self.pins.contains_key(&u.hash)).collect();
         if !new.is_empty() {
@@ -153,9 +179,10 @@ impl Ledger {
         let detached = spec.detached || (job.is_live() && job.spec.detached);
         if !job.is_live() {
             (job.submitted, job.turn, job.started) = (now, now, None);
-            job.attempts.clear();
             (job.setbacks, job.blames, job.pardons) = (Vec::new(), Vec::new(), 0);
-            job.epochs = if job.checkpoints.is_empty() { 0 } else { job.epochs };
+            if job.checkpoints.is_empty() {
+                (job.epochs, job.attempts) = (0, Vec::new());
+            }
         }
         if job.epoch().is_none() {
             job.spec = spec;
@@ -289,6 +316,13 @@ impl Ledger {
             let id = *least.expect("there are many").0;
             self.jobs.remove(&id);
         }
+    }
+}
+
+impl Receipt {
+    /// A repeated copy of the submission that started the job leaves the claim as it was.
+    pub fn is_reused_by(&self, user: &str) -> bool {
+        self.owners.get(user).is_some_and(|claim| claim.asked > self.ended)
     }
 }
 

@@ -60,6 +60,12 @@ struct Wait {
     wait_ms: u64,
 }
 
+#[derive(Deserialize)]
+struct Following {
+    #[serde(default)]
+    follow: bool,
+}
+
 /// Tells the copies of one request from a new one.
 #[derive(Deserialize)]
 struct Numbered {
@@ -174,8 +180,13 @@ async fn upload(node: Served, Path(hash): Path<Hash>, body: Body) -> Result<Json
     node.upload(hash, read(body, limits::BLOB_BYTES).await?).await.map(Json)
 }
 
-async fn submit(node: Served, Extension(user): By, body: Body) -> Result<Json<Status>> {
-    node.submit(&user.0, parse::<Spec>(body).await?).await.map(Json)
+async fn submit(
+    node: Served,
+    Extension(user): By,
+    Query(Following { follow }): Query<Following>,
+    body: Body,
+) -> Result<Json<Status>> {
+    node.submit(&user.0, parse::<Spec>(body).await?, follow).await.map(Json)
 }
 
 async fn jobs(node: Served, Extension(user): By) -> Result<Json<Vec<Status>>> {

@@ -1,0 +1,174 @@
+//! How large a job's result is, and what it takes to gather and save it.
+
+use super::occasions::{Guard, Occasions};
+use crate::Error;
+use ebbtide_ir::{Inst, Op, Pick, Program, RankProgram, Sweeps};
+use ebbtide_schedule::Size;
+use rayon::prelude::*;
+use rustc_hash::{FxHashMap, FxHashSet};
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+/// The most that a saved result may take.
+const RESULT_BYTES: u64 = 2 << 30;
+/// The same for the ranks' parts of it together, which may overlap.
+const PARTS_BYTES: u64 = 2900 << 20;
+/// What a row takes on its way, beside its numbers.
+const ROW_BYTES: u64 = 16;
+/// What it takes in memory, beside its numbers.
+const HELD_ROW_BYTES: f64 = 256.0;
+/// How many copies of the parts, and of the result, the merging machine holds at once.
+const COPIES: [f64; 2] = [5.0, 3.0];
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ResultSize {
+    /// The gradients, and the rows of outputs that are sure to be written.
+    pub least_bytes: u64,
+    /// With every row that data may ask for.
+    pub most_bytes: u64,
+    /// The memory with which one machine merges and saves the least.
+    pub saving_bytes: u64,
+}
+
+/// What one rank writes to one part of an output in one of the model's steps, whenever any of
+/// these guards holds.
+struct Write<'a> {
+    output: &'a Arc<str>,
+    /// The phase, and the place within its stride.
+    moment: (usize, u8),
+    row_elements: f64,
+    elements: f64,
+    guards: BTreeSet<Guard>,
+}
+
+impl ResultSize {
+    /// Refuses a result that is sure to be too large.
+    pub(super) fn new(
+        program: &Program,
+        ranks: &[Sweeps],
+        wrt: &[Arc<str>],
+    ) -> Result<Self, Error> {
+        let writes: Vec<Write> = program.ranks.par_iter().flat_map_iter(writes).collect();
+        let mut rows = BTreeMap::<_, (f64, BTreeSet<Guard>)>::new();
+        for Write { output, moment, row_elements, guards, .. } in &writes {
+            let (elements, all) = rows.entry((*output, *moment)).or_default();
+            *elements = *row_elements;
+            all.extend(guards.iter().cloned());
+        }
+        let guards = writes.iter().map(|write| &write.guards);
+        let occasions = Occasions::count(guards.chain(rows.values().map(|(_, guards)| guards)));
+
+        let gradient = |name: &Arc<str>| {
+            let bytes = 8.0 * program.inputs[name].elements() as f64;
+            (format!("the gradient for `{name}`"), [bytes; 2])
+        };
+        let mut arrays: BTreeMap<String, [f64; 2]> = wrt.iter().map(gradient).collect();
+        for ((output, (phase, _)), (elements, guards)) in &rows {
+            let bytes = arrays.entry(format!("the output `{output}`")).or_default();
+            let ([least, most], row) = (occasions.of(guards), 8.0 * elements);
+            // Outside the loops an output is one row, written or not.
+            let is_loop = phase % 2 == 1;
+            *bytes =
+                if is_loop { [bytes[0] + least * row, bytes[1] + most * row] } else { [row; 2] };
+        }
+        let [least, most] = [0, 1].map(|i| arrays.values().map(|bytes| bytes[i]).sum::<f64>());
+        if least > RESULT_BYTES as f64 {
+            let largest = arrays.iter().max_by(|a, b| a.1[0].total_cmp(&b.1[0]));
+            let (name, [bytes, _]) = largest.expect("the result is not empty");
+            return Err(Error::TooLarge(format!(
+                "the result would take {}, and at most {} can be saved: {name} takes {}. {ADVICE}",
+                Size(least as u64),
+                Size(RESULT_BYTES),
+                Size(*bytes as u64),
+            )));
+        }
+
+        let outputs = writes.iter().map(|write| (occasions.of(&write.guards)[0], write.elements));
+        let gradients: Vec<f64> = ranks.par_iter().flat_map_iter(gradient_parts).collect();
+        let parts = outputs.chain(gradients.into_iter().map(|elements| (1.0, elements)));
+        let (count, numbers) = parts.fold((0.0, 0.0), |(count, bytes), (rows, elements)| {
+            (count + rows, bytes + 8.0 * rows * elements)
+        });
+        let parts = numbers + count * ROW_BYTES as f64;
+        if parts > PARTS_BYTES as f64 {
+            return Err(Error::TooLarge(format!(
+                "the ranks' parts of the result would take {} together, and at most {} can be \
+                 gathered. Have each rank read and record only its own part, or record less often",
+                Size(parts as u64),
+                Size(PARTS_BYTES),
+            )));
+        }
+        let saving = COPIES[0] * parts + COPIES[1] * least + HELD_ROW_BYTES * count;
+        Ok(Self { least_bytes: least as u64, most_bytes: most as u64, saving_bytes: saving as u64 })
+    }
+
+    /// Refuses a result that a machine with this much memory cannot save.
+    pub fn check_memory(&self, machine_bytes: u64) -> Result<(), Error> {
+        if self.saving_bytes <= machine_bytes {
+            return Ok(());
+        }
+        Err(Error::TooLarge(format!(
+            "gathering and saving a result of {} takes {} of memory on one machine, which has {} \
+             for this job. {ADVICE}",
+            Size(self.least_bytes),
+            Size(self.saving_bytes),
+            Size(machine_bytes),
+        )))
+    }
+}
+
+const ADVICE: &str = "Record fewer steps, under `when`, or fewer cells";
+
+/// For rows that data asked for, and so no plan could count.
+pub(crate) fn check_result(bytes: u64) -> Result<(), Error> {
+    check("the result has", bytes, RESULT_BYTES)
+}
+
+/// The same for some or all of the ranks' parts.
+pub fn check_parts(bytes: u64) -> Result<(), Error> {
+    check("the ranks' parts of the result have", bytes, PARTS_BYTES)
+}
+
+fn check(what: &str, bytes: u64, limit: u64) -> Result<(), Error> {
+    let outgrown = || Error::TooLarge(format!("{what} passed {}. {ADVICE}", Size(limit)));
+    if bytes <= limit { Ok(()) } else { Err(outgrown()) }
+}
+
+fn elements(selection: &[Pick]) -> f64 {
+    selection.iter().map(|pick| pick.count() as f64).product()
+}
+
+fn writes(rank: &RankProgram) -> Vec<Write<'_>> {
+    let mut writes = FxHashMap::default();
+    let is_record = |inst: &Inst| matches!(inst.op, Op::Record { .. });
+    for (phase, inst, guard) in Guard::of_each(rank, is_record) {
+        let Op::Record { output, shape, selection } = &inst.op else { continue };
+        let moment = (phase, inst.site.later);
+        let write = writes.entry((output, selection, moment)).or_insert_with(|| Write {
+            output,
+            moment,
+            row_elements: shape.iter().map(|&len| len as f64).product(),
+            elements: elements(selection),
+            guards: BTreeSet::new(),
+        });
+        write.guards.insert(guard);
+    }
+    writes.into_values().collect()
+}
+
+/// The elements of each part of an input that the rank adds to. Which records of a streamed input
+/// it comes to is not known, so it is counted for one.
+fn gradient_parts(sweeps: &Sweeps) -> Vec<f64> {
+    let mut parts = FxHashSet::default();
+    for reverse in sweeps.phases.iter().filter_map(|phase| phase.reverse.as_ref()) {
+        for block in [&reverse.start, &reverse.step] {
+            block.visit(&mut |inst| {
+                if let Op::AddGradient { input, selection } = &inst.op {
+                    parts.insert((input.clone(), selection.clone()));
+                }
+            });
+        }
+    }
+    parts.iter().map(|(_, selection)| elements(selection)).collect()
+}

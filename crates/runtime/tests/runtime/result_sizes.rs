@@ -1,0 +1,118 @@
+//! A plan counts the result, and refuses one that cannot be saved.
+
+use crate::Case;
+use ebbtide_model::*;
+use ebbtide_runtime::{Error, Goal, Options, Outcome, ResultSize, prepare};
+
+const CELLS: u64 = 1000;
+
+fn case(ranks: usize, model: impl Fn(&Comm, Traced) + Sync) -> Case {
+    let cells = [1.0; CELLS as usize];
+    Case::new(ranks, &[("x", &[cells.len()], &cells)], |comm| {
+        let x = input("x").read();
+        model(comm, x);
+        add_own_misfit(x * x);
+    })
+}
+
+fn recording(steps: u64, write: impl Fn(Traced, Traced) + Sync) -> Case {
+    case(1, |_, x| {
+        time_loop(steps, x, |x, n| {
+            write(x, n);
+            x.sin()
+        });
+    })
+}
+
+fn only_if(condition: Traced, act: impl Fn()) {
+    when(condition, act, || ());
+}
+
+fn size(case: &Case) -> ResultSize {
+    case.prepare(None).unwrap().plan.result
+}
+
+fn bytes(outcome: &Outcome) -> u64 {
+    let arrays = outcome.gradients.values().chain(outcome.outputs.values());
+    arrays.map(|array| 8 * array.elements.len() as u64).sum()
+}
+
+fn refusal(case: &Case) -> String {
+    match case.prepare(None) {
+        Err(Error::TooLarge(why)) => why,
+        other => panic!("it was not refused: {:?}", other.map(|job| job.plan.result)),
+    }
+}
+
+#[test]
+fn rows_that_the_step_decides_are_counted_exactly() {
+    let mut rng = fastrand::Rng::with_seed(1);
+    for _ in 0..40 {
+        let (steps, ranks, from) = (rng.u64(1..90), rng.usize(1..4), rng.usize(..60));
+        let periods = [(); 3].map(|()| rng.usize(1..12));
+        let case = case(ranks, |comm, x| {
+            record("start", x);
+            for _ in 0..2 {
+                time_loop(steps, x, |x, n| {
+                    let is_due = |which: usize| (n % periods[which]).eq(0);
+                    only_if(is_due(comm.rank()), || record("turns", x * (1 + comm.rank())));
+                    only_if(n.lt(from), || only_if(!is_due(1), || record("nested", x.sum())));
+                    only_if(is_due(2), || record("nested", x.sum()));
+                    x.sin()
+                });
+            }
+        });
+        let ResultSize { least_bytes, most_bytes, .. } = size(&case);
+        assert_eq!([least_bytes, most_bytes], [bytes(&case.outcome().unwrap()); 2]);
+    }
+}
+
+#[test]
+fn rows_that_data_decides_are_bounded_and_not_refused() {
+    const STEPS: u64 = 10_000_000;
+    let by_state = recording(STEPS, |x, n| {
+        only_if((n % 2).eq(0), || only_if(x.sum().lt(0.0), || record("x", x)));
+    });
+    let ResultSize { least_bytes, most_bytes, .. } = size(&by_state);
+    assert_eq!([least_bytes, most_bytes], [8 * CELLS, 8 * CELLS * (1 + STEPS / 2)]);
+
+    let stopping = case(1, |_, x| {
+        time_loop_until(STEPS, x, |x, _| {
+            record("x", x);
+            (x * 0.5, x.sum().lt(1.0))
+        });
+    });
+    let ResultSize { least_bytes, most_bytes, .. } = size(&stopping);
+    assert!((least_bytes..most_bytes).contains(&bytes(&stopping.outcome().unwrap())));
+}
+
+#[test]
+fn a_result_past_the_limit_is_refused_by_the_name_of_its_largest_array() {
+    let always = recording(21_000_000, |x, _| {
+        record("total", x.sum());
+        record("field", x);
+    });
+    assert_eq!(
+        refusal(&always),
+        "the result would take 156.62GiB, and at most 2GiB can be saved: the output `field` takes \
+         156.47GiB. Record fewer steps, under `when`, or fewer cells"
+    );
+    let plain = prepare(&always.program, &Options { goal: Goal::Forward, ..always.options });
+    assert!(matches!(plain, Err(Error::TooLarge(_))));
+
+    let every =
+        |period| recording(1_000_000, |x, n| only_if((n % period).eq(0), || record("x", x)));
+    assert!(refusal(&every(3)).contains("`x` takes 2.49GiB"));
+    assert_eq!(size(&every(4)).least_bytes, 8 * CELLS * 250_001);
+    assert!(size(&every(4)).check_memory(4 << 30).is_err());
+    assert!(size(&every(400)).check_memory(4 << 30).is_ok());
+}
+
+#[test]
+fn parts_that_overlap_are_counted_for_each_rank() {
+    const LEN: usize = 1 << 20;
+    let overlapping = Case::new(400, &[("x", &[LEN], &vec![1.0; LEN])], |_| {
+        add_own_misfit(input("x").read().sin());
+    });
+    assert!(refusal(&overlapping).starts_with("the ranks' parts of the result would take 3.13GiB"));
+}

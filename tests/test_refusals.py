@@ -1,0 +1,77 @@
+"""What cannot run is refused before it runs or waits, through every interface."""
+
+import numpy as np
+import pytest
+from cases import FRUGAL, coastal, endless
+from harness import MODELS, ask, ebbtide, eventually, finish, start
+
+import ebbtide as eb
+
+RECORDER = f"{MODELS}:recorder"
+
+
+def recording(steps, every=1, asks=0):
+    return {"x": np.ones(2**17), "steps": steps, "every": every, "asks": asks}
+
+
+@pytest.fixture(scope="module")
+def busy(tmp_path_factory):
+    """A cluster whose one core is taken."""
+    folder = tmp_path_factory.mktemp("busy")
+    node = start("node", dir=folder, address="127.0.0.1:0", threads=1, memory="1GiB")
+    try:
+        eventually(lambda: ebbtide("machines", cluster=folder).returncode == 0, "the node")
+        done = eb.submit("coastal", coastal(seed=40), ranks=2, cluster=folder)
+        done.wait(progress=False)
+        hog = eb.submit("coastal", endless(), ranks=1, cluster=folder, **FRUGAL)
+        eventually(lambda: hog.status().forward_steps, "the job to run")
+        yield folder
+    finally:
+        node.kill()
+        finish(node)
+
+
+def test_a_result_that_cannot_be_saved_is_refused_before_any_step(desk):
+    inputs = desk.save(recording(steps=160_000))
+    message = desk.failure(inputs, RECORDER, status=2, ranks=1).splitlines()[-1]
+    assert "the output `x` takes 156.25GiB" in message
+    planned = ebbtide("plan", RECORDER, inputs, ranks=1)
+    assert (planned.returncode, planned.stderr.strip()) == (2, message)
+
+    seldom = desk.save(recording(steps=160_000, every=40_000))
+    assert ask("plan", RECORDER, seldom, ranks=1)["result"]["most_bytes"] == 5 * 2**20
+
+
+def test_an_impossible_job_does_not_queue(busy, desk):
+    before = ask("status", cluster=busy)["jobs"]
+    inputs, options = desk.save(coastal()), {"ranks": 2, "memory": "10KiB", "cluster": busy}
+    message = ebbtide("plan", "coastal", inputs, **options).stderr
+    assert "is too small" in message
+    assert desk.failure(inputs, status=2, **options) == message
+    submitted = ebbtide("submit", "coastal", inputs, **options)
+    assert (submitted.returncode, submitted.stderr) == (2, message)
+    for call in (eb.gradient, eb.forward, eb.submit):
+        with pytest.raises(eb.Refused, match="is too small"):
+            call("coastal", coastal(), **options)
+
+    for arrays, words in [
+        (recording(steps=160_000), "at most 2GiB can be saved"),
+        (recording(steps=500), "of memory on one machine"),
+        (recording(steps=10**4, every=10**4), "the machines have 1GiB"),
+    ]:
+        options = {"ranks": 1, "max_recompute": 0.5, "cluster": busy}
+        done = ebbtide("submit", RECORDER, desk.save(arrays), **options)
+        assert done.returncode == 2
+        assert words in done.stderr
+    assert [job["job"] for job in ask("status", cluster=busy)["jobs"]] == [j["job"] for j in before]
+
+
+def test_a_possible_job_queues_and_a_saved_one_needs_no_budget(busy):
+    waiting = eb.submit("coastal", coastal(seed=41), ranks=2, memory="64MiB", cluster=busy)
+    # A mistaken budget does not harm the job that waits with a right one.
+    with pytest.raises(eb.Refused):
+        eb.submit("coastal", coastal(seed=41), ranks=2, memory="10KiB", cluster=busy)
+    assert waiting.status().stage == "queued"
+    waiting.cancel()
+    saved = eb.gradient("coastal", coastal(seed=40), ranks=2, memory="10KiB", cluster=busy)
+    assert saved.stats.reused
