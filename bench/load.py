@@ -118,7 +118,7 @@ class Run:
             except Exception as error:
                 record.fault = str(error)
                 return
-            wish = replace(wish, scale=1 + (record.status["misfit"] or 0) % 1)
+            wish = replace(wish, scale=1 + record.status.get("misfit", 0) % 1)
 
     def gradient(self, record: Record, desk: Path) -> None:
         wish, scale = record.wish, record.wish.scale * self.salt
@@ -129,13 +129,17 @@ class Run:
         with self.turns.setdefault(wish.user, threading.Lock()):
             np.savez(desk / "inputs.npz", **inputs | {"scale": scale})
             record.asked = self.now()
-            job = ask("submit", program, desk / "inputs.npz", *options)["job"]
+            try:
+                job = ask("submit", program, desk / "inputs.npz", *options)["job"]
+            except RuntimeError as error:
+                if wish.kind != "impossible" or "refused: a memory budget" not in str(error):
+                    raise
+                record.answered = self.now()
+                return
+        if wish.kind == "impossible":
+            raise RuntimeError(f"an impossible budget was queued as job {job}")
         record.status = status = Watcher(file).ended(job)
         record.answered = self.now()
-        if wish.kind == "impossible":
-            if "Refused" not in str(status["stage"]):
-                raise RuntimeError(f"an impossible budget gave {status['stage']}")
-            return
         report = ask("result", job, "--out", desk / "out.npz", "--cluster", file)
         record.checksum = report["checksum"]
         with np.load(desk / "out.npz") as result:
@@ -163,7 +167,7 @@ def tabulate(title: str, records: list[Record]) -> None:
         if ours := [record for record in records if record.wish.kind == kind]:
             waits = np.percentile([record.answered - record.asked for record in ours], [50, 99])
             line = f"{kind:10} {len(ours):5} {waits[0]:18.2f} {waits[1]:9.2f}"
-            if kind != "duplicate":
+            if kind not in ("duplicate", "impossible"):
                 times = [record.status["times"] for record in ours]
                 queued = np.percentile([t["started"] - t["submitted"] for t in times], [50, 99])
                 line += f" {queued[0]:23.2f} {queued[1]:9.2f}"
@@ -182,7 +186,9 @@ def report(records: list[Record]) -> None:
         def running_at(moments: Any) -> Any:
             return np.searchsorted(starts, moments) - np.searchsorted(ends, moments)
 
-        crowded = [r for r in sound if running_at(r.status["times"]["submitted"]) >= CROWD]
+        crowded = [
+            r for r in sound if r.status and running_at(r.status["times"]["submitted"]) >= CROWD
+        ]
         tabulate(f"Those that came while {CROWD} or more were running", crowded)
         running = running_at(np.linspace(starts[0], ends[-1], 1000))
         recovered = sum(status["recoveries"] > 0 for status in saved.values())
