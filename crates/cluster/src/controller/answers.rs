@@ -78,6 +78,7 @@ pub struct Beat {
     pub epochs: BTreeMap<Stamp, Option<Headway>>,
     pub round_trip: Option<Duration>,
     pub hold: Duration,
+    pub wall_clock: Duration,
 }
 
 /// How a node's part of the store stands.
@@ -367,7 +368,7 @@ impl Controller {
                 owners,
                 series,
                 series_owner,
-                times: times(receipt.submitted, Some(receipt.started), Some(receipt.ended)),
+                times: times(ledger, receipt.submitted, Some(receipt.started), Some(receipt.ended)),
                 ranks: receipt.ranks,
                 cores: receipt.cores,
                 misfit: Some(receipt.misfit),
@@ -418,7 +419,12 @@ impl Controller {
             owners,
             series,
             series_owner,
-            times: times(job.submitted, job.started, (!job.is_live()).then_some(job.changed)),
+            times: times(
+                ledger,
+                job.submitted,
+                job.started,
+                (!job.is_live()).then_some(job.changed),
+            ),
             ranks: job.spec.ranks,
             cores: job.epoch().map_or(0, Epoch::cores),
             misfit: None,
@@ -441,8 +447,8 @@ fn as_seen_by(
     (known, series_owner, series)
 }
 
-fn times(submitted: Stamp, started: Option<Stamp>, ended: Option<Stamp>) -> Times {
-    let seconds = |stamp| Duration::from_micros(stamp).as_secs_f64();
+fn times(ledger: &Ledger, submitted: Stamp, started: Option<Stamp>, ended: Option<Stamp>) -> Times {
+    let seconds = |stamp| ledger.calendar.seconds(stamp);
     Times {
         submitted: seconds(submitted),
         started: started.map(seconds),

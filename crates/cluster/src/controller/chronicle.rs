@@ -117,6 +117,7 @@ impl Controller {
         let term = raft.metrics().borrow_watched().current_term;
         readings.level("controller_term", "Rises with every election", term as f64);
         let ledger = self.ledger.borrow();
+        let now = self.time(&ledger).stamp;
         let hearsay = self.hearsay.lock().unwrap();
         let (silences, (lost, away)) = (&hearsay.silences, hearsay.losses.counts());
         let states = [("lost", lost as f64), ("away", away as f64)];
@@ -127,7 +128,7 @@ impl Controller {
             "Since the leader heard from the quietest node that is up",
             silence as f64 * super::silence::TICK.as_secs_f64(),
         );
-        read_queue(&ledger, self.host.wall_clock().as_micros() as Stamp, readings);
+        read_queue(&ledger, now, readings);
         read_machines(&ledger, readings);
         true
     }

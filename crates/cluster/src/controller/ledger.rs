@@ -5,6 +5,7 @@
 
 mod accounts;
 mod admission;
+mod calendar;
 mod results;
 
 pub use accounts::Notices;
@@ -20,8 +21,10 @@ use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-/// Microseconds since 1970, nudged forward so that it grows with every command. Epochs and leases
-/// are stamps, so none is ever used twice, even by a lone controller that has lost its disk.
+/// Microseconds for which the cluster has had a leader, nudged forward so that it grows with every
+/// command. Ages are differences of stamps, so no wall clock can hurry a deletion. Epochs and leases
+/// are stamps too. They count from the date on which the ledger began, so none is ever used twice,
+/// even by a lone controller that has lost its disk.
 pub type Stamp = u64;
 /// Kept with a node's Raft log: a node that loses its log is a new node.
 pub type NodeId = u64;
@@ -72,6 +75,8 @@ pub struct Ledger {
     accounts: BTreeMap<String, accounts::Account>,
     /// Everyone's, but for what their own says.
     allowance: Allowance,
+    #[serde(default)]
+    pub calendar: calendar::Calendar,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -279,6 +284,8 @@ pub enum Command {
     Pardon(JobId),
     /// Tells how long the leader has lived since its last one.
     Expire(Duration),
+    /// From now on, the date is this many microseconds ahead of the stamp.
+    Date(i64),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -440,8 +447,8 @@ impl Job {
 }
 
 impl Ledger {
-    pub fn apply(&mut self, wall_clock: Stamp, command: Command) -> Result<Applied> {
-        self.stamp = wall_clock.max(self.stamp + 1);
+    pub fn apply(&mut self, proposed: Stamp, command: Command) -> Result<Applied> {
+        self.stamp = proposed.max(self.stamp + 1);
         let now = self.stamp;
         match command {
             Command::Join(member) => self.join(member),
@@ -474,6 +481,7 @@ impl Ledger {
                 }
             }
             Command::Expire(lived) => self.expire(lived),
+            Command::Date(offset) => self.calendar.set(now, offset),
         }
         Ok(Applied::Done)
     }

@@ -3,6 +3,7 @@
 
 use super::Controller;
 use super::chronicle::{longest_wait_s, queued, seconds};
+use super::clock::Time;
 use super::ledger::{Claim, Job, Ledger, Owners, Stamp, State};
 use crate::{Access, JobId, Result, Stage, Status};
 use serde::{Deserialize, Serialize};
@@ -73,13 +74,13 @@ impl Controller {
             Look::Jobs(filter) => sight.jobs(&filter, |id| self.status(sight.ledger, user, id))?,
             Look::Series(filter) => sight.series(&filter),
             Look::Curve(series) => sight.curve(&series),
-            _ => sight.cluster(self.host.wall_clock().as_micros() as Stamp),
+            _ => sight.cluster(self.time(sight.ledger)),
         })
     }
 
     fn history(&self, ledger: &Ledger, user: &str, id: JobId) -> Result<Value> {
         let status = self.status(ledger, user, id)?;
-        let (attempts, reverses) = match (&status.stage, ledger.jobs.get(&id)) {
+        let (mut attempts, reverses) = match (&status.stage, ledger.jobs.get(&id)) {
             (Stage::Saved, _) | (_, None) => {
                 let attempts = ledger.saved[&id].attempts.clone();
                 let spent = attempts.last().and_then(|last| last.spent);
@@ -94,21 +95,26 @@ impl Controller {
                 (attempts, job.spec.options.goal != ebbtide_runtime::Goal::Forward)
             }
         };
+        // The ledger has them as stamps, in seconds.
+        let date = |seconds: f64| ledger.calendar.seconds((1e6 * seconds).round() as Stamp);
+        for attempt in &mut attempts {
+            (attempt.began, attempt.ended) = (date(attempt.began), attempt.ended.map(date));
+        }
         Ok(json!({ "status": status, "reverses": reverses, "attempts": attempts }))
     }
 }
 
 impl<'a> Sight<'a> {
     /// Totals over all users, which name none.
-    fn cluster(&self, now: Stamp) -> Value {
+    fn cluster(&self, now: Time) -> Value {
         let Self { ledger, user } = self;
         let up = ledger.up().count();
         json!({
             "user": user,
-            "now": seconds(0, now),
+            "now": seconds(0, now.stamp.saturating_add_signed(now.offset)),
             "running": ledger.epochs().count(),
             "queued": queued(ledger).count(),
-            "longest_wait_s": longest_wait_s(ledger, now),
+            "longest_wait_s": longest_wait_s(ledger, now.stamp),
             "machines_up": up,
             "machines_down": ledger.members.len() - up,
             "cores": ledger.up().map(|member| member.capacity.cores).sum::<usize>(),
@@ -165,7 +171,7 @@ impl<'a> Sight<'a> {
                 "unfinished": jobs.iter().filter(|job| job.ended.is_none()).count(),
                 "first_misfit": saved().min_by_key(|job| job.submitted).and_then(|job| job.misfit),
                 "least_misfit": saved().filter_map(|job| job.misfit).reduce(f64::min),
-                "latest": seconds(0, latest(jobs)),
+                "latest": self.ledger.calendar.seconds(latest(jobs)),
             })
         });
         json!({ "matching": all.len(), "series": Vec::from_iter(page) })
@@ -179,8 +185,8 @@ impl<'a> Sight<'a> {
         jobs.sort_by_key(|job| job.submitted);
         let latest = jobs[jobs.len().saturating_sub(CURVE_POINTS)..].iter();
         Value::from_iter(latest.map(|job| {
-            let (submitted, ended) =
-                (seconds(0, job.submitted), job.ended.map(|at| seconds(0, at)));
+            let date = |stamp| self.ledger.calendar.seconds(stamp);
+            let (submitted, ended) = (date(job.submitted), job.ended.map(date));
             json!({ "job": job.id, "submitted": submitted, "ended": ended, "misfit": job.misfit })
         }))
     }

@@ -111,9 +111,9 @@ impl Controller {
         let blobs = Vec::from_iter(results.iter().map(|&(_, result)| result));
         let Some((roster_stamp, unheld)) = node.unheld(&blobs).await else { return };
         let ledger = self.ledger.borrow();
+        let now = self.time(&ledger).stamp.max(ledger.stamp);
         let is_awaited = |member: &Member| {
-            let absence =
-                member.down_since.map(|since| Duration::from_micros(ledger.stamp - since));
+            let absence = member.down_since.map(|since| Duration::from_micros(now - since));
             absence.is_some_and(|absence| absence < HOLDERS_AWAITED) && !ledger.is_drained(member)
         };
         let asked_all =

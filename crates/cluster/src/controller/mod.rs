@@ -6,6 +6,7 @@
 mod answers;
 mod archive;
 mod chronicle;
+mod clock;
 pub mod ledger;
 mod log;
 mod looks;
@@ -34,7 +35,7 @@ use crate::metrics::METRICS;
 use crate::node::Calls;
 use crate::{Error, Host, Result};
 use bytes::Bytes;
-use ledger::{Applied, Command, Ledger, NodeId};
+use ledger::{Applied, Command, Ledger, NodeId, Stamp};
 use openraft::storage::RaftLogStorage;
 use openraft::{BasicNode, ReadPolicy};
 use raft::{LogId, Proposal, Raft};
@@ -203,10 +204,20 @@ impl Controller {
     }
 
     async fn commit(&self, command: Command) -> Result<Applied> {
-        let wall_clock = self.host.wall_clock().as_micros() as u64;
+        let (time, offset) = {
+            let ledger = self.ledger.borrow();
+            (self.time(&ledger), ledger.calendar.offset(ledger.stamp))
+        };
+        if time.offset != offset {
+            self.propose(time.stamp, Command::Date(time.offset)).await?;
+        }
+        self.propose(time.stamp, command).await
+    }
+
+    async fn propose(&self, stamp: Stamp, command: Command) -> Result<Applied> {
         let _timer = METRICS.committing.with_label_values(&[<&str>::from(&command)]).start_timer();
         let news = chronicle::is_news(&command, &self.ledger.borrow()).then(|| command.clone());
-        let written = with_quorum(self.raft()?.client_write(Proposal { wall_clock, command }));
+        let written = with_quorum(self.raft()?.client_write(Proposal { stamp, command }));
         let applied = written.await?.data?;
         news.inspect(|command| chronicle::note(command, &applied, &self.ledger.borrow()));
         Ok(applied)

@@ -209,7 +209,9 @@ impl Queue {
             let kept =
                 (ticks(legacy.ended - legacy.started) / 10).clamp(SEATS_KEPT.0, SEATS_KEPT.1);
             // The ledger's clock stands still between commands, and a new leader's has only just started.
-            if (now - self.seen[&legacy.ended]).max(ticks(ledger.stamp - legacy.ended)) <= kept {
+            // Dates count the time for which the cluster was stopped.
+            let [ended, latest] = [legacy.ended, ledger.stamp].map(|at| ledger.calendar.date(at));
+            if (now - self.seen[&legacy.ended]).max(ticks(latest.saturating_sub(ended))) <= kept {
                 lines.entry(user).or_default().push(Entry::Heir(legacy));
             }
         }

@@ -34,7 +34,8 @@ type Snapshot = SnapshotOf<Types, Bytes>;
 /// keeps its meaning for good, and whatever it takes from its build is written in it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Proposal {
-    pub wall_clock: Stamp,
+    #[serde(rename = "wall_clock")]
+    pub stamp: Stamp,
     pub command: Command,
 }
 
@@ -118,8 +119,8 @@ impl RaftStateMachine<Types> for Machine {
             let mut applied = Ok(Applied::Done);
             match entry.payload {
                 EntryPayload::Blank => {}
-                EntryPayload::Normal(Proposal { wall_clock, command }) => {
-                    self.ledger.send_modify(|ledger| applied = ledger.apply(wall_clock, command));
+                EntryPayload::Normal(Proposal { stamp, command }) => {
+                    self.ledger.send_modify(|ledger| applied = ledger.apply(stamp, command));
                 }
                 EntryPayload::Membership(voters) => {
                     self.meta.last_membership = StoredMembership::new(Some(entry.log_id), voters);

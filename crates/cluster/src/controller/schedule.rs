@@ -35,6 +35,7 @@ const LONGEST_BACKOFF: Ticks = 30;
 pub struct Hearsay {
     pub term: Option<Vote>,
     pub silences: Silences,
+    pub clock: super::clock::Clock,
     leaving: BTreeSet<Boot>,
     round_trips: BTreeMap<Boot, Duration>,
     attended: BTreeMap<JobId, Ticks>,
@@ -68,6 +69,7 @@ impl Hearsay {
     pub fn hear(&mut self, beat: &Beat) -> bool {
         let was_fit = self.is_fit(beat.member.boot);
         self.silences.hear(beat);
+        self.clock.hear(beat.member.boot, beat.wall_clock);
         self.round_trips.extend(beat.round_trip.map(|time| (beat.member.boot, time)));
         self.shelving.insert(beat.member.boot, beat.shelving);
         self.leaving.extend(beat.leaving.then_some(beat.member.boot));
@@ -282,6 +284,8 @@ impl Controller {
             }
             let commands = {
                 let ledger = ledger.borrow_and_update();
+                // How long a jump of the date has lasted is known only by looking.
+                self.time(&ledger);
                 let mut hearsay = self.hearsay.lock().unwrap();
                 hearsay.silences.now += Ticks::from(ticked);
                 hearsay.silences.predecessor = predecessor;

@@ -44,6 +44,7 @@ impl Node {
                         false => *self.shelving.lock().unwrap(),
                     },
                     epochs: epochs.collect(),
+                    wall_clock: self.host.wall_clock(),
                     round_trip: self.host.round_trip(),
                     hold: if leads || *self.leaving.borrow() { LEADING_HOLD } else { hold },
                 }

@@ -10,6 +10,7 @@
 mod chance;
 mod disk;
 mod faults;
+mod keeping;
 mod scenes;
 mod storage;
 mod tenants;
@@ -55,6 +56,7 @@ fn one_seed() {
             .into_iter()
             .chain(storage::SCENES)
             .chain(upgrade::SCENES)
+            .chain(keeping::SCENES)
             .chain([(TENANTS, tenants::simulate as fn())])
             .find(|(name, _)| *name == scene)
             .map_or(faults::simulate as fn(), |s| s.1)();
@@ -71,6 +73,13 @@ fn the_promises_hold() {
 #[test]
 fn results_go_only_as_their_owners_and_the_retention_say() {
     assert_all_pass(TENANTS, seeds("0..50"));
+}
+
+#[test]
+fn what_was_saved_is_kept_or_its_loss_is_told() {
+    for (scene, _) in keeping::SCENES {
+        assert_all_pass(scene, seeds(if scene == "churn" { "0..2" } else { "0..12" }));
+    }
 }
 
 fn seeds(default: &str) -> Range<u64> {

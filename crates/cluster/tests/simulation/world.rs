@@ -52,6 +52,8 @@ pub struct Shared {
     pub cuts: BTreeSet<(usize, usize)>,
     /// Whether connections break, and requests come late or twice.
     pub flaky: bool,
+    /// What each crossing between machines takes.
+    pub latency: Option<Duration>,
     /// Whether the machine of a dead node always answers for it.
     pub only_processes_die: bool,
     pub clock_errors_s: Vec<i64>,
@@ -91,6 +93,10 @@ impl Network {
 
     /// As with TCP, what was sent during a cut arrives when it heals.
     async fn travel(&self, link: Option<(usize, usize)>) -> io::Result<()> {
+        let latency = link.and(self.shared().latency);
+        if let Some(latency) = latency {
+            sleep(latency).await;
+        }
         let flaky = self.shared().flaky;
         if flaky && chance::one_in(20) {
             sleep(chance::millis(0..600)).await;

@@ -153,8 +153,8 @@ impl Ledger {
         }
         let is_meant = |receipt: &&Receipt| {
             // A time in seconds is rounded.
-            let is_in_time =
-                saved_by.is_none_or(|seconds| receipt.ended as f64 <= 1e6 * seconds + 1.0);
+            let ended = self.calendar.date(receipt.ended) as f64;
+            let is_in_time = saved_by.is_none_or(|seconds| ended <= 1e6 * seconds + 1.0);
             is_in_time && self.may_see(user, &receipt.owners)
         };
         let Some(receipt) = self.saved.get(&id).filter(is_meant) else { return Ok(()) };

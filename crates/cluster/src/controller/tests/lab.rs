@@ -162,6 +162,7 @@ impl Lab {
                 leaving: false,
                 roster_stamp: 0,
                 shelving: Default::default(),
+                wall_clock: Duration::ZERO,
                 epochs: Default::default(),
                 round_trip: None,
                 hold: Duration::ZERO,

@@ -76,7 +76,7 @@ pub enum Command {
     Remove {
         #[arg(required_unless_present = "older_than", conflicts_with = "older_than")]
         ids: Vec<JobId>,
-        /// All that you have not asked for in this time, as in `30days`
+        /// All that you have not asked for while the cluster has run for this long, as in `30days`
         #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
         older_than: Option<Duration>,
         /// For the operator: whose to delete
@@ -116,6 +116,9 @@ pub fn dispatch(command: Command) -> Result<()> {
             ids.into_iter().try_for_each(|job| client.remove(job))?;
             if let Some(age) = older_than {
                 client.change(&Change::RemoveOlder { user, age_s: age.as_secs() })?;
+                if !age.is_zero() {
+                    eprintln!("a result ages only while its cluster runs");
+                }
                 // Filed results count against a quota until their pages have been searched.
                 while client.users()?.removing {
                     std::thread::sleep(POLL);

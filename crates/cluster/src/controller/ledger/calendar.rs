@@ -1,0 +1,57 @@
+//! The dates of stamps. Stamps stand still while there is no leader, and dates do not.
+
+use super::Stamp;
+use serde::{Deserialize, Serialize};
+
+/// An embedded cluster has one for each start.
+const OFFSETS_KEPT: usize = 4096;
+
+/// From which stamp on the date is how many microseconds ahead.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Calendar(Vec<(Stamp, i64)>);
+
+impl Calendar {
+    pub fn offset(&self, stamp: Stamp) -> i64 {
+        self.0[..self.0.partition_point(|&(from, _)| from <= stamp)].last().map_or(0, |last| last.1)
+    }
+
+    /// In microseconds since 1970.
+    pub fn date(&self, stamp: Stamp) -> u64 {
+        stamp.saturating_add_signed(self.offset(stamp))
+    }
+
+    pub fn seconds(&self, stamp: Stamp) -> f64 {
+        std::time::Duration::from_micros(self.date(stamp)).as_secs_f64()
+    }
+
+    pub(super) fn set(&mut self, now: Stamp, offset: i64) {
+        if self.offset(now) != offset {
+            self.0.push((now, offset));
+        }
+        if self.0.len() > OFFSETS_KEPT {
+            // Of the older half, the one whose loss moves its dates least.
+            let step = |&i: &usize| self.0[i].1.abs_diff(self.0[i - 1].1);
+            let least = (1..OFFSETS_KEPT / 2).min_by_key(step).expect("there are many");
+            self.0.remove(least);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn it_stays_small_and_forgets_only_short_stops() {
+        let (mut calendar, mut offsets) = (Calendar::default(), vec![0]);
+        for start in 1..3 * OFFSETS_KEPT {
+            offsets.push(offsets[start - 1] + if start % 100 == 0 { 1 << 40 } else { 1 });
+            calendar.set(10 * start as Stamp, offsets[start]);
+        }
+        assert_eq!(calendar.0.len(), OFFSETS_KEPT);
+        for (start, &offset) in offsets.iter().enumerate() {
+            let error = calendar.offset(10 * start as Stamp + 5).abs_diff(offset);
+            assert!(error < if start > 5 * OFFSETS_KEPT / 2 { 1 } else { 100 });
+        }
+    }
+}
