@@ -230,6 +230,10 @@ def test_only_old_logbooks_are_cleared_away(calibrate, tmp_path):
     for folder in (old, own):
         os.utime(folder, (0, time.time() - 31 * 24 * 3600))
     calibrate(bay(), iterations=0)
+    assert old.exists(), "a date alone deletes nothing"
+    with (recent / "large").open("wb") as sparse:
+        sparse.truncate(11 * 2**30)
+    calibrate(bay(), iterations=0)
     assert (old.exists(), recent.exists(), own.exists()) == (False, True, True)
 
 

@@ -22,6 +22,7 @@ from ebbtide.run import Place
 VERSION = 1
 PREFIX = "calibration-"
 KEPT_SECONDS = 30 * 24 * 3600
+KEPT_BYTES = 10 * 2**30
 
 
 class Entry(NamedTuple):
@@ -43,10 +44,9 @@ class Logbook:
             self.folder.touch()
         except OSError as error:
             raise InputError(f"gradients cannot be kept in {shelf}: {error.strerror}") from error
-        for other in shelf.glob(PREFIX + "[0-9a-f]" * len(identity)):
-            with suppress(OSError):
-                if other.stat().st_mtime < time.time() - KEPT_SECONDS:
-                    shutil.rmtree(other)
+        # Another calibration may be clearing them at the same time.
+        with suppress(OSError):
+            make_room(list(shelf.glob(PREFIX + "[0-9a-f]" * len(identity))))
 
     def find(self, fingerprint: str) -> Entry | None:
         """An entry that fails its archive's checksums counts as missing."""
@@ -67,6 +67,15 @@ class Logbook:
 
     def _path(self, fingerprint: str) -> Path:
         return self.folder / f"{fingerprint}.npz"
+
+
+def make_room(logbooks: list[Path]) -> None:
+    """Only a want of room deletes a logbook. The clock may be wrong, so it can only spare one."""
+    taken = 0
+    for logbook in sorted(logbooks, key=os.path.getmtime, reverse=True):
+        taken += sum(map(os.path.getsize, logbook.iterdir()))
+        if taken > KEPT_BYTES and os.path.getmtime(logbook) < time.time() - KEPT_SECONDS:
+            shutil.rmtree(logbook)
 
 
 def default_shelf(dir: Place | None) -> Path:
