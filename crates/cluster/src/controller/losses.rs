@@ -116,8 +116,8 @@ impl Controller {
             let absence = member.down_since.map(|since| Duration::from_micros(now - since));
             absence.is_some_and(|absence| absence < HOLDERS_AWAITED) && !ledger.is_drained(member)
         };
-        let asked_all =
-            roster_stamp == ledger.members_stamp && !ledger.members.values().any(is_awaited);
+        let asked_all = node.shared_disk
+            || (roster_stamp == ledger.members_stamp && !ledger.members.values().any(is_awaited));
         let losses = &mut self.hearsay.lock().unwrap().losses;
         for &(job, result) in results.iter().filter(|(job, r)| is_saved(&ledger, *job, *r)) {
             match unheld.get(&result.group) {

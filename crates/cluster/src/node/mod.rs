@@ -45,7 +45,7 @@ pub struct Node {
     founders: Vec<String>,
     calls: Calls,
     disk: Arc<dyn Disk>,
-    shared_disk: bool,
+    pub(crate) shared_disk: bool,
     shelf: Arc<Shelf>,
     store: Store,
     controller: Option<Controller>,
