@@ -131,8 +131,8 @@ class Run:
             record.asked = self.now()
             try:
                 job = ask("submit", program, desk / "inputs.npz", *options)["job"]
-            except RuntimeError as error:
-                if wish.kind != "impossible" or "refused: a memory budget" not in str(error):
+            except RuntimeError as refusal:
+                if wish.kind != "impossible" or "refused: a memory budget" not in str(refusal):
                     raise
                 record.answered = self.now()
                 return

@@ -6,7 +6,8 @@ use super::trouble::Trouble;
 use crate::controller::Ask;
 use crate::controller::ledger::Prospect;
 use crate::worker::{Order, Preparation};
-use crate::{Result, Spec, wire};
+use crate::{Error, Result, Spec, wire};
+use ebbtide_runtime::Error::Refused;
 use ebbtide_runtime::Options;
 use ebbtide_store::{Blob, Hash};
 use std::collections::VecDeque;
@@ -75,7 +76,7 @@ impl Node {
                 let program = self.store.get(program).await.ok()?;
                 let (ranks, layout) = (spec.ranks, spec.layout.clone());
                 let order = Order::Screen(Preparation { program, ranks, options, layout, seats });
-                if let Err(Trouble::Fatal(refusal)) =
+                if let Err(Trouble::Fatal(refusal @ (Error::Refused(_) | Error::Job(Refused(_))))) =
                     Hired::start(&*self.host, order).ok()?.answer().await
                 {
                     return Some(refusal);
