@@ -20,6 +20,8 @@ const EVENTS: &str = "node.log";
 const MESSAGES: &str = "node.stderr";
 /// Names the cluster that the folder's data belongs to.
 const ENROLMENT: &str = "enrolment";
+/// In place of a cluster's name, in a folder that holds its own keys.
+const UNENROLLED: Hash = Hash([0; 32]);
 
 pub struct Folder(PathBuf);
 
@@ -111,20 +113,33 @@ impl Folder {
 
     /// Ties the folder to one cluster, whose clean-up would delete another's data.
     pub fn enrol(&self, credentials: &Credentials) -> Result<()> {
-        let (disk, ours) = (self.disk()?, Hash::of(credentials.certificate.as_bytes()));
-        match stored::unless_damaged(stored::read::<Hash>(&disk, ENROLMENT)).needed_at(self)? {
-            Some(theirs) if theirs == ours => {}
-            Some(_) => return Err(Error::Rejected(format!("{self} holds another cluster's data"))),
-            None => {
-                durable::write(&self.0.join(ENROLMENT), &stored::seal(&ours)).needed_at(self)?
+        let first = Hash::of(credentials.certificate.as_bytes());
+        let ours = Hash::of(&first.0);
+        match self.enrolment()? {
+            Some(theirs) if theirs == ours => Ok(()),
+            Some(theirs) if theirs != first && theirs != UNENROLLED => {
+                Err(Error::Rejected(format!("{self} holds another cluster's data")))
             }
+            _ => self.write_enrolment(ours),
         }
-        Ok(())
+    }
+
+    fn enrolment(&self) -> Result<Option<Hash>> {
+        stored::unless_damaged(stored::read(&self.disk()?, ENROLMENT)).needed_at(self)
+    }
+
+    /// The first release would take a newer log for a damaged one, and checks no file but this. So
+    /// this stays in that release's format, with a name which that release does not take for its own.
+    fn write_enrolment(&self, name: Hash) -> Result<()> {
+        let sealed = crate::sealed::checksummed(&stored::naming(&name));
+        durable::write(&self.0.join(ENROLMENT), &sealed).needed_at(self)
     }
 
     /// Tells the folder's other nodes, and its clients, where its controller now is.
     pub fn publish(&self, address: &str) -> Result<Credentials> {
-        if self.0.join(ENROLMENT).exists() || super::local::node_folder(&self.0, 0).exists() {
+        let (enrolment, has) = (self.enrolment()?, |name| self.0.join(name).exists());
+        let is_enrolled = enrolment.map_or(has(ENROLMENT) && !has(FILE_NAME), |e| e != UNENROLLED);
+        if is_enrolled || super::local::node_folder(&self.0, 0).exists() {
             let reason = format!("{self} belongs to a cluster; reach that with --cluster");
             return Err(Error::Rejected(reason));
         }
@@ -139,6 +154,9 @@ impl Folder {
         };
         credentials.addresses = vec![address.into()];
         credentials.write(&self.0.join(FILE_NAME))?;
+        if enrolment.is_none() {
+            self.write_enrolment(UNENROLLED)?;
+        }
         Ok(credentials)
     }
 
