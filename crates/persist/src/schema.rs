@@ -82,7 +82,7 @@ impl Schema {
         bytes: &[u8],
     ) -> io::Result<T> {
         let malformed = |why: &dyn std::fmt::Display| {
-            unknown(format!("the {root} does not fit its format {version}: {why}"))
+            unknown(format!("the {root} is malformed for format {version}: {why}"))
         };
         let newest = self.version();
         if version == newest {

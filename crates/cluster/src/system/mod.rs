@@ -190,6 +190,8 @@ impl<'a> Process<'a> {
                     return Ok(());
                 }
                 End::Succession => {}
+                // What it has stored cannot be read, and would not be next time either.
+                End::Failed(error @ Error::Rejected(_)) => return Err(error),
                 End::Failed(error) if self.options.embedded => return Err(error),
                 End::Failed(error) => {
                     // A disk that is full may not stay so.
