@@ -2,15 +2,15 @@
 
 ## The problem
 
-The misfit is the sum of what all ranks add, and a term that they hold alike should count once. The
-first rule compared the ranks' fingerprints, and guessed the rest from divisors and tile shapes. It
-was silently wrong for `k * len(my_cells)` with equal parts, for `total * (1 / size)` on two ranks,
-and for a prior inside `concatenate` or a running total. The manual listed these, which helps nobody
-who has not read that page.
+The misfit is the sum of what all ranks add, and it should be what one rank adds. The first rule
+compared the ranks' fingerprints, and guessed the rest from divisors and tile shapes. The second
+traced the model on one rank when two ranks added something alike, and looked for a list of unsafe
+patterns. It let through whatever was not on the list: `np.nansum` over a grid with land gave 144, 96
+and 108 on 1, 4 and 6 ranks, and a rank's own mean or maximum was taken as written.
 
 ## Options
 
-They were weighed by reasoning; only the last was built.
+They were weighed by reasoning. The second rule (ecb15ab) and the last row were built.
 
 | Option | Why not, or why |
 |---|---|
@@ -18,34 +18,53 @@ They were weighed by reasoning; only the last was built.
 | Every term says whether it is shared | Sound, but `add_misfit(comm.sum(x))` and a plain prior must work as written |
 | Make `comm.size` a tainted integer | The taint is lost in NumPy, in `len` and in all of Rust |
 | Run on one rank too, and compare numbers | That is `ebbtide check`. It costs a serial run, and the model may not fit |
-| Trace on one rank too, and compare fingerprints | Chosen. It costs one more trace, and only if two ranks add something alike |
+| Kinds alone: whole, cells, subtotal, mixed | They cannot see slices that overlap, `np.diff(own)`, or `own / len(own)` |
+| Leave land out of every term | No refusals, but it silently changes the number that one rank gave |
+| Kinds, and a ledger against a trace on one rank | Chosen. It costs one more trace |
 
-A term is taken apart into a weighted sum. A part that several ranks add counts once if each gives
-it the weight that one rank does, and on all of them if their weights add up to that. The second
-test does not hold for collectives: `total / size` and a mean over ranks trace alike. Shared values
-that cannot be taken out are found by walking back from the term, and are refused.
+## How it works
+
+- A value's *recipe* is a hash of how it is made. One that the job of one rank has too is *whole*.
+- Each index of each axis has a random odd label, and an element's label is their product. A sum over
+  an array is then a product of sums over its axes, so it is cheap to see that the ranks have one
+  rank's cells, each once. A second label takes in the neighbours that an element was made from.
+- Each operation has one rule for kinds. A subtotal stays one only through linear steps.
+- A term is taken apart into a weighted sum. A whole part counts once if each rank gives it the
+  weight that one rank does, and on all of them if their weights add up to that. The second test does
+  not hold for collectives: `total / size` and a mean over ranks trace alike. The labels of all other
+  parts must balance. What is given to a collective that the misfit depends on is treated as a term.
+- Land, and halos if the labels balance only without them, are checked to hold zero as the job runs.
+  Land is checked on one rank too. Otherwise a term that is zero by the coast but not inland would
+  give two different numbers.
+
+Of 2,400 random models (seeds 1000 to 3399), each on 2, 3, 5 and 12 ranks, no two answers differed.
+None of the 5,668 runs that were right by construction was refused. Of the 3,932 that drew something
+suspect, 3,802 were refused, and the rest agreed with the other rank counts. The rules and the
+generator have one author, so other right models will be refused more often than that.
+
+It was meant to be smaller than the patterns, and is not: about 2,400 lines against 1,400. The
+labels are most of the difference, and they are what finds overlaps and forgotten neighbours.
 
 ## What failed
 
 - Hashing weights, as the first rule did. As numbers they can be added, which accepts
   `k * len(my_cells)` and `prior / size` instead of refusing them.
-- Taking whatever met a rank's own array for its own. A residual divided by a plain vector of errors
-  then hid its prior, so the rows of a `concatenate` are now followed through any elementwise step.
-- Taking a rank's plain numbers for its own. The random test found a constant that counted twice.
-- Treating a loop's state as shared because it starts alike. That refused teams that start from one
-  field with different parameters.
-- Looking only at what `add_misfit` is given. A list of 96 terms, tried on 1 to 12 ranks by the
-  author of the rule, showed priors inside `comm.sum` and `gather`, halos, a mesh's elements, dropped
-  land, and teams that each hold all the data. These are refused now.
-- Looking into every sum that reaches the misfit. That refused models in which a mean over the ranks
-  drives the next step, so sums that feed back are left alone.
+- Calling a value whole on one rank if any rank has its recipe. A prior over a whole field then made
+  that field whole where the ranks hold pieces, and right terms did not balance. The line must match too.
+- Giving a plain number no label. The random test found `own.at[:1].set(0)`, which every rank does to
+  its own first cell.
+- Taking any plain vector for a rank's piece. `own * np.arange(len(own))` passed, so a vector's numbers
+  now go into its labels. `np.sort(own)` and `np.convolve(own, ...)` passed until gathers kept theirs.
+- Refusing every number of a rank's own. Drifters subtract their strip's edge, and models by hand treat
+  their boundaries by rank, so a loop that takes in the model's own messages may use them.
 
 ## What is taken as written
 
-A broadcast made by hand from sends, slices that overlap, a nonlinear function of a rank's subtotal,
-and a mesh's elements weighed by a plain array that has zeros. Each depends on the rank count in MPI
-too, and `ebbtide check` finds them. An ensemble with a member on each rank has no one-rank answer;
-where its members add `own + shared`, it must say `own=True`.
+The manual lists it: what the model's own messages bring, the neighbours that a loop's state is made
+from, ensembles, models that cannot be traced on one rank, and plain arrays of several axes. In an
+ensemble, a prior that is joined to a member's residuals counts for each member; the patterns refused
+that. A term that is zero on land may still have a derivative there, which then depends on the tiling.
+A traced factor between a rank's own extreme and `allreduce` is taken to be positive.
 
 ## State outside the trace
 

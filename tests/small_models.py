@@ -76,7 +76,7 @@ def hinge(comm, inputs):
 def forgotten_halo(comm, inputs):
     """Each rank takes differences within its own run only."""
     x = share(comm, inputs["x"])
-    eb.add_misfit((x[1:] - x[:-1]) ** 2)
+    eb.add_misfit((x[1:] - x[:-1]) ** 2, own=True)
 
 
 def records_its_misfit(comm, inputs):

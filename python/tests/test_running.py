@@ -150,7 +150,7 @@ def test_a_traced_model_takes_new_values_without_tracing(gradient, tmp_path):
     traced.save(tmp_path / "model.program")
     for same in (traced, eb.load(tmp_path / "model.program"), tmp_path / "model.program"):
         assert_allclose(gradient(same, PLAIN | {"scale": 2.0}).gradient["depth"], 8)
-    assert len(calls) == 2
+    assert len(calls) == 3  # For each rank, and as a job of one rank.
     assert traced.shaped_by == ["offset", "steps"]
     assert "depth [3, 4]" in repr(traced)
     assert "time_loop" in traced.text(rank=1)
@@ -218,7 +218,7 @@ import sys
 import ebbtide as eb
 
 def endless(comm, inputs):
-    eb.add_misfit(eb.time_loop(lambda x, n: comm.sum(x) / 2, 1.0, steps=10**7))
+    eb.add_misfit(eb.time_loop(lambda x, n: comm.sum(x) / 2, 1.0, steps=10**7), own=True)
 
 def tell(progress):
     if progress.forward_steps:

@@ -3,26 +3,21 @@
 use crate::Traced;
 use crate::array::whole;
 use crate::error::ensure;
-use crate::trace::{self, emit_as, emit_effect};
+use crate::trace::{self, Mark, emit_as, emit_effect};
 use ebbtide_ir::{Op, Pick};
 
-/// Adds every element to the job's misfit. A term that several ranks compute alike, such as a global
-/// sum or a prior, counts as often as it does on one rank, or the model is refused.
+/// Adds every element to the job's misfit. The ranks' terms add up to what one rank would add, or
+/// the model is refused. So a global sum or a prior that all ranks add counts once.
 #[track_caller]
 pub fn add_misfit(x: impl Into<Traced>) {
     emit_effect(Op::AddMisfit, &[x.into()]);
 }
 
-/// Adds a term that is all this rank's own, even if other ranks hold the same numbers.
+/// Adds a term as it is, though other ranks hold the same numbers or it changes with their count.
 #[track_caller]
 pub fn add_own_misfit(x: impl Into<Traced>) {
     let x = x.into();
-    let copy = emit_as(Op::Reshape, &[x], &x.ty());
-    trace::with(|recorder| {
-        let value = recorder.value(copy);
-        recorder.hints.own.insert(value);
-    });
-    add_misfit(copy);
+    add_misfit(trace::mark(emit_as(Op::Reshape, &[x], &x.ty()), Mark::Own));
 }
 
 /// Fails the job, naming the step, rank and line, unless every element is true.

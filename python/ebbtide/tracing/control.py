@@ -155,10 +155,11 @@ def custom_gradient(reverse: Callable[..., Any]) -> Callable[[Callable[..., Any]
 
 
 def add_misfit(x: Any, *, own: bool = False) -> None:
-    """Adds every element to the job's misfit, exactly. A term that several ranks hold alike, such
-    as a global sum or a prior, counts as often as it does on one rank, or the model is refused.
+    """Adds every element to the job's misfit, exactly. The ranks' terms add up to what one rank
+    would add, or the model is refused. So a global sum or a prior that all ranks add counts once.
 
-    With `own`, all of `x` is this rank's own, even if other ranks hold the same numbers.
+    With `own`, `x` counts as it is, though other ranks hold the same numbers or it changes with
+    their count.
     """
     _native.add_misfit(x, own)
 

@@ -1,7 +1,6 @@
 //! Blocking collectives. They are made of sends, receives and exact sums, so none has a derivative
 //! of its own. All but `alltoall` take O(log P) rounds.
 
-use super::marks::pooled;
 use super::request::Pending;
 use super::{Comm, Request, is_nobody};
 use crate::array::resized;
@@ -32,7 +31,8 @@ impl Comm {
         let (x, root) = (x.into(), root.into());
         let call = self.rooted(format!("bcast of {}", x.ty()), root);
         call.offer_type(x, root);
-        call.replicated(call.spread(x, root, 0), 0)
+        call.give_from(root, x);
+        call.replicated(call.spread(x, root, 0), Reduction::Sum)
     }
 
     /// The type of the array that `root` gives to the next `bcast` or `scatter`, for ranks that
@@ -65,10 +65,10 @@ impl Comm {
             false => self.collective(format!("non-blocking sum into {totals}")).carriable(),
         };
         let (context, group) = (call.context, self.group.clone());
-        let (x, place) = call.give(x);
+        call.give(x, Reduction::Sum);
         let handle = emit(Op::StartSum { context, group, totals: totals.elements() }, &[x]);
         let request = Request::new(handle, Pending::Sum { context, totals });
-        Request::joined([request], move |totals| pooled(call.replicated(totals[0], 0), place))
+        Request::joined([request], move |totals| call.replicated(totals[0], Reduction::Sum))
     }
 
     /// Combines the ranks' arrays element by element. Sums are exact. Where the least or greatest
@@ -80,7 +80,9 @@ impl Comm {
             return self.sums(x, x.shape().len());
         }
         let call = self.collective(format!("allreduce by {kind:?} of {}", x.ty()));
-        call.all_fold([operand(x, kind)], |[lower], [higher]| [combine(kind, lower, higher)])[0]
+        call.give(x, kind);
+        let [all] = call.all_fold([operand(x, kind)], |[a], [b]| [combine(kind, a, b)]);
+        call.replicated(all, kind)
     }
 
     /// As [`allreduce`](Self::allreduce), but for the root alone. Other ranks get `None`, or zeros
@@ -108,30 +110,41 @@ impl Comm {
     /// index, so with global indices the result and its derivative do not depend on the rank count.
     #[track_caller]
     pub fn minloc(&self, value: impl Into<Traced>, index: impl Into<Traced>) -> Located {
-        let (value, index) = (value.into(), index.into());
-        let call = self.collective(format!("minloc or maxloc of {}", value.ty()));
-        let own = [value, index.broadcast_to(&value.shape())];
-        let [value, index] = call.all_fold(own, least);
-        Located { value, index }
+        let value = value.into();
+        self.locate(Reduction::Min, value, Located { value, index: index.into() })
     }
 
     /// As [`minloc`](Self::minloc), for the greatest.
     #[track_caller]
     pub fn maxloc(&self, value: impl Into<Traced>, index: impl Into<Traced>) -> Located {
-        let Located { value, index } = self.minloc(-value.into(), index);
-        Located { value: -value, index }
+        let value = value.into();
+        self.locate(Reduction::Max, value, Located { value, index: index.into() })
+    }
+
+    /// The least or the greatest of the ranks' `own`, which each has found `among` its elements.
+    #[track_caller]
+    pub(crate) fn locate(&self, kind: Reduction, among: Traced, own: Located) -> Located {
+        let signed = |x: Traced| if kind == Reduction::Max { -x } else { x };
+        let value = signed(own.value);
+        let call = self.collective(format!("minloc or maxloc of {}", value.ty()));
+        call.give(among, kind);
+        let best = call.all_fold([value, own.index.broadcast_to(&value.shape())], least);
+        let [value, index] = best.map(|x| call.replicated(x, kind));
+        Located { value: signed(value), index }
     }
 
     /// The least of all elements on all ranks, and its index. `index` numbers the elements, each
     /// differently. Ties go to the lowest index. A rank may have no elements.
     #[track_caller]
     pub fn min_of_all(&self, x: Traced, index: impl Into<Traced>) -> Located {
+        let among = x;
         let index = index.into().broadcast_to(&x.shape()).ravel().pad(&[(0, 1)], MAX_INT as i64);
         let worst = if x.dtype() == DType::Float { f64::INFINITY } else { MAX_INT };
         let x = x.ravel().pad(&[(0, 1)], constant(x.dtype().join(DType::Int), &[], &[worst]));
         let wins = x.eq(x.stop_gradient().min()) | x.isnan();
         let position = select(wins, index, MAX_INT as i64).argmin(0);
-        self.minloc(x.gather(position, 0), index.gather(position, 0))
+        let own = Located { value: x.gather(position, 0), index: index.gather(position, 0) };
+        self.locate(Reduction::Min, among, own)
     }
 
     /// As [`min_of_all`](Self::min_of_all), for the greatest.
@@ -175,9 +188,10 @@ impl Comm {
         let root = root.into();
         let call = self.uneven("gather", x, counts, self.own(counts), root);
         let whole = with_rows(&x.ty(), counts.iter().sum());
-        let (x, place) = call.give(x);
+        call.give(x, Reduction::Sum);
         let joined = call.join_on_first(x, counts);
-        call.hand_over(joined, &whole, 0.into(), root).map(|rows| pooled(rows, place))
+        call.hand_over(joined, &whole, 0.into(), root)
+            .map(|rows| call.replicated(rows, Reduction::Sum))
     }
 
     #[track_caller]
@@ -189,9 +203,9 @@ impl Comm {
     pub fn allgatherv(&self, x: Traced, counts: &[usize]) -> Traced {
         let call = self.uneven("allgather", x, counts, self.own(counts), 0.into());
         let whole = with_rows(&x.ty(), counts.iter().sum());
-        let (x, place) = call.give(x);
+        call.give(x, Reduction::Sum);
         let joined = call.join_on_first(x, counts).unwrap_or_else(|| blank(&whole));
-        pooled(call.replicated(call.spread(joined, 0.into(), 1), 0), place)
+        call.replicated(call.spread(joined, 0.into(), 1), Reduction::Sum)
     }
 
     /// Gives each rank its row of the root's `x`. Elsewhere `x` gives only the type.
@@ -305,6 +319,14 @@ impl Comm {
         }
     }
 
+    /// What a traced root broadcasts is taken as written.
+    #[track_caller]
+    pub(super) fn give_from(&self, root: Traced, x: Traced) {
+        if root.known() == Some(self.rank as f64) {
+            self.give(x, Reduction::Sum);
+        }
+    }
+
     pub(super) fn on_root(&self, x: Traced, root: Traced) -> Option<Traced> {
         let is_root = root.eq(self.rank);
         match is_root.known() {
@@ -364,7 +386,7 @@ impl Comm {
         if let Some(parent) = self.parent() {
             own.iter().enumerate().for_each(|(i, &x)| self.send(x, parent, i));
         }
-        std::array::from_fn(|i| self.replicated(self.spread(own[i], 0.into(), N + i), i as u8))
+        std::array::from_fn(|i| self.spread(own[i], 0.into(), N + i))
     }
 
     fn join_on_first(&self, x: Traced, counts: &[usize]) -> Option<Traced> {

@@ -211,7 +211,6 @@ impl Comm {
             rank: ranks.iter().position(|&rank| rank == self.rank).expect("has its own colour"),
             size: ranks.len(),
         };
-        trace::with(|recorder| recorder.hints.is_in_team = true);
         Some(comm.registered())
     }
 

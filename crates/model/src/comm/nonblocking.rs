@@ -21,8 +21,11 @@ impl Comm {
         let (x, root) = (x.into(), root.into());
         let call = self.rooted(format!("ibcast of {}", x.ty()), root).carriable();
         call.offer_type(x, root);
+        call.give_from(root, x);
         call.send_from(root, |_| x);
-        Request::joined([call.irecv(&x.ty(), root, 0)], move |data| call.replicated(data[0], 0))
+        Request::joined([call.irecv(&x.ty(), root, 0)], move |data| {
+            call.replicated(data[0], Reduction::Sum)
+        })
     }
 
     #[track_caller]
@@ -37,8 +40,9 @@ impl Comm {
             return self.start_sum(x, &x.shape(), false);
         }
         let call = self.collective(format!("iallreduce by {kind:?} of {}", x.ty())).carriable();
+        call.give(x, kind);
         let (requests, fold) = (call.trade(x, all.clone(), all), folding(kind, x.ty()));
-        Request::joined(requests, move |data| call.replicated(fold(data), 0))
+        Request::joined(requests, move |data| call.replicated(fold(data), kind))
     }
 
     /// Ranks other than the root get zeros.
@@ -81,10 +85,12 @@ impl Comm {
     fn extreme(&self, name: &str, sign: i64, value: Traced, index: Traced) -> Request {
         let pair = stack(&[sign * value, index.broadcast_to(&value.shape())], 0);
         let call = self.collective(format!("{name} of {}", pair.ty())).carriable();
+        let kind = if sign > 0 { Reduction::Min } else { Reduction::Max };
+        call.give(value, kind);
         Request::joined(call.trade(pair, 0..self.size, 0..self.size), move |pairs| {
             let pairs = pairs.iter().map(|pair| [0, 1].map(|row| pair.get(index![row])));
             let [value, index] = pairs.reduce(least).expect("a communicator has a rank");
-            call.replicated(stack(&[sign * value, index], 0), 0)
+            call.replicated(stack(&[sign * value, index], 0), kind)
         })
     }
 
@@ -130,8 +136,10 @@ impl Comm {
     #[track_caller]
     pub fn iallgatherv(&self, x: Traced, counts: &[usize]) -> Request {
         let call = self.uneven("iallgather", x, counts, self.own(counts), 0.into()).carriable();
+        call.give(x, Reduction::Sum);
         (0..self.size).for_each(|rank| call.send(x, rank, 0));
-        call.receive_rows(&x.ty(), counts, Traced::from).map(move |all| call.replicated(all, 0))
+        call.receive_rows(&x.ty(), counts, Traced::from)
+            .map(move |all| call.replicated(all, Reduction::Sum))
     }
 
     #[track_caller]

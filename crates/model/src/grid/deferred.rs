@@ -192,7 +192,7 @@ impl Grid {
             let result = select(owned, field, Traced::from(false).cast(field.dtype()));
             let pair = values(&[result, field]);
             self.halos().deferred.insert(pair[0], pair[1]);
-            self.comm.exchanged(field, result)
+            self.exchanged(field, result)
         };
         let can_wait = fields.iter().all(|field| field.shape().ends_with(&self.padded_shape()));
         can_wait.then(|| fields.iter().map(defer).collect())

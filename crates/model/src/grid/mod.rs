@@ -7,6 +7,7 @@ mod deferred;
 mod demand;
 mod gauges;
 mod halo;
+mod marks;
 mod tiling;
 
 pub use gauges::Gauges;
@@ -14,10 +15,11 @@ pub use tiling::Tile;
 
 use crate::array::whole;
 use crate::error::ensure;
+use crate::trace::{Axis, Made};
 use crate::{Comm, Input, Located, Traced, arange, constant, record_part, select, trace};
 use deferred::Halos;
 use demand::Cells;
-use ebbtide_ir::{DType, MAX_ELEMENTS, MAX_STRIDE, Pick, ShapeText};
+use ebbtide_ir::{DType, MAX_ELEMENTS, MAX_STRIDE, Pick, Reduction, ShapeText};
 use halo::Halo;
 use std::sync::{Arc, Mutex};
 
@@ -105,7 +107,9 @@ impl Point {
 #[derive(Debug)]
 struct Layout {
     tiles: Vec<Tile>,
-    wet: Option<Vec<bool>>,
+    wet: Option<Arc<Vec<bool>>>,
+    /// Whether some land is so far from water that a tiling may leave it out.
+    has_inland: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -116,6 +120,8 @@ pub struct Grid {
     width: usize,
     layout: Arc<Layout>,
     halo: Arc<Halo>,
+    /// Of a tile, and of a padded field.
+    axes: [[Axis; 2]; 2],
     exchange_every: Option<u8>,
     halos: Arc<Mutex<Halos>>,
 }
@@ -150,27 +156,23 @@ impl Grid {
         let layout = trace::memo(blake3::hash(format!("{call} on {ranks}").as_bytes()), || {
             let wet = wet.map(Mask::cells);
             trace::with(|recorder| recorder.job.usage().note_grid(shape, wet.as_deref()));
-            let tiles = match &wet {
-                Some(wet) => {
-                    let counts = tiling::WetCells::new(shape, periodic, width, wet);
-                    tiling::cover_wet(shape, ranks, repeated, &counts)
-                }
-                None => tiling::cover(shape, ranks, repeated),
+            let Some(wet) = wet else {
+                return Layout {
+                    tiles: tiling::cover(shape, ranks, repeated),
+                    wet: None,
+                    has_inland: false,
+                };
             };
-            Layout { tiles, wet }
+            let counts = tiling::WetCells::new(shape, periodic, width, &wet);
+            let tiles = tiling::cover_wet(shape, ranks, repeated, &counts);
+            Layout { tiles, wet: Some(wet.into()), has_inland: counts.has_inland() }
         });
         comm.collective(call);
         let halo = Arc::new(Halo::plan(&layout.tiles, comm.rank(), shape, periodic, width));
-        let held: usize = layout.tiles.iter().map(|tile| tile.y.len() * tile.x.len()).sum();
-        let mask = wet.and_then(|wet| match wet {
-            Mask::Input(input) => Some(input.name().into()),
-            Mask::Cells(_) => None,
-        });
-        let tile = layout.tiles[comm.rank()].shape();
-        let hint = trace::TileHint { shape: tile, lacks_land: held < cells, mask };
-        trace::with(|recorder| recorder.hints.tiles.push(hint));
+        let axes =
+            [0, width].map(|by| marks::axes(&layout.tiles[comm.rank()], shape, periodic, by));
         let (comm, halos) = (comm.clone(), Arc::default());
-        Self { comm, shape, periodic, width, layout, halo, exchange_every, halos }
+        Self { comm, shape, periodic, width, layout, halo, axes, exchange_every, halos }
     }
 
     pub fn comm(&self) -> &Comm {
@@ -254,11 +256,7 @@ impl Grid {
         }
         let cells = input.read_picks(record, &picks);
         let cells = fill.map_or(cells, |fill| self.vouch_for(cells.pad(&outside, fill)));
-        self.comm.share_of(
-            input,
-            record,
-            if width > 0 { self.comm.overlapping(cells) } else { cells },
-        )
+        self.marked(cells, Made::Directly)
     }
 
     /// Pads each field's tile with its neighbours' cells, corners included. A field that is padded
@@ -286,7 +284,7 @@ impl Grid {
             padded.push((tile.pad(&[(width, width); 2], 0), reach, self.comm.collective(call)));
         }
         let padded = self.halo.exchange(padded).into_iter().map(|field| self.vouch_for(field));
-        fields.iter().zip(padded).map(|(&(x, _), padded)| self.comm.exchanged(x, padded)).collect()
+        fields.iter().zip(padded).map(|(&(x, _), padded)| self.exchanged(x, padded)).collect()
     }
 
     /// For each cell of the tile, a padded field's value `y` and `x` cells on.
@@ -370,7 +368,7 @@ impl Grid {
     pub fn min(&self, field: Traced) -> Located {
         let tile = self.in_water(field, f64::INFINITY);
         let (value, index) = self.cell(tile, tile.ravel().argmin(0));
-        self.comm.minloc(value, index)
+        self.comm.locate(Reduction::Min, tile, Located { value, index })
     }
 
     /// As [`min`](Self::min), for the greatest.
@@ -378,7 +376,7 @@ impl Grid {
     pub fn max(&self, field: Traced) -> Located {
         let tile = self.in_water(field, f64::NEG_INFINITY);
         let (value, index) = self.cell(tile, tile.ravel().argmax(0));
-        self.comm.maxloc(value, index)
+        self.comm.locate(Reduction::Max, tile, Located { value, index })
     }
 
     /// The value at a row-major position in a tile, and that cell's position in the global field.
@@ -400,7 +398,8 @@ impl Grid {
             return tile;
         }
         let wet = y.flat_map(|y| x.clone().map(move |x| f64::from(self.is_wet(y, x))));
-        select(constant(DType::Bool, &self.tile_shape(), &Vec::from_iter(wet)), tile, on_land)
+        let wet = constant(DType::Bool, &self.tile_shape(), &Vec::from_iter(wet));
+        self.marked(select(wet, tile, on_land), Made::WithoutLand)
     }
 
     fn positions(&self, tile: Traced) -> Traced {

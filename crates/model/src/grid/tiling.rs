@@ -139,6 +139,12 @@ impl WetCells {
         self.running[self.running.len() - 1]
     }
 
+    /// Whether some cell has no water within the margin.
+    pub fn has_inland(&self) -> bool {
+        let is_inland = |y, x| !self.near(&Tile { y: y..y + 1, x: x..x + 1 });
+        (0..self.shape[0]).any(|y| (0..self.shape[1]).any(|x| is_inland(y, x)))
+    }
+
     fn near(&self, tile: &Tile) -> bool {
         let at = |y: usize, x: usize| self.running[y * (self.shape[1] + 1) + x];
         self.widen(&tile.y, 0).iter().any(|y| {

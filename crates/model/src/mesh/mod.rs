@@ -8,6 +8,7 @@ mod partition;
 
 use crate::array::whole;
 use crate::error::{ensure, fail};
+use crate::trace::{Axis, Field, Label, Made, Mark, Role};
 use crate::{Comm, Input, Traced, constant, record_part, trace};
 use ebbtide_ir::{DType, Pick, ShapeText, Span, Type};
 use partition::{Part, Partition};
@@ -24,6 +25,9 @@ pub struct Mesh {
     /// The corners of this rank's elements, as positions in a padded field.
     local_elements: Arc<[usize]>,
     trades: Arc<[Trade]>,
+    own_axis: Axis,
+    padded_axis: Axis,
+    element_axis: Axis,
 }
 
 /// What goes each way between this rank and another, as positions in a padded field.
@@ -97,7 +101,7 @@ impl Mesh {
         let own = &parts[comm.rank()];
         let positions: HashMap<_, _> = own.nodes.iter().zip(0..).collect();
         let local_nodes = own.elements.iter().flat_map(|e| &elements[e * corners..][..corners]);
-        let local_elements = local_nodes.map(|node| positions[node]).collect();
+        let local_elements: Arc<[usize]> = local_nodes.map(|node| positions[node]).collect();
         let trade = |ghosts: &[usize]| {
             let (peer, start) = (owners[ghosts[0]], positions[&ghosts[0]]);
             let Part { nodes, owned, .. } = &parts[peer];
@@ -107,7 +111,27 @@ impl Mesh {
         };
         let ghosts = own.nodes[own.owned..].chunk_by(|&a, &b| owners[a] == owners[b]);
         let (trades, element_count) = (ghosts.map(trade).collect(), elements.len() / corners);
-        Self { comm: comm.clone(), partition, element_count, corners, local_elements, trades }
+        let label = |item: usize, position: usize| {
+            let role = if position < own.owned { Role::Owned } else { Role::Ghost };
+            Label::new(0, item as isize, 0, role)
+        };
+        let nodes =
+            |count| (0..count).map(|position| label(own.nodes[position], position)).collect();
+        let (own_axis, padded_axis) = (nodes(own.owned), nodes(own.nodes.len()));
+        let firsts = own.elements.iter().zip(local_elements.iter().step_by(corners));
+        let element_axis = firsts.map(|(&element, &first)| label(element, first)).collect();
+        let comm = comm.clone();
+        Self {
+            comm,
+            partition,
+            element_count,
+            corners,
+            local_elements,
+            trades,
+            own_axis,
+            padded_axis,
+            element_axis,
+        }
     }
 
     fn part(&self) -> &Part {
@@ -155,19 +179,21 @@ impl Mesh {
     #[track_caller]
     pub fn read(&self, input: &Input, record: Option<Traced>) -> Traced {
         let own = read(input, record, self.own_nodes(), self.owners().len(), "node");
-        self.comm.share_of(input, record, own)
+        marked(own, &self.own_axis, Made::Directly)
     }
 
     /// As [`read`](Self::read), with the ghosts.
     #[track_caller]
     pub fn read_padded(&self, input: &Input, record: Option<Traced>) -> Traced {
-        self.comm.overlapping(read(input, record, self.padded_nodes(), self.owners().len(), "node"))
+        let padded = read(input, record, self.padded_nodes(), self.owners().len(), "node");
+        marked(padded, &self.padded_axis, Made::Directly)
     }
 
     /// This rank's elements of a global array whose last axis runs over the elements.
     #[track_caller]
     pub fn read_elements(&self, input: &Input, record: Option<Traced>) -> Traced {
-        self.comm.overlapping(read(input, record, self.elements(), self.element_count, "element"))
+        let elements = read(input, record, self.elements(), self.element_count, "element");
+        marked(elements, &self.element_axis, Made::Directly)
     }
 
     /// Pads each field with its ghosts. A field that is padded already gets new ones.
@@ -190,7 +216,8 @@ impl Mesh {
                 let place: Vec<Span> = [whole(&layers), vec![incoming.clone().into()]].concat();
                 padded = padded.update(&place, call.recv(&room, *peer, 0).data, false);
             }
-            self.comm.exchanged(own, padded)
+            let [from, to] = trace::with(|recorder| [own, padded].map(|x| recorder.value(x)));
+            if from == to { padded } else { marked(padded, &self.padded_axis, Made::From(from)) }
         };
         started.into_iter().map(finish).collect()
     }
@@ -222,7 +249,8 @@ impl Mesh {
         );
         (0..self.corners)
             .map(|corner| {
-                self.comm.overlapping(padded.gather(self.corner(corner), shape.len() - 1))
+                let values = padded.gather(self.corner(corner), shape.len() - 1);
+                marked(values, &self.element_axis, Made::Directly)
             })
             .collect()
     }
@@ -237,11 +265,11 @@ impl Mesh {
         ensure!(first.shape.ends_with(&[count]), Shape, "expected {count} elements, not {first}");
         let dtype = corners.iter().fold(DType::Int, |dtype, part| dtype.join(part.dtype()));
         let shape = [&layers[..], &[self.padded_nodes().len()]].concat();
-        let mut sums = constant(dtype, &shape, &[0.0]);
+        let mut sums = marked(constant(dtype, &shape, &[0.0]), &self.padded_axis, Made::Directly);
         for (corner, &part) in corners.iter().enumerate() {
             sums = sums.scatter(self.corner(corner), layers.len(), part, true);
         }
-        self.interior(sums)
+        marked(self.interior(sums), &self.own_axis, Made::Directly)
     }
 
     fn corner(&self, corner: usize) -> Traced {
@@ -262,6 +290,12 @@ impl Mesh {
         let place = [whole(&layers), vec![Pick::List(self.own_nodes().into())]].concat();
         record_part(name, &[&layers[..], &[self.owners().len()]].concat(), &place, own);
     }
+}
+
+/// Tells the trace which nodes or elements a field has, so that the misfit counts each once.
+#[track_caller]
+fn marked(field: Traced, axis: &Axis, made: Made) -> Traced {
+    trace::mark(field, Mark::Field(Field { axes: vec![axis.clone()], wet: None, made }))
 }
 
 /// The shape of a field without its last axis.

@@ -1,17 +1,20 @@
 //! Tracing a model once for each rank, into a program.
 
 mod agreement;
+mod custom;
 mod recorder;
 mod retrace;
+mod sources;
 mod terms;
 
 pub(crate) use agreement::Calls;
+pub(crate) use custom::check_closures;
 pub use recorder::attempt;
 pub(crate) use recorder::{
-    block, continue_block, emit, emit_all, emit_as, emit_effect, keeping_site, with,
+    block, continue_block, emit, emit_all, emit_as, emit_effect, keeping_site, mark, with,
 };
 pub use retrace::{Moment, same_each_time};
-pub(crate) use terms::{TileHint, check_closures};
+pub(crate) use terms::{Axis, Field, Label, Made, Mark, Role};
 
 use crate::error::{Error, fail};
 use crate::input::Usage;
@@ -23,7 +26,7 @@ use std::any::Any;
 use std::collections::{BTreeSet, HashMap, HashSet};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
-use terms::Hints;
+use terms::Marks;
 
 type Shared = Arc<dyn Any + Send + Sync>;
 
@@ -49,8 +52,8 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
-/// Traces `model` for every rank, on all cores. If several ranks add one term to the misfit, it is
-/// also traced as a job of one rank, to see how often the term should count.
+/// Traces `model` for every rank, on all cores. It is also traced as a job of one rank, whose
+/// misfit the ranks' terms must add up to.
 pub fn trace(
     ranks: usize,
     dataset: Arc<dyn Dataset>,
@@ -80,7 +83,7 @@ fn trace_rank(
     ranks: usize,
     model: impl FnOnce(&Comm),
 ) -> Result<Recorder, Error> {
-    match Recorder::record(job.clone(), rank, || model(&Comm::world(rank, ranks))) {
+    match Recorder::record(job.clone(), [rank, ranks], || model(&Comm::world(rank, ranks))) {
         (recorder, Err(error)) if !recorder.stalled => Err(error),
         (recorder, _) => Ok(recorder),
     }
@@ -100,8 +103,8 @@ fn trace_job(
     }
     let (usage, memos, notices, retraced) = Default::default();
     let job = Arc::new(Job { dataset, usage, memos, notices, retraced });
-    let (mut program, hints) = trace_in_rounds(&job, ranks, &mut round)?;
-    terms::count_once(&mut program, &hints, || {
+    let (mut program, marks) = trace_in_rounds(&job, ranks, &mut round)?;
+    terms::settle(&mut program, &marks, || {
         lock(&job.notices).clear();
         // A model need not have been written for one rank, and may then fail in any way.
         catch_unwind(AssertUnwindSafe(|| trace_in_rounds(&job, 1, &mut round))).ok()?.ok()
@@ -114,7 +117,7 @@ fn trace_in_rounds(
     job: &Arc<Job>,
     ranks: usize,
     round: &mut impl Round,
-) -> Result<(Program, Vec<Hints>), Error> {
+) -> Result<(Program, Vec<Marks>), Error> {
     let (mut traces, mut stalled) = (Vec::new(), Vec::<Recorder>::new());
     let mut pending: Vec<_> = (0..ranks).collect();
     while !pending.is_empty() {
@@ -135,12 +138,12 @@ fn trace_in_rounds(
     if let Some((rank, site)) = stuck {
         return Err(Error::Job(format!("{site}: rank {rank} waits for a call that no rank makes")));
     }
-    let (mut program, mut hints) = (job.usage().describe(), Vec::new());
+    let (mut program, mut marks) = (job.usage().describe(), Vec::new());
     for trace in traces {
         program.ranks.push(trace.builder.finish().map_err(|error| Error::Job(error.to_string()))?);
-        hints.push(trace.hints);
+        marks.push(trace.marks);
     }
-    Ok((program, hints))
+    Ok((program, marks))
 }
 
 /// Computes a value once for the whole job. `key` must cover all that it depends on.

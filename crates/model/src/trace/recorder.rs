@@ -2,7 +2,7 @@
 
 use super::Job;
 use super::agreement::Calls;
-use super::terms::Hints;
+use super::terms::{Mark, Marks};
 use crate::Traced;
 use crate::array::Handle;
 use crate::error::{Error, catch, throw};
@@ -18,10 +18,11 @@ thread_local!(static CURRENT: RefCell<Option<Recorder>> = const { RefCell::new(N
 pub(crate) struct Recorder {
     pub job: Arc<Job>,
     pub rank: usize,
+    pub ranks: usize,
     pub builder: Builder,
     /// The collective calls made on each communicator.
     pub calls: BTreeMap<Context, Calls>,
-    pub hints: Hints,
+    pub marks: Marks,
     /// Whether the model stopped for something that a rank not yet traced will say.
     pub stalled: bool,
     /// Tells this trace's handles from any other's.
@@ -33,7 +34,11 @@ pub(crate) struct Recorder {
 
 impl Recorder {
     /// Runs a model with a new recorder as this thread's.
-    pub fn record(job: Arc<Job>, rank: usize, model: impl FnOnce()) -> (Self, Result<(), Error>) {
+    pub fn record(
+        job: Arc<Job>,
+        [rank, ranks]: [usize; 2],
+        model: impl FnOnce(),
+    ) -> (Self, Result<(), Error>) {
         struct Restore(Option<Recorder>);
         impl Drop for Restore {
             fn drop(&mut self) {
@@ -44,9 +49,10 @@ impl Recorder {
         let _outer = Restore(CURRENT.replace(Some(Self {
             job,
             rank,
+            ranks,
             builder: Builder::new(),
             calls: BTreeMap::new(),
-            hints: Hints::default(),
+            marks: Marks::default(),
             stalled: false,
             serial: SERIALS.fetch_add(1, Ordering::Relaxed),
             caller: None,
@@ -173,6 +179,16 @@ pub(crate) fn emit_as(op: Op, args: &[Traced], ty: &Type) -> Traced {
 #[track_caller]
 pub(crate) fn emit_effect(op: Op, args: &[Traced]) {
     emit_all(op, args, None);
+}
+
+/// Notes what the library knows of an array, and gives it back.
+#[track_caller]
+pub(crate) fn mark(x: Traced, mark: Mark) -> Traced {
+    with(|recorder| {
+        let value = recorder.value(x);
+        recorder.marks.insert(value, mark);
+    });
+    x
 }
 
 /// Traces `body` into a block of its own.

@@ -151,7 +151,7 @@ fn work_that_a_neighbour_would_do_differently_is_refused() {
 fn terms_that_would_read_a_wrong_halo_or_count_one_are_refused() {
     type Term = fn(&Grid, Traced) -> Traced;
     let cases: [(&str, Term); 3] = [
-        ("neighbouring ranks hold too", |grid, u| grid.exchange(&[u])[0].pow(2)),
+        ("in a halo", |grid, u| grid.exchange(&[u])[0].pow(2)),
         ("exchange inside one", |grid, u| {
             let bare = grid.interior(u).pad(&[(2, 2); 2], 0);
             grid.at(for_loop(1, bare, |v, _| grid.exchange(&[v])[0]), 0, 1)
@@ -164,7 +164,7 @@ fn terms_that_would_read_a_wrong_halo_or_count_one_are_refused() {
     for (why, term) in cases {
         assert_fails(4, &data(), &[why, "deferred.rs"], |comm| {
             let grid = grid(comm, 2, Some(1));
-            let start = full(&grid.padded_shape(), input("forcing").read().sum());
+            let start = full(&grid.padded_shape(), input("x").read().sum());
             grid.time_loop(4, start, |u, _| {
                 add_misfit(term(&grid, u));
                 grid.exchange(&[u + u.shift(&[0, 1])])[0]

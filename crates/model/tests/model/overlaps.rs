@@ -39,22 +39,24 @@ fn a_term_over_the_elements_of_a_mesh_needs_its_mask() {
 }
 
 #[test]
-fn teams_may_not_add_the_same_term_however_they_divide_it() {
+fn a_term_that_two_teams_add_counts_once_or_is_refused() {
     let team_grid = |world: &Comm| {
         let team = world.split(Some(world.rank() as i64 % 2), 0).unwrap();
         Grid::new(&team, [4, 6], GridOptions::default())
     };
     let whole = gradient(1, &field(), |world| add_misfit(roughness(&team_grid(world))));
+    let model = |world: &Comm| add_misfit(roughness(&team_grid(world)));
+    assert_result(&gradient(2, &field(), model), whole.misfit, &whole.gradients["x"].elements);
+    for ranks in [4, 5] {
+        assert_fails(ranks, &field(), &["overlaps.rs", "each once"], model);
+    }
     for ranks in [2, 4, 5] {
-        let words = ["overlaps.rs", "one team only"];
-        assert_fails(ranks, &field(), &words, |world| add_misfit(roughness(&team_grid(world))));
-        assert_fails(ranks, &field(), &words, |world| {
+        assert_fails(ranks, &field(), &["overlaps.rs", "one team's share"], |world| {
             let grid = team_grid(world);
             add_misfit(grid.sum(roughness(&grid)));
         });
         let weighed = gradient(ranks, &field(), |world| {
-            let grid = team_grid(world);
-            add_misfit(grid.sum(roughness(&grid) * [0.25, 0.75][world.rank() % 2]));
+            add_own_misfit(roughness(&team_grid(world)) * [0.25, 0.75][world.rank() % 2]);
         });
         assert_result(&weighed, whole.misfit, &whole.gradients["x"].elements);
     }
@@ -68,7 +70,7 @@ fn teams_must_say_whose_total_they_add() {
     };
     let data = x(&[4], &[1.0, 2.0, 3.0, 4.0]);
     for ranks in [2, 4] {
-        assert_fails(ranks, &data, &["several teams"], |world| add_misfit(total(world).1));
+        assert_fails(ranks, &data, &["one team's share"], |world| add_misfit(total(world).1));
         let outcome = gradient(ranks, &data, |world| {
             if let (0, total) = total(world) {
                 add_own_misfit(total);

@@ -66,10 +66,8 @@ fn terms_that_only_look_alike_count_for_each_rank() {
 }
 
 #[test]
-fn a_prior_that_is_also_one_ranks_own_term_is_refused() {
-    assert_fails(3, &x(&[3], &[1.0, 2.0, 3.0]), &["replicated.rs", "one rank only"], |comm| {
-        add_misfit(0.5 * (own_row(comm).pow(2) + first().pow(2)));
-    });
+fn a_prior_may_also_be_one_ranks_own_term() {
+    assert_scores(7.5, [2.0, 2.0, 3.0], |_, own| add_misfit(0.5 * (own.pow(2) + first().pow(2))));
     assert_scores(7.5, [2.0, 2.0, 3.0], |comm, own| {
         add_misfit(0.5 * (own * own + if comm.rank() == 0 { first().pow(2) } else { 0.0.into() }));
     });
@@ -78,7 +76,7 @@ fn a_prior_that_is_also_one_ranks_own_term_is_refused() {
 #[test]
 fn a_shared_term_that_every_rank_gives_to_a_sum_is_refused() {
     for shape in [&[][..], &[2]] {
-        let words = ["replicated.rs", "to this collective"];
+        let words = ["replicated.rs", "this collective"];
         assert_fails(3, &x(&[3], &[1.0, 2.0, 3.0]), &words, |comm| {
             add_misfit(comm.sum(zeros(shape) + first()));
         });
@@ -107,18 +105,21 @@ fn weights_that_add_up_to_those_of_one_rank_count_for_each_rank() {
 #[test]
 fn a_shared_value_among_a_ranks_own_is_refused() {
     let refused = |term: fn(Traced, Traced) -> Traced| {
-        let words = ["replicated.rs", "add it by itself", "add_own_misfit"];
-        assert_fails(3, &x(&[3], &[1.0, 2.0, 3.0]), &words, |comm| {
-            add_misfit(term(own_row(comm), first().exp()));
+        let words = ["replicated.rs", "by itself", "add_own_misfit"];
+        assert_fails(3, &x(&[6], &numbers(6)), &words, |comm| {
+            add_misfit(term(own_share(comm), first().exp()));
         });
     };
-    refused(|own, prior| stack(&[own, prior], 0).pow(2));
-    refused(|own, prior| time_loop(2, 0.0.into(), |total: Traced, _| total + own + prior));
-    refused(|own, prior| (stack(&[own, prior], 0) - stack(&[own, 0.0.into()], 0).sin()).pow(2));
-    refused(|own, prior| (own + prior) / first());
+    refused(|own, prior| concatenate(&[own, prior.expand_dims(0)], 0).pow(2));
+    refused(|own, prior| time_loop(2, 0.0.into(), |total: Traced, _| total + own.sum() + prior));
+    refused(|own, prior| {
+        let [with, without] = [prior, 0.0.into()].map(|x| concatenate(&[own, x.expand_dims(0)], 0));
+        (with - without.sin()).pow(2)
+    });
     // The ranks' own data reach the scored part of the state only in the third step.
-    refused(|own, prior| time_loop(3, [prior; 3], |[a, b, c], _| [b, c, own + a])[0]);
+    refused(|own, prior| time_loop(3, [prior; 3], |[a, b, c], _| [b, c, own.sum() + a])[0]);
 
+    assert_scores(7.0, [-5.0, 1.0, 1.0], |_, own| add_misfit((own + first()) / first()));
     assert_scores(9.0, [4.0, 1.0, 1.0], |_, own| add_own_misfit(own + first()));
     assert_scores(14.0, [4.0, 2.0, 2.0], |comm, own| {
         let prior = if comm.rank() == 0 { first().abs() } else { 0.0.into() };

@@ -65,7 +65,7 @@ fn uneven_scatter_and_gather() {
 fn a_shared_scalar_has_one_gradient() {
     for ranks in [1, 2, 3, 5, 12] {
         let outcome = gradient(ranks, &x(&[], &[0.5]), |comm| {
-            let own = 12 * comm.rank() / ranks..12 * (comm.rank() + 1) / ranks;
+            let own = 12 * comm.rank() / comm.size()..12 * (comm.rank() + 1) / comm.size();
             add_misfit((input("x").read() * (arange(own.len()) + (own.start + 1))).pow(2));
         });
         assert_result(&outcome, 162.5, &[650.0]);
@@ -125,7 +125,7 @@ fn any_step_count_and_snapshot_count() {
 #[test]
 fn a_matrix_that_follows_the_state_is_recomputed_with_it() {
     let schedules = under_every_budget(2, &x(&[2 * CELLS], &numbers(2 * CELLS)), |comm| {
-        add_misfit(time_loop(60, own_share(comm), |level, _| {
+        add_own_misfit(time_loop(60, own_share(comm), |level, _| {
             let ratio = 0.1 * level * level + 1e-4 * comm.sum(level);
             tridiagonal(-ratio, 1.0 + 2.0 * ratio, -ratio, level, 0)
         }));

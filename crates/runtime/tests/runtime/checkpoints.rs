@@ -260,7 +260,7 @@ fn the_rest_after_a_checkpoint_counts_the_saving_but_not_the_way_there() {
 #[test]
 fn no_checkpoint_is_complete_past_a_check_that_fails() {
     let case = Case::new(3, &[("x", &[], &[1.0])], |comm| {
-        add_misfit(time_loop(100, input("x").read(), |x, _| {
+        add_own_misfit(time_loop(100, input("x").read(), |x, _| {
             let total = comm.sum(x);
             if comm.rank() == 2 {
                 check(total.lt(3.0 * 1000.0), "too much");

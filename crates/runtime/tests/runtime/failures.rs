@@ -28,7 +28,7 @@ fn the_budgets_that_a_refusal_names_work_and_no_less_does() {
 #[test]
 fn a_model_too_large_for_any_machine_is_refused() {
     let case = Case::new(64, &[("x", &[], &[1.0])], |comm| {
-        add_misfit(time_loop(
+        add_own_misfit(time_loop(
             1 << 20,
             full(&[1 << 40], input("x").read() + comm.rank()),
             |x, _| x * x,
@@ -58,7 +58,7 @@ fn a_lagging_check_names_its_own_step_on_every_run() {
 fn a_lagging_check_comes_before_a_later_steps_failure() {
     let case = Case::new(2, &[("x", &[], &[1.0])], |comm| {
         time_loop(30, input("x").read(), |x, n| {
-            add_misfit(x / (n - 9 - comm.rank()));
+            add_own_misfit(x / (n - 9 - comm.rank()));
             check(comm.sum(x).lt(200.0), "too much");
             2.0 * x
         });
@@ -120,7 +120,7 @@ impl Source for Flaky {
 fn a_failing_disk_or_a_drifting_recomputation_is_the_machines_fault() {
     let mut case = Case::new(2, &[("x", &[60], &[1.0; 60])], |comm| {
         let step = |u: Traced, n| (u + input("x").read_record(n, &[])).sin() + comm.sum(u) / 9.0;
-        add_misfit(time_loop(60, Traced::from(0.0), step));
+        add_own_misfit(time_loop(60, Traced::from(0.0), step));
     });
     let job = case.with_snapshots(3);
     let broken: fn(&mut [f64]) -> _ = |_| Err(std::io::Error::other("bad sector"));
@@ -142,7 +142,7 @@ fn a_failing_disk_or_a_drifting_recomputation_is_the_machines_fault() {
 #[test]
 fn a_watcher_sees_progress_and_can_cancel() {
     let mut case = Case::new(3, &[("x", &[], &[1.0])], |comm| {
-        add_misfit(time_loop(50_000_000, input("x").read(), |x, _| comm.sum(x).sin()));
+        add_own_misfit(time_loop(50_000_000, input("x").read(), |x, _| comm.sum(x).sin()));
     });
     case.options.goal = Goal::Forward;
     let local = Local { threads: Some(2), ..Local::default() };

@@ -69,7 +69,7 @@ fn a_nan_is_traced_past_land_and_other_ranks_to_its_cell() {
 #[test]
 fn a_failed_check_says_what_went_before() {
     let case = Case::new(2, &[("x", &[], &[10.0])], |comm| {
-        add_misfit(time_loop(50, input("x").read() + comm.rank(), |x, _| {
+        add_own_misfit(time_loop(50, input("x").read() + comm.rank(), |x, _| {
             let x = x * x;
             check(comm.sum(x).lt(f64::INFINITY), "the run blew up");
             x
@@ -88,7 +88,7 @@ fn a_failed_check_says_what_went_before() {
 fn an_exploding_adjoint_is_traced_too() {
     let case = Case::new(2, &[("x", &[], &[0.0])], |comm| {
         let growth = if comm.rank() == 1 { 1e10 } else { 1.0 };
-        add_misfit(time_loop(50, input("x").read(), |x, _| (growth * x).sin()));
+        add_own_misfit(time_loop(50, input("x").read(), |x, _| (growth * x).sin()));
     });
     let (failure, line) = failure(case);
     assert_eq!((failure.rank.0, failure.step, line), (1, Some(19), Some(line!() - 3)));

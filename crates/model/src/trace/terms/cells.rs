@@ -1,203 +1,347 @@
-//! Finds terms over cells that several ranks hold: those of a halo or of another team's grid,
-//! and land that only some tilings cover.
+//! Which cells each of a rank's arrays has, with one rule for each operation.
 
-use super::origin::{Basis, hash, moves_or_sums};
-use super::sources::Source;
-use super::survey::{Survey, Term};
-use super::{OR_OWN, TileHint, refusal};
-use crate::Error;
+use super::axis::{Axis, Label, Role};
+use super::flow::{Facts, Rules};
+use super::{Made, Mark};
+use crate::trace::sources::Sources;
 use ebbtide_ir::*;
-use rayon::prelude::*;
-use rustc_hash::{FxHashMap, FxHashSet};
-use std::collections::BTreeSet;
+use std::sync::Arc;
 
-/// Refuses a term that is made cell by cell from a padded field, with no mask to choose among them.
-pub(super) fn check_halos(surveys: &[Survey]) -> Result<(), Error> {
-    let search = |survey: &Survey| {
-        let leaves = survey.terms.iter().flat_map(|term| {
-            let found = term.leaves.iter().map(|&(leaf, ..)| halo_and_mask(survey, leaf));
-            found.map(|found| (survey.line(term.site).clone(), found))
-        });
-        Vec::from_iter(leaves.filter(|(_, (has_halo, _))| *has_halo))
-    };
-    let found: Vec<_> = surveys.par_iter().flat_map_iter(search).collect();
-    // A rank that owns all its cells has a mask with no zeros, so one rank's speaks for the line.
-    let masked = FxHashSet::from_iter(found.iter().filter(|(_, x)| x.1).map(|(line, _)| line));
-    let Some((line, _)) = found.iter().find(|(line, _)| !masked.contains(line)) else {
-        return Ok(());
-    };
-    let problem = "this term has cells that neighbouring ranks hold too, in a halo or as ghosts or \
-                   elements of a mesh, so they would count more than once. Take `interior` of it, \
-                   or mask it with `owns_element`";
-    Err(refusal(line, format!("{problem}. {OR_OWN}")))
+#[derive(Clone, PartialEq)]
+pub(super) struct Cells {
+    pub axes: Vec<Axis>,
+    /// Of the axes that it has lost.
+    pub fixed: Label,
+    /// Not a slice, so that two copies of it are compared by their address.
+    pub wet: Option<Arc<Vec<bool>>>,
+    /// The bits of the number that it holds throughout.
+    pub uniform: Option<u64>,
+    /// The bits of the number that it holds wherever a `where` has masked it.
+    pub blank: Option<u64>,
+    /// Whether a message of the model's own has gone into it.
+    pub has_mail: bool,
+    /// Whether its elements were placed by indices that are known only as the job runs.
+    pub has_slots: bool,
 }
 
-fn halo_and_mask(survey: &Survey, term: Value) -> (bool, bool) {
-    let (mut has_halo, mut has_mask) = (false, false);
-    survey.sources.walk([term], |value, source| {
-        let is_plain = survey.origin(value).is_some_and(|o| o.basis == Basis::Constants);
-        if survey.hints.overlapping.contains(&value) {
-            has_halo = true;
-        } else if is_plain {
-            has_mask |= may_mask(survey, value);
+impl Default for Cells {
+    fn default() -> Self {
+        let (axes, wet, uniform, blank, has_mail, has_slots) = Default::default();
+        Self { axes, fixed: Label::UNIT, wet, uniform, blank, has_mail, has_slots }
+    }
+}
+
+pub(super) fn is_zero(bits: Option<u64>) -> bool {
+    bits.is_some_and(|bits| f64::from_bits(bits) == 0.0)
+}
+
+pub(super) struct Placing<'a> {
+    pub tables: &'a Tables,
+    pub sources: &'a Sources<'a>,
+}
+
+fn repeated(label: Label, shape: &[usize]) -> Vec<Axis> {
+    shape.iter().map(|&len| Axis::Repeated(label, len)).collect()
+}
+
+/// An array's axes once it is broadcast.
+fn spread(axes: &[Axis], shape: &[usize]) -> Vec<Axis> {
+    let (new, old) = shape.split_at(shape.len() - axes.len());
+    let widen = |(axis, &len): (&Axis, _)| match axis.len() == len {
+        true => axis.clone(),
+        false => Axis::Repeated(axis.at(0), len),
+    };
+    repeated(Label::UNIT, new).into_iter().chain(axes.iter().zip(old).map(widen)).collect()
+}
+
+impl Cells {
+    /// Takes in all but the axes of an array that it is made from.
+    fn draw_on(&mut self, other: &Self) {
+        self.fixed = match other.fixed.role < self.fixed.role {
+            true => other.fixed.using(self.fixed),
+            false => self.fixed.using(other.fixed),
+        };
+        self.wet = self.wet.take().or_else(|| other.wet.clone());
+        self.has_mail |= other.has_mail;
+        self.has_slots |= other.has_slots;
+    }
+
+    /// Joins or keeps axes to fit the shape. If one must be split, its labels are lost.
+    fn reshape(&mut self, shape: &[usize]) {
+        let old = std::mem::take(&mut self.axes);
+        let mut old = old.iter().flat_map(Axis::factors).peekable();
+        for (axis, &len) in shape.iter().enumerate() {
+            let (mut joined, mut size) = (Vec::new(), 1);
+            let is_last = axis + 1 == shape.len();
+            while let Some(next) =
+                old.next_if(|x| is_last || size < len || (joined.is_empty() && x.len() == len))
+            {
+                size *= next.len();
+                joined.push(next.clone());
+            }
+            self.axes.push(match joined.len() {
+                _ if size != len => return self.axes = repeated(Label::UNKNOWN, shape),
+                0 => Axis::Repeated(Label::UNIT, 1),
+                1 => joined.remove(0),
+                _ => Axis::Joined(joined.into()),
+            });
+        }
+        self.fixed = old.fold(self.fixed, |fixed, axis| fixed.and(axis.at(0)));
+    }
+
+    /// Gives a slab that was written its new labels. Any smaller box keeps its old ones.
+    fn update(&mut self, region: &[Span], add: bool, part: &Self) {
+        let mut cut = (0..region.len()).filter(|&i| region[i].len != self.axes[i].len());
+        let (axis, is_slab) = (cut.next(), cut.next().is_none());
+        let firsts = part.axes.iter().flat_map(|axis| axis.labels().take(1));
+        let is_plain = firsts.chain([part.fixed]).all(|label| label.stencil == 1);
+        let shape = Vec::from_iter(region.iter().map(|span| span.len));
+        for (i, new) in spread(&part.axes, &shape).iter().enumerate().filter(|_| is_slab) {
+            if Some(i) != axis {
+                self.axes[i] =
+                    if axis.is_some() || add { self.axes[i].meet(new) } else { new.clone() };
+                continue;
+            }
+            let mut labels = Vec::from_iter(self.axes[i].labels());
+            for (position, new) in new.labels().enumerate() {
+                let label = &mut labels[Pick::Span(region[i]).index(position)];
+                let new = new.and(part.fixed);
+                let written = if add { label.using(new) } else { new };
+                // A plain number has no label, but must be written where one rank writes it.
+                *label = if add || is_plain { written.using(Label::FILLED) } else { written };
+            }
+            self.axes[i] = Axis::Listed(labels.into());
+        }
+        let fixed = self.fixed;
+        self.draw_on(part);
+        self.fixed = fixed;
+    }
+}
+
+impl Placing<'_> {
+    fn elementwise(&self, inst: &Inst, shape: &[usize], facts: &Facts<Cells>) -> Cells {
+        let args = || inst.args.iter().map(|&arg| &facts[arg]);
+        let mut cells = Cells { axes: repeated(Label::UNIT, shape), ..Cells::default() };
+        for arg in args() {
+            for (axis, other) in cells.axes.iter_mut().rev().zip(arg.axes.iter().rev()) {
+                *axis = match other.len() == axis.len() {
+                    true => axis.meet(other),
+                    false => axis.meet(&Axis::Repeated(other.at(0), axis.len())),
+                };
+            }
+            cells.draw_on(arg);
+        }
+        // A rank works out its indices from its place, by steps that one rank does not share.
+        let is_unnamed = |axis: &Axis| axis.len() > 0 && axis.at(0).name == 0;
+        let is_index =
+            matches!(inst.op, Op::Binary(_)) && self.tables[inst.outs[0]].dtype == DType::Int;
+        for axis in cells.axes.iter_mut().filter(|axis| is_index && is_unnamed(axis)) {
+            *axis = Axis::Repeated(Label::UNKNOWN, axis.len());
+        }
+        if args().any(|arg| arg.uniform.or(arg.blank).is_some()) {
+            cells.uniform = number(&inst.op, args().map(|arg| arg.uniform).collect());
+            cells.blank = cells.uniform.or_else(|| {
+                number(&inst.op, args().map(|arg| arg.blank.or(arg.uniform)).collect())
+            });
+        }
+        if let (Op::Select, &[test, a, b]) = (&inst.op, &inst.args[..])
+            && !facts[test].axes.is_empty()
+        {
+            cells.blank = cells.blank.or(facts[b].uniform).or(facts[a].uniform);
+        }
+        cells
+    }
+}
+
+/// What an elementwise operation gives where these of its arguments are known.
+fn number(op: &Op, args: Vec<Option<u64>>) -> Option<u64> {
+    match (op, &args[..]) {
+        (Op::Select, &[test, a, b]) if test.is_some() || a == b => {
+            return if is_zero(test) { b } else { a };
+        }
+        (Op::Binary(Binary::Mul), &[a, b]) if is_zero(a) || is_zero(b) => return Some(0),
+        (Op::Binary(Binary::Div), &[a, _]) if is_zero(a) => return Some(0),
+        (Op::Select, _) => return None,
+        (Op::Binary(_) | Op::Unary(_), _) => {}
+        _ => return args[0],
+    }
+    let numbers = args.into_iter().map(|bits| Some(Array::scalar(f64::from_bits(bits?))));
+    let numbers: Vec<_> = numbers.collect::<Option<_>>()?;
+    let tables = Tables { types: vec![Type::scalar(DType::Float)], sites: Vec::new() };
+    let (args, outs) = (vec![Value(0); numbers.len()], vec![Value(0)]);
+    let prepared =
+        Prepared::new(&Inst { op: op.clone(), args, outs, site: Site::default() }, &tables);
+    Some(prepared.eval(numbers[0].clone(), &Vec::from_iter(&numbers)).ok()?[0].to_bits())
+}
+
+impl Rules for Placing<'_> {
+    type Fact = Cells;
+
+    fn made(&self, inst: &Inst, out: Value, facts: &Facts<Cells>) -> Cells {
+        let shape = &self.tables[out].shape[..];
+        let arg = |position: usize| &facts[inst.args[position]];
+        let mut cells = if inst.args.is_empty() { Cells::default() } else { arg(0).clone() };
+        match &inst.op {
+            Op::Const(numbers) => {
+                let first = numbers.first().map(|x| x.to_bits());
+                let uniform = first.filter(|&first| numbers.iter().all(|x| x.to_bits() == first));
+                let axes = match (shape, uniform) {
+                    ([_], Some(_)) => repeated(Label::of_number(numbers[0]), shape),
+                    ([_], None) => vec![numbers.iter().map(|&x| Label::of_number(x)).collect()],
+                    _ => repeated(Label::PLAIN, shape),
+                };
+                return Cells { uniform, axes, ..Cells::default() };
+            }
+            Op::Step => return Cells::default(),
+            Op::Read { selection, .. } => {
+                let axis = |(axis, pick): (usize, &Pick)| {
+                    let back = selection.len() - 1 - axis;
+                    (0..pick.count())
+                        .map(|i| Label::new(back, pick.index(i) as isize, 0, Role::Read))
+                        .collect()
+                };
+                return Cells {
+                    axes: selection.iter().enumerate().map(axis).collect(),
+                    ..Cells::default()
+                };
+            }
+            Op::Unary(_) | Op::Binary(_) | Op::Select | Op::Broadcast | Op::StopGradient => {
+                return self.elementwise(inst, shape, facts);
+            }
+            Op::Reshape => cells.reshape(shape),
+            Op::Transpose { order } => {
+                cells.axes = order.iter().map(|&i| cells.axes[i].clone()).collect()
+            }
+            Op::Window { offset } => {
+                for ((axis, &offset), &len) in cells.axes.iter_mut().zip(&**offset).zip(shape) {
+                    let inside =
+                        |i: usize| i.checked_add_signed(offset).filter(|&i| i < axis.len());
+                    if (offset, len) != (0, axis.len()) {
+                        *axis = (0..len)
+                            .map(|i| inside(i).map_or(Label::FILLED, |i| axis.at(i)))
+                            .collect();
+                    }
+                }
+                cells.uniform = cells.uniform.filter(|_| is_zero(cells.uniform));
+            }
+            Op::Slice(region) => {
+                for (axis, &span) in cells.axes.iter_mut().zip(&**region) {
+                    if span != Span::from(0..axis.len()) {
+                        *axis = (0..span.len).map(|i| axis.at(Pick::Span(span).index(i))).collect();
+                    }
+                }
+            }
+            Op::Update { region, add } => {
+                cells.update(region, *add, arg(1));
+                let is_blank = |cells: &Cells| is_zero(cells.uniform);
+                cells.uniform = (is_blank(arg(0)) && is_blank(arg(1))).then_some(0);
+                cells.blank = arg(1)
+                    .blank
+                    .or(arg(1).uniform)
+                    .filter(|&x| Some(x) == cells.blank.or(arg(0).uniform));
+            }
+            &Op::Gather { axis } => {
+                let (from, picked) = (&arg(0).axes[axis], &self.tables[inst.args[1]].shape);
+                let new = match self.sources.numbers(inst.args[1]) {
+                    Some(indices) if picked.len() == 1 => {
+                        let index = |i: usize| indices[i % indices.len()] as usize;
+                        let label = |i| {
+                            if index(i) < from.len() { from.at(index(i)) } else { Label::UNKNOWN }
+                        };
+                        let picked_out = |label: Label| Label {
+                            role: label.role.picked(),
+                            position: 0,
+                            ..label
+                        };
+                        vec![(0..picked[0]).map(label).map(picked_out).collect()]
+                    }
+                    Some(_) => repeated(Label::UNKNOWN, picked),
+                    None => {
+                        cells.has_slots = true;
+                        cells.draw_on(arg(1));
+                        // With neighbours' cells at hand, the indices may count from anywhere.
+                        let is_wide =
+                            cells.has_mail || from.has(Role::Halo) || from.has(Role::Ghost);
+                        let label = if is_wide { Label::UNKNOWN } else { Label::UNIT };
+                        arg(1)
+                            .axes
+                            .iter()
+                            .map(|axis| axis.meet(&Axis::Repeated(label, axis.len())))
+                            .collect()
+                    }
+                };
+                // What is picked from a grid's cells must all be held, wet or dry.
+                cells.wet = cells.wet.filter(|_| !from.has(Role::Owned));
+                cells.axes.splice(axis..=axis, new);
+            }
+            &Op::Scatter { axis, .. } => {
+                cells.has_slots |= self.sources.numbers(inst.args[1]).is_none();
+                cells.draw_on(arg(2));
+                let unknown = Axis::Repeated(Label::UNKNOWN, shape[axis]);
+                // What arrives may take the place of anything.
+                cells.axes[axis] =
+                    if arg(2).has_mail { unknown } else { cells.axes[axis].meet(&unknown) };
+                (cells.uniform, cells.blank) = (None, None);
+            }
+            &Op::Reduce { axis, .. } => {
+                cells.axes[axis] = Axis::Repeated(Label::UNIT, 1);
+                cells.uniform = cells.uniform.filter(|_| is_zero(cells.uniform));
+                cells.blank = cells.blank.filter(|_| is_zero(cells.blank));
+            }
+            Op::Cumsum { .. } => (cells.uniform, cells.blank) = (None, None),
+            Op::Tridiagonal { .. } => {
+                return Cells {
+                    uniform: None,
+                    blank: None,
+                    ..self.elementwise(inst, shape, facts)
+                };
+            }
+            message_ops!() => {
+                return Cells {
+                    has_mail: true,
+                    axes: repeated(Label::UNKNOWN, shape),
+                    ..Cells::default()
+                };
+            }
+            op @ (control_ops!() | result_ops!() | Op::Fused(_)) => {
+                unreachable!("`{}` makes no traced value by itself", op.name())
+            }
+        }
+        cells
+    }
+
+    fn either(&self, inst: &Inst, _: Value, [a, b, _]: [&Cells; 3]) -> Cells {
+        let mut cells = a.clone();
+        cells.draw_on(b);
+        let axes = a.axes.iter().zip(&b.axes);
+        // A loop's stencil grows with each turn, so it is not followed.
+        if matches!(inst.op, Op::When { .. }) {
+            cells.axes = axes.map(|(a, b)| a.meet(b)).collect();
         } else {
-            return same_cells(survey, source);
+            cells.axes = axes.map(|(a, b)| a.ranked(b)[0].afresh()).collect();
+            cells.fixed.stencil = cells.fixed.name;
         }
-        Vec::new()
-    });
-    (has_halo, has_mask)
-}
-
-/// Whether a plain array may have zeros.
-fn may_mask(survey: &Survey, plain: Value) -> bool {
-    let has_zeros = match survey.inst(plain) {
-        Some(Inst { op: Op::Const(numbers), .. }) => numbers.contains(&0.0),
-        _ => true,
-    };
-    has_zeros && !survey.shape(plain).is_empty()
-}
-
-/// The values whose cells all go into this one, or at least more of them than a tile has.
-fn same_cells(survey: &Survey, source: &Source) -> Vec<Value> {
-    let Source::Inst(inst) = source else { return source.inputs().to_vec() };
-    let cells = |value: Value| survey.shape(value).iter().rev().take(2);
-    let keeps_cells = match inst.op {
-        Op::Unary(_) | Op::Binary(_) | Op::Select | Op::Reshape | Op::Transpose { .. } => true,
-        Op::Reduce { kind: Reduction::Sum, .. } | Op::StopGradient => true,
-        Op::Window { .. } | Op::Slice(_) => {
-            let (tiles, out) = (&survey.hints.tiles, inst.outs[0]);
-            let fits =
-                |tile: &TileHint| cells(out).zip(tile.shape.iter().rev()).all(|(a, b)| a <= b);
-            cells(inst.args[0]).eq(cells(out)) || !(tiles.is_empty() || tiles.iter().any(fits))
-        }
-        _ => false,
-    };
-    if keeps_cells { inst.args.clone() } else { Vec::new() }
-}
-
-/// Refuses a term that takes in a tile's land, where other rank counts leave out other land.
-pub(super) fn check_land(surveys: &[Survey]) -> Result<(), Error> {
-    let search = |survey: &Survey| {
-        let mut tiles = survey.hints.tiles.iter().filter(|tile| tile.lacks_land);
-        let term =
-            tiles.find_map(|tile| survey.terms.iter().find(|x| has_land(survey, tile, x)))?;
-        let problem = "this term may not be zero on land, and how much land the ranks hold depends \
-                       on their number. Add `grid.sum` of it, or mask it with `where`";
-        Some(refusal(survey.line(term.site), format!("{problem}. {OR_OWN}")))
-    };
-    surveys.par_iter().find_map_first(search).map_or(Ok(()), Err)
-}
-
-fn has_land(survey: &Survey, tile: &TileHint, term: &Term) -> bool {
-    let is_field = |value: Value| survey.shape(value).ends_with(&tile.shape);
-    let mut has_land = false;
-    survey.sources.walk(term.leaves.iter().map(|&(leaf, ..)| leaf), |value, source| {
-        if let Source::Inst(Inst { op, args, .. }) = source
-            && is_field(value)
-        {
-            match op {
-                Op::Select => return Vec::new(),
-                Op::Binary(Binary::Mul) if args.iter().any(|&x| is_mask(survey, tile, x)) => {
-                    return Vec::new();
-                }
-                Op::Read { input, .. } => has_land |= tile.mask.as_ref() != Some(input),
-                Op::Binary(Binary::Add | Binary::Sub) => {
-                    let is_level = |&x: &Value| !survey.origin(x).is_some_and(|o| o.is_zero);
-                    has_land |= args.iter().filter(|&&x| survey.shape(x).is_empty()).any(is_level);
-                }
-                _ => {}
-            }
-        }
-        same_cells(survey, source)
-    });
-    has_land
-}
-
-/// Whether a factor is a test, the grid's mask, a plain array or a multiple of one of those.
-fn is_mask(survey: &Survey, tile: &TileHint, factor: Value) -> bool {
-    let mut is_mask = false;
-    survey.sources.walk([factor], |value, source| {
-        let Source::Inst(Inst { op, args, .. }) = source else { return Vec::new() };
-        is_mask |= survey.shape(value).len() >= 2
-            && match op {
-                Op::Read { input, .. } => tile.mask.as_ref().is_none_or(|mask| mask == input),
-                // On a tile with no land, a plain mask is all ones.
-                op => survey.is_whole(value) || matches!(op, Op::Const(_) | Op::Select),
-            };
-        match op {
-            Op::Binary(Binary::Mul) => args.clone(),
-            op if moves_or_sums(op) || *op == Op::Binary(Binary::Div) => vec![args[0]],
-            _ => Vec::new(),
-        }
-    });
-    is_mask
-}
-
-/// Refuses a term over a grid that two teams add alike, however each has divided the grid.
-pub(super) fn check_teams(surveys: &[Survey]) -> Result<(), Error> {
-    let recipes = |survey: &Survey| {
-        let terms = survey.terms.iter();
-        let leaves = terms.flat_map(|term| term.leaves.iter().map(move |leaf| (term, leaf.0)));
-        Vec::from_iter(leaves.filter_map(|(term, leaf)| {
-            let (recipe, team) = recipe(survey, leaf)?;
-            Some(((hash((survey.line(term.site), term.occasion?.form, recipe)), team), term.site))
-        }))
-    };
-    let found: Vec<_> = surveys.par_iter().map(recipes).collect();
-    let mut firsts = FxHashMap::default();
-    for (rank, found) in found.into_iter().enumerate() {
-        for ((recipe, team), site) in found {
-            let &mut (other, others_team) = firsts.entry(recipe).or_insert((rank, team));
-            if others_team != team {
-                let problem = format!(
-                    "the teams of ranks {other} and {rank} add the same term to the misfit. If it \
-                     should count once, add it in one team only. {OR_OWN}"
-                );
-                return Err(refusal(surveys[rank].line(site), problem));
-            }
-        }
+        cells.uniform = a.uniform.filter(|_| a.uniform == b.uniform);
+        cells.blank = a.blank.or(a.uniform).filter(|&x| Some(x) == b.blank.or(b.uniform));
+        cells
     }
-    Ok(())
-}
 
-/// A hash of all that goes into a value, apart from which tile it is for, and the team whose tiles
-/// those are. There is none if a message of the model's own goes into it.
-pub(super) fn recipe(survey: &Survey, value: Value) -> Option<(u64, Context)> {
-    if survey.hints.team_reads.is_empty() {
-        return None;
-    }
-    let (mut steps, mut teams, mut is_known) = (BTreeSet::new(), FxHashSet::default(), true);
-    survey.sources.walk([value], |value, source| {
-        let hints = survey.hints;
-        if let Some(&given) = hints
-            .exchanged
-            .get(&value)
-            .or(hints.pooled.get(&value).map(|&place| &hints.given[place].1))
-        {
-            return vec![given];
-        }
-        if let Some((team, input, record)) = hints.team_reads.get(&value) {
-            teams.insert(*team);
-            steps.insert(hash(input));
-            return Vec::from_iter(*record);
-        }
-        match source {
-            Source::Inst(inst) => _ = steps.insert(step(survey, inst)),
-            Source::OneOf(inst, values) => {
-                let condition = matches!(inst.op, Op::When { .. }).then(|| inst.args[0]);
-                return values.iter().copied().chain(condition).collect();
+    fn marked(&self, out: Value, mark: &Mark, cells: Cells, facts: &Facts<Cells>) -> Cells {
+        let field = match mark {
+            Mark::Own | Mark::Gives { .. } => return cells,
+            Mark::Result { .. } => {
+                return Cells {
+                    axes: repeated(Label::UNKNOWN, &self.tables[out].shape),
+                    ..Cells::default()
+                };
             }
-            Source::Opaque => is_known = false,
+            Mark::Field(field) => field,
+        };
+        let mut cells = if let Made::From(x) = field.made { facts[x].clone() } else { cells };
+        let layers = cells.axes.len() - field.axes.len();
+        for (axis, new) in cells.axes[layers..].iter_mut().zip(&field.axes) {
+            *axis = if field.made == Made::WithoutLand { new.meet(axis) } else { new.clone() };
         }
-        source.inputs().to_vec()
-    });
-    Some((hash(steps), *teams.iter().min().filter(|_| is_known)?))
-}
-
-fn step(survey: &Survey, inst: &Inst) -> u64 {
-    let line = survey.line(inst.site);
-    match &inst.op {
-        Op::Slice(region) => hash((line, Vec::from_iter(region.iter().map(|span| span.start)))),
-        op => hash((line, format!("{op:?}"))),
+        Cells { wet: field.wet.clone(), uniform: None, ..cells }
     }
 }

@@ -1,290 +1,211 @@
-//! Makes the terms that several ranks add to the misfit count as they do on one rank.
+//! Makes the misfit that of a job of one rank, or refuses the model.
 //!
-//! A term is taken apart into a weighted sum. A part that only one rank holds is its own. For a part
-//! that several hold alike, the model is traced as a job of one rank, and that trace decides:
-//! the part is left to the lowest rank, or to all of them. What it cannot decide is refused, and so
-//! is a shared value that several ranks have mixed into their own parts.
+//! The model is traced as a job of one rank too. Each value gets a `recipe`, its `cells` and then a
+//! `kind`. Each term, and all that is given to a collective that a term depends on, is taken apart
+//! into `parts`. The `ledger` sets the ranks' parts against those of one rank, and `edit` takes out
+//! the copies and puts in the checks that this calls for.
 
+mod axis;
 mod cells;
-mod hints;
-mod inside;
-mod origin;
-mod prune;
-mod rules;
-mod sources;
+mod edit;
+mod flow;
+mod kind;
+mod ledger;
+mod marks;
+mod parts;
+mod recipe;
 mod survey;
+mod tally;
 
-pub(crate) use hints::{Hints, TileHint};
-pub(crate) use rules::check_closures;
+pub(crate) use axis::{Axis, Label, Role};
+pub(crate) use marks::{Field, Made, Mark, Marks};
 
+use super::custom::check_linear;
+use super::sources::Source;
 use crate::Error;
-use ebbtide_ir::{Op, Program, Site};
-use inside::Inside;
-use origin::Basis;
+use ebbtide_ir::*;
+use edit::Edits;
+use flow::Facts;
+use kind::{Kind, Sorting};
+use ledger::{Entry, Verdict};
+use parts::Term;
 use rayon::prelude::*;
+use recipe::hash;
 use rustc_hash::{FxHashMap, FxHashSet};
-use std::sync::Arc;
-use survey::{Part, Survey};
+use std::collections::BTreeMap;
+use survey::{Comparison, Survey};
 
-/// `on_one_rank` traces the model again, and is called only if there is something to decide.
-pub(super) fn count_once(
+/// `on_one_rank` traces the model again, if it can.
+pub(super) fn settle(
     program: &mut Program,
-    hints: &[Hints],
-    on_one_rank: impl FnOnce() -> Option<(Program, Vec<Hints>)>,
+    marks: &[Marks],
+    on_one_rank: impl FnOnce() -> Option<(Program, Vec<Marks>)>,
 ) -> Result<(), Error> {
-    if program.ranks.len() == 1 {
+    let has_land = |mark: &Mark| matches!(mark, Mark::Field(Field { wet: Some(_), .. }));
+    let is_alone = program.ranks.len() == 1;
+    if is_alone && !marks[0].values().any(has_land) {
         return Ok(());
     }
-    let turns = most_state(program) + 2;
-    let survey = |(rank, hints)| Survey::new(program, rank, hints, turns);
-    let mut surveys: Vec<_> = hints.par_iter().enumerate().map(survey).collect();
-    let totals = surveys.par_iter().flat_map_iter(Survey::totals).collect();
-    surveys.par_iter_mut().for_each(|survey| survey.finish(&totals));
-    rules::check_linear(program, &surveys)?;
-    let mut copies = later_records(&surveys);
-    if surveys.iter().filter(|survey| !survey.terms.is_empty()).count() > 1 {
-        cells::check_halos(&surveys)?;
-        cells::check_land(&surveys)?;
-        cells::check_teams(&surveys)?;
-        let job = Job::new(&surveys);
-        let is_open = job.shared_parts().next().is_some() || job.team_totals().nth(1).is_some();
-        if is_open || job.find_mixed(&|_, _| false).is_some() {
-            let serial =
-                on_one_rank().map(|(program, hints)| Serial::new(&program, &hints[0], turns));
-            job.decide(serial.as_ref(), &mut copies)?;
-        }
-    }
-    let edits: Vec<_> = surveys.iter().zip(&copies).map(|(s, copies)| s.edits(copies)).collect();
-    program.ranks.par_iter_mut().zip(edits).for_each(|(rank, edits)| prune::apply(rank, edits));
+    // A model whose single rank only hands out work has no misfit to compare with.
+    let serial = if is_alone || !program.ranks.iter().any(adds_terms) {
+        None
+    } else {
+        on_one_rank().filter(|(program, _)| adds_terms(&program.ranks[0]))
+    };
+    let mut traces = Vec::from_iter(program.ranks.iter().zip(marks));
+    traces.extend(serial.iter().map(|(program, marks)| (&program.ranks[0], &marks[0])));
+
+    // A change in one part of a loop's state reaches any other within as many turns as there are parts.
+    let (teamed, turns) =
+        (teamed(&traces), traces.iter().map(|(rank, _)| most_state(rank)).max().unwrap_or(0) + 2);
+    let surveys: Vec<_> =
+        traces.par_iter().map(|(rank, marks)| Survey::new(rank, marks, &teamed, turns)).collect();
+    let (ranks, serial) = surveys.split_at(program.ranks.len());
+    check_linear(program, |rank, value| Some(ranks[rank].recipes[value]?.hash))?;
+
+    let comparison = Comparison::new(ranks, serial.first());
+    let sort = |(survey, (rank, marks)): (&Survey, &(&RankProgram, &Marks))| {
+        flow::solve(&Sorting { survey, comparison: &comparison }, rank, marks, 2 * turns)
+    };
+    let kinds: Vec<_> = surveys.par_iter().zip(&traces).map(sort).collect();
+    let edits = decide(&surveys, &kinds, ranks.len(), &comparison)?;
+    surveys.into_par_iter().for_each(drop);
+    program.ranks.par_iter_mut().zip(edits).for_each(|(rank, edits)| edits.apply(rank));
     Ok(())
 }
 
-/// The most arrays that any loop carries.
-fn most_state(program: &Program) -> usize {
-    let mut most = 0;
-    for rank in &program.ranks {
-        rank.main.visit(&mut |inst| {
-            if matches!(inst.op, Op::TimeLoop { .. } | Op::Repeat { .. }) {
-                most = most.max(inst.outs.len());
+/// The first `ranks` surveys are the job's, and any other is that of one rank.
+fn decide(
+    surveys: &[Survey],
+    kinds: &[Facts<Kind>],
+    ranks: usize,
+    comparison: &Comparison,
+) -> Result<Vec<Edits>, Error> {
+    let (terms, records): (Vec<_>, Vec<_>) = surveys.par_iter().map(Survey::terms).unzip();
+    let calls = calls_that_count(&surveys[..ranks], &terms);
+    let mut totals = BTreeMap::<_, Vec<_>>::new();
+    for (rank, ((survey, kinds), terms)) in surveys.iter().zip(kinds).zip(&terms).enumerate() {
+        let (rank, (added, given)) = (
+            (rank < ranks).then_some(rank),
+            terms.iter().partition::<Vec<_>, _>(|term| term.call.is_none()),
+        );
+        for (index, term) in added.into_iter().chain(given).enumerate() {
+            let name = term.call.map(|(_, name)| name);
+            if name.is_none_or(|name| calls.contains(&name)) {
+                let parts = match survey.parts(term, kinds) {
+                    Err(site) if rank.is_some() && ranks > 1 => {
+                        return Err(ledger::mixed(survey, term, site));
+                    }
+                    parts => parts.unwrap_or_default(),
+                };
+                let entries =
+                    parts.into_iter().map(|part| Entry { rank, survey, kinds, term, index, part });
+                totals.entry(name).or_default().extend(entries);
             }
-        });
+        }
     }
+    let mut edits = Vec::from_iter((0..ranks).map(|_| Edits::default()));
+    for entries in totals.into_values() {
+        let Verdict { copies, checks } = Verdict::reach(entries, comparison)?;
+        copies.into_iter().for_each(|entry| edits[entry.rank.unwrap_or(0)].leave_out(entry));
+        checks
+            .into_iter()
+            .for_each(|(entry, halo)| edits[entry.rank.unwrap_or(0)].check(entry, halo));
+    }
+    // Dropping the records that a lower rank always overwrites only saves work.
+    let mut firsts = FxHashMap::default();
+    for (rank, edits) in edits.iter_mut().enumerate() {
+        for (place, (inst, term)) in records[rank].iter().enumerate() {
+            if let (Op::Record { output, selection, .. }, Some(occasion)) =
+                (&inst.op, surveys[rank].occasion(term))
+            {
+                let first = *firsts
+                    .entry(hash((output, selection, occasion, term.times, inst.site.later)))
+                    .or_insert(rank);
+                edits.records.extend((first < rank).then_some(place));
+            }
+        }
+    }
+    Ok(edits)
+}
+
+/// The names of the collectives that the misfit depends on, through other collectives too.
+fn calls_that_count(surveys: &[Survey], terms: &[Vec<Term>]) -> FxHashSet<u64> {
+    let (mut calls, mut seen) = (FxHashSet::default(), vec![FxHashSet::default(); surveys.len()]);
+    loop {
+        let counts = |term: &&Term| term.call.is_none_or(|(call, _)| calls.contains(&call));
+        let search = |((survey, terms), seen): ((&Survey, &Vec<Term>), &mut FxHashSet<Value>)| {
+            let is_said = |term: &&Term| matches!(survey.marks.get(&term.value), Some(Mark::Own));
+            let terms = terms.iter().filter(counts).filter(|term| !is_said(term));
+            let starts =
+                terms.flat_map(|term| term.conditions.iter().map(|x| x.0).chain([term.value]));
+            let (mut open, mut found) = (Vec::from_iter(starts), Vec::new());
+            while let Some(value) = open.pop() {
+                match (survey.marks.get(&value), &survey.sources[value]) {
+                    _ if !seen.insert(value) => {}
+                    (Some(&Mark::Result { call, .. }), _) => found.push(call),
+                    (Some(&Mark::Field(Field { made: Made::From(field), .. })), _) => {
+                        open.push(field)
+                    }
+                    (_, source) => {
+                        open.extend(source.inputs().iter().copied().chain(choice(source)))
+                    }
+                }
+            }
+            found
+        };
+        let found: Vec<_> =
+            surveys.par_iter().zip(terms).zip(&mut seen).flat_map_iter(search).collect();
+        if found.iter().all(|call| calls.contains(call)) {
+            return terms[..surveys.len()]
+                .iter()
+                .flatten()
+                .filter(counts)
+                .filter_map(|term| Some(term.call?.1))
+                .collect();
+        }
+        calls.extend(found);
+    }
+}
+
+/// What decides which of several values this one is.
+fn choice(source: &Source) -> Option<Value> {
+    match source {
+        Source::OneOf(Inst { op: Op::When { .. }, args, .. }, _) => Some(args[0]),
+        Source::OneOf(Inst { op: Op::TimeLoop { body, .. } | Op::Repeat { body, .. }, .. }, _) => {
+            Some(body.results[0])
+        }
+        _ => None,
+    }
+}
+
+/// The lines at which several teams each make a collective call.
+fn teamed<'a>(traces: &[(&'a RankProgram, &Marks)]) -> FxHashSet<&'a str> {
+    let (mut teams, mut teamed) = (FxHashMap::default(), FxHashSet::default());
+    for (rank, marks) in traces {
+        for mark in marks.values() {
+            if let Mark::Result { team: Some(team), site, .. } = mark {
+                let line = &*rank.tables.sites[site.line as usize];
+                teamed.extend((teams.entry(line).or_insert(team) != &team).then_some(line));
+            }
+        }
+    }
+    teamed
+}
+
+fn adds_terms(rank: &RankProgram) -> bool {
+    let mut found = false;
+    rank.main.visit(&mut |inst| found |= matches!(inst.op, Op::AddMisfit));
+    found
+}
+
+/// The most arrays that any loop carries.
+fn most_state(rank: &RankProgram) -> usize {
+    let mut most = 0;
+    rank.main.visit(&mut |inst| {
+        if matches!(inst.op, Op::TimeLoop { .. } | Op::Repeat { .. }) {
+            most = most.max(inst.outs.len());
+        }
+    });
     most
 }
-
-/// For each rank, the records that a lower rank always overwrites. Dropping them only saves work.
-fn later_records(surveys: &[Survey]) -> Vec<FxHashSet<u64>> {
-    let mut seen = FxHashSet::default();
-    let later = |survey: &Survey| {
-        let later = survey.records().filter(|record| seen.contains(record)).collect();
-        seen.extend(survey.records());
-        later
-    };
-    surveys.iter().map(later).collect()
-}
-
-/// What a job of one rank adds to the misfit.
-struct Serial {
-    /// How many different parts have each form and weight.
-    parts: FxHashMap<(u64, u64), usize>,
-    /// The weight of all the parts of a form.
-    weights: FxHashMap<u64, f64>,
-    /// The shapes that each line of the model deals in.
-    shapes: FxHashMap<Arc<str>, FxHashSet<Arc<[usize]>>>,
-}
-
-impl Serial {
-    fn new(program: &Program, hints: &Hints, turns: usize) -> Self {
-        let mut survey = Survey::new(program, 0, hints, turns);
-        survey.finish(&survey.totals());
-        let (mut weights, mut shapes) = <(FxHashMap<_, _>, FxHashMap<_, FxHashSet<_>>)>::default();
-        for part in &survey.parts {
-            *weights.entry(part.origin.form).or_default() += part.weight;
-        }
-        program.ranks[0].main.visit(&mut |inst| {
-            let shapes = shapes.entry(survey.line(inst.site).clone()).or_default();
-            shapes.extend(inst.args.iter().chain(&inst.outs).map(|&x| survey.shape(x).clone()));
-            shapes.extend(inside::room(inst, &survey));
-        });
-        Self { parts: survey.tally(), weights, shapes }
-    }
-
-    /// Whether an array is a rank's piece of a field, since its line makes none of that shape here.
-    fn is_piece(&self, line: &str, shape: &[usize]) -> bool {
-        !shape.is_empty() && self.shapes.get(line).is_some_and(|shapes| !shapes.contains(shape))
-    }
-}
-
-struct Job<'a> {
-    surveys: &'a [Survey<'a>],
-    /// The hashes of the values and occasions that several ranks have.
-    alike: FxHashSet<u64>,
-    /// The ranks that add each part, in the order of their first appearance.
-    adders: Vec<Vec<(usize, &'a Part)>>,
-}
-
-enum Count {
-    Once,
-    OnEveryRank,
-}
-
-impl<'a> Job<'a> {
-    fn new(surveys: &'a [Survey<'a>]) -> Self {
-        let mut hashes: Vec<_> = surveys.par_iter().flat_map_iter(Survey::hashes).collect();
-        hashes.par_sort_unstable();
-        let repeats = hashes.chunk_by(|a, b| a == b).filter(|run| run.len() > 1);
-        let (mut adders, mut places) = (Vec::<Vec<_>>::new(), FxHashMap::default());
-        for (rank, survey) in surveys.iter().enumerate() {
-            for part in &survey.parts {
-                let place = *places.entry(part.origin.hash).or_insert(adders.len());
-                adders.resize_with(adders.len().max(place + 1), Vec::new);
-                adders[place].push((rank, part));
-            }
-        }
-        Self { surveys, alike: repeats.map(|run| run[0]).collect(), adders }
-    }
-
-    fn shared_parts(&self) -> impl Iterator<Item = &[(usize, &'a Part)]> {
-        self.adders.iter().map(Vec::as_slice).filter(|adders| adders.len() > 1)
-    }
-
-    /// Each team's own terms from collectives, but for those whose grids show that they differ.
-    fn team_totals(&self) -> impl Iterator<Item = (usize, &'a Part)> {
-        self.adders.iter().map(|adders| adders[0]).filter(|&(rank, part)| {
-            let survey = &self.surveys[rank];
-            let is_total = survey.origin(part.value).is_some_and(|o| o.basis == Basis::Collectives);
-            survey.hints.is_in_team && is_total && cells::recipe(survey, part.value).is_none()
-        })
-    }
-
-    /// Refuses more totals of a kind than one rank has, since the teams may each have all the data.
-    fn check_team_totals(&self, serial: &Serial) -> Result<(), Error> {
-        let mut left = serial.parts.clone();
-        for (rank, part) in self.team_totals() {
-            let Some(left) = left.get_mut(&part.kind()) else { continue };
-            *left = left.checked_sub(1).ok_or_else(|| {
-                let problem = "several teams add a total here, which could be the same one or each \
-                               team's own. If it should count once, add it on one rank only. If \
-                               every team's should count, add it on each team's first rank with \
-                               `own=True`, or in Rust `add_own_misfit`";
-                refusal(self.surveys[rank].line(part.site), problem.into())
-            })?;
-        }
-        Ok(())
-    }
-
-    /// Adds the parts that each rank must leave out to its `copies`.
-    fn decide(&self, serial: Option<&Serial>, copies: &mut [FxHashSet<u64>]) -> Result<(), Error> {
-        serial.map_or(Ok(()), |serial| self.check_team_totals(serial))?;
-        let tallies: Vec<_> = self.surveys.par_iter().map(Survey::tally).collect();
-        for adders in self.shared_parts() {
-            let is_in_sum = adders[0].1.is_in_sum;
-            match self.count(adders, serial, &tallies) {
-                Some(Count::Once) if is_in_sum => return Err(self.summed(adders)),
-                None if is_in_sum && serial.is_none() => {}
-                Some(Count::Once) => {
-                    copies_of(adders).for_each(|(rank, hash)| _ = copies[rank].insert(hash));
-                }
-                Some(Count::OnEveryRank) => {}
-                None => return Err(self.undecided(adders, serial.is_some())),
-            }
-        }
-        let is_piece =
-            |line: &str, shape: &[usize]| serial.is_some_and(|s| s.is_piece(line, shape));
-        self.find_mixed(&is_piece).map_or(Ok(()), Err)
-    }
-
-    fn count(
-        &self,
-        adders: &[(usize, &Part)],
-        serial: Option<&Serial>,
-        tallies: &[FxHashMap<(u64, u64), usize>],
-    ) -> Option<Count> {
-        let (rank, first) = adders[0];
-        let is_even = adders.iter().all(|(_, part)| part.kind() == first.kind());
-        // Weights that differ from rank to rank are the model's own way of sharing a part out.
-        let is_weighed = !is_even && adders.iter().all(|(_, part)| part.times == 1);
-        // Nothing in the bare result of a collective can depend on the rank count.
-        let is_total = adders.iter().all(|(_, part)| part.is_total && part.weight == 1.0);
-        if is_total && serial.is_none_or(|serial| !serial.weights.contains_key(&first.origin.form))
-        {
-            return Some(Count::Once);
-        }
-        let Some(serial) = serial else { return is_weighed.then_some(Count::OnEveryRank) };
-        let twins = serial.parts.get(&first.kind());
-        if is_even && adders.iter().all(|&(rank, _)| tallies[rank].get(&first.kind()) <= twins) {
-            return Some(Count::Once);
-        }
-        // `total / size` and a mean over the ranks trace alike, so a collective's weights prove
-        // nothing.
-        let weight: f64 = adders.iter().map(|(_, part)| part.weight).sum();
-        let is_whole = |whole: &f64| (weight - whole).abs() <= 1e-12 * whole.abs();
-        let adds_up = first.origin.basis < Basis::Collectives
-            && serial.weights.get(&first.origin.form).is_some_and(is_whole);
-        let survey = &self.surveys[rank];
-        let is_piece = first.origin.is_uniform
-            && serial.is_piece(survey.line(first.site), survey.shape(first.value));
-        (adds_up || is_piece || is_weighed).then_some(Count::OnEveryRank)
-    }
-
-    /// Looks for a shared value that one rank has inside a part, and that another adds too.
-    fn find_mixed(&self, is_piece: &(dyn Fn(&str, &[usize]) -> bool + Sync)) -> Option<Error> {
-        let search = |survey| Inside::search(survey, &self.alike, is_piece);
-        let found: Vec<_> = self.surveys.par_iter().map(search).collect();
-        let mut holders = FxHashMap::<u64, Vec<usize>>::default();
-        for (rank, found) in found.iter().enumerate() {
-            found.added.iter().for_each(|&hash| holders.entry(hash).or_default().push(rank));
-        }
-        found.iter().enumerate().find_map(|(rank, found)| {
-            found.mixed.iter().find_map(|shared| {
-                let other = *holders[&shared.hash].iter().find(|&&other| other != rank)?;
-                Some(self.mixed([rank, other], shared.term, shared.site))
-            })
-        })
-    }
-
-    fn undecided(&self, adders: &[(usize, &Part)], has_serial: bool) -> Error {
-        let ((rank, part), (other, _)) = (adders[0], adders[1]);
-        let why = match has_serial {
-            true => "it changes with the rank count, as `total / comm.size` does",
-            false => "the model cannot be traced on one rank to compare",
-        };
-        let problem = format!(
-            "ranks {rank} and {other} add the same term to the misfit. It could be one shared term \
-             or each rank's own, since {why}. If it should count once, add it on one rank only. \
-             {OR_OWN}"
-        );
-        refusal(self.surveys[rank].line(part.site), problem)
-    }
-
-    fn summed(&self, adders: &[(usize, &Part)]) -> Error {
-        let ((rank, part), (other, _)) = (adders[0], adders[1]);
-        let problem = format!(
-            "ranks {rank} and {other} give the same term to this collective, so it would count in the \
-             misfit once for each rank. If it should count once, add it by itself, or on one rank \
-             only. {OR_OWN}, with no collective"
-        );
-        refusal(self.surveys[rank].line(part.site), problem)
-    }
-
-    fn mixed(&self, [rank, other]: [usize; 2], term: Site, made: Site) -> Error {
-        let [term, made] = [term, made].map(|site| self.surveys[rank].line(site));
-        let problem = format!(
-            "ranks {rank} and {other} both have one value in the misfit, mixed with their own at \
-             {made}, so that it would count once for each rank. If it should count once, add it by \
-             itself, or on one rank only. {OR_OWN}"
-        );
-        refusal(term, problem)
-    }
-}
-
-fn refusal(line: &str, problem: String) -> Error {
-    Error::Job(format!("{line}: {problem}"))
-}
-
-fn copies_of<'a>(adders: &'a [(usize, &Part)]) -> impl Iterator<Item = (usize, u64)> + 'a {
-    adders[1..].iter().map(|(rank, part)| (*rank, part.origin.hash))
-}
-
-const OR_OWN: &str = "If every rank's should count, write `add_misfit(x, own=True)`, or in Rust \
-                      `add_own_misfit(x)`";

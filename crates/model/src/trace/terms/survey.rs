@@ -1,264 +1,243 @@
-//! One rank's terms of the misfit, each taken apart into a weighted sum.
+//! What one rank's trace shows by itself, and what shows when all are set beside that of one rank.
 
-use super::Hints;
-use super::origin::{Basis, Fingerprint, Origin, Origins, leaf, moves_or_sums};
-use super::prune::Edit;
-use super::sources::{Source, Sources};
+use super::cells::{Cells, Placing};
+use super::flow::{Facts, solve};
+use super::recipe::{Recipe, Recipes, hash, name_calls};
+use super::{Mark, Marks};
+use crate::trace::sources::{Source, Sources};
 use ebbtide_ir::*;
+use rayon::prelude::*;
 use rustc_hash::{FxHashMap, FxHashSet};
-use std::collections::BTreeMap;
-use std::sync::Arc;
-
-pub(super) struct Term {
-    pub site: Site,
-    pub occasion: Origin,
-    /// Whether it reaches the misfit through a global sum, which must stay as it is.
-    pub is_in_sum: bool,
-    /// What is not a sum or a multiple of anything else, with its weight and how often it occurs.
-    pub leaves: Vec<(Value, f64, usize)>,
-    /// The sums and multiples, last first.
-    sums: Vec<Value>,
-}
-
-/// All that a rank adds of one value on one occasion.
-pub(super) struct Part {
-    /// Of the value and its occasion. Plain numbers are all multiples of one value.
-    pub origin: Fingerprint,
-    pub value: Value,
-    pub weight: f64,
-    pub times: usize,
-    /// Whether it is the very result of a collective.
-    pub is_total: bool,
-    pub is_in_sum: bool,
-    pub site: Site,
-}
-
-impl Part {
-    /// Its form and, to twelve digits, its weight.
-    pub fn kind(&self) -> (u64, u64) {
-        (self.origin.form, self.weight.to_bits().wrapping_add(1 << 11) >> 12)
-    }
-}
 
 pub(super) struct Survey<'a> {
-    tables: &'a Tables,
-    pub hints: &'a Hints,
-    origins: Vec<Origin>,
+    pub main: &'a Block,
+    pub tables: &'a Tables,
+    pub marks: &'a Marks,
     pub sources: Sources<'a>,
-    pub terms: Vec<Term>,
-    pub parts: Vec<Part>,
-    /// The terms and records in the program's order, with their occasions.
-    deeds: Vec<(&'a Inst, Origin)>,
+    pub calls: FxHashMap<Value, u64>,
+    pub recipes: Facts<Option<Recipe>>,
+    pub cells: Facts<Cells>,
+    /// By site, a hash of the line that holds between ranks.
+    lines: Vec<u64>,
 }
 
 impl<'a> Survey<'a> {
-    pub fn new(program: &'a Program, rank: usize, hints: &'a Hints, turns: usize) -> Self {
-        let (origins, occasions) =
-            Origins::new(program, rank, hints, turns).into_values_and_occasions();
-        let RankProgram { tables, main } = &program.ranks[rank];
-        let (mut sources, mut deeds) = (Sources::new(&program.ranks[rank]), Vec::new());
-        main.visit(&mut |inst| {
-            deeds.extend(matches!(inst.op, Op::AddMisfit | Op::Record { .. }).then_some(inst));
-        });
-        for value in hints.own.iter().chain(hints.replicated.keys()) {
-            sources.0[value.0 as usize] = Source::Opaque;
-        }
-        let deeds = deeds.into_iter().zip(occasions).collect();
-        let mut survey =
-            Self { tables, hints, origins, sources, terms: vec![], parts: vec![], deeds };
-        let terms = survey.deeds.iter().filter(|(inst, _)| matches!(inst.op, Op::AddMisfit));
-        survey.terms = terms
-            .map(|&(inst, occasion)| survey.take_apart(inst.args[0], inst.site, occasion))
-            .collect();
-        survey
+    pub fn new(
+        rank: &'a RankProgram,
+        marks: &'a Marks,
+        teamed: &FxHashSet<&str>,
+        turns: usize,
+    ) -> Self {
+        let (RankProgram { tables, main }, sources) = (rank, Sources::new(rank));
+        let calls = name_calls(rank, marks);
+        let recipes = solve(&Recipes { tables, calls: &calls, teamed }, rank, marks, turns);
+        let cells = solve(&Placing { tables, sources: &sources }, rank, marks, turns);
+        let lines = tables.sites.iter().map(hash).collect();
+        Self { main, tables, marks, sources, calls, recipes, cells, lines }
     }
 
-    /// The sums and gathers that reach the misfit linearly, or by a root or a logarithm.
-    pub fn totals(&self) -> FxHashSet<Context> {
-        let leaves = self.terms.iter().flat_map(|term| &term.leaves).map(|&(value, ..)| value);
-        let mut totals = FxHashSet::default();
-        self.sources.walk(leaves, |value, source| {
-            if let Some(&place) = self.hints.pooled.get(&value) {
-                let (call, given, _) = self.hints.given[place];
-                if self.feeds_back(value, given) {
-                    return Vec::new();
-                }
-                totals.insert(call);
-                return vec![given];
-            }
-            let Source::Inst(Inst { op, args, .. }) = source else {
-                return source.inputs().to_vec();
-            };
-            match op {
-                Op::Binary(Binary::Add | Binary::Sub | Binary::Mul) | Op::Select => args.clone(),
-                Op::Update { .. } | Op::Scatter { .. } => args.clone(),
-                Op::Unary(Unary::Sqrt | Unary::Log | Unary::Log1p) => args.clone(),
-                op if moves_or_sums(op) || *op == Op::Binary(Binary::Div) => vec![args[0]],
-                _ => Vec::new(),
-            }
-        });
-        totals
+    pub fn line(&self, site: Site) -> u64 {
+        self.lines[site.line as usize]
     }
 
-    /// Whether a sum is part of the model's dynamics, in that its result goes into its next turn.
-    fn feeds_back(&self, total: Value, given: Value) -> bool {
-        let mut is_reached = false;
-        self.sources.walk([given], |value, source| {
-            is_reached |= value == total && value != given;
-            let pooled = self.hints.pooled.get(&value).map(|&place| self.hints.given[place].1);
-            source.inputs().iter().copied().chain(pooled).collect()
-        });
-        is_reached
-    }
-
-    /// Takes what the rank gives to any rank's `totals` for terms too, and then gathers the parts.
-    pub fn finish(&mut self, totals: &FxHashSet<Context>) {
-        for &(call, given, site) in self.hints.given.iter().filter(|x| totals.contains(&x.0)) {
-            let occasion = Fingerprint { form: 0, ..leaf(call, Basis::Constants) };
-            let term = self.take_apart(given, site, Some(occasion));
-            self.terms.push(Term { is_in_sum: true, ..term });
-        }
-        self.parts = self.gather_parts();
-    }
-
-    pub fn origin(&self, value: Value) -> Origin {
-        self.origins[value.0 as usize]
-    }
-
-    pub fn shape(&self, value: Value) -> &'a Arc<[usize]> {
-        &self.tables[value].shape
-    }
-
-    pub fn is_whole(&self, value: Value) -> bool {
-        self.tables[value].dtype != DType::Float
-    }
-
-    pub fn line(&self, site: Site) -> &'a Arc<str> {
+    pub fn text(&self, site: Site) -> &'a str {
         &self.tables.sites[site.line as usize]
     }
 
-    /// Of all the rank's values and occasions, each once.
-    pub fn hashes(&self) -> FxHashSet<u64> {
-        let occasions = self.terms.iter().map(|term| &term.occasion);
-        self.origins.iter().chain(occasions).flatten().map(|origin| origin.hash).collect()
+    pub fn size(&self, value: Value) -> usize {
+        self.tables[value].elements()
     }
 
-    /// How many parts there are of each kind.
-    pub fn tally(&self) -> FxHashMap<(u64, u64), usize> {
-        let mut tally = FxHashMap::default();
-        self.parts.iter().for_each(|part| *tally.entry(part.kind()).or_default() += 1);
-        tally
+    /// Whether a window or a slice leaves nothing out.
+    pub fn keeps_all(&self, inst: &Inst) -> bool {
+        let [from, to] = [inst.args[0], inst.outs[0]].map(|value| &self.tables[value].shape);
+        let fits = |axis: usize, by: isize| by <= 0 && from[axis] + by.unsigned_abs() <= to[axis];
+        match &inst.op {
+            Op::Window { offset } => offset.iter().enumerate().all(|(axis, &by)| fits(axis, by)),
+            op => matches!(op, Op::Slice(_)) && from == to,
+        }
     }
 
-    /// The hashes of when and where the rank records.
-    pub fn records(&self) -> impl Iterator<Item = u64> {
-        let records = self.deeds.iter().filter(|(inst, _)| !matches!(inst.op, Op::AddMisfit));
-        records.filter_map(|(_, occasion)| Some((*occasion)?.hash))
+    /// Stands for a line's use of a value in an operation.
+    pub fn use_of(&self, inst: &Inst, arg: Value) -> u64 {
+        // An array of one number is that number, whatever the size of the tile.
+        let what = self.cells[arg].uniform.or(self.recipes[arg].map(|recipe| recipe.hash));
+        hash((self.line(inst.site), inst.op.name(), what))
     }
 
-    /// What becomes of each term and record, in the program's order, without the `copies`.
-    pub fn edits(&self, copies: &FxHashSet<u64>) -> Vec<Edit> {
-        let is_copy = |origin: Origin| origin.is_some_and(|origin| copies.contains(&origin.hash));
-        let mut terms = self.terms.iter();
-        let edit = |&(inst, occasion): &(&Inst, Origin)| {
-            if !matches!(inst.op, Op::AddMisfit) {
-                return Edit {
-                    without: Vec::from_iter(is_copy(occasion).then(|| inst.args[0])),
-                    sums: vec![],
-                };
-            }
-            let term = terms.next().expect("one for each instruction");
-            let leaves = term.leaves.iter().map(|&(value, ..)| value);
-            let without = Vec::from_iter(leaves.filter(|&x| is_copy(self.part_of(x, occasion))));
-            let sums = term.sums.iter().rev().filter(|_| !without.is_empty());
-            let sums = sums.filter_map(|&sum| self.inst(sum));
-            let sums =
-                sums.map(|sum| (sum.clone(), self.summands(sum).map(|x| x.is_some()))).collect();
-            Edit { without, sums }
+    /// Stands for the shape that a line cuts from.
+    pub fn shape_in(&self, inst: &Inst) -> u64 {
+        hash((self.line(inst.site), &self.tables[inst.args[0]].shape))
+    }
+
+    /// Stands for an axis that a line works along.
+    pub fn along(&self, inst: &Inst, arg: Value, axis: usize) -> u64 {
+        hash((self.line(inst.site), inst.op.name(), self.tables[arg].shape.len(), axis))
+    }
+
+    /// Stand for the single rows and columns at which a line writes less than a slab.
+    pub fn points(&self, inst: &Inst) -> impl Iterator<Item = u64> {
+        let axes = &self.cells[inst.args[0]].axes;
+        let region = if let Op::Update { region, .. } = &inst.op { &region[..] } else { &[] };
+        let cut =
+            Vec::from_iter(region.iter().zip(axes).filter(|(span, axis)| span.len != axis.len()));
+        let is_box = cut.len() > 1;
+        let names = cut
+            .into_iter()
+            .filter(|(span, _)| span.len == 1)
+            .map(|(span, axis)| axis.at(span.start).name);
+        names
+            .filter(move |&name| is_box && name != 0)
+            .map(|name| hash((self.line(inst.site), name)))
+    }
+
+    /// The axis that an instruction works along, if any, and that with its extent.
+    fn extent(&self, inst: &Inst) -> Option<(u64, u64)> {
+        let (Op::Reduce { axis, .. } | Op::Cumsum { axis, .. } | Op::Tridiagonal { axis, .. }) =
+            inst.op
+        else {
+            return None;
         };
-        self.deeds.iter().map(edit).collect()
+        let arg = *inst.args.last()?;
+        let along = self.along(inst, arg, axis);
+        Some((along, hash((along, self.tables[arg].shape[axis]))))
     }
 
-    pub fn inst(&self, value: Value) -> Option<&'a Inst> {
-        match self.sources[value] {
-            Source::Inst(inst) => Some(inst),
-            _ => None,
-        }
-    }
-
-    fn number(&self, value: Value) -> Option<f64> {
-        match &self.inst(value)?.op {
-            Op::Const(numbers) if self.shape(value).is_empty() => Some(numbers[0]),
-            _ => None,
-        }
-    }
-
-    /// The weight of each argument in a scalar sum or multiple, as in `0.5 * (own + prior)`.
-    fn summands(&self, inst: &Inst) -> [Option<f64>; 2] {
-        let number = |position: usize| self.number(inst.args[position]);
-        match inst.op {
-            _ if self.tables[inst.outs[0]] != Type::scalar(DType::Float) => [None, None],
-            Op::Unary(Unary::Neg) => [Some(-1.0), None],
-            Op::Binary(Binary::Add) => [Some(1.0), Some(1.0)],
-            Op::Binary(Binary::Sub) => [Some(1.0), Some(-1.0)],
-            Op::Binary(Binary::Mul) if number(0).is_some() => [None, number(0)],
-            Op::Binary(Binary::Mul) => [number(1), None],
-            Op::Binary(Binary::Div) => [number(1).map(f64::recip), None],
-            _ => [None, None],
-        }
-    }
-
-    fn take_apart(&self, value: Value, site: Site, occasion: Origin) -> Term {
-        let mut term =
-            Term { site, occasion, is_in_sum: false, leaves: Vec::new(), sums: Vec::new() };
-        // A value is numbered after its arguments, so its weight is whole when its turn comes.
-        let mut open = BTreeMap::from([(value, (1.0, 1usize))]);
-        while let Some((value, (weight, times))) = open.pop_last() {
-            let sum = self.inst(value).map(|inst| (inst, self.summands(inst)));
-            let Some((sum, factors)) = sum.filter(|(_, factors)| *factors != [None, None]) else {
-                term.leaves.push((value, weight * self.number(value).unwrap_or(1.0), times));
-                continue;
-            };
-            term.sums.push(value);
-            for (&arg, factor) in sum.args.iter().zip(factors) {
-                let Some(factor) = factor else { continue };
-                let (total, count) = open.entry(arg).or_default();
-                (*total, *count) = (*total + weight * factor, times.saturating_add(*count));
+    /// The single indices that an instruction takes, each with its line, input and axis.
+    fn rows(&self, inst: &Inst) -> Vec<((u64, usize), usize)> {
+        let (input, picks) = match &inst.op {
+            Op::Read { input, selection } => (&**input, selection.to_vec()),
+            Op::Slice(region) if self.recipes[inst.args[0]].is_some() => {
+                ("", region.iter().map(|&span| Pick::Span(span)).collect())
             }
-        }
-        term
+            _ => return Vec::new(),
+        };
+        let place = hash((self.line(inst.site), input));
+        let row = |pick: &Pick| if pick.count() == 1 { pick.index(0) } else { usize::MAX };
+        picks.iter().enumerate().map(|(axis, pick)| ((place, axis), row(pick))).collect()
     }
 
-    fn part_of(&self, value: Value, occasion: Origin) -> Origin {
-        let (origin, occasion) = (self.origin(value)?, occasion?);
-        let one = self.number(value).map(|_| leaf("one", Basis::Constants));
-        let part = one.unwrap_or(origin).and(occasion);
-        (!origin.is_zero && !occasion.is_zero).then_some(part)
+    fn insts(&self) -> Vec<&'a Inst> {
+        let mut insts = Vec::new();
+        self.main.visit(&mut |inst| insts.push(inst));
+        insts
     }
 
-    fn gather_parts(&self) -> Vec<Part> {
-        let (mut parts, mut places) = (Vec::new(), FxHashMap::default());
-        for &Term { site, occasion, is_in_sum, ref leaves, .. } in &self.terms {
-            for &(value, weight, times) in leaves {
-                let Some(origin) = self.part_of(value, occasion) else { continue };
-                let place = *places.entry(origin.hash).or_insert_with(|| {
-                    let is_total = self.hints.replicated.contains_key(&value);
-                    parts.push(Part {
-                        origin,
-                        value,
-                        weight: 0.0,
-                        times: 0,
-                        is_total,
-                        is_in_sum,
-                        site,
-                    });
-                    parts.len() - 1
-                });
-                parts[place].weight += weight;
-                parts[place].times = times.saturating_add(parts[place].times);
+    /// A value's recipe, and a hash of that with the line that makes it.
+    fn made_at(&self, value: Value) -> Option<(u64, u64)> {
+        let line = match self.sources[value] {
+            Source::Inst(inst) | Source::OneOf(inst, _) => self.line(inst.site),
+            Source::Opaque => 0,
+        };
+        self.recipes[value].map(|recipe| (recipe.hash, recipe.hash ^ line))
+    }
+
+    fn hashes(&self) -> impl Iterator<Item = (u64, u64)> {
+        (0..self.tables.types.len()).filter_map(|value| self.made_at(Value(value as u32)))
+    }
+}
+
+/// The ranks of a job, set beside a job of one rank.
+pub(super) struct Comparison<'a> {
+    pub serial: Option<&'a Survey<'a>>,
+    /// The recipes that one rank has.
+    recipes: FxHashSet<u64>,
+    /// Those that the job's ranks have too, each with its line.
+    common: FxHashSet<u64>,
+    /// What the lines do on one rank.
+    deeds: FxHashSet<u64>,
+    numbers: FxHashSet<(u64, u32)>,
+    divided: FxHashSet<u64>,
+    /// The lines and inputs of which each rank or team takes the row with its number.
+    members: FxHashSet<u64>,
+}
+
+impl<'a> Comparison<'a> {
+    pub fn new(ranks: &[Survey], serial: Option<&'a Survey<'a>>) -> Self {
+        let (recipes, common, deeds, numbers, divided, members) = Default::default();
+        let mut this = Self { serial, recipes, common, deeds, numbers, divided, members };
+        let Some(serial) = serial else { return this };
+        let mut rows = FxHashMap::<_, FxHashSet<usize>>::default();
+        for inst in serial.insts().into_iter().filter(|inst| !inst.outs.is_empty()) {
+            let (line, out) = (serial.line(inst.site), inst.outs[0]);
+            this.deeds.extend(inst.args.iter().map(|&arg| serial.use_of(inst, arg)));
+            this.deeds.extend(serial.extent(inst).map(|(_, extent)| extent));
+            match &inst.op {
+                Op::Const(numbers) if serial.tables[out].dtype == DType::Float => {
+                    this.numbers.extend(numbers.iter().map(|&x| (line, (x as f32).to_bits())));
+                }
+                Op::Window { .. } | Op::Slice(_) | Op::Gather { .. } => {
+                    _ = this.deeds.insert(serial.shape_in(inst))
+                }
+                Op::Update { .. } if serial.cells[inst.args[0]].axes.len() > 1 => {
+                    this.deeds.extend(serial.points(inst))
+                }
+                _ => {}
             }
+            if let Some(Mark::Result { .. }) = serial.marks.get(&out) {
+                this.deeds.extend(serial.recipes[out].map(|recipe| recipe.elements));
+            }
+            serial
+                .rows(inst)
+                .into_iter()
+                .for_each(|(axis, row)| _ = rows.entry(axis).or_default().insert(row));
         }
-        parts.retain(|part| part.weight != 0.0);
-        parts
+        rows.retain(|_, rows| rows.len() == 1 && rows.contains(&0));
+
+        this.recipes.extend(serial.hashes().map(|(recipe, _)| recipe));
+        let compare = |rank: &Survey| {
+            let (insts, common) =
+                (rank.insts(), rank.hashes().filter(|x| this.recipes.contains(&x.0)).map(|x| x.1));
+            let extents = insts.iter().filter_map(|inst| rank.extent(inst));
+            let divided = extents.filter(|&(_, extent)| !this.has(extent)).map(|(along, _)| along);
+            let taken = insts
+                .iter()
+                .flat_map(|inst| rank.rows(inst))
+                .filter(|(axis, _)| rows.contains_key(axis));
+            (Vec::from_iter(common), Vec::from_iter(divided), Vec::from_iter(taken))
+        };
+        for (common, divided, taken) in ranks.par_iter().map(compare).collect::<Vec<_>>() {
+            this.common.extend(common);
+            this.divided.extend(divided);
+            taken.into_iter().for_each(|(axis, row)| _ = rows.entry(axis).or_default().insert(row));
+        }
+        rows.retain(|_, rows| rows.len() > 1 && (0..rows.len()).all(|row| rows.contains(&row)));
+        this.members = rows.into_keys().map(|(place, _)| place).collect();
+        this
+    }
+
+    /// Whether the other job has this value too. A field that one rank holds whole is not common
+    /// where the ranks hold pieces of it, even if another line reads all of it.
+    pub fn is_common(&self, survey: &Survey, value: Value) -> bool {
+        let is_serial =
+            self.serial.is_some_and(|serial| std::ptr::eq(serial.tables, survey.tables));
+        let is_number =
+            survey.tables[value].shape.is_empty() && survey.cells[value].uniform.is_some();
+        survey.made_at(value).is_some_and(|(recipe, at)| match is_serial && !is_number {
+            true => self.common.contains(&at),
+            false => self.recipes.contains(&recipe),
+        })
+    }
+
+    pub fn has(&self, deed: u64) -> bool {
+        self.serial.is_none() || self.deeds.contains(&deed)
+    }
+
+    /// Whether a line's plain arrays have this number on one rank, but for rounding.
+    pub fn has_number(&self, line: u64, x: f64) -> bool {
+        x == 0.0 || x == 1.0 || self.numbers.contains(&(line, (x as f32).to_bits()))
+    }
+
+    pub fn is_divided(&self, along: u64) -> bool {
+        self.divided.contains(&along)
+    }
+
+    pub fn is_member(&self, line: u64, input: &str) -> bool {
+        self.members.contains(&hash((line, input)))
+    }
+
+    /// Whether the job has data or roles that a job of one rank lacks.
+    pub fn is_ensemble(&self) -> bool {
+        self.serial.is_none() || !self.members.is_empty()
     }
 }

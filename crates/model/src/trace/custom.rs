@@ -1,13 +1,14 @@
 //! Refuses custom rules that would silently give only part of a gradient.
 
-use super::origin::moves_or_sums;
-use super::refusal;
 use super::sources::{Source, Sources};
-use super::survey::Survey;
 use crate::Error;
 use ebbtide_ir::*;
 use rayon::prelude::*;
 use rustc_hash::FxHashSet;
+
+fn refusal(rank: &RankProgram, site: Site, problem: &str) -> Error {
+    Error::Job(format!("{}: {problem}", rank.tables.sites[site.line as usize]))
+}
 
 /// Each function with a rule, with its two blocks. Solvers have no arguments, and are left out.
 fn customs(rank: &RankProgram) -> Vec<(&Inst, &Block, &Block)> {
@@ -48,27 +49,30 @@ pub(crate) fn check_closures(program: &Program, wrt: &[&str]) -> Result<(), Erro
         let problem = "this function has a custom rule, but uses a value that is not among its \
                        arguments and may depend on what is differentiated for. Pass that as an \
                        argument, or through `stop_gradient` if it should have no derivative";
-        Some(refusal(&rank.tables.sites[inst.site.line as usize], problem.into()))
+        Some(refusal(rank, inst.site, problem))
     };
     program.ranks.par_iter().find_map_first(search).map_or(Ok(()), Err)
 }
 
 /// Refuses a rule that is not linear for a result that several ranks hold, since each rank has only
-/// its part of the cotangent.
-pub(super) fn check_linear(program: &Program, surveys: &[Survey]) -> Result<(), Error> {
-    let results = |(rank, survey): (&RankProgram, &Survey)| {
+/// its part of the cotangent. Values with one `recipe` are equal, on whichever ranks.
+pub(super) fn check_linear(
+    program: &Program,
+    recipe: impl Fn(usize, Value) -> Option<u64> + Sync,
+) -> Result<(), Error> {
+    let results = |(number, rank)| {
         let bent = customs(rank).into_iter().filter(|(inst, _, rule)| bends(rule, inst.outs.len()));
         let outs = bent.flat_map(|(inst, ..)| inst.outs.iter().map(|&out| (out, inst.site)));
-        Vec::from_iter(outs.filter_map(|(out, site)| Some((survey.origin(out)?.hash, site))))
+        Vec::from_iter(outs.filter_map(|(out, site)| Some((recipe(number, out)?, site))))
     };
-    let found: Vec<_> = program.ranks.par_iter().zip(surveys).map(results).collect();
+    let found: Vec<_> = program.ranks.par_iter().enumerate().map(results).collect();
     let mut seen = FxHashSet::default();
-    for (results, survey) in found.into_iter().zip(surveys) {
+    for (results, rank) in found.into_iter().zip(&program.ranks) {
         if let Some(&(_, site)) = results.iter().find(|(hash, _)| seen.contains(hash)) {
             let problem = "several ranks hold this function's result alike, so each has only a part \
                            of its cotangent, and the custom rule is not linear. Apply the rule to \
                            `comm.allreduce` of the cotangent, and divide by `comm.size`";
-            return Err(refusal(survey.line(site), problem.into()));
+            return Err(refusal(rank, site, problem));
         }
         seen.extend(results.into_iter().map(|(hash, _)| hash));
     }
@@ -91,7 +95,17 @@ fn bends(rule: &Block, count: usize) -> bool {
             Op::Binary(Binary::Div) => at != [0],
             Op::Select => at.contains(&0),
             Op::Tridiagonal { .. } => at != [3],
-            op => !moves_or_sums(op),
+            Op::Unary(Unary::Neg | Unary::Cast)
+            | Op::StopGradient
+            | Op::Broadcast
+            | Op::Reshape
+            | Op::Transpose { .. }
+            | Op::Window { .. }
+            | Op::Slice(_)
+            | Op::Gather { .. }
+            | Op::Cumsum { .. }
+            | Op::Reduce { kind: Reduction::Sum, .. } => false,
+            _ => true,
         }
     })
 }

@@ -8,7 +8,7 @@ pub(crate) enum Source<'a> {
     Inst(&'a Inst),
     /// It is one of these values, as a loop or a branch passes them on.
     OneOf(&'a Inst, Vec<Value>),
-    /// It comes from a message, or is not to be looked into.
+    /// It comes from a message.
     Opaque,
 }
 
@@ -23,7 +23,7 @@ impl Source<'_> {
 }
 
 /// By value.
-pub(crate) struct Sources<'a>(pub Vec<Source<'a>>);
+pub(crate) struct Sources<'a>(Vec<Source<'a>>);
 
 impl<'a> std::ops::Index<Value> for Sources<'a> {
     type Output = Source<'a>;
@@ -38,6 +38,14 @@ impl<'a> Sources<'a> {
         let mut sources = vec![Source::Opaque; rank.tables.types.len()];
         rank.main.visit(&mut |inst| note_sources(inst, &mut sources));
         Self(sources)
+    }
+
+    /// The numbers of a constant: one for each element, or one for all.
+    pub fn numbers(&self, value: Value) -> Option<&'a [f64]> {
+        match self[value] {
+            Source::Inst(Inst { op: Op::Const(numbers), .. }) => Some(numbers),
+            _ => None,
+        }
     }
 
     /// Visits each value once. `visit` gives those to go on to.

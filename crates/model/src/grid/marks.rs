@@ -1,0 +1,35 @@
+//! Tells the trace which cells a field has, so that the misfit counts each once.
+
+use super::{Grid, Tile};
+use crate::Traced;
+use crate::trace::{self, Axis, Field, Label, Made, Mark, Role};
+
+/// The axes of a tile with `width` cells round it.
+pub(super) fn axes(tile: &Tile, shape: [usize; 2], periodic: [bool; 2], width: usize) -> [Axis; 2] {
+    [0, 1].map(|axis| {
+        let (own, last) = ([&tile.y, &tile.x][axis], shape[axis] as isize - 1);
+        let label = |index: isize| {
+            let cell =
+                if periodic[axis] { index.rem_euclid(last + 1) } else { index.clamp(0, last) };
+            let role = if own.contains(&(index as usize)) { Role::Owned } else { Role::Halo };
+            Label::new(1 - axis, index, cell as usize * [shape[1], 1][axis], role)
+        };
+        (own.start as isize - width as isize..(own.end + width) as isize).map(label).collect()
+    })
+}
+
+impl Grid {
+    #[track_caller]
+    pub(super) fn marked(&self, field: Traced, made: Made) -> Traced {
+        let axes = self.axes[usize::from(self.is_padded(field))].to_vec();
+        let wet = self.layout.wet.clone().filter(|_| self.layout.has_inland);
+        trace::mark(field, Mark::Field(Field { axes, wet, made }))
+    }
+
+    /// Marks `padded` as `field` with other ranks' cells round it.
+    #[track_caller]
+    pub(super) fn exchanged(&self, field: Traced, padded: Traced) -> Traced {
+        let [from, to] = trace::with(|recorder| [field, padded].map(|x| recorder.value(x)));
+        if from == to { padded } else { self.marked(padded, Made::From(from)) }
+    }
+}

@@ -1,0 +1,191 @@
+//! Labels that say which cell of the whole problem each index of an axis stands for.
+//!
+//! A label is a random odd number, and an element's is the product of those of its indices. So the
+//! sum over an array is a product of sums over its axes, and is cheap. If the ranks' sums add up to
+//! that of one rank, then they have the same cells as it has, each as often.
+
+use super::recipe::hash;
+use std::sync::Arc;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) struct Label {
+    /// Zero if the cell is not known.
+    pub name: u64,
+    /// As `name`, for all the cells that the element was made from.
+    pub stencil: u64,
+    /// This index's share of the cell's row-major position in its grid.
+    pub position: usize,
+    pub role: Role,
+}
+
+/// Where two labels meet, the earlier of these names the cell.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Role {
+    /// In the rank's tile or part of a mesh.
+    Owned,
+    Read,
+    Halo,
+    Ghost,
+    Unknown,
+    /// Past an array's edge.
+    Filled,
+    /// On an axis that only gives a shape.
+    Unit,
+}
+
+impl Role {
+    /// A cell that the model picks out is the rank's to count, wherever it lies.
+    pub fn picked(self) -> Self {
+        if self < Self::Unknown { Self::Read } else { self }
+    }
+}
+
+impl Label {
+    pub const UNIT: Self = Self { name: 1, stencil: 1, position: 0, role: Role::Unit };
+    pub const UNKNOWN: Self = Self { name: 0, stencil: 0, position: 0, role: Role::Unknown };
+    /// Of a plain array, whose cells are not known but bring in no neighbours.
+    pub const PLAIN: Self = Self { stencil: 1, ..Self::UNKNOWN };
+    pub const FILLED: Self = Self::named(0x5851_f42d_4c95_7f2d, 0, Role::Filled);
+
+    const fn named(name: u64, position: usize, role: Role) -> Self {
+        Self { name: name | 1, stencil: name | 1, position, role }
+    }
+
+    /// Of an element of a plain vector, which must meet the same cell as on one rank.
+    pub fn of_number(x: f64) -> Self {
+        Self { stencil: hash((x as f32 + 0.0).to_bits()) | 1, ..Self::UNKNOWN }
+    }
+
+    /// `axis` counts back from the last.
+    pub fn new(axis: usize, index: isize, position: usize, role: Role) -> Self {
+        Self::named(hash((axis, index)), position, role)
+    }
+
+    /// Of the element that has both these indices.
+    pub fn and(self, other: Self) -> Self {
+        let is_foreign = |label: Self| matches!(label.role, Role::Halo | Role::Ghost);
+        Self {
+            name: self.name.wrapping_mul(other.name),
+            stencil: self.stencil.wrapping_mul(other.stencil),
+            position: self.position + other.position,
+            role: [self, other]
+                .into_iter()
+                .find(|&x| is_foreign(x))
+                .map_or(self.role.min(other.role), |x| x.role),
+        }
+    }
+
+    /// This cell, made from `other` too.
+    pub fn using(self, other: Self) -> Self {
+        let other = if other.stencil == self.stencil { 1 } else { other.stencil };
+        Self { stencil: self.stencil.wrapping_mul(other), ..self }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub(crate) enum Axis {
+    Repeated(Label, usize),
+    Listed(Arc<[Label]>),
+    /// Several axes that a reshape has made one.
+    Joined(Arc<[Axis]>),
+}
+
+impl FromIterator<Label> for Axis {
+    fn from_iter<I: IntoIterator<Item = Label>>(labels: I) -> Self {
+        Self::Listed(labels.into_iter().collect())
+    }
+}
+
+impl Axis {
+    pub fn len(&self) -> usize {
+        match self {
+            Self::Repeated(_, len) => *len,
+            Self::Listed(labels) => labels.len(),
+            Self::Joined(axes) => axes.iter().map(Self::len).product(),
+        }
+    }
+
+    pub fn at(&self, mut index: usize) -> Label {
+        match self {
+            Self::Repeated(label, _) => *label,
+            Self::Listed(labels) => labels[index],
+            Self::Joined(axes) => axes.iter().rev().fold(Label::UNIT, |label, axis| {
+                let own = index % axis.len();
+                index /= axis.len();
+                label.and(axis.at(own))
+            }),
+        }
+    }
+
+    pub fn labels(&self) -> impl Iterator<Item = Label> {
+        (0..self.len()).map(|index| self.at(index))
+    }
+
+    /// The axes that it stands for, none of them joined.
+    pub fn factors(&self) -> Vec<&Self> {
+        match self {
+            Self::Joined(axes) => axes.iter().flat_map(Self::factors).collect(),
+            axis => vec![axis],
+        }
+    }
+
+    pub fn has(&self, role: Role) -> bool {
+        match self {
+            Self::Repeated(label, _) => label.role == role,
+            Self::Listed(labels) => labels.iter().any(|label| label.role == role),
+            Self::Joined(axes) => axes.iter().any(|axis| axis.has(role)),
+        }
+    }
+
+    /// Lower for the axis that says more. One that was broadcast says little.
+    fn doubt(&self) -> usize {
+        match self {
+            Self::Repeated(label, len) => (label.role as usize).max(Role::Ghost as usize) * len,
+            Self::Listed(labels) => labels.iter().map(|label| label.role as usize).sum(),
+            Self::Joined(axes) => {
+                axes.iter().map(|x| x.doubt() * self.len() / x.len().max(1)).max().unwrap_or(0)
+            }
+        }
+    }
+
+    /// Both, the one that says more first.
+    pub fn ranked<'a>(&'a self, other: &'a Self) -> [&'a Self; 2] {
+        if other.doubt() < self.doubt() { [other, self] } else { [self, other] }
+    }
+
+    /// Of an elementwise result.
+    pub fn meet(&self, other: &Self) -> Self {
+        match (self, other) {
+            (Self::Listed(a), Self::Listed(b)) if Arc::ptr_eq(a, b) => self.clone(),
+            (axis, Self::Repeated(Label::UNIT, _)) | (Self::Repeated(Label::UNIT, _), axis) => {
+                axis.clone()
+            }
+            _ if self == other => self.clone(),
+            (Self::Joined(a), Self::Joined(b))
+                if a.iter().map(Self::len).eq(b.iter().map(Self::len)) =>
+            {
+                Self::Joined(a.iter().zip(&**b).map(|(a, b)| a.meet(b)).collect())
+            }
+            _ => match self.ranked(other) {
+                [Self::Repeated(a, len), Self::Repeated(b, _)] => Self::Repeated(a.using(*b), *len),
+                [Self::Listed(best), Self::Listed(other)] => {
+                    best.iter().zip(&**other).map(|(a, &b)| a.using(b)).collect()
+                }
+                [best, other] => {
+                    best.labels().zip(other.labels()).map(|(a, b)| a.using(b)).collect()
+                }
+            },
+        }
+    }
+
+    /// As if each element had been read from its cell.
+    pub fn afresh(&self) -> Self {
+        let afresh = |label: Label| Label { stencil: label.name, ..label };
+        match self {
+            Self::Repeated(label, len) => Self::Repeated(afresh(*label), *len),
+            Self::Listed(labels) if labels.iter().all(|x| x.stencil == x.name) => self.clone(),
+            Self::Listed(labels) => labels.iter().copied().map(afresh).collect(),
+            Self::Joined(axes) => Self::Joined(axes.iter().map(Self::afresh).collect()),
+        }
+    }
+}

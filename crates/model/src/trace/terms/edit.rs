@@ -1,0 +1,145 @@
+//! Takes out of a rank's program what another rank does for it, and puts in its checks.
+
+use super::flow::Facts;
+use super::kind::Kind;
+use super::ledger::{Entry, OR_OWN};
+use super::survey::Survey;
+use ebbtide_ir::*;
+use rustc_hash::{FxHashMap, FxHashSet};
+use std::collections::BTreeSet;
+
+/// Instructions, each with the arguments that it sums.
+type Sums = Vec<(Inst, Vec<Value>)>;
+
+#[derive(Default)]
+pub(super) struct Edits {
+    /// By a term's place among the rank's misfit terms: its parts that are copies, and the sums
+    /// that lead from its parts to it.
+    pub terms: FxHashMap<usize, (FxHashSet<Value>, Sums)>,
+    /// The places of the records that a lower rank always overwrites.
+    pub records: FxHashSet<usize>,
+    checks: FxHashMap<Value, Check>,
+}
+
+struct Check {
+    shape: [usize; 3],
+    counted: Vec<bool>,
+    site: Site,
+}
+
+impl Edits {
+    pub fn leave_out(&mut self, Entry { survey, kinds, term, index, part, .. }: Entry) {
+        let new = || (FxHashSet::default(), sums(survey, kinds, term.value));
+        self.terms.entry(index).or_insert_with(new).0.insert(part.value);
+    }
+
+    pub fn check(&mut self, entry: Entry, drops_halo: bool) {
+        if let Some((shape, counted)) = entry.cells().counted(drops_halo) {
+            self.checks.insert(entry.part.value, Check { shape, counted, site: entry.term.site });
+        }
+    }
+
+    pub fn apply(mut self, RankProgram { tables, main }: &mut RankProgram) {
+        if !(self.terms.is_empty() && self.records.is_empty() && self.checks.is_empty()) {
+            self.edit(main, tables, &mut [0, 0]);
+        }
+    }
+
+    /// `seen` counts the terms and the records so far.
+    fn edit(&mut self, block: &mut Block, tables: &mut Tables, seen: &mut [usize; 2]) {
+        let mut made = block.params.clone();
+        for mut inst in std::mem::take(&mut block.insts) {
+            inst.op.blocks_mut().for_each(|nested| self.edit(nested, tables, seen));
+            made.extend(inst.outs.iter().filter(|out| self.checks.contains_key(out)));
+            let mut place = |counter: usize| {
+                seen[counter] += 1;
+                seen[counter] - 1
+            };
+            match inst.op {
+                Op::Record { .. } if self.records.contains(&place(1)) => continue,
+                Op::AddMisfit if let Some((copies, sums)) = self.terms.remove(&place(0)) => {
+                    let mut writer = Writer { tables, insts: &mut block.insts, site: inst.site };
+                    let Some(rest) = writer.rest_of(inst.args[0], copies, sums) else { continue };
+                    inst.args[0] = rest;
+                }
+                _ => {}
+            }
+            block.insts.push(inst);
+        }
+        // Checks come last, so that they part no kernel.
+        for (value, check) in made.into_iter().filter_map(|x| self.checks.remove_entry(&x)) {
+            Writer { tables, insts: &mut block.insts, site: check.site }.check(value, check);
+        }
+    }
+}
+
+/// The sums that a term is made of, in the program's order.
+fn sums(survey: &Survey, kinds: &Facts<Kind>, term: Value) -> Sums {
+    let (mut sums, mut open) = (Vec::new(), BTreeSet::from([term]));
+    while let Some(value) = open.pop_last() {
+        if let Some((inst, summands)) = survey.sum(value, kinds) {
+            let summands = Vec::from_iter(summands.into_iter().map(|(arg, ..)| arg));
+            open.extend(&summands);
+            sums.push((inst.clone(), summands));
+        }
+    }
+    sums.reverse();
+    sums
+}
+
+struct Writer<'a> {
+    tables: &'a mut Tables,
+    insts: &'a mut Vec<Inst>,
+    site: Site,
+}
+
+impl Writer<'_> {
+    fn emit(&mut self, op: Op, args: &[Value], ty: Type) -> Value {
+        let out = self.tables.new_value(ty);
+        self.insts.push(Inst { op, args: args.to_vec(), outs: vec![out], site: self.site });
+        out
+    }
+
+    fn zeros(&mut self, ty: Type) -> Value {
+        self.emit(Op::Const([0.0].into()), &[], ty)
+    }
+
+    /// What is left of a term without its copies, if anything.
+    fn rest_of(&mut self, term: Value, copies: FxHashSet<Value>, sums: Sums) -> Option<Value> {
+        let mut rests = FxHashMap::from_iter(copies.into_iter().map(|copy| (copy, None)));
+        for (Inst { op, mut args, outs, .. }, summands) in sums {
+            if summands.iter().all(|x| rests.get(x) == Some(&None)) {
+                rests.insert(outs[0], None);
+            } else if summands.iter().any(|x| rests.contains_key(x)) {
+                for arg in args.iter_mut().filter(|arg| summands.contains(arg)) {
+                    let rest = rests.get(arg).copied().unwrap_or(Some(*arg));
+                    *arg = rest.unwrap_or_else(|| self.zeros(self.tables[*arg].clone()));
+                }
+                rests.insert(outs[0], Some(self.emit(op, &args, self.tables[outs[0]].clone())));
+            }
+        }
+        rests.get(&term).copied().unwrap_or(Some(term))
+    }
+
+    fn check(&mut self, value: Value, Check { shape, counted, .. }: Check) {
+        let (dtype, truths) = (self.tables[value].dtype, Type::new(DType::Bool, &shape));
+        let counted = Op::Const(counted.into_iter().map(f64::from).collect());
+        let counted = self.emit(counted, &[], Type::new(DType::Bool, &[shape[1], 1]));
+        let (cells, zero) = (
+            self.emit(Op::Reshape, &[value], Type::new(dtype, &shape)),
+            self.zeros(Type::scalar(dtype)),
+        );
+        let is_zero = self.emit(Op::Binary(Binary::Equal), &[cells, zero], truths.clone());
+        let args = vec![self.emit(Op::Binary(Binary::Or), &[counted, is_zero], truths)];
+        let message = format!(
+            "this term is not zero on land, in a halo or at ghosts, and which of those cells the ranks hold depends on their number. \
+             Add `grid.sum` of it, take `interior`, or mask it with `where` or `owns_element`. {OR_OWN}"
+        );
+        self.insts.push(Inst {
+            op: Op::Check { message: message.into() },
+            args,
+            outs: vec![],
+            site: self.site,
+        });
+    }
+}

@@ -1,0 +1,327 @@
+//! Sets what all the ranks add to one total against what a job of one rank adds to it.
+
+use super::cells::{Cells, is_zero};
+use super::flow::Facts;
+use super::kind::Kind;
+use super::parts::{Part, Term};
+use super::recipe::{Basis, Recipe, hash};
+use super::survey::{Comparison, Survey};
+use super::tally::Tally;
+use super::{Made, Mark};
+use crate::Error;
+use ebbtide_ir::{Reduction, Site};
+use rayon::prelude::*;
+use rustc_hash::{FxHashMap, FxHashSet};
+use std::collections::BTreeMap;
+
+/// One part of one rank's term.
+#[derive(Clone, Copy)]
+pub(super) struct Entry<'a> {
+    /// `None` for the job of one rank.
+    pub rank: Option<usize>,
+    pub survey: &'a Survey<'a>,
+    pub kinds: &'a Facts<Kind>,
+    pub term: &'a Term,
+    /// The term's place among its rank's.
+    pub index: usize,
+    pub part: Part,
+}
+
+/// What must be done to the ranks' programs for a total to come out right.
+#[derive(Default)]
+pub(super) struct Verdict<'a> {
+    /// The parts that another rank adds.
+    pub copies: Vec<Entry<'a>>,
+    /// The parts that must be zero on land, and whether in their halos too.
+    pub checks: Vec<(Entry<'a>, bool)>,
+}
+
+pub(super) const OR_OWN: &str = "If every rank's should count as it is, write `add_misfit(x, own=True)`, or in Rust `add_own_misfit(x)`";
+
+pub(super) fn mixed(survey: &Survey, term: &Term, site: Site) -> Error {
+    let problem = format!(
+        "{} makes a value from one rank's or one team's share that the others' cannot complete, as a maximum or the \
+         square of a subtotal does. Use `comm.sum`, `grid.sum` or `comm.allreduce` there first",
+        survey.text(site)
+    );
+    refusal(survey, term, &problem)
+}
+
+fn refusal(survey: &Survey, term: &Term, problem: &str) -> Error {
+    let what = if term.call.is_some() {
+        "the misfit depends on this collective, which"
+    } else {
+        "this term"
+    };
+    Error::Job(format!(
+        "{}: {what} may change with the rank count: {problem}. {OR_OWN}",
+        survey.text(term.site)
+    ))
+}
+
+impl Entry<'_> {
+    pub fn cells(&self) -> &Cells {
+        &self.survey.cells[self.part.value]
+    }
+
+    fn kind(&self) -> Kind {
+        self.kinds[self.part.value]
+    }
+
+    fn line(&self) -> u64 {
+        self.survey.line(self.term.site)
+    }
+
+    fn refusal(&self, problem: &str) -> Error {
+        refusal(self.survey, self.term, problem)
+    }
+
+    fn conditions(&self) -> impl Iterator<Item = Kind> {
+        self.term.conditions.iter().map(|&(test, _)| self.kinds[test])
+    }
+
+    /// Its weight over all steps. Plain numbers are all multiples of one value.
+    fn weight(&self) -> f64 {
+        self.part.weight
+            * self.survey.number(self.part.value).unwrap_or(1.0)
+            * self.term.times as f64
+    }
+
+    /// Stands for all but its weight, if other ranks could have the very same.
+    fn identity(&self) -> Option<u64> {
+        let Recipe { elements, .. } = self.survey.recipes[self.part.value]?;
+        let elements = self.survey.number(self.part.value).map_or(elements, |_| 0);
+        Some(hash((elements, self.part.scale, self.survey.occasion(self.term)?)))
+    }
+
+    /// Stands for its traced factors and, to twelve digits, its weight.
+    fn factor(&self) -> u64 {
+        hash((self.part.scale, self.part.weight.to_bits().wrapping_add(1 << 11) >> 12))
+    }
+
+    /// Whether it has no cells to count: data or messages decide what is in it, or when it comes.
+    fn is_in_slots(&self) -> bool {
+        let (cells, is_masked) = (self.cells(), is_zero(self.cells().blank));
+        let is_own_time =
+            self.conditions().any(|kind| matches!(kind, Kind::Local(_) | Kind::Cells));
+        let is_told =
+            self.term.conditions.iter().any(|&(test, _)| self.survey.cells[test].has_mail);
+        let is_placed =
+            cells.has_slots && (is_masked || cells.has_mail) && !cells.tally(false).has_names();
+        self.kind() != Kind::Whole && (is_placed || (is_masked && is_own_time) || is_told)
+    }
+
+    fn is_own(&self) -> bool {
+        self.kind() == Kind::Own || self.conditions().any(|kind| kind == Kind::Own)
+    }
+
+    fn is_without_land(&self) -> bool {
+        matches!(self.survey.marks.get(&self.part.value), Some(Mark::Field(field)) if field.made == Made::WithoutLand)
+    }
+
+    /// Refuses what no sum over the ranks could make right.
+    fn check_kind(&self) -> Result<(), Error> {
+        let is_by_hand = self.cells().has_mail && self.is_in_slots();
+        for kind in self.conditions() {
+            if let Kind::Subtotal(site) | Kind::Mixed(site) = kind {
+                return Err(mixed(self.survey, self.term, site));
+            }
+        }
+        match self.kind() {
+            Kind::Subtotal(site) | Kind::Mixed(site) => Err(mixed(self.survey, self.term, site)),
+            Kind::Local(site) if !is_by_hand => Err(self.refusal(&format!(
+                "{} uses a number that it does not use on one rank, such as `comm.rank` or the size of a rank's share. \
+                 Use the size of the whole, and add what should count once on one rank only",
+                self.survey.text(site)
+            ))),
+            _ => Ok(()),
+        }
+    }
+}
+
+fn grouped<'a>(
+    entries: Vec<Entry<'a>>,
+    key: impl Fn(&Entry) -> Option<u64>,
+) -> (Vec<Vec<Entry<'a>>>, Vec<Entry<'a>>) {
+    let (mut groups, mut places, mut rest) =
+        (Vec::<Vec<_>>::new(), FxHashMap::default(), Vec::new());
+    for entry in entries {
+        let Some(key) = key(&entry) else {
+            rest.push(entry);
+            continue;
+        };
+        let place = *places.entry(key).or_insert(groups.len());
+        groups.resize_with(groups.len().max(place + 1), Vec::new);
+        groups[place].push(entry);
+    }
+    (groups, rest)
+}
+
+impl<'a> Verdict<'a> {
+    /// `entries` are in the order of their ranks, with those of the job of one rank last.
+    /// Without that job, only what several ranks add alike can be found.
+    pub fn reach(entries: Vec<Entry<'a>>, comparison: &Comparison) -> Result<Self, Error> {
+        let (mut verdict, has_serial) = (Self::default(), comparison.serial.is_some());
+        let is_ensemble = comparison.is_ensemble();
+        let is_own = |entry: &Entry| entry.rank.is_some() && (!has_serial || entry.is_own());
+        let factors =
+            FxHashSet::from_iter(entries.iter().filter(|x| x.rank.is_none()).map(Entry::factor));
+        let mut unmatched =
+            FxHashSet::from_iter(entries.iter().filter(|x| is_own(x)).map(Entry::line));
+        let is_serial_own = |entry: &Entry| entry.rank.is_none() && entry.kind() == Kind::Own;
+        let entries = Vec::from_iter(entries.into_iter().filter(|entry| !is_serial_own(entry)));
+
+        let (alike, mut rest) = grouped(entries, |x| Some(hash((x.identity()?, is_own(x)))));
+        for group in alike {
+            let is_matched = group[0].rank.is_some() && group[group.len() - 1].rank.is_none();
+            if is_own(&group[0]) {
+                verdict.own(&group, &factors)?;
+            } else if is_ensemble && group[0].kind() == Kind::Whole && group[0].rank.is_some() {
+                // A mean over the members is rightly not that of one rank.
+                let ranks = &group[..group.partition_point(|entry| entry.rank.is_some())];
+                if are_alike(ranks) {
+                    if is_matched {
+                        verdict.whole(&group)?
+                    } else {
+                        verdict.own(ranks, &factors)?
+                    }
+                }
+                continue;
+            } else if is_matched && !group.iter().any(Entry::is_in_slots) {
+                verdict.whole(&group)?;
+                verdict.checks.extend(group.iter().map(|&entry| (entry, false)));
+                continue;
+            }
+            rest.extend(group);
+        }
+        rest.sort_by_key(|entry| (entry.rank.is_none(), entry.rank));
+        for entry in rest.iter().filter(|entry| entry.rank.is_some() && !is_own(entry)) {
+            entry.check_kind()?;
+            if entry.is_in_slots() && (factors.is_empty() || factors.contains(&entry.factor())) {
+                unmatched.insert(entry.line());
+            }
+        }
+        let (lines, others) =
+            grouped(rest, |x| Some(x.line()).filter(|line| !unmatched.contains(line)));
+        for entry in others.into_iter().filter(|entry| entry.rank.is_some()) {
+            let is_said = matches!(entry.survey.marks.get(&entry.part.value), Some(Mark::Own));
+            if entry.kind() == Kind::Whole && !is_own(&entry) {
+                return Err(entry.refusal(UNEVEN));
+            }
+            verdict.checks.extend((!is_said).then(|| (entry, entry.cells().is_padded())));
+        }
+        // A model may add on one line what it adds on another with one rank.
+        let open = Vec::from_iter(lines.into_iter().filter(|line| !verdict.covers(line)).flatten());
+        if !open.is_empty() && !verdict.covers(&open) {
+            return Err(open[0].refusal(UNEVEN));
+        }
+        verdict.checks.retain(|(entry, _)| entry.rank.is_some() && !entry.is_without_land());
+        let is_sum = |entry: &Entry| entry.term.combined == Reduction::Sum;
+        match verdict
+            .checks
+            .iter()
+            .find(|(x, halo)| !is_sum(x) && x.cells().counted(*halo).is_some())
+        {
+            Some((entry, _)) => Err(entry.refusal(
+                "it takes in land or a halo. Use `grid.max` or `grid.min`, or take `interior`",
+            )),
+            None => Ok(verdict),
+        }
+    }
+
+    /// Settles a part that one rank adds too: the ranks share it out, or it is left to the first.
+    fn whole(&mut self, group: &[Entry<'a>]) -> Result<(), Error> {
+        let weights = weights(group);
+        let (serial, first) = (weights[&None], weights[&group[0].rank]);
+        let is_serial = |weight: f64| (weight - serial).abs() <= 1e-12 * serial.abs();
+        let total: f64 = weights.iter().filter(|(rank, _)| rank.is_some()).map(|x| x.1).sum();
+        let is_extreme = matches!(group[0].term.combined, Reduction::Min | Reduction::Max);
+        // `total / size` and a mean over the ranks trace alike, so its weights prove nothing.
+        let is_total = group[0].survey.recipes[group[0].part.value]
+            .is_some_and(|x| x.basis == Basis::Collectives);
+        if weights.values().all(|&weight| is_serial(weight)) {
+            if is_extreme { Ok(()) } else { self.leave_to_first(group) }
+        } else if is_serial(total) && !(is_total && is_serial(first * (weights.len() - 1) as f64)) {
+            Ok(())
+        } else {
+            Err(group[0].refusal(
+                "the ranks add one value with weights that are not those of one rank, as in `total / comm.size`. \
+                 If it should count once, add it by itself, or on one rank only",
+            ))
+        }
+    }
+
+    /// Settles a part that several ranks may add alike, but that one rank does not have.
+    fn own(&mut self, group: &[Entry<'a>], factors: &FxHashSet<u64>) -> Result<(), Error> {
+        let Entry { survey, part, .. } = group[0];
+        let is_total = survey.recipes[part.value].is_some_and(|x| x.basis == Basis::Collectives);
+        let is_bare = part.weight == 1.0 || factors.contains(&group[0].factor());
+        match () {
+            _ if !are_alike(group) || matches!(group[0].term.combined, Reduction::Min | Reduction::Max) => Ok(()),
+            _ if is_total && is_bare => self.leave_to_first(group),
+            _ => Err(group[0].refusal(
+                "several ranks add it alike, and one rank does not, or the model cannot be traced on one rank. If it should count once, add it on one rank only",
+            )),
+        }
+    }
+
+    fn leave_to_first(&mut self, group: &[Entry<'a>]) -> Result<(), Error> {
+        for entry in group.iter().filter(|entry| entry.rank > group[0].rank) {
+            if entry.part.is_carried || entry.term.call.is_some() {
+                return Err(entry.refusal(
+                    "a value that the ranks hold alike is summed here with their own, and would count once for each rank. \
+                     If it should count once, add it by itself, or on one rank only",
+                ));
+            }
+            self.copies.push(*entry);
+        }
+        Ok(())
+    }
+
+    /// Whether the ranks have each cell as often as one rank has, if need be without their halos.
+    fn covers(&mut self, entries: &[Entry<'a>]) -> bool {
+        let balances = |&drops_halo: &bool| {
+            let tally = |entry: &Entry| {
+                let times = if entry.rank.is_some() {
+                    entry.term.times
+                } else {
+                    entry.term.times.wrapping_neg()
+                };
+                let number = entry.survey.number(entry.part.value).map(f64::to_bits);
+                let whole = entry.survey.recipes[entry.part.value]
+                    .filter(|_| entry.kind() == Kind::Whole && entry.cells().axes.is_empty());
+                let key = (
+                    entry.factor(),
+                    entry.survey.occasion(entry.term),
+                    number,
+                    whole.map(|x| x.elements),
+                );
+                (key, entry.cells().tally(drops_halo).times(times))
+            };
+            let mut sums = FxHashMap::<_, Tally>::default();
+            for (key, tally) in entries.par_iter().map(tally).collect::<Vec<_>>() {
+                sums.entry(key).and_modify(|sum| *sum = sum.plus(tally)).or_insert(tally);
+            }
+            sums.values().all(|sum| sum.is_zero())
+        };
+        let found = [false, true].into_iter().find(balances);
+        self.checks.extend(found.iter().flat_map(|&halo| entries.iter().map(move |&x| (x, halo))));
+        found.is_some()
+    }
+}
+
+const UNEVEN: &str = "between them, the ranks do not add the cells that one rank does, each once and with the same weight and neighbours. \
+    Look for slices that overlap or leave gaps, a halo, a mean over a rank's share, or a shared value among its own. \
+    Take `interior` of a padded field, and add what should count once by itself, or on one rank only";
+
+/// Whether several ranks add a part, all with one weight.
+fn are_alike(group: &[Entry]) -> bool {
+    let weights = weights(group);
+    weights.len() > 1 && weights.values().all(|weight| *weight == weights[&group[0].rank])
+}
+
+fn weights(group: &[Entry]) -> BTreeMap<Option<usize>, f64> {
+    let mut weights = BTreeMap::new();
+    group.iter().for_each(|entry| *weights.entry(entry.rank).or_default() += entry.weight());
+    weights
+}

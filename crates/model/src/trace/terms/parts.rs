@@ -1,0 +1,288 @@
+//! Takes what a rank adds to the misfit, or gives to a collective, apart into a weighted sum.
+
+use super::Mark;
+use super::cells::is_zero;
+use super::flow::Facts;
+use super::kind::Kind;
+use super::recipe::hash;
+use super::survey::Survey;
+use crate::trace::sources::Source;
+use ebbtide_ir::*;
+use std::collections::BTreeMap;
+
+/// A term of the misfit, or what is given to a collective.
+#[derive(Clone)]
+pub(super) struct Term {
+    /// The collective's context and name.
+    pub call: Option<(Context, u64)>,
+    pub value: Value,
+    pub combined: Reduction,
+    pub site: Site,
+    /// The conditions of the branches and inner loops that it is in, and which way each must go.
+    pub conditions: Vec<(Value, bool)>,
+    /// The steps of the time loop that it is in.
+    pub times: u64,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Part {
+    pub value: Value,
+    pub weight: f64,
+    /// Stands for the traced factors and the choices between it and its term.
+    pub scale: u64,
+    /// Whether a loop or a branch passes it on, so that it cannot be taken out.
+    pub is_carried: bool,
+}
+
+/// An argument in which an instruction is linear, with its weight and what else it is scaled by.
+type Summand = (Value, f64, Option<u64>);
+
+impl Survey<'_> {
+    /// In the program's order. `record` is given each record, as a term too.
+    pub fn terms(&self) -> (Vec<Term>, Vec<(&Inst, Term)>) {
+        let (mut terms, mut records) = (Vec::new(), Vec::new());
+        let (combined, site) = (Reduction::Sum, Site::default());
+        let outermost =
+            Term { call: None, value: Value(0), combined, site, conditions: vec![], times: 1 };
+        let mut open = vec![(self.main.insts.iter(), outermost)];
+        while let Some((insts, outer)) = open.last_mut() {
+            let Some(inst) = insts.next() else {
+                open.pop();
+                continue;
+            };
+            let term = |value| Term { value, site: inst.site, ..outer.clone() };
+            let under = |more: &[(Value, bool)]| Term {
+                conditions: [&outer.conditions, more].concat(),
+                ..outer.clone()
+            };
+            let inner = match &inst.op {
+                Op::When { then, otherwise } => {
+                    vec![
+                        (otherwise, under(&[(inst.args[0], false)])),
+                        (then, under(&[(inst.args[0], true)])),
+                    ]
+                }
+                Op::Repeat { body, .. } => {
+                    vec![(body, under(&[(inst.args[0], true), (body.results[0], true)]))]
+                }
+                Op::TimeLoop { body, steps, .. } => {
+                    vec![(body, Term { times: *steps, ..under(&[(body.results[0], true)]) })]
+                }
+                Op::Custom { forward, .. } => vec![(forward, under(&[]))],
+                op => {
+                    if let Op::AddMisfit = op {
+                        terms.push(term(inst.args[0]));
+                    } else if let Op::Record { .. } = op {
+                        records.push((inst, term(inst.args[0])));
+                    } else if let Some(out) = inst.outs.first()
+                        && let Some(&Mark::Gives { call, given, combined }) = self.marks.get(out)
+                    {
+                        terms.push(Term {
+                            call: Some((call, self.calls[out])),
+                            combined,
+                            ..term(given)
+                        });
+                    }
+                    continue;
+                }
+            };
+            open.extend(inner.into_iter().map(|(block, outer)| (block.insts.iter(), outer)));
+        }
+        (terms, records)
+    }
+
+    /// A hash of when a term comes, unless a message decides that.
+    pub fn occasion(&self, term: &Term) -> Option<u64> {
+        let add =
+            |sum, &(test, way): &(Value, bool)| Some(hash((sum, self.recipes[test]?.hash, way)));
+        term.conditions.iter().try_fold(0, add)
+    }
+
+    pub fn number(&self, value: Value) -> Option<f64> {
+        self.sources
+            .numbers(value)
+            .filter(|_| self.tables[value].shape.is_empty())
+            .map(|numbers| numbers[0])
+    }
+
+    /// The arguments that a result is a weighted sum of, if it is one.
+    pub fn summands(&self, inst: &Inst, kinds: &Facts<Kind>) -> Option<Vec<Summand>> {
+        let (args, size) = (&inst.args[..], self.size(inst.outs[0]));
+        let is_full = |x: Value| self.size(x) == size || is_zero(self.cells[x].uniform);
+        let whole = |x: Value| self.recipes[x].filter(|_| kinds[x] == Kind::Whole).map(|x| x.hash);
+        let scaled = |x: Value, by: Value, power: i32| match (self.number(by), whole(by)) {
+            _ if self.size(x) != size => None,
+            (Some(number), _) => Some((x, number.powi(power), None)),
+            // Each row of subtotals has a weight of its own.
+            _ if matches!(
+                (kinds[x], kinds[by]),
+                (Kind::Subtotal(_), Kind::Cells | Kind::Whole)
+            ) && !self.tables[by].shape.is_empty()
+                && is_full(by) =>
+            {
+                Some((x, 1.0, Some(self.line(inst.site))))
+            }
+            (_, Some(by)) if kinds[x] != Kind::Whole => Some((x, 1.0, Some(hash((by, power))))),
+            _ => None,
+        };
+        let plain = |x: Value| (x, 1.0, None);
+        let summands = match &inst.op {
+            Op::Unary(Unary::Neg) => vec![(args[0], -1.0, None)],
+            Op::Unary(Unary::Cast) | Op::Reshape | Op::Transpose { .. } | Op::Broadcast
+                if is_full(args[0]) =>
+            {
+                vec![plain(args[0])]
+            }
+            Op::StopGradient => vec![(args[0], 1.0, Some(0))],
+            Op::Binary(f @ (Binary::Add | Binary::Sub)) if is_full(args[0]) && is_full(args[1]) => {
+                vec![plain(args[0]), (args[1], if *f == Binary::Add { 1.0 } else { -1.0 }, None)]
+            }
+            Op::Binary(Binary::Mul) => {
+                let [x, by] = if self.number(args[0]).is_some() {
+                    [args[1], args[0]]
+                } else {
+                    [args[0], args[1]]
+                };
+                vec![scaled(x, by, 1).or_else(|| scaled(by, x, 1))?]
+            }
+            Op::Binary(Binary::Div) => vec![scaled(args[0], args[1], -1)?],
+            Op::Select if is_full(args[1]) && is_full(args[2]) => {
+                let test = whole(args[0])?;
+                [1, 2].map(|i| (args[i], 1.0, Some(hash((test, i))))).into()
+            }
+            Op::Reduce { kind: Reduction::Sum, .. } => vec![plain(args[0])],
+            Op::Window { .. } | Op::Slice(_) if self.keeps_all(inst) => vec![plain(args[0])],
+            Op::Window { .. } | Op::Slice(_) => {
+                vec![(args[0], 1.0, Some(hash(format!("{:?}", inst.op))))]
+            }
+            Op::Gather { .. } => vec![(args[0], 1.0, Some(whole(args[1])?))],
+            Op::Update { .. } | Op::Scatter { .. } => {
+                vec![plain(args[0]), plain(args[args.len() - 1])]
+            }
+            _ => return None,
+        };
+        Some(summands)
+    }
+
+    /// The instruction that makes a value, with its summands, if the value is to be taken apart.
+    pub fn sum(&self, value: Value, kinds: &Facts<Kind>) -> Option<(&Inst, Vec<Summand>)> {
+        let Source::Inst(inst) = self.sources[value] else { return None };
+        let is_number = |&x: &Value| self.tables[x].shape.is_empty();
+        let is_sum = match inst.op {
+            _ if self.marks.contains_key(&value) => false,
+            _ if matches!(kinds[value], Kind::Subtotal(_)) => true,
+            Op::Select | Op::StopGradient => false,
+            Op::Reshape => is_number(&inst.args[0]),
+            _ => inst.args.iter().all(is_number) && is_number(&value),
+        };
+        Some((inst, self.summands(inst, kinds).filter(|_| is_sum)?))
+    }
+
+    /// The parts of a term that are not zero, or the place where a loop makes that impossible.
+    pub fn parts(&self, term: &Term, kinds: &Facts<Kind>) -> Result<Vec<Part>, Site> {
+        let mut parts = Vec::new();
+        let whole = Part { value: term.value, weight: 1.0, scale: 0, is_carried: false };
+        match term.combined {
+            Reduction::Sum => self.expand(whole, kinds, &mut Vec::new(), &mut parts)?,
+            kind => self.candidates(whole, kind, kinds, &mut parts),
+        }
+        parts.retain(|part| {
+            part.weight != 0.0
+                && self.size(part.value) > 0
+                && !is_zero(self.cells[part.value].uniform)
+        });
+        Ok(parts)
+    }
+
+    /// `entered` has the loops' states and the branches' results that are being looked into.
+    fn expand(
+        &self,
+        sum: Part,
+        kinds: &Facts<Kind>,
+        entered: &mut Vec<Part>,
+        parts: &mut Vec<Part>,
+    ) -> Result<(), Site> {
+        // A value is numbered after its arguments, so its weight is whole when its turn comes.
+        let mut open = BTreeMap::from([((sum.value, sum.scale), sum.weight)]);
+        while let Some(((value, scale), weight)) = open.pop_last() {
+            let part = Part { value, weight, scale, ..sum };
+            if let Some((_, summands)) = self.sum(value, kinds) {
+                for (arg, factor, by) in summands {
+                    let scale = by.map_or(scale, |by| scale.wrapping_add(hash(by)));
+                    *open.entry((arg, scale)).or_default() += weight * factor;
+                }
+            } else if let (Source::OneOf(inst, values), Kind::Subtotal(_)) =
+                (&self.sources[value], kinds[value])
+            {
+                if let Some(first) = entered.iter().find(|first| first.value == value) {
+                    // What a loop carries round must come back as it left.
+                    if first.weight != weight {
+                        return Err(inst.site);
+                    }
+                    continue;
+                }
+                let choice = inst.args.first().filter(|_| matches!(inst.op, Op::When { .. }));
+                let choice = choice.and_then(|&test| self.recipes[test]).map(|test| test.hash);
+                entered.push(part);
+                for (way, &value) in values.iter().enumerate() {
+                    let scale = scale.wrapping_add(hash((choice, way)));
+                    self.expand(
+                        Part { value, weight, scale, is_carried: true },
+                        kinds,
+                        entered,
+                        parts,
+                    )?;
+                }
+                entered.pop();
+            } else {
+                parts.push(part);
+            }
+        }
+        Ok(())
+    }
+
+    /// The arrays among whose elements a least, a greatest or a product is taken.
+    fn candidates(&self, part: Part, kind: Reduction, kinds: &Facts<Kind>, parts: &mut Vec<Part>) {
+        use {Binary::*, Reduction as R, Unary::*};
+        let (Source::Inst(inst), Kind::Mixed(_), false) =
+            (&self.sources[part.value], kinds[part.value], self.marks.contains_key(&part.value))
+        else {
+            return parts.push(part);
+        };
+        let opposite = if kind == R::Min { R::Max } else { R::Min };
+        let (args, is_whole) = (&inst.args, |i: usize| kinds[inst.args[i]] == Kind::Whole);
+        // A traced factor is taken to be positive, as a speed or a length is.
+        let signed = |by: usize, kind, opposite| {
+            if self.number(args[by]).is_some_and(|x| x < 0.0) { opposite } else { kind }
+        };
+        let next = match (&inst.op, kind) {
+            (Op::Reshape | Op::Transpose { .. } | Op::StopGradient | Op::Unary(Cast), _) => {
+                vec![(0, kind)]
+            }
+            (Op::Reduce { kind: own, .. }, _) if *own == kind => vec![(0, kind)],
+            (Op::Binary(Min), R::Min)
+            | (Op::Binary(Max), R::Max)
+            | (Op::Binary(Mul), R::Product) => vec![(0, kind), (1, kind)],
+            (_, R::Product) => vec![],
+            (Op::Unary(Sqrt | Cbrt | Exp | Log), _) => vec![(0, kind)],
+            (Op::Unary(Neg), _) => vec![(0, opposite)],
+            (Op::Binary(Add | Sub | Min | Max), _) if is_whole(1) => vec![(0, kind)],
+            (Op::Binary(Add | Min | Max), _) if is_whole(0) => vec![(1, kind)],
+            (Op::Binary(Mul | Div), _) if is_whole(1) => vec![(0, signed(1, kind, opposite))],
+            (Op::Binary(Mul), _) if is_whole(0) => vec![(1, signed(0, kind, opposite))],
+            (Op::Binary(Div), _) if is_whole(0) => vec![(1, signed(0, opposite, kind))],
+            (Op::Update { add: false, .. }, _) => vec![(0, kind), (1, kind)],
+            (Op::Window { .. }, _) if self.keeps_all(inst) => vec![(0, kind)],
+            _ => vec![],
+        };
+        parts.extend(next.is_empty().then_some(part));
+        let used = args
+            .iter()
+            .filter(|&&arg| kinds[arg] == Kind::Whole && args.len() > 1)
+            .map(|&arg| self.use_of(inst, arg));
+        let scale = used.fold(part.scale, u64::wrapping_add);
+        for (i, kind) in next {
+            self.candidates(Part { value: args[i], scale, ..part }, kind, kinds, parts);
+        }
+    }
+}
