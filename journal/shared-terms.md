@@ -42,8 +42,9 @@ None of the 5,668 runs that were right by construction was refused. Of the 3,932
 suspect, 3,802 were refused, and the rest agreed with the other rank counts. The rules and the
 generator have one author, so other right models will be refused more often than that.
 
-It was meant to be smaller than the patterns, and is not: about 2,400 lines against 1,400. The
-labels are most of the difference, and they are what finds overlaps and forgotten neighbours.
+It was meant to be smaller than the patterns, and is not: about 2,450 lines against 1,400. The
+labels are most of the difference, and they are what finds overlaps and forgotten neighbours. They
+also make tracing slower than it was, and have not been tuned.
 
 ## What failed
 
