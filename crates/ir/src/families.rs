@@ -24,7 +24,7 @@ macro_rules! array_ops {
     };
 }
 
-/// The operations that add to a job's results, or fail it.
+/// The operations that add to a job's results, fail it, or state a fact. They have no outputs.
 #[macro_export]
 macro_rules! result_ops {
     () => {
@@ -33,6 +33,7 @@ macro_rules! result_ops {
             | $crate::Op::Record { .. }
             | $crate::Op::Check { .. }
             | $crate::Op::CountKinks
+            | $crate::Op::AssumeEqual(_)
     };
 }
 

@@ -121,6 +121,10 @@ pub enum Op {
     Custom { forward: Box<Block>, reverse: Box<Block> },
     /// `(x...) -> y...`: pure instructions that one compiled kernel performs.
     Fused(Arc<Fused>),
+
+    /// `(x, y) -> ()`: a promise, which is not checked, that two arrays of one type hold the same
+    /// bits in this region. A reverse step that has `y` in its next state need not compute `x`.
+    AssumeEqual(Region),
 }
 
 impl Op {

@@ -114,6 +114,9 @@ pub fn output_types(
             check_selection(selection, shape)?;
             return fills(x, selection).map(|()| smallvec![]);
         }
+        (Op::AssumeEqual(region), [x, y]) if x == y => {
+            return region_shape(region, &x.shape).map(|_| smallvec![]);
+        }
         (Op::Check { .. } | Op::CountKinks, [condition]) => {
             return boolean(condition, "the condition of a check").map(|()| smallvec![]);
         }

@@ -47,23 +47,28 @@ enum Least {
     Positive,
 }
 
+/// The positions of the arguments that are all zero at an operation's kinks, if it can have any.
+pub fn singular_args(op: &Op) -> &'static [usize] {
+    match op {
+        Op::Unary(Sqrt | Cbrt) | Op::Binary(Pow) => &[0],
+        Op::Binary(Atan2) => &[0, 1],
+        Op::Unary(Cast | Neg | Abs | Sign | Floor | Ceil | Trunc | Round | Not) => &[],
+        Op::Unary(Exp | Expm1 | Log | Log1p | Sin | Cos | Tanh | Atan) => &[],
+        Op::Binary(Add | Sub | Mul | Div | Scale | Min | Max | Mod) => &[],
+        Op::Binary(Less | LessEqual | Equal | NotEqual | And | Or) => &[],
+        Op::Const(_) | Op::Select | Op::Broadcast | Op::Reshape | Op::Transpose { .. } => &[],
+        Op::Window { .. } | Op::Slice(_) | Op::Update { .. } | Op::Gather { .. } => &[],
+        Op::Scatter { .. } | Op::Reduce { .. } | Op::Cumsum { .. } => &[],
+        Op::Tridiagonal { .. } | Op::StopGradient | Op::Fused(_) | impure_ops!() => &[],
+    }
+}
+
 impl<'a> Reverser<'a> {
     pub fn count_kinks(&mut self, inst: &Inst, kinks: &mut Kinks<'a>) {
-        let zeros = match inst.op {
-            Op::Unary(Sqrt | Cbrt) => &inst.args[..],
-            Op::Binary(Pow) if self.activity.value(inst.args[0]) => &inst.args[..1],
-            Op::Binary(Atan2) => &inst.args[..],
-            Op::Unary(Cast | Neg | Abs | Sign | Floor | Ceil | Trunc | Round | Not) => return,
-            Op::Unary(Exp | Expm1 | Log | Log1p | Sin | Cos | Tanh | Atan) => return,
-            Op::Binary(Add | Sub | Mul | Div | Scale | Min | Max | Pow | Mod) => return,
-            Op::Binary(Less | LessEqual | Equal | NotEqual | And | Or) => return,
-            Op::Const(_) | Op::Select | Op::Broadcast | Op::Reshape | Op::Transpose { .. } => {
-                return;
-            }
-            Op::Window { .. } | Op::Slice(_) | Op::Update { .. } | Op::Gather { .. } => return,
-            Op::Scatter { .. } | Op::Reduce { .. } | Op::Cumsum { .. } => return,
-            Op::Tridiagonal { .. } | Op::StopGradient | Op::Fused(_) | impure_ops!() => return,
-        };
+        let zeros = Vec::from_iter(singular_args(&inst.op).iter().map(|&at| inst.args[at]));
+        if zeros.is_empty() || (inst.op == Op::Binary(Pow) && !self.activity.value(zeros[0])) {
+            return;
+        }
         let is_positive = |&x: &Value| self.least(x, SIGN_DEPTH) == Least::Positive;
         let y = inst.outs[0];
         if !self.has_cotangent(y) || zeros.iter().any(is_positive) {
@@ -76,7 +81,7 @@ impl<'a> Reverser<'a> {
             }
             conditions.push(self.e.with_number(Less, self.primal.of(inst.args[1]), 1.0));
         }
-        for &x in zeros {
+        for &x in &zeros {
             conditions.push(self.e.with_number(Equal, self.primal.of(x), 0.0));
         }
         if let [x] = *zeros {

@@ -12,6 +12,7 @@ mod keep;
 mod kinks;
 mod limits;
 mod messages;
+mod reads;
 mod recover;
 mod replay;
 mod rules;

@@ -1,10 +1,13 @@
 //! Finds the values of a step that can be read from the next state, with no computing.
 //!
-//! A field that is padded and then given its halo is still there, inside the padded array.
+//! A field that is padded and then given its halo is still there, inside the padded array. So
+//! is one whose halo the step computed for itself, if the program says that the two agree.
 
+use super::reads::Reads;
 use crate::emit::Emitter;
 use ebbtide_ir::{Block, Inst, Op, Span, Tables, Value};
 use rustc_hash::FxHashMap;
+use std::cell::LazyCell;
 use std::sync::Arc;
 
 type Definitions<'a> = FxHashMap<Value, &'a Inst>;
@@ -13,7 +16,7 @@ type Definitions<'a> = FxHashMap<Value, &'a Inst>;
 const MOST_UPDATES: usize = 64;
 
 /// A window on a next state.
-#[derive(Clone)]
+#[derive(Clone, PartialEq)]
 struct Place {
     state: Value,
     offset: Arc<[isize]>,
@@ -21,8 +24,10 @@ struct Place {
 
 #[derive(Default)]
 pub struct Recoveries {
+    /// Values that are right in every cell that is read.
     exact: FxHashMap<Value, Place>,
-    /// Values that are only trimmed. The cells that are cut off are lost, but have no cotangent.
+    /// Values that are only trimmed, and solutions that are also masked. The cells that are cut off
+    /// are lost, but have no cotangent.
     trimmed: FxHashMap<Value, Place>,
     /// Solutions of which whole columns are only masked, and the masked array. That serves the
     /// solve's rule as well, so a kernel need not hold both.
@@ -45,29 +50,57 @@ impl Recoveries {
             }
         }
 
+        found.add_assumed(body, tables);
+        found.add_trimmed(body, definitions, tables);
+        found
+    }
+
+    fn add_assumed(&mut self, body: &Block, tables: &Tables) {
+        let reads = LazyCell::new(|| Reads::of(body, tables));
+        let mut assumed = Vec::new();
+        for Inst { op, args, .. } in &body.insts {
+            if let Op::AssumeEqual(region) = op
+                && let Some(place) = self.exact.get(&args[1])
+                && reads.lie_within(args[0], region)
+            {
+                assumed.push((args[0], place.clone()));
+            }
+        }
+        self.exact.extend(assumed);
+    }
+
+    fn add_trimmed(&mut self, body: &Block, definitions: &Definitions, tables: &Tables) {
         let mut uses = FxHashMap::<Value, usize>::default();
         let used = body.insts.iter().flat_map(Inst::uses).chain(body.results.iter().copied());
         used.for_each(|value| *uses.entry(value).or_default() += 1);
+        // Where each use of a value leaves what it takes of it.
+        let mut places = FxHashMap::<Value, Vec<Place>>::default();
         for Inst { op, args, outs, .. } in &body.insts {
             if let Op::Window { offset: trim } = op
-                && let Some(Place { state, offset }) = found.exact.get(&outs[0])
-                && uses[&args[0]] == 1
+                && let Some(Place { state, offset }) = self.exact.get(&outs[0])
                 && keeps_whole_systems(definitions.get(&args[0]), trim, outs[0], tables)
             {
                 let offset = offset.iter().zip(&**trim).map(|(a, b)| a - b).collect();
-                found.trimmed.insert(args[0], Place { state: *state, offset });
+                places.entry(args[0]).or_default().push(Place { state: *state, offset });
             }
             if *op == Op::Select
                 && let Some(Inst { op: Op::Tridiagonal { axis, .. }, .. }) =
                     definitions.get(&args[1])
-                && uses[&args[1]] == 1
                 && tables[args[1]] == tables[outs[0]]
                 && tables[args[0]].shape.len() + axis < tables[outs[0]].shape.len()
             {
-                found.masked.insert(args[1], outs[0]);
+                if uses[&args[1]] == 1 {
+                    self.masked.insert(args[1], outs[0]);
+                } else {
+                    places.entry(args[1]).or_default().extend(self.exact.get(&outs[0]).cloned());
+                }
             }
         }
-        found
+        for (value, places) in places {
+            if places.len() == uses[&value] && places.iter().all(|place| *place == places[0]) {
+                self.trimmed.insert(value, places[0].clone());
+            }
+        }
     }
 
     pub fn covers(&self, value: Value) -> bool {
@@ -165,7 +198,7 @@ pub fn opposite(offset: &[isize]) -> Arc<[isize]> {
 }
 
 /// The least box around a region.
-fn hull(region: &[Span]) -> impl Iterator<Item = (isize, isize)> {
+pub fn hull(region: &[Span]) -> impl Iterator<Item = (isize, isize)> {
     region.iter().map(|&Span { start, step, len }| {
         let (first, last) = (start as isize, start as isize + step * (len.max(1) as isize - 1));
         (first.min(last), first.max(last) + 1)

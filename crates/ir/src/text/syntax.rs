@@ -115,6 +115,7 @@ operations! {
     "record" Record { output, shape, selection },
     "check" Check { message },
     "count_kinks" CountKinks,
+    "assume_equal" AssumeEqual(region),
     "send" Send(channel),
     "post" Post { channel, payload },
     "wait" Wait(channel),

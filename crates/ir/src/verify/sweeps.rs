@@ -13,7 +13,8 @@ impl Rules<'_> for Lowered {
     const MAX_DEPTH: usize = MAX_LOWERED_DEPTH;
 
     fn check(&mut self, inst: &Inst, _: &[(&Op, usize)]) -> Result<(), Problem> {
-        let lowered = !matches!(inst.op, Op::TimeLoop { .. } | Op::Custom { .. });
+        let lowered =
+            !matches!(inst.op, Op::TimeLoop { .. } | Op::Custom { .. } | Op::AssumeEqual(_));
         require!(lowered, Malformed, "`{}` cannot be in a sweep", inst.op.name());
         Ok(())
     }

@@ -164,7 +164,7 @@ impl<'a> Rules<'a> for Traced<'a> {
             }
             Op::StartSum { group: Group::Only(members), .. } => self.check_group(members)?,
             Op::Step | Op::AddMisfit | Op::Check { .. } | Op::Wait(_) | Op::Choose { .. } => {}
-            Op::StartSum { group: Group::All, .. } | Op::FinishSum { .. } => {}
+            Op::StartSum { group: Group::All, .. } | Op::FinishSum { .. } | Op::AssumeEqual(_) => {}
             Op::When { .. } | Op::Repeat { .. } | Op::Custom { .. } | array_ops!() => {}
         }
         Ok(())

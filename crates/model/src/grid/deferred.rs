@@ -4,7 +4,8 @@
 //! steps then make one kernel, which reads the tile from memory once and waits for nobody.
 
 use super::Grid;
-use super::demand::{Cells, Demand, Need, Obstacle, Purpose, contains, is_common};
+use super::demand::{Cells, Demand, Need, Obstacle, Purpose, contains, is_common, overlap};
+use super::halo::assume_equal;
 use crate::error::fail;
 use crate::state::{flatten, flatten_like, refill};
 use crate::trace::{self, emit, keeping_site};
@@ -32,6 +33,9 @@ struct Settlement {
     cells: Vec<Option<Cells>>,
     /// The deferred exchanges whose halos the body does not read.
     unread: FxHashMap<Value, Value>,
+    /// For each array of the next state whose halo the body reads, the cells that it both computes
+    /// and receives.
+    twice: Vec<Option<Cells>>,
     fingerprint: u64,
 }
 
@@ -90,8 +94,12 @@ impl Grid {
             let last = rest.iter().rposition(|inst| inst.outs.iter().any(|out| sent.contains(out)));
             work.extend(rest.drain(..last.map_or(0, |last| last + 1)));
             append(work);
+            let computed = next.clone();
             self.renew(&mut next, &cells);
             append(rest);
+            for (index, cells) in settlement.twice.into_iter().enumerate() {
+                cells.inspect(|&cells| assume_equal(computed[index], next[index], cells));
+            }
             [vec![true.into()], next].concat()
         });
         let all = self.halo.padded_cells();
@@ -148,7 +156,12 @@ impl Grid {
             let exchanges =
                 body.iter().filter_map(|inst| deferred.get_key_value(inst.outs.first()?));
             let unread = exchanges.filter(|(result, _)| contains(tile, read(result)));
+            let twice = params.iter().zip(&next).map(|(param, next)| {
+                let is_read = deferred.contains_key(next) && !contains(tile, read(next));
+                is_read.then(|| overlap(read(param), read(next)))
+            });
             Ok(Settlement {
+                twice: twice.collect(),
                 cells: cells.collect(),
                 unread: unread.map(|(&result, &field)| (result, field)).collect(),
                 fingerprint: demand.fingerprint.finish(),

@@ -4,8 +4,9 @@
 use super::Tile;
 use super::demand::{Cells, overlap};
 use crate::array::whole;
+use crate::trace::emit_effect;
 use crate::{Comm, Traced, full};
-use ebbtide_ir::{Span, Type};
+use ebbtide_ir::{Op, Span, Type};
 
 /// All cells are given as places in this rank's padded field.
 #[derive(Debug)]
@@ -122,6 +123,14 @@ impl Halo {
             field
         };
         fields.into_iter().enumerate().map(fill).collect()
+    }
+}
+
+/// Promises that a field which was exchanged holds, in these cells, what this rank computed there.
+#[track_caller]
+pub(super) fn assume_equal(computed: Traced, exchanged: Traced, cells: Cells) {
+    if let Some(cells) = strip(cells, cells) {
+        emit_effect(Op::AssumeEqual(region(computed, cells).into()), &[computed, exchanged]);
     }
 }
 
