@@ -2,6 +2,7 @@
 //!
 //! [`run`] is the list. The work of most passes is in `adjoint` and `kernels`.
 
+mod bundle;
 mod simplify;
 mod watch;
 
@@ -31,6 +32,8 @@ pub enum Pass {
     Renumber,
     /// Turns pure stretches into kernels.
     Fuse,
+    /// Joins the messages that two ranks trade at the same point of a step.
+    Bundle,
 }
 
 impl Pass {
@@ -48,7 +51,7 @@ pub enum Error {
 #[derive(Debug)]
 pub struct Compiled {
     pub ranks: Vec<Sweeps>,
-    /// The kernels. Empty unless the last pass was [`Pass::Fuse`].
+    /// The kernels. Empty if [`Pass::Fuse`] was left out.
     pub source: Source,
 }
 
@@ -87,6 +90,9 @@ fn run(program: &Program, wrt: &[&str], fuses: bool, watch: &Watch) -> Result<Co
         source = ebbtide_kernels::fuse(&mut ranks);
         watch.all(Pass::Fuse, &ranks)?;
     }
+
+    bundle::bundle(&mut ranks);
+    watch.all(Pass::Bundle, &ranks)?;
     Ok(Compiled { ranks, source })
 }
 
@@ -95,8 +101,7 @@ fn run(program: &Program, wrt: &[&str], fuses: bool, watch: &Watch) -> Result<Co
 ///
 /// The result is always verified, and in a debug build so is that of every pass.
 pub fn compile(program: &Program, wrt: &[impl AsRef<str>], fuses: bool) -> Result<Compiled, Error> {
-    let last = if fuses { Pass::Fuse } else { Pass::Renumber };
-    let only = (!cfg!(debug_assertions)).then_some(last);
+    let only = (!cfg!(debug_assertions)).then_some(Pass::Bundle);
     run(program, &names(wrt), fuses, &Watch::new(only, None))
 }
 

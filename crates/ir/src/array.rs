@@ -140,8 +140,9 @@ impl Array {
     }
 }
 
+/// Asks for a line of memory that will soon be needed.
 #[inline(always)]
-pub(crate) fn prefetch(address: *const f64) {
+pub fn prefetch<T>(address: *const T) {
     use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
     // SAFETY: every x86-64 processor has SSE, and a prefetch cannot fault.
     unsafe { _mm_prefetch::<_MM_HINT_T0>(address.cast()) }

@@ -24,12 +24,12 @@ mod typing;
 mod verify;
 mod walk;
 
-pub use array::{Array, SLACK};
+pub use array::{Array, SLACK, prefetch};
 pub use builder::{BuildError, Builder, Built, Probed, Received, Request};
-pub use eval::{BlockError, EvalError, Prepared, PreparedBlock};
+pub use eval::{BlockError, EvalError, Part, Prepared, PreparedBlock, Strip};
 pub use exact_sum::ExactSum;
 pub use op::*;
-pub use pool::{DEPOT_BYTES, Meter, THREAD_CACHE_BYTES, stock_pool, tidy_pool};
+pub use pool::{DEPOT_BYTES, LINE, Meter, THREAD_CACHE_BYTES, stock_pool, tidy_pool};
 pub use problem::*;
 pub use program::*;
 pub use selection::*;

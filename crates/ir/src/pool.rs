@@ -19,7 +19,8 @@ use std::ops::Range;
 use std::ptr::NonNull;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
-pub(crate) const LINE: usize = 64;
+/// The bytes of a cache line.
+pub const LINE: usize = 64;
 /// The most that one thread keeps to itself.
 pub const THREAD_CACHE_BYTES: usize = 2 * CACHE_BYTES + TINY_BLOCKS * TINY_BYTES + HUGE_PAGE;
 const PAGE: usize = 4 << 10;
@@ -149,8 +150,8 @@ impl Cache {
         let pop = |bin: &mut Vec<usize>| {
             // The tickets that steps keep are freed in long runs, and are cold when taken again.
             if let Some(&later) = bin.iter().rev().nth(4) {
-                prefetch(std::ptr::without_provenance(later));
-                prefetch(std::ptr::without_provenance(later + LINE));
+                prefetch(std::ptr::without_provenance::<u8>(later));
+                prefetch(std::ptr::without_provenance::<u8>(later + LINE));
             }
             bin.pop()
         };

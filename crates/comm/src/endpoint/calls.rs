@@ -29,7 +29,7 @@ pub struct Outgoing {
 /// What a wait was traced to receive.
 #[derive(Clone, Copy, Debug)]
 pub struct Expected {
-    channel: Channel,
+    pub channel: Channel,
     dtype: DType,
     room: usize,
 }

@@ -371,6 +371,7 @@ impl Endpoint {
     fn sort_mail(&mut self) {
         let mut mail = std::mem::take(&mut self.spare);
         for message in mail.drain(..) {
+            message.payload.prefetch();
             if message.header.tick >= self.tick + u64::from(self.in_step) {
                 self.early.push(message);
                 continue;

@@ -6,6 +6,7 @@
 
 mod arrays;
 mod control;
+mod halos;
 mod messages;
 mod sums;
 
@@ -42,6 +43,7 @@ pub fn generate(seed: u64) -> Case {
         let own = if alike { own.clone() } else { rng.fork() };
         let author =
             Author { shared: shared.clone(), own, rank, ranks, extents, ..Author::default() };
+        let author = Author { has_halos: seed.is_multiple_of(2), ..author };
         author.main().unwrap_or_else(|error| panic!("seed {seed} is ill typed: {error}"))
     };
     let mut program = Program { ranks: (0..ranks).map(write).collect(), ..Program::default() };
@@ -89,6 +91,7 @@ struct Author {
     /// Outputs have one row a step, so an inner loop records nothing.
     in_repeat: bool,
     names: u64,
+    has_halos: bool,
 }
 
 impl Author {
@@ -116,6 +119,7 @@ impl Author {
             self.b.set_site(&format!("statement:{}", self.shared.u16(..)));
             let may_nest = self.b.depth() < 3;
             match self.shared.u8(..20) {
+                0..3 if self.has_halos => self.halos()?,
                 0..5 => self.exchange()?,
                 5..8 if !self.in_repeat => self.open_choice()?,
                 5..10 => self.sum()?,

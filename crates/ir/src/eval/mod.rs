@@ -6,8 +6,11 @@ mod assembly;
 mod block;
 pub(crate) mod loops;
 mod strided;
+mod strip;
+mod transfer;
 
 pub use block::{BlockError, PreparedBlock};
+pub use strip::{Part, Strip};
 
 use crate::*;
 use along::{Along, Systems};

@@ -1,14 +1,11 @@
 //! Loops over several arrays in step, with the index arithmetic worked out beforehand.
 
-use crate::array::prefetch;
-use crate::pool::LINE;
+use super::transfer::{Rows, transfer};
 use crate::{MAX_AXES, Span};
 use smallvec::SmallVec;
 
 /// From this length on, a row is worth calls of its own to clear and to copy.
 const LONG_ROW: usize = 32;
-/// Shorter arrays are likely to be in the cache.
-const LARGE_ARRAY: usize = 8192;
 
 /// Where an array's elements lie as the indices of a loop nest advance.
 #[derive(Clone, Debug)]
@@ -131,7 +128,6 @@ pub fn moved<const N: usize>(at: [usize; N], strides: [isize; N], steps: isize) 
 impl Nest<2> {
     /// Fills an array that was just made.
     pub fn copy(&self, to: &mut [f64], from: &[f64]) {
-        self.prefetch(1, from);
         transfer(self, to, from, |_, x| x);
     }
 
@@ -151,76 +147,30 @@ impl Nest<2> {
     }
 
     pub fn overwrite(&self, to: &mut [f64], from: &[f64]) {
-        self.prefetch(0, to);
         transfer(self, to, from, |_, x| x);
     }
 
     pub fn add(&self, to: &mut [f64], from: &[f64]) {
-        self.prefetch(0, to);
         transfer(self, to, from, |y, x| y + x);
     }
-
-    /// Asks for all of a strip of a large array, which has often left the cache. More misses then
-    /// overlap than in the copying itself.
-    fn prefetch(&self, side: usize, array: &[f64]) {
-        let len = self.row.len;
-        let elements = self.outer.iter().fold(self.rows.len * len, |all, axis| all * axis.len);
-        if array.len() < LARGE_ARRAY.max(4 * elements) || self.row.strides[side] != 1 {
-            return;
-        }
-        let ask = |position: usize| prefetch(array.as_ptr().wrapping_add(position));
-        self.for_each_row(|at| {
-            let (mut position, last) = (at[side], at[side] + len - 1);
-            while position < last {
-                ask(position);
-                position += LINE / size_of::<f64>();
-            }
-            ask(last);
-        });
-    }
 }
 
-/// Sets each element of `to` to `combine(itself, the element of from)`.
-#[multiversion::multiversion(targets("x86_64+avx2"))]
-fn transfer<F: Fn(f64, f64) -> f64>(nest: &Nest<2>, to: &mut [f64], from: &[f64], combine: F) {
-    assert!(nest.stays_within(0, to.len()) && nest.stays_within(1, from.len()));
-    // With constants for its length and strides, a halo's short row takes a few instructions.
-    macro_rules! rows {
-        ($len:expr, $strides:expr) => {
-            nest.for_each_row(
-                #[inline(always)]
-                // SAFETY: the nest was just checked against both arrays.
-                |first| unsafe { transfer_row(to, from, first, $len, $strides, &combine) },
-            )
-        };
+// SAFETY: `stays_within` bounds every loop.
+unsafe impl Rows for Nest<2> {
+    fn row(&self) -> Axis<2> {
+        self.row
     }
-    match (nest.row.len, nest.row.strides) {
-        (2, [1, 1]) => rows!(2, [1, 1]),
-        (3, [1, 1]) => rows!(3, [1, 1]),
-        (4, [1, 1]) => rows!(4, [1, 1]),
-        (2, [1, 0]) => rows!(2, [1, 0]),
-        (3, [1, 0]) => rows!(3, [1, 0]),
-        (len, [1, 1]) => rows!(len, [1, 1]),
-        (len, [1, 0]) => rows!(len, [1, 0]),
-        (len, strides) => rows!(len, strides),
-    }
-}
 
-/// # Safety
-/// The row lies within both arrays.
-#[inline(always)]
-unsafe fn transfer_row(
-    to: &mut [f64],
-    from: &[f64],
-    first: [usize; 2],
-    len: usize,
-    strides: [isize; 2],
-    combine: impl Fn(f64, f64) -> f64,
-) {
-    for step in 0..len as isize {
-        let [i, j] = moved(first, strides, step);
-        // SAFETY: the caller's promise.
-        let (y, x) = unsafe { (to.get_unchecked_mut(i), from.get_unchecked(j)) };
-        *y = combine(*y, *x);
+    fn plane_strides(&self) -> Option<[isize; 2]> {
+        self.outer.last().map(|planes| planes.strides)
+    }
+
+    fn fits(&self, lens: [usize; 2]) -> bool {
+        self.stays_within(0, lens[0]) && self.stays_within(1, lens[1])
+    }
+
+    #[inline(always)]
+    fn for_each_row(&self, visit: impl FnMut([usize; 2])) {
+        self.for_each_row(visit)
     }
 }

@@ -1,5 +1,6 @@
 //! Lowers one block. It is walked backwards, so that the first sight of a value is its last use.
 
+use super::copies::{Chain, Item, arrange};
 use super::{Code, Instruction, Kind, Message, Operand, Operands, Sizes, Target};
 use ebbtide_comm::Expected;
 use ebbtide_ir::{Array, Block, DType, Inst, Op, Prepared, Site, Tables, Type, Value};
@@ -78,39 +79,13 @@ pub fn lower(block: &Block, lent: usize, tables: &Tables, frame: &mut Frame) -> 
 
     lowering.code.results = lowering.read(&block.results);
     lowering.note_peak(block.results.iter().map(|&value| lowering.copy_bytes(value)).sum());
-    lowering.insts(&block.insts);
+    lowering.insts(block);
     lowering.note_peak(lowering.dead_bytes(&block.params));
     lowering.code.params = lowering.write(&block.params);
     let mut code = lowering.code;
     code.instructions.reverse();
     code.instructions.shrink_to_fit();
     code
-}
-
-/// Delays each `Update` until after the receives that follow it. A rank then writes all its halos
-/// at once, just before the kernel that needs them, and touches no large array while it waits.
-fn receives_first(insts: &[Inst]) -> Vec<&Inst> {
-    let (mut ordered, mut delayed) = (Vec::with_capacity(insts.len()), Vec::new());
-    let mut unmade = FxHashSet::default();
-    for inst in insts {
-        match inst.op {
-            Op::Update { .. } => {
-                delayed.push(inst);
-                unmade.insert(inst.outs[0]);
-            }
-            Op::Post { .. } | Op::Wait(_) | Op::ReceiveAdjoint | Op::Const(_)
-                if !inst.args.iter().any(|arg| unmade.contains(arg)) =>
-            {
-                ordered.push(inst)
-            }
-            _ => {
-                ordered.extend(delayed.drain(..).chain([inst]));
-                unmade.clear();
-            }
-        }
-    }
-    ordered.extend(delayed);
-    ordered
 }
 
 /// The values that a later instruction will read, and the bytes that they take.
@@ -146,18 +121,60 @@ impl Lowering<'_> {
         }
     }
 
-    fn insts(&mut self, insts: &[Inst]) {
-        for inst in receives_first(insts).into_iter().rev() {
+    fn insts(&mut self, block: &Block) {
+        let mut items = arrange(block, self.tables);
+        while let Some(item) = items.pop() {
+            let inst = match item {
+                Item::Plain(inst) => inst,
+                Item::Chain(chain) => {
+                    self.chain(chain);
+                    continue;
+                }
+            };
             match &inst.op {
                 Op::Const(_) if self.lasting.contains_key(&inst.outs[0]) => {}
+                Op::Wait(_) if let Some(receive) = self.receive(items.last(), inst) => {
+                    items.pop();
+                    self.emit(Kind::Message(receive), &[], &inst.outs, inst.site);
+                }
                 Op::When { then, otherwise } => self.when(inst, then, otherwise),
                 Op::Repeat { most, body } => self.repeat(inst, *most, body),
                 _ => {
                     let kind = self.kind(inst);
-                    self.emit(kind, &inst.args, &inst.outs, inst.site);
+                    let args = match kind {
+                        Kind::Message(Message::Send { known: Some(_), .. }) => &inst.args[..1],
+                        Kind::Message(Message::Post { known: Some(_), .. }) => &[],
+                        _ => &inst.args[..],
+                    };
+                    self.emit(kind, args, &inst.outs, inst.site);
                 }
             }
         }
+    }
+
+    fn chain(&mut self, Chain { base, strips, out, site }: Chain) {
+        let args = Vec::from_iter(base.into_iter().chain(strips.iter().map(|&(source, _)| source)));
+        let strips = strips.into_iter().map(|(_, strip)| strip).collect();
+        let blank = base.is_none().then(|| self.tables[out].elements());
+        self.emit(Kind::Copies { strips, blank }, &args, &[out], site);
+    }
+
+    /// One instruction for a wait and the post before it, which needs no array for its request.
+    fn receive(&self, before: Option<&Item>, wait: &Inst) -> Option<Message> {
+        let &Item::Plain(post @ &Inst { op: Op::Post { channel, .. }, .. }) = before? else {
+            return None;
+        };
+        let is_its_own = post.outs == wait.args
+            && (wait.site, &wait.op) == (post.site, &Op::Wait(channel))
+            && !self.live.values.contains(&post.outs[0]);
+        let expected = Expected::new(channel, &self.tables[wait.outs[0]]);
+        Some(Message::Receive { expected, known: self.known(&post.args).filter(|_| is_its_own)? })
+    }
+
+    /// The values of integers that are all constants.
+    fn known<const N: usize>(&self, values: &[Value]) -> Option<[i32; N]> {
+        let number = |value| i32::try_from(self.frame.constants.get(value)?[0] as i64).ok();
+        values.iter().map(number).collect::<Option<Vec<_>>>()?.try_into().ok()
     }
 
     fn when(&mut self, inst: &Inst, then: &Block, otherwise: &Block) {
@@ -168,7 +185,7 @@ impl Lowering<'_> {
         let branch = |this: &mut Self, block: &Block| {
             this.live = after.clone();
             this.assign(&block.results, &inst.outs, inst.site);
-            this.insts(&block.insts);
+            this.insts(block);
             this.discard(&used, inst.site);
         };
         branch(self, otherwise);
@@ -189,7 +206,7 @@ impl Lowering<'_> {
         // `go_on` travels in the index's slot, which is dead whenever a turn ends.
         self.read(&[index]);
         self.assign(&body.results, &body.params, inst.site);
-        self.insts(&body.insts);
+        self.insts(body);
         self.discard(state, inst.site);
         let counter = self.frame.new_slot(Array::default()) as usize;
         let turn = Kind::Turn { most, counter, skip: self.here() - end };
@@ -236,7 +253,10 @@ impl Lowering<'_> {
                 let may_overflow = computes
                     && !prepared.takes_first()
                     && self.tables[inst.outs[0]].dtype == DType::Float;
-                Kind::Pure { prepared, watched: may_overflow.then(|| self.frame.watch(inst)) }
+                Kind::Pure {
+                    prepared: prepared.into(),
+                    watched: may_overflow.then(|| self.frame.watch(inst)),
+                }
             }
         }
     }
@@ -246,9 +266,12 @@ impl Lowering<'_> {
         let is_request = |ticket: Value| self.tables[ticket].shape.is_empty();
         match inst.op {
             Op::Send(channel) => {
-                Message::Send { context: channel.context, dtype: self.tables[inst.args[0]].dtype }
+                let (dtype, known) = (self.tables[inst.args[0]].dtype, self.known(&inst.args[1..]));
+                Message::Send { context: channel.context, dtype, known }
             }
-            Op::Post { channel, .. } => Message::Post(channel.context),
+            Op::Post { channel, .. } => {
+                Message::Post { context: channel.context, known: self.known(&inst.args) }
+            }
             Op::Wait(channel) => Message::Wait(Expected::new(channel, out())),
             Op::Choose { blocking } => Message::Choose { blocking },
             Op::Probe { channel, blocking } => {
@@ -292,6 +315,7 @@ impl Lowering<'_> {
         self.note_peak(match &kind {
             Kind::Move => 0,
             Kind::Pure { prepared, .. } if prepared.takes_first() && first_dies => 0,
+            Kind::Copies { blank: None, .. } if first_dies => 0,
             Kind::Kernel { call, .. } => made + Array::footprint(call.scratch) as u64,
             _ => made,
         });

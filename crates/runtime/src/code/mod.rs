@@ -1,6 +1,7 @@
 //! The compact form in which a rank's blocks run: flat instructions over numbered slots, with
 //! every last use marked. Lowering also finds the most bytes that each block holds.
 
+mod copies;
 mod lower;
 mod sizes;
 mod timeline;
@@ -10,7 +11,7 @@ pub use sizes::Sizes;
 pub use timeline::{Pass, PhaseCode, RankCode, ReverseCode};
 
 use ebbtide_comm::Expected;
-use ebbtide_ir::{Context, DType, Fused, Group, Prepared, Selection, Site};
+use ebbtide_ir::{Context, DType, Fused, Group, LINE, Prepared, Selection, Site, Strip, prefetch};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -50,6 +51,28 @@ pub struct Code {
     pub peak_bytes: u64,
 }
 
+impl Code {
+    /// Asks for what the instructions after this one will read. Where a thread has many ranks, a
+    /// rank's code has left the cache by its next turn.
+    #[inline]
+    pub fn look_ahead(&self, next: usize) {
+        prefetch(self.instructions.as_ptr().wrapping_add(next + 6));
+        match self.instructions.get(next + 2).map(|instruction| &instruction.kind) {
+            Some(Kind::Pure { prepared, .. }) => prefetch_all(&**prepared),
+            Some(Kind::Copies { strips, .. }) => prefetch_all(&**strips),
+            _ => {}
+        }
+    }
+}
+
+#[inline]
+fn prefetch_all<T: ?Sized>(value: &T) {
+    let first = std::ptr::from_ref(value).cast::<u8>();
+    (0..size_of_val(value) + LINE / 2)
+        .step_by(LINE)
+        .for_each(|at| prefetch(first.wrapping_add(at)));
+}
+
 impl std::ops::Index<Operands> for Code {
     type Output = [Operand];
 
@@ -70,8 +93,14 @@ pub struct Instruction {
 pub enum Kind {
     /// `watched` is an index into [`RankCode::watched`], here and below.
     Pure {
-        prepared: Prepared,
+        prepared: Box<Prepared>,
         watched: Option<usize>,
+    },
+    /// `(base, sources...) -> y` applies each strip to the base. With the length of a `blank`, the
+    /// base is a new array and no argument.
+    Copies {
+        strips: Box<[Strip]>,
+        blank: Option<usize>,
     },
     /// `outputs` gives each one's length, and the room in its block.
     Kernel {
@@ -113,16 +142,47 @@ pub enum Kind {
 
 #[derive(Debug)]
 pub enum Message {
-    Send { context: Context, dtype: DType },
-    Post(Context),
+    /// Here and in `Post`, the numbers are `known` in place of arguments if all are constants.
+    Send {
+        context: Context,
+        dtype: DType,
+        known: Option<[i32; 3]>,
+    },
+    Post {
+        context: Context,
+        known: Option<[i32; 2]>,
+    },
     Wait(Expected),
-    Choose { blocking: bool },
-    Probe { context: Context, blocking: bool },
-    StartSum { context: Context, group: Group, totals: usize },
-    FinishSum { context: Context, totals: usize },
+    /// A `Post` and its `Wait`, with no argument.
+    Receive {
+        expected: Expected,
+        known: [i32; 2],
+    },
+    Choose {
+        blocking: bool,
+    },
+    Probe {
+        context: Context,
+        blocking: bool,
+    },
+    StartSum {
+        context: Context,
+        group: Group,
+        totals: usize,
+    },
+    FinishSum {
+        context: Context,
+        totals: usize,
+    },
     SendAdjoint,
-    ReceiveAdjoint { len: usize },
-    ReverseSums { context: Context, group: Group, totals: usize },
+    ReceiveAdjoint {
+        len: usize,
+    },
+    ReverseSums {
+        context: Context,
+        group: Group,
+        totals: usize,
+    },
     SendSumAdjoint,
     ReceiveSumAdjoint,
 }

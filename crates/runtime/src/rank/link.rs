@@ -2,12 +2,13 @@
 
 use super::machine::Slots;
 use crate::code::{Message, Operand};
-use ebbtide_comm::{Endpoint, Open, Outgoing, Ticket};
+use ebbtide_comm::{Endpoint, Open, Outgoing, Received, Ticket};
 use ebbtide_ir::{Array, Meter, NOBODY, Site};
 use serde::{Deserialize, Serialize};
 use std::task::{Poll, ready};
 
-pub struct Link(pub Endpoint);
+/// The endpoint, and the request of a [`Message::Receive`] that is pending.
+pub struct Link(pub Endpoint, pub Option<i64>);
 
 /// The messages and requests that cross a state, if steps may be repeated from it.
 #[derive(Clone, Serialize, Deserialize)]
@@ -40,7 +41,7 @@ impl Link {
         unmetered(|| call(&mut self.0))
     }
 
-    /// Changes nothing if it is pending, unless the rank has failed for good.
+    /// If it is pending, it is tried again before any other, unless the rank has failed for good.
     pub fn perform(
         &mut self,
         message: &Message,
@@ -53,23 +54,40 @@ impl Link {
         let give = |slots: &mut Slots, outs: &[Operand], numbers: &[i64]| {
             outs.iter().zip(numbers).for_each(|(&out, &n)| slots.put_numbers(out, &[n as f64]));
         };
+        let deliver = |slots: &mut Slots, got: Received| {
+            slots.put(outs[0], adopt(got.payload));
+            give(slots, &outs[1..], &[got.ticket.peer, got.tag, got.ticket.count]);
+            slots.put_numbers(outs[4], &got.ticket.to_array());
+        };
         match *message {
-            Message::Send { context, dtype } => {
-                let [destination, tag, count] = [1, 2, 3].map(|arg| int(slots, arg));
+            Message::Send { context, dtype, known } => {
+                let [destination, tag, count] = known
+                    .map_or_else(|| [1, 2, 3].map(|arg| int(slots, arg)), |n| n.map(i64::from));
                 let payload = disown(slots.fetch(args[0]));
                 let outgoing = Outgoing { context, payload, dtype, destination, tag, count };
                 let ticket = ready!(self.with(|e| e.send(outgoing, site)));
                 slots.put_numbers(outs[0], &ticket.to_array());
             }
-            Message::Post(context) => {
-                let request = self.with(|e| e.post(context, int(slots, 0), int(slots, 1), site));
+            Message::Post { context, known } => {
+                let [source, tag] =
+                    known.map_or_else(|| [0, 1].map(|arg| int(slots, arg)), |n| n.map(i64::from));
+                let request = self.with(|e| e.post(context, source, tag, site));
                 give(slots, outs, &[ready!(request)]);
             }
             Message::Wait(expected) => {
-                let got = ready!(self.with(|e| e.wait(int(slots, 0), expected, site)));
-                slots.put(outs[0], adopt(got.payload));
-                give(slots, &outs[1..], &[got.ticket.peer, got.tag, got.ticket.count]);
-                slots.put_numbers(outs[4], &got.ticket.to_array());
+                deliver(slots, ready!(self.with(|e| e.wait(int(slots, 0), expected, site))));
+            }
+            Message::Receive { expected, known: [source, tag] } => {
+                let post = |e: &mut Endpoint| {
+                    e.post(expected.channel.context, source.into(), tag.into(), site)
+                };
+                let request = match self.1 {
+                    Some(request) => request,
+                    None => ready!(self.with(post)),
+                };
+                self.1 = Some(request);
+                deliver(slots, ready!(self.with(|e| e.wait(request, expected, site))));
+                self.1 = None;
             }
             Message::Choose { blocking } => {
                 let requests: Vec<i64> = (0..args.len()).map(|arg| int(slots, arg)).collect();

@@ -149,6 +149,7 @@ impl Machine {
         self.heed_halt()?;
         while let Some(Instruction { kind, args, outs, site }) = code.instructions.get(*next) {
             let (args, outs, site) = (&code[*args], &code[*outs], *site);
+            code.look_ahead(*next);
             let slots = &mut self.slots;
             match kind {
                 Kind::Pure { prepared, watched } => {
@@ -165,6 +166,15 @@ impl Machine {
                         Some(watched) => self.put_watched(watched, args, outs, out),
                         None => self.slots.put(outs[0], out),
                     }
+                }
+                Kind::Copies { strips, blank } => {
+                    let mut out = blank.map_or_else(|| slots.fetch(args[0]), Array::scratch);
+                    let (to, sources) = (out.make_mut(), &args[args.len() - strips.len()..]);
+                    strips
+                        .iter()
+                        .zip(sources)
+                        .for_each(|(strip, &from)| strip.apply(to, &slots[from]));
+                    slots.put(outs[0], out);
                 }
                 Kind::Message(message) if stops_at(message) => break,
                 Kind::Message(message) => {

@@ -147,7 +147,7 @@ pub async fn run(
         ledger: Ledger::new(targets.len()),
         targets,
         slots: Slots(slots),
-        link: Link(endpoint),
+        link: Link(endpoint, None),
         step: Step { number: 0, in_loop: None, pass: Pass::First },
         watch: Watch::new(watched.len()),
         careful: vec![false; watched.len()],
