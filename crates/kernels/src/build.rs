@@ -87,9 +87,11 @@ impl Source {
 fn crate_text(jobs: &[&Source], isa: Isa) -> String {
     let (common, math) = (include_str!("target/common.rs"), ebbtide_ir::MATH_SOURCE);
     let (verdict, vectors) = (include_str!("verdict.rs"), isa.prelude());
+    let strips = include_str!("target/strips.rs");
     let mut text = format!(
         "#![no_std]\n#![allow(warnings)]\nuse prelude::*;\n\
-         mod prelude {{\n{common}\n{verdict}\n{vectors}\npub mod math {{\n{math}}}\n}}\n"
+         mod prelude {{\n{common}\n{verdict}\n{vectors}\npub mod math {{\n{math}}}\n}}\n\
+         mod strips {{\n{strips}}}\n"
     );
     for (job, source) in jobs.iter().enumerate() {
         text += &format!("mod job{job} {{\n{}}}\n", source.text);

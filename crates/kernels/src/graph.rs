@@ -206,6 +206,18 @@ impl Graph {
         scaled
     }
 
+    /// How many columns to the left and to the right an output depends on.
+    pub fn reach(&self) -> [usize; 2] {
+        let mut reach = vec![[0; 2]; self.nodes.len()];
+        for (id, node) in self.nodes.iter().enumerate().rev() {
+            let ([left, right], [_, by]) = (reach[id], node.offset());
+            for &arg in &node.args {
+                reach[arg] = [reach[arg][0].max(left - by), reach[arg][1].max(right + by)];
+            }
+        }
+        [0, 1].map(|side| reach.iter().map(|reach| reach[side]).max().unwrap_or(0) as usize)
+    }
+
     /// Whether a NaN from an unguarded `Scale` could change an output without showing in it.
     pub fn can_hide_nan(&self) -> bool {
         let scaled = self.scaled();

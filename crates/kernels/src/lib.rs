@@ -19,7 +19,7 @@ mod verdict;
 pub use build::{Binary, Isa};
 pub use compiler::Compiler;
 pub use library::Library;
-pub use source::{Source, fuse};
+pub use source::{Source, Tuning, fuse, fuse_with};
 pub use verdict::Verdict;
 
 #[derive(Debug, thiserror::Error)]

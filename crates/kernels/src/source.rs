@@ -1,12 +1,13 @@
 //! Gathers the kernels of all ranks into one library's source.
 
-use crate::emit::{PARAMETERS, emit};
-use crate::graph::Graph;
-use crate::schedule::{regions::Regions, schedule};
+use crate::emit::{Code, PARAMETERS, direct, strips};
+use crate::graph::{Graph, Kind};
+use crate::schedule::{Storage, regions::Regions, schedule};
 use ebbtide_ir::{Block, Fused, Op, Sweeps};
 use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 /// The Rust text of a job's kernels, for any processor.
@@ -24,11 +25,47 @@ pub(crate) struct Variants {
     pub guarded: bool,
 }
 
-/// A kernel, and for each of its numbers the value that all its calls share, if they do.
-type Shared = (Graph, Vec<Option<f64>>);
+impl Variants {
+    /// The forms of a stage that serve the quick kernel and the guarded one.
+    pub fn names(self, is_guarded: bool) -> [&'static str; 2] {
+        let serves = [!self.quick, self.guarded];
+        serves.map(|guarded| if guarded && is_guarded { "guarded" } else { "quick" })
+    }
+}
+
+/// What is known of all the calls of one kernel.
+pub(crate) struct Calls {
+    /// For each of its numbers, the value that they share, if they do.
+    pub numbers: Vec<Option<f64>>,
+    /// The most rows and columns of any.
+    pub frame: [usize; 2],
+    pub variants: Variants,
+}
+
+/// The thresholds that choose a kernel's shape. None changes a bit of a result.
+#[derive(Clone, Copy, Debug)]
+pub struct Tuning {
+    /// With this many operations for each element that it copies, a stencil works in strips.
+    pub least_work: usize,
+    /// What its rings should take.
+    pub ring_bytes: usize,
+    /// The most columns that it walks down together.
+    pub widest_block: usize,
+}
+
+impl Default for Tuning {
+    fn default() -> Self {
+        Self { least_work: 64, ring_bytes: 2 << 20, widest_block: 512 }
+    }
+}
 
 /// Rewrites the pure stretches of every block into [`Op::Fused`] calls.
 pub fn fuse(ranks: &mut [Sweeps]) -> Source {
+    fuse_with(ranks, &Tuning::default())
+}
+
+/// The same with other thresholds, so that tests can give small kernels every shape.
+pub fn fuse_with(ranks: &mut [Sweeps], tuning: &Tuning) -> Source {
     let calls: Vec<Vec<(Graph, Vec<f64>)>> = ranks
         .par_iter_mut()
         .map(|sweeps| {
@@ -38,7 +75,7 @@ pub fn fuse(ranks: &mut [Sweeps]) -> Source {
         })
         .collect();
 
-    let mut kernels: Vec<Shared> = Vec::new();
+    let mut kernels: Vec<(&Graph, Calls)> = Vec::new();
     let mut index_of: FxHashMap<&Graph, usize> = FxHashMap::default();
     let mut fused = Vec::new();
     for (sweeps, calls) in ranks.iter_mut().zip(&calls) {
@@ -46,10 +83,15 @@ pub fn fuse(ranks: &mut [Sweeps]) -> Source {
             fused_in(Sweeps::blocks_mut(&mut sweeps.phases)).into_iter().zip(calls)
         {
             let index = *index_of.entry(graph).or_insert_with(|| {
-                kernels.push((graph.clone(), numbers.iter().copied().map(Some).collect()));
+                let (quick, guarded) = (!graph.can_hide_nan(), graph.scaled().contains(&true));
+                let numbers = numbers.iter().copied().map(Some).collect();
+                let variants = Variants { quick, guarded };
+                kernels.push((graph, Calls { numbers, frame: [0; 2], variants }));
                 kernels.len() - 1
             });
-            for (shared, number) in kernels[index].1.iter_mut().zip(numbers) {
+            let calls = &mut kernels[index].1;
+            calls.frame = [0, 1].map(|axis| calls.frame[axis].max(numbers[axis] as usize));
+            for (shared, number) in calls.numbers.iter_mut().zip(numbers) {
                 *shared = shared.filter(|shared| shared.to_bits() == number.to_bits());
             }
             (call.kernel, call.numbers) = (index as u32, numbers.clone());
@@ -57,21 +99,18 @@ pub fn fuse(ranks: &mut [Sweeps]) -> Source {
         }
     }
 
-    let codes: Vec<_> = kernels
-        .par_iter()
-        .map(|(graph, numbers)| {
-            let regions = Regions::of(graph);
-            emit(graph, &regions, &schedule(graph, &regions), numbers)
-        })
-        .collect();
+    let codes: Vec<_> =
+        kernels.par_iter().map(|(graph, calls)| code(graph, calls, tuning)).collect();
     for call in fused {
         call.scratch = codes[call.kernel as usize].scratch(&call.numbers);
     }
 
     let mut source = Source::default();
-    for (index, ((graph, _), code)) in kernels.iter().zip(&codes).enumerate() {
-        let variants =
-            Variants { quick: !graph.can_hide_nan(), guarded: graph.scaled().contains(&true) };
+    let shared: BTreeMap<_, _> = codes.iter().flat_map(|code| &code.shared).collect();
+    for (name, text) in shared {
+        source.text += &format!("mod {name} {{\n{text}}}\n");
+    }
+    for (index, ((_, Calls { variants, .. }), code)) in kernels.iter().zip(&codes).enumerate() {
         source.text += &format!("mod kernel{index} {{\nuse crate::*;\n{}", code.text);
         for (wanted, name) in [(variants.quick, "quick"), (variants.guarded, "guarded")] {
             if wanted {
@@ -84,9 +123,36 @@ pub fn fuse(ranks: &mut [Sweeps]) -> Source {
             }
         }
         source.text += "}\n";
-        source.kernels.push(variants);
+        source.kernels.push(*variants);
     }
     source
+}
+
+fn code(graph: &Graph, calls: &Calls, tuning: &Tuning) -> Code {
+    let (regions, storage) = (Regions::of(graph), storage(graph, tuning));
+    let layout = schedule(graph, &regions, storage);
+    match storage {
+        Storage::Direct => direct::emit(graph, &regions, &layout, &calls.numbers),
+        Storage::Strips => strips::emit(graph, &regions, &layout, calls, tuning),
+    }
+}
+
+/// Strips pay where there is much work for the copying. They have no place for a check.
+fn storage(graph: &Graph, tuning: &Tuning) -> Storage {
+    let arrays = (0..graph.inputs).chain(graph.outputs.iter().copied()).map(|id| &graph.nodes[id]);
+    let copied = arrays.filter(|node| !node.bounds.is_broadcast(1)).map(|node| node.layers);
+    let work = graph.nodes.iter().map(|node| match node.kind {
+        Kind::Pointwise(_) | Kind::Sum | Kind::Cumsum { .. } => node.layers,
+        Kind::Tridiagonal { .. } => 10 * node.layers,
+        _ => 0,
+    });
+    let is_heavy = work.sum::<usize>() >= tuning.least_work * copied.sum::<usize>();
+    let is_stencil = graph.nodes.iter().any(|node| node.offset() != [0, 0]);
+    if is_heavy && is_stencil && graph.checks.is_empty() {
+        Storage::Strips
+    } else {
+        Storage::Direct
+    }
 }
 
 fn fused_in<'a>(blocks: impl Iterator<Item = &'a mut Block>) -> Vec<&'a mut Fused> {

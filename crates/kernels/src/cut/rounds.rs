@@ -12,7 +12,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// Longer stretches are split, so that compiling takes time in proportion to the model.
-const LONGEST_KERNEL: usize = 1000;
+const LONGEST_KERNEL: usize = 3000;
 
 impl Cutter<'_> {
     /// The groups, in the order that they run.

@@ -1,17 +1,38 @@
 //! The statements for one vector of columns: flat steps, and passes over the layers `k`.
 
 use super::WIDEST;
-use super::memory::{Memory, array};
-use crate::frame::Offset;
-use crate::graph::{Fit, Pointwise};
+use crate::frame::{Bounds, Offset};
+use crate::graph::{Graph, Pointwise};
 use crate::schedule::column::{Action, Buffer, Layer};
 use crate::schedule::stages::Stage;
 use ebbtide_ir::elementwise::Vector;
 use std::collections::{BTreeMap, BTreeSet};
 
-pub struct Body<'a> {
-    pub memory: Memory<'a>,
-    pub text: String,
+/// Ends each name that differs between the vectors that go abreast, and stands for their number.
+pub const EACH: char = '$';
+
+/// Statements, and the text that opens and closes the loop round them, if any.
+struct Segment {
+    around: [String; 2],
+    text: String,
+}
+
+/// How a stage reaches what it does not compute. Each method gives Rust text.
+pub trait Memory {
+    fn load(&mut self, buffer: Buffer, offset: Offset, k: &str) -> String;
+    fn store(&mut self, buffer: Buffer, k: &str, value: &str) -> String;
+    /// The lanes that lie in these cells and in the stage's.
+    fn mask(&mut self, cells: Bounds) -> String;
+    fn number(&self, index: usize) -> String;
+}
+
+pub struct Body<'a, M> {
+    graph: &'a Graph,
+    stage: &'a Stage,
+    pub memory: M,
+    segments: Vec<Segment>,
+    /// The statements of the segment under way.
+    text: String,
     pub column_elements: usize,
     /// Where each value that outlives its pass is kept.
     slots: BTreeMap<usize, usize>,
@@ -19,14 +40,13 @@ pub struct Body<'a> {
     in_scope: BTreeSet<usize>,
 }
 
-impl<'a> Body<'a> {
+impl<'a, M: Memory> Body<'a, M> {
     /// `in_pass` has further statements for each pass.
-    pub fn new(memory: Memory<'a>, in_pass: &[String]) -> Self {
-        let Stage { column, passes, .. } = memory.stage;
-        // A watch of its own, or each vector's outputs would wait on those of the last.
-        let text = "let mut seen = splat(0.0);\n".into();
-        let (slots, in_scope) = Default::default();
-        let mut body = Self { memory, text, column_elements: 0, slots, in_scope };
+    pub fn new(graph: &'a Graph, stage: &'a Stage, memory: M, in_pass: &[String]) -> Self {
+        let Stage { column, passes, .. } = stage;
+        let (segments, text, slots, in_scope) = Default::default();
+        let mut body =
+            Self { graph, stage, memory, segments, text, column_elements: 0, slots, in_scope };
 
         let slot_size = WIDEST * passes.passes.iter().map(|pass| pass.layers).max().unwrap_or(0);
         let mut busy_until: Vec<usize> = Vec::new();
@@ -47,42 +67,68 @@ impl<'a> Body<'a> {
                 body.pass(pass, &layered, first);
             }
         }
-        line!(body.text, "watch = op_add(watch, seen);");
         body.column_elements = busy_until.len() * slot_size;
+        body.end_segment(Default::default());
         body
     }
 
+    /// The statements for this many vectors, which go through each pass together.
+    pub fn text(&self, abreast: usize) -> String {
+        let each = |Segment { around: [open, close], text }: &Segment| {
+            format!("{open}{}{close}", for_each(text, abreast))
+        };
+        self.segments.iter().map(each).collect()
+    }
+
+    fn end_segment(&mut self, around: [String; 2]) {
+        self.segments.push(Segment { around, text: std::mem::take(&mut self.text) });
+    }
+
     fn pass(&mut self, pass: usize, steps: &[usize], first: &str) {
-        let Stage { column, passes, .. } = self.memory.stage;
+        let Stage { column, passes, .. } = self.stage;
         for id in steps.iter().filter(|&&id| !column.steps[id].is_elementwise()) {
-            line!(self.text, "let mut carry{id} = splat(0.0);");
+            line!(self.text, "let mut carry{id}{EACH} = splat(0.0);");
         }
-        let order = if passes.passes[pass].reverse == Some(true) { ".rev()" } else { "" };
-        line!(self.text, "for k in (0..{}isize){order} {{", passes.passes[pass].layers);
+        self.end_segment(Default::default());
         self.text += first;
         steps.iter().for_each(|&id| self.step(id));
-        line!(self.text, "}}");
+        let (layers, reverse) =
+            (passes.passes[pass].layers, passes.passes[pass].reverse == Some(true));
+        if self.text.contains("= if ") {
+            // The guarded form seldom runs, and is not worth compiling three times.
+            let head =
+                format!("peeled(!GUARDED, {layers}, {reverse}, #[inline(always)] |k: isize|");
+            self.end_segment([format!("{head} {{\n"), "});\n".into()]);
+        } else {
+            let order = if reverse { ".rev()" } else { "" };
+            self.end_segment([format!("for k in (0..{layers}isize){order} {{\n"), "}\n".into()]);
+        }
         self.in_scope.clear();
         for id in steps.iter().filter(|&&id| column.steps[id].action == Action::Sum) {
-            line!(self.text, "let v{id} = carry{id};");
+            line!(self.text, "let v{id}{EACH} = carry{id}{EACH};");
         }
     }
 
     fn step(&mut self, id: usize) {
-        let Stage { column, passes, .. } = self.memory.stage;
+        let Stage { column, passes, .. } = self.stage;
         let step = column.steps[id];
         let args: Vec<String> = match step.action {
             Action::Recall(_) => Vec::new(),
             _ => step.args().map(|arg| self.operand(arg)).collect(),
         };
-        let (all, carry) = (args.join(", "), format!("&mut carry{id}"));
+        let (all, carry) = (args.join(", "), format!("&mut carry{id}{EACH}"));
         let guard = |scaled: bool| if scaled { "GUARDED" } else { "false" };
         let value = match step.action {
             Action::Zero => "splat(0.0)".into(),
-            Action::Number(index) => format!("splat(number{index})"),
-            Action::Load { buffer, offset, layer } => self.load(buffer, offset, layer, step.layers),
-            Action::Store(Buffer::Check(index)) => return self.check(index, &all),
-            Action::Store(buffer) => return self.store(buffer, &all),
+            Action::Number(index) => format!("splat({})", self.memory.number(index)),
+            Action::Load { buffer, offset, layer } => {
+                let layers = self.graph.nodes[buffer.node(self.graph)].layers;
+                at_layer(layer, [layers, step.layers], |k| self.memory.load(buffer, offset, k))
+            }
+            Action::Store(buffer) => {
+                let k = if step.layers > 1 { "k" } else { "0" };
+                return line!(self.text, "{}", self.memory.store(buffer, k, &all));
+            }
             Action::Pointwise(op) => self.pointwise(id, op, &args),
             Action::Mask(cells) => format!("keep({}, {all})", self.memory.mask(cells)),
             Action::InLayers { from, to } => {
@@ -90,7 +136,7 @@ impl<'a> Body<'a> {
             }
             // Within one pass, it is the layer just visited.
             Action::Recall(_) if passes.place[step.arg(0)] == passes.place[id] => {
-                format!("core::mem::replace({carry}, v{})", step.arg(0))
+                format!("core::mem::replace({carry}, v{}{EACH})", step.arg(0))
             }
             Action::Recall(layer) => {
                 let layers = column.steps[step.arg(0)].layers;
@@ -107,46 +153,46 @@ impl<'a> Body<'a> {
                 format!("substitute::<{}>({carry}, {all})", guard(scaled))
             }
         };
-        line!(self.text, "let v{id} = {value};");
+        line!(self.text, "let v{id}{EACH} = {value};");
         self.in_scope.insert(id);
         if self.slots.contains_key(&id) {
-            line!(self.text, "store({}, v{id});", self.slot(id, "k"));
+            line!(self.text, "store({}, v{id}{EACH});", self.slot(id, "k"));
         }
     }
 
     /// The variable that holds a step, fetched first if this pass has not met it yet.
     fn operand(&mut self, id: usize) -> String {
-        let column = &self.memory.stage.column;
+        let column = &self.stage.column;
         if column.height(id) > 1 && self.in_scope.insert(id) {
             if column.steps[id].is_layered_load() {
                 self.step(id);
             } else {
-                line!(self.text, "let v{id} = load({});", self.slot(id, "k"));
+                line!(self.text, "let v{id}{EACH} = load({});", self.slot(id, "k"));
             }
         }
-        format!("v{id}")
+        format!("v{id}{EACH}")
     }
 
     fn slot(&self, id: usize, k: &str) -> String {
-        format!("at(scratch, {} + {k} * LANES)", self.slots[&id])
+        format!("at(kept{EACH}, {} + {k} * LANES)", self.slots[&id])
     }
 
     /// A test gives a lane mask `m`, beside the 0 or 1 that is its value.
     fn pointwise(&mut self, id: usize, op: Pointwise, args: &[String]) -> String {
-        let Stage { column, passes, .. } = self.memory.stage;
+        let Stage { column, passes, .. } = self.stage;
         let truth = |position: usize| {
             let arg = column.steps[id].arg(position);
             let in_scope = column.steps[arg].layers == 1 || passes.place[arg] == passes.place[id];
             match column.steps[arg].action {
-                Action::Pointwise(op) if is_test(op) && in_scope => format!("m{arg}"),
-                _ => format!("truth(v{arg})"),
+                Action::Pointwise(op) if is_test(op) && in_scope => format!("m{arg}{EACH}"),
+                _ => format!("truth(v{arg}{EACH})"),
             }
         };
         let call = match op {
             Pointwise::Select => format!("select({}, {}, {})", truth(0), args[1], args[2]),
             Pointwise::Gather { table, last } => {
-                let table = array(self.memory.graph, Buffer::Input(table));
-                format!("gather({table}, keep(is_index({0}, number{last}), {0}))", args[0])
+                let (index, last) = (&args[0], self.memory.number(last));
+                format!("gather(*arrays.add({table}), keep(is_index({index}, {last}), {index}))")
             }
             Pointwise::Unary(_) | Pointwise::Binary(_) => match op.traits().vector {
                 Vector::Identity => args[0].clone(),
@@ -162,48 +208,14 @@ impl<'a> Body<'a> {
         if !is_test(op) {
             return call;
         }
-        line!(self.text, "let m{id} = {call};");
-        format!("keep(m{id}, splat(1.0))")
+        line!(self.text, "let m{id}{EACH} = {call};");
+        format!("keep(m{id}{EACH}, splat(1.0))")
     }
+}
 
-    fn load(&mut self, buffer: Buffer, offset: Offset, layer: Layer, within: usize) -> String {
-        let (bounds, layers) = self.memory.shape(buffer);
-        let read = if bounds.is_broadcast(1) { "load_one" } else { "load" };
-        at_layer(layer, [layers, within], |k| {
-            format!("{read}({})", self.memory.address(buffer, offset, k))
-        })
-    }
-
-    fn check(&mut self, index: usize, value: &str) {
-        let fits = match self.memory.graph.checks[index].1 {
-            Fit::Exact => format!("is_exact({value})"),
-            Fit::Int => format!("is_int({value})"),
-            Fit::Bool => format!("is_bool({value})"),
-            Fit::Index { last } => format!("is_index({value}, number{last})"),
-        };
-        let cells = self.memory.mask(self.memory.written(Buffer::Check(index)));
-        line!(self.text, "misfits = or(misfits, and({cells}, not({fits})));");
-    }
-
-    fn store(&mut self, buffer: Buffer, value: &str) {
-        let k = if self.memory.shape(buffer).1 > 1 { "k" } else { "0" };
-        let address = self.memory.address(buffer, [0, 0], k);
-        if let Buffer::Output(_) = buffer {
-            // The lanes that overhang the computed cells clear the margin on their way.
-            let (written, all) = (self.memory.written(buffer), self.memory.shape(buffer).0);
-            let cells = self.memory.mask(written);
-            let (lanes, value) = match written == all {
-                true => (cells, value.into()),
-                false => (self.memory.lanes(all), format!("keep({cells}, {value})")),
-            };
-            line!(self.text, "output({address}, {lanes}, {value}, &mut seen);");
-        } else if self.memory.pads_rings() {
-            let cells = self.memory.mask(self.memory.written(buffer));
-            line!(self.text, "store({address}, keep({cells}, {value}));");
-        } else {
-            line!(self.text, "store({address}, {value});");
-        }
-    }
+/// The statements once for each of the vectors that go abreast.
+pub fn for_each(text: &str, abreast: usize) -> String {
+    (0..abreast).map(|nth| text.replace(EACH, &format!("_{nth}"))).collect()
 }
 
 /// In a pass over `within` layers, reads one of `layers`, given the way to read layer `k`.

@@ -1,4 +1,7 @@
 //! Writes a scheduled kernel as Rust. Only numbers and our own names reach the text.
+//!
+//! A light kernel works on its arrays where they lie (`direct`). A heavy one copies their rows
+//! into a layout of its own (`strips`). Both take a vector's statements from `body`.
 
 /// Appends a formatted line.
 macro_rules! line {
@@ -10,29 +13,21 @@ macro_rules! line {
 }
 
 mod body;
-mod memory;
-mod prefetch;
-mod rings;
+pub mod direct;
+pub mod strips;
 
-use crate::frame::Bounds;
-use crate::graph::{EXTENT_NAMES, Fit, Graph, Pointwise};
-use crate::schedule::column::{Action, Buffer};
-use crate::schedule::regions::Regions;
-use crate::schedule::stages::{Layout, Stage};
-use body::Body;
-use memory::Memory;
-use prefetch::{InStage, Prefetches};
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
 /// The lanes of the widest vector, which scratch memory is sized and aligned for.
 pub const WIDEST: usize = 8;
 
-/// A stage with more steps than this is compiled apart from the others, and beside them.
-const LONG_STAGE: usize = 100;
+pub const PARAMETERS: &str = "arrays: *const *mut f64, scratch: *mut f64, numbers: *const f64";
 
 /// A kernel's items, and the scratch memory that they use. `walk` performs it.
 pub struct Code {
     pub text: String,
+    /// Modules that it shares with any kernel that has the same, by name.
+    pub shared: BTreeMap<String, String>,
     /// The scratch memory is so many elements, and so many lines that are each a pitch long.
     elements: usize,
     lines: usize,
@@ -44,89 +39,11 @@ impl Code {
     }
 }
 
-/// `numbers` has the value of each number that all calls share; the others are read at run time.
-pub fn emit(graph: &Graph, regions: &Regions, layout: &Layout, numbers: &[Option<f64>]) -> Code {
-    let numbers = Vec::from_iter(numbers.iter().enumerate().map(|(index, number)| match number {
+/// Each of a call's numbers as an expression. Those that all calls share are built in.
+fn number_texts(numbers: &[Option<f64>]) -> Vec<String> {
+    let text = |(index, number): (usize, &Option<f64>)| match number {
         Some(number) => format!("f64::from_bits({:#x})", number.to_bits()),
         None => format!("*numbers.add({index})"),
-    }));
-    let mut extents = String::new();
-    for (name, value) in EXTENT_NAMES.iter().zip(&numbers) {
-        line!(extents, "let {name} = {value} as isize;");
-    }
-    // Vectors start on cache lines: those of the arrays if rows are whole lines, else of the rings.
-    let busiest = layout.stages.iter().max_by_key(|stage| stage.column.steps.len());
-    let low = busiest.map_or(0, |stage| stage.bounds.low[1]);
-    line!(extents, "let origin = if nx % {WIDEST} == 0 {{ 0 }} else {{ {low} }};");
-
-    let prefetches = Prefetches::plan(graph, layout);
-    let (mut text, mut calls, mut column_elements) = (String::new(), String::new(), 0);
-    for (index, (stage, ahead)) in layout.stages.iter().zip(&prefetches.stages).enumerate() {
-        let body = Body::new(Memory::new(graph, regions, layout, stage), &ahead.in_pass);
-        column_elements = column_elements.max(body.column_elements);
-        let inline = if stage.column.steps.len() > LONG_STAGE { "never" } else { "always" };
-        line!(text, "mod stage{index} {{\nuse super::*;\n#[inline({inline})]");
-        line!(
-            text,
-            "pub unsafe fn row<const GUARDED: bool>({PARAMETERS}, walk: isize, found: &mut Findings) {{"
-        );
-        line!(text, "let j = walk + {};\n{extents}", stage.lead);
-        for number in used_numbers(graph, stage) {
-            line!(text, "let number{number} = {};", numbers[number]);
-        }
-        write_row(&mut text, &body, ahead);
-        line!(text, "}}}}");
-        line!(calls, "stage{index}::row::<GUARDED>(arrays, scratch, numbers, walk, &mut found);");
-        for step in &stage.column.steps {
-            if let Action::Store(Buffer::Output(index)) = step.action {
-                calls += &body.memory.clear_margins(index);
-            }
-        }
-    }
-    let leads = layout.stages.iter().map(|stage| stage.lead);
-    let (first, last) = (leads.clone().max().unwrap_or(0), leads.min().unwrap_or(0));
-    line!(text, "const COLUMNS: isize = {column_elements};\n#[inline(always)]");
-    line!(text, "unsafe fn walk<const GUARDED: bool>({PARAMETERS}) -> Verdict {{\n{extents}");
-    text += &rings::prepare(layout, regions);
-    line!(text, "{}let mut found = Findings::none();", prefetches.before_walk);
-    line!(text, "for walk in {}..ny + {} {{\n{}{calls}}}", -first, -last, prefetches.before_stages);
-    line!(text, "found.verdict()\n}}");
-    let [gaps, lines] = rings::before(layout, None);
-    Code { text, elements: column_elements + gaps, lines }
-}
-
-pub const PARAMETERS: &str = "arrays: *const *mut f64, scratch: *mut f64, numbers: *const f64";
-
-fn used_numbers(graph: &Graph, stage: &Stage) -> BTreeSet<usize> {
-    let used = stage.column.steps.iter().filter_map(|step| match step.action {
-        Action::Number(index) | Action::Pointwise(Pointwise::Gather { last: index, .. }) => {
-            Some(index)
-        }
-        Action::Store(Buffer::Check(check)) => match graph.checks[check].1 {
-            Fit::Index { last } => Some(last),
-            _ => None,
-        },
-        _ => None,
-    });
-    used.collect()
-}
-
-/// One stage's loop along row `j`, a vector of columns from `i` at a time.
-fn write_row(text: &mut String, body: &Body, ahead: &InStage) {
-    let InStage { before_row: before, each_vector, .. } = ahead;
-    let memory = &body.memory;
-    let stage = memory.stage;
-    let rows = |cells: Bounds| format!("{} <= j && j < ny - {}", cells.low[0], cells.high[0]);
-    let (low, end) = (stage.bounds.low[1], format!("nx - {}", stage.bounds.high[1]));
-    line!(text, "if !({}) {{ return; }}", rows(stage.bounds));
-    line!(text, "let Findings {{ mut watch, mut misfits }} = *found;");
-    line!(text, "{}{before}let [mut i, _] = vectors({low}, {end}, origin);", memory.row_pointers());
-    line!(text, "while i < {end} {{\n{each_vector}");
-
-    for (&cells, index) in &memory.masks {
-        let lanes = format!("{} - i, nx - {} - i", cells.low[1], cells.high[1]);
-        line!(text, "let cells{index} = lanes_within({}, {lanes});", rows(cells));
-    }
-    line!(text, "{}i += LANES;\n}}", body.text);
-    line!(text, "*found = Findings {{ watch, misfits }};");
+    };
+    numbers.iter().enumerate().map(text).collect()
 }

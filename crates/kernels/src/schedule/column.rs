@@ -1,6 +1,7 @@
 //! The work on one vector of neighbouring columns. Horizontal windows are gone by now: they have
 //! become offsets on the loads.
 
+use super::regions::Regions;
 use crate::frame::{Bounds, Offset};
 use crate::graph::{Graph, Pointwise};
 use ebbtide_ir::Binary;
@@ -25,6 +26,21 @@ impl Buffer {
             Self::Output(index) => graph.outputs[index],
             Self::Check(index) => graph.checks[index].0,
         }
+    }
+
+    /// The place of an input or an output among a call's arrays.
+    pub fn array(self, graph: &Graph) -> usize {
+        match self {
+            Self::Input(index) => index,
+            Self::Output(index) => graph.inputs + index,
+            Self::Ring(_) | Self::Check(_) => unreachable!("{self:?} is no array"),
+        }
+    }
+
+    /// The cells of a ring, an output or a check that its stage computes. The rest are zero.
+    pub fn cells(self, graph: &Graph, regions: &Regions) -> Bounds {
+        let id = self.node(graph);
+        regions.computed[id].unwrap_or(graph.nodes[id].bounds)
     }
 }
 

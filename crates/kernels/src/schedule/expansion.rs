@@ -5,6 +5,7 @@
 //! products of such *clean* values need no masks either. Should another factor be NaN out there,
 //! the kernel's guarded form runs, as for any zero times NaN.
 
+use super::Storage;
 use super::column::{Action, Buffer, Column, Layer};
 use super::regions::Regions;
 use crate::frame::{Bounds, Offset, add, opposite};
@@ -17,6 +18,7 @@ pub const RING_MARGIN: i32 = 8;
 pub struct Expansion<'a> {
     pub graph: &'a Graph,
     pub regions: &'a Regions,
+    pub storage: Storage,
     /// The stage's cells.
     pub bounds: Bounds,
     pub is_loaded: &'a dyn Fn(usize) -> bool,
@@ -45,7 +47,10 @@ impl Expansion<'_> {
         let (step, is_clean) = match self.regions.computed[id] {
             None => (self.column.zero(), true),
             Some(_) if node.kind == Kind::Input => {
-                (self.load(Buffer::Input(id), id, offset), false)
+                let is_plane = !node.bounds.is_broadcast(0) && !node.bounds.is_broadcast(1);
+                let is_copied = self.storage == Storage::Strips && is_plane;
+                let is_clean = is_copied && self.stays_in_margins(node.bounds, offset);
+                (self.load(Buffer::Input(id), id, offset), is_clean)
             }
             Some(cells) if (self.is_loaded)(id) => {
                 let is_clean = self.regions.signless[id] && self.stays_in_margins(cells, offset);
@@ -62,11 +67,18 @@ impl Expansion<'_> {
         Some(made)
     }
 
-    /// A ring's rows follow each other, so one's right margin is also the next one's left.
+    /// Whether a ring has zeros wherever the stage reads past its cells.
     fn stays_in_margins(&self, cells: Bounds, offset: Offset) -> bool {
         let reach = self.bounds.moved(offset);
-        let overhang = (cells.low[1] - reach.low[1]).max(cells.high[1] - reach.high[1]);
-        overhang <= RING_MARGIN.min(cells.low[1] + cells.high[1])
+        match self.storage {
+            // Rows follow each other, so one's right margin is also the next one's left.
+            Storage::Direct => {
+                let overhang = (cells.low[1] - reach.low[1]).max(cells.high[1] - reach.high[1]);
+                overhang <= RING_MARGIN.min(cells.low[1] + cells.high[1])
+            }
+            // Rows are as wide as the frame.
+            Storage::Strips => reach.low[1] >= 0 && reach.high[1] >= 0,
+        }
     }
 
     fn load(&mut self, buffer: Buffer, id: usize, offset: Offset) -> usize {

@@ -32,6 +32,11 @@ impl Regions {
         }
         Self { support, computed, signless }
     }
+
+    /// Whether rings hold zeros round their cells. Only adjoint products have a use for those.
+    pub fn pads_rings(&self) -> bool {
+        self.signless.contains(&true)
+    }
 }
 
 /// Where the sign of a zero matters, only +0 may be left out.

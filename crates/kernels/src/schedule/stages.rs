@@ -3,6 +3,7 @@
 //! A value that is read at a horizontal offset is either computed again at that offset, or
 //! *stored*: an earlier stage, running a row or so ahead, leaves it in a ring of a few rows.
 
+use super::Storage;
 use super::column::{Action, Buffer, Column};
 use super::expansion::Expansion;
 use super::passes::Passes;
@@ -42,6 +43,7 @@ impl Layout {
     pub fn new(
         graph: &Graph,
         regions: &Regions,
+        storage: Storage,
         stored: &[bool],
         most_steps: usize,
     ) -> Option<Self> {
@@ -63,8 +65,7 @@ impl Layout {
                 !matches!(buffer, Buffer::Ring(_)) || rows_read.contains_key(id)
             });
             roots.sort();
-            let cells =
-                |&(id, _): &(usize, Buffer)| regions.computed[id].unwrap_or(graph.nodes[id].bounds);
+            let cells = |&(_, buffer): &(usize, Buffer)| buffer.cells(graph, regions);
             let Some(bounds) = roots.iter().map(cells).reduce(Bounds::hull) else { continue };
             let lead =
                 roots.iter().filter_map(|(id, _)| Some(rows_read.get(id)?[1])).max().unwrap_or(0);
@@ -72,6 +73,7 @@ impl Layout {
             let mut stage = Expansion {
                 graph,
                 regions,
+                storage,
                 bounds,
                 is_loaded: &|id| stored[id] && levels[id] < level,
                 column: Column::default(),

@@ -31,6 +31,13 @@ pub fn index(mut elements: isize) -> isize {
     elements
 }
 
+/// Makes the calling function align its stack. Spilled vectors would otherwise straddle two lines.
+#[inline(always)]
+pub unsafe fn align_stack() {
+    let mut vector = core::mem::MaybeUninit::<V>::uninit();
+    core::arch::asm!("/* {0} */", in(reg) vector.as_mut_ptr(), options(nomem, nostack, preserves_flags));
+}
+
 #[inline(always)]
 pub unsafe fn load(from: *mut f64) -> V {
     from.cast::<V>().read_unaligned()
@@ -93,6 +100,22 @@ impl Ahead {
         }
         self.offset += LANES;
         self.column += LANES;
+    }
+}
+
+/// A pass whose end layers have code of their own, so that the others need no tests of `k`.
+#[inline(always)]
+pub fn peeled(peels: bool, layers: isize, reverse: bool, mut layer: impl FnMut(isize)) {
+    let nth = |n: isize| if reverse { layers - 1 - n } else { n };
+    let ends = isize::from(peels);
+    if peels {
+        layer(nth(0));
+    }
+    for n in ends..layers - ends {
+        layer(nth(n));
+    }
+    if peels {
+        layer(nth(layers - 1));
     }
 }
 

@@ -4,7 +4,7 @@ mod generate;
 mod steps;
 
 use ebbtide_ir::*;
-use ebbtide_kernels::{Isa, Library, Verdict, fuse};
+use ebbtide_kernels::{Isa, Library, Tuning, Verdict, fuse, fuse_with};
 use fastrand::Rng;
 use generate::{chain, fan, stencil};
 use steps::steps;
@@ -90,15 +90,22 @@ fn compare(generate: Generator, sizes: Sizes, scaled: bool) {
     let (first, end) = range.split_once("..").expect("EBBTIDE_SEEDS is a range, such as 0..100");
     let seeds = Vec::from_iter(first.parse::<u64>().unwrap()..end.parse().unwrap());
     assert!(!seeds.is_empty());
-    seeds.chunks(BATCH).for_each(|seeds| compare_batch(generate, seeds, sizes, scaled));
+    for seeds in seeds.chunks(BATCH) {
+        let direct = Tuning { least_work: 1 << 20, ..Tuning::default() };
+        let strips = Tuning { least_work: 0, ..Tuning::default() };
+        let (whole, in_blocks) = seeds.split_at(seeds.len() / 2);
+        compare_batch(generate, seeds, sizes, scaled, &direct);
+        compare_batch(generate, whole, sizes, scaled, &strips);
+        compare_batch(generate, in_blocks, sizes, scaled, &Tuning { widest_block: 24, ..strips });
+    }
 }
 
-fn compare_batch(generate: Generator, seeds: &[u64], sizes: Sizes, scaled: bool) {
+fn compare_batch(generate: Generator, seeds: &[u64], sizes: Sizes, scaled: bool, tuning: &Tuning) {
     let sized = |&seed: &u64| sizes(seed).into_iter().map(move |size| (seed, size));
     let cases: Vec<_> = seeds.iter().flat_map(sized).collect();
     let plain: Vec<_> = cases.iter().map(|&(seed, size)| generate(seed, size, scaled)).collect();
     let mut fused = plain.clone();
-    let source = fuse(&mut fused);
+    let source = fuse_with(&mut fused, tuning);
     let bits = |array: &Array| -> Vec<u64> {
         let canonical = |x: f64| {
             if x.is_nan() {
@@ -122,7 +129,7 @@ fn compare_batch(generate: Generator, seeds: &[u64], sizes: Sizes, scaled: bool)
             let found = run_compiled(fused, &library, &args, &mut calls);
             let all_bits = |arrays: Vec<Array>| Vec::from_iter(arrays.iter().map(bits));
             let same = expected.ok().map(all_bits) == found.map(all_bits);
-            assert!(same, "seed {seed}, size {size:?}, {isa:?}");
+            assert!(same, "seed {seed}, size {size:?}, {isa:?}, {tuning:?}");
         }
         assert!(calls >= cases.len());
     }
@@ -252,7 +259,7 @@ fn a_long_stretch_is_split_and_a_parted_one_repeats_its_work() {
     let mut sum = b.cumsum(powers[8], 0, false).unwrap();
     sum = powers.iter().fold(sum, |sum, &power| b.binary(Binary::Sub, power, sum).unwrap());
     sum = b.cumsum(sum, 0, true).unwrap();
-    for _ in 0..2200 {
+    for _ in 0..6600 {
         sum = b.binary([Binary::Add, Binary::Sub][rng.usize(..2)], x, sum).unwrap();
     }
     let results = [b.bool(true), sum];

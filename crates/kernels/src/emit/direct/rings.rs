@@ -1,6 +1,6 @@
 //! Where the rings lie in scratch memory: after the columns, and a row of zeros.
 
-use super::WIDEST;
+use crate::emit::WIDEST;
 use crate::schedule::expansion::RING_MARGIN;
 use crate::schedule::regions::Regions;
 use crate::schedule::stages::Layout;
@@ -11,11 +11,6 @@ const GAP: usize = 2 * RING_MARGIN as usize + WIDEST;
 /// The row that stands for those that a ring does not have.
 pub fn zeros() -> String {
     format!("at(scratch, COLUMNS + {GAP})")
-}
-
-/// Only kernels with adjoint products have a use for the zeros.
-pub fn are_padded(regions: &Regions) -> bool {
-    regions.signless.contains(&true)
 }
 
 /// The gaps, and the lines of a pitch each, that come before a ring. With `None`, after them all.
@@ -39,7 +34,7 @@ pub fn start(layout: &Layout, id: usize) -> String {
 /// Zeroes the rings whole. A line's margin lies in the next line, which may be read before it has
 /// been stored.
 pub fn prepare(layout: &Layout, regions: &Regions) -> String {
-    if !are_padded(regions) || layout.rings.is_empty() {
+    if !regions.pads_rings() || layout.rings.is_empty() {
         return String::new();
     }
     let [gaps, lines] = before(layout, None);

@@ -3,9 +3,11 @@
 //! Lanes that fall outside an array are loaded anyway, from anywhere nearby that is safe to read,
 //! and masked if they matter. Stores to outputs are always masked.
 
-use super::{WIDEST, rings};
+use super::rings;
+use crate::emit::WIDEST;
+use crate::emit::body::Memory;
 use crate::frame::{Bounds, Offset};
-use crate::graph::{EXTENT_NAMES, Graph};
+use crate::graph::{EXTENT_NAMES, Fit, Graph};
 use crate::schedule::column::Buffer;
 use crate::schedule::regions::Regions;
 use crate::schedule::stages::{Layout, Stage};
@@ -14,11 +16,7 @@ use std::collections::BTreeMap;
 
 /// The start of an input or an output, as an expression.
 pub fn array(graph: &Graph, buffer: Buffer) -> String {
-    match buffer {
-        Buffer::Input(index) => format!("*arrays.add({index})"),
-        Buffer::Output(index) => format!("*arrays.add({})", graph.inputs + index),
-        Buffer::Ring(_) | Buffer::Check(_) => unreachable!("{buffer:?} is no array"),
-    }
+    format!("*arrays.add({})", buffer.array(graph))
 }
 
 /// How many cells the bounds span along an axis, as an expression.
@@ -29,7 +27,7 @@ pub fn span(bounds: Bounds, axis: usize) -> String {
     }
 }
 
-pub struct Memory<'a> {
+pub struct Direct<'a> {
     pub graph: &'a Graph,
     regions: &'a Regions,
     layout: &'a Layout,
@@ -39,7 +37,7 @@ pub struct Memory<'a> {
     pub masks: BTreeMap<Bounds, usize>,
 }
 
-impl<'a> Memory<'a> {
+impl<'a> Direct<'a> {
     pub fn new(
         graph: &'a Graph,
         regions: &'a Regions,
@@ -50,7 +48,7 @@ impl<'a> Memory<'a> {
     }
 
     /// The cells that a buffer holds, and its layers.
-    pub fn shape(&self, buffer: Buffer) -> (Bounds, usize) {
+    fn shape(&self, buffer: Buffer) -> (Bounds, usize) {
         let node = &self.graph.nodes[buffer.node(self.graph)];
         match buffer {
             Buffer::Ring(id) => {
@@ -61,7 +59,7 @@ impl<'a> Memory<'a> {
     }
 
     /// The first lane's address. A vector may overhang a row, but by no more than the slack.
-    pub fn address(&mut self, buffer: Buffer, offset: Offset, k: &str) -> String {
+    fn address(&mut self, buffer: Buffer, offset: Offset, k: &str) -> String {
         let (bounds, _) = self.shape(buffer);
         let count = self.rows.len();
         let row = *self.rows.entry((buffer, offset[0])).or_insert(count);
@@ -94,7 +92,7 @@ impl<'a> Memory<'a> {
             );
             if let Buffer::Ring(_) = buffer
                 && let (Bounds { low, high }, _) = self.shape(buffer)
-                && self.pads_rings()
+                && self.regions.pads_rings()
             {
                 let is_stored =
                     format!("{} <= j + {down} && j + {down} < ny - {}", low[0], high[0]);
@@ -115,11 +113,6 @@ impl<'a> Memory<'a> {
         }
     }
 
-    /// Whether the rings hold zeros round their cells.
-    pub fn pads_rings(&self) -> bool {
-        rings::are_padded(self.regions)
-    }
-
     fn row_start(&self, buffer: Buffer, down: i32) -> String {
         let (bounds, layers) = self.shape(buffer);
         let reach = self.stage.bounds.moved([down, 0]);
@@ -135,20 +128,13 @@ impl<'a> Memory<'a> {
         }
     }
 
-    /// The lanes that lie in these cells and in the stage's.
-    pub fn mask(&mut self, cells: Bounds) -> String {
-        self.lanes(cells.overlap(self.stage.bounds))
-    }
-
-    pub fn lanes(&mut self, cells: Bounds) -> String {
+    fn lanes(&mut self, cells: Bounds) -> String {
         let count = self.masks.len();
         format!("cells{}", self.masks.entry(cells).or_insert(count))
     }
 
-    /// The cells of a ring, an output or a check that the stage computes; the rest are zero.
-    pub fn written(&self, buffer: Buffer) -> Bounds {
-        let id = buffer.node(self.graph);
-        self.regions.computed[id].unwrap_or(self.graph.nodes[id].bounds)
+    fn written(&self, buffer: Buffer) -> Bounds {
+        buffer.cells(self.graph, self.regions)
     }
 
     pub fn clear_margins(&self, output: usize) -> String {
@@ -165,5 +151,47 @@ impl<'a> Memory<'a> {
         let array = array(self.graph, Buffer::Output(output));
         let row = format!("walk + {}", self.stage.lead - top);
         format!("clear_margins({array}, {shape}, {row}, {rows}, {columns});\n")
+    }
+}
+
+impl Memory for Direct<'_> {
+    fn load(&mut self, buffer: Buffer, offset: Offset, k: &str) -> String {
+        let read = if self.shape(buffer).0.is_broadcast(1) { "load_one" } else { "load" };
+        format!("{read}({})", self.address(buffer, offset, k))
+    }
+
+    fn store(&mut self, buffer: Buffer, k: &str, value: &str) -> String {
+        let written = self.written(buffer);
+        if let Buffer::Check(index) = buffer {
+            let fits = match self.graph.checks[index].1 {
+                Fit::Exact => format!("is_exact({value})"),
+                Fit::Int => format!("is_int({value})"),
+                Fit::Bool => format!("is_bool({value})"),
+                Fit::Index { last } => format!("is_index({value}, {})", self.number(last)),
+            };
+            return format!("misfits = or(misfits, and({}, not({fits})));", self.mask(written));
+        }
+        let address = self.address(buffer, [0, 0], k);
+        if let Buffer::Output(_) = buffer {
+            // The lanes that overhang the computed cells clear the margin on their way.
+            let (cells, all) = (self.mask(written), self.shape(buffer).0);
+            let (lanes, value) = match written == all {
+                true => (cells, value.into()),
+                false => (self.lanes(all), format!("keep({cells}, {value})")),
+            };
+            format!("output({address}, {lanes}, {value}, &mut seen);")
+        } else if self.regions.pads_rings() {
+            format!("store({address}, keep({}, {value}));", self.mask(written))
+        } else {
+            format!("store({address}, {value});")
+        }
+    }
+
+    fn mask(&mut self, cells: Bounds) -> String {
+        self.lanes(cells.overlap(self.stage.bounds))
+    }
+
+    fn number(&self, index: usize) -> String {
+        format!("number{index}")
     }
 }
