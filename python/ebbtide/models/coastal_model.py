@@ -7,7 +7,6 @@ on whole padded arrays: kernels compute only the cells that are needed.
 For speed, constants and 2-D factors are always combined before they meet a 3-D field.
 """
 
-import math
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -20,7 +19,6 @@ WIND_X, WIND_Y = 5e-5, -2e-5  # kinematic stress, m2/s2
 VISCOSITY = 0.02  # in cells squared for each step
 SIGMAS = {"eta": 0.05, "salt": 0.5}  # the standard errors of readings that have none of their own
 DOMAIN_LENGTH, SECONDS_PER_METRE = 102400.0, 0.02  # these give `dx` and `dt` their defaults
-LARGE_TILE = 1024  # columns
 
 # The maps that the model reads, each with a harmless value to stand in on land.
 MAPS = {
@@ -74,7 +72,7 @@ def coastal(comm: eb.Comm, inputs: eb.Inputs) -> None:
         eb.record("volume", volume)
         return State(eta, u, v, salt), sums
 
-    final, _ = grid.time_loop(step, (sea.at_rest(), observer.start), steps=steps)
+    final, _ = eb.time_loop(step, (sea.at_rest(), observer.start), steps=steps)
     if inputs.get("final_fields", False):
         for name, field in final._replace(salt=final.salt + OCEAN_SALT)._asdict().items():
             grid.record(name, field)
@@ -144,11 +142,7 @@ class Sea:
 
     def __init__(self, comm: eb.Comm, inputs: eb.Inputs) -> None:
         shape = inputs["mask"].shape
-        # With large tiles, repeating some of the neighbours' work is cheaper than waiting for it.
-        is_large = comm.size > 1 and math.prod(shape) >= LARGE_TILE * comm.size
-        halo, every = (3, 2) if is_large else (1, None)
-        grid = eb.Grid(comm, shape, halo=halo, wet=inputs["mask"], exchange_every=every)
-        self.grid = grid
+        self.grid = grid = eb.Grid(comm, shape, halo=1, wet=inputs["mask"])
         self.nz = int(inputs["nz"])
         self.dx = float(inputs.get("dx", DOMAIN_LENGTH / max(shape)))
         self.dt = float(inputs.get("dt", SECONDS_PER_METRE * self.dx))

@@ -24,7 +24,10 @@ class Grid:
     `periodic` says whether y and x wrap round; past any other edge, halos hold zero. With `wet`,
     a mask that is positive in the cells that matter, ranks share out only those: land further than
     `halo` from them may belong to no rank. Sums and extremes then skip land, and records hold
-    NaN there. With `exchange_every`, that many steps of `time_loop` share one exchange.
+    NaN there.
+
+    Several steps of a time loop share one exchange where that is valid and pays. `exchange_every`
+    says how many, in place of the library's own choice.
     """
 
     def __init__(
@@ -82,9 +85,8 @@ class Grid:
         return padded[0] if len(padded) == 1 else padded
 
     def time_loop(self, step: Callable[[State, Array], State], state: State, steps: int) -> State:
-        """As `eb.time_loop`, with the same bits. If the grid has an `exchange_every`, the step's
-        exchanges of padded fields send messages only once in that many steps. In between, each
-        rank computes its halo as its neighbours do, so the step must work on padded fields."""
+        """As `eb.time_loop`. If the grid has an `exchange_every`, each padded field of the state
+        that the step begins by exchanging also leaves the loop exchanged."""
 
         def body(flat: Any, n: Array) -> Any:
             def call() -> list[Any]:

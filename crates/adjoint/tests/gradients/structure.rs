@@ -141,15 +141,22 @@ fn a_sum_lags_unless_it_orders_a_choice_or_feeds_the_state() {
 #[test]
 fn a_later_step_of_the_same_body_holds_a_sum_back_only_if_a_choice_could_take_its_messages() {
     let lagging_sums = |choose: fn(&Comm, Traced)| {
-        let case = with("p", &[4, 4], &[0.5; 16]).on(1, |comm| {
-            let options = GridOptions { halo: 2, exchange_every: Some(2), ..Default::default() };
-            let grid = Grid::new(comm, [4, 4], options);
-            add_misfit(grid.time_loop(4, grid.read(&input("p")), |u, _| {
+        let mut case = with("p", &[4, 4], &[0.5; 16]).on(1, |comm| {
+            let step = |u: Traced| {
                 choose(comm, u);
                 record("total", comm.sum(u));
                 u.sin()
-            }));
+            };
+            add_misfit(time_loop(2, read("p"), |u, _| step(step(u))));
         });
+        // As in a program that an earlier release has saved.
+        for inst in &mut case.program.ranks[0].main.insts {
+            if let Op::TimeLoop { stride, body, .. } = &mut inst.op {
+                let first = body.insts.iter().position(|inst| inst.op.name() == "sin").unwrap();
+                body.insts[first + 1..].iter_mut().for_each(|inst| inst.site.later = 1);
+                *stride = 2;
+            }
+        }
         case.sweeps()[0].phases.iter().map(|p| count(&p.lagging, "finish_sum")).sum::<usize>()
     };
     fn choose(comm: &Comm, u: Traced) {

@@ -57,6 +57,11 @@ impl Builder {
         }
     }
 
+    /// Starts an empty main block, for instructions whose values and sites are in these tables.
+    pub fn resume(tables: Tables) -> Self {
+        Self { homes: vec![0; tables.types.len()], tables, ..Self::new() }
+    }
+
     /// The rank's program. Put one for each rank in a [`Program`].
     pub fn finish(mut self) -> Built<RankProgram> {
         if self.depth() > 0 {
@@ -171,7 +176,8 @@ impl Builder {
         std::mem::take(&mut self.current().0.insts)
     }
 
-    fn new_value(&mut self, ty: Type) -> Value {
+    /// A value for an instruction that is to be appended.
+    pub fn new_value(&mut self, ty: Type) -> Value {
         let serial = self.current().1;
         self.homes.push(serial);
         self.tables.new_value(ty)

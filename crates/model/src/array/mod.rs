@@ -69,6 +69,14 @@ impl Traced {
         }
     }
 
+    /// Its place in the program, unless it is a plain number.
+    pub(crate) fn value(self) -> Option<Value> {
+        match self.0 {
+            Handle::Number(..) => None,
+            Handle::Value { value, .. } => Some(value),
+        }
+    }
+
     /// The numbers of a constant: one for each element, or one for all.
     fn constants(self) -> Option<Vec<f64>> {
         match self.0 {

@@ -153,8 +153,8 @@ impl Gauges {
     #[track_caller]
     pub fn sample(&self, field: Traced) -> Traced {
         let padded = self.grid.is_padded(field);
-        // Where exchanges are put off, the rest of the halo would have to be computed for this.
-        let near = |field: Traced, margin: usize| match self.grid.is_deferring() && padded {
+        // Where steps are grouped, the rest of the halo would have to be computed for this.
+        let near = |field: Traced, margin: usize| match padded {
             true => {
                 let offset = self.grid.halo() as isize - margin as isize;
                 field.window(&[offset; 2], &self.grid.tile_shape().map(|cells| cells + 2 * margin))

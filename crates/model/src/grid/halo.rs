@@ -2,11 +2,13 @@
 //! halo, so strips are found by intersecting them.
 
 use super::Tile;
-use super::demand::{Cells, overlap};
 use crate::array::whole;
 use crate::trace::emit_effect;
 use crate::{Comm, Traced, full};
 use ebbtide_ir::{Op, Span, Type};
+
+/// From `[start, end]` along y, and the same along x.
+pub(super) type Cells = [[isize; 2]; 2];
 
 /// All cells are given as places in this rank's padded field.
 #[derive(Debug)]
@@ -132,6 +134,10 @@ pub(super) fn assume_equal(computed: Traced, exchanged: Traced, cells: Cells) {
     if let Some(cells) = strip(cells, cells) {
         emit_effect(Op::AssumeEqual(region(computed, cells).into()), &[computed, exchanged]);
     }
+}
+
+pub(super) fn overlap(a: Cells, b: Cells) -> Cells {
+    [0, 1].map(|axis| [a[axis][0].max(b[axis][0]), a[axis][1].min(b[axis][1])])
 }
 
 /// The cells that two boxes share, if any.

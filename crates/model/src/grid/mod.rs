@@ -3,25 +3,25 @@
 //! Fields are arrays whose last two axes are y and x. A field is either a *tile*, with this rank's
 //! cells, or *padded*, with a halo round them. Past an edge that is not periodic, halos hold zero.
 
-mod deferred;
-mod demand;
+mod coast;
 mod gauges;
+mod grouping;
 mod halo;
 mod marks;
 mod tiling;
 
 pub use gauges::Gauges;
+pub(crate) use grouping::{Origins, group_steps};
 pub use tiling::Tile;
 
 use crate::array::whole;
 use crate::error::ensure;
-use crate::trace::{Axis, Made};
+use crate::trace::{Axis, Made, Moment};
 use crate::{Comm, Input, Located, Traced, arange, constant, record_part, select, trace};
-use deferred::Halos;
-use demand::Cells;
 use ebbtide_ir::{DType, MAX_ELEMENTS, MAX_STRIDE, Pick, Reduction, ShapeText};
-use halo::Halo;
-use std::sync::{Arc, Mutex};
+use grouping::Origin;
+use halo::{Cells, Halo};
+use std::sync::Arc;
 
 #[derive(Clone, Copy, Debug)]
 pub struct GridOptions<'a> {
@@ -33,8 +33,8 @@ pub struct GridOptions<'a> {
     /// and halos hold zero there. So that the tiling does not show, all land is left out of sums and
     /// extremes, and is NaN in records.
     pub wet: Option<Mask<'a>>,
-    /// How many steps of [`Grid::time_loop`] share one exchange. With `None`, each call of
-    /// [`Grid::exchange`] sends its messages.
+    /// How many steps of a time loop share one exchange, where that is valid. With `None`, it is
+    /// chosen from the step and the tiles.
     pub exchange_every: Option<u8>,
 }
 
@@ -123,7 +123,6 @@ pub struct Grid {
     /// Of a tile, and of a padded field.
     axes: [[Axis; 2]; 2],
     exchange_every: Option<u8>,
-    halos: Arc<Mutex<Halos>>,
 }
 
 impl Grid {
@@ -148,31 +147,42 @@ impl Grid {
             ensure!(fits, Limit, "`exchange_every` must be 1 to {MAX_STRIDE}, not {every}");
             call += &format!(", exchanged every {every}");
         }
-        // Where ranks repeat each other's work, kernels cover nearly all of a padded field.
-        let repeated = exchange_every.map_or(0, |_| 2 * width);
         if let Some(wet) = wet {
             call += &format!(", mask {}", wet.identify(shape));
         }
         let layout = trace::memo(blake3::hash(format!("{call} on {ranks}").as_bytes()), || {
             let wet = wet.map(Mask::cells);
             trace::with(|recorder| recorder.job.usage().note_grid(shape, wet.as_deref()));
+            let frame = |cells| grouping::likely_halo(cells / ranks, width, exchange_every);
             let Some(wet) = wet else {
                 return Layout {
-                    tiles: tiling::cover(shape, ranks, repeated),
+                    tiles: tiling::cover(shape, ranks, frame(cells)),
                     wet: None,
                     has_inland: false,
                 };
             };
-            let counts = tiling::WetCells::new(shape, periodic, width, &wet);
-            let tiles = tiling::cover_wet(shape, ranks, repeated, &counts);
-            Layout { tiles, wet: Some(wet.into()), has_inland: counts.has_inland() }
+            let coast = coast::Coast::new(shape, periodic, width, &wet);
+            let tiles = coast.cover(ranks, frame(coast.cells()));
+            Layout { tiles, wet: Some(wet.into()), has_inland: coast.cells() < cells }
         });
         comm.collective(call);
         let halo = Arc::new(Halo::plan(&layout.tiles, comm.rank(), shape, periodic, width));
         let axes =
             [0, width].map(|by| marks::axes(&layout.tiles[comm.rank()], shape, periodic, by));
-        let (comm, halos) = (comm.clone(), Arc::default());
-        Self { comm, shape, periodic, width, layout, halo, axes, exchange_every, halos }
+        Self { comm: comm.clone(), shape, periodic, width, layout, halo, axes, exchange_every }
+    }
+
+    /// The same tiles with another halo.
+    fn widened(&self, width: usize) -> Self {
+        let (rank, shape, periodic) = (self.comm.rank(), self.shape, self.periodic);
+        let halo = Arc::new(Halo::plan(self.tiles(), rank, shape, periodic, width));
+        let axes = [0, width].map(|by| marks::axes(&self.tile(), shape, periodic, by));
+        Self { width, halo, axes, ..self.clone() }
+    }
+
+    /// Whether there is one tile, which has no neighbour.
+    fn is_alone(&self) -> bool {
+        self.tiles().len() == 1 && self.periodic == [false; 2]
     }
 
     pub fn comm(&self) -> &Comm {
@@ -255,7 +265,8 @@ impl Grid {
             }
         }
         let cells = input.read_picks(record, &picks);
-        let cells = fill.map_or(cells, |fill| self.vouch_for(cells.pad(&outside, fill)));
+        let cells = fill.map_or(cells, |fill| cells.pad(&outside, fill));
+        self.note(cells, Origin::Read { input: input.clone(), record, fill });
         self.marked(cells, Made::Directly)
     }
 
@@ -263,13 +274,13 @@ impl Grid {
     /// already gets a new halo.
     #[track_caller]
     pub fn exchange(&self, fields: &[Traced]) -> Vec<Traced> {
-        match self.defer(fields) {
-            Some(stand_ins) => stand_ins,
-            None => {
-                let all = fields.iter().map(|&field| (field, self.halo.padded_cells()));
-                self.exchange_cells(&Vec::from_iter(all))
-            }
+        let given = Vec::from_iter(fields.iter().map(|&x| (x, self.halo.padded_cells())));
+        let (start, padded, end) = (Moment::now(), self.exchange_cells(&given), Moment::now());
+        for (field, &result) in fields.iter().zip(&padded).filter(|_| self.width > 0) {
+            let field = field.value().expect("a field is no plain number");
+            self.note(result, Origin::Exchange { field, made: start.0..end.0 });
         }
+        padded
     }
 
     /// Gives each field the part of its halo that lies in these cells. The rest holds zero.
@@ -283,7 +294,7 @@ impl Grid {
             let call = format!("exchange of {} layers {layers}, as far as {reach:?}", ty.dtype);
             padded.push((tile.pad(&[(width, width); 2], 0), reach, self.comm.collective(call)));
         }
-        let padded = self.halo.exchange(padded).into_iter().map(|field| self.vouch_for(field));
+        let padded = self.halo.exchange(padded);
         fields.iter().zip(padded).map(|(&(x, _), padded)| self.exchanged(x, padded)).collect()
     }
 

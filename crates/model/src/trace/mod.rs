@@ -11,17 +11,17 @@ pub(crate) use agreement::Calls;
 pub(crate) use custom::check_closures;
 pub use recorder::attempt;
 pub(crate) use recorder::{
-    block, continue_block, emit, emit_all, emit_as, emit_effect, keeping_site, mark, with,
+    Recorder, block, continue_block, emit, emit_all, emit_as, emit_effect, keeping_site, mark, with,
 };
 pub use retrace::{Moment, same_each_time};
-pub(crate) use terms::{Axis, Field, Label, Made, Mark, Role};
+pub(crate) use sources::{Source, Sources};
+pub(crate) use terms::{Axis, Field, Hashes, Label, Made, Mark, Role};
 
 use crate::error::{Error, fail};
 use crate::input::Usage;
 use crate::{Comm, Dataset};
 use ebbtide_ir::{Context, MAX_RANKS, Program};
 use rayon::prelude::*;
-use recorder::Recorder;
 use std::any::Any;
 use std::collections::{BTreeSet, HashMap, HashSet};
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -103,12 +103,14 @@ fn trace_job(
     }
     let (usage, memos, notices, retraced) = Default::default();
     let job = Arc::new(Job { dataset, usage, memos, notices, retraced });
-    let (mut program, marks) = trace_in_rounds(&job, ranks, &mut round)?;
-    terms::settle(&mut program, &marks, || {
+    let (mut program, marks, recorders) = trace_in_rounds(&job, ranks, &mut round)?;
+    let hashes = terms::settle(&mut program, &marks, || {
         lock(&job.notices).clear();
         // A model need not have been written for one rank, and may then fail in any way.
-        catch_unwind(AssertUnwindSafe(|| trace_in_rounds(&job, 1, &mut round))).ok()?.ok()
+        let serial = catch_unwind(AssertUnwindSafe(|| trace_in_rounds(&job, 1, &mut round)));
+        serial.ok()?.ok().map(|(program, marks, _)| (program, marks))
     })?;
+    crate::grid::group_steps(&mut program.ranks, recorders, &hashes)?;
     Ok(program)
 }
 
@@ -117,7 +119,7 @@ fn trace_in_rounds(
     job: &Arc<Job>,
     ranks: usize,
     round: &mut impl Round,
-) -> Result<(Program, Vec<Marks>), Error> {
+) -> Result<(Program, Vec<Marks>, Vec<Recorder>), Error> {
     let (mut traces, mut stalled) = (Vec::new(), Vec::<Recorder>::new());
     let mut pending: Vec<_> = (0..ranks).collect();
     while !pending.is_empty() {
@@ -139,11 +141,12 @@ fn trace_in_rounds(
         return Err(Error::Job(format!("{site}: rank {rank} waits for a call that no rank makes")));
     }
     let (mut program, mut marks) = (job.usage().describe(), Vec::new());
-    for trace in traces {
-        program.ranks.push(trace.builder.finish().map_err(|error| Error::Job(error.to_string()))?);
-        marks.push(trace.marks);
+    for trace in &mut traces {
+        let rank = std::mem::take(&mut trace.builder).finish();
+        program.ranks.push(rank.map_err(|error| Error::Job(error.to_string()))?);
+        marks.push(std::mem::take(&mut trace.marks));
     }
-    Ok((program, marks))
+    Ok((program, marks, traces))
 }
 
 /// Computes a value once for the whole job. `key` must cover all that it depends on.

@@ -6,7 +6,8 @@ use super::terms::{Mark, Marks};
 use crate::Traced;
 use crate::array::Handle;
 use crate::error::{Error, catch, throw};
-use ebbtide_ir::{Block, Builder, Built, Context, Op, Problem, Type, Value};
+use crate::grid::Origins;
+use ebbtide_ir::{Block, Builder, Built, Context, Inst, Op, Problem, RankProgram, Type, Value};
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::panic::Location;
@@ -23,6 +24,7 @@ pub(crate) struct Recorder {
     /// The collective calls made on each communicator.
     pub calls: BTreeMap<Context, Calls>,
     pub marks: Marks,
+    pub origins: Origins,
     /// Whether the model stopped for something that a rank not yet traced will say.
     pub stalled: bool,
     /// Tells this trace's handles from any other's.
@@ -39,25 +41,45 @@ impl Recorder {
         [rank, ranks]: [usize; 2],
         model: impl FnOnce(),
     ) -> (Self, Result<(), Error>) {
-        struct Restore(Option<Recorder>);
-        impl Drop for Restore {
-            fn drop(&mut self) {
-                CURRENT.set(self.0.take());
-            }
-        }
         static SERIALS: AtomicU32 = AtomicU32::new(0);
-        let _outer = Restore(CURRENT.replace(Some(Self {
+        let recorder = Self {
             job,
             rank,
             ranks,
             builder: Builder::new(),
             calls: BTreeMap::new(),
             marks: Marks::default(),
+            origins: Origins::default(),
             stalled: false,
             serial: SERIALS.fetch_add(1, Ordering::Relaxed),
             caller: None,
             foreign_sites: false,
-        })));
+        };
+        recorder.run(model)
+    }
+
+    /// Writes a rank's finished program again, with what `write` makes of each instruction.
+    pub fn rewrite(
+        mut self,
+        program: &mut RankProgram,
+        write: impl FnMut(Inst),
+    ) -> Result<(), Error> {
+        let RankProgram { tables, main } = std::mem::take(program);
+        (self.builder, self.foreign_sites) = (Builder::resume(tables), true);
+        let (recorder, outcome) = self.run(|| main.insts.into_iter().for_each(write));
+        outcome?;
+        *program = recorder.builder.finish().map_err(|error| Error::Job(error.to_string()))?;
+        Ok(())
+    }
+
+    fn run(self, model: impl FnOnce()) -> (Self, Result<(), Error>) {
+        struct Restore(Option<Recorder>);
+        impl Drop for Restore {
+            fn drop(&mut self) {
+                CURRENT.set(self.0.take());
+            }
+        }
+        let _outer = Restore(CURRENT.replace(Some(self)));
         let outcome = catch(model);
         (CURRENT.take().expect("set above"), outcome)
     }

@@ -47,7 +47,7 @@ pub fn same_each_time<S: State>(
 
 /// A point in a rank's trace.
 #[derive(Clone, Copy, Debug)]
-pub struct Moment(u32);
+pub struct Moment(pub(crate) u32);
 
 impl Moment {
     pub fn now() -> Self {

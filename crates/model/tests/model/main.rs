@@ -3,8 +3,9 @@
 mod arrays;
 mod collectives;
 mod control;
-mod deferred;
 mod grid;
+mod grouping;
+mod grouping_at_random;
 mod harness;
 mod mesh;
 mod messages;

@@ -30,21 +30,31 @@ use kind::{Kind, Sorting};
 use ledger::{Entry, Verdict};
 use parts::Term;
 use rayon::prelude::*;
-use recipe::hash;
+use recipe::{Recipe, hash};
 use rustc_hash::{FxHashMap, FxHashSet};
 use std::collections::BTreeMap;
 use survey::{Comparison, Survey};
+
+/// By rank, a hash of each value that is the same on two ranks only if the value is.
+pub(crate) struct Hashes(Vec<Facts<Option<Recipe>>>);
+
+impl Hashes {
+    pub fn of(&self, rank: usize, value: Value) -> Option<u64> {
+        // A lone rank has none to differ from.
+        if self.0.len() > 1 { Some(self.0[rank][value]?.hash) } else { Some(0) }
+    }
+}
 
 /// `on_one_rank` traces the model again, if it can.
 pub(super) fn settle(
     program: &mut Program,
     marks: &[Marks],
     on_one_rank: impl FnOnce() -> Option<(Program, Vec<Marks>)>,
-) -> Result<(), Error> {
+) -> Result<Hashes, Error> {
     let has_land = |mark: &Mark| matches!(mark, Mark::Field(Field { wet: Some(_), .. }));
     let is_alone = program.ranks.len() == 1;
     if is_alone && !marks[0].values().any(has_land) {
-        return Ok(());
+        return Ok(Hashes(Vec::new()));
     }
     // A model whose single rank only hands out work has no misfit to compare with.
     let serial = if is_alone || !program.ranks.iter().any(adds_terms) {
@@ -69,9 +79,10 @@ pub(super) fn settle(
     };
     let kinds: Vec<_> = surveys.par_iter().zip(&traces).map(sort).collect();
     let edits = decide(&surveys, &kinds, ranks.len(), &comparison)?;
-    surveys.into_par_iter().for_each(drop);
+    let recipes = surveys.into_par_iter().take(program.ranks.len()).map(|survey| survey.recipes);
+    let hashes = Hashes(recipes.collect());
     program.ranks.par_iter_mut().zip(edits).for_each(|(rank, edits)| edits.apply(rank));
-    Ok(())
+    Ok(hashes)
 }
 
 /// The first `ranks` surveys are the job's, and any other is that of one rank.
@@ -119,9 +130,8 @@ fn decide(
             if let (Op::Record { output, selection, .. }, Some(occasion)) =
                 (&inst.op, surveys[rank].occasion(term))
             {
-                let first = *firsts
-                    .entry(hash((output, selection, occasion, term.times, inst.site.later)))
-                    .or_insert(rank);
+                let first =
+                    *firsts.entry(hash((output, selection, occasion, term.times))).or_insert(rank);
                 edits.records.extend((first < rank).then_some(place));
             }
         }

@@ -115,16 +115,6 @@ impl Rules for Recipes<'_> {
             Op::Reshape => {
                 return facts[inst.args[0]].and_then(|x| self.recipe(out, x.elements, x.basis));
             }
-            // A loop that takes several steps in a turn numbers them so.
-            Op::Binary(Binary::Add) if facts[inst.args[0]] == Some(STEP) => {
-                let later = of_numbers(&[inst.site.later.into()]);
-                if facts[inst.args[1]]
-                    .is_some_and(|x| x.elements == hash((later, &self.tables[out])))
-                {
-                    return Some(STEP);
-                }
-                hash("later")
-            }
             Op::Const(numbers) => {
                 let numbers = of_numbers(numbers);
                 hash((numbers, &self.tables[out]))

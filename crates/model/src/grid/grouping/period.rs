@@ -1,0 +1,162 @@
+//! Chooses how many steps share an exchange, from the program and the tiles alone.
+
+use super::reach::Reach;
+use super::stencil::{Arg, Kind, Loop};
+use crate::Grid;
+use std::collections::BTreeMap;
+
+/// The most steps that share an exchange unasked. Each one more saves less than the last did, and
+/// costs as much in repeated work.
+const LONGEST_PERIOD: u8 = 2;
+/// Kernels take a shift of more cells than this for a copy.
+const WIDEST_HALO: usize = 8;
+/// A longer group is slow to compile, and its adjoint's values no longer stay in the cache.
+const MOST_OPERATIONS: usize = 1000;
+/// How much larger the frames may be than tiles with the halo of one step. Work, messages and
+/// snapshots all grow with them.
+const MOST_GROWTH: f64 = 1.5;
+
+/// How to group the steps of one loop, on all ranks.
+pub(super) struct Plan {
+    /// The loops that stand in for the model's. The steps that are left over go first.
+    pub loops: Vec<Turns>,
+    /// The halo of the frame that holds all fields.
+    pub halo: usize,
+    /// For each slot of the state, the cells that a turn reads.
+    pub state: BTreeMap<usize, Reach>,
+    /// By node, the cells that the rest of the step reads on any rank.
+    pub read: Vec<Option<Reach>>,
+    /// The slots whose halos some rank reads as they come.
+    halos_read: BTreeMap<usize, Reach>,
+}
+
+pub(super) struct Turns {
+    pub count: u64,
+    /// For each step of a turn and each node, the cells that must be right.
+    pub steps: Vec<Vec<Option<Reach>>>,
+}
+
+impl Plan {
+    /// Takes the longest period that keeps within the limits above. A grid may name its own.
+    pub fn choose(ranks: &[&Loop], grid: &Grid) -> Option<Self> {
+        let first = ranks[0];
+        let is_alike = |rank: &&Loop| {
+            (rank.steps, &rank.nodes, &rank.slots) == (first.steps, &first.nodes, &first.slots)
+        };
+        let exchanges = first.nodes.iter().filter(|node| node.kind == Kind::Exchange).count();
+        if exchanges == 0 || first.steps == 0 || !ranks.iter().all(is_alike) {
+            return None;
+        }
+        let with = |period: u8| Self::new(ranks, grid, first.steps.min(period.into()) as u8);
+        if let Some(period) = grid.exchange_every {
+            return with(period);
+        }
+        // A collective parts the kernels, and all ranks wait for it in any case.
+        if ranks.iter().any(|rank| rank.waits) {
+            return None;
+        }
+        let is_work = |kind: &Kind| matches!(kind, Kind::Work(op) if op.cost() > 0);
+        let operations = first.nodes.iter().filter(|x| x.varies && is_work(&x.kind)).count();
+        let frames =
+            |halo: usize| grid.tiles().iter().map(|tile| frame(tile.shape(), halo)).sum::<f64>();
+        let periods = (2..=first.steps.min(LONGEST_PERIOD.into()) as u8).rev();
+        periods.filter(|&period| usize::from(period) * operations <= MOST_OPERATIONS).find_map(
+            |period| {
+                let fits =
+                    |halo| halo <= WIDEST_HALO && frames(halo) <= MOST_GROWTH * frames(grid.width);
+                with(period).filter(|plan| fits(plan.halo))
+            },
+        )
+    }
+
+    /// `None` if no halo is wide enough.
+    fn new(ranks: &[&Loop], grid: &Grid, period: u8) -> Option<Self> {
+        let (found, long) = (ranks[0], u64::from(period));
+        let loops = [(1, found.steps % long), (period, found.steps / long)];
+        let mut plan = Self {
+            loops: Vec::new(),
+            halo: 1,
+            state: found.slots.keys().map(|&slot| (slot, Reach::TILE)).collect(),
+            read: vec![None; found.nodes.len()],
+            halos_read: BTreeMap::new(),
+        };
+        for rank in ranks {
+            for (read, all) in rank.read.iter().zip(&mut plan.read) {
+                read.map(|read| read.add_to(all));
+            }
+            for (&slot, &after) in &rank.halos_read {
+                plan.halos_read.insert(slot, after);
+                plan.state.entry(slot).and_modify(|cells| *cells = cells.hull(after));
+            }
+        }
+        // If the cells still grow once each slot has had its say, they always will.
+        for _ in 0..found.slots.len() + 2 {
+            let before = plan.state.clone();
+            let follow = |(steps, count)| Turns { count, steps: plan.follow(found, steps, grid) };
+            plan.loops = loops.into_iter().filter(|&(_, count)| count > 0).map(follow).collect();
+            if plan.state == before {
+                return Some(plan);
+            }
+        }
+        None
+    }
+
+    /// Whether a turn of so many steps ends by exchanging this slot. If not, it computes the halo.
+    pub fn renews(&self, found: &Loop, slot: usize, steps: u8) -> bool {
+        fn is_exchanged(found: &Loop, slot: usize, steps: u8) -> bool {
+            match found.nodes[found.slots[&slot].next].kind {
+                Kind::Exchange => true,
+                Kind::State(earlier) => steps > 1 && is_exchanged(found, earlier, steps - 1),
+                _ => false,
+            }
+        }
+        !self.halos_read.contains_key(&slot) || is_exchanged(found, slot, steps)
+    }
+
+    /// Widens the state and the frame to what a turn of so many steps reads.
+    fn follow(&mut self, found: &Loop, steps: u8, grid: &Grid) -> Vec<Vec<Option<Reach>>> {
+        let made = |(&slot, &cells): (&usize, &Reach)| {
+            Some(if self.renews(found, slot, steps) { Reach::TILE } else { cells })
+        };
+        let mut handed = Vec::from_iter(self.state.iter().map(made));
+        let mut all = Vec::new();
+        for step in (0..steps).rev() {
+            let mut wanted = self.read.clone();
+            for ((number, slot), cells) in found.slots.iter().zip(&handed) {
+                cells.map(|cells| cells.add_to(&mut wanted[slot.next]));
+                if step == 0 {
+                    self.state[number].add_to(&mut wanted[slot.param]);
+                }
+            }
+            for (index, node) in found.nodes.iter().enumerate().rev() {
+                let Some(mut cells) = wanted[index] else { continue };
+                self.halo = self.halo.max(cells.halo());
+                if node.kind == Kind::Exchange && grid.is_alone() {
+                    cells = Reach::TILE;
+                }
+                for &arg in &node.args {
+                    if let Arg::Field(arg, shift) = arg {
+                        cells.shifted(shift).add_to(&mut wanted[arg]);
+                    }
+                }
+            }
+            handed = found.slots.values().map(|slot| wanted[slot.param]).collect();
+            all.insert(0, wanted);
+        }
+        self.state.values_mut().zip(handed.into_iter().flatten()).for_each(|(old, new)| *old = new);
+        all
+    }
+}
+
+fn frame([rows, columns]: [usize; 2], halo: usize) -> f64 {
+    ((rows + 2 * halo) * (columns + 2 * halo)) as f64
+}
+
+/// The halo to cut tiles for, before the step is known. Most steps read one cell further each, and
+/// a staggered grid reads one more.
+pub(in crate::grid) fn likely_halo(cells: usize, width: usize, period: Option<u8>) -> usize {
+    let tile = [cells.isqrt(); 2];
+    let fits = |&halo: &usize| frame(tile, halo) <= MOST_GROWTH * frame(tile, width);
+    let halos = (2..=usize::from(LONGEST_PERIOD)).map(|period| period + 1);
+    halos.filter(|_| period.is_none()).filter(fits).fold(width, usize::max)
+}
