@@ -24,9 +24,8 @@ def saved(desk):
         cluster.down()
 
 
-def test_a_lost_result_is_reported_and_computed_again(saved):
-    cluster, inputs, job = saved
-    checksum = cluster.ask("verify", job)["checksum"]
+def put_out_of_reach(cluster, job):
+    """Gives the address of the machine that is down."""
     spare = next(m["address"] for m in cluster.machines() if not m["controller"])
     cluster.nodes[spare].destroy()
     eventually(lambda: not all(m["up"] for m in cluster.machines()), "the death to be noticed")
@@ -39,8 +38,17 @@ def test_a_lost_result_is_reported_and_computed_again(saved):
 
     # The machine that is down may have a copy, until the operator gives it up.
     assert "no machine that answers" in eventually(remove_copies, "the copies to be gone")
+    return spare
+
+
+def test_a_lost_result_is_reported_and_computed_again(saved):
+    cluster, inputs, job = saved
+    checksum = cluster.ask("verify", job)["checksum"]
+    spare = put_out_of_reach(cluster, job)
     assert cluster.ask("status", job)["stage"] == "saved"
-    assert request(cluster.folder, "GET", f"/v1/jobs/{job}/result")[0] == 503
+    for form in ("result", "result.npz"):
+        status, answer = request(cluster.folder, "GET", f"/v1/jobs/{job}/{form}")
+        assert (status, "no machine that answers" in answer) == (503, True)
     cluster.ask("drain", spare)
     eventually(lambda: cluster.ask("status", job)["stage"] == "lost", "the loss")
 
@@ -67,3 +75,17 @@ def test_verify_never_passes_with_no_copies(saved):
         if chunk.name == label:
             chunk.write_bytes(b"rot")
     assert cluster.ask("verify", job)["copies"] >= 2
+
+
+def test_waiting_for_absent_holders_holds_up_nobody_else(saved, desk):
+    """A node handles only two forms at once, so it leaves trying again to their senders."""
+    cluster, inputs, job = saved
+    program = desk.folder / "coastal.ebb"
+    assert ebbtide("trace", "coastal", inputs, ranks=2, out=program).returncode == 0
+    put_out_of_reach(cluster, job)
+
+    part = b'--cut\r\nContent-Disposition: form-data; name="%s"\r\n\r\n%s\r\n'
+    form = part % (b"program", program.read_bytes()) + part % (b"inputs", inputs.read_bytes())
+    kind = {"Content-Type": "multipart/form-data; boundary=cut"}
+    status, answer = request(cluster.folder, "POST", "/v1/submit", form + b"--cut--\r\n", **kind)
+    assert (status, "no machine that answers" in answer) == (503, True), answer

@@ -27,6 +27,11 @@ impl Client {
         Ok(Self(ebbtide_cluster::Client::connect(cluster)?))
     }
 
+    /// Gives up at the first failure of the cluster, for a caller who decides about trying again.
+    pub fn impatient(self) -> Self {
+        Self(self.0.impatient())
+    }
+
     pub fn gradient(&self, problem: &Problem, options: &Options, watch: Watch) -> Result<Outcome> {
         self.run(problem, options, options.gradient_goal(), watch)
     }

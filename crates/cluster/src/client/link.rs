@@ -29,6 +29,8 @@ pub struct Link {
     /// Read at every request: a shared folder's controller moves.
     pub file: PathBuf,
     pub embedded: Option<Embedded>,
+    /// Without this, a request that fails is not repeated.
+    pub is_patient: bool,
     /// Counts the nodes that have failed, to pass on to the next.
     turn: AtomicUsize,
     /// Why the latest request is being repeated.
@@ -37,7 +39,13 @@ pub struct Link {
 
 impl Link {
     pub fn new(file: PathBuf, embedded: Option<Embedded>) -> Self {
-        Self { file, embedded, turn: AtomicUsize::new(0), trouble: Mutex::default() }
+        Self {
+            file,
+            embedded,
+            is_patient: true,
+            turn: AtomicUsize::new(0),
+            trouble: Mutex::default(),
+        }
     }
 
     pub async fn get<T: DeserializeOwned>(&self, path: &str, patience: Duration) -> Result<T> {
@@ -66,7 +74,7 @@ impl Link {
         let mut first_failure = None;
         for attempt in 0.. {
             let error = match self.attempt(method.clone(), path, body.clone()).await {
-                Err(error) if error.is_transient() => error,
+                Err(error) if error.is_transient() && self.is_patient => error,
                 answer => {
                     *self.trouble.lock().unwrap() = None;
                     return answer;

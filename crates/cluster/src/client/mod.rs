@@ -77,6 +77,12 @@ impl Client {
         Self::new(Link::new(embedded.folder.path().into(), Some(embedded)))
     }
 
+    /// Gives up at the first failure, for a caller who decides about trying again.
+    pub fn impatient(mut self) -> Self {
+        self.link.is_patient = false;
+        self
+    }
+
     fn new(link: Link) -> Result<Self> {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
         Ok(Self { runtime: runtime.at("cannot start the client")?, link })

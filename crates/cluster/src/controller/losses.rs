@@ -130,6 +130,12 @@ impl Controller {
     }
 }
 
+/// Whether some machine is down that the ledger's own time still allows to come back.
+pub(super) fn is_timing_an_absence(ledger: &Ledger) -> bool {
+    let mut absences = ledger.members.values().filter_map(|member| member.down_since);
+    absences.any(|since| Duration::from_micros(ledger.stamp - since) < HOLDERS_AWAITED)
+}
+
 fn is_saved(ledger: &Ledger, job: JobId, result: Blob) -> bool {
     ledger.saved.get(&job).is_some_and(|receipt| receipt.result == result)
 }

@@ -3,6 +3,7 @@
 use super::ledger::{
     Boot, Cause, Command, EXPIRY_INTERVAL, Job, Ledger, Member, NodeId, Report, Stamp, State,
 };
+use super::losses::is_timing_an_absence;
 use super::placement::{Offer, Placing, take};
 use super::queue::Queue;
 use super::raft::{Raft, Vote};
@@ -29,6 +30,9 @@ const HOLDERS_AWAITED: (Ticks, Ticks) = (1200, 18_000);
 /// How long a job shuns a machine or a link. Each time that it has gone back doubles this.
 const SHUNNED: Ticks = 600;
 const LONGEST_BACKOFF: Ticks = 30;
+/// The next leader's time goes on from the last command, so an idle one writes this often while
+/// the holders of results are awaited.
+const ABSENCE_NOTED: Duration = Duration::from_secs(5);
 
 /// What the leader has heard in this term. The next leader hears it afresh.
 #[derive(Default)]
@@ -145,7 +149,8 @@ impl Hearsay {
     fn expire(&mut self, ledger: &Ledger) -> Option<Command> {
         let keep_s = if ledger.is_overfull() { Some(0) } else { ledger.shortest_keep_s() };
         let tenth = keep_s.map(|keep_s| Duration::from_secs(keep_s.max(10)) / 10);
-        let interval = tenth.unwrap_or(EXPIRY_INTERVAL).min(EXPIRY_INTERVAL);
+        let longest = if is_timing_an_absence(ledger) { ABSENCE_NOTED } else { EXPIRY_INTERVAL };
+        let interval = tenth.unwrap_or(longest).min(longest);
         let lived = self.last_expiry.map(|last| TICK * (self.silences.now - last) as u32);
         lived.is_none_or(|lived| lived >= interval).then(|| {
             self.last_expiry = Some(self.silences.now);

@@ -103,11 +103,16 @@ impl Node {
         }
     }
 
-    /// The leader judges whether a result's holders are still worth waiting for.
+    /// Only the leader calls a result lost. This node may not have heard of its holders yet.
     pub(crate) async fn why_unread(&self, user: &str, job: JobId, error: Error) -> Error {
+        let is_unfound = error.is_transient() || matches!(error, Error::Lost(_));
         match self.status(user, job, Duration::ZERO).await {
             Ok(Status { stage: Stage::Failed(lost), .. }) => lost,
-            Ok(Status { note: Some(why), .. }) if error.is_transient() => Error::Unavailable(why),
+            Ok(Status { note: Some(why), .. }) if is_unfound => Error::Unavailable(why),
+            Ok(_) if matches!(error, Error::Lost(_)) => {
+                Error::Unavailable(format!("this node cannot find the result of job {job} yet"))
+            }
+            Err(unasked) if is_unfound && unasked.is_transient() => unasked,
             _ => error,
         }
     }

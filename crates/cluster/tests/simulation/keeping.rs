@@ -13,11 +13,12 @@ use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::sleep;
 
-pub const SCENES: [(&str, fn()); 5] = [
+pub const SCENES: [(&str, fn()); 6] = [
     ("churn", repair_and_draining_end_while_the_roster_keeps_changing),
     ("clock", a_clock_that_jumps_and_returns_deletes_nothing),
     ("rot", a_result_with_no_sound_copy_is_reported_and_computed_again),
     ("absence", a_result_is_lost_only_once_its_holders_stay_away),
+    ("succession", a_new_leader_does_not_wait_for_holders_all_over_again),
     ("unasked", a_loss_is_found_with_nobody_asking),
 ];
 
@@ -182,6 +183,20 @@ fn a_result_is_lost_only_once_its_holders_stay_away() {
     storm.pass(Duration::from_secs(10));
     assert_eq!(status(&mut storm, &user, job).unwrap().stage, Stage::Saved);
     fetch(&mut storm, &user, job, &work);
+}
+
+fn a_new_leader_does_not_wait_for_holders_all_over_again() {
+    let (mut storm, mut user) = started(5, 3);
+    user.machines.truncate(3);
+    let job = save(&mut storm, &user, &Arc::new(work(Plan::Wait, STEPS))).job;
+    strand_results(&mut storm, &user, 4);
+    storm.pass(Duration::from_secs(200));
+    let leader = machines(&mut storm, &user).into_iter().find(|machine| machine.leader).unwrap();
+    storm.world.cut_power(machine_at(&leader.address));
+    storm.pass(Duration::from_secs(70));
+    assert_eq!(status(&mut storm, &user, job).unwrap().stage, Stage::Saved);
+    storm.pass(Duration::from_secs(60));
+    assert_is_lost(&mut storm, &user, job);
 }
 
 fn a_loss_is_found_with_nobody_asking() {

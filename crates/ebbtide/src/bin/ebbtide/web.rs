@@ -35,7 +35,8 @@ pub fn serve(port: Option<u16>, asking: &Asking) -> Result<()> {
 /// Answers the node that started it.
 pub fn run(cluster: &Path, errand: &Errand) -> Result<()> {
     use ebbtide_cluster::Error::{Refused, Rejected, Unavailable};
-    let answer = Client::connect(cluster).and_then(|client| errand.run(&client));
+    // A node runs few errands at once, so one that waited would hold up other users'.
+    let answer = Client::connect(cluster).and_then(|client| errand.run(&client.impatient()));
     let answer = answer.map_err(|error| match error {
         Error::Refused(why) => Refused(why),
         Error::Cluster(_) | Error::Io { .. } => Unavailable(error.to_string()),
