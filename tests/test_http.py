@@ -207,8 +207,36 @@ def test_a_posted_job_fails_if_a_shaping_input_has_changed(ada):
         client.gradient(program, 2, inputs | {"mask": np.ones_like(inputs["mask"])})
 
 
-def test_a_refused_job_gives_its_refusal_for_a_result(ada):
-    job = ada.get("/v1/submit", *form(machines=4, fresh=""))["job"]
+def refused_by_the_scheduler(ada):
+    return ada.get("/v1/submit", *form(machines=4, fresh=""))["job"]
+
+
+def refused_by_its_plan(ada):
+    """An idle cluster does not plan a followed job before it has an id."""
+    client = runpy.run_path(str(DOCS.parent / "bench/https.py"))
+    session, jobs = client["Session"](ada.file), []
+    post = session.post
+
+    def post_followed(path, value):
+        if path != "jobs":
+            return post(path, value)
+        options = value["options"] | {"rank_bytes": 1024, "goal": {"Gradient": {"wrt": ["kappa"]}}}
+        jobs.append(post("jobs?follow=true", value | {"options": options}))
+        return jobs[0]
+
+    session.post = post_followed
+    plate = dict(np.load(ada.folder / "plate.npz"))
+    with pytest.raises(RuntimeError, match="the job failed"):
+        session.gradient((ada.folder / "heat.program").read_bytes(), 4, plate)
+    return jobs[0]["job"]
+
+
+@pytest.mark.parametrize(
+    ("refused", "why"), [(refused_by_the_scheduler, "machines"), (refused_by_its_plan, "budget")]
+)
+def test_a_refused_job_gives_its_refusal_for_a_result(ada, refused, why):
+    job = refused(ada)
     refusal = ebbtide("wait", job, cluster=ada.file).stderr
     status, answer = ada.ask(f"/v1/jobs/{job}/result.npz")
+    assert why in answer["message"]
     assert (status, f"refused: {answer['message']}" in refusal) == (422, True), answer

@@ -40,7 +40,7 @@ HIDDEN = [
     ("", "return x + np.random.default_rng().random()", "sea.py:3: this line"),
     ("", "return x + time.perf_counter()", "sea.py:3: this line"),
     ("first = True", "global first; y = x / 2 if first else x; first = False; return y", "again"),
-    ("old = 0.0", "global old; y = x - old; old = x; return y", "again"),
+    ("old = 0.0", "global old; y = x - old; old = x; return y", "sea.py:3: this line"),
     ("now = datetime.datetime(2020, 1, 1)", "global now; now += datetime.timedelta(1)", "`now"),
     ("now = np.datetime64('2020-01-01')", "global now; now += 1", "`now`"),
     ("now = pd.Timestamp('2020')", "global now; now += pd.Timedelta('1s')", "`now"),

@@ -182,7 +182,9 @@ def test_a_classic_file_that_was_cut_anywhere_is_refused(tmp_path, format, recor
     whole = path.read_bytes()
     for length in range(len(whole)):
         path.write_bytes(whole[:length])
-        with pytest.raises(eb.InputError, match=r"a\.nc cannot be read"):
+        # With its header whole, the message must name the cause.
+        cause = ": it is shorter" if length >= len(whole) - 32 else ""
+        with pytest.raises(eb.InputError, match=rf"a\.nc cannot be read{cause}"):
             Dataset(path)
 
 

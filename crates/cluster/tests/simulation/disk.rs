@@ -16,6 +16,8 @@ pub struct Contents {
     log: Vec<u8>,
     synced_log: Vec<u8>,
     unsynced: Vec<(usize, Vec<u8>)>,
+    /// Whether the log's making was ever finished, whatever has become of its header since.
+    is_log_made: bool,
 }
 
 #[derive(Debug, Default)]
@@ -71,6 +73,7 @@ impl Contents {
     }
 
     pub fn set_log(&mut self, log: Vec<u8>) {
+        self.is_log_made = !log.is_empty();
         (self.synced_log, self.log, self.unsynced) = (log.clone(), log, Vec::new());
     }
 
@@ -96,6 +99,7 @@ impl Contents {
                 place.copy_from_slice(&bytes);
             }
         }
+        self.is_log_made |= self.synced_log.starts_with(b"redb");
     }
 }
 
@@ -150,7 +154,8 @@ impl ebbtide_cluster::LogFile for Disk {
 
     fn put_aside(&self) -> io::Result<()> {
         let mut state = self.state();
-        state.logs_put_aside += usize::from(state.contents.log.starts_with(b"redb"));
+        state.logs_put_aside +=
+            usize::from(state.contents.is_log_made || state.contents.log.starts_with(b"redb"));
         state.contents.set_log(Vec::new());
         state.log_trouble = None;
         Ok(())

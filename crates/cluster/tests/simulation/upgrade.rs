@@ -31,10 +31,19 @@ fn an_upgrade_amid_faults_loses_nothing() {
     let (long, watcher) = (job(&facts["running"]), user.clone());
     let is_anew = |at: ebbtide_runtime::Progress| at.forward_steps < 500 && at.reversed_steps == 0;
     let restart = storm.world.outside.spawn(async move {
-        while !watcher.status(long, HOLD).await.checkpoint.is_some_and(is_anew) {}
+        loop {
+            let status = watcher.status(long, HOLD).await;
+            // The release left it in its first attempt.
+            if status.recoveries > 0 && status.checkpoint.is_some_and(is_anew) {
+                break;
+            }
+        }
     });
     storm.rage(now() + chance::millis(0..20_000), 2);
     storm.complete("a new start", restart).unwrap();
+    // That may have been before the faults, which it must outlive too.
+    let calm = until(&mut storm, &user, long, |_| true).checkpoint.map_or(0, |at| at.forward_steps);
+    until(&mut storm, &user, long, move |s| s.checkpoint.is_some_and(|at| at.forward_steps > calm));
     let asker = user.clone();
     let cancel = async move |node: Arc<Node>| node.cancel("ada", long, None).await;
     storm.complete("a cancellation", async move { asker.ask(cancel).await.unwrap() });
