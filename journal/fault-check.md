@@ -160,6 +160,65 @@ background. The command now waits for them.
 ends with one result too many. A node that was paused for 27 s held a copy of a submission, and passed it
 on 0.1 s after the user had removed the result. That commit's list of request numbers is the right cure.
 
+## Keeping results through churn, clocks, bad disks and an upgrade
+
+`tests/history/keeping.py` checks the work that followed `ecb15ab` on not losing results. It too was written by
+someone who wrote none of the system. Eleven clusters of real processes run side by side. Clients submit, read and
+submit again over HTTP at any node, and a revoked user keeps trying. Each job's answer is known in whole numbers, so no run of Ebbtide is the
+reference. At the end every result that was ever acknowledged is fetched, and its copies are counted.
+
+| Scene | Promise |
+|---|---|
+| All | Every result is right, keeps its id and dates, is never called lost while it exists, and ends with its copies. A revoked token stays void. No sound log is put aside. |
+| `churn` | With 1,000 results, 10 ms of delay and a restart or revocation every 3 s, repair ends after one loss and then two, shows its backlog, and a drain ends. |
+| `clocks`, `lone_clock` | Jumps of -40 to 400 days, on the leader or on all, with and without restarts, delete nothing. One wrong clock is outvoted. |
+| `upgrade` | Results, a revocation and a running job of `ecb15ab` outlive an upgrade during which the leader restarts and a disk is lost. |
+| `disks`, `lone_disk` | Locked logs, failed syncs and a full disk during a resume cost no checkpoint. Bad sectors are replaced. |
+| `pauses`, `sleeper` | Paused or dead holders give 503 through changes of leader, also at a node that has just woken. |
+| `absence`, `loss` | 410 comes after five minutes and no sooner, or once the holders are drained. A result that returns is saved, and one that does not is computed again once. |
+| `refusals` | An impossible budget gets no id from a busy cluster, while leaders fail. |
+
+Not checked here: lost unsynced writes, cut links, the hourly scrub, Slurm, large results and large clusters.
+
+### What was found
+
+No run gave a wrong number or lost a result.
+
+**A node that woke from a pause called sound results damaged, with 410** (4 of 80 held requests). They had gone to
+machines that joined while it slept, and it believed that it had asked everyone. Only the leader now calls a result lost.
+The scene found this only once it opened its connections before the pause, since a handshake gave the node time to catch up.
+
+**Requests for a result that was out of reach held up everyone's forms and files.** The client that a node runs for
+`result.npz` kept trying for 10 s, and for a form up to 30 minutes, and a node runs two at once. The first was seen, and the
+second read from the code. It now tries once, and the sender gets 503.
+
+**Each new leader of an idle cluster began the five minutes again.** Its time goes on from the last command, and an idle
+leader wrote one every ten minutes. With two changes of leader the answer was still 503 after 345 s. A leader now writes one
+every 5 s while a machine is awaited. Other ages can still lose up to ten minutes at a change of leader, which only delays a deletion.
+
+Left as they are: a node with a full disk cannot serve `result.npz` (507), and answers a form with 422 or 507.
+
+### What the check itself got wrong
+
+The machine's load was 40 to 350 on 32 cores. Each of these failed a run, and was replaced.
+
+- A refusal that named a full disk counted as a loss. It is now allowed, but only while a disk is full.
+- Fixed deadlines for the long job, and for making 1,000 results, measured the load. Now neither may stand still.
+- The chunks of a job that failed while saving were expected to be mended, though nobody reads them.
+- Holders were killed a quarter of a second apart, and repair saved the result in between. They are now stopped together.
+- Seven nodes do not always have three neighbours that are no controllers. Ten do.
+
+### Tests that their authors had changed
+
+| Test | Verdict |
+|---|---|
+| The scene `errors` | Looser: it excused any log with no header. It now excuses only one that never had a synced header. |
+| The scene `upgrade` | Looser: the job could restart before the faults and then hang. It must now pass its checkpoint after them. |
+| The scene `churn`, the logbooks' retention, the refusal in `bench/load.py` | As strict, or stricter |
+| A refused job's result | Looser: a refusal by the job's own plan was no longer tried. Both kinds now are. |
+| The cut classic NetCDF file | Wider, but it no longer asked for the cause. It does again, where the header is whole. |
+| `test_hidden_state.py` | One wording was sharper. The other had dropped the line's number for no reason, and has it back. |
+
 ## What checkpoints cost
 
 At `8fbd431` they added 13% to 4,000 steps of the main job on 18 machines of 5 cores. At `e700d50` it was

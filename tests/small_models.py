@@ -115,3 +115,16 @@ def recorder(comm, inputs):
 
     eb.default_wrt("x")
     eb.add_misfit(eb.time_loop(step, inputs["x"][:], steps=int(inputs["steps"])))
+
+
+def counter(comm, inputs):
+    """Whole numbers go round the ranks, so the answer is known exactly."""
+
+    def step(x, n):
+        comm.send(x + 1, (comm.rank + 1) % comm.size)
+        x = comm.recv(x.shape, (comm.rank - 1) % comm.size)
+        eb.add_misfit(x * x)
+        return x
+
+    eb.default_wrt("x")
+    eb.time_loop(step, inputs["x"][comm.rank], steps=int(inputs["steps"]))
