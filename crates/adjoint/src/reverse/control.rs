@@ -86,9 +86,7 @@ impl<'a> Reverser<'a> {
             given.push(cotangent.unwrap_or_else(|| self.e.full(self.e.tables[out].clone(), 0.0)));
         }
         self.primal.bind(&reverse.params, &given);
-        let start = self.e.tables.types.len() as u32;
         let cotangents = self.e.inline(reverse, &mut self.primal, None);
-        self.verbatim.extend((start..self.e.tables.types.len() as u32).map(Value));
         for (&arg, cotangent) in inst.args.iter().zip(cotangents) {
             if self.e.tables[arg].dtype == DType::Float {
                 self.add(arg, cotangent.into());

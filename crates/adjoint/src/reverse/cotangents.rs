@@ -136,8 +136,9 @@ impl Reverser<'_> {
 
     /// `term * number`.
     pub fn times_number(&mut self, term: Scaled, number: f64) -> Scaled {
+        // Factors are gathered only while their product is far from overflow and underflow.
         let by = term.by * number;
-        if number == 0.0 || super::factors::is_moderate(by) {
+        if number == 0.0 || (1e-100..1e100).contains(&by.abs()) {
             return Scaled { by, ..term };
         }
         let value = self.plain(term);
@@ -152,14 +153,6 @@ impl Reverser<'_> {
         let (ty, factor_ty) = (&self.e.tables[term.value], &self.e.tables[factor]);
         if self.e.literal(term.value) == Some(1.0) && ty == factor_ty {
             return term.on(factor);
-        }
-        let long = |ty: &ebbtide_ir::Type| ty.shape.iter().filter(|&&extent| extent > 1).count();
-        if super::on("F") && term.by.abs() != 1.0 && long(factor_ty) < long(ty) {
-            let factor = self.e.with_number(Binary::Mul, factor, term.by.abs());
-            return Scaled {
-                value: self.e.binary(Binary::Scale, term.value, factor),
-                by: term.by.signum(),
-            };
         }
         term.on(self.e.binary(Binary::Scale, term.value, factor))
     }

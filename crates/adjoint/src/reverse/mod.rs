@@ -8,7 +8,6 @@ mod control;
 mod cotangents;
 mod delay;
 mod elementwise;
-mod factors;
 mod keep;
 mod kinks;
 mod limits;
@@ -56,15 +55,11 @@ impl<'a> RankReverser<'a> {
         let mut reverser = Reverser::new(e, self, position, &body);
         let (mut first, kept) = reverser.keeping_step(&body, runs);
         let (start, mut step, carried) = reverser.reverse_step(&body, phase, runs, &kept);
-        let Reverser { replayed, mut verbatim, .. } = reverser;
+        let replayed = reverser.replayed;
 
         prune(&mut step);
         let kept = drop_unused(&mut step, body.params.len() + phase.finals.len(), kept);
         delay::delay(&mut step, &replayed);
-        if is_loop && on("G") {
-            verbatim.extend(replayed);
-            step = factors::gather(e, &step, runs, &verbatim);
-        }
 
         first.results.extend(&kept);
         let again = Block { results: first.results[1..].to_vec(), ..first.clone() };
@@ -110,8 +105,6 @@ struct Reverser<'a> {
     recoveries: Recoveries,
     /// The values that replay has defined.
     replayed: FxHashSet<Value>,
-    /// The values that custom rules have defined.
-    verbatim: FxHashSet<Value>,
     /// Those of the block being transposed.
     cotangents: Cotangents,
     /// For the request of a sum that is not loose, that of its adjoint.
@@ -138,7 +131,6 @@ impl<'a> Reverser<'a> {
             histories: Names::default(),
             recoveries: Recoveries::default(),
             replayed: FxHashSet::default(),
-            verbatim: FxHashSet::default(),
             cotangents: Cotangents::default(),
             adjoint_sums: Names::default(),
             seeds: FxHashMap::default(),
@@ -234,7 +226,4 @@ impl<'a> Reverser<'a> {
         let captures = blocks.into_iter().flat_map(Block::captures);
         captures.filter(|&value| self.activity.value(value) && seen.insert(value)).collect()
     }
-}
-fn on(x: &str) -> bool {
-    std::env::var("V").is_ok_and(|v| v.contains(x))
 }

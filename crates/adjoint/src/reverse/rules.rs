@@ -30,11 +30,7 @@ impl Reverser<'_> {
         let Some(mut g) = self.take(outs[0]) else { return };
         let (y, out_shape) = (outs[0], self.e.shape(outs[0]));
         let is_wide = |&&x: &&Value| self.activity.value(x) && self.e.tables[x].shape == out_shape;
-        if args.iter().filter(is_wide).count() > 1
-            && args[0] != args[1]
-            && !super::on("N")
-            && !(super::on("A") && matches!(op, Op::Binary(Add | Sub)))
-        {
+        if args.iter().filter(is_wide).count() > 1 && args[0] != args[1] {
             // Once here is cheaper than once for each argument.
             g = self.signed(g);
         }
