@@ -3,10 +3,10 @@
 use ebbtide_compiler::compile;
 use ebbtide_ir::{Block, Op, Program};
 
-/// In each step two ranks trade `v1`, `v2` and `last`. `between` follows the first send, and
+/// In each step two ranks trade `v1`, `v2` and `last`. `between` follows the first send, `after` the receives, and
 /// `source` is that of the first receive. Gives the shapes that rank 0 sends in the
 /// first pass, in a repeat and in reverse, and how many values a step keeps.
-fn sent(between: &str, source: &str, last: &str) -> ([Vec<Vec<usize>>; 3], usize) {
+fn sent([between, after]: [&str; 2], source: &str, last: &str) -> ([Vec<Vec<usize>>; 3], usize) {
     let rank = |rank: usize| {
         format!(
             "rank {rank} {{
@@ -33,6 +33,7 @@ fn sent(between: &str, source: &str, last: &str) -> ([Vec<Vec<usize>>; 3], usize
                 v33: float[1, 2, 3], v34: int, v35: int, v36: int, v37: int[4] = wait(v32) c3/0
                 v38: float[4, 2, 32] = add(v21, v27)
                 v39: float[4, 2, 32] = update(v38, v33) region=[0:1, 0:2, 0:3] add=true
+                {after}
                 v40: bool = const [1.0]
                 yield v40, v39
             }}
@@ -55,12 +56,20 @@ fn sent(between: &str, source: &str, last: &str) -> ([Vec<Vec<usize>>; 3], usize
 
 #[test]
 fn one_message_goes_each_way_in_every_pass_with_its_layers() {
-    assert_eq!(sent("", "v5", "v4"), ([(); 3].map(|()| vec![vec![4, 64 + 64 + 2]]), 2));
+    assert_eq!(sent([""; 2], "v5", "v4"), ([(); 3].map(|()| vec![vec![4, 64 + 64 + 2]]), 2));
+}
+
+#[test]
+fn a_step_that_needs_all_the_parts_in_reverse_keeps_the_bundle() {
+    let product = "v60: float[4, 2, 32] = mul(v21, v27)
+        add_misfit(v60)";
+    let [without, with] = ["", product].map(|after| sent(["", after], "v5", "v3"));
+    assert_eq!((with.0, with.1), (without.0, without.1 + 1));
 }
 
 #[test]
 fn a_message_with_no_derivative_goes_alone() {
-    let ([first, _, reverse], _) = sent("", "v5", "v3");
+    let ([first, _, reverse], _) = sent([""; 2], "v5", "v3");
     assert_eq!((first, reverse), (vec![vec![4, 128], vec![1, 2, 3]], vec![vec![4, 128]]));
 }
 
@@ -69,7 +78,7 @@ fn no_send_is_put_off_past_a_wait_or_taken_from_an_open_choice() {
     let sum = "v41: int = start_sum(v3) context=c9 group=all totals=1
         v42: float = finish_sum(v41) context=c9";
     for (between, source) in [(sum, "v5"), ("", "v9")] {
-        let ([first, again, _], _) = sent(between, source, "v4");
+        let ([first, again, _], _) = sent([between, ""], source, "v4");
         assert_eq!(first, [vec![4, 2, 32], vec![4, 66]]);
         assert_eq!(again, first);
     }

@@ -2,6 +2,7 @@
 
 use crate::reference::{self, Answer, Gradients};
 use crate::{Case, Compiled, crashes, generate};
+use ebbtide_ir::{Block, Op};
 use ebbtide_runtime::{Error, Goal, Inputs, Job, Local, Options, Outcome, prepare};
 use fastrand::Rng;
 use std::sync::mpsc;
@@ -23,6 +24,7 @@ pub struct Tally {
     /// The programs in which matching in arrival order changed the misfit.
     pub rematched: u64,
     pub resumed_in_reverse: u64,
+    pub with_bundles: u64,
     /// In the programs whose compiled run was compared.
     pub kernels: u64,
 }
@@ -36,6 +38,7 @@ impl std::iter::Sum for Tally {
             rescheduled: a.rescheduled + b.rescheduled,
             rematched: a.rematched + b.rematched,
             resumed_in_reverse: a.resumed_in_reverse + b.resumed_in_reverse,
+            with_bundles: a.with_bundles + b.with_bundles,
             kernels: a.kernels + b.kernels,
         })
     }
@@ -126,6 +129,10 @@ pub fn check(seed: u64, compiled: Option<Compiled>) -> Checked<Tally> {
     (keeping.plan.keeps_payloads, keeping.plan.rank_bytes) = (true, u64::MAX);
     same("from kept payloads", &keeping, &Local { workers: 3, ..stormy(&mut rng) })?;
 
+    let phases = roomy.pieces.iter().flat_map(|piece| &piece.sweeps.phases);
+    let traced = case.program.ranks.iter().map(|rank| &rank.main);
+    let with_bundles = sends(phases.map(|phase| &phase.first)) < sends(traced);
+
     let resumed_in_reverse = unless_hung(move || crashes::run(&[roomy, tight], &inputs, seed))
         .and_then(|(outcome, in_reverse)| same_bits(&first, &outcome, true).map(|()| in_reverse))
         .map_err(|e| format!("through crashes: {e}"))?;
@@ -138,8 +145,17 @@ pub fn check(seed: u64, compiled: Option<Compiled>) -> Checked<Tally> {
         rescheduled: (recomputed != first.statistics.recomputed_steps).into(),
         rematched: rematched.into(),
         resumed_in_reverse: resumed_in_reverse.into(),
+        with_bundles: with_bundles.into(),
         kernels,
     })
+}
+
+fn sends<'a>(blocks: impl Iterator<Item = &'a Block>) -> usize {
+    let mut count = 0;
+    for block in blocks {
+        block.visit(&mut |inst| count += usize::from(matches!(inst.op, Op::Send(_))));
+    }
+    count
 }
 
 fn unless_hung<T: Send + 'static>(

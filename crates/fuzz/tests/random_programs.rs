@@ -54,6 +54,7 @@ fn interpreted() {
     }
     assert!(tally.nonzero_gradients * 10 >= tally.programs * 9);
     let rarest = tally.with_open_choices.min(tally.rescheduled).min(tally.resumed_in_reverse);
+    assert!(tally.with_bundles * 20 >= tally.programs);
     assert!(rarest * 10 >= tally.programs);
 }
 

@@ -26,7 +26,7 @@ mod walk;
 
 pub use array::{Array, SLACK, prefetch};
 pub use builder::{BuildError, Builder, Built, Probed, Received, Request};
-pub use eval::{BlockError, EvalError, Part, Prepared, PreparedBlock, Strip};
+pub use eval::{BlockError, EvalError, Part, Prepared, PreparedBlock, Scalars, Strip};
 pub use exact_sum::ExactSum;
 pub use op::*;
 pub use pool::{DEPOT_BYTES, LINE, Meter, THREAD_CACHE_BYTES, stock_pool, tidy_pool};

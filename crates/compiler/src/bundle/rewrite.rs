@@ -1,21 +1,38 @@
 //! Sends a bundle in place of its last part, and receives it in place of its first. It takes over
-//! the ticket of the part that was sent first, and steps no longer keep the others'.
+//! the ticket of the part that was sent first, and steps no longer keep the others'. If a step kept
+//! all the parts for its adjoint, it keeps the bundle.
 
 use super::Bundle;
-use super::layout::Pen;
+use super::layout::{Layout, Pen};
 use super::survey::{End, Place};
 use ebbtide_ir::{Block, DType, Inst, Op, Phase, Tables, Type, Value};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 pub fn phase(phase: &mut Phase, bundles: &[Bundle], tables: &mut Tables) {
-    block(&mut phase.first, bundles, tables, |end| Some(end.first));
+    let first = block(&mut phase.first, bundles, tables, |end| Some(end.first));
     let Some(reverse) = &mut phase.reverse else { return };
-    block(&mut reverse.again, bundles, tables, |end| end.again);
+    let again = block(&mut reverse.again, bundles, tables, |end| end.again);
     block(&mut reverse.step, bundles, tables, |end| Some(end.adjoint?.place));
 
     let followers = bundles.iter().flat_map(|bundle| &bundle.parts[1..]);
-    let dropped = FxHashSet::from_iter(followers.filter_map(|end| Some(end.adjoint?.kept)));
+    let mut dropped = FxHashSet::from_iter(followers.filter_map(|end| Some(end.adjoint?.kept)));
     let states = phase.finals.len();
+    let mut packed = FxHashMap::default();
+    for (number, bundle) in bundles.iter().enumerate() {
+        let Some(kept) = bundle.parts.iter().map(|end| end.kept).collect::<Option<Vec<_>>>() else {
+            continue;
+        };
+        let (params, whole) =
+            (&mut reverse.step.params[2 * states..], tables.new_value(bundle.layout.ty.clone()));
+        packed.extend(
+            (0..).zip(&kept).map(|(index, &at)| (params[at], (&bundle.layout, whole, index))),
+        );
+        params[kept[0]] = whole;
+        phase.first.results[1 + states + kept[0]] = first[&number];
+        reverse.again.results[states + kept[0]] = again[&number];
+        dropped.extend(&kept[1..]);
+    }
+    unpack_when_needed(&mut reverse.step, packed, tables);
     for (values, before) in [
         (&mut phase.first.results, 1 + states),
         (&mut reverse.again.results, states),
@@ -27,15 +44,41 @@ pub fn phase(phase: &mut Phase, bundles: &[Bundle], tables: &mut Tables) {
     reverse.kept -= dropped.len();
 }
 
+/// `packed` gives each value's bundle, and its position there.
+fn unpack_when_needed(
+    block: &mut Block,
+    mut packed: FxHashMap<Value, (&Layout, Value, usize)>,
+    tables: &mut Tables,
+) {
+    if packed.is_empty() {
+        return;
+    }
+    let mut pen = Pen { insts: Vec::new(), tables, site: Default::default() };
+    let mut need = |value: Value, pen: &mut Pen| {
+        if let Some((layout, bundle, index)) = packed.remove(&value) {
+            layout.unpack(bundle, index, value, pen);
+        }
+    };
+    for inst in std::mem::take(&mut block.insts) {
+        pen.site = inst.site;
+        inst.uses().for_each(|value| need(value, &mut pen));
+        pen.insts.push(inst);
+    }
+    block.results.iter().for_each(|&value| need(value, &mut pen));
+    block.insts = pen.insts;
+}
+
+/// Gives the payloads of the bundles that it receives, by their numbers.
 fn block(
     block: &mut Block,
     bundles: &[Bundle],
     tables: &mut Tables,
     place: fn(&End) -> Option<Place>,
-) {
+) -> FxHashMap<usize, Value> {
+    let mut payloads = FxHashMap::default();
     let mut pen = Pen { insts: Vec::new(), tables, site: Default::default() };
     let (mut replacements, mut requests) = (FxHashMap::default(), FxHashSet::default());
-    for bundle in bundles {
+    for (number, bundle) in bundles.iter().enumerate() {
         let mut places =
             Vec::from_iter(bundle.parts.iter().filter_map(|&end| place(end)).map(|p| p.at));
         let parts = Vec::from_iter(places.iter().map(|&at| &block.insts[at]));
@@ -53,11 +96,11 @@ fn block(
         } else {
             let mut order = Vec::from_iter(places.into_iter().zip(0..));
             order.sort_unstable();
-            let mut payload = None;
             for (at, index) in order {
                 let part = &block.insts[at];
                 pen.site = part.site;
-                let payload = *payload.get_or_insert_with(|| receive(bundle, lead, &mut pen));
+                let payload =
+                    *payloads.entry(number).or_insert_with(|| receive(bundle, lead, &mut pen));
                 layout.unpack(payload, index, part.outs[0], &mut pen);
                 replacements.insert(at, std::mem::take(&mut pen.insts));
                 requests.extend(matches!(part.op, Op::Wait(_)).then_some(part.args[0]));
@@ -71,6 +114,7 @@ fn block(
             None => block.insts.push(inst),
         }
     }
+    payloads
 }
 
 fn send(bundle: &Bundle, lead: &Inst, payload: Value, pen: &mut Pen) {

@@ -23,6 +23,8 @@ pub struct End {
     pub first: Place,
     pub again: Option<Place>,
     pub adjoint: Option<Adjoint>,
+    /// For a receive, its payload's position among the values that a step keeps.
+    pub kept: Option<usize>,
 }
 
 #[derive(Clone, Copy)]
@@ -97,6 +99,9 @@ fn survey(
                 && reverse.again.results[states + kept] == tickets[1];
             fits.then_some(Adjoint { place: step.place(at), kept })
         });
+        let payloads = [first.payload(end.first), again.payload(repeat.first)];
+        let position = kept.get(&payloads[0]).copied().filter(|_| !end.is_sent);
+        end.kept = position.filter(|&kept| reverse.again.results[states + kept] == payloads[1]);
         let uses = [first.uses(tickets[0]), again.uses(tickets[1])];
         end.is_plain &= repeat.is_plain && uses == [usize::from(end.adjoint.is_some()); 2];
     }
@@ -143,6 +148,11 @@ impl<'a> Reading<'a> {
 
     fn place(&self, at: usize) -> Place {
         Place { at, burst: self.bursts[at] }
+    }
+
+    /// Of a wait.
+    fn payload(&self, place: Place) -> Value {
+        self.block.insts[place.at].outs[0]
     }
 
     fn ticket(&self, place: Place) -> Value {
@@ -209,6 +219,7 @@ impl<'a> Reading<'a> {
             first: self.place(at),
             again: None,
             adjoint: None,
+            kept: None,
         })
     }
 }

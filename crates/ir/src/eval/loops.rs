@@ -22,16 +22,25 @@ pub fn map_lanes(
 
 /// The output and the two arguments of a binary operation.
 pub struct Rows<'a> {
-    pub(super) nest: &'a Nest<3>,
+    /// `None` for single numbers.
+    pub(super) nest: Option<&'a Nest<3>>,
     pub(super) out: &'a mut [f64],
     pub(super) a: &'a [f64],
     pub(super) b: &'a [f64],
 }
 
 impl Rows<'_> {
-    #[inline(never)]
+    #[inline(always)]
     pub fn map(self, f: impl Fn(f64, f64) -> f64) {
-        let Self { nest, out, a, b } = self;
+        match self.nest {
+            Some(nest) => self.map_rows(nest, f),
+            None => self.out[0] = f(self.a[0], self.b[0]),
+        }
+    }
+
+    #[inline(never)]
+    fn map_rows(self, nest: &Nest<3>, f: impl Fn(f64, f64) -> f64) {
+        let Self { out, a, b, .. } = self;
         nest.for_each_row(|[i, j, k]| {
             let (out, a, b) = (out[i..][..nest.row.len].iter_mut(), &a[j..], &b[k..]);
             // Along a row of the output, an argument either keeps pace or stands still.

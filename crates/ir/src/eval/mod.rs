@@ -5,11 +5,13 @@ mod along;
 mod assembly;
 mod block;
 pub(crate) mod loops;
+mod scalars;
 mod strided;
 mod strip;
 mod transfer;
 
 pub use block::{BlockError, PreparedBlock};
+pub use scalars::Scalars;
 pub use strip::{Part, Strip};
 
 use crate::*;
@@ -203,7 +205,7 @@ impl Prepared {
             Work::Fill(x) => out.fill(*x),
             Work::Unary(f) => (f.definition().value)(out, args[0]),
             Work::Binary(f, nest) => {
-                (f.definition().value)(Rows { nest, out, a: args[0], b: args[1] })
+                (f.definition().value)(Rows { nest: Some(nest), out, a: args[0], b: args[1] })
             }
             Work::Select(nest) => loops::select(nest, out, args[0], args[1], args[2]),
             Work::Copy { nest, pads: false } => nest.copy(out, args[0]),

@@ -3,7 +3,7 @@
 use super::copies::{Chain, Item, arrange};
 use super::{Code, Instruction, Kind, Message, Operand, Operands, Sizes, Target};
 use ebbtide_comm::Expected;
-use ebbtide_ir::{Array, Block, DType, Inst, Op, Prepared, Site, Tables, Type, Value};
+use ebbtide_ir::{Array, Block, DType, Inst, Op, Prepared, Scalars, Site, Tables, Type, Value};
 use rustc_hash::{FxHashMap, FxHashSet};
 use std::sync::Arc;
 
@@ -123,6 +123,7 @@ impl Lowering<'_> {
 
     fn insts(&mut self, block: &Block) {
         let mut items = arrange(block, self.tables);
+        items.retain(|item| !matches!(item, Item::Plain(inst) if self.is_hoisted(inst)));
         while let Some(item) = items.pop() {
             let inst = match item {
                 Item::Plain(inst) => inst,
@@ -132,24 +133,60 @@ impl Lowering<'_> {
                 }
             };
             match &inst.op {
-                Op::Const(_) if self.lasting.contains_key(&inst.outs[0]) => {}
+                Op::When { then, otherwise } => self.when(inst, then, otherwise),
+                Op::Repeat { most, body } => self.repeat(inst, *most, body),
                 Op::Wait(_) if let Some(receive) = self.receive(items.last(), inst) => {
                     items.pop();
                     self.emit(Kind::Message(receive), &[], &inst.outs, inst.site);
                 }
-                Op::When { then, otherwise } => self.when(inst, then, otherwise),
-                Op::Repeat { most, body } => self.repeat(inst, *most, body),
-                _ => {
-                    let kind = self.kind(inst);
-                    let args = match kind {
-                        Kind::Message(Message::Send { known: Some(_), .. }) => &inst.args[..1],
-                        Kind::Message(Message::Post { known: Some(_), .. }) => &[],
-                        _ => &inst.args[..],
-                    };
-                    self.emit(kind, args, &inst.outs, inst.site);
+                _ if Scalars::takes(inst, self.tables) => {
+                    let mut run = vec![inst];
+                    while let Some(&Item::Plain(inst)) = items.last()
+                        && Scalars::takes(inst, self.tables)
+                    {
+                        items.pop();
+                        run.push(inst);
+                    }
+                    self.scalars(run);
                 }
+                _ => self.plain(inst),
             }
         }
+    }
+
+    fn is_hoisted(&self, inst: &Inst) -> bool {
+        matches!(inst.op, Op::Const(_)) && self.lasting.contains_key(&inst.outs[0])
+    }
+
+    fn plain(&mut self, inst: &Inst) {
+        let kind = self.kind(inst);
+        let args = match kind {
+            Kind::Message(Message::Send { known: Some(_), .. }) => &inst.args[..1],
+            Kind::Message(Message::Post { known: Some(_), .. }) => &[],
+            _ => &inst.args[..],
+        };
+        self.emit(kind, args, &inst.outs, inst.site);
+    }
+
+    /// `run` is in reverse order.
+    fn scalars(&mut self, mut run: Vec<&Inst>) {
+        let (end, watched) = (self.here(), self.frame.watched.len());
+        let after = (run.len() > 1).then(|| self.live.clone());
+        run.iter().for_each(|inst| self.plain(inst));
+        let Some(after) = after else { return };
+        run.reverse();
+        let outs = run.iter().map(|inst| inst.outs[0]).filter(|out| after.values.contains(out));
+        let (outs, site) = (Vec::from_iter(outs), run[0].site);
+        let literal = |value| Some(self.frame.constants.get(&value)?[0]);
+        let (run, args) = Scalars::new(&run, &outs, self.tables, literal);
+        let watched = Some(watched).filter(|&watched| watched < self.frame.watched.len());
+        self.live = after;
+        self.emit(
+            Kind::Scalars { run: run.into(), watched, skip: self.here() - end },
+            &args,
+            &outs,
+            site,
+        );
     }
 
     fn chain(&mut self, Chain { base, strips, out, site }: Chain) {
@@ -313,7 +350,8 @@ impl Lowering<'_> {
         let first_dies = self.code[args].first().is_some_and(|first| first.dies());
         // Each live value is charged as if it had its own buffer, so sharing can only save.
         self.note_peak(match &kind {
-            Kind::Move => 0,
+            // The instructions that `Scalars` stands in for have been counted.
+            Kind::Move | Kind::Scalars { .. } => 0,
             Kind::Pure { prepared, .. } if prepared.takes_first() && first_dies => 0,
             Kind::Copies { blank: None, .. } if first_dies => 0,
             Kind::Kernel { call, .. } => made + Array::footprint(call.scratch) as u64,

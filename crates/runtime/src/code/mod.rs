@@ -11,7 +11,9 @@ pub use sizes::Sizes;
 pub use timeline::{Pass, PhaseCode, RankCode, ReverseCode};
 
 use ebbtide_comm::Expected;
-use ebbtide_ir::{Context, DType, Fused, Group, LINE, Prepared, Selection, Site, Strip, prefetch};
+use ebbtide_ir::{
+    Context, DType, Fused, Group, LINE, Prepared, Scalars, Selection, Site, Strip, prefetch,
+};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -101,6 +103,13 @@ pub enum Kind {
     Copies {
         strips: Box<[Strip]>,
         blank: Option<usize>,
+    },
+    /// Stands in for the next `skip` instructions, unless it meets something that they would report.
+    /// `watched` is that of one of them.
+    Scalars {
+        run: Box<Scalars>,
+        watched: Option<usize>,
+        skip: usize,
     },
     /// `outputs` gives each one's length, and the room in its block.
     Kernel {

@@ -176,6 +176,17 @@ impl Machine {
                         .for_each(|(strip, &from)| strip.apply(to, &slots[from]));
                     slots.put(outs[0], out);
                 }
+                Kind::Scalars { run, watched, skip } => {
+                    let is_watched = self.step.pass != Pass::Repeat;
+                    let is_first = is_watched && watched.is_some_and(|w| !self.watch.has_seen(w));
+                    let results = (!is_first).then(|| run.eval(|arg| &slots[args[arg]]));
+                    let Some(Some(results)) = results else {
+                        *next += 1;
+                        continue;
+                    };
+                    outs.iter().zip(results).for_each(|(&out, x)| slots.put_numbers(out, &[x]));
+                    *next += skip;
+                }
                 Kind::Message(message) if stops_at(message) => break,
                 Kind::Message(message) => {
                     ready!(self.link.perform(message, args, outs, slots, site))

@@ -28,6 +28,12 @@ impl Watch {
         Self { most: vec![None; instructions], ..Self::default() }
     }
 
+    /// Whether a watched instruction has run.
+    #[inline]
+    pub fn has_seen(&self, number: usize) -> bool {
+        self.most[number].is_some()
+    }
+
     pub fn end_step(&mut self, state: &[Array]) {
         if let Some(first) = self.rose_at.take() {
             let before = std::mem::replace(&mut self.in_state, count(state));
