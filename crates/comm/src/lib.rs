@@ -18,6 +18,7 @@ pub mod tcp;
 pub mod testing;
 mod volume;
 
+pub use compression::packed::Packed;
 pub use endpoint::{Endpoint, Expected, Found, Open, Outgoing, Received, Reserve, Step};
 pub use error::*;
 pub use exchange::{Config, Exchange, Host, Transport, Worker};

@@ -5,6 +5,7 @@
 
 mod bits;
 mod history;
+pub(crate) mod packed;
 
 use crate::message::{Header, Kind};
 use ebbtide_ir::{Array, Context, Rank};
