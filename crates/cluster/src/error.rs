@@ -64,6 +64,7 @@ impl From<ebbtide_runtime::Error> for Error {
                 Self::unavailable(error)
             }
             ebbtide_runtime::Error::TooLarge(why) => Self::Refused(why),
+            ebbtide_runtime::Error::Full(why) => Self::Full(why),
             own => Self::Job(own),
         }
     }

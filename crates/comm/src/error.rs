@@ -30,6 +30,8 @@ pub enum Fault {
     Link { peer: Worker, cause: String },
     #[error("the record of messages could not be kept on disk: {0}")]
     Disk(String),
+    #[error("the disk has no room for the record of messages: {0}")]
+    Full(String),
     #[error("kept payloads could not be used: {0}")]
     Kept(String),
 }

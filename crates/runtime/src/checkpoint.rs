@@ -26,8 +26,6 @@ const OVERHEAD: f64 = 0.02;
 /// Whoever stores a checkpoint shares the ranks' cores, and slows them by up to a half while it
 /// does. So it rests this many times as long as it worked.
 const REST: u32 = 10;
-/// Across machines it fills their links too, and the ranks all but stop.
-const REST_ACROSS_MACHINES: u32 = 25;
 const LEAST_INTERVAL: Duration = Duration::from_secs(2);
 
 /// A moment between two steps that all ranks pass, whatever the schedule. Later ones are greater.
@@ -169,13 +167,12 @@ impl Checkpoints {
     }
 
     /// Whether enough time has passed, by what the last checkpoint cost and how long it took.
-    pub fn is_due(&self, spans_machines: bool) -> bool {
-        let times = if spans_machines { REST_ACROSS_MACHINES } else { REST };
+    pub fn is_due(&self) -> bool {
         let round = self.round.lock();
         let rest = round
             .cost
             .div_f64(OVERHEAD)
-            .max(times * (round.ended - round.started))
+            .max(REST * (round.ended - round.started))
             .max(LEAST_INTERVAL);
         round.unwritten == 0 && round.ended.elapsed() >= rest
     }

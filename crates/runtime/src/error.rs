@@ -33,6 +33,11 @@ pub enum Error {
     #[error("{0}")]
     #[serde(skip)]
     TooLarge(String),
+    /// This machine's disk has no room for what the ranks must write. A cluster has an error of
+    /// its own for this too.
+    #[error("{0}")]
+    #[serde(skip)]
+    Full(String),
 }
 
 impl Error {

@@ -308,6 +308,7 @@ impl Host for Scheduler {
             Halt::Fault(ebbtide_comm::Fault::Link { peer, cause }) => {
                 Error::Link { peer: peer.0, cause }
             }
+            Halt::Fault(fault @ ebbtide_comm::Fault::Full(_)) => Error::Full(fault.to_string()),
             Halt::Fault(fault) => Error::Machine(fault.to_string()),
         });
     }

@@ -206,6 +206,8 @@ pub enum Cause {
     HoldersAway { as_of: Option<Stamp> },
     /// Another build of Ebbtide wrote the checkpoints, so the job starts again without them.
     Upgrade,
+    /// The system killed a worker for lack of memory, on this node if that is known.
+    OutOfMemory(Option<Boot>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -422,17 +424,27 @@ impl Job {
     fn interrupt(&mut self, setback: Setback, now: Stamp) {
         /// A worker that dies this often with no progress will never get through.
         const MOST_CRASHES: usize = 20;
+        /// Each such kill has starved its whole machine, and may have hit other processes first.
+        const MOST_KILLS: usize = 3;
         match setback.cause {
             Cause::Blame { by, on } => self.blames.push((by, on)),
-            Cause::Full(boot) => self.blames.push((boot, boot)),
+            Cause::Full(boot) | Cause::OutOfMemory(Some(boot)) => self.blames.push((boot, boot)),
             Cause::LostCheckpoint(at) => self.checkpoints.retain(|c| c.reached.boundary != at),
             Cause::Upgrade => self.checkpoints.clear(),
             _ => {}
         }
         let crashes = self.setbacks.iter().filter(|earlier| earlier.cause == Cause::Crash).count();
+        let is_kill = |setback: &&Setback| matches!(setback.cause, Cause::OutOfMemory(_));
+        let kills = self.setbacks.iter().filter(is_kill).count();
         let state = if setback.cause == Cause::Crash && crashes + 1 >= MOST_CRASHES {
             let reason = format!("gave up after {MOST_CRASHES} attempts: {}", setback.reason);
             State::Failed(Error::Unavailable(reason))
+        } else if is_kill(&&setback) && kills + 1 >= MOST_KILLS {
+            State::Failed(Error::Refused(format!(
+                "gave up after {MOST_KILLS} attempts: {}; free some, or give the job a smaller \
+                 `--memory`",
+                setback.reason
+            )))
         } else {
             State::Queued
         };

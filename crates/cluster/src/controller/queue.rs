@@ -258,7 +258,10 @@ impl Round<'_> {
         let is_gone = |boot| self.offers.binary_search_by_key(boot, |o| o.member.boot).is_err();
         job.setbacks.last().is_some_and(|setback| match setback.cause {
             Cause::Departure => job.seated.iter().any(is_gone),
-            cause => matches!(cause, Cause::Crash | Cause::Blame { .. } | Cause::Full(_)),
+            cause => matches!(
+                cause,
+                Cause::Crash | Cause::Blame { .. } | Cause::Full(_) | Cause::OutOfMemory(_)
+            ),
         })
     }
 

@@ -15,12 +15,17 @@ use futures::future::{join_all, try_join_all};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::pin::pin;
-use std::sync::{Arc, Mutex, Weak};
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Mutex, OnceLock, Weak};
 use std::time::Duration;
 use tokio::sync::Semaphore;
+use tokio::time::Instant;
 
 /// Time for the workers' pulses to stop saying that a checkpoint is due.
 const SETTLING: Duration = Duration::from_secs(1);
+/// Across machines a checkpoint fills the links, and the ranks all but stop. So the job rests this
+/// many times as long as most machines took to store the last, which costs it 3%.
+const REST_ACROSS_MACHINES: u32 = 33;
 
 /// The pieces of one part, by rank.
 type Pieces = BTreeMap<u32, Vec<Blob>>;
@@ -47,6 +52,8 @@ pub struct Capture {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Captured {
+    /// From the first piece to the last copy.
+    took: Duration,
     written: Manifest,
     /// By worker.
     reached: Vec<Option<Reached>>,
@@ -89,14 +96,14 @@ impl Lead {
     pub async fn keep_checkpoints(&self, prepared: &Prepared) -> Trouble {
         let (mut standings, mut last_call) =
             (self.standings.subscribe(), pin!(self.find_move(prepared)));
-        let (mut fixed, least_s) =
-            (None, self.charge.spec.layout.checkpoint_interval_s.unwrap_or(0));
+        let least = Duration::from_secs(self.charge.spec.layout.checkpoint_interval_s.unwrap_or(0));
+        let (mut fixed, mut took) = (None, [Duration::ZERO; 2]);
         for number in 1.. {
+            // One slow checkpoint, as when a disk hesitates, must not leave a long stretch with none.
+            let rest =
+                took[0].min(took[1]) * if self.spans_machines() { REST_ACROSS_MACHINES } else { 0 };
             let due = async {
-                tokio::time::sleep(
-                    (SETTLING * self.node.slack()).max(Duration::from_secs(least_s)),
-                )
-                .await;
+                tokio::time::sleep((SETTLING * self.node.slack()).max(least).max(rest)).await;
                 _ = standings.wait_for(|all| all.iter().all(|standing| standing.due)).await;
             };
             let ending = tokio::select! {
@@ -105,7 +112,7 @@ impl Lead {
                 () = due => None,
             };
             let spoilt = match self.checkpoint(number, &mut fixed).await {
-                Ok(taken) => taken.err(),
+                Ok(taken) => taken.map(|latest| took = [took[1], latest]).err(),
                 Err(trouble) => return trouble,
             };
             if let Some(Error::Full(_)) = spoilt {
@@ -123,12 +130,13 @@ impl Lead {
         unreachable!("numbers do not run out")
     }
 
-    /// A failure of the store spoils the checkpoint, not the epoch.
+    /// Gives the time that the median machine took. A failure of the store spoils the checkpoint,
+    /// not the epoch.
     async fn checkpoint(
         &self,
         number: u64,
         fixed: &mut Option<Fixed>,
-    ) -> Result<Result<()>, Trouble> {
+    ) -> Result<Result<Duration>, Trouble> {
         let capture = Capture {
             from: latest(self.ask_all(|_| Task::Propose).await?),
             stored_stage: fixed.as_ref().map(|fixed| fixed.stage),
@@ -138,7 +146,10 @@ impl Lead {
         let spent = self.spent();
         let captured = self.ask_all::<Result<Captured>>(|_| Task::Capture(capture)).await?;
         Ok(async {
-            self.commit(capture, spent, captured.into_iter().collect::<Result<_>>()?, fixed).await
+            let mut captured = captured.into_iter().collect::<Result<Vec<_>>>()?;
+            captured.sort_by_key(|crew| crew.took);
+            let took = captured[captured.len() / 2].took;
+            self.commit(capture, spent, captured, fixed).await.map(|()| took)
         }
         .await)
     }
@@ -172,6 +183,7 @@ impl Lead {
         let blob =
             self.node.store.put_here(capture.moving, stored::encode(&manifest), copies).await?;
         self.report(Report::Checkpoint(Checkpoint { manifest: blob, fixed, reached }, spent)).await;
+        self.has_checkpoint.store(true, Relaxed);
         *stored = Some(Fixed { stage: reached.stage, group: fixed, pieces: manifest.fixed });
         Ok(())
     }
@@ -199,9 +211,10 @@ impl Crew {
         let mut hands = self.hands.lock().await;
         hands.iter().for_each(|hand| hand.order(Order::Capture { from, stored_stage }));
         if from.is_none() {
-            return Ok(Ok(Captured { written: Manifest::default(), reached: vec![None] }));
+            let (took, written) = Default::default();
+            return Ok(Ok(Captured { took, written, reached: vec![None] }));
         }
-        let copies = node.checkpoint_copies();
+        let (copies, began) = (node.checkpoint_copies(), OnceLock::new());
         let (room, writes) = (Arc::new(Semaphore::new(BLOBS_AT_ONCE)), Mutex::new(Vec::new()));
         let reached = try_join_all(hands.iter_mut().map(|hand| async {
             loop {
@@ -210,6 +223,7 @@ impl Crew {
                     Event::Captured(reached) => return Ok(reached),
                     _ => return Err(Trouble::out_of_turn()),
                 };
+                began.get_or_init(Instant::now);
                 let (store, turn) = (node.store.clone(), room.clone().acquire_owned().await);
                 let group = if part == Part::Fixed { fixed } else { moving };
                 writes.lock().unwrap().push(tokio::spawn(async move {
@@ -227,7 +241,8 @@ impl Crew {
                 pieces.entry(rank).or_default().push(blob?);
                 Ok(())
             });
-        Ok(listed.map(|()| Captured { written, reached }))
+        let took = began.get().map(Instant::elapsed).unwrap_or_default();
+        Ok(listed.map(|()| Captured { took, written, reached }))
     }
 }
 

@@ -308,9 +308,9 @@ async fn follow(
                 });
             }
             Ok(Event::Done(share)) => state.send_modify(|state| state.shares.push(share)),
-            Ok(Event::Faulty(reason)) => {
+            Ok(Event::Faulty(error)) => {
                 state.send_modify(|state| state.is_faulty = true);
-                break Trouble::setback(Cause::Crash, reason);
+                break error.into();
             }
             Ok(answer) => _ = answers.send(answer).await,
             Err(trouble) => break trouble,

@@ -33,6 +33,10 @@ impl Hired {
                 Ok(Some(Event::BadCheckpoint(at, reason))) => {
                     return Err(Trouble::setback(Cause::LostCheckpoint(at), reason));
                 }
+                Ok(Some(Event::OutOfMemory)) => {
+                    let reason = "the system killed a worker for lack of memory";
+                    return Err(Trouble::setback(Cause::OutOfMemory(None), reason));
+                }
                 Ok(Some(event)) => return Ok(event),
                 Ok(None) => return Err(Trouble::setback(Cause::Crash, "a worker died")),
                 Err(_) => {}

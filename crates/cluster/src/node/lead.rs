@@ -6,7 +6,9 @@ use super::heartbeat::Backoff;
 use super::hired::Hired;
 use super::trouble::Trouble;
 use super::{Node, Request};
-use crate::controller::ledger::{Applied, Cause, Command, DURABLE_COPIES, RESULT_SERIAL, Report};
+use crate::controller::ledger::{
+    Applied, Cause, Command, DURABLE_COPIES, RESULT_SERIAL, Report, Seat, Setback,
+};
 use crate::controller::{Ask, Charge, Headway, PROCESS_BYTES};
 use crate::worker::{Briefing, Event, Merging, Order, Prepared};
 use crate::{Error, Profile, Result, Spent, Stage, limits};
@@ -17,7 +19,7 @@ use futures::stream::{self, FuturesUnordered, StreamExt, TryStreamExt};
 use serde::de::DeserializeOwned;
 use std::collections::BTreeMap;
 use std::panic::AssertUnwindSafe;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 use tokio::sync::watch;
@@ -43,6 +45,8 @@ pub struct Lead {
     /// On the wall clock.
     began: Duration,
     born: Instant,
+    /// Whether the job has a checkpoint to go on from.
+    pub has_checkpoint: AtomicBool,
     /// By seat.
     pub standings: watch::Sender<Vec<Standing>>,
     /// Each worker's seat, once they are placed.
@@ -70,6 +74,7 @@ impl Node {
             turns: AtomicU64::new(0),
             began: self.host.wall_clock(),
             born: Instant::now(),
+            has_checkpoint: (!charge.resume.is_empty()).into(),
             seats_of_workers: Mutex::default(),
             charge,
         };
@@ -95,6 +100,11 @@ impl Lead {
             _ => None,
         };
         tracing::info!(event = "epoch_ended", %job, epoch, reason);
+        if matches!(report, Report::Interrupted(Setback { cause: Cause::Full(_), .. }))
+            && !self.has_other_disks()
+        {
+            self.report(Report::Shed).await;
+        }
         self.report(report).await;
     }
 
@@ -149,7 +159,7 @@ impl Lead {
         let hire = self.ask_all::<Vec<u16>>(|seat| Task::Hire(portions[seat].len()));
         let (ports, ()) = futures::try_join!(hire, self.deliver_inputs(&portions))?;
         let peers = seats.iter().zip(ports).flat_map(|(seat, ports)| {
-            let host = seat.address.rsplit_once(':').map_or(&*seat.address, |(host, _)| host);
+            let host = host_of(seat);
             ports.into_iter().map(move |port| format!("{host}:{port}"))
         });
         let peers: Vec<_> = peers.collect();
@@ -258,7 +268,8 @@ impl Lead {
             earlier,
             profile,
         });
-        match Hired::start(&*self.node.host, order)?.answer().await? {
+        let merged = Hired::start(&*self.node.host, order)?.answer().await;
+        match merged.map_err(|trouble| self.blame(0, trouble))? {
             Event::Merged(result, misfit, sweeps) => {
                 self.tell(|headway| headway.spent.settle(&sweeps, earlier));
                 Ok((result, misfit))
@@ -336,7 +347,7 @@ impl Lead {
         Trouble::setback(cause, error)
     }
 
-    /// Names the machines to do without, if the trouble of `seat` is a link's or its own disk's.
+    /// Names the machines to do without, if the trouble of `seat` is a link's or its own.
     pub fn blame(&self, seat: usize, trouble: Trouble) -> Trouble {
         let by = &self.charge.seats[seat];
         match trouble {
@@ -347,13 +358,26 @@ impl Lead {
                 let reason = format!("from {} to {}: {reason}", by.address, on.address);
                 Trouble::setback(if by == on { Cause::Crash } else { blame }, reason)
             }
+            // A job that is under way waits for room, where a new one is refused.
             Trouble::Fatal(Error::Full(reason))
-                if self.charge.blames + 1 < self.node.shelves_up() =>
+                if self.has_other_disks() || self.has_checkpoint.load(Relaxed) =>
             {
                 Trouble::setback(Cause::Full(by.boot), reason)
             }
+            Trouble::Setback(Setback { cause: Cause::OutOfMemory(None), reason }) => {
+                let reason = format!("on node {}, {reason}", by.address);
+                Trouble::setback(Cause::OutOfMemory(Some(by.boot)), reason)
+            }
             other => other,
         }
+    }
+
+    fn has_other_disks(&self) -> bool {
+        self.charge.blames + 1 < self.node.shelves_up()
+    }
+
+    pub fn spans_machines(&self) -> bool {
+        self.charge.seats.iter().any(|seat| host_of(seat) != host_of(&self.charge.seats[0]))
     }
 
     pub fn group(&self, serial: u64) -> Group {
@@ -372,6 +396,10 @@ impl Lead {
             change(headway);
         }
     }
+}
+
+fn host_of(seat: &Seat) -> &str {
+    seat.address.rsplit_once(':').map_or(&seat.address, |(host, _)| host)
 }
 
 fn is_about(elapsed: Duration, expected: Duration) -> bool {

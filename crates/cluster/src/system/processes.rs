@@ -10,8 +10,12 @@ use std::io;
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
 use std::process::Stdio;
+use std::time::Duration;
 use tokio::process::{Child, Command};
 use tokio::sync::{mpsc, oneshot};
+
+/// A worker that dies this soon after a kill for lack of memory is taken to have been its victim.
+const KILLS_REMEMBERED: Duration = Duration::from_secs(5);
 
 type Birth = (UnixStream, oneshot::Sender<io::Result<Worker>>);
 
@@ -102,11 +106,28 @@ async fn relay(
             }
         }
     };
+    let mut kills = [memory_kills(); 2];
+    let watch = async {
+        loop {
+            tokio::time::sleep(KILLS_REMEMBERED).await;
+            kills = [kills[1], memory_kills()];
+        }
+    };
     tokio::select! {
-        Ok(()) = send => {}
+        Ok(()) = send => return,
+        () = events.closed() => return,
         () = receive => {}
-        () = events.closed() => {}
+        () = watch => {}
     }
+    if kills[0].zip(memory_kills()).is_some_and(|(before, now)| now > before) {
+        _ = events.send(Event::OutOfMemory).await;
+    }
+}
+
+/// How many processes the system has killed for lack of memory, at a control group's limit too.
+fn memory_kills() -> Option<u64> {
+    let counts = std::fs::read_to_string("/proc/vmstat").ok()?;
+    counts.lines().find_map(|line| line.strip_prefix("oom_kill ")?.parse().ok())
 }
 
 /// A node has a socket for each of its workers, and a worker one for each of its peers.

@@ -149,12 +149,12 @@ impl Event {
 
     /// How a worker tells that its ranks have stopped.
     pub fn ending(ending: Result<Share, ebbtide_runtime::Error>) -> Self {
-        use ebbtide_runtime::Error::{Checkpoint, Link, Machine};
+        use ebbtide_runtime::Error::{Checkpoint, Full, Link, Machine};
         match ending {
             Ok(share) => Self::Done(wire::encode(&share)),
             Err(Link { peer, cause }) => Self::LinkFailed(peer, cause),
             Err(Checkpoint { boundary, cause }) => Self::BadCheckpoint(boundary, cause),
-            Err(Machine(cause)) => Self::Faulty(cause),
+            Err(error @ (Machine(_) | Full(_))) => Self::Faulty(error.into()),
             Err(error) => Self::Failed(error.into()),
         }
     }

@@ -55,7 +55,9 @@ pub enum Event {
     LinkFailed(u32, String),
     BadCheckpoint(Boundary, String),
     /// The worker has found its machine at fault, and its disk may be the cause.
-    Faulty(String),
+    Faulty(Error),
+    /// The system has killed the worker. Whoever started it says this on its behalf.
+    OutOfMemory,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]

@@ -88,7 +88,6 @@ pub(super) fn run(
     let threads = rayon::ThreadPoolBuilder::new().num_threads(portion.threads);
     threads.build_global().map_err(Error::unavailable)?;
     let peers = resolve(&briefing.peers)?;
-    let spans_machines = peers.iter().any(|peer| peer.ip() != peers[0].ip());
     let network = tcp::Network::new(tcp::Config {
         job: briefing.job.label().0,
         epoch: briefing.epoch,
@@ -138,7 +137,7 @@ pub(super) fn run(
         });
         let ending = ranks.run(|progress| {
             *line.pulse.lock().unwrap() =
-                Pulse { progress, due: checkpoints.is_due(spans_machines), frozen_s: 0.0 };
+                Pulse { progress, due: checkpoints.is_due(), frozen_s: 0.0 };
             ControlFlow::Continue(())
         });
         finished.store(true, SeqCst);

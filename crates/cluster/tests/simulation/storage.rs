@@ -126,7 +126,8 @@ fn a_full_disk_during_a_resume_costs_no_checkpoint() {
     let before = checkpointed(&mut storm, &user, work(Plan::Record, 20 * STEPS), 12);
     user.network.shared().workers.is_scratch_full = true;
     storm.begin(Fault::KillWorker);
-    until(&mut storm, &user, before.job, move |status| status.recoveries > before.recoveries + 3);
+    // That is more often than a worker may crash.
+    until(&mut storm, &user, before.job, move |status| status.recoveries > before.recoveries + 25);
     user.network.shared().workers.is_scratch_full = false;
     assert_goes_on(&mut storm, &user, before);
 }

@@ -31,6 +31,8 @@ pub struct Workers {
     pub running: BTreeMap<u16, Presence>,
     pub preparations: usize,
     pub is_scratch_full: bool,
+    /// The machines on which the system kills every worker that has ranks.
+    pub starved: Vec<usize>,
     ports: u16,
     pub files: Vec<Vec<u8>>,
     pub caches: Vec<Arc<MemoryVolume>>,
@@ -239,6 +241,9 @@ async fn run(network: Network, machine: usize, mut line: Line) -> Option<()> {
         sleep(TURN * (1 + port.with(|me| std::mem::take(&mut me.frozen_turns)))).await;
         if port.with(|me| (me.turns += 1, me.doomed).1) {
             return None;
+        }
+        if network.shared().workers.starved.contains(&machine) {
+            return line.events.send(Event::OutOfMemory).await.ok();
         }
         cache.iter().chain(&snapshots).for_each(|volume| trouble(volume));
         for peer in &mut peers {

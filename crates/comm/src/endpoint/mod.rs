@@ -412,7 +412,8 @@ impl Endpoint {
     }
 
     fn fail_on_disk<T>(&mut self, error: &std::io::Error) -> Poll<T> {
-        let fault = Fault::Disk(error.to_string());
+        let kind = if ebbtide_persist::is_full(error) { Fault::Full } else { Fault::Disk };
+        let fault = kind(error.to_string());
         self.exchange.fault(fault.clone());
         self.stop(Halt::Fault(fault))
     }

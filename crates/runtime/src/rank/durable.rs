@@ -6,9 +6,9 @@ use super::saved::{self, Moving, Saved, SavedPhase};
 use super::timeline::{Snapshot, Timeline, Trail};
 use crate::code::PhaseCode;
 use crate::{Boundary, Error, Part, PhasePlan};
-use ebbtide_comm::{Endpoint, Open};
+use ebbtide_comm::{Endpoint, Open, Packed};
 use ebbtide_ir::Array;
-use ebbtide_persist::Verdict;
+use ebbtide_persist::{Verdict, damaged};
 use std::future::poll_fn;
 use std::io;
 use std::sync::Arc;
@@ -26,8 +26,8 @@ pub struct Durable {
     pub lent: Option<Arc<Saved>>,
 }
 
-/// The state and the adjoint state that a rank goes on from.
-pub type Resumed = (Vec<Array>, Vec<Array>);
+/// The state and the adjoint state that a rank goes on from. With no state, it recomputes that.
+pub type Resumed = (Option<Vec<Array>>, Vec<Array>);
 
 impl Timeline {
     /// Passes a boundary of the phase on top of the trails, and saves it if that is wanted.
@@ -35,7 +35,7 @@ impl Timeline {
         &mut self,
         boundary: Boundary,
         phase: &PhaseCode,
-        values: &[Array],
+        values: Option<&[Array]>,
         adjoint: &[Array],
     ) -> Result<(), Stop> {
         let asked = poll_fn(|_| {
@@ -59,8 +59,8 @@ impl Timeline {
             start: trail.snapshots[0].crossing.clone(),
         };
         let moving = Moving {
-            values: values.into(),
-            adjoint: adjoint.into(),
+            values: values.map(|values| Packed(values.into())),
+            adjoint: Packed(adjoint.into()),
             crossing: Crossing(Some(self.machine.link.with(Endpoint::capture))),
             phases: self.trails.iter().map(phase).collect(),
             counts: self.counters().steps.each_ref().map(|count| count.load(Relaxed)),
@@ -68,7 +68,8 @@ impl Timeline {
             ledger: self.machine.ledger.clone(),
         };
         let Durable { fingerprint, fixed, .. } = self.durable;
-        let saved = Saved { fingerprint, fixed: self.machine.slots.0[..fixed].into(), moving };
+        let saved =
+            Saved { fingerprint, fixed: Packed(self.machine.slots.0[..fixed].into()), moving };
         self.durable = Durable {
             fingerprint,
             fixed,
@@ -93,7 +94,7 @@ impl Timeline {
     /// Puts the rank where it was at a boundary, with every schedule planned afresh.
     pub fn resume(&mut self, from: Boundary, plans: &[PhasePlan]) -> Result<Resumed, Stop> {
         let mut resume = || {
-            let fixed: Vec<Array> =
+            let Packed(fixed) =
                 saved::read(&self.fetch(from, Part::Fixed)?, self.durable.fingerprint)?.0;
             self.machine.slots.0.iter_mut().zip(fixed).for_each(|(slot, array)| *slot = array);
             let bytes = self.fetch(from, Part::Moving)?;
@@ -114,7 +115,7 @@ impl Timeline {
                 ..Trail::new(plan, phase.start)
             };
             self.trails = moving.phases.into_iter().zip(plans).map(trail).collect();
-            Ok((moving.values, moving.adjoint))
+            Ok((moving.values.map(|values| values.0), moving.adjoint.0))
         };
         resume().map_err(|error| failed_to_resume(from, error))
     }
@@ -135,6 +136,7 @@ impl Timeline {
             let bytes = self.fetch(boundary, Part::Moving)?;
             let (Moving { values, crossing, .. }, _) =
                 saved::read(&bytes, self.durable.fingerprint)?;
+            let Packed(values) = values.ok_or_else(|| damaged("it has no state"))?;
             Ok(Snapshot { values, crossing })
         };
         load().map_err(|error| failed_to_resume(boundary, error))
@@ -153,8 +155,6 @@ fn failed_to_resume(boundary: Boundary, error: io::Error) -> Stop {
         Verdict::Damaged => {
             Stop::Fault(Box::new(Error::Checkpoint { boundary, cause: error.to_string() }))
         }
-        Verdict::Wait | Verdict::Stop => {
-            Stop::machine(format!("cannot go on from a checkpoint: {error}"))
-        }
+        Verdict::Wait | Verdict::Stop => Stop::disk("cannot go on from a checkpoint", &error),
     }
 }

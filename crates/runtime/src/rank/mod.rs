@@ -110,11 +110,16 @@ impl Stop {
     fn machine(why: String) -> Self {
         Self::Fault(Box::new(Error::Machine(why)))
     }
+
+    fn disk(what: &str, error: &std::io::Error) -> Self {
+        let kind = if ebbtide_persist::is_full(error) { Error::Full } else { Error::Machine };
+        Self::Fault(Box::new(kind(format!("{what}: {error}"))))
+    }
 }
 
 impl From<std::io::Error> for Stop {
     fn from(error: std::io::Error) -> Self {
-        Self::machine(format!("cannot keep a rank's outputs on disk: {error}"))
+        Self::disk("cannot keep a rank's outputs on disk", &error)
     }
 }
 

@@ -6,7 +6,7 @@
 use super::ledger::{Entry, Ledger};
 use super::link::Crossing;
 use crate::{BUILD, Part};
-use ebbtide_comm::Disk;
+use ebbtide_comm::{Disk, Packed};
 use ebbtide_ir::Array;
 use ebbtide_persist::damaged;
 use serde::de::DeserializeOwned;
@@ -16,15 +16,15 @@ use std::io;
 pub struct Saved {
     /// Of the rank's program: no other may resume from this.
     pub fingerprint: [u8; 32],
-    pub fixed: Vec<Array>,
+    pub fixed: Packed,
     pub moving: Moving,
 }
 
 #[derive(Serialize, Deserialize)]
 pub struct Moving {
-    /// The state, and what the step before it kept.
-    pub values: Vec<Array>,
-    pub adjoint: Vec<Array>,
+    /// The state, and what the step before it kept. A reversal saves none that it can recompute.
+    pub values: Option<Packed>,
+    pub adjoint: Packed,
     pub crossing: Crossing,
     /// The phases up to the one that is under way.
     pub phases: Vec<SavedPhase>,

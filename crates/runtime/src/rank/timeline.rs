@@ -96,9 +96,10 @@ impl Timeline {
         resumed: Option<Resumed>,
     ) -> Result<(), Stop> {
         let (states, made) = (phase.initial.len(), phase.pass.finals.len() + phase.kept());
-        let mut values = resumed.map_or_else(|| self.enter(phase, plan), |(values, _)| values);
+        let resumed = resumed.and_then(|(values, _)| values);
+        let mut values = resumed.unwrap_or_else(|| self.enter(phase, plan));
         for n in self.trail().steps..plan.steps {
-            self.pass(Boundary::forward(plan.offset + n), phase, &values, &[]).await?;
+            self.pass(Boundary::forward(plan.offset + n), phase, Some(&values), &[]).await?;
             if plan.schedule.disk.states > 0 {
                 // A state that cannot be written is only lost, and the reverse pass repeats more.
                 self.shelf.has_failed |= self.shelve(plan, n, &values).is_err();
@@ -158,21 +159,29 @@ impl Timeline {
         plan: &PhasePlan,
         resumed: Option<Resumed>,
     ) -> Result<(), Stop> {
-        let (mut next, mut adjoint) = match resumed {
+        let (last, mut adjoint) = match resumed {
             Some(resumed) => resumed,
             None => self.turn(phase, code, plan).await?,
         };
         let (initial, loadable) = (self.fixed(&phase.initial), self.loadable(plan));
         let (states, trail) = (initial.len(), self.trail());
         trail.snapshots[0].values = initial;
-        trail.cursor.turn(trail.steps, loadable);
+        trail.cursor.turn(trail.steps + u64::from(last.is_none()), loadable);
         let (steps, cursor, offset) = (trail.steps, trail.cursor.clone(), plan.offset);
         let repeats = cursor.repeats().map(move |steps| offset + steps.start..offset + steps.end);
         self.machine.link.with(|endpoint| endpoint.foresee(|| Box::new(repeats)));
 
         let (mut values, mut recomputation) = (Vec::new(), Recomputation::new(code, plan, states));
+        // Only the state that ends the phase cannot be recomputed.
+        let end = last.is_some().then_some(steps);
+        let mut next = match last {
+            Some(last) => last,
+            None => self.recover(&mut recomputation).await?,
+        };
+        self.check_witness(steps, &next)?;
         for n in (0..steps).rev() {
-            self.pass(Boundary::reverse(plan.offset + n), phase, &next, &adjoint).await?;
+            let saved = (end == Some(n + 1)).then_some(&next[..]);
+            self.pass(Boundary::reverse(plan.offset + n), phase, saved, &adjoint).await?;
             let state = self.recover(&mut recomputation).await?;
             self.begin(plan.step(n, Pass::Reverse)).await?;
             values.extend_from_slice(&state[..states]);
@@ -186,18 +195,23 @@ impl Timeline {
             next = state;
 
             // The step has just brought the state into the cache.
-            let witness = self.trail().witnesses.pop_if(|(state, _)| *state == n);
-            if witness.is_some_and(|(_, first)| first != checksum(&next)) {
-                return Err(Stop::machine(format!(
-                    "the state of rank {} before step {n} is not what the first pass made; \
-                     this machine's memory may be faulty",
-                    self.machine.rank.0
-                )));
-            }
+            self.check_witness(n, &next)?;
             self.end(plan, None).await?;
             self.trail().steps = n;
         }
         self.conclude(&code.pass, adjoint);
+        Ok(())
+    }
+
+    fn check_witness(&mut self, n: u64, state: &[Array]) -> Result<(), Stop> {
+        let witness = self.trail().witnesses.pop_if(|(state, _)| *state == n);
+        if witness.is_some_and(|(_, first)| first != checksum(state)) {
+            return Err(Stop::machine(format!(
+                "the state of rank {} before step {n} is not what the first pass made; \
+                 this machine's memory may be faulty",
+                self.machine.rank.0
+            )));
+        }
         Ok(())
     }
 
@@ -214,7 +228,7 @@ impl Timeline {
         self.machine.call(&code.start, &mut adjoint).await?;
         self.end(plan, None).await?;
         self.machine.slots.clear(code.pass.unneeded[0].iter().copied());
-        Ok((next, adjoint))
+        Ok((Some(next), adjoint))
     }
 
     pub async fn begin(&mut self, step: Step) -> Result<(), Stop> {

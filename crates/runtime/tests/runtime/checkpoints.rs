@@ -253,8 +253,8 @@ fn the_rest_after_a_checkpoint_counts_the_saving_but_not_the_way_there() {
     let (slow_to_save, ended, _) = save(Duration::ZERO, 4 * SLOW);
     let (slow_to_arrive, _, rest) = save(SLOW, Duration::ZERO);
     std::thread::sleep(rest.max(Duration::from_secs(2)));
-    assert!(slow_to_arrive.is_due(false));
-    assert!(!slow_to_save.is_due(false) || ended.elapsed() >= 40 * SLOW);
+    assert!(slow_to_arrive.is_due());
+    assert!(!slow_to_save.is_due() || ended.elapsed() >= 40 * SLOW);
 }
 
 #[test]
@@ -295,4 +295,23 @@ fn a_checkpoint_of_another_program_or_cut_short_is_named() {
     )));
     shelf.moving.lock().unwrap().get_mut(&from).unwrap().get_mut(&Rank(1)).unwrap().pop();
     assert!(is_named(case.simulate(&job, u64::MAX, Some(shelf.resume(from)), &shelf)));
+}
+
+#[test]
+fn a_reversal_saves_no_state_that_it_can_recompute() {
+    let mut dice = Dice::new(1, 0);
+    let noise = Vec::from_iter((0..4000).map(|_| dice.below(1 << 52) as f64 / 7e15));
+    let case = Case::new(1, &[("p", &[4000], &noise)], |_| {
+        add_misfit(time_loop(6, input("p").read(), |u, _| u / (1.0 + u)));
+    });
+    let job = case.with_snapshots(3);
+    let shelf = Shelf::new(&job.plan);
+    (0..40).for_each(|wait| _ = case.simulate(&job, wait, None, &shelf).unwrap());
+    let moving = shelf.moving.lock().unwrap();
+    let arrays_after = |reversed| {
+        let is_it = |at: Boundary| job.plan.progress_at(at).reversed_steps == reversed;
+        let (_, ranks) = moving.iter().find(|(at, _)| is_it(**at)).unwrap();
+        ranks[&Rank(0)].len().div_ceil(8 * noise.len() + 2000)
+    };
+    assert_eq!([1, 2, 3, 4, 5].map(arrays_after), [1; 5]);
 }
