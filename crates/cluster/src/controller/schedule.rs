@@ -122,7 +122,8 @@ impl Hearsay {
     /// The next things to do. They are applied before any more are chosen.
     pub(super) fn decide(&mut self, ledger: &Ledger) -> Vec<Command> {
         self.forget_the_past(ledger);
-        if let Some(command) = self.silences.take_down(ledger).or_else(|| self.pardon(ledger)) {
+        let down = self.silences.take_down(ledger, &self.leaving);
+        if let Some(command) = down.or_else(|| self.pardon(ledger)) {
             return vec![command];
         }
         let wanted = |id, job: &Job| job.spec.detached || self.attended.contains_key(id);

@@ -4,7 +4,7 @@ use super::ledger::{Boot, Cause, Command, Ledger, Member, NodeId};
 use super::raft::Raft;
 use super::{Ask, Beat, Controller};
 use crate::crowd;
-use crate::node::{Calls, Request};
+use crate::node::{Calls, Knock, Request};
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
@@ -22,6 +22,11 @@ const LATE: Ticks = 2;
 pub const DOUBTFUL: Ticks = 20;
 /// and after this long loses what it has.
 pub const DOWN: Ticks = 40;
+/// A late node that answers no call for this long is given up on at once, if a spare can take its
+/// work: the recovery then costs about as much as the rest of the wait would.
+const UNANSWERED: Ticks = 12;
+/// Once a node has been given up on too soon, all get the full time for this long.
+const WARY: Ticks = 6000;
 const KNOCK_PATIENCE: Duration = Duration::from_millis(300);
 /// When many are late it is the leader that is slow, and calling them all would make it slower.
 const KNOCKS_AT_ONCE: usize = 16;
@@ -36,6 +41,11 @@ pub struct Silences {
     heard: BTreeMap<Boot, Heard>,
     /// Their machines answer that nothing listens, which no load can cause.
     closed: BTreeSet<Boot>,
+    /// When each late node last answered a call.
+    answered: BTreeMap<Boot, Ticks>,
+    /// Those that were given up on early.
+    replaced: BTreeSet<Boot>,
+    wary_until: Ticks,
 }
 
 struct Heard {
@@ -45,6 +55,10 @@ struct Heard {
 
 impl Silences {
     pub fn hear(&mut self, beat: &Beat) {
+        if self.replaced.remove(&beat.member.boot) && self.of(beat.member.boot) <= DOWN {
+            self.wary_until = self.now + WARY;
+        }
+        self.answered.remove(&beat.member.boot);
         let next_by = self.now + beat.hold.div_duration_f32(TICK) as Ticks + LATE;
         self.heard.insert(beat.member.boot, Heard { at: self.now, next_by });
         self.closed.remove(&beat.member.boot);
@@ -66,7 +80,7 @@ impl Silences {
     }
 
     /// A node that others have found silent, and for longer, is not given the full time again.
-    pub fn take_down(&mut self, ledger: &Ledger) -> Option<Command> {
+    pub fn take_down(&mut self, ledger: &Ledger, leaving: &BTreeSet<Boot>) -> Option<Command> {
         self.members = ledger.members.len();
         let is_accused = |boot| {
             let mut latest = ledger.jobs.values().filter_map(|job| job.setbacks.last());
@@ -77,8 +91,40 @@ impl Silences {
             ..DOUBTFUL => false,
             DOUBTFUL..=DOWN => self.is_deposed(member) || is_accused(member.boot),
             _ => true,
-        })?;
-        Some(Command::Down(member.boot))
+        });
+        member
+            .map(|member| member.boot)
+            .or_else(|| self.replace(ledger, leaving))
+            .map(Command::Down)
+    }
+
+    /// A working node that seems gone, if all such have spares. In a large cluster some are always late.
+    fn replace(&mut self, ledger: &Ledger, leaving: &BTreeSet<Boot>) -> Option<Boot> {
+        let staying = || ledger.up().filter(|member| !leaving.contains(&member.boot));
+        let gone = Vec::from_iter(staying().filter(|member| self.is_unanswering(member)));
+        if gone.is_empty() || crowd::slack(self.members) > 1 || self.now < self.wary_until {
+            return None;
+        }
+        let seated = BTreeSet::from_iter(ledger.epochs().flat_map(|e| &e.seats).map(|s| s.boot));
+        let gone = Vec::from_iter(gone.into_iter().filter(|m| seated.contains(&m.boot)));
+        let cores = gone.iter().map(|member| member.capacity.cores).max()?;
+        let is_spare = |member: &&Member| {
+            let is_prompt = self.has_heard(member.boot) && !self.is_late(member);
+            let is_free = !seated.contains(&member.boot) && !ledger.is_drained(member);
+            is_prompt && is_free && member.capacity.cores >= cores
+        };
+        let boot = gone[0].boot;
+        let has_spares = staying().filter(is_spare).count() >= gone.len();
+        has_spares.then(|| {
+            self.replaced.insert(boot);
+            boot
+        })
+    }
+
+    fn is_unanswering(&self, member: &Member) -> bool {
+        let due = self.heard.get(&member.boot).map(|heard| heard.next_by);
+        let since = due.max(self.answered.get(&member.boot).copied()).unwrap_or(0);
+        self.is_late(member) && self.now > since + UNANSWERED
     }
 
     fn is_deposed(&self, member: &Member) -> bool {
@@ -93,7 +139,7 @@ impl Silences {
 }
 
 impl Controller {
-    /// Tells a node that has died from one that is only silent.
+    /// Tells a node that has died from one that is only silent, and that from one that is late.
     pub(super) async fn knock(&self, raft: &Raft, calls: &Calls) -> Infallible {
         loop {
             sleep(TICK).await;
@@ -110,9 +156,15 @@ impl Controller {
                 late.into_iter().take(KNOCKS_AT_ONCE).cloned().collect()
             };
             let knocks = late.iter().map(|Member { address, boot, .. }| async move {
-                if calls.is_refused(address, Request::Leader(Ask::Ping), KNOCK_PATIENCE).await {
-                    self.hearsay.lock().unwrap().silences.closed.insert(*boot);
-                    self.news.notify_one();
+                let knock = calls.knock(address, Request::Leader(Ask::Ping), KNOCK_PATIENCE).await;
+                let silences = &mut self.hearsay.lock().unwrap().silences;
+                match knock {
+                    Knock::Answered => _ = silences.answered.insert(*boot, silences.now),
+                    Knock::Refused => {
+                        silences.closed.insert(*boot);
+                        self.news.notify_one();
+                    }
+                    Knock::Unanswered => {}
                 }
             });
             futures::future::join_all(knocks).await;

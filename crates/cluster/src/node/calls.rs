@@ -36,6 +36,13 @@ pub enum Request {
     },
 }
 
+pub enum Knock {
+    Answered,
+    /// The machine says that no node listens there.
+    Refused,
+    Unanswered,
+}
+
 /// Reaches any node, this one included.
 #[derive(Clone)]
 pub struct Calls {
@@ -64,10 +71,13 @@ impl Calls {
         wire::decode(&reply.map_err(silent)??)
     }
 
-    /// Whether the machine answers that no node listens there.
-    pub async fn is_refused(&self, address: &str, request: Request, patience: Duration) -> bool {
+    pub async fn knock(&self, address: &str, request: Request, patience: Duration) -> Knock {
         let reply = tokio::time::timeout(patience, self.host.call(address, wire::encode(&request)));
-        matches!(reply.await, Ok(Err(error)) if error.kind() == ErrorKind::ConnectionRefused)
+        match reply.await {
+            Ok(Ok(_)) => Knock::Answered,
+            Ok(Err(error)) if error.kind() == ErrorKind::ConnectionRefused => Knock::Refused,
+            _ => Knock::Unanswered,
+        }
     }
 
     /// Boxed, because handling a request may send another.

@@ -19,7 +19,7 @@ mod service;
 mod trouble;
 mod upkeep;
 
-pub(crate) use calls::{Calls, Request};
+pub(crate) use calls::{Calls, Knock, Request};
 pub(crate) use checkpoints::Manifest;
 pub(crate) use revocations::Revoked;
 

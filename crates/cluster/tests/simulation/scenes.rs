@@ -3,9 +3,11 @@
 
 use crate::chance;
 use crate::faults::{Fault, Storm};
+use crate::storage::until;
 use crate::users::{Plan, STEPS, User, Work, work};
 use crate::world::{address, machine_at, now};
 use ebbtide_cluster::{Change, Drain, JobId, Machine, Node, Stage, Status};
+use ebbtide_runtime::Progress;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,12 +15,14 @@ use std::time::Duration;
 /// Too costly for many seeds.
 pub const CROWD: &str = "crowd";
 
-pub const SCENES: [(&str, fn()); 11] = [
+pub const SCENES: [(&str, fn()); 13] = [
     ("pause", a_machine_that_was_paused_is_used_again),
     ("cut", a_link_that_was_cut_is_tried_again),
     ("death", a_dead_process_is_noticed_at_once),
     ("spare", a_recovery_does_nothing_twice),
     ("silence", a_short_silence_costs_nothing),
+    ("replacement", a_spare_takes_over_soon_unless_that_has_proved_hasty),
+    ("memory", a_worker_that_lacks_memory_moves_and_is_not_tried_for_long),
     ("growth", no_work_is_given_up_for_more_machines),
     ("drain", drained_machines_can_be_destroyed),
     ("share", long_jobs_make_way_for_another_user),
@@ -90,6 +94,57 @@ fn a_short_silence_costs_nothing() {
         scene.storm.pass(chance::millis(2000..3000));
     }
     assert_eq!(scene.status().recoveries, 0);
+}
+
+fn a_spare_takes_over_soon_unless_that_has_proved_hasty() {
+    let mut scene = Scene::new(5, 3);
+    let leader = scene.leader();
+    scene.user.machines = vec![leader];
+    let pause = |scene: &mut Scene| {
+        let mut seated = Vec::from_iter(scene.status().nodes.iter().map(|node| machine_at(node)));
+        seated.retain(|&machine| machine != leader);
+        scene.storm.hold(Fault::Pause(seated[chance::below(seated.len())]));
+    };
+    let blink = |scene: &mut Scene, millis| {
+        pause(scene);
+        scene.storm.pass(chance::millis(millis));
+        scene.storm.relent();
+        scene.storm.pass(chance::millis(2000..3000));
+    };
+    (0..4).for_each(|_| blink(&mut scene, 500..1200));
+    assert_eq!(scene.status().recoveries, 0, "a hiccup is no loss");
+
+    // A machine that stays away for long was not given up on too soon.
+    for (recoveries, absence_s) in [(1, 5), (2, 0)] {
+        pause(&mut scene);
+        let start = now();
+        scene.until("a recovery", move |status| status.recoveries == recoveries);
+        assert!(now() - start <= Duration::from_secs(3), "it took {:?}", now() - start);
+        scene.storm.pass(Duration::from_secs(absence_s));
+        scene.storm.relent();
+        scene.until("the next epoch", |status| runs_on(status, 3));
+        scene.storm.pass(Duration::from_secs(3));
+    }
+    (0..4).for_each(|_| blink(&mut scene, 2500..2900));
+    assert_eq!(scene.status().recoveries, 2, "one false alarm is enough");
+}
+
+fn a_worker_that_lacks_memory_moves_and_is_not_tried_for_long() {
+    let mut scene = Scene::new(4, 3);
+    let before = scene.status();
+    let starved = &before.nodes[chance::below(3)];
+    scene.storm.world.network.shared().workers.starved = vec![machine_at(starved)];
+    let moved = scene.until("a checkpoint elsewhere", move |status| {
+        let steps = |at: Option<Progress>| at.map(|at| at.forward_steps);
+        status.recoveries > 0 && steps(status.checkpoint) > steps(status.resumed_from)
+    });
+    assert!(moved.recoveries == 1 && !moved.nodes.contains(starved));
+
+    scene.storm.world.network.shared().workers.starved = (0..4).collect();
+    let failed = until(&mut scene.storm, &scene.user, scene.job, |status| status.stage.is_final());
+    let Stage::Failed(error) = failed.stage else { panic!("it was saved") };
+    assert!(error.to_string().contains("lack of memory"), "{error}");
+    assert_eq!(failed.recoveries, 1 + 2);
 }
 
 fn no_work_is_given_up_for_more_machines() {
