@@ -74,10 +74,15 @@ class LocalMachines:
         self.losses = 0
 
     def watch(self, status: dict[str, Any], losses: int) -> None:
+        self.tend(
+            status, self.losses < losses and status["fraction"] > (self.losses + 0.5) / losses
+        )
+
+    def tend(self, status: dict[str, Any], is_due: bool) -> None:
+        """Brings back a machine that the job has got over, and loses the next if that is due."""
         if self.lost and status["recoveries"] > self.lost[2] and status["stage"] != "starting":
             self.replace()
-        due = self.losses < losses and status["fraction"] > (self.losses + 0.5) / losses
-        if due and not self.lost and status["stage"] in ("forward", "reverse"):
+        if is_due and not self.lost and status["stage"] in ("forward", "reverse"):
             address = status["nodes"][self.losses % len(status["nodes"])]
             node = next(node for node in self.nodes if node["address"] == address)
             lists = Path(f"/proc/{node['pid']}/task").glob("*/children")
