@@ -58,7 +58,7 @@ impl Launcher {
         let settings = self.settings.clone();
         tokio::spawn(async move {
             match birth.await {
-                Ok(Ok(_worker)) => relay(socket, settings, to_send, received).await,
+                Ok(Ok(_worker)) => relay(socket, settings, to_send, received, memory_kills).await,
                 Ok(Err(error)) => {
                     let error = Error::Unavailable(format!("cannot start a worker: {error}"));
                     _ = received.send(Event::Failed(error)).await;
@@ -84,6 +84,7 @@ async fn relay(
     settings: Bytes,
     mut orders: mpsc::UnboundedReceiver<Order>,
     events: mpsc::Sender<Event>,
+    memory_kills: impl Fn() -> Option<u64>,
 ) {
     let (mut from, mut to) = socket.into_split();
     let send = async {
@@ -135,4 +136,26 @@ pub fn raise_file_limit() {
     let mut limit = rustix::process::getrlimit(Resource::Nofile);
     limit.current = limit.maximum;
     _ = rustix::process::setrlimit(Resource::Nofile, limit);
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::cell::Cell;
+
+    /// Whether a worker's death is put down to memory, if the count of kills goes from 7 to this.
+    async fn is_out_of_memory(after: Option<u64>) -> bool {
+        let (ours, _) = tokio::net::UnixStream::pair().unwrap();
+        let ((_orders, to_send), (received, mut events)) =
+            (mpsc::unbounded_channel(), mpsc::channel(1));
+        let count = Cell::new(Some(7));
+        relay(ours, Bytes::new(), to_send, received, || count.replace(after)).await;
+        matches!(events.recv().await, Some(Event::OutOfMemory))
+    }
+
+    #[tokio::test]
+    async fn only_a_death_after_a_kill_is_put_down_to_memory() {
+        assert!(is_out_of_memory(Some(8)).await);
+        assert!(!is_out_of_memory(Some(7)).await && !is_out_of_memory(None).await);
+    }
 }
