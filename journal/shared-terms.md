@@ -42,7 +42,7 @@ None of the 5,668 runs that were right by construction was refused. Of the 3,932
 suspect, 3,802 were refused, and the rest agreed with the other rank counts. The rules and the
 generator have one author, so other right models will be refused more often than that.
 
-It was meant to be smaller than the patterns, and is not: about 2,450 lines against 1,400. The
+It was meant to be smaller than the patterns, and is not: about 3,100 lines against 1,400. The
 labels are most of the difference, and they are what finds overlaps and forgotten neighbours. They
 also make tracing slower than it was, and have not been tuned.
 
@@ -61,11 +61,34 @@ also make tracing slower than it was, and have not been tuned.
 
 ## What is taken as written
 
-The manual lists it: what the model's own messages bring, the neighbours that a loop's state is made
-from, ensembles, models that cannot be traced on one rank, and plain arrays of several axes. In an
-ensemble, a prior that is joined to a member's residuals counts for each member; the patterns refused
-that. A term that is zero on land may still have a derivative there, which then depends on the tiling.
-A traced factor between a rank's own extreme and `allreduce` is taken to be positive.
+The manual lists it: what the model's own messages bring, the neighbours of a loop that exchanges
+irregularly, ensembles, and the fewest ranks on which a model can be traced. A traced factor between a
+rank's own extreme and `allreduce` is taken to be positive.
+
+## A second reading
+
+About 110 small whole models were written without the generator, and run on 1, 2, 4 and 6 ranks. Of the
+first 65, 28 gave a wrong misfit and 4 a wrong gradient with no message, and 2 right ones were refused.
+`python/tests/test_decompositions.py` keeps most of them.
+
+| Found | Rule |
+|---|---|
+| A forgotten exchange, a narrow halo, a boundary on every tile | Each label has the span of indices that it was made from. Spans are compared at loops and exchanges |
+| A plain array made for the tile | Its numbers are looked up by cell in the array that one rank has |
+| A prior joined to a member's residuals | A kind of its own, which a slice or another field of the member's clears |
+| An ensemble with rows left over | It is no ensemble, so its cells do not balance |
+| A mean, a norm or a prior in a message | Sent subtotals are taken apart. Messages are paired by type alone |
+| A model that needs two ranks | It is compared with the fewest that it can be traced on |
+| A derivative on land, where the term is zero | The checked cells are also masked out of the sum |
+| Open boundaries were refused | A cell that is written keeps its name |
+| A global array times a mask of the rank's cells was refused | Masked cells are dropped and checked, as ghosts are |
+
+Stencil hashes were not used for loops. Only the ranks along a boundary apply it, so their hashes rightly
+differ from their neighbours'. Spans can be joined over the ranks, and hashes cannot.
+
+The flood example's gradient differs from that of 0.1.0 by up to 4e-15 of its largest element. The cause
+is that `np.interp` now uses NumPy's formula: with the old one written out, both give the same bits. The
+new gradient agrees with central differences to 1e-7. The program differs, so no saved result is reused.
 
 ## State outside the trace
 

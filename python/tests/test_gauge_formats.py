@@ -88,7 +88,7 @@ FORMATS = {
     "bodc": (BODC, {"zone": "Europe/London"}, PIER),
     "usgs": (USGS, {}, {"station": "01000001"}),
     "usgs, named": (USGS, {"columns": {"1_00065": "eta"}, "units": "ft"}, {"station": "01000001"}),
-    "noaa": (NOAA, {"units": "ft"}, {"station": "table"}),
+    "noaa": (NOAA, {"units": "ft", "zone": "UTC"}, {"station": "table"}),
     "noaa's page": (NOAA_PAGE, {}, {"station": "table"}),
     "water survey": (WATER_SURVEY, {}, {"station": "08XX001"}),
 }
@@ -116,7 +116,8 @@ def test_a_named_format(read, name):
 @pytest.mark.parametrize(
     ("content", "options", "cause"),
     [
-        (NOAA, {}, "feet and metres alike"),
+        (NOAA, {"zone": "UTC"}, "feet and metres alike"),
+        (NOAA, {"units": "ft"}, "GMT and local times alike"),
         (USGS, {"units": "m"}, "but `units` is `m`"),
         (USGS.replace("P:e", "P:q"), {}, "nothing explains `P:q`"),
         (USGS.replace("2_00060", "2_62620"), {}, "could both be `eta`"),
@@ -142,6 +143,6 @@ def test_several_sites_and_daily_means_from_the_usgs(read):
 
 
 def test_noaa_in_a_data_frame(read, tmp_path):
-    expected = read(NOAA, units="ft", station="Bay")
-    table = eb.read_gauges(pd.read_csv(tmp_path / "table"), units="ft", station="Bay")
+    expected = read(NOAA, units="ft", zone="UTC", station="Bay")
+    table = eb.read_gauges(pd.read_csv(tmp_path / "table"), units="ft", zone="UTC", station="Bay")
     pd.testing.assert_frame_equal(table, expected)

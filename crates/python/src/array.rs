@@ -126,8 +126,17 @@ pub fn interp(py: Python, x: Operand, knots: Operand, values: Operand) -> Answer
 }
 
 #[pyfunction]
-pub fn bilinear(py: Python, field: Operand, y: Operand, x: Operand) -> Answer {
-    traced(py, || field.get().bilinear(y, x))
+pub fn bilinear(
+    py: Python,
+    field: Operand,
+    y: Operand,
+    x: Operand,
+    wet: Option<Operand>,
+) -> Answer {
+    traced(py, || match wet {
+        Some(wet) => field.get().bilinear_in(wet, y, x),
+        None => field.get().bilinear(y, x),
+    })
 }
 
 #[pyfunction]

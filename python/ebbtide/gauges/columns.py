@@ -51,7 +51,11 @@ class Columns:
     """A table's columns by their roles, and what its notes say."""
 
     def __init__(self, table: Block, separator: str | None, options: TableOptions) -> None:
-        self.stated, self.needs_unit, self.separator = table.stated, table.needs_unit, separator
+        self.stated, self.is_unlabelled, self.separator = (
+            table.stated,
+            table.is_unlabelled,
+            separator,
+        )
         self.headings = renamed(table.headings, options.get("columns") or {})
         self.texts = [
             old.text or new.text for old, new in zip(table.headings, self.headings, strict=True)
@@ -186,6 +190,11 @@ class Columns:
         zones = zones or [PATTERN.sub("", text).strip(") (") for text in units if text != unit]
         stated = one_zone(filter(None, zones + self.stated.zones))
         stamps = self._stamps(rows).rename(" ".join(h.text for h in headings))
+        if self.is_unlabelled and not (stated or options.get("zone") or any(own_zones(stamps))):
+            raise InputError(
+                "NOAA CO-OPS writes GMT and local times alike: give `zone` as 'UTC' for `gmt`, as "
+                "an offset such as '-05:00' for `lst`, or as a place for `lst_ldt`"
+            )
         order = self._order(headings, options.get("day_first"))
         times = parse_times(
             stamps,

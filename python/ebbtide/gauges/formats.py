@@ -74,7 +74,7 @@ def _noaa(table: Block) -> Block:
         if "quality" in names:
             is_verified = rows[names.index("quality")].astype(str).str.strip() == "v"
             rows[either] = rows[either].astype(str).where(is_verified, "0")
-    return replace(table, rows=rows, headings=headings, needs_unit=True)
+    return replace(table, rows=rows, headings=headings, is_unlabelled=True)
 
 
 def _noaa_page(table: Block, verified: int, preliminary: int, is_renamed: bool) -> Block:

@@ -26,8 +26,8 @@ class Block:
     rows: pd.DataFrame
     headings: list[Heading]
     stated: Statements
-    #: Whether its format is written in several units, with nothing to show which.
-    needs_unit: bool = False
+    #: Whether its format is written in several units and zones, with nothing to show which.
+    is_unlabelled: bool = False
 
 
 def block(rows: pd.DataFrame, stated: Statements) -> Block:

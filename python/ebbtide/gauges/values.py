@@ -102,7 +102,7 @@ def unit_of_levels(
     for unit in stated.other_units:
         if LENGTHS[unit] != 1:
             raise InputError(f"it speaks of `{unit}`, which may be its levels' unit: give `units`")
-    if columns.needs_unit:
+    if columns.is_unlabelled:
         raise InputError("NOAA CO-OPS writes feet and metres alike: give `units` as m or ft")
     return None
 

@@ -19,10 +19,14 @@ def shift(x: Any, *offset: int) -> Array:
     return _native.shift(x, offset)
 
 
-def bilinear(field: Any, y: Any, x: Any) -> Array:
+def bilinear(field: Any, y: Any, x: Any, *, wet: Any = None) -> Array:
     """A field at fractional positions along its last two axes. Derivatives reach the positions
-    too. A position outside the array fails the job."""
-    return _native.bilinear(field, y, x)
+    too. A position outside the array fails the job.
+
+    With `wet`, a mask of the field's cells, only those where it is positive share the weight. A
+    field of a grid that has land needs it, or `wet=True` if its values on land should count.
+    """
+    return _native.bilinear(field, y, x, wet)
 
 
 def interpolate_in_time(times: Any, time: Any, read: Mapping) -> Array:

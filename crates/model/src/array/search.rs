@@ -1,7 +1,7 @@
 //! Sorting, searching and interpolation.
 
 use crate::error::ensure;
-use crate::{Traced, arange, check, full, select};
+use crate::{Traced, arange, check, full, select, trace};
 use ebbtide_ir::{DType, ShapeText};
 
 /// Which side of its equals a value is placed on.
@@ -95,9 +95,44 @@ impl Traced {
     }
 
     /// This array between its cells, at fractional positions along its last two axes. Derivatives
-    /// reach the positions too. A position outside the array fails the job.
+    /// reach the positions too. A position outside the array fails the job. A field of a grid that
+    /// has land is refused, and needs [`bilinear_in`](Self::bilinear_in).
     #[track_caller]
     pub fn bilinear(self, y: impl Into<Traced>, x: impl Into<Traced>) -> Traced {
+        let shape = self.shape();
+        ensure!(
+            !trace::with(|recorder| recorder.coasts.iter().any(|coast| shape.ends_with(coast))),
+            Shape,
+            "this field has the shape of one on a grid with land, which `bilinear` would mix in. Say which of its cells to use, \
+             as in `wet=grid.read_padded(mask) > 0`, or `wet=True` for all. In Rust, call `bilinear_in`"
+        );
+        self.bilinear_in(true, y, x)
+    }
+
+    /// As [`bilinear`](Self::bilinear), with the weights shared among the cells where `wet` is
+    /// positive. A position with no such cell around it fails the job.
+    #[track_caller]
+    pub fn bilinear_in(
+        self,
+        wet: impl Into<Traced>,
+        y: impl Into<Traced>,
+        x: impl Into<Traced>,
+    ) -> Traced {
+        let (wet, y, x) = (wet.into(), y.into(), x.into());
+        if wet.known().is_some_and(|wet| wet > 0.0) {
+            return self.between(y, x);
+        }
+        let (wet, shape) = (wet.gt(0), self.shape());
+        let (given, wanted) = (wet.shape(), ShapeText(&shape));
+        let fits = given.len() > 1 && shape.ends_with(&given);
+        ensure!(fits, Shape, "`wet` has shape {}, but the field has {wanted}", ShapeText(&given));
+        let weight = wet.cast(DType::Float).between(y, x);
+        check(weight.gt(0), "a position to interpolate at has only land around it");
+        select(wet, self, 0.0).between(y, x) / weight
+    }
+
+    #[track_caller]
+    fn between(self, y: Traced, x: Traced) -> Traced {
         let shape = self.shape();
         let (ny, nx) = (shape[self.axis(-2)], shape[self.axis(-1)]);
         let split = |position: Traced, extent: usize| {
@@ -106,8 +141,7 @@ impl Traced {
             let cell = position.cast(DType::Int).minimum(extent.saturating_sub(2));
             (cell, position - cell, usize::from(extent > 1))
         };
-        let ((row, up, rows), (column, along, columns)) =
-            (split(y.into(), ny), split(x.into(), nx));
+        let ((row, up, rows), (column, along, columns)) = (split(y, ny), split(x, nx));
         let (layers, first) = (&shape[..shape.len() - 2], row * nx + column);
         let cells = self.reshape(&[layers, &[ny * nx]].concat());
         let at = |offset: usize| cells.gather(first + offset, layers.len());

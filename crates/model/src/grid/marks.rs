@@ -1,6 +1,6 @@
 //! Tells the trace which cells a field has, so that the misfit counts each once.
 
-use super::{Grid, Tile};
+use super::{Grid, Layout, Tile};
 use crate::Traced;
 use crate::trace::{self, Axis, Field, Label, Made, Mark, Role};
 
@@ -16,6 +16,17 @@ pub(super) fn axes(tile: &Tile, shape: [usize; 2], periodic: [bool; 2], width: u
         };
         (own.start as isize - width as isize..(own.end + width) as isize).map(label).collect()
     })
+}
+
+impl Layout {
+    /// Tells the trace which shapes of array may have land in them.
+    #[track_caller]
+    pub(super) fn note_land(&self, shape: [usize; 2], rank: usize, width: usize) {
+        if self.has_inland || self.wet.as_ref().is_some_and(|wet| wet.contains(&false)) {
+            let tile = self.tiles[rank].shape();
+            trace::with(|x| x.coasts.extend([shape, tile, tile.map(|cells| cells + 2 * width)]));
+        }
+    }
 }
 
 impl Grid {

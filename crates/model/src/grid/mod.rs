@@ -166,6 +166,7 @@ impl Grid {
             Layout { tiles, wet: Some(wet.into()), has_inland: coast.cells() < cells }
         });
         comm.collective(call);
+        layout.note_land(shape, comm.rank(), width);
         let halo = Arc::new(Halo::plan(&layout.tiles, comm.rank(), shape, periodic, width));
         let axes =
             [0, width].map(|by| marks::axes(&layout.tiles[comm.rank()], shape, periodic, by));

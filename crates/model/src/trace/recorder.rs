@@ -25,6 +25,8 @@ pub(crate) struct Recorder {
     pub calls: BTreeMap<Context, Calls>,
     pub marks: Marks,
     pub origins: Origins,
+    /// The shapes of the fields of grids that have land.
+    pub coasts: Vec<[usize; 2]>,
     /// Whether the model stopped for something that a rank not yet traced will say.
     pub stalled: bool,
     /// Tells this trace's handles from any other's.
@@ -50,6 +52,7 @@ impl Recorder {
             calls: BTreeMap::new(),
             marks: Marks::default(),
             origins: Origins::default(),
+            coasts: Vec::new(),
             stalled: false,
             serial: SERIALS.fetch_add(1, Ordering::Relaxed),
             caller: None,

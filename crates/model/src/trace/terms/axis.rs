@@ -14,8 +14,23 @@ pub(crate) struct Label {
     /// As `name`, for all the cells that the element was made from.
     pub stencil: u64,
     /// This index's share of the cell's row-major position in its grid.
-    pub position: usize,
+    pub position: u32,
     pub role: Role,
+    pub reach: Reach,
+    /// Whether it was made from a cell that was written apart from the rest, as a boundary is.
+    pub is_patched: bool,
+}
+
+/// The first and the last index that an element was made from, since the last exchange.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) struct Reach(i32, i32);
+
+impl Reach {
+    pub const NONE: Self = Self(i32::MAX, i32::MIN);
+
+    pub fn and(self, other: Self) -> Self {
+        Self(self.0.min(other.0), self.1.max(other.1))
+    }
 }
 
 /// Where two labels meet, the earlier of these names the cell.
@@ -26,6 +41,8 @@ pub(crate) enum Role {
     Read,
     Halo,
     Ghost,
+    /// Read, but then set to zero by a plain mask, as another rank's cell may be.
+    Masked,
     Unknown,
     /// Past an array's edge.
     Filled,
@@ -34,6 +51,11 @@ pub(crate) enum Role {
 }
 
 impl Role {
+    /// Whether another rank may be the one to count it.
+    pub fn is_foreign(self) -> bool {
+        matches!(self, Self::Halo | Self::Ghost | Self::Masked)
+    }
+
     /// A cell that the model picks out is the rank's to count, wherever it lies.
     pub fn picked(self) -> Self {
         if self < Self::Unknown { Self::Read } else { self }
@@ -41,14 +63,15 @@ impl Role {
 }
 
 impl Label {
-    pub const UNIT: Self = Self { name: 1, stencil: 1, position: 0, role: Role::Unit };
-    pub const UNKNOWN: Self = Self { name: 0, stencil: 0, position: 0, role: Role::Unknown };
+    pub const UNIT: Self = Self::named(1, 0, Role::Unit);
+    pub const UNKNOWN: Self = Self { name: 0, stencil: 0, role: Role::Unknown, ..Self::UNIT };
     /// Of a plain array, whose cells are not known but bring in no neighbours.
     pub const PLAIN: Self = Self { stencil: 1, ..Self::UNKNOWN };
     pub const FILLED: Self = Self::named(0x5851_f42d_4c95_7f2d, 0, Role::Filled);
 
-    const fn named(name: u64, position: usize, role: Role) -> Self {
-        Self { name: name | 1, stencil: name | 1, position, role }
+    const fn named(name: u64, position: u32, role: Role) -> Self {
+        let name = name | 1;
+        Self { name, stencil: name, position, role, reach: Reach::NONE, is_patched: false }
     }
 
     /// Of an element of a plain vector, which must meet the same cell as on one rank.
@@ -58,27 +81,39 @@ impl Label {
 
     /// `axis` counts back from the last.
     pub fn new(axis: usize, index: isize, position: usize, role: Role) -> Self {
-        Self::named(hash((axis, index)), position, role)
+        let reach = Reach(index as i32, index as i32);
+        Self { reach, ..Self::named(hash((axis, index)), position as u32, role) }
+    }
+
+    /// Whether it names a cell that is the rank's to compute.
+    pub fn is_held(self) -> bool {
+        self.role <= Role::Read
     }
 
     /// Of the element that has both these indices.
     pub fn and(self, other: Self) -> Self {
-        let is_foreign = |label: Self| matches!(label.role, Role::Halo | Role::Ghost);
         Self {
             name: self.name.wrapping_mul(other.name),
             stencil: self.stencil.wrapping_mul(other.stencil),
-            position: self.position + other.position,
+            position: self.position.wrapping_add(other.position),
             role: [self, other]
                 .into_iter()
-                .find(|&x| is_foreign(x))
+                .find(|x| x.role.is_foreign())
                 .map_or(self.role.min(other.role), |x| x.role),
+            ..self
         }
     }
 
     /// This cell, made from `other` too.
     pub fn using(self, other: Self) -> Self {
-        let other = if other.stencil == self.stencil { 1 } else { other.stencil };
-        Self { stencil: self.stencil.wrapping_mul(other), ..self }
+        let stencil = if other.stencil == self.stencil { 1 } else { other.stencil };
+        Self { stencil: self.stencil.wrapping_mul(stencil), ..self.reaching(other) }
+    }
+
+    /// As `using`, but for the stencil.
+    pub fn reaching(self, other: Self) -> Self {
+        let is_patched = self.is_patched || other.is_patched;
+        Self { reach: self.reach.and(other.reach), is_patched, ..self }
     }
 }
 
@@ -137,11 +172,17 @@ impl Axis {
         }
     }
 
+    /// Whether it was shifted past an edge, so that its names are not those of its places.
+    pub fn has_edge(&self) -> bool {
+        [0, self.len() - 1].into_iter().any(|index| self.at(index).role == Role::Filled)
+    }
+
     /// Lower for the axis that says more. One that was broadcast says little.
     fn doubt(&self) -> usize {
+        let doubt = |role| (if role == Role::Masked { Role::Read } else { role }) as usize;
         match self {
-            Self::Repeated(label, len) => (label.role as usize).max(Role::Ghost as usize) * len,
-            Self::Listed(labels) => labels.iter().map(|label| label.role as usize).sum(),
+            Self::Repeated(label, len) => doubt(label.role).max(Role::Ghost as usize) * len,
+            Self::Listed(labels) => labels.iter().map(|label| doubt(label.role)).sum(),
             Self::Joined(axes) => {
                 axes.iter().map(|x| x.doubt() * self.len() / x.len().max(1)).max().unwrap_or(0)
             }
@@ -178,14 +219,18 @@ impl Axis {
         }
     }
 
-    /// As if each element had been read from its cell.
-    pub fn afresh(&self) -> Self {
-        let afresh = |label: Label| Label { stencil: label.name, ..label };
-        match self {
-            Self::Repeated(label, len) => Self::Repeated(afresh(*label), *len),
-            Self::Listed(labels) if labels.iter().all(|x| x.stencil == x.name) => self.clone(),
-            Self::Listed(labels) => labels.iter().copied().map(afresh).collect(),
-            Self::Joined(axes) => Self::Joined(axes.iter().map(Self::afresh).collect()),
+    /// Of a loop's state, whose stencil would grow with each turn. Only its reach is followed.
+    pub fn round(&self, other: &Self) -> Self {
+        let afresh = |a: Label, b| Label { stencil: a.name, ..a.reaching(b) };
+        match self.ranked(other) {
+            [Self::Repeated(a, len), Self::Repeated(b, _)] => Self::Repeated(afresh(*a, *b), *len),
+            [Self::Joined(axes), _] => Self::Joined(axes.iter().map(|x| x.round(x)).collect()),
+            [best @ Self::Listed(a), Self::Listed(b)]
+                if a.iter().zip(&**b).all(|(&a, &b)| afresh(a, b) == a) =>
+            {
+                best.clone()
+            }
+            [best, other] => best.labels().zip(other.labels()).map(|(a, b)| afresh(a, b)).collect(),
         }
     }
 }

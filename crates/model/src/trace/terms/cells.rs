@@ -3,7 +3,7 @@
 use super::axis::{Axis, Label, Role};
 use super::flow::{Facts, Rules};
 use super::{Made, Mark};
-use crate::trace::sources::Sources;
+use crate::trace::sources::{Source, Sources};
 use ebbtide_ir::*;
 use std::sync::Arc;
 
@@ -89,26 +89,46 @@ impl Cells {
         self.fixed = old.fold(self.fixed, |fixed, axis| fixed.and(axis.at(0)));
     }
 
-    /// Gives a slab that was written its new labels. Any smaller box keeps its old ones.
+    /// Gives a slab that was written its new labels. Any smaller box changes only their reach.
     fn update(&mut self, region: &[Span], add: bool, part: &Self) {
         let mut cut = (0..region.len()).filter(|&i| region[i].len != self.axes[i].len());
         let (axis, is_slab) = (cut.next(), cut.next().is_none());
         let firsts = part.axes.iter().flat_map(|axis| axis.labels().take(1));
         let is_plain = firsts.chain([part.fixed]).all(|label| label.stencil == 1);
+        // Only the ranks along a grid's boundary write there, so the other axis cannot show it.
+        let is_boundary = axis.is_some_and(|i| {
+            region[i].len > 0
+                && matches!(self.axes[i].at(region[i].start).role, Role::Owned | Role::Halo)
+        });
         let shape = Vec::from_iter(region.iter().map(|span| span.len));
-        for (i, new) in spread(&part.axes, &shape).iter().enumerate().filter(|_| is_slab) {
-            if Some(i) != axis {
+        for (i, new) in
+            spread(&part.axes, &shape).iter().enumerate().filter(|_| is_slab || !part.has_mail)
+        {
+            let is_cut = region[i].len != self.axes[i].len();
+            if is_slab && !is_cut && !is_boundary {
                 self.axes[i] =
                     if axis.is_some() || add { self.axes[i].meet(new) } else { new.clone() };
+                continue;
+            } else if !(is_slab && is_cut || matches!(self.axes[i], Axis::Listed(_))) {
                 continue;
             }
             let mut labels = Vec::from_iter(self.axes[i].labels());
             for (position, new) in new.labels().enumerate() {
                 let label = &mut labels[Pick::Span(region[i]).index(position)];
-                let new = new.and(part.fixed);
-                let written = if add { label.using(new) } else { new };
-                // A plain number has no label, but must be written where one rank writes it.
-                *label = if add || is_plain { written.using(Label::FILLED) } else { written };
+                let (old, new) = (*label, new.and(part.fixed));
+                let is_placed = old.role <= Role::Halo;
+                *label = match () {
+                    _ if !(is_slab && is_cut) => old.reaching(new),
+                    _ if add => old.using(new).using(Label::FILLED),
+                    // A plain number has no label, but must be written where one rank writes it.
+                    _ if is_plain && is_placed => old.using(Label::FILLED),
+                    _ if is_plain => new.using(Label::FILLED),
+                    _ if is_placed && !part.has_mail => {
+                        Label { stencil: new.stencil, ..old.reaching(new) }
+                    }
+                    _ => new,
+                };
+                label.is_patched |= is_cut && old.is_held();
             }
             self.axes[i] = Axis::Listed(labels.into());
         }
@@ -119,6 +139,23 @@ impl Cells {
 }
 
 impl Placing<'_> {
+    /// The plain vector whose zeros make those of a result.
+    fn mask(&self, inst: &Inst, facts: &Facts<Cells>) -> Option<&[f64]> {
+        let factors = match inst.op {
+            Op::Binary(Binary::Mul) => &inst.args[..],
+            Op::Select if is_zero(facts[inst.args[2]].uniform) => &inst.args[..1],
+            _ => &[],
+        };
+        let vector = |&x: &Value| match self.sources[x] {
+            _ if self.tables[x].shape.len() != 1 => None,
+            Source::Inst(Inst { op: Op::Unary(Unary::Cast), args, .. }) => {
+                self.sources.numbers(args[0])
+            }
+            _ => self.sources.numbers(x),
+        };
+        factors.iter().find_map(vector).filter(|mask| mask.contains(&0.0))
+    }
+
     fn elementwise(&self, inst: &Inst, shape: &[usize], facts: &Facts<Cells>) -> Cells {
         let args = || inst.args.iter().map(|&arg| &facts[arg]);
         let mut cells = Cells { axes: repeated(Label::UNIT, shape), ..Cells::default() };
@@ -130,6 +167,16 @@ impl Placing<'_> {
                 };
             }
             cells.draw_on(arg);
+        }
+        if let (Some(mask), Some(axis @ Axis::Listed(_))) =
+            (self.mask(inst, facts), cells.axes.last_mut())
+            && mask.len() == axis.len()
+        {
+            let masked = |(label, &x): (Label, &f64)| match label.role {
+                Role::Read if x == 0.0 => Label { role: Role::Masked, ..label },
+                _ => label,
+            };
+            *axis = axis.labels().zip(mask).map(masked).collect();
         }
         // A rank works out its indices from its place, by steps that one rank does not share.
         let is_unnamed = |axis: &Axis| axis.len() > 0 && axis.at(0).name == 0;
@@ -176,6 +223,11 @@ fn number(op: &Op, args: Vec<Option<u64>>) -> Option<u64> {
 
 impl Rules for Placing<'_> {
     type Fact = Cells;
+
+    /// A wide halo may last for all the turns that a loop takes, though not for more.
+    fn turns(turns: usize, most: u64) -> usize {
+        (turns as u64 + 4).min(most.max(1)) as usize
+    }
 
     fn made(&self, inst: &Inst, out: Value, facts: &Facts<Cells>) -> Cells {
         let shape = &self.tables[out].shape[..];
@@ -314,11 +366,10 @@ impl Rules for Placing<'_> {
         let mut cells = a.clone();
         cells.draw_on(b);
         let axes = a.axes.iter().zip(&b.axes);
-        // A loop's stencil grows with each turn, so it is not followed.
         if matches!(inst.op, Op::When { .. }) {
             cells.axes = axes.map(|(a, b)| a.meet(b)).collect();
         } else {
-            cells.axes = axes.map(|(a, b)| a.ranked(b)[0].afresh()).collect();
+            cells.axes = axes.map(|(a, b)| a.round(b)).collect();
             cells.fixed.stencil = cells.fixed.name;
         }
         cells.uniform = a.uniform.filter(|_| a.uniform == b.uniform);

@@ -22,6 +22,8 @@ pub(super) struct Edits {
 }
 
 struct Check {
+    /// The results of the instructions that sum it.
+    sums: Vec<Value>,
     shape: [usize; 3],
     counted: Vec<bool>,
     site: Site,
@@ -35,7 +37,14 @@ impl Edits {
 
     pub fn check(&mut self, entry: Entry, drops_halo: bool) {
         if let Some((shape, counted)) = entry.cells().counted(drops_halo) {
-            self.checks.insert(entry.part.value, Check { shape, counted, site: entry.term.site });
+            let is_sum = |inst: &&Inst| {
+                let is_subtotal = |&out: &Value| matches!(entry.kinds[out], Kind::Subtotal(_));
+                inst.args.contains(&entry.part.value)
+                    && (matches!(inst.op, Op::StartSum { .. }) || inst.outs.iter().any(is_subtotal))
+            };
+            let sums = entry.survey.insts().into_iter().filter(is_sum).map(|x| x.outs[0]).collect();
+            self.checks
+                .insert(entry.part.value, Check { sums, shape, counted, site: entry.term.site });
         }
     }
 
@@ -55,20 +64,24 @@ impl Edits {
                 seen[counter] += 1;
                 seen[counter] - 1
             };
+            let checks = &self.checks;
+            let mut writer = Writer { tables, checks, insts: &mut block.insts, site: inst.site };
             match inst.op {
                 Op::Record { .. } if self.records.contains(&place(1)) => continue,
                 Op::AddMisfit if let Some((copies, sums)) = self.terms.remove(&place(0)) => {
-                    let mut writer = Writer { tables, insts: &mut block.insts, site: inst.site };
                     let Some(rest) = writer.rest_of(inst.args[0], copies, sums) else { continue };
                     inst.args[0] = rest;
                 }
                 _ => {}
             }
+            writer.mask(&inst.op, &mut inst.args, &inst.outs);
             block.insts.push(inst);
         }
         // Checks come last, so that they part no kernel.
-        for (value, check) in made.into_iter().filter_map(|x| self.checks.remove_entry(&x)) {
-            Writer { tables, insts: &mut block.insts, site: check.site }.check(value, check);
+        let checks = &self.checks;
+        for (&value, check) in made.iter().filter_map(|x| checks.get_key_value(x)) {
+            Writer { tables, checks, insts: &mut block.insts, site: check.site }
+                .check(value, check);
         }
     }
 }
@@ -89,6 +102,7 @@ fn sums(survey: &Survey, kinds: &Facts<Kind>, term: Value) -> Sums {
 
 struct Writer<'a> {
     tables: &'a mut Tables,
+    checks: &'a FxHashMap<Value, Check>,
     insts: &'a mut Vec<Inst>,
     site: Site,
 }
@@ -115,20 +129,41 @@ impl Writer<'_> {
                     let rest = rests.get(arg).copied().unwrap_or(Some(*arg));
                     *arg = rest.unwrap_or_else(|| self.zeros(self.tables[*arg].clone()));
                 }
+                self.mask(&op, &mut args, &outs);
                 rests.insert(outs[0], Some(self.emit(op, &args, self.tables[outs[0]].clone())));
             }
         }
         rests.get(&term).copied().unwrap_or(Some(term))
     }
 
-    fn check(&mut self, value: Value, Check { shape, counted, .. }: Check) {
-        let (dtype, truths) = (self.tables[value].dtype, Type::new(DType::Bool, &shape));
-        let counted = Op::Const(counted.into_iter().map(f64::from).collect());
-        let counted = self.emit(counted, &[], Type::new(DType::Bool, &[shape[1], 1]));
-        let (cells, zero) = (
-            self.emit(Op::Reshape, &[value], Type::new(dtype, &shape)),
+    /// Which cells count, a value in the shape that fits them, and a zero.
+    fn operands(&mut self, value: Value, Check { shape, counted, .. }: &Check) -> [Value; 3] {
+        let dtype = self.tables[value].dtype;
+        let counted = Op::Const(counted.iter().copied().map(f64::from).collect());
+        [
+            self.emit(counted, &[], Type::new(DType::Bool, &[shape[1], 1])),
+            self.emit(Op::Reshape, &[value], Type::new(dtype, shape)),
             self.zeros(Type::scalar(dtype)),
-        );
+        ]
+    }
+
+    /// Leaves the cells that hold zero out of a sum, since their derivatives need not be zero.
+    fn mask(&mut self, op: &Op, args: &mut [Value], outs: &[Value]) {
+        let is_sum = |check: &&Check| {
+            matches!(op, Op::AddMisfit) || outs.first().is_some_and(|out| check.sums.contains(out))
+        };
+        for arg in args {
+            if let Some(check) = self.checks.get(arg).filter(is_sum) {
+                let operands = self.operands(*arg, check);
+                let masked = self.emit(Op::Select, &operands, self.tables[operands[1]].clone());
+                *arg = self.emit(Op::Reshape, &[masked], self.tables[*arg].clone());
+            }
+        }
+    }
+
+    fn check(&mut self, value: Value, check: &Check) {
+        let [counted, cells, zero] = self.operands(value, check);
+        let truths = Type::new(DType::Bool, &check.shape);
         let is_zero = self.emit(Op::Binary(Binary::Equal), &[cells, zero], truths.clone());
         let args = vec![self.emit(Op::Binary(Binary::Or), &[counted, is_zero], truths)];
         let message = format!(

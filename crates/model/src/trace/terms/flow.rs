@@ -6,6 +6,11 @@ use ebbtide_ir::*;
 pub(super) trait Rules {
     type Fact: Clone + Default + PartialEq;
 
+    /// How often to go through a loop that takes at most so many turns.
+    fn turns(turns: usize, _most: u64) -> usize {
+        turns
+    }
+
     /// Of an output of an instruction that has no blocks.
     fn made(&self, inst: &Inst, out: Value, facts: &Facts<Self::Fact>) -> Self::Fact;
 
@@ -87,7 +92,9 @@ impl<R: Rules> Flow<'_, R> {
                         self.set(out, self.either(inst, out, values));
                     }
                 }
-                Op::TimeLoop { body, .. } | Op::Repeat { body, .. } => self.looped(inst, body),
+                Op::TimeLoop { body, steps: most, .. } | Op::Repeat { body, most } => {
+                    self.looped(inst, body, R::turns(self.turns, *most))
+                }
                 Op::Custom { forward, .. } => {
                     self.pass(&forward.params, &inst.args);
                     self.block(forward);
@@ -109,13 +116,13 @@ impl<R: Rules> Flow<'_, R> {
         }
     }
 
-    fn looped(&mut self, inst: &Inst, body: &Block) {
+    fn looped(&mut self, inst: &Inst, body: &Block, turns: usize) {
         let (index, state) = body.params.split_at(body.params.len() - inst.outs.len());
         let (go_on, next) = (body.results[0], &body.results[1..]);
         let turn = Inst { op: Op::Step, args: Vec::new(), outs: Vec::new(), site: inst.site };
         index.iter().for_each(|&index| self.set(index, self.rules.made(&turn, index, &self.facts)));
         self.pass(state, &inst.args[index.len()..]);
-        for _ in 0..self.turns {
+        for _ in 0..turns {
             self.block(body);
             let join = |(&old, &new)| self.either(inst, old, [old, new, go_on]);
             let joined = Vec::from_iter(state.iter().zip(next).map(join));

@@ -1,12 +1,14 @@
 //! How each value stands to its counterpart in a job of one rank, with one rule for each operation.
 
-use super::axis::Role;
+use super::axis::{Axis, Role};
 use super::cells::is_zero;
 use super::flow::{Facts, Rules};
 use super::recipe::Basis;
 use super::survey::{Comparison, Survey};
 use super::{Made, Mark};
+use crate::trace::sources::Source;
 use ebbtide_ir::*;
+use rustc_hash::FxHashSet;
 
 #[derive(Clone, Copy, Default, PartialEq)]
 pub(super) enum Kind {
@@ -25,6 +27,8 @@ pub(super) enum Kind {
     Mixed(Site),
     /// The rank's own, with no counterpart: a member of an ensemble, or said to be so.
     Own,
+    /// A member's own, but joined here to a value that all members share.
+    Joined(Site),
 }
 use Kind::*;
 
@@ -38,7 +42,12 @@ impl Kind {
             Subtotal(_) => 4,
             Mixed(_) => 5,
             Own => 6,
+            Joined(_) => 7,
         }
+    }
+
+    pub fn is_own(self) -> bool {
+        matches!(self, Own | Joined(_))
     }
 
     fn or(self, other: Self) -> Self {
@@ -54,6 +63,8 @@ impl Kind {
 pub(super) struct Sorting<'a> {
     pub survey: &'a Survey<'a>,
     pub comparison: &'a Comparison<'a>,
+    /// The plain arrays that are not the rank's piece of those of one rank.
+    pub misplaced: FxHashSet<Value>,
 }
 
 impl Sorting<'_> {
@@ -62,8 +73,13 @@ impl Sorting<'_> {
         let (recipe, ty) = (self.survey.recipes[out], &self.survey.tables[out]);
         let is_plain = recipe.is_some_and(|recipe| recipe.basis == Basis::Constants);
         match kind {
-            Own => Own,
-            _ if self.comparison.serial.is_none() => kind,
+            Own | Joined(_) => kind,
+            _ if self.comparison.serial.is_empty() => kind,
+            _ if self.misplaced.contains(&out)
+                && let Source::Inst(inst) = self.survey.sources[out] =>
+            {
+                kind.or(Local(inst.site))
+            }
             _ if self.comparison.is_common(self.survey, out) => Whole,
             // A rank works out its own indices and masks from its place.
             _ if is_plain && ty.dtype != DType::Float && !ty.shape.is_empty() => Cells,
@@ -100,7 +116,72 @@ impl Sorting<'_> {
             // The model completes its share by messages of its own.
             Subtotal(_) | Mixed(_) if args.iter().any(|&arg| kinds[arg] == Received) => Received,
             Subtotal(_) if survey.summands(inst, kinds).is_none() => Mixed(inst.site),
+            Local(_) if self.is_fraction(inst) => Cells,
+            Local(site) if self.scales_by_rank(inst, kinds) => Mixed(site),
             kind => kind,
+        }
+    }
+
+    /// Whether it takes the whole part off a position, and the rank's place with it.
+    fn is_fraction(&self, inst: &Inst) -> bool {
+        let (Op::Binary(Binary::Sub), &[position, cell]) = (&inst.op, &inst.args[..]) else {
+            return false;
+        };
+        let sources = &self.survey.sources;
+        let is_whole = self.survey.tables[cell].dtype == DType::Int
+            || matches!(sources[cell], Source::Inst(Inst { op: Op::Unary(Unary::Floor), .. }));
+        let mut is_its_cell = false;
+        sources.walk(is_whole.then_some(cell), |value, source| {
+            is_its_cell |= value == position;
+            if value > position { source.inputs().to_vec() } else { Vec::new() }
+        });
+        is_its_cell
+    }
+
+    /// Whether a share that trades by hand is scaled by a number of the rank's own, which no
+    /// treatment of its edges calls for.
+    fn scales_by_rank(&self, inst: &Inst, kinds: &Facts<Kind>) -> bool {
+        let cells = &self.survey.cells[inst.outs[0]];
+        let is_share =
+            |axis: &Axis| axis.len() > 1 && (axis.has(Role::Read) || axis.has(Role::Owned));
+        let is_own = |&x: &Value| {
+            self.survey.number(x).is_some_and(|x| x != 0.0 && x.abs() != 1.0)
+                && matches!(self.operand(inst, x, kinds), Local(_))
+        };
+        matches!(inst.op, Op::Binary(Binary::Mul | Binary::Div))
+            && cells.has_mail
+            && !cells.has_slots
+            && !cells.axes.is_empty()
+            && cells.axes.iter().all(is_share)
+            && inst.args.iter().any(is_own)
+    }
+
+    /// Of a result that a member's own value goes into.
+    fn of_member(&self, inst: &Inst, kinds: &Facts<Kind>) -> Kind {
+        let (survey, size) = (self.survey, self.survey.size(inst.outs[0]));
+        let side_by_side = |values: &mut dyn Iterator<Item = Value>| {
+            let is_plain = |x: Value| survey.recipes[x].is_none_or(|x| x.basis == Basis::Constants);
+            values.fold(Own, |kind, x| match kinds[x] {
+                Whole if !is_plain(x) && self.comparison.is_common(survey, x) => {
+                    kind.or(Joined(inst.site))
+                }
+                other => kind.or(other),
+            })
+        };
+        let args = || inst.args.iter().copied();
+        match inst.op {
+            Op::Update { add: false, .. } => side_by_side(&mut args()),
+            Op::Reshape | Op::Transpose { .. } | Op::Reduce { kind: Reduction::Sum, .. } => {
+                kinds[inst.args[0]]
+            }
+            Op::Window { .. } if survey.keeps_all(inst) => kinds[inst.args[0]],
+            Op::Unary(_) | Op::Binary(_) | Op::Select if size == 1 => {
+                side_by_side(&mut survey.summands(inst, kinds).into_iter().flatten().map(|x| x.0))
+            }
+            Op::Unary(_) | Op::Binary(_) | Op::Select if args().all(|x| kinds[x] != Own) => {
+                args().filter(|&x| survey.size(x) == size).fold(Own, |kind, x| kind.or(kinds[x]))
+            }
+            _ => Own,
         }
     }
 
@@ -175,7 +256,10 @@ impl Rules for Sorting<'_> {
         let (survey, site, args) = (self.survey, inst.site, &inst.args[..]);
         let kind = match &inst.op {
             Op::Step => return Whole,
-            Op::Const(_) if self.comparison.serial.is_none() => Whole,
+            op if !op.communicates() && args.iter().any(|&arg| kinds[arg].is_own()) => {
+                return self.of_member(inst, kinds);
+            }
+            Op::Const(_) if self.comparison.serial.is_empty() => Whole,
             Op::Const(numbers) => {
                 let is_known = |&x: &f64| self.comparison.has_number(survey.line(site), x);
                 let ty = &survey.tables[out];
@@ -207,11 +291,11 @@ impl Rules for Sorting<'_> {
                 (kind, index) => kind.bent(site).or(index),
             },
             Op::Scatter { .. } => match self.written(inst, kinds) {
-                _ if kinds[args[2]] == Received && kinds[args[0]] != Own => Received,
+                _ if kinds[args[2]] == Received => Received,
                 kind => kind.or(self.index(inst, kinds)),
             },
             &Op::Reduce { kind, axis } => match (kinds[args[0]], kind) {
-                (Mixed(_) | Own, _) | (Subtotal(_), Reduction::Sum) => kinds[args[0]],
+                (Mixed(_), _) | (Subtotal(_), Reduction::Sum) => kinds[args[0]],
                 (_, Reduction::Sum) if self.is_divided(inst, args[0], axis) => Subtotal(site),
                 _ if self.is_divided(inst, args[0], axis) => Mixed(site),
                 (kind, _) => kind.bent(site),
@@ -234,7 +318,10 @@ impl Rules for Sorting<'_> {
 
     fn either(&self, inst: &Inst, out: Value, [&a, &b, &choice]: [&Kind; 3]) -> Kind {
         let kind = match (a.or(b), choice) {
+            // A member's field may start as a shared one, or have a shared boundary.
+            (Joined(_), _) if (a == Own || b == Own) && self.survey.size(out) > 1 => Own,
             (kind, Whole) => kind,
+            (kind, Joined(_)) => kind.or(Own),
             (kind, choice) => kind.bent(inst.site).or(choice.bent(inst.site)),
         };
         // A loop that trades by hand also treats its edges by hand, with numbers of its own.

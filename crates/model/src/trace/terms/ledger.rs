@@ -9,7 +9,7 @@ use super::survey::{Comparison, Survey};
 use super::tally::Tally;
 use super::{Made, Mark};
 use crate::Error;
-use ebbtide_ir::{Reduction, Site};
+use ebbtide_ir::{Reduction, Site, Type};
 use rayon::prelude::*;
 use rustc_hash::{FxHashMap, FxHashSet};
 use std::collections::BTreeMap;
@@ -47,7 +47,7 @@ pub(super) fn mixed(survey: &Survey, term: &Term, site: Site) -> Error {
     refusal(survey, term, &problem)
 }
 
-fn refusal(survey: &Survey, term: &Term, problem: &str) -> Error {
+pub(super) fn refusal(survey: &Survey, term: &Term, problem: &str) -> Error {
     let what = if term.call.is_some() {
         "the misfit depends on this collective, which"
     } else {
@@ -112,7 +112,7 @@ impl Entry<'_> {
     }
 
     fn is_own(&self) -> bool {
-        self.kind() == Kind::Own || self.conditions().any(|kind| kind == Kind::Own)
+        self.kind().is_own() || self.conditions().any(Kind::is_own)
     }
 
     fn is_without_land(&self) -> bool {
@@ -159,20 +159,36 @@ fn grouped<'a>(
 
 impl<'a> Verdict<'a> {
     /// `entries` are in the order of their ranks, with those of the job of one rank last.
-    /// Without that job, only what several ranks add alike can be found.
-    pub fn reach(entries: Vec<Entry<'a>>, comparison: &Comparison) -> Result<Self, Error> {
-        let (mut verdict, has_serial) = (Self::default(), comparison.serial.is_some());
+    /// Without that job, only what several ranks add alike can be found. `subtotals` are the
+    /// types of those that the model sends.
+    pub fn reach(
+        entries: Vec<Entry<'a>>,
+        comparison: &Comparison,
+        subtotals: &FxHashSet<Type>,
+    ) -> Result<Self, Error> {
+        let (mut verdict, has_serial) = (Self::default(), !comparison.serial.is_empty());
         let is_ensemble = comparison.is_ensemble();
         let is_own = |entry: &Entry| entry.rank.is_some() && (!has_serial || entry.is_own());
         let factors =
             FxHashSet::from_iter(entries.iter().filter(|x| x.rank.is_none()).map(Entry::factor));
         let mut unmatched =
             FxHashSet::from_iter(entries.iter().filter(|x| is_own(x)).map(Entry::line));
-        let is_serial_own = |entry: &Entry| entry.rank.is_none() && entry.kind() == Kind::Own;
+        unmatched.extend(gathered_by_hand(&entries, subtotals));
+        let is_joined = |x: &&Entry| x.rank.is_some() && matches!(x.kind(), Kind::Joined(_));
+        // The first member is that of one rank, so its own values may pass for shared ones.
+        let last = entries.iter().filter(|x| is_own(x)).filter_map(|x| x.rank).max();
+        let mut joined = entries.iter().filter(is_joined);
+        if joined.clone().any(|x| x.rank == last)
+            && let Some(entry) = joined.find(|x| x.rank != last)
+        {
+            return Err(entry.refusal(SHARED));
+        }
+        let is_serial_own = |entry: &Entry| entry.rank.is_none() && entry.kind().is_own();
         let entries = Vec::from_iter(entries.into_iter().filter(|entry| !is_serial_own(entry)));
 
         let (alike, mut rest) = grouped(entries, |x| Some(hash((x.identity()?, is_own(x)))));
-        for group in alike {
+        for mut group in alike {
+            count_once_in_serial(&mut group);
             let is_matched = group[0].rank.is_some() && group[group.len() - 1].rank.is_none();
             if is_own(&group[0]) {
                 verdict.own(&group, &factors)?;
@@ -268,10 +284,7 @@ impl<'a> Verdict<'a> {
     fn leave_to_first(&mut self, group: &[Entry<'a>]) -> Result<(), Error> {
         for entry in group.iter().filter(|entry| entry.rank > group[0].rank) {
             if entry.part.is_carried || entry.term.call.is_some() {
-                return Err(entry.refusal(
-                    "a value that the ranks hold alike is summed here with their own, and would count once for each rank. \
-                     If it should count once, add it by itself, or on one rank only",
-                ));
+                return Err(entry.refusal(SHARED));
             }
             self.copies.push(*entry);
         }
@@ -309,6 +322,34 @@ impl<'a> Verdict<'a> {
         found.is_some()
     }
 }
+
+/// The lines at which a single rank adds the subtotals that others have sent it.
+fn gathered_by_hand(entries: &[Entry], subtotals: &FxHashSet<Type>) -> impl Iterator<Item = u64> {
+    let mut adders = FxHashMap::<_, FxHashSet<_>>::default();
+    for entry in entries.iter().filter(|x| x.rank.is_some() && x.kind() == Kind::Received) {
+        if subtotals.contains(&entry.survey.tables[entry.part.value]) {
+            adders.entry(entry.line()).or_default().insert(entry.rank);
+        }
+    }
+    adders.into_iter().filter(|(_, ranks)| ranks.len() == 1).map(|(line, _)| line)
+}
+
+/// If the job to compare with has several ranks, what they add alike is left to the first.
+fn count_once_in_serial(group: &mut Vec<Entry>) {
+    let start = group.partition_point(|entry| entry.rank.is_some());
+    let ranks = Vec::from_iter(group[start..].chunk_by(|a, b| std::ptr::eq(a.survey, b.survey)));
+    let weight = |entries: &[Entry]| entries.iter().map(Entry::weight).sum::<f64>();
+    if let [first, rest @ ..] = &ranks[..]
+        && first[0].kind() == Kind::Whole
+        && rest.iter().all(|other| weight(other) == weight(first))
+    {
+        let end = start + first.len();
+        group.truncate(end);
+    }
+}
+
+const SHARED: &str = "a value that the ranks hold alike is summed here with their own, and would count once for each rank. \
+    If it should count once, add it by itself, or on one rank only";
 
 const UNEVEN: &str = "between them, the ranks do not add the cells that one rank does, each once and with the same weight and neighbours. \
     Look for slices that overlap or leave gaps, a halo, a mean over a rank's share, or a shared value among its own. \

@@ -3,7 +3,8 @@
 //! The model is traced as a job of one rank too. Each value gets a `recipe`, its `cells` and then a
 //! `kind`. Each term, and all that is given to a collective that a term depends on, is taken apart
 //! into `parts`. The `ledger` sets the ranks' parts against those of one rank, and `edit` takes out
-//! the copies and puts in the checks that this calls for.
+//! the copies and puts in the checks that this calls for. What no sum shows is compared by
+//! `reach`, for stencils, by `plain`, for plain arrays, and by `messages`.
 
 mod axis;
 mod cells;
@@ -12,7 +13,10 @@ mod flow;
 mod kind;
 mod ledger;
 mod marks;
+mod messages;
 mod parts;
+mod plain;
+mod reach;
 mod recipe;
 mod survey;
 mod tally;
@@ -45,11 +49,14 @@ impl Hashes {
     }
 }
 
-/// `on_one_rank` traces the model again, if it can.
+/// The most ranks that are tried for a model that cannot be traced on fewer.
+const FEW: usize = 4;
+
+/// `trace_on` traces the model again on so many ranks, if it can.
 pub(super) fn settle(
     program: &mut Program,
     marks: &[Marks],
-    on_one_rank: impl FnOnce() -> Option<(Program, Vec<Marks>)>,
+    trace_on: impl FnMut(usize) -> Option<(Program, Vec<Marks>)>,
 ) -> Result<Hashes, Error> {
     let has_land = |mark: &Mark| matches!(mark, Mark::Field(Field { wet: Some(_), .. }));
     let is_alone = program.ranks.len() == 1;
@@ -60,10 +67,11 @@ pub(super) fn settle(
     let serial = if is_alone || !program.ranks.iter().any(adds_terms) {
         None
     } else {
-        on_one_rank().filter(|(program, _)| adds_terms(&program.ranks[0]))
+        let fewer = 1..=FEW.min(program.ranks.len() - 1);
+        fewer.filter_map(trace_on).find(|(program, _)| program.ranks.iter().any(adds_terms))
     };
     let mut traces = Vec::from_iter(program.ranks.iter().zip(marks));
-    traces.extend(serial.iter().map(|(program, marks)| (&program.ranks[0], &marks[0])));
+    traces.extend(serial.iter().flat_map(|(program, marks)| program.ranks.iter().zip(marks)));
 
     // A change in one part of a loop's state reaches any other within as many turns as there are parts.
     let (teamed, turns) =
@@ -73,19 +81,21 @@ pub(super) fn settle(
     let (ranks, serial) = surveys.split_at(program.ranks.len());
     check_linear(program, |rank, value| Some(ranks[rank].recipes[value]?.hash))?;
 
-    let comparison = Comparison::new(ranks, serial.first());
+    let comparison = Comparison::new(ranks, serial, &program.inputs);
     let sort = |(survey, (rank, marks)): (&Survey, &(&RankProgram, &Marks))| {
-        flow::solve(&Sorting { survey, comparison: &comparison }, rank, marks, 2 * turns)
+        let misplaced = comparison.originals.misplaced(survey);
+        flow::solve(&Sorting { survey, comparison: &comparison, misplaced }, rank, marks, 2 * turns)
     };
     let kinds: Vec<_> = surveys.par_iter().zip(&traces).map(sort).collect();
     let edits = decide(&surveys, &kinds, ranks.len(), &comparison)?;
+    drop(comparison);
     let recipes = surveys.into_par_iter().take(program.ranks.len()).map(|survey| survey.recipes);
     let hashes = Hashes(recipes.collect());
     program.ranks.par_iter_mut().zip(edits).for_each(|(rank, edits)| edits.apply(rank));
     Ok(hashes)
 }
 
-/// The first `ranks` surveys are the job's, and any other is that of one rank.
+/// The first `ranks` surveys are the job's, and any others are that of one rank.
 fn decide(
     surveys: &[Survey],
     kinds: &[Facts<Kind>],
@@ -93,7 +103,8 @@ fn decide(
     comparison: &Comparison,
 ) -> Result<Vec<Edits>, Error> {
     let (terms, records): (Vec<_>, Vec<_>) = surveys.par_iter().map(Survey::terms).unzip();
-    let calls = calls_that_count(&surveys[..ranks], &terms);
+    let (calls, needed) = what_counts(&surveys[..ranks], &terms);
+    let subtotals = messages::check(&surveys[..ranks], kinds, &needed, comparison)?;
     let mut totals = BTreeMap::<_, Vec<_>>::new();
     for (rank, ((survey, kinds), terms)) in surveys.iter().zip(kinds).zip(&terms).enumerate() {
         let (rank, (added, given)) = (
@@ -117,12 +128,13 @@ fn decide(
     }
     let mut edits = Vec::from_iter((0..ranks).map(|_| Edits::default()));
     for entries in totals.into_values() {
-        let Verdict { copies, checks } = Verdict::reach(entries, comparison)?;
+        let Verdict { copies, checks } = Verdict::reach(entries, comparison, &subtotals)?;
         copies.into_iter().for_each(|entry| edits[entry.rank.unwrap_or(0)].leave_out(entry));
         checks
             .into_iter()
             .for_each(|(entry, halo)| edits[entry.rank.unwrap_or(0)].check(entry, halo));
     }
+    reach::check(&surveys[..ranks], comparison.serial, &needed)?;
     // Dropping the records that a lower rank always overwrites only saves work.
     let mut firsts = FxHashMap::default();
     for (rank, edits) in edits.iter_mut().enumerate() {
@@ -139,8 +151,8 @@ fn decide(
     Ok(edits)
 }
 
-/// The names of the collectives that the misfit depends on, through other collectives too.
-fn calls_that_count(surveys: &[Survey], terms: &[Vec<Term>]) -> FxHashSet<u64> {
+/// What the misfit depends on, through collectives too: their names, and each rank's values.
+fn what_counts(surveys: &[Survey], terms: &[Vec<Term>]) -> (FxHashSet<u64>, Vec<FxHashSet<Value>>) {
     let (mut calls, mut seen) = (FxHashSet::default(), vec![FxHashSet::default(); surveys.len()]);
     loop {
         let counts = |term: &&Term| term.call.is_none_or(|(call, _)| calls.contains(&call));
@@ -167,12 +179,8 @@ fn calls_that_count(surveys: &[Survey], terms: &[Vec<Term>]) -> FxHashSet<u64> {
         let found: Vec<_> =
             surveys.par_iter().zip(terms).zip(&mut seen).flat_map_iter(search).collect();
         if found.iter().all(|call| calls.contains(call)) {
-            return terms[..surveys.len()]
-                .iter()
-                .flatten()
-                .filter(counts)
-                .filter_map(|term| Some(term.call?.1))
-                .collect();
+            let terms = terms[..surveys.len()].iter().flatten().filter(counts);
+            return (terms.filter_map(|term| Some(term.call?.1)).collect(), seen);
         }
         calls.extend(found);
     }

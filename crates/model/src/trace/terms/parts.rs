@@ -24,6 +24,14 @@ pub(super) struct Term {
     pub times: u64,
 }
 
+impl Term {
+    /// Under no condition and in no loop.
+    pub fn outermost() -> Self {
+        let (combined, site) = (Reduction::Sum, Site::default());
+        Self { call: None, value: Value(0), combined, site, conditions: vec![], times: 1 }
+    }
+}
+
 #[derive(Clone, Copy)]
 pub(super) struct Part {
     pub value: Value,
@@ -41,10 +49,7 @@ impl Survey<'_> {
     /// In the program's order. `record` is given each record, as a term too.
     pub fn terms(&self) -> (Vec<Term>, Vec<(&Inst, Term)>) {
         let (mut terms, mut records) = (Vec::new(), Vec::new());
-        let (combined, site) = (Reduction::Sum, Site::default());
-        let outermost =
-            Term { call: None, value: Value(0), combined, site, conditions: vec![], times: 1 };
-        let mut open = vec![(self.main.insts.iter(), outermost)];
+        let mut open = vec![(self.main.insts.iter(), Term::outermost())];
         while let Some((insts, outer)) = open.last_mut() {
             let Some(inst) = insts.next() else {
                 open.pop();

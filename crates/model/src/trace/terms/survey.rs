@@ -2,12 +2,17 @@
 
 use super::cells::{Cells, Placing};
 use super::flow::{Facts, solve};
+use super::plain::Originals;
 use super::recipe::{Recipe, Recipes, hash, name_calls};
 use super::{Mark, Marks};
 use crate::trace::sources::{Source, Sources};
 use ebbtide_ir::*;
 use rayon::prelude::*;
 use rustc_hash::{FxHashMap, FxHashSet};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+type Inputs = BTreeMap<Arc<str>, Type>;
 
 pub(super) struct Survey<'a> {
     pub main: &'a Block,
@@ -103,33 +108,43 @@ impl<'a> Survey<'a> {
         Some((along, hash((along, self.tables[arg].shape[axis]))))
     }
 
-    /// The single indices that an instruction takes, each with its line, input and axis.
-    fn rows(&self, inst: &Inst) -> Vec<((u64, usize), usize)> {
-        let (input, picks) = match &inst.op {
-            Op::Read { input, selection } => (&**input, selection.to_vec()),
-            Op::Slice(region) if self.recipes[inst.args[0]].is_some() => {
-                ("", region.iter().map(|&span| Pick::Span(span)).collect())
+    /// The single indices that an instruction takes, each with its line and input, its axis and the
+    /// extent of that.
+    fn rows(&self, inst: &Inst, inputs: &Inputs) -> Vec<((u64, usize, usize), usize)> {
+        let (input, picks, from) = match &inst.op {
+            Op::Read { input, selection } if inputs.contains_key(input) => {
+                (&**input, selection.to_vec(), &inputs[input])
             }
+            Op::Slice(region) if self.recipes[inst.args[0]].is_some() => (
+                "",
+                region.iter().map(|&span| Pick::Span(span)).collect(),
+                &self.tables[inst.args[0]],
+            ),
             _ => return Vec::new(),
         };
         let place = hash((self.line(inst.site), input));
         let row = |pick: &Pick| if pick.count() == 1 { pick.index(0) } else { usize::MAX };
-        picks.iter().enumerate().map(|(axis, pick)| ((place, axis), row(pick))).collect()
+        let axes = picks.iter().rev().zip(from.shape.iter().rev()).enumerate();
+        axes.map(|(axis, (pick, &extent))| ((place, axis, extent), row(pick))).collect()
     }
 
-    fn insts(&self) -> Vec<&'a Inst> {
+    pub fn insts(&self) -> Vec<&'a Inst> {
         let mut insts = Vec::new();
         self.main.visit(&mut |inst| insts.push(inst));
         insts
     }
 
-    /// A value's recipe, and a hash of that with the line that makes it.
-    fn made_at(&self, value: Value) -> Option<(u64, u64)> {
-        let line = match self.sources[value] {
+    /// The line that makes a value.
+    pub fn origin(&self, value: Value) -> u64 {
+        match self.sources[value] {
             Source::Inst(inst) | Source::OneOf(inst, _) => self.line(inst.site),
             Source::Opaque => 0,
-        };
-        self.recipes[value].map(|recipe| (recipe.hash, recipe.hash ^ line))
+        }
+    }
+
+    /// A value's recipe, and a hash of that with the line that makes it.
+    fn made_at(&self, value: Value) -> Option<(u64, u64)> {
+        self.recipes[value].map(|recipe| (recipe.hash, recipe.hash ^ self.origin(value)))
     }
 
     fn hashes(&self) -> impl Iterator<Item = (u64, u64)> {
@@ -139,7 +154,9 @@ impl<'a> Survey<'a> {
 
 /// The ranks of a job, set beside a job of one rank.
 pub(super) struct Comparison<'a> {
-    pub serial: Option<&'a Survey<'a>>,
+    /// That job, or that of the fewest ranks on which the model can be traced. It may be missing.
+    pub serial: &'a [Survey<'a>],
+    pub originals: Originals<'a>,
     /// The recipes that one rank has.
     recipes: FxHashSet<u64>,
     /// Those that the job's ranks have too, each with its line.
@@ -153,12 +170,17 @@ pub(super) struct Comparison<'a> {
 }
 
 impl<'a> Comparison<'a> {
-    pub fn new(ranks: &[Survey], serial: Option<&'a Survey<'a>>) -> Self {
+    pub fn new(ranks: &[Survey], serial: &'a [Survey<'a>], inputs: &Inputs) -> Self {
         let (recipes, common, deeds, numbers, divided, members) = Default::default();
-        let mut this = Self { serial, recipes, common, deeds, numbers, divided, members };
-        let Some(serial) = serial else { return this };
+        let originals = Originals::new(serial);
+        let mut this =
+            Self { serial, originals, recipes, common, deeds, numbers, divided, members };
+        if serial.is_empty() {
+            return this;
+        }
         let mut rows = FxHashMap::<_, FxHashSet<usize>>::default();
-        for inst in serial.insts().into_iter().filter(|inst| !inst.outs.is_empty()) {
+        let insts = serial.iter().flat_map(|rank| rank.insts().into_iter().map(move |x| (rank, x)));
+        for (serial, inst) in insts.filter(|(_, inst)| !inst.outs.is_empty()) {
             let (line, out) = (serial.line(inst.site), inst.outs[0]);
             this.deeds.extend(inst.args.iter().map(|&arg| serial.use_of(inst, arg)));
             this.deeds.extend(serial.extent(inst).map(|(_, extent)| extent));
@@ -178,13 +200,15 @@ impl<'a> Comparison<'a> {
                 this.deeds.extend(serial.recipes[out].map(|recipe| recipe.elements));
             }
             serial
-                .rows(inst)
+                .rows(inst, inputs)
                 .into_iter()
                 .for_each(|(axis, row)| _ = rows.entry(axis).or_default().insert(row));
         }
-        rows.retain(|_, rows| rows.len() == 1 && rows.contains(&0));
+        rows.retain(|&(.., extent), rows| {
+            rows.iter().all(|&row| row < serial.len() && row + 1 < extent)
+        });
 
-        this.recipes.extend(serial.hashes().map(|(recipe, _)| recipe));
+        this.recipes.extend(serial.iter().flat_map(Survey::hashes).map(|(recipe, _)| recipe));
         let compare = |rank: &Survey| {
             let (insts, common) =
                 (rank.insts(), rank.hashes().filter(|x| this.recipes.contains(&x.0)).map(|x| x.1));
@@ -192,7 +216,7 @@ impl<'a> Comparison<'a> {
             let divided = extents.filter(|&(_, extent)| !this.has(extent)).map(|(along, _)| along);
             let taken = insts
                 .iter()
-                .flat_map(|inst| rank.rows(inst))
+                .flat_map(|inst| rank.rows(inst, inputs))
                 .filter(|(axis, _)| rows.contains_key(axis));
             (Vec::from_iter(common), Vec::from_iter(divided), Vec::from_iter(taken))
         };
@@ -201,16 +225,18 @@ impl<'a> Comparison<'a> {
             this.divided.extend(divided);
             taken.into_iter().for_each(|(axis, row)| _ = rows.entry(axis).or_default().insert(row));
         }
-        rows.retain(|_, rows| rows.len() > 1 && (0..rows.len()).all(|row| rows.contains(&row)));
-        this.members = rows.into_keys().map(|(place, _)| place).collect();
+        // With rows left over, another rank count would give another misfit.
+        rows.retain(|&(.., extent), rows| {
+            (1..=rows.len()).all(|back| extent >= back && rows.contains(&(extent - back)))
+        });
+        this.members = rows.into_keys().map(|(place, ..)| place).collect();
         this
     }
 
     /// Whether the other job has this value too. A field that one rank holds whole is not common
     /// where the ranks hold pieces of it, even if another line reads all of it.
     pub fn is_common(&self, survey: &Survey, value: Value) -> bool {
-        let is_serial =
-            self.serial.is_some_and(|serial| std::ptr::eq(serial.tables, survey.tables));
+        let is_serial = self.serial.iter().any(|serial| std::ptr::eq(serial.tables, survey.tables));
         let is_number =
             survey.tables[value].shape.is_empty() && survey.cells[value].uniform.is_some();
         survey.made_at(value).is_some_and(|(recipe, at)| match is_serial && !is_number {
@@ -220,7 +246,7 @@ impl<'a> Comparison<'a> {
     }
 
     pub fn has(&self, deed: u64) -> bool {
-        self.serial.is_none() || self.deeds.contains(&deed)
+        self.serial.is_empty() || self.deeds.contains(&deed)
     }
 
     /// Whether a line's plain arrays have this number on one rank, but for rounding.
@@ -238,6 +264,6 @@ impl<'a> Comparison<'a> {
 
     /// Whether the job has data or roles that a job of one rank lacks.
     pub fn is_ensemble(&self) -> bool {
-        self.serial.is_none() || !self.members.is_empty()
+        self.serial.is_empty() || !self.members.is_empty()
     }
 }

@@ -43,10 +43,6 @@ impl Tally {
     }
 }
 
-fn is_foreign(label: Label) -> bool {
-    matches!(label.role, Role::Halo | Role::Ghost)
-}
-
 impl Cells {
     /// Whether it has a whole halo or any ghosts, and is not just a shifted tile.
     pub fn is_padded(&self) -> bool {
@@ -63,7 +59,7 @@ impl Cells {
         let mut before = Vec::from_iter(self.axes.iter().flat_map(Axis::factors));
         let decides = |axis: &&Axis| {
             let has_foreign = axis.has(Role::Halo) || axis.has(Role::Ghost);
-            (drops_halo && has_foreign)
+            (drops_halo && (has_foreign || axis.has(Role::Masked)))
                 || (self.wet.is_some() && (has_foreign || axis.has(Role::Owned)))
         };
         let after = before.split_off(before.iter().rposition(decides).map_or(0, |last| last + 1));
@@ -80,8 +76,8 @@ impl Cells {
             let is_dry = self
                 .wet
                 .as_ref()
-                .is_some_and(|wet| is_on_grid && wet.get(label.position) == Some(&false));
-            (label, !(is_dry || (drops_halo && is_foreign(label))))
+                .is_some_and(|wet| is_on_grid && wet.get(label.position as usize) == Some(&false));
+            (label, !(is_dry || (drops_halo && label.role.is_foreign())))
         })
     }
 
