@@ -3,8 +3,15 @@
 //! [`run`] is the list. The work of most passes is in `adjoint` and `kernels`.
 
 mod bundle;
+mod arrange;
+mod axes;
+mod known;
+mod rotate;
 mod simplify;
+mod unroll;
 mod watch;
+mod windows;
+mod writer;
 
 use ebbtide_adjoint as adjoint;
 use ebbtide_ir::{Program, Rank, Sweeps, VerifyError};
@@ -16,6 +23,14 @@ use watch::Watch;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, strum::Display, strum::EnumString, strum::VariantArray)]
 #[strum(serialize_all = "kebab-case")]
 pub enum Pass {
+    /// Writes out the turns of short loops over layers.
+    Unroll,
+    /// Makes constants of time indices that go round.
+    Rotate,
+    /// Puts axes in the order `[layer, y, x]`, and splits small extra ones apart.
+    Arrange,
+    /// Makes windows of slices, and selects of updates.
+    Windows,
     /// Computes equal expressions once, and outside the loops in which they do not change.
     Hoist,
     /// Removes dead code.
@@ -58,7 +73,20 @@ pub struct Compiled {
 /// Passes that need only one rank follow each other on it, while it is in the cache.
 fn run(program: &Program, wrt: &[&str], fuses: bool, watch: &Watch) -> Result<Compiled, Error> {
     let hoisted = program.ranks.par_iter().enumerate().map(|(rank, traced)| {
-        let mut hoisted = adjoint::hoist(traced);
+        let mut code = traced.clone();
+        unroll::unroll(&mut code);
+        watch.traced(Pass::Unroll, rank, &code, program)?;
+
+        rotate::rotate(&mut code);
+        watch.traced(Pass::Rotate, rank, &code, program)?;
+
+        arrange::arrange(&mut code);
+        watch.traced(Pass::Arrange, rank, &code, program)?;
+
+        windows::windows(&mut code);
+        watch.traced(Pass::Windows, rank, &code, program)?;
+
+        let mut hoisted = adjoint::hoist(&code);
         watch.hoisted(Pass::Hoist, rank, &hoisted, program)?;
 
         adjoint::prune(&mut hoisted.main);

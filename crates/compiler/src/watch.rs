@@ -2,7 +2,7 @@
 
 use crate::{Error, Pass};
 use ebbtide_adjoint::Hoisted;
-use ebbtide_ir::{Program, Rank, Sweeps, VerifyError};
+use ebbtide_ir::{Program, Rank, RankProgram, Sweeps, VerifyError};
 use rayon::prelude::*;
 use std::fmt::Display;
 use std::sync::Mutex;
@@ -20,6 +20,20 @@ impl Watch {
     }
 
     /// Until it is differentiated, a rank must keep to the rules of a traced program.
+    pub fn traced(
+        &self,
+        pass: Pass,
+        rank: usize,
+        code: &RankProgram,
+        traced: &Program,
+    ) -> Result<(), Error> {
+        if self.skips(pass) {
+            return Ok(());
+        }
+        let rank = Rank(rank as u32);
+        self.note(pass, rank, traced.verify_rewritten(rank, code), code)
+    }
+
     pub fn hoisted(
         &self,
         pass: Pass,
@@ -30,8 +44,7 @@ impl Watch {
         if self.skips(pass) {
             return Ok(());
         }
-        let (rank, code) = (Rank(rank as u32), code.to_program());
-        self.note(pass, rank, traced.verify_rewritten(rank, &code), &code)
+        self.traced(pass, rank, &code.to_program(), traced)
     }
 
     pub fn sweeps(&self, pass: Pass, rank: usize, code: &Sweeps) -> Result<(), Error> {

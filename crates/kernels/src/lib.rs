@@ -18,6 +18,8 @@ mod verdict;
 
 pub use build::{Binary, Isa};
 pub use compiler::Compiler;
+pub use cut::REACH;
+pub use frame::extents;
 pub use library::Library;
 pub use source::{Source, Tuning, fuse, fuse_with};
 pub use verdict::Verdict;

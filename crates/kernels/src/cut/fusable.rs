@@ -5,7 +5,7 @@ use ebbtide_ir::{Inst, Op, Reduction, Region, Span, Tables, Unary, Value, impure
 use rustc_hash::FxHashMap;
 
 /// A window that reaches further than this is a copy rather than part of a stencil.
-const REACH: usize = 8;
+pub const REACH: usize = 8;
 
 /// The rows and columns of an array.
 pub type Plane = [usize; 2];

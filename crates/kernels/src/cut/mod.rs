@@ -5,7 +5,7 @@ mod repeat;
 mod rounds;
 
 use ebbtide_ir::{Block, Fused, Inst, Op, Sweeps, Tables, Value};
-pub use fusable::table;
+pub use fusable::{REACH, table};
 use fusable::{Frames, Plane, Role, may_fail, plane, role};
 use rustc_hash::{FxHashMap, FxHashSet};
 use std::sync::Arc;

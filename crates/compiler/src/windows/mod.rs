@@ -1,0 +1,85 @@
+//! Rewrites the slices and updates in loops as windows and selects, which kernels fuse.
+//!
+//! What is far from a stencil stays as it is: a strip that comes in a message, or from the other
+//! side of the array, is best written in place.
+
+mod boxes;
+mod edges;
+mod lookups;
+
+use crate::known::Known;
+use crate::writer::Writer;
+use ebbtide_ir::{Block, Op, RankProgram, Span, Tables, Value};
+use ebbtide_kernels::{REACH, extents};
+use rustc_hash::FxHashMap;
+
+pub fn windows(RankProgram { tables, main }: &mut RankProgram) {
+    let known = Known::of(main);
+    rewrite(main, tables, &known, &mut Names::default());
+}
+
+/// What stands for each value that has gone.
+type Names = FxHashMap<Value, Value>;
+
+fn rewrite(block: &mut Block, tables: &mut Tables, known: &Known, names: &mut Names) {
+    let is_in_loop = block.insts.iter().any(|inst| known.varies(inst));
+    let (views, layers, params) = (Default::default(), Default::default(), &block.params);
+    let mut rewriter = Rewriter { w: Writer::new(tables), known, params, views, layers };
+    for mut inst in std::mem::take(&mut block.insts) {
+        let varies = known.varies(&inst);
+        inst.args.iter_mut().for_each(|x| *x = *names.get(x).unwrap_or(x));
+        inst.op.blocks_mut().for_each(|nested| rewrite(nested, rewriter.w.tables, known, names));
+        rewriter.w.site = inst.site;
+        let has_plane = |x: &Value| is_plane(&rewriter.w.tables[*x].shape);
+        let is_empty = |x: &Value| rewriter.w.tables[*x].elements() == 0;
+        let new = match inst.op {
+            _ if !varies || inst.args.iter().chain(&inst.outs).any(is_empty) => None,
+            _ if !inst.args.first().is_some_and(has_plane) => None,
+            Op::Slice(ref region) => Some(rewriter.read(inst.args[0], region)),
+            Op::Window { ref offset } => Some(rewriter.window(inst.args[0], offset, inst.outs[0])),
+            Op::Update { ref region, add } => {
+                Some(rewriter.write(inst.args[0], region, inst.args[1], add))
+            }
+            Op::Gather { .. } | Op::Scatter { .. } => rewriter.lookup(&inst),
+            _ => None,
+        };
+        match new {
+            Some(new) => _ = names.insert(inst.outs[0], new),
+            None => rewriter.w.insts.push(inst),
+        }
+    }
+    block.results.iter_mut().for_each(|x| *x = *names.get(x).unwrap_or(x));
+    block.insts = if is_in_loop { rewriter.fuse_edges() } else { rewriter.w.insts };
+}
+
+/// The work on one block.
+struct Rewriter<'a> {
+    w: Writer<'a>,
+    known: &'a Known,
+    params: &'a [Value],
+    /// The values that are a box of another, and where in it they start.
+    views: FxHashMap<Value, (Value, Vec<usize>)>,
+    /// The values that differ from another in one layer.
+    layers: FxHashMap<Value, boxes::Layer>,
+}
+
+/// Whether kernels can work on an array of this shape.
+fn is_plane(shape: &[usize]) -> bool {
+    extents(shape).is_some_and(|[_, rows, columns]| rows * columns > 1)
+}
+
+/// Whether a box takes most of each row and column, up to a stencil's reach from the edges.
+fn is_wide(region: &[Span], shape: &[usize]) -> bool {
+    let is_wide = |(span, &extent): (&Span, &usize)| {
+        span.start.max(extent - span.start - span.len) <= REACH && 2 * span.len > extent
+    };
+    is_box(region) && region.iter().zip(shape).rev().take(2).all(is_wide)
+}
+
+fn is_box(region: &[Span]) -> bool {
+    region.iter().all(|span| span.step == 1)
+}
+
+fn lengths(region: &[Span]) -> Vec<usize> {
+    region.iter().map(|span| span.len).collect()
+}
