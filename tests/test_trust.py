@@ -77,4 +77,4 @@ def test_inspect_after_a_pass(desk):
         program = ask("inspect", *job, ranks=3, wrt="x", after=name)["program"]
         assert "= send(" in program
         assert ("= receive_adjoint(" in program) == has_adjoint
-    assert "hoist, prune" in ebbtide("inspect", *job, ranks=3, wrt="x", after="unroll").stderr
+    assert "hoist, prune" in ebbtide("inspect", *job, ranks=3, wrt="x", after="inline").stderr

@@ -76,9 +76,9 @@ impl Alignment {
 
     /// Each axis longer than 1, with its dimension.
     pub fn long_axes<'a>(&'a self, tables: &'a Tables) -> impl Iterator<Item = (Axis, usize)> {
-        self.arrays.iter().flat_map(move |(x, dims)| {
-            long_axes(*x, tables).map(move |axis| (axis, dims[axis.1]))
-        })
+        self.arrays
+            .iter()
+            .flat_map(move |(x, dims)| long_axes(*x, tables).map(move |axis| (axis, dims[axis.1])))
     }
 }
 
@@ -124,8 +124,7 @@ pub struct Classes {
 impl Classes {
     pub fn of(main: &Block, tables: &Tables, known: &Known) -> Self {
         let mut classes = Self::default();
-        let is_member =
-            |x: Value| long_axes(x, tables).count() > 1 && known.literal(x).is_none();
+        let is_member = |x: Value| long_axes(x, tables).count() > 1 && known.literal(x).is_none();
         main.visit(&mut |inst| {
             if let Some(alignment) = Alignment::of(inst, tables) {
                 let mut first = vec![None; alignment.dims];

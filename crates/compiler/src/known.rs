@@ -74,7 +74,8 @@ impl Known {
     /// The indices of a gather or a scatter, if they are constant and all in bounds.
     pub fn indices(&self, inst: &Inst, tables: &Tables) -> Option<Vec<usize>> {
         let (Op::Gather { axis } | Op::Scatter { axis, .. }) = inst.op else { return None };
-        let (numbers, extent) = (self.constants.get(&inst.args[1])?, tables[inst.args[0]].shape[axis]);
+        let (numbers, extent) =
+            (self.constants.get(&inst.args[1])?, tables[inst.args[0]].shape[axis]);
         let all = numbers.iter().cycle().take(tables[inst.args[1]].elements());
         all.map(|&index| (0.0..extent as f64).contains(&index).then_some(index as usize)).collect()
     }

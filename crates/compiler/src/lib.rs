@@ -5,6 +5,7 @@
 mod bundle;
 mod arrange;
 mod axes;
+mod fusion;
 mod known;
 mod rotate;
 mod simplify;
@@ -12,6 +13,8 @@ mod unroll;
 mod watch;
 mod windows;
 mod writer;
+
+pub use fusion::{Call, Fusion, Unfused};
 
 use ebbtide_adjoint as adjoint;
 use ebbtide_ir::{Program, Rank, Sweeps, VerifyError};

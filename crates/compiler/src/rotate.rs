@@ -57,7 +57,9 @@ type Cycles = FxHashMap<Value, Vec<f64>>;
 
 fn cycles(body: &Block, initial: &[Value], stride: u32, fixed: &Counters, t: &Tables) -> Cycles {
     let mut insts = Vec::new();
-    body.visit(&mut |inst| insts.extend((inst.op == Op::Step || is_counter(inst, t)).then_some(inst)));
+    body.visit(&mut |inst| {
+        insts.extend((inst.op == Op::Step || is_counter(inst, t)).then_some(inst))
+    });
     let used = insts.iter().flat_map(|inst| &inst.args).chain(&body.results).chain(initial);
     let fixed = Counters::from_iter(used.filter_map(|x| Some((*x, *fixed.get(x)?))));
 
@@ -123,7 +125,8 @@ fn turns(body: &Block, cycles: &Cycles, classes: &Classes, known: &Known, t: &Ta
     body.visit(&mut |inst| {
         let Some(alignment) = Alignment::of(inst, t) else {
             let is_handed_on = handed_on(inst).next().is_some();
-            let inner = inst.op.blocks().flat_map(|block| block.params.iter().chain(&block.results));
+            let inner =
+                inst.op.blocks().flat_map(|block| block.params.iter().chain(&block.results));
             let arrays = inst.args.iter().chain(&inst.outs).chain(inner);
             barred.extend(arrays.filter(|_| !is_handed_on).flat_map(|&x| classes_of(x)));
             return;
@@ -203,8 +206,9 @@ impl Rotation<'_> {
         let mut w = Writer::new(tables);
         for mut inst in std::mem::take(&mut block.insts) {
             inst.op.blocks_mut().for_each(|nested| self.fix_indices(nested, w.tables));
-            let class = Alignment::of(&inst, w.tables)
-                .and_then(|alignment| self.classes.of_dims(&alignment, w.tables)[alignment.along?]);
+            let class = Alignment::of(&inst, w.tables).and_then(|alignment| {
+                self.classes.of_dims(&alignment, w.tables)[alignment.along?]
+            });
             let is_turned = class.is_some_and(|class| self.turns.contains_key(&class));
             w.site = inst.site;
             fix_index(&mut inst, &mut w, |index| is_turned.then(|| self.cycles[&index][0]));

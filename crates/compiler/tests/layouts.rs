@@ -6,8 +6,8 @@
 use ebbtide_compiler::{Pass, listings};
 use ebbtide_ir::{Program, Rank};
 use ebbtide_model::{
-    Arrays, Comm, Continuation, DType, Index, Reduction, Traced, Type, add_own_misfit, for_loop, full,
-    input, record, select, stack, time_loop, trace, tridiagonal, when,
+    Arrays, Comm, Continuation, DType, Index, Reduction, Traced, Type, add_own_misfit, for_loop,
+    full, input, record, select, stack, time_loop, trace, tridiagonal, when,
 };
 use ebbtide_runtime::{Goal, Inputs, Local, Options, Outcome, Tensor, run};
 use fastrand::Rng;
@@ -117,7 +117,9 @@ impl Step<'_> {
         let layers = self.model.order.iter().position(|&axis| axis == LAYER).unwrap() as isize;
         let any = self.rng.usize(..axes) as isize;
         self.fields[target] = match self.rng.u8(..26) {
-            0 => tridiagonal(0.1, 2.0 + self.fields[0].sin(), self.fields[1].tanh() * 0.2, x, layers),
+            0 => {
+                tridiagonal(0.1, 2.0 + self.fields[0].sin(), self.fields[1].tanh() * 0.2, x, layers)
+            }
             1 => x + 0.1 * self.fields[1 - target].cumsum(layers),
             2 => x - 0.1 * x.reduce(Reduction::Sum, &[any], true),
             3 | 4 => x * (1.0 + input("map").read()),
@@ -140,7 +142,9 @@ impl Step<'_> {
         let thin = self.rng.usize(..8);
         std::array::from_fn(|axis| match self.model.extents[axis] {
             _ if axis == TIME => (self.rng.u8(..8) == 0).then_some(self.model.extents[TIME]),
-            _ if axis == thin || axis == TRACER && self.rng.bool() => self.rng.choice([None, Some(2)])?,
+            _ if axis == thin || axis == TRACER && self.rng.bool() => {
+                self.rng.choice([None, Some(2)])?
+            }
             extent => Some(extent - self.rng.usize(..extent.min(5))),
         })
     }
@@ -150,9 +154,15 @@ impl Step<'_> {
         model.index(|axis| {
             let extent = model.extents[axis];
             let spare = extent - lengths[axis].unwrap_or(1);
-            let start = if self.rng.bool() { self.rng.usize(..=spare) } else { self.rng.usize(..=spare.min(2)) };
+            let start = if self.rng.bool() {
+                self.rng.usize(..=spare)
+            } else {
+                self.rng.usize(..=spare.min(2))
+            };
             match lengths[axis] {
-                None if axis == TIME && model.clock != 1 || axis == TIME && self.rng.u8(..4) > 0 => {
+                None if axis == TIME && model.clock != 1
+                    || axis == TIME && self.rng.u8(..4) > 0 =>
+                {
                     ((self.now + start) % extent).into()
                 }
                 None => start.into(),
@@ -194,7 +204,8 @@ impl Step<'_> {
 
     fn loop_over_layers(&mut self, x: Traced) -> Traced {
         let model = self.model;
-        let layer = |k: Traced| model.index(|axis| if axis == LAYER { k.into() } else { (..).into() });
+        let layer =
+            |k: Traced| model.index(|axis| if axis == LAYER { k.into() } else { (..).into() });
         let turn = |x: Traced, k: Traced| {
             x.set(&layer(k + 1), x.get(&layer(k + 1)) + 0.5 * x.get(&layer(k)).sin())
         };
@@ -206,7 +217,8 @@ impl Step<'_> {
     }
 
     fn through_a_message(&mut self, x: Traced) -> Traced {
-        let strip = |start| self.model.index(|axis| if axis == 0 { range(start, 2) } else { (..).into() });
+        let strip =
+            |start| self.model.index(|axis| if axis == 0 { range(start, 2) } else { (..).into() });
         let sent = x.get(&strip(5));
         self.comm.send(sent, 0, 1);
         let received = self.comm.recv(&Type::new(DType::Float, &sent.shape()), 0, 1);
@@ -225,14 +237,16 @@ fn gradient(model: &Model, program: &Program, compiled: bool) -> Outcome {
 
 /// The passes that change a program. Every pass's result is verified on the way.
 fn passes_at_work(model: &Model, program: &Program) -> Vec<Pass> {
-    let texts = listings(program, &["a"], Rank(0)).unwrap_or_else(|e| panic!("seed {}: {e}", model.seed));
+    let texts =
+        listings(program, &["a"], Rank(0)).unwrap_or_else(|e| panic!("seed {}: {e}", model.seed));
     let operations = |text: &str| {
         let names = text.lines().filter_map(|line| line.split_once(" = ")?.1.split_once('('));
         Vec::from_iter(names.map(|name| name.0.to_owned()))
     };
     let mut before = operations(&format!("{:#}", program.ranks[0]));
     let early = texts.iter().take_while(|(pass, _)| *pass != Pass::Hoist);
-    let changed = early.filter(|(_, text)| std::mem::replace(&mut before, operations(text)) != before);
+    let changed =
+        early.filter(|(_, text)| std::mem::replace(&mut before, operations(text)) != before);
     changed.map(|(pass, _)| *pass).collect()
 }
 

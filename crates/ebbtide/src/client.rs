@@ -160,7 +160,12 @@ impl Client {
         watch: Watch,
     ) -> Result<Profile> {
         let (asked, started) = (ebbtide_runtime::wall_clock(), Instant::now());
-        Profile::new(self.follow(problem, options, goal, true, watch)?, asked, started)
+        let saved = self.follow(problem, options, goal, true, watch)?;
+        let mut profile = Profile::new(saved, asked, started)?;
+        if !options.interpret {
+            profile.find_unfused(&problem.program)?;
+        }
+        Ok(profile)
     }
 
     fn follow(

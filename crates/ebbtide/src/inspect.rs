@@ -1,7 +1,8 @@
 //! Shows how one rank's part of a gradient is computed.
 
+use crate::profile::text::{main_lines, write_unfused};
 use crate::{Error, Options, Problem, Result};
-use ebbtide_compiler::{Pass, compile, listings};
+use ebbtide_compiler::{Fusion, Pass, compile, listings};
 use ebbtide_ir::{Block, Rank, Sweeps};
 use ebbtide_runtime::{Local, Plan, prepare};
 use ebbtide_schedule::{Action, Cursor, DiskLevel, Holding, Schedule};
@@ -18,6 +19,8 @@ pub struct Inspection {
     pub rank: u32,
     /// Each phase's instructions beside their adjoint, before kernels are fused.
     pub program: String,
+    /// The kernels of a step, and the work that is in none.
+    pub fusion: Fusion,
     /// The messages of a real run beside their transpose.
     pub record: String,
     pub schedule: String,
@@ -38,6 +41,10 @@ pub fn inspect(problem: &Problem, options: &Options, rank: u32) -> Result<Inspec
     Ok(Inspection {
         rank,
         program: program(&unfused.ranks[rank as usize], &job.plan),
+        fusion: match options.interpret {
+            true => Fusion::default(),
+            false => Fusion::of(&job.pieces[rank as usize].sweeps),
+        },
         record: local.record(&job, &inputs, Rank(rank))?,
         schedule: schedule(&job.plan),
     })
@@ -170,10 +177,18 @@ fn shortened(mut items: impl Iterator<Item = String>, separator: &str) -> String
 
 impl fmt::Display for Inspection {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        let Self { rank, program, record, schedule } = self;
+        let Self { rank, program, fusion, record, schedule } = self;
         let record = if record.is_empty() { "no messages or sums\n" } else { record };
         writeln!(f, "# The program of rank {rank}, beside its adjoint\n\n{program}")?;
-        writeln!(f, "# The record of rank {rank}, beside its transpose\n\n{record}")?;
+        writeln!(f, "# The kernels of rank {rank}, in a step\n")?;
+        writeln!(f, "kernel  operations  in       main lines")?;
+        for call in &fusion.kernels {
+            let operations: u32 = call.lines.iter().map(|line| line.1).sum();
+            let pass = if call.is_adjoint { "adjoint" } else { "forward" };
+            writeln!(f, "{:6} {operations:11}  {pass}  {}", call.number, main_lines(&call.lines))?;
+        }
+        write_unfused(f, &fusion.unfused, usize::MAX)?;
+        writeln!(f, "\n# The record of rank {rank}, beside its transpose\n\n{record}")?;
         write!(f, "# The schedule\n\n{}", schedule.trim_end())
     }
 }

@@ -18,7 +18,7 @@ mod verdict;
 
 pub use build::{Binary, Isa};
 pub use compiler::Compiler;
-pub use cut::REACH;
+pub use cut::{REACH, why_unfused};
 pub use frame::extents;
 pub use library::Library;
 pub use source::{Source, Tuning, fuse, fuse_with};

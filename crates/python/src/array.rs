@@ -219,3 +219,13 @@ pub fn add_at(py: Python, x: Operand, index: Subscript, part: Operand) -> Answer
         x.add_at(&index.of(&x.shape()), part)
     })
 }
+
+/// `f` is the operation's name in the text form.
+#[pyfunction]
+pub fn combine_at(py: Python, x: Operand, index: Subscript, f: &str, part: Operand) -> Answer {
+    let f = f.parse().map_err(|_| pyo3::exceptions::PyValueError::new_err(f.to_owned()))?;
+    traced(py, || {
+        let x = x.get();
+        x.combine_at(&index.of(&x.shape()), f, part)
+    })
+}

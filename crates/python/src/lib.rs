@@ -21,9 +21,9 @@ mod trust;
 mod _native {
     #[pymodule_export]
     use crate::array::{
-        add_at, along, bilinear, binary, broadcast_to, cast, concatenate, extend, get, interp, pad,
-        reduce, reshape, roll, searchsorted, select, set, shift, transpose, tridiagonal, unary,
-        var,
+        add_at, along, bilinear, binary, broadcast_to, cast, combine_at, concatenate, extend, get,
+        interp, pad, reduce, reshape, roll, searchsorted, select, set, shift, transpose,
+        tridiagonal, unary, var,
     };
     #[pymodule_export]
     use crate::comm::wait_among;

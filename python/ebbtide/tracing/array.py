@@ -109,7 +109,7 @@ class Operand:
 
     @property
     def at(self) -> "Updater":
-        """`x.at[index].set(y)` and `x.at[index].add(y)` give a changed copy, at no copy's cost."""
+        """`x.at[index].set(y)`, `.add`, `.multiply`, `.min` and `.max` give a changed copy."""
         return Updater(self)
 
     def __len__(self) -> int:
@@ -303,6 +303,19 @@ class Updater:
     def add(self, value: Any) -> Array:
         """The array with `value` added to this part. An index that repeats adds each time."""
         return _native.add_at(self._array, self._index, value)
+
+    def multiply(self, value: Any) -> Array:
+        """The array with this part multiplied by `value`. As in `min` and `max`, a constant index
+        that repeats counts each time, and a traced one that repeats fails the job."""
+        return _native.combine_at(self._array, self._index, "mul", value)
+
+    def min(self, value: Any) -> Array:
+        """The array with this part no greater than `value`."""
+        return _native.combine_at(self._array, self._index, "min", value)
+
+    def max(self, value: Any) -> Array:
+        """The array with this part no less than `value`."""
+        return _native.combine_at(self._array, self._index, "max", value)
 
 
 def element_type(dtype: Any) -> str:

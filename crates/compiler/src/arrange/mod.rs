@@ -52,7 +52,9 @@ impl Arranger<'_> {
         }
         let layout = |&out: &Value| self.places.of_value(out, self.w.tables);
         let (of_args, of_outs) = match inst.op {
-            Op::TimeLoop { .. } | Op::Repeat { .. } => (true, inst.outs.iter().map(layout).collect()),
+            Op::TimeLoop { .. } | Op::Repeat { .. } => {
+                (true, inst.outs.iter().map(layout).collect())
+            }
             Op::When { .. } => (false, inst.outs.iter().map(layout).collect()),
             _ => (false, Vec::new()),
         };
@@ -95,7 +97,9 @@ impl Arranger<'_> {
         let ty = self.w.tables[x].clone();
         let part = match self.known.literal(x) {
             _ if ty.shape.is_empty() => self.as_written(x),
-            Some(number) => self.w.constant(ty.dtype, &Parts::part_type(layout, &ty).shape, &[number]),
+            Some(number) => {
+                self.w.constant(ty.dtype, &Parts::part_type(layout, &ty).shape, &[number])
+            }
             None => return Parts::take_apart(self.as_written(x), layout, &mut self.w),
         };
         Parts::new(layout, &ty, |_| part)

@@ -26,8 +26,11 @@ impl Arranger<'_> {
         let own_layout = |ty: &Type, dims: &Dims| -> Layout {
             dims.iter().zip(&*ty.shape).map(|(&dim, &n)| layout[dim].filter(|_| n > 1)).collect()
         };
-        let (args, out) = alignment.arrays.split_at(alignment.arrays.len() - usize::from(inst.op.is_pure()));
-        let args = args.iter().map(|(x, dims)| (self.parts(*x, &own_layout(&self.w.tables[*x], dims)), dims));
+        let (args, out) =
+            alignment.arrays.split_at(alignment.arrays.len() - usize::from(inst.op.is_pure()));
+        let args = args
+            .iter()
+            .map(|(x, dims)| (self.parts(*x, &own_layout(&self.w.tables[*x], dims)), dims));
         let operation = Operation { op: &inst.op, layout, args: args.collect() };
         let [(out, dims)] = out else {
             let on_part = |&part: &Value| Inst { args: vec![part], ..inst.clone() };
@@ -92,7 +95,11 @@ impl Operation<'_> {
     }
 
     /// Moves a position along the split dimensions. `None` if it goes outside.
-    fn moved(&self, at: &[usize], to: impl Fn(usize, usize) -> Option<usize>) -> Option<Vec<usize>> {
+    fn moved(
+        &self,
+        at: &[usize],
+        to: impl Fn(usize, usize) -> Option<usize>,
+    ) -> Option<Vec<usize>> {
         let is_split = |dim: usize| self.layout[dim] == Some(Place::Split);
         (0..at.len()).map(|dim| if is_split(dim) { to(dim, at[dim]) } else { Some(0) }).collect()
     }
@@ -104,9 +111,12 @@ impl Operation<'_> {
             Op::Reshape | Op::Transpose { .. } => self.arg(0, at),
             Op::Window { offset } => {
                 let shape = &self.args[0].0.ty.shape;
-                let source = |dim, p: usize| p.checked_add_signed(offset[dim]).filter(|&p| p < shape[dim]);
+                let source =
+                    |dim, p: usize| p.checked_add_signed(offset[dim]).filter(|&p| p < shape[dim]);
                 match self.moved(at, source) {
-                    Some(at) => w.window(self.arg(0, &at), &in_order(self.layout, offset, 0), &ty.shape),
+                    Some(at) => {
+                        w.window(self.arg(0, &at), &in_order(self.layout, offset, 0), &ty.shape)
+                    }
                     None => w.constant(ty.dtype, &ty.shape, &[0.0]),
                 }
             }
@@ -115,7 +125,8 @@ impl Operation<'_> {
                 w.slice(self.arg(0, &at.expect("a slice is in bounds")), &boxed(region))
             }
             Op::Update { region, add } => {
-                let source = |dim: usize, p| (0..region[dim].len).find(|&i| index(region[dim], i) == p);
+                let source =
+                    |dim: usize, p| (0..region[dim].len).find(|&i| index(region[dim], i) == p);
                 let (base, part) = (self.arg(0, at), self.moved(at, source));
                 part.map_or(base, |at| w.update(base, &boxed(region), self.arg(1, &at), *add))
             }
@@ -154,7 +165,8 @@ impl Operation<'_> {
         match (self.op, choice) {
             (&Op::Scatter { add, .. }, Some(choice)) => {
                 let base = self.arg(0, at);
-                let written = |w: &mut Writer| w.update(base, &whole(&w.shape(base)), self.arg(1, at), add);
+                let written =
+                    |w: &mut Writer| w.update(base, &whole(&w.shape(base)), self.arg(1, at), add);
                 match choice {
                     Choice::Known(indices) if indices[0] == at[dim] => written(w),
                     Choice::Known(_) => base,

@@ -65,7 +65,8 @@ impl Parts {
         let (axes, shape) = (axes_in(layout), in_order(layout, &ty.shape, 1));
         let order = Vec::from_iter(axes.iter().map(|a| axes.iter().filter(|&b| b < a).count()));
         let mut joined = None;
-        for (position, mut part) in positions(layout, &ty.shape).iter().zip(arrays.iter().copied()) {
+        for (position, mut part) in positions(layout, &ty.shape).iter().zip(arrays.iter().copied())
+        {
             if !order.is_sorted() {
                 let used = (0..3).filter(|axis| axes.contains(axis)).map(|axis| shape[axis]);
                 part = w.reshape(part, &Vec::from_iter(used));

@@ -55,7 +55,8 @@ impl Places {
             None => others.push(inst),
         });
         let unsplittable = aligned.iter().filter(|(inst, _)| !can_split(inst, tables, known));
-        let unsplittable = FxHashSet::from_iter(unsplittable.filter_map(|x| this.along(&x.1, tables)));
+        let unsplittable =
+            FxHashSet::from_iter(unsplittable.filter_map(|x| this.along(&x.1, tables)));
         aligned.retain(|(inst, _)| known.varies(inst));
 
         this.split(&aligned, &unsplittable, tables, known);
@@ -71,7 +72,8 @@ impl Places {
         let most_moved = |inst: &Inst| inst.args.iter().chain(&inst.outs).map(moved).max();
         let (kept, lost): (Vec<_>, Vec<_>) =
             aligned.iter().partition(|(inst, a)| this.of_dims(inst, a, tables).is_some());
-        let others = others.into_iter().filter(|i| known.varies(i) && handed_on(i).next().is_none());
+        let others =
+            others.into_iter().filter(|i| known.varies(i) && handed_on(i).next().is_none());
         let gain: usize = kept.iter().filter_map(|(inst, _)| most_moved(inst)).sum();
         let loss: usize = lost.iter().map(|x| x.0).chain(others).filter_map(most_moved).sum();
         (gain > TRANSPOSE * loss).then_some(this)
@@ -100,8 +102,9 @@ impl Places {
         tables: &Tables,
         known: &Known,
     ) {
-        let is_allowed =
-            |class: &Class, all: &Classes| all.extent(*class) <= MOST_PARTS && !barred.contains(class);
+        let is_allowed = |class: &Class, all: &Classes| {
+            all.extent(*class) <= MOST_PARTS && !barred.contains(class)
+        };
         for (inst, alignment) in work {
             if matches!(inst.op, Op::Gather { .. })
                 && tables[inst.args[0]] == tables[inst.outs[0]]
@@ -193,7 +196,8 @@ impl Usage {
             Op::Binary(_) | Op::Select | Op::Broadcast => {
                 let is_map = |x: Value| long_extents(&tables[x].shape).count() == 2;
                 for (x, dims) in a.arrays.iter().filter(|(x, _)| is_map(*x)) {
-                    let lacks = |dim: &usize| long_axes(*x, tables).all(|axis| dims[axis.1] != *dim);
+                    let lacks =
+                        |dim: &usize| long_axes(*x, tables).all(|axis| dims[axis.1] != *dim);
                     let lacked = (0..a.dims).filter(lacks).filter_map(|dim| classes[dim]);
                     lacked.for_each(|class| *self.maps.entry(class).or_default() += work);
                 }

@@ -84,11 +84,16 @@ impl Rewriter<'_> {
         if is_own && !add {
             return base;
         }
-        if !is_wide(region, &ty.shape) || add && ty.dtype != DType::Float {
+        let is_checked = add && ty.dtype != DType::Float;
+        if !is_wide(region, &ty.shape) || is_checked || self.joined.contains(&base) {
             return self.w.update(base, region, part, add);
         }
         if region == whole(&ty.shape) {
-            return if add { self.w.binary(Binary::Add, base, part) } else { self.w.broadcast(part, &ty) };
+            return if add {
+                self.w.binary(Binary::Add, base, part)
+            } else {
+                self.w.broadcast(part, &ty)
+            };
         }
         if let Some((axis, position)) = one_layer(region, &ty.shape) {
             return self.write_layer(base, region, [axis, position], part, add);

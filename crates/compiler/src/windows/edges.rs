@@ -50,7 +50,11 @@ impl Rewriter<'_> {
             let follows_work = inst.args.first().is_some_and(|base| computed.contains(base));
             let filling = follows_work.then(|| self.filling_of(inst, &makers)).flatten();
             let is_pad = matches!(inst.op, Op::Window { .. });
-            if filling.is_some() || is_pad || self.is_work(inst) || follows_work && self.is_view(inst) {
+            if filling.is_some()
+                || is_pad
+                || self.is_work(inst)
+                || follows_work && self.is_view(inst)
+            {
                 computed.insert(inst.outs[0]);
             } else if inst.op.communicates() {
                 computed.clear();
@@ -77,7 +81,8 @@ impl Rewriter<'_> {
     }
 
     fn is_view(&self, inst: &Inst) -> bool {
-        matches!(inst.op, Op::Window { .. }) || inst.outs.iter().any(|x| self.layers.contains_key(x))
+        matches!(inst.op, Op::Window { .. })
+            || inst.outs.iter().any(|x| self.layers.contains_key(x))
     }
 
     fn filling_of(&self, inst: &Inst, makers: &Makers) -> Option<Filling> {
@@ -101,7 +106,8 @@ impl Rewriter<'_> {
             return Some(Filling::Number(ty.dtype, number));
         }
         if let Some((root, start)) = self.views.get(&x).filter(|_| *ty.shape == *lengths(region)) {
-            let offset = start.iter().zip(region).map(|(&from, to)| from as isize - to.start as isize);
+            let offset =
+                start.iter().zip(region).map(|(&from, to)| from as isize - to.start as isize);
             let (offset, from) = (Vec::from_iter(offset), self.w.shape(*root));
             let is_near = |axis: usize| {
                 let (least, most) = (from[axis].min(shape[axis]), from[axis].max(shape[axis]));
@@ -110,7 +116,8 @@ impl Rewriter<'_> {
             let is_stencil = (0..shape.len()).rev().take(2).all(is_near);
             return is_stencil.then_some(Filling::Shifted(*root, offset));
         }
-        let Inst { op, args, .. } = makers.get(&x).filter(|_| depth > 0 && ty.dtype == DType::Float)?;
+        let Inst { op, args, .. } =
+            makers.get(&x).filter(|_| depth > 0 && ty.dtype == DType::Float)?;
         let of = |&arg: &Value| self.filling(arg, region, shape, makers, depth - 1);
         match op {
             Op::Reshape => of(&args[0]),
@@ -138,7 +145,8 @@ impl Rewriter<'_> {
         for (axis, span) in region.iter().enumerate().filter(|(axis, s)| s.len < shape[*axis]) {
             let holds = |i| f64::from((span.start..span.start + span.len).contains(&i));
             let own = [&[shape[axis]], &vec![1; shape.len() - axis - 1][..]].concat();
-            let along = self.w.constant(DType::Bool, &own, &Vec::from_iter((0..shape[axis]).map(holds)));
+            let along =
+                self.w.constant(DType::Bool, &own, &Vec::from_iter((0..shape[axis]).map(holds)));
             inside = Some(inside.map_or(along, |other| self.w.binary(Binary::And, other, along)));
         }
         inside.unwrap_or_else(|| self.w.constant(DType::Bool, &[], &[1.0]))

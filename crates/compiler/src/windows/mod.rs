@@ -9,9 +9,9 @@ mod lookups;
 
 use crate::known::Known;
 use crate::writer::Writer;
-use ebbtide_ir::{Block, Op, RankProgram, Span, Tables, Value};
+use ebbtide_ir::{Block, Inst, Op, RankProgram, Span, Tables, Value};
 use ebbtide_kernels::{REACH, extents};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 pub fn windows(RankProgram { tables, main }: &mut RankProgram) {
     let known = Known::of(main);
@@ -24,7 +24,8 @@ type Names = FxHashMap<Value, Value>;
 fn rewrite(block: &mut Block, tables: &mut Tables, known: &Known, names: &mut Names) {
     let is_in_loop = block.insts.iter().any(|inst| known.varies(inst));
     let (views, layers, params) = (Default::default(), Default::default(), &block.params);
-    let mut rewriter = Rewriter { w: Writer::new(tables), known, params, views, layers };
+    let joined = FxHashSet::default();
+    let mut rewriter = Rewriter { w: Writer::new(tables), known, params, views, layers, joined };
     for mut inst in std::mem::take(&mut block.insts) {
         let varies = known.varies(&inst);
         inst.args.iter_mut().for_each(|x| *x = *names.get(x).unwrap_or(x));
@@ -47,6 +48,7 @@ fn rewrite(block: &mut Block, tables: &mut Tables, known: &Known, names: &mut Na
             Some(new) => _ = names.insert(inst.outs[0], new),
             None => rewriter.w.insts.push(inst),
         }
+        rewriter.note_joining();
     }
     block.results.iter_mut().for_each(|x| *x = *names.get(x).unwrap_or(x));
     block.insts = if is_in_loop { rewriter.fuse_edges() } else { rewriter.w.insts };
@@ -61,6 +63,23 @@ struct Rewriter<'a> {
     views: FxHashMap<Value, (Value, Vec<usize>)>,
     /// The values that differ from another in one layer.
     layers: FxHashMap<Value, boxes::Layer>,
+    /// The arrays that are being put together from a strip, as `concatenate` does.
+    joined: FxHashSet<Value>,
+}
+
+impl Rewriter<'_> {
+    fn note_joining(&mut self) {
+        let Some(Inst { op, args, outs, .. }) = self.w.insts.last() else { return };
+        let is_joining = match op {
+            Op::Window { .. } => {
+                let [from, to] = [args[0], outs[0]].map(|x| &self.w.tables[x].shape);
+                from.iter().zip(to.iter()).rev().take(2).any(|(from, to)| 2 * from <= *to)
+            }
+            Op::Update { .. } => self.joined.contains(&args[0]),
+            _ => false,
+        };
+        self.joined.extend(outs.iter().filter(|_| is_joining));
+    }
 }
 
 /// Whether kernels can work on an array of this shape.

@@ -1,10 +1,13 @@
 //! Where a job's time went.
 
-mod text;
+pub(crate) mod text;
 mod trace;
 
 use crate::{Error, Outcome, Result};
 use ebbtide_cluster::Saved;
+pub use ebbtide_compiler::Unfused;
+use ebbtide_compiler::{Fusion, compile};
+use ebbtide_ir::Program;
 use ebbtide_runtime::{Breakdown, KernelTime, WorkerProfile};
 use serde::Serialize;
 use std::collections::BTreeMap;
@@ -21,6 +24,8 @@ pub struct Profile {
     pub threads: Breakdown,
     /// The costliest first.
     pub kernels: Vec<Kernel>,
+    /// The slowest rank's work on arrays that is in no kernel, the most elements first.
+    pub unfused: Vec<Unfused>,
     pub checkpoints: Checkpoints,
     /// The seconds that each rank ran for.
     pub ranks_s: Vec<f64>,
@@ -110,6 +115,7 @@ impl Profile {
             stages,
             threads: profiles().flat_map(|profile| &profile.intervals).sum(),
             kernels: kernels(&job, &workers),
+            unfused: Vec::new(),
             checkpoints: checkpoints.fold(Checkpoints::default(), |most, own| Checkpoints {
                 count: most.count.max(own.count),
                 agreeing_s: most.agreeing_s.max(own.agreeing_s),
@@ -121,6 +127,14 @@ impl Profile {
             nodes: machines,
             workers,
         })
+    }
+
+    /// Compiles the program again, here, so that the cluster need keep nothing for this.
+    pub(crate) fn find_unfused(&mut self, program: &Program) -> Result<()> {
+        let wrt = Vec::from_iter(self.outcome.gradient.keys());
+        let compiled = compile(program, &wrt, true).map_err(|e| Error::Input(e.to_string()))?;
+        self.unfused = Fusion::of(&compiled.ranks[self.slowest_rank]).unfused;
+        Ok(())
     }
 
     /// Counts what the caller did before all the other stages, or after them.

@@ -1,10 +1,13 @@
 //! A profile as a person reads it.
 
 use super::{Kernel, PASSES, Part, Profile};
+use ebbtide_compiler::Unfused;
 use std::fmt::{self, Formatter};
 use std::path::Path;
+use std::sync::Arc;
 
 const KERNELS_SHOWN: usize = 8;
+const UNFUSED_SHOWN: usize = 8;
 const LINES_SHOWN: usize = 4;
 
 impl fmt::Display for Profile {
@@ -13,6 +16,7 @@ impl fmt::Display for Profile {
         self.write_stages(f)?;
         self.write_threads(f)?;
         self.write_kernels(f)?;
+        write_unfused(f, &self.unfused, UNFUSED_SHOWN)?;
         self.write_stragglers(f)
     }
 }
@@ -63,7 +67,7 @@ impl Profile {
             let share = percent(kernel.seconds(), self.threads.total_s());
             let (calls, each) = (time.calls, 1e6 * kernel.seconds() / time.calls as f64);
             let pass = PASSES[super::greatest(time.seconds.into_iter())];
-            let lines = kernel.main_lines();
+            let lines = main_lines(&kernel.lines);
             writeln!(f, "{number:6} {share} {calls:11} {each:7.1} us  {pass:14} {lines}")?;
         }
         Ok(())
@@ -89,21 +93,32 @@ impl Profile {
     }
 }
 
-impl Kernel {
-    /// Those with the most operations, as in `model.py:12, 15 and 9 more`.
-    pub(super) fn main_lines(&self) -> String {
-        let (mut shown, mut last_file) = (Vec::new(), None);
-        for (line, _) in self.lines.iter().take(LINES_SHOWN) {
-            let (file, number) = line.rsplit_once(':').unwrap_or((line, ""));
-            let name = Path::new(file).file_name().unwrap_or_default().display();
-            let is_same = last_file.replace(file) == Some(file);
-            shown.push(if is_same { number.into() } else { format!("{name}:{number}") });
-        }
-        match self.lines.len() - shown.len() {
-            0 => shown.join(", "),
-            more => format!("{} and {more} more", shown.join(", ")),
-        }
+/// Those with the most operations, as in `model.py:12, 15 and 9 more`.
+pub fn main_lines(lines: &[(Arc<str>, u32)]) -> String {
+    let (mut shown, mut last_file) = (Vec::new(), None);
+    for (line, _) in lines.iter().take(LINES_SHOWN) {
+        let (file, number) = line.rsplit_once(':').unwrap_or((line, ""));
+        let is_same = last_file.replace(file) == Some(file);
+        shown.push(if is_same { number.into() } else { without_folder(line) });
     }
+    match lines.len() - shown.len() {
+        0 => shown.join(", "),
+        more => format!("{} and {more} more", shown.join(", ")),
+    }
+}
+
+pub fn write_unfused(f: &mut Formatter, unfused: &[Unfused], most: usize) -> fmt::Result {
+    if !unfused.is_empty() {
+        writeln!(f, "\n{:28}{:>15}  because", "not fused", "elements a step")?;
+    }
+    for Unfused { line, reason, elements, .. } in unfused.iter().take(most) {
+        writeln!(f, "  {:26}{elements:15}  {reason}", without_folder(line))?;
+    }
+    Ok(())
+}
+
+fn without_folder(line: &str) -> String {
+    Path::new(line).file_name().unwrap_or_default().display().to_string()
 }
 
 fn percent(part: f64, whole: f64) -> String {

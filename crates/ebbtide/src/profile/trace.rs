@@ -33,7 +33,7 @@ impl Profile {
             now += stage.seconds;
         }
         let label = |kernel: &super::Kernel| {
-            let line = kernel.main_lines();
+            let line = super::text::main_lines(&kernel.lines);
             let line = line.split([',', ' ']).next().unwrap_or_default();
             (kernel.number, format!("kernel {} {line}", kernel.number))
         };

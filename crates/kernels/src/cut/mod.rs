@@ -1,12 +1,14 @@
 //! Cuts a block into kernels, with its other instructions between them in their own order.
 
 mod fusable;
+mod reasons;
 mod repeat;
 mod rounds;
 
 use ebbtide_ir::{Block, Fused, Inst, Op, Sweeps, Tables, Value};
-pub use fusable::{REACH, table};
 use fusable::{Frames, Plane, Role, may_fail, plane, role};
+pub use fusable::{REACH, table};
+pub use reasons::why_unfused;
 use rustc_hash::{FxHashMap, FxHashSet};
 use std::sync::Arc;
 

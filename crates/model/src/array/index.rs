@@ -3,8 +3,8 @@
 use super::resized;
 use crate::error::{ensure, fail};
 use crate::trace::emit;
-use crate::{Traced, check, constant, select};
-use ebbtide_ir::{DType, Op, Pick, ShapeText, Span};
+use crate::{Traced, check, constant, full, select};
+use ebbtide_ir::{Binary, DType, Op, Pick, ShapeText, Span};
 use std::collections::BTreeSet;
 use std::ops::{Range, RangeFrom, RangeFull, RangeTo};
 
@@ -78,6 +78,14 @@ impl From<Traced> for Index {
     fn from(indices: Traced) -> Self {
         Self::Array(indices)
     }
+}
+
+/// What becomes of the cells that an index takes.
+#[derive(Clone, Copy, PartialEq)]
+enum Store {
+    Set,
+    Add,
+    Combine(Binary),
 }
 
 /// An index worked out for one shape: a box to cut, and then what to look up in it.
@@ -261,13 +269,20 @@ impl Traced {
     /// A copy of this array after NumPy's `x[index] = values`. Of repeated indices, the last wins.
     #[track_caller]
     pub fn set(self, index: &[Index], values: impl Into<Traced>) -> Traced {
-        self.store(index, values.into(), false)
+        self.store(index, values.into(), Store::Set)
     }
 
     /// A copy of this array after NumPy's `add.at(x, index, values)`. Repeated indices add up.
     #[track_caller]
     pub fn add_at(self, index: &[Index], values: impl Into<Traced>) -> Traced {
-        self.store(index, values.into(), true)
+        self.store(index, values.into(), Store::Add)
+    }
+
+    /// A copy of this array after NumPy's `f.at(x, index, values)`, as for a product or a greatest.
+    /// A constant index that repeats counts each time. A traced one that repeats fails the job.
+    #[track_caller]
+    pub fn combine_at(self, index: &[Index], f: Binary, values: impl Into<Traced>) -> Traced {
+        self.store(index, values.into(), Store::Combine(f))
     }
 
     #[track_caller]
@@ -333,21 +348,58 @@ impl Traced {
     }
 
     #[track_caller]
-    fn store(self, index: &[Index], values: Traced, add: bool) -> Traced {
+    fn store(self, index: &[Index], values: Traced, how: Store) -> Traced {
+        let add = how == Store::Add;
         let Access { region, shape, lookup } = Access::new(&self.shape(), index);
         let box_shape: Vec<_> = region.iter().map(|span| span.len).collect();
         let Some(lookup) = lookup else {
             let is_scalar = values.shape().is_empty();
-            let part = if is_scalar { values } else { values.fit(&shape).reshape(&box_shape) };
+            let mut part = if is_scalar { values } else { values.fit(&shape).reshape(&box_shape) };
+            if let Store::Combine(f) = how {
+                part = self.cut(&region).binary(f, part);
+            }
             return self.update(&region, part, add);
         };
         let Lookup { axis, indices, ref merged_shape, .. } = lookup;
         let place = [&merged_shape[..axis], &indices.shape(), &merged_shape[axis + 1..]].concat();
         let contents = lookup.merge(self.cut(&region).reshape(&shape));
-        let contents = contents.scatter(indices, axis, values.fit(&place), add);
+        let contents = match how {
+            Store::Combine(f) => contents.combine(indices, axis, f, values.fit(&place)),
+            Store::Set | Store::Add => contents.scatter(indices, axis, values.fit(&place), add),
+        };
         let contents = lookup.unmerge(contents, &shape).reshape(&box_shape);
         let is_whole = *box_shape == *self.shape() && region.iter().all(|span| span.step == 1);
         if is_whole { contents } else { self.update(&region, contents, false) }
+    }
+
+    /// Works in rounds, in each of which no index repeats.
+    #[track_caller]
+    fn combine(mut self, indices: Traced, axis: usize, f: Binary, values: Traced) -> Traced {
+        let (shape, indices) = (self.shape(), indices.ravel());
+        let values = values.reshape(&resized(&shape, axis, indices.size()));
+        let Some(positions) = known_positions(indices, shape[axis]) else {
+            let ones = full(&[indices.size()], 1);
+            let visits = full(&[shape[axis]], 0).scatter(indices, 0, ones, true);
+            check(visits.le(1), "traced indices may repeat only in `set` and `add`");
+            return self.scatter(
+                indices,
+                axis,
+                self.gather(indices, axis).binary(f, values),
+                false,
+            );
+        };
+        let (mut rounds, mut visits) = (Vec::<Vec<usize>>::new(), vec![0; shape[axis]]);
+        for (at, &position) in positions.iter().enumerate() {
+            rounds.resize(rounds.len().max(visits[position] + 1), Vec::new());
+            rounds[visits[position]].push(at);
+            visits[position] += 1;
+        }
+        for round in rounds {
+            let indices = Traced::from(&Vec::from_iter(round.iter().map(|&at| positions[at]))[..]);
+            let part = self.gather(indices, axis).binary(f, values.gather(round[..].into(), axis));
+            self = self.scatter(indices, axis, part, false);
+        }
+        self
     }
 
     /// Broadcasts as an assignment does, which also drops leading axes of extent 1.
