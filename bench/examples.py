@@ -27,6 +27,7 @@ SIZES: dict[str, dict[str, tuple[int, ...]]] = {
     "drifters": {"small": (64, 400, 2000), "large": (512, 200_000, 200)},
     "groundwater": {"small": (16, 200), "large": (160, 10)},
     "flood": {"small": (48, 1000), "large": (512, 300)},
+    "channel": {"small": (32, 8, 1000), "large": (256, 20, 100)},
     "coupled": {"small": (48, 2000), "large": (512, 300)},
 }
 TOLERANCE = 1e-8

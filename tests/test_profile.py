@@ -79,6 +79,23 @@ def test_the_slow_rank_its_machine_and_its_line_are_named(cluster, tmp_path):
     assert sum(name == "sweeps" for _, name in slices(tmp_path / "trace.json")) == 3
 
 
+def test_work_in_no_kernel_is_named_with_its_reason(store):
+    def model(comm, inputs):
+        def step(x, n):
+            x = np.sin(x)
+            return x + np.cumsum(x, axis=1)
+
+        eb.add_misfit(eb.time_loop(step, inputs["x"][:], steps=3))
+
+    profile = eb.profile(model, {"x": np.ones((20, 30))}, ranks=1, wrt="x", dir=store)
+    work = profile.unfused[0]
+    line = inspect.getsourcelines(model)[1] + 3
+    assert work["line"].endswith(f"test_profile.py:{line}")
+    assert "along rows or columns" in work["reason"]
+    assert work["elements"] >= 2 * 600
+    assert f"test_profile.py:{line}" in str(profile).split("not fused")[1]
+
+
 def test_a_plain_interpreted_run(store):
     profile = eb.profile(lopsided, {"x": [1.0]}, ranks=2, forward=True, interpret=True, dir=store)
     assert (profile.kernels, profile.result.gradient) == ([], {})

@@ -1,6 +1,7 @@
 """Each example against its serial JAX version."""
 
 import importlib
+import inspect
 from functools import cache
 
 import numpy as np
@@ -10,7 +11,7 @@ from serial import jitted
 
 import ebbtide as eb
 
-TOLERANCES = {"drifters": 1e-10, "groundwater": 1e-8, "flood": 1e-10, "coupled": 1e-10}
+TOLERANCES = dict.fromkeys(["drifters", "flood", "coupled", "channel"], 1e-10) | {"groundwater": 1e-8}
 
 
 @cache
@@ -50,3 +51,13 @@ def test_the_flood_wets_part_of_the_valley_and_changes_its_time_step(forward):
     outputs = forward(example.flood, inputs, ranks=3).outputs
     assert 0.1 < np.mean(outputs["peak"].values > example.DRY) < 0.9
     assert outputs["dt"].max() > 2 * outputs["dt"].min()
+
+
+def test_all_of_the_channel_but_its_halos_is_fused():
+    example, inputs, *_ = serial_answer("channel")
+    shown = eb.inspect(example.channel, inputs | {"steps": 2}, ranks=2)
+    source, first = inspect.getsourcelines(example.channel)
+    lines = {int(work["line"].rpartition(":")[2]) for work in shown.fusion["unfused"]}
+    assert lines
+    assert all(source[line - first].strip().startswith(("t = t.at[", "return t.at[")) for line in lines)
+    assert [call["is_adjoint"] for call in shown.fusion["kernels"]] == [False, True]

@@ -202,3 +202,29 @@ def test_updates_are_numpys_assignments(forward, index):
     np.add.at(added, where, ARRAYS["a"][where])
     np.testing.assert_array_equal(outputs["set"], replaced)
     np.testing.assert_array_equal(outputs["add"], added)
+
+
+@pytest.mark.parametrize("index", ["1", "..., 1:3", "::-2", ":, k", "[0, 2, 0, 0], 1", ":, i[1:]"])
+def test_products_and_extremes_are_those_of_ufunc_at(forward, index):
+    ufuncs = {"multiply": np.multiply, "min": np.minimum, "max": np.maximum}
+    where = evaluate(f"np.s_[{index}]", ARRAYS | {"i": np.array([0, 3, 0, 1])})
+    values = np.random.default_rng(2).uniform(-2, 2, ARRAYS["a"][where].shape)
+
+    def model(comm, inputs):
+        part = evaluate(f"a.at[{index}]", as_arrays(inputs) | {"i": inputs["unique"][:]})
+        for name in ufuncs:
+            eb.record(name, getattr(part, name)(values))
+
+    outputs = forward(model, ARRAYS | {"unique": np.array([0, 3, 0, 1])}, interpret=True).outputs
+    for name, ufunc in ufuncs.items():
+        expected = ARRAYS["a"].copy()
+        ufunc.at(expected, where, values)
+        np.testing.assert_array_equal(outputs[name], expected)
+
+
+def test_a_traced_index_that_repeats_cannot_multiply(forward):
+    def model(comm, inputs):
+        eb.record("product", eb.ones(5).at[inputs["i"][:]].multiply(2.0))
+
+    with pytest.raises(eb.ModelError, match="may repeat only"):
+        forward(model, ARRAYS, interpret=True)

@@ -2,9 +2,9 @@
 //!
 //! [`run`] is the list. The work of most passes is in `adjoint` and `kernels`.
 
-mod bundle;
 mod arrange;
 mod axes;
+mod bundle;
 mod fusion;
 mod known;
 mod rotate;
