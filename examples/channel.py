@@ -102,7 +102,9 @@ def draw(figure, inputs, result):
     surface = result.outputs["surface"].values.T
     figure.colorbar(panels["surface"].imshow(surface, origin="lower", cmap="inferno"), shrink=0.5)
     panels["surface"].set_title("Surface temperature (°C)")
-    show_gradient(panels["heating"], result.gradient["heating"].values.T, "Gradient for the heating")
+    show_gradient(
+        panels["heating"], result.gradient["heating"].values.T, "Gradient for the heating"
+    )
     top = result.gradient["mixing"].values[:, :, 0].T
     show_gradient(panels["mixing"], top, "Gradient for the mixing below the top layer")
 

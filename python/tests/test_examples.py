@@ -2,6 +2,7 @@
 
 import importlib
 import inspect
+import re
 from functools import cache
 
 import numpy as np
@@ -11,7 +12,9 @@ from serial import jitted
 
 import ebbtide as eb
 
-TOLERANCES = dict.fromkeys(["drifters", "flood", "coupled", "channel"], 1e-10) | {"groundwater": 1e-8}
+TOLERANCES = dict.fromkeys(["drifters", "flood", "coupled", "channel"], 1e-10) | {
+    "groundwater": 1e-8
+}
 
 
 @cache
@@ -59,5 +62,5 @@ def test_all_of_the_channel_but_its_halos_is_fused():
     source, first = inspect.getsourcelines(example.channel)
     lines = {int(work["line"].rpartition(":")[2]) for work in shown.fusion["unfused"]}
     assert lines
-    assert all(source[line - first].strip().startswith(("t = t.at[", "return t.at[")) for line in lines)
+    assert all(re.search(r" t\.at\[|fill_halos", source[line - first]) for line in lines)
     assert [call["is_adjoint"] for call in shown.fusion["kernels"]] == [False, True]

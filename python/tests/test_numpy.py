@@ -226,5 +226,5 @@ def test_a_traced_index_that_repeats_cannot_multiply(forward):
     def model(comm, inputs):
         eb.record("product", eb.ones(5).at[inputs["i"][:]].multiply(2.0))
 
-    with pytest.raises(eb.ModelError, match="may repeat only"):
+    with pytest.raises(eb.RunError, match="may repeat only"):
         forward(model, ARRAYS, interpret=True)

@@ -50,7 +50,8 @@ fn turns(inst: &Inst, w: &mut Writer, counters: &mut Counters) -> Option<Vec<Val
             && single_index(inst, w.tables).is_some()
             && long_extents(&w.tables[inst.args[0]].shape).count() >= 3
     };
-    if !body.insts.iter().all(|inst| inst.op.is_pure()) || !body.insts.iter().any(sets_layer) {
+    let is_expression = |inst: &Inst| inst.op.is_pure() || matches!(inst.op, Op::Read { .. });
+    if !body.insts.iter().all(is_expression) || !body.insts.iter().any(sets_layer) {
         return None;
     }
     let most = (*most as usize).min(MOST_TURNS).min(MOST_WRITTEN / body.insts.len());

@@ -78,7 +78,10 @@ fn an_index_that_goes_round_is_a_renaming() {
 #[test]
 fn any_other_index_selects_a_part() {
     let body = advancing("v6: int = mul(v3, v3)\nv10: int = mod(v6, v4)");
-    assert_eq!(step(&[9, 40, 50, 3], &body).iter().filter(|op| op.starts_with("select")).count(), 5);
+    assert_eq!(
+        step(&[9, 40, 50, 3], &body).iter().filter(|op| op.starts_with("select")).count(),
+        5
+    );
     assert_eq!(unfused(&[9, 40, 50, 3], &body), NONE);
 }
 

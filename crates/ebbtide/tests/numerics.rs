@@ -10,13 +10,22 @@ const RELEASE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/released
 const CASES: [(&str, &str); 2] = [("ring.ebb", "short.npz"), ("coastal.ebb", "coastal.npz")];
 
 /// Each version's checksums for the cases. A new version gets a line, and no line is ever changed.
-const PINNED: &[(u32, [&str; 2])] = &[(
-    3,
-    [
-        "5ab1c2b50769dcbc30d64f2b5e34eb5358eb3f8adc8fe7b07738953fb6b506b2",
-        "3a0319d5abf1cbf0a724f254f893682969828a2be500e092a5baf7de8d323303",
-    ],
-)];
+const PINNED: &[(u32, [&str; 2])] = &[
+    (
+        3,
+        [
+            "5ab1c2b50769dcbc30d64f2b5e34eb5358eb3f8adc8fe7b07738953fb6b506b2",
+            "3a0319d5abf1cbf0a724f254f893682969828a2be500e092a5baf7de8d323303",
+        ],
+    ),
+    (
+        4,
+        [
+            "5ab1c2b50769dcbc30d64f2b5e34eb5358eb3f8adc8fe7b07738953fb6b506b2",
+            "3a0319d5abf1cbf0a724f254f893682969828a2be500e092a5baf7de8d323303",
+        ],
+    ),
+];
 
 #[test]
 fn the_bits_are_those_of_the_numerics_version() {

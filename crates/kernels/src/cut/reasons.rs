@@ -15,6 +15,7 @@ pub fn why_unfused(inst: &Inst, tables: &Tables) -> Option<&'static str> {
             return None;
         }
         _ if !any(|shape| shape.iter().product::<usize>() > 1) => return None,
+        Op::Gather { .. } if tables[inst.outs[0]].elements() == 1 => return None,
         Op::Transpose { .. } => "it changes the order of axes, or needs the model's own order",
         _ if any(|shape| extents(shape).is_none()) => "an array has more than three axes",
         Op::Gather { .. } => "it looks up whole rows, or has no arithmetic beside it",

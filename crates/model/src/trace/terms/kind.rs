@@ -231,7 +231,10 @@ impl Sorting<'_> {
     fn looks_past_share(&self, inst: &Inst, index: Kind) -> bool {
         let (survey, from) = (self.survey, &self.survey.cells[inst.args[0]]);
         let is_suspect = match survey.sources.numbers(inst.args[1]) {
-            None => index == Whole,
+            // Every rank has all of an axis such as time.
+            None => {
+                index == Whole && !survey.looked_along(inst).is_some_and(|x| self.comparison.has(x))
+            }
             Some(_) => {
                 let is_padded = || from.axes.iter().any(|axis| axis.has(Role::Filled));
                 survey.tables[inst.args[1]].shape.len() > 1 && !from.has_mail && is_padded()

@@ -75,6 +75,12 @@ impl<'a> Survey<'a> {
         hash((self.line(inst.site), &self.tables[inst.args[0]].shape))
     }
 
+    /// Stands for the axis that a gather looks along, with its extent.
+    pub fn looked_along(&self, inst: &Inst) -> Option<u64> {
+        let Op::Gather { axis } = inst.op else { return None };
+        Some(hash((self.along(inst, inst.args[0], axis), self.tables[inst.args[0]].shape[axis])))
+    }
+
     /// Stands for an axis that a line works along.
     pub fn along(&self, inst: &Inst, arg: Value, axis: usize) -> u64 {
         hash((self.line(inst.site), inst.op.name(), self.tables[arg].shape.len(), axis))
@@ -184,6 +190,7 @@ impl<'a> Comparison<'a> {
             let (line, out) = (serial.line(inst.site), inst.outs[0]);
             this.deeds.extend(inst.args.iter().map(|&arg| serial.use_of(inst, arg)));
             this.deeds.extend(serial.extent(inst).map(|(_, extent)| extent));
+            this.deeds.extend(serial.looked_along(inst));
             match &inst.op {
                 Op::Const(numbers) if serial.tables[out].dtype == DType::Float => {
                     this.numbers.extend(numbers.iter().map(|&x| (line, (x as f32).to_bits())));
