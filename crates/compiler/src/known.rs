@@ -1,6 +1,6 @@
 //! What is known of a program's values before it runs.
 
-use ebbtide_ir::{Array, Block, DType, Inst, Op, Prepared, Tables, Value};
+use ebbtide_ir::{Array, Block, DType, Inst, Op, Prepared, Span, Tables, Value};
 use rustc_hash::{FxHashMap, FxHashSet};
 use std::sync::Arc;
 
@@ -33,6 +33,16 @@ pub fn single_index(inst: &Inst, tables: &Tables) -> Option<(Value, usize)> {
     tables[index].shape.is_empty().then(|| (index, tables[inst.args[0]].shape[axis]))
 }
 
+/// The region that a window takes, if it lies within its array.
+pub fn trimmed(offset: &[isize], from: Value, to: Value, tables: &Tables) -> Option<Vec<Span>> {
+    let inside = |axis: usize| {
+        let start = usize::try_from(offset[axis]).ok()?;
+        let end = start + tables[to].shape[axis];
+        (end <= tables[from].shape[axis]).then(|| Span::from(start..end))
+    };
+    (0..offset.len()).map(inside).collect()
+}
+
 pub struct Known {
     constants: FxHashMap<Value, Arc<[f64]>>,
     /// The values that may change from one turn of a loop to the next.
@@ -40,20 +50,31 @@ pub struct Known {
 }
 
 impl Known {
-    pub fn of(main: &Block) -> Self {
+    pub fn of(main: &Block, tables: &Tables) -> Self {
         let mut known = Self { constants: FxHashMap::default(), varying: FxHashSet::default() };
-        known.block(main, false);
+        known.block(main, false, tables);
         known
     }
 
-    fn block(&mut self, block: &Block, in_loop: bool) {
+    fn block(&mut self, block: &Block, in_loop: bool, tables: &Tables) {
         self.varying.extend(block.params.iter().filter(|_| in_loop));
         for inst in &block.insts {
             if let Op::Const(numbers) = &inst.op {
                 self.constants.insert(inst.outs[0], numbers.clone());
             }
+            let is_part = match &inst.op {
+                Op::Window { offset } => {
+                    trimmed(offset, inst.args[0], inst.outs[0], tables).is_some()
+                }
+                op => {
+                    matches!(op, Op::Slice(_) | Op::Reshape | Op::Broadcast | Op::Transpose { .. })
+                }
+            };
+            if is_part && let Some(number) = self.literal(inst.args[0]) {
+                self.constants.insert(inst.outs[0], [number].into());
+            }
             let loops = matches!(inst.op, Op::TimeLoop { .. } | Op::Repeat { .. });
-            inst.op.blocks().for_each(|nested| self.block(nested, in_loop || loops));
+            inst.op.blocks().for_each(|nested| self.block(nested, in_loop || loops, tables));
             let is_expression = inst.op.is_pure() || matches!(inst.op, Op::Read { .. });
             if in_loop && (!is_expression || self.varies(inst)) {
                 self.varying.extend(&inst.outs);

@@ -22,7 +22,7 @@ pub fn rotate(RankProgram { tables, main }: &mut RankProgram) {
     if !has_index {
         return;
     }
-    let known = Known::of(main);
+    let known = Known::of(main, tables);
     let classes = Classes::of(main, tables, &known);
     let mut counters = Counters::default();
     main.visit(&mut |inst| fold(inst, tables, &mut counters));

@@ -5,7 +5,7 @@
 //!
 //! `x + 0` stays, since it turns -0 into +0. So do `x * 0` and `x - x`, which may be NaN.
 
-use ebbtide_ir::{Binary, Block, Inst, Op, Sweeps, Tables, Unary, Value, impure_ops};
+use ebbtide_ir::{Binary, Block, Inst, Op, Span, Sweeps, Tables, Unary, Value, impure_ops};
 use rustc_hash::FxHashMap;
 
 pub fn simplify(Sweeps { tables, phases }: &mut Sweeps) {
@@ -52,6 +52,7 @@ impl Simplifier<'_> {
             self.rename(&mut inst.args);
             inst.op.blocks_mut().for_each(|nested| self.block(nested));
             self.join_transposes(inst);
+            self.look_past_layers(inst);
             let stays = self.same_as(inst).is_none_or(|same| self.replace(inst, same));
             self.learn(inst);
             stays
@@ -114,6 +115,18 @@ impl Simplifier<'_> {
         }
     }
 
+    /// The adjoint of a loop over layers reads each from an array in which it has cleared others.
+    fn look_past_layers(&mut self, inst: &mut Inst) {
+        let Op::Slice(read) = &inst.op else { return };
+        while let Some((Op::Update { region, .. }, base)) = self.undoable.get(&inst.args[0])
+            && is_layer(read, &self.tables[*base].shape)
+            && region != read
+        {
+            inst.args[0] = *base;
+            self.needs_pruning = true;
+        }
+    }
+
     fn learn(&mut self, Inst { op, args, outs, .. }: &Inst) {
         if let Op::Const(numbers) = op
             && let [number] = numbers[..]
@@ -123,7 +136,8 @@ impl Simplifier<'_> {
         if matches!(op, Op::Broadcast | Op::Reshape) {
             self.literals.extend(self.literals.get(&args[0]).map(|&number| (outs[0], number)));
         }
-        if matches!(op, Op::Unary(Unary::Neg) | Op::Reshape | Op::Transpose { .. }) {
+        let sets_layer = matches!(op, Op::Update { region, .. } if is_layer(region, &self.tables[outs[0]].shape));
+        if sets_layer || matches!(op, Op::Unary(Unary::Neg) | Op::Reshape | Op::Transpose { .. }) {
             self.undoable.insert(outs[0], (op.clone(), args[0]));
         }
     }
@@ -131,4 +145,11 @@ impl Simplifier<'_> {
     fn rename(&self, values: &mut [Value]) {
         values.iter_mut().for_each(|value| *value = *self.names.get(value).unwrap_or(value));
     }
+}
+
+/// Whether a region is all of one of an array's layers.
+fn is_layer(region: &[Span], shape: &[usize]) -> bool {
+    let [layers, rows, columns] = region else { return false };
+    let is_whole = |span: &Span, extent: usize| extent > 1 && *span == (0..extent).into();
+    (layers.len, layers.step) == (1, 1) && is_whole(rows, shape[1]) && is_whole(columns, shape[2])
 }

@@ -17,7 +17,7 @@ use places::{Layout, Places};
 use rustc_hash::FxHashMap;
 
 pub fn arrange(RankProgram { tables, main }: &mut RankProgram) {
-    let known = Known::of(main);
+    let known = Known::of(main, tables);
     if let Some(places) = Places::choose(main, tables, &known) {
         let (w, arranged) = (Writer::new(tables), FxHashMap::default());
         Arranger { w, known, places, arranged }.block(main, &[]);

@@ -1,6 +1,7 @@
 //! Reading and writing boxes that are nearly as wide as their array.
 
 use super::{Rewriter, is_box, is_wide, lengths};
+use crate::known::trimmed;
 use crate::writer::{at_position, whole};
 use ebbtide_ir::{Binary, DType, Op, Span, Type, Value};
 
@@ -24,6 +25,9 @@ fn within_layer(region: &[Span], axis: usize) -> Vec<Span> {
 
 impl Rewriter<'_> {
     pub(super) fn read(&mut self, x: Value, region: &[Span]) -> Value {
+        if let Some(out) = self.read_back(x, region) {
+            return out;
+        }
         let shape = self.w.shape(x);
         let out = if !is_wide(region, &shape) {
             self.w.slice(x, region)
@@ -39,16 +43,29 @@ impl Rewriter<'_> {
     }
 
     pub(super) fn window(&mut self, x: Value, offset: &[isize], like: Value) -> Value {
-        let (from, to) = (self.w.shape(x), self.w.shape(like));
-        let inside = |axis: usize| {
-            let start = usize::try_from(offset[axis]).ok()?;
-            (start + to[axis] <= from[axis]).then(|| Span::from(start..start + to[axis]))
-        };
-        let out = self.w.window(x, offset, &to);
-        if let Some(region) = (0..to.len()).map(inside).collect::<Option<Vec<_>>>() {
-            self.note_view(out, x, &region);
+        let region = trimmed(offset, x, like, self.w.tables);
+        if let Some(out) = region.as_ref().and_then(|region| self.read_back(x, region)) {
+            return out;
         }
+        let out = self.w.window(x, offset, &self.w.shape(like));
+        region.iter().for_each(|region| self.note_view(out, x, region));
         out
+    }
+
+    /// Takes a region from the box that was written over it, so that the rest may be dead.
+    fn read_back(&mut self, x: Value, region: &[Span]) -> Option<Value> {
+        let (written, part) = self.boxes.get(&x)?;
+        let within = |(span, written): (&Span, &Span)| {
+            let start = span.start.checked_sub(written.start)?;
+            (span.step == 1 && start + span.len <= written.len).then_some(Span { start, ..*span })
+        };
+        let inner: Vec<Span> = region.iter().zip(written).map(within).collect::<Option<_>>()?;
+        let part = *part;
+        let out = is_wide(&inner, &self.w.shape(part)).then(|| self.read(part, &inner))?;
+        if out != part {
+            self.note_view(out, x, region);
+        }
+        Some(out)
     }
 
     /// Looks past the updates of other layers, so that a loop over layers is a chain of maps.
@@ -80,7 +97,11 @@ impl Rewriter<'_> {
 
     pub(super) fn write(&mut self, base: Value, region: &[Span], part: Value, add: bool) -> Value {
         let ty = self.w.tables[base].clone();
-        let is_own = self.views.get(&part) == Some(&self.origin(base, region)) && is_box(region);
+        let is_own = self.views.get(&part) == Some(&self.origin(base, region)) && is_box(region)
+            || self
+                .boxes
+                .get(&base)
+                .is_some_and(|(written, old)| written == region && *old == part);
         if is_own && !add {
             return base;
         }
@@ -106,15 +127,17 @@ impl Rewriter<'_> {
 
         let offset = Vec::from_iter(region.iter().map(|span| -(span.start as isize)));
         let part = self.w.broadcast(part, &Type::new(ty.dtype, &lengths(region)));
-        let mut new = self.w.window(part, &offset, &ty.shape);
+        let mut out = self.w.window(part, &offset, &ty.shape);
         if add {
-            new = self.w.binary(Binary::Add, base, new);
-        } else if self.known.literal(base).is_some_and(|number| number.to_bits() == 0) {
-            return new;
+            out = self.w.binary(Binary::Add, base, out);
         }
-        let inside = self.w.constant(DType::Bool, &lengths(region), &[1.0]);
-        let inside = self.w.window(inside, &offset, &ty.shape);
-        self.w.apply(Op::Select, &[inside, new, base])
+        if add || self.known.literal(base).is_none_or(|number| number.to_bits() != 0) {
+            let inside = self.w.constant(DType::Bool, &lengths(region), &[1.0]);
+            let inside = self.w.window(inside, &offset, &ty.shape);
+            out = self.w.apply(Op::Select, &[inside, out, base]);
+        }
+        self.boxes.extend((!add).then(|| (out, (region.to_vec(), part))));
+        out
     }
 
     /// Writes the whole layer, which a kernel can do, and the runtime can do in place.

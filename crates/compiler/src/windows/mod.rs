@@ -14,7 +14,7 @@ use ebbtide_kernels::{REACH, extents};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 pub fn windows(RankProgram { tables, main }: &mut RankProgram) {
-    let known = Known::of(main);
+    let known = Known::of(main, tables);
     rewrite(main, tables, &known, &mut Names::default());
 }
 
@@ -24,8 +24,9 @@ type Names = FxHashMap<Value, Value>;
 fn rewrite(block: &mut Block, tables: &mut Tables, known: &Known, names: &mut Names) {
     let is_in_loop = block.insts.iter().any(|inst| known.varies(inst));
     let (views, layers, params) = (Default::default(), Default::default(), &block.params);
-    let joined = FxHashSet::default();
-    let mut rewriter = Rewriter { w: Writer::new(tables), known, params, views, layers, joined };
+    let (boxes, joined) = Default::default();
+    let mut rewriter =
+        Rewriter { w: Writer::new(tables), known, params, views, layers, boxes, joined };
     for mut inst in std::mem::take(&mut block.insts) {
         let varies = known.varies(&inst);
         inst.args.iter_mut().for_each(|x| *x = *names.get(x).unwrap_or(x));
@@ -63,6 +64,8 @@ struct Rewriter<'a> {
     views: FxHashMap<Value, (Value, Vec<usize>)>,
     /// The values that differ from another in one layer.
     layers: FxHashMap<Value, boxes::Layer>,
+    /// The values in which a box has been set, with what it holds.
+    boxes: FxHashMap<Value, (Vec<Span>, Value)>,
     /// The arrays that are being put together from a strip, as `concatenate` does.
     joined: FxHashSet<Value>,
 }
