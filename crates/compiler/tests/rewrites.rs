@@ -121,3 +121,20 @@ fn a_loop_over_layers_is_a_chain_of_maps() {
     let turn = ["sin[1, 40, 50]", "update[4, 40, 50]"];
     assert_eq!(step(&[40, 50, 4], body), [&["slice[1, 40, 50]"][..], &turn, &turn, &turn].concat());
 }
+
+#[test]
+fn a_box_is_read_back_from_what_was_written() {
+    let body = "v3: float[36, 46] = window(v2) offset=[2, 2]\nv4: float[36, 46] = sin(v3)
+        v5: SHAPE = update(v2, v4) region=[2:38, 2:48] add=false
+        v6: float[34, 46] = window(v5) offset=[3, 2]\nv99: SHAPE = window(v6) offset=[-3, -2]";
+    let expected = ["window[36, 46]", "sin[36, 46]", "window[34, 46]", "window[40, 50]"];
+    assert_eq!(step(&[40, 50], body), expected);
+}
+
+#[test]
+fn an_index_out_of_range_is_still_looked_up() {
+    let listings =
+        listings(&program(&[9, 40, 50, 3], &advancing("v10: int = mul(v3, v5)")), &["x"], Rank(0));
+    let (_, text) = listings.unwrap().into_iter().find(|listing| listing.0 == Pass::Prune).unwrap();
+    assert_eq!(text.matches("int = gather(").count(), 2);
+}
