@@ -11,6 +11,7 @@ use super::regions::Regions;
 use crate::frame::{Bounds, Offset, add, opposite};
 use crate::graph::{Graph, Kind, Pointwise};
 use ebbtide_ir::{Binary, Unary};
+use rustc_hash::FxHashMap;
 
 /// The most zeros that a ring has on either side of a row.
 pub const RING_MARGIN: i32 = 8;
@@ -23,7 +24,7 @@ pub struct Expansion<'a> {
     pub bounds: Bounds,
     pub is_loaded: &'a dyn Fn(usize) -> bool,
     pub column: Column,
-    pub made: Vec<Vec<(Offset, Made)>>,
+    pub made: FxHashMap<(usize, Offset), Made>,
     pub copies: &'a mut [u32],
     pub most_steps: usize,
 }
@@ -40,7 +41,7 @@ pub struct Made {
 
 impl Expansion<'_> {
     pub fn value(&mut self, id: usize, offset: Offset) -> Option<Made> {
-        if let Some(&(_, made)) = self.made[id].iter().find(|(at, _)| *at == offset) {
+        if let Some(&made) = self.made.get(&(id, offset)) {
             return Some(made);
         }
         let node = &self.graph.nodes[id];
@@ -58,12 +59,12 @@ impl Expansion<'_> {
             }
             Some(cells) => {
                 let made = self.compute(id, cells, offset)?;
-                self.made[id].push((offset, made));
+                self.made.insert((id, offset), made);
                 return (self.column.steps.len() <= self.most_steps).then_some(made);
             }
         };
         let made = Made { step, is_clean, is_wild: false };
-        self.made[id].push((offset, made));
+        self.made.insert((id, offset), made);
         Some(made)
     }
 

@@ -1,6 +1,9 @@
 //! Sorts a column's steps into passes up and down the layers, keeping few values between passes.
 
 use super::column::{Action, Column, Layer, Step};
+use smallvec::SmallVec;
+
+type Users = SmallVec<[usize; 4]>;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Pass {
@@ -46,7 +49,7 @@ impl Pass {
 impl Passes {
     pub fn of(column: &Column) -> Self {
         let count = column.steps.len();
-        let mut users = vec![Vec::new(); count];
+        let mut users = vec![Users::new(); count];
         let mut live = Vec::new();
         for (id, step) in column.steps.iter().enumerate().rev() {
             if matches!(step.action, Action::Store(_)) || !users[id].is_empty() {
@@ -118,7 +121,7 @@ impl Passes {
     }
 
     /// Moves a step back up to its operands, if one of them then need not be kept.
-    fn rise(&mut self, column: &Column, id: usize, users: &[Vec<usize>]) {
+    fn rise(&mut self, column: &Column, id: usize, users: &[Users]) {
         let step = &column.steps[id];
         if step.layers == 1 || !step.is_elementwise() {
             return;

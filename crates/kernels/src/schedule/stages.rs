@@ -77,7 +77,7 @@ impl Layout {
                 bounds,
                 is_loaded: &|id| stored[id] && levels[id] < level,
                 column: Column::default(),
-                made: vec![Vec::new(); stored.len()],
+                made: Default::default(),
                 copies: &mut layout.copies,
                 most_steps,
             };
