@@ -55,7 +55,7 @@ pub struct Tuning {
 
 impl Default for Tuning {
     fn default() -> Self {
-        Self { least_work: 64, ring_bytes: 2 << 20, widest_block: 512 }
+        Self { least_work: 48, ring_bytes: 2 << 20, widest_block: 512 }
     }
 }
 

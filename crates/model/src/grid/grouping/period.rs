@@ -7,14 +7,14 @@ use std::collections::BTreeMap;
 
 /// The most steps that share an exchange unasked. Each one more saves less than the last did, and
 /// costs as much in repeated work.
-const LONGEST_PERIOD: u8 = 2;
+const LONGEST_PERIOD: u8 = 4;
 /// Kernels take a shift of more cells than this for a copy.
 const WIDEST_HALO: usize = 8;
 /// A longer group is slow to compile, and its adjoint's values no longer stay in the cache.
-const MOST_OPERATIONS: usize = 1000;
+const MOST_OPERATIONS: usize = 1200;
 /// How much larger the frames may be than tiles with the halo of one step. Work, messages and
 /// snapshots all grow with them.
-const MOST_GROWTH: f64 = 1.5;
+const MOST_GROWTH: f64 = 1.55;
 
 /// How to group the steps of one loop, on all ranks.
 pub(super) struct Plan {
