@@ -72,6 +72,22 @@ the haste for ten minutes. Heartbeats are no more frequent than before; twice as
 
 The loss of the controllers' leader still costs an election first, and will miss the aim for the worst case.
 
+## A trial on one machine
+
+`bench/losses.py` on 128 x 64 x 8 with 8 ranks, 900 steps and 12 MiB, on four nodes and a spare behind a relay that
+delays and caps each link. One run each, with three losses, at a load average near 175. The unbroken runs took
+8.8 s before and 13.1 s now, which load may or may not explain, so only the first row means much.
+
+| | Before | Now |
+|---|---|---|
+| From the loss to the next epoch, s | 4.0, 3.5, 3.4 | 1.7, 1.7, 2.0 |
+| From there to the first step, s | 0.8, 1.2, 1.2 | 0.8, 3.1, 1.5 |
+| Steps lost | 106, 248, 0 | 18, 174, 22 |
+| Added, s | 6.1, 6.5, 4.6 | 1.3, 6.3, 3.8 |
+| Steps repeated, against 1,496 unbroken | 2,152 | 2,924 |
+
+The repeats went the wrong way. They depend on where the checkpoints fell, and on how many the forward sweep had.
+
 ## Kills for lack of memory
 
 A killed worker cannot say why it died, so its node compares the system's count of such kills with that
