@@ -4,6 +4,8 @@
 //! missed by in the layers above, corrects it, since the layers of a field tend to change together.
 
 use super::bits;
+use ebbtide_ir::Array;
+use multiversion::multiversion;
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 
@@ -89,26 +91,11 @@ impl History {
         words: &mut [u64],
         code: impl Fn(&mut u64, u64) -> u64,
     ) {
-        let mut guesses = vec![0.0; self.len];
-        add_weighted(&mut guesses, WEIGHTS[recipe.order], self.past.iter().map(|past| &past[..]));
+        let mut guesses = Array::scratch(self.len);
+        guess(guesses.make_mut(), recipe.order, &self.past);
         let oldest = if self.past.len() == DEPTH { self.past.pop_back() } else { None };
         let mut newest = oldest.unwrap_or_else(|| vec![0.0; self.len].into());
-        let width = self.len / recipe.layers;
-        let mut predicted = vec![0.0; width];
-        let layers = words.chunks_mut(width).zip(newest.chunks_mut(width));
-        for (layer, (words, newest)) in layers.enumerate() {
-            // A layer's misses take the place of its guesses.
-            let (misses, guesses) = guesses.split_at_mut(layer * width);
-            predicted.copy_from_slice(&guesses[..width]);
-            let weights = WEIGHTS[recipe.above.min(layer)];
-            add_weighted(&mut predicted, weights, misses.rchunks(width));
-            for (((word, newest), guess), predicted) in
-                words.iter_mut().zip(newest).zip(guesses).zip(&predicted)
-            {
-                *newest = tame(f64::from_bits(code(word, predicted.to_bits())));
-                *guess = *newest - *guess;
-            }
-        }
+        code_layers(recipe, guesses.make_mut(), words, &mut newest, code);
         self.past.push_front(newest);
         self.payloads += 1;
     }
@@ -137,10 +124,58 @@ impl History {
     }
 }
 
-#[inline]
-fn add_weighted<'a>(sums: &mut [f64], weights: &[f64], rows: impl Iterator<Item = &'a [f64]>) {
-    for (weight, row) in weights.iter().zip(rows) {
-        sums.iter_mut().zip(row).for_each(|(sum, term)| *sum += weight * term);
+#[multiversion(targets("x86_64+avx512f+avx512dq+avx512vl", "x86_64+avx2"))]
+fn guess(guesses: &mut [f64], order: usize, past: &VecDeque<Box<[f64]>>) {
+    extrapolate(guesses, order, |age| &past[age]);
+}
+
+/// A layer's misses take the place of its guesses.
+#[multiversion(targets("x86_64+avx512f+avx512dq+avx512vl", "x86_64+avx2"))]
+fn code_layers<F: Fn(&mut u64, u64) -> u64>(
+    recipe: Recipe,
+    guesses: &mut [f64],
+    words: &mut [u64],
+    newest: &mut [f64],
+    code: F,
+) {
+    let width = guesses.len() / recipe.layers;
+    let mut corrections = Array::scratch(width);
+    let corrections = corrections.make_mut();
+    let layers = words.chunks_mut(width).zip(newest.chunks_mut(width));
+    for (layer, (words, newest)) in layers.enumerate() {
+        let (misses, guesses) = guesses.split_at_mut(layer * width);
+        extrapolate(corrections, recipe.above.min(layer), |up| &misses[(layer - 1 - up) * width..]);
+        for (((word, newest), guess), correction) in
+            words.iter_mut().zip(newest).zip(guesses).zip(&*corrections)
+        {
+            *newest = tame(f64::from_bits(code(word, (*guess + correction).to_bits())));
+            *guess = *newest - *guess;
+        }
+    }
+}
+
+/// Goes on from the last `order` rows, of which row 0 is the nearest. They are read side by side,
+/// since a history has left the cache by the time that it is next needed.
+#[inline(always)]
+fn extrapolate<'a>(next: &mut [f64], order: usize, row: impl Fn(usize) -> &'a [f64]) {
+    #[inline(always)]
+    fn from<'a, const ORDER: usize>(next: &mut [f64], row: impl Fn(usize) -> &'a [f64]) {
+        let mut rows = [&[][..]; ORDER];
+        for (age, place) in rows.iter_mut().enumerate() {
+            *place = &row(age)[..next.len()];
+        }
+        for (i, next) in next.iter_mut().enumerate() {
+            *next = (0..ORDER).fold(0.0, |sum, age| sum + WEIGHTS[ORDER][age] * rows[age][i]);
+        }
+    }
+    match order {
+        0 => from::<0>(next, row),
+        1 => from::<1>(next, row),
+        2 => from::<2>(next, row),
+        3 => from::<3>(next, row),
+        4 => from::<4>(next, row),
+        5 => from::<5>(next, row),
+        _ => from::<DEPTH>(next, row),
     }
 }
 
