@@ -19,7 +19,7 @@ pub mod testing;
 mod volume;
 
 pub use compression::packed::Packed;
-pub use endpoint::{Endpoint, Expected, Found, Open, Outgoing, Received, Reserve, Step};
+pub use endpoint::{Endpoint, Expected, Found, Gather, Open, Outgoing, Received, Reserve, Step};
 pub use error::*;
 pub use exchange::{Config, Exchange, Host, Transport, Worker};
 pub use kept::{Keeper, Keeping, Repeats};

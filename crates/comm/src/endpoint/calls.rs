@@ -149,7 +149,10 @@ impl Endpoint {
         let message = ready!(self.attempt(
             site,
             |_| false,
-            |this| this.matcher.take(index).ok_or_else(|| awaiting(pattern)),
+            |this| {
+                this.try_gather(pattern);
+                this.matcher.take(index).ok_or_else(|| awaiting(pattern))
+            },
         ));
         self.backlog.note_taken(&message, self.turn);
         Poll::Ready(message)
@@ -338,7 +341,7 @@ impl Endpoint {
         Header {
             turn: self.turn,
             tick: self.tick,
-            stamp: Stamp { step, round: self.closure.round, source: self.rank, sequence },
+            stamp: Stamp { step, round: self.round(), source: self.rank, sequence },
             kind,
             context: Context(0),
             tag: 0,

@@ -52,6 +52,8 @@ pub(super) struct Matcher {
     /// The step and round before which all rounds are closed. Until a step's first round closes,
     /// the messages of earlier steps may still be on their way, so nothing counts as closed.
     closed_before: (u64, u32),
+    /// A context in which no more messages can come during this step.
+    pub gathered: Option<Context>,
     /// How many receives are open choices. With none, no receive wants any of `messages`.
     open_choices: usize,
     /// In tests, every message counts as closed, and the first to have come is taken.
@@ -131,7 +133,7 @@ impl Matcher {
         self.messages.iter().chain(self.receives.iter().filter_map(|r| r.matched.as_ref()))
     }
 
-    fn match_all(&mut self) {
+    pub fn match_all(&mut self) {
         if self.has_open_choices() {
             (0..self.receives.len()).for_each(|index| self.try_match(index));
         }
@@ -151,6 +153,7 @@ impl Matcher {
         let mut fitting = headers.filter(|(_, header)| pattern.fits(header));
         let (index, header) = match pattern.source.is_some() || self.in_arrival_order {
             true => fitting.next(),
+            false if self.gathered == Some(pattern.context) => fitting.min_by_key(|(_, h)| h.stamp),
             false => fitting.filter(|(_, h)| self.is_closed(&h.stamp)).min_by_key(|(_, h)| h.stamp),
         }?;
         let is_contested =

@@ -2,6 +2,7 @@
 
 mod backlog;
 mod calls;
+mod gather;
 mod kept;
 mod matcher;
 mod open;
@@ -9,6 +10,7 @@ mod sums;
 
 pub use backlog::Reserve;
 pub use calls::{Expected, Found, Outgoing, Received};
+pub use gather::Gather;
 pub use open::Open;
 
 use crate::exchange::{Choice, Closure, Exchange, Outcome, Trigger, Waiting};
@@ -67,6 +69,7 @@ pub struct Endpoint {
     /// Messages of turns that this rank has not begun.
     early: Vec<Message>,
     matcher: Matcher,
+    gathers: Vec<Gather>,
     /// Messages that repeated steps take by their identity.
     repeated: Vec<Message>,
     cotangents: Vec<Message>,
@@ -99,6 +102,8 @@ struct Made {
     messages: u32,
     receives: u32,
     sums: u32,
+    /// Whether it has taken a message that only a closed round would otherwise have given.
+    has_gathered: bool,
     /// By context and the hash of a group.
     sums_by_context: Vec<((Context, u64), u32)>,
 }
@@ -132,6 +137,7 @@ impl Endpoint {
             dice: None,
             early: Vec::new(),
             matcher: Matcher::default(),
+            gathers: Vec::new(),
             repeated: Vec::new(),
             cotangents: Vec::new(),
             sums: Vec::new(),
@@ -170,6 +176,7 @@ impl Endpoint {
         (self.step, self.in_step, self.closure) = (step, true, Closure::default());
         (self.made.messages, self.made.receives, self.made.sums) = (0, 0, 0);
         self.made.sums_by_context.clear();
+        (self.made.has_gathered, self.matcher.gathered) = (false, None);
         self.matcher.enter(step.number, 0);
         let is_keeping = step.pass == Pass::First;
         self.kept.iter_mut().filter(|_| is_keeping).for_each(|kept| kept.open(self.turn, step));

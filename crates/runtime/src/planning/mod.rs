@@ -5,6 +5,7 @@ mod backlog;
 mod borders;
 mod cost;
 mod forecast;
+mod gathers;
 mod graph;
 mod machine;
 mod occasions;
@@ -22,7 +23,7 @@ use crate::Error;
 use crate::code::Sizes;
 use account::Account;
 use cost::StepCosts;
-use ebbtide_comm::{Allotment, MOST_STEPS, Reserve};
+use ebbtide_comm::{Allotment, Gather, MOST_STEPS, Reserve};
 use ebbtide_compiler::{Compiled, compile};
 use ebbtide_ir::{Op, Program, Rank, Sweeps};
 use ebbtide_schedule::{DiskLimits, Limits, Need, Phase, Refusal, Schedule, peak_bytes};
@@ -104,6 +105,8 @@ pub struct Piece {
     pub(crate) load: Load,
     pub(crate) sizes: Sizes,
     pub(crate) reserve: Reserve,
+    /// Its receives from any source that need no round to close.
+    pub gathers: Vec<Gather>,
     /// Its part of the memory with which its worker keeps payloads, if the plan does.
     pub(crate) keeping_bytes: usize,
     /// By phase, the most that one of its snapshots takes.
@@ -186,6 +189,7 @@ pub fn prepare(program: &Program, options: &Options) -> Result<Job, Error> {
     // A backlog may grow into the rest of its rank's budget, but not fill the machines.
     let share = machine_bytes.saturating_sub(plan.total_bytes) / 2 / u64::from(plan.ranks);
     let spare = |load: &Load| options.rank_bytes.map_or(share, |all| share.min(all - load.bytes));
+    let gathers = gathers::gathers(program, &ranks);
     let pieces =
         ranks.into_par_iter().zip(&graph.ranks).enumerate().map(|(rank, (sweeps, load))| {
             let code = postcard::to_stdvec(&(rank, &sweeps.phases, &sweeps.tables.types));
@@ -196,6 +200,7 @@ pub fn prepare(program: &Program, options: &Options) -> Result<Job, Error> {
                 load: load.clone(),
                 sizes: sizes.clone(),
                 reserve: accounts[rank].reserve(window, &schedules, spare(load)),
+                gathers: gathers[rank].clone(),
                 keeping_bytes: accounts[rank].keeping_bytes(window) as usize,
                 snapshot_bytes: needs[rank].iter().map(|need| need.snapshot).collect(),
                 fingerprint,

@@ -4,6 +4,7 @@ mod backlog;
 mod checkpoints;
 mod failures;
 mod forecast;
+mod gathers;
 mod inputs;
 mod messages;
 mod models;
