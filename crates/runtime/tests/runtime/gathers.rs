@@ -1,5 +1,6 @@
 //! Receives from any source that skip the closing of a round must match as if they had not.
 
+use crate::models::wave;
 use crate::{Case, bits};
 use ebbtide_comm::testing::Dice;
 use ebbtide_ir::ANY;
@@ -80,4 +81,23 @@ fn senders_may_skip_steps_and_messages_may_be_taken_late() {
         };
         assert_eq!(gathers_of(seed, step), 4, "seed {seed}");
     }
+}
+
+#[test]
+fn gauges_in_grouped_steps_are_gathers() {
+    let case = Case::new(RANKS, &[("x", &[16, 16], &wave(256, 0.3))], |comm| {
+        let options = GridOptions { exchange_every: Some(2), ..GridOptions::default() };
+        let grid = Grid::new(comm, [16, 16], options);
+        let gauges = grid.gauges(&[[0, 0], [15, 15], [8, 1]]);
+        time_loop(8, grid.read(&input("x")), |x, n| {
+            let padded = grid.exchange(&[x])[0];
+            let x = x + 0.2 * (grid.at(padded, 0, 1) - grid.at(padded, -1, 0));
+            only_when((n % 4).eq(3), || {
+                gauges.collect(x).into_iter().for_each(|seen| add_misfit(seen * seen));
+            });
+            record("total", comm.sum(x));
+            x
+        });
+    });
+    assert_eq!(case.prepare(None).unwrap().pieces[0].gathers.len(), 2);
 }
