@@ -6,6 +6,7 @@
 
 mod checkpoint;
 mod code;
+mod edges;
 mod error;
 mod inputs;
 mod local;
