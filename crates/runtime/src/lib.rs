@@ -6,7 +6,6 @@
 
 mod checkpoint;
 mod code;
-mod edges;
 mod error;
 mod inputs;
 mod local;
