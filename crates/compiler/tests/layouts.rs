@@ -68,7 +68,7 @@ impl Model {
         [("a", self.shape()), ("b", self.shape()), ("map", map.collect())].map(|(name, shape)| {
             let mut number = |_| if rng.u8(..20) == 0 { -0.0 } else { rng.f64() - 0.5 };
             let elements = (0..shape.iter().product::<usize>()).map(&mut number).collect();
-            (name, Tensor { shape: shape.into(), elements })
+            (name, Tensor { shape, elements })
         })
     }
 
@@ -160,9 +160,7 @@ impl Step<'_> {
                 self.rng.usize(..=spare.min(2))
             };
             match lengths[axis] {
-                None if axis == TIME && model.clock != 1
-                    || axis == TIME && self.rng.u8(..4) > 0 =>
-                {
+                None if axis == TIME && (model.clock != 1 || self.rng.u8(..4) > 0) => {
                     ((self.now + start) % extent).into()
                 }
                 None => start.into(),
