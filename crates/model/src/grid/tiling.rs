@@ -73,10 +73,10 @@ fn cost([ny, nx]: [usize; 2], count: usize, bands: usize, halo: usize) -> usize 
 
 /// A tile's work, in vectors. A kernel takes whole padded rows, but fewer of them with each step of
 /// a group. Each block of a row costs about one vector more, for the cells that it takes from its
-/// neighbours, and each column an eighth.
+/// neighbours, and the exchange of rows as much as three rows.
 pub fn work([height, width]: [usize; 2], halo: usize) -> usize {
     let vectors = (width + 2 * halo).div_ceil(LANES);
-    (vectors + vectors.div_ceil(BLOCK)) * (height + halo) + vectors
+    (vectors + vectors.div_ceil(BLOCK)) * (height + halo) + 3 * vectors
 }
 
 #[cfg(test)]

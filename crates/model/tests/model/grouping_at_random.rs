@@ -2,6 +2,7 @@
 
 use crate::grouping::period;
 use crate::harness::*;
+use ebbtide_runtime::Options;
 use fastrand::Rng;
 
 const LAYERS: usize = 2;
@@ -213,9 +214,9 @@ fn grouping_changes_no_forward_bit_and_no_gradient() {
     for case in seeds.clone().map(Case::new) {
         println!("seed {}", case.seed);
         let run = |may_group| {
-            run_with(interpreted(), local(), case.ranks, &case.data, |comm| {
-                case.model(comm, may_group)
-            })
+            // Kernels are slow to compile, so few cases have them.
+            let options = Options { compiled: may_group && case.seed % 100 == 1, ..interpreted() };
+            run_with(options, local(), case.ranks, &case.data, |comm| case.model(comm, may_group))
         };
         let (plain, found) = match (run(false), run(true)) {
             (Ok(plain), Ok(found)) => (plain, found),

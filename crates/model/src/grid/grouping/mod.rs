@@ -4,10 +4,13 @@
 //! steps then make one kernel, which reads the tile from memory once and waits for nobody.
 //!
 //! This is a pass over the traced programs of all ranks. `needs` finds the cells of each array that
-//! matter. `stencil` picks out the work that leads to an exchange, which must be alike on all ranks.
+//! matter. `analysis` picks out a step's `stencil`, the work that leads to its exchanges, which must be
+//! alike on all ranks.
 //! `period` chooses how many steps go together, and `rewrite` puts that work on a wider frame. A
 //! loop for which any of this fails stays as it was written.
 
+mod analysis;
+mod messages;
 mod needs;
 mod period;
 mod reach;
@@ -20,13 +23,14 @@ use super::Grid;
 use crate::state::flatten;
 use crate::trace::{self, Hashes, Recorder};
 use crate::{Error, Input, State, Traced};
+use analysis::Analysis;
 use ebbtide_ir::{Inst, Op, RankProgram, Value};
 use period::Plan;
 use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 use std::ops::Range;
 use std::sync::Arc;
-use stencil::{Analysis, Loop};
+use stencil::Loop;
 
 /// The fields that grids have given a rank. Their instructions differ from tile to tile, and do not
 /// say how to make a wider one.

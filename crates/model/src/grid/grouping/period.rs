@@ -152,11 +152,16 @@ fn frame([rows, columns]: [usize; 2], halo: usize) -> f64 {
     ((rows + 2 * halo) * (columns + 2 * halo)) as f64
 }
 
-/// The halo to cut tiles for, before the step is known. Most steps read one cell further each, and
-/// a staggered grid reads one more.
+/// The halo to cut tiles of so many cells for, before the step is known. Most steps read as far as
+/// the grid's halo, and a staggered grid reads one cell more.
 pub(in crate::grid) fn likely_halo(cells: usize, width: usize, period: Option<u8>) -> usize {
+    if let Some(period) = period {
+        return width.max(usize::from(period) + 1);
+    }
     let tile = [cells.isqrt(); 2];
-    let fits = |&halo: &usize| frame(tile, halo) <= MOST_GROWTH * frame(tile, width);
-    let halos = (2..=usize::from(LONGEST_PERIOD)).map(|period| period + 1);
-    halos.filter(|_| period.is_none()).filter(fits).fold(width, usize::max)
+    let fits = |&halo: &usize| {
+        width > 0 && halo <= WIDEST_HALO && frame(tile, halo) <= MOST_GROWTH * frame(tile, width)
+    };
+    let halos = (2..=usize::from(LONGEST_PERIOD)).map(|period| period * width + 1);
+    halos.filter(fits).fold(width, usize::max)
 }

@@ -2,9 +2,11 @@
 //!
 //! The rest of the step is copied as it is, and reads the stencil's fields through windows.
 
+use super::analysis::may_fail;
+use super::messages::context_mut;
 use super::period::{Plan, Turns};
 use super::reach::{Geometry, Reach, Shift};
-use super::stencil::{Arg, Kind, Loop, Node, context_mut, may_fail};
+use super::stencil::{Arg, Kind, Loop, Node};
 use crate::array::whole;
 use crate::grid::halo::assume_equal;
 use crate::trace::{self, emit, emit_as};
@@ -69,12 +71,8 @@ struct Writer<'a> {
 }
 
 impl Writer<'_> {
-    fn node(&self, value: Value) -> Option<usize> {
-        self.found.values.binary_search(&value).ok()
-    }
-
     fn field(&self, value: Value) -> Traced {
-        self.node(value).and_then(|node| self.fields[node]).expect("it comes before its uses")
+        self.found.node(value).and_then(|node| self.fields[node]).expect("it comes before its uses")
     }
 
     /// Makes the fields that do not change.
@@ -99,8 +97,8 @@ impl Writer<'_> {
         }
         let makers = trace::with(|recorder| {
             let insts = recorder.builder.open_blocks()[0].iter();
-            let made =
-                insts.filter_map(|inst| Some((self.node(*inst.outs.first()?)?, inst.clone())));
+            let made = insts
+                .filter_map(|inst| Some((self.found.node(*inst.outs.first()?)?, inst.clone())));
             Vec::from_iter(made.filter(|(node, _)| !is_fetched(node)))
         });
         for (node, inst) in makers {
@@ -119,7 +117,7 @@ impl Writer<'_> {
     ) -> Vec<Traced> {
         self.names.clear();
         for (&param, array) in body.params.iter().zip(state) {
-            match self.node(param) {
+            match self.found.node(param) {
                 Some(node) => self.fields[node] = Some(array),
                 None => _ = self.names.insert(param, value(array)),
             }
@@ -128,7 +126,7 @@ impl Writer<'_> {
             use_site(Site { later, ..inst.site });
             match inst.outs.first() {
                 Some(out) if !self.found.varying.contains(out) => {}
-                Some(&out) if let Some(node) = self.node(out) => {
+                Some(&out) if let Some(node) = self.found.node(out) => {
                     self.widen(node, inst);
                     if let Some(cells) = wanted[node].filter(|_| self.found.kinked.contains(&out)) {
                         self.fields[node] = Some(self.masked(out, cells));
@@ -187,7 +185,7 @@ impl Writer<'_> {
         let shape = cells.cells(self.wide.halo.tile_cells()).map(|[a, b]| (b - a) as usize);
         let mut counts = full(&shape, true).window(&first, &self.wide.padded_shape());
         if self.geometry(|geometry| Reach::TILE.contains(geometry.extent(value))) {
-            counts = counts & self.owned;
+            counts &= self.owned;
         }
         select(counts, self.field(value), 1.0)
     }
@@ -209,7 +207,7 @@ impl Writer<'_> {
             return old;
         }
         if !self.names.contains_key(&old) {
-            let new = match self.node(old) {
+            let new = match self.found.node(old) {
                 Some(node) => value(self.narrow(self.shown(node), old)),
                 None => trace::with(|recorder| {
                     recorder.builder.new_value(recorder.builder.type_of(old).clone())
@@ -224,7 +222,7 @@ impl Writer<'_> {
         let mut inst = inst.clone();
         // One window on the frame serves for a window on a window, where it adds no zeros.
         if let Op::Window { offset } = &mut inst.op
-            && let Some(node) = self.node(inst.args[0]).filter(|&x| self.found.nodes[x].varies)
+            && let Some(node) = self.found.widened(inst.args[0])
             && let [from, to] = [inst.args[0], inst.outs[0]].map(|x| handle(x).shape())
             && let plane = (offset.len() - 2..offset.len())
             && plane.clone().all(|i| 0 <= offset[i] && offset[i] as usize + to[i] <= from[i])
