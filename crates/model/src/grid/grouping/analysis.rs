@@ -239,6 +239,10 @@ impl<'a> Analysis<'a> {
         }
         let work = || {
             let Source::Inst(inst) = self.sources[value] else { return None };
+            // The misfit's check may have given it a new argument, which would be out of order.
+            if inst.args.iter().any(|&arg| arg > value) {
+                return None;
+            }
             // It is safer to fetch a fixed tile than to ask how it was made.
             let is_light = matches!(inst.op, Op::Const(_) | Op::Window { .. } | Op::Slice(_));
             if !varies && !is_light && Reach::TILE.contains(extent) {
