@@ -44,7 +44,7 @@ kernels, and grouping removes much of it.
 
 ## What it costs
 
-- A snapshot holds the wider halo, up to 1.75 times the cells, and there are fewer states to reach.
+- A snapshot holds the wider halo, up to 1.65 times the cells, and there are fewer states to reach.
 - Steps that are left over make a second loop, with kernels of its own.
 - A root that may be taken of zero gets a mask, or the frame's meaningless cells would count as kinks.
   A true kink in a halo is still counted by each rank that computes it.

@@ -31,7 +31,7 @@ missed.** On 512 ranks the tiles hold 34% of the grid, but the halo of a small t
 it, and a rank's messages cost the same whatever its size. On 32 ranks, so few rectangles hold 52%.
 
 In processor time, a gradient of 200 steps on 512 ranks took 27 s on the coast and 51 s flooded, which is
-54%. Its kernels took 48%. That is one run of each, side by side on a heavily loaded machine.
+54%. Its kernels took 48%. That is one run of each with a period of 2, on a heavily loaded machine.
 
 The search takes 0.1 to 0.4 s for the main job, once for all ranks. Tiles are cut before the step is
 traced, so their widths suit a guess at the halo.

@@ -12,9 +12,9 @@ const LONGEST_PERIOD: u8 = 4;
 const WIDEST_HALO: usize = 8;
 /// A longer group is slow to compile, and its adjoint's values no longer stay in the cache.
 const MOST_OPERATIONS: usize = 1200;
-/// How much larger the frames may be than tiles with the halo of one step. Work, messages and
-/// snapshots all grow with them.
-const MOST_GROWTH: f64 = 1.55;
+/// How much larger the frames may be than tiles with the halo of one step. Work, bytes and snapshots
+/// all grow with them, but small tiles spend as long on messages as in kernels.
+const MOST_GROWTH: f64 = 1.65;
 
 /// How to group the steps of one loop, on all ranks.
 pub(super) struct Plan {
