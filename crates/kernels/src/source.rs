@@ -129,16 +129,16 @@ pub fn fuse_with(ranks: &mut [Sweeps], tuning: &Tuning) -> Source {
 }
 
 fn code(graph: &Graph, calls: &Calls, tuning: &Tuning) -> Code {
-    let (regions, storage) = (Regions::of(graph), storage(graph, tuning));
-    let layout = schedule(graph, &regions, storage);
-    match storage {
-        Storage::Direct => direct::emit(graph, &regions, &layout, &calls.numbers),
-        Storage::Strips => strips::emit(graph, &regions, &layout, calls, tuning),
-    }
+    let regions = Regions::of(graph);
+    let layout = |storage| schedule(graph, &regions, storage);
+    let in_strips = suits_strips(graph, tuning)
+        .then(|| strips::emit(graph, &regions, &layout(Storage::Strips), calls, tuning));
+    let direct = || direct::emit(graph, &regions, &layout(Storage::Direct), &calls.numbers);
+    in_strips.flatten().unwrap_or_else(direct)
 }
 
 /// Strips pay where there is much work for the copying. They have no place for a check.
-fn storage(graph: &Graph, tuning: &Tuning) -> Storage {
+fn suits_strips(graph: &Graph, tuning: &Tuning) -> bool {
     let arrays = (0..graph.inputs).chain(graph.outputs.iter().copied()).map(|id| &graph.nodes[id]);
     let copied = arrays.filter(|node| !node.bounds.is_broadcast(1)).map(|node| node.layers);
     let work = graph.nodes.iter().map(|node| match node.kind {
@@ -148,11 +148,7 @@ fn storage(graph: &Graph, tuning: &Tuning) -> Storage {
     });
     let is_heavy = work.sum::<usize>() >= tuning.least_work * copied.sum::<usize>();
     let is_stencil = graph.nodes.iter().any(|node| node.offset() != [0, 0]);
-    if is_heavy && is_stencil && graph.checks.is_empty() {
-        Storage::Strips
-    } else {
-        Storage::Direct
-    }
+    is_heavy && is_stencil && graph.checks.is_empty()
 }
 
 fn fused_in<'a>(blocks: impl Iterator<Item = &'a mut Block>) -> Vec<&'a mut Fused> {

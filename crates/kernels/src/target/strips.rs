@@ -6,7 +6,7 @@ use crate::prelude::*;
 const N: usize = LANES as usize;
 /// The elements in a line of the cache.
 const LINE: isize = 8;
-/// The most rows and masks of one stage. The compiler keeps within it.
+/// The most rows and masks of one stage.
 const MOST_ARGUMENTS: usize = 1024;
 
 /// An array with an element for each index. The library's own functions for this are not inlined.

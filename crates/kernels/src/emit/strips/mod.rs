@@ -29,13 +29,17 @@ use tasks::{Task, Tasks, Work};
 /// A block is at least this many times as wide as the columns that it shares with its neighbours.
 const LEAST_OVERLAPS: usize = 10;
 
+/// The room that `target/strips.rs` has for a stage's rows, and for its masks.
+const MOST_ARGUMENTS: usize = 1024;
+
+/// `None` if a stage is too large.
 pub fn emit(
     graph: &Graph,
     regions: &Regions,
     layout: &Layout,
     calls: &Calls,
     tuning: &Tuning,
-) -> Code {
+) -> Option<Code> {
     let tasks = Tasks::new(graph, layout);
     let reach = graph.reach();
     let capacity = capacity(calls.frame[1], reach[0] + reach[1], tasks.live_lines(graph), tuning);
@@ -65,6 +69,9 @@ pub fn emit(
             Work::Store(buffer) => format!("Store({})", port(buffer, buffer.array(graph))),
             Work::Stage(index) => {
                 let code = stage::emit(&context, &layout.stages[index]);
+                if code.rows.len().max(code.masks.len()) > MOST_ARGUMENTS {
+                    return None;
+                }
                 (columns, slots) = (columns.max(code.column_elements), slots + code.slots);
                 let name = format!("stage_{:.16}", blake3::hash(code.text.as_bytes()).to_hex());
                 let [quick, guarded] = calls.variants.names(code.is_guarded);
@@ -108,7 +115,7 @@ pub fn emit(
         columns + queue,
         list(fetches),
     );
-    Code { text, shared, elements: columns + queue + rings.elements, lines: 0 }
+    Some(Code { text, shared, elements: columns + queue + rings.elements, lines: 0 })
 }
 
 /// The columns of a block. A wide frame goes in several, so that the rings stay in the cache.
