@@ -48,7 +48,7 @@ what the receiver does next, and a message to itself is stamped with the round t
 
 ## Edges first
 
-In the commit "Try computing and sending a tile's edges first", a kernel also runs on a band three halos wide along each side that faces another machine. Those strips are sent, and then the whole tile is computed.
+In 62e8497, a kernel also runs on a band three halos wide along each side that faces another machine. Those strips are sent, and then the whole tile is computed.
 It gave the same checksum. With period 4, on crowded hosts, it cut the kernels on the critical path from 1.8 to 1.1 ms of 10, and raised the first pass's work by a third.
 
 It was taken out. The order of a rank's sends depended on its placement, which a record cannot follow across a recovery. It was not built for
@@ -73,6 +73,17 @@ Like runs differ by about 0.7 s. All had the same misfit, and those of one perio
 rounds at period 2. But the run was no shorter. With period 4 the window took another 9 to 12%, so a wider one may pay.
 
 Idle priority for ranks' threads, no spinning, Reno in place of BBR, and one early repeat or none each had one run at period 2. None was clearly better than its neighbours.
+
+## Through a relay
+
+Four nodes of two threads ran 16 of the main job's tiles for 4,000 steps with period 4, on a loaded machine. The slow relay added 0.5 ms and jitter, at 42 MB/s a link.
+
+| Relay | First pass, s | Reverse, s |
+|---|---|---|
+| No delay | 5.0, 6.0, 4.7 | 15.1, 13.6, 13.4 |
+| Slow | 8.5, 8.2, 8.1 | 13.4, 12.4, 13.0 |
+
+That is 1.1 times as long in all, but 1.65 in the first pass. Load slows the cores and so flatters the ratio: this does not show that 1.25 is met.
 
 ## Not built
 
