@@ -14,6 +14,8 @@ const FREE_BYTES: u64 = 16 << 20;
 #[derive(Clone, Copy, Debug)]
 pub struct Phase {
     pub steps: u64,
+    /// How many of the model's steps each of them stands for.
+    pub stride: u64,
     pub reversed: bool,
     /// The cost of repeating one step, in any unit that all phases share.
     pub step_cost: f64,
@@ -112,9 +114,12 @@ pub fn plan(
     };
     let within = |rank_bytes, machine_bytes| sharing(rank_bytes, machine_bytes).cheapest();
 
-    let steps = phases.iter().map(|phase| phase.steps as f64).sum::<f64>().max(1.0);
-    let recompute =
-        |plan: &[Schedule]| plan.iter().map(|s| s.repeats() as f64).sum::<f64>() / steps;
+    let steps = phases.iter().map(|phase| (phase.steps * phase.stride) as f64).sum::<f64>();
+    let recompute = |plan: &[Schedule]| {
+        let repeats =
+            plan.iter().zip(phases).map(|(s, phase)| s.repeats() as f64 * phase.stride as f64);
+        repeats.sum::<f64>() / steps.max(1.0)
+    };
     let quick = |plan: &Vec<Schedule>| recompute(plan) <= limits.max_recompute;
     let largest = |p: usize| distinct.iter().map(|needs| needs[p].snapshot).max().unwrap_or(0);
     let state_bytes = (0..phases.len()).map(|p| [largest(p), together[p].snapshot]).collect();

@@ -158,7 +158,7 @@ fn limits(rank_bytes: u64) -> Limits {
 }
 
 fn looping(steps: u64) -> Phase {
-    Phase { steps, reversed: true, step_cost: 1.0 }
+    Phase { steps, stride: 1, reversed: true, step_cost: 1.0 }
 }
 
 #[test]

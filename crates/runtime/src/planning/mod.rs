@@ -136,8 +136,13 @@ pub fn prepare(program: &Program, options: &Options) -> Result<Job, Error> {
         .unzip();
     let window = account::window(&accounts);
     let cost = |p: usize| costs.iter().map(|rank| rank[p]).sum::<StepCosts>();
+    let mut strides = program.ranks[0].main.insts.iter().filter_map(|inst| match inst.op {
+        Op::TimeLoop { stride, .. } => Some(u64::from(stride)),
+        _ => None,
+    });
     let outline = |(p, phase): (usize, &ebbtide_ir::Phase)| Phase {
         steps: phase.steps.unwrap_or(1),
+        stride: phase.steps.and_then(|_| strides.next()).unwrap_or(1),
         reversed: phase.reverse.is_some(),
         step_cost: cost(p).again,
     };
@@ -160,15 +165,11 @@ pub fn prepare(program: &Program, options: &Options) -> Result<Job, Error> {
     let keeps_payloads = keeping.is_some();
     let (schedules, needs) = keeping.unwrap_or(plain);
 
-    let mut strides = program.ranks[0].main.insts.iter().filter_map(|inst| match inst.op {
-        Op::TimeLoop { stride, .. } => Some(u64::from(stride)),
-        _ => None,
-    });
     let mut offset = 0;
     let phases = schedules.iter().enumerate().map(|(p, &schedule)| {
         let (steps, is_loop) = (outlines[p].steps, ranks[0].phases[p].steps.is_some());
         offset += steps + 1;
-        let stride = is_loop.then(|| strides.next()).flatten().unwrap_or(1);
+        let stride = outlines[p].stride;
         let repeat_room = accounts.iter().map(|account| account.repeat_room(p)).fold(1, u64::max);
         let repeats_sums = ranks.iter().any(|sweeps| repeats_sums(&sweeps.phases[p]));
         let (offset, costs) = (offset - steps - 1, cost(p));

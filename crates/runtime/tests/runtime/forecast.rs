@@ -1,7 +1,7 @@
 //! What a traced program is expected to ask of its machines.
 
 use crate::Case;
-use crate::models::wave;
+use crate::models::{ungrouped, wave};
 use ebbtide_model::*;
 use ebbtide_runtime::{Forecast, Goal, Options};
 use std::time::Duration;
@@ -11,7 +11,7 @@ const STEPS: u64 = 10_000;
 /// Sixteen tiles, with one exchange in a step.
 fn forecast(side: usize) -> Forecast {
     let case = Case::new(16, &[("x", &[side, side], &wave(side * side, 0.3))], |comm| {
-        let grid = Grid::new(comm, [side, side], GridOptions::default());
+        let grid = Grid::new(comm, [side, side], ungrouped());
         let last = time_loop(STEPS, grid.read(&input("x")), |x, _| {
             let padded = grid.exchange(&[x])[0];
             (grid.at(padded, 0, 1) + grid.at(padded, 1, 0)).sin()

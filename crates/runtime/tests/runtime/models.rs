@@ -9,7 +9,16 @@ pub fn wave(len: usize, frequency: f64) -> Vec<f64> {
 
 /// Nonlinear diffusion with a little of everything: a spin-up that is not reversed, two loops that
 /// are, streamed forcing, a lagging check, outputs, gauges from any source, and an inner loop.
-pub fn heat(ranks: usize, [ny, nx]: [usize; 2], steps: u64) -> Case {
+pub fn heat(ranks: usize, shape: [usize; 2], steps: u64) -> Case {
+    heat_on(GridOptions::default(), ranks, shape, steps)
+}
+
+/// For tests whose figures are those of single steps and a halo of one cell.
+pub fn ungrouped() -> GridOptions<'static> {
+    GridOptions { exchange_every: Some(1), ..GridOptions::default() }
+}
+
+pub fn heat_on(options: GridOptions, ranks: usize, [ny, nx]: [usize; 2], steps: u64) -> Case {
     let records = steps as usize / 3 + 1;
     let (kappa, start, forcing) =
         (wave(ny * nx, 0.7), wave(ny * nx, 0.3), wave(records * ny * nx, 1.1));
@@ -19,7 +28,7 @@ pub fn heat(ranks: usize, [ny, nx]: [usize; 2], steps: u64) -> Case {
         ("forcing", &[records, ny, nx], &forcing),
     ];
     Case::new(ranks, &arrays, |comm| {
-        let grid = Grid::new(comm, [ny, nx], GridOptions::default());
+        let grid = Grid::new(comm, [ny, nx], options);
         let gauges = grid.gauges(&[[0, 0], [ny - 1, nx - 1], [ny / 2, 1]]);
         let kappa = grid.read(&input("kappa"));
         let diffuse = |t: Traced| {

@@ -9,7 +9,7 @@ const SHAPE: [usize; 2] = [8, 24];
 fn with_land(p: &[f64], change: impl Fn(Traced, Traced, Traced) -> Traced + Sync) -> Case {
     let land = [&[f64::NAN; 24][..], &[1.0; 7 * 24]].concat();
     Case::new(3, &[("p", &SHAPE, p), ("start", &SHAPE, &land)], |comm| {
-        let grid = Grid::new(comm, SHAPE, GridOptions::default());
+        let grid = Grid::new(comm, SHAPE, models::ungrouped());
         let (p, wet) = (grid.read(&input("p")), grid.indices()[0].gt(0));
         let end = time_loop(60, grid.read(&input("start")), |t, n| {
             let padded = grid.exchange(&[t])[0];
@@ -55,13 +55,13 @@ fn a_nan_is_traced_past_land_and_other_ranks_to_its_cell() {
     }));
     assert_eq!((failure.rank.0, failure.step, line), (2, Some(18), Some(line!() - 3)));
     assert!(
-        failure.message.starts_with("the misfit is not finite: a term is NaN (rank 0, at"),
+        failure.message.starts_with("the misfit is not finite: a term is NaN (rank 1, at"),
         "{failure}"
     );
     assert!(
         failure
             .message
-            .ends_with("`log` in the model gave NaN in cell (5, 4) of an array of shape (8, 8)"),
+            .ends_with("`log` in the model gave NaN in cell (2, 6) of an array of shape (5, 10)"),
         "{failure}"
     );
 }

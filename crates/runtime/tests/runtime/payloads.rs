@@ -107,7 +107,7 @@ fn a_worker_repeats_steps_while_the_others_stand_still() {
 
 #[test]
 fn repeats_are_spread_among_the_reversed_steps_and_stay_within_the_budget() {
-    let case = heat(6, [90, 80], 150);
+    let case = models::heat_on(models::ungrouped(), 6, [90, 80], 150);
     let (job, expected) = (case.prepare(Some(3 << 19)).unwrap(), bits(&case.outcome().unwrap()));
     for has_failed in [false, true] {
         let (volumes, mut repeated, mut busy) = (volumes(), 0, BTreeSet::new());
@@ -130,7 +130,7 @@ fn repeats_are_spread_among_the_reversed_steps_and_stay_within_the_budget() {
 
 #[test]
 fn the_planner_keeps_payloads_within_the_budget_unless_told_not_to() {
-    let mut case = heat(6, [90, 80], 150);
+    let mut case = models::heat_on(models::ungrouped(), 6, [90, 80], 150);
     let (budget, expected) = (Some(3 << 19), bits(&case.outcome().unwrap()));
     let job = case.prepare(budget).unwrap();
     assert!(job.plan.to_string().contains("those that cross machines are kept"));

@@ -69,10 +69,12 @@ fn gradients_add_in_rank_order_onto_positive_zero() {
 
 #[test]
 fn ranks_stay_within_an_account_that_is_nearly_tight() {
-    for mut case in [heat(2, [160, 320], 24), heat(2, [160, 320], 24).compiled()] {
+    let heat = || models::heat_on(models::ungrouped(), 2, [160, 320], 24);
+    for mut case in [heat(), heat().compiled()] {
         // One worker runs it, and would never use the memory for kept payloads.
         case.options.disk_bytes = Some(0);
-        let state = 160 * 160 * 8;
+        // The wider tile has padded rows of whole vectors.
+        let state = 160 * 166 * 8;
         for snapshots in [1, 4, 15] {
             let job = case.with_snapshots(snapshots);
             let peak = case.run(&job, &Local::default()).unwrap().statistics.peak_rank_bytes;

@@ -49,7 +49,7 @@ impl Plan {
         }
         let with = |period: u8| Self::new(ranks, grid, first.steps.min(period.into()) as u8);
         if let Some(period) = grid.exchange_every {
-            return with(period);
+            return (period > 1).then(|| with(period))?;
         }
         // A collective parts the kernels, and all ranks wait for it in any case.
         if ranks.iter().any(|rank| rank.waits) {
@@ -156,7 +156,7 @@ fn frame([rows, columns]: [usize; 2], halo: usize) -> f64 {
 /// the grid's halo, and a staggered grid reads one cell more.
 pub(in crate::grid) fn likely_halo(cells: usize, width: usize, period: Option<u8>) -> usize {
     if let Some(period) = period {
-        return width.max(usize::from(period) + 1);
+        return if period > 1 { width.max(usize::from(period) + 1) } else { width };
     }
     let tile = [cells.isqrt(); 2];
     let fits = |&halo: &usize| {
