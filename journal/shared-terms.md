@@ -62,7 +62,7 @@ also make tracing slower than it was, and have not been tuned.
 ## What is taken as written
 
 The manual lists it: what the model's own messages bring, the neighbours of a loop that exchanges
-irregularly, ensembles, and the fewest ranks on which a model can be traced. A traced factor between a
+on other lines than one rank does, ensembles, and the fewest ranks on which a model can be traced. A traced factor between a
 rank's own extreme and `allreduce` is taken to be positive.
 
 ## A second reading
@@ -89,6 +89,18 @@ differ from their neighbours'. Spans can be joined over the ranks, and hashes ca
 The flood example's gradient differs from that of 0.1.0 by up to 4e-15 of its largest element. The cause
 is that `np.interp` now uses NumPy's formula: with the old one written out, both give the same bits. The
 new gradient agrees with central differences to 1e-7. The program differs, so no saved result is reused.
+
+## Thin tiles, and exchanges in a branch
+
+Spans were at first not compared if a tile was under three cells wide, or if any branch exchanged. On a
+grid of 12 by 12, 12 of the wrong models passed on some count from 6 to 144 ranks.
+
+- Thin tiles are now compared like any other. The price is that a boundary which overwrites the whole of
+  a tile one cell wide looks like a lost neighbour, so two right models are refused on such tiles.
+- Joining both branches, as `flow` does, would refuse an exchange in every other step, and would let a
+  branch that exchanges hide one that pads with zeros. So such a model is followed turn by turn, with
+  the step's number worked out. A long loop is followed for 64 turns, so only a test that is shown to
+  repeat is trusted. Under any other, a halo cell counts only if both branches give it one span.
 
 ## State outside the trace
 

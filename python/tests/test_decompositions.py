@@ -558,6 +558,69 @@ def test_a_wrong_model_is_refused_with_a_way_out(model):
         eb.trace(model, INPUTS, ranks=4)
 
 
+ON_THIN_TILES = {
+    "shifting_a_tile",
+    "rolling_a_tile",
+    "an_exchange_before_the_loop_only",
+    "too_narrow_a_halo",
+    "too_many_sub_steps",
+    "an_exchange_after_the_stencil",
+    "one_field_forgotten",
+    "a_boundary_on_every_tile",
+    "the_wrong_piece",
+    "local_coordinates",
+}
+
+
+@pytest.mark.parametrize("ranks", [6, 9, 144])
+@pytest.mark.parametrize("model", [x for x in WRONG if x.__name__ in ON_THIN_TILES])
+def test_thin_tiles_hide_no_mistake_on_a_grid(model, ranks):
+    with pytest.raises(eb.Error, match=r"test_decompositions\.py:\d+.*own=True"):
+        eb.trace(model, INPUTS, ranks=ranks)
+
+
+def exchanging_when(test, width, steps, otherwise=lambda grid, p: p):
+    def model(comm, inputs):
+        grid, f = on_grid(comm, inputs, halo=width)
+
+        def step(p, n):
+            p = eb.when(test(n, inputs["k"]), lambda: grid.exchange(p), lambda: otherwise(grid, p))
+            return p + 0.1 * laplacian(p)
+
+        eb.add_misfit(grid.interior(eb.time_loop(step, grid.exchange(f), steps)) ** 2)
+
+    return model
+
+
+@pytest.mark.parametrize(
+    "model",
+    [
+        exchanging_when(lambda n, k: n % 2 == 0, 1, 5),
+        exchanging_when(lambda n, k: n % 3 == 0, 2, 1000),
+        exchanging_when(lambda n, k: n < 100, 1, 1000),
+        exchanging_when(lambda n, k: n % 100 != 99, 1, 1000),
+        exchanging_when(lambda n, k: k > 1, 2, 5),
+        exchanging_when(lambda n, k: k > 1, 1, 5, lambda grid, p: np.pad(grid.interior(p), 1)),
+    ],
+)
+def test_an_exchange_that_may_come_too_late_is_refused(model):
+    with pytest.raises(eb.Error, match=r"test_decompositions\.py:\d+.*inside `when`.*own=True"):
+        eb.trace(model, INPUTS, ranks=4)
+
+
+@pytest.mark.parametrize(
+    "model",
+    [
+        exchanging_when(lambda n, k: (n + 1) % 3 == 1, 3, 100),
+        exchanging_when(lambda n, k: n < 4, 2, 5),
+        exchanging_when(lambda n, k: k > 1, 1, 5, lambda grid, p: grid.exchange(p)),
+    ],
+)
+def test_an_exchange_that_comes_in_time_gives_one_misfit(forward, model):
+    first, *others = (forward(model, INPUTS, ranks=n, interpret=True).misfit for n in (1, 4, 9))
+    assert others == pytest.approx([first] * 2, rel=1e-12)
+
+
 def test_two_ranks_may_not_both_send_a_prior():
     def model(comm, inputs):
         if parts := gathered(comm, inputs["x"][share(comm)].sum() + inputs["k"]):

@@ -27,6 +27,7 @@ pub(super) trait Rules {
     ) -> Self::Fact;
 }
 
+#[derive(Clone)]
 pub(super) struct Facts<F>(Vec<F>);
 
 impl<F> std::ops::Index<Value> for Facts<F> {
@@ -34,6 +35,12 @@ impl<F> std::ops::Index<Value> for Facts<F> {
 
     fn index(&self, value: Value) -> &F {
         &self.0[value.0 as usize]
+    }
+}
+
+impl<F> std::ops::IndexMut<Value> for Facts<F> {
+    fn index_mut(&mut self, value: Value) -> &mut F {
+        &mut self.0[value.0 as usize]
     }
 }
 

@@ -20,6 +20,7 @@ mod reach;
 mod recipe;
 mod survey;
 mod tally;
+mod turns;
 
 pub(crate) use axis::{Axis, Label, Role};
 pub(crate) use marks::{Field, Made, Mark, Marks};

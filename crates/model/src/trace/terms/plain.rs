@@ -26,7 +26,7 @@ impl Survey<'_> {
         let mut meetings = Vec::new();
         let mut meet = |user: &Inst, value: Value, cells: Value| {
             let is_index = self.tables[cells].dtype == DType::Int;
-            if is_index || self.size(value) < 2 || has_cells(value) || !has_cells(cells) {
+            if is_index || has_cells(value) || !has_cells(cells) {
                 return;
             }
             let mut open = vec![value];
@@ -37,9 +37,12 @@ impl Survey<'_> {
                     continue;
                 };
                 match &inst.op {
-                    Op::Unary(_) | Op::Binary(Binary::Mul) | Op::Broadcast => {
-                        open.extend(inst.args.iter().find(|&&arg| self.size(arg) > 1))
-                    }
+                    Op::Unary(_) | Op::Binary(Binary::Mul) | Op::Broadcast => open.extend(
+                        inst.args
+                            .iter()
+                            .rev()
+                            .max_by_key(|&&x| (self.size(x), self.tables[x].shape.len())),
+                    ),
                     Op::Const(numbers) => {
                         let lines = [inst.site, user.site].map(|site| self.line(site));
                         let key = hash((lines, user.op.name(), shape.len()));

@@ -5,6 +5,7 @@
 //! joined before they are compared.
 
 use super::axis::{Axis, Label, Role};
+use super::cells::Cells;
 use super::ledger::OR_OWN;
 use super::recipe::hash;
 use super::survey::Survey;
@@ -28,12 +29,12 @@ struct Stops<'a> {
     all: Vec<Stop<'a>>,
     /// The lines that exchange.
     exchanges: FxHashSet<u64>,
-    /// Whether only some steps exchange, so that spans cannot be followed.
+    /// Whether only some steps exchange, so that spans must be followed turn by turn.
     is_irregular: bool,
 }
 
 impl Survey<'_> {
-    fn exchanged(&self, inst: &Inst) -> Option<(Value, &[Axis])> {
+    pub fn exchanged(&self, inst: &Inst) -> Option<(Value, &[Axis])> {
         match self.marks.get(inst.outs.first()?)? {
             Mark::Field(Field { made: Made::From(field), axes, .. }) => Some((*field, axes)),
             _ => None,
@@ -58,40 +59,47 @@ impl Survey<'_> {
                         stops.all.push(Stop { key: key(next), site, value, places });
                     }
                 }
-                Op::When { .. } if !inst.outs.is_empty() => inst.op.blocks().for_each(|block| {
-                    block.visit(&mut |inst| stops.is_irregular |= self.exchanged(inst).is_some())
-                }),
+                Op::When { .. } => stops.is_irregular |= self.has_exchange(inst),
                 _ => {}
             }
         });
         stops
     }
+}
 
+impl Stop<'_> {
     /// The labels of the cells that the rank holds, each with the cell's name. There are none if a
-    /// message may stand in for an exchange, or a tile is too narrow for its axes to be told apart.
-    fn held(&self, stop: &Stop) -> Option<Vec<(u64, Label)>> {
-        let (cells, mut held) = (&self.cells[stop.value], Vec::new());
-        for (axis, places) in cells.axes.iter().rev().zip(stop.places.iter().rev()) {
-            let (is_padded, before) = (axis.len() == places.len(), held.len());
+    /// message may stand in for an exchange.
+    fn held(&self, cells: &Cells) -> Option<Vec<(u64, Label)>> {
+        let mut held = Vec::new();
+        for (axis, places) in cells.axes.iter().rev().zip(self.places.iter().rev()) {
+            let is_padded = axis.len() == places.len();
             if let Axis::Listed(places) = places {
                 let places = places.iter().filter(|place| is_padded || place.is_held());
                 let pairs = places.zip(axis.labels()).filter(|(place, _)| place.is_held());
                 held.extend(pairs.map(|(place, label)| (place.name, label)));
-            }
-            if places.has(Role::Owned) && held.len() - before < 3 {
-                return None;
             }
         }
         (!cells.has_mail).then_some(held)
     }
 }
 
-/// By key and by cell, the labels joined.
-type Spans = FxHashMap<u64, Option<FxHashMap<u64, Label>>>;
+/// By key and turn, and then by cell, the labels joined.
+type Spans = FxHashMap<(u64, u64), Option<FxHashMap<u64, Label>>>;
 
-fn spans(surveys: &[Survey], stops: &[Stops]) -> Spans {
+fn spans(surveys: &[Survey], stops: &[Stops], is_irregular: bool) -> Spans {
     let held = |(survey, stops): (&Survey, &Stops)| {
-        Vec::from_iter(stops.all.iter().map(|stop| (stop.key, survey.held(stop))))
+        let mut held = Vec::new();
+        let mut see =
+            |turn, stop: &Stop, cells: &Cells| held.push(((stop.key, turn), stop.held(cells)));
+        if is_irregular {
+            survey.follow(|turn, value, cells| {
+                stops.all.iter().filter(|x| x.value == value).for_each(|x| see(turn, x, cells))
+            });
+        } else {
+            stops.all.iter().for_each(|stop| see(0, stop, &survey.cells[stop.value]));
+        }
+        held
     };
     let mut spans = Spans::default();
     for (key, held) in surveys.par_iter().zip(stops).flat_map_iter(held).collect::<Vec<_>>() {
@@ -105,6 +113,11 @@ fn spans(surveys: &[Survey], stops: &[Stops]) -> Spans {
     spans
 }
 
+const IRREGULAR: &str = "An exchange inside `when` is relied on only if a test such as `n % 2 == 0` decides it, \
+    so move it out of any other. ";
+
+const THIN: &str = "Some tiles are under three cells wide, where a right boundary can look wrong, so try fewer ranks. ";
+
 /// `needed` has each rank's values that the misfit depends on.
 pub(super) fn check(
     ranks: &[Survey],
@@ -115,12 +128,12 @@ pub(super) fn check(
         [ranks, serial].map(|job| job.par_iter().map(Survey::stops).collect::<Vec<_>>());
     let lines =
         |job: &[Stops]| FxHashSet::from_iter(job.iter().flat_map(|x| &x.exchanges).copied());
-    if ours.iter().chain(&theirs).any(|stops| stops.is_irregular) || lines(&ours) != lines(&theirs)
-    {
+    if lines(&ours) != lines(&theirs) {
         return Ok(());
     }
-    let (found, wanted) = (spans(ranks, &ours), spans(serial, &theirs));
-    let differs = |key: &&u64| {
+    let is_irregular = ours.iter().chain(&theirs).any(|stops| stops.is_irregular);
+    let (found, wanted) = (spans(ranks, &ours, is_irregular), spans(serial, &theirs, is_irregular));
+    let differs = |key: &&(u64, u64)| {
         let (Some(found), Some(Some(wanted))) = (&found[key], wanted.get(key)) else {
             return false;
         };
@@ -128,14 +141,24 @@ pub(super) fn check(
             wanted.get(name).is_some_and(|b| a.reach != b.reach || (a.is_patched && !b.is_patched))
         })
     };
-    let wrong = FxHashSet::from_iter(found.keys().filter(differs));
+    let wrong = FxHashSet::from_iter(found.keys().filter(differs).map(|(key, _)| key));
     for ((survey, stops), needed) in ranks.iter().zip(&ours).zip(needed) {
         let is_wrong = |stop: &&Stop| wrong.contains(&stop.key) && needed.contains(&stop.value);
         if let Some(stop) = stops.all.iter().find(is_wrong) {
+            let is_thin = |x: &Stop| {
+                x.places
+                    .iter()
+                    .any(|x| x.has(Role::Owned) && x.labels().filter(|x| x.is_held()).count() < 3)
+            };
+            let hint = match () {
+                _ if is_irregular => IRREGULAR,
+                _ if ours.iter().flat_map(|stops| &stops.all).any(is_thin) => THIN,
+                _ => "",
+            };
             return Err(Error::Job(format!(
                 "{}: the misfit may change with the rank count: a field that is carried or exchanged here is not made from \
                  the neighbours that it has on one rank. Look for a forgotten exchange, too narrow a halo, or a boundary \
-                 condition that every rank applies to its own edge. {OR_OWN}",
+                 condition that every rank applies to its own edge. {hint}{OR_OWN}",
                 survey.text(stop.site)
             )));
         }
