@@ -95,8 +95,8 @@ new gradient agrees with central differences to 1e-7. The program differs, so no
 Spans were at first not compared if a tile was under three cells wide, or if any branch exchanged. On a
 grid of 12 by 12, 12 of the wrong models passed on some count from 6 to 144 ranks.
 
-- Thin tiles are now compared like any other. The price is that a boundary which overwrites the whole of
-  a tile one cell wide looks like a lost neighbour, so two right models are refused on such tiles.
+- Thin tiles are now compared like any other. That alone refused two right models, whose boundary
+  overwrites all of a tile one cell wide, so such a write now counts as one to the tile's edge.
 - Joining both branches, as `flow` does, would refuse an exchange in every other step, and would let a
   branch that exchanges hide one that pads with zeros. So such a model is followed turn by turn, with
   the step's number worked out. A long loop is followed for 64 turns, so only a test that is shown to

@@ -579,6 +579,28 @@ def test_thin_tiles_hide_no_mistake_on_a_grid(model, ranks):
         eb.trace(model, INPUTS, ranks=ranks)
 
 
+@pytest.mark.parametrize("add", [False, True])
+def test_an_edge_may_be_a_whole_tile(forward, add):
+    def on_edges(everywhere):
+        def model(comm, inputs):
+            grid, f = on_grid(comm, inputs)
+
+            def step(f, n):
+                f = diffused(grid, f)
+                if everywhere or grid.tile[0].start == 0:
+                    f = f.at[0].add(inputs["k"]) if add else f.at[0].set(0)
+                return f
+
+            eb.add_misfit(eb.time_loop(step, f, 5) ** 2)
+
+        return model
+
+    alone, thin = (forward(on_edges(False), INPUTS, ranks=n, interpret=True) for n in (1, 36))
+    assert thin.misfit == pytest.approx(alone.misfit, rel=1e-12)
+    with pytest.raises(eb.Error, match="fewer ranks"):
+        eb.trace(on_edges(True), INPUTS, ranks=36)
+
+
 def exchanging_when(test, width, steps, otherwise=lambda grid, p: p):
     def model(comm, inputs):
         grid, f = on_grid(comm, inputs, halo=width)

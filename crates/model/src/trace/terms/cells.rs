@@ -92,7 +92,9 @@ impl Cells {
     /// Gives a slab that was written its new labels. Any smaller box changes only their reach.
     fn update(&mut self, region: &[Span], add: bool, part: &Self) {
         let mut cut = (0..region.len()).filter(|&i| region[i].len != self.axes[i].len());
-        let (axis, is_slab) = (cut.next(), cut.next().is_none());
+        // All of a tile that is one cell wide may be its edge.
+        let thin = || self.axes.iter().position(|axis| axis.len() == 1 && axis.has(Role::Owned));
+        let (axis, is_slab) = (cut.next().or_else(thin), cut.next().is_none());
         let firsts = part.axes.iter().flat_map(|axis| axis.labels().take(1));
         let is_plain = firsts.chain([part.fixed]).all(|label| label.stencil == 1);
         // Only the ranks along a grid's boundary write there, so the other axis cannot show it.
@@ -104,7 +106,7 @@ impl Cells {
         for (i, new) in
             spread(&part.axes, &shape).iter().enumerate().filter(|_| is_slab || !part.has_mail)
         {
-            let is_cut = region[i].len != self.axes[i].len();
+            let is_cut = region[i].len != self.axes[i].len() || axis == Some(i);
             if is_slab && !is_cut && !is_boundary {
                 self.axes[i] =
                     if axis.is_some() || add { self.axes[i].meet(new) } else { new.clone() };
