@@ -232,3 +232,46 @@ At `8fbd431` they added 13% to 4,000 steps of the main job on 18 machines of 5 c
 
 The second row's pairs range from -7 to 15%, so it does not show that the target is met. It would also
 throw away some 3 s more at each loss, which has a target of its own.
+
+## After grouped steps and packed checkpoints (5 January 2027)
+
+This repeats the check at `3dbc9b4`, on one machine at a load of 50 to 120, by someone who wrote none of the system.
+No run gave a wrong bit or lost a result, but **both histories failed**. Neither was changed or run again.
+
+| Run | Outcome |
+|---|---|
+| `storm.py`, seed 41 | **It stopped before its first fault**, so the tenants' promises are unchecked at this commit. Its job `other` (36 x 24, 4 ranks, 2 MiB, no disk) is refused unless it may repeat 16 times. `ecb15ab` plans it with 2.27. Its steps are now grouped in twos, which is the likely cause. |
+| `keeping.py`, 21,970 requests | Ten scenes kept every promise. **`upgrade` has 172 violations** of "a saved job is not computed again". After the upgrade no old id was given, and those 172 answers name 66 new jobs. The numerics went from 3 to 4, so the manual allows this, and the scene is wrong. Old results were still fetched whole. It should ask for one new id for each, and then for that id again. |
+| Coastal, 256 x 128 x 8, 12,002 steps in fours, 16 ranks of 17 MiB, four nodes and a spare | Two runs, with nine recoveries, gave the checksum of an unbroken run on one machine. Each resumed from a checkpoint at least as new as the last one seen. |
+| The same, unbroken on four nodes | The same checksum, and the planned 39,629 repeats, within the budget. It used no kept payloads. |
+
+The forward sweeps had a pause and a kill. The reverse sweeps had pauses, kills of a follower, of the lead, of a worker and
+of all nodes, and a lost disk. Two pauses of 1.1 s cost nothing. A spare took over after 2.4 s. After that false
+alarm a pause of 3.3 s cost nothing, as promised. A paused leader of the controllers was given up on after 4.6 s.
+
+The lists above lack these promises of `docs/cluster.md`: the spare's 2 s and its limits (seen just above), a worker that
+is killed for lack of memory, a full disk that is waited out for any time (8 s is tried), failing after 20 crashes, and the refusal of a
+newer version's folder. `losses_are_noticed` allows 12 s, so it cannot tell 2 s from 4.
+
+### Changed tests
+
+These were read, and the Rust tests were not run.
+
+| Test | Verdict |
+|---|---|
+| The scene `replacement` | Sound. Its clock starts at the fault, and 3 s is under the usual 4. The first version was never committed, so the two cannot be compared exactly. |
+| The scene `full` | Stricter: 25 more recoveries, where there were 3. |
+| The five corrections to `keeping.py` | Sound. Two are looser: a job that crawls now passes, and so does a named refusal while only one disk of three is full, though others should take its share. |
+| `4159d30`: `forecast.rs`, `non_finite.rs` | As exact as before, for single steps. |
+| `4159d30`: `payloads.rs`, `results.rs` | **Narrower.** Three tests of budgets and spread repeats now turn grouping off, though it is the default, and have no grouped twins. The account's slack is also 4% wider. |
+
+### The misfit's check
+
+Some forty small models ran on 1, 4 and 6 ranks. No gather along a divided axis got through `896a904`. These did, and
+gave misfits that change with the rank count:
+
+- A loop that writes a traced time level, `t.at[(n + 1) % 3].set(...)`, may forget its exchange (0.0038 on one rank, 0.198 on
+  four) or put a wall on every tile. With a fixed level both are refused. From the code, any scatter by a traced index counts as
+  particles in slots. That is older, but `896a904` removed the refusal of `t[now]` that hid it.
+- A gather by an index of the rank's own, such as `a[(i + comm.rank) % 3]` with a traced `i`, or `a[np.argmax(a[:, 0, 0])]`.
+  That commit did not touch this case.
