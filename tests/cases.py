@@ -34,7 +34,7 @@ CASES = {
     "unequal tiles": coastal,
     "tall": lambda: coastal(nx=24, ny=70, nz=8, steps=200, observe_every=20, seed=1),
     "all-land tiles": with_land,
-    # Up to 16 ranks exchange once in two steps, and one step is left over.
+    # Up to 16 ranks group their steps, and one step is left over.
     "large tiles": lambda: with_land(side=131, steps=45, observe_every=5),
     "own dx and dt": lambda: coastal(nx=64, ny=16, nz=1, seed=3) | {"dx": 900.0, "dt": 11.0},
 }

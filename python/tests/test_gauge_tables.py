@@ -144,7 +144,7 @@ def test_the_hour_that_comes_twice(read):
 def test_an_export_with_flags_in_feet(read):
     text = "Date Time, Water Level, Sigma, O, Quality \n"
     text += "2018-10-09 00:00,2.5,0.03,1,p\n2018-10-09 00:06,,,0,p\n2018-10-09 00:12,10,,0,p\n"
-    table = read(text, station="Bay", position=(30.2, -85.7), units="ft")
+    table = read(text, station="Bay", position=(30.2, -85.7), units="ft", zone="UTC")
     assert list(table) == ["station", "lat", "lon", "time", "eta"]
     assert table["eta"].tolist() == [0.762, 3.048]
 
