@@ -46,6 +46,11 @@ out of strips.
 On Zen 5, with both in strips, three steps took 5.48 and 19.8 where four took 5.07 and 20.5. A cluster
 preferred four by about 14%, in one run of each. So four.
 
+**That gain was not seen again on Zen 3.** At `4159d30`, with the new tiles and automatic grouping, the same job took
+71.9, 69.1 and 73.7 s against the release's 83.2, 73.1 and 68.5, on a host that kept its cores waiting. The first pass was
+14% shorter and the reverse pass no shorter. Noise may explain it, or wider tiles, whose rings overflow that processor's
+cache of 512 kB sooner. The next step is to time the two tilings in turn, and then to cut wide adjoints into blocks.
+
 ## What was tried
 
 | Change | Result | Kept |
