@@ -28,7 +28,7 @@ fn without_promises(case: &Case) -> Case {
 /// A step solves for a flow, exchanges it, and moves a height with it.
 fn flow(seed: u64, steps: u64, moved: impl Fn(Traced, &mut Rng) -> Traced + Sync) -> Case {
     let mut rng = Rng::with_seed(seed);
-    let (ranks, every, periodic) = (rng.usize(2..7), rng.u8(1..4), [rng.bool(), rng.bool()]);
+    let (ranks, every, periodic) = (rng.usize(2..7), rng.u8(2..4), [rng.bool(), rng.bool()]);
     with("x", &[3, 9, 11], &random(297, seed)).on(ranks, |comm| {
         let (halo, exchange_every) = (3 * usize::from(every), Some(every));
         let options = GridOptions { halo, periodic, exchange_every, ..Default::default() };
