@@ -36,7 +36,7 @@ For two steps they lose (6.33 and 20.5, against 5.09 and 19.2), hence the thresh
 ## Two, three or four steps
 
 The main job's grid for 1,200 steps with 44 MiB a rank, on an idle 32-core Zen 3 with AVX2. Both sweeps, in
-seconds, three runs in turn. The later commit is `0b39d7d` before its rebase, whose threshold (64) probably left three steps
+seconds, three runs in turn. The later commit is `5a40452` before its rebase, whose threshold (64) probably left three steps
 out of strips.
 
 | ecb15ab | Two steps | Three | Four |
