@@ -2,7 +2,7 @@
 //! that a job does not make anyway.
 
 use crate::Stage;
-use crate::controller::Headway;
+use crate::controller::EpochStatus;
 use ebbtide_runtime::{Progress, Statistics};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
@@ -62,7 +62,7 @@ impl Spent {
     }
 }
 
-impl Headway {
+impl EpochStatus {
     /// Gives the present phase all of the epoch's `age` that no phase has yet.
     pub(crate) fn clock(&mut self, age: Duration) {
         let Self { stage, progress, spent, .. } = self;

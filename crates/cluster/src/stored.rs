@@ -2,7 +2,7 @@
 //! release reads the versions before its own.
 
 use crate::controller::ledger::{Ledger, Page};
-use crate::controller::{Entry, Head, Image, Memento};
+use crate::controller::{ClusterRecord, Entry, Head, Image};
 use crate::node::{Manifest, Revoked};
 use crate::sealed::{checksummed, verified};
 use crate::{Error, Result, Saved};
@@ -46,7 +46,7 @@ stored! {
     "page of the archive": Page,
     "result": Saved,
     "manifest": Manifest,
-    "memento": Memento,
+    "memento": ClusterRecord,
     "enrolment": Hash,
     "list of revoked users": Revoked,
 }

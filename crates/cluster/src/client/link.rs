@@ -3,7 +3,7 @@
 use super::embedded::Embedded;
 use crate::credentials::Credentials;
 use crate::error::At;
-use crate::system::{Failure, dial};
+use crate::system::{ErrorBody, dial};
 use crate::{Error, Result, limits};
 use bytes::Bytes;
 use futures::future::select_ok;
@@ -34,7 +34,7 @@ pub struct Link {
     /// Counts the nodes that have failed, to pass on to the next.
     turn: AtomicUsize,
     /// Why the latest request is being repeated.
-    pub trouble: Mutex<Option<String>>,
+    pub last_error: Mutex<Option<String>>,
 }
 
 impl Link {
@@ -44,7 +44,7 @@ impl Link {
             embedded,
             is_patient: true,
             turn: AtomicUsize::new(0),
-            trouble: Mutex::default(),
+            last_error: Mutex::default(),
         }
     }
 
@@ -76,14 +76,14 @@ impl Link {
             let error = match self.attempt(method.clone(), path, body.clone()).await {
                 Err(error) if error.is_transient() && self.is_patient => error,
                 answer => {
-                    *self.trouble.lock().unwrap() = None;
+                    *self.last_error.lock().unwrap() = None;
                     return answer;
                 }
             };
             if first_failure.get_or_insert_with(Instant::now).elapsed() > patience {
                 return Err(Error::Unavailable(format!("cannot use the cluster: {error}")));
             }
-            *self.trouble.lock().unwrap() = Some(error.to_string());
+            *self.last_error.lock().unwrap() = Some(error.to_string());
             self.turn.fetch_add(1, Relaxed);
             sleep(Duration::from_millis(5 << attempt.min(6))).await;
             self.embedded.as_ref().map_or(Ok(()), Embedded::ensure_node)?;
@@ -131,7 +131,7 @@ impl Link {
         let body = timeout(time, Limited::new(body, limits::FRAME_BYTES as usize).collect()).await;
         let body = body.map_err(|e| broken(&e))?.map_err(|error| broken(&error))?.to_bytes();
         if !head.status.is_success() {
-            return Err(parse::<Failure>(&body)?.error);
+            return Err(parse::<ErrorBody>(&body)?.error);
         }
         Ok(Response::from_parts(head, body))
     }

@@ -3,7 +3,7 @@
 mod embedded;
 mod link;
 mod memo;
-mod window;
+mod proxy;
 
 pub use memo::{Memo, Traffic};
 
@@ -57,7 +57,7 @@ pub struct Client {
 }
 
 /// A submission, encoded.
-struct Parcel<'a> {
+struct EncodedJob<'a> {
     spec: Spec,
     /// Inputs are copied only if the cluster lacks them.
     contents: BTreeMap<Hash, &'a [u8]>,
@@ -91,11 +91,11 @@ impl Client {
     /// Submits a job, or attaches to it, and waits for its result. If the wait ends early, the job
     /// goes on, except on the embedded cluster, where it rests until it is asked for again.
     pub fn run(&self, submission: &Submission, watch: Watch) -> Result<Saved> {
-        let mut parcel = self.pack(submission, self.link.embedded.is_none())?;
+        let mut encoded = self.pack(submission, self.link.embedded.is_none())?;
         let mut laps: [Laps; 2] = Default::default();
         laps[0].end("encoding and hashing");
-        let mut run = |parcel: &Parcel| {
-            let status = self.runtime.block_on(self.post(parcel, true))?;
+        let mut run = |encoded: &EncodedJob| {
+            let status = self.runtime.block_on(self.post(encoded, true))?;
             laps[0].end("sending the job");
             let (job, reused) = (status.job, status.reused);
             if let Stage::Failed(error) = self.follow(status, watch)?.stage {
@@ -108,11 +108,11 @@ impl Client {
             saved.profile.iter_mut().for_each(|profile| profile.client = laps.clone());
             Ok(saved)
         };
-        match run(&parcel) {
+        match run(&encoded) {
             // The store has lost the inputs or the result, and we have all it takes to replace them.
             Err(Error::Lost(_)) => {
-                (parcel.spec.fresh, parcel.spec.request) = (Some(random()), Some(random()));
-                run(&parcel)
+                (encoded.spec.fresh, encoded.spec.request) = (Some(random()), Some(random()));
+                run(&encoded)
             }
             result => result,
         }
@@ -166,7 +166,7 @@ impl Client {
         Ok(Verified { checksum: self.result(job)?.outcome.checksum(), copies })
     }
 
-    fn pack<'a>(&self, submission: &Submission<'a>, detached: bool) -> Result<Parcel<'a>> {
+    fn pack<'a>(&self, submission: &Submission<'a>, detached: bool) -> Result<EncodedJob<'a>> {
         let Submission { program, inputs, options, layout, fresh, series, memo } = submission;
         if let (Some(machines @ 2..), Some(_)) = (layout.machines, &self.link.embedded) {
             return Err(Error::Refused(format!(
@@ -212,7 +212,7 @@ impl Client {
         };
         spec.check()?;
         let contents = elements.into_iter().chain([(encoded.0, &encoded.1[..])]);
-        Ok(Parcel {
+        Ok(EncodedJob {
             spec,
             contents: contents.map(|(upload, bytes)| (upload.hash, bytes)).collect(),
             memo,
@@ -222,7 +222,7 @@ impl Client {
     /// Uploads only what the cluster lacks.
     async fn post(
         &self,
-        Parcel { spec, contents, memo }: &Parcel<'_>,
+        EncodedJob { spec, contents, memo }: &EncodedJob<'_>,
         follow: bool,
     ) -> Result<Status> {
         let uploads =
@@ -255,7 +255,7 @@ impl Client {
         let tell = async {
             loop {
                 let mut status = latest.borrow().clone();
-                status.note = self.link.trouble.lock().unwrap().clone().or(status.note);
+                status.note = self.link.last_error.lock().unwrap().clone().or(status.note);
                 if watch(&status).is_break() {
                     return Err(Error::CANCELLED);
                 }

@@ -5,12 +5,12 @@ use super::ledger::{
     State,
 };
 use super::raft::LogId;
-use super::roster::Amendment;
-use super::{Controller, Motive, Raft};
+use super::roster::RosterDelta;
+use super::{Controller, MoveReason, Raft};
 use crate::metrics::METRICS;
 use crate::{
     Access, Change, Drain, Error, JobId, Machine, Result, Spec, Spent, Stage, Status, Times,
-    Upload, Users, crowd, wire,
+    Upload, Users, scaling, wire,
 };
 use bytes::Bytes;
 use ebbtide_runtime::Progress;
@@ -28,7 +28,7 @@ const ROSTER_CALM: Duration = Duration::from_millis(250);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[derive(strum::IntoStaticStr)]
 #[strum(serialize_all = "snake_case")]
-pub enum Ask {
+pub enum LeaderRequest {
     /// Answered by the leader alone.
     Ping,
     /// Gives a [`View`], as soon as there is news for the node.
@@ -58,9 +58,9 @@ pub enum Ask {
     },
     Machines,
     /// Gives JSON.
-    Look {
+    DashboardQuery {
         user: String,
-        look: super::Look,
+        query: super::DashboardQuery,
     },
     Users {
         user: String,
@@ -73,9 +73,9 @@ pub struct Beat {
     /// Whether the node wants to stop, and so to be given no more work.
     pub leaving: bool,
     pub roster_stamp: Stamp,
-    pub shelving: Shelving,
-    /// The epochs that it takes part in, with the headway of those that it leads.
-    pub epochs: BTreeMap<Stamp, Option<Headway>>,
+    pub store_status: StoreStatus,
+    /// The epochs that it takes part in, with the status of those that it leads.
+    pub epochs: BTreeMap<Stamp, Option<EpochStatus>>,
     pub round_trip: Option<Duration>,
     pub hold: Duration,
     pub wall_clock: Duration,
@@ -83,14 +83,14 @@ pub struct Beat {
 
 /// How a node's part of the store stands.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub struct Shelving {
+pub struct StoreStatus {
     /// That of the latest roster since which it has seen all its chunks in their places.
     pub tidy_stamp: Stamp,
     pub backlog: Backlog,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Headway {
+pub struct EpochStatus {
     pub stage: Stage,
     pub progress: Progress,
     pub steps: u64,
@@ -105,8 +105,8 @@ pub struct View {
     pub committed: Option<LogId>,
     /// The controllers, with their addresses.
     pub voters: BTreeMap<NodeId, String>,
-    pub roster: Option<Amendment>,
-    pub duties: BTreeMap<Stamp, Duty>,
+    pub roster: Option<RosterDelta>,
+    pub roles: BTreeMap<Stamp, Role>,
     /// Whether any job runs, anywhere.
     pub busy: bool,
     /// Whether any job runs on a node that is leaving.
@@ -114,17 +114,17 @@ pub struct View {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Duty {
+pub enum Role {
     /// Also stands for an epoch that the node is known to lead already.
     Follow,
     /// For a lead: the job should begin again elsewhere.
-    Move(Motive),
-    Lead(Box<Charge>),
+    Move(MoveReason),
+    Lead(Box<Allocation>),
 }
 
 /// All that the lead of an epoch needs to know.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Charge {
+pub struct Allocation {
     pub job: JobId,
     pub spec: Spec,
     /// The inputs in name order, then the program.
@@ -142,32 +142,32 @@ pub struct Charge {
 }
 
 impl Controller {
-    pub async fn answer(&self, ask: Ask) -> Result<Bytes> {
+    pub async fn answer(&self, ask: LeaderRequest) -> Result<Bytes> {
         self.confirm_lead().await?;
         METRICS.asks.with_label_values(&[<&str>::from(&ask)]).inc();
         Ok(match ask {
-            Ask::Ping => wire::encode(&()),
-            Ask::Beat(beat) => wire::encode(&self.beat(beat).await?),
-            Ask::Commit(command) => wire::encode(&self.carry_out(command).await?),
-            Ask::Fates(mut groups, since) => {
+            LeaderRequest::Ping => wire::encode(&()),
+            LeaderRequest::Beat(beat) => wire::encode(&self.beat(beat).await?),
+            LeaderRequest::Commit(command) => wire::encode(&self.carry_out(command).await?),
+            LeaderRequest::Fates(mut groups, since) => {
                 let ledger = self.ledger.borrow();
                 groups.extend(ledger.buried_since(since));
                 wire::encode(&(ledger.fates(&groups), ledger.stamp))
             }
-            Ask::Pinned(uploads) => {
+            LeaderRequest::Pinned(uploads) => {
                 let ledger = self.ledger.borrow();
                 let blobs = uploads.into_iter().map(|upload| ledger.pinned(upload));
                 wire::encode(&blobs.collect::<Option<Vec<_>>>())
             }
-            Ask::Prospect(user, spec) => {
+            LeaderRequest::Prospect(user, spec) => {
                 let id = self.ledger.borrow().id_for(&user, &spec);
                 wire::encode(&self.with_job(id, |ledger, _| ledger.prospect(id)).await?)
             }
-            Ask::AnyDetached => {
+            LeaderRequest::AnyDetached => {
                 let detached = |job: &Job| job.is_live() && job.spec.detached;
                 wire::encode(&self.ledger.borrow().jobs.values().any(detached))
             }
-            Ask::Status { user, job, hold } => {
+            LeaderRequest::Status { user, job, hold } => {
                 let status = || self.with_job(job, |ledger, _| self.status(ledger, &user, job));
                 let is_final = status().await??.stage.is_final();
                 if let Some(result) = self.with_job(job, |l, _| l.result_of(job)).await? {
@@ -179,7 +179,7 @@ impl Controller {
                 }
                 wire::encode(&status().await??)
             }
-            Ask::Jobs { user } => {
+            LeaderRequest::Jobs { user } => {
                 let ledger = self.ledger.borrow();
                 let saved = ledger.saved.iter().filter(|(_, r)| ledger.may_see(&user, &r.owners));
                 let mut saved: Vec<_> = saved.map(|(id, r)| (r.result.group.lease, id)).collect();
@@ -190,7 +190,7 @@ impl Controller {
                 let jobs = jobs.iter().filter_map(|(_, id)| self.status(&ledger, &user, **id).ok());
                 wire::encode(&jobs.collect::<Vec<_>>())
             }
-            Ask::Machines => {
+            LeaderRequest::Machines => {
                 let voters = settled_voters(self.raft()?);
                 let ledger = self.ledger.borrow();
                 let mut busy = BTreeMap::<_, (usize, u64)>::new();
@@ -199,19 +199,19 @@ impl Controller {
                     *cores += seat.share.cores;
                     *bytes += seat.share.memory_bytes;
                 }
-                let hearsay = self.hearsay.lock().unwrap();
-                let successors = hearsay.voters(&ledger, &voters, self.voters);
+                let soft_state = self.soft_state.lock().unwrap();
+                let successors = soft_state.voters(&ledger, &voters, self.voters);
                 let drain = |member: &Member| {
                     let &since = ledger.notices.drained.get(&member.address)?;
                     let is_relieved = self.voters == 1 || successors == voters;
                     let is_tidy =
-                        member.down_since.is_some() || hearsay.is_tidy(member.boot, since);
+                        member.down_since.is_some() || soft_state.is_tidy(member.boot, since);
                     let is_done = is_relieved && is_tidy && !busy.contains_key(&member.boot);
                     Some(if is_done { Drain::Drained } else { Drain::Draining })
                 };
                 let machine = |member: &Member| Machine {
                     drain: drain(member),
-                    backlog: hearsay.backlog(member),
+                    backlog: soft_state.backlog(member),
                     address: member.address.clone(),
                     capacity: member.capacity,
                     used_cores: busy.get(&member.boot).map_or(0, |used| used.0),
@@ -222,11 +222,13 @@ impl Controller {
                 };
                 wire::encode(&ledger.members.values().map(machine).collect::<Vec<_>>())
             }
-            Ask::Result { user, job } => wire::encode(
+            LeaderRequest::Result { user, job } => wire::encode(
                 &self.with_job(job, |ledger, _| self.result(ledger, &user, job)).await??,
             ),
-            Ask::Look { user, look } => wire::encode(&self.look(&user, look).await?.to_string()),
-            Ask::Users { user } => {
+            LeaderRequest::DashboardQuery { user, query } => {
+                wire::encode(&self.query(&user, query).await?.to_string())
+            }
+            LeaderRequest::Users { user } => {
                 let ledger = self.ledger.borrow();
                 wire::encode(&Users { removing: self.is_removing(&ledger), ..ledger.users(&user) })
             }
@@ -274,7 +276,7 @@ impl Controller {
 
     async fn beat(&self, beat: Beat) -> Result<View> {
         let boot = beat.member.boot;
-        if self.hearsay.lock().unwrap().hear(&beat) {
+        if self.soft_state.lock().unwrap().hear(&beat) {
             self.news.notify_one();
         }
         if self.ledger.borrow().members.get(&beat.member.id) != Some(&beat.member) {
@@ -287,7 +289,7 @@ impl Controller {
             !epochs.into_iter().eq(beat.epochs.keys())
         };
         // In a large cluster, not every change of the members may set off a beat from each of them.
-        let slack = crowd::slack(self.ledger.borrow().members.len());
+        let slack = scaling::slack(self.ledger.borrow().members.len());
         let calm = beat.hold.min(ROSTER_CALM * (slack - 1));
         if !calm.is_zero() {
             self.hold(calm, news).await;
@@ -297,36 +299,36 @@ impl Controller {
 
         let (committed, voters) = standing(self.raft()?);
         let ledger = self.ledger.borrow();
-        let hearsay = self.hearsay.lock().unwrap();
+        let soft_state = self.soft_state.lock().unwrap();
         let is_drained = |seat: &Seat| ledger.notices.drained.contains_key(&seat.address);
-        let duties = ledger.jobs.iter().filter_map(|(&id, job)| {
+        let roles = ledger.jobs.iter().filter_map(|(&id, job)| {
             let epoch = job.epoch().filter(seated)?;
-            let duty = match epoch.seats[0].boot == boot {
-                true if !beat.epochs.contains_key(&epoch.id) => charge(&ledger, id, job, epoch),
-                true if epoch.seats.iter().any(is_drained) => Duty::Move(Motive::Drain),
+            let role = match epoch.seats[0].boot == boot {
+                true if !beat.epochs.contains_key(&epoch.id) => allocation(&ledger, id, job, epoch),
+                true if epoch.seats.iter().any(is_drained) => Role::Move(MoveReason::Drain),
                 true => {
-                    hearsay.queue.moves.get(&epoch.id).copied().map_or(Duty::Follow, Duty::Move)
+                    soft_state.queue.moves.get(&epoch.id).copied().map_or(Role::Follow, Role::Move)
                 }
-                false => Duty::Follow,
+                false => Role::Follow,
             };
-            Some((epoch.id, duty))
+            Some((epoch.id, role))
         });
         Ok(View {
             stamp: ledger.stamp,
             committed,
             voters,
             roster: self.rosters.lock().unwrap().since(beat.roster_stamp, &ledger),
-            duties: duties.collect(),
+            roles: roles.collect(),
             busy: ledger.epochs().next().is_some(),
             handing_over: ledger
                 .epochs()
                 .flat_map(|e| &e.seats)
-                .any(|s| hearsay.is_leaving(s.boot)),
+                .any(|s| soft_state.is_leaving(s.boot)),
         })
     }
 
     fn attend(&self, job: JobId) {
-        if self.hearsay.lock().unwrap().attend(job) {
+        if self.soft_state.lock().unwrap().attend(job) {
             self.news.notify_one();
         }
     }
@@ -352,11 +354,11 @@ impl Controller {
         if let Some(receipt) = receipt.filter(|r| is_theirs(r) || r.withdrawn.contains(user)) {
             let steps = receipt.steps;
             let (owners, series_owner, series) = as_seen_by(ledger, user, &receipt.owners);
-            let trouble = self.hearsay.lock().unwrap().losses.of(id, receipt.result);
-            let note = trouble.as_ref().map(Error::to_string);
+            let loss = self.soft_state.lock().unwrap().losses.of(id, receipt.result);
+            let note = loss.as_ref().map(Error::to_string);
             let saved = Status {
                 job: id,
-                stage: trouble.filter(|e| !e.is_transient()).map_or(Stage::Saved, Stage::Failed),
+                stage: loss.filter(|e| !e.is_transient()).map_or(Stage::Saved, Stage::Failed),
                 progress: Progress { forward_steps: steps, fraction: 1.0, ..Progress::default() },
                 steps,
                 machines: receipt.machines,
@@ -383,8 +385,8 @@ impl Controller {
         }
         let job = ledger.jobs.get(&id).filter(|job| ledger.may_see(user, &job.owners));
         let job = job.ok_or_else(|| Error::no_job(id))?;
-        let hearsay = self.hearsay.lock().unwrap();
-        let headway = job.epoch().and_then(|epoch| hearsay.headway.get(&epoch.id));
+        let soft_state = self.soft_state.lock().unwrap();
+        let epoch_status = job.epoch().and_then(|epoch| soft_state.epoch_status.get(&epoch.id));
         let seats = job.epoch().map_or(&[][..], |epoch| &epoch.seats);
         let checkpoint = job.checkpoints.last().map(|checkpoint| checkpoint.reached.progress);
         let setback = job.setbacks.last().map(|setback| setback.reason.clone());
@@ -393,10 +395,12 @@ impl Controller {
                 (Stage::Failed(Error::CANCELLED), None)
             }
             State::Queued => {
-                (Stage::Queued, hearsay.waits.get(&id).map(|why| why.to_string()).or(setback))
+                (Stage::Queued, soft_state.waits.get(&id).map(|why| why.to_string()).or(setback))
             }
-            State::Running(_) => match headway {
-                Some(headway) => (headway.stage.clone(), headway.note.clone().or(setback)),
+            State::Running(_) => match epoch_status {
+                Some(epoch_status) => {
+                    (epoch_status.stage.clone(), epoch_status.note.clone().or(setback))
+                }
                 None => (Stage::Starting, setback),
             },
             State::Failed(error) => {
@@ -408,8 +412,11 @@ impl Controller {
         Ok(Status {
             job: id,
             stage,
-            progress: headway.map(|headway| headway.progress).or(checkpoint).unwrap_or_default(),
-            steps: headway.map_or(0, |headway| headway.steps),
+            progress: epoch_status
+                .map(|epoch_status| epoch_status.progress)
+                .or(checkpoint)
+                .unwrap_or_default(),
+            steps: epoch_status.map_or(0, |epoch_status| epoch_status.steps),
             machines: seats.len(),
             nodes: seats.iter().map(|seat| seat.address.clone()).collect(),
             recoveries: job.epochs.saturating_sub(1),
@@ -473,9 +480,9 @@ fn settled_voters(raft: &Raft) -> BTreeSet<NodeId> {
     configs.cloned().reduce(|all, config| &all & &config).unwrap_or_default()
 }
 
-fn charge(ledger: &Ledger, id: JobId, job: &Job, epoch: &Epoch) -> Duty {
+fn allocation(ledger: &Ledger, id: JobId, job: &Job, epoch: &Epoch) -> Role {
     let blob = |upload| ledger.pinned(upload).expect("a live job's uploads stay pinned");
-    Duty::Lead(Box::new(Charge {
+    Role::Lead(Box::new(Allocation {
         job: id,
         spec: job.spec.clone(),
         blobs: job.spec.uploads().map(blob).collect(),

@@ -45,7 +45,7 @@ impl Controller {
 
     /// Whether filed results that the latest rules have taken may still be counted.
     pub(super) fn is_removing(&self, ledger: &Ledger) -> bool {
-        let (searches, results) = (&self.hearsay.lock().unwrap().searches, &ledger.results);
+        let (searches, results) = (&self.soft_state.lock().unwrap().searches, &ledger.results);
         let is_done = |page| searches.get(page).is_some_and(|&(_, r)| r == results.rules_stamp);
         ledger.may_have_lapsed() && !results.pages.keys().all(is_done)
     }
@@ -72,14 +72,14 @@ impl Controller {
             let ledger = self.ledger.borrow();
             let old = |filing: &Filing| ledger.results.pages.get(&filing.page).copied();
             let filing = ledger.filing().map(|filing| (old(&filing), filing));
-            let due = due_page(&ledger, &self.hearsay.lock().unwrap().searches);
+            let due = due_page(&ledger, &self.soft_state.lock().unwrap().searches);
             (filing, due, ledger.results.rules_stamp)
         };
         if let Some((old, filing)) = filing {
             self.file(old, filing).await?;
         } else if let Some((number, page)) = due {
             if !self.recall_lapsed(page).await? {
-                self.hearsay.lock().unwrap().searches.insert(number, (Instant::now(), rules));
+                self.soft_state.lock().unwrap().searches.insert(number, (Instant::now(), rules));
             }
         } else {
             return Ok(false);

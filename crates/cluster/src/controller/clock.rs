@@ -68,6 +68,6 @@ impl Clock {
 impl Controller {
     /// Only for a leader whose ledger is up to date.
     pub(super) fn time(&self, ledger: &Ledger) -> Time {
-        self.hearsay.lock().unwrap().clock.read(ledger, self.log.id(), self.host.wall_clock())
+        self.soft_state.lock().unwrap().clock.read(ledger, self.log.id(), self.host.wall_clock())
     }
 }

@@ -9,10 +9,10 @@ mod calendar;
 mod results;
 
 pub use accounts::Notices;
-pub use admission::{Legacy, Prospect};
+pub use admission::{Predecessor, Prospect};
 pub use results::{EXPIRY_INTERVAL, Filing, Page};
 
-use super::chronicle::seconds;
+use super::telemetry::seconds;
 use crate::worker::Reached;
 use crate::{Allowance, Attempt, Capacity, Change, Error, JobId, Result, Spec, Spent, Upload};
 use ebbtide_runtime::{Boundary, Progress};
@@ -49,7 +49,7 @@ const ATTEMPTS_KEPT: usize = 16;
 const UPLOADS_KEPT: Duration = Duration::from_secs(3600);
 const ABSENT_MEMBERS_KEPT: Duration = Duration::from_secs(24 * 3600);
 const STOPPED_JOBS_KEPT: Duration = Duration::from_secs(7 * 24 * 3600);
-const LEGACIES_KEPT: Duration = Duration::from_secs(600);
+const PREDECESSORS_KEPT: Duration = Duration::from_secs(600);
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Ledger {
@@ -65,7 +65,8 @@ pub struct Ledger {
     /// The latest results.
     pub saved: BTreeMap<JobId, Receipt>,
     pub results: results::Results,
-    pub legacies: BTreeMap<admission::Line, Legacy>,
+    #[serde(rename = "legacies")]
+    pub predecessors: BTreeMap<admission::Line, Predecessor>,
     /// The latest numbered submissions, each by a hash, with the job that it gave and when, by
     /// the time that retention counts.
     requests: VecDeque<(u64, JobId, Duration)>,
@@ -517,7 +518,7 @@ impl Ledger {
         let checkpoints = self.jobs.values().flat_map(|job| &job.checkpoints);
         let checkpoints = checkpoints.chain(self.epochs().flat_map(|epoch| &epoch.resume));
         let checkpoints = checkpoints.flat_map(|c| [c.manifest.group, c.fixed]);
-        let copies = crate::crowd::checkpoint_copies(self.members.len());
+        let copies = crate::scaling::checkpoint_copies(self.members.len());
         let checkpoints = checkpoints.map(|group| (group, Fate::Kept { copies }));
         let durable = Fate::Kept { copies: DURABLE_COPIES };
         let pins = self.pins.values();
@@ -667,7 +668,7 @@ impl Ledger {
                     self.pins.entry(upload.hash).and_modify(|pin| pin.used = now);
                 }
                 let job = self.jobs.remove(&id).ok_or_else(ended)?;
-                self.bequeath(&job);
+                self.record_predecessor(&job);
                 self.save(id, receipt);
             }
             Report::Failed(error) => job.stop(State::Failed(error), now),
@@ -689,7 +690,7 @@ impl Ledger {
         let needed = live.flat_map(|job| job.spec.uploads()).map(|upload| upload.hash);
         let pages = self.results.pages.values().map(|page| page.hash);
         let needed: BTreeSet<_> = needed.chain(pages).collect();
-        self.legacies.retain(|_, legacy| within(legacy.ended, LEGACIES_KEPT));
+        self.predecessors.retain(|_, predecessor| within(predecessor.ended, PREDECESSORS_KEPT));
         self.pins.retain(|hash, pin| needed.contains(hash) || within(pin.used, UPLOADS_KEPT));
         self.forget_absent_members();
     }

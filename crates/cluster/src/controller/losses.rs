@@ -5,7 +5,7 @@
 
 use super::ledger::{Ledger, Member};
 use super::{Controller, Raft};
-use crate::{Error, JobId, crowd};
+use crate::{Error, JobId, scaling};
 use ebbtide_store::{self as store, Blob};
 use std::collections::BTreeMap;
 use std::convert::Infallible;
@@ -73,9 +73,9 @@ impl Losses {
 impl Controller {
     /// Looks for a job's result now, and tells what is amiss with it.
     pub(super) async fn look_for(&self, job: JobId, result: Blob) -> Option<Error> {
-        let patience = SEARCH_PATIENCE * crowd::slack(self.ledger.borrow().members.len());
+        let patience = SEARCH_PATIENCE * scaling::slack(self.ledger.borrow().members.len());
         _ = timeout(patience, self.search(&[(job, result)])).await;
-        self.hearsay.lock().unwrap().losses.of(job, result)
+        self.soft_state.lock().unwrap().losses.of(job, result)
     }
 
     pub(super) async fn audit(&self, raft: &Raft) -> Infallible {
@@ -86,13 +86,14 @@ impl Controller {
                 continue;
             }
             let results: Vec<_> = {
-                let (ledger, mut hearsay) = (self.ledger.borrow(), self.hearsay.lock().unwrap());
-                let state = Some((hearsay.term, ledger.members_stamp));
+                let (ledger, mut soft_state) =
+                    (self.ledger.borrow(), self.soft_state.lock().unwrap());
+                let state = Some((soft_state.term, ledger.members_stamp));
                 let is_due = audited != state || last.elapsed() > AUDIT_INTERVAL;
                 if is_due {
                     (audited, last) = (state, Instant::now());
                 }
-                let missing = &mut hearsay.losses.0;
+                let missing = &mut soft_state.losses.0;
                 missing.retain(|&job, missing| is_saved(&ledger, job, missing.result));
                 let due =
                     ledger.saved.iter().filter(|(job, _)| is_due || missing.contains_key(job));
@@ -118,7 +119,7 @@ impl Controller {
         };
         let asked_all = node.shared_disk
             || (roster_stamp == ledger.members_stamp && !ledger.members.values().any(is_awaited));
-        let losses = &mut self.hearsay.lock().unwrap().losses;
+        let losses = &mut self.soft_state.lock().unwrap().losses;
         for &(job, result) in results.iter().filter(|(job, r)| is_saved(&ledger, *job, *r)) {
             match unheld.get(&result.group) {
                 Some(why) => {

@@ -5,11 +5,11 @@
 
 mod answers;
 mod archive;
-mod chronicle;
 mod clock;
+mod dashboard;
+mod failure_detector;
 pub mod ledger;
 mod log;
-mod looks;
 mod losses;
 mod placement;
 mod queue;
@@ -18,17 +18,17 @@ mod rejoin;
 mod roster;
 mod schedule;
 mod shares;
-mod silence;
+mod telemetry;
 #[cfg(test)]
 mod tests;
 
-pub use answers::{Ask, Beat, Charge, Duty, Headway, Shelving, View};
+pub use answers::{Allocation, Beat, EpochStatus, LeaderRequest, Role, StoreStatus, View};
+pub use dashboard::{DashboardQuery, Filter};
 pub use log::{Head, Log, LogFile};
-pub use looks::{Filter, Look};
 pub use placement::{PROCESS_BYTES, overhead_bytes};
-pub use queue::Motive;
+pub use queue::MoveReason;
 pub use raft::{Entry, Image, Message};
-pub use rejoin::{Memento, Survey, Testimony};
+pub use rejoin::{ClusterRecord, RaftStatus, Survey};
 pub use roster::Roster;
 
 use crate::metrics::METRICS;
@@ -39,7 +39,7 @@ use ledger::{Applied, Command, Ledger, NodeId, Stamp};
 use openraft::storage::RaftLogStorage;
 use openraft::{BasicNode, ReadPolicy};
 use raft::{LogId, Proposal, Raft};
-use schedule::Hearsay;
+use schedule::SoftState;
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
@@ -63,9 +63,9 @@ pub struct Controller {
     /// No vote goes to a log that ends before this.
     floor: Mutex<Option<LogId>>,
     ledger: watch::Sender<Ledger>,
-    hearsay: Mutex<Hearsay>,
+    soft_state: Mutex<SoftState>,
     rosters: Mutex<roster::Rosters>,
-    /// Wakes the scheduler when the hearsay changes in a way that could start a job.
+    /// Wakes the scheduler when the soft state changes in a way that could start a job.
     news: Notify,
 }
 
@@ -79,26 +79,31 @@ impl Controller {
             raft: OnceLock::new(),
             floor: Mutex::default(),
             ledger: watch::Sender::default(),
-            hearsay: Mutex::default(),
+            soft_state: Mutex::default(),
             rosters: Mutex::default(),
             news: Notify::new(),
         }
     }
 
     /// Returns only when the log can no longer be written.
-    pub async fn run(&self, calls: &Calls, founder: bool, memento: impl Fn() -> Memento) -> Error {
-        let raft = match self.start(calls, &memento).await {
+    pub async fn run(
+        &self,
+        calls: &Calls,
+        founder: bool,
+        record: impl Fn() -> ClusterRecord,
+    ) -> Error {
+        let raft = match self.start(calls, &record).await {
             Ok(raft) => raft,
             Err(error) => return error,
         };
         let work = async {
             if founder {
-                self.found(raft, calls, &memento).await;
+                self.found(raft, calls, &record).await;
             }
-            self.catch_up(raft, calls, &memento).await;
+            self.catch_up(raft, calls, &record).await;
             futures::join!(
                 self.schedule(raft),
-                self.knock(raft, calls),
+                self.probe(raft, calls),
                 self.replace_voters(raft),
                 self.keep_archive(raft),
                 self.audit(raft)
@@ -117,9 +122,9 @@ impl Controller {
         }
     }
 
-    async fn start(&self, calls: &Calls, memento: impl Fn() -> Memento) -> Result<&Raft> {
+    async fn start(&self, calls: &Calls, record: impl Fn() -> ClusterRecord) -> Result<&Raft> {
         if self.voters > 1 && !self.log.is_new {
-            let survey = survey(calls, memento).await;
+            let survey = survey(calls, record).await;
             *self.floor.lock().unwrap() = survey.floor();
             let vote = survey.vote_for(self.log.id());
             if let Some(vote) = vote.filter(|&vote| self.log.vote().is_none_or(|own| own < vote)) {
@@ -131,13 +136,13 @@ impl Controller {
     }
 
     /// Makes the first log, unless there has ever been one.
-    async fn found(&self, raft: &Raft, calls: &Calls, memento: impl Fn() -> Memento) {
+    async fn found(&self, raft: &Raft, calls: &Calls, record: impl Fn() -> ClusterRecord) {
         let mut awaited = String::new();
         while self.log.last().is_none() {
             let founders = match self.voters {
                 1 => Some([(self.log.id(), calls.address().to_owned())].into()),
                 _ => {
-                    let survey = Survey::take(calls, memento(), 1).await;
+                    let survey = Survey::take(calls, record(), 1).await;
                     let silent = survey.silent().join(", ");
                     if silent != awaited && !silent.is_empty() {
                         tracing::info!(event = "awaiting_controllers", silent);
@@ -158,11 +163,11 @@ impl Controller {
         }
     }
 
-    async fn catch_up(&self, raft: &Raft, calls: &Calls, memento: impl Fn() -> Memento) {
+    async fn catch_up(&self, raft: &Raft, calls: &Calls, record: impl Fn() -> ClusterRecord) {
         while self.log.last() < *self.floor.lock().unwrap() {
             sleep(10 * SURVEY_INTERVAL).await;
             // The floor may rest on an entry that was never committed, and whose holder has died.
-            let floor = survey(calls, &memento).await.floor();
+            let floor = survey(calls, &record).await.floor();
             let mut old = self.floor.lock().unwrap();
             *old = floor.min(*old);
         }
@@ -195,10 +200,10 @@ impl Controller {
         with_quorum(raft.ensure_linearizable(ReadPolicy::ReadIndex)).await?;
         METRICS.confirming.observe(asked.elapsed().as_secs_f64());
         let term = self.log.vote();
-        let mut hearsay = self.hearsay.lock().unwrap();
-        if hearsay.term != term {
+        let mut soft_state = self.soft_state.lock().unwrap();
+        if soft_state.term != term {
             tracing::info!(event = "leading");
-            *hearsay = Hearsay::new(term);
+            *soft_state = SoftState::new(term);
         }
         Ok(())
     }
@@ -216,18 +221,18 @@ impl Controller {
 
     async fn propose(&self, stamp: Stamp, command: Command) -> Result<Applied> {
         let _timer = METRICS.committing.with_label_values(&[<&str>::from(&command)]).start_timer();
-        let news = chronicle::is_news(&command, &self.ledger.borrow()).then(|| command.clone());
+        let news = telemetry::is_news(&command, &self.ledger.borrow()).then(|| command.clone());
         let written = with_quorum(self.raft()?.client_write(Proposal { stamp, command }));
         let applied = written.await?.data?;
-        news.inspect(|command| chronicle::note(command, &applied, &self.ledger.borrow()));
+        news.inspect(|command| telemetry::note(command, &applied, &self.ledger.borrow()));
         Ok(applied)
     }
 }
 
-async fn survey(calls: &Calls, memento: impl Fn() -> Memento) -> Survey {
+async fn survey(calls: &Calls, record: impl Fn() -> ClusterRecord) -> Survey {
     let start = Instant::now();
     loop {
-        let survey = Survey::take(calls, memento(), 1).await;
+        let survey = Survey::take(calls, record(), 1).await;
         if survey.heard_all() || (survey.heard_most() && start.elapsed() > REJOIN_GRACE) {
             return survey;
         }

@@ -4,10 +4,10 @@
 //! passed by those that do, until it is overdue: then machines are kept for it, and if need be,
 //! taken from users who have more than their due.
 
-use super::ledger::{Cause, Epoch, Job, Ledger, Legacy, Seat, Stamp};
+use super::failure_detector::{TICK, Ticks};
+use super::ledger::{Cause, Epoch, Job, Ledger, Predecessor, Seat, Stamp};
 use super::placement::{self, Offer, Placing, place, take};
 use super::shares::{History, Share, Shares, cores_of_each};
-use super::silence::{TICK, Ticks};
 use crate::JobId;
 use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
@@ -26,7 +26,7 @@ const GROWTH_INTERVAL: Ticks = 10;
 
 /// Why a running job should take a checkpoint, and begin again elsewhere.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub enum Motive {
+pub enum MoveReason {
     /// It could have many more cores: no other job waits for them, or they are its user's due.
     Grow,
     Drain,
@@ -38,17 +38,17 @@ pub struct Queue {
     history: History,
     /// Since when each has been a user's first job, and has not fitted.
     blocked: BTreeMap<JobId, Ticks>,
-    /// When each epoch was first seen, and the end of each job that has left a legacy.
+    /// When each epoch was first seen, and the end of each job that a next of its line may follow.
     seen: BTreeMap<Stamp, Ticks>,
     /// The epochs that are asked to move.
-    pub moves: BTreeMap<Stamp, Motive>,
+    pub moves: BTreeMap<Stamp, MoveReason>,
 }
 
 #[derive(Clone, Copy)]
 enum Entry<'a> {
     Job(JobId, &'a Job),
     /// A job that is expected at any moment.
-    Heir(&'a Legacy),
+    Heir(&'a Predecessor),
 }
 
 /// By user.
@@ -101,10 +101,11 @@ impl Queue {
     /// With no job waiting, a running one may have what is free.
     fn rest(&mut self, now: Ticks, mut round: Round, lines: &Lines, is_calm: bool) {
         self.blocked.clear();
-        self.moves.retain(|_, motive| *motive == Motive::Grow && is_calm);
+        self.moves.retain(|_, move_reason| *move_reason == MoveReason::Grow && is_calm);
         if is_calm && now.is_multiple_of(GROWTH_INTERVAL) {
             lines.values().flatten().for_each(|heir| take(&mut round.offers, heir.seats()));
-            self.moves = round.find_outgrown().map(|id| (id, Motive::Grow)).into_iter().collect();
+            self.moves =
+                round.find_outgrown().map(|id| (id, MoveReason::Grow)).into_iter().collect();
         }
     }
 
@@ -116,7 +117,7 @@ impl Queue {
     ) -> Option<(JobId, Placing)> {
         let is_settled = |epoch: &Epoch| now - self.seen[&epoch.id] >= UNDISTURBED;
         let stunted = round.find_stunted(&lines, is_settled);
-        self.moves = stunted.map(|id| (id, Motive::Grow)).into_iter().collect();
+        self.moves = stunted.map(|id| (id, MoveReason::Grow)).into_iter().collect();
 
         let mut users: Vec<_> = lines.keys().copied().collect();
         let key = |user: &str| (round.shares[user].standing(), lines[user][0].turn());
@@ -138,7 +139,7 @@ impl Queue {
                 return Some((id, placing));
             }
             let (victims, seats) = round.find_victims(user, job, is_settled).unwrap_or_default();
-            self.moves.extend(victims.into_iter().map(|epoch| (epoch, Motive::Share)));
+            self.moves.extend(victims.into_iter().map(|epoch| (epoch, MoveReason::Share)));
             match seats.is_empty() {
                 true => round.reserve(user, job),
                 false => take(&mut round.offers, &seats),
@@ -191,7 +192,7 @@ impl Queue {
     }
 
     fn note_the_time(&mut self, now: Ticks, ledger: &Ledger) {
-        let ends = ledger.legacies.values().map(|legacy| legacy.ended);
+        let ends = ledger.predecessors.values().map(|predecessor| predecessor.ended);
         let stamps: BTreeSet<_> = ledger.epochs().map(|epoch| epoch.id).chain(ends).collect();
         self.seen.retain(|stamp, _| stamps.contains(stamp));
         stamps.into_iter().for_each(|stamp| _ = self.seen.entry(stamp).or_insert(now));
@@ -204,15 +205,20 @@ impl Queue {
             job.claimants()
                 .for_each(|user| lines.entry(user).or_default().push(Entry::Job(id, job)));
         }
-        for ((user, ..), legacy) in ledger.legacies.iter().filter(|(_, legacy)| legacy.is_awaited) {
+        for ((user, ..), predecessor) in
+            ledger.predecessors.iter().filter(|(_, predecessor)| predecessor.is_awaited)
+        {
             let ticks = |micros: Stamp| micros / TICK.as_micros() as u64;
-            let kept =
-                (ticks(legacy.ended - legacy.started) / 10).clamp(SEATS_KEPT.0, SEATS_KEPT.1);
+            let kept = (ticks(predecessor.ended - predecessor.started) / 10)
+                .clamp(SEATS_KEPT.0, SEATS_KEPT.1);
             // The ledger's clock stands still between commands, and a new leader's has only just started.
             // Dates count the time for which the cluster was stopped.
-            let [ended, latest] = [legacy.ended, ledger.stamp].map(|at| ledger.calendar.date(at));
-            if (now - self.seen[&legacy.ended]).max(ticks(latest.saturating_sub(ended))) <= kept {
-                lines.entry(user).or_default().push(Entry::Heir(legacy));
+            let [ended, latest] =
+                [predecessor.ended, ledger.stamp].map(|at| ledger.calendar.date(at));
+            if (now - self.seen[&predecessor.ended]).max(ticks(latest.saturating_sub(ended)))
+                <= kept
+            {
+                lines.entry(user).or_default().push(Entry::Heir(predecessor));
             }
         }
         lines.values_mut().for_each(|line| line.sort_by_key(Entry::turn));
@@ -226,20 +232,20 @@ impl<'a> Entry<'a> {
     }
 
     fn seats(&self) -> &'a [Seat] {
-        if let Self::Heir(legacy) = self { &legacy.seats } else { &[] }
+        if let Self::Heir(predecessor) = self { &predecessor.seats } else { &[] }
     }
 
     fn turn(&self) -> Stamp {
         match self {
             Self::Job(_, job) => job.turn,
-            Self::Heir(legacy) => legacy.turn,
+            Self::Heir(predecessor) => predecessor.turn,
         }
     }
 
     fn cores(&self) -> usize {
         match self {
             Self::Job(_, job) => job.spec.ranks as usize,
-            Self::Heir(legacy) => legacy.seats.iter().map(|seat| seat.share.cores).sum(),
+            Self::Heir(predecessor) => predecessor.seats.iter().map(|seat| seat.share.cores).sum(),
         }
     }
 }

@@ -18,14 +18,15 @@ const PATIENCE: Duration = Duration::from_secs(1);
 
 /// What every node, controller or not, keeps on its disk about the cluster.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Memento {
+#[serde(rename = "Memento")]
+pub struct ClusterRecord {
     /// The newest entry that it has heard to be committed.
     pub committed: Option<LogId>,
     pub controllers: Vec<String>,
     pub members: Vec<String>,
 }
 
-impl Memento {
+impl ClusterRecord {
     /// With only as many members as a survey asks, drawn so that not all nodes ask the same.
     pub fn abridged(&self, draw: u64) -> Self {
         let (head, tail) = self.members.split_at(draw as usize % self.members.len().max(1));
@@ -36,43 +37,42 @@ impl Memento {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Testimony {
+pub struct RaftStatus {
     pub id: NodeId,
     pub vote: Option<Vote>,
     pub last_entry: Option<LogId>,
-    pub memento: Memento,
+    pub record: ClusterRecord,
 }
 
-/// The testimonies of the nodes that answered, by address.
+/// The statuses of the nodes that answered, by address.
 pub struct Survey {
     pub controllers: Vec<String>,
-    heard: BTreeMap<String, Testimony>,
+    heard: BTreeMap<String, RaftStatus>,
 }
 
 impl Survey {
-    pub async fn take(calls: &Calls, mut memento: Memento, slack: u32) -> Self {
+    pub async fn take(calls: &Calls, mut record: ClusterRecord, slack: u32) -> Self {
         loop {
-            let others = memento.members.iter().filter(|m| !memento.controllers.contains(m));
+            let others = record.members.iter().filter(|m| !record.controllers.contains(m));
             let asks =
-                memento.controllers.iter().chain(others.take(WITNESSES)).map(|address| async {
-                    let testimony =
-                        calls.call::<Testimony>(address, Request::Testify, PATIENCE * slack).await;
-                    Some((address.clone(), testimony.ok()?))
+                record.controllers.iter().chain(others.take(WITNESSES)).map(|address| async {
+                    let status = calls
+                        .call::<RaftStatus>(address, Request::RaftStatus, PATIENCE * slack)
+                        .await;
+                    Some((address.clone(), status.ok()?))
                 });
             let asks: Vec<_> = asks.collect();
             let heard: BTreeMap<_, _> =
                 futures::future::join_all(asks).await.into_iter().flatten().collect();
-            let newest = heard.values().map(|t| &t.memento).max_by_key(|m| m.committed);
-            match newest.filter(|newest| newest.committed > memento.committed) {
-                Some(newest) if newest.controllers != memento.controllers => {
-                    memento = newest.clone()
-                }
-                _ => return Self { controllers: memento.controllers, heard },
+            let newest = heard.values().map(|t| &t.record).max_by_key(|m| m.committed);
+            match newest.filter(|newest| newest.committed > record.committed) {
+                Some(newest) if newest.controllers != record.controllers => record = newest.clone(),
+                _ => return Self { controllers: record.controllers, heard },
             }
         }
     }
 
-    fn of_controllers(&self) -> impl Iterator<Item = &Testimony> {
+    fn of_controllers(&self) -> impl Iterator<Item = &RaftStatus> {
         self.controllers.iter().filter_map(|address| self.heard.get(address))
     }
 
@@ -93,13 +93,13 @@ impl Survey {
 
     /// The least log that may hold every committed entry.
     pub fn floor(&self) -> Option<LogId> {
-        let committed = self.heard.values().map(|testimony| testimony.memento.committed);
-        self.of_controllers().map(|testimony| testimony.last_entry).chain(committed).max()?
+        let committed = self.heard.values().map(|status| status.record.committed);
+        self.of_controllers().map(|status| status.last_entry).chain(committed).max()?
     }
 
     /// A vote that is no lower than any that node `me` may have cast and forgotten.
     pub fn vote_for(&self, me: NodeId) -> Option<Vote> {
-        let votes = self.of_controllers().filter_map(|testimony| testimony.vote);
+        let votes = self.of_controllers().filter_map(|status| status.vote);
         let (term, node) = votes.map(|vote| (vote.leader_id.term, vote.leader_id.node_id)).max()?;
         // It must not lead again in a term whose entries it may have forgotten.
         Some(Vote::new(term + u64::from(node == me), node))
@@ -107,7 +107,7 @@ impl Survey {
 
     /// The controllers' ids, if they have all answered and nobody has ever seen a log.
     pub fn founders(&self) -> Option<BTreeMap<NodeId, String>> {
-        let ids = self.of_controllers().map(|testimony| testimony.id);
+        let ids = self.of_controllers().map(|status| status.id);
         (self.heard_all() && self.floor().is_none())
             .then(|| ids.zip(self.controllers.iter().cloned()).collect())
     }

@@ -19,7 +19,7 @@ pub struct Roster {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Amendment {
+pub struct RosterDelta {
     stamp: Stamp,
     /// The entries to take out first. With `None`, all of them.
     outdated: Option<BTreeSet<NodeId>>,
@@ -37,7 +37,7 @@ pub struct Rosters {
 }
 
 impl Roster {
-    pub fn amend(&mut self, Amendment { stamp, outdated, members, notices }: Amendment) {
+    pub fn amend(&mut self, RosterDelta { stamp, outdated, members, notices }: RosterDelta) {
         let has_same_members = outdated.as_ref().is_some_and(BTreeSet::is_empty);
         if !has_same_members || notices.drained != self.notices.drained {
             self.places_stamp = stamp;
@@ -52,7 +52,7 @@ impl Roster {
 
 impl Rosters {
     /// What a node lacks that has the roster of this stamp.
-    pub fn since(&mut self, known: Stamp, ledger: &Ledger) -> Option<Amendment> {
+    pub fn since(&mut self, known: Stamp, ledger: &Ledger) -> Option<RosterDelta> {
         self.catch_up(ledger);
         if known == self.stamp {
             return None;
@@ -64,7 +64,7 @@ impl Rosters {
             Some(ids) => ids.iter().filter_map(|id| self.members.get(id).cloned()).collect(),
             None => self.members.values().cloned().collect(),
         };
-        Some(Amendment { stamp: self.stamp, outdated, members, notices: ledger.notices.clone() })
+        Some(RosterDelta { stamp: self.stamp, outdated, members, notices: ledger.notices.clone() })
     }
 
     fn catch_up(&mut self, ledger: &Ledger) {
@@ -104,9 +104,9 @@ mod tests {
                 leader = Rosters::default();
             }
             for (every, roster) in nodes.iter_mut().filter(|(every, _)| turn % every == 0) {
-                let amendment = leader.since(roster.stamp, &ledger).unwrap();
-                assert!(amendment.members.len() as u64 <= *every || (100..107).contains(&turn));
-                roster.amend(amendment);
+                let delta = leader.since(roster.stamp, &ledger).unwrap();
+                assert!(delta.members.len() as u64 <= *every || (100..107).contains(&turn));
+                roster.amend(delta);
                 assert!(roster.members.iter().eq(ledger.members.values()));
                 assert!(leader.since(roster.stamp, &ledger).is_none());
             }

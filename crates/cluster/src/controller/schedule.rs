@@ -1,5 +1,6 @@
 //! The leader's own work: starting epochs, and keeping up the voters.
 
+use super::failure_detector::{DOUBTFUL, DOWN, FailureDetector, TICK, Ticks};
 use super::ledger::{
     Boot, Cause, Command, EXPIRY_INTERVAL, Job, Ledger, Member, NodeId, Report, Stamp, State,
 };
@@ -7,8 +8,7 @@ use super::losses::is_timing_an_absence;
 use super::placement::{Offer, Placing, take};
 use super::queue::Queue;
 use super::raft::{Raft, Vote};
-use super::silence::{DOUBTFUL, DOWN, Silences, TICK, Ticks};
-use super::{Beat, Controller, Headway, Shelving, with_quorum};
+use super::{Beat, Controller, EpochStatus, StoreStatus, with_quorum};
 use crate::metrics::METRICS;
 use crate::{Error, JobId};
 use ebbtide_store::Backlog;
@@ -36,9 +36,9 @@ const ABSENCE_NOTED: Duration = Duration::from_secs(5);
 
 /// What the leader has heard in this term. The next leader hears it afresh.
 #[derive(Default)]
-pub struct Hearsay {
+pub struct SoftState {
     pub term: Option<Vote>,
-    pub silences: Silences,
+    pub detector: FailureDetector,
     pub clock: super::clock::Clock,
     leaving: BTreeSet<Boot>,
     round_trips: BTreeMap<Boot, Duration>,
@@ -55,16 +55,16 @@ pub struct Hearsay {
     /// How many machines were up when a job gave up waiting for more. While that lasts, later jobs
     /// do not wait, or each gradient of a calibration would.
     settled_for: Option<usize>,
-    shelving: BTreeMap<Boot, Shelving>,
+    store_status: BTreeMap<Boot, StoreStatus>,
     pub queue: Queue,
     pub losses: super::losses::Losses,
     pub searches: super::archive::Searches,
-    pub headway: BTreeMap<Stamp, Headway>,
+    pub epoch_status: BTreeMap<Stamp, EpochStatus>,
     /// Why each queued job is not running.
     pub waits: BTreeMap<JobId, Cow<'static, str>>,
 }
 
-impl Hearsay {
+impl SoftState {
     pub fn new(term: Option<Vote>) -> Self {
         Self { term, ..Self::default() }
     }
@@ -72,18 +72,19 @@ impl Hearsay {
     /// Tells whether the node is newly fit for work.
     pub fn hear(&mut self, beat: &Beat) -> bool {
         let was_fit = self.is_fit(beat.member.boot);
-        self.silences.hear(beat);
+        self.detector.hear(beat);
         self.clock.hear(beat.member.boot, beat.wall_clock);
         self.round_trips.extend(beat.round_trip.map(|time| (beat.member.boot, time)));
-        self.shelving.insert(beat.member.boot, beat.shelving);
+        self.store_status.insert(beat.member.boot, beat.store_status);
         self.leaving.extend(beat.leaving.then_some(beat.member.boot));
-        self.headway.extend(beat.epochs.iter().filter_map(|(&id, way)| Some((id, way.clone()?))));
+        self.epoch_status
+            .extend(beat.epochs.iter().filter_map(|(&id, way)| Some((id, way.clone()?))));
         !was_fit
     }
 
     /// Tells whether nobody was waiting for the job before.
     pub fn attend(&mut self, job: JobId) -> bool {
-        self.attended.insert(job, self.silences.now).is_none()
+        self.attended.insert(job, self.detector.now).is_none()
     }
 
     pub fn is_leaving(&self, boot: Boot) -> bool {
@@ -92,22 +93,23 @@ impl Hearsay {
 
     /// Whether the node has seen to its chunks' other copies since then.
     pub fn is_tidy(&self, boot: Boot, since: Stamp) -> bool {
-        self.shelving.get(&boot).is_some_and(|shelving| shelving.tidy_stamp >= since)
+        self.store_status.get(&boot).is_some_and(|store_status| store_status.tidy_stamp >= since)
     }
 
     pub fn backlog(&self, member: &Member) -> Backlog {
-        let shelving = self.shelving.get(&member.boot).filter(|_| member.down_since.is_none());
-        shelving.map(|shelving| shelving.backlog).unwrap_or_default()
+        let store_status =
+            self.store_status.get(&member.boot).filter(|_| member.down_since.is_none());
+        store_status.map(|store_status| store_status.backlog).unwrap_or_default()
     }
 
     fn is_fit(&self, boot: Boot) -> bool {
-        self.silences.has_heard(boot) && self.silences.of(boot) < DOUBTFUL && !self.is_leaving(boot)
+        self.detector.has_heard(boot) && self.detector.of(boot) < DOUBTFUL && !self.is_leaving(boot)
     }
 
     fn forget_the_past(&mut self, ledger: &Ledger) {
         let (now, epochs) =
-            (self.silences.now, ledger.epochs().map(|e| e.id).collect::<BTreeSet<_>>());
-        self.headway.retain(|id, _| epochs.contains(id));
+            (self.detector.now, ledger.epochs().map(|e| e.id).collect::<BTreeSet<_>>());
+        self.epoch_status.retain(|id, _| epochs.contains(id));
         self.attended.retain(|_, seen| now - *seen < UNATTENDED);
         self.queued
             .retain(|(id, stamp), _| ledger.jobs.get(id).is_some_and(|j| j.changed == *stamp));
@@ -122,7 +124,7 @@ impl Hearsay {
     /// The next things to do. They are applied before any more are chosen.
     pub(super) fn decide(&mut self, ledger: &Ledger) -> Vec<Command> {
         self.forget_the_past(ledger);
-        let down = self.silences.take_down(ledger, &self.leaving);
+        let down = self.detector.take_down(ledger, &self.leaving);
         if let Some(command) = down.or_else(|| self.pardon(ledger)) {
             return vec![command];
         }
@@ -130,7 +132,7 @@ impl Hearsay {
         let mut queue = Vec::new();
         for (id, job) in &ledger.jobs {
             match &job.state {
-                State::Running(epoch) if !wanted(id, job) && self.silences.now > UNATTENDED => {
+                State::Running(epoch) if !wanted(id, job) && self.detector.now > UNATTENDED => {
                     return vec![Command::Report(*id, epoch.id, Report::Unattended)];
                 }
                 State::Queued if wanted(id, job) => queue.push((*id, job)),
@@ -152,16 +154,16 @@ impl Hearsay {
         let tenth = keep_s.map(|keep_s| Duration::from_secs(keep_s.max(10)) / 10);
         let longest = if is_timing_an_absence(ledger) { ABSENCE_NOTED } else { EXPIRY_INTERVAL };
         let interval = tenth.unwrap_or(longest).min(longest);
-        let lived = self.last_expiry.map(|last| TICK * (self.silences.now - last) as u32);
+        let lived = self.last_expiry.map(|last| TICK * (self.detector.now - last) as u32);
         lived.is_none_or(|lived| lived >= interval).then(|| {
-            self.last_expiry = Some(self.silences.now);
+            self.last_expiry = Some(self.detector.now);
             Command::Expire(lived.unwrap_or_default())
         })
     }
 
     /// Links heal and machines recover, and only trying them again can tell.
     fn pardon(&mut self, ledger: &Ledger) -> Option<Command> {
-        let now = self.silences.now;
+        let now = self.detector.now;
         let mut shunning = ledger.jobs.iter().filter(|(_, job)| !job.blames.is_empty());
         let (&id, _) = shunning.find(|&(&id, job)| {
             let since = self.shunning.entry((id, job.blames.len())).or_insert(now);
@@ -175,22 +177,22 @@ impl Hearsay {
             queue.iter().filter(|(id, job)| !self.queued.contains_key(&(*id, job.changed)))
         {
             if let Some(Cause::Full(boot)) = job.setbacks.last().map(|setback| setback.cause) {
-                self.full.insert(boot, self.silences.now);
+                self.full.insert(boot, self.detector.now);
             }
         }
         let offers = self.offers(ledger);
         self.settled_for.take_if(|up| *up != offers.len());
         let (mut ready, mut impatient) = (Vec::new(), BTreeSet::new());
         for &(id, job) in queue {
-            let waited = self.silences.now
-                - *self.queued.entry((id, job.changed)).or_insert(self.silences.now);
+            let waited = self.detector.now
+                - *self.queued.entry((id, job.changed)).or_insert(self.detector.now);
             let cause = job.setbacks.last().map(|setback| setback.cause);
             if let Some(Cause::HoldersAway { .. }) = cause {
                 let run = (job.changed - job.submitted) / TICK.as_micros() as u64;
                 let patience = run.clamp(HOLDERS_AWAITED.0, HOLDERS_AWAITED.1);
-                self.deadlines.entry(id).or_insert(self.silences.now + patience);
+                self.deadlines.entry(id).or_insert(self.detector.now + patience);
             }
-            if self.deadlines.get(&id).is_some_and(|&deadline| self.silences.now >= deadline) {
+            if self.deadlines.get(&id).is_some_and(|&deadline| self.detector.now >= deadline) {
                 impatient.insert(id);
             }
             let hopeless = cause == Some(Cause::HoldersAway { as_of: Some(ledger.members_stamp) });
@@ -214,7 +216,7 @@ impl Hearsay {
             ready.push((id, job));
         }
         // A new leader has yet to hear from the nodes, and would squeeze jobs onto the first.
-        if ledger.up().any(|member| self.silences.is_awaited(member.boot)) {
+        if ledger.up().any(|member| self.detector.is_awaited(member.boot)) {
             return Vec::new();
         }
         let begin = |(job, Placing { seats, is_shrunk })| Command::Begin {
@@ -223,7 +225,7 @@ impl Hearsay {
             impatient: impatient.contains(&job),
             is_shrunk,
         };
-        self.queue.choose(self.silences.now, ledger, ready, offers).into_iter().map(begin).collect()
+        self.queue.choose(self.detector.now, ledger, ready, offers).into_iter().map(begin).collect()
     }
 
     /// What is free, in the order of the machines' boots.
@@ -250,8 +252,8 @@ impl Hearsay {
         count: usize,
     ) -> BTreeSet<NodeId> {
         let lost = |id: &NodeId| match ledger.members.get(id) {
-            Some(member) => self.silences.of(member.boot) > REPLACED,
-            None => self.silences.now > DOWN,
+            Some(member) => self.detector.of(member.boot) > REPLACED,
+            None => self.detector.now > DOWN,
         };
         let is_drained = |id: &NodeId| ledger.members.get(id).is_some_and(|m| ledger.is_drained(m));
         let spares = ledger.up().filter(|m| !current.contains(&m.id) && self.is_fit(m.boot));
@@ -292,10 +294,10 @@ impl Controller {
                 let ledger = ledger.borrow_and_update();
                 // How long a jump of the date has lasted is known only by looking.
                 self.time(&ledger);
-                let mut hearsay = self.hearsay.lock().unwrap();
-                hearsay.silences.now += Ticks::from(ticked);
-                hearsay.silences.predecessor = predecessor;
-                METRICS.deciding.observe_closure_duration(|| hearsay.decide(&ledger))
+                let mut soft_state = self.soft_state.lock().unwrap();
+                soft_state.detector.now += Ticks::from(ticked);
+                soft_state.detector.predecessor = predecessor;
+                METRICS.deciding.observe_closure_duration(|| soft_state.decide(&ledger))
             };
             // What was refused, or lost with the lead, is decided again.
             futures::future::join_all(commands.into_iter().map(|command| self.commit(command)))
@@ -319,7 +321,7 @@ impl Controller {
             let current = configs.last().cloned().unwrap_or_default();
             let (wanted, newcomers) = {
                 let ledger = self.ledger.borrow();
-                let wanted = self.hearsay.lock().unwrap().voters(&ledger, &current, self.voters);
+                let wanted = self.soft_state.lock().unwrap().voters(&ledger, &current, self.voters);
                 let address = |id: &NodeId| (*id, BasicNode::new(&ledger.members[id].address));
                 let newcomers: Vec<_> = wanted.difference(&current).map(address).collect();
                 (wanted, newcomers)

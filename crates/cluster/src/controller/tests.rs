@@ -320,7 +320,8 @@ fn mutated_messages_are_refused_or_understood() {
     let mut ledger = Ledger::default();
     let job = ledger.queue(spec(3));
     let epoch = ledger.start(job);
-    let ask = |command| wire::encode(&Request::Leader(super::Ask::Commit(command))).to_vec();
+    let ask =
+        |command| wire::encode(&Request::Leader(super::LeaderRequest::Commit(command))).to_vec();
     let samples = [
         ask(Command::Report(job, epoch, checkpoint(epoch, 2))),
         ask(Command::Submit {

@@ -1,21 +1,25 @@
 //! What any node does for the operator, and for users about their own accounts.
 
 use super::Node;
-use crate::controller::Ask;
+use crate::controller::LeaderRequest;
 use crate::controller::ledger::{Applied, Command};
 use crate::credentials::Bearer;
 use crate::{Change, Result, Users};
 
 impl Node {
     pub async fn users(&self, user: &str) -> Result<Users> {
-        self.ask_leader(Ask::Users { user: user.into() }).await
+        self.ask_leader(LeaderRequest::Users { user: user.into() }).await
     }
 
     pub async fn change(&self, user: &str, change: Change, request: Option<u64>) -> Result<()> {
         change.check()?;
-        self.ask_leader::<Applied>(Ask::Commit(Command::Change(user.into(), change, request)))
-            .await
-            .map(drop)
+        self.ask_leader::<Applied>(LeaderRequest::Commit(Command::Change(
+            user.into(),
+            change,
+            request,
+        )))
+        .await
+        .map(drop)
     }
 
     /// The leader tells every node of a revocation at once.

@@ -26,7 +26,7 @@ struct Cache {
 }
 
 /// How an epoch ended on one node.
-pub enum Fate {
+pub enum Ending {
     Done,
     Faulty,
     Interrupted,
@@ -39,9 +39,9 @@ impl Caches {
         node: &Node,
         (job, epoch): (JobId, Stamp),
         workers: impl Iterator<Item = Vec<u32>>,
-        fate: impl Future<Output = Fate> + Send + 'static,
+        ending: impl Future<Output = Ending> + Send + 'static,
     ) -> Vec<Option<PathBuf>> {
-        tokio::spawn(self.clone().take_back(job, epoch, fate));
+        tokio::spawn(self.clone().take_back(job, epoch, ending));
         let mut caches = self.0.lock().unwrap();
         let cache = caches.entry(job).or_default();
         let mut older = std::mem::take(&mut cache.files);
@@ -56,11 +56,11 @@ impl Caches {
         paths
     }
 
-    async fn take_back(self, job: JobId, epoch: Stamp, fate: impl Future<Output = Fate>) {
-        let fate = fate.await;
-        if !matches!(fate, Fate::Interrupted) {
+    async fn take_back(self, job: JobId, epoch: Stamp, ending: impl Future<Output = Ending>) {
+        let ending = ending.await;
+        if !matches!(ending, Ending::Interrupted) {
             let files = self.0.lock().unwrap().get_mut(&job).map(|cache| {
-                cache.is_barred |= matches!(fate, Fate::Faulty);
+                cache.is_barred |= matches!(ending, Ending::Faulty);
                 std::mem::take(&mut cache.files)
             });
             // Freeing gigabytes takes time.

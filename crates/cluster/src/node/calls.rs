@@ -1,9 +1,9 @@
 //! Requests between nodes.
 
 use super::Node;
-use super::crew::Task;
+use super::worker_group::Task;
 use crate::controller::ledger::{NodeId, Stamp};
-use crate::controller::{Ask, Message};
+use crate::controller::{LeaderRequest, Message};
 use crate::error::At;
 use crate::worker::Preparation;
 use crate::{Error, Host, Result, wire};
@@ -23,20 +23,20 @@ const SHELF_PATIENCE: Duration = Duration::from_secs(30);
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Request {
     Raft(NodeId, Message),
-    Testify,
-    Leader(Ask),
+    RaftStatus,
+    Leader(LeaderRequest),
     HasCompiler,
     Prepare(Preparation),
     Shelf(store::Request),
     /// The lead numbers the tasks that must not be done twice.
-    Crew {
+    WorkerGroup {
         epoch: Stamp,
         turn: Option<u64>,
         task: Task,
     },
 }
 
-pub enum Knock {
+pub enum Probe {
     Answered,
     /// The machine says that no node listens there.
     Refused,
@@ -71,12 +71,12 @@ impl Calls {
         wire::decode(&reply.map_err(silent)??)
     }
 
-    pub async fn knock(&self, address: &str, request: Request, patience: Duration) -> Knock {
+    pub async fn probe(&self, address: &str, request: Request, patience: Duration) -> Probe {
         let reply = tokio::time::timeout(patience, self.host.call(address, wire::encode(&request)));
         match reply.await {
-            Ok(Ok(_)) => Knock::Answered,
-            Ok(Err(error)) if error.kind() == ErrorKind::ConnectionRefused => Knock::Refused,
-            _ => Knock::Unanswered,
+            Ok(Ok(_)) => Probe::Answered,
+            Ok(Err(error)) if error.kind() == ErrorKind::ConnectionRefused => Probe::Refused,
+            _ => Probe::Unanswered,
         }
     }
 

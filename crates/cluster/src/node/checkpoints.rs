@@ -1,13 +1,13 @@
 //! Durable checkpoints: how an epoch's lead takes them, and how its nodes write and read them.
 
 use super::Node;
-use super::crew::{BLOBS_AT_ONCE, Crew, Task};
+use super::epoch_error::EpochError;
 use super::lead::Lead;
-use super::pace::Move;
-use super::trouble::Trouble;
+use super::stragglers::Move;
+use super::worker_group::{BLOBS_AT_ONCE, Task, WorkerGroup};
 use crate::controller::ledger::{Cause, Checkpoint, Report};
 use crate::worker::{Event, Need, Order, Prepared, Reached};
-use crate::{Error, Result, Spent, crowd, stored};
+use crate::{Error, Result, Spent, scaling, stored};
 use bytes::Bytes;
 use ebbtide_runtime::{BUILD, Boundary, Part};
 use ebbtide_store::{Blob, Copies, Group};
@@ -40,7 +40,7 @@ pub struct Manifest {
 }
 
 /// A manifest that could not be read is no trouble until a rank needs its checkpoint.
-pub type Manifests = BTreeMap<Boundary, Result<Manifest, Trouble>>;
+pub type Manifests = BTreeMap<Boundary, Result<Manifest, EpochError>>;
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Capture {
@@ -68,35 +68,38 @@ struct Fixed {
 
 impl Node {
     fn checkpoint_copies(&self) -> Copies {
-        self.copies(crowd::checkpoint_copies(self.size()))
+        self.copies(scaling::checkpoint_copies(self.size()))
     }
 }
 
 impl Lead {
     /// Those of the checkpoints that the epoch begins with. Each lists every rank, so they are read
     /// once, and not by every machine.
-    pub async fn manifests(&self) -> Result<Manifests, Trouble> {
-        let reads = self.charge.resume.iter().map(|checkpoint| async move {
-            let (at, outlook) = (checkpoint.reached.boundary, self.node.outlook());
+    pub async fn manifests(&self) -> Result<Manifests, EpochError> {
+        let reads = self.allocation.resume.iter().map(|checkpoint| async move {
+            let (at, membership) = (checkpoint.reached.boundary, self.node.membership());
             let read = async { stored::decode(&self.node.store.get(checkpoint.manifest).await?) };
             (
                 at,
-                read.await.map_err(|error| outlook.on_checkpoint(at, error, self.charge.impatient)),
+                read.await.map_err(|error| {
+                    membership.on_checkpoint(at, error, self.allocation.impatient)
+                }),
             )
         });
         let manifests: Manifests = join_all(reads.collect::<Vec<_>>()).await.into_iter().collect();
         if manifests.values().flatten().any(|manifest| manifest.build != BUILD) {
             let reason = "another version of Ebbtide took its checkpoints, so it starts again";
-            return Err(Trouble::setback(Cause::Upgrade, reason));
+            return Err(EpochError::setback(Cause::Upgrade, reason));
         }
         Ok(manifests)
     }
 
     /// Returns only when the epoch cannot go on. If the job is to move, it takes a last checkpoint.
-    pub async fn keep_checkpoints(&self, prepared: &Prepared) -> Trouble {
-        let (mut standings, mut last_call) =
-            (self.standings.subscribe(), pin!(self.find_move(prepared)));
-        let least = Duration::from_secs(self.charge.spec.layout.checkpoint_interval_s.unwrap_or(0));
+    pub async fn keep_checkpoints(&self, prepared: &Prepared) -> EpochError {
+        let (mut seat_statuses, mut last_call) =
+            (self.seat_statuses.subscribe(), pin!(self.find_move(prepared)));
+        let least =
+            Duration::from_secs(self.allocation.spec.layout.checkpoint_interval_s.unwrap_or(0));
         let (mut fixed, mut took) = (None, [Duration::ZERO; 2]);
         for number in 1.. {
             // One slow checkpoint, as when a disk hesitates, must not leave a long stretch with none.
@@ -104,7 +107,9 @@ impl Lead {
                 took[0].min(took[1]) * if self.spans_machines() { REST_ACROSS_MACHINES } else { 0 };
             let due = async {
                 tokio::time::sleep((SETTLING * self.node.slack()).max(least).max(rest)).await;
-                _ = standings.wait_for(|all| all.iter().all(|standing| standing.due)).await;
+                _ = seat_statuses
+                    .wait_for(|all| all.iter().all(|seat_status| seat_status.due))
+                    .await;
             };
             let ending = tokio::select! {
                 biased;
@@ -113,17 +118,17 @@ impl Lead {
             };
             let spoilt = match self.checkpoint(number, &mut fixed).await {
                 Ok(taken) => taken.map(|latest| took = [took[1], latest]).err(),
-                Err(trouble) => return trouble,
+                Err(failure) => return failure,
             };
             if let Some(Error::Full(_)) = spoilt {
                 self.report(Report::Shed).await;
             }
             let note = spoilt.as_ref().map(|why| format!("no checkpoint: {why}"));
-            self.tell(|headway| headway.note = note);
+            self.tell(|status| status.note = note);
             match ending {
                 Some(Move::Asked(_)) if spoilt.is_some() => last_call.set(self.find_move(prepared)),
-                Some(Move::Asked(why)) => return Trouble::setback(Cause::Departure, why),
-                Some(Move::Leave(trouble)) => return trouble,
+                Some(Move::Asked(why)) => return EpochError::setback(Cause::Departure, why),
+                Some(Move::Leave(failure)) => return failure,
                 None => {}
             }
         }
@@ -136,7 +141,7 @@ impl Lead {
         &self,
         number: u64,
         fixed: &mut Option<Fixed>,
-    ) -> Result<Result<Duration>, Trouble> {
+    ) -> Result<Result<Duration>, EpochError> {
         let capture = Capture {
             from: latest(self.ask_all(|_| Task::Propose).await?),
             stored_stage: fixed.as_ref().map(|fixed| fixed.stage),
@@ -147,7 +152,7 @@ impl Lead {
         let captured = self.ask_all::<Result<Captured>>(|_| Task::Capture(capture)).await?;
         Ok(async {
             let mut captured = captured.into_iter().collect::<Result<Vec<_>>>()?;
-            captured.sort_by_key(|crew| crew.took);
+            captured.sort_by_key(|worker_group| worker_group.took);
             let took = captured[captured.len() / 2].took;
             self.commit(capture, spent, captured, fixed).await.map(|()| took)
         }
@@ -161,7 +166,7 @@ impl Lead {
         captured: Vec<Captured>,
         stored: &mut Option<Fixed>,
     ) -> Result<()> {
-        let mut all = captured.iter().flat_map(|crew| &crew.reached);
+        let mut all = captured.iter().flat_map(|worker_group| &worker_group.reached);
         let Some(&Some(reached)) = all.next() else { return Ok(()) };
         if !all.all(|other| *other == Some(reached)) {
             return Ok(());
@@ -174,7 +179,7 @@ impl Lead {
         let shared = stored.as_ref().filter(|stored| stored.stage == reached.stage);
         let fixed = shared.map_or(capture.fixed, |shared| shared.group);
         manifest.fixed = shared.map_or(manifest.fixed, |shared| shared.pieces.clone());
-        let ranks = self.charge.spec.ranks as usize;
+        let ranks = self.allocation.spec.ranks as usize;
         assert!(
             manifest.fixed.len() == ranks && manifest.moving.len() == ranks,
             "a rank is missing"
@@ -189,14 +194,14 @@ impl Lead {
     }
 }
 
-impl Crew {
-    pub(super) async fn propose(&self) -> Result<Option<Boundary>, Trouble> {
-        let mut hands = self.hands.lock().await;
-        let proposals = try_join_all(hands.iter_mut().map(|hand| async {
-            hand.order(Order::Propose);
-            match hand.answer().await {
+impl WorkerGroup {
+    pub(super) async fn propose(&self) -> Result<Option<Boundary>, EpochError> {
+        let mut handles = self.handles.lock().await;
+        let proposals = try_join_all(handles.iter_mut().map(|handle| async {
+            handle.order(Order::Propose);
+            match handle.answer().await {
                 Event::Proposed(boundary) => Ok(boundary),
-                _ => Err(Trouble::out_of_turn()),
+                _ => Err(EpochError::out_of_turn()),
             }
         }));
         Ok(latest(proposals.await?))
@@ -206,22 +211,22 @@ impl Crew {
         &self,
         node: &Node,
         capture: Capture,
-    ) -> Result<Result<Captured>, Trouble> {
+    ) -> Result<Result<Captured>, EpochError> {
         let Capture { from, stored_stage, fixed, moving } = capture;
-        let mut hands = self.hands.lock().await;
-        hands.iter().for_each(|hand| hand.order(Order::Capture { from, stored_stage }));
+        let mut handles = self.handles.lock().await;
+        handles.iter().for_each(|handle| handle.order(Order::Capture { from, stored_stage }));
         if from.is_none() {
             let (took, written) = Default::default();
             return Ok(Ok(Captured { took, written, reached: vec![None] }));
         }
         let (copies, began) = (node.checkpoint_copies(), OnceLock::new());
         let (room, writes) = (Arc::new(Semaphore::new(BLOBS_AT_ONCE)), Mutex::new(Vec::new()));
-        let reached = try_join_all(hands.iter_mut().map(|hand| async {
+        let reached = try_join_all(handles.iter_mut().map(|handle| async {
             loop {
-                let (rank, part, piece) = match hand.answer().await {
+                let (rank, part, piece) = match handle.answer().await {
                     Event::Piece(rank, part, piece) => (rank, part, piece),
                     Event::Captured(reached) => return Ok(reached),
-                    _ => return Err(Trouble::out_of_turn()),
+                    _ => return Err(EpochError::out_of_turn()),
                 };
                 began.get_or_init(Instant::now);
                 let (store, turn) = (node.store.clone(), room.clone().acquire_owned().await);
@@ -260,7 +265,7 @@ pub fn excerpts(manifests: &Manifests, ranks: impl Iterator<Item = u32> + Clone)
         ..*whole
     };
     let each = manifests.iter();
-    each.map(|(&at, read)| (at, read.as_ref().map(excerpt).map_err(Trouble::clone))).collect()
+    each.map(|(&at, read)| (at, read.as_ref().map(excerpt).map_err(EpochError::clone))).collect()
 }
 
 /// The checkpoints that an epoch began with, read as its ranks come to need them.
@@ -276,14 +281,14 @@ impl Stored {
         Self { node, manifests, impatient, room: Semaphore::new(BLOBS_AT_ONCE) }
     }
 
-    pub async fn read(&self, need: Need) -> Result<Bytes, Trouble> {
-        let node = self.node.upgrade().ok_or_else(Trouble::out_of_turn)?;
-        let manifest = self.manifests.get(&need.boundary).ok_or_else(Trouble::out_of_turn)?;
-        let manifest = manifest.as_ref().map_err(Trouble::clone)?;
+    pub async fn read(&self, need: Need) -> Result<Bytes, EpochError> {
+        let node = self.node.upgrade().ok_or_else(EpochError::out_of_turn)?;
+        let manifest = self.manifests.get(&need.boundary).ok_or_else(EpochError::out_of_turn)?;
+        let manifest = manifest.as_ref().map_err(EpochError::clone)?;
         let pieces = if need.part == Part::Fixed { &manifest.fixed } else { &manifest.moving };
         let pieces = pieces.get(&need.rank).map_or(&[][..], Vec::as_slice);
-        let (outlook, _turn) = (node.outlook(), self.room.acquire().await);
+        let (membership, _turn) = (node.membership(), self.room.acquire().await);
         let read = node.store.get_joined(pieces).await;
-        read.map_err(|error| outlook.on_checkpoint(need.boundary, error.into(), self.impatient))
+        read.map_err(|error| membership.on_checkpoint(need.boundary, error.into(), self.impatient))
     }
 }

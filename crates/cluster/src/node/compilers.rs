@@ -1,7 +1,7 @@
 //! A node with no compiler has its jobs prepared by one that has.
 
-use super::hired::Hired;
-use super::trouble::Trouble;
+use super::epoch_error::EpochError;
+use super::worker_process::WorkerProcess;
 use super::{Node, Request};
 use crate::controller::ledger::Cause;
 use crate::worker::{Event, Order, Preparation};
@@ -16,13 +16,13 @@ const PREPARING_PATIENCE: Duration = Duration::from_secs(900);
 
 impl Node {
     /// Most nodes have a compiler and looking for it takes time, so this one tries first.
-    pub(super) async fn prepare(&self, preparation: Preparation) -> Result<Event, Trouble> {
+    pub(super) async fn prepare(&self, preparation: Preparation) -> Result<Event, EpochError> {
         let here = self.prepare_here(preparation.clone()).await;
-        let Err(Trouble::Fatal(Error::Rejected(why))) = &here else { return here };
+        let Err(EpochError::Fatal(Error::Rejected(why))) = &here else { return here };
         if !preparation.options.compiled || self.has_compiler() {
             return here;
         }
-        let away = |reason| Trouble::setback(Cause::HoldersAway { as_of: None }, reason);
+        let away = |reason| EpochError::setback(Cause::HoldersAway { as_of: None }, reason);
         let other = match self.node_with_compiler().await {
             Ok(Some(other)) => other,
             Ok(None) => return here,
@@ -37,8 +37,8 @@ impl Node {
         reply.map_err(|error| away(format!("cannot compile: {error}")))?
     }
 
-    pub(super) async fn prepare_here(&self, preparation: Preparation) -> Result<Event, Trouble> {
-        Hired::start(&*self.host, Order::Prepare(preparation))?.answer().await
+    pub(super) async fn prepare_here(&self, preparation: Preparation) -> Result<Event, EpochError> {
+        WorkerProcess::start(&*self.host, Order::Prepare(preparation))?.answer().await
     }
 
     pub(super) fn has_compiler(&self) -> bool {

@@ -1,9 +1,11 @@
 //! Keeping in touch with the leader, and doing as its ledger says.
 
-use super::crew::Crew;
+use super::worker_group::WorkerGroup;
 use super::{Node, Request};
-use crate::controller::{Ask, Beat, Controller, Duty, Shelving, Survey, Testimony, View};
-use crate::{Error, Result, crowd};
+use crate::controller::{
+    Beat, Controller, LeaderRequest, RaftStatus, Role, StoreStatus, Survey, View,
+};
+use crate::{Error, Result, scaling};
 use futures::future::{join_all, select_ok};
 use serde::de::DeserializeOwned;
 use std::collections::BTreeSet;
@@ -29,19 +31,26 @@ impl Node {
         let born = Instant::now();
         loop {
             let hold = IDLE_HOLD * self.slack();
-            let is_new = self.known.borrow().memento.members.is_empty();
-            let slack = if is_new { crowd::newcomers_slack(born.elapsed()) } else { self.slack() };
+            let is_new = self.known.borrow().record.members.is_empty();
+            let slack =
+                if is_new { scaling::newcomers_slack(born.elapsed()) } else { self.slack() };
             let beat = {
                 let known = self.known.borrow();
-                let epochs = known.crews.iter().map(|(&id, crew)| (id, crew.headway()));
-                let leads = known.crews.values().any(|crew| crew.headway().is_some());
+                let epochs = known
+                    .worker_groups
+                    .iter()
+                    .map(|(&id, worker_group)| (id, worker_group.epoch_status()));
+                let leads = known
+                    .worker_groups
+                    .values()
+                    .any(|worker_group| worker_group.epoch_status().is_some());
                 Beat {
                     member: self.me.clone(),
                     leaving: *self.leaving.borrow(),
                     roster_stamp: known.roster.stamp,
-                    shelving: match self.shared_disk {
-                        true => Shelving { tidy_stamp: u64::MAX, ..Shelving::default() },
-                        false => *self.shelving.lock().unwrap(),
+                    store_status: match self.shared_disk {
+                        true => StoreStatus { tidy_stamp: u64::MAX, ..StoreStatus::default() },
+                        false => *self.store_status.lock().unwrap(),
                     },
                     epochs: epochs.collect(),
                     wall_clock: self.host.wall_clock(),
@@ -53,7 +62,7 @@ impl Node {
             let answer = tokio::select! {
                 biased;
                 _ = leaving.changed() => continue,
-                answer = self.try_leader(Ask::Beat(beat), patience, slack) => answer,
+                answer = self.try_leader(LeaderRequest::Beat(beat), patience, slack) => answer,
             };
             match answer {
                 Ok(view) => {
@@ -70,9 +79,9 @@ impl Node {
     pub(super) async fn keep_links(self: Arc<Self>) {
         loop {
             sleep(LINK_INTERVAL).await;
-            let controllers = self.memento().controllers;
+            let controllers = self.record().controllers;
             let calls = controllers.iter().filter(|_| self.slack() > 1).map(|address| {
-                self.calls.call::<Testimony>(address, Request::Testify, LINK_INTERVAL)
+                self.calls.call::<RaftStatus>(address, Request::RaftStatus, LINK_INTERVAL)
             });
             join_all(calls.collect::<Vec<_>>()).await;
         }
@@ -85,25 +94,28 @@ impl Node {
             if view.stamp < known.view.stamp && self.founders.len() > 1 {
                 return;
             }
-            if let Some(amendment) = view.roster.take() {
-                known.roster.amend(amendment);
+            if let Some(delta) = view.roster.take() {
+                known.roster.amend(delta);
                 let addresses = known.roster.members.iter().map(|member| member.address.clone());
-                known.memento.members = addresses.collect();
+                known.record.members = addresses.collect();
             }
-            known.memento.committed = view.committed;
+            known.record.committed = view.committed;
             if self.founders.len() > 1 {
                 let addresses: BTreeSet<_> = view.voters.values().cloned().collect();
-                known.memento.controllers = addresses.into_iter().collect();
+                known.record.controllers = addresses.into_iter().collect();
             }
-            for (_, crew) in known.crews.extract_if(.., |id, _| !view.duties.contains_key(id)) {
-                crew.ended.cancel();
+            for (_, worker_group) in
+                known.worker_groups.extract_if(.., |id, _| !view.roles.contains_key(id))
+            {
+                worker_group.ended.cancel();
             }
-            for (id, duty) in std::mem::take(&mut view.duties) {
-                let crew = known.crews.entry(id).or_insert_with(|| Arc::new(Crew::new(id)));
-                *crew.motive.lock().unwrap() =
-                    if let Duty::Move(why) = duty { Some(why) } else { None };
-                if let Duty::Lead(charge) = duty {
-                    self.lead(crew, *charge);
+            for (id, role) in std::mem::take(&mut view.roles) {
+                let worker_group =
+                    known.worker_groups.entry(id).or_insert_with(|| Arc::new(WorkerGroup::new(id)));
+                *worker_group.move_reason.lock().unwrap() =
+                    if let Role::Move(why) = role { Some(why) } else { None };
+                if let Role::Lead(allocation) = role {
+                    self.lead(worker_group, *allocation);
                 }
             }
             (known.view, known.heard) = (view, Some(Instant::now()));
@@ -117,7 +129,7 @@ impl Node {
 
     /// Whether any job is to go on with no client.
     pub(crate) async fn has_detached_jobs(&self) -> Result<bool> {
-        self.ask_leader(Ask::AnyDetached).await
+        self.ask_leader(LeaderRequest::AnyDetached).await
     }
 
     /// Has the jobs on this node take a checkpoint and move on. Returns when it may stop.
@@ -132,7 +144,7 @@ impl Node {
             let lingered = start.elapsed() > LINGER;
             let forsaken = known.heard.is_none_or(|heard| heard.elapsed() > patience);
             let needed = known.view.busy && (known.view.handing_over || !lingered);
-            forsaken || (known.crews.is_empty() && !needed)
+            forsaken || (known.worker_groups.is_empty() && !needed)
         };
         while !free() && start.elapsed() < HANDOVER_LIMIT {
             sleep(LEADING_HOLD).await;
@@ -144,7 +156,7 @@ impl Node {
     }
 
     /// The leader may get the request more than once.
-    pub(super) async fn ask_leader<T: DeserializeOwned>(&self, ask: Ask) -> Result<T> {
+    pub(super) async fn ask_leader<T: DeserializeOwned>(&self, ask: LeaderRequest) -> Result<T> {
         let slack = self.slack();
         let patience = ELECTION_PATIENCE * slack;
         let persist = async {
@@ -169,7 +181,7 @@ impl Node {
 
     async fn try_leader<T: DeserializeOwned>(
         &self,
-        ask: Ask,
+        ask: LeaderRequest,
         patience: Duration,
         slack: u32,
     ) -> Result<T> {
@@ -194,15 +206,15 @@ impl Node {
     }
 
     async fn find_leader(&self, slack: u32) -> Result<String> {
-        let memento = self.memento();
+        let record = self.record();
         let mut usual: BTreeSet<_> =
-            memento.controllers.iter().chain(&self.founders).cloned().collect();
+            record.controllers.iter().chain(&self.founders).cloned().collect();
         // A controller may be elected before any heartbeat has told of it.
         usual.extend(self.controller.iter().flat_map(Controller::voter_addresses));
         let successors = async {
             // The controllers may all have been replaced while this node was away.
             sleep(LEADER_PATIENCE / 10 * slack).await;
-            let controllers = Survey::take(&self.calls, memento.clone(), slack).await.controllers;
+            let controllers = Survey::take(&self.calls, record.clone(), slack).await.controllers;
             self.first_to_lead(controllers.into_iter().collect(), slack).await
         };
         // In a large cluster, a survey by every node would swamp the election that they wait for.
@@ -220,7 +232,7 @@ impl Node {
     async fn first_to_lead(&self, candidates: BTreeSet<String>, slack: u32) -> Result<String> {
         let pings = candidates.into_iter().map(|address| {
             Box::pin(async move {
-                let ping = Request::Leader(Ask::Ping);
+                let ping = Request::Leader(LeaderRequest::Ping);
                 let patience = LEADER_PATIENCE / 2 * slack;
                 self.calls.call(&address, ping, patience).await.map(|()| address)
             })

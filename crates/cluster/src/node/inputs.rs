@@ -2,10 +2,10 @@
 //! those workers read, and holes for the rest.
 
 use super::Node;
-use super::caches::Fate;
-use super::crew::Task;
+use super::caches::Ending;
+use super::epoch_error::EpochError;
 use super::lead::Lead;
-use super::trouble::Trouble;
+use super::worker_group::Task;
 use crate::error::At;
 use crate::worker::{Portion, paginate, place_of};
 use crate::{Result, ScratchFile, wire};
@@ -63,17 +63,21 @@ impl InputCopy {
 
 impl Lead {
     /// `portions` are by seat and worker.
-    pub async fn deliver_inputs(&self, portions: &[BTreeMap<u32, Portion>]) -> Result<(), Trouble> {
-        let (blobs, outlook) = (&self.charge.blobs, self.node.outlook());
-        let inputs = &self.charge.spec.inputs;
+    pub async fn deliver_inputs(
+        &self,
+        portions: &[BTreeMap<u32, Portion>],
+    ) -> Result<(), EpochError> {
+        let (blobs, membership) = (&self.allocation.blobs, self.node.membership());
+        let inputs = &self.allocation.spec.inputs;
         let enclose = blobs[..inputs.len()].iter().map(|&blob| async move {
             let is_small = blob.len <= SMALL_BYTES && portions.len() >= MANY_SEATS;
             if is_small { self.node.store.get(blob).await.map(Some) } else { Ok(None) }
         });
         let enclosed = try_join_all(enclose.collect::<Vec<_>>()).await;
-        let enclosed = enclosed.map_err(|error| outlook.on_input(error.into()))?;
-        let series = self.charge.spec.series.as_ref().map(|name| (name, self.charge.spec.program));
-        let (owner, is_in_series) = (series.ok_or(self.charge.job), series.is_some());
+        let enclosed = enclosed.map_err(|error| membership.on_input(error.into()))?;
+        let series =
+            self.allocation.spec.series.as_ref().map(|name| (name, self.allocation.spec.program));
+        let (owner, is_in_series) = (series.ok_or(self.allocation.job), series.is_some());
         let fetch = |seat: usize| {
             let each =
                 inputs.iter().zip(blobs).zip(&enclosed).map(|(((name, input), &blob), all)| {
@@ -97,9 +101,9 @@ impl Node {
     pub(super) async fn input_file(
         &self,
         delivery: Delivery,
-        fate: impl Future<Output = Fate> + Send + 'static,
+        ending: impl Future<Output = Ending> + Send + 'static,
     ) -> Result<Arc<InputCopy>> {
-        let copy = self.hold_copy(&delivery, fate)?;
+        let copy = self.hold_copy(&delivery, ending)?;
         let Delivery { blob, chunks, enclosed, .. } = delivery;
         let place = format!("scratch space of node {}", self.me.address);
         let add = |index, chunk: Bytes| copy.add(index, &chunk).at(&place);
@@ -115,7 +119,7 @@ impl Node {
     fn hold_copy(
         &self,
         &Delivery { slot, is_in_series, blob: Blob { hash, .. }, .. }: &Delivery,
-        fate: impl Future<Output = Fate> + Send + 'static,
+        ending: impl Future<Output = Ending> + Send + 'static,
     ) -> Result<Arc<InputCopy>> {
         let kept = self.inputs.lock().unwrap().get(&slot).and_then(Weak::upgrade);
         let copy = match kept {
@@ -132,10 +136,10 @@ impl Node {
         files.insert(slot, Arc::downgrade(&copy));
         let files = self.inputs.clone();
         tokio::spawn(async move {
-            match fate.await {
-                Fate::Done if !is_in_series => {}
+            match ending.await {
+                Ending::Done if !is_in_series => {}
                 // It may be what was damaged, so the next epoch fetches it anew.
-                Fate::Faulty => drop(files.lock().unwrap().remove(&slot)),
+                Ending::Faulty => drop(files.lock().unwrap().remove(&slot)),
                 _ => _ = held.outdated.run_until_cancelled(tokio::time::sleep(LINGER)).await,
             }
             drop(held);

@@ -1,16 +1,16 @@
 //! Leading one epoch of a job, from its program to its saved result.
 
 use super::checkpoints::{Manifests, excerpts};
-use super::crew::{Crew, Standing, Start, Task, slowest};
+use super::epoch_error::EpochError;
 use super::heartbeat::Backoff;
-use super::hired::Hired;
-use super::trouble::Trouble;
+use super::worker_group::{SeatStatus, Start, Task, WorkerGroup, slowest};
+use super::worker_process::WorkerProcess;
 use super::{Node, Request};
 use crate::controller::ledger::{
     Applied, Cause, Command, DURABLE_COPIES, RESULT_SERIAL, Report, Seat, Setback,
 };
-use crate::controller::{Ask, Charge, Headway, PROCESS_BYTES};
-use crate::worker::{Briefing, Event, Merging, Order, Prepared};
+use crate::controller::{Allocation, EpochStatus, LeaderRequest, PROCESS_BYTES};
+use crate::worker::{Event, Merging, Order, Prepared, RunConfig};
 use crate::{Error, Profile, Result, Spent, Stage, limits};
 use bytes::Bytes;
 use ebbtide_store::{Blob, Group};
@@ -38,8 +38,8 @@ const SHEDDING: Duration = Duration::from_secs(5);
 
 pub struct Lead {
     pub node: Arc<Node>,
-    pub crew: Arc<Crew>,
-    pub charge: Charge,
+    pub worker_group: Arc<WorkerGroup>,
+    pub allocation: Allocation,
     /// The tasks that have been given out.
     turns: AtomicU64,
     /// On the wall clock.
@@ -48,51 +48,54 @@ pub struct Lead {
     /// Whether the job has a checkpoint to go on from.
     pub has_checkpoint: AtomicBool,
     /// By seat.
-    pub standings: watch::Sender<Vec<Standing>>,
+    pub seat_statuses: watch::Sender<Vec<SeatStatus>>,
     /// Each worker's seat, once they are placed.
     seats_of_workers: Mutex<Vec<usize>>,
 }
 
 impl Node {
-    pub(super) fn lead(self: &Arc<Self>, crew: &Arc<Crew>, charge: Charge) {
-        let progress =
-            charge.resume.last().map(|checkpoint| checkpoint.reached.progress).unwrap_or_default();
-        let headway = Headway {
+    pub(super) fn lead(self: &Arc<Self>, worker_group: &Arc<WorkerGroup>, allocation: Allocation) {
+        let progress = allocation
+            .resume
+            .last()
+            .map(|checkpoint| checkpoint.reached.progress)
+            .unwrap_or_default();
+        let status = EpochStatus {
             stage: Stage::Starting,
             progress,
             steps: 0,
             note: None,
             spent: Spent::default(),
         };
-        if crew.headway.lock().unwrap().replace(headway).is_some() {
+        if worker_group.epoch_status.lock().unwrap().replace(status).is_some() {
             return;
         }
         let lead = Lead {
             node: self.clone(),
-            crew: crew.clone(),
-            standings: watch::Sender::new(vec![Standing::default(); charge.seats.len()]),
+            worker_group: worker_group.clone(),
+            seat_statuses: watch::Sender::new(vec![SeatStatus::default(); allocation.seats.len()]),
             turns: AtomicU64::new(0),
             began: self.host.wall_clock(),
             born: Instant::now(),
-            has_checkpoint: (!charge.resume.is_empty()).into(),
+            has_checkpoint: (!allocation.resume.is_empty()).into(),
             seats_of_workers: Mutex::default(),
-            charge,
+            allocation,
         };
-        tokio::spawn(crew.ended.clone().run_until_cancelled_owned(lead.run()));
+        tokio::spawn(worker_group.ended.clone().run_until_cancelled_owned(lead.run()));
     }
 }
 
 impl Lead {
     async fn run(self) {
-        let (job, epoch) = (self.charge.job, self.crew.epoch);
-        tracing::info!(event = "epoch_began", %job, epoch, machines = self.charge.seats.len());
+        let (job, epoch) = (self.allocation.job, self.worker_group.epoch);
+        tracing::info!(event = "epoch_began", %job, epoch, machines = self.allocation.seats.len());
         let bug = || Error::Rejected("internal error: see the log of the job's first node".into());
         let attempt = AssertUnwindSafe(self.attempt()).catch_unwind().await;
-        let report = match attempt.unwrap_or_else(|_| Err(Trouble::Fatal(bug()))) {
+        let report = match attempt.unwrap_or_else(|_| Err(EpochError::Fatal(bug()))) {
             Ok(saved) => saved,
-            Err(Trouble::Fatal(error)) => Report::Failed(error),
-            Err(Trouble::Setback(setback)) => Report::Interrupted(setback),
-            Err(Trouble::Link { .. }) => unreachable!("`ask` blames every link"),
+            Err(EpochError::Fatal(error)) => Report::Failed(error),
+            Err(EpochError::Setback(setback)) => Report::Interrupted(setback),
+            Err(EpochError::Link { .. }) => unreachable!("`ask` blames every link"),
         };
         let reason = match &report {
             Report::Failed(error) => Some(error.to_string()),
@@ -108,28 +111,29 @@ impl Lead {
         self.report(report).await;
     }
 
-    async fn attempt(&self) -> Result<Report, Trouble> {
+    async fn attempt(&self) -> Result<Report, EpochError> {
         let compute = async {
             let (ready, resume) = futures::try_join!(self.prepare(), self.manifests())?;
             let prepared = ready.prepared.clone();
-            self.charge.spec.check_shaping(&prepared.shaped_by).map_err(Trouble::Fatal)?;
+            self.allocation.spec.check_shaping(&prepared.shaped_by).map_err(EpochError::Fatal)?;
             futures::join!(self.start(&prepared, &resume), self.give_back_memory(&prepared)).0?;
-            let mut standings = self.standings.subscribe();
+            let mut seat_statuses = self.seat_statuses.subscribe();
             tokio::select! {
                 biased;
-                _ = standings.wait_for(|all| all.iter().all(|standing| standing.done)) => {}
-                trouble = self.keep_checkpoints(&prepared) => return Err(trouble),
-                trouble = self.brief_understudy(&ready) => return Err(trouble),
+                _ = seat_statuses.wait_for(|all| all.iter().all(|seat_status| seat_status.done)) => {}
+                failure = self.keep_checkpoints(&prepared) => return Err(failure),
+                failure = self.prime_standby(&ready) => return Err(failure),
             }
-            self.tell(|headway| headway.stage = Stage::Saving);
-            let bytes = self.standings.borrow().iter().map(|standing| standing.share_bytes).sum();
+            self.tell(|status| status.stage = Stage::Saving);
+            let bytes =
+                self.seat_statuses.borrow().iter().map(|seat_status| seat_status.share_bytes).sum();
             ebbtide_runtime::check_parts(bytes).map_err(Error::from)?;
             let shares = self.ask_in_turn::<Vec<Bytes>>(|_| Task::Collect).await?;
             Ok((prepared, shares.concat()))
         };
         let (prepared, shares) = tokio::select! {
             biased;
-            trouble = self.follow_crews() => return Err(trouble),
+            failure = self.follow_seats() => return Err(failure),
             computed = compute => computed?,
         };
         let (result, misfit) = self.merge(&prepared, shares).await?;
@@ -138,7 +142,7 @@ impl Lead {
     }
 
     async fn give_back_memory(&self, prepared: &Prepared) {
-        let mut bytes = vec![0; self.charge.seats.len()];
+        let mut bytes = vec![0; self.allocation.seats.len()];
         for portion in &prepared.workers {
             bytes[portion.seat] += portion.bytes + PROCESS_BYTES;
         }
@@ -146,8 +150,8 @@ impl Lead {
         self.report(Report::Planned(bytes)).await;
     }
 
-    async fn start(&self, prepared: &Prepared, resume: &Manifests) -> Result<(), Trouble> {
-        let Charge { job, spec, seats, .. } = &self.charge;
+    async fn start(&self, prepared: &Prepared, resume: &Manifests) -> Result<(), EpochError> {
+        let Allocation { job, spec, seats, .. } = &self.allocation;
         let mut placement = vec![0; spec.ranks as usize];
         let mut portions = vec![BTreeMap::new(); seats.len()];
         for (worker, portion) in (0..).zip(&prepared.workers) {
@@ -156,17 +160,17 @@ impl Lead {
         }
         *self.seats_of_workers.lock().unwrap() = prepared.workers.iter().map(|w| w.seat).collect();
 
-        let hire = self.ask_all::<Vec<u16>>(|seat| Task::Hire(portions[seat].len()));
-        let (ports, ()) = futures::try_join!(hire, self.deliver_inputs(&portions))?;
+        let spawn = self.ask_all::<Vec<u16>>(|seat| Task::Spawn(portions[seat].len()));
+        let (ports, ()) = futures::try_join!(spawn, self.deliver_inputs(&portions))?;
         let peers = seats.iter().zip(ports).flat_map(|(seat, ports)| {
             let host = host_of(seat);
             ports.into_iter().map(move |port| format!("{host}:{port}"))
         });
         let peers: Vec<_> = peers.collect();
         let start = |seat: usize| {
-            let briefing = Briefing {
+            let config = RunConfig {
                 job: *job,
-                epoch: self.crew.epoch,
+                epoch: self.worker_group.epoch,
                 plan: prepared.plan.clone(),
                 kernels: prepared.kernels[&seats[seat].share.vectors].clone(),
                 placement: placement.clone(),
@@ -177,30 +181,30 @@ impl Lead {
             };
             let portions = portions[seat].clone();
             let ranks = portions.values().flat_map(|portion| portion.pieces.keys().copied());
-            let (resume, impatient) = (excerpts(resume, ranks), self.charge.impatient);
-            Task::Start(Box::new(Start { briefing, portions, resume, impatient }))
+            let (resume, impatient) = (excerpts(resume, ranks), self.allocation.impatient);
+            Task::Start(Box::new(Start { config, portions, resume, impatient }))
         };
-        self.tell(|headway| {
-            headway.steps = prepared.steps;
-            headway.spent.threads = prepared.workers.iter().map(|portion| portion.threads).sum();
+        self.tell(|status| {
+            status.steps = prepared.steps;
+            status.spent.threads = prepared.workers.iter().map(|portion| portion.threads).sum();
         });
         self.ask_in_turn::<()>(start).await?;
         if resume.is_empty() {
-            self.tell(|headway| headway.stage = Stage::Running);
+            self.tell(|status| status.stage = Stage::Running);
         }
         Ok(())
     }
 
     /// Returns only when the epoch cannot go on.
-    async fn follow_crews(&self) -> Trouble {
-        let mut crews: FuturesUnordered<_> =
-            (0..self.charge.seats.len()).map(|seat| self.follow_crew(seat)).collect();
-        let first = crews.next().await.expect("an epoch has a seat");
-        let (seat, Trouble::Link { .. }) = first else { return self.blame(first.0, first.1) };
+    async fn follow_seats(&self) -> EpochError {
+        let mut worker_groups: FuturesUnordered<_> =
+            (0..self.allocation.seats.len()).map(|seat| self.follow_seat(seat)).collect();
+        let first = worker_groups.next().await.expect("an epoch has a seat");
+        let (seat, EpochError::Link { .. }) = first else { return self.blame(first.0, first.1) };
         let cause = async {
             loop {
-                match crews.next().await {
-                    Some((_, Trouble::Link { .. })) => {}
+                match worker_groups.next().await {
+                    Some((_, EpochError::Link { .. })) => {}
                     Some((seat, cause)) => return self.blame(seat, cause),
                     None => std::future::pending().await,
                 }
@@ -208,22 +212,22 @@ impl Lead {
         };
         match timeout(ECHO, cause).await {
             Ok(cause) => cause,
-            Err(_) => self.blame(seat, self.follow_crew(seat).await.1),
+            Err(_) => self.blame(seat, self.follow_seat(seat).await.1),
         }
     }
 
-    async fn follow_crew(&self, seat: usize) -> (usize, Trouble) {
+    async fn follow_seat(&self, seat: usize) -> (usize, EpochError) {
         let mut misses = 0;
         loop {
-            let Standing { done, leaving, .. } = self.standings.borrow()[seat];
+            let SeatStatus { done, leaving, .. } = self.seat_statuses.borrow()[seat];
             let (asked, patience) = (Instant::now(), REPORT_PATIENCE * self.node.slack());
             match self.call(seat, Task::Report { done, leaving }, patience).await {
-                Ok(Ok(standing)) => {
+                Ok(Ok(seat_status)) => {
                     misses = 0;
-                    self.standings.send_modify(|all| all[seat] = standing);
+                    self.seat_statuses.send_modify(|all| all[seat] = seat_status);
                     self.tell_progress();
                 }
-                Ok(Err(trouble)) => return (seat, trouble),
+                Ok(Err(failure)) => return (seat, failure),
                 // One reset connection is no verdict, nor is a silence that this node slept through.
                 Err(_) if misses == 0 && !is_about(asked.elapsed(), patience) => misses += 1,
                 Err(error) => return (seat, self.unreachable(seat, error)),
@@ -232,15 +236,18 @@ impl Lead {
     }
 
     fn tell_progress(&self) {
-        let standings = self.standings.borrow();
-        if let Some(progress) = slowest(standings.iter().filter_map(|standing| standing.progress)) {
-            self.tell(|headway| {
-                headway.spent.busy_s = standings.iter().map(|standing| standing.busy_s).sum();
+        let seat_statuses = self.seat_statuses.borrow();
+        if let Some(progress) =
+            slowest(seat_statuses.iter().filter_map(|seat_status| seat_status.progress))
+        {
+            self.tell(|status| {
+                status.spent.busy_s =
+                    seat_statuses.iter().map(|seat_status| seat_status.busy_s).sum();
                 // Ranks that resume have none until they have read their checkpoint.
                 if progress.fraction > 0.0 {
-                    headway.progress = progress;
-                    if headway.stage == Stage::Starting {
-                        headway.stage = Stage::Running;
+                    status.progress = progress;
+                    if status.stage == Stage::Starting {
+                        status.stage = Stage::Running;
                     }
                 }
             });
@@ -251,13 +258,13 @@ impl Lead {
         &self,
         prepared: &Prepared,
         shares: Vec<Bytes>,
-    ) -> Result<(Bytes, f64), Trouble> {
-        let Charge { job, recoveries, earlier, ref seats, .. } = self.charge;
+    ) -> Result<(Bytes, f64), EpochError> {
+        let Allocation { job, recoveries, earlier, ref seats, .. } = self.allocation;
         let plan = prepared.plan.clone();
         let nodes = seats.iter().map(|seat| seat.address.clone()).collect();
         let (began, machines) = (self.began.as_secs_f64(), seats.len());
         let profile = prepared.profile.clone().map(|profile| Profile { began, nodes, ..profile });
-        let origin = crate::Origin::new(&self.charge.spec, prepared.notes.clone());
+        let origin = crate::Origin::new(&self.allocation.spec, prepared.notes.clone());
         let order = Order::Merge(Merging {
             job,
             origin,
@@ -268,13 +275,13 @@ impl Lead {
             earlier,
             profile,
         });
-        let merged = Hired::start(&*self.node.host, order)?.answer().await;
-        match merged.map_err(|trouble| self.blame(0, trouble))? {
+        let merged = WorkerProcess::start(&*self.node.host, order)?.answer().await;
+        match merged.map_err(|failure| self.blame(0, failure))? {
             Event::Merged(result, misfit, sweeps) => {
-                self.tell(|headway| headway.spent.settle(&sweeps, earlier));
+                self.tell(|status| status.spent.settle(&sweeps, earlier));
                 Ok((result, misfit))
             }
-            _ => Err(Trouble::out_of_turn()),
+            _ => Err(EpochError::out_of_turn()),
         }
     }
 
@@ -286,11 +293,11 @@ impl Lead {
             let copies = self.node.copies(DURABLE_COPIES);
             let write = async {
                 let blob = store.put(self.group(RESULT_SERIAL), result.clone(), copies).await?;
-                store.label(blob, self.charge.job.label(), copies).await?;
+                store.label(blob, self.allocation.job.label(), copies).await?;
                 Ok(blob)
             };
             match write.await {
-                Err(Error::Unavailable(why)) => self.tell(|headway| headway.note = Some(why)),
+                Err(Error::Unavailable(why)) => self.tell(|status| status.note = Some(why)),
                 Err(Error::Full(_)) if !std::mem::replace(&mut shed, true) => {
                     self.report(Report::Shed).await;
                     sleep(SHEDDING).await;
@@ -303,30 +310,35 @@ impl Lead {
 
     /// Returns once the ledger has the report, or has refused it because the epoch is over.
     pub async fn report(&self, report: Report) {
-        let ask = Ask::Commit(Command::Report(self.charge.job, self.crew.epoch, report));
+        let ask = LeaderRequest::Commit(Command::Report(
+            self.allocation.job,
+            self.worker_group.epoch,
+            report,
+        ));
         while self.node.ask_leader::<Applied>(ask.clone()).await.is_err_and(|e| e.is_transient()) {}
     }
 
     pub async fn ask_all<T: DeserializeOwned>(
         &self,
         task: impl Fn(usize) -> Task,
-    ) -> Result<Vec<T>, Trouble> {
-        try_join_all((0..self.charge.seats.len()).map(|seat| self.ask(seat, task(seat)))).await
+    ) -> Result<Vec<T>, EpochError> {
+        try_join_all((0..self.allocation.seats.len()).map(|seat| self.ask(seat, task(seat)))).await
     }
 
     /// For tasks that move much data to or from this node.
     async fn ask_in_turn<T: DeserializeOwned>(
         &self,
         task: impl Fn(usize) -> Task,
-    ) -> Result<Vec<T>, Trouble> {
-        let asks = stream::iter(0..self.charge.seats.len()).map(|seat| self.ask(seat, task(seat)));
+    ) -> Result<Vec<T>, EpochError> {
+        let asks =
+            stream::iter(0..self.allocation.seats.len()).map(|seat| self.ask(seat, task(seat)));
         asks.buffered(SEATS_AT_ONCE).try_collect().await
     }
 
-    pub async fn ask<T: DeserializeOwned>(&self, seat: usize, task: Task) -> Result<T, Trouble> {
+    pub async fn ask<T: DeserializeOwned>(&self, seat: usize, task: Task) -> Result<T, EpochError> {
         let reply = self.call(seat, task, TASK_PATIENCE).await;
         let reply = reply.map_err(|error| self.unreachable(seat, error))?;
-        reply.map_err(|trouble| self.blame(seat, trouble))
+        reply.map_err(|failure| self.blame(seat, failure))
     }
 
     async fn call<T: DeserializeOwned>(
@@ -334,66 +346,66 @@ impl Lead {
         seat: usize,
         task: Task,
         patience: Duration,
-    ) -> Result<Result<T, Trouble>> {
+    ) -> Result<Result<T, EpochError>> {
         let numbered =
-            matches!(task, Task::Hire(_) | Task::Start(_) | Task::Propose | Task::Capture(_));
+            matches!(task, Task::Spawn(_) | Task::Start(_) | Task::Propose | Task::Capture(_));
         let turn = numbered.then(|| self.turns.fetch_add(1, Relaxed) + 1);
-        let request = Request::Crew { epoch: self.crew.epoch, turn, task };
-        self.node.calls.call(&self.charge.seats[seat].address, request, patience).await
+        let request = Request::WorkerGroup { epoch: self.worker_group.epoch, turn, task };
+        self.node.calls.call(&self.allocation.seats[seat].address, request, patience).await
     }
 
-    fn unreachable(&self, seat: usize, error: Error) -> Trouble {
-        let cause = Cause::Blame { by: self.node.me.boot, on: self.charge.seats[seat].boot };
-        Trouble::setback(cause, error)
+    fn unreachable(&self, seat: usize, error: Error) -> EpochError {
+        let cause = Cause::Blame { by: self.node.me.boot, on: self.allocation.seats[seat].boot };
+        EpochError::setback(cause, error)
     }
 
     /// Names the machines to do without, if the trouble of `seat` is a link's or its own.
-    pub fn blame(&self, seat: usize, trouble: Trouble) -> Trouble {
-        let by = &self.charge.seats[seat];
-        match trouble {
-            Trouble::Link { peer, reason } => {
+    pub fn blame(&self, seat: usize, failure: EpochError) -> EpochError {
+        let by = &self.allocation.seats[seat];
+        match failure {
+            EpochError::Link { peer, reason } => {
                 let other = self.seats_of_workers.lock().unwrap().get(peer as usize).copied();
-                let on = &self.charge.seats[other.unwrap_or(seat)];
+                let on = &self.allocation.seats[other.unwrap_or(seat)];
                 let blame = Cause::Blame { by: by.boot, on: on.boot };
                 let reason = format!("from {} to {}: {reason}", by.address, on.address);
-                Trouble::setback(if by == on { Cause::Crash } else { blame }, reason)
+                EpochError::setback(if by == on { Cause::Crash } else { blame }, reason)
             }
             // A job that is under way waits for room, where a new one is refused.
-            Trouble::Fatal(Error::Full(reason))
+            EpochError::Fatal(Error::Full(reason))
                 if self.has_other_disks() || self.has_checkpoint.load(Relaxed) =>
             {
-                Trouble::setback(Cause::Full(by.boot), reason)
+                EpochError::setback(Cause::Full(by.boot), reason)
             }
-            Trouble::Setback(Setback { cause: Cause::OutOfMemory(None), reason }) => {
+            EpochError::Setback(Setback { cause: Cause::OutOfMemory(None), reason }) => {
                 let reason = format!("on node {}, {reason}", by.address);
-                Trouble::setback(Cause::OutOfMemory(Some(by.boot)), reason)
+                EpochError::setback(Cause::OutOfMemory(Some(by.boot)), reason)
             }
             other => other,
         }
     }
 
     fn has_other_disks(&self) -> bool {
-        self.charge.blames + 1 < self.node.shelves_up()
+        self.allocation.blames + 1 < self.node.shelves_up()
     }
 
     pub fn spans_machines(&self) -> bool {
-        self.charge.seats.iter().any(|seat| host_of(seat) != host_of(&self.charge.seats[0]))
+        self.allocation.seats.iter().any(|seat| host_of(seat) != host_of(&self.allocation.seats[0]))
     }
 
     pub fn group(&self, serial: u64) -> Group {
-        Group { lease: self.crew.epoch, serial }
+        Group { lease: self.worker_group.epoch, serial }
     }
 
     pub fn spent(&self) -> Spent {
         let mut spent = Spent::default();
-        self.tell(|headway| spent = headway.spent);
+        self.tell(|status| spent = status.spent);
         spent
     }
 
-    pub fn tell(&self, change: impl FnOnce(&mut Headway)) {
-        if let Some(headway) = &mut *self.crew.headway.lock().unwrap() {
-            headway.clock(self.born.elapsed());
-            change(headway);
+    pub fn tell(&self, change: impl FnOnce(&mut EpochStatus)) {
+        if let Some(status) = &mut *self.worker_group.epoch_status.lock().unwrap() {
+            status.clock(self.born.elapsed());
+            change(status);
         }
     }
 }

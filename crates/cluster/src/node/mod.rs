@@ -5,39 +5,41 @@ mod caches;
 mod calls;
 mod checkpoints;
 mod compilers;
-mod crew;
+mod epoch_error;
 mod heartbeat;
-mod hired;
 mod inputs;
 mod lead;
-mod pace;
 mod preparation;
 mod readings;
 mod revocations;
 mod screening;
 mod service;
-mod trouble;
+mod stragglers;
 mod upkeep;
+mod worker_group;
+mod worker_process;
 
-pub(crate) use calls::{Calls, Knock, Request};
+pub(crate) use calls::{Calls, Probe, Request};
 pub(crate) use checkpoints::Manifest;
 pub(crate) use revocations::Revoked;
 
 use crate::controller::ledger::{Command, Member, Stamp};
-use crate::controller::{Ask, Controller, Memento, Roster, Shelving, Testimony, View};
+use crate::controller::{
+    ClusterRecord, Controller, LeaderRequest, RaftStatus, Roster, StoreStatus, View,
+};
 use crate::error::At;
 use crate::metrics::METRICS;
-use crate::{Change, Error, Host, Result, Setup, crowd, stored, wire};
+use crate::{Change, Error, Host, Result, Setup, scaling, stored, wire};
 use bytes::Bytes;
-use crew::Crew;
 use ebbtide_store::{Copies, Disk, Shelf, Store};
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 use tokio::sync::watch;
 use tokio::time::sleep;
+use worker_group::WorkerGroup;
 
-const MEMENTO_FILE: &str = "memento";
+const RECORD_FILE: &str = "memento";
 
 pub struct Node {
     host: Arc<dyn Host>,
@@ -53,7 +55,7 @@ pub struct Node {
     leader: watch::Sender<Option<String>>,
     known: watch::Sender<Known>,
     leaving: watch::Sender<bool>,
-    shelving: Mutex<Shelving>,
+    store_status: Mutex<StoreStatus>,
     prepared: preparation::PreparedJobs,
     screening: screening::Screening,
     inputs: inputs::Files,
@@ -68,17 +70,19 @@ struct Known {
     /// When the view came.
     heard: Option<tokio::time::Instant>,
     roster: Roster,
-    memento: Memento,
-    crews: BTreeMap<Stamp, Arc<Crew>>,
+    record: ClusterRecord,
+    worker_groups: BTreeMap<Stamp, Arc<WorkerGroup>>,
 }
 
 impl Node {
     /// Its disk has been [claimed](stored::claim).
     pub fn new(setup: Setup) -> Result<Arc<Self>> {
         let Setup { host, address, capacity, founders, disk, shared_disk, place, log } = setup;
-        let kept = stored::unless_damaged(stored::read(&*disk, MEMENTO_FILE)).needed_at(&place)?;
-        let memento =
-            kept.unwrap_or_else(|| Memento { controllers: founders.clone(), ..Memento::default() });
+        let kept = stored::unless_damaged(stored::read(&*disk, RECORD_FILE)).needed_at(&place)?;
+        let record = kept.unwrap_or_else(|| ClusterRecord {
+            controllers: founders.clone(),
+            ..ClusterRecord::default()
+        });
         let is_alone = founders == [&*address] && log.as_ref().is_some_and(|l| l.last().is_none());
         let revocations = revocations::Revocations::read(&*disk, &place, is_alone)?;
         let boot = host.random();
@@ -91,10 +95,10 @@ impl Node {
                 store: Store::new(Arc::new(calls.clone()), address.clone()),
                 shelf: Arc::new(Shelf::new(disk.clone(), place)),
                 me: Member { id, boot, address, capacity, down_since: None },
-                known: watch::Sender::new(Known { memento, ..Known::default() }),
+                known: watch::Sender::new(Known { record, ..Known::default() }),
                 leader: watch::Sender::default(),
                 leaving: watch::Sender::new(false),
-                shelving: Mutex::default(),
+                store_status: Mutex::default(),
                 prepared: Default::default(),
                 screening: Default::default(),
                 inputs: Default::default(),
@@ -114,7 +118,7 @@ impl Node {
         let control = async {
             let Some(controller) = &self.controller else { return std::future::pending().await };
             let founder = self.founders.first() == Some(&self.me.address);
-            controller.run(&self.calls, founder, || self.memento()).await
+            controller.run(&self.calls, founder, || self.record()).await
         };
         // Tasks of their own, so that a slow disk holds up no heartbeat.
         let mut chores = tokio::task::JoinSet::new();
@@ -150,37 +154,39 @@ impl Node {
             Request::Raft(to, message) => controller()?.receive(to, message).await,
             Request::Leader(ask) => {
                 let revoked = match &ask {
-                    Ask::Commit(Command::Change(_, Change::Revoke { user, until }, _)) => {
-                        Some([(user.clone(), *until)].into())
-                    }
+                    LeaderRequest::Commit(Command::Change(
+                        _,
+                        Change::Revoke { user, until },
+                        _,
+                    )) => Some([(user.clone(), *until)].into()),
                     _ => None,
                 };
                 let answer = controller()?.answer(ask).await?;
                 revoked.map_or(Ok(()), |revoked| self.keep_revoked(revoked)).map(|()| answer)
             }
-            Request::Testify => {
+            Request::RaftStatus => {
                 let log = &controller()?.log;
-                let (vote, last_entry, memento) = (log.vote(), log.last(), self.memento());
-                Ok(wire::encode(&Testimony { id: log.id(), vote, last_entry, memento }))
+                let (vote, last_entry, record) = (log.vote(), log.last(), self.record());
+                Ok(wire::encode(&RaftStatus { id: log.id(), vote, last_entry, record }))
             }
             Request::HasCompiler => Ok(wire::encode(&self.has_compiler())),
             Request::Prepare(job) => Ok(wire::encode(&self.prepare_here(job).await)),
             Request::Shelf(request) => Ok(wire::encode(&self.shelf.serve_peer(request))),
-            Request::Crew { epoch, turn, task } => self.work(epoch, turn, task).await,
+            Request::WorkerGroup { epoch, turn, task } => self.work(epoch, turn, task).await,
         }
     }
 
-    fn memento(&self) -> Memento {
-        self.known.borrow().memento.abridged(self.me.boot)
+    fn record(&self) -> ClusterRecord {
+        self.known.borrow().record.abridged(self.me.boot)
     }
 
     /// How many nodes the cluster has, up or down.
     fn size(&self) -> usize {
-        self.known.borrow().memento.members.len().max(self.founders.len())
+        self.known.borrow().record.members.len().max(self.founders.len())
     }
 
     fn slack(&self) -> u32 {
-        crowd::slack(self.size())
+        scaling::slack(self.size())
     }
 
     /// The nodes with disks of their own, and whether each is up. Until the leader says, all are.
@@ -190,7 +196,7 @@ impl Node {
         let mut nodes: BTreeMap<_, _> = match known.heard {
             _ if self.shared_disk => BTreeMap::new(),
             Some(_) => known.roster.members.iter().map(standing).collect(),
-            None => known.memento.members.iter().map(|address| (address.clone(), true)).collect(),
+            None => known.record.members.iter().map(|address| (address.clone(), true)).collect(),
         };
         nodes.insert(self.me.address.clone(), true);
         nodes
@@ -218,14 +224,14 @@ impl Node {
     }
 
     async fn remember(self: Arc<Self>) {
-        let whole = || self.known.borrow().memento.clone();
+        let whole = || self.known.borrow().record.clone();
         let mut kept = whole();
         loop {
             sleep(Duration::from_millis(500) * self.slack()).await;
-            let memento = whole();
-            let write = || self.disk.write(MEMENTO_FILE, &[&stored::seal(&memento)]);
-            if memento != kept && ebbtide_store::blocking(write).is_ok() {
-                kept = memento;
+            let record = whole();
+            let write = || self.disk.write(RECORD_FILE, &[&stored::seal(&record)]);
+            if record != kept && ebbtide_store::blocking(write).is_ok() {
+                kept = record;
             }
         }
     }

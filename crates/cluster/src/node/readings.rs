@@ -14,12 +14,12 @@ impl Node {
             None => false,
         };
         readings.level("leader", "Whether this node leads", u8::from(leads).into());
-        let epochs = self.known.borrow().crews.len();
+        let epochs = self.known.borrow().worker_groups.len();
         readings.level("node_jobs", "The jobs that have a part on this node", epochs as f64);
         if let Ok(bytes) = blocking(|| self.disk.free_bytes()) {
             readings.level("store_free_bytes", "On this node's disk", bytes as f64);
         }
-        let Backlog { uncounted, chunks, lone_chunks } = self.shelving.lock().unwrap().backlog;
+        let Backlog { uncounted, chunks, lone_chunks } = self.store_status.lock().unwrap().backlog;
         for (name, help, count) in [
             ("repair_uncounted", "Stored things whose copies it has yet to count", uncounted),
             ("repair_chunks", "Chunks that it has yet to send to another node", chunks),

@@ -1,9 +1,9 @@
 //! Planning a job when it is submitted, so that one which cannot run does not queue to be told so.
 
 use super::Node;
-use super::hired::Hired;
-use super::trouble::Trouble;
-use crate::controller::Ask;
+use super::epoch_error::EpochError;
+use super::worker_process::WorkerProcess;
+use crate::controller::LeaderRequest;
 use crate::controller::ledger::Prospect;
 use crate::worker::{Order, Preparation};
 use crate::{Error, Result, Spec, wire};
@@ -43,7 +43,7 @@ impl Node {
         program: Blob,
         is_followed: bool,
     ) -> Result<()> {
-        let ask = Ask::Prospect(user.into(), Box::new(spec.clone()));
+        let ask = LeaderRequest::Prospect(user.into(), Box::new(spec.clone()));
         let prospect: Option<Prospect> = self.ask_leader(ask).await?;
         // A client that follows a job which starts at once hears as soon from its lead.
         let Some(Prospect { machines: mut seats, has_checkpoints, .. }) =
@@ -76,8 +76,9 @@ impl Node {
                 let program = self.store.get(program).await.ok()?;
                 let (ranks, layout) = (spec.ranks, spec.layout.clone());
                 let order = Order::Screen(Preparation { program, ranks, options, layout, seats });
-                if let Err(Trouble::Fatal(refusal @ (Error::Refused(_) | Error::Job(Refused(_))))) =
-                    Hired::start(&*self.host, order).ok()?.answer().await
+                if let Err(EpochError::Fatal(
+                    refusal @ (Error::Refused(_) | Error::Job(Refused(_))),
+                )) = WorkerProcess::start(&*self.host, order).ok()?.answer().await
                 {
                     return Some(refusal);
                 }

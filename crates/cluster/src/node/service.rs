@@ -2,7 +2,7 @@
 
 use super::Node;
 use crate::controller::ledger::{Applied, Command, DURABLE_COPIES, Stamp};
-use crate::controller::{Ask, Look};
+use crate::controller::{DashboardQuery, LeaderRequest};
 use crate::credentials::ADMIN;
 use crate::{Error, JobId, Machine, Result, Spec, Stage, Status, Upload, limits};
 use bytes::Bytes;
@@ -22,7 +22,11 @@ impl Node {
     pub async fn reserve(&self, user: &str, uploads: Vec<Upload>) -> Result<Vec<Upload>> {
         limits::check("uploads", uploads.len() as u64, limits::INPUTS + 1)?;
         uploads.iter().copied().try_for_each(Upload::check)?;
-        self.ask_leader::<Applied>(Ask::Commit(Command::Pin(user.into(), uploads.clone()))).await?;
+        self.ask_leader::<Applied>(LeaderRequest::Commit(Command::Pin(
+            user.into(),
+            uploads.clone(),
+        )))
+        .await?;
         Ok(self.missing(&self.reserved(uploads).await?).await)
     }
 
@@ -42,9 +46,9 @@ impl Node {
 
     /// It is lost only if every node has been asked.
     pub(crate) async fn read_kept(&self, blob: Blob, what: &str) -> Result<Bytes> {
-        let outlook = self.outlook();
+        let membership = self.membership();
         self.store.get(blob).await.map_err(|error| match error.into() {
-            Error::Lost(_) if !outlook.is_complete() => {
+            Error::Lost(_) if !membership.is_complete() => {
                 Error::Unavailable(format!("the nodes that hold {what} are down"))
             }
             Error::Lost(_) => Error::Lost(format!("{what} is damaged")),
@@ -64,7 +68,7 @@ impl Node {
         self.screen(user, &spec, blobs[blobs.len() - 1], is_followed).await?;
         let command =
             Command::Submit { user: user.into(), spec: Box::new(spec), blobs, searched: None };
-        let status = match self.ask_leader(Ask::Commit(command)).await? {
+        let status = match self.ask_leader(LeaderRequest::Commit(command)).await? {
             Applied::Submitted(job) => self.status(user, job, Duration::ZERO).await?,
             other => unreachable!("a submission gave {other:?}"),
         };
@@ -81,16 +85,26 @@ impl Node {
 
     /// Answers as soon as the job has ended, or after `hold`. Holding counts as waiting for it.
     pub async fn status(&self, user: &str, job: JobId, hold: Duration) -> Result<Status> {
-        self.ask_leader(Ask::Status { user: user.into(), job, hold: hold.min(LONGEST_HOLD) }).await
+        self.ask_leader(LeaderRequest::Status {
+            user: user.into(),
+            job,
+            hold: hold.min(LONGEST_HOLD),
+        })
+        .await
     }
 
     pub async fn jobs(&self, user: &str) -> Result<Vec<Status>> {
-        self.ask_leader(Ask::Jobs { user: user.into() }).await
+        self.ask_leader(LeaderRequest::Jobs { user: user.into() }).await
     }
 
     pub async fn cancel(&self, user: &str, job: JobId, request: Option<u64>) -> Result<Status> {
         self.status(user, job, Duration::ZERO).await?;
-        self.ask_leader::<Applied>(Ask::Commit(Command::Cancel(user.into(), job, request))).await?;
+        self.ask_leader::<Applied>(LeaderRequest::Commit(Command::Cancel(
+            user.into(),
+            job,
+            request,
+        )))
+        .await?;
         self.status(user, job, Duration::ZERO).await
     }
 
@@ -143,18 +157,18 @@ impl Node {
 
     /// From the leader, because operators judge by it whether another controller may go.
     pub async fn machines(&self) -> Result<Vec<Machine>> {
-        self.ask_leader(Ask::Machines).await
+        self.ask_leader(LeaderRequest::Machines).await
     }
 
     /// As JSON.
-    pub(crate) async fn look(&self, user: &str, look: Look) -> Result<String> {
-        self.ask_leader(Ask::Look { user: user.into(), look }).await
+    pub(crate) async fn query(&self, user: &str, query: DashboardQuery) -> Result<String> {
+        self.ask_leader(LeaderRequest::DashboardQuery { user: user.into(), query }).await
     }
 
     /// A result outlives the controllers that knew of it. They alone know whose it is, so without
     /// them only the administrator may have it.
     pub(crate) async fn result_blob(&self, user: &str, job: JobId) -> Result<Blob> {
-        let error = match self.ask_leader(Ask::Result { user: user.into(), job }).await {
+        let error = match self.ask_leader(LeaderRequest::Result { user: user.into(), job }).await {
             Ok(Some(blob)) => return self.ready().await.map(|()| blob),
             Ok(None) => Error::no_job(job),
             Err(error) if error.is_transient() => error,
@@ -168,7 +182,7 @@ impl Node {
 
     async fn reserved(&self, uploads: Vec<Upload>) -> Result<Vec<Blob>> {
         self.ready().await?;
-        let blobs: Option<_> = self.ask_leader(Ask::Pinned(uploads)).await?;
+        let blobs: Option<_> = self.ask_leader(LeaderRequest::Pinned(uploads)).await?;
         blobs.ok_or_else(|| Error::Lost("an upload was not reserved, or has expired".into()))
     }
 

@@ -3,7 +3,7 @@
 use super::Node;
 use crate::Result;
 use crate::controller::ledger::Stamp;
-use crate::controller::{Ask, Shelving};
+use crate::controller::{LeaderRequest, StoreStatus};
 use ebbtide_store::{Fate, Group, Upkeep};
 use std::sync::Arc;
 use std::time::Duration;
@@ -42,8 +42,10 @@ impl Node {
                 }
                 let tell = |upkeep: &Upkeep| {
                     let placed = listed_under.map_or(0, |stamp| upkeep.placed_as_of().min(stamp));
-                    let (backlog, mut shelving) = (upkeep.backlog(), self.shelving.lock().unwrap());
-                    *shelving = Shelving { tidy_stamp: placed.max(shelving.tidy_stamp), backlog };
+                    let (backlog, mut store_status) =
+                        (upkeep.backlog(), self.store_status.lock().unwrap());
+                    *store_status =
+                        StoreStatus { tidy_stamp: placed.max(store_status.tidy_stamp), backlog };
                 };
                 if !upkeep.repair(tell).await {
                     sleep_until(end).await;
@@ -58,6 +60,6 @@ impl Node {
     }
 
     async fn fates(&self, groups: Vec<Group>, heard: Stamp) -> Result<(Vec<(Group, Fate)>, Stamp)> {
-        self.ask_leader(Ask::Fates(groups, heard)).await
+        self.ask_leader(LeaderRequest::Fates(groups, heard)).await
     }
 }

@@ -10,7 +10,7 @@ mod presence;
 mod processes;
 
 pub(crate) use folder::Folder;
-pub(crate) use http::{CHECKSUM_HEADER, Failure, HEADERS, serve};
+pub(crate) use http::{CHECKSUM_HEADER, ErrorBody, HEADERS, serve};
 pub(crate) use local::start_node;
 pub use local::{LocalNode, down, up};
 pub(crate) use network::dial;
@@ -216,7 +216,7 @@ impl<'a> Process<'a> {
         let routes = http::routes(node.clone(), credentials.clone(), errands);
         tokio::spawn(network::accept(listener, &credentials, node.clone(), routes)?);
         tracing::info!(event = "node_listening", address = self.address, version = VERSION);
-        let duties = async {
+        let roles = async {
             if self.options.managed {
                 node.joined().await;
                 local::announce(&Ok(()));
@@ -237,7 +237,7 @@ impl<'a> Process<'a> {
         };
         tokio::select! {
             error = node.run() => Ok(End::Failed(error)),
-            end = duties => end,
+            end = roles => end,
             () = signalled => Ok(End::Stop),
         }
     }

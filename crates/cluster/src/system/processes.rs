@@ -17,10 +17,10 @@ use tokio::sync::{mpsc, oneshot};
 /// A worker that dies this soon after a kill for lack of memory is taken to have been its victim.
 const KILLS_REMEMBERED: Duration = Duration::from_secs(5);
 
-type Birth = (UnixStream, oneshot::Sender<io::Result<Worker>>);
+type SpawnRequest = (UnixStream, oneshot::Sender<io::Result<Worker>>);
 
 pub struct Launcher {
-    births: std::sync::mpsc::Sender<Birth>,
+    requests: std::sync::mpsc::Sender<SpawnRequest>,
     settings: Bytes,
 }
 
@@ -38,26 +38,28 @@ impl Drop for Worker {
 
 impl Launcher {
     pub fn new(settings: &Settings) -> Self {
-        let (births, queue) = std::sync::mpsc::channel::<Birth>();
+        let (requests, queue) = std::sync::mpsc::channel::<SpawnRequest>();
         let runtime = tokio::runtime::Handle::current();
         // A worker is killed when the thread that started it ends, so one lasting thread does that.
         std::thread::spawn(move || {
             let _context = runtime.enter();
-            queue.into_iter().for_each(|(socket, born)| _ = born.send(spawn(socket)));
+            queue.into_iter().for_each(|(socket, reply)| _ = reply.send(spawn(socket)));
         });
-        Self { births, settings: wire::encode(settings) }
+        Self { requests, settings: wire::encode(settings) }
     }
 
     pub fn start(&self) -> io::Result<WorkerLink> {
         let (ours, theirs) = UnixStream::pair()?;
         ours.set_nonblocking(true)?;
         let socket = tokio::net::UnixStream::from_std(ours)?;
-        let (born, birth) = oneshot::channel();
-        self.births.send((theirs, born)).map_err(|_| io::Error::other("the node is stopping"))?;
+        let (reply, spawned) = oneshot::channel();
+        self.requests
+            .send((theirs, reply))
+            .map_err(|_| io::Error::other("the node is stopping"))?;
         let ((orders, to_send), (received, events)) = (mpsc::unbounded_channel(), mpsc::channel(1));
         let settings = self.settings.clone();
         tokio::spawn(async move {
-            match birth.await {
+            match spawned.await {
                 Ok(Ok(_worker)) => relay(socket, settings, to_send, received, memory_kills).await,
                 Ok(Err(error)) => {
                     let error = Error::Unavailable(format!("cannot start a worker: {error}"));

@@ -11,7 +11,7 @@ pub use input_file::{InputFile, paginate, place_of};
 pub use prepare::{prepare, screen};
 pub use prepared::recall_or_prepare;
 pub use protocol::*;
-pub use ranks::{Tools, enlist};
+pub use ranks::{Resources, set_up_ranks};
 pub use saver::Saver;
 
 use crate::credentials::Credentials;
@@ -47,7 +47,7 @@ pub(crate) struct Settings {
 }
 
 /// The worker's end of its socket.
-struct Line {
+struct NodeLink {
     socket: Mutex<UnixStream>,
     pulse: Mutex<Pulse>,
     /// The ranks that wait for a part of a checkpoint.
@@ -68,12 +68,12 @@ pub fn run_worker() -> ! {
         eprintln!("a worker can only be started by a node");
         std::process::exit(1)
     };
-    let line = Arc::new(Line {
+    let link = Arc::new(NodeLink {
         socket: Mutex::new(to_node),
         pulse: Mutex::default(),
         needy: Mutex::default(),
     });
-    let reporter = line.clone();
+    let reporter = link.clone();
     std::panic::set_hook(Box::new(move |panic| {
         // A bug would only strike again, so it is not retried.
         reporter.send(&Event::Failed(Error::Rejected(format!("internal error: {panic}"))));
@@ -81,9 +81,9 @@ pub fn run_worker() -> ! {
             std::thread::park();
         }
     }));
-    let heart = line.clone();
+    let heart = link.clone();
     std::thread::spawn(move || heart.beat());
-    let (settings, (order, orders), ear) = (receive(&mut from_node), mpsc::channel(), line.clone());
+    let (settings, (order, orders), ear) = (receive(&mut from_node), mpsc::channel(), link.clone());
     std::thread::spawn(move || {
         loop {
             match receive(&mut from_node) {
@@ -94,15 +94,15 @@ pub fn run_worker() -> ! {
             }
         }
     });
-    if let Err(error) = obey(&settings, &line, orders) {
-        line.send(&Event::Failed(error));
+    if let Err(error) = obey(&settings, &link, orders) {
+        link.send(&Event::Failed(error));
     }
     loop {
         std::thread::park();
     }
 }
 
-fn obey(settings: &Settings, line: &Arc<Line>, orders: mpsc::Receiver<Order>) -> Result<()> {
+fn obey(settings: &Settings, link: &Arc<NodeLink>, orders: mpsc::Receiver<Order>) -> Result<()> {
     // The other machines are taken to be like this one. Any that is not keeps less.
     let with_disks = |mut preparation: Preparation| {
         let free = free_disk(&settings.scratch).saturating_mul(preparation.seats.len() as u64);
@@ -112,20 +112,20 @@ fn obey(settings: &Settings, line: &Arc<Line>, orders: mpsc::Receiver<Order>) ->
     match orders.recv().map_err(Error::unavailable)? {
         Order::Screen(preparation) => {
             screen(with_disks(preparation))?;
-            line.send(&Event::Screened);
+            link.send(&Event::Screened);
         }
         Order::Prepare(preparation) => {
             // A group of its own, so that its compilers die with it.
             rustix::process::setpgid(None, None).at("cannot make a process group")?;
             let prepared = recall_or_prepare(with_disks(preparation), &settings.kernels)?;
-            line.send(&Event::Prepared(prepared));
+            link.send(&Event::Prepared(prepared));
         }
         Order::Listen(index) => {
             // A worker that is stopped would never see its socket close.
             _ = rustix::process::set_parent_process_death_signal(Some(Signal::KILL));
-            ranks::run(settings, index, line, orders)?;
+            ranks::run(settings, index, link, orders)?;
         }
-        Order::Merge(merging) => line.send(&Event::merged(&merge(merging)?)),
+        Order::Merge(merging) => link.send(&Event::merged(&merge(merging)?)),
         _ => return Err(out_of_turn()),
     }
     Ok(())
@@ -160,7 +160,7 @@ impl Event {
     }
 }
 
-impl CheckpointSource for Line {
+impl CheckpointSource for NodeLink {
     /// If the node cannot supply it, the node ends this process.
     fn read(&self, boundary: Boundary, rank: Rank, part: Part) -> io::Result<Vec<u8>> {
         let (need, (supply, supplied)) = (Need { boundary, rank: rank.0, part }, mpsc::channel());
@@ -170,7 +170,7 @@ impl CheckpointSource for Line {
     }
 }
 
-impl Line {
+impl NodeLink {
     /// Naps between pulses. By oversleeping it finds out that the whole process has been held up.
     fn beat(&self) -> ! {
         const NAP: Duration = Duration::from_millis(50);

@@ -126,7 +126,7 @@ pub struct Portion {
 
 /// What all the workers on one machine are told alike.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Briefing {
+pub struct RunConfig {
     pub job: JobId,
     pub epoch: u64,
     pub plan: Bytes,
@@ -144,7 +144,7 @@ pub struct Briefing {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Assignment {
-    pub briefing: Briefing,
+    pub config: RunConfig,
     pub worker: u32,
     pub portion: Portion,
     /// Each input's shape, and the file that holds its elements.

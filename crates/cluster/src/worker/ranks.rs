@@ -1,7 +1,7 @@
 //! Running one worker's ranks.
 
 use super::{
-    Assignment, Event, InputFile, Line, Order, PULSE_INTERVAL, Portion, Pulse, Saver, Settings,
+    Assignment, Event, InputFile, NodeLink, Order, PULSE_INTERVAL, Portion, Pulse, Saver, Settings,
     out_of_turn,
 };
 use crate::credentials::server_name;
@@ -26,7 +26,7 @@ const STALL: Duration = Duration::from_secs(8);
 const WORKERS_A_CORE: usize = 16;
 
 /// What a worker's ranks reach the world through.
-pub struct Tools {
+pub struct Resources {
     pub inputs: Inputs,
     pub transport: Arc<dyn Transport>,
     pub disk: Arc<dyn comm::Disk>,
@@ -36,16 +36,17 @@ pub struct Tools {
     pub checkpoints: Arc<dyn CheckpointSource>,
 }
 
-pub fn enlist(assignment: Assignment, tools: Tools) -> Result<(Worker, Saver)> {
-    let Assignment { briefing, worker, portion, .. } = assignment;
-    let Tools { inputs, transport, disk, payloads, snapshots, library, checkpoints } = tools;
-    let plan: Plan = wire::decode(&briefing.plan)?;
+pub fn set_up_ranks(assignment: Assignment, resources: Resources) -> Result<(Worker, Saver)> {
+    let Assignment { config, worker, portion, .. } = assignment;
+    let Resources { inputs, transport, disk, payloads, snapshots, library, checkpoints } =
+        resources;
+    let plan: Plan = wire::decode(&config.plan)?;
     let pieces = portion.pieces.into_par_iter().map(|(_, piece)| wire::decode(&piece));
     let pieces = pieces.collect::<Result<Vec<_>>>()?;
     let setup = Setup {
-        placement: briefing.placement.into_iter().map(comm::Worker).collect(),
+        placement: config.placement.into_iter().map(comm::Worker).collect(),
         worker: comm::Worker(worker),
-        transport: (briefing.peers.len() > 1).then_some(transport),
+        transport: (config.peers.len() > 1).then_some(transport),
         library,
         disk,
         payloads,
@@ -57,7 +58,7 @@ pub fn enlist(assignment: Assignment, tools: Tools) -> Result<(Worker, Saver)> {
     if portion.is_profiled {
         ranks.profile(worker);
     }
-    if let Some((&from, earlier)) = briefing.resume.split_last() {
+    if let Some((&from, earlier)) = config.resume.split_last() {
         let earlier = earlier.iter().copied().filter(|boundary| !boundary.is_reverse()).collect();
         ranks.resume(Resume { from, earlier, source: checkpoints });
     }
@@ -77,37 +78,37 @@ fn stall(peers: &[SocketAddr]) -> Duration {
 pub(super) fn run(
     settings: &Settings,
     index: usize,
-    line: &Arc<Line>,
+    link: &Arc<NodeLink>,
     orders: mpsc::Receiver<Order>,
 ) -> Result<()> {
     let listener = listen(settings, index)?;
-    line.send(&Event::Listening(listener.local_addr().at("a worker's port")?.port()));
+    link.send(&Event::Listening(listener.local_addr().at("a worker's port")?.port()));
     let Ok(Order::Run(assignment)) = orders.recv() else { return Err(out_of_turn()) };
-    let Assignment { briefing, worker, portion, inputs, cache } = &*assignment;
+    let Assignment { config, worker, portion, inputs, cache } = &*assignment;
     make_room_to_decode(portion);
     let threads = rayon::ThreadPoolBuilder::new().num_threads(portion.threads);
     threads.build_global().map_err(Error::unavailable)?;
-    let peers = resolve(&briefing.peers)?;
+    let peers = resolve(&config.peers)?;
     let network = tcp::Network::new(tcp::Config {
-        job: briefing.job.label().0,
-        epoch: briefing.epoch,
+        job: config.job.label().0,
+        epoch: config.epoch,
         worker: comm::Worker(*worker),
         listener,
-        stall: stall(&peers) * briefing.slack,
+        stall: stall(&peers) * config.slack,
         peers,
         client: settings.credentials.node_tls(&[])?,
         server: settings.credentials.worker_server_tls()?,
         server_name: server_name(),
     });
-    let (network, delays) = (network.at("a worker's network")?, briefing.delays);
+    let (network, delays) = (network.at("a worker's network")?, config.delays);
     let inputs = inputs.iter().map(|(name, (shape, path))| {
         let source = Arc::new(InputFile(File::open(path).at(path.display())?));
         Ok((name.clone(), Input { shape: shape.clone(), source }))
     });
-    let kernels: Binary = wire::inflate(&briefing.kernels)?;
+    let kernels: Binary = wire::inflate(&config.kernels)?;
     let cache = cache.as_ref().and_then(|at| File::options().read(true).write(true).open(at).ok());
     let shelves = cache.as_ref().and_then(|_| tempfile::tempfile_in(&settings.scratch).ok());
-    let tools = Tools {
+    let resources = Resources {
         inputs: inputs.collect::<Result<_>>()?,
         transport: match delays {
             Some(seed) => Delayed::new(network.clone(), seed.wrapping_add((*worker).into())),
@@ -117,9 +118,9 @@ pub(super) fn run(
         payloads: cache.map(|file| Arc::new(file) as _),
         snapshots: shelves.map(|file| Arc::new(file) as _),
         library: Arc::new(kernels.load(&settings.scratch).map_err(from_kernels)?),
-        checkpoints: line.clone(),
+        checkpoints: link.clone(),
     };
-    let (ranks, mut saver) = enlist(*assignment, tools)?;
+    let (ranks, mut saver) = set_up_ranks(*assignment, resources)?;
     let (exchange, checkpoints) = (ranks.exchange().clone(), ranks.checkpoints());
     exchange.disturb(Disturbance { delays, arrival_order: false });
     network.start(&exchange);
@@ -128,20 +129,20 @@ pub(super) fn run(
     std::thread::scope(|scope| {
         scope.spawn(move || {
             for order in orders {
-                saver.obey(order, &mut |event| line.send(&event));
+                saver.obey(order, &mut |event| link.send(&event));
                 while saver.is_busy() {
                     let finished = finished.load(SeqCst);
-                    saver.work(PULSE_INTERVAL, finished, &mut |event| line.send(&event));
+                    saver.work(PULSE_INTERVAL, finished, &mut |event| link.send(&event));
                 }
             }
         });
         let ending = ranks.run(|progress| {
-            *line.pulse.lock().unwrap() =
+            *link.pulse.lock().unwrap() =
                 Pulse { progress, due: checkpoints.is_due(), frozen_s: 0.0 };
             ControlFlow::Continue(())
         });
         finished.store(true, SeqCst);
-        line.send(&Event::ending(ending));
+        link.send(&Event::ending(ending));
     });
     Ok(())
 }

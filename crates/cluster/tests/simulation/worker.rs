@@ -4,7 +4,7 @@ use crate::chance;
 use crate::world::{CAPACITY, Network, machine_at};
 use bytes::Bytes;
 use ebbtide_cluster::worker::{
-    self, Assignment, Event, InputFile, Need, Order, Portion, Pulse, Tools,
+    self, Assignment, Event, InputFile, Need, Order, Portion, Pulse, Resources,
 };
 use ebbtide_cluster::{Result, ScratchFile, WorkerLink};
 use ebbtide_comm::testing::MemoryVolume;
@@ -218,14 +218,14 @@ async fn run(network: Network, machine: usize, mut line: Line) -> Option<()> {
     let Order::Run(assignment) = line.next_order().await? else { panic!("an order out of turn") };
     let (me, count) = (assignment.worker, assignment.portion.pieces.len());
     let Portion { threads, bytes, .. } = assignment.portion;
-    port.with(|me| me.load = Some(Load { epoch: assignment.briefing.epoch, threads, bytes }));
+    port.with(|me| me.load = Some(Load { epoch: assignment.config.epoch, threads, bytes }));
     network.shared().workers.check_that_all_fit(machine);
-    let mut peers: Vec<_> = (0..).zip(&assignment.briefing.peers).map(Peer::new).collect();
+    let mut peers: Vec<_> = (0..).zip(&assignment.config.peers).map(Peer::new).collect();
     peers.remove(me as usize);
     let cache = assignment.cache.as_deref().map(number);
     let cache = cache.map(|number| network.shared().workers.caches[number].clone());
     let snapshots = cache.as_ref().map(|_| Arc::<MemoryVolume>::default());
-    let tools = Tools {
+    let resources = Resources {
         inputs: inputs(&network, &assignment),
         transport: port.clone(),
         disk: Arc::new(Scratch(Mutex::default(), network.clone())),
@@ -234,7 +234,7 @@ async fn run(network: Network, machine: usize, mut line: Line) -> Option<()> {
         library: Arc::default(),
         checkpoints: Arc::new(line.fetch(&assignment).await?),
     };
-    let (ranks, mut saver) = worker::enlist(*assignment, tools).unwrap();
+    let (ranks, mut saver) = worker::set_up_ranks(*assignment, resources).unwrap();
     let (exchange, mut ranks) = (ranks.exchange().clone(), Some(ranks));
     let (mut pulse, mut rested, mut events) = (Pulse::default(), 0, Vec::new());
     loop {
@@ -291,7 +291,7 @@ impl Line {
 
     /// It declines to take a checkpoint meanwhile.
     async fn fetch(&mut self, assignment: &Assignment) -> Option<Fetched> {
-        let resume = &assignment.briefing.resume;
+        let resume = &assignment.config.resume;
         let mut needs = 0;
         for (&boundary, part) in resume
             .iter()

@@ -21,7 +21,8 @@ pub type Line = (String, Option<String>, Hash);
 
 /// What a saved job leaves to the next of its line.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Legacy {
+#[serde(rename = "Legacy")]
+pub struct Predecessor {
     pub turn: Stamp,
     pub seats: Vec<Seat>,
     pub started: Stamp,
@@ -167,10 +168,10 @@ impl Ledger {
         self.account(&user);
         if !self.jobs.contains_key(&id) {
             self.forget_stopped();
-            let legacy = self.legacies.remove(&line(&user, &claim, &spec));
-            let of_series = legacy.iter().filter(|_| spec.series.is_some());
-            let earlier = of_series.flat_map(|legacy| legacy.uploads.clone()).collect();
-            self.jobs.insert(id, Job::new(spec.clone(), now, legacy));
+            let predecessor = self.predecessors.remove(&line(&user, &claim, &spec));
+            let of_series = predecessor.iter().filter(|_| spec.series.is_some());
+            let earlier = of_series.flat_map(|predecessor| predecessor.uploads.clone()).collect();
+            self.jobs.insert(id, Job::new(spec.clone(), now, predecessor));
             self.drop_superseded(earlier);
         }
         let job = self.jobs.get_mut(&id).expect("it is there by now");
@@ -215,7 +216,7 @@ impl Ledger {
 
     /// Lets the next job of each owner's line take over from one that has just been saved. Jobs
     /// that are unfinished together are no line.
-    pub(super) fn bequeath(&mut self, job: &Job) {
+    pub(super) fn record_predecessor(&mut self, job: &Job) {
         let Some(epoch) = job.epoch() else { return };
         for (user, claim) in job.owners.iter().filter(|(_, claim)| !claim.is_withdrawn) {
             let own = line(user, claim, &job.spec);
@@ -223,7 +224,7 @@ impl Ledger {
                 other.spec.program.hash == own.2 && other.owners[user].series == own.1
             };
             if !self.unfinished(user).any(is_kin) {
-                let legacy = Legacy {
+                let predecessor = Predecessor {
                     turn: job.turn,
                     seats: epoch.seats.clone(),
                     started: epoch.id,
@@ -231,7 +232,7 @@ impl Ledger {
                     is_awaited: claim.series.is_some() || job.turn < job.submitted,
                     uploads: job.spec.uploads().map(|upload| upload.hash).collect(),
                 };
-                self.legacies.insert(own, legacy);
+                self.predecessors.insert(own, predecessor);
             }
         }
     }
@@ -327,13 +328,13 @@ impl Receipt {
 }
 
 impl Job {
-    fn new(spec: Spec, now: Stamp, legacy: Option<Legacy>) -> Self {
+    fn new(spec: Spec, now: Stamp, predecessor: Option<Predecessor>) -> Self {
         Self {
             identity: spec.identity(),
             spec,
             owners: Owners::new(),
             submitted: now,
-            turn: legacy.as_ref().map_or(now, |legacy| legacy.turn),
+            turn: predecessor.as_ref().map_or(now, |predecessor| predecessor.turn),
             started: None,
             changed: now,
             state: State::Queued,
@@ -343,7 +344,11 @@ impl Job {
             setbacks: Vec::new(),
             blames: Vec::new(),
             pardons: 0,
-            seated: legacy.iter().flat_map(|legacy| &legacy.seats).map(|seat| seat.boot).collect(),
+            seated: predecessor
+                .iter()
+                .flat_map(|predecessor| &predecessor.seats)
+                .map(|seat| seat.boot)
+                .collect(),
         }
     }
 }

@@ -122,7 +122,7 @@ impl Ledger {
 
     pub(super) fn save(&mut self, id: JobId, receipt: Receipt) {
         for user in receipt.owners.keys() {
-            self.charge(user, receipt.result);
+            self.allocation(user, receipt.result);
         }
         self.results.count += 1;
         self.results.bytes += receipt.result.len;
@@ -135,7 +135,7 @@ impl Ledger {
         let Receipt { owners, result, .. } = &self.saved[&id];
         if !owners.contains_key(&user) {
             self.check_storage(&user, std::iter::empty(), result.len)?;
-            self.charge(&user, *result);
+            self.allocation(&user, *result);
         }
         let receipt = self.saved.get_mut(&id).expect("it was just read");
         receipt.withdrawn.remove(&user);
@@ -219,7 +219,7 @@ impl Ledger {
         }
     }
 
-    fn charge(&mut self, user: &str, result: Blob) {
+    fn allocation(&mut self, user: &str, result: Blob) {
         let account = self.account(user);
         account.results += 1;
         account.result_bytes += result.len;

@@ -2,8 +2,8 @@
 
 use super::{member, spec};
 use crate::controller::ledger::*;
-use crate::controller::schedule::Hearsay;
-use crate::controller::{Beat, Motive};
+use crate::controller::schedule::SoftState;
+use crate::controller::{Beat, MoveReason};
 use crate::*;
 use ebbtide_store::{Blob, Group, Hash};
 use std::collections::BTreeMap;
@@ -27,7 +27,7 @@ pub struct Run {
 #[derive(Default)]
 pub struct Lab {
     pub ledger: Ledger,
-    hearsay: Hearsay,
+    soft_state: SoftState,
     pub now: u64,
     pub runs: BTreeMap<JobId, Run>,
     /// The seconds of one core that each user has had.
@@ -133,7 +133,7 @@ impl Lab {
     pub fn tick(&mut self) {
         self.decide();
         self.now += 1;
-        self.hearsay.silences.now += 10;
+        self.soft_state.detector.now += 10;
         let running =
             self.ledger.jobs.iter().filter_map(|(&id, job)| Some((id, job.epoch()?.clone())));
         for (id, epoch) in running.collect::<Vec<_>>() {
@@ -142,12 +142,12 @@ impl Lab {
             *self.used.entry(run.user.clone()).or_default() += cores;
             let is_drained =
                 epoch.seats.iter().any(|s| self.ledger.notices.drained.contains_key(&s.address));
-            let motive = self.hearsay.queue.moves.get(&epoch.id).copied();
+            let move_reason = self.soft_state.queue.moves.get(&epoch.id).copied();
             if run.left <= 0.0 {
                 run.ended = Some(self.now);
                 self.save(id, epoch.id, 8);
-            } else if (is_drained || motive.is_some()) && run.left > 30.0 * cores {
-                run.moves += u32::from(motive == Some(Motive::Share));
+            } else if (is_drained || move_reason.is_some()) && run.left > 30.0 * cores {
+                run.moves += u32::from(move_reason == Some(MoveReason::Share));
                 let setback = Setback { reason: String::new(), cause: Cause::Departure };
                 self.apply(Command::Report(id, epoch.id, Report::Interrupted(setback))).unwrap();
             }
@@ -157,11 +157,11 @@ impl Lab {
 
     fn decide(&mut self) {
         for member in self.ledger.up() {
-            self.hearsay.hear(&Beat {
+            self.soft_state.hear(&Beat {
                 member: member.clone(),
                 leaving: false,
                 roster_stamp: 0,
-                shelving: Default::default(),
+                store_status: Default::default(),
                 wall_clock: Duration::ZERO,
                 epochs: Default::default(),
                 round_trip: None,
@@ -171,7 +171,7 @@ impl Lab {
         let mut commands = Vec::new();
         loop {
             if commands.is_empty() {
-                commands = self.hearsay.decide(&self.ledger);
+                commands = self.soft_state.decide(&self.ledger);
             }
             let Some(command) = commands.pop() else { return };
             self.apply(command.clone()).unwrap();

@@ -46,7 +46,7 @@ pub const HEADERS: [(HeaderName, &str); 4] = [
 
 /// The body of every response that is not a success.
 #[derive(Serialize, Deserialize)]
-pub struct Failure {
+pub struct ErrorBody {
     pub message: String,
     pub error: Error,
 }
@@ -156,7 +156,7 @@ impl IntoResponse for Error {
             Self::Lost(_) => StatusCode::GONE,
             Self::Unavailable(_) => StatusCode::SERVICE_UNAVAILABLE,
         };
-        let failure = Failure { message: self.to_string(), error: self.clone() };
+        let failure = ErrorBody { message: self.to_string(), error: self.clone() };
         (code, Extension(self), Json(failure)).into_response()
     }
 }

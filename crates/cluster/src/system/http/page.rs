@@ -1,7 +1,7 @@
 //! The web page: its files, which are built in, and what it asks for.
 
 use super::{By, Served};
-use crate::controller::{Filter, Look};
+use crate::controller::{DashboardQuery, Filter};
 use crate::{JobId, Node, Result};
 use axum::extract::{Path, Query};
 use axum::http::header::CONTENT_TYPE;
@@ -31,21 +31,26 @@ pub fn routes() -> Router<Arc<Node>> {
         let path = if kind == HTML { "/".into() } else { format!("/page/{name}") };
         router.route(&path, get(([(CONTENT_TYPE, kind)], text)))
     });
-    let list = |look_for: fn(Filter) -> Look| {
-        get(move |node, user, Query(filter): Query<Filter>| look(node, user, look_for(filter)))
+    let list = |query_for: fn(Filter) -> DashboardQuery| {
+        get(move |node, user, Query(filter): Query<Filter>| query(node, user, query_for(filter)))
     };
     router
-        .route("/v1/cluster", get(|node, user| look(node, user, Look::Cluster)))
-        .route("/v1/listing", list(Look::Jobs))
-        .route("/v1/series", list(Look::Series))
-        .route("/v1/series/jobs", get(|node, user, Query(s)| look(node, user, Look::Curve(s))))
+        .route("/v1/cluster", get(|node, user| query(node, user, DashboardQuery::Cluster)))
+        .route("/v1/listing", list(DashboardQuery::Jobs))
+        .route("/v1/series", list(DashboardQuery::Series))
+        .route(
+            "/v1/series/jobs",
+            get(|node, user, Query(s)| query(node, user, DashboardQuery::Curve(s))),
+        )
         .route(
             "/v1/jobs/{job}/history",
-            get(|node, user, Path(job): Path<JobId>| look(node, user, Look::History(job))),
+            get(|node, user, Path(job): Path<JobId>| {
+                query(node, user, DashboardQuery::History(job))
+            }),
         )
 }
 
-async fn look(node: Served, Extension(user): By, look: Look) -> Result<Response> {
-    let json = node.look(&user.0, look).await?;
+async fn query(node: Served, Extension(user): By, query: DashboardQuery) -> Result<Response> {
+    let json = node.query(&user.0, query).await?;
     Ok(([(CONTENT_TYPE, "application/json")], json).into_response())
 }

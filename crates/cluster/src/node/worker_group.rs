@@ -1,15 +1,15 @@
 //! One node's workers in one epoch, and the tasks that the epoch's lead gives them.
 
 use super::Node;
-use super::caches::Fate;
+use super::caches::Ending;
 use super::checkpoints::{Capture, Manifests, Stored};
-use super::hired::Hired;
+use super::epoch_error::EpochError;
 use super::inputs::{Delivery, InputCopy};
-use super::preparation::{Ready, Terms};
-use super::trouble::Trouble;
+use super::preparation::{PreparationKey, PreparedJob};
+use super::worker_process::WorkerProcess;
 use crate::controller::ledger::{Cause, Stamp};
-use crate::controller::{Headway, Motive};
-use crate::worker::{Arrays, Assignment, Briefing, Event, Order, Portion, Pulse};
+use crate::controller::{EpochStatus, MoveReason};
+use crate::worker::{Arrays, Assignment, Event, Order, Portion, Pulse, RunConfig};
 use crate::{Error, Result, wire};
 use bytes::Bytes;
 use ebbtide_runtime::Progress;
@@ -31,22 +31,22 @@ const REPORT_INTERVAL: Duration = Duration::from_millis(200);
 /// Blobs that one node reads or writes together.
 pub const BLOBS_AT_ONCE: usize = 8;
 
-/// Each is answered by a `Result<_, Trouble>`. They come in this order, but for `Report`.
+/// Each is answered by a `Result<_, EpochError>`. They come in this order, but for `Report`.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Task {
-    /// Gives a [`Standing`], soon, or as soon as it differs from this in more than its progress.
+    /// Gives a [`SeatStatus`], soon, or as soon as it differs from this in more than its progress.
     Report {
         done: bool,
         leaving: bool,
     },
-    /// Gives a [`Ready`] job that suits these terms, if the node has one.
-    Recall(Terms),
+    /// Gives a [`PreparedJob`] job that suits these terms, if the node has one.
+    Recall(PreparationKey),
     Fetch(Arrays<Delivery>),
     /// Starts this many workers, and gives their ports.
-    Hire(usize),
+    Spawn(usize),
     Start(Box<Start>),
     /// Keeps the job for a later `Recall`.
-    Retain(Ready),
+    Retain(PreparedJob),
     /// Gives the earliest boundary that all the workers can still capture, if any.
     Propose,
     /// Stores a checkpoint, and gives what it wrote or why it could not.
@@ -57,7 +57,7 @@ pub enum Task {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Start {
-    pub briefing: Briefing,
+    pub config: RunConfig,
     /// By worker.
     pub portions: BTreeMap<u32, Portion>,
     pub resume: Manifests,
@@ -66,7 +66,7 @@ pub struct Start {
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Standing {
+pub struct SeatStatus {
     /// That of the slowest worker.
     pub progress: Option<Progress>,
     /// The time that all its ranks have been running for.
@@ -81,41 +81,41 @@ pub struct Standing {
     pub leaving: bool,
 }
 
-pub struct Crew {
+pub struct WorkerGroup {
     pub epoch: Stamp,
     /// Everything that runs for the epoch stops with this, and so do its workers.
     pub ended: CancellationToken,
     /// Set on the lead alone.
-    pub headway: Mutex<Option<Headway>>,
+    pub epoch_status: Mutex<Option<EpochStatus>>,
     /// Why the leader says that the job should move.
-    pub motive: Mutex<Option<Motive>>,
+    pub move_reason: Mutex<Option<MoveReason>>,
     /// The number of the last task.
     turn: AtomicU64,
     inputs: Mutex<Arrays<Arc<InputCopy>>>,
     /// Set when the workers start.
     stored: Arc<OnceLock<Stored>>,
-    pub hands: tokio::sync::Mutex<Vec<Hand>>,
+    pub handles: tokio::sync::Mutex<Vec<WorkerHandle>>,
     state: watch::Sender<State>,
 }
 
-/// A worker whose pulses, end and failure go to the crew's [`State`].
-pub struct Hand {
+/// A worker whose pulses, end and failure go to the group's [`State`].
+pub struct WorkerHandle {
     orders: mpsc::UnboundedSender<Order>,
     answers: mpsc::Receiver<Event>,
 }
 
 #[derive(Default)]
 struct State {
-    hired: bool,
+    is_spawned: bool,
     pulses: Vec<Pulse>,
     shares: Vec<Bytes>,
-    trouble: Option<Trouble>,
+    failure: Option<EpochError>,
     is_faulty: bool,
 }
 
 impl State {
     fn is_done(&self) -> bool {
-        self.hired && self.shares.len() == self.pulses.len()
+        self.is_spawned && self.shares.len() == self.pulses.len()
     }
 }
 
@@ -124,147 +124,156 @@ impl Node {
         let mut known = self.known.subscribe();
         let told = async {
             let known = known.wait_for(|known| known.view.stamp >= epoch).await;
-            known.ok().and_then(|known| known.crews.get(&epoch).cloned())
+            known.ok().and_then(|known| known.worker_groups.get(&epoch).cloned())
         };
-        let crew = timeout(NEWS_PATIENCE * self.slack(), told).await.map_err(|_| {
+        let worker_group = timeout(NEWS_PATIENCE * self.slack(), told).await.map_err(|_| {
             Error::Unavailable(format!("node {} does not hear from the leader", self.me.address))
         })?;
-        let reply = match &crew {
-            Some(crew) if turn.is_some_and(|turn| crew.turn.fetch_max(turn, Relaxed) >= turn) => {
+        let reply = match &worker_group {
+            Some(worker_group)
+                if turn.is_some_and(|turn| worker_group.turn.fetch_max(turn, Relaxed) >= turn) =>
+            {
                 return Err(Error::unavailable("a connection broke in the middle of a task"));
             }
-            Some(crew) => crew.ended.run_until_cancelled(crew.work(self, task)).await,
+            Some(worker_group) => {
+                worker_group.ended.run_until_cancelled(worker_group.work(self, task)).await
+            }
             None => None,
         };
         Ok(reply.unwrap_or_else(|| {
             let reason = format!("node {} has left the job", self.me.address);
-            wire::encode(&Err::<(), _>(Trouble::setback(Cause::Departure, reason)))
+            wire::encode(&Err::<(), _>(EpochError::setback(Cause::Departure, reason)))
         }))
     }
 }
 
-impl Crew {
+impl WorkerGroup {
     pub fn new(epoch: Stamp) -> Self {
         Self {
             epoch,
             ended: CancellationToken::new(),
-            headway: Mutex::default(),
-            motive: Mutex::default(),
+            epoch_status: Mutex::default(),
+            move_reason: Mutex::default(),
             turn: AtomicU64::new(0),
             inputs: Mutex::default(),
             stored: Arc::default(),
-            hands: Default::default(),
+            handles: Default::default(),
             state: watch::Sender::default(),
         }
     }
 
-    pub fn headway(&self) -> Option<Headway> {
-        self.headway.lock().unwrap().clone()
+    pub fn epoch_status(&self) -> Option<EpochStatus> {
+        self.epoch_status.lock().unwrap().clone()
     }
 
     async fn work(&self, node: &Node, task: Task) -> Bytes {
         match task {
             Task::Report { done, leaving } => wire::encode(&self.report(node, done, leaving).await),
-            Task::Recall(terms) => wire::encode(&Ok::<_, Trouble>(node.recall(&terms))),
+            Task::Recall(key) => wire::encode(&Ok::<_, EpochError>(node.recall(&key))),
             Task::Fetch(inputs) => wire::encode(&self.fetch(node, inputs).await),
-            Task::Hire(count) => wire::encode(&self.hire(node, count).await),
+            Task::Spawn(count) => wire::encode(&self.spawn(node, count).await),
             Task::Start(start) => wire::encode(&self.start(node, *start).await),
             Task::Retain(ready) => {
                 node.retain(ready);
-                wire::encode(&Ok::<_, Trouble>(()))
+                wire::encode(&Ok::<_, EpochError>(()))
             }
             Task::Propose => wire::encode(&self.propose().await),
             Task::Capture(capture) => wire::encode(&self.capture(node, capture).await),
-            Task::Collect => wire::encode(&Ok::<_, Trouble>(&self.state.borrow().shares)),
+            Task::Collect => wire::encode(&Ok::<_, EpochError>(&self.state.borrow().shares)),
         }
     }
 
-    async fn report(&self, node: &Node, done: bool, leaving: bool) -> Result<Standing, Trouble> {
+    async fn report(
+        &self,
+        node: &Node,
+        done: bool,
+        leaving: bool,
+    ) -> Result<SeatStatus, EpochError> {
         let (mut state, mut leaves) = (self.state.subscribe(), node.leaving.subscribe());
         tokio::select! {
             biased;
-            _ = state.wait_for(|state| state.trouble.is_some() || state.is_done() != done) => {}
+            _ = state.wait_for(|state| state.failure.is_some() || state.is_done() != done) => {}
             _ = leaves.wait_for(|now| *now != leaving) => {}
             () = tokio::time::sleep(REPORT_INTERVAL * node.slack()) => {}
         }
         let state = self.state.borrow();
-        state.trouble.clone().map_or(Ok(()), Err)?;
+        state.failure.clone().map_or(Ok(()), Err)?;
         let progress = state.pulses.iter().map(|pulse| pulse.progress);
-        Ok(Standing {
+        Ok(SeatStatus {
             progress: slowest(progress.clone()),
             busy_s: progress.map(|progress| progress.busy_s).sum(),
             frozen_s: state.pulses.iter().map(|pulse| pulse.frozen_s).fold(0.0, f64::max),
-            due: state.hired && state.pulses.iter().all(|pulse| pulse.due),
+            due: state.is_spawned && state.pulses.iter().all(|pulse| pulse.due),
             done: state.is_done(),
             share_bytes: state.shares.iter().map(|share| share.len() as u64).sum(),
             leaving: *node.leaving.borrow(),
         })
     }
 
-    async fn fetch(&self, node: &Node, inputs: Arrays<Delivery>) -> Result<(), Trouble> {
+    async fn fetch(&self, node: &Node, inputs: Arrays<Delivery>) -> Result<(), EpochError> {
         let fetches = inputs.into_iter().map(|(name, (shape, delivery))| async move {
-            let file = node.input_file(delivery, self.fate()).await?;
+            let file = node.input_file(delivery, self.ending()).await?;
             self.inputs.lock().unwrap().insert(name, (shape, file));
             Ok(())
         });
         let fetches = stream::iter(fetches.collect::<Vec<_>>()).buffer_unordered(BLOBS_AT_ONCE);
-        let outlook = node.outlook();
-        fetches.try_collect().await.map_err(|error| outlook.on_input(error))
+        let membership = node.membership();
+        fetches.try_collect().await.map_err(|error| membership.on_input(error))
     }
 
-    async fn hire(&self, node: &Node, count: usize) -> Result<Vec<u16>, Trouble> {
-        let mut hands = self.hands.lock().await;
+    async fn spawn(&self, node: &Node, count: usize) -> Result<Vec<u16>, EpochError> {
+        let mut handles = self.handles.lock().await;
         self.state.send_modify(|state| {
-            (state.hired, state.pulses) = (true, vec![Pulse::default(); count]);
+            (state.is_spawned, state.pulses) = (true, vec![Pulse::default(); count]);
         });
         for index in 0..count {
-            let hired = Hired::start(&*node.host, Order::Listen(index))?;
+            let process = WorkerProcess::start(&*node.host, Order::Listen(index))?;
             let (answer, answers) = mpsc::channel(1);
-            hands.push(Hand { orders: hired.0.orders.clone(), answers });
-            let follow = follow(hired, index, self.state.clone(), self.stored.clone(), answer);
+            handles.push(WorkerHandle { orders: process.0.orders.clone(), answers });
+            let follow = follow(process, index, self.state.clone(), self.stored.clone(), answer);
             tokio::spawn(self.ended.clone().run_until_cancelled_owned(follow));
         }
-        try_join_all(hands.iter_mut().map(|hand| async {
-            match hand.answer().await {
+        try_join_all(handles.iter_mut().map(|handle| async {
+            match handle.answer().await {
                 Event::Listening(port) => Ok(port),
-                _ => Err(Trouble::out_of_turn()),
+                _ => Err(EpochError::out_of_turn()),
             }
         }))
         .await
     }
 
-    async fn start(&self, node: &Node, start: Start) -> Result<(), Trouble> {
-        let Start { briefing, portions, resume, impatient } = start;
+    async fn start(&self, node: &Node, start: Start) -> Result<(), EpochError> {
+        let Start { config, portions, resume, impatient } = start;
         self.stored.get_or_init(|| Stored::new(node.calls.node.clone(), resume, impatient));
-        let hands = self.hands.lock().await;
+        let handles = self.handles.lock().await;
         let inputs = self.inputs.lock().unwrap();
         let inputs =
             inputs.iter().map(|(name, (shape, file))| (name.clone(), (shape.clone(), file.path())));
         let inputs: BTreeMap<_, _> = inputs.collect();
         let ranks = portions.values().map(|portion| portion.pieces.keys().copied().collect());
-        let caches = node.caches.lend(node, (briefing.job, self.epoch), ranks, self.fate());
-        for ((hand, cache), (worker, portion)) in hands.iter().zip(caches).zip(portions) {
-            let (briefing, inputs) = (briefing.clone(), inputs.clone());
-            let assignment = Assignment { briefing, worker, portion, inputs, cache };
-            hand.order(Order::Run(Box::new(assignment)));
+        let caches = node.caches.lend(node, (config.job, self.epoch), ranks, self.ending());
+        for ((handle, cache), (worker, portion)) in handles.iter().zip(caches).zip(portions) {
+            let (config, inputs) = (config.clone(), inputs.clone());
+            let assignment = Assignment { config, worker, portion, inputs, cache };
+            handle.order(Order::Run(Box::new(assignment)));
         }
         Ok(())
     }
 
-    fn fate(&self) -> impl Future<Output = Fate> + use<> {
+    fn ending(&self) -> impl Future<Output = Ending> + use<> {
         let (ended, state) = (self.ended.clone(), self.state.subscribe());
         async move {
             ended.cancelled().await;
             match &*state.borrow() {
-                state if state.is_faulty => Fate::Faulty,
-                state if state.is_done() => Fate::Done,
-                _ => Fate::Interrupted,
+                state if state.is_faulty => Ending::Faulty,
+                state if state.is_done() => Ending::Done,
+                _ => Ending::Interrupted,
             }
         }
     }
 }
 
-impl Hand {
+impl WorkerHandle {
     pub fn order(&self, order: Order) {
         _ = self.orders.send(order);
     }
@@ -279,18 +288,18 @@ impl Hand {
 }
 
 async fn follow(
-    mut hired: Hired,
+    mut process: WorkerProcess,
     index: usize,
     state: watch::Sender<State>,
     stored: Arc<OnceLock<Stored>>,
     answers: mpsc::Sender<Event>,
 ) {
-    let (orders, mut reads) = (hired.0.orders.clone(), JoinSet::new());
-    let trouble = loop {
+    let (orders, mut reads) = (process.0.orders.clone(), JoinSet::new());
+    let failure = loop {
         let event = tokio::select! {
             biased;
-            Some(Ok(Err(trouble))) = reads.join_next() => break trouble,
-            event = hired.event() => event,
+            Some(Ok(Err(failure))) = reads.join_next() => break failure,
+            event = process.event() => event,
         };
         match event {
             Ok(Event::Pulse(pulse)) => {
@@ -302,7 +311,8 @@ async fn follow(
             Ok(Event::Need(need)) => {
                 let (stored, orders) = (stored.clone(), orders.clone());
                 reads.spawn(async move {
-                    let bytes = stored.get().ok_or_else(Trouble::out_of_turn)?.read(need).await?;
+                    let bytes =
+                        stored.get().ok_or_else(EpochError::out_of_turn)?.read(need).await?;
                     _ = orders.send(Order::Supply(need, bytes));
                     Ok(())
                 });
@@ -313,13 +323,13 @@ async fn follow(
                 break error.into();
             }
             Ok(answer) => _ = answers.send(answer).await,
-            Err(trouble) => break trouble,
+            Err(failure) => break failure,
         }
     };
     state.send_modify(|state| {
         // A broken link is often only the echo of a worker's death.
-        if matches!(state.trouble, None | Some(Trouble::Link { .. })) {
-            state.trouble = Some(trouble);
+        if matches!(state.failure, None | Some(EpochError::Link { .. })) {
+            state.failure = Some(failure);
         }
     });
     // Ending the worker now would break its other links, and so spread the blame.

@@ -24,7 +24,7 @@ use tokio::net::TcpListener;
 /// Time to pass on to the next node. The page itself tries again, and says so.
 const PATIENCE: Duration = Duration::from_secs(1);
 
-struct Window {
+struct Proxy {
     link: Link,
     /// Hashes are compared, so that the time of a refusal says nothing about the secret.
     secret: Hash,
@@ -42,8 +42,8 @@ impl Client {
             let listener = listener.at(format_args!("cannot listen on port {port}"))?;
             let secret = format!("{:016x}{:016x}", random(), random());
             announce(&format!("http://{}/{secret}/", listener.local_addr().at("cannot listen")?));
-            let window = Arc::new(Window { link, secret: Hash::of(secret.as_bytes()) });
-            let routes = Router::new().fallback(pass_on).with_state(window);
+            let proxy = Arc::new(Proxy { link, secret: Hash::of(secret.as_bytes()) });
+            let routes = Router::new().fallback(pass_on).with_state(proxy);
             loop {
                 match listener.accept().await {
                     Ok((stream, _)) => {
@@ -58,11 +58,11 @@ impl Client {
     }
 }
 
-async fn pass_on(State(window): State<Arc<Window>>, request: Request) -> Response {
+async fn pass_on(State(proxy): State<Arc<Proxy>>, request: Request) -> Response {
     let asked = request.uri().path_and_query().map_or("", |path| path.as_str());
     let asked = asked.trim_start_matches('/');
     let (secret, path) = asked.split_at(asked.find('/').unwrap_or(asked.len()));
-    let response = if Hash::of(secret.as_bytes()) != window.secret {
+    let response = if Hash::of(secret.as_bytes()) != proxy.secret {
         (StatusCode::FORBIDDEN, "Open the link that `ebbtide web` printed last.").into_response()
     } else if request.method() != Method::GET {
         let error = Error::Rejected("this link can only look".into());
@@ -70,7 +70,7 @@ async fn pass_on(State(window): State<Arc<Window>>, request: Request) -> Respons
     } else if path.is_empty() {
         Redirect::temporary(&format!("/{secret}/")).into_response()
     } else {
-        match window.link.request(Method::GET, path, Bytes::new(), PATIENCE).await {
+        match proxy.link.request(Method::GET, path, Bytes::new(), PATIENCE).await {
             Ok(answer) => {
                 let kind = answer.headers().get(header::CONTENT_TYPE).cloned();
                 (kind.map(|kind| [(header::CONTENT_TYPE, kind)]), answer.into_body())

@@ -2,9 +2,9 @@
 //! little however long the queue is.
 
 use super::Controller;
-use super::chronicle::{longest_wait_s, queued, seconds};
 use super::clock::Time;
 use super::ledger::{Claim, Job, Ledger, Owners, Stamp, State};
+use super::telemetry::{longest_wait_s, queued, seconds};
 use crate::{Access, JobId, Result, Stage, Status};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
@@ -15,7 +15,7 @@ const PAGE: usize = 50;
 const CURVE_POINTS: usize = 2000;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Look {
+pub enum DashboardQuery {
     Cluster,
     Jobs(Filter),
     Series(Filter),
@@ -26,7 +26,7 @@ pub enum Look {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Filter {
-    state: Option<Lot>,
+    state: Option<Category>,
     /// Part of an id, of a user's name or of a series's.
     find: String,
     skip: usize,
@@ -40,7 +40,7 @@ pub struct Series {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
-enum Lot {
+enum Category {
     Running,
     Queued,
     Saved,
@@ -51,7 +51,7 @@ enum Lot {
 /// What a list needs to know of a job, whether or not it is saved.
 struct Entry<'a> {
     id: JobId,
-    lot: Lot,
+    category: Category,
     owners: &'a Owners,
     submitted: Stamp,
     ended: Option<Stamp>,
@@ -59,22 +59,24 @@ struct Entry<'a> {
 }
 
 /// The ledger, as one user may see it.
-struct Sight<'a> {
+struct Viewer<'a> {
     ledger: &'a Ledger,
     user: &'a str,
 }
 
 impl Controller {
-    pub(super) async fn look(&self, user: &str, look: Look) -> Result<Value> {
-        if let Look::History(job) = look {
+    pub(super) async fn query(&self, user: &str, query: DashboardQuery) -> Result<Value> {
+        if let DashboardQuery::History(job) = query {
             return self.with_job(job, |ledger, _| self.history(ledger, user, job)).await?;
         }
-        let sight = Sight { ledger: &self.ledger.borrow(), user };
-        Ok(match look {
-            Look::Jobs(filter) => sight.jobs(&filter, |id| self.status(sight.ledger, user, id))?,
-            Look::Series(filter) => sight.series(&filter),
-            Look::Curve(series) => sight.curve(&series),
-            _ => sight.cluster(self.time(sight.ledger)),
+        let viewer = Viewer { ledger: &self.ledger.borrow(), user };
+        Ok(match query {
+            DashboardQuery::Jobs(filter) => {
+                viewer.jobs(&filter, |id| self.status(viewer.ledger, user, id))?
+            }
+            DashboardQuery::Series(filter) => viewer.series(&filter),
+            DashboardQuery::Curve(series) => viewer.curve(&series),
+            _ => viewer.cluster(self.time(viewer.ledger)),
         })
     }
 
@@ -87,10 +89,12 @@ impl Controller {
                 (attempts, spent.is_some_and(|spent| spent.reverse_s > 0.0))
             }
             (_, Some(job)) => {
-                let (mut attempts, hearsay) = (job.attempts.clone(), self.hearsay.lock().unwrap());
-                let headway = job.epoch().and_then(|epoch| hearsay.headway.get(&epoch.id));
+                let (mut attempts, soft_state) =
+                    (job.attempts.clone(), self.soft_state.lock().unwrap());
+                let epoch_status =
+                    job.epoch().and_then(|epoch| soft_state.epoch_status.get(&epoch.id));
                 if let Some(last) = attempts.last_mut() {
-                    last.spent = headway.map(|headway| headway.spent).or(last.spent);
+                    last.spent = epoch_status.map(|epoch_status| epoch_status.spent).or(last.spent);
                 }
                 (attempts, job.spec.options.goal != ebbtide_runtime::Goal::Forward)
             }
@@ -104,7 +108,7 @@ impl Controller {
     }
 }
 
-impl<'a> Sight<'a> {
+impl<'a> Viewer<'a> {
     /// Totals over all users, which name none.
     fn cluster(&self, now: Time) -> Value {
         let Self { ledger, user } = self;
@@ -131,14 +135,14 @@ impl<'a> Sight<'a> {
                 || entry.id.to_string().starts_with(&find)
                 || claims.any(|(owner, claim)| mentions(owner, claim.all_series(), &find))
         };
-        let lots = [Lot::Running, Lot::Queued, Lot::Saved, Lot::Failed];
-        let mut counts = BTreeMap::from(lots.map(|lot| (lot, 0)));
+        let lots = [Category::Running, Category::Queued, Category::Saved, Category::Failed];
+        let mut counts = BTreeMap::from(lots.map(|category| (category, 0)));
         let mut found = Vec::new();
         for entry in self.entries().filter(is_found) {
-            *counts.entry(entry.lot).or_default() += 1;
-            if filter.state.is_none_or(|lot| lot == entry.lot) {
+            *counts.entry(entry.category).or_default() += 1;
+            if filter.state.is_none_or(|category| category == entry.category) {
                 let order = entry.ended.map_or(entry.submitted, |ended| Stamp::MAX - ended);
-                found.push((entry.lot.min(Lot::Saved), order, entry.id));
+                found.push((entry.category.min(Category::Saved), order, entry.id));
             }
         }
         found.sort_unstable();
@@ -195,17 +199,17 @@ impl<'a> Sight<'a> {
         let Self { ledger, user } = *self;
         let unsaved = ledger.jobs.iter().map(move |(&id, job @ Job { owners, .. })| {
             let is_withdrawn = owners.get(user).is_some_and(|claim| claim.is_withdrawn);
-            let lot = match job.state {
-                State::Running(_) if !is_withdrawn => Lot::Running,
-                State::Queued if !is_withdrawn => Lot::Queued,
-                _ => Lot::Failed,
+            let category = match job.state {
+                State::Running(_) if !is_withdrawn => Category::Running,
+                State::Queued if !is_withdrawn => Category::Queued,
+                _ => Category::Failed,
             };
-            let ended = (lot == Lot::Failed).then_some(job.changed);
-            Entry { id, lot, owners, submitted: job.submitted, ended, misfit: None }
+            let ended = (category == Category::Failed).then_some(job.changed);
+            Entry { id, category, owners, submitted: job.submitted, ended, misfit: None }
         });
         let saved = ledger.saved.iter().map(|(&id, receipt)| Entry {
             id,
-            lot: Lot::Saved,
+            category: Category::Saved,
             owners: &receipt.owners,
             submitted: receipt.submitted,
             ended: Some(receipt.ended),

@@ -2,9 +2,9 @@
 
 use super::ledger::{Boot, Cause, Command, Ledger, Member, NodeId};
 use super::raft::Raft;
-use super::{Ask, Beat, Controller};
-use crate::crowd;
-use crate::node::{Calls, Knock, Request};
+use super::{Beat, Controller, LeaderRequest};
+use crate::node::{Calls, Probe, Request};
+use crate::scaling;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
@@ -27,13 +27,13 @@ pub const DOWN: Ticks = 40;
 const UNANSWERED: Ticks = 12;
 /// Once a node has been given up on too soon, all get the full time for this long.
 const WARY: Ticks = 6000;
-const KNOCK_PATIENCE: Duration = Duration::from_millis(300);
+const PROBE_PATIENCE: Duration = Duration::from_millis(300);
 /// When many are late it is the leader that is slow, and calling them all would make it slower.
-const KNOCKS_AT_ONCE: usize = 16;
+const PROBES_AT_ONCE: usize = 16;
 
 /// When the leader last heard from each node in its term.
 #[derive(Default)]
-pub struct Silences {
+pub struct FailureDetector {
     pub now: Ticks,
     /// The leader before, which had been silent for a whole election when this term began.
     pub predecessor: Option<NodeId>,
@@ -53,7 +53,7 @@ struct Heard {
     next_by: Ticks,
 }
 
-impl Silences {
+impl FailureDetector {
     pub fn hear(&mut self, beat: &Beat) {
         if self.replaced.remove(&beat.member.boot) && self.of(beat.member.boot) <= DOWN {
             self.wary_until = self.now + WARY;
@@ -76,7 +76,7 @@ impl Silences {
     /// Silence counts for less in a large cluster.
     pub fn of(&self, boot: Boot) -> Ticks {
         let ticks = self.now - self.heard.get(&boot).map_or(0, |heard| heard.at);
-        ticks / Ticks::from(crowd::slack(self.members))
+        ticks / Ticks::from(scaling::slack(self.members))
     }
 
     /// A node that others have found silent, and for longer, is not given the full time again.
@@ -102,7 +102,7 @@ impl Silences {
     fn replace(&mut self, ledger: &Ledger, leaving: &BTreeSet<Boot>) -> Option<Boot> {
         let staying = || ledger.up().filter(|member| !leaving.contains(&member.boot));
         let gone = Vec::from_iter(staying().filter(|member| self.is_unanswering(member)));
-        if gone.is_empty() || crowd::slack(self.members) > 1 || self.now < self.wary_until {
+        if gone.is_empty() || scaling::slack(self.members) > 1 || self.now < self.wary_until {
             return None;
         }
         let seated = BTreeSet::from_iter(ledger.epochs().flat_map(|e| &e.seats).map(|s| s.boot));
@@ -140,34 +140,36 @@ impl Silences {
 
 impl Controller {
     /// Tells a node that has died from one that is only silent, and that from one that is late.
-    pub(super) async fn knock(&self, raft: &Raft, calls: &Calls) -> Infallible {
+    pub(super) async fn probe(&self, raft: &Raft, calls: &Calls) -> Infallible {
         loop {
             sleep(TICK).await;
             if !raft.is_leader() {
                 continue;
             }
             let late: Vec<_> = {
-                let (ledger, hearsay) = (self.ledger.borrow(), self.hearsay.lock().unwrap());
+                let (ledger, soft_state) = (self.ledger.borrow(), self.soft_state.lock().unwrap());
                 // Nodes that leave together stay listed, so that the next allocation's controller
                 // does not begin with its first node alone.
-                let staying = ledger.up().filter(|member| !hearsay.is_leaving(member.boot));
-                let mut late: Vec<_> = staying.filter(|m| hearsay.silences.is_late(m)).collect();
-                late.sort_by_key(|member| Reverse(hearsay.silences.of(member.boot)));
-                late.into_iter().take(KNOCKS_AT_ONCE).cloned().collect()
+                let staying = ledger.up().filter(|member| !soft_state.is_leaving(member.boot));
+                let mut late: Vec<_> = staying.filter(|m| soft_state.detector.is_late(m)).collect();
+                late.sort_by_key(|member| Reverse(soft_state.detector.of(member.boot)));
+                late.into_iter().take(PROBES_AT_ONCE).cloned().collect()
             };
-            let knocks = late.iter().map(|Member { address, boot, .. }| async move {
-                let knock = calls.knock(address, Request::Leader(Ask::Ping), KNOCK_PATIENCE).await;
-                let silences = &mut self.hearsay.lock().unwrap().silences;
-                match knock {
-                    Knock::Answered => _ = silences.answered.insert(*boot, silences.now),
-                    Knock::Refused => {
-                        silences.closed.insert(*boot);
+            let probes = late.iter().map(|Member { address, boot, .. }| async move {
+                let probe = calls
+                    .probe(address, Request::Leader(LeaderRequest::Ping), PROBE_PATIENCE)
+                    .await;
+                let detector = &mut self.soft_state.lock().unwrap().detector;
+                match probe {
+                    Probe::Answered => _ = detector.answered.insert(*boot, detector.now),
+                    Probe::Refused => {
+                        detector.closed.insert(*boot);
                         self.news.notify_one();
                     }
-                    Knock::Unanswered => {}
+                    Probe::Unanswered => {}
                 }
             });
-            futures::future::join_all(knocks).await;
+            futures::future::join_all(probes).await;
         }
     }
 }

@@ -1,6 +1,6 @@
 //! A node's hold on one worker.
 
-use super::trouble::Trouble;
+use super::epoch_error::EpochError;
 use crate::controller::ledger::Cause;
 use crate::worker::{Event, Order};
 use crate::{Host, WorkerLink};
@@ -11,42 +11,42 @@ use tokio::time::timeout;
 const SILENCE_S: u32 = 6;
 
 /// Dropping it ends the worker.
-pub struct Hired(pub WorkerLink);
+pub struct WorkerProcess(pub WorkerLink);
 
-impl Hired {
-    pub fn start(host: &dyn Host, first: Order) -> Result<Self, Trouble> {
+impl WorkerProcess {
+    pub fn start(host: &dyn Host, first: Order) -> Result<Self, EpochError> {
         let link = host.start_worker().map_err(|error| {
-            Trouble::setback(Cause::Crash, format_args!("cannot start a worker: {error}"))
+            EpochError::setback(Cause::Crash, format_args!("cannot start a worker: {error}"))
         })?;
         // A worker that is gone is noticed when its answer is awaited.
         _ = link.orders.send(first);
         Ok(Self(link))
     }
 
-    pub async fn event(&mut self) -> Result<Event, Trouble> {
+    pub async fn event(&mut self) -> Result<Event, EpochError> {
         for _ in 0..SILENCE_S {
             match timeout(Duration::from_secs(1), self.0.events.recv()).await {
                 Ok(Some(Event::Failed(error))) => return Err(error.into()),
                 Ok(Some(Event::LinkFailed(peer, reason))) => {
-                    return Err(Trouble::Link { peer, reason });
+                    return Err(EpochError::Link { peer, reason });
                 }
                 Ok(Some(Event::BadCheckpoint(at, reason))) => {
-                    return Err(Trouble::setback(Cause::LostCheckpoint(at), reason));
+                    return Err(EpochError::setback(Cause::LostCheckpoint(at), reason));
                 }
                 Ok(Some(Event::OutOfMemory)) => {
                     let reason = "the system killed a worker for lack of memory";
-                    return Err(Trouble::setback(Cause::OutOfMemory(None), reason));
+                    return Err(EpochError::setback(Cause::OutOfMemory(None), reason));
                 }
                 Ok(Some(event)) => return Ok(event),
-                Ok(None) => return Err(Trouble::setback(Cause::Crash, "a worker died")),
+                Ok(None) => return Err(EpochError::setback(Cause::Crash, "a worker died")),
                 Err(_) => {}
             }
         }
-        Err(Trouble::setback(Cause::Crash, "a worker stopped answering"))
+        Err(EpochError::setback(Cause::Crash, "a worker stopped answering"))
     }
 
     /// The next event that is more than a sign of life.
-    pub async fn answer(&mut self) -> Result<Event, Trouble> {
+    pub async fn answer(&mut self) -> Result<Event, EpochError> {
         loop {
             match self.event().await? {
                 Event::Pulse(_) => {}

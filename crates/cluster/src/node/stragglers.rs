@@ -1,9 +1,9 @@
 //! Finding that a job which runs should move to other machines.
 
-use super::crew::Standing;
+use super::epoch_error::EpochError;
 use super::lead::Lead;
-use super::trouble::Trouble;
-use crate::controller::Motive;
+use super::worker_group::SeatStatus;
+use crate::controller::MoveReason;
 use crate::controller::ledger::Cause;
 use crate::worker::Prepared;
 use std::time::Duration;
@@ -30,12 +30,12 @@ struct Effort {
 enum Verdict {
     Stay,
     Shun(usize),
-    Asked(Motive),
+    Asked(MoveReason),
 }
 
 pub enum Move {
     /// Away from a node that is slow, or wants to stop.
-    Leave(Trouble),
+    Leave(EpochError),
     /// At the leader's wish, which is not worth the work since the last checkpoint.
     Asked(&'static str),
 }
@@ -43,55 +43,70 @@ pub enum Move {
 impl Lead {
     /// Returns only once there is a reason to move.
     pub async fn find_move(&self, prepared: &Prepared) -> Move {
-        let leaver = |all: &Vec<Standing>| all.iter().position(|standing| standing.leaving);
-        let mut standings = self.standings.subscribe();
+        let leaver = |all: &Vec<SeatStatus>| all.iter().position(|seat_status| seat_status.leaving);
+        let mut seat_statuses = self.seat_statuses.subscribe();
         let seat = tokio::select! {
             biased;
-            Ok(all) = standings.wait_for(|all| leaver(all).is_some()) => leaver(&all),
+            Ok(all) = seat_statuses.wait_for(|all| leaver(all).is_some()) => leaver(&all),
             better = self.find_better_machines(prepared) => return better,
         };
-        let address = &self.charge.seats[seat.unwrap_or(0)].address;
-        Move::Leave(Trouble::setback(Cause::Departure, format_args!("node {address} was stopped")))
+        let address = &self.allocation.seats[seat.unwrap_or(0)].address;
+        Move::Leave(EpochError::setback(
+            Cause::Departure,
+            format_args!("node {address} was stopped"),
+        ))
     }
 
     /// Returns only if it finds a straggler, or the leader asks it to move.
     async fn find_better_machines(&self, prepared: &Prepared) -> Move {
         let mut efforts =
-            vec![Effort { work: 0.0, threads: 0, busy_s: 0.0 }; self.charge.seats.len()];
+            vec![Effort { work: 0.0, threads: 0, busy_s: 0.0 }; self.allocation.seats.len()];
         for portion in &prepared.workers {
             efforts[portion.seat].work += portion.work;
             efforts[portion.seat].threads += portion.threads;
         }
         let (mut verdict, mut windows) = (Verdict::Stay, 0);
         loop {
-            let before = self.standings.borrow().clone();
+            let before = self.seat_statuses.borrow().clone();
             tokio::time::sleep(WINDOW).await;
-            let after = self.standings.borrow();
+            let after = self.seat_statuses.borrow();
             for (effort, (before, after)) in efforts.iter_mut().zip(before.iter().zip(&*after)) {
                 let frozen_s = (after.frozen_s - before.frozen_s) * effort.threads as f64;
                 effort.busy_s = frozen_s.max(after.busy_s - before.busy_s);
             }
-            let done = |all: &[Standing]| all[0].progress.map_or(0.0, |progress| progress.fraction);
+            let done =
+                |all: &[SeatStatus]| all[0].progress.map_or(0.0, |progress| progress.fraction);
             let latest = match straggler(&efforts) {
                 _ if 1.0 - done(&after) < WINDOWS_LEFT * (done(&after) - done(&before)) => {
                     Verdict::Stay
                 }
                 Some(seat) => Verdict::Shun(seat),
-                None => self.crew.motive.lock().unwrap().map_or(Verdict::Stay, Verdict::Asked),
+                None => self
+                    .worker_group
+                    .move_reason
+                    .lock()
+                    .unwrap()
+                    .map_or(Verdict::Stay, Verdict::Asked),
             };
             (verdict, windows) = (latest, if latest == verdict { windows + 1 } else { 1 });
             match verdict {
-                Verdict::Shun(seat) if windows >= LASTING << self.charge.blames.min(8) => {
-                    let seat = &self.charge.seats[seat];
+                Verdict::Shun(seat) if windows >= LASTING << self.allocation.blames.min(8) => {
+                    let seat = &self.allocation.seats[seat];
                     let reason = format!("node {} is much slower than the others", seat.address);
                     let cause = Cause::Blame { by: seat.boot, on: seat.boot };
-                    return Move::Leave(Trouble::setback(cause, reason));
+                    return Move::Leave(EpochError::setback(cause, reason));
                 }
-                Verdict::Asked(Motive::Grow) if windows >= LASTING + self.charge.recoveries => {
+                Verdict::Asked(MoveReason::Grow)
+                    if windows >= LASTING + self.allocation.recoveries =>
+                {
                     return Move::Asked("moving to more machines");
                 }
-                Verdict::Asked(Motive::Drain) => return Move::Asked("leaving a drained machine"),
-                Verdict::Asked(Motive::Share) => return Move::Asked("making way for another user"),
+                Verdict::Asked(MoveReason::Drain) => {
+                    return Move::Asked("leaving a drained machine");
+                }
+                Verdict::Asked(MoveReason::Share) => {
+                    return Move::Asked("making way for another user");
+                }
                 _ => {}
             }
         }

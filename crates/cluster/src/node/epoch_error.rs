@@ -9,7 +9,7 @@ use std::fmt::Display;
 
 /// Why an epoch cannot go on.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Trouble {
+pub enum EpochError {
     /// Another epoch would fail in the same way.
     Fatal(Error),
     Setback(Setback),
@@ -20,7 +20,7 @@ pub enum Trouble {
     },
 }
 
-impl Trouble {
+impl EpochError {
     pub fn setback(cause: Cause, reason: impl Display) -> Self {
         Self::Setback(Setback { reason: reason.to_string(), cause })
     }
@@ -30,7 +30,7 @@ impl Trouble {
     }
 }
 
-impl From<Error> for Trouble {
+impl From<Error> for EpochError {
     fn from(error: Error) -> Self {
         match error {
             Error::Unavailable(reason) => Self::setback(Cause::Crash, reason),
@@ -40,27 +40,27 @@ impl From<Error> for Trouble {
 }
 
 /// How the members stood when a read began, which tells what its failure means.
-pub struct Outlook<'a> {
+pub struct MembershipSnapshot<'a> {
     node: &'a Node,
     roster_stamp: Stamp,
     some_are_down: bool,
 }
 
 impl Node {
-    pub(super) fn outlook(&self) -> Outlook<'_> {
+    pub(super) fn membership(&self) -> MembershipSnapshot<'_> {
         let roster_stamp = self.known.borrow().roster.stamp;
-        Outlook { node: self, roster_stamp, some_are_down: self.some_are_down() }
+        MembershipSnapshot { node: self, roster_stamp, some_are_down: self.some_are_down() }
     }
 }
 
-impl Outlook<'_> {
+impl MembershipSnapshot<'_> {
     /// Whether every node was up throughout, so that what none of them had is gone.
     pub fn is_complete(&self) -> bool {
         !self.some_are_down && self.node.known.borrow().roster.stamp == self.roster_stamp
     }
 
     /// Gives `None` if the data will not come back.
-    fn holders_away(&self, what: &str, error: &Error) -> Option<Trouble> {
+    fn holders_away(&self, what: &str, error: &Error) -> Option<EpochError> {
         let (as_of, why) = match error {
             Error::Lost(_) if !self.is_complete() => {
                 (Some(self.roster_stamp), "waiting for nodes that are down")
@@ -68,24 +68,26 @@ impl Outlook<'_> {
             Error::Unavailable(why) => (None, &**why),
             _ => return None,
         };
-        Some(Trouble::setback(
+        Some(EpochError::setback(
             Cause::HoldersAway { as_of },
             format_args!("cannot read {what}: {why}"),
         ))
     }
 
     /// An `impatient` job has stopped hoping that the holders will come back.
-    pub fn on_checkpoint(&self, at: Boundary, error: Error, impatient: bool) -> Trouble {
+    pub fn on_checkpoint(&self, at: Boundary, error: Error, impatient: bool) -> EpochError {
         self.holders_away("a checkpoint", &error).filter(|_| !impatient).unwrap_or_else(|| {
             let reason = format!("a checkpoint is lost: {error}");
-            Trouble::setback(Cause::LostCheckpoint(at), reason)
+            EpochError::setback(Cause::LostCheckpoint(at), reason)
         })
     }
 
-    pub fn on_input(&self, error: Error) -> Trouble {
+    pub fn on_input(&self, error: Error) -> EpochError {
         self.holders_away("the inputs", &error).unwrap_or_else(|| match error {
-            Error::Lost(why) => Trouble::Fatal(Error::Lost(format!("{why}; submit the job again"))),
-            other => Trouble::Fatal(other),
+            Error::Lost(why) => {
+                EpochError::Fatal(Error::Lost(format!("{why}; submit the job again")))
+            }
+            other => EpochError::Fatal(other),
         })
     }
 }

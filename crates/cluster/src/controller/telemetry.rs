@@ -118,15 +118,15 @@ impl Controller {
         readings.level("controller_term", "Rises with every election", term as f64);
         let ledger = self.ledger.borrow();
         let now = self.time(&ledger).stamp;
-        let hearsay = self.hearsay.lock().unwrap();
-        let (silences, (lost, away)) = (&hearsay.silences, hearsay.losses.counts());
+        let soft_state = self.soft_state.lock().unwrap();
+        let (detector, (lost, away)) = (&soft_state.detector, soft_state.losses.counts());
         let states = [("lost", lost as f64), ("away", away as f64)];
         readings.levels("results_missing", "Saved results that no machine that is up has", &states);
-        let silence = ledger.up().map(|member| silences.of(member.boot)).max().unwrap_or(0);
+        let silence = ledger.up().map(|member| detector.of(member.boot)).max().unwrap_or(0);
         readings.level(
             "controller_longest_silence_seconds",
             "Since the leader heard from the quietest node that is up",
-            silence as f64 * super::silence::TICK.as_secs_f64(),
+            silence as f64 * super::failure_detector::TICK.as_secs_f64(),
         );
         read_queue(&ledger, now, readings);
         read_machines(&ledger, readings);
