@@ -4,12 +4,13 @@
 //! of which a job's id picks one. A page is never changed, only replaced. A receipt is recalled to
 //! the ledger before anything is done with it, and what the ledger says overrides the page.
 
-use super::{Claim, Ledger, RESULT_SERIAL, Receipt, Stamp};
+use super::{Claim, Ledger, Owners, RESULT_SERIAL, Stamp};
 use crate::credentials::ADMIN;
-use crate::{Error, JobId, Result, Upload};
+use crate::{Attempt, Error, JobId, Result, Upload};
+use ebbtide_runtime::Progress;
 use ebbtide_store::{Blob, Group, Hash};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 /// Four days of a busy laboratory, in about 2 MB.
@@ -19,6 +20,28 @@ pub const EXPIRY_INTERVAL: Duration = Duration::from_secs(600);
 
 /// Longer than an absent member is remembered.
 const BURIALS_KEPT: Duration = Duration::from_secs(2 * 24 * 3600);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Receipt {
+    pub(super) identity: Hash,
+    /// When it last changed, or came from the archive.
+    pub(super) touched: Stamp,
+    pub owners: Owners,
+    /// Those who cancelled the job while it went on for others.
+    pub withdrawn: BTreeSet<String>,
+    pub result: Blob,
+    pub misfit: f64,
+    pub submitted: Stamp,
+    pub started: Stamp,
+    pub ended: Stamp,
+    pub ranks: u32,
+    pub cores: usize,
+    pub steps: u64,
+    pub machines: usize,
+    pub recoveries: u32,
+    pub resumed_from: Option<Progress>,
+    pub attempts: Vec<Attempt>,
+}
 
 pub type Page = BTreeMap<JobId, Receipt>;
 

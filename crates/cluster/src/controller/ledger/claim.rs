@@ -1,0 +1,48 @@
+//! Who has asked for a job, and in which series.
+
+use super::Stamp;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+/// A job stays in so many series besides its latest, so that one user's claim has a bounded size.
+const EARLIER_SERIES: usize = 100;
+
+/// By user.
+pub type Owners = BTreeMap<String, Claim>;
+
+/// One user's interest in a job.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Claim {
+    /// The series that it was last submitted in.
+    pub series: Option<String>,
+    /// Those before that, oldest first. Calibrations from one start share their first gradient.
+    #[serde(default)]
+    earlier_series: Vec<String>,
+    /// The user has cancelled the job, which may go on for others.
+    pub is_withdrawn: bool,
+    /// When the user last submitted it, or it was saved.
+    pub(super) asked: Stamp,
+    /// The same by the time that retention counts, which is known at the next expiry.
+    pub(super) kept_from: Option<Duration>,
+}
+
+impl Claim {
+    pub(super) fn new(series: Option<String>, now: Stamp) -> Self {
+        let earlier_series = Vec::new();
+        Self { series, earlier_series, is_withdrawn: false, asked: now, kept_from: None }
+    }
+
+    /// Takes the place of a user's former claim, and stays in its series.
+    pub(super) fn after(mut self, former: Option<&Self>) -> Self {
+        let others = former.into_iter().flat_map(Self::all_series);
+        let mut others =
+            Vec::from_iter(others.filter(|&s| self.series.as_ref() != Some(s)).cloned());
+        self.earlier_series = others.split_off(others.len().saturating_sub(EARLIER_SERIES));
+        self
+    }
+
+    pub fn all_series(&self) -> impl Iterator<Item = &String> {
+        self.earlier_series.iter().chain(&self.series)
+    }
+}
