@@ -66,7 +66,7 @@ A receipt takes about 320 bytes, or 230 MB a year at 2,000 a day, and by default
 - **Chosen: 256 pages by id, each replaced whole**, with the ledger as a cache in front. A commit names the page that it has read, and
   is refused if that has been replaced.
 
-`EBBTIDE_DAYS=N cargo test -p ebbtide-cluster levels_off -- --nocapture` runs the real ledger with 400 users. It has
+`EBBTIDE_DAYS=N cargo test -p ebbtide-controller levels_off -- --nocapture` runs the real ledger with 400 users. It has
 2.93, 2.97, 2.96 and 2.97 MB after 5, 10, 15 and 20 days, when the largest page has 38 kB.
 
 A node asks about a result once, and is told of removals unasked. It still lists its folder in each round, and rests longer as that

@@ -80,7 +80,7 @@ def test_curl_gets_what_the_command_gets(ada):
 
 
 def test_every_route_and_field_is_in_the_manual(ada):
-    sources = (DOCS.parent / "crates/cluster/src/system/http").glob("*.rs")
+    sources = (DOCS.parent / "crates/gateway/src").glob("*.rs")
     routes = re.findall(r'route\(\s*"(.+?)"', "".join(file.read_text() for file in sources))
     routes = {route.replace("{job}", "ID").replace("{hash}", "HASH") for route in routes}
     assert set(re.findall(r"`(?:GET|POST|PUT|DELETE) (/[^`?]+)", MANUAL)) == routes

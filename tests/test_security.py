@@ -14,7 +14,7 @@ from cases import coastal, endless
 from harness import ask, ebbtide, eventually, finish, nodes, workers
 
 # Starts every encoded value.
-WIRE = Path(__file__).parents[1] / "crates/cluster/src/wire.rs"
+WIRE = Path(__file__).parents[1] / "crates/protocol/src/wire.rs"
 FORMAT = bytes([int(re.search(r"FORMAT: u8 = (\d+)", WIRE.read_text())[1])])
 
 

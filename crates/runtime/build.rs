@@ -7,8 +7,21 @@ use std::{fs, io};
 use twox_hash::XxHash3_64;
 
 /// These have no part in a rank's bits, or in the layout of its checkpoints.
-const AROUND_THE_ENGINE: [&str; 7] =
-    ["cluster", "ebbtide", "fuzz", "model", "persist", "python", "store"];
+const AROUND_THE_ENGINE: [&str; 13] = [
+    "client",
+    "cluster",
+    "controller",
+    "ebbtide",
+    "fuzz",
+    "gateway",
+    "model",
+    "node",
+    "persist",
+    "protocol",
+    "python",
+    "store",
+    "worker",
+];
 
 fn main() -> io::Result<()> {
     let mut hasher = XxHash3_64::new();

@@ -1,44 +1,360 @@
-//! Nodes, workers, controllers and the client that reaches them.
+//! A node as a real process: its options, its folder, its port, its signals and its [`Host`].
 //!
-//! Every machine runs a [`Node`]. A few of them are also controllers, whose leader gives each job an
-//! epoch on some machines. The first of those leads the epoch: it has the job prepared, starts
-//! `worker` processes on all of them, takes checkpoints and saves the result. Whatever goes wrong
-//! ends the epoch, and the next goes on from the last checkpoint.
-//!
-//! `controller` and `node` reach the world only through a [`Host`]. `system` is the real one.
+//! Every machine runs a [`Node`], behind an HTTP gateway. A few of them are also controllers, whose
+//! leader gives each job an epoch on some machines. This crate puts those parts together.
 
-mod account;
-mod client;
-mod controller;
-mod credentials;
-mod error;
-mod history;
-mod host;
-mod job;
-pub mod limits;
-mod map;
-mod metrics;
-mod node;
-mod origin;
-mod profile;
-mod scaling;
-pub mod sealed;
-pub mod stored;
-mod system;
-pub mod wire;
-pub mod worker;
+mod local;
+mod logs;
+mod network;
+mod processes;
+mod storage;
 
-pub use account::{Access, Allowance, Change, EVERYONE, Terms, Usage, Users};
-pub use client::{Client, Memo, Submission, Traffic, Watch};
-pub use controller::{Log, LogFile};
-pub use credentials::{Bearer, FILE_NAME, grant, init, token_clock};
-pub use ebbtide_store::Backlog;
-pub use error::{Error, Result};
-pub use history::{Attempt, Spent};
-pub use host::*;
-pub use job::*;
-pub use node::Node;
-pub use origin::Origin;
-pub use profile::{Laps, Profile};
-pub use system::{LocalNode, NodeOptions, down, run_node, up};
-pub use worker::run_worker;
+pub use ebbtide_worker::run_worker;
+pub use local::{LocalNode, down, up};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use ebbtide_controller::Log;
+use ebbtide_gateway::{Errands, routes};
+use ebbtide_node::{Host, Node, ScratchFile, Setup, Unnamed, WorkerLink};
+use ebbtide_protocol::credentials::{Credentials, port_of};
+use ebbtide_protocol::local::{Folder, Presence, announce};
+use ebbtide_protocol::{At, Capacity, Error, Result, random};
+use ebbtide_worker::Settings;
+use std::cell::Cell;
+use std::fs::File;
+use std::io;
+use std::net::{IpAddr, Ipv4Addr, TcpListener};
+use std::num::NonZeroUsize;
+use std::ops::RangeInclusive;
+use std::os::fd::AsFd;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::{Duration, Instant, SystemTime};
+use storage::Storage;
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::time::{sleep, timeout};
+
+const VERSION: &str = env!("CARGO_PKG_VERSION");
+const DEFAULT_PORT: u16 = 7400;
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
+
+#[derive(Debug, clap::Args)]
+pub struct NodeOptions {
+    /// Where the node keeps its data. Without --cluster, all nodes that are given this folder, on
+    /// a shared file system, form a cluster
+    #[arg(long)]
+    pub dir: PathBuf,
+    /// The file that `ebbtide init` wrote
+    #[arg(long, value_name = "FILE")]
+    pub cluster: Option<PathBuf>,
+    /// How others reach this node [default: its host name, and port 7400 with --cluster]
+    #[arg(long, value_name = "HOST:PORT")]
+    pub address: Option<String>,
+    /// The interface to listen on [default: all, unless --address is a loopback address]
+    #[arg(long, value_name = "IP")]
+    pub listen: Option<IpAddr>,
+    /// The ports that workers may listen on, one for each process [default: any]
+    #[arg(long, value_name = "FIRST-LAST", value_parser = parse_ports)]
+    pub worker_ports: Option<RangeInclusive<u16>>,
+    /// The cores to give to jobs [default: all]
+    #[arg(long, value_name = "N")]
+    pub threads: Option<NonZeroUsize>,
+    /// The memory to give to jobs [default: four fifths of what is free]
+    #[arg(long, value_name = "SIZE")]
+    pub memory: Option<bytesize::ByteSize>,
+    /// Takes its listener from standard input, and says on standard output how its start went
+    #[arg(long, hide = true)]
+    pub managed: bool,
+    /// Stops with the last of its clients
+    #[arg(long, hide = true)]
+    pub embedded: bool,
+}
+
+fn parse_ports(text: &str) -> Result<RangeInclusive<u16>, &'static str> {
+    let ends = text.split_once('-').and_then(|(a, b)| Some(a.parse().ok()?..=b.parse().ok()?));
+    ends.filter(|ports| !ports.is_empty()).ok_or("expected a range such as 7401-7999")
+}
+
+/// Runs until it is told to stop, by SIGTERM or SIGINT, and has handed over its jobs.
+pub fn run_node(options: NodeOptions) -> Result<()> {
+    let stopped = Process::new(&options).and_then(|process| {
+        // The nodes of a shared folder would rotate one another's files.
+        let file = (options.cluster.is_some() || options.managed).then(|| process.folder.events());
+        let _log = logs::start(file.as_deref(), !options.managed);
+        process.run().inspect_err(|error| tracing::error!(event = "node_failed", reason = %error))
+    });
+    if options.managed {
+        announce(&stopped);
+    }
+    stopped
+}
+
+/// What this machine has to offer, as one node.
+pub(crate) fn machine() -> Capacity {
+    Capacity {
+        cores: std::thread::available_parallelism().map_or(1, usize::from),
+        memory_bytes: ebbtide_runtime::spare_memory(),
+        vectors: ebbtide_kernels::Isa::best().into(),
+    }
+}
+
+struct Process<'a> {
+    options: &'a NodeOptions,
+    folder: Folder,
+    listener: TcpListener,
+    address: String,
+    /// Whether it has had a life, so that whoever started it no longer waits to hear.
+    has_lived: Cell<bool>,
+}
+
+/// Why one life of a node has ended.
+enum End {
+    Stop,
+    /// Another node, or this one, has become the controller of the shared folder.
+    Succession,
+    Failed(Error),
+}
+
+impl<'a> Process<'a> {
+    fn new(options: &'a NodeOptions) -> Result<Self> {
+        rustix::process::umask(rustix::fs::Mode::RWXG | rustix::fs::Mode::RWXO);
+        processes::raise_file_limit();
+        let address = options.address.clone().unwrap_or_else(|| {
+            let port = if options.cluster.is_some() { DEFAULT_PORT } else { 0 };
+            format!("{}:{port}", rustix::system::uname().nodename().to_string_lossy())
+        });
+        let port = port_of(&address)?;
+        let host = &address[..address.rfind(':').unwrap_or(0)];
+        let listener = if options.managed {
+            io::stdin().as_fd().try_clone_to_owned().map(TcpListener::from)
+        } else {
+            let named = if host == "localhost" {
+                Some(Ipv4Addr::LOCALHOST.into())
+            } else {
+                host.parse().ok()
+            };
+            let ip = options.listen.or(named.filter(IpAddr::is_loopback));
+            TcpListener::bind((ip.unwrap_or(Ipv4Addr::UNSPECIFIED.into()), port))
+        };
+        let listener = listener.at(format_args!("cannot listen on port {port}"))?;
+        // A whole cluster may call at once. The system lowers this to its own limit.
+        rustix::net::listen(&listener, i32::MAX).map_err(io::Error::from).at(&address)?;
+        let address = format!("{host}:{}", listener.local_addr().at(&address)?.port());
+        let folder = Folder::create(&options.dir)?;
+        Ok(Self { options, folder, listener, address, has_lived: Cell::new(false) })
+    }
+
+    fn run(&self) -> Result<()> {
+        let mut lock = None;
+        loop {
+            if lock.is_none() {
+                lock = self.folder.take()?;
+            }
+            let credentials = match (&self.options.cluster, &lock) {
+                (Some(file), Some(_)) => Credentials::read(file)?,
+                (Some(_), None) => {
+                    return Err(Error::Rejected(format!("another node is using {}", self.folder)));
+                }
+                (None, Some(_)) => Storage(&self.folder).publish(&self.address)?,
+                (None, None) if self.options.embedded => return Ok(()),
+                (None, None) => match Credentials::read(self.folder.path()) {
+                    Ok(credentials) => credentials,
+                    Err(_) => {
+                        std::thread::sleep(POLL_INTERVAL);
+                        continue;
+                    }
+                },
+            };
+            let runtime = tokio::runtime::Builder::new_multi_thread()
+                .worker_threads(machine().cores.clamp(2, 8))
+                .thread_keep_alive(Duration::from_millis(100))
+                .enable_all()
+                .build();
+            let runtime = runtime.at("cannot start threads")?;
+            let end = runtime.block_on(self.live(credentials, &mut lock));
+            if let Ok(End::Stop) = end {
+                // A task that returns from the disk now finds the timers gone, which harms nothing.
+                std::panic::set_hook(Box::new(|_| {}));
+            }
+            runtime.shutdown_timeout(Duration::from_secs(5));
+            match end? {
+                End::Stop => {
+                    // The folder is taken until the last thread has ended.
+                    std::mem::forget(lock);
+                    return Ok(());
+                }
+                End::Succession => {}
+                // What it has stored cannot be read, and would not be next time either.
+                End::Failed(error @ Error::Rejected(_)) => return Err(error),
+                End::Failed(error) if self.options.embedded => return Err(error),
+                End::Failed(error) => {
+                    // A disk that is full may not stay so.
+                    tracing::error!(event = "node_restarting", reason = %error);
+                    std::thread::sleep(10 * POLL_INTERVAL);
+                }
+            }
+        }
+    }
+
+    async fn live(&self, credentials: Credentials, lock: &mut Option<File>) -> Result<End> {
+        let mut terminate = signal(SignalKind::terminate()).at("SIGTERM")?;
+        let mut interrupt = signal(SignalKind::interrupt()).at("SIGINT")?;
+        let node = tokio::select! {
+            node = self.await_storage(&credentials, lock.is_some()) => node?,
+            _ = terminate.recv() => return Ok(End::Stop),
+            _ = interrupt.recv() => return Ok(End::Stop),
+        };
+        self.has_lived.set(true);
+        let listener = self.listener.try_clone().at(&self.address)?;
+        let errands = Errands::new(&credentials, &self.address, self.folder.part("scratch")?);
+        let routes = routes(node.clone(), credentials.clone(), errands);
+        tokio::spawn(network::accept(listener, &credentials, node.clone(), routes)?);
+        tracing::info!(event = "node_listening", address = self.address, version = VERSION);
+        let roles = async {
+            if self.options.managed {
+                node.joined().await;
+                announce(&Ok(()));
+            }
+            match lock {
+                None => self.await_succession(&credentials, lock).await,
+                Some(_) if self.options.embedded => self.outlive_clients(&node).await,
+                Some(_) => std::future::pending().await,
+            }
+        };
+        let signalled = async {
+            tokio::select! {
+                _ = terminate.recv() => {}
+                _ = interrupt.recv() => {}
+            }
+            tracing::info!(event = "node_stopping");
+            node.leave().await;
+        };
+        tokio::select! {
+            error = node.run() => Ok(End::Failed(error)),
+            end = roles => end,
+            () = signalled => Ok(End::Stop),
+        }
+    }
+
+    /// Waits for as long as the trouble may pass, unless a command is waiting to hear of it.
+    async fn await_storage(&self, credentials: &Credentials, has_log: bool) -> Result<Arc<Node>> {
+        let is_awaited = self.options.embedded || (self.options.managed && !self.has_lived.get());
+        let (start, mut told) = (Instant::now(), None);
+        loop {
+            let waited = start.elapsed();
+            match self.assemble(credentials, has_log, waited) {
+                Err(error @ Error::Full(_)) if is_awaited => return Err(error),
+                Err(error) if is_awaited && waited >= Log::PATIENCE => return Err(error),
+                Err(error @ (Error::Unavailable(_) | Error::Full(_))) => {
+                    if told.replace(error.clone()).as_ref() != Some(&error) {
+                        tracing::error!(event = "awaiting_storage", reason = %error);
+                    }
+                }
+                settled => return settled,
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    fn assemble(
+        &self,
+        credentials: &Credentials,
+        has_log: bool,
+        waited: Duration,
+    ) -> Result<Arc<Node>> {
+        if self.options.cluster.is_some() {
+            Storage(&self.folder).enrol(credentials)?;
+        }
+        let disk = Arc::new(Storage(&self.folder).open_store()?);
+        let (options, machine) = (self.options, machine());
+        let settings = Settings {
+            credentials: credentials.clone(),
+            ip: self.listener.local_addr().at(&self.address)?.ip(),
+            ports: options.worker_ports.clone(),
+            scratch: self.folder.part("scratch")?,
+            kernels: self.folder.part("kernels")?,
+        };
+        let host = System {
+            network: network::Pool::new(credentials)?,
+            scratch: settings.scratch.clone(),
+            processes: processes::Launcher::new(&settings),
+        };
+        Node::new(Setup {
+            host: Arc::new(host),
+            address: self.address.clone(),
+            capacity: Capacity {
+                cores: options.threads.map_or(machine.cores, usize::from),
+                memory_bytes: options.memory.map_or(machine.memory_bytes, |size| size.as_u64()),
+                ..machine
+            },
+            founders: credentials.addresses.clone(),
+            disk,
+            shared_disk: options.cluster.is_none(),
+            place: format!("{} on {}", self.folder, self.address),
+            log: has_log.then(|| Storage(&self.folder).open_log(waited)).transpose()?,
+        })
+    }
+
+    async fn await_succession(&self, old: &Credentials, lock: &mut Option<File>) -> Result<End> {
+        while lock.is_none() && Credentials::read(self.folder.path()).is_ok_and(|now| now == *old) {
+            sleep(POLL_INTERVAL).await;
+            *lock = self.folder.try_take()?;
+        }
+        Ok(End::Succession)
+    }
+
+    async fn outlive_clients(&self, node: &Node) -> Result<End> {
+        loop {
+            let (clients, (locked, alone)) =
+                (Presence(self.folder.clients()?), tokio::sync::oneshot::channel());
+            std::thread::spawn(move || locked.send(clients.until_deserted()));
+            let alone = alone.await.map_err(Error::unavailable)?.at(&self.folder)?;
+            if node.has_detached_jobs().await != Ok(true) {
+                _ = timeout(Duration::from_secs(1), node.clean()).await;
+                // Keeps new clients waiting until this process is gone.
+                std::mem::forget(alone);
+                return Ok(End::Stop);
+            }
+            alone.stay();
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+}
+
+struct System {
+    network: network::Pool,
+    processes: processes::Launcher,
+    scratch: PathBuf,
+}
+
+#[async_trait]
+impl Host for System {
+    async fn call(&self, address: &str, request: Bytes) -> io::Result<Bytes> {
+        self.network.call(address, &request).await
+    }
+
+    fn round_trip(&self) -> Option<Duration> {
+        self.network.round_trip()
+    }
+
+    fn start_worker(&self) -> io::Result<WorkerLink> {
+        self.processes.start()
+    }
+
+    fn has_compiler(&self) -> bool {
+        ebbtide_kernels::Compiler::find(&self.scratch).is_ok()
+    }
+
+    fn scratch_file(&self) -> Result<Box<dyn ScratchFile>> {
+        Ok(Box::new(Unnamed::new_in(&self.scratch)?))
+    }
+
+    fn wall_clock(&self) -> Duration {
+        SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
+    }
+
+    fn random(&self) -> u64 {
+        random()
+    }
+}

@@ -3,7 +3,8 @@
 use crate::objective::Objective;
 use crate::progress::Pace;
 use crate::{JobId, Machine, Options, Outcome, Plan, Problem, Profile, Progress, Result, Verified};
-use ebbtide_cluster::{Memo, Saved, Submission};
+use ebbtide_client::{Memo, Submission};
+use ebbtide_protocol::Saved;
 use ebbtide_runtime::Goal;
 use std::ops::ControlFlow;
 use std::path::Path;
@@ -13,18 +14,18 @@ use std::time::Instant;
 /// is not lost: asking for it again attaches to it, or resumes it.
 pub type Watch<'a> = &'a mut dyn FnMut(&Progress) -> ControlFlow<()>;
 
-pub struct Client(ebbtide_cluster::Client);
+pub struct Client(ebbtide_client::Client);
 
 impl Client {
     /// Starts a cluster on this machine, which ends with its last client. `executable` is the
     /// `ebbtide` command, and `dir` is where results and checkpoints are kept.
     pub fn embedded(executable: &Path, dir: Option<&Path>) -> Result<Self> {
-        Ok(Self(ebbtide_cluster::Client::embedded(executable, dir)?))
+        Ok(Self(ebbtide_client::Client::embedded(executable, dir)?))
     }
 
     /// Reaches a running cluster through its folder, or through a user's file.
     pub fn connect(cluster: &Path) -> Result<Self> {
-        Ok(Self(ebbtide_cluster::Client::connect(cluster)?))
+        Ok(Self(ebbtide_client::Client::connect(cluster)?))
     }
 
     /// Gives up at the first failure of the cluster, for a caller who decides about trying again.
@@ -88,7 +89,7 @@ impl Client {
     /// Gives up a saved result, which is deleted once it has no owner.
     pub fn remove(&self, job: JobId) -> Result<()> {
         let status = self.0.status(job)?;
-        if status.stage != ebbtide_cluster::Stage::Saved && !status.is_lost() {
+        if status.stage != ebbtide_protocol::Stage::Saved && !status.is_lost() {
             return Err(crate::Error::Input(format!("job {job} has no result to remove")));
         }
         self.change(&crate::Change::Remove { job, saved_by: status.times.ended })
@@ -121,7 +122,7 @@ impl Client {
         let mut pace = Pace::default();
         let status = self.0.wait(job, &mut |status| watch(&pace.follow(status)))?;
         match status.stage {
-            ebbtide_cluster::Stage::Failed(why) => Err(why.into()),
+            ebbtide_protocol::Stage::Failed(why) => Err(why.into()),
             _ => Ok(Progress::from(&status)),
         }
     }
@@ -137,7 +138,7 @@ impl Client {
 
     /// Reads every copy of a saved result against its checksum.
     pub fn verify(&self, job: JobId) -> Result<Verified> {
-        let ebbtide_cluster::Verified { checksum, copies, .. } = self.0.verify(job)?;
+        let ebbtide_protocol::Verified { checksum, copies, .. } = self.0.verify(job)?;
         Ok(Verified { checksum, copies })
     }
 
@@ -179,7 +180,7 @@ impl Client {
         with_submission(problem, options, goal, is_profiled, |job| self.see_through(job, watch))
     }
 
-    fn see_through(&self, job: &Submission, watch: Watch) -> ebbtide_cluster::Result<Saved> {
+    fn see_through(&self, job: &Submission, watch: Watch) -> ebbtide_protocol::Result<Saved> {
         let mut pace = Pace::default();
         self.0.run(job, &mut |status| watch(&pace.follow(status)))
     }
@@ -190,7 +191,7 @@ fn with_submission<T>(
     options: &Options,
     goal: Goal,
     is_profiled: bool,
-    send: impl FnOnce(&Submission) -> ebbtide_cluster::Result<T>,
+    send: impl FnOnce(&Submission) -> ebbtide_protocol::Result<T>,
 ) -> Result<T> {
     problem.check(&goal)?;
     Ok(send(&submission(problem, options, goal, is_profiled, &Memo::default())?)?)

@@ -42,9 +42,9 @@ impl From<ebbtide_runtime::Error> for Error {
     }
 }
 
-impl From<ebbtide_cluster::Error> for Error {
-    fn from(error: ebbtide_cluster::Error) -> Self {
-        use ebbtide_cluster::Error::*;
+impl From<ebbtide_protocol::Error> for Error {
+    fn from(error: ebbtide_protocol::Error) -> Self {
+        use ebbtide_protocol::Error::*;
         match error {
             Job(error) => error.into(),
             Refused(message) | Full(message) => Self::Refused(message),

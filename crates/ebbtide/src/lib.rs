@@ -33,13 +33,14 @@ pub mod profile;
 mod progress;
 
 pub use client::{Client, Watch, plan};
-pub use ebbtide_cluster::{
-    Access, Allowance, Backlog, Capacity, Change, Drain, JobId, Machine, Origin, Terms, Times,
-    Traffic, Usage, Users, Vectors,
-};
+pub use ebbtide_client::Traffic;
 pub use ebbtide_ir as ir;
 pub use ebbtide_ir::Program;
 pub use ebbtide_model::{Error as TraceError, *};
+pub use ebbtide_protocol::{
+    Access, Allowance, Backlog, Capacity, Change, Drain, JobId, Machine, Origin, Terms, Times,
+    Usage, Users, Vectors,
+};
 pub use ebbtide_runtime::{Plan, Tensor};
 pub use error::{Error, Result};
 pub use inspect::{Inspection, inspect, inspect_pass};

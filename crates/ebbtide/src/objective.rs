@@ -1,8 +1,9 @@
 //! Many gradients of one problem, as an optimiser asks for them.
 
 use crate::{Error, Options, Problem, Result};
-use ebbtide_cluster::{Memo, Traffic, Upload, stored};
+use ebbtide_client::{Memo, Traffic};
 use ebbtide_ir::RankProgram;
+use ebbtide_protocol::{Upload, stored};
 use rayon::prelude::*;
 use std::sync::Arc;
 

@@ -1,7 +1,7 @@
 //! How to run a job.
 
 use crate::{Error, Result, Vectors};
-use ebbtide_cluster::Layout;
+use ebbtide_protocol::Layout;
 use ebbtide_runtime::Goal;
 
 // A node reads these from users' forms too, so none may name a file.

@@ -2,8 +2,9 @@
 
 use crate::files::{npz, write_whole};
 use crate::{JobId, Result, Tensor, Tensors};
-use ebbtide_cluster::{Origin, Saved, sealed::Format};
 use ebbtide_persist::schema;
+use ebbtide_protocol::sealed::Format;
+use ebbtide_protocol::{Origin, Saved};
 use ebbtide_schedule::Size;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;

@@ -2,10 +2,10 @@
 
 use crate::files::{npz, write_whole};
 use crate::{Error, Options, Program, Result, Tensor};
-use ebbtide_cluster::sealed::{Format, PROGRAM};
 use ebbtide_ir::{Block, Inst, Op, Type};
 use ebbtide_model::{Arrays, Comm, check_shaping};
 use ebbtide_persist::schema;
+use ebbtide_protocol::sealed::{Format, PROGRAM};
 use ebbtide_runtime::Goal;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;

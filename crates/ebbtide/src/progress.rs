@@ -1,7 +1,7 @@
 //! How far a job has come, and how long the rest will take.
 
 use crate::JobId;
-use ebbtide_cluster::{Stage, Status, Times};
+use ebbtide_protocol::{Stage, Status, Times};
 use serde::Serialize;
 use std::fmt;
 use std::time::Instant;
@@ -50,7 +50,7 @@ impl From<&Status> for Progress {
             Stage::Running => "reverse",
             Stage::Saving => "saving",
             Stage::Saved => "saved",
-            Stage::Failed(ebbtide_cluster::Error::Job(ebbtide_runtime::Error::Cancelled)) => {
+            Stage::Failed(ebbtide_protocol::Error::Job(ebbtide_runtime::Error::Cancelled)) => {
                 "cancelled"
             }
             Stage::Failed(_) if status.is_lost() => "lost",

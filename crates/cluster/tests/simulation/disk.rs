@@ -147,7 +147,7 @@ impl ebbtide_store::Disk for Disk {
     }
 }
 
-impl ebbtide_cluster::LogFile for Disk {
+impl ebbtide_controller::LogFile for Disk {
     fn open(&self) -> io::Result<impl StorageBackend> {
         Ok(self.clone())
     }

@@ -5,7 +5,10 @@ use crate::disk::{Disk, LogTrouble};
 use crate::faults::{Fault, RESULT_FOLDER_END, Storm};
 use crate::users::{Plan, STEPS, User, Work, work};
 use crate::world::{now, tell};
-use ebbtide_cluster::{Bearer, Change, JobId, Log, Node, Stage, Status};
+use ebbtide_controller::Log;
+use ebbtide_node::Node;
+use ebbtide_protocol::credentials::Bearer;
+use ebbtide_protocol::{Change, JobId, Stage, Status};
 use std::sync::Arc;
 use std::time::Duration;
 

@@ -4,10 +4,11 @@ use crate::chance;
 use crate::disk::Disk;
 use crate::world::{Network, now, tell};
 use bytes::Bytes;
-use ebbtide_cluster::*;
 use ebbtide_model::{
     ANY, Arrays, Index, Traced, add_misfit, check, input, record, time_loop, trace,
 };
+use ebbtide_node::Node;
+use ebbtide_protocol::*;
 use ebbtide_runtime::{self as runtime, Goal, Job, Local, Options, Tensor};
 use std::cell::Cell;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -112,7 +113,7 @@ pub fn work(plan: Plan, steps: u64) -> Work {
     let networked = Options { networked: true, ..options.clone() };
     assert!(!is_cramped || runtime::prepare(&program, &networked).is_ok_and(keeps));
     let uploads = [
-        Bytes::from(ebbtide_cluster::sealed::PROGRAM.encode(&program)),
+        Bytes::from(ebbtide_protocol::sealed::PROGRAM.encode(&program)),
         x.iter().flat_map(|x| x.to_le_bytes()).collect(),
     ];
     let inputs = [("x".into(), Tensor { shape: shape.clone(), elements: x }.into())].into();

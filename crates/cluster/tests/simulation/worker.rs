@@ -3,14 +3,15 @@
 use crate::chance;
 use crate::world::{CAPACITY, Network, machine_at};
 use bytes::Bytes;
-use ebbtide_cluster::worker::{
-    self, Assignment, Event, InputFile, Need, Order, Portion, Pulse, Resources,
-};
-use ebbtide_cluster::{Result, ScratchFile, WorkerLink};
 use ebbtide_comm::testing::MemoryVolume;
 use ebbtide_comm::{self as comm, Fault, Transport};
 use ebbtide_ir::Rank;
+use ebbtide_node::{ScratchFile, WorkerLink};
+use ebbtide_protocol::Result;
 use ebbtide_runtime::{Boundary, CheckpointSource, Input, Part};
+use ebbtide_worker::{
+    self as worker, Assignment, Event, InputFile, Need, Order, Portion, Pulse, Resources,
+};
 use std::collections::{BTreeMap, HashMap};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};

@@ -5,7 +5,9 @@ use crate::disk::Disk;
 use crate::worker::{self, Workers};
 use async_trait::async_trait;
 use bytes::Bytes;
-use ebbtide_cluster::{Capacity, Host, Log, Node, ScratchFile, Setup, Vectors, WorkerLink, stored};
+use ebbtide_controller::Log;
+use ebbtide_node::{Host, Node, ScratchFile, Setup, WorkerLink};
+use ebbtide_protocol::{Capacity, Vectors, stored};
 use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::io::{self, ErrorKind};
@@ -148,14 +150,14 @@ impl Host for Surroundings {
         Ok(worker::start(self.network.clone(), self.machine))
     }
 
-    fn scratch_file(&self) -> ebbtide_cluster::Result<Box<dyn ScratchFile>> {
+    fn scratch_file(&self) -> ebbtide_protocol::Result<Box<dyn ScratchFile>> {
         if self.disk.state().full {
-            return Err(ebbtide_cluster::Error::Full(format!("machine {} is full", self.machine)));
+            return Err(ebbtide_protocol::Error::Full(format!("machine {} is full", self.machine)));
         }
         Ok(worker::scratch_file(&self.network))
     }
 
-    fn cache_file(&self) -> ebbtide_cluster::Result<Box<dyn ScratchFile>> {
+    fn cache_file(&self) -> ebbtide_protocol::Result<Box<dyn ScratchFile>> {
         Ok(worker::cache_file(&self.network))
     }
 

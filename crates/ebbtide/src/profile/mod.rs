@@ -4,10 +4,10 @@ pub(crate) mod text;
 mod trace;
 
 use crate::{Error, Outcome, Result};
-use ebbtide_cluster::Saved;
 pub use ebbtide_compiler::Unfused;
 use ebbtide_compiler::{Fusion, compile};
 use ebbtide_ir::Program;
+use ebbtide_protocol::Saved;
 use ebbtide_runtime::{Breakdown, KernelTime, WorkerProfile};
 use serde::Serialize;
 use std::collections::BTreeMap;
@@ -163,7 +163,7 @@ impl Profile {
 }
 
 fn stages(
-    job: &ebbtide_cluster::Profile,
+    job: &ebbtide_protocol::Profile,
     asked: f64,
     workers: &[WorkerProfile],
     outcome: &Outcome,
@@ -199,7 +199,7 @@ fn stages(
     stages
 }
 
-fn kernels(job: &ebbtide_cluster::Profile, workers: &[Worker]) -> Vec<Kernel> {
+fn kernels(job: &ebbtide_protocol::Profile, workers: &[Worker]) -> Vec<Kernel> {
     let mut times = BTreeMap::<u32, KernelTime>::new();
     for (number, time) in workers.iter().flat_map(|worker| &worker.profile.kernels) {
         times.entry(*number).or_default().include(time);

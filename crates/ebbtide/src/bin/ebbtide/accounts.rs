@@ -100,7 +100,11 @@ pub fn dispatch(command: Command) -> Result<()> {
         Command::Drain { address, undo, asking } => drain(address, undo, &asking),
         Command::Revoke { user, asking } => {
             let done = format!("{user} needs a new file from `ebbtide grant`");
-            change(&Change::Revoke { user, until: ebbtide_cluster::token_clock() }, &done, &asking)
+            change(
+                &Change::Revoke { user, until: ebbtide_protocol::credentials::token_clock() },
+                &done,
+                &asking,
+            )
         }
         Command::Share { user, cancel, undo, asking } => {
             let (access, may) = match (undo, cancel) {

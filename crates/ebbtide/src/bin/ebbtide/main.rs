@@ -69,8 +69,12 @@ fn dispatch(command: Command) -> Result<()> {
         Command::Up { nodes, dir, threads, json } => clusters::up(&dir, nodes, threads, json),
         Command::Down { dir } => Ok(ebbtide_cluster::down(&dir)?),
         Command::Machines { asking } => clusters::machines(&asking),
-        Command::Init { file, controllers } => Ok(ebbtide_cluster::init(&file, &controllers)?),
-        Command::Grant { user, cluster, out } => Ok(ebbtide_cluster::grant(&cluster, &user, &out)?),
+        Command::Init { file, controllers } => {
+            Ok(ebbtide_protocol::credentials::init(&file, &controllers)?)
+        }
+        Command::Grant { user, cluster, out } => {
+            Ok(ebbtide_protocol::credentials::grant(&cluster, &user, &out)?)
+        }
         Command::Accounts(command) => accounts::dispatch(command),
         Command::Node(options) => Ok(ebbtide_cluster::run_node(options)?),
         Command::Web { port, asking } => web::serve(port, &asking),

@@ -57,7 +57,11 @@ fn of_model(Model { model, inputs, .. }: &Model) -> Vec<PathBuf> {
 
 fn of_cluster(Asking { cluster, dir, .. }: &Asking) -> Option<PathBuf> {
     let place = cluster.as_ref().or(dir.as_ref())?;
-    Some(if place.is_file() { place.clone() } else { place.join(ebbtide_cluster::FILE_NAME) })
+    Some(if place.is_file() {
+        place.clone()
+    } else {
+        place.join(ebbtide_protocol::credentials::FILE_NAME)
+    })
 }
 
 /// Whether `inner` is `outer`, or is inside it, by whatever links and mounts they are reached.

@@ -34,7 +34,7 @@ pub fn serve(port: Option<u16>, asking: &Asking) -> Result<()> {
 
 /// Answers the node that started it.
 pub fn run(cluster: &Path, errand: &Errand) -> Result<()> {
-    use ebbtide_cluster::Error::{Refused, Rejected, Unavailable};
+    use ebbtide_protocol::Error::{Refused, Rejected, Unavailable};
     // A node runs few errands at once, so one that waited would hold up other users'.
     let answer = Client::connect(cluster).and_then(|client| errand.run(&client.impatient()));
     let answer = answer.map_err(|error| match error {

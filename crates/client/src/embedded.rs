@@ -1,0 +1,72 @@
+//! The cluster of one node that needs no set-up. Clients with the same folder share the node.
+
+use ebbtide_protocol::local::{Folder, Presence, start_node};
+use ebbtide_protocol::{At, Error, Result};
+use ebbtide_store::Hash;
+use std::net::{Ipv4Addr, TcpListener};
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::time::{Duration, Instant};
+
+const START_PATIENCE: Duration = Duration::from_secs(60);
+/// Only for a node that hangs. Deleting checkpoints on a shared file system may take many seconds.
+const EXIT_PATIENCE: Duration = Duration::from_secs(120);
+
+pub struct Embedded {
+    executable: PathBuf,
+    pub folder: Folder,
+    presence: Presence,
+}
+
+impl Embedded {
+    pub fn attach(executable: &Path, dir: Option<&Path>) -> Result<Self> {
+        let folder = match dir {
+            Some(dir) => Folder::create(dir)?,
+            None => Folder::create(&default_dir(executable)?)?,
+        };
+        let presence = Presence(folder.clients()?);
+        presence.arrive().at(format_args!("cannot lock {folder}"))?;
+        let this = Self { executable: executable.into(), folder, presence };
+        this.ensure_node()?;
+        Ok(this)
+    }
+
+    pub fn ensure_node(&self) -> Result<()> {
+        if self.folder.is_taken() {
+            return Ok(());
+        }
+        let port = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).at("cannot listen on loopback")?;
+        let mut command = Command::new(&self.executable);
+        command.args(["node", "--embedded"]);
+        start_node(command, &self.folder, port)?.joined(Instant::now() + START_PATIENCE)
+    }
+}
+
+impl Drop for Embedded {
+    /// The last client sees the node out, so that nothing works in the folder once a command has
+    /// returned. It does not wait for a node that stays for jobs which outlive their clients.
+    fn drop(&mut self) {
+        self.presence.leave();
+        let start = Instant::now();
+        while self.folder.is_taken()
+            && !self.presence.node_stays()
+            && !self.presence.has_clients()
+            && start.elapsed() < EXIT_PATIENCE
+        {
+            std::thread::sleep(Duration::from_millis(1));
+        }
+    }
+}
+
+/// One for each installation and machine, so that no client gets another's node, even where home
+/// folders are shared.
+fn default_dir(executable: &Path) -> Result<PathBuf> {
+    let cache = std::env::var_os("XDG_CACHE_HOME").filter(|dir| !dir.is_empty()).map(PathBuf::from);
+    let cache = cache.or_else(|| Some(std::env::home_dir()?.join(".cache")));
+    let cache =
+        cache.ok_or_else(|| Error::Rejected("there is no home folder: use --dir".into()))?;
+    let executable = executable.canonicalize().unwrap_or_else(|_| executable.into());
+    let installation = Hash::of(executable.as_os_str().as_encoded_bytes()).to_string();
+    let host = rustix::system::uname().nodename().to_string_lossy().into_owned();
+    Ok(cache.join("ebbtide").join(format!("{host}-{}", &installation[..8])))
+}

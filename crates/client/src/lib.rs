@@ -1,0 +1,284 @@
+//! Submitting jobs and getting their results.
+
+mod embedded;
+mod link;
+mod memo;
+mod proxy;
+
+pub use memo::{Memo, Traffic};
+
+use bytes::Bytes;
+use ebbtide_ir::Program;
+use ebbtide_protocol::credentials::Credentials;
+use ebbtide_protocol::http::CHECKSUM_HEADER;
+use ebbtide_protocol::{
+    At, Error, InputSpec, JobId, Laps, Layout, Machine, Result, Saved, Spec, Stage, Status, Upload,
+    Verified, limits, random, stored,
+};
+use ebbtide_runtime::{Options, Tensor};
+use ebbtide_store::Hash;
+use embedded::Embedded;
+use futures::stream::{self, StreamExt, TryStreamExt};
+use hyper::Method;
+use link::Link;
+use rayon::prelude::*;
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::ops::ControlFlow;
+use std::path::Path;
+use std::time::Duration;
+
+/// How long a cluster may be out of reach: long enough for an election,
+const PATIENCE: Duration = Duration::from_secs(10);
+/// and, once it has a job of ours, for its machines to boot again.
+const LONG_PATIENCE: Duration = Duration::from_secs(1800);
+const WATCH_INTERVAL: Duration = Duration::from_millis(100);
+const UPLOADS_AT_ONCE: usize = 4;
+
+pub struct Submission<'a> {
+    pub program: &'a Program,
+    pub inputs: BTreeMap<&'a str, &'a Tensor>,
+    pub options: Options,
+    pub layout: Layout,
+    /// Computes again, even if a result is saved.
+    pub fresh: bool,
+    pub series: Option<String>,
+    pub memo: &'a Memo,
+}
+
+/// Is told how a job stands about ten times a second, and ends the wait by breaking.
+pub type Watch<'a> = &'a mut dyn FnMut(&Status) -> ControlFlow<()>;
+
+/// Its calls block, and must not be made from asynchronous code.
+pub struct Client {
+    runtime: tokio::runtime::Runtime,
+    link: Link,
+}
+
+/// A submission, encoded.
+struct EncodedJob<'a> {
+    spec: Spec,
+    /// Inputs are copied only if the cluster lacks them.
+    contents: BTreeMap<Hash, &'a [u8]>,
+    memo: &'a Memo,
+}
+
+impl Client {
+    /// `path` is a cluster's folder, or a file from `init` or `grant`.
+    pub fn connect(path: &Path) -> Result<Self> {
+        Credentials::read(path)?;
+        Self::new(Link::new(std::path::absolute(path).at(path.display())?, None))
+    }
+
+    /// Uses the node in `dir`, starting it from the `ebbtide` command if there is none.
+    pub fn embedded(executable: &Path, dir: Option<&Path>) -> Result<Self> {
+        let embedded = Embedded::attach(executable, dir)?;
+        Self::new(Link::new(embedded.folder.path().into(), Some(embedded)))
+    }
+
+    /// Gives up at the first failure, for a caller who decides about trying again.
+    pub fn impatient(mut self) -> Self {
+        self.link.is_patient = false;
+        self
+    }
+
+    fn new(link: Link) -> Result<Self> {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
+        Ok(Self { runtime: runtime.at("cannot start the client")?, link })
+    }
+
+    /// Submits a job, or attaches to it, and waits for its result. If the wait ends early, the job
+    /// goes on, except on the embedded cluster, where it rests until it is asked for again.
+    pub fn run(&self, submission: &Submission, watch: Watch) -> Result<Saved> {
+        let mut encoded = self.pack(submission, self.link.embedded.is_none())?;
+        let mut laps: [Laps; 2] = Default::default();
+        laps[0].end("encoding and hashing");
+        let mut run = |encoded: &EncodedJob| {
+            let status = self.runtime.block_on(self.post(encoded, true))?;
+            laps[0].end("sending the job");
+            let (job, reused) = (status.job, status.reused);
+            if let Stage::Failed(error) = self.follow(status, watch)?.stage {
+                return Err(error);
+            }
+            laps[1] = Laps::default();
+            laps[1].end("storing the result");
+            let mut saved = Saved { reused, ..self.fetch(job, LONG_PATIENCE)? };
+            laps[1].end("fetching the result");
+            saved.profile.iter_mut().for_each(|profile| profile.client = laps.clone());
+            Ok(saved)
+        };
+        match run(&encoded) {
+            // The store has lost the inputs or the result, and we have all it takes to replace them.
+            Err(Error::Lost(_)) => {
+                (encoded.spec.fresh, encoded.spec.request) = (Some(random()), Some(random()));
+                run(&encoded)
+            }
+            result => result,
+        }
+    }
+
+    /// The job goes on after this client has gone.
+    pub fn submit(&self, submission: &Submission) -> Result<JobId> {
+        Ok(self.runtime.block_on(self.post(&self.pack(submission, true)?, false))?.job)
+    }
+
+    pub fn status(&self, job: JobId) -> Result<Status> {
+        self.runtime.block_on(self.link.get(&format!("/v1/jobs/{job}"), PATIENCE))
+    }
+
+    /// Those that are unfinished or failed, and the latest that are saved, oldest first.
+    pub fn jobs(&self) -> Result<Vec<Status>> {
+        self.runtime.block_on(self.link.get("/v1/jobs", PATIENCE))
+    }
+
+    pub fn machines(&self) -> Result<Vec<Machine>> {
+        self.runtime.block_on(self.link.get("/v1/machines", PATIENCE))
+    }
+
+    pub fn users(&self) -> Result<ebbtide_protocol::Users> {
+        self.runtime.block_on(self.link.get("/v1/users", PATIENCE))
+    }
+
+    pub fn change(&self, change: &ebbtide_protocol::Change) -> Result<()> {
+        let path = format!("/v1/changes?request={}", random());
+        self.runtime.block_on(self.link.send(Method::POST, &path, change, PATIENCE))
+    }
+
+    /// Returns once the job is saved or has failed.
+    pub fn wait(&self, job: JobId, watch: Watch) -> Result<Status> {
+        self.follow(self.status(job)?, watch)
+    }
+
+    pub fn result(&self, job: JobId) -> Result<Saved> {
+        self.fetch(job, PATIENCE)
+    }
+
+    /// The job's checkpoints are kept for a week, in case it is submitted again.
+    pub fn cancel(&self, job: JobId) -> Result<Status> {
+        let path = format!("/v1/jobs/{job}?request={}", random());
+        self.runtime.block_on(self.link.send(Method::DELETE, &path, &(), PATIENCE))
+    }
+
+    pub fn verify(&self, job: JobId) -> Result<Verified> {
+        let path = format!("/v1/jobs/{job}/copies");
+        let copies = self.runtime.block_on(self.link.get(&path, PATIENCE))?;
+        Ok(Verified { checksum: self.result(job)?.outcome.checksum(), copies })
+    }
+
+    fn pack<'a>(&self, submission: &Submission<'a>, detached: bool) -> Result<EncodedJob<'a>> {
+        let Submission { program, inputs, options, layout, fresh, series, memo } = submission;
+        if let (Some(machines @ 2..), Some(_)) = (layout.machines, &self.link.embedded) {
+            return Err(Error::Refused(format!(
+                "{machines} machines were asked for, and the embedded cluster has one; \
+                 `ebbtide up --nodes {machines}` starts more"
+            )));
+        }
+        if options.max_recompute.is_nan() {
+            return Err(Error::Rejected("max_recompute must be a number".into()));
+        }
+        let lend = |(name, input): (&&str, &&'a Tensor)| {
+            let bytes: &[u8] = bytemuck::cast_slice(&input.elements);
+            let what = format!("bytes in input {name:?}");
+            limits::check(&what, bytes.len() as u64, limits::BLOB_BYTES)?;
+            Ok((memo.input(name, input), bytes))
+        };
+        let has_choice = layout.machines.is_none() && self.link.embedded.is_none();
+        let forecast = || has_choice.then(|| memo.forecast(program, options)).flatten();
+        let ((encoded, forecast), elements) = rayon::join(
+            || rayon::join(|| memo.program(program), forecast),
+            || inputs.par_iter().map(lend).collect::<Result<Vec<_>>>(),
+        );
+        let elements = elements?;
+        let describe = |((&name, input), &(upload, _)): ((&&str, &&Tensor), _)| {
+            (name.into(), InputSpec { shape: input.shape.clone(), upload })
+        };
+        let spec = Spec {
+            program: encoded.0,
+            ranks: program.ranks.len() as u32,
+            inputs: inputs.iter().zip(&elements).map(describe).collect(),
+            // JSON has no infinity.
+            options: Options {
+                max_recompute: options.max_recompute.min(f64::MAX),
+                ..options.clone()
+            },
+            layout: layout.clone(),
+            forecast,
+            fresh: fresh.then(random),
+            detached,
+            request: Some(random()),
+            series: series.clone(),
+            numerics: ebbtide_runtime::NUMERICS_VERSION,
+        };
+        spec.check()?;
+        let contents = elements.into_iter().chain([(encoded.0, &encoded.1[..])]);
+        Ok(EncodedJob {
+            spec,
+            contents: contents.map(|(upload, bytes)| (upload.hash, bytes)).collect(),
+            memo,
+        })
+    }
+
+    /// Uploads only what the cluster lacks.
+    async fn post(
+        &self,
+        EncodedJob { spec, contents, memo }: &EncodedJob<'_>,
+        follow: bool,
+    ) -> Result<Status> {
+        let uploads =
+            contents.iter().map(|(&hash, bytes)| Upload { hash, len: bytes.len() as u64 });
+        let uploads: Vec<_> = uploads.collect();
+        let missing: Vec<Upload> =
+            self.link.send(Method::POST, "/v1/uploads", &uploads, PATIENCE).await?;
+        let missing = contents.iter().filter(|(hash, _)| missing.iter().any(|m| m.hash == **hash));
+        let puts = stream::iter(missing).map(|(hash, bytes)| async move {
+            let path = format!("/v1/uploads/{hash}");
+            memo.count_sent(bytes);
+            let bytes = Bytes::copy_from_slice(bytes);
+            self.link.request(Method::PUT, &path, bytes, LONG_PATIENCE).await.map(drop)
+        });
+        puts.buffer_unordered(UPLOADS_AT_ONCE).try_collect::<()>().await?;
+        self.link
+            .send(Method::POST, &format!("/v1/jobs?follow={follow}"), spec, LONG_PATIENCE)
+            .await
+    }
+
+    fn follow(&self, status: Status, watch: Watch) -> Result<Status> {
+        let path = format!("/v1/jobs/{}?wait_ms=200", status.job);
+        let latest = RefCell::new(status);
+        let poll = async {
+            while !latest.borrow().stage.is_final() {
+                latest.replace(self.link.get(&path, LONG_PATIENCE).await?);
+            }
+            Ok(latest.borrow().clone())
+        };
+        let tell = async {
+            loop {
+                let mut status = latest.borrow().clone();
+                status.note = self.link.last_error.lock().unwrap().clone().or(status.note);
+                if watch(&status).is_break() {
+                    return Err(Error::CANCELLED);
+                }
+                tokio::time::sleep(WATCH_INTERVAL).await;
+            }
+        };
+        self.runtime.block_on(async {
+            tokio::select! {
+                biased;
+                ended = poll => ended,
+                broken_off = tell => broken_off,
+            }
+        })
+    }
+
+    fn fetch(&self, job: JobId, patience: Duration) -> Result<Saved> {
+        let path = format!("/v1/jobs/{job}/result");
+        let request = self.link.request(Method::GET, &path, Bytes::new(), patience);
+        let response = self.runtime.block_on(request)?;
+        let checksum = Hash::of(response.body()).to_string();
+        if response.headers().get(CHECKSUM_HEADER).is_none_or(|sent| *sent != checksum) {
+            return Err(Error::Unavailable(format!("the result of job {job} arrived damaged")));
+        }
+        let saved = stored::decode(response.body());
+        saved.map_err(|error| Error::Rejected(format!("job {job}: {error}")))
+    }
+}

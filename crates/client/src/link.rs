@@ -1,0 +1,144 @@
+//! HTTP requests to whichever node answers.
+
+use super::embedded::Embedded;
+use bytes::Bytes;
+use ebbtide_protocol::credentials::Credentials;
+use ebbtide_protocol::http::ErrorBody;
+use ebbtide_protocol::tls::dial;
+use ebbtide_protocol::{At, Error, Result, limits};
+use futures::future::select_ok;
+use http_body_util::{BodyExt, Full, Limited};
+use hyper::{Method, Request, Response, header};
+use hyper_util::rt::TokioIo;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use std::path::PathBuf;
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+use tokio::time::{Instant, sleep, timeout};
+use tokio_rustls::TlsConnector;
+
+/// The next node is dialled as well when one has not answered in this time.
+const STAGGER: Duration = Duration::from_millis(150);
+/// A node answers within this, besides the time for moving data, even when it has no leader.
+const ANSWER_PATIENCE: Duration = Duration::from_secs(20);
+const SLOWEST_BYTES_PER_S: u64 = 2 << 20;
+
+pub struct Link {
+    /// Read at every request: a shared folder's controller moves.
+    pub file: PathBuf,
+    pub embedded: Option<Embedded>,
+    /// Without this, a request that fails is not repeated.
+    pub is_patient: bool,
+    /// Counts the nodes that have failed, to pass on to the next.
+    turn: AtomicUsize,
+    /// Why the latest request is being repeated.
+    pub last_error: Mutex<Option<String>>,
+}
+
+impl Link {
+    pub fn new(file: PathBuf, embedded: Option<Embedded>) -> Self {
+        Self {
+            file,
+            embedded,
+            is_patient: true,
+            turn: AtomicUsize::new(0),
+            last_error: Mutex::default(),
+        }
+    }
+
+    pub async fn get<T: DeserializeOwned>(&self, path: &str, patience: Duration) -> Result<T> {
+        parse(self.request(Method::GET, path, Bytes::new(), patience).await?.body())
+    }
+
+    pub async fn send<T: DeserializeOwned>(
+        &self,
+        method: Method,
+        path: &str,
+        body: &impl Serialize,
+        patience: Duration,
+    ) -> Result<T> {
+        let body = serde_json::to_vec(body).expect("every request can be encoded");
+        parse(self.request(method, path, body.into(), patience).await?.body())
+    }
+
+    /// Repeats the request until `patience` has passed since it first failed.
+    pub async fn request(
+        &self,
+        method: Method,
+        path: &str,
+        body: Bytes,
+        patience: Duration,
+    ) -> Result<Response<Bytes>> {
+        let mut first_failure = None;
+        for attempt in 0.. {
+            let error = match self.attempt(method.clone(), path, body.clone()).await {
+                Err(error) if error.is_transient() && self.is_patient => error,
+                answer => {
+                    *self.last_error.lock().unwrap() = None;
+                    return answer;
+                }
+            };
+            if first_failure.get_or_insert_with(Instant::now).elapsed() > patience {
+                return Err(Error::Unavailable(format!("cannot use the cluster: {error}")));
+            }
+            *self.last_error.lock().unwrap() = Some(error.to_string());
+            self.turn.fetch_add(1, Relaxed);
+            sleep(Duration::from_millis(5 << attempt.min(6))).await;
+            self.embedded.as_ref().map_or(Ok(()), Embedded::ensure_node)?;
+        }
+        unreachable!("attempts do not run out")
+    }
+
+    async fn attempt(&self, method: Method, path: &str, body: Bytes) -> Result<Response<Bytes>> {
+        let credentials = match Credentials::read(&self.file) {
+            // Another client's node is starting, and has yet to write it.
+            Err(error) if self.embedded.is_some() => return Err(Error::unavailable(error)),
+            credentials => credentials?,
+        };
+        let tls = TlsConnector::from(credentials.user_tls()?);
+        let (addresses, turn) = (&credentials.addresses, self.turn.load(Relaxed));
+        let dials = (0..addresses.len()).map(|later| {
+            let (address, tls) = (&addresses[(turn + later) % addresses.len()], &tls);
+            Box::pin(async move {
+                if later > 0 {
+                    sleep(STAGGER * later as u32).await;
+                }
+                let connection = dial(tls, address).await.at(format_args!("node {address}"))?;
+                Ok::<_, Error>((later, address, connection))
+            })
+        });
+        let ((later, address, connection), _) = select_ok(dials).await?;
+        self.turn.store(turn + later, Relaxed);
+
+        let broken =
+            |why: &dyn std::fmt::Display| Error::Unavailable(format!("node {address}: {why}"));
+        let allowed =
+            |bytes: u64| ANSWER_PATIENCE + Duration::from_secs(bytes / SLOWEST_BYTES_PER_S);
+        let handshake = hyper::client::conn::http1::handshake(TokioIo::new(connection)).await;
+        let (mut sender, connection) = handshake.map_err(|error| broken(&error))?;
+        let _connection = tokio_util::task::AbortOnDropHandle::new(tokio::spawn(connection));
+        let time = allowed(body.len() as u64);
+        let request = Request::builder().method(method).uri(path).header(header::HOST, address);
+        let request =
+            request.header(header::AUTHORIZATION, format!("Bearer {}", credentials.token));
+        let request = request.body(Full::new(body));
+        let request = request.map_err(|_| Error::Rejected("the token is malformed".into()))?;
+        let response = timeout(time, sender.send_request(request)).await.map_err(|e| broken(&e))?;
+        let (head, body) = response.map_err(|error| broken(&error))?.into_parts();
+        let time = allowed(hyper::body::Body::size_hint(&body).lower());
+        let body = timeout(time, Limited::new(body, limits::FRAME_BYTES as usize).collect()).await;
+        let body = body.map_err(|e| broken(&e))?.map_err(|error| broken(&error))?.to_bytes();
+        if !head.status.is_success() {
+            return Err(parse::<ErrorBody>(&body)?.error);
+        }
+        Ok(Response::from_parts(head, body))
+    }
+}
+
+fn parse<T: DeserializeOwned>(body: &[u8]) -> Result<T> {
+    serde_json::from_slice(body).map_err(|error| {
+        Error::Rejected(format!("cannot read the answer; has the cluster this version? ({error})"))
+    })
+}

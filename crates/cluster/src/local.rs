@@ -1,0 +1,179 @@
+//! Nodes in the background of this machine.
+
+use super::machine;
+use ebbtide_protocol::credentials::{Credentials, FILE_NAME};
+use ebbtide_protocol::local::{Folder, durable, start_node};
+use ebbtide_protocol::{At, Error, Result, limits, random};
+use rustix::process::{Pid, Signal, kill_process};
+use serde::Serialize;
+use std::io::ErrorKind;
+use std::net::{Ipv4Addr, TcpListener};
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::time::{Duration, Instant};
+
+/// Below the ports that the system hands out, so that a node finds its own free when it returns.
+const PORTS: std::ops::Range<u64> = 10_000..32_000;
+const MOST_NODES: u64 = 1000;
+const START_PATIENCE: Duration = Duration::from_secs(60);
+/// Longer than a node takes to hand over its jobs.
+const STOP_PATIENCE: Duration = Duration::from_secs(30);
+/// A process that is starting or ending holds its folder for a moment without showing it.
+const OWNER_PATIENCE: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Debug, Serialize)]
+pub struct LocalNode {
+    pub pid: u32,
+    pub dir: PathBuf,
+    pub address: String,
+}
+
+/// Starts the nodes of the cluster in `dir` that are not running, and returns once all have joined.
+/// They share the machine's memory, and `threads` cores.
+pub fn up(
+    executable: &Path,
+    dir: &Path,
+    nodes: usize,
+    threads: Option<usize>,
+) -> Result<Vec<LocalNode>> {
+    limits::check("nodes", nodes as u64, MOST_NODES)?;
+    let root = Folder::create(dir)?;
+    if root.raft_log().exists() {
+        return Err(Error::Rejected(format!("{root} is the folder of a single node")));
+    }
+    let mut places =
+        (0..nodes).map(|index| Place::new(&root, index)).collect::<Result<Vec<_>>>()?;
+    let file = root.path().join(FILE_NAME);
+    if !file.exists() {
+        let controllers = [5, 3, 1].into_iter().find(|&count| count <= nodes).unwrap_or(0);
+        let addresses = places[..controllers].iter().map(|place| place.address.clone());
+        Credentials::generate(addresses.collect())?.write(&file)?;
+    }
+    let controllers = Credentials::read(&file)?.addresses.len();
+    if nodes <= controllers / 2 {
+        let reason = format!("the cluster in {root} has {controllers} controllers, and needs most");
+        return Err(Error::Rejected(reason));
+    }
+    let whole = machine();
+    let cores = threads.unwrap_or(whole.cores);
+    let mut starting = Vec::new();
+    for (index, place) in places.iter_mut().enumerate() {
+        let Some(listener) = place.listener.take() else { continue };
+        let threads = (cores / nodes + usize::from(index < cores % nodes)).max(1);
+        let mut command = Command::new(executable);
+        command.arg("node").arg("--cluster").arg(&file);
+        command.args(["--threads", &threads.to_string()]);
+        command.args(["--memory", &(whole.memory_bytes / nodes as u64).to_string()]);
+        starting.push(start_node(command, &place.folder, listener)?);
+    }
+    let deadline = Instant::now() + START_PATIENCE;
+    starting.into_iter().try_for_each(|node| node.joined(deadline))?;
+    places.into_iter().map(Place::describe).collect()
+}
+
+/// Stops this machine's nodes in `dir`. Their jobs take a checkpoint, and go on when next up.
+pub fn down(dir: &Path) -> Result<()> {
+    Credentials::read(dir)?;
+    let entries = std::fs::read_dir(dir).at(dir.display())?.flatten();
+    let nodes = entries.filter(|entry| entry.file_name().to_string_lossy().starts_with("node"));
+    let paths = nodes.map(|entry| entry.path()).filter(|path| path.is_dir()).chain([dir.into()]);
+    let folders = paths.map(|path| Folder::create(&path)).collect::<Result<Vec<_>>>()?;
+    let is_foreign = |folder: &Folder| folder.is_taken() && folder.owner().is_none();
+    wait_while(OWNER_PATIENCE, || folders.iter().any(is_foreign));
+    let (foreign, folders): (Vec<_>, Vec<_>) = folders.into_iter().partition(is_foreign);
+    for signals in [&[Signal::TERM, Signal::CONT][..], &[Signal::KILL]] {
+        let owners = Vec::from_iter(folders.iter().filter_map(Folder::owner));
+        for &pid in &owners {
+            signals.iter().for_each(|&signal| _ = kill_process(pid, signal));
+        }
+        // A process that is ending lets go of its locks before it is gone.
+        let is_running = || folders.iter().any(Folder::is_taken) || owners.iter().any(is_alive);
+        wait_while(STOP_PATIENCE, is_running);
+    }
+    if let Some(folder) = foreign.iter().find(|folder| folder.is_taken()) {
+        return Err(Error::Rejected(format!(
+            "the node in {folder} runs on another machine, in another container or as another \
+             user: run `ebbtide down` there"
+        )));
+    }
+    match folders.iter().find(|folder| folder.is_taken()) {
+        Some(folder) => Err(Error::Unavailable(format!("the node in {folder} will not stop"))),
+        None => Ok(()),
+    }
+}
+
+fn is_alive(pid: &Pid) -> bool {
+    let status = std::fs::read_to_string(format!("/proc/{pid}/status"));
+    status.is_ok_and(|status| !status.contains("\nState:\tZ"))
+}
+
+fn is_killed(pid: Pid) -> bool {
+    let status = std::fs::read_to_string(format!("/proc/{pid}/status")).unwrap_or_default();
+    let pending = status.lines().find_map(|line| line.strip_prefix("ShdPnd:"));
+    let pending = pending.and_then(|mask| u64::from_str_radix(mask.trim(), 16).ok());
+    pending.is_some_and(|mask| mask >> (Signal::KILL.as_raw() - 1) & 1 == 1)
+}
+
+fn wait_while(patience: Duration, stopping: impl Fn() -> bool) {
+    let start = Instant::now();
+    while stopping() && start.elapsed() < patience {
+        std::thread::sleep(Duration::from_millis(10));
+    }
+}
+
+pub(super) fn node_folder(root: &Path, index: usize) -> PathBuf {
+    root.join(format!("node{index}"))
+}
+
+struct Place {
+    folder: Folder,
+    address: String,
+    /// `None` if the node is running.
+    listener: Option<TcpListener>,
+}
+
+impl Place {
+    fn new(root: &Folder, index: usize) -> Result<Self> {
+        let folder = Folder::create(&node_folder(root.path(), index))?;
+        // A killed process keeps its locks for a moment.
+        wait_while(STOP_PATIENCE, || folder.holder_id().is_some_and(is_killed));
+        // Beside the node's folder, so that the node keeps its address if it loses its disk.
+        let note = folder.path().with_extension("address");
+        let (address, listener) = match std::fs::read_to_string(&note) {
+            Ok(address) if folder.is_taken() => (address, None),
+            Ok(address) => {
+                let listener = persistently(|| TcpListener::bind(&address));
+                let listener = listener.at(format_args!("cannot listen on {address}"))?;
+                (address, Some(listener))
+            }
+            Err(error) if error.kind() != ErrorKind::NotFound => {
+                return Err(error).at(note.display());
+            }
+            Err(_) => {
+                let port = || (PORTS.start + random() % (PORTS.end - PORTS.start)) as u16;
+                let listener = persistently(|| TcpListener::bind((Ipv4Addr::LOCALHOST, port())));
+                let listener = listener.at("cannot listen")?;
+                let address = listener.local_addr().at("cannot listen")?.to_string();
+                durable::write(&note, address.as_bytes()).at(note.display())?;
+                (address, Some(listener))
+            }
+        };
+        Ok(Self { folder, address, listener })
+    }
+
+    fn describe(self) -> Result<LocalNode> {
+        let stopped =
+            || Error::Unavailable(format!("the node in {} is not running here", self.folder));
+        let pid = self.folder.owner().ok_or_else(stopped)?.as_raw_pid() as u32;
+        Ok(LocalNode { pid, dir: self.folder.path().into(), address: self.address })
+    }
+}
+
+/// A node that was killed a moment ago may still have its port.
+fn persistently<T>(attempt: impl Fn() -> std::io::Result<T>) -> std::io::Result<T> {
+    let retry = |_| {
+        std::thread::sleep(Duration::from_millis(10));
+        attempt().ok()
+    };
+    attempt().or_else(|error| (0..200).find_map(retry).ok_or(error))
+}

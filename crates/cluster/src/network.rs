@@ -1,0 +1,124 @@
+//! A node's port, which speaks TLS to other nodes and to users alike.
+
+use bytes::Bytes;
+use ebbtide_node::Node;
+use ebbtide_protocol::credentials::{Credentials, NODE_PROTOCOL};
+use ebbtide_protocol::tls::{Connection, HANDSHAKE_PATIENCE, dial, tuned};
+use ebbtide_protocol::wire::{read_frame, write_frame};
+use ebbtide_protocol::{At, Result, http};
+use std::collections::HashMap;
+use std::io;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::time::{sleep, timeout};
+use tokio_rustls::{TlsAcceptor, TlsConnector};
+
+/// A connection that brings no request for this long is closed.
+const IDLE_LIMIT: Duration = Duration::from_secs(600);
+const MOST_DIALS: u32 = 4;
+const IDLE_FOR_EACH_PEER: usize = 16;
+
+/// Each request has a connection to itself, so a heartbeat never waits behind a chunk.
+pub struct Pool {
+    tls: TlsConnector,
+    idle: Mutex<HashMap<String, Vec<Connection>>>,
+    round_trip: Mutex<Option<Duration>>,
+}
+
+impl Pool {
+    pub fn new(credentials: &Credentials) -> Result<Self> {
+        let tls = credentials.node_tls(&[NODE_PROTOCOL])?.into();
+        Ok(Self { tls, idle: Mutex::default(), round_trip: Mutex::default() })
+    }
+
+    pub fn round_trip(&self) -> Option<Duration> {
+        *self.round_trip.lock().unwrap()
+    }
+
+    pub async fn call(&self, address: &str, request: &[u8]) -> io::Result<Bytes> {
+        let idle = self.idle.lock().unwrap().get_mut(address).and_then(Vec::pop);
+        if let Some(connection) = idle {
+            match self.exchange(address, connection, request).await {
+                Ok(reply) => return Ok(reply),
+                // The other end may have restarted, and then the rest are dead too.
+                Err(_) => _ = self.idle.lock().unwrap().remove(address),
+            }
+        }
+        let mut dials = 1;
+        loop {
+            let began = Instant::now();
+            let call =
+                async { self.exchange(address, dial(&self.tls, address).await?, request).await };
+            match call.await {
+                // One that calls a thousand at once may be too slow for some of the handshakes.
+                Err(_) if began.elapsed() >= HANDSHAKE_PATIENCE && dials < MOST_DIALS => dials += 1,
+                reply => return reply,
+            }
+        }
+    }
+
+    async fn exchange(
+        &self,
+        address: &str,
+        mut connection: Connection,
+        request: &[u8],
+    ) -> io::Result<Bytes> {
+        let asked = Instant::now();
+        write_frame(&mut connection, request).await?;
+        let reply = read_frame(&mut connection).await?;
+        let socket = connection.get_ref().0.get_ref();
+        if socket.peer_addr().is_ok_and(|peer| !peer.ip().is_loopback()) {
+            let mut least = self.round_trip.lock().unwrap();
+            *least = Some(asked.elapsed().min(least.unwrap_or(Duration::MAX)));
+        }
+        let mut idle = self.idle.lock().unwrap();
+        let idle = idle.entry(address.to_owned()).or_default();
+        if idle.len() < IDLE_FOR_EACH_PEER {
+            idle.push(connection);
+        }
+        Ok(reply)
+    }
+}
+
+pub fn accept(
+    listener: std::net::TcpListener,
+    credentials: &Credentials,
+    node: Arc<Node>,
+    routes: axum::Router,
+) -> Result<impl Future<Output = ()> + use<>> {
+    let tls = TlsAcceptor::from(credentials.node_server_tls()?);
+    listener.set_nonblocking(true).at("the node's port")?;
+    let listener = TcpListener::from_std(listener).at("the node's port")?;
+    Ok(async move {
+        loop {
+            match listener.accept().await {
+                Ok((stream, _)) => {
+                    tokio::spawn(answer(stream, tls.clone(), node.clone(), routes.clone()));
+                }
+                // Out of file descriptors, most likely.
+                Err(_) => sleep(Duration::from_millis(50)).await,
+            }
+        }
+    })
+}
+
+async fn answer(
+    stream: TcpStream,
+    tls: TlsAcceptor,
+    node: Arc<Node>,
+    routes: axum::Router,
+) -> io::Result<()> {
+    let mut stream = timeout(HANDSHAKE_PATIENCE, tls.accept(tuned(stream)?)).await??;
+    let session = stream.get_ref().1;
+    if session.alpn_protocol() != Some(NODE_PROTOCOL) {
+        return http::serve(stream, routes).await;
+    }
+    if session.peer_certificates().is_none() {
+        return Err(io::ErrorKind::PermissionDenied.into());
+    }
+    loop {
+        let request = timeout(IDLE_LIMIT, read_frame(&mut stream)).await??;
+        write_frame(&mut stream, &node.serve(request).await).await?;
+    }
+}

@@ -1,0 +1,164 @@
+//! Workers as processes: this same program again, with a socket for its standard input.
+
+use bytes::Bytes;
+use ebbtide_node::WorkerLink;
+use ebbtide_protocol::wire::{self, read_frame, write_frame};
+use ebbtide_protocol::{Error, limits};
+use ebbtide_store::blocking;
+use ebbtide_worker::{Event, Order, Settings};
+use rustix::process::{Pid, Resource, Signal};
+use std::io;
+use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixStream;
+use std::process::Stdio;
+use std::time::Duration;
+use tokio::process::{Child, Command};
+use tokio::sync::{mpsc, oneshot};
+
+/// A worker that dies this soon after a kill for lack of memory is taken to have been its victim.
+const KILLS_REMEMBERED: Duration = Duration::from_secs(5);
+
+type SpawnRequest = (UnixStream, oneshot::Sender<io::Result<Worker>>);
+
+pub struct Launcher {
+    requests: std::sync::mpsc::Sender<SpawnRequest>,
+    settings: Bytes,
+}
+
+/// Dropping it kills the process, and any compiler that it has started.
+struct Worker(Child);
+
+impl Drop for Worker {
+    fn drop(&mut self) {
+        // The process has not been reaped, so no other group can have its id.
+        if let Some(pid) = self.0.id().and_then(|pid| Pid::from_raw(pid as i32)) {
+            _ = rustix::process::kill_process_group(pid, Signal::KILL);
+        }
+    }
+}
+
+impl Launcher {
+    pub fn new(settings: &Settings) -> Self {
+        let (requests, queue) = std::sync::mpsc::channel::<SpawnRequest>();
+        let runtime = tokio::runtime::Handle::current();
+        // A worker is killed when the thread that started it ends, so one lasting thread does that.
+        std::thread::spawn(move || {
+            let _context = runtime.enter();
+            queue.into_iter().for_each(|(socket, reply)| _ = reply.send(spawn(socket)));
+        });
+        Self { requests, settings: wire::encode(settings) }
+    }
+
+    pub fn start(&self) -> io::Result<WorkerLink> {
+        let (ours, theirs) = UnixStream::pair()?;
+        ours.set_nonblocking(true)?;
+        let socket = tokio::net::UnixStream::from_std(ours)?;
+        let (reply, spawned) = oneshot::channel();
+        self.requests
+            .send((theirs, reply))
+            .map_err(|_| io::Error::other("the node is stopping"))?;
+        let ((orders, to_send), (received, events)) = (mpsc::unbounded_channel(), mpsc::channel(1));
+        let settings = self.settings.clone();
+        tokio::spawn(async move {
+            match spawned.await {
+                Ok(Ok(_worker)) => relay(socket, settings, to_send, received, memory_kills).await,
+                Ok(Err(error)) => {
+                    let error = Error::Unavailable(format!("cannot start a worker: {error}"));
+                    _ = received.send(Event::Failed(error)).await;
+                }
+                Err(_) => {}
+            }
+        });
+        Ok(WorkerLink { orders, events })
+    }
+}
+
+fn spawn(socket: UnixStream) -> io::Result<Worker> {
+    // Through /proc, so that it is this very build even if the file has been replaced.
+    let mut command = Command::new("/proc/self/exe");
+    command.arg0(std::env::args_os().next().unwrap_or_default()).arg("worker");
+    command.stdin(OwnedFd::from(socket)).stdout(Stdio::null()).kill_on_drop(true);
+    command.spawn().map(Worker)
+}
+
+/// Returns when either side has gone.
+async fn relay(
+    socket: tokio::net::UnixStream,
+    settings: Bytes,
+    mut orders: mpsc::UnboundedReceiver<Order>,
+    events: mpsc::Sender<Event>,
+    memory_kills: impl Fn() -> Option<u64>,
+) {
+    let (mut from, mut to) = socket.into_split();
+    let send = async {
+        write_frame(&mut to, &settings).await?;
+        while let Some(order) = orders.recv().await {
+            let frame = wire::encode(&order);
+            match limits::check_frame(&frame) {
+                Ok(()) => write_frame(&mut to, &frame).await?,
+                Err(refusal) => _ = events.send(Event::Failed(refusal)).await,
+            }
+        }
+        io::Result::Ok(())
+    };
+    let receive = async {
+        while let Ok(frame) = read_frame(&mut from).await {
+            let decode = || wire::decode(&frame).unwrap_or_else(Event::Failed);
+            let event = if frame.len() > 16 << 20 { blocking(decode) } else { decode() };
+            if events.send(event).await.is_err() {
+                break;
+            }
+        }
+    };
+    let mut kills = [memory_kills(); 2];
+    let watch = async {
+        loop {
+            tokio::time::sleep(KILLS_REMEMBERED).await;
+            kills = [kills[1], memory_kills()];
+        }
+    };
+    tokio::select! {
+        Ok(()) = send => return,
+        () = events.closed() => return,
+        () = receive => {}
+        () = watch => {}
+    }
+    if kills[0].zip(memory_kills()).is_some_and(|(before, now)| now > before) {
+        _ = events.send(Event::OutOfMemory).await;
+    }
+}
+
+/// How many processes the system has killed for lack of memory, at a control group's limit too.
+fn memory_kills() -> Option<u64> {
+    let counts = std::fs::read_to_string("/proc/vmstat").ok()?;
+    counts.lines().find_map(|line| line.strip_prefix("oom_kill ")?.parse().ok())
+}
+
+/// A node has a socket for each of its workers, and a worker one for each of its peers.
+pub fn raise_file_limit() {
+    let mut limit = rustix::process::getrlimit(Resource::Nofile);
+    limit.current = limit.maximum;
+    _ = rustix::process::setrlimit(Resource::Nofile, limit);
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::cell::Cell;
+
+    /// Whether a worker's death is put down to memory, if the count of kills goes from 7 to this.
+    async fn is_out_of_memory(after: Option<u64>) -> bool {
+        let (ours, _) = tokio::net::UnixStream::pair().unwrap();
+        let ((_orders, to_send), (received, mut events)) =
+            (mpsc::unbounded_channel(), mpsc::channel(1));
+        let count = Cell::new(Some(7));
+        relay(ours, Bytes::new(), to_send, received, || count.replace(after)).await;
+        matches!(events.recv().await, Some(Event::OutOfMemory))
+    }
+
+    #[tokio::test]
+    async fn only_a_death_after_a_kill_is_put_down_to_memory() {
+        assert!(is_out_of_memory(Some(8)).await);
+        assert!(!is_out_of_memory(Some(7)).await && !is_out_of_memory(None).await);
+    }
+}

@@ -1,0 +1,513 @@
+//! What nodes ask of the leader.
+
+use super::ledger::{
+    Applied, Checkpoint, Command, Epoch, Job, Ledger, Member, NodeId, Owners, Receipt, Seat, Stamp,
+    State,
+};
+use super::raft::LogId;
+use super::roster::RosterDelta;
+use super::{Controller, MoveReason, Raft};
+use crate::metrics::METRICS;
+use bytes::Bytes;
+use ebbtide_protocol::{
+    Access, Change, Drain, Error, JobId, Machine, Result, Spec, Spent, Stage, Status, Times,
+    Upload, Users, scaling, wire,
+};
+use ebbtide_runtime::Progress;
+use ebbtide_store::{Backlog, Blob, Group};
+use openraft::async_runtime::WatchReceiver;
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+use tokio::time::timeout;
+
+/// How many of the saved jobs a listing shows.
+const SAVED_LISTED: usize = 100;
+const ROSTER_CALM: Duration = Duration::from_millis(250);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(strum::IntoStaticStr)]
+#[strum(serialize_all = "snake_case")]
+pub enum LeaderRequest {
+    /// Answered by the leader alone.
+    Ping,
+    /// Gives a [`View`], as soon as there is news for the node.
+    Beat(Beat),
+    Commit(Command),
+    /// Gives their fates and those of the results removed since the stamp, with the next stamp to ask with.
+    Fates(Vec<Group>, Stamp),
+    /// Gives the uploads' blobs, if they are all reserved.
+    Pinned(Vec<Upload>),
+    /// Gives a submission's [`Prospect`](super::ledger::Prospect), if it is yet to be planned.
+    Prospect(String, Box<Spec>),
+    /// Whether any job is to go on with no client.
+    AnyDetached,
+    /// Gives a [`Status`] once the job has ended, or after `hold`.
+    Status {
+        user: String,
+        job: JobId,
+        hold: Duration,
+    },
+    Jobs {
+        user: String,
+    },
+    /// Gives the result's blob, or `None` if the ledger has never heard of the job.
+    Result {
+        user: String,
+        job: JobId,
+    },
+    Machines,
+    /// Gives JSON.
+    DashboardQuery {
+        user: String,
+        query: super::DashboardQuery,
+    },
+    Users {
+        user: String,
+    },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Beat {
+    pub member: Member,
+    /// Whether the node wants to stop, and so to be given no more work.
+    pub leaving: bool,
+    pub roster_stamp: Stamp,
+    pub store_status: StoreStatus,
+    /// The epochs that it takes part in, with the status of those that it leads.
+    pub epochs: BTreeMap<Stamp, Option<EpochStatus>>,
+    pub round_trip: Option<Duration>,
+    pub hold: Duration,
+    pub wall_clock: Duration,
+}
+
+/// How a node's part of the store stands.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct StoreStatus {
+    /// That of the latest roster since which it has seen all its chunks in their places.
+    pub tidy_stamp: Stamp,
+    pub backlog: Backlog,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct EpochStatus {
+    pub stage: Stage,
+    pub progress: Progress,
+    pub steps: u64,
+    pub note: Option<String>,
+    pub spent: Spent,
+}
+
+impl EpochStatus {
+    /// Gives the present phase all of the epoch's `age` that no phase has yet.
+    pub fn clock(&mut self, age: Duration) {
+        let Self { stage, progress, spent, .. } = self;
+        let lap = (age.as_secs_f64() - spent.total_s()).max(0.0);
+        *match stage {
+            Stage::Starting if spent.threads == 0 => &mut spent.preparing_s,
+            Stage::Starting => &mut spent.starting_s,
+            Stage::Running if progress.reversed_steps == 0 => &mut spent.forward_s,
+            Stage::Running => &mut spent.reverse_s,
+            _ => &mut spent.saving_s,
+        } += lap;
+        spent.recomputed_steps = spent.recomputed_steps.max(progress.recomputed_steps);
+    }
+}
+
+/// What the ledger means for one node.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct View {
+    pub stamp: Stamp,
+    pub committed: Option<LogId>,
+    /// The controllers, with their addresses.
+    pub voters: BTreeMap<NodeId, String>,
+    pub roster: Option<RosterDelta>,
+    pub roles: BTreeMap<Stamp, Role>,
+    /// Whether any job runs, anywhere.
+    pub busy: bool,
+    /// Whether any job runs on a node that is leaving.
+    pub handing_over: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Role {
+    /// Also stands for an epoch that the node is known to lead already.
+    Follow,
+    /// For a lead: the job should begin again elsewhere.
+    Move(MoveReason),
+    Lead(Box<Allocation>),
+}
+
+/// All that the lead of an epoch needs to know.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Allocation {
+    pub job: JobId,
+    pub spec: Spec,
+    /// The inputs in name order, then the program.
+    pub blobs: Vec<Blob>,
+    pub seats: Vec<Seat>,
+    pub resume: Vec<Checkpoint>,
+    pub recoveries: u32,
+    /// The sweeps' times in earlier epochs, as far as their last checkpoints.
+    pub earlier: Spent,
+    pub impatient: bool,
+    /// Whether an idle cluster would give it more.
+    pub is_shrunk: bool,
+    /// How often the job has shunned a machine or a link.
+    pub blames: usize,
+}
+
+impl Controller {
+    pub async fn answer(&self, ask: LeaderRequest) -> Result<Bytes> {
+        self.confirm_lead().await?;
+        METRICS.asks.with_label_values(&[<&str>::from(&ask)]).inc();
+        Ok(match ask {
+            LeaderRequest::Ping => wire::encode(&()),
+            LeaderRequest::Beat(beat) => wire::encode(&self.beat(beat).await?),
+            LeaderRequest::Commit(command) => wire::encode(&self.carry_out(command).await?),
+            LeaderRequest::Fates(mut groups, since) => {
+                let ledger = self.ledger.borrow();
+                groups.extend(ledger.buried_since(since));
+                wire::encode(&(ledger.fates(&groups), ledger.stamp))
+            }
+            LeaderRequest::Pinned(uploads) => {
+                let ledger = self.ledger.borrow();
+                let blobs = uploads.into_iter().map(|upload| ledger.pinned(upload));
+                wire::encode(&blobs.collect::<Option<Vec<_>>>())
+            }
+            LeaderRequest::Prospect(user, spec) => {
+                let id = self.ledger.borrow().id_for(&user, &spec);
+                wire::encode(&self.with_job(id, |ledger, _| ledger.prospect(id)).await?)
+            }
+            LeaderRequest::AnyDetached => {
+                let detached = |job: &Job| job.is_live() && job.spec.detached;
+                wire::encode(&self.ledger.borrow().jobs.values().any(detached))
+            }
+            LeaderRequest::Status { user, job, hold } => {
+                let status = || self.with_job(job, |ledger, _| self.status(ledger, &user, job));
+                let is_final = status().await??.stage.is_final();
+                if let Some(result) = self.with_job(job, |l, _| l.result_of(job)).await? {
+                    self.look_for(job, result).await;
+                } else if !hold.is_zero() && !is_final {
+                    self.attend(job);
+                    self.hold(hold, |ledger| !ledger.jobs.get(&job).is_some_and(Job::is_live))
+                        .await;
+                }
+                wire::encode(&status().await??)
+            }
+            LeaderRequest::Jobs { user } => {
+                let ledger = self.ledger.borrow();
+                let saved = ledger.saved.iter().filter(|(_, r)| ledger.may_see(&user, &r.owners));
+                let mut saved: Vec<_> = saved.map(|(id, r)| (r.result.group.lease, id)).collect();
+                saved.sort();
+                let mut jobs = saved.split_off(saved.len().saturating_sub(SAVED_LISTED));
+                jobs.extend(ledger.jobs.iter().map(|(id, job)| (job.submitted, id)));
+                jobs.sort();
+                let jobs = jobs.iter().filter_map(|(_, id)| self.status(&ledger, &user, **id).ok());
+                wire::encode(&jobs.collect::<Vec<_>>())
+            }
+            LeaderRequest::Machines => {
+                let voters = settled_voters(self.raft()?);
+                let ledger = self.ledger.borrow();
+                let mut busy = BTreeMap::<_, (usize, u64)>::new();
+                for seat in ledger.epochs().flat_map(|epoch| &epoch.seats) {
+                    let (cores, bytes) = busy.entry(seat.boot).or_default();
+                    *cores += seat.share.cores;
+                    *bytes += seat.share.memory_bytes;
+                }
+                let soft_state = self.soft_state.lock().unwrap();
+                let successors = soft_state.voters(&ledger, &voters, self.voters);
+                let drain = |member: &Member| {
+                    let &since = ledger.notices.drained.get(&member.address)?;
+                    let is_relieved = self.voters == 1 || successors == voters;
+                    let is_tidy =
+                        member.down_since.is_some() || soft_state.is_tidy(member.boot, since);
+                    let is_done = is_relieved && is_tidy && !busy.contains_key(&member.boot);
+                    Some(if is_done { Drain::Drained } else { Drain::Draining })
+                };
+                let machine = |member: &Member| Machine {
+                    drain: drain(member),
+                    backlog: soft_state.backlog(member),
+                    address: member.address.clone(),
+                    capacity: member.capacity,
+                    used_cores: busy.get(&member.boot).map_or(0, |used| used.0),
+                    used_bytes: busy.get(&member.boot).map_or(0, |used| used.1),
+                    up: member.down_since.is_none(),
+                    controller: voters.contains(&member.id),
+                    leader: member.id == self.log.id(),
+                };
+                wire::encode(&ledger.members.values().map(machine).collect::<Vec<_>>())
+            }
+            LeaderRequest::Result { user, job } => wire::encode(
+                &self.with_job(job, |ledger, _| self.result(ledger, &user, job)).await??,
+            ),
+            LeaderRequest::DashboardQuery { user, query } => {
+                wire::encode(&self.query(&user, query).await?.to_string())
+            }
+            LeaderRequest::Users { user } => {
+                let ledger = self.ledger.borrow();
+                wire::encode(&Users { removing: self.is_removing(&ledger), ..ledger.users(&user) })
+            }
+        })
+    }
+
+    /// Commits a command, once the ledger has the receipt that it is about.
+    async fn carry_out(&self, mut command: Command) -> Result<Applied> {
+        match &mut command {
+            Command::Submit { user, spec, searched, .. } => {
+                loop {
+                    let id = self.ledger.borrow().id_for(user, spec);
+                    let found = self.with_job(id, |ledger, page| (ledger.result_of(id), page));
+                    let (result, page) = found.await?;
+                    *searched = page.map(|page| (id, page));
+                    let Some(result) = result else { break };
+                    let Some(Error::Lost(_)) = self.look_for(id, result).await else { break };
+                    // Another job takes its place, the same for all who ask. The old one is left
+                    // as it is, since its holders may still come back.
+                    spec.fresh = Some(result.group.lease);
+                }
+            }
+            Command::Change(_, Change::Remove { job, .. }, _)
+                if self.with_job(*job, |_, lacking| lacking.is_some()).await? =>
+            {
+                return Ok(Applied::Done);
+            }
+            _ => {}
+        }
+        let applied = self.commit(command).await?;
+        if let Applied::Submitted(job) = applied {
+            self.attend(job);
+        }
+        Ok(applied)
+    }
+
+    /// The voters by this node's own log, which may be newer than anything that a leader has said.
+    pub fn voter_addresses(&self) -> Vec<String> {
+        self.raft().map_or(Vec::new(), |raft| standing(raft).1.into_values().collect())
+    }
+
+    async fn hold(&self, at_most: Duration, until: impl FnMut(&Ledger) -> bool) {
+        _ = timeout(at_most, self.ledger.subscribe().wait_for(until)).await;
+    }
+
+    async fn beat(&self, beat: Beat) -> Result<View> {
+        let boot = beat.member.boot;
+        if self.soft_state.lock().unwrap().hear(&beat) {
+            self.news.notify_one();
+        }
+        if self.ledger.borrow().members.get(&beat.member.id) != Some(&beat.member) {
+            self.commit(Command::Join(beat.member.clone())).await?;
+        }
+        let seated = |epoch: &&Epoch| epoch.seats.iter().any(|seat| seat.boot == boot);
+        let news = |ledger: &Ledger| {
+            let epochs: BTreeSet<_> =
+                ledger.epochs().filter(seated).map(|epoch| &epoch.id).collect();
+            !epochs.into_iter().eq(beat.epochs.keys())
+        };
+        // In a large cluster, not every change of the members may set off a beat from each of them.
+        let slack = scaling::slack(self.ledger.borrow().members.len());
+        let calm = beat.hold.min(ROSTER_CALM * (slack - 1));
+        if !calm.is_zero() {
+            self.hold(calm, news).await;
+        }
+        let any_news = |ledger: &Ledger| ledger.members_stamp != beat.roster_stamp || news(ledger);
+        self.hold(beat.hold - calm, any_news).await;
+
+        let (committed, voters) = standing(self.raft()?);
+        let ledger = self.ledger.borrow();
+        let soft_state = self.soft_state.lock().unwrap();
+        let is_drained = |seat: &Seat| ledger.notices.drained.contains_key(&seat.address);
+        let roles = ledger.jobs.iter().filter_map(|(&id, job)| {
+            let epoch = job.epoch().filter(seated)?;
+            let role = match epoch.seats[0].boot == boot {
+                true if !beat.epochs.contains_key(&epoch.id) => allocation(&ledger, id, job, epoch),
+                true if epoch.seats.iter().any(is_drained) => Role::Move(MoveReason::Drain),
+                true => {
+                    soft_state.queue.moves.get(&epoch.id).copied().map_or(Role::Follow, Role::Move)
+                }
+                false => Role::Follow,
+            };
+            Some((epoch.id, role))
+        });
+        Ok(View {
+            stamp: ledger.stamp,
+            committed,
+            voters,
+            roster: self.rosters.lock().unwrap().since(beat.roster_stamp, &ledger),
+            roles: roles.collect(),
+            busy: ledger.epochs().next().is_some(),
+            handing_over: ledger
+                .epochs()
+                .flat_map(|e| &e.seats)
+                .any(|s| soft_state.is_leaving(s.boot)),
+        })
+    }
+
+    fn attend(&self, job: JobId) {
+        if self.soft_state.lock().unwrap().attend(job) {
+            self.news.notify_one();
+        }
+    }
+
+    fn result(&self, ledger: &Ledger, user: &str, job: JobId) -> Result<Option<Blob>> {
+        if !ledger.jobs.contains_key(&job) && !ledger.saved.contains_key(&job) {
+            return Ok(None);
+        }
+        match self.status(ledger, user, job)?.stage {
+            // A result that was lost may have come back, which reading it will show.
+            Stage::Saved | Stage::Failed(Error::Lost(_)) if ledger.saved.contains_key(&job) => {
+                Ok(ledger.result_of(job))
+            }
+            Stage::Failed(error) if !error.is_transient() => Err(error),
+            Stage::Failed(error) => Err(Error::Rejected(format!("job {job} failed: {error}"))),
+            _ => Err(Error::Rejected(format!("job {job} has not finished"))),
+        }
+    }
+
+    pub(super) fn status(&self, ledger: &Ledger, user: &str, id: JobId) -> Result<Status> {
+        let is_theirs = |receipt: &Receipt| ledger.may_see(user, &receipt.owners);
+        let receipt = ledger.saved.get(&id);
+        if let Some(receipt) = receipt.filter(|r| is_theirs(r) || r.withdrawn.contains(user)) {
+            let steps = receipt.steps;
+            let (owners, series_owner, series) = as_seen_by(ledger, user, &receipt.owners);
+            let loss = self.soft_state.lock().unwrap().losses.of(id, receipt.result);
+            let note = loss.as_ref().map(Error::to_string);
+            let saved = Status {
+                job: id,
+                stage: loss.filter(|e| !e.is_transient()).map_or(Stage::Saved, Stage::Failed),
+                progress: Progress { forward_steps: steps, fraction: 1.0, ..Progress::default() },
+                steps,
+                machines: receipt.machines,
+                nodes: Vec::new(),
+                recoveries: receipt.recoveries,
+                checkpoint: None,
+                resumed_from: receipt.resumed_from,
+                note,
+                owners,
+                series,
+                series_owner,
+                times: times(ledger, receipt.submitted, Some(receipt.started), Some(receipt.ended)),
+                ranks: receipt.ranks,
+                cores: receipt.cores,
+                misfit: Some(receipt.misfit),
+                reused: receipt.is_reused_by(user),
+            };
+            return Ok(if is_theirs(receipt) {
+                saved
+            } else {
+                let (stage, owners) = (Stage::Failed(Error::CANCELLED), vec![user.into()]);
+                Status { stage, owners, misfit: None, note: None, ..saved }
+            });
+        }
+        let job = ledger.jobs.get(&id).filter(|job| ledger.may_see(user, &job.owners));
+        let job = job.ok_or_else(|| Error::no_job(id))?;
+        let soft_state = self.soft_state.lock().unwrap();
+        let epoch_status = job.epoch().and_then(|epoch| soft_state.epoch_status.get(&epoch.id));
+        let seats = job.epoch().map_or(&[][..], |epoch| &epoch.seats);
+        let checkpoint = job.checkpoints.last().map(|checkpoint| checkpoint.reached.progress);
+        let setback = job.setbacks.last().map(|setback| setback.reason.clone());
+        let (stage, note) = match &job.state {
+            _ if job.owners.get(user).is_some_and(|claim| claim.is_withdrawn) => {
+                (Stage::Failed(Error::CANCELLED), None)
+            }
+            State::Queued => {
+                (Stage::Queued, soft_state.waits.get(&id).map(|why| why.to_string()).or(setback))
+            }
+            State::Running(_) => match epoch_status {
+                Some(epoch_status) => {
+                    (epoch_status.stage.clone(), epoch_status.note.clone().or(setback))
+                }
+                None => (Stage::Starting, setback),
+            },
+            State::Failed(error) => {
+                let why = (*error != Error::CANCELLED).then(|| error.to_string());
+                (Stage::Failed(error.clone()), why)
+            }
+        };
+        let (owners, series_owner, series) = as_seen_by(ledger, user, &job.owners);
+        Ok(Status {
+            job: id,
+            stage,
+            progress: epoch_status
+                .map(|epoch_status| epoch_status.progress)
+                .or(checkpoint)
+                .unwrap_or_default(),
+            steps: epoch_status.map_or(0, |epoch_status| epoch_status.steps),
+            machines: seats.len(),
+            nodes: seats.iter().map(|seat| seat.address.clone()).collect(),
+            recoveries: job.epochs.saturating_sub(1),
+            checkpoint,
+            resumed_from: job.epoch().and_then(Epoch::resumed_from),
+            note,
+            owners,
+            series,
+            series_owner,
+            times: times(
+                ledger,
+                job.submitted,
+                job.started,
+                (!job.is_live()).then_some(job.changed),
+            ),
+            ranks: job.spec.ranks,
+            cores: job.epoch().map_or(0, Epoch::cores),
+            misfit: None,
+            reused: false,
+        })
+    }
+}
+
+/// The owners that `user` may know of, and in whose series of what name the job is for them.
+fn as_seen_by(
+    ledger: &Ledger,
+    user: &str,
+    owners: &Owners,
+) -> (Vec<String>, Option<String>, Option<String>) {
+    let known = owners.keys().filter(|owner| ledger.allows(owner, user, Access::Read));
+    let known: Vec<_> = known.cloned().collect();
+    let claim = owners.get_key_value(user).or_else(|| owners.get_key_value(known.first()?));
+    let series = claim.and_then(|(owner, claim)| Some((owner.clone(), claim.series.clone()?)));
+    let (series_owner, series) = series.unzip();
+    (known, series_owner, series)
+}
+
+fn times(ledger: &Ledger, submitted: Stamp, started: Option<Stamp>, ended: Option<Stamp>) -> Times {
+    let seconds = |stamp| ledger.calendar.seconds(stamp);
+    Times {
+        submitted: seconds(submitted),
+        started: started.map(seconds),
+        ended: ended.map(seconds),
+    }
+}
+
+fn standing(raft: &Raft) -> (Option<LogId>, BTreeMap<NodeId, String>) {
+    let metrics = raft.metrics();
+    let metrics = metrics.borrow_watched();
+    let group = metrics.membership_config.membership();
+    let voters = group.voter_ids().filter_map(|id| Some((id, group.get_node(&id)?.addr.clone())));
+    (metrics.last_applied, voters.collect())
+}
+
+/// The voters that are neither coming nor going, and so can be counted on.
+fn settled_voters(raft: &Raft) -> BTreeSet<NodeId> {
+    let metrics = raft.metrics();
+    let metrics = metrics.borrow_watched();
+    let groups = [&metrics.membership_config, &metrics.committed_membership_config];
+    let configs = groups.iter().flat_map(|group| group.membership().get_joint_config());
+    configs.cloned().reduce(|all, config| &all & &config).unwrap_or_default()
+}
+
+fn allocation(ledger: &Ledger, id: JobId, job: &Job, epoch: &Epoch) -> Role {
+    let blob = |upload| ledger.pinned(upload).expect("a live job's uploads stay pinned");
+    Role::Lead(Box::new(Allocation {
+        job: id,
+        spec: job.spec.clone(),
+        blobs: job.spec.uploads().map(blob).collect(),
+        seats: epoch.seats.clone(),
+        resume: epoch.resume.clone(),
+        recoveries: job.epochs - 1,
+        earlier: Spent::in_sweeps(&job.attempts),
+        impatient: epoch.impatient,
+        is_shrunk: epoch.is_shrunk,
+        blames: job.blames.len(),
+    }))
+}

@@ -1,0 +1,55 @@
+//! All that a controller asks of the node that it runs in.
+
+use super::ledger::{NodeId, Stamp};
+use super::{LeaderRequest, Message};
+use async_trait::async_trait;
+use bytes::Bytes;
+use ebbtide_protocol::{Result, wire};
+use ebbtide_store::{self as store, Blob, Group};
+use serde::de::DeserializeOwned;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+/// What one controller asks of another node.
+pub enum Request {
+    Raft(NodeId, Message),
+    /// Gives a [`RaftStatus`](super::RaftStatus).
+    RaftStatus,
+    Leader(LeaderRequest),
+}
+
+pub enum Probe {
+    Answered,
+    /// The machine says that no node listens there.
+    Refused,
+    Unanswered,
+}
+
+#[async_trait]
+pub trait Environment: Send + Sync {
+    fn address(&self) -> &str;
+    /// The time since 1970.
+    fn wall_clock(&self) -> Duration;
+    /// Whether all the nodes see the same disk.
+    fn has_shared_disk(&self) -> bool;
+    async fn request(&self, address: &str, request: Request, patience: Duration) -> Result<Bytes>;
+    /// Tells only whether anything answers.
+    async fn probe(&self, address: &str, request: Request, patience: Duration) -> Probe;
+    /// Stores a blob as safely as a result.
+    async fn keep(&self, blob: Blob, bytes: Bytes) -> Result<()>;
+    /// It is lost only if every node has been asked.
+    async fn read_kept(&self, blob: Blob, what: &str) -> Result<Bytes>;
+    /// Which of these no node that is up has whole, and the stamp of the roster that was asked.
+    async fn unheld(&self, blobs: &[Blob]) -> Option<(Stamp, BTreeMap<Group, store::Error>)>;
+}
+
+impl dyn Environment + '_ {
+    pub(crate) async fn call<T: DeserializeOwned>(
+        &self,
+        address: &str,
+        request: Request,
+        patience: Duration,
+    ) -> Result<T> {
+        wire::decode(&self.request(address, request, patience).await?)
+    }
+}

@@ -1,0 +1,175 @@
+//! When the leader gives up on a node.
+
+use super::ledger::{Boot, Cause, Command, Ledger, Member, NodeId};
+use super::raft::Raft;
+use super::{Beat, Controller, LeaderRequest, Probe, Request};
+use ebbtide_protocol::scaling;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+use std::convert::Infallible;
+use std::time::Duration;
+use tokio::time::sleep;
+
+/// The leader counts time in ticks that it has lived through, so that its own pause, or a jump of
+/// its clock, does not make everyone else look dead.
+pub type Ticks = u64;
+pub const TICK: Duration = Duration::from_millis(100);
+
+/// A node whose heartbeat is this late is called, to see whether its port is closed.
+const LATE: Ticks = 2;
+/// A node that is silent for this long is given no new work,
+pub const DOUBTFUL: Ticks = 20;
+/// and after this long loses what it has.
+pub const DOWN: Ticks = 40;
+/// A late node that answers no call for this long is given up on at once, if a spare can take its
+/// work: the recovery then costs about as much as the rest of the wait would.
+const UNANSWERED: Ticks = 12;
+/// Once a node has been given up on too soon, all get the full time for this long.
+const WARY: Ticks = 6000;
+const PROBE_PATIENCE: Duration = Duration::from_millis(300);
+/// When many are late it is the leader that is slow, and calling them all would make it slower.
+const PROBES_AT_ONCE: usize = 16;
+
+/// When the leader last heard from each node in its term.
+#[derive(Default)]
+pub struct FailureDetector {
+    pub now: Ticks,
+    /// The leader before, which had been silent for a whole election when this term began.
+    pub predecessor: Option<NodeId>,
+    members: usize,
+    heard: BTreeMap<Boot, Heard>,
+    /// Their machines answer that nothing listens, which no load can cause.
+    closed: BTreeSet<Boot>,
+    /// When each late node last answered a call.
+    answered: BTreeMap<Boot, Ticks>,
+    /// Those that were given up on early.
+    replaced: BTreeSet<Boot>,
+    wary_until: Ticks,
+}
+
+struct Heard {
+    at: Ticks,
+    next_by: Ticks,
+}
+
+impl FailureDetector {
+    pub fn hear(&mut self, beat: &Beat) {
+        if self.replaced.remove(&beat.member.boot) && self.of(beat.member.boot) <= DOWN {
+            self.wary_until = self.now + WARY;
+        }
+        self.answered.remove(&beat.member.boot);
+        let next_by = self.now + beat.hold.div_duration_f32(TICK) as Ticks + LATE;
+        self.heard.insert(beat.member.boot, Heard { at: self.now, next_by });
+        self.closed.remove(&beat.member.boot);
+    }
+
+    pub fn has_heard(&self, boot: Boot) -> bool {
+        self.heard.contains_key(&boot)
+    }
+
+    /// Whether a new leader has yet to hear from the node, and still expects to.
+    pub fn is_awaited(&self, boot: Boot) -> bool {
+        !self.has_heard(boot) && self.of(boot) < DOUBTFUL
+    }
+
+    /// Silence counts for less in a large cluster.
+    pub fn of(&self, boot: Boot) -> Ticks {
+        let ticks = self.now - self.heard.get(&boot).map_or(0, |heard| heard.at);
+        ticks / Ticks::from(scaling::slack(self.members))
+    }
+
+    /// A node that others have found silent, and for longer, is not given the full time again.
+    pub fn take_down(&mut self, ledger: &Ledger, leaving: &BTreeSet<Boot>) -> Option<Command> {
+        self.members = ledger.members.len();
+        let is_accused = |boot| {
+            let mut latest = ledger.jobs.values().filter_map(|job| job.setbacks.last());
+            latest.any(|s| matches!(s.cause, Cause::Blame { by, on } if on == boot && by != on))
+        };
+        let member = ledger.up().find(|member| match self.of(member.boot) {
+            _ if self.closed.contains(&member.boot) => true,
+            ..DOUBTFUL => false,
+            DOUBTFUL..=DOWN => self.is_deposed(member) || is_accused(member.boot),
+            _ => true,
+        });
+        member
+            .map(|member| member.boot)
+            .or_else(|| self.replace(ledger, leaving))
+            .map(Command::Down)
+    }
+
+    /// A working node that seems gone, if all such have spares. In a large cluster some are always late.
+    fn replace(&mut self, ledger: &Ledger, leaving: &BTreeSet<Boot>) -> Option<Boot> {
+        let staying = || ledger.up().filter(|member| !leaving.contains(&member.boot));
+        let gone = Vec::from_iter(staying().filter(|member| self.is_unanswering(member)));
+        if gone.is_empty() || scaling::slack(self.members) > 1 || self.now < self.wary_until {
+            return None;
+        }
+        let seated = BTreeSet::from_iter(ledger.epochs().flat_map(|e| &e.seats).map(|s| s.boot));
+        let gone = Vec::from_iter(gone.into_iter().filter(|m| seated.contains(&m.boot)));
+        let cores = gone.iter().map(|member| member.capacity.cores).max()?;
+        let is_spare = |member: &&Member| {
+            let is_prompt = self.has_heard(member.boot) && !self.is_late(member);
+            let is_free = !seated.contains(&member.boot) && !ledger.is_drained(member);
+            is_prompt && is_free && member.capacity.cores >= cores
+        };
+        let boot = gone[0].boot;
+        let has_spares = staying().filter(is_spare).count() >= gone.len();
+        has_spares.then(|| {
+            self.replaced.insert(boot);
+            boot
+        })
+    }
+
+    fn is_unanswering(&self, member: &Member) -> bool {
+        let due = self.heard.get(&member.boot).map(|heard| heard.next_by);
+        let since = due.max(self.answered.get(&member.boot).copied()).unwrap_or(0);
+        self.is_late(member) && self.now > since + UNANSWERED
+    }
+
+    fn is_deposed(&self, member: &Member) -> bool {
+        self.predecessor == Some(member.id) && !self.has_heard(member.boot)
+    }
+
+    /// Others that a new leader has not heard from may be about to start, as after a power cut.
+    fn is_late(&self, member: &Member) -> bool {
+        let heard = self.heard.get(&member.boot);
+        self.is_deposed(member) || heard.is_some_and(|heard| self.now > heard.next_by)
+    }
+}
+
+impl Controller {
+    /// Tells a node that has died from one that is only silent, and that from one that is late.
+    pub(super) async fn probe(&self, raft: &Raft) -> Infallible {
+        loop {
+            sleep(TICK).await;
+            if !raft.is_leader() {
+                continue;
+            }
+            let late: Vec<_> = {
+                let (ledger, soft_state) = (self.ledger.borrow(), self.soft_state.lock().unwrap());
+                // Nodes that leave together stay listed, so that the next allocation's controller
+                // does not begin with its first node alone.
+                let staying = ledger.up().filter(|member| !soft_state.is_leaving(member.boot));
+                let mut late: Vec<_> = staying.filter(|m| soft_state.detector.is_late(m)).collect();
+                late.sort_by_key(|member| Reverse(soft_state.detector.of(member.boot)));
+                late.into_iter().take(PROBES_AT_ONCE).cloned().collect()
+            };
+            let probes = late.iter().map(|Member { address, boot, .. }| async move {
+                let probe = self
+                    .node
+                    .probe(address, Request::Leader(LeaderRequest::Ping), PROBE_PATIENCE)
+                    .await;
+                let detector = &mut self.soft_state.lock().unwrap().detector;
+                match probe {
+                    Probe::Answered => _ = detector.answered.insert(*boot, detector.now),
+                    Probe::Refused => {
+                        detector.closed.insert(*boot);
+                        self.news.notify_one();
+                    }
+                    Probe::Unanswered => {}
+                }
+            });
+            futures::future::join_all(probes).await;
+        }
+    }
+}

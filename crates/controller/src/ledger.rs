@@ -1,0 +1,136 @@
+//! The facts that the controllers agree on, and the commands that change them.
+//!
+//! Applying a command reads no clock and draws no random number, so every controller that applies
+//! the same log holds the same ledger.
+
+mod accounts;
+mod admission;
+mod calendar;
+mod claim;
+mod command;
+mod epochs;
+mod fates;
+mod job;
+mod members;
+mod results;
+
+pub use accounts::Notices;
+pub use admission::{Predecessor, Prospect};
+pub use claim::{Claim, Owners};
+pub use command::{Applied, Command, Report};
+pub use epochs::{Epoch, Seat};
+pub use fates::{DURABLE_COPIES, RESULT_SERIAL};
+pub use job::{Cause, Checkpoint, Job, Setback, State};
+pub use members::Member;
+pub use results::{EXPIRY_INTERVAL, Filing, Page, Receipt};
+
+use ebbtide_protocol::{Allowance, JobId, Result};
+use ebbtide_store::Hash;
+use fates::Pin;
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+/// Microseconds for which the cluster has had a leader, nudged forward so that it grows with every
+/// command. Ages are differences of stamps, so no wall clock can hurry a deletion. Epochs and leases
+/// are stamps too. They count from the date on which the ledger began, so none is ever used twice,
+/// even by a lone controller that has lost its disk.
+pub type Stamp = u64;
+/// Kept with a node's Raft log: a node that loses its log is a new node.
+pub type NodeId = u64;
+/// Drawn whenever a node starts.
+pub type Boot = u64;
+
+/// Reserves the archive's pages. No user can have this name.
+const ARCHIVIST: &str = "";
+
+const UPLOADS_KEPT: Duration = Duration::from_secs(3600);
+const STOPPED_JOBS_KEPT: Duration = Duration::from_secs(7 * 24 * 3600);
+const PREDECESSORS_KEPT: Duration = Duration::from_secs(600);
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Ledger {
+    pub stamp: Stamp,
+    pub members: BTreeMap<NodeId, Member>,
+    pub notices: Notices,
+    /// When `members` or `notices` last changed.
+    pub members_stamp: Stamp,
+    /// When members went down: by stamp, and by the time that retention counts.
+    absences: BTreeMap<Stamp, Duration>,
+    /// The jobs that have no result.
+    pub jobs: BTreeMap<JobId, Job>,
+    /// The latest results.
+    pub saved: BTreeMap<JobId, Receipt>,
+    pub results: results::Results,
+    #[serde(rename = "legacies")]
+    pub predecessors: BTreeMap<admission::Line, Predecessor>,
+    /// The latest numbered submissions, each by a hash, with the job that it gave and when, by
+    /// the time that retention counts.
+    requests: VecDeque<(u64, JobId, Duration)>,
+    /// The latest numbered changes and cancellations, each by a hash.
+    done: VecDeque<u64>,
+    pins: BTreeMap<Hash, Pin>,
+    accounts: BTreeMap<String, accounts::Account>,
+    /// Everyone's, but for what their own says.
+    allowance: Allowance,
+    #[serde(default)]
+    pub calendar: calendar::Calendar,
+}
+
+impl Ledger {
+    pub fn apply(&mut self, proposed: Stamp, command: Command) -> Result<Applied> {
+        self.stamp = proposed.max(self.stamp + 1);
+        let now = self.stamp;
+        match command {
+            Command::Join(member) => self.join(member),
+            Command::Down(boot) => self.take_down(|m| m.boot == boot, "stopped answering"),
+            Command::Pin(user, uploads) => self.reserve(&user, &uploads)?,
+            Command::PinPage(page) => self.pin(ARCHIVIST, &[page]),
+            Command::Submit { user, spec, blobs, searched } => {
+                return self.submit(user, *spec, &blobs, searched).map(Applied::Submitted);
+            }
+            Command::Cancel(user, job, request) => {
+                self.once((&user, job), request, |ledger| ledger.cancel(&user, job))?
+            }
+            Command::Change(user, change, request) => {
+                self.once((&user, &change), request, |ledger| ledger.change(&user, change.clone()))?
+            }
+            Command::Recall(page, receipts) => self.recall(page, receipts),
+            Command::File { page, old, new, filed } => self.file(page, (old, new), &filed)?,
+            Command::Stop(id, error) => {
+                if let Some(job) = self.jobs.get_mut(&id).filter(|job| job.is_live()) {
+                    job.stop(State::Failed(error), now);
+                }
+            }
+            Command::Begin { job, seats, impatient, is_shrunk } => {
+                self.begin(job, seats, impatient, is_shrunk)?
+            }
+            Command::Report(id, epoch, report) => self.report(id, epoch, report)?,
+            Command::Pardon(id) => {
+                if let Some(job) = self.jobs.get_mut(&id) {
+                    (job.blames, job.pardons) = (Vec::new(), job.pardons + 1);
+                }
+            }
+            Command::Expire(lived) => self.expire(lived),
+            Command::Date(offset) => self.calendar.set(now, offset),
+        }
+        Ok(Applied::Done)
+    }
+
+    fn expire(&mut self, lived: Duration) {
+        self.age_results(lived);
+        let now = self.stamp;
+        let within = |since: Stamp, time: Duration| u128::from(now - since) < time.as_micros();
+        self.jobs.retain(|_, job| {
+            let wanted = job.epoch().is_some() || (job.is_live() && job.spec.detached);
+            wanted || within(job.changed, STOPPED_JOBS_KEPT)
+        });
+        let live = self.jobs.values().filter(|job| job.is_live());
+        let needed = live.flat_map(|job| job.spec.uploads()).map(|upload| upload.hash);
+        let pages = self.results.pages.values().map(|page| page.hash);
+        let needed: BTreeSet<_> = needed.chain(pages).collect();
+        self.predecessors.retain(|_, predecessor| within(predecessor.ended, PREDECESSORS_KEPT));
+        self.pins.retain(|hash, pin| needed.contains(hash) || within(pin.used, UPLOADS_KEPT));
+        self.forget_absent_members();
+    }
+}

@@ -1,0 +1,154 @@
+//! What users are allowed, who may see whose jobs, and the operator's other decisions.
+
+use super::{Job, Ledger, Member, Owners, Stamp};
+use ebbtide_protocol::credentials::ADMIN;
+use ebbtide_protocol::{
+    Access, Allowance, Change, EVERYONE, Error, Result, Terms, Usage, Users, limits,
+};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Account {
+    allowance: Allowance,
+    guests: BTreeMap<String, Access>,
+    /// Those in the archive too. Each owner of a result is charged all of it.
+    pub results: u64,
+    pub result_bytes: u64,
+    /// It has given up the results that it last asked for before this.
+    pub cleared: Stamp,
+}
+
+/// The operator's decisions that every node must know of.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Notices {
+    /// Since when each address has been drained.
+    pub drained: BTreeMap<String, Stamp>,
+    /// Up to when each user's tokens are void.
+    pub revoked: BTreeMap<String, u64>,
+}
+
+impl Ledger {
+    pub fn terms(&self, user: &str) -> Terms {
+        let own = self.accounts.get(user).map(|account| account.allowance);
+        own.unwrap_or_default().or(self.allowance).settled()
+    }
+
+    /// Whether `user` may do so with the jobs of `owner`.
+    pub fn allows(&self, owner: &str, user: &str, access: Access) -> bool {
+        let guests = self.accounts.get(owner).map(|account| &account.guests);
+        let invited = |guest| guests.and_then(|guests| guests.get(guest)) >= Some(&access);
+        user == ADMIN || user == owner || invited(user) || invited(EVERYONE)
+    }
+
+    pub fn may_see(&self, user: &str, owners: &Owners) -> bool {
+        owners.keys().any(|owner| self.allows(owner, user, Access::Read))
+    }
+
+    pub fn is_drained(&self, member: &Member) -> bool {
+        self.notices.drained.contains_key(&member.address)
+    }
+
+    /// The shortest retention that anyone has, in seconds.
+    pub fn shortest_keep_s(&self) -> Option<u64> {
+        let all = self.accounts.values().map(|account| account.allowance).chain([self.allowance]);
+        all.filter_map(|allowance| allowance.settled().keep_s).min()
+    }
+
+    pub fn users(&self, asker: &str) -> Users {
+        let usage = |user: &str| {
+            let account = self.accounts.get(user).cloned().unwrap_or_default();
+            Usage {
+                terms: self.terms(user),
+                running: 0,
+                queued: 0,
+                cores: 0,
+                results: account.results,
+                result_bytes: account.result_bytes,
+                shared_with: account.guests,
+            }
+        };
+        let others = self.accounts.keys().map(|user| &**user).filter(|_| asker == ADMIN);
+        let mut users: BTreeMap<_, _> =
+            others.chain([asker]).map(|user| (user.to_owned(), usage(user))).collect();
+        for job in self.jobs.values().filter(|job| job.is_live()) {
+            for owner in job.claimants() {
+                match (users.get_mut(owner), job.epoch()) {
+                    (Some(usage), Some(epoch)) => {
+                        (usage.running, usage.cores) =
+                            (usage.running + 1, usage.cores + epoch.cores())
+                    }
+                    (Some(usage), None) => usage.queued += 1,
+                    (None, _) => {}
+                }
+            }
+        }
+        Users { default: self.allowance.settled(), users, removing: false }
+    }
+
+    pub(super) fn account(&mut self, user: &str) -> &mut Account {
+        self.accounts.entry(user.into()).or_default()
+    }
+
+    pub(super) fn unfinished<'a>(&'a self, user: &'a str) -> impl Iterator<Item = &'a Job> {
+        let jobs = self.jobs.values().filter(|job| job.is_live());
+        jobs.filter(move |job| job.owners.get(user).is_some_and(|claim| !claim.is_withdrawn))
+    }
+
+    pub(super) fn change(&mut self, asker: &str, change: Change) -> Result<()> {
+        let is_own = match &change {
+            Change::Share { .. } | Change::Remove { .. } => true,
+            Change::RemoveOlder { user, .. } => user.as_ref().is_none_or(|user| user == asker),
+            _ => false,
+        };
+        if !is_own && asker != ADMIN {
+            let reason = "only the operator may do that, with the file that `ebbtide init` wrote";
+            return Err(Error::Rejected(reason.into()));
+        }
+        let now = self.stamp;
+        match change {
+            Change::Allow { user, allowance, reset } => {
+                let old = match user {
+                    Some(user) => &mut self.account(&user).allowance,
+                    None => &mut self.allowance,
+                };
+                *old = if reset { allowance } else { allowance.or(*old) };
+                self.results.rules_stamp = now;
+            }
+            Change::List(count) => self.results.listed = Some(count),
+            Change::Drain { address, undo } => {
+                let is_member = self.members.values().any(|member| member.address == address);
+                if !is_member && !self.notices.drained.contains_key(&address) {
+                    let reason = format!("no machine has the address {address:?}");
+                    return Err(Error::Rejected(format!(
+                        "{reason}; `ebbtide machines` lists them"
+                    )));
+                }
+                match undo {
+                    true => _ = self.notices.drained.remove(&address),
+                    false => _ = self.notices.drained.entry(address).or_insert(now),
+                }
+                self.members_stamp = now;
+            }
+            Change::Revoke { user, until } => {
+                let old = self.notices.revoked.entry(user).or_default();
+                (*old, self.members_stamp) = (until.max(*old), now);
+            }
+            Change::Share { with, access: Some(access) } => {
+                let guests = &mut self.account(asker).guests;
+                let count = guests.len() + usize::from(!guests.contains_key(&with));
+                limits::check("users to share with", count as u64, limits::GUESTS)?;
+                guests.insert(with, access);
+            }
+            Change::Share { with, access: None } => _ = self.account(asker).guests.remove(&with),
+            Change::Remove { job, saved_by } => self.remove(asker, job, saved_by)?,
+            Change::RemoveOlder { user, age_s } => {
+                let cleared = &mut self.account(user.as_deref().unwrap_or(asker)).cleared;
+                *cleared = now.saturating_sub(age_s.saturating_mul(1_000_000)).max(*cleared);
+                self.results.rules_stamp = now;
+                self.prune_results();
+            }
+        }
+        Ok(())
+    }
+}

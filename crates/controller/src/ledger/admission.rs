@@ -1,0 +1,362 @@
+//! Taking in uploads and jobs, or refusing them, and letting a job's owners go.
+
+use super::{Claim, Job, Ledger, Owners, Pin, Receipt, Seat, Stamp, State};
+use ebbtide_protocol::stored::name_of;
+use ebbtide_protocol::{Access, Capacity, Error, JobId, Result, Spec, Upload, limits};
+use ebbtide_runtime::Size;
+use ebbtide_store::{Blob, Group, Hash};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::collections::BTreeSet;
+
+/// The last places in the queue are for users who have fewer unfinished jobs than `FEW`.
+const RESERVED_PLACES: u64 = limits::UNFINISHED_JOBS / 10;
+const FEW: u64 = 3;
+/// Failed and cancelled jobs, whose checkpoints and causes are kept for a while.
+const STOPPED_KEPT: usize = 2000;
+const REQUESTS_KEPT: usize = 10_000;
+
+/// Names jobs that follow one another: their user, their series and their program.
+pub type Line = (String, Option<String>, Hash);
+
+/// What a saved job leaves to the next of its line.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename = "Legacy")]
+pub struct Predecessor {
+    pub turn: Stamp,
+    pub seats: Vec<Seat>,
+    pub started: Stamp,
+    pub ended: Stamp,
+    /// Whether a next job is likely: the line has a name, or has gone on before.
+    pub is_awaited: bool,
+    uploads: Vec<Hash>,
+}
+
+/// What a submission that is yet to be planned can hope for.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Prospect {
+    /// Every member, up or down, the one with most memory first.
+    pub machines: Vec<Capacity>,
+    /// Whether other jobs are unfinished, or machines are away, so that it may have to wait.
+    pub may_wait: bool,
+    pub has_checkpoints: bool,
+}
+
+impl Ledger {
+    /// Gives `None` if the job is saved or running, so that a submission's settings do not matter.
+    pub fn prospect(&self, id: JobId) -> Option<Prospect> {
+        let job = self.jobs.get(&id);
+        if self.saved.contains_key(&id) || job.is_some_and(|job| job.epoch().is_some()) {
+            return None;
+        }
+        let mut machines: Vec<_> = self.members.values().map(|member| member.capacity).collect();
+        machines.sort_by_key(|machine| std::cmp::Reverse(machine.memory_bytes));
+        let are_all_fit = self.up().filter(|m| !self.is_drained(m)).count() == machines.len();
+        Some(Prospect {
+            machines,
+            may_wait: !are_all_fit || self.jobs.values().any(Job::is_live),
+            has_checkpoints: job.is_some_and(|job| !job.checkpoints.is_empty()),
+        })
+    }
+
+    pub(super) fn reserve(&mut self, user: &str, uploads: &[Upload]) -> Result<()> {
+        let new: Vec<_> = uploads.iter().filter(|u| !self.pins.contains_key(&u.hash)).collect();
+        if !new.is_empty() {
+            let loose = self.loose(user).count() + new.len();
+            limits::check("uploads that no job has used", loose as u64, limits::LOOSE_UPLOADS)?;
+            self.check_storage(user, new.into_iter().copied(), 0)?;
+        }
+        self.pin(user, uploads);
+        Ok(())
+    }
+
+    pub(super) fn pin(&mut self, user: &str, uploads: &[Upload]) {
+        let now = self.stamp;
+        for (serial, &Upload { hash, len }) in (0..).zip(uploads) {
+            let group = Group { lease: now, serial };
+            let new = || Pin { group, used: now, awaited: 0, loose: Some((user.into(), len)) };
+            let pin = self.pins.entry(hash).or_insert_with(new);
+            (pin.used, pin.awaited) = (now, pin.awaited.saturating_add(1));
+        }
+    }
+
+    /// The job that a submission is, joins or continues.
+    pub fn id_for(&self, user: &str, spec: &Spec) -> JobId {
+        let identity = spec.identity();
+        let alike = |job: &Job| job.spec.options == spec.options && job.spec.layout == spec.layout;
+        // A fresh job is asked for to see how its own settings fare. And one user's settings must
+        // not get another's job refused, which they cannot once it is under way.
+        let suits = |job: &Job| {
+            let is_free = !job.is_live() || job.claimants().all(|owner| owner == user);
+            let is_under_way = job.epoch().is_some_and(|epoch| epoch.is_planned);
+            alike(job) || (spec.fresh.is_none() && (is_free || is_under_way))
+        };
+        let twins = self.jobs.iter().filter(|(_, job)| job.identity == identity && suits(job));
+        let twin = twins.max_by_key(|(_, job)| (job.is_live(), job.checkpoints.len(), job.changed));
+        let own_id = || match spec.fresh {
+            Some(nonce) => name_of(&(identity, nonce)).into(),
+            None if !self.jobs.contains_key(&identity.into()) => identity.into(),
+            None => spec.identity_with_settings().into(),
+        };
+        let saved = self.results.by_identity.get(&identity).filter(|_| spec.fresh.is_none());
+        saved.or(twin.map(|(id, _)| id)).copied().unwrap_or_else(own_id)
+    }
+
+    /// A copy of a submission that comes late must undo neither a cancellation nor a removal.
+    pub(super) fn submit(
+        &mut self,
+        user: String,
+        spec: Spec,
+        blobs: &[Blob],
+        searched: Option<(JobId, Blob)>,
+    ) -> Result<JobId> {
+        let key = spec.request.map(|number| key_of(&(&user, number, spec.identity(), spec.fresh)));
+        if let Some(&(_, id, when)) = self.requests.iter().rfind(|&&(old, ..)| Some(old) == key) {
+            // But a client that has had no answer for longer than its retention still wants one.
+            let age_s = (self.results.lived - when).as_secs();
+            if self.jobs.contains_key(&id) || self.terms(&user).keep_s.is_none_or(|s| age_s < s) {
+                return Ok(id);
+            }
+        }
+        let id = self.admit(user, spec, blobs, searched)?;
+        self.requests.extend(key.map(|key| (key, id, self.results.lived)));
+        self.requests.drain(..self.requests.len().saturating_sub(REQUESTS_KEPT));
+        Ok(id)
+    }
+
+    /// A copy of a request that comes late must not undo what its user has done since.
+    pub(super) fn once(
+        &mut self,
+        what: impl Serialize,
+        request: Option<u64>,
+        act: impl FnOnce(&mut Self) -> Result<()>,
+    ) -> Result<()> {
+        let key = request.map(|number| key_of(&(what, number)));
+        if !key.is_some_and(|key| self.done.contains(&key)) {
+            act(self)?;
+            self.done.extend(key);
+            self.done.drain(..self.done.len().saturating_sub(REQUESTS_KEPT));
+        }
+        Ok(())
+    }
+
+    fn admit(
+        &mut self,
+        user: String,
+        spec: Spec,
+        blobs: &[Blob],
+        searched: Option<(JobId, Blob)>,
+    ) -> Result<JobId> {
+        let (id, now) = (self.id_for(&user, &spec), self.stamp);
+        if self.page_for(id).is_some_and(|page| searched != Some((id, page))) {
+            return Err(Error::unavailable("the archive changed while the job was submitted"));
+        }
+        let claim = Claim::new(spec.series.clone(), now);
+        if self.saved.contains_key(&id) {
+            self.claim_result(id, user, claim)?;
+            self.adopt_uploads(&spec, blobs);
+            return Ok(id);
+        }
+        let earlier = self.jobs.get(&id);
+        if !spec.uploads().all(|upload| self.pinned(upload).is_some_and(|b| blobs.contains(&b))) {
+            return Err(Error::unavailable("the uploads expired before the job was submitted"));
+        }
+        if !earlier.is_some_and(|job| job.is_live() && job.claimants().any(|owner| owner == user)) {
+            self.check_room(&user, &spec)?;
+        }
+        self.adopt_uploads(&spec, blobs);
+        self.account(&user);
+        if !self.jobs.contains_key(&id) {
+            self.forget_stopped();
+            let predecessor = self.predecessors.remove(&line(&user, &claim, &spec));
+            let of_series = predecessor.iter().filter(|_| spec.series.is_some());
+            let earlier = of_series.flat_map(|predecessor| predecessor.uploads.clone()).collect();
+            self.jobs.insert(id, Job::new(spec.clone(), now, predecessor));
+            self.drop_superseded(earlier);
+        }
+        let job = self.jobs.get_mut(&id).expect("it is there by now");
+        let claim = claim.after(job.owners.get(&user));
+        job.owners.insert(user, claim);
+        let detached = spec.detached || (job.is_live() && job.spec.detached);
+        if !job.is_live() {
+            (job.submitted, job.turn, job.started) = (now, now, None);
+            (job.setbacks, job.blames, job.pardons) = (Vec::new(), Vec::new(), 0);
+            if job.checkpoints.is_empty() {
+                (job.epochs, job.attempts) = (0, Vec::new());
+            }
+        }
+        if job.epoch().is_none() {
+            job.spec = spec;
+            job.stop(State::Queued, now);
+        }
+        job.spec.detached = detached;
+        Ok(id)
+    }
+
+    /// A job that several users have asked for goes on until the last has cancelled it.
+    pub(super) fn cancel(&mut self, user: &str, id: JobId) -> Result<()> {
+        let Some(job) = self.jobs.get(&id).filter(|job| job.is_live()) else { return Ok(()) };
+        let is_own = job.owners.contains_key(user) && user != ebbtide_protocol::credentials::ADMIN;
+        let is_meant = |owner: &&String| {
+            if is_own { *owner == user } else { self.allows(owner, user, Access::Cancel) }
+        };
+        let leaving: Vec<_> = job.owners.keys().filter(is_meant).cloned().collect();
+        if leaving.is_empty() {
+            return Err(Error::Rejected(format!("you may read job {id}, but not cancel it")));
+        }
+        let job = self.jobs.get_mut(&id).expect("it was just read");
+        for (owner, claim) in &mut job.owners {
+            claim.is_withdrawn |= leaving.contains(owner);
+        }
+        if job.claimants().next().is_none() {
+            job.stop(State::Failed(Error::CANCELLED), self.stamp);
+        }
+        Ok(())
+    }
+
+    /// Lets the next job of each owner's line take over from one that has just been saved. Jobs
+    /// that are unfinished together are no line.
+    pub(super) fn record_predecessor(&mut self, job: &Job) {
+        let Some(epoch) = job.epoch() else { return };
+        for (user, claim) in job.owners.iter().filter(|(_, claim)| !claim.is_withdrawn) {
+            let own = line(user, claim, &job.spec);
+            let is_kin = |other: &Job| {
+                other.spec.program.hash == own.2 && other.owners[user].series == own.1
+            };
+            if !self.unfinished(user).any(is_kin) {
+                let predecessor = Predecessor {
+                    turn: job.turn,
+                    seats: epoch.seats.clone(),
+                    started: epoch.id,
+                    ended: self.stamp,
+                    is_awaited: claim.series.is_some() || job.turn < job.submitted,
+                    uploads: job.spec.uploads().map(|upload| upload.hash).collect(),
+                };
+                self.predecessors.insert(own, predecessor);
+            }
+        }
+    }
+
+    /// A calibration never comes back to its old parameter values, so they do not get their hour.
+    fn drop_superseded(&mut self, mut uploads: BTreeSet<Hash>) {
+        if uploads.is_empty() {
+            return;
+        }
+        let live = self.jobs.values().filter(|job| job.is_live());
+        let needed = live.flat_map(|job| job.spec.uploads()).map(|upload| upload.hash);
+        for hash in needed.chain(self.results.pages.values().map(|page| page.hash)) {
+            uploads.remove(&hash);
+        }
+        self.pins.retain(|hash, pin| pin.awaited > 0 || !uploads.contains(hash));
+    }
+
+    fn adopt_uploads(&mut self, spec: &Spec, whole: &[Blob]) {
+        let is_whole = |upload: &Upload| self.pinned(*upload).is_some_and(|b| whole.contains(&b));
+        let hashes: BTreeSet<_> = spec.uploads().filter(is_whole).map(|u| u.hash).collect();
+        for hash in hashes {
+            let pin = self.pins.get_mut(&hash).expect("it was just read");
+            (pin.loose, pin.awaited) = (None, pin.awaited.saturating_sub(1));
+        }
+    }
+
+    fn check_room(&self, user: &str, spec: &Spec) -> Result<()> {
+        let (own, limit) = (self.unfinished(user).count() as u64, self.terms(user).jobs);
+        if own >= limit {
+            return Err(Error::Refused(format!(
+                "{user} has {own} unfinished jobs, and may have {limit}: wait for some, or cancel them"
+            )));
+        }
+        let all = self.jobs.values().filter(|job| job.is_live()).count() as u64;
+        if all + if own < FEW { 0 } else { RESERVED_PLACES } >= limits::UNFINISHED_JOBS {
+            return Err(Error::Refused(format!(
+                "the queue is full, with {all} unfinished jobs, {own} of them {user}'s: try again later"
+            )));
+        }
+        self.check_storage(user, spec.uploads(), spec.gradient_bytes())
+    }
+
+    /// Results to come are counted, so that none has to be refused once it has been computed.
+    pub(super) fn check_storage(
+        &self,
+        user: &str,
+        uploads: impl Iterator<Item = Upload>,
+        result_bytes: u64,
+    ) -> Result<()> {
+        let Some(quota) = self.terms(user).storage_bytes else { return Ok(()) };
+        let saved = self.accounts.get(user).map_or(0, |account| account.result_bytes);
+        let read = self.unfinished(user).flat_map(|job| job.spec.uploads());
+        let read =
+            read.chain(self.loose(user)).chain(uploads).map(|upload| (upload.hash, upload.len));
+        let read: u64 = read.collect::<BTreeMap<_, _>>().into_values().sum();
+        let written: u64 = self.unfinished(user).map(|job| job.spec.gradient_bytes()).sum();
+        let more = read + written + result_bytes;
+        if saved + more > quota {
+            return Err(Error::Refused(format!(
+                "{user} would pass a storage quota of {}, with {} of saved results and {} for \
+                 unfinished jobs and this one: `ebbtide remove` makes room",
+                Size(quota),
+                Size(saved),
+                Size(more),
+            )));
+        }
+        Ok(())
+    }
+
+    fn loose<'a>(&'a self, user: &'a str) -> impl Iterator<Item = Upload> {
+        self.pins.iter().filter_map(move |(&hash, pin)| {
+            let (_, len) = pin.loose.as_ref().filter(|(owner, _)| owner == user)?;
+            Some(Upload { hash, len: *len })
+        })
+    }
+
+    /// Those with no checkpoint go first, since nothing is lost with them but a message.
+    fn forget_stopped(&mut self) {
+        let stopped = || self.jobs.iter().filter(|(_, job)| !job.is_live());
+        if stopped().count() >= STOPPED_KEPT {
+            let least = stopped().min_by_key(|(_, job)| (!job.checkpoints.is_empty(), job.changed));
+            let id = *least.expect("there are many").0;
+            self.jobs.remove(&id);
+        }
+    }
+}
+
+impl Receipt {
+    /// A repeated copy of the submission that started the job leaves the claim as it was.
+    pub fn is_reused_by(&self, user: &str) -> bool {
+        self.owners.get(user).is_some_and(|claim| claim.asked > self.ended)
+    }
+}
+
+impl Job {
+    fn new(spec: Spec, now: Stamp, predecessor: Option<Predecessor>) -> Self {
+        Self {
+            identity: spec.identity(),
+            spec,
+            owners: Owners::new(),
+            submitted: now,
+            turn: predecessor.as_ref().map_or(now, |predecessor| predecessor.turn),
+            started: None,
+            changed: now,
+            state: State::Queued,
+            epochs: 0,
+            attempts: Vec::new(),
+            checkpoints: Vec::new(),
+            setbacks: Vec::new(),
+            blames: Vec::new(),
+            pardons: 0,
+            seated: predecessor
+                .iter()
+                .flat_map(|predecessor| &predecessor.seats)
+                .map(|seat| seat.boot)
+                .collect(),
+        }
+    }
+}
+
+fn key_of(request: &impl Serialize) -> u64 {
+    bytemuck::cast::<_, [u64; 4]>(name_of(request).0)[0]
+}
+
+fn line(user: &str, claim: &Claim, spec: &Spec) -> Line {
+    (user.into(), claim.series.clone(), spec.program.hash)
+}

@@ -1,0 +1,81 @@
+//! The entries of the Raft log.
+
+use super::{Boot, Checkpoint, Member, Page, Seat, Setback, Stamp};
+use ebbtide_protocol::{Change, Error, JobId, Spec, Spent, Upload};
+use ebbtide_store::Blob;
+use serde::{Deserialize, Serialize};
+use std::time::Duration;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(strum::IntoStaticStr)]
+#[strum(serialize_all = "snake_case")]
+pub enum Command {
+    Join(Member),
+    Down(Boot),
+    /// Keeps uploads for a while, whether or not their bytes have come yet.
+    Pin(String, Vec<Upload>),
+    /// The same for a page of the archive.
+    PinPage(Upload),
+    /// The blobs are those that the submitting node found whole.
+    Submit {
+        user: String,
+        spec: Box<Spec>,
+        blobs: Vec<Blob>,
+        /// The page of the archive in which the leader did not find the job.
+        searched: Option<(JobId, Blob)>,
+    },
+    /// These two are carried out once for each request number.
+    Cancel(String, JobId, Option<u64>),
+    Change(String, Change, Option<u64>),
+    /// Brings receipts back from this page, unless it has been replaced.
+    Recall(Blob, Page),
+    /// Replaces a page by one that has these receipts, or lacks them, as they were at these stamps.
+    File {
+        page: u8,
+        old: Option<Blob>,
+        new: Blob,
+        filed: Vec<(JobId, Stamp)>,
+    },
+    /// Fails a job that no epoch could, for want of machines.
+    Stop(JobId, Error),
+    Begin {
+        job: JobId,
+        seats: Vec<Seat>,
+        impatient: bool,
+        is_shrunk: bool,
+    },
+    /// Refused unless the epoch is the job's current one. This is the fence.
+    Report(JobId, Stamp, Report),
+    /// Lets a job try again the machines and links that it has shunned.
+    Pardon(JobId),
+    /// Tells how long the leader has lived since its last one.
+    Expire(Duration),
+    /// From now on, the date is this many microseconds ahead of the stamp.
+    Date(i64),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Report {
+    /// The memory that each seat needs, now that the job has been planned.
+    Planned(Vec<u64>),
+    /// With the time that the epoch took to get there.
+    Checkpoint(Checkpoint, Spent),
+    /// The disks are full: all checkpoints but the newest may go.
+    Shed,
+    Saved {
+        result: Blob,
+        steps: u64,
+        misfit: f64,
+        spent: Spent,
+    },
+    Failed(Error),
+    Interrupted(Setback),
+    /// No client waits for the job, and it was not meant to outlive them.
+    Unattended,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Applied {
+    Done,
+    Submitted(JobId),
+}

@@ -1,0 +1,161 @@
+//! Giving a job machines, and taking in what its lead reports from them.
+
+use super::job::keep_last;
+use super::{Boot, Checkpoint, Claim, Job, Ledger, Receipt, Report, Stamp, State};
+use crate::telemetry::seconds;
+use ebbtide_protocol::{Capacity, Error, JobId, Result};
+use ebbtide_runtime::Progress;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+
+/// One attempt at a job, on fixed machines.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Epoch {
+    pub id: Stamp,
+    /// The first is the lead, which drives the others.
+    pub seats: Vec<Seat>,
+    /// The job's checkpoints when it began, which its ranks may read at any time.
+    pub resume: Vec<Checkpoint>,
+    /// Whether a checkpoint whose holders are away counts as lost.
+    pub impatient: bool,
+    /// Whether it has less than an idle cluster would give it.
+    pub is_shrunk: bool,
+    pub(super) is_planned: bool,
+    pub(super) last_serial: u64,
+}
+
+/// The part of a machine that an epoch holds.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Seat {
+    pub boot: Boot,
+    pub address: String,
+    pub share: Capacity,
+}
+
+impl Epoch {
+    pub fn cores(&self) -> usize {
+        self.seats.iter().map(|seat| seat.share.cores).sum()
+    }
+
+    pub fn resumed_from(&self) -> Option<Progress> {
+        self.resume.last().map(|checkpoint| checkpoint.reached.progress)
+    }
+}
+
+impl Ledger {
+    pub fn epochs(&self) -> impl Iterator<Item = &Epoch> {
+        self.jobs.values().filter_map(Job::epoch)
+    }
+
+    pub(super) fn begin(
+        &mut self,
+        id: JobId,
+        mut seats: Vec<Seat>,
+        impatient: bool,
+        is_shrunk: bool,
+    ) -> Result<()> {
+        let has_room = self.has_room_for(&seats);
+        match self.jobs.get_mut(&id) {
+            Some(job @ Job { state: State::Queued, .. }) if has_room => {
+                job.reseat(&mut seats);
+                let resume = job.checkpoints.clone();
+                job.begin_attempt(Epoch {
+                    id: self.stamp,
+                    seats,
+                    resume,
+                    impatient,
+                    is_shrunk,
+                    is_planned: false,
+                    last_serial: 0,
+                });
+                job.epochs += 1;
+                job.started.get_or_insert(self.stamp);
+                Ok(())
+            }
+            _ => Err(Error::Rejected("the job or its machines have changed".into())),
+        }
+    }
+
+    /// A decision whose commit was given up on may yet be applied, after the next has been made.
+    fn has_room_for(&self, seats: &[Seat]) -> bool {
+        let mut free: BTreeMap<_, _> =
+            self.up().map(|member| (member.boot, member.capacity)).collect();
+        self.epochs().flat_map(|epoch| &epoch.seats).chain(seats).all(
+            |Seat { boot, share, .. }| {
+                free.get_mut(boot).is_some_and(|free| {
+                    let fits = share.cores <= free.cores && share.memory_bytes <= free.memory_bytes;
+                    free.cores = free.cores.saturating_sub(share.cores);
+                    free.memory_bytes = free.memory_bytes.saturating_sub(share.memory_bytes);
+                    fits
+                })
+            },
+        )
+    }
+
+    pub(super) fn report(&mut self, id: JobId, epoch: Stamp, report: Report) -> Result<()> {
+        let now = self.stamp;
+        let ended = || Error::Rejected(format!("epoch {epoch} has ended"));
+        let job = self.jobs.get_mut(&id).ok_or_else(ended)?;
+        let current = match &mut job.state {
+            State::Running(current) if current.id == epoch => current,
+            _ => return Err(ended()),
+        };
+        match report {
+            Report::Checkpoint(checkpoint, spent) => {
+                if checkpoint.manifest.group.serial > current.last_serial {
+                    current.last_serial = checkpoint.manifest.group.serial;
+                    job.keep(checkpoint);
+                    if let Some(last) = job.attempts.last_mut() {
+                        last.spent = Some(spent);
+                    }
+                }
+            }
+            Report::Planned(bytes) => {
+                current.is_planned = true;
+                for (Seat { share, .. }, bytes) in current.seats.iter_mut().zip(bytes) {
+                    share.memory_bytes = share.memory_bytes.min(bytes);
+                }
+            }
+            Report::Shed => keep_last(&mut job.checkpoints, 1),
+            Report::Saved { result, steps, misfit, spent } => {
+                let mut attempts = std::mem::take(&mut job.attempts);
+                if let Some(last) = attempts.last_mut() {
+                    (last.ended, last.spent) = (Some(seconds(0, now)), Some(spent));
+                }
+                let wanted = job.owners.iter().filter(|(_, claim)| !claim.is_withdrawn);
+                let owners = wanted.map(|(user, claim)| {
+                    (user.clone(), Claim::new(claim.series.clone(), now).after(Some(claim)))
+                });
+                let withdrawn = job.owners.iter().filter(|(_, claim)| claim.is_withdrawn);
+                let receipt = Receipt {
+                    withdrawn: withdrawn.map(|(user, _)| user.clone()).collect(),
+                    identity: job.identity,
+                    touched: now,
+                    attempts,
+                    result,
+                    steps,
+                    misfit,
+                    submitted: job.submitted,
+                    started: job.started.unwrap_or(epoch),
+                    ended: now,
+                    ranks: job.spec.ranks,
+                    cores: current.cores(),
+                    machines: current.seats.len(),
+                    resumed_from: current.resumed_from(),
+                    recoveries: job.epochs - 1,
+                    owners: owners.collect(),
+                };
+                for upload in job.spec.uploads() {
+                    self.pins.entry(upload.hash).and_modify(|pin| pin.used = now);
+                }
+                let job = self.jobs.remove(&id).ok_or_else(ended)?;
+                self.record_predecessor(&job);
+                self.save(id, receipt);
+            }
+            Report::Failed(error) => job.stop(State::Failed(error), now),
+            Report::Interrupted(setback) => job.interrupt(setback, now),
+            Report::Unattended => job.stop(State::Queued, now),
+        }
+        Ok(())
+    }
+}

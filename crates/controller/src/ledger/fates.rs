@@ -1,0 +1,58 @@
+//! Which groups of blobs the store must keep, and which it may delete.
+
+use super::{Ledger, Stamp};
+use ebbtide_protocol::Upload;
+use ebbtide_store::{Blob, Fate, Group};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+
+/// The serial of an epoch's result. Its checkpoints count up from 1.
+pub const RESULT_SERIAL: u64 = u64::MAX;
+pub const DURABLE_COPIES: usize = 3;
+
+/// An upload that is kept.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Pin {
+    pub group: Group,
+    pub used: Stamp,
+    /// The reservations that no submission has followed yet.
+    pub awaited: u32,
+    /// Who reserved it, and its length, until a job has used it.
+    pub loose: Option<(String, u64)>,
+}
+
+impl Ledger {
+    pub fn pinned(&self, upload: Upload) -> Option<Blob> {
+        let Upload { hash, len } = upload;
+        self.pins.get(&hash).map(|pin| Blob { group: pin.group, hash, len, home: None })
+    }
+
+    /// A group that is dead stays dead, so a node may act on this answer however late it comes.
+    pub fn fates(&self, groups: &[Group]) -> Vec<(Group, Fate)> {
+        let running: BTreeMap<_, _> = self.epochs().map(|e| (e.id, e.last_serial)).collect();
+        let checkpoints = self.jobs.values().flat_map(|job| &job.checkpoints);
+        let checkpoints = checkpoints.chain(self.epochs().flat_map(|epoch| &epoch.resume));
+        let checkpoints = checkpoints.flat_map(|c| [c.manifest.group, c.fixed]);
+        let copies = ebbtide_protocol::scaling::checkpoint_copies(self.members.len());
+        let checkpoints = checkpoints.map(|group| (group, Fate::Kept { copies }));
+        let durable = Fate::Kept { copies: DURABLE_COPIES };
+        let pins = self.pins.values();
+        let pins =
+            pins.map(|pin| (pin.group, if pin.loose.is_none() { durable } else { Fate::Open }));
+        let known: BTreeMap<_, _> = checkpoints.chain(pins).collect();
+        let is_buried = |group: Group| self.results.buried.contains_key(&group.lease);
+        let fate = |group: Group| match known.get(&group) {
+            Some(&fate) => fate,
+            None if group.lease > self.stamp => Fate::Open,
+            None if running.get(&group.lease).is_some_and(|&last| group.serial > last) => {
+                Fate::Open
+            }
+            // Even a result that this ledger does not know: an earlier one may have reported it.
+            None if group.serial == RESULT_SERIAL && !is_buried(group) => {
+                Fate::Lasting { copies: DURABLE_COPIES }
+            }
+            None => Fate::Dead,
+        };
+        groups.iter().map(|&group| (group, fate(group))).collect()
+    }
+}

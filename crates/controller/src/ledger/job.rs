@@ -1,0 +1,209 @@
+//! An unfinished job: its attempts, its checkpoints, and what has interrupted it.
+
+use super::{Boot, Epoch, Owners, Seat, Stamp};
+use crate::telemetry::seconds;
+use ebbtide_protocol::{Attempt, Error, Reached, Spec};
+use ebbtide_runtime::Boundary;
+use ebbtide_store::{Blob, Group, Hash};
+use serde::{Deserialize, Serialize};
+
+/// The newest, and one to fall back to.
+const LATEST_KEPT: usize = 2;
+/// Older ones of the first pass, from which a resumed reverse pass recomputes.
+const ANCHORS_KEPT: usize = 30;
+
+/// Bounds each of a job's lists of past events.
+const REMEMBERED: usize = 64;
+const ATTEMPTS_KEPT: usize = 16;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Job {
+    pub spec: Spec,
+    pub(super) identity: Hash,
+    pub owners: Owners,
+    pub submitted: Stamp,
+    /// Its place among its owner's jobs: when it was submitted, or the first of its line.
+    pub turn: Stamp,
+    /// When its first epoch began.
+    pub started: Option<Stamp>,
+    /// When it was last submitted or stopped running.
+    pub changed: Stamp,
+    pub state: State,
+    /// The epochs that it has begun.
+    pub epochs: u32,
+    /// The latest of them, since it was last submitted afresh.
+    pub attempts: Vec<Attempt>,
+    /// Oldest first.
+    pub checkpoints: Vec<Checkpoint>,
+    /// What has interrupted it since its last checkpoint.
+    pub setbacks: Vec<Setback>,
+    /// Pairs of nodes that it should not use together, as accuser and accused.
+    pub blames: Vec<(Boot, Boot)>,
+    /// How often its blames have lapsed.
+    pub pardons: u32,
+    /// The machines of its latest epoch, or of the job that it follows, by seat.
+    pub seated: Vec<Boot>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum State {
+    Queued,
+    Running(Epoch),
+    Failed(Error),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Checkpoint {
+    /// Lists every rank's blobs. The moving parts are in its group.
+    pub manifest: Blob,
+    /// The fixed parts, which an epoch's checkpoints of one stage share.
+    pub fixed: Group,
+    pub reached: Reached,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Setback {
+    pub reason: String,
+    pub cause: Cause,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(strum::IntoStaticStr, strum::VariantNames)]
+#[strum(serialize_all = "snake_case")]
+pub enum Cause {
+    /// A node went away, or asked to.
+    Departure,
+    /// A worker died or hung, and its node did not.
+    Crash,
+    /// One node cannot reach another, or is held up by it. A node may blame itself.
+    Blame { by: Boot, on: Boot },
+    /// This node has no room on its disk.
+    Full(Boot),
+    /// No whole copy of the checkpoint was found.
+    LostCheckpoint(Boundary),
+    /// The machines have too little memory free. The job needs this much, or 0 if that is not known.
+    Shortage { least_bytes: u64 },
+    /// The nodes that hold its inputs or its checkpoint are out of reach. If they are known to be
+    /// down, there is no use in trying again before the members change from how they were `as_of`.
+    HoldersAway { as_of: Option<Stamp> },
+    /// Another build of Ebbtide wrote the checkpoints, so the job starts again without them.
+    Upgrade,
+    /// The system killed a worker for lack of memory, on this node if that is known.
+    OutOfMemory(Option<Boot>),
+}
+
+impl Job {
+    pub fn epoch(&self) -> Option<&Epoch> {
+        match &self.state {
+            State::Running(epoch) => Some(epoch),
+            _ => None,
+        }
+    }
+
+    pub fn is_live(&self) -> bool {
+        !matches!(self.state, State::Failed(_))
+    }
+
+    /// The owners who still want it.
+    pub fn claimants(&self) -> impl Iterator<Item = &str> {
+        self.owners.iter().filter(|(_, claim)| !claim.is_withdrawn).map(|(user, _)| &**user)
+    }
+
+    pub(super) fn keep(&mut self, checkpoint: Checkpoint) {
+        let (kept, count) = (&mut self.checkpoints, |c: &Checkpoint| c.reached.boundary);
+        if kept.last().is_none_or(|last| count(last) < count(&checkpoint)) {
+            self.setbacks.clear();
+        }
+        kept.retain(|older| count(older) < count(&checkpoint));
+        kept.push(checkpoint);
+        let latest = kept.split_off(kept.len().saturating_sub(LATEST_KEPT));
+        kept.retain(|older| !count(older).is_reverse());
+        if kept.len() > ANCHORS_KEPT {
+            // The one that leaves the least gap.
+            let step = |i: Option<usize>| i.map_or(0, |i| count(&kept[i]).0);
+            let gap = |&i: &usize| step(Some(i + 1)) - step(i.checked_sub(1));
+            kept.remove((0..kept.len() - 1).min_by_key(gap).unwrap_or(0));
+        }
+        kept.extend(latest);
+    }
+
+    /// Gives the machines that remain their old seats, and so the ranks whose payloads they have kept.
+    pub(super) fn reseat(&mut self, seats: &mut [Seat]) {
+        let kind = |seat: &Seat| (seat.share.cores, seat.share.vectors);
+        for (old, boot) in self.seated.iter().enumerate().take(seats.len()) {
+            let new = seats.iter().position(|seat| seat.boot == *boot);
+            if let Some(new) = new.filter(|&new| kind(&seats[new]) == kind(&seats[old])) {
+                seats.swap(old, new);
+            }
+        }
+        self.seated = seats.iter().map(|seat| seat.boot).collect();
+    }
+
+    pub(super) fn stop(&mut self, state: State, now: Stamp) {
+        if let State::Failed(Error::Job(ebbtide_runtime::Error::Model(_))) = state {
+            self.checkpoints.clear();
+        }
+        self.end_attempt(now);
+        (self.state, self.changed) = (state, now);
+    }
+
+    pub(super) fn begin_attempt(&mut self, epoch: Epoch) {
+        self.attempts.push(Attempt {
+            began: seconds(0, epoch.id),
+            ended: None,
+            machines: epoch.seats.len(),
+            resumed_from: epoch.resumed_from(),
+            interruption: None,
+            spent: None,
+        });
+        keep_last(&mut self.attempts, ATTEMPTS_KEPT);
+        self.state = State::Running(epoch);
+    }
+
+    /// Gives the attempt, if one was under way.
+    fn end_attempt(&mut self, now: Stamp) -> Option<&mut Attempt> {
+        let attempt = self.attempts.last_mut().filter(|attempt| attempt.ended.is_none())?;
+        attempt.ended = Some(seconds(0, now));
+        Some(attempt)
+    }
+
+    pub(super) fn interrupt(&mut self, setback: Setback, now: Stamp) {
+        /// A worker that dies this often with no progress will never get through.
+        const MOST_CRASHES: usize = 20;
+        /// Each such kill has starved its whole machine, and may have hit other processes first.
+        const MOST_KILLS: usize = 3;
+        match setback.cause {
+            Cause::Blame { by, on } => self.blames.push((by, on)),
+            Cause::Full(boot) | Cause::OutOfMemory(Some(boot)) => self.blames.push((boot, boot)),
+            Cause::LostCheckpoint(at) => self.checkpoints.retain(|c| c.reached.boundary != at),
+            Cause::Upgrade => self.checkpoints.clear(),
+            _ => {}
+        }
+        let crashes = self.setbacks.iter().filter(|earlier| earlier.cause == Cause::Crash).count();
+        let is_kill = |setback: &&Setback| matches!(setback.cause, Cause::OutOfMemory(_));
+        let kills = self.setbacks.iter().filter(is_kill).count();
+        let state = if setback.cause == Cause::Crash && crashes + 1 >= MOST_CRASHES {
+            let reason = format!("gave up after {MOST_CRASHES} attempts: {}", setback.reason);
+            State::Failed(Error::Unavailable(reason))
+        } else if is_kill(&&setback) && kills + 1 >= MOST_KILLS {
+            State::Failed(Error::Refused(format!(
+                "gave up after {MOST_KILLS} attempts: {}; free some, or give the job a smaller \
+                 `--memory`",
+                setback.reason
+            )))
+        } else {
+            State::Queued
+        };
+        if let Some(attempt) = self.end_attempt(now) {
+            attempt.interruption = Some(setback.reason.clone());
+        }
+        self.setbacks.push(setback);
+        keep_last(&mut self.setbacks, REMEMBERED);
+        keep_last(&mut self.blames, REMEMBERED);
+        self.stop(state, now);
+    }
+}
+
+pub(super) fn keep_last<T>(items: &mut Vec<T>, count: usize) {
+    items.drain(..items.len().saturating_sub(count));
+}

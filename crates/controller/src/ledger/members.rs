@@ -1,0 +1,60 @@
+//! The machines: joining, going down, and being forgotten.
+
+use super::{Boot, Cause, Ledger, NodeId, Setback, Stamp};
+use ebbtide_protocol::Capacity;
+use serde::{Deserialize, Serialize};
+use std::time::Duration;
+
+const ABSENT_MEMBERS_KEPT: Duration = Duration::from_secs(24 * 3600);
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Member {
+    pub id: NodeId,
+    pub boot: Boot,
+    pub address: String,
+    pub capacity: Capacity,
+    pub down_since: Option<Stamp>,
+}
+
+impl Ledger {
+    pub fn up(&self) -> impl Iterator<Item = &Member> {
+        self.members.values().filter(|member| member.down_since.is_none())
+    }
+
+    pub(super) fn join(&mut self, member: Member) {
+        if self.members.get(&member.id) == Some(&member) {
+            return;
+        }
+        let replaced = |old: &Member| old.id == member.id || old.address == member.address;
+        self.take_down(replaced, "restarted");
+        self.members.retain(|_, old| !replaced(old));
+        self.members.insert(member.id, member);
+    }
+
+    pub(super) fn take_down(&mut self, gone: impl Fn(&Member) -> bool, how: &str) {
+        self.members_stamp = self.stamp;
+        for member in self.members.values_mut().filter(|member| gone(member)) {
+            member.down_since.get_or_insert(self.stamp);
+            for job in self.jobs.values_mut() {
+                // It was the node that failed, and not its links.
+                job.blames.retain(|&(by, on)| by == on || ![by, on].contains(&member.boot));
+                if job.epoch().is_some_and(|e| e.seats.iter().any(|s| s.boot == member.boot)) {
+                    let reason = format!("node {} {how}", member.address);
+                    job.interrupt(Setback { reason, cause: Cause::Departure }, self.stamp);
+                }
+            }
+        }
+    }
+
+    /// What only a forgotten member holds counts as lost, so no wrong clock may hurry this.
+    pub(super) fn forget_absent_members(&mut self) {
+        let (lived, members) = (self.results.lived, self.members.len());
+        let dated = |since| (since, self.absences.get(&since).copied().unwrap_or(lived));
+        self.absences = self.members.values().filter_map(|m| m.down_since).map(dated).collect();
+        let is_recent = |since| lived - self.absences[&since] < ABSENT_MEMBERS_KEPT;
+        self.members.retain(|_, member| member.down_since.is_none_or(is_recent));
+        if self.members.len() != members {
+            self.members_stamp = self.stamp;
+        }
+    }
+}

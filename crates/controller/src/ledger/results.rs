@@ -1,0 +1,279 @@
+//! Saved results: whose they are, when they go, and where their receipts are filed.
+//!
+//! The ledger holds only the latest receipts. The rest are in the *archive*: 256 pages in the store,
+//! of which a job's id picks one. A page is never changed, only replaced. A receipt is recalled to
+//! the ledger before anything is done with it, and what the ledger says overrides the page.
+
+use super::{Claim, Ledger, Owners, RESULT_SERIAL, Stamp};
+use ebbtide_protocol::credentials::ADMIN;
+use ebbtide_protocol::{Attempt, Error, JobId, Result, Upload};
+use ebbtide_runtime::Progress;
+use ebbtide_store::{Blob, Group, Hash};
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+/// Four days of a busy laboratory, in about 2 MB.
+const LISTED: u64 = 8192;
+/// The longest between two [`Command::Expire`](super::Command::Expire).
+pub const EXPIRY_INTERVAL: Duration = Duration::from_secs(600);
+
+/// Longer than an absent member is remembered.
+const BURIALS_KEPT: Duration = Duration::from_secs(2 * 24 * 3600);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Receipt {
+    pub(super) identity: Hash,
+    /// When it last changed, or came from the archive.
+    pub(super) touched: Stamp,
+    pub owners: Owners,
+    /// Those who cancelled the job while it went on for others.
+    pub withdrawn: BTreeSet<String>,
+    pub result: Blob,
+    pub misfit: f64,
+    pub submitted: Stamp,
+    pub started: Stamp,
+    pub ended: Stamp,
+    pub ranks: u32,
+    pub cores: usize,
+    pub steps: u64,
+    pub machines: usize,
+    pub recoveries: u32,
+    pub resumed_from: Option<Progress>,
+    pub attempts: Vec<Attempt>,
+}
+
+pub type Page = BTreeMap<JobId, Receipt>;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Results {
+    /// Of all, filed or not.
+    pub count: u64,
+    pub bytes: u64,
+    /// Of those in the ledger.
+    pub(super) by_identity: BTreeMap<Hash, JobId>,
+    pub pages: BTreeMap<u8, Blob>,
+    /// When each was removed, for as long as its page may still have it.
+    erased: BTreeMap<JobId, Stamp>,
+    /// When the result of each epoch was removed, by stamp and by `lived`, until all must have heard.
+    pub buried: BTreeMap<Stamp, (Stamp, Duration)>,
+    /// How long leaders have been at work. Retention goes by this, which no wrong clock can hurry.
+    pub(super) lived: Duration,
+    /// When the rules last changed that say which results go.
+    pub rules_stamp: Stamp,
+    pub(super) listed: Option<u64>,
+}
+
+/// What is to move from the ledger to one page: receipts, and with `None` their removal.
+pub struct Filing {
+    pub page: u8,
+    entries: Vec<(JobId, Stamp, Option<Receipt>)>,
+}
+
+impl Results {
+    fn listed(&self) -> usize {
+        self.listed.unwrap_or(LISTED) as usize
+    }
+}
+
+impl Filing {
+    pub fn stamps(&self) -> Vec<(JobId, Stamp)> {
+        self.entries.iter().map(|&(id, stamp, _)| (id, stamp)).collect()
+    }
+
+    pub fn onto(self, mut page: Page) -> Page {
+        for (id, _, receipt) in self.entries {
+            match receipt {
+                Some(receipt) => page.insert(id, receipt),
+                None => page.remove(&id),
+            };
+        }
+        page
+    }
+}
+
+impl Ledger {
+    /// The page that must be searched before the job can be said not to exist.
+    pub fn page_for(&self, job: JobId) -> Option<Blob> {
+        let is_known = self.jobs.contains_key(&job)
+            || self.saved.contains_key(&job)
+            || self.results.erased.contains_key(&job);
+        self.results.pages.get(&job.page()).copied().filter(|_| !is_known)
+    }
+
+    pub fn result_of(&self, job: JobId) -> Option<Blob> {
+        self.saved.get(&job).map(|receipt| receipt.result)
+    }
+
+    pub fn is_overfull(&self) -> bool {
+        self.saved.len() + self.results.erased.len() > self.results.listed()
+    }
+
+    /// If the ledger holds too much: of the older half, the part that is for one page.
+    pub fn filing(&self) -> Option<Filing> {
+        if !self.is_overfull() {
+            return None;
+        }
+        let mut old: Vec<_> = self.saved.iter().map(|(&id, r)| (id, r.touched, Some(r))).collect();
+        old.sort_by_key(|&(_, touched, _)| touched);
+        old.truncate(old.len().saturating_sub(self.results.listed() / 2));
+        let is_dated = |receipt: &Receipt| receipt.owners.values().all(|c| c.kept_from.is_some());
+        old.retain(|(.., receipt)| receipt.is_some_and(is_dated));
+        old.extend(self.results.erased.iter().map(|(&id, &when)| (id, when, None)));
+        old.sort_by_key(|(id, ..)| id.page());
+        let most = old.chunk_by(|a, b| a.0.page() == b.0.page()).max_by_key(|part| part.len())?;
+        let entries = most.iter().map(|&(id, stamp, receipt)| (id, stamp, receipt.cloned()));
+        Some(Filing { page: most[0].0.page(), entries: entries.collect() })
+    }
+
+    /// Whether retention, or its owner's command, takes this claim.
+    pub fn has_lapsed(&self, user: &str, claim: &Claim) -> bool {
+        let age = claim.kept_from.map(|from| self.results.lived.saturating_sub(from));
+        let keep = self.terms(user).keep_s.map(Duration::from_secs);
+        keep.zip(age).is_some_and(|(keep, age)| age >= keep)
+            || self.accounts.get(user).is_some_and(|account| claim.asked < account.cleared)
+    }
+
+    pub fn may_have_lapsed(&self) -> bool {
+        self.shortest_keep_s().is_some() || self.accounts.values().any(|a| a.cleared > 0)
+    }
+
+    pub fn buried_since(&self, since: Stamp) -> impl Iterator<Item = Group> {
+        let buried = self.results.buried.iter().filter(move |(_, (when, _))| *when > since);
+        buried.map(|(&lease, _)| Group { lease, serial: RESULT_SERIAL })
+    }
+
+    pub(super) fn save(&mut self, id: JobId, receipt: Receipt) {
+        for user in receipt.owners.keys() {
+            self.allocation(user, receipt.result);
+        }
+        self.results.count += 1;
+        self.results.bytes += receipt.result.len;
+        self.results.erased.remove(&id);
+        self.results.by_identity.insert(receipt.identity, id);
+        self.saved.insert(id, receipt);
+    }
+
+    pub(super) fn claim_result(&mut self, id: JobId, user: String, claim: Claim) -> Result<()> {
+        let Receipt { owners, result, .. } = &self.saved[&id];
+        if !owners.contains_key(&user) {
+            self.check_storage(&user, std::iter::empty(), result.len)?;
+            self.allocation(&user, *result);
+        }
+        let receipt = self.saved.get_mut(&id).expect("it was just read");
+        receipt.withdrawn.remove(&user);
+        let claim = claim.after(receipt.owners.get(&user));
+        receipt.owners.insert(user, claim);
+        receipt.touched = self.stamp;
+        Ok(())
+    }
+
+    /// The operator removes it for all its owners. What is gone already is no error, so that a
+    /// request can be repeated.
+    pub(super) fn remove(&mut self, user: &str, id: JobId, saved_by: Option<f64>) -> Result<()> {
+        if self.page_for(id).is_some() {
+            return Err(Error::unavailable("the archive changed while the result was removed"));
+        }
+        let is_meant = |receipt: &&Receipt| {
+            // A time in seconds is rounded.
+            let ended = self.calendar.date(receipt.ended) as f64;
+            let is_in_time = saved_by.is_none_or(|seconds| ended <= 1e6 * seconds + 1.0);
+            is_in_time && self.may_see(user, &receipt.owners)
+        };
+        let Some(receipt) = self.saved.get(&id).filter(is_meant) else { return Ok(()) };
+        if user != ADMIN && !receipt.owners.contains_key(user) {
+            return Err(Error::Rejected(format!(
+                "only its owners can remove the result of job {id}"
+            )));
+        }
+        self.release(id, |_, owner, _| user == ADMIN || owner == user);
+        Ok(())
+    }
+
+    pub(super) fn recall(&mut self, page: Blob, receipts: Page) {
+        for (id, receipt) in receipts {
+            if self.page_for(id) == Some(page) {
+                self.results.by_identity.entry(receipt.identity).or_insert(id);
+                self.saved.insert(id, Receipt { touched: self.stamp, ..receipt });
+                self.release(id, Self::has_lapsed);
+            }
+        }
+    }
+
+    /// What has changed since it was written to the new page stays in the ledger.
+    pub(super) fn file(
+        &mut self,
+        number: u8,
+        (old, new): (Option<Blob>, Blob),
+        filed: &[(JobId, Stamp)],
+    ) -> Result<()> {
+        let is_pinned = self.pinned(Upload { hash: new.hash, len: new.len }) == Some(new);
+        if !is_pinned || self.results.pages.get(&number) != old.as_ref() {
+            return Err(Error::Rejected("the archive has changed".into()));
+        }
+        for page in old.iter().chain([&new]) {
+            // Readers of the old page get time to finish.
+            self.pins.entry(page.hash).and_modify(|pin| (pin.used, pin.loose) = (self.stamp, None));
+        }
+        self.results.pages.insert(number, new);
+        for &(id, stamp) in filed {
+            if self.saved.get(&id).is_some_and(|receipt| receipt.touched == stamp) {
+                self.unlist(id);
+            } else if self.results.erased.get(&id) == Some(&stamp) {
+                self.results.erased.remove(&id);
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn age_results(&mut self, lived: Duration) {
+        self.results.lived += lived.min(EXPIRY_INTERVAL);
+        for claim in self.saved.values_mut().flat_map(|receipt| receipt.owners.values_mut()) {
+            claim.kept_from.get_or_insert(self.results.lived);
+        }
+        self.prune_results();
+        self.results.buried.retain(|_, (_, when)| self.results.lived - *when < BURIALS_KEPT);
+    }
+
+    pub(super) fn prune_results(&mut self) {
+        if self.may_have_lapsed() {
+            let all: Vec<_> = self.saved.keys().copied().collect();
+            all.into_iter().for_each(|id| self.release(id, Self::has_lapsed));
+        }
+    }
+
+    fn allocation(&mut self, user: &str, result: Blob) {
+        let account = self.account(user);
+        account.results += 1;
+        account.result_bytes += result.len;
+    }
+
+    /// The one way in which a result goes: with its last claim.
+    fn release(&mut self, id: JobId, goes: impl Fn(&Self, &str, &Claim) -> bool) {
+        let Some(receipt) = self.saved.get(&id) else { return };
+        let leaving = receipt.owners.iter().filter(|(user, claim)| goes(self, user, claim));
+        let (leaving, result) = (Vec::from_iter(leaving.map(|(u, _)| u.clone())), receipt.result);
+        for user in leaving {
+            let account = self.account(&user);
+            account.results -= 1;
+            account.result_bytes -= result.len;
+            let receipt = self.saved.get_mut(&id).expect("it has had an owner until now");
+            receipt.owners.remove(&user);
+            receipt.touched = self.stamp;
+        }
+        if self.saved[&id].owners.is_empty() {
+            self.unlist(id);
+            self.results.count -= 1;
+            self.results.bytes -= result.len;
+            self.results.erased.insert(id, self.stamp);
+            self.results.buried.insert(result.group.lease, (self.stamp, self.results.lived));
+        }
+    }
+
+    fn unlist(&mut self, id: JobId) {
+        let identity = self.saved.remove(&id).expect("it is listed").identity;
+        if self.results.by_identity.get(&identity) == Some(&id) {
+            self.results.by_identity.remove(&identity);
+        }
+    }
+}

@@ -1,0 +1,249 @@
+//! The controllers: a Raft group that keeps the [`Ledger`], and whose leader schedules jobs.
+//!
+//! Every node with a log runs Raft, and most are never spoken to. That lets the leader make any of
+//! them a voter when one is lost.
+
+mod answers;
+mod archive;
+mod clock;
+mod dashboard;
+mod environment;
+mod failure_detector;
+pub mod ledger;
+mod log;
+mod losses;
+pub mod metrics;
+mod placement;
+mod queue;
+mod raft;
+mod rejoin;
+mod roster;
+mod schedule;
+mod shares;
+mod telemetry;
+#[cfg(test)]
+mod tests;
+
+pub use answers::{Allocation, Beat, EpochStatus, LeaderRequest, Role, StoreStatus, View};
+pub use dashboard::{DashboardQuery, Filter};
+pub use environment::{Environment, Probe, Request};
+pub use log::{Log, LogFile};
+pub use placement::{PROCESS_BYTES, overhead_bytes};
+pub use queue::MoveReason;
+pub use raft::Message;
+pub use rejoin::{ClusterRecord, RaftStatus, Survey};
+pub use roster::Roster;
+
+use crate::metrics::METRICS;
+use bytes::Bytes;
+use ebbtide_protocol::{Error, Result};
+use ledger::{Applied, Command, Ledger, NodeId, Stamp};
+use openraft::storage::RaftLogStorage;
+use openraft::{BasicNode, ReadPolicy};
+use raft::{LogId, Proposal, Raft};
+use schedule::SoftState;
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex, OnceLock};
+use std::time::Duration;
+use tokio::sync::{Notify, watch};
+use tokio::time::{Instant, sleep, timeout};
+
+/// How long a restarted node waits for every controller, before it settles for most of them.
+const REJOIN_GRACE: Duration = Duration::from_secs(3);
+const SURVEY_INTERVAL: Duration = Duration::from_millis(100);
+/// How long the leader waits for a majority.
+const QUORUM_PATIENCE: Duration = Duration::from_secs(5);
+
+ebbtide_protocol::stored_roots! {
+    "log's head": log::Head,
+    "log's entry": raft::Entry,
+    "log's snapshot": raft::Image,
+    "ledger": Ledger,
+    "page of the archive": ledger::Page,
+    "memento": ClusterRecord,
+}
+
+pub struct Controller {
+    pub log: Log,
+    node: Arc<dyn Environment>,
+    /// How many voters to keep.
+    voters: usize,
+    raft: OnceLock<Raft>,
+    /// No vote goes to a log that ends before this.
+    floor: Mutex<Option<LogId>>,
+    ledger: watch::Sender<Ledger>,
+    soft_state: Mutex<SoftState>,
+    rosters: Mutex<roster::Rosters>,
+    /// Wakes the scheduler when the soft state changes in a way that could start a job.
+    news: Notify,
+}
+
+impl Controller {
+    pub fn new(log: Log, node: Arc<dyn Environment>, voters: usize) -> Self {
+        Self {
+            log,
+            node,
+            voters,
+            raft: OnceLock::new(),
+            floor: Mutex::default(),
+            ledger: watch::Sender::default(),
+            soft_state: Mutex::default(),
+            rosters: Mutex::default(),
+            news: Notify::new(),
+        }
+    }
+
+    /// Returns only when the log can no longer be written.
+    pub async fn run(&self, founder: bool, record: impl Fn() -> ClusterRecord) -> Error {
+        let raft = match self.start(&record).await {
+            Ok(raft) => raft,
+            Err(error) => return error,
+        };
+        let work = async {
+            if founder {
+                self.found(raft, &record).await;
+            }
+            self.catch_up(raft, &record).await;
+            futures::join!(
+                self.schedule(raft),
+                self.probe(raft),
+                self.replace_voters(raft),
+                self.keep_archive(raft),
+                self.audit(raft)
+            )
+        };
+        let wait = raft.wait(None);
+        tokio::select! {
+            biased;
+            stopped = wait.metrics(|metrics| metrics.running_state.is_err(), "a fatal error") => {
+                Error::Unavailable(match stopped.map(|metrics| metrics.running_state) {
+                    Ok(Err(fatal)) => format!("the controller stopped: {fatal}"),
+                    _ => "the controller stopped".into(),
+                })
+            }
+            (never, ..) = work => match never {},
+        }
+    }
+
+    async fn start(&self, record: impl Fn() -> ClusterRecord) -> Result<&Raft> {
+        if self.voters > 1 && !self.log.is_new {
+            let survey = survey(&*self.node, record).await;
+            *self.floor.lock().unwrap() = survey.floor();
+            let vote = survey.vote_for(self.log.id());
+            if let Some(vote) = vote.filter(|&vote| self.log.vote().is_none_or(|own| own < vote)) {
+                self.log.clone().save_vote(&vote).await.map_err(Error::unavailable)?;
+            }
+        }
+        let raft = raft::start(self.log.clone(), self.ledger.clone(), self.node.clone()).await?;
+        Ok(self.raft.get_or_init(|| raft))
+    }
+
+    /// Makes the first log, unless there has ever been one.
+    async fn found(&self, raft: &Raft, record: impl Fn() -> ClusterRecord) {
+        let mut awaited = String::new();
+        while self.log.last().is_none() {
+            let founders = match self.voters {
+                1 => Some([(self.log.id(), self.node.address().to_owned())].into()),
+                _ => {
+                    let survey = Survey::take(&*self.node, record(), 1).await;
+                    let silent = survey.silent().join(", ");
+                    if silent != awaited && !silent.is_empty() {
+                        tracing::info!(event = "awaiting_controllers", silent);
+                        awaited = silent;
+                    }
+                    survey.founders()
+                }
+            };
+            let Some(founders) = founders else {
+                sleep(SURVEY_INTERVAL).await;
+                continue;
+            };
+            let voters: BTreeMap<_, _> =
+                founders.into_iter().map(|(id, address)| (id, BasicNode::new(address))).collect();
+            // It fails only if a leader has reached this node first, or the log cannot be written.
+            _ = raft.initialize(voters).await;
+            return;
+        }
+    }
+
+    async fn catch_up(&self, raft: &Raft, record: impl Fn() -> ClusterRecord) {
+        while self.log.last() < *self.floor.lock().unwrap() {
+            sleep(10 * SURVEY_INTERVAL).await;
+            // The floor may rest on an entry that was never committed, and whose holder has died.
+            let floor = survey(&*self.node, &record).await.floor();
+            let mut old = self.floor.lock().unwrap();
+            *old = floor.min(*old);
+        }
+        raft.runtime_config().elect(true);
+        if !raft.is_leader() && raft.voter_ids().eq([self.log.id()]) {
+            _ = raft.trigger().elect(false).await;
+        }
+    }
+
+    pub async fn receive(&self, to: NodeId, message: Message) -> Result<Bytes> {
+        if to != self.log.id() {
+            return Err(Error::unavailable("that controller's log is gone"));
+        }
+        if let Message::Vote(request) | Message::PreVote(request) = &message
+            && request.last_log_id < *self.floor.lock().unwrap()
+        {
+            return Err(Error::unavailable("the candidate may lack committed entries"));
+        }
+        raft::receive(self.raft()?, message).await
+    }
+
+    fn raft(&self) -> Result<&Raft> {
+        self.raft.get().ok_or_else(|| Error::unavailable("the controller is starting"))
+    }
+
+    /// Succeeds if this node leads, and its ledger holds all that was committed before the call.
+    async fn confirm_lead(&self) -> Result<()> {
+        let raft = self.raft()?;
+        let asked = Instant::now();
+        with_quorum(raft.ensure_linearizable(ReadPolicy::ReadIndex)).await?;
+        METRICS.confirming.observe(asked.elapsed().as_secs_f64());
+        let term = self.log.vote();
+        let mut soft_state = self.soft_state.lock().unwrap();
+        if soft_state.term != term {
+            tracing::info!(event = "leading");
+            *soft_state = SoftState::new(term);
+        }
+        Ok(())
+    }
+
+    async fn commit(&self, command: Command) -> Result<Applied> {
+        let (time, offset) = {
+            let ledger = self.ledger.borrow();
+            (self.time(&ledger), ledger.calendar.offset(ledger.stamp))
+        };
+        if time.offset != offset {
+            self.propose(time.stamp, Command::Date(time.offset)).await?;
+        }
+        self.propose(time.stamp, command).await
+    }
+
+    async fn propose(&self, stamp: Stamp, command: Command) -> Result<Applied> {
+        let _timer = METRICS.committing.with_label_values(&[<&str>::from(&command)]).start_timer();
+        let news = telemetry::is_news(&command, &self.ledger.borrow()).then(|| command.clone());
+        let written = with_quorum(self.raft()?.client_write(Proposal { stamp, command }));
+        let applied = written.await?.data?;
+        news.inspect(|command| telemetry::note(command, &applied, &self.ledger.borrow()));
+        Ok(applied)
+    }
+}
+
+async fn survey(node: &dyn Environment, record: impl Fn() -> ClusterRecord) -> Survey {
+    let start = Instant::now();
+    loop {
+        let survey = Survey::take(node, record(), 1).await;
+        if survey.heard_all() || (survey.heard_most() && start.elapsed() > REJOIN_GRACE) {
+            return survey;
+        }
+        sleep(SURVEY_INTERVAL).await;
+    }
+}
+
+async fn with_quorum<T, E>(step: impl Future<Output = Result<T, E>>) -> Result<T> {
+    let done = timeout(QUORUM_PATIENCE, step).await.ok().and_then(Result::ok);
+    done.ok_or_else(|| Error::unavailable("the controllers have no leader"))
+}

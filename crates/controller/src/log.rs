@@ -1,0 +1,254 @@
+//! A node's Raft log, vote and snapshot, kept in redb and mirrored in memory.
+
+use super::ledger::NodeId;
+use super::raft::{Entry, Image, LogId, Types, Vote};
+use ebbtide_persist::{Verdict, unknown};
+use ebbtide_protocol::stored::{self, Stored, unseal};
+use ebbtide_store::blocking;
+use openraft::storage::{IOFlushed, LogState, RaftLogReader, RaftLogStorage};
+use redb::{Database, ReadableTable, StorageBackend, Table, TableDefinition};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::fmt::Debug;
+use std::io;
+use std::ops::RangeBounds;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+/// Entries by index, and the two keys below.
+const RECORDS: TableDefinition<u64, &[u8]> = TableDefinition::new("records");
+const HEAD: u64 = u64::MAX;
+const IMAGE: u64 = u64::MAX - 1;
+
+type Records<'a> = Table<'a, u64, &'static [u8]>;
+
+/// Where a log is kept.
+pub trait LogFile {
+    /// Makes an empty file if there is none.
+    fn open(&self) -> io::Result<impl StorageBackend>;
+    fn put_aside(&self) -> io::Result<()>;
+}
+
+#[derive(Clone)]
+pub struct Log {
+    database: Arc<Database>,
+    memory: Arc<Mutex<Memory>>,
+    /// Whether it was made just now, so that its node can have promised nothing.
+    pub(crate) is_new: bool,
+}
+
+struct Memory {
+    head: Head,
+    entries: BTreeMap<u64, Entry>,
+    image: Option<Image>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Head {
+    id: NodeId,
+    vote: Option<Vote>,
+    purged: Option<LogId>,
+}
+
+impl Log {
+    /// How long a file may stay unreadable before it counts as damaged. A lone controller's queue is
+    /// worth the wait.
+    pub const PATIENCE: Duration = Duration::from_secs(20);
+
+    /// A log that is shown to be damaged is put aside, and an empty one takes `new_id`. Any other
+    /// error leaves the file as it is. The caller has been trying for as long as it has `waited`.
+    pub fn open(file: &impl LogFile, new_id: NodeId, waited: Duration) -> io::Result<Self> {
+        let error = match Self::check_and_load(file.open()?, new_id) {
+            Ok(log) => return Ok(log),
+            Err(error) if Verdict::of(&error) == Verdict::Wait && waited >= Self::PATIENCE => {
+                // Redb does not tell a failed read from a failed write. A locked file is in use.
+                let is_locked = error.kind() == io::ErrorKind::WouldBlock;
+                if is_locked { error } else { read_through(&file.open()?).err().unwrap_or(error) }
+            }
+            Err(error) => error,
+        };
+        if Verdict::of(&error) != Verdict::Damaged {
+            return Err(error);
+        }
+        tracing::error!(event = "raft_log_put_aside", reason = %error);
+        file.put_aside()?;
+        Self::check_and_load(file.open()?, new_id)
+    }
+
+    fn check_and_load(backend: impl StorageBackend, new_id: NodeId) -> io::Result<Self> {
+        let open = AssertUnwindSafe(|| Self::load(backend, new_id));
+        catch_unwind(open).unwrap_or_else(|_| Err(damaged("it cannot be parsed")))
+    }
+
+    fn load(backend: impl StorageBackend, new_id: NodeId) -> io::Result<Self> {
+        let mut builder = Database::builder();
+        // Without this, and without two-phase commits, redb hides damage to the newest entry.
+        builder.set_check_integrity_on_open(true).set_cache_size(16 << 20);
+        let database = builder.create_with_backend(backend).map_err(from_redb)?;
+        let head = Head { id: new_id, vote: None, purged: None };
+        let mut memory = Memory { head, entries: BTreeMap::new(), image: None };
+        let mut is_new = true;
+        commit(&database, |records| {
+            for record in records.iter()? {
+                let (key, value) = record?;
+                match (key.value(), value.value()) {
+                    (HEAD, value) => (memory.head, is_new) = (unseal(value)?, false),
+                    (IMAGE, value) => memory.image = Some(unseal(value)?),
+                    (index, value) => _ = memory.entries.insert(index, unseal(value)?),
+                }
+            }
+            insert(records, HEAD, &memory.head)
+        })?;
+        Ok(Self { database: Arc::new(database), memory: Arc::new(Mutex::new(memory)), is_new })
+    }
+
+    pub fn id(&self) -> NodeId {
+        self.memory().head.id
+    }
+
+    pub fn vote(&self) -> Option<Vote> {
+        self.memory().head.vote
+    }
+
+    pub fn last(&self) -> Option<LogId> {
+        let memory = self.memory();
+        let last_entry = memory.entries.values().next_back().map(|entry| entry.log_id);
+        last_entry.or(memory.head.purged)
+    }
+
+    pub(super) fn image(&self) -> Option<Image> {
+        self.memory().image.clone()
+    }
+
+    pub(super) fn save_image(&self, image: Image) -> io::Result<()> {
+        commit(&self.database, |records| {
+            // A snapshot that was built slowly must not replace one that was installed meanwhile.
+            let mut memory = self.memory();
+            let stale = memory.image.as_ref().is_some_and(|old| old.applied() > image.applied());
+            if stale { Ok(()) } else { insert(records, IMAGE, &*memory.image.insert(image)) }
+        })
+    }
+
+    fn memory(&self) -> MutexGuard<'_, Memory> {
+        self.memory.lock().unwrap()
+    }
+}
+
+impl RaftLogReader<Types> for Log {
+    async fn try_get_log_entries<R>(&mut self, range: R) -> io::Result<Vec<Entry>>
+    where
+        R: RangeBounds<u64> + Clone + Debug + Send,
+    {
+        Ok(self.memory().entries.range(range).map(|(_, entry)| entry.clone()).collect())
+    }
+
+    async fn read_vote(&mut self) -> io::Result<Option<Vote>> {
+        Ok(self.vote())
+    }
+}
+
+impl RaftLogStorage<Types> for Log {
+    type LogReader = Self;
+
+    async fn get_log_state(&mut self) -> io::Result<LogState<Types>> {
+        let last_log_id = self.last();
+        Ok(LogState { last_purged_log_id: self.memory().head.purged, last_log_id })
+    }
+
+    async fn get_log_reader(&mut self) -> Self {
+        self.clone()
+    }
+
+    async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
+        let head = Head { vote: Some(*vote), ..self.memory().head };
+        commit(&self.database, |records| insert(records, HEAD, &head))?;
+        self.memory().head = head;
+        Ok(())
+    }
+
+    async fn append<I>(&mut self, entries: I, callback: IOFlushed<Types>) -> io::Result<()>
+    where
+        I: IntoIterator<Item = Entry> + Send,
+    {
+        let entries: Vec<_> = entries.into_iter().map(|e| (e.log_id.index, e)).collect();
+        commit(&self.database, |records| {
+            entries.iter().try_for_each(|(index, entry)| insert(records, *index, entry))
+        })?;
+        self.memory().entries.extend(entries);
+        callback.io_completed(Ok(()));
+        Ok(())
+    }
+
+    async fn truncate_after(&mut self, last: Option<LogId>) -> io::Result<()> {
+        let first = last.map_or(0, |last| last.index + 1);
+        commit(&self.database, |records| Ok(records.retain_in(first..IMAGE, |_, _| false)?))?;
+        self.memory().entries.split_off(&first);
+        Ok(())
+    }
+
+    async fn purge(&mut self, last: LogId) -> io::Result<()> {
+        let head = Head { purged: Some(last), ..self.memory().head };
+        commit(&self.database, |records| {
+            records.retain_in(..=last.index, |_, _| false)?;
+            insert(records, HEAD, &head)
+        })?;
+        let mut memory = self.memory();
+        memory.entries = memory.entries.split_off(&(last.index + 1));
+        memory.head = head;
+        Ok(())
+    }
+}
+
+fn commit(
+    database: &Database,
+    change: impl FnOnce(&mut Records) -> Result<(), redb::Error>,
+) -> io::Result<()> {
+    let transact = || -> Result<(), redb::Error> {
+        let mut transaction = database.begin_write()?;
+        transaction.set_two_phase_commit(true);
+        change(&mut transaction.open_table(RECORDS)?)?;
+        Ok(transaction.commit()?)
+    };
+    blocking(transact).map_err(from_redb)
+}
+
+fn insert(
+    records: &mut Records,
+    key: u64,
+    value: &impl Stored<super::Roots>,
+) -> Result<(), redb::Error> {
+    records.insert(key, &stored::seal(value)[..])?;
+    Ok(())
+}
+
+fn read_through(file: &impl StorageBackend) -> io::Result<()> {
+    let (len, mut block) = (file.len().map_err(from_backend)?, vec![0; 1 << 16]);
+    (0..len).step_by(block.len()).try_for_each(|offset| {
+        let part = (len - offset).min(block.len() as u64) as usize;
+        ebbtide_persist::read(|| file.read(offset, &mut block[..part]).map_err(from_backend))
+    })
+}
+
+fn from_backend(error: redb::BackendError) -> io::Error {
+    from_redb(redb::StorageError::from(error))
+}
+
+/// Gives each error the kind by which a [`Verdict`] sorts it.
+fn from_redb(error: impl Into<redb::Error>) -> io::Error {
+    use redb::Error::*;
+    match error.into() {
+        Io(error) => error,
+        DatabaseAlreadyOpen | LockProtocolMismatch | WouldBlock => {
+            io::Error::new(io::ErrorKind::WouldBlock, "the controller's log is locked")
+        }
+        error @ (PreviousIo | DatabaseClosed | Backend(_)) => io::Error::other(error.to_string()),
+        // The disk's format has been checked, so an odd version here is a flipped bit.
+        error @ (Corrupted(_) | UpgradeRequired(_)) => damaged(error),
+        error => unknown(format!("the controller's log cannot be used: {error}")),
+    }
+}
+
+fn damaged(why: impl std::fmt::Display) -> io::Error {
+    ebbtide_persist::damaged(format!("the controller's log is damaged: {why}"))
+}

@@ -1,0 +1,141 @@
+//! Finding the saved results that have no copy left.
+//!
+//! A loss is only what the leader has seen. Nothing is deleted for it, so a result whose holders
+//! return after all is saved again.
+
+use super::ledger::{Ledger, Member};
+use super::{Controller, Raft};
+use ebbtide_protocol::{Error, JobId, scaling};
+use ebbtide_store::{self as store, Blob};
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::time::Duration;
+use tokio::time::{Instant, sleep, timeout};
+
+/// How long machines that are down may take to come back with a result.
+const HOLDERS_AWAITED: Duration = Duration::from_secs(300);
+/// A user is not kept waiting for longer by a search.
+const SEARCH_PATIENCE: Duration = Duration::from_secs(2);
+const REST: Duration = Duration::from_secs(5);
+/// All results at hand are looked for when the members change, and this often besides.
+const AUDIT_INTERVAL: Duration = Duration::from_secs(3600);
+const RESULTS_AT_ONCE: usize = 256;
+/// The leader has other work, so it rests this many times as long as it has searched.
+const REST_A_SEARCH: u32 = 4;
+
+/// The results of which some part was on no machine that is up, when it was last looked for.
+#[derive(Default)]
+pub struct Losses(BTreeMap<JobId, Missing>);
+
+struct Missing {
+    result: Blob,
+    since: Instant,
+    is_lost: bool,
+}
+
+impl Losses {
+    /// `Lost`, or `Unavailable` while its holders may yet come back.
+    pub fn of(&self, job: JobId, result: Blob) -> Option<Error> {
+        let missing = self.0.get(&job).filter(|missing| missing.result == result)?;
+        Some(match missing.is_lost {
+            true => Error::Lost(format!(
+                "the result of job {job} is lost: no machine that is up has a sound copy; submit \
+                 the job again"
+            )),
+            false => Error::unavailable(format!(
+                "the result of job {job} is on no machine that answers; it counts as lost after {} \
+                 minutes, or once those that are down have been drained",
+                HOLDERS_AWAITED.as_secs() / 60
+            )),
+        })
+    }
+
+    /// How many are lost, and how many are only out of reach.
+    pub fn counts(&self) -> (usize, usize) {
+        let lost = self.0.values().filter(|missing| missing.is_lost).count();
+        (lost, self.0.len() - lost)
+    }
+
+    fn miss(&mut self, job: JobId, result: Blob, is_certain: bool) {
+        let new = || Missing { result, since: Instant::now(), is_lost: false };
+        let missing = self.0.entry(job).or_insert_with(new);
+        if missing.result != result {
+            *missing = new();
+        }
+        // In a large cluster some machine is always down, so certainty may never come.
+        if !missing.is_lost && (is_certain || missing.since.elapsed() > HOLDERS_AWAITED) {
+            missing.is_lost = true;
+            tracing::error!(event = "result_lost", %job);
+        }
+    }
+}
+
+impl Controller {
+    /// Looks for a job's result now, and tells what is amiss with it.
+    pub(super) async fn look_for(&self, job: JobId, result: Blob) -> Option<Error> {
+        let patience = SEARCH_PATIENCE * scaling::slack(self.ledger.borrow().members.len());
+        _ = timeout(patience, self.search(&[(job, result)])).await;
+        self.soft_state.lock().unwrap().losses.of(job, result)
+    }
+
+    pub(super) async fn audit(&self, raft: &Raft) -> Infallible {
+        let (mut audited, mut last) = (None, Instant::now());
+        loop {
+            sleep(REST).await;
+            if !raft.is_leader() || self.confirm_lead().await.is_err() {
+                continue;
+            }
+            let results: Vec<_> = {
+                let (ledger, mut soft_state) =
+                    (self.ledger.borrow(), self.soft_state.lock().unwrap());
+                let state = Some((soft_state.term, ledger.members_stamp));
+                let is_due = audited != state || last.elapsed() > AUDIT_INTERVAL;
+                if is_due {
+                    (audited, last) = (state, Instant::now());
+                }
+                let missing = &mut soft_state.losses.0;
+                missing.retain(|&job, missing| is_saved(&ledger, job, missing.result));
+                let due =
+                    ledger.saved.iter().filter(|(job, _)| is_due || missing.contains_key(job));
+                due.map(|(&job, receipt)| (job, receipt.result)).collect()
+            };
+            for batch in results.chunks(RESULTS_AT_ONCE) {
+                let start = Instant::now();
+                self.search(batch).await;
+                sleep(REST.min(REST_A_SEARCH * start.elapsed())).await;
+            }
+        }
+    }
+
+    async fn search(&self, results: &[(JobId, Blob)]) {
+        let blobs = Vec::from_iter(results.iter().map(|&(_, result)| result));
+        let Some((roster_stamp, unheld)) = self.node.unheld(&blobs).await else { return };
+        let ledger = self.ledger.borrow();
+        let now = self.time(&ledger).stamp.max(ledger.stamp);
+        let is_awaited = |member: &Member| {
+            let absence = member.down_since.map(|since| Duration::from_micros(now - since));
+            absence.is_some_and(|absence| absence < HOLDERS_AWAITED) && !ledger.is_drained(member)
+        };
+        let asked_all = self.node.has_shared_disk()
+            || (roster_stamp == ledger.members_stamp && !ledger.members.values().any(is_awaited));
+        let losses = &mut self.soft_state.lock().unwrap().losses;
+        for &(job, result) in results.iter().filter(|(job, r)| is_saved(&ledger, *job, *r)) {
+            match unheld.get(&result.group) {
+                Some(why) => {
+                    losses.miss(job, result, asked_all && matches!(why, store::Error::Lost(_)))
+                }
+                None => _ = losses.0.remove(&job),
+            }
+        }
+    }
+}
+
+/// Whether some machine is down that the ledger's own time still allows to come back.
+pub(super) fn is_timing_an_absence(ledger: &Ledger) -> bool {
+    let mut absences = ledger.members.values().filter_map(|member| member.down_since);
+    absences.any(|since| Duration::from_micros(ledger.stamp - since) < HOLDERS_AWAITED)
+}
+
+fn is_saved(ledger: &Ledger, job: JobId, result: Blob) -> bool {
+    ledger.saved.get(&job).is_some_and(|receipt| receipt.result == result)
+}

@@ -1,0 +1,291 @@
+//! What openraft needs: the ledger as its state machine, and our nodes as its network.
+
+use super::ledger::{Applied, Command, Ledger, NodeId, Stamp};
+use super::log::Log;
+use super::{Environment, Request};
+use bytes::Bytes;
+use ebbtide_protocol::{Error, Result, stored, wire};
+use futures::{Stream, TryStreamExt};
+use openraft::alias::{EntryOf, LogIdOf, SnapshotMetaOf, SnapshotOf, StoredMembershipOf, VoteOf};
+use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
+use openraft::network::RPCOption;
+use openraft::network::v2::RaftNetworkV2;
+use openraft::raft::{
+    AppendEntriesRequest, AppendError, AppendResult, SnapshotResponse, VoteRequest, VoteResponse,
+};
+use openraft::storage::{EntryResponder, RaftSnapshotBuilder, RaftStateMachine};
+use openraft::{BasicNode, Config, EntryPayload, RaftNetworkFactory, StoredMembership};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+use std::time::Duration;
+use std::{fmt, io};
+use tokio::sync::watch;
+
+openraft::declare_raft_types!(pub Types: D = Proposal, R = Result<Applied>);
+
+pub type Raft = openraft::Raft<Types, Machine>;
+pub type Entry = EntryOf<Types>;
+pub type LogId = LogIdOf<Types>;
+pub type Vote = VoteOf<Types>;
+type Snapshot = SnapshotOf<Types, Bytes>;
+
+/// A later release applies the logged ones again, and must come to the same ledger. So a command
+/// keeps its meaning for good, and whatever it takes from its build is written in it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Proposal {
+    #[serde(rename = "wall_clock")]
+    pub stamp: Stamp,
+    pub command: Command,
+}
+
+impl fmt::Display for Proposal {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "{:?}", self.command)
+    }
+}
+
+/// Starts with elections off: the caller knows when its log can be trusted.
+pub async fn start(
+    log: Log,
+    ledger: watch::Sender<Ledger>,
+    environment: Arc<dyn Environment>,
+) -> Result<Raft> {
+    let config = Config {
+        // Long enough that a machine whose every core computes is not taken for a dead one.
+        heartbeat_interval: 250,
+        election_timeout_min: 1000,
+        election_timeout_max: 2000,
+        install_snapshot_timeout: 30_000,
+        enable_elect: false,
+        enable_leader_restore: Some(false),
+        enable_pre_vote: Some(true),
+        allow_log_reversion: Some(true),
+        snapshot_policy: openraft::SnapshotPolicy::LogsSinceLast(200),
+        max_in_snapshot_log_to_keep: 100,
+        ..Config::default()
+    };
+    let mut machine = Machine { log: log.clone(), ledger, meta: Default::default() };
+    if let Some(image) = log.image() {
+        machine.restore(&image)?;
+    }
+    let raft = Raft::new(log.id(), Arc::new(config), Links(environment), log, machine).await;
+    raft.map_err(Error::unavailable)
+}
+
+/// A snapshot of the ledger.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Image {
+    meta: SnapshotMetaOf<Types>,
+    ledger: Bytes,
+}
+
+impl Image {
+    pub fn applied(&self) -> Option<LogId> {
+        self.meta.last_log_id
+    }
+}
+
+impl From<Image> for Snapshot {
+    fn from(image: Image) -> Self {
+        Self { meta: image.meta, snapshot: image.ledger }
+    }
+}
+
+pub struct Machine {
+    log: Log,
+    ledger: watch::Sender<Ledger>,
+    meta: SnapshotMetaOf<Types>,
+}
+
+impl Machine {
+    fn restore(&mut self, image: &Image) -> Result<()> {
+        self.ledger.send_replace(stored::decode(&image.ledger)?);
+        self.meta = image.meta.clone();
+        Ok(())
+    }
+}
+
+impl RaftStateMachine<Types> for Machine {
+    type SnapshotData = Bytes;
+    type SnapshotBuilder = Builder;
+
+    async fn applied_state(&mut self) -> io::Result<(Option<LogId>, StoredMembershipOf<Types>)> {
+        Ok((self.meta.last_log_id, self.meta.last_membership.clone()))
+    }
+
+    async fn apply<S>(&mut self, mut entries: S) -> io::Result<()>
+    where
+        S: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + Send,
+    {
+        while let Some((entry, responder)) = entries.try_next().await? {
+            self.meta.last_log_id = Some(entry.log_id);
+            let mut applied = Ok(Applied::Done);
+            match entry.payload {
+                EntryPayload::Blank => {}
+                EntryPayload::Normal(Proposal { stamp, command }) => {
+                    self.ledger.send_modify(|ledger| applied = ledger.apply(stamp, command));
+                }
+                EntryPayload::Membership(voters) => {
+                    self.meta.last_membership = StoredMembership::new(Some(entry.log_id), voters);
+                }
+            }
+            if let Some(responder) = responder {
+                responder.send(applied);
+            }
+        }
+        Ok(())
+    }
+
+    async fn get_snapshot_builder(&mut self) -> Builder {
+        let ledger = stored::encode(&*self.ledger.borrow());
+        Builder { log: self.log.clone(), image: Image { meta: self.meta.clone(), ledger } }
+    }
+
+    async fn install_snapshot(
+        &mut self,
+        meta: &SnapshotMetaOf<Types>,
+        ledger: Bytes,
+    ) -> io::Result<()> {
+        let image = Image { meta: meta.clone(), ledger };
+        self.restore(&image).map_err(io::Error::other)?;
+        self.log.save_image(image)
+    }
+
+    async fn get_current_snapshot(&mut self) -> io::Result<Option<Snapshot>> {
+        Ok(self.log.image().map(Snapshot::from))
+    }
+}
+
+pub struct Builder {
+    log: Log,
+    image: Image,
+}
+
+impl RaftSnapshotBuilder<Types> for Builder {
+    type SnapshotData = Bytes;
+
+    async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
+        self.log.save_image(self.image.clone())?;
+        Ok(self.image.clone().into())
+    }
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Message {
+    Append(AppendEntriesRequest<Types>),
+    Vote(VoteRequest<Types>),
+    PreVote(VoteRequest<Types>),
+    Install(Vote, Image),
+}
+
+/// An [`AppendResult`] in a form that can travel.
+#[derive(Serialize, Deserialize)]
+enum Appended {
+    UpTo(Option<LogId>),
+    Conflict(LogId),
+    HigherVote(Vote),
+}
+
+impl From<AppendResult<Types>> for Appended {
+    fn from(result: AppendResult<Types>) -> Self {
+        match result {
+            Ok(last) => Self::UpTo(last),
+            Err(AppendError::Conflict { log_id, .. }) => Self::Conflict(log_id),
+            Err(AppendError::HigherVote(vote)) => Self::HigherVote(vote),
+        }
+    }
+}
+
+impl From<Appended> for AppendResult<Types> {
+    fn from(appended: Appended) -> Self {
+        match appended {
+            Appended::UpTo(last) => Ok(last),
+            Appended::Conflict(log_id) => Err(AppendError::Conflict { log_id, hint: None }),
+            Appended::HigherVote(vote) => Err(AppendError::HigherVote(vote)),
+        }
+    }
+}
+
+pub async fn receive(raft: &Raft, message: Message) -> Result<Bytes> {
+    fn reply(result: Result<impl Serialize, impl fmt::Display>) -> Result<Bytes> {
+        result.map(|reply| wire::encode(&reply)).map_err(Error::unavailable)
+    }
+    match message {
+        Message::Append(request) => reply(raft.append_entries(request).await.map(Appended::from)),
+        Message::Vote(request) => reply(raft.vote(request).await),
+        Message::PreVote(request) => reply(raft.pre_vote(request).await),
+        Message::Install(vote, image) => {
+            reply(raft.install_full_snapshot(vote, image.into()).await)
+        }
+    }
+}
+
+struct Links(Arc<dyn Environment>);
+
+struct Link {
+    environment: Arc<dyn Environment>,
+    id: NodeId,
+    address: String,
+}
+
+impl RaftNetworkFactory<Types> for Links {
+    type Network = Link;
+
+    async fn new_client(&mut self, id: NodeId, node: &BasicNode) -> Link {
+        Link { environment: self.0.clone(), id, address: node.addr.clone() }
+    }
+}
+
+impl Link {
+    async fn send<T: DeserializeOwned>(
+        &self,
+        message: Message,
+        option: RPCOption,
+    ) -> Result<T, Unreachable<Types>> {
+        // A follower syncs before it answers, which on a slow disk takes many heartbeats.
+        let patience = option.hard_ttl().max(Duration::from_secs(3));
+        let reply =
+            self.environment.call(&self.address, Request::Raft(self.id, message), patience).await;
+        reply.map_err(|error| Unreachable::new(&error))
+    }
+}
+
+impl RaftNetworkV2<Types> for Link {
+    type SnapshotData = Bytes;
+
+    async fn append_entries(
+        &mut self,
+        request: AppendEntriesRequest<Types>,
+        option: RPCOption,
+    ) -> Result<AppendResult<Types>, RPCError<Types>> {
+        Ok(self.send::<Appended>(Message::Append(request), option).await?.into())
+    }
+
+    async fn vote(
+        &mut self,
+        request: VoteRequest<Types>,
+        option: RPCOption,
+    ) -> Result<VoteResponse<Types>, RPCError<Types>> {
+        Ok(self.send(Message::Vote(request), option).await?)
+    }
+
+    async fn pre_vote(
+        &mut self,
+        request: VoteRequest<Types>,
+        option: RPCOption,
+    ) -> Result<VoteResponse<Types>, RPCError<Types>> {
+        Ok(self.send(Message::PreVote(request), option).await?)
+    }
+
+    async fn full_snapshot(
+        &mut self,
+        vote: Vote,
+        snapshot: Snapshot,
+        _cancel: impl Future<Output = ReplicationClosed> + Send + 'static,
+        option: RPCOption,
+    ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
+        let image = Image { meta: snapshot.meta, ledger: snapshot.snapshot };
+        Ok(self.send(Message::Install(vote, image), option).await?)
+    }
+}

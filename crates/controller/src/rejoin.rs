@@ -1,0 +1,114 @@
+//! Coming back with a disk that may be old.
+//!
+//! Raft trusts a voter to remember its votes and its log. A lost or damaged log is easy: its node
+//! draws a new id, and the leader replaces the old one. An old disk looks like a plain restart, so
+//! every restart is treated as one: the node asks the others how far things had got, takes on the
+//! highest vote, and helps to elect nobody, itself included, whose log falls short.
+
+use super::ledger::NodeId;
+use super::raft::{LogId, Vote};
+use super::{Environment, Request};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+/// How many nodes other than the controllers are asked.
+const WITNESSES: usize = 16;
+const PATIENCE: Duration = Duration::from_secs(1);
+
+/// What every node, controller or not, keeps on its disk about the cluster.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(rename = "Memento")]
+pub struct ClusterRecord {
+    /// The newest entry that it has heard to be committed.
+    pub committed: Option<LogId>,
+    pub controllers: Vec<String>,
+    pub members: Vec<String>,
+}
+
+impl ClusterRecord {
+    /// With only as many members as a survey asks, drawn so that not all nodes ask the same.
+    pub fn abridged(&self, draw: u64) -> Self {
+        let (head, tail) = self.members.split_at(draw as usize % self.members.len().max(1));
+        let members = tail.iter().chain(head).take(WITNESSES + self.controllers.len());
+        let (committed, controllers) = (self.committed, self.controllers.clone());
+        Self { committed, controllers, members: members.cloned().collect() }
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RaftStatus {
+    pub id: NodeId,
+    pub vote: Option<Vote>,
+    pub last_entry: Option<LogId>,
+    pub record: ClusterRecord,
+}
+
+/// The statuses of the nodes that answered, by address.
+pub struct Survey {
+    pub controllers: Vec<String>,
+    heard: BTreeMap<String, RaftStatus>,
+}
+
+impl Survey {
+    pub async fn take(node: &dyn Environment, mut record: ClusterRecord, slack: u32) -> Self {
+        loop {
+            let others = record.members.iter().filter(|m| !record.controllers.contains(m));
+            let asks =
+                record.controllers.iter().chain(others.take(WITNESSES)).map(|address| async {
+                    let status = node
+                        .call::<RaftStatus>(address, Request::RaftStatus, PATIENCE * slack)
+                        .await;
+                    Some((address.clone(), status.ok()?))
+                });
+            let asks: Vec<_> = asks.collect();
+            let heard: BTreeMap<_, _> =
+                futures::future::join_all(asks).await.into_iter().flatten().collect();
+            let newest = heard.values().map(|t| &t.record).max_by_key(|m| m.committed);
+            match newest.filter(|newest| newest.committed > record.committed) {
+                Some(newest) if newest.controllers != record.controllers => record = newest.clone(),
+                _ => return Self { controllers: record.controllers, heard },
+            }
+        }
+    }
+
+    fn of_controllers(&self) -> impl Iterator<Item = &RaftStatus> {
+        self.controllers.iter().filter_map(|address| self.heard.get(address))
+    }
+
+    /// Whatever a majority once held is then in the answers.
+    pub fn heard_all(&self) -> bool {
+        self.of_controllers().count() == self.controllers.len()
+    }
+
+    /// The controllers that did not answer.
+    pub fn silent(&self) -> Vec<String> {
+        let addresses = self.controllers.iter();
+        addresses.filter(|&address| !self.heard.contains_key(address)).cloned().collect()
+    }
+
+    pub fn heard_most(&self) -> bool {
+        2 * self.of_controllers().count() > self.controllers.len()
+    }
+
+    /// The least log that may hold every committed entry.
+    pub fn floor(&self) -> Option<LogId> {
+        let committed = self.heard.values().map(|status| status.record.committed);
+        self.of_controllers().map(|status| status.last_entry).chain(committed).max()?
+    }
+
+    /// A vote that is no lower than any that node `me` may have cast and forgotten.
+    pub fn vote_for(&self, me: NodeId) -> Option<Vote> {
+        let votes = self.of_controllers().filter_map(|status| status.vote);
+        let (term, node) = votes.map(|vote| (vote.leader_id.term, vote.leader_id.node_id)).max()?;
+        // It must not lead again in a term whose entries it may have forgotten.
+        Some(Vote::new(term + u64::from(node == me), node))
+    }
+
+    /// The controllers' ids, if they have all answered and nobody has ever seen a log.
+    pub fn founders(&self) -> Option<BTreeMap<NodeId, String>> {
+        let ids = self.of_controllers().map(|status| status.id);
+        (self.heard_all() && self.floor().is_none())
+            .then(|| ids.zip(self.controllers.iter().cloned()).collect())
+    }
+}

@@ -1,0 +1,349 @@
+//! The leader's own work: starting epochs, and keeping up the voters.
+
+use super::failure_detector::{DOUBTFUL, DOWN, FailureDetector, TICK, Ticks};
+use super::ledger::{
+    Boot, Cause, Command, EXPIRY_INTERVAL, Job, Ledger, Member, NodeId, Report, Stamp, State,
+};
+use super::losses::is_timing_an_absence;
+use super::placement::{Offer, Placing, take};
+use super::queue::Queue;
+use super::raft::{Raft, Vote};
+use super::{Beat, Controller, EpochStatus, StoreStatus, with_quorum};
+use crate::metrics::METRICS;
+use ebbtide_protocol::{Error, JobId};
+use ebbtide_store::Backlog;
+use openraft::async_runtime::WatchReceiver;
+use openraft::{BasicNode, ChangeMembers};
+use std::borrow::Cow;
+use std::collections::{BTreeMap, BTreeSet};
+use std::convert::Infallible;
+use std::time::Duration;
+use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
+
+/// A node that is silent for this long loses its vote.
+const REPLACED: Ticks = 150;
+const UNATTENDED: Ticks = 50;
+/// How long a job that names its number of machines waits for them to come up.
+const MACHINES_AWAITED: Ticks = 100;
+/// A job waits for the holders of its checkpoint for as long as it has run, within these bounds.
+const HOLDERS_AWAITED: (Ticks, Ticks) = (1200, 18_000);
+/// How long a job shuns a machine or a link. Each time that it has gone back doubles this.
+const SHUNNED: Ticks = 600;
+const LONGEST_BACKOFF: Ticks = 30;
+/// The next leader's time goes on from the last command, so an idle one writes this often while
+/// the holders of results are awaited.
+const ABSENCE_NOTED: Duration = Duration::from_secs(5);
+
+/// What the leader has heard in this term. The next leader hears it afresh.
+#[derive(Default)]
+pub struct SoftState {
+    pub term: Option<Vote>,
+    pub detector: FailureDetector,
+    pub clock: super::clock::Clock,
+    leaving: BTreeSet<Boot>,
+    round_trips: BTreeMap<Boot, Duration>,
+    attended: BTreeMap<JobId, Ticks>,
+    /// Since when each job has been queued, by the stamp at which it was.
+    queued: BTreeMap<(JobId, Stamp), Ticks>,
+    /// When each job that waits for holders is to do without them.
+    deadlines: BTreeMap<JobId, Ticks>,
+    /// Since when each job has shunned this many machines and links.
+    shunning: BTreeMap<(JobId, usize), Ticks>,
+    /// When a job last found each machine's disk full.
+    full: BTreeMap<Boot, Ticks>,
+    last_expiry: Option<Ticks>,
+    /// How many machines were up when a job gave up waiting for more. While that lasts, later jobs
+    /// do not wait, or each gradient of a calibration would.
+    settled_for: Option<usize>,
+    store_status: BTreeMap<Boot, StoreStatus>,
+    pub queue: Queue,
+    pub losses: super::losses::Losses,
+    pub searches: super::archive::Searches,
+    pub epoch_status: BTreeMap<Stamp, EpochStatus>,
+    /// Why each queued job is not running.
+    pub waits: BTreeMap<JobId, Cow<'static, str>>,
+}
+
+impl SoftState {
+    pub fn new(term: Option<Vote>) -> Self {
+        Self { term, ..Self::default() }
+    }
+
+    /// Tells whether the node is newly fit for work.
+    pub fn hear(&mut self, beat: &Beat) -> bool {
+        let was_fit = self.is_fit(beat.member.boot);
+        self.detector.hear(beat);
+        self.clock.hear(beat.member.boot, beat.wall_clock);
+        self.round_trips.extend(beat.round_trip.map(|time| (beat.member.boot, time)));
+        self.store_status.insert(beat.member.boot, beat.store_status);
+        self.leaving.extend(beat.leaving.then_some(beat.member.boot));
+        self.epoch_status
+            .extend(beat.epochs.iter().filter_map(|(&id, way)| Some((id, way.clone()?))));
+        !was_fit
+    }
+
+    /// Tells whether nobody was waiting for the job before.
+    pub fn attend(&mut self, job: JobId) -> bool {
+        self.attended.insert(job, self.detector.now).is_none()
+    }
+
+    pub fn is_leaving(&self, boot: Boot) -> bool {
+        self.leaving.contains(&boot)
+    }
+
+    /// Whether the node has seen to its chunks' other copies since then.
+    pub fn is_tidy(&self, boot: Boot, since: Stamp) -> bool {
+        self.store_status.get(&boot).is_some_and(|store_status| store_status.tidy_stamp >= since)
+    }
+
+    pub fn backlog(&self, member: &Member) -> Backlog {
+        let store_status =
+            self.store_status.get(&member.boot).filter(|_| member.down_since.is_none());
+        store_status.map(|store_status| store_status.backlog).unwrap_or_default()
+    }
+
+    fn is_fit(&self, boot: Boot) -> bool {
+        self.detector.has_heard(boot) && self.detector.of(boot) < DOUBTFUL && !self.is_leaving(boot)
+    }
+
+    fn forget_the_past(&mut self, ledger: &Ledger) {
+        let (now, epochs) =
+            (self.detector.now, ledger.epochs().map(|e| e.id).collect::<BTreeSet<_>>());
+        self.epoch_status.retain(|id, _| epochs.contains(id));
+        self.attended.retain(|_, seen| now - *seen < UNATTENDED);
+        self.queued
+            .retain(|(id, stamp), _| ledger.jobs.get(id).is_some_and(|j| j.changed == *stamp));
+        self.deadlines
+            .retain(|id, _| ledger.jobs.get(id).is_some_and(|job| !job.setbacks.is_empty()));
+        self.shunning
+            .retain(|(id, n), _| ledger.jobs.get(id).is_some_and(|j| j.blames.len() == *n));
+        self.full.retain(|_, found| now - *found < SHUNNED);
+        self.waits.clear();
+    }
+
+    /// The next things to do. They are applied before any more are chosen.
+    pub(super) fn decide(&mut self, ledger: &Ledger) -> Vec<Command> {
+        self.forget_the_past(ledger);
+        let down = self.detector.take_down(ledger, &self.leaving);
+        if let Some(command) = down.or_else(|| self.pardon(ledger)) {
+            return vec![command];
+        }
+        let wanted = |id, job: &Job| job.spec.detached || self.attended.contains_key(id);
+        let mut queue = Vec::new();
+        for (id, job) in &ledger.jobs {
+            match &job.state {
+                State::Running(epoch) if !wanted(id, job) && self.detector.now > UNATTENDED => {
+                    return vec![Command::Report(*id, epoch.id, Report::Unattended)];
+                }
+                State::Queued if wanted(id, job) => queue.push((*id, job)),
+                State::Queued => {
+                    _ = self.waits.insert(*id, "paused until a client waits for it".into())
+                }
+                _ => {}
+            }
+        }
+        if let Some(command) = self.expire(ledger) {
+            return vec![command];
+        }
+        self.start(ledger, &queue)
+    }
+
+    /// A short retention needs it more often, and receipts are filed only once it has dated them.
+    fn expire(&mut self, ledger: &Ledger) -> Option<Command> {
+        let keep_s = if ledger.is_overfull() { Some(0) } else { ledger.shortest_keep_s() };
+        let tenth = keep_s.map(|keep_s| Duration::from_secs(keep_s.max(10)) / 10);
+        let longest = if is_timing_an_absence(ledger) { ABSENCE_NOTED } else { EXPIRY_INTERVAL };
+        let interval = tenth.unwrap_or(longest).min(longest);
+        let lived = self.last_expiry.map(|last| TICK * (self.detector.now - last) as u32);
+        lived.is_none_or(|lived| lived >= interval).then(|| {
+            self.last_expiry = Some(self.detector.now);
+            Command::Expire(lived.unwrap_or_default())
+        })
+    }
+
+    /// Links heal and machines recover, and only trying them again can tell.
+    fn pardon(&mut self, ledger: &Ledger) -> Option<Command> {
+        let now = self.detector.now;
+        let mut shunning = ledger.jobs.iter().filter(|(_, job)| !job.blames.is_empty());
+        let (&id, _) = shunning.find(|&(&id, job)| {
+            let since = self.shunning.entry((id, job.blames.len())).or_insert(now);
+            now - *since >= SHUNNED << job.pardons.min(16)
+        })?;
+        Some(Command::Pardon(id))
+    }
+
+    fn start(&mut self, ledger: &Ledger, queue: &[(JobId, &Job)]) -> Vec<Command> {
+        for (_, job) in
+            queue.iter().filter(|(id, job)| !self.queued.contains_key(&(*id, job.changed)))
+        {
+            if let Some(Cause::Full(boot)) = job.setbacks.last().map(|setback| setback.cause) {
+                self.full.insert(boot, self.detector.now);
+            }
+        }
+        let offers = self.offers(ledger);
+        self.settled_for.take_if(|up| *up != offers.len());
+        let (mut ready, mut impatient) = (Vec::new(), BTreeSet::new());
+        for &(id, job) in queue {
+            let waited = self.detector.now
+                - *self.queued.entry((id, job.changed)).or_insert(self.detector.now);
+            let cause = job.setbacks.last().map(|setback| setback.cause);
+            if let Some(Cause::HoldersAway { .. }) = cause {
+                let run = (job.changed - job.submitted) / TICK.as_micros() as u64;
+                let patience = run.clamp(HOLDERS_AWAITED.0, HOLDERS_AWAITED.1);
+                self.deadlines.entry(id).or_insert(self.detector.now + patience);
+            }
+            if self.deadlines.get(&id).is_some_and(|&deadline| self.detector.now >= deadline) {
+                impatient.insert(id);
+            }
+            let hopeless = cause == Some(Cause::HoldersAway { as_of: Some(ledger.members_stamp) });
+            if waited < backoff(job) || (hopeless && !impatient.contains(&id)) {
+                continue;
+            }
+            let machines = job.spec.layout.machines.unwrap_or(1).min(job.spec.ranks as usize);
+            if machines > offers.len() && job.epochs == 0 {
+                let short =
+                    format!("{machines} machines were asked for, and {} are up", offers.len());
+                let are_known = machines <= ledger.members.len();
+                if waited < MACHINES_AWAITED && !(are_known && self.settled_for.is_some()) {
+                    self.waits.insert(id, short.into());
+                    continue;
+                } else if !are_known {
+                    return vec![Command::Stop(id, Error::Refused(short))];
+                }
+                self.settled_for = Some(offers.len());
+            }
+            self.waits.insert(id, "waiting for cores or memory to come free".into());
+            ready.push((id, job));
+        }
+        // A new leader has yet to hear from the nodes, and would squeeze jobs onto the first.
+        if ledger.up().any(|member| self.detector.is_awaited(member.boot)) {
+            return Vec::new();
+        }
+        let begin = |(job, Placing { seats, is_shrunk })| Command::Begin {
+            job,
+            seats,
+            impatient: impatient.contains(&job),
+            is_shrunk,
+        };
+        self.queue.choose(self.detector.now, ledger, ready, offers).into_iter().map(begin).collect()
+    }
+
+    /// What is free, in the order of the machines' boots.
+    fn offers<'a>(&self, ledger: &'a Ledger) -> Vec<Offer<'a>> {
+        let fit =
+            ledger.up().filter(|member| self.is_fit(member.boot) && !ledger.is_drained(member));
+        let offer = |member: &'a Member| Offer {
+            member,
+            free: member.capacity,
+            round_trip: self.round_trips.get(&member.boot).copied(),
+            is_full: self.full.contains_key(&member.boot),
+        };
+        let mut offers: Vec<_> = fit.map(offer).collect();
+        offers.sort_by_key(|offer| offer.member.boot);
+        ledger.epochs().for_each(|epoch| take(&mut offers, &epoch.seats));
+        offers
+    }
+
+    /// The voters that there should be. One that is drained stays only for want of another.
+    pub(super) fn voters(
+        &self,
+        ledger: &Ledger,
+        current: &BTreeSet<NodeId>,
+        count: usize,
+    ) -> BTreeSet<NodeId> {
+        let lost = |id: &NodeId| match ledger.members.get(id) {
+            Some(member) => self.detector.of(member.boot) > REPLACED,
+            None => self.detector.now > DOWN,
+        };
+        let is_drained = |id: &NodeId| ledger.members.get(id).is_some_and(|m| ledger.is_drained(m));
+        let spares = ledger.up().filter(|m| !current.contains(&m.id) && self.is_fit(m.boot));
+        let (lost, sound): (Vec<NodeId>, Vec<NodeId>) = current.iter().partition(|id| lost(id));
+        let mut able: Vec<_> = sound.into_iter().chain(spares.map(|member| member.id)).collect();
+        able.sort_by_key(is_drained);
+        able.into_iter().chain(lost).take(count).collect()
+    }
+}
+
+/// The first setback is retried at once.
+fn backoff(job: &Job) -> Ticks {
+    match job.setbacks.last().map(|setback| setback.cause) {
+        None | Some(Cause::Departure | Cause::LostCheckpoint(_) | Cause::Upgrade) => 0,
+        Some(_) => ((1 << (job.setbacks.len() - 1).min(16)) - 1).min(LONGEST_BACKOFF),
+    }
+}
+
+impl Controller {
+    pub(super) async fn schedule(&self, raft: &Raft) -> Infallible {
+        let mut ledger = self.ledger.subscribe();
+        let mut ticks = interval(TICK);
+        let mut predecessor = None;
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        loop {
+            let ticked = tokio::select! {
+                biased;
+                _ = ticks.tick() => true,
+                _ = ledger.changed() => false,
+                () = self.news.notified() => false,
+            };
+            let leader = raft.metrics().borrow_watched().current_leader;
+            predecessor = leader.filter(|&id| id != self.log.id()).or(predecessor);
+            if !raft.is_leader() || self.confirm_lead().await.is_err() {
+                continue;
+            }
+            let commands = {
+                let ledger = ledger.borrow_and_update();
+                // How long a jump of the date has lasted is known only by looking.
+                self.time(&ledger);
+                let mut soft_state = self.soft_state.lock().unwrap();
+                soft_state.detector.now += Ticks::from(ticked);
+                soft_state.detector.predecessor = predecessor;
+                METRICS.deciding.observe_closure_duration(|| soft_state.decide(&ledger))
+            };
+            // What was refused, or lost with the lead, is decided again.
+            futures::future::join_all(commands.into_iter().map(|command| self.commit(command)))
+                .await;
+        }
+    }
+
+    pub(super) async fn replace_voters(&self, raft: &Raft) {
+        /// How long a new voter may take to copy the ledger.
+        const CATCHING_UP: Duration = Duration::from_secs(30);
+        if self.voters == 1 {
+            return;
+        }
+        loop {
+            sleep(5 * TICK).await;
+            if !raft.is_leader() || self.confirm_lead().await.is_err() {
+                continue;
+            }
+            let group = raft.metrics().borrow_watched().membership_config.membership().clone();
+            let configs = group.get_joint_config();
+            let current = configs.last().cloned().unwrap_or_default();
+            let (wanted, newcomers) = {
+                let ledger = self.ledger.borrow();
+                let wanted = self.soft_state.lock().unwrap().voters(&ledger, &current, self.voters);
+                let address = |id: &NodeId| (*id, BasicNode::new(&ledger.members[id].address));
+                let newcomers: Vec<_> = wanted.difference(&current).map(address).collect();
+                (wanted, newcomers)
+            };
+            if configs.len() > 1 {
+                // An earlier leader left a change half done.
+                _ = with_quorum(raft.change_membership(current, false)).await;
+            } else if wanted != current {
+                // One at a time, since Raft refuses a change while another is under way.
+                let mut have_learnt = true;
+                for (id, node) in newcomers {
+                    let learnt = timeout(CATCHING_UP, raft.add_learner(id, node, true)).await;
+                    have_learnt &= matches!(learnt, Ok(Ok(_)));
+                }
+                if have_learnt {
+                    tracing::warn!(event = "replacing_controller");
+                    _ = with_quorum(raft.change_membership(wanted, false)).await;
+                }
+            } else if group.non_write_voter_ids().next().is_some() {
+                let leftovers = ChangeMembers::RemoveNodes(group.non_write_voter_ids().collect());
+                _ = with_quorum(raft.change_membership(leftovers, false)).await;
+            }
+        }
+    }
+}

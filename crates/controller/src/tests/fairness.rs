@@ -1,0 +1,274 @@
+//! What `docs/queue.md` promises of turns, sizes and refusals.
+
+use super::lab::{Lab, job};
+use crate::ledger::*;
+use ebbtide_comm::testing::Dice;
+use ebbtide_protocol::*;
+
+fn cores(seats: &[Seat]) -> usize {
+    seats.iter().map(|seat| seat.share.cores).sum()
+}
+
+fn flood(lab: &mut Lab, user: &str, jobs: usize, work: f64) {
+    (0..jobs).for_each(|_| _ = lab.submit(user, job(64, 8), work));
+}
+
+#[test]
+fn one_job_passes_anothers_five_hundred() {
+    let mut lab = Lab::new(4, 8);
+    flood(&mut lab, "heavy", 500, 80.0);
+    lab.pass(25);
+    let light = lab.submit("light", job(64, 8), 80.0);
+    lab.finish(light, 25);
+    assert!(lab.wait(light) <= 10, "it waits for one job to end");
+}
+
+#[test]
+fn a_full_queue_gives_each_job_one_machine_and_an_empty_one_all() {
+    let mut lab = Lab::new(4, 8);
+    let alone = lab.submit("ada", job(64, 8), 32.0);
+    lab.finish(alone, 2);
+    assert_eq!(cores(&lab.runs[&alone].seats), 32);
+    flood(&mut lab, "ada", 50, 80.0);
+    lab.pass(30);
+    let sizes: Vec<_> =
+        lab.ledger.epochs().map(|epoch| (epoch.seats.len(), epoch.cores())).collect();
+    assert_eq!(sizes, [(1, 8); 4]);
+}
+
+#[test]
+fn jobs_that_need_the_memory_of_several_machines_get_all_their_cores() {
+    let mut lab = Lab::new(6, 8);
+    (0..20).for_each(|_| _ = lab.submit("ada", job(512, 70), 1e4));
+    lab.tick();
+    let sizes: Vec<_> =
+        lab.ledger.epochs().map(|epoch| (epoch.seats.len(), epoch.cores())).collect();
+    assert_eq!(sizes, [(3, 24); 2]);
+}
+
+#[test]
+fn only_the_first_job_waits_for_a_machine_that_stays_down() {
+    fn wait_for(machines: usize, lab: &mut Lab) -> (u64, usize) {
+        let mut spec = job(6, 6);
+        spec.layout.machines = Some(machines);
+        let id = lab.submit("ada", spec, 6.0);
+        lab.finish(id, 20);
+        (lab.wait(id), lab.runs[&id].seats.len())
+    }
+    let mut lab = Lab::new(4, 2);
+    lab.apply(Command::Down(4)).unwrap();
+    assert_eq!(wait_for(4, &mut lab), (10, 3));
+    assert_eq!(wait_for(4, &mut lab), (0, 3));
+    lab.apply(Command::Down(3)).unwrap();
+    assert_eq!(wait_for(4, &mut lab), (10, 2), "another loss may be a short one");
+    assert_eq!(wait_for(3, &mut lab), (0, 2));
+}
+
+#[test]
+fn busy_users_share_by_weight() {
+    let mut lab = Lab::new(8, 8);
+    lab.allow("ada", Allowance { weight: Some(3), ..Allowance::default() });
+    flood(&mut lab, "bob", 300, 400.0);
+    flood(&mut lab, "ada", 300, 400.0);
+    lab.pass(1500);
+    let (ada, bob) = (lab.used["ada"], lab.used["bob"]);
+    assert!((2.7..3.3).contains(&(ada / bob)) && ada + bob > 0.98 * 64.0 * 1500.0, "{ada} {bob}");
+}
+
+#[test]
+fn small_jobs_pass_a_large_one_but_not_for_ever() {
+    let mut lab = Lab::new(4, 8);
+    let past = lab.submit("large", job(32, 100), 320.0);
+    lab.finish(past, 20);
+    let mut large = None;
+    // Each is new, and so stands better than the large job's user. They never leave a machine idle.
+    for user in 0..200 {
+        let small = lab.submit(&format!("u{user}"), job(1, 1), 20.0);
+        large = large.or_else(|| (user == 20).then(|| lab.submit("large", job(32, 120), 320.0)));
+        lab.tick();
+        assert!(user > 45 || lab.runs[&small].started == Some(lab.now - 1), "u{user} was held up");
+    }
+    assert!((30..=52).contains(&lab.wait(large.unwrap())), "{}", lab.wait(large.unwrap()));
+}
+
+#[test]
+fn long_jobs_make_way_once_and_no_more() {
+    const HOURS: f64 = 6.0 * 3600.0;
+    for jobs in [1, 2, 4, 50] {
+        let mut lab = Lab::new(4, 8);
+        flood(&mut lab, "heavy", jobs, 32.0 * HOURS);
+        lab.pass(200);
+        let light = lab.submit("light", job(64, 8), 32.0 * HOURS);
+        lab.pass(1800);
+        assert!(lab.wait(light) <= 32, "{jobs} jobs: {}", lab.wait(light));
+        assert!(lab.runs.values().map(|run| run.moves).sum::<u32>() <= 2, "{jobs} jobs");
+        assert_eq!(lab.ledger.epochs().map(Epoch::cores).sum::<usize>(), 32, "{jobs} jobs");
+    }
+}
+
+#[test]
+fn a_job_that_began_in_a_rush_grows_though_the_queue_stays_full() {
+    let mut lab = Lab::new(4, 8);
+    flood(&mut lab, "heavy", 500, 80.0);
+    let long = lab.submit("ada", job(64, 1), 1e6);
+    (0..40).for_each(|user| _ = lab.submit(&format!("u{user}"), job(64, 1), 10.0));
+    lab.pass(60);
+    assert_eq!(cores(&lab.runs[&long].seats), 1);
+    lab.pass(120);
+    assert!(cores(&lab.runs[&long].seats) >= 8 && lab.ledger.jobs[&long].epoch().is_some());
+}
+
+#[test]
+fn a_decision_that_is_applied_late_takes_nothing_twice() {
+    let mut lab = Lab::new(1, 8);
+    let (first, job) = (lab.submit("ada", job(8, 30), 80.0), lab.submit("ada", job(8, 30), 80.0));
+    lab.tick();
+    let seats = lab.runs[&first].seats.clone();
+    assert!(lab.apply(Command::Begin { job, seats, impatient: false, is_shrunk: false }).is_err());
+}
+
+#[test]
+fn jobs_that_cannot_be_divided_do_not_take_turns_at_moving() {
+    for machines in [1, 3] {
+        let mut lab = Lab::new(machines, 8);
+        for user in ["ada", "bob"] {
+            (0..5).for_each(|_| _ = lab.submit(user, job(8, 30), 1e6));
+            lab.pass(200);
+        }
+        lab.pass(1800);
+        assert_eq!(lab.runs.values().map(|run| run.moves).sum::<u32>(), u32::from(machines == 3));
+    }
+}
+
+#[test]
+fn a_chain_keeps_its_turn_and_its_machine() {
+    for (user, series) in [("ada", Some("tides")), ("heavy", Some("tides")), ("ada", None)] {
+        let mut lab = Lab::new(4, 8);
+        let link = || Spec { series: series.map(String::from), ..job(8, 8) };
+        let first = lab.submit(user, link(), 160.0);
+        (0..300).for_each(|n| _ = lab.submit("heavy", job(64, 8), 300.0 + f64::from(n % 7) * 40.0));
+        lab.finish(first, 60);
+        let mut last: Option<JobId> = None;
+        for _ in 0..20 {
+            lab.tick();
+            let next = lab.submit(user, link(), 160.0);
+            lab.finish(next, 100);
+            // One with no name is known for a chain from its second job on.
+            if let Some(last) = last.or(series.map(|_| first)) {
+                assert_eq!(lab.wait(next), 0, "{user} {series:?}");
+                assert_eq!(lab.runs[&next].seats, lab.runs[&last].seats);
+            }
+            last = Some(next);
+        }
+    }
+}
+
+#[test]
+fn chains_do_not_keep_the_cluster_to_themselves() {
+    let mut lab = Lab::new(1, 8);
+    let link = || Spec { series: Some("tides".into()), ..job(8, 30) };
+    let first = lab.submit("ada", link(), 80.0);
+    lab.tick();
+    let other = lab.submit("bob", job(8, 30), 80.0);
+    lab.finish(first, 20);
+    lab.submit("ada", link(), 80.0);
+    lab.finish(other, 12);
+}
+
+#[test]
+fn any_traffic_is_served_within_the_machines() {
+    for seed in 0..20 {
+        let mut dice = Dice::new(seed, 0);
+        let mut lab = Lab::new(2 + dice.below(6), 1 << dice.below(5));
+        for second in 0..300 {
+            let (ranks, user) = (1 << dice.below(10), dice.below(20).min(dice.below(20)));
+            let mut spec = job(ranks, 1 + dice.below(7));
+            spec.series = (dice.below(3) == 0).then(|| "tides".into());
+            spec.layout.machines = (dice.below(8) == 0).then_some(1);
+            spec.options.rank_bytes = spec.options.rank_bytes.filter(|_| dice.below(4) > 0);
+            lab.submit(
+                &format!("u{user}"),
+                spec,
+                (1 << dice.below(if second % 50 == 0 { 12 } else { 5 })) as f64,
+            );
+            match second {
+                100 | 200 => lab
+                    .change("admin", Change::Drain { address: "1".into(), undo: second == 200 })
+                    .unwrap(),
+                150 => lab.add_machine(100, 6),
+                170 => _ = lab.apply(Command::Down(2)).unwrap(),
+                _ => lab.tick(),
+            }
+        }
+        let all: Vec<_> = lab.runs.keys().copied().collect();
+        all.into_iter().for_each(|job| lab.finish(job, 8000));
+    }
+}
+
+#[test]
+fn overload_is_refused_by_name_and_leaves_room_for_the_modest() {
+    let mut lab = Lab::new(1, 8);
+    let mut offer = |user: &str| {
+        let spec = lab.vary(job(1, 1), 8);
+        lab.offer(user, &spec, None).map_err(|error| error.to_string())
+    };
+    (0..1000).for_each(|_| _ = offer("u0").unwrap());
+    assert!(offer("u0").unwrap_err().starts_with("u0 has 1000 unfinished jobs"));
+    (1000..9000).for_each(|n| _ = offer(&format!("u{}", n / 1000)).unwrap());
+    (0..3).for_each(|_| _ = offer("ada").unwrap());
+    assert!(offer("ada").unwrap_err().starts_with("the queue is full"));
+    offer("bob").unwrap();
+}
+
+#[test]
+fn a_shared_job_is_spoilt_by_neither_a_cancellation_nor_a_budget() {
+    let mut lab = Lab::new(1, 8);
+    let spec = lab.vary(job(8, 8), 8);
+    let id = lab.offer("ada", &spec, None).unwrap();
+    assert_eq!(lab.offer("bob", &spec, None), Ok(id));
+    let mut impossible = spec.clone();
+    impossible.options.rank_bytes = Some(1);
+    assert_ne!(lab.offer("cy", &impossible, None), Ok(id));
+    assert_eq!(lab.ledger.jobs[&id].spec, spec);
+
+    lab.change("ada", Change::Share { with: "cy".into(), access: Some(Access::Read) }).unwrap();
+    assert!(lab.apply(Command::Cancel("cy".into(), id, None)).is_err());
+    lab.apply(Command::Cancel("ada".into(), id, None)).unwrap();
+    assert!(lab.ledger.jobs[&id].claimants().eq(["bob"]) && lab.ledger.jobs[&id].is_live());
+    lab.change("bob", Change::Share { with: EVERYONE.into(), access: Some(Access::Cancel) })
+        .unwrap();
+    lab.apply(Command::Cancel("cy".into(), id, None)).unwrap();
+    assert!(!lab.ledger.jobs[&id].is_live());
+}
+
+#[test]
+fn a_job_that_loses_a_machine_keeps_the_rest_from_small_ones() {
+    let mut lab = Lab::new(5, 4);
+    let mut spec = job(16, 4);
+    spec.layout.machines = Some(4);
+    let large = lab.submit("ada", spec, 1e6);
+    lab.pass(1);
+    // Each is too large to leave half a machine, so the large job cannot squeeze in beside it.
+    (0..400).for_each(|n| _ = lab.submit(&format!("u{}", n % 4), job(4, 15), (8 + n % 9) as f64));
+    lab.pass(20);
+    lab.apply(Command::Down(lab.runs[&large].seats[0].boot)).unwrap();
+    lab.pass(5);
+    assert!(lab.ledger.jobs[&large].epoch().is_some());
+}
+
+#[test]
+fn a_full_disk_is_tried_by_one_job_a_minute() {
+    let (mut lab, mut tries) = (Lab::new(3, 4), 0);
+    flood(&mut lab, "ada", 300, 8.0);
+    for _ in 0..100 {
+        lab.pass(1);
+        let running = lab.ledger.jobs.iter().filter_map(|(&id, job)| Some((id, job.epoch()?)));
+        let stuck = running.filter(|(_, epoch)| epoch.seats.iter().any(|seat| seat.boot == 1));
+        for (id, epoch) in Vec::from_iter(stuck.map(|(id, epoch)| (id, epoch.id))) {
+            let setback = Setback { reason: String::new(), cause: Cause::Full(1) };
+            lab.apply(Command::Report(id, epoch, Report::Interrupted(setback))).unwrap();
+            tries += 1;
+        }
+    }
+    assert_eq!(tries, 2);
+}

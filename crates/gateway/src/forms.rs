@@ -1,0 +1,92 @@
+//! Jobs that come as a form: two files, and the options of `ebbtide submit`.
+
+use super::{By, Errands, Served};
+use axum::extract::Multipart;
+use axum::extract::multipart::{Field, MultipartError, MultipartRejection};
+use axum::http::{HeaderMap, header};
+use axum::{Extension, Json};
+use ebbtide_node::{ScratchFile, Unnamed};
+use ebbtide_protocol::{At, Error, Result, Status, limits};
+use ebbtide_store::blocking;
+use std::ffi::OsString;
+use std::io::Write;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::time::timeout;
+
+const MOST_OPTIONS: u64 = 64;
+const OPTION_BYTES: u64 = 16 << 10;
+/// How long the rest of a refused form is read for.
+const LINGER: Duration = Duration::from_secs(1);
+
+pub async fn submit(
+    node: Served,
+    Extension(user): By,
+    Extension(errands): Extension<Arc<Errands>>,
+    headers: HeaderMap,
+    form: Result<Multipart, MultipartRejection>,
+) -> Result<Json<Status>> {
+    let mut form =
+        form.map_err(|_| Error::Rejected("the body must be multipart/form-data".into()))?;
+    let read = read(&mut form, &headers, &errands).await;
+    if read.is_err() {
+        // Closing on a client that is still sending would reset the connection, and lose the answer.
+        _ = timeout(LINGER, async { while let Ok(Some(_)) = form.next_field().await {} }).await;
+    }
+    let ([program, inputs], options) = read?;
+    let words = [vec!["submit".into(), program.path().into(), inputs.path().into()], options];
+    let job = errands.run(super::token(&headers), words.concat()).await?;
+    node.status(&user.0, job, Duration::ZERO).await.map(Json)
+}
+
+/// The program and the inputs, and the options.
+async fn read(
+    form: &mut Multipart,
+    headers: &HeaderMap,
+    errands: &Errands,
+) -> Result<([Unnamed; 2], Vec<OsString>)> {
+    let length = headers.get(header::CONTENT_LENGTH).and_then(|n| n.to_str().ok()?.parse().ok());
+    limits::check("bytes in a request", length.unwrap_or(0), limits::BLOB_BYTES)?;
+    let (mut program, mut inputs, mut options) = (None, None, Vec::new());
+    while let Some(field) = form.next_field().await.map_err(unreadable)? {
+        match field.name() {
+            Some("program") => program = Some(spool(field, errands).await?),
+            Some("inputs") => inputs = Some(spool(field, errands).await?),
+            _ => options.push(option(field).await?.into()),
+        }
+        limits::check("options", options.len() as u64, MOST_OPTIONS)?;
+    }
+    match (program, inputs) {
+        (Some(program), Some(inputs)) => Ok(([program, inputs], options)),
+        _ => Err(Error::Rejected("the form needs the files `program` and `inputs`".into())),
+    }
+}
+
+async fn spool(mut field: Field<'_>, errands: &Errands) -> Result<Unnamed> {
+    let file = errands.file()?;
+    while let Some(chunk) = field.chunk().await.map_err(unreadable)? {
+        blocking(|| (&file.0).write_all(&chunk)).at(errands.scratch.display())?;
+    }
+    Ok(file)
+}
+
+/// A field with no value is a flag.
+async fn option(mut field: Field<'_>) -> Result<String> {
+    let mut value = Vec::new();
+    while let Some(chunk) = field.chunk().await.map_err(unreadable)? {
+        value.extend(chunk);
+        limits::check("bytes in an option", value.len() as u64, OPTION_BYTES)?;
+    }
+    let name = field.name().unwrap_or_default();
+    let is_word = name.bytes().all(|c| c.is_ascii_lowercase() || c == b'-');
+    let is_word = is_word && (1..64).contains(&name.len());
+    match String::from_utf8(value).ok().filter(|text| is_word && !text.contains('\0')) {
+        Some(text) if text.is_empty() => Ok(format!("--{name}")),
+        Some(text) => Ok(format!("--{name}={text}")),
+        None => Err(Error::Rejected(format!("the field `{name:.64}` is not an option with text"))),
+    }
+}
+
+fn unreadable(error: MultipartError) -> Error {
+    Error::Rejected(format!("cannot read the form: {}", error.body_text()))
+}

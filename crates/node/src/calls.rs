@@ -1,0 +1,187 @@
+//! Requests between nodes.
+
+use super::Node;
+use super::worker_group::Task;
+use crate::Host;
+use async_trait::async_trait;
+use bytes::Bytes;
+use ebbtide_controller as controller;
+use ebbtide_controller::ledger::{NodeId, Stamp};
+use ebbtide_controller::{Environment, LeaderRequest, Message, Probe};
+use ebbtide_protocol::{At, Error, Result, wire};
+use ebbtide_store::{self as store, Blob, Group};
+use ebbtide_worker::Preparation;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+use std::io::ErrorKind;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+/// A chunk may queue behind many others, on the link and on the disk.
+const SHELF_PATIENCE: Duration = Duration::from_secs(30);
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Request {
+    Raft(NodeId, Message),
+    RaftStatus,
+    Leader(LeaderRequest),
+    HasCompiler,
+    Prepare(Preparation),
+    Shelf(store::Request),
+    /// The lead numbers the tasks that must not be done twice.
+    WorkerGroup {
+        epoch: Stamp,
+        turn: Option<u64>,
+        task: Task,
+    },
+}
+
+/// Reaches any node, this one included.
+#[derive(Clone)]
+pub struct Calls {
+    pub(super) node: Weak<Node>,
+    pub(super) host: Arc<dyn Host>,
+    pub(super) address: String,
+    pub(super) shared_disk: bool,
+}
+
+impl Calls {
+    fn node(&self) -> Result<Arc<Node>> {
+        self.node.upgrade().ok_or_else(|| Error::unavailable("the node is stopping"))
+    }
+
+    pub async fn call<T: DeserializeOwned>(
+        &self,
+        address: &str,
+        request: Request,
+        patience: Duration,
+    ) -> Result<T> {
+        wire::decode(&self.send_within(address, request, patience).await?)
+    }
+
+    async fn send_within(
+        &self,
+        address: &str,
+        request: Request,
+        patience: Duration,
+    ) -> Result<Bytes> {
+        let reply = tokio::time::timeout(patience, self.send(address, request)).await;
+        let silent = |_| Error::Unavailable(format!("node {address} does not answer"));
+        reply.map_err(silent)?
+    }
+
+    /// Boxed, because handling a request may send another.
+    fn send<'a>(
+        &'a self,
+        address: &'a str,
+        request: Request,
+    ) -> futures::future::BoxFuture<'a, Result<Bytes>> {
+        Box::pin(async move {
+            if address == self.address
+                && let Some(node) = self.node.upgrade()
+            {
+                return node.handle(request).await;
+            }
+            let reply = self.host.call(address, wire::encode(&request)).await;
+            wire::decode(&reply.at(format_args!("node {address}"))?)?
+        })
+    }
+}
+
+impl From<controller::Request> for Request {
+    fn from(request: controller::Request) -> Self {
+        match request {
+            controller::Request::Raft(to, message) => Self::Raft(to, message),
+            controller::Request::RaftStatus => Self::RaftStatus,
+            controller::Request::Leader(request) => Self::Leader(request),
+        }
+    }
+}
+
+#[async_trait]
+impl Environment for Calls {
+    fn address(&self) -> &str {
+        &self.address
+    }
+
+    fn wall_clock(&self) -> Duration {
+        self.host.wall_clock()
+    }
+
+    fn has_shared_disk(&self) -> bool {
+        self.shared_disk
+    }
+
+    async fn request(
+        &self,
+        address: &str,
+        request: controller::Request,
+        patience: Duration,
+    ) -> Result<Bytes> {
+        self.send_within(address, request.into(), patience).await
+    }
+
+    async fn probe(
+        &self,
+        address: &str,
+        request: controller::Request,
+        patience: Duration,
+    ) -> Probe {
+        let request = Request::from(request);
+        let reply = tokio::time::timeout(patience, self.host.call(address, wire::encode(&request)));
+        match reply.await {
+            Ok(Ok(_)) => Probe::Answered,
+            Ok(Err(error)) if error.kind() == ErrorKind::ConnectionRefused => Probe::Refused,
+            _ => Probe::Unanswered,
+        }
+    }
+
+    async fn keep(&self, blob: Blob, bytes: Bytes) -> Result<()> {
+        self.node()?.keep(blob, bytes).await
+    }
+
+    async fn read_kept(&self, blob: Blob, what: &str) -> Result<Bytes> {
+        let node = self.node()?;
+        node.ready().await?;
+        node.read_kept(blob, what).await
+    }
+
+    async fn unheld(&self, blobs: &[Blob]) -> Option<(Stamp, BTreeMap<Group, store::Error>)> {
+        let node = self.node().ok()?;
+        node.ready().await.ok()?;
+        let roster_stamp = node.known.borrow().roster.stamp;
+        Some((roster_stamp, node.store.unheld(blobs).await))
+    }
+}
+
+#[async_trait]
+impl store::Peers for Calls {
+    fn nodes(&self) -> BTreeMap<String, bool> {
+        self.node.upgrade().map_or_else(BTreeMap::new, |node| node.shelves())
+    }
+
+    fn slack(&self) -> u32 {
+        self.node.upgrade().map_or(1, |node| node.slack())
+    }
+
+    fn draining(&self) -> BTreeSet<String> {
+        let drained =
+            |node: Arc<Node>| node.known.borrow().roster.notices.drained.keys().cloned().collect();
+        self.node.upgrade().map_or_else(BTreeSet::new, drained)
+    }
+
+    async fn ask(&self, address: &str, request: store::Request) -> store::Result<store::Reply> {
+        let stopping = || store::Error::Unavailable("the node is stopping".into());
+        let node = self.node.upgrade().ok_or_else(stopping)?;
+        if address == self.address {
+            return node.shelf.serve(request);
+        }
+        let reply = tokio::select! {
+            biased;
+            reply = self.call(address, Request::Shelf(request), SHELF_PATIENCE) => reply,
+            () = node.until_down(address) => Err(Error::Unavailable(format!("node {address} is down"))),
+        };
+        reply.map_err(|error| store::Error::Unavailable(error.to_string()))?
+    }
+}

@@ -1,0 +1,294 @@
+//! Durable checkpoints: how an epoch's lead takes them, and how its nodes write and read them.
+
+use super::Node;
+use super::epoch_error::EpochError;
+use super::lead::Lead;
+use super::stragglers::Move;
+use super::worker_group::{BLOBS_AT_ONCE, Task, WorkerGroup};
+use bytes::Bytes;
+use ebbtide_controller::ledger::{Cause, Checkpoint, Report};
+use ebbtide_protocol::{Error, Reached, Result, Spent, scaling, stored};
+use ebbtide_runtime::{BUILD, Boundary, Part};
+use ebbtide_store::{Blob, Copies, Group};
+use ebbtide_worker::{Event, Need, Order, Prepared};
+use futures::future::{join_all, try_join_all};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::pin::pin;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Mutex, OnceLock, Weak};
+use std::time::Duration;
+use tokio::sync::Semaphore;
+use tokio::time::Instant;
+
+/// Time for the workers' pulses to stop saying that a checkpoint is due.
+const SETTLING: Duration = Duration::from_secs(1);
+/// Across machines a checkpoint fills the links, and the ranks all but stop. So the job rests this
+/// many times as long as most machines took to store the last, which costs it 3%.
+const REST_ACROSS_MACHINES: u32 = 33;
+
+/// The pieces of one part, by rank.
+type Pieces = BTreeMap<u32, Vec<Blob>>;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Manifest {
+    fixed: Pieces,
+    moving: Pieces,
+    /// The only one that may use the checkpoint.
+    #[serde(default)]
+    build: u64,
+}
+
+/// A manifest that could not be read is no trouble until a rank needs its checkpoint.
+pub type Manifests = BTreeMap<Boundary, Result<Manifest, EpochError>>;
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Capture {
+    from: Option<Boundary>,
+    stored_stage: Option<usize>,
+    fixed: Group,
+    moving: Group,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Captured {
+    /// From the first piece to the last copy.
+    took: Duration,
+    written: Manifest,
+    /// By worker.
+    reached: Vec<Option<Reached>>,
+}
+
+/// The fixed parts of the epoch's last committed checkpoint, which the next may share.
+struct Fixed {
+    stage: usize,
+    group: Group,
+    pieces: Pieces,
+}
+
+impl Node {
+    fn checkpoint_copies(&self) -> Copies {
+        self.copies(scaling::checkpoint_copies(self.size()))
+    }
+}
+
+impl Lead {
+    /// Those of the checkpoints that the epoch begins with. Each lists every rank, so they are read
+    /// once, and not by every machine.
+    pub async fn manifests(&self) -> Result<Manifests, EpochError> {
+        let reads = self.allocation.resume.iter().map(|checkpoint| async move {
+            let (at, membership) = (checkpoint.reached.boundary, self.node.membership());
+            let read = async { stored::decode(&self.node.store.get(checkpoint.manifest).await?) };
+            (
+                at,
+                read.await.map_err(|error| {
+                    membership.on_checkpoint(at, error, self.allocation.impatient)
+                }),
+            )
+        });
+        let manifests: Manifests = join_all(reads.collect::<Vec<_>>()).await.into_iter().collect();
+        if manifests.values().flatten().any(|manifest| manifest.build != BUILD) {
+            let reason = "another version of Ebbtide took its checkpoints, so it starts again";
+            return Err(EpochError::setback(Cause::Upgrade, reason));
+        }
+        Ok(manifests)
+    }
+
+    /// Returns only when the epoch cannot go on. If the job is to move, it takes a last checkpoint.
+    pub async fn keep_checkpoints(&self, prepared: &Prepared) -> EpochError {
+        let (mut seat_statuses, mut last_call) =
+            (self.seat_statuses.subscribe(), pin!(self.find_move(prepared)));
+        let least =
+            Duration::from_secs(self.allocation.spec.layout.checkpoint_interval_s.unwrap_or(0));
+        let (mut fixed, mut took) = (None, [Duration::ZERO; 2]);
+        for number in 1.. {
+            // One slow checkpoint, as when a disk hesitates, must not leave a long stretch with none.
+            let rest =
+                took[0].min(took[1]) * if self.spans_machines() { REST_ACROSS_MACHINES } else { 0 };
+            let due = async {
+                tokio::time::sleep((SETTLING * self.node.slack()).max(least).max(rest)).await;
+                _ = seat_statuses
+                    .wait_for(|all| all.iter().all(|seat_status| seat_status.due))
+                    .await;
+            };
+            let ending = tokio::select! {
+                biased;
+                reason = &mut last_call => Some(reason),
+                () = due => None,
+            };
+            let spoilt = match self.checkpoint(number, &mut fixed).await {
+                Ok(taken) => taken.map(|latest| took = [took[1], latest]).err(),
+                Err(failure) => return failure,
+            };
+            if let Some(Error::Full(_)) = spoilt {
+                self.report(Report::Shed).await;
+            }
+            let note = spoilt.as_ref().map(|why| format!("no checkpoint: {why}"));
+            self.tell(|status| status.note = note);
+            match ending {
+                Some(Move::Asked(_)) if spoilt.is_some() => last_call.set(self.find_move(prepared)),
+                Some(Move::Asked(why)) => return EpochError::setback(Cause::Departure, why),
+                Some(Move::Leave(failure)) => return failure,
+                None => {}
+            }
+        }
+        unreachable!("numbers do not run out")
+    }
+
+    /// Gives the time that the median machine took. A failure of the store spoils the checkpoint,
+    /// not the epoch.
+    async fn checkpoint(
+        &self,
+        number: u64,
+        fixed: &mut Option<Fixed>,
+    ) -> Result<Result<Duration>, EpochError> {
+        let capture = Capture {
+            from: latest(self.ask_all(|_| Task::Propose).await?),
+            stored_stage: fixed.as_ref().map(|fixed| fixed.stage),
+            fixed: self.group(2 * number - 1),
+            moving: self.group(2 * number),
+        };
+        let spent = self.spent();
+        let captured = self.ask_all::<Result<Captured>>(|_| Task::Capture(capture)).await?;
+        Ok(async {
+            let mut captured = captured.into_iter().collect::<Result<Vec<_>>>()?;
+            captured.sort_by_key(|worker_group| worker_group.took);
+            let took = captured[captured.len() / 2].took;
+            self.commit(capture, spent, captured, fixed).await.map(|()| took)
+        }
+        .await)
+    }
+
+    async fn commit(
+        &self,
+        capture: Capture,
+        spent: Spent,
+        captured: Vec<Captured>,
+        stored: &mut Option<Fixed>,
+    ) -> Result<()> {
+        let mut all = captured.iter().flat_map(|worker_group| &worker_group.reached);
+        let Some(&Some(reached)) = all.next() else { return Ok(()) };
+        if !all.all(|other| *other == Some(reached)) {
+            return Ok(());
+        }
+        let mut manifest = Manifest { build: BUILD, ..Manifest::default() };
+        for Captured { written, .. } in captured {
+            manifest.fixed.extend(written.fixed);
+            manifest.moving.extend(written.moving);
+        }
+        let shared = stored.as_ref().filter(|stored| stored.stage == reached.stage);
+        let fixed = shared.map_or(capture.fixed, |shared| shared.group);
+        manifest.fixed = shared.map_or(manifest.fixed, |shared| shared.pieces.clone());
+        let ranks = self.allocation.spec.ranks as usize;
+        assert!(
+            manifest.fixed.len() == ranks && manifest.moving.len() == ranks,
+            "a rank is missing"
+        );
+        let copies = self.node.checkpoint_copies();
+        let blob =
+            self.node.store.put_here(capture.moving, stored::encode(&manifest), copies).await?;
+        self.report(Report::Checkpoint(Checkpoint { manifest: blob, fixed, reached }, spent)).await;
+        self.has_checkpoint.store(true, Relaxed);
+        *stored = Some(Fixed { stage: reached.stage, group: fixed, pieces: manifest.fixed });
+        Ok(())
+    }
+}
+
+impl WorkerGroup {
+    pub(super) async fn propose(&self) -> Result<Option<Boundary>, EpochError> {
+        let mut handles = self.handles.lock().await;
+        let proposals = try_join_all(handles.iter_mut().map(|handle| async {
+            handle.order(Order::Propose);
+            match handle.answer().await {
+                Event::Proposed(boundary) => Ok(boundary),
+                _ => Err(EpochError::out_of_turn()),
+            }
+        }));
+        Ok(latest(proposals.await?))
+    }
+
+    pub(super) async fn capture(
+        &self,
+        node: &Node,
+        capture: Capture,
+    ) -> Result<Result<Captured>, EpochError> {
+        let Capture { from, stored_stage, fixed, moving } = capture;
+        let mut handles = self.handles.lock().await;
+        handles.iter().for_each(|handle| handle.order(Order::Capture { from, stored_stage }));
+        if from.is_none() {
+            let (took, written) = Default::default();
+            return Ok(Ok(Captured { took, written, reached: vec![None] }));
+        }
+        let (copies, began) = (node.checkpoint_copies(), OnceLock::new());
+        let (room, writes) = (Arc::new(Semaphore::new(BLOBS_AT_ONCE)), Mutex::new(Vec::new()));
+        let reached = try_join_all(handles.iter_mut().map(|handle| async {
+            loop {
+                let (rank, part, piece) = match handle.answer().await {
+                    Event::Piece(rank, part, piece) => (rank, part, piece),
+                    Event::Captured(reached) => return Ok(reached),
+                    _ => return Err(EpochError::out_of_turn()),
+                };
+                began.get_or_init(Instant::now);
+                let (store, turn) = (node.store.clone(), room.clone().acquire_owned().await);
+                let group = if part == Part::Fixed { fixed } else { moving };
+                writes.lock().unwrap().push(tokio::spawn(async move {
+                    let _turn = turn;
+                    (rank, part, store.put_here(group, piece, copies).await)
+                }));
+            }
+        }));
+        let (reached, mut written) = (reached.await?, Manifest::default());
+        let writes = try_join_all(writes.into_inner().unwrap()).await;
+        let listed =
+            writes.map_err(Error::unavailable)?.into_iter().try_for_each(|(rank, part, blob)| {
+                let pieces =
+                    if part == Part::Fixed { &mut written.fixed } else { &mut written.moving };
+                pieces.entry(rank).or_default().push(blob?);
+                Ok(())
+            });
+        let took = began.get().map(Instant::elapsed).unwrap_or_default();
+        Ok(listed.map(|()| Captured { took, written, reached }))
+    }
+}
+
+/// The boundary that suits all proposals.
+fn latest(proposals: Vec<Option<Boundary>>) -> Option<Boundary> {
+    proposals.into_iter().try_fold(Boundary(0), |latest, proposal| Some(latest.max(proposal?)))
+}
+
+/// Cuts the manifests down to some ranks.
+pub fn excerpts(manifests: &Manifests, ranks: impl Iterator<Item = u32> + Clone) -> Manifests {
+    let of = |all: &Pieces| ranks.clone().filter_map(|r| Some((r, all.get(&r)?.clone()))).collect();
+    let excerpt = |whole: &Manifest| Manifest {
+        fixed: of(&whole.fixed),
+        moving: of(&whole.moving),
+        ..*whole
+    };
+    let each = manifests.iter();
+    each.map(|(&at, read)| (at, read.as_ref().map(excerpt).map_err(EpochError::clone))).collect()
+}
+
+/// The checkpoints that an epoch began with, read as its ranks come to need them.
+pub struct Stored {
+    node: Weak<Node>,
+    manifests: Manifests,
+    impatient: bool,
+    room: Semaphore,
+}
+
+impl Stored {
+    pub fn new(node: Weak<Node>, manifests: Manifests, impatient: bool) -> Self {
+        Self { node, manifests, impatient, room: Semaphore::new(BLOBS_AT_ONCE) }
+    }
+
+    pub async fn read(&self, need: Need) -> Result<Bytes, EpochError> {
+        let node = self.node.upgrade().ok_or_else(EpochError::out_of_turn)?;
+        let manifest = self.manifests.get(&need.boundary).ok_or_else(EpochError::out_of_turn)?;
+        let manifest = manifest.as_ref().map_err(EpochError::clone)?;
+        let pieces = if need.part == Part::Fixed { &manifest.fixed } else { &manifest.moving };
+        let pieces = pieces.get(&need.rank).map_or(&[][..], Vec::as_slice);
+        let (membership, _turn) = (node.membership(), self.room.acquire().await);
+        let read = node.store.get_joined(pieces).await;
+        read.map_err(|error| membership.on_checkpoint(need.boundary, error.into(), self.impatient))
+    }
+}

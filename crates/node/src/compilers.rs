@@ -1,0 +1,71 @@
+//! A node with no compiler has its jobs prepared by one that has.
+
+use super::epoch_error::EpochError;
+use super::worker_process::WorkerProcess;
+use super::{Node, Request};
+use ebbtide_controller::ledger::Cause;
+use ebbtide_protocol::{Error, Result};
+use ebbtide_store::blocking;
+use ebbtide_worker::{Event, Order, Preparation};
+use futures::stream::{self, StreamExt};
+use std::time::Duration;
+
+const ASKED_AT_ONCE: usize = 32;
+const ANSWER_PATIENCE: Duration = Duration::from_secs(10);
+const PREPARING_PATIENCE: Duration = Duration::from_secs(900);
+
+impl Node {
+    /// Most nodes have a compiler and looking for it takes time, so this one tries first.
+    pub(super) async fn prepare(&self, preparation: Preparation) -> Result<Event, EpochError> {
+        let here = self.prepare_here(preparation.clone()).await;
+        let Err(EpochError::Fatal(Error::Rejected(why))) = &here else { return here };
+        if !preparation.options.compiled || self.has_compiler() {
+            return here;
+        }
+        let away = |reason| EpochError::setback(Cause::HoldersAway { as_of: None }, reason);
+        let other = match self.node_with_compiler().await {
+            Ok(Some(other)) => other,
+            Ok(None) => return here,
+            Err(silence) => return Err(away(format!("waiting, since {silence}, and {why}"))),
+        };
+        tracing::info!(event = "compiler_borrowed", machine = other);
+        let reply = tokio::select! {
+            biased;
+            reply = self.calls.call(&other, Request::Prepare(preparation), PREPARING_PATIENCE) => reply,
+            () = self.until_down(&other) => Err(Error::Unavailable(format!("node {other} is down"))),
+        };
+        reply.map_err(|error| away(format!("cannot compile: {error}")))?
+    }
+
+    pub(super) async fn prepare_here(&self, preparation: Preparation) -> Result<Event, EpochError> {
+        WorkerProcess::start(&*self.host, Order::Prepare(preparation))?.answer().await
+    }
+
+    pub(super) fn has_compiler(&self) -> bool {
+        blocking(|| self.host.has_compiler())
+    }
+
+    /// Gives `None` only if every member has said no.
+    async fn node_with_compiler(&self) -> Result<Option<String>> {
+        let members = self.known.borrow().roster.members.clone();
+        let ask = |address: String, is_down: bool| async move {
+            if is_down {
+                return Err(Error::Unavailable(format!("node {address} is down")));
+            }
+            let has: bool =
+                self.calls.call(&address, Request::HasCompiler, ANSWER_PATIENCE).await?;
+            Ok(has.then_some(address))
+        };
+        let asked = members.iter().map(|m| ask(m.address.clone(), m.down_since.is_some()));
+        let mut answers = stream::iter(Vec::from_iter(asked)).buffer_unordered(ASKED_AT_ONCE);
+        let mut verdict = Ok(None);
+        while let Some(answer) = answers.next().await {
+            match answer {
+                Ok(Some(_)) => return answer,
+                Ok(None) => {}
+                Err(_) => verdict = answer,
+            }
+        }
+        verdict
+    }
+}

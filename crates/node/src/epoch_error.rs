@@ -1,0 +1,93 @@
+//! What ends an epoch early.
+
+use super::Node;
+use ebbtide_controller::ledger::{Cause, Setback, Stamp};
+use ebbtide_protocol::Error;
+use ebbtide_runtime::Boundary;
+use serde::{Deserialize, Serialize};
+use std::fmt::Display;
+
+/// Why an epoch cannot go on.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum EpochError {
+    /// Another epoch would fail in the same way.
+    Fatal(Error),
+    Setback(Setback),
+    /// A link to this worker failed.
+    Link {
+        peer: u32,
+        reason: String,
+    },
+}
+
+impl EpochError {
+    pub fn setback(cause: Cause, reason: impl Display) -> Self {
+        Self::Setback(Setback { reason: reason.to_string(), cause })
+    }
+
+    pub fn out_of_turn() -> Self {
+        Self::setback(Cause::Crash, "a worker answered out of turn")
+    }
+}
+
+impl From<Error> for EpochError {
+    fn from(error: Error) -> Self {
+        match error {
+            Error::Unavailable(reason) => Self::setback(Cause::Crash, reason),
+            lasting => Self::Fatal(lasting),
+        }
+    }
+}
+
+/// How the members stood when a read began, which tells what its failure means.
+pub struct MembershipSnapshot<'a> {
+    node: &'a Node,
+    roster_stamp: Stamp,
+    some_are_down: bool,
+}
+
+impl Node {
+    pub(super) fn membership(&self) -> MembershipSnapshot<'_> {
+        let roster_stamp = self.known.borrow().roster.stamp;
+        MembershipSnapshot { node: self, roster_stamp, some_are_down: self.some_are_down() }
+    }
+}
+
+impl MembershipSnapshot<'_> {
+    /// Whether every node was up throughout, so that what none of them had is gone.
+    pub fn is_complete(&self) -> bool {
+        !self.some_are_down && self.node.known.borrow().roster.stamp == self.roster_stamp
+    }
+
+    /// Gives `None` if the data will not come back.
+    fn holders_away(&self, what: &str, error: &Error) -> Option<EpochError> {
+        let (as_of, why) = match error {
+            Error::Lost(_) if !self.is_complete() => {
+                (Some(self.roster_stamp), "waiting for nodes that are down")
+            }
+            Error::Unavailable(why) => (None, &**why),
+            _ => return None,
+        };
+        Some(EpochError::setback(
+            Cause::HoldersAway { as_of },
+            format_args!("cannot read {what}: {why}"),
+        ))
+    }
+
+    /// An `impatient` job has stopped hoping that the holders will come back.
+    pub fn on_checkpoint(&self, at: Boundary, error: Error, impatient: bool) -> EpochError {
+        self.holders_away("a checkpoint", &error).filter(|_| !impatient).unwrap_or_else(|| {
+            let reason = format!("a checkpoint is lost: {error}");
+            EpochError::setback(Cause::LostCheckpoint(at), reason)
+        })
+    }
+
+    pub fn on_input(&self, error: Error) -> EpochError {
+        self.holders_away("the inputs", &error).unwrap_or_else(|| match error {
+            Error::Lost(why) => {
+                EpochError::Fatal(Error::Lost(format!("{why}; submit the job again")))
+            }
+            other => EpochError::Fatal(other),
+        })
+    }
+}

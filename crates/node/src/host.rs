@@ -1,0 +1,86 @@
+//! All that a node asks of the world, so that a simulation can stand in for it. Timers are Tokio's,
+//! whose clock a simulation drives too.
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use ebbtide_controller::Log;
+use ebbtide_protocol::{At, Capacity, Result};
+use ebbtide_store::Disk;
+use ebbtide_worker::{Event, Order};
+use std::fs::File;
+use std::io;
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::sync::mpsc;
+
+#[async_trait]
+pub trait Host: Send + Sync {
+    /// Has the node at `address` [`serve`](crate::Node::serve) a request, perhaps more than once.
+    async fn call(&self, address: &str, request: Bytes) -> io::Result<Bytes>;
+    /// The least time in which another machine has answered this one, if any has.
+    fn round_trip(&self) -> Option<Duration> {
+        None
+    }
+    fn start_worker(&self) -> io::Result<WorkerLink>;
+    fn has_compiler(&self) -> bool {
+        true
+    }
+    fn scratch_file(&self) -> Result<Box<dyn ScratchFile>>;
+    /// An empty file that a worker writes too.
+    fn cache_file(&self) -> Result<Box<dyn ScratchFile>> {
+        self.scratch_file()
+    }
+    /// The time since 1970. Nothing that is promised depends on it.
+    fn wall_clock(&self) -> Duration;
+    fn random(&self) -> u64;
+}
+
+/// Dropping either end ends the worker, and a worker's end closes `events`.
+pub struct WorkerLink {
+    pub orders: mpsc::UnboundedSender<Order>,
+    pub events: mpsc::Receiver<Event>,
+}
+
+/// A file that this node's workers can read, and that vanishes when it is dropped.
+pub trait ScratchFile: Send + Sync {
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
+    fn path(&self) -> PathBuf;
+}
+
+/// Has no name in any folder, so that not even a crash leaves it behind.
+pub struct Unnamed(pub File);
+
+impl Unnamed {
+    pub fn new_in(folder: &Path) -> Result<Self> {
+        tempfile::tempfile_in(folder).map(Self).at(folder.display())
+    }
+}
+
+impl ScratchFile for Unnamed {
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.0.write_all_at(bytes, offset)
+    }
+
+    fn path(&self) -> PathBuf {
+        format!("/proc/{}/fd/{}", std::process::id(), self.0.as_raw_fd()).into()
+    }
+}
+
+/// What a node starts from.
+pub struct Setup {
+    pub host: Arc<dyn Host>,
+    pub address: String,
+    pub capacity: Capacity,
+    /// The addresses of the first controllers. The cluster keeps up their number.
+    pub founders: Vec<String>,
+    pub disk: Arc<dyn Disk>,
+    /// Whether all the nodes see the same `disk`.
+    pub shared_disk: bool,
+    /// Names the disk in messages.
+    pub place: String,
+    /// Without a log of its own, a node cannot become a controller.
+    pub log: Option<Log>,
+}

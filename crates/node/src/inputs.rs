@@ -1,0 +1,149 @@
+//! A job's inputs as files, once for all the workers on a machine. A file has only the chunks that
+//! those workers read, and holes for the rest.
+
+use super::Node;
+use super::caches::Ending;
+use super::epoch_error::EpochError;
+use super::lead::Lead;
+use super::worker_group::Task;
+use crate::ScratchFile;
+use bytes::Bytes;
+use ebbtide_protocol::{At, Result, wire};
+use ebbtide_store::{Blob, CHUNK_BYTES, Hash, blocking};
+use ebbtide_worker::{Portion, paginate, place_of};
+use futures::future::try_join_all;
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::PathBuf;
+use std::sync::{Arc, Mutex, Weak};
+use std::time::Duration;
+use tokio_util::sync::CancellationToken;
+
+/// How long a file outlasts its epoch, in case the job, or its series, goes on here.
+const LINGER: Duration = Duration::from_secs(10);
+/// The lead of many seats hands out an input of this size itself, or they would all call its holders.
+const SMALL_BYTES: u64 = 256 << 10;
+const MANY_SEATS: usize = 4;
+
+/// By [`Delivery::slot`].
+pub type Files = Arc<Mutex<BTreeMap<Hash, Weak<InputCopy>>>>;
+
+/// What one machine needs of one input.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Delivery {
+    /// The same for this input in every epoch of the job, and in every job of its series.
+    slot: Hash,
+    is_in_series: bool,
+    blob: Blob,
+    chunks: BTreeSet<u64>,
+    /// The blob, if it is small.
+    enclosed: Option<Bytes>,
+}
+
+pub struct InputCopy {
+    file: Box<dyn ScratchFile>,
+    hash: Hash,
+    held: Mutex<BTreeSet<u64>>,
+    /// Its slot has newer values, so no later job will want it.
+    outdated: CancellationToken,
+}
+
+impl InputCopy {
+    pub fn path(&self) -> PathBuf {
+        self.file.path()
+    }
+
+    fn add(&self, index: u64, chunk: &[u8]) -> std::io::Result<()> {
+        let start = index as usize * CHUNK_BYTES;
+        blocking(|| self.file.write_at(place_of(start), &paginate(start, chunk)))?;
+        self.held.lock().unwrap().insert(index);
+        Ok(())
+    }
+}
+
+impl Lead {
+    /// `portions` are by seat and worker.
+    pub async fn deliver_inputs(
+        &self,
+        portions: &[BTreeMap<u32, Portion>],
+    ) -> Result<(), EpochError> {
+        let (blobs, membership) = (&self.allocation.blobs, self.node.membership());
+        let inputs = &self.allocation.spec.inputs;
+        let enclose = blobs[..inputs.len()].iter().map(|&blob| async move {
+            let is_small = blob.len <= SMALL_BYTES && portions.len() >= MANY_SEATS;
+            if is_small { self.node.store.get(blob).await.map(Some) } else { Ok(None) }
+        });
+        let enclosed = try_join_all(enclose.collect::<Vec<_>>()).await;
+        let enclosed = enclosed.map_err(|error| membership.on_input(error.into()))?;
+        let series =
+            self.allocation.spec.series.as_ref().map(|name| (name, self.allocation.spec.program));
+        let (owner, is_in_series) = (series.ok_or(self.allocation.job), series.is_some());
+        let fetch = |seat: usize| {
+            let each =
+                inputs.iter().zip(blobs).zip(&enclosed).map(|(((name, input), &blob), all)| {
+                    let read =
+                        portions[seat].values().filter_map(|portion| portion.chunks.get(name));
+                    // An input of the wrong shape is the workers' to report.
+                    let exists = |index: &u64| index * (CHUNK_BYTES as u64) < blob.len;
+                    let chunks: BTreeSet<_> = read.flatten().copied().filter(exists).collect();
+                    let enclosed = all.clone().filter(|_| !chunks.is_empty());
+                    let slot = Hash::of(&wire::encode(&(owner, name)));
+                    let delivery = Delivery { slot, is_in_series, blob, chunks, enclosed };
+                    (name.clone(), (input.shape.clone(), delivery))
+                });
+            Task::Fetch(each.collect())
+        };
+        self.ask_all::<()>(fetch).await.map(drop)
+    }
+}
+
+impl Node {
+    pub(super) async fn input_file(
+        &self,
+        delivery: Delivery,
+        ending: impl Future<Output = Ending> + Send + 'static,
+    ) -> Result<Arc<InputCopy>> {
+        let copy = self.hold_copy(&delivery, ending)?;
+        let Delivery { blob, chunks, enclosed, .. } = delivery;
+        let place = format!("scratch space of node {}", self.me.address);
+        let add = |index, chunk: Bytes| copy.add(index, &chunk).at(&place);
+        let lacking: Vec<_> = chunks.difference(&copy.held.lock().unwrap()).copied().collect();
+        match enclosed {
+            Some(bytes) => add(0, bytes)?,
+            None => self.store.read_chunks(blob, &lacking, add).await?,
+        }
+        Ok(copy)
+    }
+
+    /// The copy that an earlier epoch or job has left, or an empty one.
+    fn hold_copy(
+        &self,
+        &Delivery { slot, is_in_series, blob: Blob { hash, .. }, .. }: &Delivery,
+        ending: impl Future<Output = Ending> + Send + 'static,
+    ) -> Result<Arc<InputCopy>> {
+        let kept = self.inputs.lock().unwrap().get(&slot).and_then(Weak::upgrade);
+        let copy = match kept {
+            Some(copy) if copy.hash == hash => copy,
+            older => {
+                older.inspect(|older| older.outdated.cancel());
+                let (file, held, outdated) =
+                    (self.host.scratch_file()?, Mutex::default(), CancellationToken::new());
+                Arc::new(InputCopy { file, hash, held, outdated })
+            }
+        };
+        let (mut files, held) = (self.inputs.lock().unwrap(), copy.clone());
+        files.retain(|_, file| file.strong_count() > 0);
+        files.insert(slot, Arc::downgrade(&copy));
+        let files = self.inputs.clone();
+        tokio::spawn(async move {
+            match ending.await {
+                Ending::Done if !is_in_series => {}
+                // It may be what was damaged, so the next epoch fetches it anew.
+                Ending::Faulty => drop(files.lock().unwrap().remove(&slot)),
+                _ => _ = held.outdated.run_until_cancelled(tokio::time::sleep(LINGER)).await,
+            }
+            drop(held);
+        });
+        Ok(copy)
+    }
+}

@@ -1,0 +1,261 @@
+//! One machine of a cluster.
+//!
+//! The controllers' leader gives each job an epoch on some machines. The first of those leads the
+//! epoch: it has the job prepared, starts workers on all of them, takes checkpoints and saves the
+//! result. Whatever goes wrong ends the epoch, and the next goes on from the last checkpoint.
+//!
+//! A node reaches the world only through a [`Host`].
+
+mod accounts;
+mod caches;
+mod calls;
+mod checkpoints;
+mod compilers;
+mod epoch_error;
+mod heartbeat;
+mod host;
+mod inputs;
+mod lead;
+mod preparation;
+mod readings;
+mod revocations;
+mod screening;
+mod service;
+mod stragglers;
+mod upkeep;
+mod worker_group;
+mod worker_process;
+
+pub use calls::Request;
+pub use host::{Host, ScratchFile, Setup, Unnamed, WorkerLink};
+
+use bytes::Bytes;
+use calls::Calls;
+use ebbtide_controller::ledger::{Command, Member, Stamp};
+use ebbtide_controller::metrics::METRICS;
+use ebbtide_controller::{
+    ClusterRecord, Controller, LeaderRequest, RaftStatus, Roster, StoreStatus, View,
+};
+use ebbtide_protocol::{At, Change, Error, Result, scaling, stored, wire};
+use ebbtide_store::{Copies, Disk, Shelf, Store};
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+use tokio::sync::watch;
+use tokio::time::sleep;
+use worker_group::WorkerGroup;
+
+const RECORD_FILE: &str = "memento";
+
+ebbtide_protocol::stored_roots! {
+    "manifest": checkpoints::Manifest,
+    "list of revoked users": revocations::Revoked,
+}
+
+pub struct Node {
+    host: Arc<dyn Host>,
+    me: Member,
+    founders: Vec<String>,
+    calls: Calls,
+    disk: Arc<dyn Disk>,
+    shared_disk: bool,
+    shelf: Arc<Shelf>,
+    store: Store,
+    controller: Option<Controller>,
+    /// The leader, as last known.
+    leader: watch::Sender<Option<String>>,
+    known: watch::Sender<Known>,
+    leaving: watch::Sender<bool>,
+    store_status: Mutex<StoreStatus>,
+    prepared: preparation::PreparedJobs,
+    screening: screening::Screening,
+    inputs: inputs::Files,
+    caches: caches::Caches,
+    revocations: revocations::Revocations,
+}
+
+/// What this node has heard from the leader.
+#[derive(Default)]
+struct Known {
+    view: View,
+    /// When the view came.
+    heard: Option<tokio::time::Instant>,
+    roster: Roster,
+    record: ClusterRecord,
+    worker_groups: BTreeMap<Stamp, Arc<WorkerGroup>>,
+}
+
+impl Node {
+    /// Its disk has been [claimed](stored::claim).
+    pub fn new(setup: Setup) -> Result<Arc<Self>> {
+        let Setup { host, address, capacity, founders, disk, shared_disk, place, log } = setup;
+        let kept = stored::unless_damaged(stored::read(&*disk, RECORD_FILE)).needed_at(&place)?;
+        let record = kept.unwrap_or_else(|| ClusterRecord {
+            controllers: founders.clone(),
+            ..ClusterRecord::default()
+        });
+        let is_alone = founders == [&*address] && log.as_ref().is_some_and(|l| l.last().is_none());
+        let revocations = revocations::Revocations::read(&*disk, &place, is_alone)?;
+        let boot = host.random();
+        let id = log.as_ref().map_or(boot, |log| log.id());
+        Ok(Arc::new_cyclic(|node| {
+            let calls = Calls {
+                node: node.clone(),
+                host: host.clone(),
+                address: address.clone(),
+                shared_disk,
+            };
+            Self {
+                controller: log
+                    .map(|log| Controller::new(log, Arc::new(calls.clone()), founders.len())),
+                store: Store::new(Arc::new(calls.clone()), address.clone()),
+                shelf: Arc::new(Shelf::new(disk.clone(), place)),
+                me: Member { id, boot, address, capacity, down_since: None },
+                known: watch::Sender::new(Known { record, ..Known::default() }),
+                leader: watch::Sender::default(),
+                leaving: watch::Sender::new(false),
+                store_status: Mutex::default(),
+                prepared: Default::default(),
+                screening: Default::default(),
+                inputs: Default::default(),
+                caches: Default::default(),
+                revocations,
+                host,
+                founders,
+                calls,
+                disk,
+                shared_disk,
+            }
+        }))
+    }
+
+    /// Returns only if the node cannot go on.
+    pub async fn run(self: &Arc<Self>) -> Error {
+        let control = async {
+            let Some(controller) = &self.controller else { return std::future::pending().await };
+            let founder = self.founders.first() == Some(&self.me.address);
+            controller.run(founder, || self.record()).await
+        };
+        // Tasks of their own, so that a slow disk holds up no heartbeat.
+        let mut chores = tokio::task::JoinSet::new();
+        chores.spawn(self.clone().beat());
+        chores.spawn(self.clone().keep_links());
+        chores.spawn(self.clone().keep_revocations());
+        if !self.shared_disk {
+            chores.spawn(self.clone().remember());
+        }
+        if !self.shared_disk || self.controller.is_some() {
+            chores.spawn(self.clone().keep_shelf());
+        }
+        tokio::select! {
+            biased;
+            error = control => error,
+            Some(Err(panic)) = chores.join_next() => Error::unavailable(panic),
+        }
+    }
+
+    /// Answers another node.
+    pub async fn serve(&self, request: Bytes) -> Bytes {
+        let reply = wire::encode(&async { self.handle(wire::decode(&request)?).await }.await);
+        METRICS.bytes_served.with_label_values(&["in"]).inc_by(request.len() as u64);
+        METRICS.bytes_served.with_label_values(&["out"]).inc_by(reply.len() as u64);
+        reply
+    }
+
+    async fn handle(&self, request: Request) -> Result<Bytes> {
+        let controller = || {
+            self.controller.as_ref().ok_or_else(|| Error::unavailable("this node is no controller"))
+        };
+        match request {
+            Request::Raft(to, message) => controller()?.receive(to, message).await,
+            Request::Leader(ask) => {
+                let revoked = match &ask {
+                    LeaderRequest::Commit(Command::Change(
+                        _,
+                        Change::Revoke { user, until },
+                        _,
+                    )) => Some([(user.clone(), *until)].into()),
+                    _ => None,
+                };
+                let answer = controller()?.answer(ask).await?;
+                revoked.map_or(Ok(()), |revoked| self.keep_revoked(revoked)).map(|()| answer)
+            }
+            Request::RaftStatus => {
+                let log = &controller()?.log;
+                let (vote, last_entry, record) = (log.vote(), log.last(), self.record());
+                Ok(wire::encode(&RaftStatus { id: log.id(), vote, last_entry, record }))
+            }
+            Request::HasCompiler => Ok(wire::encode(&self.has_compiler())),
+            Request::Prepare(job) => Ok(wire::encode(&self.prepare_here(job).await)),
+            Request::Shelf(request) => Ok(wire::encode(&self.shelf.serve_peer(request))),
+            Request::WorkerGroup { epoch, turn, task } => self.work(epoch, turn, task).await,
+        }
+    }
+
+    fn record(&self) -> ClusterRecord {
+        self.known.borrow().record.abridged(self.me.boot)
+    }
+
+    /// How many nodes the cluster has, up or down.
+    fn size(&self) -> usize {
+        self.known.borrow().record.members.len().max(self.founders.len())
+    }
+
+    fn slack(&self) -> u32 {
+        scaling::slack(self.size())
+    }
+
+    /// The nodes with disks of their own, and whether each is up. Until the leader says, all are.
+    fn shelves(&self) -> BTreeMap<String, bool> {
+        let known = self.known.borrow();
+        let standing = |member: &Member| (member.address.clone(), member.down_since.is_none());
+        let mut nodes: BTreeMap<_, _> = match known.heard {
+            _ if self.shared_disk => BTreeMap::new(),
+            Some(_) => known.roster.members.iter().map(standing).collect(),
+            None => known.record.members.iter().map(|address| (address.clone(), true)).collect(),
+        };
+        nodes.insert(self.me.address.clone(), true);
+        nodes
+    }
+
+    fn shelves_up(&self) -> usize {
+        self.shelves().into_values().filter(|&up| up).count()
+    }
+
+    /// From three nodes on, two copies come before any promise, however many nodes are down.
+    fn copies(&self, wanted: usize) -> Copies {
+        let (nodes, up) = (self.size(), self.shelves_up());
+        let required = if !self.shared_disk && nodes >= 3 { 2 } else { up.min(2) };
+        Copies { required, wanted }
+    }
+
+    fn some_are_down(&self) -> bool {
+        let down = |member: &Member| member.down_since.is_some();
+        !self.shared_disk && self.known.borrow().roster.members.iter().any(down)
+    }
+
+    async fn until_down(&self, address: &str) {
+        let is_down = |member: &Member| member.down_since.is_some() && member.address == address;
+        _ = self.known.subscribe().wait_for(|known| known.roster.members.iter().any(is_down)).await;
+    }
+
+    async fn remember(self: Arc<Self>) {
+        let whole = || self.known.borrow().record.clone();
+        let mut kept = whole();
+        loop {
+            sleep(Duration::from_millis(500) * self.slack()).await;
+            let record = whole();
+            let write = || self.disk.write(RECORD_FILE, &[&stored::seal(&record)]);
+            if record != kept && ebbtide_store::blocking(write).is_ok() {
+                kept = record;
+            }
+        }
+    }
+}
+
+#[test]
+fn stored_types_agree_with_their_schema() {
+    let audit = ebbtide_persist::audit::Audit::new(&stored::SCHEMA);
+    let audit = Roots::audit(ebbtide_controller::Roots::audit(stored::Roots::audit(audit)));
+    audit.assert_passes(concat!(env!("CARGO_MANIFEST_DIR"), "/../protocol"));
+}

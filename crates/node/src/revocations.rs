@@ -1,0 +1,95 @@
+//! Every node's own copy of the revocations. A token proves itself, so if the ledger alone knew of
+//! them, a lone controller that lost its log would let revoked users in again.
+
+use super::Node;
+use ebbtide_persist::Verdict;
+use ebbtide_protocol::credentials::ADMIN;
+use ebbtide_protocol::{At, Change, Error, Result, stored};
+use ebbtide_store::{Disk, blocking};
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+use tokio::time::sleep;
+
+const FILE: &str = "revocations";
+/// Time for the leader's latest news to arrive, or for a disk to recover.
+const PAUSE: Duration = Duration::from_secs(1);
+
+/// Up to when each user's tokens are void.
+pub type Revoked = BTreeMap<String, u64>;
+
+/// It only ever grows.
+pub struct Revocations {
+    known: Mutex<Revoked>,
+    /// Held while the file is written. `None` if the file is damaged.
+    written: Mutex<Option<Revoked>>,
+}
+
+impl Revocations {
+    /// With `is_last_copy`, no ledger can make up for a damaged file.
+    pub fn read(disk: &dyn Disk, place: &str, is_last_copy: bool) -> Result<Self> {
+        let written = match stored::read::<Revoked, _>(disk, FILE) {
+            Err(error) if Verdict::of(&error) == Verdict::Damaged && is_last_copy => {
+                return Err(Error::Rejected(format!(
+                    "{place}: both the log and the list of revoked users are lost. Delete \
+                     store/{FILE}, start the node, and revoke those users again"
+                )));
+            }
+            Err(error) if Verdict::of(&error) == Verdict::Damaged => None,
+            read => Some(read.needed_at(place)?.unwrap_or_default()),
+        };
+        Ok(Self { known: written.clone().unwrap_or_default().into(), written: written.into() })
+    }
+
+    pub fn until(&self, user: &str) -> Option<u64> {
+        self.known.lock().unwrap().get(user).copied()
+    }
+
+    /// Returns once the disk, if one is given, has these too.
+    fn add(&self, news: Revoked, disk: Option<&dyn Disk>) -> Result<()> {
+        for (user, until) in news {
+            let mut known = self.known.lock().unwrap();
+            known.entry(user).and_modify(|old| *old = until.max(*old)).or_insert(until);
+        }
+        let Some(disk) = disk else { return Ok(()) };
+        blocking(|| {
+            let mut written = self.written.lock().unwrap();
+            let known = self.known.lock().unwrap().clone();
+            if written.as_ref() != Some(&known) {
+                disk.write(FILE, &[&stored::seal(&known)]).at("the list of revoked users")?;
+                *written = Some(known);
+            }
+            Ok(())
+        })
+    }
+}
+
+impl Node {
+    /// The leader does this before it says that a revocation is done.
+    pub(super) fn keep_revoked(&self, revoked: Revoked) -> Result<()> {
+        // A shared disk has one writer.
+        let is_ours = !self.shared_disk || self.controller.is_some();
+        self.revocations.add(revoked, is_ours.then_some(&*self.disk))
+    }
+
+    /// Copies the ledger's revocations, and gives it back any that it has lost.
+    pub(super) async fn keep_revocations(self: Arc<Self>) {
+        let in_ledger = || self.known.borrow().roster.notices.revoked.clone();
+        let lacking = || {
+            let (ledger, mut known) = (in_ledger(), self.revocations.known.lock().unwrap().clone());
+            known.retain(|user, until| ledger.get(user) < Some(until));
+            known
+        };
+        let (mut news, mut stamp) = (self.known.subscribe(), None);
+        loop {
+            let changed = news.wait_for(|k| k.heard.is_some() && Some(k.roster.stamp) != stamp);
+            stamp = changed.await.ok().map(|known| known.roster.stamp);
+            while self.keep_revoked(in_ledger()).is_err() || !lacking().is_empty() {
+                sleep(PAUSE).await;
+                for (user, until) in lacking() {
+                    _ = self.change(ADMIN, Change::Revoke { user, until }, None).await;
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,96 @@
+//! Planning a job when it is submitted, so that one which cannot run does not queue to be told so.
+
+use super::Node;
+use super::epoch_error::EpochError;
+use super::worker_process::WorkerProcess;
+use ebbtide_controller::LeaderRequest;
+use ebbtide_controller::ledger::Prospect;
+use ebbtide_protocol::{Error, Result, Spec, wire};
+use ebbtide_runtime::Error::Refused;
+use ebbtide_runtime::Options;
+use ebbtide_store::{Blob, Hash};
+use ebbtide_worker::{Order, Preparation};
+use std::collections::VecDeque;
+use std::sync::Mutex;
+use std::time::Duration;
+use tokio::sync::Semaphore;
+use tokio::time::timeout;
+
+/// Less than a client waits for an answer.
+const PATIENCE: Duration = Duration::from_secs(12);
+/// The workers use cores and memory that no job has been given.
+const AT_ONCE: usize = 2;
+const PASSES_KEPT: usize = 1000;
+
+pub struct Screening {
+    turns: Semaphore,
+    /// A calibration or an ensemble asks about the same again and again.
+    passed: Mutex<VecDeque<Hash>>,
+}
+
+impl Default for Screening {
+    fn default() -> Self {
+        Self { turns: Semaphore::new(AT_ONCE), passed: Mutex::default() }
+    }
+}
+
+impl Node {
+    /// Refuses a job that the whole cluster would. In any doubt the job passes, and its lead decides.
+    pub(super) async fn screen(
+        &self,
+        user: &str,
+        spec: &Spec,
+        program: Blob,
+        is_followed: bool,
+    ) -> Result<()> {
+        let ask = LeaderRequest::Prospect(user.into(), Box::new(spec.clone()));
+        let prospect: Option<Prospect> = self.ask_leader(ask).await?;
+        // A client that follows a job which starts at once hears as soon from its lead.
+        let Some(Prospect { machines: mut seats, has_checkpoints, .. }) =
+            prospect.filter(|prospect| prospect.may_wait || !is_followed)
+        else {
+            return Ok(());
+        };
+        let ranks = spec.ranks as usize;
+        let wanted = spec.layout.machines.map(|machines| machines.min(ranks));
+        seats.truncate(wanted.unwrap_or(ranks));
+        // The job waits a little for machines that have yet to join.
+        let Some(&largest) = seats.first() else { return Ok(()) };
+        seats.resize(wanted.unwrap_or(seats.len()), largest);
+        let all: u64 = seats.iter().map(|seat| seat.memory_bytes).sum();
+        let options = Options {
+            machine_bytes: Some(spec.options.machine_bytes.unwrap_or(all).min(all)),
+            free_disk_bytes: has_checkpoints.then_some(u64::MAX).or(spec.options.free_disk_bytes),
+            networked: seats.len() > 1,
+            ..spec.options.clone()
+        };
+        let terms = Hash::of(&wire::encode(&(spec.program, ranks, &options, &seats)));
+        let Screening { turns, passed } = &self.screening;
+        let has_passed = || passed.lock().unwrap().contains(&terms);
+        if has_passed() {
+            return Ok(());
+        }
+        let verdict = async {
+            let _turn = turns.acquire().await;
+            if !has_passed() {
+                let program = self.store.get(program).await.ok()?;
+                let (ranks, layout) = (spec.ranks, spec.layout.clone());
+                let order = Order::Screen(Preparation { program, ranks, options, layout, seats });
+                if let Err(EpochError::Fatal(
+                    refusal @ (Error::Refused(_) | Error::Job(Refused(_))),
+                )) = WorkerProcess::start(&*self.host, order).ok()?.answer().await
+                {
+                    return Some(refusal);
+                }
+            }
+            None
+        };
+        if let Ok(Some(refusal)) = timeout(PATIENCE, verdict).await {
+            return Err(refusal);
+        }
+        let mut passed = passed.lock().unwrap();
+        passed.truncate(PASSES_KEPT - 1);
+        passed.push_front(terms);
+        Ok(())
+    }
+}

@@ -1,0 +1,193 @@
+//! What any node does for users. The HTTP interface is a thin layer over this.
+
+use super::Node;
+use bytes::Bytes;
+use ebbtide_controller::ledger::{Applied, Command, DURABLE_COPIES};
+use ebbtide_controller::{DashboardQuery, LeaderRequest};
+use ebbtide_protocol::credentials::ADMIN;
+use ebbtide_protocol::{Error, JobId, Machine, Result, Spec, Stage, Status, Upload, limits};
+use ebbtide_store::{Blob, Hash, blocking};
+use futures::stream::{self, StreamExt};
+use std::time::Duration;
+use tokio::time::timeout;
+
+/// The longest that a request for a job's status is held.
+const LONGEST_HOLD: Duration = Duration::from_secs(2);
+/// How long a node that has only just started makes a request wait.
+const JOIN_PATIENCE: Duration = Duration::from_secs(6);
+
+impl Node {
+    /// Keeps room for uploads, and gives those whose bytes are still needed.
+    pub async fn reserve(&self, user: &str, uploads: Vec<Upload>) -> Result<Vec<Upload>> {
+        limits::check("uploads", uploads.len() as u64, limits::INPUTS + 1)?;
+        uploads.iter().copied().try_for_each(Upload::check)?;
+        self.ask_leader::<Applied>(LeaderRequest::Commit(Command::Pin(
+            user.into(),
+            uploads.clone(),
+        )))
+        .await?;
+        Ok(self.missing(&self.reserved(uploads).await?).await)
+    }
+
+    pub async fn upload(&self, hash: Hash, bytes: Bytes) -> Result<()> {
+        let upload = blocking(|| Upload::of(&bytes));
+        if upload.hash != hash {
+            return Err(Error::Rejected(format!("the upload does not have the hash {hash}")));
+        }
+        self.keep(self.reserved(vec![upload]).await?[0], bytes).await
+    }
+
+    pub(crate) async fn keep(&self, blob: Blob, bytes: Bytes) -> Result<()> {
+        self.ready().await?;
+        self.store.put(blob.group, bytes, self.copies(DURABLE_COPIES)).await?;
+        Ok(())
+    }
+
+    /// It is lost only if every node has been asked.
+    pub(crate) async fn read_kept(&self, blob: Blob, what: &str) -> Result<Bytes> {
+        let membership = self.membership();
+        self.store.get(blob).await.map_err(|error| match error.into() {
+            Error::Lost(_) if !membership.is_complete() => {
+                Error::Unavailable(format!("the nodes that hold {what} are down"))
+            }
+            Error::Lost(_) => Error::Lost(format!("{what} is damaged")),
+            other => other,
+        })
+    }
+
+    /// Once this returns, the job and its inputs are as safe as a result, or its result can be read.
+    /// It `is_followed` if the client will wait for it.
+    pub async fn submit(&self, user: &str, spec: Spec, is_followed: bool) -> Result<Status> {
+        let spec = Spec { numerics: ebbtide_runtime::NUMERICS_VERSION, ..spec };
+        spec.check()?;
+        let blobs = self.reserved(spec.uploads().collect()).await?;
+        if let Some(Upload { hash, .. }) = self.missing(&blobs).await.first() {
+            return Err(Error::Lost(format!("upload {hash} is not in the store")));
+        }
+        self.screen(user, &spec, blobs[blobs.len() - 1], is_followed).await?;
+        let command =
+            Command::Submit { user: user.into(), spec: Box::new(spec), blobs, searched: None };
+        let status = match self.ask_leader(LeaderRequest::Commit(command)).await? {
+            Applied::Submitted(job) => self.status(user, job, Duration::ZERO).await?,
+            other => unreachable!("a submission gave {other:?}"),
+        };
+        // Only reading shows damage. The next try finds the result, or has it computed again.
+        if status.misfit.is_some() {
+            let (job, blob) = (status.job, self.result_blob(user, status.job).await?);
+            if status.is_lost() || self.store.copies(blob.chunks(), 1).await == 0 {
+                let why = format!("no sound copy of the result of job {job} can be reached");
+                return Err(Error::Unavailable(status.note.unwrap_or(why)));
+            }
+        }
+        Ok(status)
+    }
+
+    /// Answers as soon as the job has ended, or after `hold`. Holding counts as waiting for it.
+    pub async fn status(&self, user: &str, job: JobId, hold: Duration) -> Result<Status> {
+        self.ask_leader(LeaderRequest::Status {
+            user: user.into(),
+            job,
+            hold: hold.min(LONGEST_HOLD),
+        })
+        .await
+    }
+
+    pub async fn jobs(&self, user: &str) -> Result<Vec<Status>> {
+        self.ask_leader(LeaderRequest::Jobs { user: user.into() }).await
+    }
+
+    pub async fn cancel(&self, user: &str, job: JobId, request: Option<u64>) -> Result<Status> {
+        self.status(user, job, Duration::ZERO).await?;
+        self.ask_leader::<Applied>(LeaderRequest::Commit(Command::Cancel(
+            user.into(),
+            job,
+            request,
+        )))
+        .await?;
+        self.status(user, job, Duration::ZERO).await
+    }
+
+    /// The result as it is stored, checked against the hash that comes with it.
+    pub async fn result(&self, user: &str, job: JobId) -> Result<(Hash, Bytes)> {
+        let blob = self.result_blob(user, job).await?;
+        match self.read_kept(blob, &format!("the saved result of job {job}")).await {
+            Ok(bytes) => Ok((blob.hash, bytes)),
+            Err(error) => Err(self.why_unread(user, job, error).await),
+        }
+    }
+
+    /// Only the leader calls a result lost. This node may not have heard of its holders yet.
+    pub async fn why_unread(&self, user: &str, job: JobId, error: Error) -> Error {
+        let is_unfound = error.is_transient() || matches!(error, Error::Lost(_));
+        match self.status(user, job, Duration::ZERO).await {
+            Ok(Status { stage: Stage::Failed(lost), .. }) => lost,
+            Ok(Status { note: Some(why), .. }) if is_unfound => Error::Unavailable(why),
+            Ok(_) if matches!(error, Error::Lost(_)) => {
+                Error::Unavailable(format!("this node cannot find the result of job {job} yet"))
+            }
+            Err(unasked) if is_unfound && unasked.is_transient() => unasked,
+            _ => error,
+        }
+    }
+
+    /// Reads every copy of the result, and counts those of its rarest chunk. None is an error.
+    pub async fn copies_of_result(&self, user: &str, job: JobId) -> Result<usize> {
+        let blob = self.result_blob(user, job).await?;
+        let count =
+            || self.store.copies(blob.chunks().chain([blob.label(job.label())]), DURABLE_COPIES);
+        if let copies @ 1.. = count().await {
+            return Ok(copies);
+        }
+        // Reading searches further than counting does, and a label can be made again.
+        self.result(user, job).await?;
+        self.store.label(blob, job.label(), self.copies(DURABLE_COPIES)).await?;
+        Ok(count().await.max(1))
+    }
+
+    /// From the leader, because operators judge by it whether another controller may go.
+    pub async fn machines(&self) -> Result<Vec<Machine>> {
+        self.ask_leader(LeaderRequest::Machines).await
+    }
+
+    /// As JSON.
+    pub async fn query(&self, user: &str, query: DashboardQuery) -> Result<String> {
+        self.ask_leader(LeaderRequest::DashboardQuery { user: user.into(), query }).await
+    }
+
+    /// A result outlives the controllers that knew of it. They alone know whose it is, so without
+    /// them only the administrator may have it.
+    pub async fn result_blob(&self, user: &str, job: JobId) -> Result<Blob> {
+        let error = match self.ask_leader(LeaderRequest::Result { user: user.into(), job }).await {
+            Ok(Some(blob)) => return self.ready().await.map(|()| blob),
+            Ok(None) => Error::no_job(job),
+            Err(error) if error.is_transient() => error,
+            Err(error) => return Err(error),
+        };
+        if user != ADMIN {
+            return Err(error);
+        }
+        self.store.find(job.label()).await.or(Err(error))
+    }
+
+    async fn reserved(&self, uploads: Vec<Upload>) -> Result<Vec<Blob>> {
+        self.ready().await?;
+        let blobs: Option<_> = self.ask_leader(LeaderRequest::Pinned(uploads)).await?;
+        blobs.ok_or_else(|| Error::Lost("an upload was not reserved, or has expired".into()))
+    }
+
+    /// Those that have too few whole copies.
+    async fn missing(&self, blobs: &[Blob]) -> Vec<Upload> {
+        let required = self.copies(DURABLE_COPIES).required;
+        let checks = blobs.iter().map(|&blob @ Blob { hash, len, .. }| async move {
+            (self.store.copies(blob.chunks(), required).await < required)
+                .then_some(Upload { hash, len })
+        });
+        let checks = stream::iter(checks.collect::<Vec<_>>()).buffered(8);
+        checks.collect::<Vec<_>>().await.into_iter().flatten().collect()
+    }
+
+    pub(crate) async fn ready(&self) -> Result<()> {
+        let joined = timeout(JOIN_PATIENCE, self.joined()).await;
+        joined.map_err(|_| Error::no_leader())
+    }
+}

@@ -1,0 +1,146 @@
+//! Finding that a job which runs should move to other machines.
+
+use super::epoch_error::EpochError;
+use super::lead::Lead;
+use super::worker_group::SeatStatus;
+use ebbtide_controller::MoveReason;
+use ebbtide_controller::ledger::Cause;
+use ebbtide_worker::Prepared;
+use std::time::Duration;
+
+const WINDOW: Duration = Duration::from_secs(5);
+/// How many windows on end must give the same verdict. Each machine or link that the job has shunned
+/// doubles it, and each recovery adds one for a move to more machines, which may be flapping.
+const LASTING: u32 = 2;
+/// A job that is nearer to its end than this stays where it is.
+const WINDOWS_LEFT: f64 = 6.0;
+/// Doing without one machine costs at most a factor of two.
+const SLOWNESS: f64 = 3.0;
+
+/// What one machine did in a window.
+#[derive(Clone, Copy)]
+struct Effort {
+    /// The planner's estimate for the whole job.
+    work: f64,
+    threads: usize,
+    busy_s: f64,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Verdict {
+    Stay,
+    Shun(usize),
+    Asked(MoveReason),
+}
+
+pub enum Move {
+    /// Away from a node that is slow, or wants to stop.
+    Leave(EpochError),
+    /// At the leader's wish, which is not worth the work since the last checkpoint.
+    Asked(&'static str),
+}
+
+impl Lead {
+    /// Returns only once there is a reason to move.
+    pub async fn find_move(&self, prepared: &Prepared) -> Move {
+        let leaver = |all: &Vec<SeatStatus>| all.iter().position(|seat_status| seat_status.leaving);
+        let mut seat_statuses = self.seat_statuses.subscribe();
+        let seat = tokio::select! {
+            biased;
+            Ok(all) = seat_statuses.wait_for(|all| leaver(all).is_some()) => leaver(&all),
+            better = self.find_better_machines(prepared) => return better,
+        };
+        let address = &self.allocation.seats[seat.unwrap_or(0)].address;
+        Move::Leave(EpochError::setback(
+            Cause::Departure,
+            format_args!("node {address} was stopped"),
+        ))
+    }
+
+    /// Returns only if it finds a straggler, or the leader asks it to move.
+    async fn find_better_machines(&self, prepared: &Prepared) -> Move {
+        let mut efforts =
+            vec![Effort { work: 0.0, threads: 0, busy_s: 0.0 }; self.allocation.seats.len()];
+        for portion in &prepared.workers {
+            efforts[portion.seat].work += portion.work;
+            efforts[portion.seat].threads += portion.threads;
+        }
+        let (mut verdict, mut windows) = (Verdict::Stay, 0);
+        loop {
+            let before = self.seat_statuses.borrow().clone();
+            tokio::time::sleep(WINDOW).await;
+            let after = self.seat_statuses.borrow();
+            for (effort, (before, after)) in efforts.iter_mut().zip(before.iter().zip(&*after)) {
+                let frozen_s = (after.frozen_s - before.frozen_s) * effort.threads as f64;
+                effort.busy_s = frozen_s.max(after.busy_s - before.busy_s);
+            }
+            let done =
+                |all: &[SeatStatus]| all[0].progress.map_or(0.0, |progress| progress.fraction);
+            let latest = match straggler(&efforts) {
+                _ if 1.0 - done(&after) < WINDOWS_LEFT * (done(&after) - done(&before)) => {
+                    Verdict::Stay
+                }
+                Some(seat) => Verdict::Shun(seat),
+                None => self
+                    .worker_group
+                    .move_reason
+                    .lock()
+                    .unwrap()
+                    .map_or(Verdict::Stay, Verdict::Asked),
+            };
+            (verdict, windows) = (latest, if latest == verdict { windows + 1 } else { 1 });
+            match verdict {
+                Verdict::Shun(seat) if windows >= LASTING << self.allocation.blames.min(8) => {
+                    let seat = &self.allocation.seats[seat];
+                    let reason = format!("node {} is much slower than the others", seat.address);
+                    let cause = Cause::Blame { by: seat.boot, on: seat.boot };
+                    return Move::Leave(EpochError::setback(cause, reason));
+                }
+                Verdict::Asked(MoveReason::Grow)
+                    if windows >= LASTING + self.allocation.recoveries =>
+                {
+                    return Move::Asked("moving to more machines");
+                }
+                Verdict::Asked(MoveReason::Drain) => {
+                    return Move::Asked("leaving a drained machine");
+                }
+                Verdict::Asked(MoveReason::Share) => {
+                    return Move::Asked("making way for another user");
+                }
+                _ => {}
+            }
+        }
+    }
+}
+
+/// The machine that holds the others up, and takes much longer than most for the same work. Load
+/// that all share, or work that is dealt unevenly, makes none.
+fn straggler(efforts: &[Effort]) -> Option<usize> {
+    let working = efforts.iter().enumerate().filter(|(_, effort)| effort.work > 0.0);
+    let mut paces: Vec<_> = working.map(|(seat, e)| (e.busy_s / e.work, seat)).collect();
+    paces.sort_by(|a, b| a.0.total_cmp(&b.0));
+    let (worst, seat) = paces.pop()?;
+    let (usual, _) = paces.get(paces.len() / 2)?;
+    let Effort { busy_s, threads, .. } = efforts[seat];
+    let saturated = busy_s > 0.6 * threads as f64 * WINDOW.as_secs_f64();
+    (saturated && *usual > 0.0 && worst > SLOWNESS * usual).then_some(seat)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn among(machines: &[(f64, f64)]) -> Option<usize> {
+        let effort = |&(work, busy_s): &(f64, f64)| Effort { work, threads: 1, busy_s };
+        straggler(&machines.iter().map(effort).collect::<Vec<_>>())
+    }
+
+    #[test]
+    fn only_a_slow_machine_that_holds_the_others_up_is_a_straggler() {
+        assert_eq!(among(&[(1.0, 1.0), (1.0, 5.0), (1.0, 1.2)]), Some(1));
+        assert_eq!(among(&[(1.0, 5.0), (1.0, 5.0), (1.0, 4.0)]), None, "all are loaded");
+        assert_eq!(among(&[(1.0, 1.0), (5.0, 5.0), (1.0, 1.0)]), None, "it has more work");
+        assert_eq!(among(&[(1.0, 0.1), (1.0, 1.0), (1.0, 0.1)]), None, "the network is the limit");
+        assert_eq!(among(&[(1.0, 5.0)]), None);
+    }
+}

@@ -1,0 +1,341 @@
+//! One node's workers in one epoch, and the tasks that the epoch's lead gives them.
+
+use super::Node;
+use super::caches::Ending;
+use super::checkpoints::{Capture, Manifests, Stored};
+use super::epoch_error::EpochError;
+use super::inputs::{Delivery, InputCopy};
+use super::preparation::{PreparationKey, PreparedJob};
+use super::worker_process::WorkerProcess;
+use bytes::Bytes;
+use ebbtide_controller::ledger::{Cause, Stamp};
+use ebbtide_controller::{EpochStatus, MoveReason};
+use ebbtide_protocol::{Error, Result, wire};
+use ebbtide_runtime::Progress;
+use ebbtide_worker::{Arrays, Assignment, Event, Order, Portion, Pulse, RunConfig};
+use futures::future::try_join_all;
+use futures::stream::{self, StreamExt, TryStreamExt};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Mutex, OnceLock};
+use std::time::Duration;
+use tokio::sync::{mpsc, watch};
+use tokio::task::JoinSet;
+use tokio::time::timeout;
+use tokio_util::sync::CancellationToken;
+
+/// How long a node waits for the leader to tell it of an epoch that its lead already speaks of.
+const NEWS_PATIENCE: Duration = Duration::from_secs(5);
+const REPORT_INTERVAL: Duration = Duration::from_millis(200);
+/// Blobs that one node reads or writes together.
+pub const BLOBS_AT_ONCE: usize = 8;
+
+/// Each is answered by a `Result<_, EpochError>`. They come in this order, but for `Report`.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Task {
+    /// Gives a [`SeatStatus`], soon, or as soon as it differs from this in more than its progress.
+    Report {
+        done: bool,
+        leaving: bool,
+    },
+    /// Gives a [`PreparedJob`] job that suits these terms, if the node has one.
+    Recall(PreparationKey),
+    Fetch(Arrays<Delivery>),
+    /// Starts this many workers, and gives their ports.
+    Spawn(usize),
+    Start(Box<Start>),
+    /// Keeps the job for a later `Recall`.
+    Retain(PreparedJob),
+    /// Gives the earliest boundary that all the workers can still capture, if any.
+    Propose,
+    /// Stores a checkpoint, and gives what it wrote or why it could not.
+    Capture(Capture),
+    /// Gives the workers' shares.
+    Collect,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Start {
+    pub config: RunConfig,
+    /// By worker.
+    pub portions: BTreeMap<u32, Portion>,
+    pub resume: Manifests,
+    /// Whether to stop hoping that the checkpoint's holders will come back.
+    pub impatient: bool,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct SeatStatus {
+    /// That of the slowest worker.
+    pub progress: Option<Progress>,
+    /// The time that all its ranks have been running for.
+    pub busy_s: f64,
+    /// The longest that any of its workers has been kept from running.
+    pub frozen_s: f64,
+    /// Whether every worker would have a checkpoint.
+    pub due: bool,
+    pub done: bool,
+    /// Of the shares of the workers that are done.
+    pub share_bytes: u64,
+    pub leaving: bool,
+}
+
+pub struct WorkerGroup {
+    pub epoch: Stamp,
+    /// Everything that runs for the epoch stops with this, and so do its workers.
+    pub ended: CancellationToken,
+    /// Set on the lead alone.
+    pub epoch_status: Mutex<Option<EpochStatus>>,
+    /// Why the leader says that the job should move.
+    pub move_reason: Mutex<Option<MoveReason>>,
+    /// The number of the last task.
+    turn: AtomicU64,
+    inputs: Mutex<Arrays<Arc<InputCopy>>>,
+    /// Set when the workers start.
+    stored: Arc<OnceLock<Stored>>,
+    pub handles: tokio::sync::Mutex<Vec<WorkerHandle>>,
+    state: watch::Sender<State>,
+}
+
+/// A worker whose pulses, end and failure go to the group's [`State`].
+pub struct WorkerHandle {
+    orders: mpsc::UnboundedSender<Order>,
+    answers: mpsc::Receiver<Event>,
+}
+
+#[derive(Default)]
+struct State {
+    is_spawned: bool,
+    pulses: Vec<Pulse>,
+    shares: Vec<Bytes>,
+    failure: Option<EpochError>,
+    is_faulty: bool,
+}
+
+impl State {
+    fn is_done(&self) -> bool {
+        self.is_spawned && self.shares.len() == self.pulses.len()
+    }
+}
+
+impl Node {
+    pub(super) async fn work(&self, epoch: Stamp, turn: Option<u64>, task: Task) -> Result<Bytes> {
+        let mut known = self.known.subscribe();
+        let told = async {
+            let known = known.wait_for(|known| known.view.stamp >= epoch).await;
+            known.ok().and_then(|known| known.worker_groups.get(&epoch).cloned())
+        };
+        let worker_group = timeout(NEWS_PATIENCE * self.slack(), told).await.map_err(|_| {
+            Error::Unavailable(format!("node {} does not hear from the leader", self.me.address))
+        })?;
+        let reply = match &worker_group {
+            Some(worker_group)
+                if turn.is_some_and(|turn| worker_group.turn.fetch_max(turn, Relaxed) >= turn) =>
+            {
+                return Err(Error::unavailable("a connection broke in the middle of a task"));
+            }
+            Some(worker_group) => {
+                worker_group.ended.run_until_cancelled(worker_group.work(self, task)).await
+            }
+            None => None,
+        };
+        Ok(reply.unwrap_or_else(|| {
+            let reason = format!("node {} has left the job", self.me.address);
+            wire::encode(&Err::<(), _>(EpochError::setback(Cause::Departure, reason)))
+        }))
+    }
+}
+
+impl WorkerGroup {
+    pub fn new(epoch: Stamp) -> Self {
+        Self {
+            epoch,
+            ended: CancellationToken::new(),
+            epoch_status: Mutex::default(),
+            move_reason: Mutex::default(),
+            turn: AtomicU64::new(0),
+            inputs: Mutex::default(),
+            stored: Arc::default(),
+            handles: Default::default(),
+            state: watch::Sender::default(),
+        }
+    }
+
+    pub fn epoch_status(&self) -> Option<EpochStatus> {
+        self.epoch_status.lock().unwrap().clone()
+    }
+
+    async fn work(&self, node: &Node, task: Task) -> Bytes {
+        match task {
+            Task::Report { done, leaving } => wire::encode(&self.report(node, done, leaving).await),
+            Task::Recall(key) => wire::encode(&Ok::<_, EpochError>(node.recall(&key))),
+            Task::Fetch(inputs) => wire::encode(&self.fetch(node, inputs).await),
+            Task::Spawn(count) => wire::encode(&self.spawn(node, count).await),
+            Task::Start(start) => wire::encode(&self.start(node, *start).await),
+            Task::Retain(ready) => {
+                node.retain(ready);
+                wire::encode(&Ok::<_, EpochError>(()))
+            }
+            Task::Propose => wire::encode(&self.propose().await),
+            Task::Capture(capture) => wire::encode(&self.capture(node, capture).await),
+            Task::Collect => wire::encode(&Ok::<_, EpochError>(&self.state.borrow().shares)),
+        }
+    }
+
+    async fn report(
+        &self,
+        node: &Node,
+        done: bool,
+        leaving: bool,
+    ) -> Result<SeatStatus, EpochError> {
+        let (mut state, mut leaves) = (self.state.subscribe(), node.leaving.subscribe());
+        tokio::select! {
+            biased;
+            _ = state.wait_for(|state| state.failure.is_some() || state.is_done() != done) => {}
+            _ = leaves.wait_for(|now| *now != leaving) => {}
+            () = tokio::time::sleep(REPORT_INTERVAL * node.slack()) => {}
+        }
+        let state = self.state.borrow();
+        state.failure.clone().map_or(Ok(()), Err)?;
+        let progress = state.pulses.iter().map(|pulse| pulse.progress);
+        Ok(SeatStatus {
+            progress: slowest(progress.clone()),
+            busy_s: progress.map(|progress| progress.busy_s).sum(),
+            frozen_s: state.pulses.iter().map(|pulse| pulse.frozen_s).fold(0.0, f64::max),
+            due: state.is_spawned && state.pulses.iter().all(|pulse| pulse.due),
+            done: state.is_done(),
+            share_bytes: state.shares.iter().map(|share| share.len() as u64).sum(),
+            leaving: *node.leaving.borrow(),
+        })
+    }
+
+    async fn fetch(&self, node: &Node, inputs: Arrays<Delivery>) -> Result<(), EpochError> {
+        let fetches = inputs.into_iter().map(|(name, (shape, delivery))| async move {
+            let file = node.input_file(delivery, self.ending()).await?;
+            self.inputs.lock().unwrap().insert(name, (shape, file));
+            Ok(())
+        });
+        let fetches = stream::iter(fetches.collect::<Vec<_>>()).buffer_unordered(BLOBS_AT_ONCE);
+        let membership = node.membership();
+        fetches.try_collect().await.map_err(|error| membership.on_input(error))
+    }
+
+    async fn spawn(&self, node: &Node, count: usize) -> Result<Vec<u16>, EpochError> {
+        let mut handles = self.handles.lock().await;
+        self.state.send_modify(|state| {
+            (state.is_spawned, state.pulses) = (true, vec![Pulse::default(); count]);
+        });
+        for index in 0..count {
+            let process = WorkerProcess::start(&*node.host, Order::Listen(index))?;
+            let (answer, answers) = mpsc::channel(1);
+            handles.push(WorkerHandle { orders: process.0.orders.clone(), answers });
+            let follow = follow(process, index, self.state.clone(), self.stored.clone(), answer);
+            tokio::spawn(self.ended.clone().run_until_cancelled_owned(follow));
+        }
+        try_join_all(handles.iter_mut().map(|handle| async {
+            match handle.answer().await {
+                Event::Listening(port) => Ok(port),
+                _ => Err(EpochError::out_of_turn()),
+            }
+        }))
+        .await
+    }
+
+    async fn start(&self, node: &Node, start: Start) -> Result<(), EpochError> {
+        let Start { config, portions, resume, impatient } = start;
+        self.stored.get_or_init(|| Stored::new(node.calls.node.clone(), resume, impatient));
+        let handles = self.handles.lock().await;
+        let inputs = self.inputs.lock().unwrap();
+        let inputs =
+            inputs.iter().map(|(name, (shape, file))| (name.clone(), (shape.clone(), file.path())));
+        let inputs: BTreeMap<_, _> = inputs.collect();
+        let ranks = portions.values().map(|portion| portion.pieces.keys().copied().collect());
+        let caches = node.caches.lend(node, (config.job, self.epoch), ranks, self.ending());
+        for ((handle, cache), (worker, portion)) in handles.iter().zip(caches).zip(portions) {
+            let (config, inputs) = (config.clone(), inputs.clone());
+            let assignment = Assignment { config, worker, portion, inputs, cache };
+            handle.order(Order::Run(Box::new(assignment)));
+        }
+        Ok(())
+    }
+
+    fn ending(&self) -> impl Future<Output = Ending> + use<> {
+        let (ended, state) = (self.ended.clone(), self.state.subscribe());
+        async move {
+            ended.cancelled().await;
+            match &*state.borrow() {
+                state if state.is_faulty => Ending::Faulty,
+                state if state.is_done() => Ending::Done,
+                _ => Ending::Interrupted,
+            }
+        }
+    }
+}
+
+impl WorkerHandle {
+    pub fn order(&self, order: Order) {
+        _ = self.orders.send(order);
+    }
+
+    /// Never returns for a worker that has failed: the lead learns of that from its reports.
+    pub async fn answer(&mut self) -> Event {
+        match self.answers.recv().await {
+            Some(event) => event,
+            None => std::future::pending().await,
+        }
+    }
+}
+
+async fn follow(
+    mut process: WorkerProcess,
+    index: usize,
+    state: watch::Sender<State>,
+    stored: Arc<OnceLock<Stored>>,
+    answers: mpsc::Sender<Event>,
+) {
+    let (orders, mut reads) = (process.0.orders.clone(), JoinSet::new());
+    let failure = loop {
+        let event = tokio::select! {
+            biased;
+            Some(Ok(Err(failure))) = reads.join_next() => break failure,
+            event = process.event() => event,
+        };
+        match event {
+            Ok(Event::Pulse(pulse)) => {
+                state.send_if_modified(|state| {
+                    state.pulses[index] = pulse;
+                    false
+                });
+            }
+            Ok(Event::Need(need)) => {
+                let (stored, orders) = (stored.clone(), orders.clone());
+                reads.spawn(async move {
+                    let bytes =
+                        stored.get().ok_or_else(EpochError::out_of_turn)?.read(need).await?;
+                    _ = orders.send(Order::Supply(need, bytes));
+                    Ok(())
+                });
+            }
+            Ok(Event::Done(share)) => state.send_modify(|state| state.shares.push(share)),
+            Ok(Event::Faulty(error)) => {
+                state.send_modify(|state| state.is_faulty = true);
+                break error.into();
+            }
+            Ok(answer) => _ = answers.send(answer).await,
+            Err(failure) => break failure,
+        }
+    };
+    state.send_modify(|state| {
+        // A broken link is often only the echo of a worker's death.
+        if matches!(state.failure, None | Some(EpochError::Link { .. })) {
+            state.failure = Some(failure);
+        }
+    });
+    // Ending the worker now would break its other links, and so spread the blame.
+    std::future::pending().await
+}
+
+pub fn slowest(all: impl IntoIterator<Item = Progress>) -> Option<Progress> {
+    all.into_iter().min_by(|a, b| a.fraction.total_cmp(&b.fraction))
+}

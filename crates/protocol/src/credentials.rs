@@ -1,0 +1,216 @@
+//! The file that says where a cluster is, and proves that its holder belongs there.
+//!
+//! All the nodes of a cluster share one self-signed certificate, and each end of a link between
+//! them shows it. A user's file holds the certificate without its key, and a token.
+
+use crate::{At, Error, Result};
+use ebbtide_persist::{damaged, unknown};
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
+use rustls::server::WebPkiClientVerifier;
+use rustls::{ClientConfig, RootCertStore, ServerConfig};
+use serde::{Deserialize, Serialize};
+use std::path::Path;
+use std::sync::Arc;
+
+/// The user of a nodes' file, who may see and cancel every job.
+pub const ADMIN: &str = "admin";
+/// What the file is called inside a cluster's folder.
+pub const FILE_NAME: &str = "cluster.json";
+/// Tells a node's connection from a user's, on the same port.
+pub const NODE_PROTOCOL: &[u8] = b"ebbtide-node/1";
+
+const FORMAT: u32 = 2;
+const SERVER_NAME: &str = "ebbtide";
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Credentials {
+    format: u32,
+    /// The first controllers. Users may reach the cluster through any node.
+    pub addresses: Vec<String>,
+    pub certificate: String,
+    pub token: String,
+    /// Only nodes and the administrator have it.
+    key: Option<String>,
+}
+
+/// Who has shown a token.
+#[derive(Clone, Debug)]
+pub struct Bearer {
+    pub user: String,
+    /// In microseconds since 1970. The nodes' own token has none, and cannot be revoked.
+    pub granted: Option<u64>,
+}
+
+/// Writes the file that every node of a new cluster is started with.
+pub fn init(file: &Path, controllers: &[String]) -> Result<()> {
+    let distinct: std::collections::BTreeSet<_> = controllers.iter().collect();
+    if ![1, 3, 5].contains(&controllers.len()) || distinct.len() != controllers.len() {
+        return Err(Error::Rejected("a cluster needs 1, 3 or 5 different controllers".into()));
+    }
+    controllers.iter().try_for_each(|address| port_of(address).map(drop))?;
+    Credentials::generate(controllers.to_vec())?.create(file)
+}
+
+/// Writes the file with which `user` reaches the cluster.
+pub fn grant(cluster: &Path, user: &str, file: &Path) -> Result<()> {
+    crate::account::check_name(user)?;
+    let credentials = Credentials::read(cluster)?;
+    let token = credentials.token(user, token_clock())?;
+    credentials.for_bearer(token).create(file)
+}
+
+/// Dates tokens and their revocations. Both are made by the operator, and so by one clock.
+pub fn token_clock() -> u64 {
+    std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64
+}
+
+pub fn port_of(address: &str) -> Result<u16> {
+    let parts = address.rsplit_once(':').filter(|(host, _)| !host.is_empty());
+    let port = parts.and_then(|(_, port)| port.parse().ok());
+    port.ok_or_else(|| Error::Rejected(format!("{address:?} is not of the form HOST:PORT")))
+}
+
+pub fn server_name() -> ServerName<'static> {
+    ServerName::try_from(SERVER_NAME).expect("the name is valid")
+}
+
+impl Credentials {
+    pub fn generate(addresses: Vec<String>) -> Result<Self> {
+        let made = rcgen::generate_simple_self_signed([SERVER_NAME.into()]).map_err(unusable)?;
+        let (certificate, key) = (made.cert.pem(), Some(made.signing_key.serialize_pem()));
+        let mut this = Self { format: FORMAT, addresses, certificate, token: String::new(), key };
+        this.token = this.token(ADMIN, 0)?;
+        Ok(this)
+    }
+
+    /// `path` is the file, or a cluster's folder.
+    pub fn read(path: &Path) -> Result<Self> {
+        let file = if path.is_dir() { path.join(FILE_NAME) } else { path.to_owned() };
+        let bad = |why: &dyn std::fmt::Display| {
+            Error::Rejected(format!("cannot read the cluster's file {}: {why}", file.display()))
+        };
+        let text = std::fs::read(&file).map_err(|error| bad(&error))?;
+        Self::parse(&text).map_err(|error| bad(&error))
+    }
+
+    pub fn parse(text: &[u8]) -> std::io::Result<Self> {
+        #[derive(Deserialize)]
+        struct Versioned {
+            format: u32,
+        }
+        let Versioned { format } = serde_json::from_slice(text).map_err(damaged)?;
+        if format != FORMAT {
+            let why = format!("it is in format {format}, and this version reads {FORMAT}");
+            return Err(unknown(why));
+        }
+        let this: Self = serde_json::from_slice(text).map_err(damaged)?;
+        if this.addresses.is_empty() { Err(damaged("it has no addresses")) } else { Ok(this) }
+    }
+
+    /// Writes the file whole, for its owner's eyes only.
+    pub fn write(&self, file: &Path) -> Result<()> {
+        let text = serde_json::to_vec_pretty(self).expect("it holds only text and numbers");
+        crate::local::durable::write(file, &text).at(file.display())
+    }
+
+    fn create(&self, file: &Path) -> Result<()> {
+        if file.exists() {
+            return Err(Error::Rejected(format!("{} already exists", file.display())));
+        }
+        self.write(file)
+    }
+
+    /// The file of the user whose token this is.
+    pub fn for_bearer(&self, token: String) -> Self {
+        Self { token, key: None, ..self.clone() }
+    }
+
+    /// Whose token this is, if it is of this cluster.
+    pub fn admit(&self, token: &str) -> Option<Bearer> {
+        let (claim, signature) = token.rsplit_once(':')?;
+        let (user, granted) = claim.split_once(':')?;
+        let granted = Some(granted.parse().ok()?).filter(|&granted| granted > 0);
+        // BLAKE3's hashes compare in constant time.
+        let is_ours = blake3::Hash::from_hex(signature).ok()? == self.signature(claim).ok()?;
+        is_ours.then(|| Bearer { user: user.into(), granted })
+    }
+
+    pub fn user_tls(&self) -> Result<Arc<ClientConfig>> {
+        Ok(Arc::new(self.client_builder()?.with_no_client_auth()))
+    }
+
+    pub fn node_tls(&self, protocols: &[&[u8]]) -> Result<Arc<ClientConfig>> {
+        let builder = self.client_builder()?;
+        let config = builder.with_client_auth_cert(vec![self.der()?], self.private_key()?);
+        let mut config = config.map_err(unusable)?;
+        config.alpn_protocols = protocols.iter().map(|protocol| protocol.to_vec()).collect();
+        Ok(Arc::new(config))
+    }
+
+    /// For a node's port, where users come with no certificate.
+    pub fn node_server_tls(&self) -> Result<Arc<ServerConfig>> {
+        let mut config = self.server_tls(true)?;
+        config.alpn_protocols = vec![NODE_PROTOCOL.to_vec(), b"http/1.1".to_vec()];
+        Ok(Arc::new(config))
+    }
+
+    pub fn worker_server_tls(&self) -> Result<Arc<ServerConfig>> {
+        self.server_tls(false).map(Arc::new)
+    }
+
+    fn server_tls(&self, admit_anonymous: bool) -> Result<ServerConfig> {
+        let verifier = WebPkiClientVerifier::builder_with_provider(self.roots()?, provider());
+        let verifier = if admit_anonymous { verifier.allow_unauthenticated() } else { verifier };
+        let builder = ServerConfig::builder_with_provider(provider());
+        let builder = builder.with_safe_default_protocol_versions().map_err(unusable)?;
+        let builder = builder.with_client_cert_verifier(verifier.build().map_err(unusable)?);
+        builder.with_single_cert(vec![self.der()?], self.private_key()?).map_err(unusable)
+    }
+
+    fn client_builder(
+        &self,
+    ) -> Result<rustls::ConfigBuilder<ClientConfig, rustls::client::WantsClientCert>> {
+        let builder = ClientConfig::builder_with_provider(provider());
+        let builder = builder.with_safe_default_protocol_versions().map_err(unusable)?;
+        Ok(builder.with_root_certificates(self.roots()?))
+    }
+
+    fn roots(&self) -> Result<Arc<RootCertStore>> {
+        let mut roots = RootCertStore::empty();
+        roots.add(self.der()?).map_err(unusable)?;
+        Ok(Arc::new(roots))
+    }
+
+    fn der(&self) -> Result<CertificateDer<'static>> {
+        CertificateDer::from_pem_slice(self.certificate.as_bytes()).map_err(unusable)
+    }
+
+    fn key(&self) -> Result<&[u8]> {
+        let needed = "this is a user's file; that needs the file that `ebbtide init` wrote";
+        self.key.as_deref().map(str::as_bytes).ok_or_else(|| Error::Rejected(needed.into()))
+    }
+
+    fn private_key(&self) -> Result<PrivateKeyDer<'static>> {
+        PrivateKeyDer::from_pem_slice(self.key()?).map_err(unusable)
+    }
+
+    fn token(&self, user: &str, granted: u64) -> Result<String> {
+        let claim = format!("{user}:{granted}");
+        Ok(format!("{claim}:{}", self.signature(&claim)?))
+    }
+
+    fn signature(&self, claim: &str) -> Result<blake3::Hash> {
+        let key = blake3::derive_key("ebbtide tokens, format 2", self.key()?);
+        Ok(blake3::keyed_hash(&key, claim.as_bytes()))
+    }
+}
+
+#[expect(deprecated, reason = "ring lacks post-quantum key exchange, but needs no CMake")]
+fn provider() -> Arc<rustls::crypto::CryptoProvider> {
+    Arc::new(rustls::crypto::ring::default_provider())
+}
+
+fn unusable(why: impl std::fmt::Display) -> Error {
+    Error::Rejected(format!("the cluster's certificate or key is unusable: {why}"))
+}

@@ -1,0 +1,106 @@
+//! Failures, told apart by what a caller should do about them.
+
+use ebbtide_persist::{Verdict, is_full};
+use serde::{Deserialize, Serialize};
+use std::fmt::Display;
+use std::io;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, thiserror::Error)]
+pub enum Error {
+    /// The job itself is wrong, was refused, failed or was cancelled.
+    #[error(transparent)]
+    Job(ebbtide_runtime::Error),
+    /// The job is past a limit, or the cluster has not the machines for it.
+    #[error("{0}")]
+    Refused(String),
+    /// The request is wrong, or is not allowed.
+    #[error("{0}")]
+    Rejected(String),
+    /// Every copy of something stored is damaged or gone.
+    #[error("{0}")]
+    Lost(String),
+    /// A node, a disk or a link failed. Another attempt may succeed.
+    #[error("{0}")]
+    Unavailable(String),
+    /// A disk is full.
+    #[error("{0}")]
+    Full(String),
+}
+
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+impl Error {
+    pub const CANCELLED: Self = Self::Job(ebbtide_runtime::Error::Cancelled);
+
+    pub fn unavailable(reason: impl Display) -> Self {
+        Self::Unavailable(reason.to_string())
+    }
+
+    pub fn rejected(reason: impl Display) -> Self {
+        Self::Rejected(reason.to_string())
+    }
+
+    pub fn no_leader() -> Self {
+        Self::unavailable(
+            "no leader can be reached: most of the controllers must be up, and a new cluster \
+             needs all its first controllers",
+        )
+    }
+
+    pub fn no_job(job: crate::JobId) -> Self {
+        Self::Rejected(format!("there is no job {job} of yours on this cluster"))
+    }
+
+    pub fn is_transient(&self) -> bool {
+        matches!(self, Self::Unavailable(_))
+    }
+}
+
+impl From<ebbtide_runtime::Error> for Error {
+    fn from(error: ebbtide_runtime::Error) -> Self {
+        match error {
+            ebbtide_runtime::Error::Machine(reason) => Self::Unavailable(reason),
+            ebbtide_runtime::Error::Link { .. } | ebbtide_runtime::Error::Checkpoint { .. } => {
+                Self::unavailable(error)
+            }
+            ebbtide_runtime::Error::TooLarge(why) => Self::Refused(why),
+            ebbtide_runtime::Error::Full(why) => Self::Full(why),
+            own => Self::Job(own),
+        }
+    }
+}
+
+impl From<ebbtide_store::Error> for Error {
+    fn from(error: ebbtide_store::Error) -> Self {
+        match error {
+            ebbtide_store::Error::Full(_) => Self::Full(error.to_string()),
+            ebbtide_store::Error::Lost(_) => Self::Lost(error.to_string()),
+            ebbtide_store::Error::Unavailable(reason) => Self::Unavailable(reason),
+        }
+    }
+}
+
+/// Says which file or address an I/O error is about.
+pub trait At<T> {
+    fn at(self, place: impl Display) -> Result<T>;
+    /// For what a node cannot start without. It waits unless the error is [`Error::Rejected`].
+    fn needed_at(self, place: impl Display) -> Result<T>;
+}
+
+impl<T, E: Into<io::Error>> At<T> for Result<T, E> {
+    fn at(self, place: impl Display) -> Result<T> {
+        self.map_err(Into::into).map_err(|error| match is_full(&error) {
+            true => ebbtide_store::Error::Full(place.to_string()).into(),
+            false => Error::Unavailable(format!("{place}: {error}")),
+        })
+    }
+
+    fn needed_at(self, place: impl Display) -> Result<T> {
+        match self.map_err(Into::into) {
+            Err(error) if Verdict::of(&error) != Verdict::Wait => {
+                Err(Error::Rejected(format!("{place}: {error}")))
+            }
+            other => other.at(place),
+        }
+    }
+}

@@ -1,0 +1,316 @@
+//! A job as its user sees it: what is asked for, and how it stands.
+
+use crate::stored::name_of;
+use crate::{Error, Result, limits};
+use ebbtide_kernels::Isa;
+use ebbtide_model::{ABSENT, check_unchanged, shaping_hash};
+use ebbtide_runtime::{Forecast, Goal, Options, Progress};
+use ebbtide_store::Hash;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::fmt;
+use std::str::FromStr;
+use std::sync::Arc;
+
+/// Written as sixteen hexadecimal digits.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(into = "String", try_from = "String")]
+pub struct JobId(u64);
+
+impl JobId {
+    /// Which page of the archive would hold its receipt.
+    pub fn page(self) -> u8 {
+        self.0 as u8
+    }
+
+    /// The name under which the store finds the job's result, with no controller.
+    pub fn label(self) -> Hash {
+        Hash::of(format!("result of {self}").as_bytes())
+    }
+}
+
+impl From<Hash> for JobId {
+    fn from(hash: Hash) -> Self {
+        Self(u64::from_be_bytes(std::array::from_fn(|i| hash.0[i])))
+    }
+}
+
+impl fmt::Display for JobId {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "{:016x}", self.0)
+    }
+}
+
+impl FromStr for JobId {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let id = u64::from_str_radix(text, 16).ok().filter(|_| text.len() == 16);
+        id.map(Self).ok_or_else(|| {
+            Error::Rejected(format!("{text:?} is not a job's id, which has 16 hexadecimal digits"))
+        })
+    }
+}
+
+impl From<JobId> for String {
+    fn from(id: JobId) -> Self {
+        id.to_string()
+    }
+}
+
+impl TryFrom<String> for JobId {
+    type Error = Error;
+
+    fn try_from(text: String) -> Result<Self> {
+        text.parse()
+    }
+}
+
+/// A width of vector instructions.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Serialize,
+    Deserialize,
+    clap::ValueEnum
+)]
+pub enum Vectors {
+    Sse2,
+    Avx2,
+    Avx512,
+}
+
+impl From<Isa> for Vectors {
+    fn from(isa: Isa) -> Self {
+        match isa {
+            Isa::Sse2 => Self::Sse2,
+            Isa::Avx2 => Self::Avx2,
+            Isa::Avx512 => Self::Avx512,
+        }
+    }
+}
+
+impl From<Vectors> for Isa {
+    fn from(vectors: Vectors) -> Self {
+        match vectors {
+            Vectors::Sse2 => Self::Sse2,
+            Vectors::Avx2 => Self::Avx2,
+            Vectors::Avx512 => Self::Avx512,
+        }
+    }
+}
+
+/// How a job is laid out on the machines. None of it changes a bit of the result.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Layout {
+    /// With `None`, as many as shorten the wait, up to a core for every rank.
+    pub machines: Option<usize>,
+    /// On each machine. With `None`, one for each core that the job is given.
+    pub threads: Option<usize>,
+    /// With `None`, one worker process on each machine.
+    pub ranks_per_process: Option<usize>,
+    /// The widest vectors to use.
+    pub vectors: Option<Vectors>,
+    /// Delays messages at random, from this seed.
+    pub delays: Option<u64>,
+    /// The least time between durable checkpoints. With `None`, their cost alone decides.
+    pub checkpoint_interval_s: Option<u64>,
+    /// Notes where the time goes, in the result.
+    #[serde(default)]
+    pub profile: bool,
+}
+
+/// Names bytes that a client has uploaded, or is about to.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Upload {
+    pub hash: Hash,
+    pub len: u64,
+}
+
+impl Upload {
+    pub fn check(self) -> Result<()> {
+        limits::check("bytes in a program or an input", self.len, limits::BLOB_BYTES)
+    }
+
+    pub fn of(bytes: &[u8]) -> Self {
+        Self { hash: Hash::of(bytes), len: bytes.len() as u64 }
+    }
+}
+
+/// An input's elements are uploaded as little-endian `f64`, in row-major order.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct InputSpec {
+    pub shape: Vec<usize>,
+    pub upload: Upload,
+}
+
+/// A submission, as it travels.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Spec {
+    pub program: Upload,
+    pub ranks: u32,
+    pub inputs: BTreeMap<Arc<str>, InputSpec>,
+    pub options: Options,
+    pub layout: Layout,
+    /// Lets the job do without machines that would not shorten it.
+    pub forecast: Option<Forecast>,
+    /// Computes again even if a result is saved. A client repeats the same number when it retries.
+    pub fresh: Option<u64>,
+    /// Whether the job goes on while no client waits for it.
+    pub detached: bool,
+    /// Drawn for each submission, so that a copy which comes late cannot undo a cancellation.
+    pub request: Option<u64>,
+    /// Groups the jobs of one calibration. It is no part of the job's identity.
+    pub series: Option<String>,
+    /// The node that takes the job fills it in, so that an upgrade changes no job's id.
+    #[serde(default = "first_numerics")]
+    pub numerics: u32,
+}
+
+/// Those of the first release, whose specifications did not say.
+fn first_numerics() -> u32 {
+    3
+}
+
+impl Spec {
+    /// Our own clients have checked this already, but any client may post a specification.
+    pub fn check_shaping(&self, shaped_by: &BTreeMap<Arc<str>, [u8; 32]>) -> Result<()> {
+        let hash = |input: &InputSpec| shaping_hash(&input.shape, input.upload.hash.0);
+        check_unchanged(shaped_by, |name| Ok(self.inputs.get(name).map_or(ABSENT, hash)))
+            .map_err(Error::rejected)
+    }
+
+    /// The hash of all that decides the result.
+    pub fn identity(&self) -> Hash {
+        name_of(&(self.numerics, self.program, self.ranks, &self.inputs, &self.options.goal))
+    }
+
+    /// Tells apart jobs of one identity that cannot share a run. It names each setting, so that a
+    /// new one changes no id in an old log.
+    pub fn identity_with_settings(&self) -> Hash {
+        let Self { options: o, layout: l, .. } = self;
+        let room = (o.rank_bytes, o.machine_bytes, o.disk_bytes, o.free_disk_bytes);
+        let options = (&o.goal, room, o.max_recompute, o.compiled, o.networked);
+        let spread = (l.machines, l.threads, l.ranks_per_process, l.vectors);
+        name_of(&(self.identity(), options, spread, l.delays, l.checkpoint_interval_s, l.profile))
+    }
+
+    pub fn uploads(&self) -> impl Iterator<Item = Upload> {
+        self.inputs.values().map(|input| input.upload).chain([self.program])
+    }
+
+    /// The size of its gradients, or more if the model chooses them.
+    pub fn gradient_bytes(&self) -> u64 {
+        let Goal::Gradient { wrt } = &self.options.goal else { return 0 };
+        let inputs = self.inputs.iter().filter(|(name, _)| wrt.is_empty() || wrt.contains(name));
+        inputs.map(|(_, input)| input.upload.len).sum()
+    }
+
+    pub fn check(&self) -> Result<()> {
+        limits::check("ranks", self.ranks.into(), limits::RANKS)?;
+        limits::check("inputs", self.inputs.len() as u64, limits::INPUTS)?;
+        limits::check("threads", self.layout.threads.unwrap_or(0) as u64, limits::THREADS)?;
+        let counts = [
+            ("ranks", Some(self.ranks as usize)),
+            ("machines", self.layout.machines),
+            ("threads", self.layout.threads),
+            ("ranks per process", self.layout.ranks_per_process),
+        ];
+        if let Some((name, _)) = counts.iter().find(|(_, count)| *count == Some(0)) {
+            return Err(Error::Rejected(format!("the number of {name} must be at least 1")));
+        }
+        if let Some(series) = &self.series {
+            limits::check(
+                "bytes in the name of a series",
+                series.len() as u64,
+                limits::NAME_BYTES,
+            )?;
+            if series.is_empty() || series.contains(char::is_control) {
+                let rule = "the name of a series must be one line of text, and not empty";
+                return Err(Error::Rejected(rule.into()));
+            }
+        }
+        self.uploads().try_for_each(Upload::check)?;
+        for (name, InputSpec { shape, upload }) in &self.inputs {
+            if shape.iter().try_fold(8u64, |n, &len| n.checked_mul(len as u64)) != Some(upload.len)
+            {
+                let reason = format!("input {name:?} has {} bytes for shape {shape:?}", upload.len);
+                return Err(Error::Rejected(reason));
+            }
+        }
+        Ok(())
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Stage {
+    Queued,
+    /// Preparing, compiling, or delivering inputs and checkpoints.
+    Starting,
+    Running,
+    Saving,
+    Saved,
+    Failed(Error),
+}
+
+impl Stage {
+    pub fn is_final(&self) -> bool {
+        matches!(self, Self::Saved | Self::Failed(_))
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Status {
+    pub job: JobId,
+    pub stage: Stage,
+    pub progress: Progress,
+    /// The steps of all the time loops, once they are known.
+    pub steps: u64,
+    pub machines: usize,
+    /// The addresses of the nodes that run it now, its lead first.
+    pub nodes: Vec<String>,
+    /// How often it has started again after an interruption.
+    pub recoveries: u32,
+    /// Where the newest committed checkpoint stands.
+    pub checkpoint: Option<Progress>,
+    /// Where the checkpoint stood that the latest start went on from.
+    pub resumed_from: Option<Progress>,
+    /// What it waits for, what interrupted it, or why it failed.
+    pub note: Option<String>,
+    /// Those who have asked for it, as far as the asker may know.
+    pub owners: Vec<String>,
+    /// The one under which the asker, or else its first owner, last submitted it.
+    pub series: Option<String>,
+    /// Whose series that is.
+    pub series_owner: Option<String>,
+    pub times: Times,
+    pub ranks: u32,
+    /// Those that it holds, or held when it was saved.
+    pub cores: usize,
+    /// Known once it is saved.
+    pub misfit: Option<f64>,
+    /// Whether the asker has submitted it since it was saved, so that nothing ran.
+    pub reused: bool,
+}
+
+impl Status {
+    /// Whether it was saved, and has no copy left.
+    pub fn is_lost(&self) -> bool {
+        matches!(self.stage, Stage::Failed(Error::Lost(_))) && self.misfit.is_some()
+    }
+}
+
+/// Seconds since 1970, by the controllers' clock.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Times {
+    pub submitted: f64,
+    /// When it was first given machines.
+    pub started: Option<f64>,
+    /// When it was saved, failed or was cancelled.
+    pub ended: Option<f64>,
+}

@@ -1,0 +1,30 @@
+//! What clients, nodes, controllers and workers share: the types that travel between them, the
+//! formats that are stored, the keys that secure their links, and how long each waits for another.
+
+mod account;
+pub mod credentials;
+mod error;
+mod history;
+pub mod http;
+mod job;
+pub mod limits;
+pub mod local;
+mod machine;
+mod result;
+pub mod scaling;
+pub mod sealed;
+pub mod stored;
+pub mod tls;
+pub mod wire;
+
+pub use account::{Access, Allowance, Change, EVERYONE, Terms, Usage, Users};
+pub use ebbtide_store::Backlog;
+pub use error::{At, Error, Result};
+pub use history::{Attempt, Reached, Spent};
+pub use job::{InputSpec, JobId, Layout, Spec, Stage, Status, Times, Upload, Vectors};
+pub use machine::{Capacity, Drain, Machine};
+pub use result::{Laps, Origin, Profile, Saved, Verified};
+
+pub fn random() -> u64 {
+    getrandom::u64().expect("the system has random numbers")
+}

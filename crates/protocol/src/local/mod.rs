@@ -1,0 +1,10 @@
+//! How a command finds, starts and waits for a node on its own machine.
+
+pub mod durable;
+mod folder;
+mod launch;
+mod presence;
+
+pub use folder::Folder;
+pub use launch::{Starting, announce, start_node};
+pub use presence::Presence;

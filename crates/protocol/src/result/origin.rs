@@ -1,0 +1,38 @@
+//! What made a result.
+
+use crate::Spec;
+use ebbtide_ir::Notes;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+/// It is stored with the result, so that whoever fetches one by its id learns the same.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Origin {
+    /// That of the machine that led the job.
+    pub version: String,
+    /// What the program says of itself.
+    pub notes: Notes,
+    /// BLAKE3 of the program's file.
+    pub program: String,
+    pub ranks: u32,
+    /// BLAKE3 of each input's elements, as little-endian doubles in row-major order.
+    pub inputs: BTreeMap<Arc<str>, String>,
+}
+
+impl Origin {
+    pub fn new(spec: &Spec, notes: Notes) -> Self {
+        let inputs = spec.inputs.iter().map(|(name, x)| (name.clone(), x.upload.hash.to_string()));
+        Self {
+            version: env!("CARGO_PKG_VERSION").into(),
+            notes,
+            program: spec.program.hash.to_string(),
+            ranks: spec.ranks,
+            inputs: inputs.collect(),
+        }
+    }
+
+    pub fn model(&self) -> &str {
+        self.notes.get("model").map_or("unnamed", |name| name)
+    }
+}

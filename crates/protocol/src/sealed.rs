@@ -1,0 +1,75 @@
+//! Ebbtide's own files: a line that names the kind and version, a checksum, and the value.
+
+use ebbtide_persist::audit::Audit;
+use ebbtide_persist::{Schema, damaged, schema};
+use ebbtide_store::Hash;
+use serde::{Serialize, de::DeserializeOwned};
+use std::io::{self, Read, Write};
+
+/// A program is uploaded as it is saved.
+pub static PROGRAM: Format = Format { kind: "program", schema: schema!("formats/program.jsonl") };
+
+/// A kind of file. The newest version is written, and all are read.
+pub struct Format {
+    pub kind: &'static str,
+    pub schema: Schema,
+}
+
+impl Format {
+    pub fn write(&self, value: &impl Serialize, mut to: impl Write) -> io::Result<()> {
+        to.write_all(&self.encode(value))?;
+        to.flush()
+    }
+
+    pub fn encode(&self, value: &impl Serialize) -> Vec<u8> {
+        let header = format!("ebbtide {} {}\n", self.kind, self.schema.version());
+        let start = [header.as_bytes(), &[0; size_of::<Hash>()]].concat();
+        let mut bytes = postcard::to_extend(value, start).expect("every type here can be encoded");
+        let (checksum, body) = bytes[header.len()..].split_at_mut(size_of::<Hash>());
+        checksum.copy_from_slice(&Hash::of(body).0);
+        bytes
+    }
+
+    pub fn read<T: DeserializeOwned>(&self, mut from: impl Read) -> io::Result<T> {
+        let mut bytes = Vec::new();
+        from.read_to_end(&mut bytes)?;
+        self.decode(&bytes)
+    }
+
+    pub fn decode<T: DeserializeOwned>(&self, bytes: &[u8]) -> io::Result<T> {
+        let kind = self.kind;
+        let other = || damaged(format!("it is not a {kind} saved by Ebbtide"));
+        let (version, sealed) = self.split(bytes).ok_or_else(other)?;
+        let body =
+            verified(sealed).map_err(|why| damaged(format!("the {kind} is damaged: {why}")))?;
+        self.schema.decode(version, kind, body)
+    }
+
+    /// For the test that holds `T` to the schema.
+    pub fn audit<T: DeserializeOwned>(&self) -> Audit<'_> {
+        Audit::new(&self.schema).root::<T>(self.kind)
+    }
+
+    fn split<'a>(&self, bytes: &'a [u8]) -> Option<(u32, &'a [u8])> {
+        let rest = bytes.strip_prefix(format!("ebbtide {} ", self.kind).as_bytes())?;
+        let end = rest.iter().position(|&byte| byte == b'\n')?;
+        Some((str::from_utf8(&rest[..end]).ok()?.parse().ok()?, &rest[end + 1..]))
+    }
+}
+
+pub fn checksummed(bytes: &[u8]) -> Vec<u8> {
+    [&Hash::of(bytes).0[..], bytes].concat()
+}
+
+/// What follows the checksum.
+pub fn verified(checksummed: &[u8]) -> io::Result<&[u8]> {
+    match checksummed.split_first_chunk() {
+        Some((&hash, bytes)) if Hash::of(bytes) == Hash(hash) => Ok(bytes),
+        _ => Err(damaged("its checksum is wrong")),
+    }
+}
+
+#[test]
+fn programs_agree_with_their_schema() {
+    PROGRAM.audit::<ebbtide_ir::Program>().assert_passes(env!("CARGO_MANIFEST_DIR"));
+}

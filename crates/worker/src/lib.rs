@@ -1,0 +1,219 @@
+//! The process in which a job's code runs. It does what its node orders, and dies with it.
+
+mod input_file;
+mod prepare;
+mod prepared;
+mod protocol;
+mod ranks;
+mod saver;
+
+pub use input_file::{InputFile, paginate, place_of};
+pub use prepare::{prepare, screen};
+pub use prepared::recall_or_prepare;
+pub use protocol::*;
+pub use ranks::{Resources, set_up_ranks};
+pub use saver::Saver;
+
+use bytes::Bytes;
+use ebbtide_ir::Rank;
+use ebbtide_protocol::credentials::Credentials;
+use ebbtide_protocol::{At, Error, Result, Saved, limits, wire};
+use ebbtide_runtime::{Boundary, CheckpointSource, Part, Share, Statistics, free_disk};
+use rayon::prelude::*;
+use rustix::process::{Signal, getpid, kill_process_group};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use std::collections::HashMap;
+use std::io::{self, Read, Write};
+use std::net::IpAddr;
+use std::ops::RangeInclusive;
+use std::os::fd::AsFd;
+use std::os::unix::net::UnixStream;
+use std::path::PathBuf;
+use std::sync::{Arc, Mutex, mpsc};
+use std::time::{Duration, Instant};
+
+const PULSE_INTERVAL: Duration = Duration::from_millis(200);
+
+/// The first thing that a worker is sent.
+#[derive(Serialize, Deserialize)]
+pub struct Settings {
+    pub credentials: Credentials,
+    pub ip: IpAddr,
+    pub ports: Option<RangeInclusive<u16>>,
+    pub scratch: PathBuf,
+    pub kernels: PathBuf,
+}
+
+/// The worker's end of its socket.
+struct NodeLink {
+    socket: Mutex<UnixStream>,
+    pulse: Mutex<Pulse>,
+    /// The ranks that wait for a part of a checkpoint.
+    needy: Mutex<HashMap<Need, mpsc::Sender<Bytes>>>,
+}
+
+/// What `ebbtide worker` does.
+pub fn run_worker() -> ! {
+    for signal in [libc::SIGTERM, libc::SIGINT] {
+        // Slurm and terminals signal every process, and the node needs us for a last checkpoint.
+        // SAFETY: ignoring a signal installs no handler.
+        unsafe { libc::signal(signal, libc::SIG_IGN) };
+    }
+    _ = rustix::thread::set_name(c"ebbtide");
+    let socket = io::stdin().as_fd().try_clone_to_owned().map(UnixStream::from);
+    let ends = socket.and_then(|socket| Ok((socket.local_addr().and(socket.try_clone())?, socket)));
+    let Ok((mut from_node, to_node)) = ends else {
+        eprintln!("a worker can only be started by a node");
+        std::process::exit(1)
+    };
+    let link = Arc::new(NodeLink {
+        socket: Mutex::new(to_node),
+        pulse: Mutex::default(),
+        needy: Mutex::default(),
+    });
+    let reporter = link.clone();
+    std::panic::set_hook(Box::new(move |panic| {
+        // A bug would only strike again, so it is not retried.
+        reporter.send(&Event::Failed(Error::Rejected(format!("internal error: {panic}"))));
+        loop {
+            std::thread::park();
+        }
+    }));
+    let heart = link.clone();
+    std::thread::spawn(move || heart.beat());
+    let (settings, (order, orders), ear) = (receive(&mut from_node), mpsc::channel(), link.clone());
+    std::thread::spawn(move || {
+        loop {
+            match receive(&mut from_node) {
+                Order::Supply(need, bytes) => {
+                    _ = ear.needy.lock().unwrap().remove(&need).map(|rank| rank.send(bytes));
+                }
+                other => _ = order.send(other),
+            }
+        }
+    });
+    if let Err(error) = obey(&settings, &link, orders) {
+        link.send(&Event::Failed(error));
+    }
+    loop {
+        std::thread::park();
+    }
+}
+
+fn obey(settings: &Settings, link: &Arc<NodeLink>, orders: mpsc::Receiver<Order>) -> Result<()> {
+    // The other machines are taken to be like this one. Any that is not keeps less.
+    let with_disks = |mut preparation: Preparation| {
+        let free = free_disk(&settings.scratch).saturating_mul(preparation.seats.len() as u64);
+        preparation.options.free_disk_bytes.get_or_insert(free);
+        preparation
+    };
+    match orders.recv().map_err(Error::unavailable)? {
+        Order::Screen(preparation) => {
+            screen(with_disks(preparation))?;
+            link.send(&Event::Screened);
+        }
+        Order::Prepare(preparation) => {
+            // A group of its own, so that its compilers die with it.
+            rustix::process::setpgid(None, None).at("cannot make a process group")?;
+            let prepared = recall_or_prepare(with_disks(preparation), &settings.kernels)?;
+            link.send(&Event::Prepared(prepared));
+        }
+        Order::Listen(index) => {
+            // A worker that is stopped would never see its socket close.
+            _ = rustix::process::set_parent_process_death_signal(Some(Signal::KILL));
+            ranks::run(settings, index, link, orders)?;
+        }
+        Order::Merge(merging) => link.send(&Event::merged(&merge(merging)?)),
+        _ => return Err(out_of_turn()),
+    }
+    Ok(())
+}
+
+pub fn merge(merging: Merging) -> Result<Saved> {
+    let Merging { job, origin, plan, shares, machines, recoveries, earlier, mut profile } = merging;
+    let shares = shares.into_par_iter().map(|share| wire::decode(&share)).collect::<Result<_>>()?;
+    let mut outcome = ebbtide_runtime::merge(&wire::decode(&plan)?, shares)?;
+    outcome.statistics.forward_s += earlier.forward_s;
+    outcome.statistics.reverse_s += earlier.reverse_s;
+    profile.iter_mut().for_each(|profile| profile.merged = ebbtide_runtime::wall_clock());
+    Ok(Saved { job, origin, outcome, machines, recoveries, profile, reused: false })
+}
+
+impl Event {
+    pub fn merged(saved: &Saved) -> Self {
+        let sweeps = Statistics { workers: Vec::new(), ..saved.outcome.statistics };
+        Self::Merged(ebbtide_protocol::stored::encode(saved), saved.outcome.misfit, sweeps)
+    }
+
+    /// How a worker tells that its ranks have stopped.
+    pub fn ending(ending: Result<Share, ebbtide_runtime::Error>) -> Self {
+        use ebbtide_runtime::Error::{Checkpoint, Full, Link, Machine};
+        match ending {
+            Ok(share) => Self::Done(wire::encode(&share)),
+            Err(Link { peer, cause }) => Self::LinkFailed(peer, cause),
+            Err(Checkpoint { boundary, cause }) => Self::BadCheckpoint(boundary, cause),
+            Err(error @ (Machine(_) | Full(_))) => Self::Faulty(error.into()),
+            Err(error) => Self::Failed(error.into()),
+        }
+    }
+}
+
+impl CheckpointSource for NodeLink {
+    /// If the node cannot supply it, the node ends this process.
+    fn read(&self, boundary: Boundary, rank: Rank, part: Part) -> io::Result<Vec<u8>> {
+        let (need, (supply, supplied)) = (Need { boundary, rank: rank.0, part }, mpsc::channel());
+        self.needy.lock().unwrap().insert(need, supply);
+        self.send(&Event::Need(need));
+        supplied.recv().map(Vec::from).map_err(io::Error::other)
+    }
+}
+
+impl NodeLink {
+    /// Naps between pulses. By oversleeping it finds out that the whole process has been held up.
+    fn beat(&self) -> ! {
+        const NAP: Duration = Duration::from_millis(50);
+        let mut frozen = Duration::ZERO;
+        loop {
+            let start = Instant::now();
+            while start.elapsed() < PULSE_INTERVAL {
+                let nap = Instant::now();
+                std::thread::sleep(NAP);
+                frozen += nap.elapsed().saturating_sub(NAP);
+            }
+            let pulse = Pulse { frozen_s: frozen.as_secs_f64(), ..*self.pulse.lock().unwrap() };
+            self.send(&Event::Pulse(pulse));
+        }
+    }
+
+    fn send(&self, event: &Event) {
+        let frame = wire::encode(event);
+        if let Err(refusal) = limits::check_frame(&frame) {
+            return self.send(&Event::Failed(refusal));
+        }
+        let mut socket = self.socket.lock().unwrap();
+        let sent = socket.write_all(&wire::frame_header(&frame)).and(socket.write_all(&frame));
+        sent.unwrap_or_else(|_| die());
+    }
+}
+
+fn receive<T: DeserializeOwned>(socket: &mut UnixStream) -> T {
+    let mut read = || {
+        let mut header = [0; 8];
+        socket.read_exact(&mut header).ok()?;
+        let mut frame = vec![0; wire::frame_len(header).ok()?];
+        socket.read_exact(&mut frame).ok()?;
+        wire::decode(&frame).ok()
+    };
+    read().unwrap_or_else(|| die())
+}
+
+fn die() -> ! {
+    _ = kill_process_group(getpid(), Signal::KILL);
+    // SAFETY: `_exit` may be called from any thread, and runs no handlers that others could race.
+    unsafe { libc::_exit(1) }
+}
+
+fn out_of_turn() -> Error {
+    Error::unavailable("a worker was given an order out of turn")
+}

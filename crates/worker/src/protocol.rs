@@ -1,0 +1,159 @@
+//! What a node and its worker say to each other. Programs, plans and states pass through the node
+//! as plain bytes: only workers decode them, so no job can bring a node down.
+
+use bytes::Bytes;
+use ebbtide_protocol::{Capacity, Error, JobId, Layout, Profile, Reached, Spent, Vectors};
+use ebbtide_runtime::{Boundary, Options, Part, Progress};
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::PathBuf;
+use std::sync::Arc;
+
+/// By name, the shapes of a job's inputs and where their elements are.
+pub type Arrays<Place> = BTreeMap<Arc<str>, (Vec<usize>, Place)>;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Order {
+    /// Answered by [`Event::Prepared`].
+    Prepare(Preparation),
+    /// Answered by [`Event::Screened`], unless the job is refused.
+    Screen(Preparation),
+    /// Answered by [`Event::Listening`]. The number spreads workers over the allowed ports.
+    Listen(usize),
+    /// Answered, in the end, by [`Event::Done`] with the worker's share.
+    Run(Box<Assignment>),
+    /// Answered by [`Event::Proposed`]. No rank passes the proposal until the next order.
+    Propose,
+    /// Answered by [`Event::Piece`]s, then [`Event::Captured`]. With no boundary it only lets the
+    /// ranks go on, and is not answered. The fixed parts of `stored_stage` are not sent again.
+    Capture { from: Option<Boundary>, stored_stage: Option<usize> },
+    /// The answer to an [`Event::Need`].
+    Supply(Need, Bytes),
+    /// Answered by [`Event::Merged`].
+    Merge(Merging),
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Event {
+    /// Sent several times a second, whatever the worker is doing.
+    Pulse(Pulse),
+    Prepared(Prepared),
+    Screened,
+    Listening(u16),
+    /// The earliest boundary that can still be captured, if any.
+    Proposed(Option<Boundary>),
+    /// The next bytes of a rank's part of a checkpoint.
+    Piece(u32, Part, Bytes),
+    /// With `None` the ranks never got there, and what they sent is no checkpoint.
+    Captured(Option<Reached>),
+    Need(Need),
+    Done(Bytes),
+    /// The result as it is stored, its misfit, and its sweeps' figures.
+    Merged(Bytes, f64, ebbtide_runtime::Statistics),
+    Failed(Error),
+    /// The link to this worker broke or stalled.
+    LinkFailed(u32, String),
+    BadCheckpoint(Boundary, String),
+    /// The worker has found its machine at fault, and its disk may be the cause.
+    Faulty(Error),
+    /// The system has killed the worker. Whoever started it says this on its behalf.
+    OutOfMemory,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Pulse {
+    pub progress: Progress,
+    /// Whether a checkpoint is worth its cost by now.
+    pub due: bool,
+    /// How long the process has been kept from running at all.
+    pub frozen_s: f64,
+}
+
+/// A rank's part of a stored checkpoint.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Need {
+    pub boundary: Boundary,
+    pub rank: u32,
+    pub part: Part,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Preparation {
+    pub program: Bytes,
+    pub ranks: u32,
+    pub options: Options,
+    pub layout: Layout,
+    /// What the ranks may use of each machine.
+    pub seats: Vec<Capacity>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Prepared {
+    pub plan: Bytes,
+    pub steps: u64,
+    /// The memory that the first seat needs for the result, once the ranks have ended.
+    pub saving_bytes: u64,
+    pub kernels: BTreeMap<Vectors, Bytes>,
+    /// In the order of their seats.
+    pub workers: Vec<Portion>,
+    pub profile: Option<Profile>,
+    pub notes: ebbtide_ir::Notes,
+    pub shaped_by: BTreeMap<Arc<str>, [u8; 32]>,
+}
+
+/// One worker's portion of a job.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Portion {
+    pub seat: usize,
+    pub threads: usize,
+    /// The estimated nanoseconds of its ranks, for the whole job.
+    pub work: f64,
+    /// The most that its ranks will hold.
+    pub bytes: u64,
+    pub pieces: BTreeMap<u32, Bytes>,
+    /// By input, the chunks that its ranks read.
+    pub chunks: BTreeMap<Arc<str>, BTreeSet<u64>>,
+    pub is_profiled: bool,
+}
+
+/// What all the workers on one machine are told alike.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RunConfig {
+    pub job: JobId,
+    pub epoch: u64,
+    pub plan: Bytes,
+    pub kernels: Bytes,
+    /// Each rank's worker.
+    pub placement: Vec<u32>,
+    /// Each worker's `host:port`.
+    pub peers: Vec<String>,
+    pub delays: Option<u64>,
+    /// How many times as long as usual a link may be silent.
+    pub slack: u32,
+    /// The stored checkpoints, in order. The ranks go on from the last.
+    pub resume: Vec<Boundary>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Assignment {
+    pub config: RunConfig,
+    pub worker: u32,
+    pub portion: Portion,
+    /// Each input's shape, and the file that holds its elements.
+    pub inputs: Arrays<PathBuf>,
+    /// The file for kept payloads. With `None`, the worker does without the disk where it can.
+    pub cache: Option<PathBuf>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Merging {
+    pub job: JobId,
+    pub origin: ebbtide_protocol::Origin,
+    pub plan: Bytes,
+    pub shares: Vec<Bytes>,
+    pub machines: usize,
+    pub recoveries: u32,
+    /// What earlier epochs spent on the way to the checkpoint that this one went on from.
+    pub earlier: Spent,
+    pub profile: Option<Profile>,
+}

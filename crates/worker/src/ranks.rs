@@ -1,0 +1,199 @@
+//! Running one worker's ranks.
+
+use super::{
+    Assignment, Event, InputFile, NodeLink, Order, PULSE_INTERVAL, Portion, Pulse, Saver, Settings,
+    out_of_turn,
+};
+use ebbtide_comm::testing::{Delayed, Disturbance};
+use ebbtide_comm::{self as comm, Transport, tcp};
+use ebbtide_kernels::{Binary, Library};
+use ebbtide_protocol::credentials::server_name;
+use ebbtide_protocol::{At, Error, Result, wire};
+use ebbtide_runtime::{CheckpointSource, Input, Inputs, Plan, Resume, Setup, Worker};
+use rayon::prelude::*;
+use std::collections::HashMap;
+use std::fs::File;
+use std::net::{SocketAddr, TcpListener, ToSocketAddrs};
+use std::ops::ControlFlow;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
+
+/// Longer than it takes to notice a dead worker or node, so that it catches only cuts.
+const STALL: Duration = Duration::from_secs(8);
+/// How many worker processes can share a core, and each still be sure of its turn within that.
+const WORKERS_A_CORE: usize = 16;
+
+/// What a worker's ranks reach the world through.
+pub struct Resources {
+    pub inputs: Inputs,
+    pub transport: Arc<dyn Transport>,
+    pub disk: Arc<dyn comm::Disk>,
+    pub payloads: Option<Arc<dyn comm::Volume>>,
+    pub snapshots: Option<Arc<dyn comm::Volume>>,
+    pub library: Arc<Library>,
+    pub checkpoints: Arc<dyn CheckpointSource>,
+}
+
+pub fn set_up_ranks(assignment: Assignment, resources: Resources) -> Result<(Worker, Saver)> {
+    let Assignment { config, worker, portion, .. } = assignment;
+    let Resources { inputs, transport, disk, payloads, snapshots, library, checkpoints } =
+        resources;
+    let plan: Plan = wire::decode(&config.plan)?;
+    let pieces = portion.pieces.into_par_iter().map(|(_, piece)| wire::decode(&piece));
+    let pieces = pieces.collect::<Result<Vec<_>>>()?;
+    let setup = Setup {
+        placement: config.placement.into_iter().map(comm::Worker).collect(),
+        worker: comm::Worker(worker),
+        transport: (config.peers.len() > 1).then_some(transport),
+        library,
+        disk,
+        payloads,
+        snapshots,
+        threads: portion.threads,
+    };
+    let count = pieces.len();
+    let mut ranks = Worker::new(&plan, pieces, &inputs, setup)?;
+    if portion.is_profiled {
+        ranks.profile(worker);
+    }
+    if let Some((&from, earlier)) = config.resume.split_last() {
+        let earlier = earlier.iter().copied().filter(|boundary| !boundary.is_reverse()).collect();
+        ranks.resume(Resume { from, earlier, source: checkpoints });
+    }
+    let saver = Saver::new(ranks.checkpoints(), plan, count);
+    Ok((ranks, saver))
+}
+
+/// A worker that waits its turn on a crowded machine is silent too, and a new epoch is no cure.
+fn stall(peers: &[SocketAddr]) -> Duration {
+    let mut hosts: Vec<_> = peers.iter().map(SocketAddr::ip).collect();
+    hosts.sort();
+    let crowd = hosts.chunk_by(|a, b| a == b).map(<[_]>::len).max().unwrap_or(1);
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    STALL * crowd.div_ceil(WORKERS_A_CORE * cores) as u32
+}
+
+pub(super) fn run(
+    settings: &Settings,
+    index: usize,
+    link: &Arc<NodeLink>,
+    orders: mpsc::Receiver<Order>,
+) -> Result<()> {
+    let listener = listen(settings, index)?;
+    link.send(&Event::Listening(listener.local_addr().at("a worker's port")?.port()));
+    let Ok(Order::Run(assignment)) = orders.recv() else { return Err(out_of_turn()) };
+    let Assignment { config, worker, portion, inputs, cache } = &*assignment;
+    make_room_to_decode(portion);
+    let threads = rayon::ThreadPoolBuilder::new().num_threads(portion.threads);
+    threads.build_global().map_err(Error::unavailable)?;
+    let peers = resolve(&config.peers)?;
+    let network = tcp::Network::new(tcp::Config {
+        job: config.job.label().0,
+        epoch: config.epoch,
+        worker: comm::Worker(*worker),
+        listener,
+        stall: stall(&peers) * config.slack,
+        peers,
+        client: settings.credentials.node_tls(&[])?,
+        server: settings.credentials.worker_server_tls()?,
+        server_name: server_name(),
+    });
+    let (network, delays) = (network.at("a worker's network")?, config.delays);
+    let inputs = inputs.iter().map(|(name, (shape, path))| {
+        let source = Arc::new(InputFile(File::open(path).at(path.display())?));
+        Ok((name.clone(), Input { shape: shape.clone(), source }))
+    });
+    let kernels: Binary = wire::inflate(&config.kernels)?;
+    let cache = cache.as_ref().and_then(|at| File::options().read(true).write(true).open(at).ok());
+    let shelves = cache.as_ref().and_then(|_| tempfile::tempfile_in(&settings.scratch).ok());
+    let resources = Resources {
+        inputs: inputs.collect::<Result<_>>()?,
+        transport: match delays {
+            Some(seed) => Delayed::new(network.clone(), seed.wrapping_add((*worker).into())),
+            None => network.clone(),
+        },
+        disk: Arc::new(comm::FileDisk::new(settings.scratch.clone())),
+        payloads: cache.map(|file| Arc::new(file) as _),
+        snapshots: shelves.map(|file| Arc::new(file) as _),
+        library: Arc::new(kernels.load(&settings.scratch).map_err(from_kernels)?),
+        checkpoints: link.clone(),
+    };
+    let (ranks, mut saver) = set_up_ranks(*assignment, resources)?;
+    let (exchange, checkpoints) = (ranks.exchange().clone(), ranks.checkpoints());
+    exchange.disturb(Disturbance { delays, arrival_order: false });
+    network.start(&exchange);
+    let finished = &AtomicBool::new(false);
+    // The saver never returns, so the network stays up for the workers that are not done.
+    std::thread::scope(|scope| {
+        scope.spawn(move || {
+            for order in orders {
+                saver.obey(order, &mut |event| link.send(&event));
+                while saver.is_busy() {
+                    let finished = finished.load(SeqCst);
+                    saver.work(PULSE_INTERVAL, finished, &mut |event| link.send(&event));
+                }
+            }
+        });
+        let ending = ranks.run(|progress| {
+            *link.pulse.lock().unwrap() =
+                Pulse { progress, due: checkpoints.is_due(), frozen_s: 0.0 };
+            ControlFlow::Continue(())
+        });
+        finished.store(true, SeqCst);
+        link.send(&Event::ending(ending));
+    });
+    Ok(())
+}
+
+/// Left alone, each thread's heap grows a page at a time, under a lock that all of them share.
+fn make_room_to_decode(portion: &Portion) {
+    const DECODED_TO_ENCODED: usize = 12;
+    let encoded: usize = portion.pieces.values().map(|piece| piece.len()).sum();
+    let bytes = (DECODED_TO_ENCODED * encoded / portion.threads).min(64 << 20);
+    if bytes > 1 << 20 {
+        // SAFETY: they only change when the allocator asks the system for address space.
+        unsafe {
+            libc::mallopt(libc::M_TOP_PAD, bytes as i32);
+            // The first stops this from rising by itself, and checkpoints' buffers should be reused.
+            libc::mallopt(libc::M_MMAP_THRESHOLD, 16 << 20);
+        }
+    }
+}
+
+pub fn from_kernels(error: ebbtide_kernels::Error) -> Error {
+    match error {
+        ebbtide_kernels::Error::Io { path, source } => {
+            Err::<(), _>(source).at(path.display()).unwrap_err()
+        }
+        lasting => Error::Rejected(lasting.to_string()),
+    }
+}
+
+fn listen(settings: &Settings, index: usize) -> Result<TcpListener> {
+    let ports = settings.ports.clone().unwrap_or(0..=0);
+    let ports = ports.clone().cycle().skip(index).take(ports.count());
+    let addresses: Vec<_> = ports.map(|port| SocketAddr::new(settings.ip, port)).collect();
+    TcpListener::bind(&addresses[..]).at("a worker found no free port")
+}
+
+/// Looks each host up once.
+fn resolve(peers: &[String]) -> Result<Vec<SocketAddr>> {
+    let mut hosts = HashMap::<&str, SocketAddr>::new();
+    let resolve = peers.iter().map(|peer| {
+        let (host, port) =
+            (&peer[..peer.rfind(':').unwrap_or(0)], ebbtide_protocol::credentials::port_of(peer)?);
+        if !hosts.contains_key(host) {
+            // A node listens on IPv4 unless it is told otherwise.
+            let found = peer.to_socket_addrs().at(peer)?.min_by_key(SocketAddr::is_ipv6);
+            hosts.insert(
+                host,
+                found.ok_or_else(|| Error::Unavailable(format!("{host} is unknown")))?,
+            );
+        }
+        let mut address = hosts[host];
+        address.set_port(port);
+        Ok(address)
+    });
+    resolve.collect()
+}
