@@ -1,16 +1,13 @@
 //! The cluster of one node that needs no set-up. Clients with the same folder share the node.
 
 use ebbtide_protocol::local::{Folder, Presence, start_node};
+use ebbtide_protocol::timeouts::{EXIT_PATIENCE, START_PATIENCE};
 use ebbtide_protocol::{At, Error, Result};
 use ebbtide_store::Hash;
 use std::net::{Ipv4Addr, TcpListener};
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::{Duration, Instant};
-
-const START_PATIENCE: Duration = Duration::from_secs(60);
-/// Only for a node that hangs. Deleting checkpoints on a shared file system may take many seconds.
-const EXIT_PATIENCE: Duration = Duration::from_secs(120);
 
 pub struct Embedded {
     executable: PathBuf,

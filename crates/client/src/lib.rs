@@ -11,6 +11,7 @@ use bytes::Bytes;
 use ebbtide_ir::Program;
 use ebbtide_protocol::credentials::Credentials;
 use ebbtide_protocol::http::CHECKSUM_HEADER;
+use ebbtide_protocol::timeouts::{CLIENT_PATIENCE, FOLLOWING_PATIENCE, WATCH_INTERVAL};
 use ebbtide_protocol::{
     At, Error, InputSpec, JobId, Laps, Layout, Machine, Result, Saved, Spec, Stage, Status, Upload,
     Verified, limits, random, stored,
@@ -28,11 +29,6 @@ use std::ops::ControlFlow;
 use std::path::Path;
 use std::time::Duration;
 
-/// How long a cluster may be out of reach: long enough for an election,
-const PATIENCE: Duration = Duration::from_secs(10);
-/// and, once it has a job of ours, for its machines to boot again.
-const LONG_PATIENCE: Duration = Duration::from_secs(1800);
-const WATCH_INTERVAL: Duration = Duration::from_millis(100);
 const UPLOADS_AT_ONCE: usize = 4;
 
 pub struct Submission<'a> {
@@ -102,7 +98,7 @@ impl Client {
             }
             laps[1] = Laps::default();
             laps[1].end("storing the result");
-            let mut saved = Saved { reused, ..self.fetch(job, LONG_PATIENCE)? };
+            let mut saved = Saved { reused, ..self.fetch(job, FOLLOWING_PATIENCE)? };
             laps[1].end("fetching the result");
             saved.profile.iter_mut().for_each(|profile| profile.client = laps.clone());
             Ok(saved)
@@ -123,25 +119,25 @@ impl Client {
     }
 
     pub fn status(&self, job: JobId) -> Result<Status> {
-        self.runtime.block_on(self.link.get(&format!("/v1/jobs/{job}"), PATIENCE))
+        self.runtime.block_on(self.link.get(&format!("/v1/jobs/{job}"), CLIENT_PATIENCE))
     }
 
     /// Those that are unfinished or failed, and the latest that are saved, oldest first.
     pub fn jobs(&self) -> Result<Vec<Status>> {
-        self.runtime.block_on(self.link.get("/v1/jobs", PATIENCE))
+        self.runtime.block_on(self.link.get("/v1/jobs", CLIENT_PATIENCE))
     }
 
     pub fn machines(&self) -> Result<Vec<Machine>> {
-        self.runtime.block_on(self.link.get("/v1/machines", PATIENCE))
+        self.runtime.block_on(self.link.get("/v1/machines", CLIENT_PATIENCE))
     }
 
     pub fn users(&self) -> Result<ebbtide_protocol::Users> {
-        self.runtime.block_on(self.link.get("/v1/users", PATIENCE))
+        self.runtime.block_on(self.link.get("/v1/users", CLIENT_PATIENCE))
     }
 
     pub fn change(&self, change: &ebbtide_protocol::Change) -> Result<()> {
         let path = format!("/v1/changes?request={}", random());
-        self.runtime.block_on(self.link.send(Method::POST, &path, change, PATIENCE))
+        self.runtime.block_on(self.link.send(Method::POST, &path, change, CLIENT_PATIENCE))
     }
 
     /// Returns once the job is saved or has failed.
@@ -150,18 +146,18 @@ impl Client {
     }
 
     pub fn result(&self, job: JobId) -> Result<Saved> {
-        self.fetch(job, PATIENCE)
+        self.fetch(job, CLIENT_PATIENCE)
     }
 
     /// The job's checkpoints are kept for a week, in case it is submitted again.
     pub fn cancel(&self, job: JobId) -> Result<Status> {
         let path = format!("/v1/jobs/{job}?request={}", random());
-        self.runtime.block_on(self.link.send(Method::DELETE, &path, &(), PATIENCE))
+        self.runtime.block_on(self.link.send(Method::DELETE, &path, &(), CLIENT_PATIENCE))
     }
 
     pub fn verify(&self, job: JobId) -> Result<Verified> {
         let path = format!("/v1/jobs/{job}/copies");
-        let copies = self.runtime.block_on(self.link.get(&path, PATIENCE))?;
+        let copies = self.runtime.block_on(self.link.get(&path, CLIENT_PATIENCE))?;
         Ok(Verified { checksum: self.result(job)?.outcome.checksum(), copies })
     }
 
@@ -228,17 +224,17 @@ impl Client {
             contents.iter().map(|(&hash, bytes)| Upload { hash, len: bytes.len() as u64 });
         let uploads: Vec<_> = uploads.collect();
         let missing: Vec<Upload> =
-            self.link.send(Method::POST, "/v1/uploads", &uploads, PATIENCE).await?;
+            self.link.send(Method::POST, "/v1/uploads", &uploads, CLIENT_PATIENCE).await?;
         let missing = contents.iter().filter(|(hash, _)| missing.iter().any(|m| m.hash == **hash));
         let puts = stream::iter(missing).map(|(hash, bytes)| async move {
             let path = format!("/v1/uploads/{hash}");
             memo.count_sent(bytes);
             let bytes = Bytes::copy_from_slice(bytes);
-            self.link.request(Method::PUT, &path, bytes, LONG_PATIENCE).await.map(drop)
+            self.link.request(Method::PUT, &path, bytes, FOLLOWING_PATIENCE).await.map(drop)
         });
         puts.buffer_unordered(UPLOADS_AT_ONCE).try_collect::<()>().await?;
         self.link
-            .send(Method::POST, &format!("/v1/jobs?follow={follow}"), spec, LONG_PATIENCE)
+            .send(Method::POST, &format!("/v1/jobs?follow={follow}"), spec, FOLLOWING_PATIENCE)
             .await
     }
 
@@ -247,7 +243,7 @@ impl Client {
         let latest = RefCell::new(status);
         let poll = async {
             while !latest.borrow().stage.is_final() {
-                latest.replace(self.link.get(&path, LONG_PATIENCE).await?);
+                latest.replace(self.link.get(&path, FOLLOWING_PATIENCE).await?);
             }
             Ok(latest.borrow().clone())
         };

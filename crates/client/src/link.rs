@@ -4,6 +4,7 @@ use super::embedded::Embedded;
 use bytes::Bytes;
 use ebbtide_protocol::credentials::Credentials;
 use ebbtide_protocol::http::ErrorBody;
+use ebbtide_protocol::timeouts::{ANSWER_PATIENCE, DIAL_STAGGER};
 use ebbtide_protocol::tls::dial;
 use ebbtide_protocol::{At, Error, Result, limits};
 use futures::future::select_ok;
@@ -19,10 +20,6 @@ use std::time::Duration;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_rustls::TlsConnector;
 
-/// The next node is dialled as well when one has not answered in this time.
-const STAGGER: Duration = Duration::from_millis(150);
-/// A node answers within this, besides the time for moving data, even when it has no leader.
-const ANSWER_PATIENCE: Duration = Duration::from_secs(20);
 const SLOWEST_BYTES_PER_S: u64 = 2 << 20;
 
 pub struct Link {
@@ -103,7 +100,7 @@ impl Link {
             let (address, tls) = (&addresses[(turn + later) % addresses.len()], &tls);
             Box::pin(async move {
                 if later > 0 {
-                    sleep(STAGGER * later as u32).await;
+                    sleep(DIAL_STAGGER * later as u32).await;
                 }
                 let connection = dial(tls, address).await.at(format_args!("node {address}"))?;
                 Ok::<_, Error>((later, address, connection))

@@ -12,16 +12,13 @@ use axum::http::{Method, StatusCode, header};
 use axum::response::{IntoResponse, Redirect, Response};
 use bytes::Bytes;
 use ebbtide_protocol::http::{HEADERS, serve};
+use ebbtide_protocol::timeouts::{ACCEPT_RETRY, CLIENT_PATIENCE, PAGE_PATIENCE};
 use ebbtide_protocol::{At, Error, Result, random};
 use ebbtide_store::Hash;
 use std::convert::Infallible;
 use std::net::Ipv4Addr;
 use std::sync::Arc;
-use std::time::Duration;
 use tokio::net::TcpListener;
-
-/// Time to pass on to the next node. The page itself tries again, and says so.
-const PATIENCE: Duration = Duration::from_secs(1);
 
 struct Proxy {
     link: Link,
@@ -36,7 +33,7 @@ impl Client {
         let Self { runtime, link, .. } = self;
         runtime.block_on(async {
             // A wrong file is better told of here than in the browser.
-            link.request(Method::GET, "/", Bytes::new(), super::PATIENCE).await?;
+            link.request(Method::GET, "/", Bytes::new(), CLIENT_PATIENCE).await?;
             let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, port)).await;
             let listener = listener.at(format_args!("cannot listen on port {port}"))?;
             let secret = format!("{:016x}{:016x}", random(), random());
@@ -49,8 +46,7 @@ impl Client {
                         _ = stream.set_nodelay(true);
                         tokio::spawn(serve(stream, routes.clone()));
                     }
-                    // Out of file descriptors, most likely.
-                    Err(_) => tokio::time::sleep(Duration::from_millis(50)).await,
+                    Err(_) => tokio::time::sleep(ACCEPT_RETRY).await,
                 }
             }
         })
@@ -69,7 +65,7 @@ async fn pass_on(State(proxy): State<Arc<Proxy>>, request: Request) -> Response 
     } else if path.is_empty() {
         Redirect::temporary(&format!("/{secret}/")).into_response()
     } else {
-        match proxy.link.request(Method::GET, path, Bytes::new(), PATIENCE).await {
+        match proxy.link.request(Method::GET, path, Bytes::new(), PAGE_PATIENCE).await {
             Ok(answer) => {
                 let kind = answer.headers().get(header::CONTENT_TYPE).cloned();
                 (kind.map(|kind| [(header::CONTENT_TYPE, kind)]), answer.into_body())

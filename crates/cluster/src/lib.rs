@@ -14,11 +14,13 @@ pub use local::{LocalNode, down, up};
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use ebbtide_controller::Log;
 use ebbtide_gateway::{Errands, routes};
 use ebbtide_node::{Host, Node, ScratchFile, Setup, Unnamed, WorkerLink};
 use ebbtide_protocol::credentials::{Credentials, port_of};
 use ebbtide_protocol::local::{Folder, Presence, announce};
+use ebbtide_protocol::timeouts::{
+    CLEANING_PATIENCE, FOLDER_POLL, LOG_PATIENCE, RESTART_PAUSE, SHUTDOWN_PATIENCE,
+};
 use ebbtide_protocol::{At, Capacity, Error, Result, random};
 use ebbtide_worker::Settings;
 use std::cell::Cell;
@@ -37,7 +39,6 @@ use tokio::time::{sleep, timeout};
 
 const VERSION: &str = env!("CARGO_PKG_VERSION");
 const DEFAULT_PORT: u16 = 7400;
-const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 #[derive(Debug, clap::Args)]
 pub struct NodeOptions {
@@ -161,7 +162,7 @@ impl<'a> Process<'a> {
                 (None, None) => match Credentials::read(self.folder.path()) {
                     Ok(credentials) => credentials,
                     Err(_) => {
-                        std::thread::sleep(POLL_INTERVAL);
+                        std::thread::sleep(FOLDER_POLL);
                         continue;
                     }
                 },
@@ -177,7 +178,7 @@ impl<'a> Process<'a> {
                 // A task that returns from the disk now finds the timers gone, which harms nothing.
                 std::panic::set_hook(Box::new(|_| {}));
             }
-            runtime.shutdown_timeout(Duration::from_secs(5));
+            runtime.shutdown_timeout(SHUTDOWN_PATIENCE);
             match end? {
                 End::Stop => {
                     // The folder is taken until the last thread has ended.
@@ -189,9 +190,8 @@ impl<'a> Process<'a> {
                 End::Failed(error @ Error::Rejected(_)) => return Err(error),
                 End::Failed(error) if self.options.embedded => return Err(error),
                 End::Failed(error) => {
-                    // A disk that is full may not stay so.
                     tracing::error!(event = "node_restarting", reason = %error);
-                    std::thread::sleep(10 * POLL_INTERVAL);
+                    std::thread::sleep(RESTART_PAUSE);
                 }
             }
         }
@@ -245,7 +245,7 @@ impl<'a> Process<'a> {
             let waited = start.elapsed();
             match self.assemble(credentials, has_log, waited) {
                 Err(error @ Error::Full(_)) if is_awaited => return Err(error),
-                Err(error) if is_awaited && waited >= Log::PATIENCE => return Err(error),
+                Err(error) if is_awaited && waited >= LOG_PATIENCE => return Err(error),
                 Err(error @ (Error::Unavailable(_) | Error::Full(_))) => {
                     if told.replace(error.clone()).as_ref() != Some(&error) {
                         tracing::error!(event = "awaiting_storage", reason = %error);
@@ -253,7 +253,7 @@ impl<'a> Process<'a> {
                 }
                 settled => return settled,
             }
-            sleep(POLL_INTERVAL).await;
+            sleep(FOLDER_POLL).await;
         }
     }
 
@@ -298,7 +298,7 @@ impl<'a> Process<'a> {
 
     async fn await_succession(&self, old: &Credentials, lock: &mut Option<File>) -> Result<End> {
         while lock.is_none() && Credentials::read(self.folder.path()).is_ok_and(|now| now == *old) {
-            sleep(POLL_INTERVAL).await;
+            sleep(FOLDER_POLL).await;
             *lock = self.folder.try_take()?;
         }
         Ok(End::Succession)
@@ -311,13 +311,13 @@ impl<'a> Process<'a> {
             std::thread::spawn(move || locked.send(clients.until_deserted()));
             let alone = alone.await.map_err(Error::unavailable)?.at(&self.folder)?;
             if node.has_detached_jobs().await != Ok(true) {
-                _ = timeout(Duration::from_secs(1), node.clean()).await;
+                _ = timeout(CLEANING_PATIENCE, node.clean()).await;
                 // Keeps new clients waiting until this process is gone.
                 std::mem::forget(alone);
                 return Ok(End::Stop);
             }
             alone.stay();
-            sleep(POLL_INTERVAL).await;
+            sleep(FOLDER_POLL).await;
         }
     }
 }

@@ -3,6 +3,7 @@
 use super::machine;
 use ebbtide_protocol::credentials::{Credentials, FILE_NAME};
 use ebbtide_protocol::local::{Folder, durable, start_node};
+use ebbtide_protocol::timeouts::{OWNER_PATIENCE, START_PATIENCE, STOP_PATIENCE};
 use ebbtide_protocol::{At, Error, Result, limits, random};
 use rustix::process::{Pid, Signal, kill_process};
 use serde::Serialize;
@@ -15,11 +16,6 @@ use std::time::{Duration, Instant};
 /// Below the ports that the system hands out, so that a node finds its own free when it returns.
 const PORTS: std::ops::Range<u64> = 10_000..32_000;
 const MOST_NODES: u64 = 1000;
-const START_PATIENCE: Duration = Duration::from_secs(60);
-/// Longer than a node takes to hand over its jobs.
-const STOP_PATIENCE: Duration = Duration::from_secs(30);
-/// A process that is starting or ending holds its folder for a moment without showing it.
-const OWNER_PATIENCE: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Debug, Serialize)]
 pub struct LocalNode {

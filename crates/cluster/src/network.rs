@@ -3,7 +3,8 @@
 use bytes::Bytes;
 use ebbtide_node::Node;
 use ebbtide_protocol::credentials::{Credentials, NODE_PROTOCOL};
-use ebbtide_protocol::tls::{Connection, HANDSHAKE_PATIENCE, dial, tuned};
+use ebbtide_protocol::timeouts::{ACCEPT_RETRY, HANDSHAKE_PATIENCE, IDLE_LIMIT};
+use ebbtide_protocol::tls::{Connection, dial, tuned};
 use ebbtide_protocol::wire::{read_frame, write_frame};
 use ebbtide_protocol::{At, Result, http};
 use std::collections::HashMap;
@@ -14,8 +15,6 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::time::{sleep, timeout};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
-/// A connection that brings no request for this long is closed.
-const IDLE_LIMIT: Duration = Duration::from_secs(600);
 const MOST_DIALS: u32 = 4;
 const IDLE_FOR_EACH_PEER: usize = 16;
 
@@ -96,8 +95,7 @@ pub fn accept(
                 Ok((stream, _)) => {
                     tokio::spawn(answer(stream, tls.clone(), node.clone(), routes.clone()));
                 }
-                // Out of file descriptors, most likely.
-                Err(_) => sleep(Duration::from_millis(50)).await,
+                Err(_) => sleep(ACCEPT_RETRY).await,
             }
         }
     })

@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use ebbtide_node::WorkerLink;
+use ebbtide_protocol::timeouts::KILLS_REMEMBERED;
 use ebbtide_protocol::wire::{self, read_frame, write_frame};
 use ebbtide_protocol::{Error, limits};
 use ebbtide_store::blocking;
@@ -11,12 +12,8 @@ use std::io;
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
 use std::process::Stdio;
-use std::time::Duration;
 use tokio::process::{Child, Command};
 use tokio::sync::{mpsc, oneshot};
-
-/// A worker that dies this soon after a kill for lack of memory is taken to have been its victim.
-const KILLS_REMEMBERED: Duration = Duration::from_secs(5);
 
 type SpawnRequest = (UnixStream, oneshot::Sender<io::Result<Worker>>);
 

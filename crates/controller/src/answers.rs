@@ -9,6 +9,7 @@ use super::roster::RosterDelta;
 use super::{Controller, MoveReason, Raft};
 use crate::metrics::METRICS;
 use bytes::Bytes;
+use ebbtide_protocol::timeouts::ROSTER_CALM;
 use ebbtide_protocol::{
     Access, Change, Drain, Error, JobId, Machine, Result, Spec, Spent, Stage, Status, Times,
     Upload, Users, scaling, wire,
@@ -23,7 +24,6 @@ use tokio::time::timeout;
 
 /// How many of the saved jobs a listing shows.
 const SAVED_LISTED: usize = 100;
-const ROSTER_CALM: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[derive(strum::IntoStaticStr)]

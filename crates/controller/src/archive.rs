@@ -2,14 +2,13 @@
 
 use super::ledger::{Command, Filing, Ledger, Page, Stamp};
 use super::{Controller, Raft};
+use ebbtide_protocol::timeouts::ARCHIVE_INTERVAL;
 use ebbtide_protocol::{Error, JobId, Result, Upload, stored};
 use ebbtide_store::{Blob, blocking};
 use std::collections::BTreeMap;
 use std::convert::Infallible;
-use std::time::Duration;
 use tokio::time::{Instant, sleep};
 
-const REST: Duration = Duration::from_secs(1);
 /// A page is searched for lapsed results once in this part of the shortest retention.
 const SEARCHES_A_RETENTION: u64 = 10;
 const RECALLED_AT_ONCE: usize = 500;
@@ -52,14 +51,14 @@ impl Controller {
 
     pub(super) async fn keep_archive(&self, raft: &Raft) -> Infallible {
         loop {
-            sleep(REST).await;
+            sleep(ARCHIVE_INTERVAL).await;
             while raft.is_leader() {
                 match self.tend_archive().await {
                     Ok(true) => {}
                     Ok(false) => break,
                     Err(error) => {
                         tracing::warn!(event = "upkeep_failed", reason = %error);
-                        sleep(5 * REST).await;
+                        sleep(5 * ARCHIVE_INTERVAL).await;
                     }
                 }
             }

@@ -5,6 +5,7 @@
 
 use super::Controller;
 use super::ledger::{Boot, Ledger, NodeId, Stamp};
+use ebbtide_protocol::timeouts::JUMP_DOUBTED;
 use std::collections::BTreeMap;
 use std::time::Duration;
 use tokio::time::Instant;
@@ -13,8 +14,6 @@ use tokio::time::Instant;
 const TOLERANCE_US: u64 = 2_000_000;
 /// Among so many clocks, a wrong one is outvoted.
 const WITNESSES: usize = 3;
-/// With fewer, a jump forward is believed once it has lasted so long.
-const JUMP_DOUBTED: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Copy)]
 pub struct Time {

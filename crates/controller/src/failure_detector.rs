@@ -4,29 +4,14 @@ use super::ledger::{Boot, Cause, Command, Ledger, Member, NodeId};
 use super::raft::Raft;
 use super::{Beat, Controller, LeaderRequest, Probe, Request};
 use ebbtide_protocol::scaling;
+use ebbtide_protocol::timeouts::{
+    DOUBTFUL, DOWN, LATE, PROBE_PATIENCE, TICK, Ticks, UNANSWERED, WARY,
+};
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
-use std::time::Duration;
 use tokio::time::sleep;
 
-/// The leader counts time in ticks that it has lived through, so that its own pause, or a jump of
-/// its clock, does not make everyone else look dead.
-pub type Ticks = u64;
-pub const TICK: Duration = Duration::from_millis(100);
-
-/// A node whose heartbeat is this late is called, to see whether its port is closed.
-const LATE: Ticks = 2;
-/// A node that is silent for this long is given no new work,
-pub const DOUBTFUL: Ticks = 20;
-/// and after this long loses what it has.
-pub const DOWN: Ticks = 40;
-/// A late node that answers no call for this long is given up on at once, if a spare can take its
-/// work: the recovery then costs about as much as the rest of the wait would.
-const UNANSWERED: Ticks = 12;
-/// Once a node has been given up on too soon, all get the full time for this long.
-const WARY: Ticks = 6000;
-const PROBE_PATIENCE: Duration = Duration::from_millis(300);
 /// When many are late it is the leader that is slow, and calling them all would make it slower.
 const PROBES_AT_ONCE: usize = 16;
 

@@ -22,8 +22,9 @@ pub use epochs::{Epoch, Seat};
 pub use fates::{DURABLE_COPIES, RESULT_SERIAL};
 pub use job::{Cause, Checkpoint, Job, Setback, State};
 pub use members::Member;
-pub use results::{EXPIRY_INTERVAL, Filing, Page, Receipt};
+pub use results::{Filing, Page, Receipt};
 
+use ebbtide_protocol::timeouts::{PREDECESSORS_KEPT, STOPPED_JOBS_KEPT, UPLOADS_KEPT};
 use ebbtide_protocol::{Allowance, JobId, Result};
 use ebbtide_store::Hash;
 use fates::Pin;
@@ -43,10 +44,6 @@ pub type Boot = u64;
 
 /// Reserves the archive's pages. No user can have this name.
 const ARCHIVIST: &str = "";
-
-const UPLOADS_KEPT: Duration = Duration::from_secs(3600);
-const STOPPED_JOBS_KEPT: Duration = Duration::from_secs(7 * 24 * 3600);
-const PREDECESSORS_KEPT: Duration = Duration::from_secs(600);
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Ledger {

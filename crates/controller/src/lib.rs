@@ -36,6 +36,7 @@ pub use roster::Roster;
 
 use crate::metrics::METRICS;
 use bytes::Bytes;
+use ebbtide_protocol::timeouts::{QUORUM_PATIENCE, REJOIN_GRACE, SURVEY_INTERVAL};
 use ebbtide_protocol::{Error, Result};
 use ledger::{Applied, Command, Ledger, NodeId, Stamp};
 use openraft::storage::RaftLogStorage;
@@ -44,15 +45,8 @@ use raft::{LogId, Proposal, Raft};
 use schedule::SoftState;
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, OnceLock};
-use std::time::Duration;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
-
-/// How long a restarted node waits for every controller, before it settles for most of them.
-const REJOIN_GRACE: Duration = Duration::from_secs(3);
-const SURVEY_INTERVAL: Duration = Duration::from_millis(100);
-/// How long the leader waits for a majority.
-const QUORUM_PATIENCE: Duration = Duration::from_secs(5);
 
 ebbtide_protocol::stored_roots! {
     "log's head": log::Head,

@@ -4,6 +4,7 @@ use super::ledger::NodeId;
 use super::raft::{Entry, Image, LogId, Types, Vote};
 use ebbtide_persist::{Verdict, unknown};
 use ebbtide_protocol::stored::{self, Stored, unseal};
+use ebbtide_protocol::timeouts::LOG_PATIENCE;
 use ebbtide_store::blocking;
 use openraft::storage::{IOFlushed, LogState, RaftLogReader, RaftLogStorage};
 use redb::{Database, ReadableTable, StorageBackend, Table, TableDefinition};
@@ -52,16 +53,12 @@ pub struct Head {
 }
 
 impl Log {
-    /// How long a file may stay unreadable before it counts as damaged. A lone controller's queue is
-    /// worth the wait.
-    pub const PATIENCE: Duration = Duration::from_secs(20);
-
     /// A log that is shown to be damaged is put aside, and an empty one takes `new_id`. Any other
     /// error leaves the file as it is. The caller has been trying for as long as it has `waited`.
     pub fn open(file: &impl LogFile, new_id: NodeId, waited: Duration) -> io::Result<Self> {
         let error = match Self::check_and_load(file.open()?, new_id) {
             Ok(log) => return Ok(log),
-            Err(error) if Verdict::of(&error) == Verdict::Wait && waited >= Self::PATIENCE => {
+            Err(error) if Verdict::of(&error) == Verdict::Wait && waited >= LOG_PATIENCE => {
                 // Redb does not tell a failed read from a failed write. A locked file is in use.
                 let is_locked = error.kind() == io::ErrorKind::WouldBlock;
                 if is_locked { error } else { read_through(&file.open()?).err().unwrap_or(error) }

@@ -5,6 +5,9 @@
 
 use super::ledger::{Ledger, Member};
 use super::{Controller, Raft};
+use ebbtide_protocol::timeouts::{
+    AUDIT_INTERVAL, RESULT_AWAITED, SEARCH_INTERVAL, SEARCH_PATIENCE,
+};
 use ebbtide_protocol::{Error, JobId, scaling};
 use ebbtide_store::{self as store, Blob};
 use std::collections::BTreeMap;
@@ -12,13 +15,6 @@ use std::convert::Infallible;
 use std::time::Duration;
 use tokio::time::{Instant, sleep, timeout};
 
-/// How long machines that are down may take to come back with a result.
-const HOLDERS_AWAITED: Duration = Duration::from_secs(300);
-/// A user is not kept waiting for longer by a search.
-const SEARCH_PATIENCE: Duration = Duration::from_secs(2);
-const REST: Duration = Duration::from_secs(5);
-/// All results at hand are looked for when the members change, and this often besides.
-const AUDIT_INTERVAL: Duration = Duration::from_secs(3600);
 const RESULTS_AT_ONCE: usize = 256;
 /// The leader has other work, so it rests this many times as long as it has searched.
 const REST_A_SEARCH: u32 = 4;
@@ -45,7 +41,7 @@ impl Losses {
             false => Error::unavailable(format!(
                 "the result of job {job} is on no machine that answers; it counts as lost after {} \
                  minutes, or once those that are down have been drained",
-                HOLDERS_AWAITED.as_secs() / 60
+                RESULT_AWAITED.as_secs() / 60
             )),
         })
     }
@@ -63,7 +59,7 @@ impl Losses {
             *missing = new();
         }
         // In a large cluster some machine is always down, so certainty may never come.
-        if !missing.is_lost && (is_certain || missing.since.elapsed() > HOLDERS_AWAITED) {
+        if !missing.is_lost && (is_certain || missing.since.elapsed() > RESULT_AWAITED) {
             missing.is_lost = true;
             tracing::error!(event = "result_lost", %job);
         }
@@ -81,7 +77,7 @@ impl Controller {
     pub(super) async fn audit(&self, raft: &Raft) -> Infallible {
         let (mut audited, mut last) = (None, Instant::now());
         loop {
-            sleep(REST).await;
+            sleep(SEARCH_INTERVAL).await;
             if !raft.is_leader() || self.confirm_lead().await.is_err() {
                 continue;
             }
@@ -102,7 +98,7 @@ impl Controller {
             for batch in results.chunks(RESULTS_AT_ONCE) {
                 let start = Instant::now();
                 self.search(batch).await;
-                sleep(REST.min(REST_A_SEARCH * start.elapsed())).await;
+                sleep(SEARCH_INTERVAL.min(REST_A_SEARCH * start.elapsed())).await;
             }
         }
     }
@@ -114,7 +110,7 @@ impl Controller {
         let now = self.time(&ledger).stamp.max(ledger.stamp);
         let is_awaited = |member: &Member| {
             let absence = member.down_since.map(|since| Duration::from_micros(now - since));
-            absence.is_some_and(|absence| absence < HOLDERS_AWAITED) && !ledger.is_drained(member)
+            absence.is_some_and(|absence| absence < RESULT_AWAITED) && !ledger.is_drained(member)
         };
         let asked_all = self.node.has_shared_disk()
             || (roster_stamp == ledger.members_stamp && !ledger.members.values().any(is_awaited));
@@ -133,7 +129,7 @@ impl Controller {
 /// Whether some machine is down that the ledger's own time still allows to come back.
 pub(super) fn is_timing_an_absence(ledger: &Ledger) -> bool {
     let mut absences = ledger.members.values().filter_map(|member| member.down_since);
-    absences.any(|since| Duration::from_micros(ledger.stamp - since) < HOLDERS_AWAITED)
+    absences.any(|since| Duration::from_micros(ledger.stamp - since) < RESULT_AWAITED)
 }
 
 fn is_saved(ledger: &Ledger, job: JobId, result: Blob) -> bool {

@@ -4,11 +4,11 @@
 //! passed by those that do, until it is overdue: then machines are kept for it, and if need be,
 //! taken from users who have more than their due.
 
-use super::failure_detector::{TICK, Ticks};
 use super::ledger::{Cause, Epoch, Job, Ledger, Predecessor, Seat, Stamp};
 use super::placement::{self, Offer, Placing, place, take};
 use super::shares::{History, Share, Shares, cores_of_each};
 use ebbtide_protocol::JobId;
+use ebbtide_protocol::timeouts::{TICK, Ticks};
 use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};

@@ -4,6 +4,9 @@ use super::ledger::{Applied, Command, Ledger, NodeId, Stamp};
 use super::log::Log;
 use super::{Environment, Request};
 use bytes::Bytes;
+use ebbtide_protocol::timeouts::{
+    ELECTION_MAX, ELECTION_MIN, RAFT_HEARTBEAT, RAFT_REPLY_PATIENCE, SNAPSHOT_PATIENCE,
+};
 use ebbtide_protocol::{Error, Result, stored, wire};
 use futures::{Stream, TryStreamExt};
 use openraft::alias::{EntryOf, LogIdOf, SnapshotMetaOf, SnapshotOf, StoredMembershipOf, VoteOf};
@@ -18,7 +21,6 @@ use openraft::{BasicNode, Config, EntryPayload, RaftNetworkFactory, StoredMember
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
-use std::time::Duration;
 use std::{fmt, io};
 use tokio::sync::watch;
 
@@ -52,11 +54,10 @@ pub async fn start(
     environment: Arc<dyn Environment>,
 ) -> Result<Raft> {
     let config = Config {
-        // Long enough that a machine whose every core computes is not taken for a dead one.
-        heartbeat_interval: 250,
-        election_timeout_min: 1000,
-        election_timeout_max: 2000,
-        install_snapshot_timeout: 30_000,
+        heartbeat_interval: RAFT_HEARTBEAT.as_millis() as u64,
+        election_timeout_min: ELECTION_MIN.as_millis() as u64,
+        election_timeout_max: ELECTION_MAX.as_millis() as u64,
+        install_snapshot_timeout: SNAPSHOT_PATIENCE.as_millis() as u64,
         enable_elect: false,
         enable_leader_restore: Some(false),
         enable_pre_vote: Some(true),
@@ -243,8 +244,7 @@ impl Link {
         message: Message,
         option: RPCOption,
     ) -> Result<T, Unreachable<Types>> {
-        // A follower syncs before it answers, which on a slow disk takes many heartbeats.
-        let patience = option.hard_ttl().max(Duration::from_secs(3));
+        let patience = option.hard_ttl().max(RAFT_REPLY_PATIENCE);
         let reply =
             self.environment.call(&self.address, Request::Raft(self.id, message), patience).await;
         reply.map_err(|error| Unreachable::new(&error))

@@ -8,13 +8,12 @@
 use super::ledger::NodeId;
 use super::raft::{LogId, Vote};
 use super::{Environment, Request};
+use ebbtide_protocol::timeouts::SURVEY_PATIENCE;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 /// How many nodes other than the controllers are asked.
 const WITNESSES: usize = 16;
-const PATIENCE: Duration = Duration::from_secs(1);
 
 /// What every node, controller or not, keeps on its disk about the cluster.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -57,7 +56,7 @@ impl Survey {
             let asks =
                 record.controllers.iter().chain(others.take(WITNESSES)).map(|address| async {
                     let status = node
-                        .call::<RaftStatus>(address, Request::RaftStatus, PATIENCE * slack)
+                        .call::<RaftStatus>(address, Request::RaftStatus, SURVEY_PATIENCE * slack)
                         .await;
                     Some((address.clone(), status.ok()?))
                 });

@@ -1,15 +1,17 @@
 //! The leader's own work: starting epochs, and keeping up the voters.
 
-use super::failure_detector::{DOUBTFUL, DOWN, FailureDetector, TICK, Ticks};
-use super::ledger::{
-    Boot, Cause, Command, EXPIRY_INTERVAL, Job, Ledger, Member, NodeId, Report, Stamp, State,
-};
+use super::failure_detector::FailureDetector;
+use super::ledger::{Boot, Cause, Command, Job, Ledger, Member, NodeId, Report, Stamp, State};
 use super::losses::is_timing_an_absence;
 use super::placement::{Offer, Placing, take};
 use super::queue::Queue;
 use super::raft::{Raft, Vote};
 use super::{Beat, Controller, EpochStatus, StoreStatus, with_quorum};
 use crate::metrics::METRICS;
+use ebbtide_protocol::timeouts::{
+    ABSENCE_NOTED, CHECKPOINT_AWAITED, DOUBTFUL, DOWN, EXPIRY_INTERVAL, LEARNER_PATIENCE,
+    LONGEST_BACKOFF, MACHINES_AWAITED, REPLACED, SHUNNED, TICK, Ticks, UNATTENDED,
+};
 use ebbtide_protocol::{Error, JobId};
 use ebbtide_store::Backlog;
 use openraft::async_runtime::WatchReceiver;
@@ -19,20 +21,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::time::Duration;
 use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
-
-/// A node that is silent for this long loses its vote.
-const REPLACED: Ticks = 150;
-const UNATTENDED: Ticks = 50;
-/// How long a job that names its number of machines waits for them to come up.
-const MACHINES_AWAITED: Ticks = 100;
-/// A job waits for the holders of its checkpoint for as long as it has run, within these bounds.
-const HOLDERS_AWAITED: (Ticks, Ticks) = (1200, 18_000);
-/// How long a job shuns a machine or a link. Each time that it has gone back doubles this.
-const SHUNNED: Ticks = 600;
-const LONGEST_BACKOFF: Ticks = 30;
-/// The next leader's time goes on from the last command, so an idle one writes this often while
-/// the holders of results are awaited.
-const ABSENCE_NOTED: Duration = Duration::from_secs(5);
 
 /// What the leader has heard in this term. The next leader hears it afresh.
 #[derive(Default)]
@@ -189,7 +177,7 @@ impl SoftState {
             let cause = job.setbacks.last().map(|setback| setback.cause);
             if let Some(Cause::HoldersAway { .. }) = cause {
                 let run = (job.changed - job.submitted) / TICK.as_micros() as u64;
-                let patience = run.clamp(HOLDERS_AWAITED.0, HOLDERS_AWAITED.1);
+                let patience = run.clamp(CHECKPOINT_AWAITED.0, CHECKPOINT_AWAITED.1);
                 self.deadlines.entry(id).or_insert(self.detector.now + patience);
             }
             if self.deadlines.get(&id).is_some_and(|&deadline| self.detector.now >= deadline) {
@@ -306,8 +294,6 @@ impl Controller {
     }
 
     pub(super) async fn replace_voters(&self, raft: &Raft) {
-        /// How long a new voter may take to copy the ledger.
-        const CATCHING_UP: Duration = Duration::from_secs(30);
         if self.voters == 1 {
             return;
         }
@@ -333,7 +319,7 @@ impl Controller {
                 // One at a time, since Raft refuses a change while another is under way.
                 let mut have_learnt = true;
                 for (id, node) in newcomers {
-                    let learnt = timeout(CATCHING_UP, raft.add_learner(id, node, true)).await;
+                    let learnt = timeout(LEARNER_PATIENCE, raft.add_learner(id, node, true)).await;
                     have_learnt &= matches!(learnt, Ok(Ok(_)));
                 }
                 if have_learnt {

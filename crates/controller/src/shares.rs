@@ -1,8 +1,8 @@
 //! How much of the cluster each user has, has had of late, and is due.
 
-use super::failure_detector::Ticks;
 use super::ledger::{Job, Ledger, Seat};
 use super::placement::total;
+use ebbtide_protocol::timeouts::Ticks;
 use std::collections::BTreeMap;
 
 /// What a user held this long ago counts half.

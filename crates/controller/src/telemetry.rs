@@ -3,6 +3,7 @@
 use super::Controller;
 use super::ledger::{Applied, Command, Job, Ledger, Report, Stamp, State};
 use crate::metrics::{METRICS, RESUMED, Readings};
+use ebbtide_protocol::timeouts::TICK;
 use ebbtide_protocol::{Capacity, Error, JobId};
 use openraft::async_runtime::WatchReceiver;
 use std::time::Duration;
@@ -126,7 +127,7 @@ impl Controller {
         readings.level(
             "controller_longest_silence_seconds",
             "Since the leader heard from the quietest node that is up",
-            silence as f64 * super::failure_detector::TICK.as_secs_f64(),
+            silence as f64 * TICK.as_secs_f64(),
         );
         read_queue(&ledger, now, readings);
         read_machines(&ledger, readings);

@@ -6,6 +6,7 @@ use axum::extract::multipart::{Field, MultipartError, MultipartRejection};
 use axum::http::{HeaderMap, header};
 use axum::{Extension, Json};
 use ebbtide_node::{ScratchFile, Unnamed};
+use ebbtide_protocol::timeouts::REFUSED_FORM_READ;
 use ebbtide_protocol::{At, Error, Result, Status, limits};
 use ebbtide_store::blocking;
 use std::ffi::OsString;
@@ -16,8 +17,6 @@ use tokio::time::timeout;
 
 const MOST_OPTIONS: u64 = 64;
 const OPTION_BYTES: u64 = 16 << 10;
-/// How long the rest of a refused form is read for.
-const LINGER: Duration = Duration::from_secs(1);
 
 pub async fn submit(
     node: Served,
@@ -31,7 +30,10 @@ pub async fn submit(
     let read = read(&mut form, &headers, &errands).await;
     if read.is_err() {
         // Closing on a client that is still sending would reset the connection, and lose the answer.
-        _ = timeout(LINGER, async { while let Ok(Some(_)) = form.next_field().await {} }).await;
+        _ = timeout(REFUSED_FORM_READ, async {
+            while let Ok(Some(_)) = form.next_field().await {}
+        })
+        .await;
     }
     let ([program, inputs], options) = read?;
     let words = [vec!["submit".into(), program.path().into(), inputs.path().into()], options];

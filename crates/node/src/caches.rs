@@ -5,14 +5,11 @@ use super::Node;
 use crate::ScratchFile;
 use ebbtide_controller::ledger::Stamp;
 use ebbtide_protocol::JobId;
+use ebbtide_protocol::timeouts::PAYLOADS_KEPT;
 use ebbtide_store::blocking;
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
-
-/// How long a job's files wait for its next epoch.
-const GRACE: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Default)]
 pub struct Caches(Arc<Mutex<BTreeMap<JobId, Cache>>>);
@@ -67,7 +64,7 @@ impl Caches {
             // Freeing gigabytes takes time.
             blocking(|| drop(files));
         }
-        tokio::time::sleep(GRACE).await;
+        tokio::time::sleep(PAYLOADS_KEPT).await;
         let is_idle = |of: &JobId, cache: &mut Cache| *of == job && cache.epoch == epoch;
         let idle = self.0.lock().unwrap().extract_if(.., is_idle).next();
         blocking(|| drop(idle));

@@ -8,6 +8,7 @@ use bytes::Bytes;
 use ebbtide_controller as controller;
 use ebbtide_controller::ledger::{NodeId, Stamp};
 use ebbtide_controller::{Environment, LeaderRequest, Message, Probe};
+use ebbtide_protocol::timeouts::SHELF_PATIENCE;
 use ebbtide_protocol::{At, Error, Result, wire};
 use ebbtide_store::{self as store, Blob, Group};
 use ebbtide_worker::Preparation;
@@ -17,9 +18,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io::ErrorKind;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
-
-/// A chunk may queue behind many others, on the link and on the disk.
-const SHELF_PATIENCE: Duration = Duration::from_secs(30);
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Request {

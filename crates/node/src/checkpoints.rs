@@ -7,6 +7,7 @@ use super::stragglers::Move;
 use super::worker_group::{BLOBS_AT_ONCE, Task, WorkerGroup};
 use bytes::Bytes;
 use ebbtide_controller::ledger::{Cause, Checkpoint, Report};
+use ebbtide_protocol::timeouts::CHECKPOINT_SETTLING;
 use ebbtide_protocol::{Error, Reached, Result, Spent, scaling, stored};
 use ebbtide_runtime::{BUILD, Boundary, Part};
 use ebbtide_store::{Blob, Copies, Group};
@@ -21,8 +22,6 @@ use std::time::Duration;
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
-/// Time for the workers' pulses to stop saying that a checkpoint is due.
-const SETTLING: Duration = Duration::from_secs(1);
 /// Across machines a checkpoint fills the links, and the ranks all but stop. So the job rests this
 /// many times as long as most machines took to store the last, which costs it 3%.
 const REST_ACROSS_MACHINES: u32 = 33;
@@ -106,7 +105,8 @@ impl Lead {
             let rest =
                 took[0].min(took[1]) * if self.spans_machines() { REST_ACROSS_MACHINES } else { 0 };
             let due = async {
-                tokio::time::sleep((SETTLING * self.node.slack()).max(least).max(rest)).await;
+                tokio::time::sleep((CHECKPOINT_SETTLING * self.node.slack()).max(least).max(rest))
+                    .await;
                 _ = seat_statuses
                     .wait_for(|all| all.iter().all(|seat_status| seat_status.due))
                     .await;

@@ -4,15 +4,13 @@ use super::epoch_error::EpochError;
 use super::worker_process::WorkerProcess;
 use super::{Node, Request};
 use ebbtide_controller::ledger::Cause;
+use ebbtide_protocol::timeouts::{COMPILER_QUERY_PATIENCE, PREPARING_PATIENCE};
 use ebbtide_protocol::{Error, Result};
 use ebbtide_store::blocking;
 use ebbtide_worker::{Event, Order, Preparation};
 use futures::stream::{self, StreamExt};
-use std::time::Duration;
 
 const ASKED_AT_ONCE: usize = 32;
-const ANSWER_PATIENCE: Duration = Duration::from_secs(10);
-const PREPARING_PATIENCE: Duration = Duration::from_secs(900);
 
 impl Node {
     /// Most nodes have a compiler and looking for it takes time, so this one tries first.
@@ -53,7 +51,7 @@ impl Node {
                 return Err(Error::Unavailable(format!("node {address} is down")));
             }
             let has: bool =
-                self.calls.call(&address, Request::HasCompiler, ANSWER_PATIENCE).await?;
+                self.calls.call(&address, Request::HasCompiler, COMPILER_QUERY_PATIENCE).await?;
             Ok(has.then_some(address))
         };
         let asked = members.iter().map(|m| ask(m.address.clone(), m.down_since.is_some()));

@@ -5,6 +5,10 @@ use super::{Node, Request};
 use ebbtide_controller::{
     Beat, Controller, LeaderRequest, RaftStatus, Role, StoreStatus, Survey, View,
 };
+use ebbtide_protocol::timeouts::{
+    ELECTION_PATIENCE, HANDOVER_LIMIT, IDLE_HOLD, LEADER_PATIENCE, LEADING_HOLD, LEAVING_LINGER,
+    LINK_INTERVAL, RETRY_PAUSES, RETRY_SPREAD,
+};
 use ebbtide_protocol::{Error, Result, scaling};
 use futures::future::{join_all, select_ok};
 use serde::de::DeserializeOwned;
@@ -12,18 +16,6 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::{Instant, sleep, timeout};
-
-/// How long the leader may sit on a heartbeat that it has no news for.
-const IDLE_HOLD: Duration = Duration::from_secs(1);
-/// Shorter, because a lead's heartbeat carries its job's progress.
-const LEADING_HOLD: Duration = Duration::from_millis(200);
-const LEADER_PATIENCE: Duration = Duration::from_millis(1500);
-/// How long a request waits for there to be a leader, and for its answer.
-const ELECTION_PATIENCE: Duration = Duration::from_secs(6);
-const RETRY_SPREAD: Duration = Duration::from_millis(500);
-const LINK_INTERVAL: Duration = Duration::from_secs(15);
-/// Slurm sends SIGKILL 30 s after SIGTERM.
-const HANDOVER_LIMIT: Duration = Duration::from_secs(25);
 
 impl Node {
     pub(super) async fn beat(self: Arc<Self>) {
@@ -134,14 +126,11 @@ impl Node {
 
     /// Has the jobs on this node take a checkpoint and move on. Returns when it may stop.
     pub async fn leave(&self) {
-        /// Nodes that are told to leave together need each other's disks and votes until the last
-        /// checkpoint is committed. This is time for the leader to hear from them all.
-        const LINGER: Duration = Duration::from_secs(2);
         self.leaving.send_replace(true);
         let start = Instant::now();
         let free = || {
             let (patience, known) = (ELECTION_PATIENCE * self.slack(), self.known.borrow());
-            let lingered = start.elapsed() > LINGER;
+            let lingered = start.elapsed() > LEAVING_LINGER;
             let forsaken = known.heard.is_none_or(|heard| heard.elapsed() > patience);
             let needed = known.view.busy && (known.view.handing_over || !lingered);
             forsaken || (known.worker_groups.is_empty() && !needed)
@@ -242,13 +231,13 @@ impl Node {
     }
 }
 
-/// Pauses that start short, because a cluster of one has its leader within milliseconds.
+/// Pauses that grow.
 #[derive(Default)]
 pub(super) struct Backoff(Duration);
 
 impl Backoff {
     pub async fn wait(&mut self) {
-        self.0 = (self.0 * 3 / 2).clamp(Duration::from_millis(2), Duration::from_millis(200));
+        self.0 = (self.0 * 3 / 2).clamp(RETRY_PAUSES.0, RETRY_PAUSES.1);
         sleep(self.0).await;
     }
 }

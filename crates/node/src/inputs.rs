@@ -8,6 +8,7 @@ use super::lead::Lead;
 use super::worker_group::Task;
 use crate::ScratchFile;
 use bytes::Bytes;
+use ebbtide_protocol::timeouts::INPUTS_KEPT;
 use ebbtide_protocol::{At, Result, wire};
 use ebbtide_store::{Blob, CHUNK_BYTES, Hash, blocking};
 use ebbtide_worker::{Portion, paginate, place_of};
@@ -16,11 +17,8 @@ use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex, Weak};
-use std::time::Duration;
 use tokio_util::sync::CancellationToken;
 
-/// How long a file outlasts its epoch, in case the job, or its series, goes on here.
-const LINGER: Duration = Duration::from_secs(10);
 /// The lead of many seats hands out an input of this size itself, or they would all call its holders.
 const SMALL_BYTES: u64 = 256 << 10;
 const MANY_SEATS: usize = 4;
@@ -140,7 +138,7 @@ impl Node {
                 Ending::Done if !is_in_series => {}
                 // It may be what was damaged, so the next epoch fetches it anew.
                 Ending::Faulty => drop(files.lock().unwrap().remove(&slot)),
-                _ => _ = held.outdated.run_until_cancelled(tokio::time::sleep(LINGER)).await,
+                _ => _ = held.outdated.run_until_cancelled(tokio::time::sleep(INPUTS_KEPT)).await,
             }
             drop(held);
         });

@@ -11,6 +11,7 @@ use ebbtide_controller::ledger::{
     Applied, Cause, Command, DURABLE_COPIES, RESULT_SERIAL, Report, Seat, Setback,
 };
 use ebbtide_controller::{Allocation, EpochStatus, LeaderRequest, PROCESS_BYTES};
+use ebbtide_protocol::timeouts::{LINK_CAUSE_AWAITED, REPORT_PATIENCE, SHEDDING, TASK_PATIENCE};
 use ebbtide_protocol::{Error, Profile, Result, Spent, Stage, limits};
 use ebbtide_store::{Blob, Group};
 use ebbtide_worker::{Event, Merging, Order, Prepared, RunConfig};
@@ -25,16 +26,8 @@ use std::time::Duration;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
-/// Longer than the leader takes to notice a dead node, so that this catches only cuts.
-const REPORT_PATIENCE: Duration = Duration::from_secs(6);
-/// Tasks move data, and may take long. A node that is gone fails its reports much sooner.
-const TASK_PATIENCE: Duration = Duration::from_secs(900);
 /// Seats that bulk is sent to, or fetched from, together. More would only hold up the reports.
 const SEATS_AT_ONCE: usize = 32;
-/// How long after a link has failed its cause may still show itself.
-const ECHO: Duration = Duration::from_millis(400);
-/// Time for every node to delete what has been shed.
-const SHEDDING: Duration = Duration::from_secs(5);
 
 pub struct Lead {
     pub node: Arc<Node>,
@@ -210,7 +203,7 @@ impl Lead {
                 }
             }
         };
-        match timeout(ECHO, cause).await {
+        match timeout(LINK_CAUSE_AWAITED, cause).await {
             Ok(cause) => cause,
             Err(_) => self.blame(seat, self.follow_seat(seat).await.1),
         }

@@ -36,11 +36,11 @@ use ebbtide_controller::metrics::METRICS;
 use ebbtide_controller::{
     ClusterRecord, Controller, LeaderRequest, RaftStatus, Roster, StoreStatus, View,
 };
+use ebbtide_protocol::timeouts::RECORD_INTERVAL;
 use ebbtide_protocol::{At, Change, Error, Result, scaling, stored, wire};
 use ebbtide_store::{Copies, Disk, Shelf, Store};
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
 use tokio::sync::watch;
 use tokio::time::sleep;
 use worker_group::WorkerGroup;
@@ -243,7 +243,7 @@ impl Node {
         let whole = || self.known.borrow().record.clone();
         let mut kept = whole();
         loop {
-            sleep(Duration::from_millis(500) * self.slack()).await;
+            sleep(RECORD_INTERVAL * self.slack()).await;
             let record = whole();
             let write = || self.disk.write(RECORD_FILE, &[&stored::seal(&record)]);
             if record != kept && ebbtide_store::blocking(write).is_ok() {

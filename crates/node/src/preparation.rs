@@ -6,16 +6,13 @@ use super::lead::Lead;
 use super::worker_group::Task;
 use ebbtide_controller::ledger::{Cause, Seat};
 use ebbtide_controller::{Allocation, overhead_bytes};
+use ebbtide_protocol::timeouts::STANDBY_AFTER;
 use ebbtide_protocol::{Capacity, Error, wire};
 use ebbtide_store::Hash;
 use ebbtide_worker::{Event, Preparation, Prepared};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
-
-/// A job that is over sooner is not worth a standby lead.
-const STANDBY_AFTER: Duration = Duration::from_secs(2);
 
 const SEATS_ASKED: usize = 16;
 

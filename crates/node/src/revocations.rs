@@ -4,16 +4,14 @@
 use super::Node;
 use ebbtide_persist::Verdict;
 use ebbtide_protocol::credentials::ADMIN;
+use ebbtide_protocol::timeouts::REVOCATION_RETRY;
 use ebbtide_protocol::{At, Change, Error, Result, stored};
 use ebbtide_store::{Disk, blocking};
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
 use tokio::time::sleep;
 
 const FILE: &str = "revocations";
-/// Time for the leader's latest news to arrive, or for a disk to recover.
-const PAUSE: Duration = Duration::from_secs(1);
 
 /// Up to when each user's tokens are void.
 pub type Revoked = BTreeMap<String, u64>;
@@ -85,7 +83,7 @@ impl Node {
             let changed = news.wait_for(|k| k.heard.is_some() && Some(k.roster.stamp) != stamp);
             stamp = changed.await.ok().map(|known| known.roster.stamp);
             while self.keep_revoked(in_ledger()).is_err() || !lacking().is_empty() {
-                sleep(PAUSE).await;
+                sleep(REVOCATION_RETRY).await;
                 for (user, until) in lacking() {
                     _ = self.change(ADMIN, Change::Revoke { user, until }, None).await;
                 }

@@ -5,6 +5,7 @@ use super::epoch_error::EpochError;
 use super::worker_process::WorkerProcess;
 use ebbtide_controller::LeaderRequest;
 use ebbtide_controller::ledger::Prospect;
+use ebbtide_protocol::timeouts::SCREENING_PATIENCE;
 use ebbtide_protocol::{Error, Result, Spec, wire};
 use ebbtide_runtime::Error::Refused;
 use ebbtide_runtime::Options;
@@ -12,12 +13,9 @@ use ebbtide_store::{Blob, Hash};
 use ebbtide_worker::{Order, Preparation};
 use std::collections::VecDeque;
 use std::sync::Mutex;
-use std::time::Duration;
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
-/// Less than a client waits for an answer.
-const PATIENCE: Duration = Duration::from_secs(12);
 /// The workers use cores and memory that no job has been given.
 const AT_ONCE: usize = 2;
 const PASSES_KEPT: usize = 1000;
@@ -85,7 +83,7 @@ impl Node {
             }
             None
         };
-        if let Ok(Some(refusal)) = timeout(PATIENCE, verdict).await {
+        if let Ok(Some(refusal)) = timeout(SCREENING_PATIENCE, verdict).await {
             return Err(refusal);
         }
         let mut passed = passed.lock().unwrap();

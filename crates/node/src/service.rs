@@ -5,16 +5,12 @@ use bytes::Bytes;
 use ebbtide_controller::ledger::{Applied, Command, DURABLE_COPIES};
 use ebbtide_controller::{DashboardQuery, LeaderRequest};
 use ebbtide_protocol::credentials::ADMIN;
+use ebbtide_protocol::timeouts::{JOIN_PATIENCE, STATUS_HOLD};
 use ebbtide_protocol::{Error, JobId, Machine, Result, Spec, Stage, Status, Upload, limits};
 use ebbtide_store::{Blob, Hash, blocking};
 use futures::stream::{self, StreamExt};
 use std::time::Duration;
 use tokio::time::timeout;
-
-/// The longest that a request for a job's status is held.
-const LONGEST_HOLD: Duration = Duration::from_secs(2);
-/// How long a node that has only just started makes a request wait.
-const JOIN_PATIENCE: Duration = Duration::from_secs(6);
 
 impl Node {
     /// Keeps room for uploads, and gives those whose bytes are still needed.
@@ -87,7 +83,7 @@ impl Node {
         self.ask_leader(LeaderRequest::Status {
             user: user.into(),
             job,
-            hold: hold.min(LONGEST_HOLD),
+            hold: hold.min(STATUS_HOLD),
         })
         .await
     }

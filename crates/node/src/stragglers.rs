@@ -5,10 +5,9 @@ use super::lead::Lead;
 use super::worker_group::SeatStatus;
 use ebbtide_controller::MoveReason;
 use ebbtide_controller::ledger::Cause;
+use ebbtide_protocol::timeouts::STRAGGLER_WINDOW;
 use ebbtide_worker::Prepared;
-use std::time::Duration;
 
-const WINDOW: Duration = Duration::from_secs(5);
 /// How many windows on end must give the same verdict. Each machine or link that the job has shunned
 /// doubles it, and each recovery adds one for a move to more machines, which may be flapping.
 const LASTING: u32 = 2;
@@ -68,7 +67,7 @@ impl Lead {
         let (mut verdict, mut windows) = (Verdict::Stay, 0);
         loop {
             let before = self.seat_statuses.borrow().clone();
-            tokio::time::sleep(WINDOW).await;
+            tokio::time::sleep(STRAGGLER_WINDOW).await;
             let after = self.seat_statuses.borrow();
             for (effort, (before, after)) in efforts.iter_mut().zip(before.iter().zip(&*after)) {
                 let frozen_s = (after.frozen_s - before.frozen_s) * effort.threads as f64;
@@ -122,7 +121,7 @@ fn straggler(efforts: &[Effort]) -> Option<usize> {
     let (worst, seat) = paces.pop()?;
     let (usual, _) = paces.get(paces.len() / 2)?;
     let Effort { busy_s, threads, .. } = efforts[seat];
-    let saturated = busy_s > 0.6 * threads as f64 * WINDOW.as_secs_f64();
+    let saturated = busy_s > 0.6 * threads as f64 * STRAGGLER_WINDOW.as_secs_f64();
     (saturated && *usual > 0.0 && worst > SLOWNESS * usual).then_some(seat)
 }
 

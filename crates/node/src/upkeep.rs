@@ -4,12 +4,11 @@ use super::Node;
 use ebbtide_controller::ledger::Stamp;
 use ebbtide_controller::{LeaderRequest, StoreStatus};
 use ebbtide_protocol::Result;
+use ebbtide_protocol::timeouts::UPKEEP_INTERVAL;
 use ebbtide_store::{Fate, Group, Upkeep};
 use std::sync::Arc;
-use std::time::Duration;
 use tokio::time::{Instant, sleep_until};
 
-const INTERVAL: Duration = Duration::from_secs(2);
 /// Listing years of results takes a while, so the rests grow to this many times as long.
 const REST_A_LISTING: u32 = 30;
 
@@ -21,7 +20,7 @@ impl Node {
         loop {
             let start = Instant::now();
             let unsure = upkeep.unsure();
-            let rest = (INTERVAL * self.slack()).max(REST_A_LISTING * start.elapsed());
+            let rest = (UPKEEP_INTERVAL * self.slack()).max(REST_A_LISTING * start.elapsed());
             // A drain is not over until what came before it has been listed.
             let mut listed_under = None;
             if let Ok(unsure) = unsure

@@ -10,6 +10,7 @@ use super::worker_process::WorkerProcess;
 use bytes::Bytes;
 use ebbtide_controller::ledger::{Cause, Stamp};
 use ebbtide_controller::{EpochStatus, MoveReason};
+use ebbtide_protocol::timeouts::{NEWS_PATIENCE, REPORT_INTERVAL};
 use ebbtide_protocol::{Error, Result, wire};
 use ebbtide_runtime::Progress;
 use ebbtide_worker::{Arrays, Assignment, Event, Order, Portion, Pulse, RunConfig};
@@ -19,15 +20,11 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, OnceLock};
-use std::time::Duration;
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
-/// How long a node waits for the leader to tell it of an epoch that its lead already speaks of.
-const NEWS_PATIENCE: Duration = Duration::from_secs(5);
-const REPORT_INTERVAL: Duration = Duration::from_millis(200);
 /// Blobs that one node reads or writes together.
 pub const BLOBS_AT_ONCE: usize = 8;
 

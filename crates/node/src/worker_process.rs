@@ -3,12 +3,10 @@
 use super::epoch_error::EpochError;
 use crate::{Host, WorkerLink};
 use ebbtide_controller::ledger::Cause;
+use ebbtide_protocol::timeouts::WORKER_SILENCE;
 use ebbtide_worker::{Event, Order};
 use std::time::Duration;
 use tokio::time::timeout;
-
-/// A worker that sends nothing for this many seconds of the node's own life has hung.
-const SILENCE_S: u32 = 6;
 
 /// Dropping it ends the worker.
 pub struct WorkerProcess(pub WorkerLink);
@@ -24,7 +22,7 @@ impl WorkerProcess {
     }
 
     pub async fn event(&mut self) -> Result<Event, EpochError> {
-        for _ in 0..SILENCE_S {
+        for _ in 0..WORKER_SILENCE.as_secs() {
             match timeout(Duration::from_secs(1), self.0.events.recv()).await {
                 Ok(Some(Event::Failed(error))) => return Err(error.into()),
                 Ok(Some(Event::LinkFailed(peer, reason))) => {

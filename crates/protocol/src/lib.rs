@@ -14,6 +14,7 @@ mod result;
 pub mod scaling;
 pub mod sealed;
 pub mod stored;
+pub mod timeouts;
 pub mod tls;
 pub mod wire;
 

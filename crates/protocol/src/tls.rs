@@ -1,14 +1,12 @@
 //! Connections to a node's port.
 
 use crate::credentials::server_name;
+use crate::timeouts::HANDSHAKE_PATIENCE;
 use std::io;
-use std::time::Duration;
 use tokio::io::BufReader;
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 use tokio_rustls::{TlsConnector, client};
-
-pub const HANDSHAKE_PATIENCE: Duration = Duration::from_secs(10);
 
 pub type Connection = client::TlsStream<BufReader<TcpStream>>;
 

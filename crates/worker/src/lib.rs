@@ -17,6 +17,7 @@ pub use saver::Saver;
 use bytes::Bytes;
 use ebbtide_ir::Rank;
 use ebbtide_protocol::credentials::Credentials;
+use ebbtide_protocol::timeouts::PULSE_INTERVAL;
 use ebbtide_protocol::{At, Error, Result, Saved, limits, wire};
 use ebbtide_runtime::{Boundary, CheckpointSource, Part, Share, Statistics, free_disk};
 use rayon::prelude::*;
@@ -32,8 +33,6 @@ use std::os::unix::net::UnixStream;
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex, mpsc};
 use std::time::{Duration, Instant};
-
-const PULSE_INTERVAL: Duration = Duration::from_millis(200);
 
 /// The first thing that a worker is sent.
 #[derive(Serialize, Deserialize)]

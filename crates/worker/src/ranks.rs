@@ -1,13 +1,13 @@
 //! Running one worker's ranks.
 
 use super::{
-    Assignment, Event, InputFile, NodeLink, Order, PULSE_INTERVAL, Portion, Pulse, Saver, Settings,
-    out_of_turn,
+    Assignment, Event, InputFile, NodeLink, Order, Portion, Pulse, Saver, Settings, out_of_turn,
 };
 use ebbtide_comm::testing::{Delayed, Disturbance};
 use ebbtide_comm::{self as comm, Transport, tcp};
 use ebbtide_kernels::{Binary, Library};
 use ebbtide_protocol::credentials::server_name;
+use ebbtide_protocol::timeouts::{LINK_STALL, PULSE_INTERVAL};
 use ebbtide_protocol::{At, Error, Result, wire};
 use ebbtide_runtime::{CheckpointSource, Input, Inputs, Plan, Resume, Setup, Worker};
 use rayon::prelude::*;
@@ -19,8 +19,6 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
-/// Longer than it takes to notice a dead worker or node, so that it catches only cuts.
-const STALL: Duration = Duration::from_secs(8);
 /// How many worker processes can share a core, and each still be sure of its turn within that.
 const WORKERS_A_CORE: usize = 16;
 
@@ -71,7 +69,7 @@ fn stall(peers: &[SocketAddr]) -> Duration {
     hosts.sort();
     let crowd = hosts.chunk_by(|a, b| a == b).map(<[_]>::len).max().unwrap_or(1);
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
-    STALL * crowd.div_ceil(WORKERS_A_CORE * cores) as u32
+    LINK_STALL * crowd.div_ceil(WORKERS_A_CORE * cores) as u32
 }
 
 pub(super) fn run(

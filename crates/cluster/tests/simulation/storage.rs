@@ -5,9 +5,9 @@ use crate::disk::{Disk, LogTrouble};
 use crate::faults::{Fault, RESULT_FOLDER_END, Storm};
 use crate::users::{Plan, STEPS, User, Work, work};
 use crate::world::{now, tell};
-use ebbtide_controller::Log;
 use ebbtide_node::Node;
 use ebbtide_protocol::credentials::Bearer;
+use ebbtide_protocol::timeouts::LOG_PATIENCE;
 use ebbtide_protocol::{Change, JobId, Stage, Status};
 use std::sync::Arc;
 use std::time::Duration;
@@ -57,7 +57,7 @@ fn a_lost_log_lets_no_revoked_user_in() {
     } else {
         user.disks[0].state().log_trouble = Some(LogTrouble::ReadsFail);
         storm.pass_until("a new log", |_| user.disks[0].state().logs_put_aside == 1);
-        assert!(now() > Log::PATIENCE);
+        assert!(now() > LOG_PATIENCE);
     }
     for machine in 0..machines {
         let user = User { machines: vec![machine], ..user.clone() };

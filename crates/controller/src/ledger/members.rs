@@ -2,10 +2,8 @@
 
 use super::{Boot, Cause, Ledger, NodeId, Setback, Stamp};
 use ebbtide_protocol::Capacity;
+use ebbtide_protocol::timeouts::ABSENT_MEMBERS_KEPT;
 use serde::{Deserialize, Serialize};
-use std::time::Duration;
-
-const ABSENT_MEMBERS_KEPT: Duration = Duration::from_secs(24 * 3600);
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Member {

@@ -6,6 +6,7 @@
 
 use super::{Claim, Ledger, Owners, RESULT_SERIAL, Stamp};
 use ebbtide_protocol::credentials::ADMIN;
+use ebbtide_protocol::timeouts::{BURIALS_KEPT, EXPIRY_INTERVAL};
 use ebbtide_protocol::{Attempt, Error, JobId, Result, Upload};
 use ebbtide_runtime::Progress;
 use ebbtide_store::{Blob, Group, Hash};
@@ -15,11 +16,6 @@ use std::time::Duration;
 
 /// Four days of a busy laboratory, in about 2 MB.
 const LISTED: u64 = 8192;
-/// The longest between two [`Command::Expire`](super::Command::Expire).
-pub const EXPIRY_INTERVAL: Duration = Duration::from_secs(600);
-
-/// Longer than an absent member is remembered.
-const BURIALS_KEPT: Duration = Duration::from_secs(2 * 24 * 3600);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Receipt {

@@ -3,6 +3,7 @@
 use super::lab::{Lab, job};
 use crate::ledger::*;
 use ebbtide_comm::testing::Dice;
+use ebbtide_protocol::timeouts::EXPIRY_INTERVAL;
 use ebbtide_protocol::*;
 use ebbtide_store::{Blob, Fate, Hash};
 use std::collections::{BTreeMap, BTreeSet};

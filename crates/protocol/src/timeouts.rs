@@ -1,0 +1,300 @@
+//! How long each part of a cluster waits for another, and why. The compiler checks the orderings
+//! that they rely on, which are listed at the end.
+//!
+//! A large cluster multiplies those that concern signs of life by its [slack](crate::scaling::slack).
+
+use std::time::Duration;
+
+/// The leader counts time in ticks that it has lived through, so that its own pause, or a jump of
+/// its clock, does not make everyone else look dead.
+pub type Ticks = u64;
+pub const TICK: Duration = ms(100);
+
+// Raft.
+
+/// Between the leader's calls to the other controllers.
+pub const RAFT_HEARTBEAT: Duration = ms(250);
+/// Long enough that a leader whose every core computes is not taken for a dead one.
+pub const ELECTION_MIN: Duration = secs(1);
+/// Candidates draw their time up to this, so that they seldom stand together.
+pub const ELECTION_MAX: Duration = secs(2);
+/// A follower syncs before it answers, which on a slow disk takes many heartbeats.
+pub const RAFT_REPLY_PATIENCE: Duration = secs(3);
+/// For a follower to receive and store the whole ledger.
+pub const SNAPSHOT_PATIENCE: Duration = secs(30);
+/// How long a new voter may take to copy the ledger.
+pub const LEARNER_PATIENCE: Duration = secs(30);
+/// How long the leader waits for a majority.
+pub const QUORUM_PATIENCE: Duration = secs(5);
+/// How long a restarted node waits for every controller, before it settles for most of them.
+pub const REJOIN_GRACE: Duration = secs(3);
+/// Between a starting controller's surveys of the others. It delays a new cluster's first leader.
+pub const SURVEY_INTERVAL: Duration = ms(100);
+/// For each node in a survey. The answer needs no disk.
+pub const SURVEY_PATIENCE: Duration = secs(1);
+/// How long a Raft log may stay unreadable before it counts as damaged. A lone controller's queue
+/// is worth the wait.
+pub const LOG_PATIENCE: Duration = secs(20);
+
+// Heartbeats, and finding the leader.
+
+/// How long the leader may sit on a heartbeat that it has no news for.
+pub const IDLE_HOLD: Duration = secs(1);
+/// Shorter, because a lead's heartbeat carries its job's progress.
+pub const LEADING_HOLD: Duration = ms(200);
+/// In a large cluster, changes of the members are gathered for this long before nodes are told.
+pub const ROSTER_CALM: Duration = ms(250);
+/// Besides the hold, for the answer to a heartbeat. Then the node looks for another leader.
+pub const LEADER_PATIENCE: Duration = ms(1500);
+/// How long a request waits for there to be a leader, and for its answer.
+pub const ELECTION_PATIENCE: Duration = secs(6);
+/// They start short, because a cluster of one has its leader within milliseconds.
+pub const RETRY_PAUSES: (Duration, Duration) = (ms(2), ms(200));
+/// In a large cluster, nodes that have failed together come back at random within this.
+pub const RETRY_SPREAD: Duration = ms(500);
+/// Between the calls that keep a large cluster's links to all its controllers open.
+pub const LINK_INTERVAL: Duration = secs(15);
+/// How long a node that has only just started makes a request wait.
+pub const JOIN_PATIENCE: Duration = secs(6);
+
+// Giving up on a node.
+
+/// A node whose heartbeat is this late is probed, to see whether its port is closed.
+pub const LATE: Ticks = ticks(ms(200));
+/// A closed port answers at once, and the next round of probes must not be held up.
+pub const PROBE_PATIENCE: Duration = ms(300);
+/// A late node that answers no probe for this long is given up on at once, if a spare can take its
+/// work: the recovery then costs about as much as the rest of the wait would.
+pub const UNANSWERED: Ticks = ticks(ms(1200));
+/// A node that is silent for this long is given no new work,
+pub const DOUBTFUL: Ticks = ticks(secs(2));
+/// after this long loses what it has,
+pub const DOWN: Ticks = ticks(secs(4));
+/// and after this long loses its vote.
+pub const REPLACED: Ticks = ticks(secs(15));
+/// Once a node has been given up on too soon, all get the full time for this long.
+pub const WARY: Ticks = ticks(mins(10));
+
+// Jobs that wait.
+
+/// A job that needs a client is paused when none has asked after it for this long.
+pub const UNATTENDED: Ticks = ticks(secs(5));
+/// How long a job that names its number of machines waits for them to come up.
+pub const MACHINES_AWAITED: Ticks = ticks(secs(10));
+/// A job waits for the holders of its checkpoint for as long as it has run, within these bounds.
+pub const CHECKPOINT_AWAITED: (Ticks, Ticks) = (ticks(mins(2)), ticks(mins(30)));
+/// How long a job shuns a machine or a link. Each time that it has gone back doubles this.
+pub const SHUNNED: Ticks = ticks(mins(1));
+/// Between the attempts of a job that keeps being interrupted.
+pub const LONGEST_BACKOFF: Ticks = ticks(secs(3));
+
+// An epoch.
+
+/// How long a node waits for the leader to tell it of an epoch that its lead already speaks of.
+pub const NEWS_PATIENCE: Duration = secs(5);
+/// Between a node's reports to its epoch's lead, while only its progress changes.
+pub const REPORT_INTERVAL: Duration = ms(200);
+/// Longer than the leader takes to notice a dead node, so that this catches only cuts.
+pub const REPORT_PATIENCE: Duration = secs(6);
+/// Tasks move data, and may take long. A node that is gone fails its reports much sooner.
+pub const TASK_PATIENCE: Duration = mins(15);
+/// How long after a link has failed its cause may still show itself.
+pub const LINK_CAUSE_AWAITED: Duration = ms(400);
+/// For a node to say whether it has a compiler, which it runs to find out.
+pub const COMPILER_QUERY_PATIENCE: Duration = secs(10);
+/// For another node to plan and compile a job. One that goes down ends the wait sooner.
+pub const PREPARING_PATIENCE: Duration = mins(15);
+/// For planning a job as it is submitted. After that it is queued unplanned.
+pub const SCREENING_PATIENCE: Duration = secs(12);
+/// A job that is over sooner is not worth a second node that could lead it.
+pub const STANDBY_AFTER: Duration = secs(2);
+/// Time for the workers' pulses to stop saying that a checkpoint is due.
+pub const CHECKPOINT_SETTLING: Duration = secs(1);
+/// The machines' paces are compared over this long, which evens out a moment's load.
+pub const STRAGGLER_WINDOW: Duration = secs(5);
+/// Time for every node to delete the checkpoints that a full disk has made a job shed.
+pub const SHEDDING: Duration = secs(5);
+/// How long the payloads that a node has kept for a job wait for its next epoch.
+pub const PAYLOADS_KEPT: Duration = secs(30);
+/// How long a node's copy of an input outlasts its epoch, in case the job or its series goes on.
+pub const INPUTS_KEPT: Duration = secs(10);
+
+// Workers.
+
+/// Between a worker's signs of life, which carry its progress.
+pub const PULSE_INTERVAL: Duration = ms(200);
+/// A worker that sends nothing for this many seconds of its node's own life has hung.
+pub const WORKER_SILENCE: Duration = secs(6);
+/// A link between workers that is silent for this long has been cut.
+pub const LINK_STALL: Duration = secs(8);
+/// A worker that dies this soon after a kill for lack of memory is taken to have been its victim.
+pub const KILLS_REMEMBERED: Duration = secs(5);
+
+// The store, and saved results.
+
+/// A chunk may queue behind many others, on the link and on the disk.
+pub const SHELF_PATIENCE: Duration = secs(30);
+/// Between a node's questions about which of its blobs are still wanted.
+pub const UPKEEP_INTERVAL: Duration = secs(2);
+/// Between a node's writes of what it knows of the cluster, while that changes.
+pub const RECORD_INTERVAL: Duration = ms(500);
+/// Time for the leader's latest news to arrive, or for a disk to recover.
+pub const REVOCATION_RETRY: Duration = secs(1);
+/// Between the leader's looks for receipts to file or to remove.
+pub const ARCHIVE_INTERVAL: Duration = secs(1);
+/// A user is not kept waiting for longer by a search for a result's copies.
+pub const SEARCH_PATIENCE: Duration = secs(2);
+/// Between searches for the results that are missing.
+pub const SEARCH_INTERVAL: Duration = secs(5);
+/// All results at hand are looked for when the members change, and this often besides.
+pub const AUDIT_INTERVAL: Duration = hours(1);
+/// How long machines that are down may take to come back with a result.
+pub const RESULT_AWAITED: Duration = mins(5);
+/// The next leader's time goes on from the last command, so an idle one writes this often while the
+/// holders of results are awaited.
+pub const ABSENCE_NOTED: Duration = secs(5);
+/// The longest between two commands that have the ledger forget what is old.
+pub const EXPIRY_INTERVAL: Duration = mins(10);
+/// With too few clocks to outvote a wrong one, a jump forward is believed once it has lasted so
+/// long.
+pub const JUMP_DOUBTED: Duration = mins(1);
+
+// What the ledger forgets. A later release applies the same log, so these must not change.
+
+/// After their last use, so that the next job of a session need not send them again.
+pub const UPLOADS_KEPT: Duration = hours(1);
+/// How long the next job of a series may take to come and have the last one's turn and machines.
+pub const PREDECESSORS_KEPT: Duration = mins(10);
+/// With their checkpoints, in case they are submitted again.
+pub const STOPPED_JOBS_KEPT: Duration = hours(7 * 24);
+/// After this, what only that machine holds counts as lost.
+pub const ABSENT_MEMBERS_KEPT: Duration = hours(24);
+/// A machine that comes back must still hear which of its results were removed.
+pub const BURIALS_KEPT: Duration = hours(2 * 24);
+
+// Connections and clients.
+
+/// For a connection and its TLS handshake, with a node that a thousand others call at once.
+pub const HANDSHAKE_PATIENCE: Duration = secs(10);
+/// A connection between nodes that brings no request for this long is closed.
+pub const IDLE_LIMIT: Duration = mins(10);
+/// After a port has failed to accept, most likely for want of file descriptors.
+pub const ACCEPT_RETRY: Duration = ms(50);
+/// The longest that a request for a job's status is held.
+pub const STATUS_HOLD: Duration = secs(2);
+/// How long the rest of a refused form is read for, so that its sender gets the answer.
+pub const REFUSED_FORM_READ: Duration = secs(1);
+/// A client dials the next node as well when one has not answered in this time.
+pub const DIAL_STAGGER: Duration = ms(150);
+/// A node answers a client within this, besides the time for moving data, even with no leader.
+pub const ANSWER_PATIENCE: Duration = secs(20);
+/// How long a cluster may be out of a client's reach: long enough for an election,
+pub const CLIENT_PATIENCE: Duration = secs(10);
+/// and, once it has that client's job, for its machines to boot again.
+pub const FOLLOWING_PATIENCE: Duration = mins(30);
+/// Between the times that a client shows how its job stands.
+pub const WATCH_INTERVAL: Duration = ms(100);
+/// Time for `ebbtide web` to pass on to the next node. The page itself tries again, and says so.
+pub const PAGE_PATIENCE: Duration = secs(1);
+
+// Starting and stopping a node.
+
+/// For a node in the background to join, or to say why it cannot.
+pub const START_PATIENCE: Duration = mins(1);
+/// Between a node's looks at its folder, for storage that has come back or a lock that is free.
+pub const FOLDER_POLL: Duration = ms(200);
+/// Before a node that has failed starts again. A disk that is full may not stay so.
+pub const RESTART_PAUSE: Duration = secs(2);
+/// Nodes that are told to leave together need each other's disks and votes until the last
+/// checkpoint is committed. This is time for the leader to hear from them all.
+pub const LEAVING_LINGER: Duration = secs(2);
+/// For a node's jobs to take a checkpoint and move on. Slurm sends SIGKILL 30 s after SIGTERM.
+pub const HANDOVER_LIMIT: Duration = secs(25);
+/// For a stopping node's threads to come back from the disk.
+pub const SHUTDOWN_PATIENCE: Duration = secs(5);
+/// For an embedded node to hear what it may delete. Its last client waits meanwhile.
+pub const CLEANING_PATIENCE: Duration = secs(1);
+/// How long `ebbtide down` waits for nodes before it kills them.
+pub const STOP_PATIENCE: Duration = secs(30);
+/// A process that is starting or ending holds its folder for a moment without showing it.
+pub const OWNER_PATIENCE: Duration = secs(2);
+/// Only for an embedded node that hangs. Deleting checkpoints on a shared file system may take many
+/// seconds.
+pub const EXIT_PATIENCE: Duration = mins(2);
+
+/// Fails the build unless each is shorter than the next.
+macro_rules! ascending {
+    ($($time:expr),+) => {
+        const _: () = assert!(is_ascending(&[$($time),+]), stringify!(out of order: $($time),+));
+    };
+}
+
+// A lost heartbeat starts no election, and a request outlasts one.
+ascending!(RAFT_HEARTBEAT.saturating_mul(3), ELECTION_MIN, ELECTION_MAX, ELECTION_PATIENCE);
+// A follower that is slow to sync still counts, and the node that asked hears if none does.
+ascending!(RAFT_REPLY_PATIENCE, QUORUM_PATIENCE, ELECTION_PATIENCE, CLIENT_PATIENCE);
+// A node whose heartbeat the leader holds is never doubted.
+ascending!(LEADING_HOLD, sum(IDLE_HOLD, time(LATE)), time(DOUBTFUL), time(DOWN), time(REPLACED));
+// One whose leader has died looks for the next before that one gives up on it.
+ascending!(sum(IDLE_HOLD, LEADER_PATIENCE), time(DOWN));
+// A spare is brought in only after several probes, and saves time.
+ascending!(PROBE_PATIENCE.saturating_mul(3), time(UNANSWERED), time(DOWN));
+// Whoever knows most about a fault speaks first, so that no sound link or machine is blamed.
+ascending!(time(DOWN), NEWS_PATIENCE, REPORT_PATIENCE, LINK_STALL, TASK_PATIENCE);
+ascending!(PULSE_INTERVAL.saturating_mul(10), WORKER_SILENCE, LINK_STALL);
+ascending!(REPORT_INTERVAL, LINK_CAUSE_AWAITED, REPORT_PATIENCE);
+// A worker's news reaches the lead before the next checkpoint is decided on.
+ascending!(sum(PULSE_INTERVAL, REPORT_INTERVAL), CHECKPOINT_SETTLING);
+// Every node has asked what to delete before a result is written again.
+ascending!(UPKEEP_INTERVAL.saturating_mul(2), SHEDDING);
+// A client that is following its job counts as waiting for it, and gets its answer.
+ascending!(STATUS_HOLD, time(UNATTENDED));
+ascending!(sum(STATUS_HOLD, SEARCH_PATIENCE), ELECTION_PATIENCE);
+// A client hears what went wrong before it gives up on the node.
+ascending!(sum(JOIN_PATIENCE, ELECTION_PATIENCE), ANSWER_PATIENCE);
+ascending!(sum(ELECTION_PATIENCE, SCREENING_PATIENCE), ANSWER_PATIENCE);
+// Uploads outlast a client's attempts to submit them.
+ascending!(FOLLOWING_PATIENCE, UPLOADS_KEPT);
+// A machine that is remembered has missed no removal, and a result waits for no forgotten one.
+ascending!(ABSENCE_NOTED, RESULT_AWAITED, ABSENT_MEMBERS_KEPT, BURIALS_KEPT);
+ascending!(LINK_INTERVAL, IDLE_LIMIT);
+// A command hears why its node cannot start, and kills none that is handing over.
+ascending!(LOG_PATIENCE, START_PATIENCE);
+ascending!(LEAVING_LINGER, HANDOVER_LIMIT, STOP_PATIENCE, EXIT_PATIENCE);
+
+const fn is_ascending(times: &[Duration]) -> bool {
+    match times {
+        [first, rest @ ..] if !rest.is_empty() => {
+            first.as_nanos() < rest[0].as_nanos() && is_ascending(rest)
+        }
+        _ => true,
+    }
+}
+
+const fn ms(count: u64) -> Duration {
+    Duration::from_millis(count)
+}
+
+const fn secs(count: u64) -> Duration {
+    Duration::from_secs(count)
+}
+
+const fn mins(count: u64) -> Duration {
+    Duration::from_mins(count)
+}
+
+const fn hours(count: u64) -> Duration {
+    Duration::from_hours(count)
+}
+
+const fn sum(first: Duration, second: Duration) -> Duration {
+    first.saturating_add(second)
+}
+
+const fn ticks(time: Duration) -> Ticks {
+    (time.as_millis() / TICK.as_millis()) as Ticks
+}
+
+const fn time(ticks: Ticks) -> Duration {
+    TICK.saturating_mul(ticks as u32)
+}
