@@ -3,7 +3,7 @@
 use crate::reference::{self, Answer, Gradients};
 use crate::{Case, Compiled, crashes, generate};
 use ebbtide_ir::{Block, Op};
-use ebbtide_runtime::{Error, Goal, Inputs, Job, Local, Options, Outcome, prepare};
+use ebbtide_runtime::{Error, Goal, Inputs, Local, Options, Outcome, PlannedJob, prepare};
 use fastrand::Rng;
 use std::sync::mpsc;
 use std::time::Duration;
@@ -63,7 +63,7 @@ pub fn check(seed: u64, compiled: Option<Compiled>) -> Checked<Tally> {
     let calm = Local { threads: Some(1), ..Local::default() };
     let plan =
         |options: &Options| prepare(&case.program, options).map_err(|e| format!("plan: {e}"));
-    let run = |what: &str, job: &Job, local: &Local| {
+    let run = |what: &str, job: &PlannedJob, local: &Local| {
         let owned = (local.clone(), job.clone(), inputs.clone());
         let outcome = unless_hung(move || owned.0.run(&owned.1, &owned.2));
         let outcome = outcome.map_err(|e| format!("{what}: {e}, with {local:?}"))?;
@@ -92,7 +92,7 @@ pub fn check(seed: u64, compiled: Option<Compiled>) -> Checked<Tally> {
         first => first?,
     };
     agrees_with_tape(&case, &first).map_err(|e| format!("against the tape: {e}"))?;
-    let same = |what: &str, job: &Job, local: &Local| {
+    let same = |what: &str, job: &PlannedJob, local: &Local| {
         let outcome = run(what, job, local)?;
         same_bits(&first, &outcome, !job.plan.wrt.is_empty())
             .map_err(|e| format!("{what}: {e}"))?;

@@ -3,13 +3,13 @@
 use crate::check::plain_options;
 use crate::generate;
 use ebbtide_kernels::{Isa, Library, Source};
-use ebbtide_runtime::{Job, Options, prepare};
+use ebbtide_runtime::{Options, PlannedJob, prepare};
 use std::error::Error;
 use std::ops::Range;
 use std::sync::Arc;
 
 pub struct Compiled {
-    pub job: Job,
+    pub job: PlannedJob,
     pub library: Arc<Library>,
     pub isa: Isa,
 }
@@ -30,11 +30,11 @@ pub fn batches(seeds: Range<u64>, most: usize) -> Vec<Vec<u64>> {
 pub fn compile(seeds: &[u64]) -> Result<Vec<Compiled>, Box<dyn Error>> {
     let options = Options { compiled: true, ..plain_options() };
     let jobs = seeds.iter().map(|&seed| prepare(&generate(seed).program, &options));
-    let jobs: Vec<Job> = jobs.collect::<Result<_, _>>()?;
+    let jobs: Vec<PlannedJob> = jobs.collect::<Result<_, _>>()?;
     let sources: Vec<&Source> = jobs.iter().map(|job| &job.source).collect();
     let (isa, folder) = (isa(seeds[0]), tempfile::tempdir()?);
     let binaries = Source::build_together(&sources, isa, folder.path())?;
-    let load = |(job, binary): (Job, ebbtide_kernels::Binary)| {
+    let load = |(job, binary): (PlannedJob, ebbtide_kernels::Binary)| {
         Ok(Compiled { job, library: binary.load(folder.path())?.into(), isa })
     };
     jobs.into_iter().zip(binaries).map(load).collect()

@@ -38,7 +38,7 @@ impl Durable {
 
 /// `jobs` are plans for one program. Each epoch takes one of them and a placement at random.
 /// Returns the outcome, and whether some epoch resumed in the reverse pass.
-pub fn run(jobs: &[Job], inputs: &Inputs, seed: u64) -> Result<(Outcome, bool), Error> {
+pub fn run(jobs: &[PlannedJob], inputs: &Inputs, seed: u64) -> Result<(Outcome, bool), Error> {
     let (mut rng, mut durable) = (Rng::with_seed(seed), Durable::default());
     let mut resumed_in_reverse = false;
     loop {

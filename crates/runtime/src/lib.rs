@@ -1,11 +1,12 @@
 //! Plans jobs, and runs their ranks as resumable tasks.
 //!
-//! [`prepare`] turns a program into a [`Job`], once. Each [`Worker`] runs some of its ranks and
-//! gives a [`Share`], and [`merge`] makes the [`Outcome`]. [`run`] does all three in one process.
-//! This crate knows nothing of consensus, and opens no sockets.
+//! [`prepare`] turns a program into a [`PlannedJob`], once. Each [`Worker`] runs some of its
+//! ranks and gives a [`Share`], and [`merge`] makes the [`Outcome`]. [`run`] does all three in one
+//! process. This crate knows nothing of consensus, and opens no sockets.
 
 mod checkpoint;
 mod code;
+mod deployment;
 mod error;
 mod inputs;
 mod local;
@@ -18,6 +19,7 @@ mod scheduler;
 mod worker;
 
 pub use checkpoint::*;
+pub use deployment::*;
 pub use ebbtide_schedule::{Refusal, Size};
 pub use error::*;
 pub use inputs::*;

@@ -1,6 +1,6 @@
 //! A whole job inside this process.
 
-use crate::{Error, Inputs, Job, Options, Outcome, Setup, Worker, merge, prepare};
+use crate::{Error, Inputs, Options, Outcome, PlannedJob, Setup, Worker, merge, prepare};
 use ebbtide_comm::testing::{Disturbance, Loopback};
 use ebbtide_comm::{self as comm, FileDisk, Volume};
 use ebbtide_ir::{Program, Rank};
@@ -49,12 +49,12 @@ pub fn run(
 }
 
 impl Local {
-    pub fn run(&self, job: &Job, inputs: &Inputs) -> Result<Outcome, Error> {
+    pub fn run(&self, job: &PlannedJob, inputs: &Inputs) -> Result<Outcome, Error> {
         Self::run_workers(job, self.workers(job, inputs)?)
     }
 
     /// Runs a gradient, and gives one rank's communication record beside its transpose.
-    pub fn record(&self, job: &Job, inputs: &Inputs, rank: Rank) -> Result<String, Error> {
+    pub fn record(&self, job: &PlannedJob, inputs: &Inputs, rank: Rank) -> Result<String, Error> {
         let (workers, (reply, replies)) = (self.workers(job, inputs)?, std::sync::mpsc::channel());
         workers.iter().for_each(|worker| _ = worker.around.inspected.set((rank, reply.clone())));
         Self::run_workers(job, workers)?;
@@ -62,7 +62,7 @@ impl Local {
         record.map_err(|error| Error::Machine(error.to_string()))
     }
 
-    fn run_workers(job: &Job, workers: Vec<Worker>) -> Result<Outcome, Error> {
+    fn run_workers(job: &PlannedJob, workers: Vec<Worker>) -> Result<Outcome, Error> {
         let fault = OnceLock::new();
         let watch = |_| {
             if fault.get().is_some() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
@@ -80,7 +80,7 @@ impl Local {
     }
 
     /// The job's workers, joined by a network of their own.
-    pub fn workers(&self, job: &Job, inputs: &Inputs) -> Result<Vec<Worker>, Error> {
+    pub fn workers(&self, job: &PlannedJob, inputs: &Inputs) -> Result<Vec<Worker>, Error> {
         job.plan.check_inputs(inputs)?;
         let count = self.workers.clamp(1, job.pieces.len());
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
@@ -116,7 +116,7 @@ impl Local {
         workers.collect()
     }
 
-    fn library(&self, job: &Job) -> Result<Arc<Library>, Box<dyn std::error::Error>> {
+    fn library(&self, job: &PlannedJob) -> Result<Arc<Library>, Box<dyn std::error::Error>> {
         if let Some(library) = &self.library {
             return Ok(library.clone());
         }

@@ -41,7 +41,7 @@ pub struct Setup {
     pub worker: comm::Worker,
     /// `None` if this is the only worker.
     pub transport: Option<Arc<dyn Transport>>,
-    /// Built from [`Job::source`](crate::Job::source).
+    /// Built from [`PlannedJob::source`](crate::PlannedJob::source).
     pub library: Arc<Library>,
     /// Where long records and outputs go.
     pub disk: Arc<dyn Disk>,

@@ -1,11 +1,11 @@
-//! What is done once for all of an epoch's machines: plan, compile and deal out the ranks.
+//! Having the runtime plan, compile and deal out a job, and encoding that for an epoch's machines.
 
 use super::{Portion, Preparation, Prepared};
 use bytes::Bytes;
 use ebbtide_ir::Program;
 use ebbtide_protocol::sealed::PROGRAM;
 use ebbtide_protocol::{Capacity, Error, Laps, Profile, Result, Vectors, limits, wire};
-use ebbtide_runtime::{Graph, Job, Size, blocks_read};
+use ebbtide_runtime::{PlannedJob, blocks_to_deliver};
 use ebbtide_store::CHUNK_BYTES;
 use rayon::prelude::*;
 use std::collections::{BTreeMap, BTreeSet};
@@ -13,7 +13,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 /// Plans a job for its seats, or refuses it.
-fn plan(preparation: &Preparation, laps: &mut Laps) -> Result<(Program, Job)> {
+fn plan(preparation: &Preparation, laps: &mut Laps) -> Result<(Program, PlannedJob)> {
     let Preparation { program, ranks, options, seats, .. } = preparation;
     let unreadable = |why| Error::Rejected(format!("unreadable program: {why}"));
     let program: Program = PROGRAM.decode(program).map_err(unreadable)?;
@@ -47,15 +47,13 @@ pub fn prepare(preparation: Preparation, cache: &Path) -> Result<Prepared> {
     let mut laps = Laps::default();
     let (program, job) = plan(&preparation, &mut laps)?;
     let Preparation { layout, seats, .. } = preparation;
-    let widths: BTreeSet<Vectors> = seats.iter().map(|seat| seat.vectors).collect();
-    let compile = |vectors: Vectors| Ok((vectors, compile(&job, vectors, cache)?));
     let (kernels, pieces) = rayon::join(
-        || widths.into_par_iter().map(compile).collect::<Result<BTreeMap<_, _>>>(),
+        || build(&job, &seats, cache),
         || job.pieces.par_iter().map(wire::encode).collect::<Vec<_>>(),
     );
     laps.end("compiling");
-    let weights: Vec<_> = seats.iter().map(|seat| seat.cores as f64).collect();
-    let dealt = within_memory(&job.graph, &job.graph.place(&weights), &seats)?;
+    let machines = Vec::from_iter(seats.iter().map(|seat| (seat.cores, seat.memory_bytes)));
+    let dealt = job.deal(&machines)?;
     let mut workers = Vec::new();
     for (seat, ranks) in dealt.iter().enumerate() {
         let groups = ranks.chunks(layout.ranks_per_process.unwrap_or(usize::MAX));
@@ -95,37 +93,13 @@ pub fn prepare(preparation: Preparation, cache: &Path) -> Result<Prepared> {
 }
 
 fn chunks_read(program: &Program, ranks: &[u32]) -> BTreeMap<Arc<str>, BTreeSet<u64>> {
-    const LEN: usize = CHUNK_BYTES / size_of::<f64>();
-    // No larger one can have been uploaded, so its job is about to be refused.
+    // No larger input can have been uploaded, so its job is about to be refused.
     let most = limits::BLOB_BYTES as usize / size_of::<f64>();
-    let inputs = program.inputs.par_iter().filter(|(_, ty)| ty.elements() <= most);
-    let of_input = inputs.map(|(name, ty)| {
-        let of_rank =
-            |&rank: &u32| blocks_read(&program.ranks[rank as usize], name, &ty.shape, LEN);
-        (name.clone(), ranks.par_iter().flat_map_iter(of_rank).collect())
-    });
-    of_input.collect()
+    blocks_to_deliver(program, ranks, CHUNK_BYTES / size_of::<f64>(), most)
 }
 
-fn compile(job: &Job, vectors: Vectors, cache: &Path) -> Result<Bytes> {
-    let binary = job.source.build(vectors.into(), cache).map_err(super::ranks::from_kernels)?;
-    Ok(wire::deflate(&binary))
-}
-
-/// Each seat's ranks, in order. Those that overfill a seat's memory go where there is most room.
-fn within_memory(graph: &Graph, parts: &[usize], seats: &[Capacity]) -> Result<Vec<Vec<u32>>> {
-    let mut room: Vec<u64> = seats.iter().map(|seat| seat.memory_bytes).collect();
-    let mut dealt = vec![Vec::new(); seats.len()];
-    let mut largest_first: Vec<_> = graph.ranks.iter().map(|load| load.bytes).enumerate().collect();
-    largest_first.sort_by_key(|&(_, bytes)| std::cmp::Reverse(bytes));
-    for (rank, bytes) in largest_first {
-        let roomiest = || (0..seats.len()).max_by_key(|&seat| room[seat]).unwrap_or(0);
-        let seat = if room[parts[rank]] >= bytes { parts[rank] } else { roomiest() };
-        room[seat] = room[seat].checked_sub(bytes).ok_or_else(|| {
-            Error::Refused(format!("no machine has room for rank {rank}'s {}", Size(bytes)))
-        })?;
-        dealt[seat].push(rank as u32);
-    }
-    dealt.iter_mut().for_each(|ranks| ranks.sort());
-    Ok(dealt)
+fn build(job: &PlannedJob, seats: &[Capacity], cache: &Path) -> Result<BTreeMap<Vectors, Bytes>> {
+    let widths = seats.iter().map(|seat| seat.vectors.into());
+    let binaries = job.build(widths, cache).map_err(super::ranks::from_kernels)?;
+    Ok(binaries.par_iter().map(|(isa, binary)| ((*isa).into(), wire::deflate(binary))).collect())
 }

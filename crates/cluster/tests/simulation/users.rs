@@ -9,7 +9,7 @@ use ebbtide_model::{
 };
 use ebbtide_node::Node;
 use ebbtide_protocol::*;
-use ebbtide_runtime::{self as runtime, Goal, Job, Local, Options, Tensor};
+use ebbtide_runtime::{self as runtime, Goal, Local, Options, PlannedJob, Tensor};
 use std::cell::Cell;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
@@ -108,8 +108,9 @@ pub fn work(plan: Plan, steps: u64) -> Work {
         let Err(runtime::Error::Refused(refusal)) = refused else { panic!("one byte was enough") };
         options.rank_bytes = Some(refusal.least_bytes);
     }
-    let keeps =
-        |Job { plan, .. }| if needs_disk { plan.disk_snapshots > 0 } else { plan.keeps_payloads };
+    let keeps = |PlannedJob { plan, .. }| {
+        if needs_disk { plan.disk_snapshots > 0 } else { plan.keeps_payloads }
+    };
     let networked = Options { networked: true, ..options.clone() };
     assert!(!is_cramped || runtime::prepare(&program, &networked).is_ok_and(keeps));
     let uploads = [

@@ -87,7 +87,7 @@ impl Default for Options {
 
 /// A program that is ready to run, on any placement and with any values of its inputs.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Job {
+pub struct PlannedJob {
     /// What every worker needs.
     pub plan: Plan,
     /// What each rank's worker needs, in rank order.
@@ -115,7 +115,7 @@ pub struct Piece {
     pub(crate) fingerprint: [u8; 32],
 }
 
-pub fn prepare(program: &Program, options: &Options) -> Result<Job, Error> {
+pub fn prepare(program: &Program, options: &Options) -> Result<PlannedJob, Error> {
     if options.max_recompute.is_nan() || options.max_recompute < 0.0 {
         let given = options.max_recompute;
         return Err(Error::Invalid(format!("max_recompute must be 0 or more, not {given}")));
@@ -208,7 +208,7 @@ pub fn prepare(program: &Program, options: &Options) -> Result<Job, Error> {
             }
         });
     let pieces = pieces.collect();
-    Ok(Job { plan, pieces, graph, source })
+    Ok(PlannedJob { plan, pieces, graph, source })
 }
 
 fn disk_limits(options: &Options, ranks: usize, window: u32) -> DiskLimits {

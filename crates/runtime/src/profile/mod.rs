@@ -4,7 +4,7 @@ mod recorder;
 
 pub(crate) use recorder::{Recorder, begin_step, kernel, turn};
 
-use crate::Job;
+use crate::PlannedJob;
 use ebbtide_ir::{Inst, Op};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -140,7 +140,7 @@ impl CheckpointTimes {
     }
 }
 
-impl Job {
+impl PlannedJob {
     /// Where each kernel comes from, by its first call.
     pub fn kernel_lines(&self) -> BTreeMap<u32, Lines> {
         let mut kernels = BTreeMap::new();

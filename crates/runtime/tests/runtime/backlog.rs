@@ -2,7 +2,7 @@
 
 use crate::{Case, bits};
 use ebbtide_model::*;
-use ebbtide_runtime::{Error, Job, Local};
+use ebbtide_runtime::{Error, Local, PlannedJob};
 
 const LEN: usize = 10_000;
 /// Further than any window reaches.
@@ -110,7 +110,7 @@ fn a_backlog_that_cannot_be_foreseen_grows_into_the_budget_and_no_further() {
     let held = outcome.statistics.peak_rank_bytes;
     assert!(held > 30 * PILE_BYTES && held <= ample, "{held}");
 
-    let tight: Job = case.prepare(Some(10 * PILE_BYTES)).unwrap();
+    let tight: PlannedJob = case.prepare(Some(10 * PILE_BYTES)).unwrap();
     let failures = [None, Some(1), Some(2)].map(|delays| {
         match case.run(&tight, &Local { workers: 2, delays, ..Local::default() }) {
             Err(Error::Model(failure)) => failure.message,

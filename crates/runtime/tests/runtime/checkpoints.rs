@@ -72,7 +72,7 @@ impl Case {
     /// Runs on real threads, with checkpoints one after another.
     fn run_saving(
         &self,
-        job: &Job,
+        job: &PlannedJob,
         local: &Local,
         resume: Option<Resume>,
         shelf: &Shelf,
@@ -97,7 +97,7 @@ impl Case {
     /// Runs in a seeded order, and starts checkpoints after this many moves.
     fn simulate(
         &self,
-        job: &Job,
+        job: &PlannedJob,
         wait: u64,
         resume: Option<Resume>,
         shelf: &Shelf,

@@ -55,12 +55,12 @@ impl Case {
         Self { options: Options { compiled: true, ..self.options }, ..self }
     }
 
-    fn prepare(&self, rank_bytes: Option<u64>) -> Result<Job, Error> {
+    fn prepare(&self, rank_bytes: Option<u64>) -> Result<PlannedJob, Error> {
         prepare(&self.program, &Options { rank_bytes, ..self.options.clone() })
     }
 
     /// The job with the least budget that gives it this many snapshots, or all that it can use.
-    fn with_snapshots(&self, snapshots: u64) -> Job {
+    fn with_snapshots(&self, snapshots: u64) -> PlannedJob {
         let mut job = self.prepare(None).unwrap();
         let (wanted, mut low) = (snapshots.min(job.plan.snapshots), 0);
         while low + 64 < job.plan.rank_bytes {
@@ -73,7 +73,7 @@ impl Case {
         job
     }
 
-    fn run(&self, job: &Job, local: &Local) -> Result<Outcome, Error> {
+    fn run(&self, job: &PlannedJob, local: &Local) -> Result<Outcome, Error> {
         let cache = Some(env!("CARGO_TARGET_TMPDIR").into());
         Local { cache, threads: local.threads.or(Some(2)), ..local.clone() }.run(job, &self.inputs)
     }

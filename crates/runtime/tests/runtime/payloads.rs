@@ -37,7 +37,7 @@ pub fn on(volumes: &[Arc<MemoryVolume>]) -> Local {
 
 impl Case {
     /// With only so many snapshots, though its plan has the memory to keep payloads.
-    pub(crate) fn keeping(&self, snapshots: u64) -> Job {
+    pub(crate) fn keeping(&self, snapshots: u64) -> PlannedJob {
         let mut job = self.prepare(None).unwrap();
         for phase in job.plan.phases.iter_mut().filter(|phase| phase.is_loop) {
             phase.schedule = ebbtide_schedule::Schedule::alone(phase.schedule.steps, snapshots);
@@ -49,7 +49,7 @@ impl Case {
     /// Runs all the workers on this thread, so that no disk falls behind.
     pub(crate) fn run_in_turns(
         &self,
-        job: &Job,
+        job: &PlannedJob,
         local: &Local,
         resume: Option<Resume>,
         mut meanwhile: impl FnMut(&[Worker]),
@@ -152,7 +152,7 @@ fn a_small_or_failing_disk_keeps_some_steps() {
         let (mut job, whole) = (case.keeping(4), volumes());
         let expected = bits(&case.run_in_turns(&job, &on(&whole), None, |_| ()).unwrap());
         let half = whole.iter().map(|volume| volume.bytes().len() as u64).min().unwrap() / 2;
-        let check = |job: &Job, volumes: &[Arc<MemoryVolume>]| {
+        let check = |job: &PlannedJob, volumes: &[Arc<MemoryVolume>]| {
             let outcome = case.run_in_turns(job, &on(volumes), None, |_| ()).unwrap();
             let Statistics { recomputed_steps, offline_steps, .. } = outcome.statistics;
             assert!((1..recomputed_steps).contains(&offline_steps), "{offline_steps}");

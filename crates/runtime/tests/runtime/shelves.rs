@@ -10,7 +10,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 impl Case {
     /// With so many snapshots in memory, and up to so many on disk for each loop.
-    pub(crate) fn shelving(&self, snapshots: u64, states: u64) -> Job {
+    pub(crate) fn shelving(&self, snapshots: u64, states: u64) -> PlannedJob {
         let mut job = self.keeping(snapshots);
         let Plan { phases, window, disk_snapshots, recomputed_steps, .. } = &mut job.plan;
         *recomputed_steps = 0;

@@ -12,7 +12,7 @@ pub enum Command {
     /// Compute a model's misfit and its gradient
     Gradient {
         #[command(flatten)]
-        job: Job,
+        job: JobArgs,
         /// Where to save the result: .npz, .nc or .zarr
         #[arg(long, value_name = "FILE")]
         out: PathBuf,
@@ -20,7 +20,7 @@ pub enum Command {
     /// Run a model plainly: no record, no snapshots
     Forward {
         #[command(flatten)]
-        job: Job,
+        job: JobArgs,
         /// Where to save the result: .npz, .nc or .zarr
         #[arg(long, value_name = "FILE")]
         out: PathBuf,
@@ -30,17 +30,17 @@ pub enum Command {
     /// Show a gradient's schedule and its cost, or the refusal
     Plan {
         #[command(flatten)]
-        job: Job,
+        job: JobArgs,
     },
     /// Test a gradient against finite differences, and against one rank
     Check {
         #[command(flatten)]
-        job: Job,
+        job: JobArgs,
     },
     /// Show a rank's program beside its adjoint, its messages beside theirs, and the schedule
     Inspect {
         #[command(flatten)]
-        job: Job,
+        job: JobArgs,
         /// The rank to show
         #[arg(long, value_name = "R", default_value_t = 0)]
         rank: u32,
@@ -75,7 +75,7 @@ pub enum Command {
     /// Queue a gradient, print its id, and return
     Submit {
         #[command(flatten)]
-        job: Job,
+        job: JobArgs,
     },
     /// Show how far a job has come, or list all jobs
     Status {
@@ -187,7 +187,7 @@ pub struct Model {
 }
 
 #[derive(Args)]
-pub struct Job {
+pub struct JobArgs {
     #[command(flatten)]
     pub model: Model,
     #[command(flatten)]
@@ -199,7 +199,7 @@ pub struct Job {
 #[derive(Args)]
 pub struct Profiling {
     #[command(flatten)]
-    pub job: Job,
+    pub job: JobArgs,
     /// Profile a plain run instead
     #[arg(long)]
     pub forward: bool,

@@ -1,6 +1,6 @@
 //! `ebbtide calibrate`. The optimiser is SciPy's, so Python runs the search.
 
-use crate::arguments::{Command, Job};
+use crate::arguments::{Command, JobArgs};
 use crate::output::{Destination, print};
 use crate::{python, run};
 use clap::CommandFactory;
@@ -12,7 +12,7 @@ use std::path::PathBuf;
 #[derive(clap::Args)]
 pub struct Calibration {
     #[command(flatten)]
-    pub job: Job,
+    pub job: JobArgs,
     /// Where to save the calibrated inputs and the history: .npz, .nc or .zarr
     #[arg(long, value_name = "FILE")]
     pub out: PathBuf,

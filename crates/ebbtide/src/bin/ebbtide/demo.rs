@@ -1,6 +1,6 @@
 //! A first gradient, with nothing to prepare.
 
-use crate::arguments::{Asking, Job, Model};
+use crate::arguments::{Asking, JobArgs, Model};
 use crate::output::print;
 use crate::{python, run};
 use ebbtide::{Error, Options, Result};
@@ -31,7 +31,7 @@ pub fn run(full: bool, out: &Path, dir: Option<PathBuf>) -> Result<()> {
     let model =
         Model { model: "coastal".into(), inputs: inputs.clone(), ranks: NonZeroUsize::new(ranks) };
     let asking = Asking { cluster: None, dir, json: false };
-    run::gradient(&Job { model, options, asking }, &gradient)?;
+    run::gradient(&JobArgs { model, options, asking }, &gradient)?;
 
     python::run("demo-maps", &[inputs.as_ref(), gradient.as_ref(), picture.as_ref()], &[])?;
     let saved = format!("saved       {}\nmaps        {}", gradient.display(), picture.display());

@@ -1,6 +1,6 @@
 //! The commands for jobs that outlive their clients.
 
-use crate::arguments::{Asking, Job};
+use crate::arguments::{Asking, JobArgs};
 use crate::clusters::{connect, repair};
 use crate::output::{Destination, print, print_outcome};
 use crate::run;
@@ -11,7 +11,7 @@ use std::iter::once;
 use std::path::Path;
 use std::time::{Duration, UNIX_EPOCH};
 
-pub fn submit(job: &Job) -> Result<()> {
+pub fn submit(job: &JobArgs) -> Result<()> {
     let (client, problem) = run::connect_and_load(job)?;
     let id = client.submit(&problem, &job.options)?;
     print(job.asking.json, id, json!({ "job": id }))

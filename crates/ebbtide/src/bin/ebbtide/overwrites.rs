@@ -1,6 +1,6 @@
 //! No command puts its output in place of something that it reads.
 
-use crate::arguments::{Asking, Command, Job, Model};
+use crate::arguments::{Asking, Command, JobArgs, Model};
 use ebbtide::{Error, Result};
 use std::fs::File;
 use std::io::Read;
@@ -45,7 +45,7 @@ pub fn require_program(out: &Path) -> Result<()> {
     Err(Error::Input(format!("--out would overwrite {}, which is not a program", out.display())))
 }
 
-fn of_job(job: &Job) -> Vec<PathBuf> {
+fn of_job(job: &JobArgs) -> Vec<PathBuf> {
     of_model(&job.model).into_iter().chain(of_cluster(&job.asking)).collect()
 }
 

@@ -1,6 +1,6 @@
 //! `ebbtide profile`.
 
-use crate::arguments::{Job, Profiling};
+use crate::arguments::{JobArgs, Profiling};
 use crate::output::{Destination, print};
 use crate::{clusters, run};
 use ebbtide::files::Reservation;
@@ -9,7 +9,7 @@ use ebbtide::{Client, Error, Result};
 use std::time::Instant;
 
 pub fn run(Profiling { job, forward, trace, out }: &Profiling) -> Result<()> {
-    let Job { model, options, asking } = job;
+    let JobArgs { model, options, asking } = job;
     if *forward {
         run::note_unused_forward(options);
     }

@@ -1,6 +1,6 @@
 //! The commands that take a model and its inputs.
 
-use crate::arguments::{Job, Model};
+use crate::arguments::{JobArgs, Model};
 use crate::output::{Destination, has_suffix, print, print_outcome};
 use crate::{clusters, overwrites, python};
 use ebbtide::files::Reservation;
@@ -10,11 +10,11 @@ use std::num::NonZeroUsize;
 use std::path::Path;
 use std::time::Instant;
 
-pub fn gradient(job: &Job, out: &Path) -> Result<()> {
+pub fn gradient(job: &JobArgs, out: &Path) -> Result<()> {
     run(job, out, |problem| problem.gradient_len(&job.options), Client::gradient)
 }
 
-pub fn forward(job: &Job, out: &Path) -> Result<()> {
+pub fn forward(job: &JobArgs, out: &Path) -> Result<()> {
     note_unused_forward(&job.options);
     run(job, out, |_| 0, Client::forward)
 }
@@ -31,7 +31,7 @@ pub fn note_unused_forward(Options { wrt, max_recompute, disk, .. }: &Options) {
 }
 
 fn run(
-    job: &Job,
+    job: &JobArgs,
     out: &Path,
     gradient_len: impl Fn(&Problem) -> usize,
     compute: fn(&Client, &Problem, &Options, Watch) -> Result<Outcome>,
@@ -48,8 +48,8 @@ fn run(
     print_outcome(job.asking.json, &outcome)
 }
 
-pub fn plan(job: &Job) -> Result<()> {
-    let Job { model, options, asking } = job;
+pub fn plan(job: &JobArgs) -> Result<()> {
+    let JobArgs { model, options, asking } = job;
     let running = [
         ("machines", options.machines.is_some() && asking.cluster.is_none()),
         ("threads", options.threads.is_some()),
@@ -63,8 +63,8 @@ pub fn plan(job: &Job) -> Result<()> {
     print(asking.json, &plan, json!(plan))
 }
 
-pub fn inspect(job: &Job, rank: u32, after: Option<&str>) -> Result<()> {
-    let Job { model, options, asking } = job;
+pub fn inspect(job: &JobArgs, rank: u32, after: Option<&str>) -> Result<()> {
+    let JobArgs { model, options, asking } = job;
     let elsewhere =
         [("cluster", asking.cluster.is_some()), ("machines", options.machines.is_some())];
     note_unused("an inspection", &[&worker_options(job)[..], &elsewhere].concat());
@@ -78,7 +78,7 @@ pub fn inspect(job: &Job, rank: u32, after: Option<&str>) -> Result<()> {
 }
 
 /// The options that matter only where worker processes run, and whether each was given.
-fn worker_options(Job { options, asking, .. }: &Job) -> [(&str, bool); 6] {
+fn worker_options(JobArgs { options, asking, .. }: &JobArgs) -> [(&str, bool); 6] {
     [
         ("dir", asking.dir.is_some()),
         ("ranks-per-process", options.ranks_per_process.is_some()),
@@ -89,7 +89,7 @@ fn worker_options(Job { options, asking, .. }: &Job) -> [(&str, bool); 6] {
     ]
 }
 
-pub fn check(job: &Job) -> Result<()> {
+pub fn check(job: &JobArgs) -> Result<()> {
     let (client, problem) = connect_and_load(job)?;
     let serial = Model { ranks: Some(NonZeroUsize::MIN), ..job.model.clone() };
     let one_rank = || load(&serial, &job.options.wrt);
@@ -111,7 +111,7 @@ fn note_unused(what: &str, options: &[(&str, bool)]) {
     }
 }
 
-pub fn connect_and_load(job: &Job) -> Result<(Client, Problem)> {
+pub fn connect_and_load(job: &JobArgs) -> Result<(Client, Problem)> {
     Ok((clusters::connect(&job.asking)?, load(&job.model, &job.options.wrt)?))
 }
 
