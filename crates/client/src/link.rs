@@ -4,7 +4,9 @@ use super::embedded::Embedded;
 use bytes::Bytes;
 use ebbtide_protocol::credentials::Credentials;
 use ebbtide_protocol::http::ErrorBody;
-use ebbtide_protocol::timeouts::{ANSWER_PATIENCE, DIAL_STAGGER};
+use ebbtide_protocol::timeouts::{
+    ANSWER_PATIENCE, DIAL_STAGGER, FULL_DISK_PATIENCE, UPKEEP_INTERVAL,
+};
 use ebbtide_protocol::tls::dial;
 use ebbtide_protocol::{At, Error, Result, limits};
 use futures::future::select_ok;
@@ -68,10 +70,20 @@ impl Link {
         body: Bytes,
         patience: Duration,
     ) -> Result<Response<Bytes>> {
-        let mut first_failure = None;
+        let (mut first_failure, start) = (None, Instant::now());
         for attempt in 0.. {
             let error = match self.attempt(method.clone(), path, body.clone()).await {
                 Err(error) if error.is_transient() && self.is_patient => error,
+                // Others make room on a shared cluster, and a calibration should outlast that.
+                Err(full @ Error::Full(_))
+                    if self.is_patient
+                        && self.embedded.is_none()
+                        && start.elapsed() < FULL_DISK_PATIENCE =>
+                {
+                    *self.last_error.lock().unwrap() = Some(full.to_string());
+                    sleep(UPKEEP_INTERVAL).await;
+                    continue;
+                }
                 answer => {
                     *self.last_error.lock().unwrap() = None;
                     return answer;

@@ -87,6 +87,7 @@ pub struct StoreStatus {
     /// That of the latest roster since which it has seen all its chunks in their places.
     pub tidy_stamp: Stamp,
     pub backlog: Backlog,
+    pub is_full: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -507,7 +508,8 @@ fn allocation(ledger: &Ledger, id: JobId, job: &Job, epoch: &Epoch) -> Role {
         recoveries: job.epochs - 1,
         earlier: Spent::in_sweeps(&job.attempts),
         impatient: epoch.impatient,
-        is_shrunk: epoch.is_shrunk,
+        // What it shuns now it will have again, so a lack of memory here is not final.
+        is_shrunk: epoch.is_shrunk || !job.blames.is_empty(),
         blames: job.blames.len(),
     }))
 }

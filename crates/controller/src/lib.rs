@@ -7,6 +7,7 @@ mod answers;
 mod archive;
 mod clock;
 mod dashboard;
+mod disks;
 mod environment;
 mod failure_detector;
 pub mod ledger;

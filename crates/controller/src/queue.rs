@@ -152,7 +152,7 @@ impl Queue {
         let jobs = lines
             .iter()
             .flat_map(|(&user, line)| line.iter().filter_map(move |e| Some((user, e.job()?))));
-        let mut displaced: Vec<_> = jobs.filter(|(_, (_, job))| round.is_displaced(job)).collect();
+        let mut displaced: Vec<_> = jobs.filter(|(_, (_, job))| is_displaced(job)).collect();
         displaced.sort_by_key(|(_, (_, job))| job.turn);
         displaced.truncate(MOST_ATTEMPTS);
         for &(user, (id, job)) in &displaced {
@@ -259,18 +259,6 @@ impl Round<'_> {
         place(job, offers, self.allowed(user, job))
     }
 
-    /// Whether it was stopped by a fault, and not to make way or for want of something.
-    fn is_displaced(&self, job: &Job) -> bool {
-        let is_gone = |boot| self.offers.binary_search_by_key(boot, |o| o.member.boot).is_err();
-        job.setbacks.last().is_some_and(|setback| match setback.cause {
-            Cause::Departure => job.seated.iter().any(is_gone),
-            cause => matches!(
-                cause,
-                Cause::Crash | Cause::Blame { .. } | Cause::Full(_) | Cause::OutOfMemory(_)
-            ),
-        })
-    }
-
     fn reserve(&mut self, user: &str, job: &Job) {
         let seats = placement::awaited(job, &self.offers, self.allowed(user, job));
         take(&mut self.offers, &seats);
@@ -375,4 +363,11 @@ impl Round<'_> {
     fn running(&self) -> impl Iterator<Item = (&Job, &Epoch)> {
         self.ledger.jobs.values().filter_map(|job| Some((job, job.epoch()?)))
     }
+}
+
+/// Whether a fault has stopped it. Every cause is one unless it is excepted here, and a recovery that
+/// is then given too little memory is still a recovery.
+fn is_displaced(job: &Job) -> bool {
+    let mut causes = job.setbacks.iter().rev().map(|setback| setback.cause);
+    causes.find(|cause| !matches!(cause, Cause::Shortage { .. })).is_some_and(|c| c != Cause::Moved)
 }

@@ -1,5 +1,6 @@
 //! The leader's own work: starting epochs, and keeping up the voters.
 
+use super::disks::{Disks, Verdict};
 use super::failure_detector::FailureDetector;
 use super::ledger::{Boot, Cause, Command, Job, Ledger, Member, NodeId, Report, Stamp, State};
 use super::losses::is_timing_an_absence;
@@ -37,8 +38,7 @@ pub struct SoftState {
     deadlines: BTreeMap<JobId, Ticks>,
     /// Since when each job has shunned this many machines and links.
     shunning: BTreeMap<(JobId, usize), Ticks>,
-    /// When a job last found each machine's disk full.
-    full: BTreeMap<Boot, Ticks>,
+    disks: Disks,
     last_expiry: Option<Ticks>,
     /// How many machines were up when a job gave up waiting for more. While that lasts, later jobs
     /// do not wait, or each gradient of a calibration would.
@@ -64,6 +64,7 @@ impl SoftState {
         self.clock.hear(beat.member.boot, beat.wall_clock);
         self.round_trips.extend(beat.round_trip.map(|time| (beat.member.boot, time)));
         self.store_status.insert(beat.member.boot, beat.store_status);
+        self.disks.hear(self.detector.now, beat.member.boot, beat.store_status.is_full);
         self.leaving.extend(beat.leaving.then_some(beat.member.boot));
         self.epoch_status
             .extend(beat.epochs.iter().filter_map(|(&id, way)| Some((id, way.clone()?))));
@@ -105,7 +106,7 @@ impl SoftState {
             .retain(|id, _| ledger.jobs.get(id).is_some_and(|job| !job.setbacks.is_empty()));
         self.shunning
             .retain(|(id, n), _| ledger.jobs.get(id).is_some_and(|j| j.blames.len() == *n));
-        self.full.retain(|_, found| now - *found < SHUNNED);
+        self.disks.forget_the_past(now, ledger);
         self.waits.clear();
     }
 
@@ -155,7 +156,7 @@ impl SoftState {
         let mut shunning = ledger.jobs.iter().filter(|(_, job)| !job.blames.is_empty());
         let (&id, _) = shunning.find(|&(&id, job)| {
             let since = self.shunning.entry((id, job.blames.len())).or_insert(now);
-            now - *since >= SHUNNED << job.pardons.min(16)
+            now - *since >= SHUNNED << job.pardons.min(16) || self.disks.have_relieved(job, *since)
         })?;
         Some(Command::Pardon(id))
     }
@@ -164,12 +165,11 @@ impl SoftState {
         for (_, job) in
             queue.iter().filter(|(id, job)| !self.queued.contains_key(&(*id, job.changed)))
         {
-            if let Some(Cause::Full(boot)) = job.setbacks.last().map(|setback| setback.cause) {
-                self.full.insert(boot, self.detector.now);
-            }
+            self.disks.note(self.detector.now, job);
         }
         let offers = self.offers(ledger);
         self.settled_for.take_if(|up| *up != offers.len());
+        let are_all_full = self.disks.are_all_full(&offers);
         let (mut ready, mut impatient) = (Vec::new(), BTreeSet::new());
         for &(id, job) in queue {
             let waited = self.detector.now
@@ -186,6 +186,14 @@ impl SoftState {
             let hopeless = cause == Some(Cause::HoldersAway { as_of: Some(ledger.members_stamp) });
             if waited < backoff(job) || (hopeless && !impatient.contains(&id)) {
                 continue;
+            }
+            match self.disks.judge(self.detector.now, id, job, are_all_full) {
+                Verdict::Try => {}
+                Verdict::Wait => {
+                    self.waits.insert(id, "waiting for room: every machine's disk is full".into());
+                    continue;
+                }
+                Verdict::GiveUp(reason) => return vec![Command::Stop(id, Error::Full(reason))],
             }
             let machines = job.spec.layout.machines.unwrap_or(1).min(job.spec.ranks as usize);
             if machines > offers.len() && job.epochs == 0 {
@@ -224,7 +232,7 @@ impl SoftState {
             member,
             free: member.capacity,
             round_trip: self.round_trips.get(&member.boot).copied(),
-            is_full: self.full.contains_key(&member.boot),
+            is_full: self.disks.is_full(member.boot),
         };
         let mut offers: Vec<_> = fit.map(offer).collect();
         offers.sort_by_key(|offer| offer.member.boot);
@@ -255,7 +263,8 @@ impl SoftState {
 /// The first setback is retried at once.
 fn backoff(job: &Job) -> Ticks {
     match job.setbacks.last().map(|setback| setback.cause) {
-        None | Some(Cause::Departure | Cause::LostCheckpoint(_) | Cause::Upgrade) => 0,
+        None
+        | Some(Cause::Departure | Cause::Moved | Cause::LostCheckpoint(_) | Cause::Upgrade) => 0,
         Some(_) => ((1 << (job.setbacks.len() - 1).min(16)) - 1).min(LONGEST_BACKOFF),
     }
 }

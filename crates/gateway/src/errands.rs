@@ -35,9 +35,9 @@ impl Errands {
     }
 
     pub async fn run<T: DeserializeOwned>(&self, token: &str, words: Vec<OsString>) -> Result<T> {
-        let keys = self.file()?;
+        let keys = Unnamed::in_memory()?;
         let written = serde_json::to_writer(&keys.0, &self.credentials.for_bearer(token.into()));
-        written.at(self.scratch.display())?;
+        written.at("cannot hand a client its keys")?;
         let _turn = self.turns.acquire().await;
         let mut command = Command::new("/proc/self/exe");
         command.arg("errand").arg(keys.path()).args(words).stdin(Stdio::null()).kill_on_drop(true);

@@ -9,7 +9,7 @@ use axum::http::header::{CONTENT_LENGTH, CONTENT_TYPE};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Extension, Json, Router};
-use ebbtide_node::{Node, ScratchFile};
+use ebbtide_node::{Node, ScratchFile, Unnamed};
 use ebbtide_protocol::http::CHECKSUM_HEADER;
 use ebbtide_protocol::{At, Error, JobId, Result, Saved, stored};
 use ebbtide_store::blocking;
@@ -52,12 +52,13 @@ async fn archive(
 ) -> Result<Response> {
     // A job's own failure is told as for any other form of its result.
     node.result_blob(&user.0, job).await?;
-    let file = errands.file()?;
+    // A node whose disk is full still serves it.
+    let file = Unnamed::in_memory()?;
     let words = vec!["fetch".into(), job.to_string().into(), file.path().into()];
     if let Err(error) = errands.run::<()>(super::token(&headers), words).await {
         return Err(node.why_unread(&user.0, job, error).await);
     }
-    let length = file.0.metadata().at(errands.scratch.display())?.len();
+    let length = file.0.metadata().at("a result's file")?.len();
     let bytes = ReaderStream::with_capacity(tokio::fs::File::from(file.0), 1 << 20);
     let kind = [(CONTENT_TYPE, "application/zip")];
     Ok((kind, [(CONTENT_LENGTH, length)], Body::from_stream(bytes)).into_response())

@@ -126,8 +126,10 @@ impl Lead {
             let note = spoilt.as_ref().map(|why| format!("no checkpoint: {why}"));
             self.tell(|status| status.note = note);
             match ending {
-                Some(Move::Asked(_)) if spoilt.is_some() => last_call.set(self.find_move(prepared)),
-                Some(Move::Asked(why)) => return EpochError::setback(Cause::Departure, why),
+                Some(Move::Asked(..)) if spoilt.is_some() => {
+                    last_call.set(self.find_move(prepared))
+                }
+                Some(Move::Asked(cause, why)) => return EpochError::setback(cause, why),
                 Some(Move::Leave(failure)) => return failure,
                 None => {}
             }

@@ -54,6 +54,11 @@ pub trait ScratchFile: Send + Sync {
 pub struct Unnamed(pub File);
 
 impl Unnamed {
+    pub fn in_memory() -> Result<Self> {
+        let file = rustix::fs::memfd_create("ebbtide", rustix::fs::MemfdFlags::CLOEXEC);
+        file.map(|file| Self(file.into())).at("cannot make a file in memory")
+    }
+
     pub fn new_in(folder: &Path) -> Result<Self> {
         tempfile::tempfile_in(folder).map(Self).at(folder.display())
     }

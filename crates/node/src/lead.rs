@@ -11,7 +11,9 @@ use ebbtide_controller::ledger::{
     Applied, Cause, Command, DURABLE_COPIES, RESULT_SERIAL, Report, Seat, Setback,
 };
 use ebbtide_controller::{Allocation, EpochStatus, LeaderRequest, PROCESS_BYTES};
-use ebbtide_protocol::timeouts::{LINK_CAUSE_AWAITED, REPORT_PATIENCE, SHEDDING, TASK_PATIENCE};
+use ebbtide_protocol::timeouts::{
+    LINK_CAUSE_AWAITED, REPORT_PATIENCE, SAVING_PATIENCE, SHEDDING, TASK_PATIENCE,
+};
 use ebbtide_protocol::{Error, Profile, Result, Spent, Stage, limits};
 use ebbtide_store::{Blob, Group};
 use ebbtide_worker::{Event, Merging, Order, Prepared, RunConfig};
@@ -84,7 +86,9 @@ impl Lead {
         tracing::info!(event = "epoch_began", %job, epoch, machines = self.allocation.seats.len());
         let bug = || Error::Rejected("internal error: see the log of the job's first node".into());
         let attempt = AssertUnwindSafe(self.attempt()).catch_unwind().await;
-        let report = match attempt.unwrap_or_else(|_| Err(EpochError::Fatal(bug()))) {
+        let attempt = attempt.unwrap_or_else(|_| Err(EpochError::Fatal(bug())));
+        // What no seat has been blamed for by now is this node's own.
+        let report = match attempt.map_err(|failure| self.blame(0, failure)) {
             Ok(saved) => saved,
             Err(EpochError::Fatal(error)) => Report::Failed(error),
             Err(EpochError::Setback(setback)) => Report::Interrupted(setback),
@@ -278,10 +282,10 @@ impl Lead {
         }
     }
 
-    /// Waits for as long as it takes for enough nodes to be up.
+    /// Waits for as long as it takes for enough nodes to be up, and for a while for room on their disks.
     async fn save(&self, result: Bytes) -> Result<Blob> {
         limits::check("bytes in a result", result.len() as u64, limits::BLOB_BYTES)?;
-        let (store, mut pause, mut shed) = (&self.node.store, Backoff::default(), false);
+        let (store, mut pause, mut full_since) = (&self.node.store, Backoff::default(), None);
         loop {
             let copies = self.node.copies(DURABLE_COPIES);
             let write = async {
@@ -291,8 +295,14 @@ impl Lead {
             };
             match write.await {
                 Err(Error::Unavailable(why)) => self.tell(|status| status.note = Some(why)),
-                Err(Error::Full(_)) if !std::mem::replace(&mut shed, true) => {
-                    self.report(Report::Shed).await;
+                Err(full @ Error::Full(_))
+                    if full_since.is_none_or(|at: Instant| at.elapsed() < SAVING_PATIENCE) =>
+                {
+                    self.tell(|status| status.note = Some(format!("waiting for room: {full}")));
+                    if full_since.is_none() {
+                        full_since = Some(Instant::now());
+                        self.report(Report::Shed).await;
+                    }
                     sleep(SHEDDING).await;
                 }
                 saved => return saved,
@@ -363,9 +373,11 @@ impl Lead {
                 let reason = format!("from {} to {}: {reason}", by.address, on.address);
                 EpochError::setback(if by == on { Cause::Crash } else { blame }, reason)
             }
-            // A job that is under way waits for room, where a new one is refused.
+            // Only a job that has nothing to lose, and a client at hand to be told, does not wait.
             EpochError::Fatal(Error::Full(reason))
-                if self.has_other_disks() || self.has_checkpoint.load(Relaxed) =>
+                if self.allocation.spec.detached
+                    || self.has_other_disks()
+                    || self.has_checkpoint.load(Relaxed) =>
             {
                 EpochError::setback(Cause::Full(by.boot), reason)
             }

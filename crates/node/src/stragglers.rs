@@ -8,6 +8,8 @@ use ebbtide_controller::ledger::Cause;
 use ebbtide_protocol::timeouts::STRAGGLER_WINDOW;
 use ebbtide_worker::Prepared;
 
+/// How often in a window the lead looks whether another job waits for its machines.
+const GLANCES: u32 = 25;
 /// How many windows on end must give the same verdict. Each machine or link that the job has shunned
 /// doubles it, and each recovery adds one for a move to more machines, which may be flapping.
 const LASTING: u32 = 2;
@@ -36,8 +38,10 @@ pub enum Move {
     /// Away from a node that is slow, or wants to stop.
     Leave(EpochError),
     /// At the leader's wish, which is not worth the work since the last checkpoint.
-    Asked(&'static str),
+    Asked(Cause, &'static str),
 }
+
+const MAKING_WAY: Move = Move::Asked(Cause::Moved, "making way for other jobs");
 
 impl Lead {
     /// Returns only once there is a reason to move.
@@ -64,10 +68,16 @@ impl Lead {
             efforts[portion.seat].work += portion.work;
             efforts[portion.seat].threads += portion.threads;
         }
-        let (mut verdict, mut windows) = (Verdict::Stay, 0);
+        let (mut verdict, mut windows, mut is_ending) = (Verdict::Stay, 0, true);
+        let reason = || *self.worker_group.move_reason.lock().unwrap();
         loop {
             let before = self.seat_statuses.borrow().clone();
-            tokio::time::sleep(STRAGGLER_WINDOW).await;
+            for _ in 0..GLANCES {
+                tokio::time::sleep(STRAGGLER_WINDOW / GLANCES).await;
+                if !is_ending && reason() == Some(MoveReason::Share) {
+                    return MAKING_WAY;
+                }
+            }
             let after = self.seat_statuses.borrow();
             for (effort, (before, after)) in efforts.iter_mut().zip(before.iter().zip(&*after)) {
                 let frozen_s = (after.frozen_s - before.frozen_s) * effort.threads as f64;
@@ -75,17 +85,11 @@ impl Lead {
             }
             let done =
                 |all: &[SeatStatus]| all[0].progress.map_or(0.0, |progress| progress.fraction);
+            is_ending = 1.0 - done(&after) < WINDOWS_LEFT * (done(&after) - done(&before));
             let latest = match straggler(&efforts) {
-                _ if 1.0 - done(&after) < WINDOWS_LEFT * (done(&after) - done(&before)) => {
-                    Verdict::Stay
-                }
+                _ if is_ending => Verdict::Stay,
                 Some(seat) => Verdict::Shun(seat),
-                None => self
-                    .worker_group
-                    .move_reason
-                    .lock()
-                    .unwrap()
-                    .map_or(Verdict::Stay, Verdict::Asked),
+                None => reason().map_or(Verdict::Stay, Verdict::Asked),
             };
             (verdict, windows) = (latest, if latest == verdict { windows + 1 } else { 1 });
             match verdict {
@@ -98,14 +102,12 @@ impl Lead {
                 Verdict::Asked(MoveReason::Grow)
                     if windows >= LASTING + self.allocation.recoveries =>
                 {
-                    return Move::Asked("moving to more machines");
+                    return Move::Asked(Cause::Moved, "moving to more machines");
                 }
                 Verdict::Asked(MoveReason::Drain) => {
-                    return Move::Asked("leaving a drained machine");
+                    return Move::Asked(Cause::Departure, "leaving a drained machine");
                 }
-                Verdict::Asked(MoveReason::Share) => {
-                    return Move::Asked("making way for another user");
-                }
+                Verdict::Asked(MoveReason::Share) => return MAKING_WAY,
                 _ => {}
             }
         }

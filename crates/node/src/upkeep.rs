@@ -1,8 +1,8 @@
 //! Keeping this node's part of the store as the ledger says.
 
 use super::Node;
+use ebbtide_controller::LeaderRequest;
 use ebbtide_controller::ledger::Stamp;
-use ebbtide_controller::{LeaderRequest, StoreStatus};
 use ebbtide_protocol::Result;
 use ebbtide_protocol::timeouts::UPKEEP_INTERVAL;
 use ebbtide_store::{Fate, Group, Upkeep};
@@ -19,6 +19,8 @@ impl Node {
         self.joined().await;
         loop {
             let start = Instant::now();
+            let is_full = self.shelf.is_full();
+            self.store_status.lock().unwrap().is_full = is_full;
             let unsure = upkeep.unsure();
             let rest = (UPKEEP_INTERVAL * self.slack()).max(REST_A_LISTING * start.elapsed());
             // A drain is not over until what came before it has been listed.
@@ -41,10 +43,9 @@ impl Node {
                 }
                 let tell = |upkeep: &Upkeep| {
                     let placed = listed_under.map_or(0, |stamp| upkeep.placed_as_of().min(stamp));
-                    let (backlog, mut store_status) =
+                    let (backlog, mut status) =
                         (upkeep.backlog(), self.store_status.lock().unwrap());
-                    *store_status =
-                        StoreStatus { tidy_stamp: placed.max(store_status.tidy_stamp), backlog };
+                    (status.tidy_stamp, status.backlog) = (placed.max(status.tidy_stamp), backlog);
                 };
                 if !upkeep.repair(tell).await {
                     sleep_until(end).await;

@@ -87,6 +87,8 @@ pub const CHECKPOINT_AWAITED: (Ticks, Ticks) = (ticks(mins(2)), ticks(mins(30)))
 pub const SHUNNED: Ticks = ticks(mins(1));
 /// Between the attempts of a job that keeps being interrupted.
 pub const LONGEST_BACKOFF: Ticks = ticks(secs(3));
+/// A job that has no checkpoint, and goes on finding disks full for this long, is too large for them.
+pub const ROOM_AWAITED: Ticks = ticks(mins(30));
 
 // An epoch.
 
@@ -114,6 +116,8 @@ pub const CHECKPOINT_SETTLING: Duration = secs(1);
 pub const STRAGGLER_WINDOW: Duration = secs(5);
 /// Time for every node to delete the checkpoints that a full disk has made a job shed.
 pub const SHEDDING: Duration = secs(5);
+/// A result that has found no room by then is dropped, so that other jobs can have its cores.
+pub const SAVING_PATIENCE: Duration = mins(5);
 /// How long the payloads that a node has kept for a job wait for its next epoch.
 pub const PAYLOADS_KEPT: Duration = secs(30);
 /// How long a node's copy of an input outlasts its epoch, in case the job or its series goes on.
@@ -192,6 +196,8 @@ pub const ANSWER_PATIENCE: Duration = secs(20);
 pub const CLIENT_PATIENCE: Duration = secs(10);
 /// and, once it has that client's job, for its machines to boot again.
 pub const FOLLOWING_PATIENCE: Duration = mins(30);
+/// How long a client goes on offering a job to a cluster whose disks are full.
+pub const FULL_DISK_PATIENCE: Duration = secs(45);
 /// Between the times that a client shows how its job stands.
 pub const WATCH_INTERVAL: Duration = ms(100);
 /// Time for `ebbtide web` to pass on to the next node. The page itself tries again, and says so.
@@ -246,7 +252,7 @@ ascending!(REPORT_INTERVAL, LINK_CAUSE_AWAITED, REPORT_PATIENCE);
 // A worker's news reaches the lead before the next checkpoint is decided on.
 ascending!(sum(PULSE_INTERVAL, REPORT_INTERVAL), CHECKPOINT_SETTLING);
 // Every node has asked what to delete before a result is written again.
-ascending!(UPKEEP_INTERVAL.saturating_mul(2), SHEDDING);
+ascending!(UPKEEP_INTERVAL.saturating_mul(2), SHEDDING, SAVING_PATIENCE, time(ROOM_AWAITED));
 // A client that is following its job counts as waiting for it, and gets its answer.
 ascending!(STATUS_HOLD, time(UNATTENDED));
 ascending!(sum(STATUS_HOLD, SEARCH_PATIENCE), ELECTION_PATIENCE);

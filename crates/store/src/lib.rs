@@ -16,7 +16,7 @@ pub use blob::{Blob, CHUNK_BYTES, ChunkId, Group, Hash, Home, Sealed};
 pub use disk::{Disk, FileDisk, blocking};
 pub use repair::Backlog;
 pub use replicas::{Copies, Peers, Store};
-pub use shelf::{Reply, Request, Shelf};
+pub use shelf::{RESERVE_BYTES, Reply, Request, Shelf};
 pub use upkeep::{Fate, Upkeep};
 
 use serde::{Deserialize, Serialize};

@@ -11,7 +11,7 @@ use std::time::Duration;
 use tokio::time::Instant;
 
 /// Left free, so that a full store does not stop the node's other, small writes.
-const RESERVE_BYTES: u64 = 16 << 20;
+pub const RESERVE_BYTES: u64 = 16 << 20;
 /// A chunk that cannot be read is waited for this long, and then counts as missing.
 const UNREADABLE_PATIENCE: Duration = Duration::from_secs(10);
 
@@ -86,6 +86,11 @@ impl Shelf {
             }
         };
         Ok(reply.unwrap_or(Reply::Missing))
+    }
+
+    /// Whether it would refuse even the smallest chunk.
+    pub fn is_full(&self) -> bool {
+        self.with_disk(|disk| disk.free_bytes()).is_ok_and(|free| free < RESERVE_BYTES)
     }
 
     pub(crate) fn put(&self, id: ChunkId, sealed: &Sealed) -> Result<()> {

@@ -107,15 +107,25 @@ fn obey(settings: &Settings, link: &Arc<NodeLink>, orders: mpsc::Receiver<Order>
         preparation.options.free_disk_bytes.get_or_insert(free);
         preparation
     };
+    // A job that needs snapshots on disk may fit once there is room for them again.
+    let unless_full = |error| match error {
+        Error::Job(ebbtide_runtime::Error::Refused(_))
+            if free_disk(&settings.scratch) < ebbtide_store::RESERVE_BYTES =>
+        {
+            ebbtide_store::Error::Full(settings.scratch.display().to_string()).into()
+        }
+        other => other,
+    };
     match orders.recv().map_err(Error::unavailable)? {
         Order::Screen(preparation) => {
-            screen(with_disks(preparation))?;
+            screen(with_disks(preparation)).map_err(unless_full)?;
             link.send(&Event::Screened);
         }
         Order::Prepare(preparation) => {
             // A group of its own, so that its compilers die with it.
             rustix::process::setpgid(None, None).at("cannot make a process group")?;
-            let prepared = recall_or_prepare(with_disks(preparation), &settings.kernels)?;
+            let prepared = recall_or_prepare(with_disks(preparation), &settings.kernels)
+                .map_err(unless_full)?;
             link.send(&Event::Prepared(prepared));
         }
         Order::Listen(index) => {

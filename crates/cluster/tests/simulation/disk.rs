@@ -24,6 +24,8 @@ pub struct Contents {
 pub struct State {
     pub contents: Contents,
     pub full: bool,
+    /// The store leaves some room, which the log may have even when the disk is `full`.
+    pub has_reserve: bool,
     /// Nothing that a process does while it is being torn down reaches the disk.
     pub off: bool,
     /// Every file that was ever written here.
@@ -183,7 +185,8 @@ impl StorageBackend for Disk {
     }
 
     fn set_len(&self, len: u64) -> Result<(), BackendError> {
-        self.writable(len > self.len()?)?.contents.log.resize(len as usize, 0);
+        let grows = len > self.len()? && !self.state().has_reserve;
+        self.writable(grows)?.contents.log.resize(len as usize, 0);
         Ok(())
     }
 
@@ -197,7 +200,8 @@ impl StorageBackend for Disk {
 
     /// Filling a hole in the file needs room too.
     fn write(&self, offset: u64, data: &[u8]) -> Result<(), BackendError> {
-        let contents = &mut self.writable(chance::one_in(20))?.contents;
+        let grows = chance::one_in(20) && !self.state().has_reserve;
+        let contents = &mut self.writable(grows)?.contents;
         contents.log[offset as usize..][..data.len()].copy_from_slice(data);
         contents.unsynced.push((offset as usize, data.into()));
         Ok(())

@@ -5,7 +5,6 @@ use crate::disk::{Contents, Disk};
 use crate::users::{Excuses, User};
 use crate::world::{World, now, tell};
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 const STORM: Duration = Duration::from_secs(50);
@@ -179,7 +178,6 @@ impl Storm {
                 }
                 lasts = Duration::ZERO;
             }
-            Fault::FullDisk(_) => self.excuses.full_disk.store(true, Relaxed),
             Fault::ClockJump(machine) => {
                 let error_s = (chance::below(7200) as i64 - 3600) * [1, 48][chance::below(2)];
                 (network.shared().clock_errors_s[machine], lasts) = (error_s, Duration::ZERO);

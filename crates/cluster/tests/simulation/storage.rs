@@ -12,7 +12,7 @@ use ebbtide_protocol::{Change, JobId, Stage, Status};
 use std::sync::Arc;
 use std::time::Duration;
 
-pub const SCENES: [(&str, fn()); 9] = [
+pub const SCENES: [(&str, fn()); 10] = [
     ("locked", || a_lone_log_is_waited_for(LogTrouble::Locked, 40_000)),
     ("hiccup", || a_lone_log_is_waited_for(LogTrouble::SyncsFail, 40_000)),
     ("outage", || a_lone_log_is_waited_for(LogTrouble::ReadsFail, 15_000)),
@@ -21,6 +21,7 @@ pub const SCENES: [(&str, fn()); 9] = [
     ("lone sector", a_lone_result_that_cannot_be_read_is_computed_again),
     ("blink", a_short_run_of_failed_reads_costs_no_checkpoint),
     ("full", a_full_disk_during_a_resume_costs_no_checkpoint),
+    ("all full", jobs_wait_while_every_disk_is_full),
     ("errors", the_promises_hold_while_disks_give_errors),
 ];
 
@@ -133,6 +134,28 @@ fn a_full_disk_during_a_resume_costs_no_checkpoint() {
     until(&mut storm, &user, before.job, move |status| status.recoveries > before.recoveries + 25);
     user.network.shared().workers.is_scratch_full = false;
     assert_goes_on(&mut storm, &user, before);
+}
+
+/// The disks fill under jobs that are queued, starting, running and saving.
+fn jobs_wait_while_every_disk_is_full() {
+    let machines = 1 + 2 * chance::below(2);
+    let (mut storm, user) = Storm::new(machines, machines, None);
+    storm.pass(Duration::from_secs(10));
+    let jobs = Vec::from_iter((0..8).map(|_| {
+        let (asker, work) = (user.clone(), work(Plan::Wait, STEPS));
+        let checksum = work.expected.clone().unwrap();
+        (storm.complete("a submission", async move { asker.submit(&work).await }), checksum)
+    }));
+    storm.pass(chance::millis(0..5000));
+    user.disks.iter().for_each(|disk| disk.state().has_reserve = true);
+    (0..machines).for_each(|machine| storm.hold(Fault::FullDisk(machine)));
+    storm.pass(Duration::from_secs(22));
+    storm.relent();
+    for (job, checksum) in jobs {
+        until(&mut storm, &user, job, |status| status.stage == Stage::Saved);
+        let user = user.clone();
+        storm.complete("a result", async move { user.result("user", job, &checksum).await });
+    }
 }
 
 fn the_promises_hold_while_disks_give_errors() {

@@ -128,7 +128,7 @@ impl User {
         life
     }
 
-    /// Gives the result's hash, unless retention or a full disk has had its way.
+    /// Gives the result's hash, unless retention has had its way.
     async fn obtain(&self, work: &Work) -> Option<(String, Status)> {
         let (name, asked, job) = (self.name, now(), self.submit(work).await);
         let excuse = |error: Error| {
@@ -142,9 +142,6 @@ impl User {
             let status = status.await.map_err(excuse).ok()?;
             match status.stage {
                 Stage::Saved => break status,
-                Stage::Failed(Error::Full(_)) if self.excuses.full_disk.load(Relaxed) => {
-                    _ = self.submit(work).await
-                }
                 ref stage => assert!(!stage.is_final(), "P4: {stage:?}"),
             }
         };

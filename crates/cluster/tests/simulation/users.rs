@@ -11,7 +11,6 @@ use ebbtide_node::Node;
 use ebbtide_protocol::*;
 use ebbtide_runtime::{self as runtime, Goal, Local, Options, PlannedJob, Tensor};
 use std::cell::Cell;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 use tokio::time::{sleep, timeout};
@@ -36,7 +35,6 @@ pub enum Plan {
 /// What the users are allowed to know of the faults, to judge what they see.
 #[derive(Default)]
 pub struct Excuses {
-    pub full_disk: AtomicBool,
     /// The hashes of uploads, which stay in the store for an hour.
     pub uploads: Mutex<Vec<String>>,
 }
@@ -242,9 +240,7 @@ impl User {
                 (Stage::Failed(Error::Job(error)), Err(expected)) if error == expected => {
                     return None;
                 }
-                (Stage::Failed(Error::Full(_)), _) if self.excuses.full_disk.load(Relaxed) => {
-                    self.submit(&work).await;
-                }
+
                 // A cancellation that was sent twice.
                 (Stage::Failed(Error::Job(runtime::Error::Cancelled)), _)
                     if plan == Plan::Cancel =>

@@ -90,6 +90,8 @@ pub enum Cause {
     Upgrade,
     /// The system killed a worker for lack of memory, on this node if that is known.
     OutOfMemory(Option<Boot>),
+    /// The leader asked it to make way, or to grow.
+    Moved,
 }
 
 impl Job {

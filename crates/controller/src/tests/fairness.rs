@@ -272,3 +272,57 @@ fn a_full_disk_is_tried_by_one_job_a_minute() {
     }
     assert_eq!(tries, 2);
 }
+
+#[test]
+fn no_fault_costs_a_job_its_turn() {
+    use Cause::*;
+    let lost = LostCheckpoint(ebbtide_runtime::Boundary(1));
+    let (away, short) = (HoldersAway { as_of: None }, Shortage { least_bytes: 1 });
+    // A departure with every machine still there is that of one which has come back.
+    for causes in [&[away][..], &[lost], &[Upgrade], &[Departure], &[Crash, short]] {
+        let mut lab = Lab::new(4, 4);
+        let mut spec = job(16, 4);
+        spec.layout.machines = Some(4);
+        let large = lab.submit("ada", spec, 1e6);
+        lab.pass(1);
+        (0..400).for_each(|n| _ = lab.submit(&format!("u{n}"), job(4, 15), (8 + n % 9) as f64));
+        lab.pass(10);
+        for &cause in causes {
+            lab.interrupt(large, cause);
+            lab.pass(6);
+            assert!(lab.ledger.jobs[&large].epoch().is_some(), "{causes:?}");
+        }
+    }
+}
+
+#[test]
+fn jobs_wait_for_full_disks_and_then_have_every_machine_again() {
+    let mut lab = Lab::new(3, 4);
+    let id = lab.submit("ada", job(64, 8), 1e6);
+    lab.pass(1);
+    lab.are_disks_full = true;
+    lab.interrupt(id, Cause::Full(1));
+    lab.pass(3600);
+    assert!(lab.ledger.jobs[&id].is_live() && lab.ledger.jobs[&id].epochs == 1);
+    let other = lab.submit("bob", job(1, 1), 1.0);
+    lab.pass(5);
+    assert_eq!(lab.runs[&other].started, None);
+    lab.apply(Command::Cancel("bob".into(), other, None)).unwrap();
+    lab.are_disks_full = false;
+    lab.pass(1);
+    assert_eq!(lab.ledger.jobs[&id].epoch().map(Epoch::cores), Some(12));
+}
+
+#[test]
+fn a_job_that_no_disk_has_room_for_fails_after_half_an_hour() {
+    let mut lab = Lab::new(1, 4);
+    let id = lab.submit("ada", job(4, 1), 1e6);
+    while lab.ledger.jobs[&id].is_live() && lab.now < 2000 {
+        lab.pass(1);
+        if lab.ledger.jobs[&id].epoch().is_some() {
+            lab.interrupt(id, Cause::Full(1));
+        }
+    }
+    assert!(matches!(lab.ledger.jobs[&id].state, State::Failed(Error::Full(_))));
+    assert!((1800..1810).contains(&lab.now));
+}

@@ -3,7 +3,7 @@
 use super::{member, spec};
 use crate::ledger::*;
 use crate::schedule::SoftState;
-use crate::{Beat, MoveReason};
+use crate::{Beat, MoveReason, StoreStatus};
 use ebbtide_protocol::*;
 use ebbtide_store::{Blob, Group, Hash};
 use std::collections::BTreeMap;
@@ -32,6 +32,7 @@ pub struct Lab {
     pub runs: BTreeMap<JobId, Run>,
     /// The seconds of one core that each user has had.
     pub used: BTreeMap<String, f64>,
+    pub are_disks_full: bool,
     jobs: u64,
 }
 
@@ -129,6 +130,12 @@ impl Lab {
         result
     }
 
+    pub fn interrupt(&mut self, job: JobId, cause: Cause) {
+        let epoch = self.ledger.jobs[&job].epoch().expect("the job runs").id;
+        let setback = Setback { reason: String::new(), cause };
+        self.apply(Command::Report(job, epoch, Report::Interrupted(setback))).unwrap();
+    }
+
     /// One second. The scheduler has its say once jobs have ended, and so before their users can react.
     pub fn tick(&mut self) {
         self.decide();
@@ -148,8 +155,7 @@ impl Lab {
                 self.save(id, epoch.id, 8);
             } else if (is_drained || move_reason.is_some()) && run.left > 30.0 * cores {
                 run.moves += u32::from(move_reason == Some(MoveReason::Share));
-                let setback = Setback { reason: String::new(), cause: Cause::Departure };
-                self.apply(Command::Report(id, epoch.id, Report::Interrupted(setback))).unwrap();
+                self.interrupt(id, if is_drained { Cause::Departure } else { Cause::Moved });
             }
         }
         self.decide();
@@ -161,7 +167,7 @@ impl Lab {
                 member: member.clone(),
                 leaving: false,
                 roster_stamp: 0,
-                store_status: Default::default(),
+                store_status: StoreStatus { is_full: self.are_disks_full, ..Default::default() },
                 wall_clock: Duration::ZERO,
                 epochs: Default::default(),
                 round_trip: None,
