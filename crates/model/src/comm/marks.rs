@@ -10,7 +10,7 @@ impl Comm {
     /// Notes what this rank gives to this collective call, and how the ranks' are combined. To
     /// gather or to broadcast counts as to sum.
     #[track_caller]
-    pub(super) fn give(&self, x: Traced, combined: Reduction) {
+    pub(crate) fn give(&self, x: Traced, combined: Reduction) {
         let given = trace::with(|recorder| recorder.value(x));
         let place = constant(DType::Bool, &[0], &[0.0]);
         trace::mark(place, Mark::Gives { call: self.context, given, combined });
@@ -18,7 +18,7 @@ impl Comm {
 
     /// Marks the result of this collective call as the same on all the ranks that get it.
     #[track_caller]
-    pub(super) fn replicated(&self, x: Traced, combined: Reduction) -> Traced {
+    pub(crate) fn replicated(&self, x: Traced, combined: Reduction) -> Traced {
         let copy = emit_as(Op::Reshape, &[x], &x.ty());
         let (ranks, site) = trace::with(|recorder| (recorder.ranks, recorder.builder.site()));
         let team = match &self.group {

@@ -4,7 +4,7 @@ use super::{Grid, Point};
 use crate::array::whole;
 use crate::error::{ensure, fail};
 use crate::{Traced, constant, for_loop, record_part};
-use ebbtide_ir::{ANY, DType, Pick, Type};
+use ebbtide_ir::{ANY, DType, Pick, Reduction, Type};
 
 /// Places on a grid, each sampled by the rank that has its cell.
 #[derive(Clone, Debug)]
@@ -196,6 +196,7 @@ impl Gauges {
         let layers = self.layers(samples);
         let room = |gauges: usize| Type::new(samples.dtype(), &[&[gauges], &layers[..]].concat());
         let call = self.grid.comm.collective(format!("collect of {}", room(self.count())));
+        call.give(samples, Reduction::Sum);
         let rows = samples.moveaxis(-1, 0);
         // Rank 0 sends too: what came in a message is kept, and need not be computed again in reverse.
         if !self.own().is_empty() {
@@ -217,7 +218,7 @@ impl Gauges {
             let message = call.recv(&room(most), ANY, 0);
             all.scatter(places.gather(message.source, 0), 0, message.data, false)
         });
-        Some(all.narrow(0, 0..spare).moveaxis(0, -1))
+        Some(call.replicated(all.narrow(0, 0..spare).moveaxis(0, -1), Reduction::Sum))
     }
 
     /// Writes this rank's samples to an output that has all the gauges.

@@ -104,7 +104,7 @@ fn trace_job(
     let (usage, memos, notices, retraced) = Default::default();
     let job = Arc::new(Job { dataset, usage, memos, notices, retraced });
     let (mut program, marks, recorders) = trace_in_rounds(&job, ranks, &mut round)?;
-    let hashes = terms::settle(&mut program, &marks, |ranks| {
+    let hashes = terms::settle(&mut program, &marks, &*job.dataset, &mut |ranks| {
         lock(&job.notices).clear();
         // A model need not have been written for so few ranks, and may then fail in any way.
         let serial = catch_unwind(AssertUnwindSafe(|| trace_in_rounds(&job, ranks, &mut round)));

@@ -172,6 +172,10 @@ impl Axis {
         }
     }
 
+    pub fn has_halo(&self) -> bool {
+        self.has(Role::Halo) || self.has(Role::Ghost)
+    }
+
     /// Whether it was shifted past an edge, so that its names are not those of its places.
     pub fn has_edge(&self) -> bool {
         [0, self.len() - 1].into_iter().any(|index| self.at(index).role == Role::Filled)

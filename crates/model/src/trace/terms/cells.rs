@@ -22,12 +22,24 @@ pub(super) struct Cells {
     pub has_mail: bool,
     /// Whether its elements were placed by indices that are known only as the job runs.
     pub has_slots: bool,
+    pub halo: Halo,
+}
+
+/// How far a halo is known to hold what its cells' owners hold.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Halo {
+    #[default]
+    Fresh,
+    /// A stencil has used some of it up, as its labels show.
+    Worn,
+    /// Its labels may no longer show how much is left.
+    Stale,
 }
 
 impl Default for Cells {
     fn default() -> Self {
-        let (axes, wet, uniform, blank, has_mail, has_slots) = Default::default();
-        Self { axes, fixed: Label::UNIT, wet, uniform, blank, has_mail, has_slots }
+        let (axes, wet, uniform, blank, has_mail, has_slots, halo) = Default::default();
+        Self { axes, fixed: Label::UNIT, wet, uniform, blank, has_mail, has_slots, halo }
     }
 }
 
@@ -64,6 +76,11 @@ impl Cells {
         self.wet = self.wet.take().or_else(|| other.wet.clone());
         self.has_mail |= other.has_mail;
         self.has_slots |= other.has_slots;
+        self.halo = self.halo.max(other.halo);
+    }
+
+    fn has_halo(&self) -> bool {
+        self.axes.iter().any(Axis::has_halo)
     }
 
     /// Joins or keeps axes to fit the shape. If one must be split, its labels are lost.
@@ -137,6 +154,14 @@ impl Cells {
         let fixed = self.fixed;
         self.draw_on(part);
         self.fixed = fixed;
+        // Other ranks' copies of these cells have not been written.
+        let parts_halo = |(span, axis): (&Span, &Axis)| {
+            let is_held = |i| axis.at(Pick::Span(*span).index(i)).is_held();
+            span.len != axis.len() && axis.has_halo() && (0..span.len).any(is_held)
+        };
+        if region.iter().zip(&self.axes).any(parts_halo) {
+            self.halo = Halo::Stale;
+        }
     }
 }
 
@@ -277,6 +302,7 @@ impl Rules for Placing<'_> {
                     }
                 }
                 cells.uniform = cells.uniform.filter(|_| is_zero(cells.uniform));
+                cells.halo = cells.halo.max(Halo::Worn);
             }
             Op::Slice(region) => {
                 for (axis, &span) in cells.axes.iter_mut().zip(&**region) {
@@ -314,8 +340,7 @@ impl Rules for Placing<'_> {
                         cells.has_slots = true;
                         cells.draw_on(arg(1));
                         // With neighbours' cells at hand, the indices may count from anywhere.
-                        let is_wide =
-                            cells.has_mail || from.has(Role::Halo) || from.has(Role::Ghost);
+                        let is_wide = cells.has_mail || from.has_halo();
                         let label = if is_wide { Label::UNKNOWN } else { Label::UNIT };
                         arg(1)
                             .axes
@@ -331,6 +356,9 @@ impl Rules for Placing<'_> {
             &Op::Scatter { axis, .. } => {
                 cells.has_slots |= self.sources.numbers(inst.args[1]).is_none();
                 cells.draw_on(arg(2));
+                if cells.axes[axis].has_halo() {
+                    cells.halo = Halo::Stale;
+                }
                 let unknown = Axis::Repeated(Label::UNKNOWN, shape[axis]);
                 // What arrives may take the place of anything.
                 cells.axes[axis] =
@@ -361,6 +389,10 @@ impl Rules for Placing<'_> {
                 unreachable!("`{}` makes no traced value by itself", op.name())
             }
         }
+        if cells.halo == Halo::Stale && !matches!(inst.op, Op::Scatter { .. }) && !cells.has_halo()
+        {
+            cells.halo = Halo::Worn;
+        }
         cells
     }
 
@@ -373,6 +405,9 @@ impl Rules for Placing<'_> {
         } else {
             cells.axes = axes.map(|(a, b)| a.round(b)).collect();
             cells.fixed.stencil = cells.fixed.name;
+            if cells.halo == Halo::Worn && cells.has_halo() {
+                cells.halo = Halo::Stale;
+            }
         }
         cells.uniform = a.uniform.filter(|_| a.uniform == b.uniform);
         cells.blank = a.blank.or(a.uniform).filter(|&x| Some(x) == b.blank.or(b.uniform));
@@ -395,6 +430,7 @@ impl Rules for Placing<'_> {
         for (axis, new) in cells.axes[layers..].iter_mut().zip(&field.axes) {
             *axis = if field.made == Made::WithoutLand { new.meet(axis) } else { new.clone() };
         }
-        Cells { wet: field.wet.clone(), uniform: None, ..cells }
+        let halo = if field.made == Made::WithoutLand { cells.halo } else { Halo::Fresh };
+        Cells { wet: field.wet.clone(), uniform: None, halo, ..cells }
     }
 }

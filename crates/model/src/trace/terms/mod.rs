@@ -4,10 +4,12 @@
 //! `kind`. Each term, and all that is given to a collective that a term depends on, is taken apart
 //! into `parts`. The `ledger` sets the ranks' parts against those of one rank, and `edit` takes out
 //! the copies and puts in the checks that this calls for. What no sum shows is compared by
-//! `reach`, for stencils, by `plain`, for plain arrays, and by `messages`.
+//! `reach`, for stencils, by `plain`, for plain arrays, and by `messages`. Whatever is still in
+//! `doubt` is decided by a `trial`, which runs both jobs for a few steps.
 
 mod axis;
 mod cells;
+mod doubt;
 mod edit;
 mod flow;
 mod kind;
@@ -20,6 +22,7 @@ mod reach;
 mod recipe;
 mod survey;
 mod tally;
+mod trial;
 mod turns;
 
 pub(crate) use axis::{Axis, Label, Role};
@@ -27,7 +30,8 @@ pub(crate) use marks::{Field, Made, Mark, Marks};
 
 use super::custom::check_linear;
 use super::sources::Source;
-use crate::Error;
+use crate::{Dataset, Error};
+use doubt::Doubt;
 use ebbtide_ir::*;
 use edit::Edits;
 use flow::Facts;
@@ -39,6 +43,7 @@ use recipe::{Recipe, hash};
 use rustc_hash::{FxHashMap, FxHashSet};
 use std::collections::BTreeMap;
 use survey::{Comparison, Survey};
+use trial::Trial;
 
 /// By rank, a hash of each value that is the same on two ranks only if the value is.
 pub(crate) struct Hashes(Vec<Facts<Option<Recipe>>>);
@@ -57,7 +62,8 @@ const FEW: usize = 4;
 pub(super) fn settle(
     program: &mut Program,
     marks: &[Marks],
-    trace_on: impl FnMut(usize) -> Option<(Program, Vec<Marks>)>,
+    dataset: &dyn Dataset,
+    trace_on: &mut dyn FnMut(usize) -> Option<(Program, Vec<Marks>)>,
 ) -> Result<Hashes, Error> {
     let has_land = |mark: &Mark| matches!(mark, Mark::Field(Field { wet: Some(_), .. }));
     let is_alone = program.ranks.len() == 1;
@@ -65,14 +71,14 @@ pub(super) fn settle(
         return Ok(Hashes(Vec::new()));
     }
     // A model whose single rank only hands out work has no misfit to compare with.
-    let serial = if is_alone || !program.ranks.iter().any(adds_terms) {
+    let fewer = if is_alone || !program.ranks.iter().any(adds_terms) {
         None
     } else {
-        let fewer = 1..=FEW.min(program.ranks.len() - 1);
-        fewer.filter_map(trace_on).find(|(program, _)| program.ranks.iter().any(adds_terms))
+        let counts = 1..=FEW.min(program.ranks.len() - 1);
+        counts.filter_map(trace_on).find(|(program, _)| program.ranks.iter().any(adds_terms))
     };
     let mut traces = Vec::from_iter(program.ranks.iter().zip(marks));
-    traces.extend(serial.iter().flat_map(|(program, marks)| program.ranks.iter().zip(marks)));
+    traces.extend(fewer.iter().flat_map(|(program, marks)| program.ranks.iter().zip(marks)));
 
     // A change in one part of a loop's state reaches any other within as many turns as there are parts.
     let (teamed, turns) =
@@ -88,11 +94,20 @@ pub(super) fn settle(
         flow::solve(&Sorting { survey, comparison: &comparison, misplaced }, rank, marks, 2 * turns)
     };
     let kinds: Vec<_> = surveys.par_iter().zip(&traces).map(sort).collect();
-    let edits = decide(&surveys, &kinds, ranks.len(), &comparison)?;
+    let (edits, doubt) = decide(&surveys, &kinds, ranks.len(), &comparison)?;
+    let is_ensemble = comparison.is_ensemble();
+    let own = surveys.iter().flat_map(Survey::own_lines).collect();
     drop(comparison);
     let recipes = surveys.into_par_iter().take(program.ranks.len()).map(|survey| survey.recipes);
     let hashes = Hashes(recipes.collect());
     program.ranks.par_iter_mut().zip(edits).for_each(|(rank, edits)| edits.apply(rank));
+    if let Some((mut serial, marks)) = fewer.filter(|_| !is_ensemble) {
+        // What several ranks of that job add alike must count once in it too.
+        if serial.ranks.len() > 1 {
+            settle(&mut serial, &marks, dataset, &mut |_| None)?;
+        }
+        Trial { job: program, serial: &serial, own, doubt }.hold(dataset)?;
+    }
     Ok(hashes)
 }
 
@@ -102,7 +117,7 @@ fn decide(
     kinds: &[Facts<Kind>],
     ranks: usize,
     comparison: &Comparison,
-) -> Result<Vec<Edits>, Error> {
+) -> Result<(Vec<Edits>, Option<Doubt>), Error> {
     let (terms, records): (Vec<_>, Vec<_>) = surveys.par_iter().map(Survey::terms).unzip();
     let (calls, needed) = what_counts(&surveys[..ranks], &terms);
     let subtotals = messages::check(&surveys[..ranks], kinds, &needed, comparison)?;
@@ -135,7 +150,9 @@ fn decide(
             .into_iter()
             .for_each(|(entry, halo)| edits[entry.rank.unwrap_or(0)].check(entry, halo));
     }
-    reach::check(&surveys[..ranks], comparison.serial, &needed)?;
+    let unmatched = reach::check(&surveys[..ranks], comparison.serial, &needed)?;
+    let doubts = surveys.par_iter().zip(kinds).zip(&needed);
+    let doubt = doubts.find_map_first(|((survey, kinds), needed)| survey.doubt(kinds, needed));
     // Dropping the records that a lower rank always overwrites only saves work.
     let mut firsts = FxHashMap::default();
     for (rank, edits) in edits.iter_mut().enumerate() {
@@ -149,7 +166,7 @@ fn decide(
             }
         }
     }
-    Ok(edits)
+    Ok((edits, doubt.or(unmatched)))
 }
 
 /// What the misfit depends on, through collectives too: their names, and each rank's values.

@@ -6,6 +6,7 @@
 
 use super::axis::{Axis, Label, Role};
 use super::cells::Cells;
+use super::doubt::Doubt;
 use super::ledger::OR_OWN;
 use super::recipe::hash;
 use super::survey::Survey;
@@ -118,18 +119,28 @@ const IRREGULAR: &str = "An exchange inside `when` is relied on only if a test s
 
 const THIN: &str = "Some tiles are under three cells wide, where a right boundary can look wrong, so try fewer ranks. ";
 
-/// `needed` has each rank's values that the misfit depends on.
+/// `needed` has each rank's values that the misfit depends on. Gives a doubt if some of them have
+/// nothing to be compared with.
 pub(super) fn check(
     ranks: &[Survey],
     serial: &[Survey],
     needed: &[FxHashSet<Value>],
-) -> Result<(), Error> {
+) -> Result<Option<Doubt>, Error> {
     let [ours, theirs] =
         [ranks, serial].map(|job| job.par_iter().map(Survey::stops).collect::<Vec<_>>());
     let lines =
         |job: &[Stops]| FxHashSet::from_iter(job.iter().flat_map(|x| &x.exchanges).copied());
+    let doubt = |cause, is_open: &dyn Fn(&Stop) -> bool| {
+        ranks.iter().zip(&ours).zip(needed).find_map(|((survey, stops), needed)| {
+            let stop = stops.all.iter().find(|x| needed.contains(&x.value) && is_open(x))?;
+            Some(Doubt { line: survey.text(stop.site).into(), cause })
+        })
+    };
     if lines(&ours) != lines(&theirs) {
-        return Ok(());
+        return Ok(doubt(
+            "carries or exchanges a field that one rank exchanges elsewhere",
+            &|_| true,
+        ));
     }
     let is_irregular = ours.iter().chain(&theirs).any(|stops| stops.is_irregular);
     let (found, wanted) = (spans(ranks, &ours, is_irregular), spans(serial, &theirs, is_irregular));
@@ -163,5 +174,8 @@ pub(super) fn check(
             )));
         }
     }
-    Ok(())
+    let keys = FxHashSet::from_iter(theirs.iter().flat_map(|x| &x.all).map(|stop| stop.key));
+    let is_new =
+        |stop: &Stop| !keys.contains(&stop.key) && stop.places.iter().any(|x| x.has(Role::Owned));
+    Ok(doubt("carries or exchanges a field that one rank makes elsewhere", &is_new))
 }

@@ -140,6 +140,15 @@ impl<'a> Survey<'a> {
         insts
     }
 
+    /// The lines whose terms are said to be the rank's own.
+    pub fn own_lines(&self) -> impl Iterator<Item = Arc<str>> {
+        let said = self.marks.iter().filter(|(_, mark)| matches!(mark, Mark::Own));
+        said.filter_map(|(&value, _)| match self.sources[value] {
+            Source::Inst(inst) => Some(self.text(inst.site).into()),
+            _ => None,
+        })
+    }
+
     /// The line that makes a value.
     pub fn origin(&self, value: Value) -> u64 {
         match self.sources[value] {

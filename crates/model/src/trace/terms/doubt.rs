@@ -1,0 +1,84 @@
+//! Finds what a misfit depends on that labels cannot follow, so that a trial must decide it.
+
+use super::axis::Axis;
+use super::cells::Halo;
+use super::flow::Facts;
+use super::kind::Kind;
+use super::recipe::Basis;
+use super::survey::Survey;
+use super::{Mark, choice};
+use crate::trace::sources::Source;
+use ebbtide_ir::*;
+use rustc_hash::FxHashSet;
+
+/// A line of the model, and what it does that cannot be followed.
+#[derive(Clone)]
+pub(super) struct Doubt {
+    pub line: String,
+    pub cause: &'static str,
+}
+
+impl Survey<'_> {
+    /// The first among `needed`, which are the values that the misfit depends on.
+    pub fn doubt(&self, kinds: &Facts<Kind>, needed: &FxHashSet<Value>) -> Option<Doubt> {
+        let is_needed = |x: &Value| {
+            needed.contains(x)
+                && match self.marks.get(x) {
+                    Some(Mark::Result { .. }) => false,
+                    _ => kinds[*x] != Kind::Whole,
+                }
+        };
+        self.insts().into_iter().find_map(|inst| {
+            let out = inst.outs.iter().copied().find(is_needed);
+            let cause = match (&inst.op, out) {
+                (Op::When { .. } | Op::Repeat { .. }, _)
+                    if needed.contains(&inst.args[0]) && kinds[inst.args[0]] != Kind::Whole =>
+                {
+                    "takes a branch that the ranks may not all take"
+                }
+                (_, Some(out)) if self.exchanged(inst).is_none() => self.cause(inst, out, kinds)?,
+                _ => return None,
+            };
+            Some(Doubt { line: self.text(inst.site).into(), cause })
+        })
+    }
+
+    fn cause(&self, inst: &Inst, out: Value, kinds: &Facts<Kind>) -> Option<&'static str> {
+        let args = &inst.args;
+        let is_traced = |index: Value| self.sources.numbers(index).is_none();
+        let is_own = |index: Value| is_traced(index) && kinds[index] != Kind::Whole;
+        let is_stale = || self.cells[args[0]].halo == Halo::Stale;
+        const OWN_INDEX: &str = "takes an index that may differ between the ranks";
+        const STALE: &str = "reads a halo that may be out of date";
+        match inst.op {
+            _ if matches!(self.sources[out], Source::Opaque) => {
+                Some("receives a message of the model's own")
+            }
+            _ if choice(&self.sources[out]).is_some_and(|x| kinds[x] != Kind::Whole) => {
+                Some("takes a number of turns that may differ between the ranks")
+            }
+            Op::Scatter { .. } if is_traced(args[1]) => Some("writes at a traced index"),
+            Op::Read { .. } if args.iter().any(|&record| is_own(record)) => Some(OWN_INDEX),
+            Op::Gather { .. } if is_own(args[1]) && !self.is_timetable(inst, kinds) => {
+                Some(OWN_INDEX)
+            }
+            Op::Gather { axis } if is_stale() && self.cells[args[0]].axes[axis].has_halo() => {
+                Some(STALE)
+            }
+            Op::Window { .. } | Op::Slice(_)
+                if is_stale() && self.cells[out].axes.iter().any(Axis::has_halo) =>
+            {
+                Some(STALE)
+            }
+            _ => None,
+        }
+    }
+
+    /// Whether a rank looks up a list of its own by the step alone, as it does its gauges' readings.
+    fn is_timetable(&self, inst: &Inst, kinds: &Facts<Kind>) -> bool {
+        let (list, index) = (&self.tables[inst.args[0]], inst.args[1]);
+        list.shape.len() == 1
+            && (kinds[inst.args[0]] != Kind::Whole || list.dtype == DType::Int)
+            && self.recipes[index].is_some_and(|index| index.basis == Basis::Constants)
+    }
+}
