@@ -4,43 +4,29 @@ mod embedded;
 mod link;
 mod memo;
 mod proxy;
+mod submission;
 
 pub use memo::{Memo, Traffic};
+pub use submission::{EncodedJob, Submission};
 
 use bytes::Bytes;
-use ebbtide_ir::Program;
 use ebbtide_protocol::credentials::Credentials;
 use ebbtide_protocol::http::CHECKSUM_HEADER;
 use ebbtide_protocol::timeouts::{CLIENT_PATIENCE, FOLLOWING_PATIENCE, WATCH_INTERVAL};
 use ebbtide_protocol::{
-    At, Error, InputSpec, JobId, Laps, Layout, Machine, Result, Saved, Spec, Stage, Status, Upload,
-    Verified, limits, random, stored,
+    At, Error, JobId, Laps, Machine, Result, Saved, Stage, Status, Upload, Verified, random, stored,
 };
-use ebbtide_runtime::{Options, Tensor};
 use ebbtide_store::Hash;
 use embedded::Embedded;
 use futures::stream::{self, StreamExt, TryStreamExt};
 use hyper::Method;
 use link::Link;
-use rayon::prelude::*;
 use std::cell::RefCell;
-use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 use std::path::Path;
 use std::time::Duration;
 
 const UPLOADS_AT_ONCE: usize = 4;
-
-pub struct Submission<'a> {
-    pub program: &'a Program,
-    pub inputs: BTreeMap<&'a str, &'a Tensor>,
-    pub options: Options,
-    pub layout: Layout,
-    /// Computes again, even if a result is saved.
-    pub fresh: bool,
-    pub series: Option<String>,
-    pub memo: &'a Memo,
-}
 
 /// Is told how a job stands about ten times a second, and ends the wait by breaking.
 pub type Watch<'a> = &'a mut dyn FnMut(&Status) -> ControlFlow<()>;
@@ -49,14 +35,6 @@ pub type Watch<'a> = &'a mut dyn FnMut(&Status) -> ControlFlow<()>;
 pub struct Client {
     runtime: tokio::runtime::Runtime,
     link: Link,
-}
-
-/// A submission, encoded.
-struct EncodedJob<'a> {
-    spec: Spec,
-    /// Inputs are copied only if the cluster lacks them.
-    contents: BTreeMap<Hash, &'a [u8]>,
-    memo: &'a Memo,
 }
 
 impl Client {
@@ -70,12 +48,6 @@ impl Client {
     pub fn embedded(executable: &Path, dir: Option<&Path>) -> Result<Self> {
         let embedded = Embedded::attach(executable, dir)?;
         Self::new(Link::new(embedded.folder.path().into(), Some(embedded)))
-    }
-
-    /// Gives up at the first failure, for a caller who decides about trying again.
-    pub fn impatient(mut self) -> Self {
-        self.link.is_patient = false;
-        self
     }
 
     fn new(link: Link) -> Result<Self> {
@@ -162,56 +134,13 @@ impl Client {
     }
 
     fn pack<'a>(&self, submission: &Submission<'a>, detached: bool) -> Result<EncodedJob<'a>> {
-        let Submission { program, inputs, options, layout, fresh, series, memo } = submission;
-        if let (Some(machines @ 2..), Some(_)) = (layout.machines, &self.link.embedded) {
+        if let (Some(machines @ 2..), Some(_)) = (submission.layout.machines, &self.link.embedded) {
             return Err(Error::Refused(format!(
                 "{machines} machines were asked for, and the embedded cluster has one; \
                  `ebbtide up --nodes {machines}` starts more"
             )));
         }
-        if options.max_recompute.is_nan() {
-            return Err(Error::Rejected("max_recompute must be a number".into()));
-        }
-        let lend = |(name, input): (&&str, &&'a Tensor)| {
-            let bytes: &[u8] = bytemuck::cast_slice(&input.elements);
-            let what = format!("bytes in input {name:?}");
-            limits::check(&what, bytes.len() as u64, limits::BLOB_BYTES)?;
-            Ok((memo.input(name, input), bytes))
-        };
-        let has_choice = layout.machines.is_none() && self.link.embedded.is_none();
-        let forecast = || has_choice.then(|| memo.forecast(program, options)).flatten();
-        let ((encoded, forecast), elements) = rayon::join(
-            || rayon::join(|| memo.program(program), forecast),
-            || inputs.par_iter().map(lend).collect::<Result<Vec<_>>>(),
-        );
-        let elements = elements?;
-        let describe = |((&name, input), &(upload, _)): ((&&str, &&Tensor), _)| {
-            (name.into(), InputSpec { shape: input.shape.clone(), upload })
-        };
-        let spec = Spec {
-            program: encoded.0,
-            ranks: program.ranks.len() as u32,
-            inputs: inputs.iter().zip(&elements).map(describe).collect(),
-            // JSON has no infinity.
-            options: Options {
-                max_recompute: options.max_recompute.min(f64::MAX),
-                ..options.clone()
-            },
-            layout: layout.clone(),
-            forecast,
-            fresh: fresh.then(random),
-            detached,
-            request: Some(random()),
-            series: series.clone(),
-            numerics: ebbtide_runtime::NUMERICS_VERSION,
-        };
-        spec.check()?;
-        let contents = elements.into_iter().chain([(encoded.0, &encoded.1[..])]);
-        Ok(EncodedJob {
-            spec,
-            contents: contents.map(|(upload, bytes)| (upload.hash, bytes)).collect(),
-            memo,
-        })
+        submission.encode(detached, self.link.embedded.is_none())
     }
 
     /// Uploads only what the cluster lacks.

@@ -28,8 +28,6 @@ pub struct Link {
     /// Read at every request: a shared folder's controller moves.
     pub file: PathBuf,
     pub embedded: Option<Embedded>,
-    /// Without this, a request that fails is not repeated.
-    pub is_patient: bool,
     /// Counts the nodes that have failed, to pass on to the next.
     turn: AtomicUsize,
     /// Why the latest request is being repeated.
@@ -38,13 +36,7 @@ pub struct Link {
 
 impl Link {
     pub fn new(file: PathBuf, embedded: Option<Embedded>) -> Self {
-        Self {
-            file,
-            embedded,
-            is_patient: true,
-            turn: AtomicUsize::new(0),
-            last_error: Mutex::default(),
-        }
+        Self { file, embedded, turn: AtomicUsize::new(0), last_error: Mutex::default() }
     }
 
     pub async fn get<T: DeserializeOwned>(&self, path: &str, patience: Duration) -> Result<T> {
@@ -73,12 +65,10 @@ impl Link {
         let (mut first_failure, start) = (None, Instant::now());
         for attempt in 0.. {
             let error = match self.attempt(method.clone(), path, body.clone()).await {
-                Err(error) if error.is_transient() && self.is_patient => error,
+                Err(error) if error.is_transient() => error,
                 // Others make room on a shared cluster, and a calibration should outlast that.
                 Err(full @ Error::Full(_))
-                    if self.is_patient
-                        && self.embedded.is_none()
-                        && start.elapsed() < FULL_DISK_PATIENCE =>
+                    if self.embedded.is_none() && start.elapsed() < FULL_DISK_PATIENCE =>
                 {
                     *self.last_error.lock().unwrap() = Some(full.to_string());
                     sleep(UPKEEP_INTERVAL).await;

@@ -14,7 +14,7 @@ pub use local::{LocalNode, down, up};
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use ebbtide_gateway::{Errands, routes};
+use ebbtide_gateway::routes;
 use ebbtide_node::{Host, Node, ScratchFile, Setup, Unnamed, WorkerLink};
 use ebbtide_protocol::credentials::{Credentials, port_of};
 use ebbtide_protocol::local::{Folder, Presence, announce};
@@ -207,8 +207,7 @@ impl<'a> Process<'a> {
         };
         self.has_lived.set(true);
         let listener = self.listener.try_clone().at(&self.address)?;
-        let errands = Errands::new(&credentials, &self.address, self.folder.part("scratch")?);
-        let routes = routes(node.clone(), credentials.clone(), errands);
+        let routes = routes(node.clone(), credentials.clone(), self.folder.part("scratch")?);
         tokio::spawn(network::accept(listener, &credentials, node.clone(), routes)?);
         tracing::info!(event = "node_listening", address = self.address, version = VERSION);
         let roles = async {

@@ -28,11 +28,6 @@ impl Client {
         Ok(Self(ebbtide_client::Client::connect(cluster)?))
     }
 
-    /// Gives up at the first failure of the cluster, for a caller who decides about trying again.
-    pub fn impatient(self) -> Self {
-        Self(self.0.impatient())
-    }
-
     pub fn gradient(&self, problem: &Problem, options: &Options, watch: Watch) -> Result<Outcome> {
         self.run(problem, options, options.gradient_goal(), watch)
     }
@@ -186,7 +181,7 @@ impl Client {
     }
 }
 
-fn with_submission<T>(
+pub(crate) fn with_submission<T>(
     problem: &Problem,
     options: &Options,
     goal: Goal,

@@ -21,6 +21,8 @@
 
 pub mod check;
 mod client;
+#[doc(hidden)]
+pub mod convert;
 mod error;
 pub mod files;
 mod inspect;

@@ -1,18 +1,18 @@
 //! Jobs that come as a form: two files, and the options of `ebbtide submit`.
 
-use super::{By, Errands, Served};
+use super::{By, Converter, Served};
 use axum::extract::Multipart;
 use axum::extract::multipart::{Field, MultipartError, MultipartRejection};
 use axum::http::{HeaderMap, header};
 use axum::{Extension, Json};
-use ebbtide_node::{ScratchFile, Unnamed};
+use ebbtide_node::Unnamed;
 use ebbtide_protocol::timeouts::REFUSED_FORM_READ;
 use ebbtide_protocol::{At, Error, Result, Status, limits};
 use ebbtide_store::blocking;
+use std::collections::BTreeMap;
 use std::ffi::OsString;
 use std::io::Write;
 use std::sync::Arc;
-use std::time::Duration;
 use tokio::time::timeout;
 
 const MOST_OPTIONS: u64 = 64;
@@ -21,13 +21,13 @@ const OPTION_BYTES: u64 = 16 << 10;
 pub async fn submit(
     node: Served,
     Extension(user): By,
-    Extension(errands): Extension<Arc<Errands>>,
+    Extension(converter): Extension<Arc<Converter>>,
     headers: HeaderMap,
     form: Result<Multipart, MultipartRejection>,
 ) -> Result<Json<Status>> {
     let mut form =
         form.map_err(|_| Error::Rejected("the body must be multipart/form-data".into()))?;
-    let read = read(&mut form, &headers, &errands).await;
+    let read = read(&mut form, &headers, &converter).await;
     if read.is_err() {
         // Closing on a client that is still sending would reset the connection, and lose the answer.
         _ = timeout(REFUSED_FORM_READ, async {
@@ -35,25 +35,33 @@ pub async fn submit(
         })
         .await;
     }
-    let ([program, inputs], options) = read?;
-    let words = [vec!["submit".into(), program.path().into(), inputs.path().into()], options];
-    let job = errands.run(super::token(&headers), words.concat()).await?;
-    node.status(&user.0, job, Duration::ZERO).await.map(Json)
+    let (files, options) = read?;
+    let (spec, mut conversion) = converter.job(&files, options).await?;
+    let uploads = BTreeMap::from_iter(spec.uploads().map(|upload| (upload.hash, upload)));
+    let missing = node.reserve(&user.0, uploads.values().copied().collect()).await?;
+    for upload in uploads.into_values() {
+        let bytes = conversion.next(upload).await?;
+        if missing.contains(&upload) {
+            node.upload(upload.hash, bytes).await?;
+        }
+    }
+    drop((conversion, files));
+    node.submit(&user.0, spec, false).await.map(Json)
 }
 
 /// The program and the inputs, and the options.
 async fn read(
     form: &mut Multipart,
     headers: &HeaderMap,
-    errands: &Errands,
+    converter: &Converter,
 ) -> Result<([Unnamed; 2], Vec<OsString>)> {
     let length = headers.get(header::CONTENT_LENGTH).and_then(|n| n.to_str().ok()?.parse().ok());
     limits::check("bytes in a request", length.unwrap_or(0), limits::BLOB_BYTES)?;
     let (mut program, mut inputs, mut options) = (None, None, Vec::new());
     while let Some(field) = form.next_field().await.map_err(unreadable)? {
         match field.name() {
-            Some("program") => program = Some(spool(field, errands).await?),
-            Some("inputs") => inputs = Some(spool(field, errands).await?),
+            Some("program") => program = Some(spool(field, converter).await?),
+            Some("inputs") => inputs = Some(spool(field, converter).await?),
             _ => options.push(option(field).await?.into()),
         }
         limits::check("options", options.len() as u64, MOST_OPTIONS)?;
@@ -64,10 +72,10 @@ async fn read(
     }
 }
 
-async fn spool(mut field: Field<'_>, errands: &Errands) -> Result<Unnamed> {
-    let file = errands.file()?;
+async fn spool(mut field: Field<'_>, converter: &Converter) -> Result<Unnamed> {
+    let file = converter.file()?;
     while let Some(chunk) = field.chunk().await.map_err(unreadable)? {
-        blocking(|| (&file.0).write_all(&chunk)).at(errands.scratch.display())?;
+        blocking(|| (&file.0).write_all(&chunk)).at(converter.scratch.display())?;
     }
     Ok(file)
 }

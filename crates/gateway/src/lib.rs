@@ -1,13 +1,12 @@
 //! The HTTP interface, which `docs/http.md` describes.
 
-mod errands;
+mod converter;
 mod forms;
 mod map;
 mod monitoring;
 mod page;
 mod results;
 
-pub use errands::Errands;
 pub use monitoring::REQUESTS;
 
 use axum::body::{Body, HttpBody};
@@ -18,6 +17,7 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post, put};
 use axum::{Extension, Json, Router};
 use bytes::Bytes;
+use converter::Converter;
 use ebbtide_node::Node;
 use ebbtide_protocol::credentials::Credentials;
 use ebbtide_protocol::http::HEADERS;
@@ -25,6 +25,7 @@ use ebbtide_protocol::{Error, JobId, Result, Spec, Status, Upload, limits};
 use ebbtide_store::Hash;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -53,7 +54,8 @@ struct Numbered {
 type Served = State<Arc<Node>>;
 type By = Extension<User>;
 
-pub fn routes(node: Arc<Node>, credentials: Credentials, errands: Errands) -> Router {
+/// Users' files pass through `scratch`.
+pub fn routes(node: Arc<Node>, credentials: Credentials, scratch: PathBuf) -> Router {
     let large = DefaultBodyLimit::max(limits::BLOB_BYTES as usize);
     Router::new()
         .route("/v1/submit", post(forms::submit).layer(large))
@@ -68,7 +70,7 @@ pub fn routes(node: Arc<Node>, credentials: Credentials, errands: Errands) -> Ro
         .merge(results::routes())
         .merge(page::routes())
         .merge(monitoring::routes())
-        .layer(Extension(Arc::new(errands)))
+        .layer(Extension(Arc::new(Converter::new(scratch))))
         .layer(middleware::from_fn_with_state((Arc::new(credentials), node.clone()), admit))
         .layer(middleware::map_response(finish))
         .layer(middleware::from_fn(monitoring::observe))

@@ -1,15 +1,14 @@
 //! Saved results, in the forms that other programs can read.
 
-use super::{By, Errands, Served};
+use super::{By, Converter, Served};
 use crate::map::Map;
 use axum::body::Body;
 use axum::extract::{Path, Query};
-use axum::http::HeaderMap;
 use axum::http::header::{CONTENT_LENGTH, CONTENT_TYPE};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Extension, Json, Router};
-use ebbtide_node::{Node, ScratchFile, Unnamed};
+use ebbtide_node::Node;
 use ebbtide_protocol::http::CHECKSUM_HEADER;
 use ebbtide_protocol::{At, Error, JobId, Result, Saved, stored};
 use ebbtide_store::blocking;
@@ -46,18 +45,12 @@ async fn stored(node: Served, Extension(user): By, Path(job): Path<JobId>) -> Re
 async fn archive(
     node: Served,
     Extension(user): By,
-    Extension(errands): Extension<Arc<Errands>>,
+    Extension(converter): Extension<Arc<Converter>>,
     Path(job): Path<JobId>,
-    headers: HeaderMap,
 ) -> Result<Response> {
-    // A job's own failure is told as for any other form of its result.
+    // A job that has no result waits for no turn.
     node.result_blob(&user.0, job).await?;
-    // A node whose disk is full still serves it.
-    let file = Unnamed::in_memory()?;
-    let words = vec!["fetch".into(), job.to_string().into(), file.path().into()];
-    if let Err(error) = errands.run::<()>(super::token(&headers), words).await {
-        return Err(node.why_unread(&user.0, job, error).await);
-    }
+    let file = converter.npz(async { Ok(node.result(&user.0, job).await?.1) }).await?;
     let length = file.0.metadata().at("a result's file")?.len();
     let bytes = ReaderStream::with_capacity(tokio::fs::File::from(file.0), 1 << 20);
     let kind = [(CONTENT_TYPE, "application/zip")];

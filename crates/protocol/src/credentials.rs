@@ -57,7 +57,7 @@ pub fn grant(cluster: &Path, user: &str, file: &Path) -> Result<()> {
     crate::account::check_name(user)?;
     let credentials = Credentials::read(cluster)?;
     let token = credentials.token(user, token_clock())?;
-    credentials.for_bearer(token).create(file)
+    Credentials { token, key: None, ..credentials }.create(file)
 }
 
 /// Dates tokens and their revocations. Both are made by the operator, and so by one clock.
@@ -119,11 +119,6 @@ impl Credentials {
             return Err(Error::Rejected(format!("{} already exists", file.display())));
         }
         self.write(file)
-    }
-
-    /// The file of the user whose token this is.
-    pub fn for_bearer(&self, token: String) -> Self {
-        Self { token, key: None, ..self.clone() }
     }
 
     /// Whose token this is, if it is of this cluster.

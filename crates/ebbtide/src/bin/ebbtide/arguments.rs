@@ -165,12 +165,8 @@ pub enum Command {
     Accounts(crate::accounts::Command),
     /// Run one machine of a real cluster
     Node(ebbtide_cluster::NodeOptions),
-    #[command(hide = true)]
-    Errand {
-        cluster: PathBuf,
-        #[command(subcommand)]
-        errand: crate::web::Errand,
-    },
+    #[command(hide = true, subcommand)]
+    Convert(ebbtide::convert::Conversion),
     #[command(hide = true)]
     Worker,
 }

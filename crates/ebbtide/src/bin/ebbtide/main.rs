@@ -78,7 +78,7 @@ fn dispatch(command: Command) -> Result<()> {
         Command::Accounts(command) => accounts::dispatch(command),
         Command::Node(options) => Ok(ebbtide_cluster::run_node(options)?),
         Command::Web { port, asking } => web::serve(port, &asking),
-        Command::Errand { cluster, errand } => web::run(&cluster, &errand),
+        Command::Convert(conversion) => conversion.run(),
         Command::Worker => ebbtide_cluster::run_worker(),
     }
 }

@@ -1,0 +1,82 @@
+//! What a node's HTTP gateway has done for users who have no client. None of it reaches a cluster.
+
+use crate::client::with_submission;
+use crate::{Error, Options, Outcome, Problem, Result, load_program};
+use ebbtide_protocol::stored;
+use serde::Serialize;
+use std::fs::File;
+use std::io::{self, BufWriter, Read, Write};
+use std::path::{Path, PathBuf};
+use std::time::Instant;
+
+/// Each answers on standard output, with a line of JSON.
+#[derive(clap::Subcommand)]
+pub enum Conversion {
+    /// Gives a form's specification, and then its uploads. The form's fields become `options`, so
+    /// none of those may name a file.
+    #[command(disable_help_flag = true)]
+    Job {
+        program: PathBuf,
+        inputs: PathBuf,
+        #[command(flatten)]
+        options: Box<Options>,
+    },
+    /// Writes the stored result on standard input as an `.npz`.
+    Result { into: PathBuf },
+}
+
+impl Conversion {
+    pub fn run(&self) -> Result<()> {
+        use ebbtide_protocol::Error::{Refused, Rejected, Unavailable};
+        let done = match self {
+            Self::Job { program, inputs, options } => job(program, inputs, options),
+            Self::Result { into } => result(into),
+        };
+        let Err(error) = done else { return Ok(()) };
+        let error = match error {
+            Error::Refused(why) => Refused(why),
+            Error::Io { .. } => Unavailable(error.to_string()),
+            _ => Rejected(error.to_string()),
+        };
+        answer(Err::<(), _>(error), [])
+    }
+}
+
+fn job(program: &Path, inputs: &Path, options: &Options) -> Result<()> {
+    // The paths mean nothing to the user, who knows the files by their fields.
+    let sent_as = |field| {
+        move |error| match error {
+            Error::Io { cause, .. } => Error::Input(format!("cannot read `{field}`: {cause}")),
+            other => other,
+        }
+    };
+    let program = load_program(program).map_err(sent_as("program"))?;
+    let problem = Problem::from_npz(program, inputs).map_err(sent_as("inputs"))?;
+    with_submission(&problem, options, options.gradient_goal(), false, |job| {
+        let job = job.encode(true, true)?;
+        Ok(answer(Ok(job.spec), job.contents.into_values()))
+    })?
+}
+
+fn result(into: &Path) -> Result<()> {
+    let mut bytes = Vec::new();
+    io::stdin().read_to_end(&mut bytes).map_err(Error::io("read", "the result".as_ref()))?;
+    let outcome = Outcome::new(stored::decode(&bytes)?, Instant::now());
+    let written = File::create(into).and_then(|file| outcome.write_npz(file, None));
+    written.map_err(Error::io("write", "the .npz".as_ref()))?;
+    answer(Ok(()), [])
+}
+
+fn answer<'a>(
+    line: ebbtide_protocol::Result<impl Serialize>,
+    uploads: impl IntoIterator<Item = &'a [u8]>,
+) -> Result<()> {
+    let write = || {
+        let mut out = BufWriter::new(io::stdout().lock());
+        serde_json::to_writer(&mut out, &line)?;
+        out.write_all(b"\n")?;
+        uploads.into_iter().try_for_each(|bytes| out.write_all(bytes))?;
+        out.flush()
+    };
+    write().map_err(Error::io("write", "standard output".as_ref()))
+}
