@@ -9,7 +9,7 @@ from ebbtide.errors import Error
 from ebbtide.files import Dataset, Source
 from ebbtide.program import Model
 from ebbtide.results import Result
-from ebbtide.run import Cluster, Options, Place, Progress, connected, parse, problem, watcher
+from ebbtide.run import Cluster, Options, Place, Progress, connected, problem, watcher
 from ebbtide.summaries import Report, Summarised, html_table, labelled_lines
 
 
@@ -117,7 +117,7 @@ def submit(
     **options: Unpack[Options],
 ) -> Job:
     """Queues a gradient and returns at once. Arguments are those of `gradient`."""
-    parsed = parse(options)
+    parsed = _native.Options(**options)
     job = problem(model, Dataset(inputs), ranks, parsed.wrt)
     with connected(cluster, dir) as connection:
         id = _native.submit(connection._client, job, parsed)

@@ -110,7 +110,7 @@ def plan(
     **options: Unpack[Options],
 ) -> Report:
     """The schedule that `gradient` would follow, and its cost. Raises `Refused` if none fits."""
-    parsed = parse(options)
+    parsed = _native.Options(**options)
     job = problem(model, Dataset(inputs), ranks, parsed.wrt)
     with nullcontext() if cluster is None else connected(cluster, None) as connection:
         return Report(*_native.plan(job, parsed, connection and connection._client))
@@ -126,7 +126,7 @@ def _run(
     progress: Progress,
     options: Options,
 ) -> Result:
-    parsed, dataset = parse(options), Dataset(inputs)
+    parsed, dataset = _native.Options(**options), Dataset(inputs)
     job = problem(model, dataset, ranks, parsed.wrt)
     with connected(cluster, dir) as connection:
         outcome = getattr(connection._client, goal)(job, parsed, watcher(progress))
@@ -154,22 +154,3 @@ def problem(model: Model, dataset: Dataset, ranks: int | None, wrt: Iterable[str
     present = (name for name in program.shaped_by if name in dataset.names)
     arrays = {name: dataset.flat(name) for name in {*program.inputs, *present}}
     return _native.Problem(program._program, arrays)
-
-
-def parse(options: Options) -> Any:
-    """Reads keywords as the command line reads its flags, so that the two cannot differ."""
-    flags = []
-    for name, value in options.items():
-        if name not in Options.__annotations__:
-            known = ", ".join(Options.__annotations__)
-            raise TypeError(
-                f"there is no option named `{name}`, only the function's own arguments and {known}"
-            )
-        flag = "--" + name.replace("_", "-")
-        if value is True:
-            flags.append(flag)
-        elif isinstance(value, Iterable) and not isinstance(value, str):
-            flags += [f"{flag}={each}" for each in value]
-        elif value is not None and value is not False:
-            flags.append(f"{flag}={value}")
-    return _native.Options(flags)

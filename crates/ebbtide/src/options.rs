@@ -6,7 +6,7 @@ use ebbtide_runtime::Goal;
 
 // A node reads these from users' forms too, so none may name a file.
 /// Of these, only `wrt` can change a bit of the answer.
-#[derive(Clone, Debug, Default, clap::Args)]
+#[derive(Clone, Debug, Default, clap::Args, serde::Serialize)]
 pub struct Options {
     /// The inputs to differentiate for [default: the model's own choice]
     #[arg(long, value_name = "A,B", value_delimiter = ',')]

@@ -85,6 +85,15 @@ pub enum Vectors {
     Avx512,
 }
 
+impl FromStr for Vectors {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let unknown = |_| Error::rejected("the widths are sse2, avx2 and avx512");
+        clap::ValueEnum::from_str(text, true).map_err(unknown)
+    }
+}
+
 impl From<Isa> for Vectors {
     fn from(isa: Isa) -> Self {
         match isa {

@@ -1,7 +1,8 @@
 //! Jobs that outlive their clients.
 
 use crate::errors::from_job;
-use crate::run::{Client, Options, Outcome, Problem, Report, Watcher, report};
+use crate::options::Options;
+use crate::run::{Client, Outcome, Problem, Report, Watcher, report};
 use ebbtide::JobId;
 use pyo3::prelude::*;
 

@@ -11,6 +11,7 @@ mod jobs;
 mod mesh;
 mod objective;
 mod operand;
+mod options;
 mod profile;
 mod run;
 mod site;
@@ -41,9 +42,11 @@ mod _native {
     #[pymodule_export]
     use crate::objective::Objective;
     #[pymodule_export]
+    use crate::options::Options;
+    #[pymodule_export]
     use crate::profile::Profile;
     #[pymodule_export]
-    use crate::run::{Client, Options, Outcome, Problem, Program, plan};
+    use crate::run::{Client, Outcome, Problem, Program, plan};
     #[pymodule_export]
     use crate::site::trace_error;
     #[pymodule_export]

@@ -1,7 +1,8 @@
 //! Many gradients of one problem.
 
 use crate::errors::from_job;
-use crate::run::{Client, Options, Outcome, Problem, Watcher};
+use crate::options::Options;
+use crate::run::{Client, Outcome, Problem, Watcher};
 use numpy::PyReadonlyArray1;
 use pyo3::prelude::*;
 

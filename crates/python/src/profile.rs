@@ -1,7 +1,8 @@
 //! Where a job's time went.
 
 use crate::errors::from_job;
-use crate::run::{Client, Options, Outcome, Problem, Report, Watcher};
+use crate::options::Options;
+use crate::run::{Client, Outcome, Problem, Report, Watcher};
 use ebbtide::profile::Part;
 use pyo3::prelude::*;
 use std::path::PathBuf;

@@ -2,7 +2,7 @@
 
 use crate::errors::{InputError, from_job};
 use crate::operand::Plain;
-use clap::{Args, FromArgMatches};
+use crate::options::Options;
 use ebbtide::{Progress, Tensor, Tensors, Watch};
 use numpy::{PyArray1, PyArrayDyn, PyArrayMethods};
 use pyo3::prelude::*;
@@ -88,30 +88,6 @@ impl Problem {
         let mut bytes = Vec::new();
         self.0.write(&mut bytes)?;
         Ok(bytes)
-    }
-}
-
-#[pyclass(frozen)]
-pub struct Options(pub ebbtide::Options);
-
-#[pymethods]
-impl Options {
-    #[getter]
-    fn wrt(&self) -> &[String] {
-        &self.0.wrt
-    }
-
-    #[new]
-    fn new(flags: Vec<String>) -> PyResult<Self> {
-        let parser = ebbtide::Options::augment_args(clap::Command::new("").no_binary_name(true));
-        let matches = parser.try_get_matches_from(flags);
-        matches.and_then(|matches| ebbtide::Options::from_arg_matches(&matches)).map(Self).map_err(
-            |error| {
-                let with_usage = error.to_string();
-                let cause = with_usage.split("\n\n").next().unwrap_or_default();
-                InputError::new_err(cause.trim_start_matches("error: ").to_owned())
-            },
-        )
     }
 }
 

@@ -1,6 +1,7 @@
 //! Checking a gradient, and showing how it is computed.
 
-use crate::run::{Client, Options, Problem, Report, Watcher, report};
+use crate::options::Options;
+use crate::run::{Client, Problem, Report, Watcher, report};
 use pyo3::prelude::*;
 
 /// The model traced for one rank, or why it could not be.

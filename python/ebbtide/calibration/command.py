@@ -1,6 +1,7 @@
-"""`ebbtide calibrate`, whose options the native command has checked and hands on as text."""
+"""`ebbtide calibrate`, whose options the native command has parsed and hands on as JSON."""
 
 import json
+import os
 from collections.abc import Callable
 from typing import Any
 
@@ -9,20 +10,20 @@ from ebbtide.calibration.settings import OTHERS
 from ebbtide.errors import InputError
 
 
-def calibrate(*keywords: str) -> bytes:
-    """Each keyword is `name=value`, or a flag's `name`. Gives the summary and the figures."""
-    given: dict[str, Any] = {}
-    for keyword in keywords:
-        name, has_value, text = keyword.partition("=")
-        if name in SETTINGS:
-            input, has_input, text = text.rpartition("=")
+def calibrate(keywords: str) -> bytes:
+    """Gives the summary and the figures."""
+    kinds = json.loads(keywords)
+    given = {
+        name: read(value)
+        for kind, read in READERS.items()
+        for name, value in kinds[kind].items()
+        if value is not None
+    }
+    for name, texts in kinds["settings"].items():
+        for setting in texts:
+            input, has_input, text = setting.rpartition("=")
             given.setdefault(name, {})[input if has_input else OTHERS] = SETTINGS[name](text)
-        elif name == "wrt":
-            given.setdefault(name, []).append(text)
-        else:
-            given[name] = NUMBERS.get(name, str)(text) if has_value else True
     out = given.pop("out")
-    given.pop("json", None)
     best = search.calibrate(**given)
     best.save(out)
     return json.dumps([repr(best), best._figures()]).encode()
@@ -42,7 +43,11 @@ def _bounds(text: str) -> list[float | str | None]:
     return [_value(side.strip()) if side.strip() else None for side in text.split(",")]
 
 
-NUMBERS: dict[str, Callable[[str], Any]] = {"ranks": int, "iterations": int, "tolerance": float}
+READERS: dict[str, Callable[[Any], Any]] = {
+    **dict.fromkeys(("options", "plain"), lambda value: value),
+    "floats": float,
+    "paths": lambda path: os.fsdecode(bytes(path)),
+}
 SETTINGS: dict[str, Callable[[str], Any]] = {
     **dict.fromkeys(("scale", "prior_mean", "prior_sigma", "mask"), _value),
     "bounds": _bounds,

@@ -1,12 +1,11 @@
 //! `ebbtide calibrate`. The optimiser is SciPy's, so Python runs the search.
 
-use crate::arguments::{Command, JobArgs};
+use crate::arguments::JobArgs;
 use crate::output::{Destination, print};
 use crate::{python, run};
-use clap::CommandFactory;
-use clap::parser::ValueSource;
 use ebbtide::{Error, Result};
-use std::ffi::OsString;
+use serde_json::{Value, json};
+use std::os::unix::ffi::OsStrExt;
 use std::path::PathBuf;
 
 #[derive(clap::Args)]
@@ -23,7 +22,7 @@ pub struct Calibration {
 }
 
 // Each may be repeated. Without `NAME=`, it holds for all the inputs of `--wrt` that have no other.
-#[derive(clap::Args)]
+#[derive(clap::Args, serde::Serialize)]
 #[command(next_help_heading = "For each input (a VALUE is a number, or the name of an input)")]
 struct Settings {
     /// The least and the greatest VALUE; either may be left out
@@ -60,30 +59,35 @@ struct Course {
     logbook: Option<PathBuf>,
 }
 
-pub fn run(Calibration { job, out, .. }: &Calibration) -> Result<()> {
+pub fn run(calibration @ Calibration { job, out, .. }: &Calibration) -> Result<()> {
     Destination::new(out, Some(&job.model.inputs))?;
     run::require_ranks(&job.model)?;
-    let keywords = keywords();
-    let answer = python::run("calibrate", &Vec::from_iter(keywords.iter().map(|k| &**k)), &[])?;
+    let answer = python::run("calibrate", &[keywords(calibration).to_string().as_ref()], &[])?;
     let (summary, figures): (String, _) = serde_json::from_slice(&answer)
         .map_err(|error| Error::Input(format!("Python's answer cannot be read: {error}")))?;
     print(job.asking.json, summary, figures)
 }
 
-/// What was typed, as `name=value`, or `name` for a flag. Python's keywords have the same names.
-fn keywords() -> Vec<OsString> {
-    let (command, typed) = (Command::command(), Command::command().get_matches());
-    let (name, typed) = typed.subcommand().expect("the command line has been parsed before");
-    let mut keywords = Vec::new();
-    for argument in command.find_subcommand(name).into_iter().flat_map(|it| it.get_arguments()) {
-        let id = argument.get_id().as_str();
-        if typed.value_source(id) == Some(ValueSource::CommandLine) {
-            let keyword = |value| match argument.get_action().takes_values() {
-                true => OsString::from_iter([id.as_ref(), "=".as_ref(), value]),
-                false => id.into(),
-            };
-            keywords.extend(typed.get_raw(id).into_iter().flatten().map(keyword));
-        }
-    }
-    keywords
+/// Those of Python's `calibrate`, as JSON. That has no infinity, and a path need not be text, so
+/// floats go as text and paths as bytes.
+fn keywords(Calibration { job, out, settings, course }: &Calibration) -> Value {
+    let JobArgs { model, options, asking } = job;
+    let float = |x: Option<f64>| x.map(|x| x.to_string());
+    let bytes = |path: &PathBuf| path.as_os_str().as_bytes().to_vec();
+    json!({
+        "options": options,
+        "settings": settings,
+        "plain": { "model": model.model, "ranks": model.ranks, "iterations": course.iterations },
+        "floats": {
+            "max_recompute": float(options.max_recompute),
+            "tolerance": float(course.tolerance),
+        },
+        "paths": {
+            "inputs": bytes(&model.inputs),
+            "out": bytes(out),
+            "cluster": asking.cluster.as_ref().map(bytes),
+            "dir": asking.dir.as_ref().map(bytes),
+            "logbook": course.logbook.as_ref().map(bytes),
+        },
+    })
 }
