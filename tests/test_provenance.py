@@ -1,6 +1,7 @@
 """Every saved result has its coordinates and units, and says what made it."""
 
 import json
+import zipfile
 
 import numpy as np
 import pytest
@@ -75,9 +76,20 @@ def test_python_and_the_commands_save_the_same(desk, model, suffix):
         }
 
 
-def test_an_npz_that_is_saved_without_python(desk, model):
-    inputs, options = desk.save({"depth": DEPTH}), {"wrt": "depth", "ranks": 1, "dir": desk.store}
-    ask("gradient", model, inputs, out=desk.out, interpret=True, **options)
+@pytest.mark.parametrize("dims", [(), ("x",), ("area", "x"), ("z", "y", "x")])
+def test_an_npz_is_the_same_with_and_without_python(desk, dims):
+    (desk.folder / "sø.py").write_text(MODEL.replace('"area", units', f'"area", {dims=}, units'))
+    model, inputs = f"{desk.folder}/sø.py:square", desk.save({"depth": DEPTH})
+    options = {"wrt": "depth", "ranks": 1, "dir": desk.store, "interpret": True}
+    ask("gradient", model, inputs, out=desk.out, **options)
+    result = eb.gradient(model, inputs, **options)
+    result.save(desk.folder / "python.npz")
+    entries = []
+    for path in desk.out, desk.folder / "python.npz":
+        with zipfile.ZipFile(path) as archive:
+            entries.append([(name, archive.read(name)) for name in archive.namelist()])
+    assert entries[0] == entries[1]
     saved = json.loads(np.load(desk.out)["provenance"].item())
-    assert saved.pop("units") == {"area": "m2"}
-    assert saved == eb.gradient(model, inputs, interpret=True, **options).provenance
+    assert saved.pop("units") == {"misfit": "m2", "area": "m2"}
+    assert saved.pop("axes") == {name: [*x.dims] for name, x in result.to_dataset().items()}
+    assert saved == result.provenance

@@ -10,6 +10,7 @@ from typing import TYPE_CHECKING, Any
 import numpy as np
 from numpy.typing import NDArray
 
+from ebbtide import _native
 from ebbtide.errors import InputError
 from ebbtide.files import Dataset, save_arrays, spare
 from ebbtide.files.axes import label_among
@@ -91,8 +92,7 @@ def as_dataset(arrays: "dict[str, xarray.DataArray]", attrs: dict[str, Any]) -> 
     for name, array in arrays.items():
         # An output may have the name of one of the inputs' coordinates or axes.
         array = array.drop_vars(arrays.keys() & array.coords.keys())
-        own = [dim for i, dim in enumerate(array.dims) if dim == f"dim_{i}"]
-        renames = {dim: f"{name}_{dim}" for dim in own}
-        renames |= {dim: f"{dim}_axis" for dim in array.dims if dim in arrays}
-        arrays[name] = array.rename(renames)
+        named = [None if dim == f"dim_{i}" else dim for i, dim in enumerate(array.dims)]
+        axes = _native.name_axes(name, named, list(arrays))
+        arrays[name] = array.rename({a: b for a, b in zip(array.dims, axes, strict=True) if a != b})
     return xarray.Dataset(arrays, attrs=attrs).drop_encoding()

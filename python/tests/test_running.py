@@ -12,6 +12,7 @@ from numpy.testing import assert_allclose, assert_array_equal
 
 import ebbtide as eb
 from ebbtide.files import write_whole
+from ebbtide.run import Options
 
 DEPTH = np.arange(1.0, 13.0).reshape(3, 4)
 COORDS = {"lat": ("lat", [50.0, 49.0, 48.0], {"units": "degrees_north"}), "lon": [1, 2, 3, 4]}
@@ -96,6 +97,12 @@ def test_a_failed_write_leaves_the_old_file_and_nothing_else(tmp_path):
     with pytest.raises(eb.InputError, match=r"out\.nc cannot be written: No space"):
         write_whole(tmp_path / "out.nc", run_out_of_room)
     assert [(path.name, path.read_text()) for path in tmp_path.iterdir()] == [("out.nc", "old")]
+
+
+def test_a_link_to_a_file_that_is_yet_to_be_made_is_written_through(tmp_path):
+    (tmp_path / "link").symlink_to("absent")
+    write_whole(tmp_path / "link", lambda to: to.write_text("new"))
+    assert (tmp_path / "link").is_symlink() and (tmp_path / "absent").read_text() == "new"
 
 
 def test_a_folder_of_other_files_is_not_replaced(forward, tmp_path):
@@ -201,6 +208,31 @@ def test_a_plan_and_a_refusal():
     assert (plan.ranks, plan.steps, plan.budget_bytes) == (2, 3, 64 * 2**20)
     with pytest.raises(eb.Refused):
         eb.plan(model, PLAIN, ranks=2, memory=100)
+
+
+@pytest.mark.parametrize(
+    "options",
+    [
+        {"threads": -1},
+        {"machines": 1.5},
+        {"vectors": "avx3"},
+        {"fresh": "no"},
+        {"wrt": [1]},
+        {"disk": True},
+        {"interpret": True, "vectors": "sse2"},
+    ],
+    ids=str,
+)
+def test_a_bad_value_is_refused_by_its_keyword(options):
+    with pytest.raises(eb.InputError, match=f"`{[*options][0]}` cannot be"):
+        eb.plan(model, PLAIN, **options)
+
+
+def test_every_documented_keyword_is_taken():
+    options = {"wrt": "depth,scale", "memory": np.int64(2**26), "disk": 1e9, "fresh": np.True_}
+    options |= {"max_recompute": np.inf, "machines": np.int32(1), "vectors": "sse2", "delays": 0}
+    options = dict.fromkeys(Options.__annotations__) | options
+    assert eb.plan(model, PLAIN, ranks=2, **options).budget_bytes == 2**26
 
 
 def test_bad_options_are_named(gradient):

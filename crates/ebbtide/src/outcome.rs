@@ -1,13 +1,12 @@
 //! What a job gives back.
 
-use crate::files::{npz, write_whole};
+use crate::files::{Values, Variable, name_axes, npz, write_whole};
 use crate::{JobId, Result, Tensor, Tensors};
 use ebbtide_persist::schema;
 use ebbtide_protocol::sealed::Format;
 use ebbtide_protocol::{Origin, Saved};
 use ebbtide_schedule::Size;
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
 use std::fmt;
 use std::io::{self, Read, Seek, Write};
 use std::path::Path;
@@ -127,7 +126,7 @@ impl Outcome {
     }
 
     /// Saves `misfit`, each output under its name, and each gradient as `gradient_NAME`. `provenance`
-    /// holds [`Self::provenance`] as JSON, with the `units` that the model gave its outputs.
+    /// holds [`Self::provenance`] as JSON, with the arrays' `units` and `axes`.
     pub fn save_npz(&self, path: &Path, inputs: Option<&Path>) -> Result<()> {
         write_whole(path, |file| self.write_npz(file, inputs))
     }
@@ -138,11 +137,20 @@ impl Outcome {
         let gradient =
             self.gradient.iter().map(|(name, array)| (format!("gradient_{name}"), array));
         let arrays = [("misfit".to_owned(), &misfit)].into_iter().chain(outputs).chain(gradient);
-        let mut provenance = self.provenance(inputs);
-        let units = |name| Some((name, self.origin.notes.get(&*format!("units of {name}"))?));
-        let units = BTreeMap::from_iter(self.outputs.keys().filter_map(units));
-        provenance["units"] = serde_json::json!(units);
-        npz::write(file, arrays, ("provenance", &provenance.to_string()))
+        let (names, arrays): (Vec<String>, Vec<&Tensor>) = arrays.unzip();
+        let variables = names.iter().zip(arrays).map(|(name, Tensor { shape, elements })| {
+            let note = |what| self.origin.notes.get(&*format!("{what} of {name}"));
+            // A model names an output's last axes.
+            let last = note("axes").and_then(|names| serde_json::from_str(names).ok());
+            let mut axes: Vec<_> = [vec![None; shape.len()], last.unwrap_or_default()].concat();
+            Variable {
+                name: name.clone(),
+                values: Values::Doubles { shape, elements },
+                units: note("units").map(|units| units.to_string()),
+                axes: name_axes(name, axes.split_off(axes.len() - shape.len()), &names),
+            }
+        });
+        npz::write(file, &Vec::from_iter(variables), Some(self.provenance(inputs)))
     }
 }
 

@@ -6,6 +6,7 @@ mod array;
 mod comm;
 mod control;
 mod errors;
+mod files;
 mod grid;
 mod jobs;
 mod mesh;
@@ -33,6 +34,8 @@ mod _native {
         Moment, conjugate_gradient, custom, interpolate_in_time, linear_solve, same_each_time,
         time_loop, when, while_loop,
     };
+    #[pymodule_export]
+    use crate::files::{name_axes, replace_whole, write_npz};
     #[pymodule_export]
     use crate::grid::Grid;
     #[pymodule_export]

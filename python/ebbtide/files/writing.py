@@ -1,16 +1,15 @@
 """Files appear whole or not at all."""
 
+import io
 import json
 import os
-import shutil
-import tempfile
 from collections.abc import Callable, Mapping
-from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
 import numpy as np
 
+from ebbtide import _native
 from ebbtide.errors import InputError
 from ebbtide.files.reading import format_of, variables_of
 
@@ -22,14 +21,10 @@ def save_arrays(arrays: Mapping[Any, Any], path: Path) -> None:
 
     kind = format_of(path)
     if kind == "npz":
-        plain: Any = {name: np.asarray(x) for name, x in variables_of(arrays).items()}
-        plain |= {name: x.astype(str) for name, x in plain.items() if x.dtype.kind in "OT"}
-        if isinstance(arrays, xarray.Dataset):
-            variables = arrays.variables.items()
-            units = {name: x.attrs["units"] for name, x in variables if "units" in x.attrs}
-            labels = {"units": units, "axes": {name: x.dims for name, x in variables}}
-            plain["provenance"] = json.dumps(arrays.attrs | labels, default=str)
-        return write_whole(path, lambda to: np.savez(to, **plain))
+        variables = [_variable(name, x) for name, x in variables_of(arrays).items()]
+        attrs = arrays.attrs if isinstance(arrays, xarray.Dataset) else None
+        attributes = None if attrs is None else json.dumps(attrs, default=str)
+        return write_whole(path, lambda to: _native.write_npz(to, variables, attributes))
     # Packing belongs to the file that the arrays came from, whose format may be another.
     dataset = arrays if isinstance(arrays, xarray.Dataset) else xarray.Dataset(arrays)
     dataset = dataset.drop_encoding()
@@ -43,19 +38,7 @@ def write_whole(path: Path, write: Callable[[Path], object]) -> None:
     """Has `write` make a file or folder aside, syncs it, and only then gives it its name. A link is
     written through, not replaced."""
     try:
-        target = path.resolve()
-        stage = Path(tempfile.mkdtemp(prefix=f".{path.name}.", dir=target.parent))
-        try:
-            staged = stage / path.name
-            write(staged)
-            if target.exists():
-                _keep_access(target.stat(), staged)
-            for part in [*staged.rglob("*"), staged]:
-                _sync(part)
-            _replace(staged, target, aside=stage / "replaced")
-            _sync(target.parent)
-        finally:
-            shutil.rmtree(stage)
+        _native.replace_whole(path, write)
     except (OSError, RuntimeError) as error:  # netCDF4 reports a full disk as a RuntimeError
         cause = getattr(error, "strerror", None) or error
         raise InputError(f"{path} cannot be written: {cause}") from error
@@ -69,30 +52,12 @@ def spare(source: str | None, out: str | os.PathLike[str]) -> None:
             raise InputError(f"cannot write {out}: it would overwrite {source}")
 
 
-def _keep_access(old: os.stat_result, new: Path) -> None:
-    """The new file is open to those who could use the old one, and to no other group."""
-    with suppress(OSError):
-        os.chown(new, -1, old.st_gid)
-    has_group = new.stat().st_gid == old.st_gid
-    new.chmod(old.st_mode & (0o777 if has_group else 0o707))
-
-
-def _replace(staged: Path, path: Path, aside: Path) -> None:
-    """A folder cannot be renamed over another, so an older Zarr store steps aside first."""
-    if staged.is_dir() and any((path / name).exists() for name in ("zarr.json", ".zgroup")):
-        path.rename(aside)
-        try:
-            staged.rename(path)
-        except BaseException:
-            aside.rename(path)
-            raise
-    else:
-        staged.replace(path)
-
-
-def _sync(path: Path) -> None:
-    descriptor = os.open(path, os.O_RDONLY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)
+def _variable(name: str, array: Any) -> tuple[str, Any, str | None, list[str]]:
+    """An array with its units and axes, as the native writer takes it."""
+    values = np.asarray(array, order="C")
+    encoded = io.BytesIO()
+    if values.dtype != float:
+        np.save(encoded, values.astype(str) if values.dtype.kind in "OT" else values)
+    units = getattr(array, "attrs", {}).get("units")
+    axes = [str(dim) for dim in getattr(array, "dims", ())]
+    return name, encoded.getvalue() or values, None if units is None else str(units), axes

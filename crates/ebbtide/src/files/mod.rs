@@ -1,6 +1,8 @@
 //! The files that the client reads and writes itself.
 
 pub mod npz;
+mod variable;
 mod whole;
 
-pub use whole::{Reservation, write_whole};
+pub use variable::{Values, Variable, name_axes};
+pub use whole::{Reservation, is_zarr_store, replace_whole, write_whole};

@@ -1,5 +1,6 @@
 //! NumPy's `.npz` archives, so that a saved program can be run where there is no Python.
 
+use super::{Values, Variable};
 use crate::{Error, Result, Tensor, Tensors};
 use ebbtide_ir::Notes;
 use npyz::{DType, NpyFile, Order, TypeChar, WriterBuilder};
@@ -105,30 +106,47 @@ fn column_major(row_major: usize, shape: &[usize]) -> usize {
     shape.iter().rev().fold((row_major, 0), peel).1
 }
 
-pub fn write<'a>(
+/// Any `attributes` go into the array `provenance` as JSON, with the variables' units and axes.
+pub fn write(
     file: impl Write + Seek,
-    arrays: impl IntoIterator<Item = (String, &'a Tensor)>,
-    (text_name, text): (&str, &str),
+    variables: &[Variable],
+    attributes: Option<Value>,
 ) -> io::Result<()> {
     let mut archive = ZipWriter::new(file);
     let stored =
         SimpleFileOptions::default().compression_method(CompressionMethod::Stored).large_file(true);
-    for (name, array) in arrays {
+    for Variable { name, values, .. } in variables {
         archive.start_file(format!("{name}.npy"), stored)?;
-        let shape: Vec<u64> = array.shape.iter().map(|&extent| extent as u64).collect();
-        let mut entry = BufWriter::with_capacity(1 << 16, &mut archive);
-        let options = npyz::WriteOptions::<f64>::new().default_dtype().shape(&shape);
-        let mut writer = options.writer(&mut entry).begin_nd()?;
-        writer.extend(array.elements.iter().copied())?;
-        writer.finish()?;
-        entry.flush()?;
+        match *values {
+            Values::Doubles { shape, elements } => write_doubles(&mut archive, shape, elements)?,
+            Values::Npy(bytes) => archive.write_all(bytes)?,
+        }
     }
-    archive.start_file(format!("{text_name}.npy"), stored)?;
-    let unicode = format!("<U{}", text.chars().count()).parse().map_err(io::Error::other)?;
-    let options = npyz::WriteOptions::<str>::new().dtype(DType::Plain(unicode)).shape(&[]);
-    let mut writer = options.writer(&mut archive).begin_nd()?;
-    writer.push(text)?;
-    writer.finish()?;
+    if let Some(mut provenance) = attributes {
+        let units = variables.iter().filter_map(|x| Some((&x.name, x.units.clone()?)));
+        provenance["units"] = units.collect();
+        provenance["axes"] = variables.iter().map(|x| (&x.name, x.axes.clone())).collect();
+        archive.start_file("provenance.npy", stored)?;
+        write_text(&mut archive, &provenance.to_string())?;
+    }
     archive.finish()?;
     Ok(())
+}
+
+fn write_doubles(entry: impl Write, shape: &[usize], elements: &[f64]) -> io::Result<()> {
+    let shape: Vec<u64> = shape.iter().map(|&extent| extent as u64).collect();
+    let mut entry = BufWriter::with_capacity(1 << 16, entry);
+    let options = npyz::WriteOptions::<f64>::new().default_dtype().shape(&shape);
+    let mut writer = options.writer(&mut entry).begin_nd()?;
+    writer.extend(elements.iter().copied())?;
+    writer.finish()?;
+    entry.flush()
+}
+
+fn write_text(entry: impl Write, text: &str) -> io::Result<()> {
+    let unicode = format!("<U{}", text.chars().count()).parse().map_err(io::Error::other)?;
+    let options = npyz::WriteOptions::<str>::new().dtype(DType::Plain(unicode)).shape(&[]);
+    let mut writer = options.writer(entry).begin_nd()?;
+    writer.push(text)?;
+    writer.finish()
 }

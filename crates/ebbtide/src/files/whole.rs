@@ -3,36 +3,75 @@
 use crate::{Error, Result};
 use rustix::fs::{FallocateFlags, fallocate};
 use rustix::io::Errno;
-use std::fs::{File, Metadata, Permissions};
-use std::io::{self, BufWriter};
+use std::fs::{self, File, Metadata, Permissions};
+use std::io::{self, BufWriter, Write};
 use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
 use std::path::{Path, PathBuf};
 
 /// The file that a path stands for, and its folder. A link is written through, not replaced.
 fn place(path: &Path) -> io::Result<(PathBuf, PathBuf)> {
-    let file = path.canonicalize().or_else(|_| std::path::absolute(path))?;
+    let file = match path.canonicalize() {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => std::path::absolute(path)?,
+        file => file?,
+    };
     let folder = file.parent().ok_or(io::ErrorKind::IsADirectory)?.to_owned();
-    Ok((file, folder))
+    match file.read_link() {
+        Ok(absent) => place(&folder.join(absent)),
+        Err(_) => Ok((file, folder)),
+    }
 }
 
-/// Writes beside `path`, syncs, and only then takes its name.
+/// [`replace_whole`] for a file that is written as a stream.
 pub fn write_whole(
     path: &Path,
     write: impl FnOnce(&mut BufWriter<&File>) -> io::Result<()>,
 ) -> Result<()> {
-    let attempt = || {
-        let (file, folder) = place(path)?;
-        let replaced = file.metadata().ok();
-        let mode = Permissions::from_mode(if replaced.is_some() { 0o600 } else { 0o666 });
-        let staged = tempfile::Builder::new().permissions(mode).tempfile_in(&folder)?;
-        replaced.map_or(Ok(()), |replaced| keep_access(&replaced, staged.as_file()))?;
-        let mut writer = BufWriter::new(staged.as_file());
+    let write = |staged: &Path| {
+        let file = File::create_new(staged)?;
+        let mut writer = BufWriter::new(&file);
         write(&mut writer)?;
-        writer.into_inner()?.sync_all()?;
-        staged.persist(file)?;
-        File::open(folder)?.sync_all()
+        writer.flush()
     };
-    attempt().map_err(Error::io("write", path))
+    replace_whole(path, write).map_err(Error::io("write", path))
+}
+
+/// Has `make` write a file or a folder aside, syncs that, and only then gives it its name.
+pub fn replace_whole(path: &Path, make: impl FnOnce(&Path) -> io::Result<()>) -> io::Result<()> {
+    let (target, folder) = place(path)?;
+    let private = Permissions::from_mode(0o700);
+    let stage = tempfile::Builder::new().permissions(private).tempdir_in(&folder)?;
+    // Some writers choose a format by the name.
+    let staged = stage.path().join(path.file_name().ok_or(io::ErrorKind::IsADirectory)?);
+    make(&staged)?;
+    let new = File::open(&staged)?;
+    target.metadata().map_or(Ok(()), |replaced| keep_access(&replaced, &new))?;
+    sync_contents(&staged)?;
+    new.sync_all()?;
+    if staged.is_dir() && is_zarr_store(&target) {
+        // A folder cannot be renamed over another, so the older one steps aside first.
+        let aside = staged.with_added_extension("replaced");
+        fs::rename(&target, &aside)?;
+        fs::rename(&staged, &target).inspect_err(|_| _ = fs::rename(&aside, &target))?;
+    } else {
+        fs::rename(&staged, &target)?;
+    }
+    File::open(folder)?.sync_all()
+}
+
+/// The only kind of folder that is ever replaced.
+pub fn is_zarr_store(path: &Path) -> bool {
+    ["zarr.json", ".zgroup"].iter().any(|marker| path.join(marker).exists())
+}
+
+fn sync_contents(path: &Path) -> io::Result<()> {
+    if path.is_dir() {
+        for entry in fs::read_dir(path)? {
+            let part = entry?.path();
+            sync_contents(&part)?;
+            File::open(part)?.sync_all()?;
+        }
+    }
+    Ok(())
 }
 
 /// The new file is open to those who could use the old one, and to no other group.

@@ -1,7 +1,7 @@
 //! What a command leaves behind: its file, and its answer on standard output.
 
 use crate::python;
-use ebbtide::files::Reservation;
+use ebbtide::files::{Reservation, is_zarr_store};
 use ebbtide::{Error, Outcome, Result};
 use serde_json::Value;
 use std::fmt::Display;
@@ -39,8 +39,7 @@ impl<'a> Destination<'a> {
         if !["npz", "nc", "zarr"].iter().any(|suffix| has_suffix(path, suffix)) {
             return refuse("its name must end in .npz, .nc or .zarr");
         }
-        let is_store = ["zarr.json", ".zgroup"].iter().any(|marker| path.join(marker).exists());
-        if path.is_dir() && !(has_suffix(path, "zarr") && is_store) {
+        if path.is_dir() && !(has_suffix(path, "zarr") && is_zarr_store(path)) {
             return refuse("a folder is in the way");
         }
         if inputs.is_none() && !has_suffix(path, "npz") {
