@@ -31,7 +31,7 @@ use terms::Marks;
 type Shared = Arc<dyn Any + Send + Sync>;
 
 /// What the traces of all ranks have in common.
-pub(crate) struct Job {
+pub(crate) struct SharedState {
     pub dataset: Arc<dyn Dataset>,
     usage: Mutex<Usage>,
     /// Costly results that every rank needs, such as a mesh's partition.
@@ -42,7 +42,7 @@ pub(crate) struct Job {
     retraced: Mutex<HashSet<BTreeSet<Arc<str>>>>,
 }
 
-impl Job {
+impl SharedState {
     pub fn usage(&self) -> MutexGuard<'_, Usage> {
         lock(&self.usage)
     }
@@ -59,7 +59,7 @@ pub fn trace(
     dataset: Arc<dyn Dataset>,
     model: impl Fn(&Comm) + Sync,
 ) -> Result<Program, Error> {
-    trace_job(ranks, dataset, |job: &Arc<Job>, pending: &[usize], ranks| {
+    trace_job(ranks, dataset, |job: &Arc<SharedState>, pending: &[usize], ranks| {
         let traces: Vec<_> =
             pending.par_iter().map(|&rank| trace_rank(job, rank, ranks, &model)).collect();
         traces.into_iter().collect()
@@ -72,13 +72,13 @@ pub fn trace_serially(
     dataset: Arc<dyn Dataset>,
     mut model: impl FnMut(&Comm),
 ) -> Result<Program, Error> {
-    trace_job(ranks, dataset, |job: &Arc<Job>, pending: &[usize], ranks| {
+    trace_job(ranks, dataset, |job: &Arc<SharedState>, pending: &[usize], ranks| {
         pending.iter().map(|&rank| trace_rank(job, rank, ranks, &mut model)).collect()
     })
 }
 
 fn trace_rank(
-    job: &Arc<Job>,
+    job: &Arc<SharedState>,
     rank: usize,
     ranks: usize,
     model: impl FnOnce(&Comm),
@@ -90,8 +90,8 @@ fn trace_rank(
 }
 
 /// Traces the given ranks of a job with so many.
-trait Round: FnMut(&Arc<Job>, &[usize], usize) -> Result<Vec<Recorder>, Error> {}
-impl<F: FnMut(&Arc<Job>, &[usize], usize) -> Result<Vec<Recorder>, Error>> Round for F {}
+trait Round: FnMut(&Arc<SharedState>, &[usize], usize) -> Result<Vec<Recorder>, Error> {}
+impl<F: FnMut(&Arc<SharedState>, &[usize], usize) -> Result<Vec<Recorder>, Error>> Round for F {}
 
 fn trace_job(
     ranks: usize,
@@ -102,7 +102,7 @@ fn trace_job(
         return Err(Error::Job(format!("a job has 1 to {MAX_RANKS} ranks, not {ranks}")));
     }
     let (usage, memos, notices, retraced) = Default::default();
-    let job = Arc::new(Job { dataset, usage, memos, notices, retraced });
+    let job = Arc::new(SharedState { dataset, usage, memos, notices, retraced });
     let (mut program, marks, recorders) = trace_in_rounds(&job, ranks, &mut round)?;
     let hashes = terms::settle(&mut program, &marks, &*job.dataset, &mut |ranks| {
         lock(&job.notices).clear();
@@ -116,7 +116,7 @@ fn trace_job(
 
 /// A rank that asks for a notice that has not been given yet is traced again in the next round.
 fn trace_in_rounds(
-    job: &Arc<Job>,
+    job: &Arc<SharedState>,
     ranks: usize,
     round: &mut impl Round,
 ) -> Result<(Program, Vec<Marks>, Vec<Recorder>), Error> {

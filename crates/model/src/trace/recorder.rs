@@ -1,6 +1,6 @@
 //! The trace of one rank, which the thread that runs the model holds.
 
-use super::Job;
+use super::SharedState;
 use super::agreement::Calls;
 use super::terms::{Mark, Marks};
 use crate::Traced;
@@ -17,7 +17,7 @@ use std::sync::atomic::{AtomicU32, Ordering};
 thread_local!(static CURRENT: RefCell<Option<Recorder>> = const { RefCell::new(None) });
 
 pub(crate) struct Recorder {
-    pub job: Arc<Job>,
+    pub job: Arc<SharedState>,
     pub rank: usize,
     pub ranks: usize,
     pub builder: Builder,
@@ -39,7 +39,7 @@ pub(crate) struct Recorder {
 impl Recorder {
     /// Runs a model with a new recorder as this thread's.
     pub fn record(
-        job: Arc<Job>,
+        job: Arc<SharedState>,
         [rank, ranks]: [usize; 2],
         model: impl FnOnce(),
     ) -> (Self, Result<(), Error>) {

@@ -120,7 +120,9 @@ impl Trial<'_> {
                 None => return Finding::Same,
                 Some(_) if steps < most => steps = most.min(4 * steps),
                 Some(line) => {
-                    return Finding::Idle(format!("{line} adds nothing in the first {steps} steps"));
+                    return Finding::Idle(format!(
+                        "{line} adds nothing in the first {steps} steps"
+                    ));
                 }
             }
         }
