@@ -165,7 +165,7 @@ pub const JUMP_DOUBTED: Duration = mins(1);
 
 // What the ledger forgets. A later release applies the same log, so these must not change.
 
-/// After their last use, so that the next job of a session need not send them again.
+/// After their last use, so that a user's next job need not send them again.
 pub const UPLOADS_KEPT: Duration = hours(1);
 /// How long the next job of a series may take to come and have the last one's turn and machines.
 pub const PREDECESSORS_KEPT: Duration = mins(10);
