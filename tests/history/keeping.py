@@ -1,8 +1,6 @@
 """Checks that nothing saved is lost, or called lost, while real nodes fail under load.
 
-    keeping.py FOLDER [--released COMMAND] [--only SCENE...]
-
-The scenes run side by side, each on a cluster of its own, on ports 14600 to 14799. The longest
+The scenes run side by side, each on a cluster of its own, on ports 14600 to 14899. The longest
 waits out the five minutes after which a result counts as lost. `upgrade` needs the command of an
 earlier release. Each scene leaves its requests, answers and faults in `history.jsonl`.
 """
@@ -24,34 +22,15 @@ from queue import Queue
 sys.path.append(str(Path(__file__).absolute().parents[1]))
 
 import promises
-from faults import place, send
+import recovering
+from faults import send
 from harness import EXECUTABLE
 from lab import LONG, Lab, within
+from upgrading import upgrade
 
 HERE = Path(__file__).absolute().parent
 DAY_S = 24 * 3600
 HOLDERS_AWAITED_S = 300
-
-
-def long_job(lab):
-    """The status of a new job, once it has a checkpoint."""
-    options = {"machines": min(2, len(lab.nodes)), "delays": 1}
-    job = within(30, lambda: lab.submit(LONG, **options))
-    assert within(60, lambda: lab.status(job).get("checkpoint")), "no checkpoint was taken"
-    return lab.status(job)
-
-
-def goes_on(lab, before):
-    """Checks that a job which was interrupted has not gone back behind its checkpoint."""
-
-    def resumed():
-        status = lab.status(before["job"])
-        is_later = status and status["recoveries"] > before["recoveries"]
-        return is_later and status["stage"] not in ("Queued", "Starting") and status
-
-    after = within(90, resumed)
-    is_kept = after and place(after["resumed_from"]) >= place(before["checkpoint"])
-    lab.check("a job goes on from its checkpoint", is_kept, before, after)
 
 
 def churn(lab):
@@ -128,11 +107,11 @@ def clocks(lab, count=3):
         lab.save()
         remove_old()
 
-    before = long_job(lab)
+    before = lab.long_job()
     lab.kill(*everyone)
     with lab.failing("skew", everyone, 40 * DAY_S):
         lab.start(*everyone)
-        goes_on(lab, before)
+        lab.goes_on(before)
     is_right = within(90, lambda: abs(lab.saved[lab.save()]["ended"] - time.time()) < 30)
     lab.check("dates are right again", is_right)
 
@@ -141,35 +120,13 @@ def lone_clock(lab):
     clocks(lab, count=1)
 
 
-def upgrade(lab):
-    """The earlier release is stopped at work, and this one starts amid faults of its own."""
-    current, lab.executable = lab.executable, lab.released
-    lab.found(4, controllers=3)
-    lab.command("limit", listed=16).check_returncode()
-    lab.busy()
-    assert within(90, lambda: len(lab.saved) >= 60)
-    running = long_job(lab)
-    lab.children[0].terminate()
-    lab.kill(1, 2, 3, 0)
-    lab.executable = current
-    lab.start(0, 1, 3)
-    lab.settle()
-    lab.restart(*lab.those("leader"))
-    time.sleep(5)
-    lab.start(2)
-    lab.settle()
-    lab.destroy(3)
-    is_saved = lab.ends(running["job"]) and running["job"] in lab.saved
-    lab.check("an unfinished job outlives an upgrade", is_saved)
-
-
 def disks(lab, count=3):
     """Locked logs, failed syncs, bad sectors and full disks cost nothing that was kept."""
     lab.found(count, controllers=count)
     lab.busy()
     everyone = list(lab.nodes)
 
-    before = long_job(lab)
+    before = lab.long_job()
     lab.kill(*everyone)
     with ExitStack() as locks:
         for node in everyone:
@@ -177,13 +134,13 @@ def disks(lab, count=3):
             fcntl.flock(log, fcntl.LOCK_SH)
         lab.start(*everyone)
         time.sleep(25)
-    goes_on(lab, before)
+    lab.goes_on(before)
 
     before = within(30, lambda: lab.status(before["job"]))
     with lab.failing("full", everyone):
         send([w for node in lab.nodes.values() for w in node.workers()], signal.SIGKILL)
         time.sleep(8)
-    goes_on(lab, before)
+    lab.goes_on(before)
 
     for nodes, seconds in (lab.those("leader"), 25), (everyone, 6):
         with lab.failing("nosync", nodes):
@@ -358,6 +315,7 @@ def refusals(lab):
 SCENES = [absence, loss, pauses, sleeper, clocks, lone_clock, disks, lone_disk, refusals, upgrade]
 PORTS = dict(zip(SCENES, (14700, 14710, 14720, 14730, *range(14750, 14798, 8)), strict=True))
 PORTS[churn] = 14600
+PORTS |= zip(recovering.SCENES, range(14800, 14900, 10), strict=False)
 
 
 def play(scene, given):
@@ -378,16 +336,20 @@ def play(scene, given):
 
 def main():
     scenes = {scene.__name__: scene for scene in PORTS}
-    parser = argparse.ArgumentParser(usage=__doc__)
-    parser.add_argument("folder", type=lambda name: Path(name).absolute())
-    parser.add_argument("--ebbtide", type=Path, default=EXECUTABLE, help="the command")
-    parser.add_argument("--released", type=Path)
-    parser.add_argument("--only", nargs="+", choices=scenes, default=list(scenes))
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("folder", type=Path, help="a new one, for the nodes and the records")
+    command = {"type": lambda name: Path(name).absolute(), "metavar": "COMMAND"}
+    parser.add_argument("--ebbtide", default=EXECUTABLE, help="the build to check", **command)
+    parser.add_argument("--released", help="the earlier release's `ebbtide`", **command)
+    chosen = {"choices": scenes, "default": list(scenes), "metavar": "SCENE"}
+    parser.add_argument("--only", nargs="+", help=", ".join(scenes), **chosen)
     given = parser.parse_args()
     if "upgrade" in given.only and not given.released:
         parser.error("the scene `upgrade` needs --released")
-    folder = given.folder
-    folder.mkdir()
+    folder = given.folder = given.folder.absolute()
+    if folder.exists():
+        parser.error(f"{folder} exists already")
+    folder.mkdir(parents=True)
     shim = ["cc", "-O2", "-shared", "-fPIC", HERE / "machine.c", "-o", folder / "machine.so"]
     subprocess.run(shim, check=True)
     subprocess.run(["rustc", "--edition=2024", "-O", HERE / "relay.rs"], cwd=folder, check=True)

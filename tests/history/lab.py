@@ -22,8 +22,10 @@ from contextlib import contextmanager
 from math import inf
 
 import numpy as np
+import rules
 from faults import Node
 from harness import MODELS, ebbtide, words
+from promises import PROGRESS_S
 
 RANKS, SHORT, LONG = 2, 4, 60_000
 RESULT_CHUNKS = "store/*-ffffffffffffffff/[0-9a-f]*"
@@ -52,9 +54,12 @@ class Lab:
     def __init__(self, folder, port, executable):
         self.folder, self.port, self.executable = folder, port, executable
         self.file, self.host, self.nodes, self.children = folder / "admin.json", "127.0.0.1", {}, {}
+        self.memory = defaultdict(lambda: "2GiB")
         self.numbers, self.dice = itertools.count(), random.Random(0)
         # By job, its number and steps; and the times of those that were said to be saved.
         self.accepted, self.saved = {}, {}
+        # By build and number, the id that was first given. A job's identity has the numerics in it.
+        self.ids = {}
         # The jobs whose every copy the operator has given up, or that have been removed.
         self.forfeit, self.fullness = set(), []
         self.stopping, self.pool, self.clients = threading.Event(), ThreadPoolExecutor(64), []
@@ -73,6 +78,11 @@ class Lab:
                 self.verdicts[promise][1].append(f"{time.time():.1f} {evidence}"[:600])
         return is_kept
 
+    def judge(self, rule, **facts):
+        """See `rules.py`."""
+        self.note(rule=rule.__name__, facts=facts)
+        return self.check(rule.__name__.replace("_", " "), rule(**facts), facts)
+
     # The machines.
 
     def address(self, node):
@@ -84,6 +94,9 @@ class Lab:
 
     def disk(self, node):
         return self.folder / f"node{node}"
+
+    def number(self, address):
+        return next(node for node in self.nodes if self.address(node) == address)
 
     def found(self, count, controllers):
         first = ",".join(map(self.address, range(controllers)))
@@ -101,8 +114,8 @@ class Lab:
     def start(self, *nodes):
         for node in nodes:
             self.note(fault="start", node=node)
-            disk, address = self.disk(node), self.address(node)
-            options = {"dir": disk, "address": address, "threads": 4, "memory": "2GiB"}
+            disk, address, memory = self.disk(node), self.address(node), self.memory[node]
+            options = {"dir": disk, "address": address, "threads": 4, "memory": memory}
             if self.is_relayed:
                 port = self.port + 12 * node
                 options |= {"listen": "127.0.0.1", "worker_ports": f"{port + 1}-{port + 11}"}
@@ -147,7 +160,7 @@ class Lab:
         """See `machine.c`."""
         self.note(fault=fault, nodes=nodes, text=text)
         files = [self.folder / f"faults{node}" / fault for node in nodes]
-        span = [time.time(), inf]
+        span = [time.time(), inf, nodes]
         self.fullness += [span] if fault == "full" else []
         for file in files:
             file.write_text(str(text))
@@ -224,16 +237,16 @@ class Lab:
         self.note(start=start, user=user, node=node, sent=f"{method} {path}", code=code, got=shown)
         return code, answer
 
-    def is_fair(self, code, answer, at=None):
-        """An answer, none, "try again", or a full disk that is named while there is one."""
-        is_full = any(a < (at or time.time()) < b for a, b in self.fullness) and code in (422, 507)
-        return code in (0, 200, 503) or (is_full and "the disk is full" in str(answer))
+    def judge_refusal(self, code, answer, at):
+        full = [node for start, end, nodes in self.fullness if start < at < end for node in nodes]
+        facts = {"code": code, "answer": answer, "full": full, "nodes": list(self.nodes)}
+        self.judge(rules.only_full_disks_refuse_work, **facts)
 
     def post(self, number, steps=SHORT, node=None, **options):
         np.savez(arrays := io.BytesIO(), **inputs(number, steps))
         program = (self.folder / f"{steps}.npz.ebb").read_bytes()
         options = {"machines": 1, "threads": 1, "memory": "16MiB", "interpret": ""} | options
-        fields = {name: str(value).encode() for name, value in options.items()}
+        fields = {name.replace("_", "-"): str(value).encode() for name, value in options.items()}
         fields |= {"program": program, "inputs": arrays.getvalue()}
         part = b'--boundary\r\nContent-Disposition: form-data; name="%s"\r\n\r\n%s\r\n'
         body = b"".join(part % (name.encode(), value) for name, value in fields.items())
@@ -241,12 +254,59 @@ class Lab:
         return self.ask("POST", "submit", body + b"--boundary--\r\n", node=node, timeout=20, **kind)
 
     def submit(self, steps=SHORT, **options):
-        number = next(self.numbers)
+        return self.ask_for(next(self.numbers), steps, **options)
+
+    def ask_for(self, number, steps, **options):
+        """The job's id, unless there is no answer, "try again" or a refusal."""
+        build = self.executable
         code, status = self.post(number, steps, **options)
-        self.check("a possible job is not refused", self.is_fair(code, status), code, status)
-        if code == 200:
-            self.accepted[status["job"]] = number, steps
-            return status["job"]
+        if code not in (0, 200, 503):
+            self.judge_refusal(code, status, time.time())
+        if code != 200:
+            return None
+        self.accepted[job := status["job"]] = number, steps
+        # Either build may have answered a request that was sent just before an upgrade.
+        if build == self.executable:
+            first = self.ids.setdefault((build, number), job)
+            self.check("a build computes a job only once", job == first, first, status)
+        return job
+
+    def long_job(self, **options):
+        """The status of a new job, once it has a checkpoint."""
+        options = {"machines": min(2, len(self.nodes)), "delays": 1} | options
+        job = within(30, lambda: self.submit(LONG, **options))
+        assert within(60, lambda: self.status(job).get("checkpoint")), "no checkpoint was taken"
+        return within(30, lambda: self.status(job))
+
+    def resumed(self, before):
+        """The first status of a later attempt that has begun to run, or of the job's failure."""
+
+        def look():
+            if status := self.status(before["job"]):
+                is_later = status["recoveries"] > before["recoveries"]
+                runs = is_later and status["stage"] not in ("Queued", "Starting")
+                return (runs or rules.has_failed(status)) and status
+
+        after = within(90, look)
+        assert after, f"the job did not go on: {self.status(before['job'])}"
+        return after
+
+    def goes_on(self, before):
+        """Checks that a job which was interrupted has not gone back behind its checkpoint."""
+        after = self.resumed(before)
+        self.check("a job goes on from its checkpoint", rules.goes_on(before, after), before, after)
+
+    def watch(self, job, start, seconds, until=lambda status: False, **where):
+        """Its statuses up to so many seconds after `start`, each with when it was asked for."""
+        watch = []
+        while (asked := time.monotonic() - start) < seconds:
+            if status := self.status(job, **where):
+                watch.append(status | {"asked": asked})
+                if until(status):
+                    break
+            time.sleep(0.1)
+        assert watch, f"no status of {job} came"
+        return watch
 
     def status(self, job, wait_ms=0, **where):
         code, status = self.ask("GET", f"jobs/{job}?wait_ms={wait_ms}", **where)
@@ -263,8 +323,8 @@ class Lab:
         elif status.get("stage") == "Saved":
             self.saved.setdefault(job, status["times"])
         elif status and status["times"]["ended"] and job not in self.forfeit:
-            is_fair = self.is_fair(422, status, at=status["times"]["ended"])
-            self.check("only a full disk fails a job", is_fair, status)
+            self.judge_refusal(422, status, status["times"]["ended"])
+            self.check("no job with a checkpoint fails", not status["checkpoint"], status)
         return bool(status and status["times"]["ended"])
 
     def fetch(self, job, **where):
@@ -272,7 +332,8 @@ class Lab:
         if code == 200:
             self.check("every result is right", is_right(file, *self.accepted[job]), job)
         if job not in self.forfeit:
-            self.check("what exists is never called lost", self.is_fair(code, file), job, file)
+            self.check("what exists is never called lost", code != 410, job, file)
+            self.check("a result is never refused", code in (0, 200, 410, 503), job, code, file)
         return code
 
     def save(self):
@@ -289,9 +350,7 @@ class Lab:
         if jobs := list(self.saved.keys() - self.forfeit):
             self.look(job := self.dice.choice(jobs))
             self.fetch(job)
-            code, status = self.post(*self.accepted[job])
-            is_same = status["job"] == job if code == 200 else self.is_fair(code, status)
-            self.check("a saved job is not computed again", is_same, job, code, status)
+            self.ask_for(*self.accepted[job])
 
     def intrude(self):
         code, answer = self.ask("GET", "jobs", user="eve")
@@ -310,17 +369,11 @@ class Lab:
             self.load(habit, clients)
 
     def ends(self, job):
-        """A long job may take its time on a loaded machine, but may not stand still."""
-        place, moved = None, time.monotonic()
-        while not self.look(job, 2000):
-            progress = self.status(job).get("progress", {})
-            steps = [count for name, count in progress.items() if name.endswith("steps")]
-            if steps and steps != place:
-                place, moved = steps, time.monotonic()
-            if time.monotonic() > moved + 60:
-                return False
-            time.sleep(0.2)
-        return True
+        """Sees a job through, in a time with no faults."""
+        watch = self.watch(job, time.monotonic(), PROGRESS_S, lambda s: s["times"]["ended"])
+        watch = [{key: status[key] for key in ("asked", "progress", "times")} for status in watch]
+        is_steady = self.judge(rules.a_job_neither_stands_nor_crawls, watch=watch)
+        return is_steady and within(30, lambda: self.look(job))
 
     def audit(self):
         """Fetches every result that was ever acknowledged, once the faults are over."""

@@ -2,11 +2,13 @@
 //   skew    its seconds are added to the wall clock
 //   full    writes under $DISK give ENOSPC
 //   nosync  syncs of the Raft log give EIO
+//   vmstat  stands for /proc/vmstat, which counts the kills for lack of memory
 // Reading a file that has the sticky bit gives EIO, as a bad sector does.
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <errno.h>
 #include <fcntl.h>
+#include <stdarg.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
@@ -42,6 +44,16 @@ int clock_gettime(clockid_t id, struct timespec *time) {
     close(fd);
   }
   return errno = saved, status;
+}
+
+int open64(const char *name, int flags, ...) {
+  va_list rest;
+  va_start(rest, flags);
+  int mode = va_arg(rest, int);
+  va_end(rest);
+  char path[512];
+  if (name && !strcmp(name, "/proc/vmstat") && !access(fault(path, "vmstat"), F_OK)) name = path;
+  return syscall(SYS_openat, AT_FDCWD, name, flags, mode);
 }
 
 ssize_t read(int fd, void *bytes, size_t count) {

@@ -1,10 +1,9 @@
 """Records and checks a long history of seven nodes on this machine, under many users and faults.
 
-    storm.py FOLDER [SEED [ROUNDS]]
-
 A round has every fault once, in the seed's order. Three of the nodes have no compiler.
 """
 
+import argparse
 import json
 import os
 import random
@@ -157,9 +156,16 @@ def write_workloads(folder):
     return plain.save(), shared.save()
 
 
-def main(folder, seed=0, rounds=1):
-    folder = Path(folder).absolute()
-    folder.mkdir()
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("folder", type=Path, help="a new one, for the nodes and the record")
+    parser.add_argument("--seed", type=int, default=0, help="orders the faults and the requests")
+    parser.add_argument("--rounds", type=int, default=1, help="each takes about five minutes")
+    given = parser.parse_args()
+    folder, seed = given.folder.absolute(), given.seed
+    if folder.exists():
+        parser.error(f"{folder} exists already")
+    folder.mkdir(parents=True)
     plain, shared = write_workloads(folder)
     events, faults, sharing = (folder / f"{n}.jsonl" for n in ("history", "faults", "tenants"))
     with ThreadPoolExecutor() as pool:
@@ -172,7 +178,7 @@ def main(folder, seed=0, rounds=1):
         with ThreadPoolExecutor() as beside, faults.open("w") as record:
             clients = [beside.submit(load.run, seed), beside.submit(storm.tenants.run, seed)]
             try:
-                storm.rage(int(rounds), record)
+                storm.rage(given.rounds, record)
             finally:
                 load.stop()
                 storm.tenants.stopping.set()
@@ -186,4 +192,4 @@ def main(folder, seed=0, rounds=1):
 
 
 if __name__ == "__main__":
-    main(*sys.argv[1:])
+    main()
