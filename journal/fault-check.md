@@ -275,3 +275,67 @@ gave misfits that change with the rank count:
   particles in slots. That is older, but `896a904` removed the refusal of `t[now]` that hid it.
 - A gather by an index of the rank's own, such as `a[(i + comm.rank) % 3]` with a traced `i`, or `a[np.argmax(a[:, 0, 0])]`.
   That commit did not touch this case.
+
+## Every promise about faults, and its check (5 January 2027)
+
+This too is by someone who wrote none of the system. It mends what the section above found in the check itself.
+
+### The scene `upgrade` was wrong
+
+The manual says that a job's identity has the numerics in it, that a job "may be computed again" after an upgrade, and
+that "old results keep their ids". To give the old id for new numerics would break P2. The scene now asks for this:
+
+- Each build gives one id for one job, however often it is asked. Across the upgrade all ids change, or none.
+- Every old result comes back under its old id with its old checksum, also after its job has been computed again. One at hand is still listed.
+- A coastal gradient agrees with the release's within 1e-11, from the old program and from a new trace. It has the bits of a `--fresh` run.
+- The unfinished job keeps its id, runs from its inputs, and is right. Limits, sharing and usage stay, and every node refuses the revoked token.
+- The release refuses the upgraded folder, this build refuses one of format 127, and neither changes a file.
+
+### The two looser corrections
+
+They were made before `9e33db1`, the script's only earlier commit, so their first forms cannot be compared.
+
+**A job that crawls.** No document gives a small job a time, so the first deadline was no promise. But its replacement took any change
+of the step for progress, so a job that started again for ever would have passed, or hung the check. Now a job must reach a new
+step every 60 s, and end within the 300 s that `progress` allows. The wait for `churn`'s 1,000 results only sets the scene, and stays.
+
+**Refusals while one disk is full.** The manual refuses work only if no machine has room. So a refusal now passes only while every disk is full, and
+a result must be served even then. Since `14d9199` the manual also says that an accepted job waits, so no failed job is excused.
+
+### The list
+
+*Storm* is a promise of `promises.py`, and the other names are scenes of `keeping.py`. The new scenes are in `recovering.py`. Their rules
+are in `rules.py`, and `test_rules.py` shows that each fails on a doctored record. A time may be 1 s more than the manual's.
+
+| Promise | Checked by |
+|---|---|
+| P1: the same gradient for any rank count | No history. `upgrade` holds its tolerance across versions. |
+| P2: no fault changes a bit, nor does a paused machine that wakes | Storm; every scene |
+| P3: a saved result is whole, and outlives one loss at once and two after repair | Storm, `churn` |
+| P4: a job goes on by itself from its checkpoint, also after a power cut or SIGTERM | Storm, `clocks`, `disks` |
+| P5: a rank keeps its budget, and a job that cannot is refused first | Storm, `refusals` |
+| A silent worker is left after 6 s. The 20th crash with no new checkpoint fails the job, and not the 19th. | `workers`, new |
+| A kill for lack of memory moves the job. The third with no new checkpoint fails it, and says why. | `workers`, new. The kernel's count of such kills is imitated. |
+| A silent node is left after 4 s, or 2 s with a spare, and a closed port at once | `silences`, new |
+| A pause under 1.4 s costs nothing. After a false alarm all get the full time. | `silences`, new |
+| A job waits if the machines that remain have too little memory | `memory`, new |
+| With most controllers down, ranks run on and nothing is committed | `quorum`, new |
+| A controller that is gone for 15 s is replaced | `quorum`, new |
+| A minority of controllers down stops nothing for long. One returns with an empty or an old disk. | Storm |
+| The holders of a checkpoint are awaited for 2 minutes. A damaged checkpoint is not used. | `damage`, new. It tries 110 s. |
+| A damaged chunk is never served, and is replaced | `damage`, new |
+| Bad sectors, locked logs and failed syncs cost nothing | `disks`, `lone_disk` |
+| One full disk stops no job. All are waited out for any time. | `room`, new. It tries 70 s, which is more than 20 tries. |
+| A clock's jump changes nothing | `clocks`, `lone_clock` |
+| A model's failure is reported once | Storm |
+| Repair and drains end amid churn, and show their backlog | `churn` |
+| A loss is told after five minutes or a drain, and no sooner | `absence`, `loss`, `pauses`, `sleeper` |
+| An upgrade keeps what was stored. A folder of a newer version is refused. | `upgrade`, new |
+
+These have no check in either script:
+
+- Cut links, lost unsynced writes, a damaged log and a damaged copy of an input. Runs 1 to 6 had them, on older code.
+- Stragglers, a shared folder, and a result fetched with most controllers lost. `tests/test_faults.py` has them.
+- A silent leader's 2 s, for which storm allows 12 s in all. A log that is unreadable for 20 s. A folder that may not be opened. Nodes of two versions side by side.
+- Whatever takes ten minutes or more, such as the scrub and a client's patience. Clusters of 64 nodes or more. P6.
+

@@ -237,7 +237,8 @@ class Lab:
         self.note(start=start, user=user, node=node, sent=f"{method} {path}", code=code, got=shown)
         return code, answer
 
-    def judge_refusal(self, code, answer, at):
+    def judge_refusal(self, code, answer):
+        at = time.time()
         full = [node for start, end, nodes in self.fullness if start < at < end for node in nodes]
         facts = {"code": code, "answer": answer, "full": full, "nodes": list(self.nodes)}
         self.judge(rules.only_full_disks_refuse_work, **facts)
@@ -261,7 +262,7 @@ class Lab:
         build = self.executable
         code, status = self.post(number, steps, **options)
         if code not in (0, 200, 503):
-            self.judge_refusal(code, status, time.time())
+            self.judge_refusal(code, status)
         if code != 200:
             return None
         self.accepted[job := status["job"]] = number, steps
@@ -320,11 +321,10 @@ class Lab:
         if status and before and job not in self.forfeit:
             self.check("what exists is never called lost", status["stage"] == "Saved", status)
             self.check("a result's dates stay", status["times"] == before, before, status)
-        elif status.get("stage") == "Saved":
-            self.saved.setdefault(job, status["times"])
-        elif status and status["times"]["ended"] and job not in self.forfeit:
-            self.judge_refusal(422, status, status["times"]["ended"])
-            self.check("no job with a checkpoint fails", not status["checkpoint"], status)
+        elif status and status["times"]["ended"]:
+            if is_saved := status["stage"] == "Saved":
+                self.saved.setdefault(job, status["times"])
+            self.check("no accepted job fails", is_saved or job in self.forfeit, status)
         return bool(status and status["times"]["ended"])
 
     def fetch(self, job, **where):
