@@ -339,3 +339,37 @@ These have no check in either script:
 - A silent leader's 2 s, for which storm allows 12 s in all. A log that is unreadable for 20 s. A folder that may not be opened. Nodes of two versions side by side.
 - Whatever takes ten minutes or more, such as the scrub and a client's patience. Clusters of 64 nodes or more. P6.
 
+### Outcome
+
+Both scripts ran to their ends on two builds, on one machine of 32 cores. No run gave a wrong bit or lost a result.
+**`keeping.py` fails on both.**
+
+| | `afadcd6`, load 25 to 105 | `b01e7ab`, load 70 to 210 |
+|---|---|---|
+| `storm.py`, seed 41, 13 faults | 11,674 requests, no violation. No SIGTERM hit a job, so `stopping_loses_no_work` had no evidence. | 15,803 requests, no violation. All 28 promises had evidence. |
+| `keeping.py`, 17 scenes | 37,162 requests | 38,153 requests |
+| A result is served from a full disk | **Broken**: 556 of 7,259 fetches | Kept in 6,956 |
+| A job with a checkpoint waits out full disks | **Broken**: it failed 5 s into saving | Kept for 70 s |
+| Work is refused only if every disk is full | **Broken**: 36 forms | **Broken**: 31 forms |
+| A closed port; a spare; a silent node; a silent worker | Left after 0; 2.3 and 2.4; 4.2; 6.0 s | After 0.6; 1.6 and 1.7; 4.4; 5.9 s |
+| A destroyed leader is replaced as a controller | Seen after 18.6 s | After 22.0 s |
+| `upgrade`, `memory` | The check was wrong, as told below. Both were kept once it was mended. | Kept. All 73 old jobs got new ids, and the gradients differ by at most 2.7e-14. |
+| Every other promise in the list | Kept | Kept |
+
+**A node with a full disk answers `POST /v1/submit` with 507, though all the others have room**, and even if the job is saved already. It writes the form into its own
+`scratch` folder (`gateway/src/forms.rs`). The manual says that any node will do, and that other machines take a full one's share. Only 503
+tells a sender to try another node. `keeping.py FOLDER --only disks` shows it.
+
+A job whose machine's disk filled stayed on it, and its checkpoints went to the others. One row of the manual says that it goes
+on without that machine, and another allows this. The check asks only for new checkpoints.
+
+### What the new checks got wrong
+
+- `memory` twice gave its job a machine that did have enough, so nothing had to wait. Its rule had passed once on a moment in the
+  queue. The machine now has less than any schedule needs, and the job must still be waiting after 30 s.
+- The first attempt after an upgrade lists the old checkpoint, and rejects it before any step. The rule took that for a use, and then
+  crashed on that attempt's empty `spent`. It now looks at the first attempt that got anywhere.
+- `room` asked that the job be queued, but it may run on with no checkpoints. The disks now stay full for 70 s after it begins to save.
+- The manual gives no time by which a controller's replacement is complete. The limit was first 15 s, an election and the 1 s: 20 s. A trial passed
+  with nothing to spare, and the 2 s in which a leader is given up on were added before the runs above. **The last run would have failed the
+  first limit**, and barely met this one.
