@@ -67,10 +67,12 @@ def test_an_impossible_job_does_not_queue(busy, desk):
 
 
 def test_a_possible_job_queues_and_a_saved_one_needs_no_budget(busy):
-    waiting = eb.submit("coastal", coastal(seed=41), ranks=2, memory="64MiB", cluster=busy)
+    # A small job would not queue.
+    large, options = endless(), FRUGAL | {"ranks": 2, "cluster": busy}
+    waiting = eb.submit("coastal", large, **options)
     # A mistaken budget does not harm the job that waits with a right one.
     with pytest.raises(eb.Refused):
-        eb.submit("coastal", coastal(seed=41), ranks=2, memory="10KiB", cluster=busy)
+        eb.submit("coastal", large, **options | {"memory": "10KiB"})
     assert waiting.status().stage == "queued"
     waiting.cancel()
     saved = eb.gradient("coastal", coastal(seed=40), ranks=2, memory="10KiB", cluster=busy)

@@ -3,6 +3,7 @@
 //   full    writes under $DISK give ENOSPC
 //   nosync  syncs of the Raft log give EIO
 //   vmstat  stands for /proc/vmstat, which counts the kills for lack of memory
+//   slow    syncs take 0.2 s under the path that it holds
 // Reading a file that has the sticky bit gives EIO, as a bad sector does.
 #define _GNU_SOURCE
 #include <dlfcn.h>
@@ -76,6 +77,15 @@ ssize_t pwrite64(int fd, const void *bytes, size_t count, off64_t at) {
   return fails ? fail(ENOSPC) : syscall(SYS_pwrite64, fd, bytes, count, at);
 }
 
+static void dawdle(int fd) {
+  char path[512], part[512] = {0};
+  int file = open(fault(path, "slow"), O_RDONLY | O_CLOEXEC);
+  if (file < 0) return;
+  if (syscall(SYS_read, file, part, sizeof part - 1) > 0 && hits("slow", fd, part)) usleep(200000);
+  close(file);
+}
+
 int fdatasync(int fd) {
+  dawdle(fd);
   return hits("nosync", fd, "raft.redb") ? fail(EIO) : syscall(SYS_fdatasync, fd);
 }

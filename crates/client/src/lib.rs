@@ -140,7 +140,7 @@ impl Client {
                  `ebbtide up --nodes {machines}` starts more"
             )));
         }
-        submission.encode(detached, self.link.embedded.is_none())
+        submission.encode(detached)
     }
 
     /// Uploads only what the cluster lacks.

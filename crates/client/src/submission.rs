@@ -27,8 +27,7 @@ pub struct EncodedJob<'a> {
 }
 
 impl<'a> Submission<'a> {
-    /// With `may_spread`, the cluster may have several machines to choose among.
-    pub fn encode(&self, detached: bool, may_spread: bool) -> Result<EncodedJob<'a>> {
+    pub fn encode(&self, detached: bool) -> Result<EncodedJob<'a>> {
         let Self { program, inputs, options, layout, fresh, series, memo } = self;
         if options.max_recompute.is_nan() {
             return Err(Error::Rejected("max_recompute must be a number".into()));
@@ -39,8 +38,7 @@ impl<'a> Submission<'a> {
             limits::check(&what, bytes.len() as u64, limits::BLOB_BYTES)?;
             Ok((memo.input(name, input), bytes))
         };
-        let has_choice = layout.machines.is_none() && may_spread;
-        let forecast = || has_choice.then(|| memo.forecast(program, options)).flatten();
+        let forecast = || memo.forecast(program, options);
         let ((encoded, forecast), elements) = rayon::join(
             || rayon::join(|| memo.program(program), forecast),
             || inputs.par_iter().map(lend).collect::<Result<Vec<_>>>(),

@@ -450,7 +450,7 @@ impl Controller {
                 (!job.is_live()).then_some(job.changed),
             ),
             ranks: job.spec.ranks,
-            cores: job.epoch().map_or(0, Epoch::cores),
+            cores: job.epoch().map_or(0, Epoch::cores_used),
             misfit: None,
             reused: false,
         })
@@ -503,7 +503,7 @@ fn allocation(ledger: &Ledger, id: JobId, job: &Job, epoch: &Epoch) -> Role {
         job: id,
         spec: job.spec.clone(),
         blobs: job.spec.uploads().map(blob).collect(),
-        seats: epoch.seats.clone(),
+        seats: epoch.seats.iter().map(Seat::as_used).collect(),
         resume: epoch.resume.clone(),
         recoveries: job.epochs - 1,
         earlier: Spent::in_sweeps(&job.attempts),

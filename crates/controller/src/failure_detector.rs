@@ -21,6 +21,9 @@ pub struct FailureDetector {
     pub now: Ticks,
     /// The leader before, which had been silent for a whole election when this term began.
     pub predecessor: Option<NodeId>,
+    /// Whether there are other controllers, who must have called a node before it is given up on.
+    pub needs_opinions: bool,
+    opinions: BTreeMap<Boot, Opinion>,
     members: usize,
     heard: BTreeMap<Boot, Heard>,
     /// Their machines answer that nothing listens, which no load can cause.
@@ -30,6 +33,17 @@ pub struct FailureDetector {
     /// Those that were given up on early.
     replaced: BTreeSet<Boot>,
     wary_until: Ticks,
+}
+
+/// What the controllers make of a node that the leader does not hear.
+#[derive(Clone, Copy, PartialEq)]
+enum Opinion {
+    /// The others reach it no better.
+    Silent,
+    /// Another reaches it, so the fault may be the leader's.
+    CutOff,
+    /// That is so, but no other would make a better leader.
+    Overruled,
 }
 
 struct Heard {
@@ -46,6 +60,38 @@ impl FailureDetector {
         let next_by = self.now + beat.hold.div_duration_f32(TICK) as Ticks + LATE;
         self.heard.insert(beat.member.boot, Heard { at: self.now, next_by });
         self.closed.remove(&beat.member.boot);
+        self.opinions.remove(&beat.member.boot);
+    }
+
+    /// The nodes to ask the other controllers about, first those that they have not been.
+    pub fn suspects<'a>(&self, ledger: &'a Ledger) -> Vec<&'a Member> {
+        let is_suspect =
+            |member: &&Member| self.is_late(member) || self.of(member.boot) >= DOUBTFUL;
+        let opinion = |member: &Member| self.opinions.get(&member.boot).copied();
+        let mut suspects = Vec::from_iter(ledger.up().filter(is_suspect));
+        suspects.retain(|member| opinion(member) != Some(Opinion::Overruled));
+        suspects.sort_by_key(|member| (opinion(member).is_some(), Reverse(self.of(member.boot))));
+        suspects
+    }
+
+    pub fn note_opinion(&mut self, boot: Boot, is_cut_off: bool) {
+        if self.is_overdue(boot) {
+            self.opinions.insert(boot, if is_cut_off { Opinion::CutOff } else { Opinion::Silent });
+        }
+    }
+
+    pub fn overrule(&mut self, boot: Boot) {
+        self.opinions.entry(boot).and_modify(|opinion| *opinion = Opinion::Overruled);
+    }
+
+    /// It may have been heard while the others were asked.
+    fn is_overdue(&self, boot: Boot) -> bool {
+        self.heard.get(&boot).is_none_or(|heard| self.now > heard.next_by)
+    }
+
+    fn may_give_up_on(&self, member: &Member) -> bool {
+        !self.needs_opinions
+            || self.opinions.get(&member.boot).is_some_and(|&is| is != Opinion::CutOff)
     }
 
     pub fn has_heard(&self, boot: Boot) -> bool {
@@ -71,6 +117,7 @@ impl FailureDetector {
             latest.any(|s| matches!(s.cause, Cause::Blame { by, on } if on == boot && by != on))
         };
         let member = ledger.up().find(|member| match self.of(member.boot) {
+            _ if !self.may_give_up_on(member) => false,
             _ if self.closed.contains(&member.boot) => true,
             ..DOUBTFUL => false,
             DOUBTFUL..=DOWN => self.is_deposed(member) || is_accused(member.boot),
@@ -99,7 +146,7 @@ impl FailureDetector {
         };
         let boot = gone[0].boot;
         let has_spares = staying().filter(is_spare).count() >= gone.len();
-        has_spares.then(|| {
+        (has_spares && self.may_give_up_on(gone[0])).then(|| {
             self.replaced.insert(boot);
             boot
         })
@@ -111,8 +158,11 @@ impl FailureDetector {
         self.is_late(member) && self.now > since + UNANSWERED
     }
 
+    /// One that answers has only stepped aside.
     fn is_deposed(&self, member: &Member) -> bool {
-        self.predecessor == Some(member.id) && !self.has_heard(member.boot)
+        self.predecessor == Some(member.id)
+            && !self.has_heard(member.boot)
+            && !self.answered.contains_key(&member.boot)
     }
 
     /// Others that a new leader has not heard from may be about to start, as after a power cut.

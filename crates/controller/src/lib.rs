@@ -10,6 +10,7 @@ mod dashboard;
 mod disks;
 mod environment;
 mod failure_detector;
+mod handover;
 pub mod ledger;
 mod log;
 mod losses;
@@ -71,6 +72,8 @@ pub struct Controller {
     rosters: Mutex<roster::Rosters>,
     /// Wakes the scheduler when the soft state changes in a way that could start a job.
     news: Notify,
+    /// When this node has lately handed the lead to another.
+    handovers: Mutex<Vec<Instant>>,
 }
 
 impl Controller {
@@ -85,6 +88,7 @@ impl Controller {
             soft_state: Mutex::default(),
             rosters: Mutex::default(),
             news: Notify::new(),
+            handovers: Mutex::default(),
         }
     }
 
@@ -102,6 +106,7 @@ impl Controller {
             futures::join!(
                 self.schedule(raft),
                 self.probe(raft),
+                self.step_aside_if_unfit(raft),
                 self.replace_voters(raft),
                 self.keep_archive(raft),
                 self.audit(raft)

@@ -4,23 +4,27 @@ use super::ledger::NodeId;
 use super::raft::{Entry, Image, LogId, Types, Vote};
 use ebbtide_persist::{Verdict, unknown};
 use ebbtide_protocol::stored::{self, Stored, unseal};
-use ebbtide_protocol::timeouts::LOG_PATIENCE;
+use ebbtide_protocol::timeouts::{LOG_PATIENCE, WRITES_REMEMBERED};
 use ebbtide_store::blocking;
 use openraft::storage::{IOFlushed, LogState, RaftLogReader, RaftLogStorage};
 use redb::{Database, ReadableTable, StorageBackend, Table, TableDefinition};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::fmt::Debug;
 use std::io;
 use std::ops::RangeBounds;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
+use tokio::time::Instant;
 
 /// Entries by index, and the two keys below.
 const RECORDS: TableDefinition<u64, &[u8]> = TableDefinition::new("records");
 const HEAD: u64 = u64::MAX;
 const IMAGE: u64 = u64::MAX - 1;
+
+/// The median of so many is not moved by a disk that hesitates.
+const WRITES_TIMED: usize = 9;
 
 type Records<'a> = Table<'a, u64, &'static [u8]>;
 
@@ -43,6 +47,8 @@ struct Memory {
     head: Head,
     entries: BTreeMap<u64, Entry>,
     image: Option<Image>,
+    /// When each of the latest appends began, and how long it took.
+    writes: VecDeque<(Instant, Duration)>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -84,7 +90,8 @@ impl Log {
         builder.set_check_integrity_on_open(true).set_cache_size(16 << 20);
         let database = builder.create_with_backend(backend).map_err(from_redb)?;
         let head = Head { id: new_id, vote: None, purged: None };
-        let mut memory = Memory { head, entries: BTreeMap::new(), image: None };
+        let mut memory =
+            Memory { head, entries: BTreeMap::new(), image: None, writes: VecDeque::new() };
         let mut is_new = true;
         commit(&database, |records| {
             for record in records.iter()? {
@@ -112,6 +119,15 @@ impl Log {
         let memory = self.memory();
         let last_entry = memory.entries.values().next_back().map(|entry| entry.log_id);
         last_entry.or(memory.head.purged)
+    }
+
+    /// How long an append has taken of late, if there have been enough to tell.
+    pub(super) fn write_time(&self) -> Option<Duration> {
+        let writes = self.memory().writes.clone();
+        let recent = writes.into_iter().filter(|(at, _)| at.elapsed() < WRITES_REMEMBERED);
+        let mut times = Vec::from_iter(recent.map(|(_, took)| took));
+        times.sort();
+        (2 * times.len() > WRITES_TIMED).then(|| times[times.len() / 2])
     }
 
     pub(super) fn image(&self) -> Option<Image> {
@@ -169,10 +185,15 @@ impl RaftLogStorage<Types> for Log {
         I: IntoIterator<Item = Entry> + Send,
     {
         let entries: Vec<_> = entries.into_iter().map(|e| (e.log_id.index, e)).collect();
+        let began = Instant::now();
         commit(&self.database, |records| {
             entries.iter().try_for_each(|(index, entry)| insert(records, *index, entry))
         })?;
-        self.memory().entries.extend(entries);
+        let mut memory = self.memory();
+        memory.entries.extend(entries);
+        memory.writes.truncate(WRITES_TIMED - 1);
+        memory.writes.push_front((began, began.elapsed()));
+        drop(memory);
         callback.io_completed(Ok(()));
         Ok(())
     }

@@ -1,6 +1,6 @@
 //! Choosing a job's machines, so that no core and no byte of memory is given out twice.
 
-use super::ledger::{Boot, Cause, Job, Member, Seat};
+use super::ledger::{Boot, Job, Member, Seat};
 use ebbtide_protocol::{Capacity, Spec};
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
@@ -99,7 +99,7 @@ pub fn place(job: &Job, offers: &[Offer], allowed: Option<usize>) -> Option<Plac
         let own = part(member.capacity.memory_bytes, member.capacity.cores as u64);
         let bytes = own.max(part(size.bytes + slack, all_cores)).min(free.memory_bytes);
         let share = Capacity { cores: cores as usize, memory_bytes: bytes, ..free };
-        Seat { boot: member.boot, address: member.address.clone(), share }
+        Seat { boot: member.boot, address: member.address.clone(), share, borrowed_cores: 0 }
     };
     let mut seats: Vec<_> = chosen.iter().zip(&cores).map(seat).collect();
     if !is_sharing || total(seats.iter().map(|seat| &seat.share)).1 < size.bytes {
@@ -126,7 +126,12 @@ pub fn awaited(job: &Job, offers: &[Offer], allowed: Option<usize>) -> Vec<Seat>
         covers(total(freest[..machines].iter().map(|(_, whole)| whole)), (cores, bytes));
     let members =
         if is_enough { freest } else { offers }.into_iter().map(|(offer, _)| offer.member);
-    let seat = |m: &Member| Seat { boot: m.boot, address: m.address.clone(), share: m.capacity };
+    let seat = |m: &Member| Seat {
+        boot: m.boot,
+        address: m.address.clone(),
+        share: m.capacity,
+        borrowed_cores: 0,
+    };
     members.take(machines).map(seat).collect()
 }
 
@@ -165,7 +170,7 @@ fn size<'a>(job: &Job, offers: &'a [Offer], allowed: Option<usize>) -> Option<Si
     let mut offers = without_blamed(offers, &job.blames);
     // A job that lacks memory tries them all the same, since it may need nothing of their disks.
     let full = offers.iter().filter(|offer| offer.is_full).count();
-    let spares_full = (1..offers.len()).contains(&full) && shortages(job).next().is_none();
+    let spares_full = (1..offers.len()).contains(&full) && job.shortages().next().is_none();
     offers.retain(|offer| !(spares_full && offer.is_full));
     let offers = offers.into_iter();
     let mut offers: Vec<_> =
@@ -193,7 +198,7 @@ fn size<'a>(job: &Job, offers: &'a [Offer], allowed: Option<usize>) -> Option<Si
         let budget = wish(machines).filter(|bytes| bytes / 2 <= most_bytes);
         budget.into_iter().chain(ample.filter(|&bytes| bytes <= most_bytes)).min()
     };
-    let lacked = shortages(job).max().map(|bytes| bytes.saturating_add(bytes / 4).min(most_bytes));
+    let lacked = job.shortages().max().map(|bytes| bytes.saturating_add(bytes / 4).min(most_bytes));
     let need = |machines| known(machines).max(lacked);
     let (mut machines, mut cores) = (most, most_cores);
     if let Some(allowed) = allowed.filter(|&allowed| allowed < cores && !is_starved(job)) {
@@ -222,14 +227,7 @@ fn size<'a>(job: &Job, offers: &'a [Offer], allowed: Option<usize>) -> Option<Si
 
 /// It has twice been given too little memory. Now it waits for whole machines, on which a refusal is final.
 fn is_starved(job: &Job) -> bool {
-    shortages(job).count() > 1
-}
-
-fn shortages(job: &Job) -> impl Iterator<Item = u64> {
-    job.setbacks.iter().filter_map(|setback| match setback.cause {
-        Cause::Shortage { least_bytes } => Some(least_bytes),
-        _ => None,
-    })
+    job.shortages().count() > 1
 }
 
 fn usable(spec: &Spec, capacity: Capacity) -> Capacity {

@@ -2,23 +2,24 @@
 //!
 //! Users take turns by their standing, and each one's jobs by theirs. A job that does not fit is
 //! passed by those that do, until it is overdue: then machines are kept for it, and if need be,
-//! taken from users who have more than their due.
+//! taken from users who have more than their due. A small job need wait for none of that.
+
+mod express;
+mod round;
+
+pub use express::is_small;
 
 use super::ledger::{Cause, Epoch, Job, Ledger, Predecessor, Seat, Stamp};
-use super::placement::{self, Offer, Placing, place, take};
-use super::shares::{History, Share, Shares, cores_of_each};
+use super::placement::{self, Offer, Placing, take};
+use super::shares::History;
 use ebbtide_protocol::JobId;
-use ebbtide_protocol::timeouts::{TICK, Ticks};
+use ebbtide_protocol::timeouts::{
+    EXPRESS_STAY, OVERDUE, PROMPT, SEATS_KEPT, SETTLED, TICK, Ticks, UNDISTURBED,
+};
+use round::Round;
 use serde::{Deserialize, Serialize};
-use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-/// How long a user's first job may be passed.
-pub const OVERDUE: Ticks = 300;
-/// A job that has run for less does not make way, since each move costs it some seconds.
-pub const UNDISTURBED: Ticks = 1200;
-/// A saved job's seats are kept for the next of its line for a tenth of its time, within these bounds.
-const SEATS_KEPT: (Ticks, Ticks) = (10, 300);
 /// These bound the work of one decision.
 const MOST_STARTS: usize = 32;
 const MOST_ATTEMPTS: usize = 64;
@@ -38,6 +39,10 @@ pub struct Queue {
     history: History,
     /// Since when each has been a user's first job, and has not fitted.
     blocked: BTreeMap<JobId, Ticks>,
+    /// Those of them for which others make way before they are overdue.
+    urgent: BTreeSet<JobId>,
+    /// Whether a job waits only for the memory that the express lane holds.
+    is_lane_closed: bool,
     /// When each epoch was first seen, and the end of each job that a next of its line may follow.
     seen: BTreeMap<Stamp, Ticks>,
     /// The epochs that are asked to move.
@@ -54,15 +59,6 @@ enum Entry<'a> {
 /// By user.
 type Lines<'a> = BTreeMap<&'a str, Vec<Entry<'a>>>;
 
-/// One decision's view of the cluster.
-struct Round<'a> {
-    ledger: &'a Ledger,
-    shares: Shares<'a>,
-    offers: Vec<Offer<'a>>,
-    machine_cores: usize,
-    is_crowded: bool,
-}
-
 impl Queue {
     /// The jobs to start, of those that are `ready` and wait only for room. They are committed
     /// together, since one commit for each would leave cores idle when jobs are short.
@@ -78,6 +74,7 @@ impl Queue {
         let machine_cores = offers.iter().map(|o| o.member.capacity.cores).max().unwrap_or(1);
         let whole = placement::total(offers.iter().map(|offer| &offer.member.capacity));
         let mut chosen: Vec<(JobId, Placing)> = Vec::new();
+        let was_lane_closed = std::mem::take(&mut self.is_lane_closed);
         while chosen.len() < MOST_STARTS {
             let lines = self.lines(now, ledger, &ready);
             let waiting =
@@ -90,11 +87,32 @@ impl Queue {
                 self.rest(now, round, &lines, chosen.is_empty());
                 break;
             }
-            let Some((id, placing)) = self.next(now, round, lines) else { break };
+            if chosen.is_empty() {
+                self.is_lane_closed = express::is_in_the_way(&round, &ready);
+            }
+            let express =
+                if self.is_lane_closed { None } else { express::choose(&round, &ready, &chosen) };
+            let next = self.next(now, round, lines).map(|(id, mut placing)| {
+                express::leave_room(&ledger.jobs[&id], &offers, &mut placing.seats);
+                (id, placing)
+            });
+            // A large job may take all the memory, so small ones go first, but not once it has waited for them.
+            let is_first = |(id, _): &(JobId, _)| was_lane_closed || is_small(&ledger.jobs[id]);
+            let Some((id, placing)) = (match next {
+                Some(next) if is_first(&next) => Some(next),
+                next => express.or(next),
+            }) else {
+                break;
+            };
             take(&mut offers, &placing.seats);
             ready.retain(|&(other, _)| other != id);
             chosen.push((id, placing));
         }
+        let has_overstayed =
+            |epoch: &&Epoch| epoch.is_express() && now - self.seen[&epoch.id] >= EXPRESS_STAY;
+        self.moves.extend(
+            ledger.epochs().filter(has_overstayed).map(|epoch| (epoch.id, MoveReason::Share)),
+        );
         chosen
     }
 
@@ -115,8 +133,9 @@ impl Queue {
         mut round: Round<'a>,
         mut lines: Lines<'a>,
     ) -> Option<(JobId, Placing)> {
-        let is_settled = |epoch: &Epoch| now - self.seen[&epoch.id] >= UNDISTURBED;
-        let stunted = round.find_stunted(&lines, is_settled);
+        let seen = &self.seen;
+        let has_run = |ticks| move |epoch: &Epoch| now - seen[&epoch.id] >= ticks;
+        let stunted = round.find_stunted(&lines, has_run(UNDISTURBED));
         self.moves = stunted.map(|id| (id, MoveReason::Grow)).into_iter().collect();
 
         let mut users: Vec<_> = lines.keys().copied().collect();
@@ -126,7 +145,25 @@ impl Queue {
         let firsts: Vec<_> = users.iter().copied().filter_map(first).collect();
         let since = |id: JobId| self.blocked.get(&id).copied().unwrap_or(now);
         self.blocked = firsts.iter().map(|&(_, (id, _))| (id, since(id))).collect();
-        let is_overdue = |id| self.blocked.get(&id).is_some_and(|since| now - since >= OVERDUE);
+        let has_waited =
+            |id, ticks| self.blocked.get(&id).is_some_and(|since| now - since >= ticks);
+
+        // A user who has nothing is not kept waiting by those who have more than their due.
+        let has_nothing = |user: &str| round.shares[user].cores == 0.0;
+        let victims = |user, job| {
+            let spared = if has_nothing(user) { SETTLED } else { UNDISTURBED };
+            round.find_victims(user, job, has_run(spared))
+        };
+        self.urgent.retain(|id| self.blocked.contains_key(id));
+        let needy =
+            firsts.iter().find(|(user, (id, _))| has_nothing(user) && has_waited(*id, PROMPT));
+        if let Some(&(user, (id, job))) = needy
+            && round.place(user, job, &round.offers).is_none()
+            && victims(user, job).is_some()
+        {
+            self.urgent.insert(id);
+        }
+        let is_overdue = |id| has_waited(id, OVERDUE) || self.urgent.contains(&id);
 
         // However good the standing of those who keep coming, a user who is owed cores gets them.
         let owed =
@@ -138,7 +175,7 @@ impl Queue {
             if let Some(placing) = round.place(user, job, &round.offers) {
                 return Some((id, placing));
             }
-            let (victims, seats) = round.find_victims(user, job, is_settled).unwrap_or_default();
+            let (victims, seats) = victims(user, job).unwrap_or_default();
             self.moves.extend(victims.into_iter().map(|epoch| (epoch, MoveReason::Share)));
             match seats.is_empty() {
                 true => round.reserve(user, job),
@@ -247,121 +284,6 @@ impl<'a> Entry<'a> {
             Self::Job(_, job) => job.spec.ranks as usize,
             Self::Heir(predecessor) => predecessor.seats.iter().map(|seat| seat.share.cores).sum(),
         }
-    }
-}
-
-impl Round<'_> {
-    fn allowed(&self, user: &str, job: &Job) -> Option<usize> {
-        self.is_crowded.then(|| self.shares[user].allowed(job.spec.ranks, self.machine_cores))
-    }
-
-    fn place(&self, user: &str, job: &Job, offers: &[Offer]) -> Option<Placing> {
-        place(job, offers, self.allowed(user, job))
-    }
-
-    fn reserve(&mut self, user: &str, job: &Job) {
-        let seats = placement::awaited(job, &self.offers, self.allowed(user, job));
-        take(&mut self.offers, &seats);
-    }
-
-    /// The epochs whose end would let the job start, and where it would. The youngest go first.
-    /// No user is left with less than the job's would then have, so the favour is never returned.
-    fn find_victims(
-        &self,
-        user: &str,
-        job: &Job,
-        is_settled: impl Fn(&Epoch) -> bool,
-    ) -> Option<(Vec<Stamp>, Vec<Seat>)> {
-        let (mut shares, mut offers) = (self.shares.clone(), self.offers.clone());
-        let mut victims = Vec::new();
-        let mut running: Vec<_> = self.running().filter(|(_, epoch)| is_settled(epoch)).collect();
-        running.sort_by_key(|(_, epoch)| Reverse(epoch.id));
-        for (victim, epoch) in running {
-            if victim.claimants().any(|owner| shares[owner].cores <= shares[owner].due) {
-                continue;
-            }
-            for owner in victim.claimants() {
-                shares.entry(owner).and_modify(|s| s.cores -= cores_of_each(victim, &epoch.seats));
-            }
-            placement::give_back(&mut offers, &epoch.seats);
-            victims.push((victim, epoch));
-            if let Some(Placing { seats, .. }) = self.place(user, job, &offers) {
-                // The others were in the way of nothing.
-                let is_met = |epoch: &Epoch| {
-                    epoch.seats.iter().any(|a| seats.iter().any(|b| a.boot == b.boot))
-                };
-                victims.retain(|(_, epoch)| is_met(epoch));
-                let epochs = victims.iter().map(|(_, epoch)| epoch.id).collect();
-                return self.is_fair(user, job, &seats, &victims).then_some((epochs, seats));
-            }
-        }
-        None
-    }
-
-    fn is_fair(&self, user: &str, job: &Job, seats: &[Seat], victims: &[(&Job, &Epoch)]) -> bool {
-        let (mut shares, mut offers) = (self.shares.clone(), self.offers.clone());
-        let mut shift = |job: &Job, seats: &[Seat], sign: f64| {
-            for owner in job.claimants() {
-                let share = shares.get_mut(owner).expect("every owner has a share");
-                share.cores += sign * cores_of_each(job, seats);
-            }
-        };
-        for (victim, epoch) in victims {
-            placement::give_back(&mut offers, &epoch.seats);
-            shift(victim, &epoch.seats, -1.0);
-        }
-        take(&mut offers, seats);
-        shift(job, seats, 1.0);
-        for (victim, _) in victims {
-            let due = victim.claimants().map(|owner| self.shares[owner].due).fold(1.0, f64::max);
-            if let Some(Placing { seats, .. }) = place(victim, &offers, Some(due as usize)) {
-                take(&mut offers, &seats);
-                shift(victim, &seats, 1.0);
-            }
-        }
-        // Sizes are whole machines, so a loser may end a little below the winner, but never as low
-        // as the winner was.
-        let level = |share: &Share| share.cores / share.weight;
-        let (before, after) = (level(&self.shares[user]), level(&shares[user]));
-        let losers = victims.iter().flat_map(|(victim, _)| victim.claimants());
-        losers.map(|owner| level(&shares[owner])).all(|left| left >= before.midpoint(after))
-    }
-
-    /// A job that began in a rush must not stay small for as long as others keep the queue full. It
-    /// may start again on half of what it is allowed, so that must be four times what it has.
-    fn find_stunted(&self, lines: &Lines, is_settled: impl Fn(&Epoch) -> bool) -> Option<Stamp> {
-        let cores = placement::total(self.offers.iter().map(|offer| &offer.member.capacity)).0;
-        let of_a_weight =
-            cores as f64 / self.shares.values().map(|share| share.weight).sum::<f64>();
-        self.running().filter(|(_, epoch)| epoch.is_shrunk && is_settled(epoch)).find_map(
-            |(job, epoch)| {
-                let share = self.shares[job.claimants().find(|user| !lines.contains_key(user))?];
-                let allowed = (of_a_weight * share.weight - share.cores) as usize + epoch.cores();
-                let is_stunted = |cores| cores >= 4 * epoch.cores();
-                (is_stunted(allowed) && is_stunted(placement::cores(job, &self.offers, allowed)))
-                    .then_some(epoch.id)
-            },
-        )
-    }
-
-    fn find_outgrown(&self) -> Option<Stamp> {
-        let small = self.running().filter(|(job, epoch)| epoch.cores() < job.spec.ranks as usize);
-        let standing =
-            |job: &Job| job.claimants().map(|u| self.shares[u].standing()).fold(f64::MAX, f64::min);
-        let mut small: Vec<_> = small.collect();
-        small.sort_by(|a, b| standing(a.0).total_cmp(&standing(b.0)));
-        small.into_iter().take(MOST_ATTEMPTS).find_map(|(job, epoch)| {
-            let mut offers = self.offers.clone();
-            placement::give_back(&mut offers, &epoch.seats);
-            let free = offers.iter().map(|offer| offer.free.cores).sum();
-            let anew = place(job, &offers, self.is_crowded.then_some(free))?;
-            let cores: usize = anew.seats.iter().map(|seat| seat.share.cores).sum();
-            (4 * cores >= 5 * epoch.cores()).then_some(epoch.id)
-        })
-    }
-
-    fn running(&self) -> impl Iterator<Item = (&Job, &Epoch)> {
-        self.ledger.jobs.values().filter_map(|job| Some((job, job.epoch()?)))
     }
 }
 

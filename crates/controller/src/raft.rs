@@ -14,7 +14,8 @@ use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable}
 use openraft::network::RPCOption;
 use openraft::network::v2::RaftNetworkV2;
 use openraft::raft::{
-    AppendEntriesRequest, AppendError, AppendResult, SnapshotResponse, VoteRequest, VoteResponse,
+    AppendEntriesRequest, AppendError, AppendResult, SnapshotResponse, TransferLeaderRequest,
+    TransferLeaderResponse, VoteRequest, VoteResponse,
 };
 use openraft::storage::{EntryResponder, RaftSnapshotBuilder, RaftStateMachine};
 use openraft::{BasicNode, Config, EntryPayload, RaftNetworkFactory, StoredMembership};
@@ -178,6 +179,7 @@ pub enum Message {
     Vote(VoteRequest<Types>),
     PreVote(VoteRequest<Types>),
     Install(Vote, Image),
+    Transfer(TransferLeaderRequest<Types>),
 }
 
 /// An [`AppendResult`] in a form that can travel.
@@ -216,6 +218,7 @@ pub async fn receive(raft: &Raft, message: Message) -> Result<Bytes> {
         Message::Append(request) => reply(raft.append_entries(request).await.map(Appended::from)),
         Message::Vote(request) => reply(raft.vote(request).await),
         Message::PreVote(request) => reply(raft.pre_vote(request).await),
+        Message::Transfer(request) => reply(raft.handle_transfer_leader(request).await),
         Message::Install(vote, image) => {
             reply(raft.install_full_snapshot(vote, image.into()).await)
         }
@@ -276,6 +279,14 @@ impl RaftNetworkV2<Types> for Link {
         option: RPCOption,
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
         Ok(self.send(Message::PreVote(request), option).await?)
+    }
+
+    async fn transfer_leader(
+        &mut self,
+        request: TransferLeaderRequest<Types>,
+        option: RPCOption,
+    ) -> Result<TransferLeaderResponse<Types>, RPCError<Types>> {
+        Ok(self.send(Message::Transfer(request), option).await?)
     }
 
     async fn full_snapshot(

@@ -5,13 +5,14 @@ use super::failure_detector::FailureDetector;
 use super::ledger::{Boot, Cause, Command, Job, Ledger, Member, NodeId, Report, Stamp, State};
 use super::losses::is_timing_an_absence;
 use super::placement::{Offer, Placing, take};
-use super::queue::Queue;
+use super::queue::{Queue, is_small};
 use super::raft::{Raft, Vote};
 use super::{Beat, Controller, EpochStatus, StoreStatus, with_quorum};
 use crate::metrics::METRICS;
 use ebbtide_protocol::timeouts::{
-    ABSENCE_NOTED, CHECKPOINT_AWAITED, DOUBTFUL, DOWN, EXPIRY_INTERVAL, LEARNER_PATIENCE,
-    LONGEST_BACKOFF, MACHINES_AWAITED, REPLACED, SHUNNED, TICK, Ticks, UNATTENDED,
+    ABSENCE_NOTED, CHECKPOINT_AWAITED, DOUBTFUL, DOWN, EXPIRY_INTERVAL, GATHERING,
+    LEARNER_PATIENCE, LONGEST_BACKOFF, MACHINES_AWAITED, REPLACED, SHUNNED, TICK, Ticks,
+    UNATTENDED,
 };
 use ebbtide_protocol::{Error, JobId};
 use ebbtide_store::Backlog;
@@ -211,9 +212,15 @@ impl SoftState {
             self.waits.insert(id, "waiting for cores or memory to come free".into());
             ready.push((id, job));
         }
-        // A new leader has yet to hear from the nodes, and would squeeze jobs onto the first.
+        // A new leader has yet to hear from the nodes, and would squeeze jobs onto the first. That
+        // does a small one no harm, while a node that has died would keep it waiting.
         if ledger.up().any(|member| self.detector.is_awaited(member.boot)) {
-            return Vec::new();
+            let has_most = self.detector.now >= GATHERING && 2 * offers.len() > ledger.up().count();
+            ready
+                .retain(|(_, job)| has_most && is_small(job) && job.spec.layout.machines.is_none());
+            if ready.is_empty() {
+                return Vec::new();
+            }
         }
         let begin = |(job, Placing { seats, is_shrunk })| Command::Begin {
             job,
@@ -294,6 +301,7 @@ impl Controller {
                 let mut soft_state = self.soft_state.lock().unwrap();
                 soft_state.detector.now += Ticks::from(ticked);
                 soft_state.detector.predecessor = predecessor;
+                soft_state.detector.needs_opinions = self.voters > 1;
                 METRICS.deciding.observe_closure_duration(|| soft_state.decide(&ledger))
             };
             // What was refused, or lost with the lead, is decided again.

@@ -53,7 +53,7 @@ fn note_start(id: JobId, ledger: &Ledger) {
     let Some((job, epoch)) = ledger.jobs.get(&id).and_then(|job| Some((job, job.epoch()?))) else {
         return;
     };
-    let (machines, cores, lead) = (epoch.seats.len(), epoch.cores(), &epoch.seats[0].address);
+    let (machines, cores, lead) = (epoch.seats.len(), epoch.cores_used(), &epoch.seats[0].address);
     let waited_s = seconds(job.changed, epoch.id);
     if job.started == Some(epoch.id) {
         METRICS.queue_wait.observe(seconds(job.submitted, epoch.id));

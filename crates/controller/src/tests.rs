@@ -1,5 +1,6 @@
 //! The ledger and placement by themselves. `tests/simulation` runs them in whole clusters.
 
+mod express;
 mod fairness;
 mod lab;
 mod results;
@@ -56,7 +57,7 @@ impl Ledger {
 
     fn start(&mut self, job: JobId) -> Stamp {
         let member = member(1, 1, 1);
-        let seat = Seat { boot: 1, address: "1".into(), share: member.capacity };
+        let seat = Seat { boot: 1, address: "1".into(), share: member.capacity, borrowed_cores: 0 };
         self.apply(0, Command::Join(member)).unwrap();
         self.apply(
             0,
@@ -166,7 +167,12 @@ fn a_spare_takes_the_seat_of_the_machine_that_it_replaces() {
     let members = (1..=6).map(|boot| member(boot, 1, 1));
     members.for_each(|member| _ = ledger.apply(0, Command::Join(member)).unwrap());
     let mut begin = |boots: [Boot; 4], lost| {
-        let seat = |boot| Seat { boot, address: String::new(), share: member(boot, 1, 1).capacity };
+        let seat = |boot| Seat {
+            boot,
+            address: String::new(),
+            share: member(boot, 1, 1).capacity,
+            borrowed_cores: 0,
+        };
         let seats = boots.map(seat).into();
         ledger.apply(0, Command::Begin { job, seats, impatient: false, is_shrunk: false }).unwrap();
         let seats = ledger.jobs[&job].epoch().unwrap().seats.clone();

@@ -53,7 +53,7 @@ fn job(program: &Path, inputs: &Path, options: &Options) -> Result<()> {
     let program = load_program(program).map_err(sent_as("program"))?;
     let problem = Problem::from_npz(program, inputs).map_err(sent_as("inputs"))?;
     with_submission(&problem, options, options.gradient_goal(), false, |job| {
-        let job = job.encode(true, true)?;
+        let job = job.encode(true)?;
         Ok(answer(Ok(job.spec), job.contents.into_values()))
     })?
 }

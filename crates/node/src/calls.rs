@@ -23,6 +23,7 @@ use std::time::Duration;
 pub enum Request {
     Raft(NodeId, Message),
     RaftStatus,
+    Fitness(Vec<String>),
     Leader(LeaderRequest),
     HasCompiler,
     Prepare(Preparation),
@@ -92,6 +93,7 @@ impl From<controller::Request> for Request {
         match request {
             controller::Request::Raft(to, message) => Self::Raft(to, message),
             controller::Request::RaftStatus => Self::RaftStatus,
+            controller::Request::Fitness(nodes) => Self::Fitness(nodes),
             controller::Request::Leader(request) => Self::Leader(request),
         }
     }

@@ -185,6 +185,7 @@ impl Node {
                 let (vote, last_entry, record) = (log.vote(), log.last(), self.record());
                 Ok(wire::encode(&RaftStatus { id: log.id(), vote, last_entry, record }))
             }
+            Request::Fitness(nodes) => Ok(wire::encode(&controller()?.fitness(&nodes).await)),
             Request::HasCompiler => Ok(wire::encode(&self.has_compiler())),
             Request::Prepare(job) => Ok(wire::encode(&self.prepare_here(job).await)),
             Request::Shelf(request) => Ok(wire::encode(&self.shelf.serve_peer(request))),

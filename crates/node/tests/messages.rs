@@ -37,7 +37,7 @@ fn running() -> (Ledger, JobId) {
     let capacity = Capacity { cores: 1, memory_bytes: 1, vectors: Vectors::Avx2 };
     let member = Member { id: 1, boot: 1, address: "1".into(), capacity, down_since: None };
     ledger.apply(0, Command::Join(member)).unwrap();
-    let seats = vec![Seat { boot: 1, address: "1".into(), share: capacity }];
+    let seats = vec![Seat { boot: 1, address: "1".into(), share: capacity, borrowed_cores: 0 }];
     ledger.apply(0, Command::Begin { job, seats, impatient: false, is_shrunk: false }).unwrap();
     (ledger, job)
 }

@@ -166,7 +166,7 @@ pub struct Spec {
     pub inputs: BTreeMap<Arc<str>, InputSpec>,
     pub options: Options,
     pub layout: Layout,
-    /// Lets the job do without machines that would not shorten it.
+    /// Lets the job do without machines that would not shorten it, and if it is small, pass large ones.
     pub forecast: Option<Forecast>,
     /// Computes again even if a result is saved. A client repeats the same number when it retries.
     pub fresh: Option<u64>,

@@ -75,6 +75,21 @@ pub const REPLACED: Ticks = ticks(secs(15));
 /// Once a node has been given up on too soon, all get the full time for this long.
 pub const WARY: Ticks = ticks(mins(10));
 
+// A leader that steps aside.
+
+/// For a controller's call to a node that the leader does not hear, which may need a handshake.
+pub const REACH_PATIENCE: Duration = ms(600);
+/// Besides that, for its answer to the leader.
+pub const OPINION_PATIENCE: Duration = ms(200);
+/// A log that takes this long to write holds the queue up,
+pub const SLOW_WRITE: Duration = ms(50);
+/// and its leader looks for a faster one for this long before it believes in it.
+pub const SLOWNESS_DOUBTED: Duration = secs(2);
+/// A log's writes say how fast its disk is for this long.
+pub const WRITES_REMEMBERED: Duration = secs(30);
+/// A controller that has stepped aside is not soon asked to lead again for a slight gain.
+pub const STEPPED_ASIDE: Duration = mins(1);
+
 // Jobs that wait.
 
 /// A job that needs a client is paused when none has asked after it for this long.
@@ -89,6 +104,25 @@ pub const SHUNNED: Ticks = ticks(mins(1));
 pub const LONGEST_BACKOFF: Ticks = ticks(secs(3));
 /// A job that has no checkpoint, and goes on finding disks full for this long, is too large for them.
 pub const ROOM_AWAITED: Ticks = ticks(mins(30));
+
+// Sharing the machines.
+
+/// A user who holds no cores has jobs of those who hold too many make way after this long,
+pub const PROMPT: Ticks = ticks(secs(2));
+/// if they have run for so long.
+pub const SETTLED: Ticks = ticks(secs(20));
+/// How long a user's first job may be passed.
+pub const OVERDUE: Ticks = ticks(secs(30));
+/// A job that has run for less makes way for no other user, since each move costs it some seconds.
+pub const UNDISTURBED: Ticks = ticks(mins(2));
+/// A saved job's seats are kept for the next of its line for a tenth of its time, within these bounds.
+pub const SEATS_KEPT: (Ticks, Ticks) = (ticks(secs(1)), ticks(secs(30)));
+/// A job is small if one core is foreseen to do it in this time.
+pub const SMALL_WORK: Duration = mins(1);
+/// One that is still in the express lane after this long was misjudged, and joins the queue.
+pub const EXPRESS_STAY: Ticks = ticks(mins(2));
+/// How long a new leader lets small jobs wait for the nodes to find it.
+pub const GATHERING: Ticks = ticks(ms(500));
 
 // An epoch.
 
@@ -245,10 +279,16 @@ ascending!(LEADING_HOLD, sum(IDLE_HOLD, time(LATE)), time(DOUBTFUL), time(DOWN),
 ascending!(sum(IDLE_HOLD, LEADER_PATIENCE), time(DOWN));
 // A spare is brought in only after several probes, and saves time.
 ascending!(PROBE_PATIENCE.saturating_mul(3), time(UNANSWERED), time(DOWN));
+// The other controllers have had their say by the time that a node could be given up on.
+ascending!(sum(REACH_PATIENCE, OPINION_PATIENCE), time(UNANSWERED));
 // Whoever knows most about a fault speaks first, so that no sound link or machine is blamed.
 ascending!(time(DOWN), NEWS_PATIENCE, REPORT_PATIENCE, LINK_STALL, TASK_PATIENCE);
 ascending!(PULSE_INTERVAL.saturating_mul(10), WORKER_SILENCE, LINK_STALL);
 ascending!(REPORT_INTERVAL, LINK_CAUSE_AWAITED, REPORT_PATIENCE);
+// A small job that takes as long as foreseen keeps its place.
+ascending!(SMALL_WORK, time(EXPRESS_STAY));
+// A job that makes way has had time to tell how far it has to go.
+ascending!(time(PROMPT), STRAGGLER_WINDOW, time(SETTLED), time(OVERDUE), time(UNDISTURBED));
 // A worker's news reaches the lead before the next checkpoint is decided on.
 ascending!(sum(PULSE_INTERVAL, REPORT_INTERVAL), CHECKPOINT_SETTLING);
 // Every node has asked what to delete before a result is written again.

@@ -16,7 +16,7 @@ use std::time::Duration;
 /// Too costly for many seeds.
 pub const CROWD: &str = "crowd";
 
-pub const SCENES: [(&str, fn()); 13] = [
+pub const SCENES: [(&str, fn()); 15] = [
     ("pause", a_machine_that_was_paused_is_used_again),
     ("cut", a_link_that_was_cut_is_tried_again),
     ("death", a_dead_process_is_noticed_at_once),
@@ -29,6 +29,8 @@ pub const SCENES: [(&str, fn()); 13] = [
     ("share", long_jobs_make_way_for_another_user),
     ("late", requests_that_come_late_undo_nothing),
     ("quitter", a_job_that_went_on_for_others_stays_cancelled),
+    ("cut leader", a_leader_that_reaches_only_the_controllers_steps_aside),
+    ("cut node", a_node_that_no_controller_reaches_costs_no_election),
     (CROWD, a_large_cluster_is_patient_and_outlives_ten_losses),
 ];
 
@@ -271,6 +273,36 @@ fn a_job_that_went_on_for_others_stays_cancelled() {
     });
 }
 
+/// Its successor is then cut off in the same way.
+fn a_leader_that_reaches_only_the_controllers_steps_aside() {
+    const MACHINES: usize = 14;
+    let mut scene = Scene::new(MACHINES, 3);
+    scene.user.machines = vec![0, 1, 2];
+    for _ in 0..2 {
+        let leader = scene.leader();
+        let cut = [Fault::Cut, Fault::OneWayCut, |a, b| Fault::OneWayCut(b, a)][chance::below(3)];
+        (3..MACHINES).for_each(|machine| scene.storm.hold(cut(leader, machine)));
+        for _ in 0..60 {
+            scene.storm.pass(Duration::from_millis(200));
+            assert!(scene.machines().iter().all(|machine| machine.up), "a sound machine is down");
+        }
+        assert_ne!(scene.leader(), leader);
+        scene.storm.relent();
+        scene.storm.pass(Duration::from_secs(5));
+    }
+    scene.until("the job", |status| runs_on(status, 3));
+}
+
+fn a_node_that_no_controller_reaches_costs_no_election() {
+    let mut scene = Scene::new(5, 3);
+    scene.user.machines = vec![0, 1, 2];
+    let leader = scene.leader();
+    scene.storm.hold(Fault::Isolate(4));
+    scene.storm.pass(Duration::from_secs(5));
+    let down = Vec::from_iter(scene.machines().into_iter().filter(|m| !m.up).map(|m| m.address));
+    assert_eq!((down, scene.leader()), (vec![address(4)], leader));
+}
+
 fn a_large_cluster_is_patient_and_outlives_ten_losses() {
     const MACHINES: usize = 260;
     let mut scene = Scene::new(MACHINES, 3);
@@ -330,10 +362,13 @@ impl Scene {
         })
     }
 
-    fn leader(&mut self) -> usize {
+    fn machines(&mut self) -> Vec<Machine> {
         let user = self.user.clone();
         let machines = async move { user.ask(async |node: Arc<Node>| node.machines().await).await };
-        let machines = self.storm.complete("the machines", machines).unwrap();
-        machine_at(&machines.iter().find(|machine| machine.leader).unwrap().address)
+        self.storm.complete("the machines", machines).unwrap()
+    }
+
+    fn leader(&mut self) -> usize {
+        machine_at(&self.machines().iter().find(|machine| machine.leader).unwrap().address)
     }
 }

@@ -30,11 +30,31 @@ pub struct Seat {
     pub boot: Boot,
     pub address: String,
     pub share: Capacity,
+    /// In the express lane it holds no cores, and runs on so many beside the jobs that do.
+    #[serde(default)]
+    pub borrowed_cores: usize,
+}
+
+impl Seat {
+    /// The seat as its job sees it, to which a borrowed core is like any other.
+    pub fn as_used(&self) -> Self {
+        let share = Capacity { cores: self.share.cores + self.borrowed_cores, ..self.share };
+        Self { share, borrowed_cores: 0, ..self.clone() }
+    }
 }
 
 impl Epoch {
+    /// Those that it holds.
     pub fn cores(&self) -> usize {
         self.seats.iter().map(|seat| seat.share.cores).sum()
+    }
+
+    pub fn cores_used(&self) -> usize {
+        self.seats.iter().map(|seat| seat.share.cores + seat.borrowed_cores).sum()
+    }
+
+    pub fn is_express(&self) -> bool {
+        self.cores() == 0
     }
 
     pub fn resumed_from(&self) -> Option<Progress> {
@@ -139,7 +159,7 @@ impl Ledger {
                     started: job.started.unwrap_or(epoch),
                     ended: now,
                     ranks: job.spec.ranks,
-                    cores: current.cores(),
+                    cores: current.cores_used(),
                     machines: current.seats.len(),
                     resumed_from: current.resumed_from(),
                     recoveries: job.epochs - 1,

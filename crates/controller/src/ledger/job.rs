@@ -111,6 +111,14 @@ impl Job {
         self.owners.iter().filter(|(_, claim)| !claim.is_withdrawn).map(|(user, _)| &**user)
     }
 
+    /// The memory that it has been found to need, each time that it was given too little.
+    pub fn shortages(&self) -> impl Iterator<Item = u64> {
+        self.setbacks.iter().filter_map(|setback| match setback.cause {
+            Cause::Shortage { least_bytes } => Some(least_bytes),
+            _ => None,
+        })
+    }
+
     pub(super) fn keep(&mut self, checkpoint: Checkpoint) {
         let (kept, count) = (&mut self.checkpoints, |c: &Checkpoint| c.reached.boundary);
         if kept.last().is_none_or(|last| count(last) < count(&checkpoint)) {

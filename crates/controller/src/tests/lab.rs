@@ -144,7 +144,7 @@ impl Lab {
         let running =
             self.ledger.jobs.iter().filter_map(|(&id, job)| Some((id, job.epoch()?.clone())));
         for (id, epoch) in running.collect::<Vec<_>>() {
-            let (run, cores) = (self.runs.get_mut(&id).unwrap(), epoch.cores() as f64);
+            let (run, cores) = (self.runs.get_mut(&id).unwrap(), epoch.cores_used() as f64);
             run.left -= cores;
             *self.used.entry(run.user.clone()).or_default() += cores;
             let is_drained =

@@ -47,6 +47,7 @@ impl Shelved {
         self.recalling(id).map(|recall| self.lab.apply(recall));
         let id = self.lab.offer(user, spec, self.lab.ledger.page_for(id).map(|page| (id, page)))?;
         let seats = vec![Seat {
+            borrowed_cores: 0,
             boot: 1,
             address: "1".into(),
             share: self.lab.ledger.members[&1].capacity,

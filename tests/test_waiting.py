@@ -1,0 +1,87 @@
+"""What must not keep a job waiting, and what it must wait out, on real nodes."""
+
+import io
+import subprocess
+from pathlib import Path
+
+import numpy as np
+import pytest
+from browser import link
+from cases import FRUGAL, coastal, endless
+from faults import Cluster
+from harness import MODELS, ask, eventually, finish, parsed, start
+from test_page import get
+
+RING = {"ranks": 2, "wrt": "x", "interpret": True}
+
+
+@pytest.fixture
+def frail(tmp_path, monkeypatch):
+    """Three nodes, and the folder whose files make their disks fail. See `history/machine.c`."""
+    shim, faults, folder = tmp_path / "machine.so", tmp_path / "faults", tmp_path / "cluster"
+    source = Path(__file__).parent / "history/machine.c"
+    subprocess.run(["cc", "-O2", "-shared", "-fPIC", source, "-o", shim], check=True)
+    faults.mkdir()
+    with monkeypatch.context() as patch:
+        for name, value in {"LD_PRELOAD": shim, "FAULTS": faults, "DISK": folder}.items():
+            patch.setenv(name, str(value))
+        cluster = Cluster(folder, 3)
+    yield cluster, faults
+    for fault in faults.iterdir():
+        fault.unlink()
+    cluster.down()
+
+
+def ring(desk, number):
+    return f"{MODELS}:ring", desk.save({"x": number + np.arange(4.0)}, f"{number}.npz")
+
+
+def test_a_small_job_passes_its_users_six_large_ones(frail, desk):
+    cluster, _ = frail
+    inputs = endless()
+    for n in range(6):
+        file = desk.save(inputs | {"log_drag": inputs["log_drag"] + n})
+        cluster.ask("submit", "coastal", file, ranks=3, **FRUGAL)
+    eventually(lambda: all(m["used_cores"] for m in cluster.machines()), "a full cluster")
+
+    small = desk.save(coastal())
+    shared = cluster.ask("gradient", "coastal", small, ranks=2, out=desk.out)
+    alone = desk.gradient(small, ranks=2).report
+    assert (shared["checksum"], shared["reused"]) == (alone["checksum"], False)
+    large = [job for job in cluster.ask("status")["jobs"] if job["job"] != shared["job"]]
+    assert sum(job["stage"] == "queued" for job in large) >= 3
+    assert not any(job["times"]["ended"] for job in large)
+
+
+def test_full_disks_fail_no_job_and_hide_no_result(frail, desk):
+    cluster, faults = frail
+    saved = cluster.ask("gradient", *ring(desk, 0), out=desk.out, **RING)
+    for address in cluster.nodes:
+        cluster.ask("drain", address)
+    queued = cluster.ask("submit", *ring(desk, 1), **RING)["job"]
+
+    (faults / "full").touch()
+    for address in cluster.nodes:
+        cluster.ask("drain", address, undo=True)
+    options = RING | {"cluster": cluster.folder, "out": desk.folder / "late.npz", "json": True}
+    late = start("gradient", *ring(desk, 2), **options)
+    eventually(lambda: cluster.ask("status", queued)["recoveries"] > 4, "every disk to be tried")
+    assert late.poll() is None
+    with link(cluster=cluster.folder) as url:
+        status, body = get(f"{url}v1/jobs/{saved['job']}/result.npz")
+    assert (status, np.load(io.BytesIO(body))["misfit"]) == (200, saved["misfit"])
+
+    (faults / "full").unlink()
+    assert cluster.ask("wait", queued)["stage"] == "saved"
+    assert not parsed(finish(late))["reused"]
+
+
+def test_a_leader_with_a_slow_disk_steps_aside(frail, desk):
+    cluster, faults = frail
+    slow = cluster.leader()
+    (faults / "slow").write_text(f"{slow.dir}/")
+    for number in range(2):
+        ask("gradient", *ring(desk, number), cluster=cluster.folder, out=desk.out, **RING)
+    eventually(lambda: cluster.leader() is not slow, "another leader")
+    logs = "".join((node.dir / "node.log").read_text() for node in cluster.nodes.values())
+    assert (logs.count("stepping_aside"), logs.count("machine_down")) == (1, 0)
