@@ -1,11 +1,12 @@
-"""Uneven traffic from 400 users. Every answer is checked, and the waits are reported.
+"""Uneven traffic from 400 users. Every answer is checked, and the waits are held to the target.
 
     python bench/load.py [--kill]                     on a cluster that it starts on this machine
     python bench/load.py --cluster cluster.json       on a running one, with the nodes' file
 
-Five users submit bursts of jobs. The rest submit one or two each, most of them around the middle
-of the run, and some run chains in which each job depends on the last. A few jobs repeat another
-user's, and a few have impossible budgets.
+Three users fill the cluster with large jobs, and now and then ask for a small one. Five submit
+bursts of small jobs. The rest are light: they submit one or two jobs each, most of them around the
+middle of the run, and a few of those are large. Some run chains in which each job depends on the
+last. A few jobs repeat another user's, and a few have impossible budgets.
 
 Tracing the programs needs the `ebbtide` package. With a `--programs` folder that an earlier run has
 filled (`--users 0` does nothing else), the binary and NumPy are enough.
@@ -21,8 +22,9 @@ import subprocess
 import tempfile
 import threading
 import time
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack
+from contextlib import ExitStack, closing
 from dataclasses import asdict, dataclass, field, replace
 from pathlib import Path
 from typing import Any
@@ -33,7 +35,16 @@ from remote import Watcher, ask, ebbtide, local_cluster
 
 # Ranks, and how often a job has so many.
 SIZES = {16: 40, 32: 25, 64: 15, 128: 10, 256: 6, 512: 4}
-HEAVY_USERS = 5
+# The ranks of a large job. Its tiles are 9 times as wide as the others, for 100 times the steps.
+LARGE = 48
+HEAVY_USERS, LARGE_USERS = 5, 3
+KINDS = ("light", "light large", "chain", "small", "duplicate", "impossible", "burst", "large")
+# A burst's jobs wait for each other by design.
+TARGETS = {
+    "Light users'": ("light", "light large", "chain"),
+    "Small jobs'": ("light", "chain", "small"),
+}
+TARGET_S = 5
 CROWD = 50
 TOLERANCE = 1e-10
 
@@ -56,20 +67,36 @@ class Record:
     asked: float
     answered: float = 0.0
     status: dict[str, Any] = field(default_factory=dict)
+    attempts: list[dict[str, Any]] = field(default_factory=list)
     checksum: str | None = None
     fault: str | None = None
 
+    def queued(self) -> float:
+        """By the cluster's clock, before its first attempt and between all the others."""
+        times = self.status["times"]
+        running = sum(attempt["ended"] - attempt["began"] for attempt in self.attempts)
+        return float(times["ended"] - times["submitted"] - running)
 
-def traffic(users: int, seconds: float, burst: int, seed: int) -> list[Wish]:
+    def unstarted(self) -> float:
+        """From the user's command, so with the uploads, and any wait for there to be a leader."""
+        times = self.status["times"]
+        return float(self.answered - self.asked - (times["ended"] - times["started"]))
+
+
+def traffic(users: int, seconds: float, burst: int, large: int, seed: int) -> list[Wish]:
     dice, wishes = random.Random(seed), []
 
     def wish(at: float, user: int, kind: str, jobs: int = 1) -> Wish:
         (ranks,) = dice.choices(list(SIZES), list(SIZES.values()))
+        ranks = LARGE if "large" in kind else ranks
         return Wish(at * seconds, f"user{user}", kind, ranks, 1 + dice.random(), jobs)
 
     for user in range(min(HEAVY_USERS, users)):
-        wishes += [wish(0.1 * user, user, "heavy") for _ in range(burst)]
-    for user in range(HEAVY_USERS, users):
+        wishes += [wish(0.1 * user, user, "burst") for _ in range(burst)]
+    for user in range(HEAVY_USERS, min(HEAVY_USERS + LARGE_USERS, users)):
+        wishes += [wish(0, user, "large") for _ in range(large)]
+        wishes += [wish(dice.uniform(0.1, 1), user, "small") for _ in range(large)]
+    for user in range(HEAVY_USERS + LARGE_USERS, users):
         for _ in range(1 + (dice.random() < 0.2)):
             at, draw = dice.triangular(0, 1), dice.random()
             if draw < 0.03:
@@ -77,8 +104,10 @@ def traffic(users: int, seconds: float, burst: int, seed: int) -> list[Wish]:
             elif draw < 0.06:
                 wishes.append(wish(at, user, "impossible"))
             elif draw < 0.11:
-                twin = dice.choice([other for other in wishes if other.kind in ("heavy", "light")])
+                twin = dice.choice([other for other in wishes if other.kind in ("burst", "light")])
                 wishes.append(replace(twin, at=twin.at + at, user=f"user{user}", kind="duplicate"))
+            elif draw < 0.13 and large:
+                wishes.append(wish(at, user, "light large"))
             else:
                 wishes.append(wish(at, user, "light"))
     return sorted(wishes, key=lambda wish: wish.at)
@@ -86,11 +115,15 @@ def traffic(users: int, seconds: float, burst: int, seed: int) -> list[Wish]:
 
 def prepare(folder: Path, ranks: int, tile: int, steps: int) -> tuple[Path, Any, Any]:
     """A program, its inputs and their answer."""
-    inputs = load_model.make_inputs(round(tile * ranks**0.5), steps)
+    side = round(tile * ranks**0.5)
+    if ranks == LARGE:
+        inputs, answer = load_model.make_modes(side, steps)
+    else:
+        inputs, answer = load_model.make_inputs(side, steps), None
     program = folder / f"plate-{ranks}-{tile}-{steps}"
     known = program.with_suffix(".npz")
     if not program.exists():
-        np.savez(known, **inputs, **load_model.answer(inputs))
+        np.savez(known, **inputs, **answer or load_model.answer(inputs))
         ebbtide("trace", f"{load_model.__file__}:plate", known, "--ranks", ranks, "--out", program)
     return program, inputs, dict(np.load(known))
 
@@ -140,6 +173,8 @@ class Run:
             raise RuntimeError(f"an impossible budget was queued as job {job}")
         record.status = status = Watcher(file).ended(job)
         record.answered = self.now()
+        with closing(Watcher(file)) as watcher:
+            record.attempts = watcher.get(f"/v1/jobs/{job}/history")["attempts"]
         report = ask("result", job, "--out", desk / "out.npz", "--cluster", file)
         record.checksum = report["checksum"]
         with np.load(desk / "out.npz") as result:
@@ -160,18 +195,30 @@ def check_duplicates(records: list[Record]) -> None:
                 record.fault = "a duplicate had a run of its own"
 
 
+def spread(records: list[Record], time: Callable[[Record], float]) -> str:
+    median, worst = np.percentile([time(record) for record in records], [50, 99])
+    return f"{median:12.2f} {worst:7.2f}"
+
+
 def tabulate(title: str, records: list[Record]) -> None:
-    print(title)
-    print("            jobs    wait, s: median  worst 1%    of it queued: median  worst 1%")
-    for kind in ("light", "chain", "duplicate", "impossible", "heavy"):
+    print(f"{title}: the median and the worst 1%, in seconds")
+    print(f"{'':12}{'jobs':>5}{'to the answer':>21}{'in the queue':>21}{'to the first start':>21}")
+    for kind in KINDS:
         if ours := [record for record in records if record.wish.kind == kind]:
-            waits = np.percentile([record.answered - record.asked for record in ours], [50, 99])
-            line = f"{kind:10} {len(ours):5} {waits[0]:18.2f} {waits[1]:9.2f}"
+            columns = [spread(ours, lambda record: record.answered - record.asked)]
             if kind not in ("duplicate", "impossible"):
-                times = [record.status["times"] for record in ours]
-                queued = np.percentile([t["started"] - t["submitted"] for t in times], [50, 99])
-                line += f" {queued[0]:23.2f} {queued[1]:9.2f}"
-            print(line)
+                columns += [spread(ours, Record.queued), spread(ours, Record.unstarted)]
+            print(f"{kind:12}{len(ours):5}", *columns)
+
+
+def judge(records: list[Record], most_at_once: int) -> None:
+    for whose, kinds in TARGETS.items():
+        if queued := [record.queued() for record in records if record.wish.kind in kinds]:
+            worst = np.percentile(queued, 99)
+            outcome = "met" if worst < TARGET_S else "MISSED"
+            print(f"{whose} worst 1% in the queue: {worst:.2f} s. Under {TARGET_S} s: {outcome}.")
+    if most_at_once < CROWD:
+        print(f"The target is for {CROWD} jobs at once, which this run did not reach.")
 
 
 def report(records: list[Record]) -> None:
@@ -196,10 +243,18 @@ def report(records: list[Record]) -> None:
             f"{len(saved)} gradients in {ends[-1] - starts[0]:.0f} s, {recovered} of them resumed. "
             f"Running at once: median {np.median(running):.0f}, most {running.max()}."
         )
+        judge([record for record in sound if record.checksum], running.max())
     faults = [record for record in records if record.fault]
     for record in faults[:10]:
         print(f"{record.wish}: {record.fault}")
     print(f"{len(faults)} of {len(records)} answers were wrong or missing.")
+
+
+def fleet(cluster: Path) -> tuple[set[str], str]:
+    """The machines that are up, and the leader."""
+    machines = ask("machines", "--cluster", cluster)["machines"]
+    (leader,) = (machine["address"] for machine in machines if machine["leader"])
+    return {machine["address"] for machine in machines if machine["up"]}, leader
 
 
 def strike(cluster: Path, processes: dict[str, int], command: str | None) -> None:
@@ -224,13 +279,15 @@ def parse() -> argparse.Namespace:
     option("--cores", type=int, default=64, help="of those nodes together")
     option("--users", type=int, default=400)
     option("--seconds", type=float, default=60, help="in which the jobs come; the peak is halfway")
-    option("--burst", type=int, default=100, help="the jobs of each heavy user")
+    option("--burst", type=int, default=100, help="the jobs in each burst")
+    option("--large", type=int, default=6, help="the large jobs of each user who has many")
     option("--tile", type=int, default=16, help="the side of a rank's tile")
     option("--steps", type=int, default=1000)
     option("--seed", type=int, default=0)
     option("--programs", type=Path, help="a folder that keeps the traced programs")
     option("--kill", action="store_true", help="a machine and the leader, at the peak")
     option("--kill-with", metavar="COMMAND", help="the same on --cluster: it gets them as $1 $2")
+    option("--start-at", type=float, help="a Unix time, so that faults can be set for the peak")
     option("--record", type=Path, help="a file for what each job's user saw, as JSON")
     options = parser.parse_args()
     if options.kill and options.cluster:
@@ -244,7 +301,9 @@ def main() -> None:
         folder = Path(stack.enter_context(tempfile.TemporaryDirectory()))
         (kept := options.programs or folder).mkdir(exist_ok=True)
         programs = {ranks: prepare(kept, ranks, options.tile, options.steps) for ranks in SIZES}
-        wishes = traffic(options.users, options.seconds, options.burst, options.seed)
+        if options.large:
+            programs[LARGE] = prepare(kept, LARGE, 9 * options.tile, 100 * options.steps)
+        wishes = traffic(options.users, options.seconds, options.burst, options.large, options.seed)
         if not wishes:
             return
         cluster, processes = options.cluster or folder / "cluster", {}
@@ -252,6 +311,8 @@ def main() -> None:
             processes = stack.enter_context(local_cluster(cluster, options.nodes, options.cores))
         for user in {wish.user for wish in wishes}:
             ebbtide("grant", user, "--cluster", cluster, "--out", folder / user)
+        up, leader = fleet(cluster)
+        time.sleep(max(0, (options.start_at or 0) - time.time()))
         run = Run(folder, programs)
         with ThreadPoolExecutor(len(wishes) + 1) as pool:
 
@@ -267,6 +328,8 @@ def main() -> None:
                 tasks.append(pool.submit(run.pursue, wish))
         for task in tasks:
             task.result()
+        lost = up - fleet(cluster)[0]
+    print(f"{len(lost)} of {len(up)} machines were lost; the leader among them: {leader in lost}.")
     check_duplicates(run.records)
     report(run.records)
     if options.record:

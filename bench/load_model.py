@@ -29,6 +29,28 @@ def make_inputs(side: int, steps: int) -> dict[str, Any]:
     return {"start": start, "kappa": 0.1 + 0.1 * kappa, "steps": steps, "scale": 1.0}
 
 
+def make_modes(side: int, steps: int) -> tuple[dict[str, Any], dict[str, Any]]:
+    """Inputs and their answer, for a run that is too long to repeat in NumPy.
+
+    With one `kappa` everywhere, each sine mode only shrinks by a factor of its own in every step.
+    """
+    angles = np.pi * np.arange(1, side + 1) / (side + 1)
+    waves = [(1, 1), (2, 1), (1, 3)]
+    shapes = [np.outer(np.sin(m * angles), np.sin(n * angles)) for m, n in waves]
+    rates = [-4 * sum(np.sin(k * angles[0] / 2) ** 2 for k in wave) for wave in waves]
+    kappa = min(0.2, -0.3 / (steps * rates[0]))
+    decays = [np.exp(np.log1p(kappa * rate) * np.arange(steps + 1)) for rate in rates]
+    modes = list(zip(shapes, rates, decays, strict=True))
+    final = sum(decay[-1] * shape for shape, _, decay in modes)
+    gradient = sum(
+        2 * back[-1] * rate * np.dot(back[-2::-1], forth[:-1]) * adjoint * shape
+        for adjoint, _, back in modes
+        for shape, rate, forth in modes
+    )
+    inputs = {"start": sum(shapes), "kappa": np.full((side, side), kappa), "steps": steps}
+    return inputs | {"scale": 1.0}, {"misfit": np.sum(final**2), "gradient_kappa": gradient}
+
+
 def answer(inputs: dict[str, Any]) -> dict[str, Any]:
     def laplacian(field: Any) -> Any:
         t = np.pad(field, 1)

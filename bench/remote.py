@@ -56,7 +56,10 @@ class Watcher:
                 if status["stage"] == "Saved" or "Failed" in status["stage"]:
                     return status
         finally:
-            self.connection.close()
+            self.close()
+
+    def close(self) -> None:
+        self.connection.close()
 
     def get(self, path: str) -> Any:
         deadline = time.monotonic() + PATIENCE_S

@@ -89,7 +89,7 @@ def test_every_route_and_field_is_in_the_manual(ada):
     assert job != ada.job
     ask("wait", job, cluster=ada.file)
     paths = [f"jobs/{job}/history", f"jobs/{job}/maps", "series/jobs?owner=ada&name=spring"]
-    paths += ["jobs", "listing", "series", "cluster", "machines", "users"]
+    paths += ["jobs", "listing", "series", "cluster", "machines", "seats", "users"]
     fields = keys([ada.get(f"/v1/{path}") for path in paths]) - {"ada", "bob"}
     assert {"spent", "cells", "least_misfit", "used_cores"} <= fields
     assert {field for field in fields if f"`{field}`" not in MANUAL} == set()

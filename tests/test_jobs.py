@@ -44,6 +44,7 @@ def test_the_list_tells_jobs_apart(desk):
     assert float(listed.pop("misfit")) == pytest.approx(saved["misfit"])
     submitted = datetime.fromisoformat(listed.pop("submitted"))
     assert submitted.timestamp() == int(saved["times"]["submitted"])
+    assert (listed.pop("model"), listed.pop("inputs")) == ("coastal", "inputs.npz")
     assert listed == job | {"user": "admin", "ranks": "2", "series": "spring", "stage": "saved"}
 
 

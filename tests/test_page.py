@@ -11,7 +11,7 @@ import pytest
 from browser import Browser, link
 from cases import FRUGAL, endless, with_land
 from faults import Cluster
-from harness import MODELS, ebbtide, eventually
+from harness import MODELS, ask, ebbtide, eventually
 from selenium.webdriver import Keys
 from test_security import request, upload
 
@@ -218,3 +218,62 @@ def test_long_lists_come_a_page_at_a_time(browser, desk):
             assert browser.complaints() == []
     finally:
         cluster.down()
+
+
+def test_the_operator_sees_who_holds_the_cluster_and_users_their_own(browser, desk):
+    cluster = Cluster(desk.folder / "cluster", 2)
+    try:
+        ada, bob = (grant(user, cluster.folder, desk.folder) for user in ("ada", "bob"))
+        drained, working = cluster.nodes
+        cluster.ask("drain", drained)
+        inputs, jobs = endless(), []
+        for n in range(3):
+            file = desk.save(inputs | {"log_drag": inputs["log_drag"] + n}, f"<b>bay{n}.npz")
+            jobs.append(ask("submit", "coastal", file, ranks=1, cluster=ada, **FRUGAL)["job"])
+        first = desk.folder / "<b>bay0.npz"
+        assert ask("submit", "coastal", first, ranks=1, cluster=bob, **FRUGAL)["job"] == jobs[0]
+        eventually(lambda: cluster.ask("status", jobs[0])["forward_steps"], "the job to run")
+        listed = ebbtide("status", cluster=ada).stdout.splitlines()[-1]
+        assert "coastal" in listed and "<b>bay2.npz" in listed and "queued, place 2" in listed
+
+        with link(cluster=cluster.folder) as url:
+            browser.open(url)
+            browser.sees("coastal on <b>bay2.npzqueuedPlace 2", "tbody tr:last-child")
+            browser.sees("1 of 1, and 1 drained", "dd")
+            browser.click("Users")
+            browser.sees("ada100%112", "tbody tr:first-child")
+            assert browser.fits_a_phone()
+            browser.click("Machines")
+            browser.sees(f"{jobs[0]} ada, bob, 1 core", "tbody tr:last-child")
+            browser.sees("Cores held1 of 1Cores drained1Memory reserved", ".figures")
+            assert (browser.fits_a_phone(), browser.complaints()) == (True, [])
+
+        ask("cancel", jobs[0], cluster=bob)
+        path = f"/v1/jobs/{jobs[0]}/history"
+        with link(cluster=bob) as url:
+            browser.open(f"{url}#/machines")
+            browser.sees(f"{working}up", "tbody tr:last-child")
+            browser.sees("another user's job, 1 core", "tbody tr:last-child")
+            before, steps = get(url + path[1:]), cluster.ask("status", jobs[0])["forward_steps"]
+            eventually(lambda: cluster.ask("status", jobs[0])["forward_steps"] > steps, "steps")
+            assert get(url + path[1:]) == before
+            browser.open(f"{url}#/jobs/{jobs[0]}")
+            browser.sees("cancelled", ".title")
+            browser.sees("Took", "dt")
+            assert (browser.texts(".sweep"), browser.complaints()) == ([], [])
+    finally:
+        cluster.down()
+
+
+def test_a_calibration_whose_last_job_failed_says_so(browser, cluster, desk):
+    cy, file = grant("cy", cluster, desk.folder), desk.save({"x": np.linspace(2, 3, 1000)})
+    options = {"ranks": 2, "wrt": "x", "series": "doomed", "cluster": cy}
+    message = desk.failure(file, f"{MODELS}:steep", **options)
+    with link(cluster=cy) as url:
+        browser.open(f"{url}#/calibrations")
+        browser.sees("doomedcyfailed", "tbody tr")
+        browser.click("doomed")
+        browser.sees(message.split("error: ")[1].strip(), ".failure")
+        desk.gradient(file, f"{MODELS}:squares", **options)
+        browser.counts(".failure", 0)
+        browser.sees("Failed jobs1", ".figures")

@@ -9,7 +9,7 @@ from ebbtide.errors import Error
 from ebbtide.files import Dataset, Source
 from ebbtide.program import Model
 from ebbtide.results import Result
-from ebbtide.run import Cluster, Options, Place, Progress, connected, problem, watcher
+from ebbtide.run import Cluster, Options, Place, Progress, connected, parse, problem, watcher
 from ebbtide.summaries import Report, Summarised, html_table, labelled_lines
 
 
@@ -26,6 +26,8 @@ class JobReport(Report):
         return {
             "job": self.job,
             "owners": ", ".join(self.owners),
+            "model": self.names["model"] or "",
+            "inputs": self.names["inputs"] or "",
             "series": self.series or "",
             "submitted": datetime.fromtimestamp(submitted).isoformat(" ", "seconds"),
             "ranks": str(self.ranks),
@@ -117,7 +119,7 @@ def submit(
     **options: Unpack[Options],
 ) -> Job:
     """Queues a gradient and returns at once. Arguments are those of `gradient`."""
-    parsed = _native.Options(**options)
+    parsed = parse(options, inputs)
     job = problem(model, Dataset(inputs), ranks, parsed.wrt)
     with connected(cluster, dir) as connection:
         id = _native.submit(connection._client, job, parsed)

@@ -8,7 +8,7 @@ from ebbtide import _native
 from ebbtide.files import Dataset, Source
 from ebbtide.program import Model
 from ebbtide.results import Result
-from ebbtide.run import Cluster, Options, Place, Progress, connected, problem, watcher
+from ebbtide.run import Cluster, Options, Place, Progress, connected, parse, problem, watcher
 from ebbtide.summaries import Report
 
 
@@ -43,7 +43,7 @@ def profile(
     The other arguments are those of `gradient`.
     """
     started = time.monotonic()
-    parsed, dataset = _native.Options(**options), Dataset(inputs)
+    parsed, dataset = parse(options, inputs), Dataset(inputs)
     job = problem(model, dataset, ranks, parsed.wrt)
     loaded = time.monotonic()
     with connected(cluster, dir) as connection:

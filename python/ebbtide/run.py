@@ -3,6 +3,7 @@
 import os
 from collections.abc import Callable, Iterable
 from contextlib import AbstractContextManager, nullcontext
+from pathlib import Path
 from typing import Any, TypedDict, Unpack
 
 from ebbtide import _native
@@ -30,6 +31,7 @@ class Options(TypedDict, total=False):
     checkpoint_interval: int | None
     fresh: bool
     series: str | None
+    inputs_name: str | None
     interpret: bool
     vectors: str | None
     delays: int | None
@@ -126,11 +128,17 @@ def _run(
     progress: Progress,
     options: Options,
 ) -> Result:
-    parsed, dataset = _native.Options(**options), Dataset(inputs)
+    parsed, dataset = parse(options, inputs), Dataset(inputs)
     job = problem(model, dataset, ranks, parsed.wrt)
     with connected(cluster, dir) as connection:
         outcome = getattr(connection._client, goal)(job, parsed, watcher(progress))
     return Result(outcome, dataset)
+
+
+def parse(options: Options, inputs: Source) -> Any:
+    """Jobs are listed under the name of their inputs' file, unless they are given another."""
+    file = Path(inputs).name if isinstance(inputs, str | os.PathLike) else None
+    return _native.Options(**options | {"inputs_name": options.get("inputs_name") or file})
 
 
 def connected(

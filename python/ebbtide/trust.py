@@ -5,7 +5,7 @@ from typing import Unpack
 from ebbtide import _native
 from ebbtide.files import Dataset, Source
 from ebbtide.program import Model
-from ebbtide.run import Cluster, Options, Place, Progress, connected, problem, watcher
+from ebbtide.run import Cluster, Options, Place, Progress, connected, parse, problem, watcher
 from ebbtide.summaries import Report
 
 
@@ -24,7 +24,7 @@ def check_gradient(
     The report prints its tables, and has `verdict`, `passed`, `inputs` and `one_rank`. It takes
     about twenty plain runs for each input. Arguments are those of `gradient`.
     """
-    parsed, dataset = _native.Options(**options), Dataset(inputs)
+    parsed, dataset = parse(options, inputs), Dataset(inputs)
     job = problem(model, dataset, ranks, parsed.wrt)
     try:
         one_rank = problem(model, dataset, 1, parsed.wrt)
@@ -46,6 +46,6 @@ def inspect(
 ) -> Report:
     """One rank's `program` beside its adjoint, its `record` of messages beside their transpose,
     and the `schedule`. Peers may depend on data, so this runs the model on this machine."""
-    parsed = _native.Options(**options)
+    parsed = parse(options, inputs)
     job = problem(model, Dataset(inputs), ranks, parsed.wrt)
     return Report(*_native.inspect(job, parsed, rank))

@@ -2,7 +2,7 @@
 
 use crate::Memo;
 use ebbtide_ir::Program;
-use ebbtide_protocol::{Error, InputSpec, Layout, Result, Spec, limits, random};
+use ebbtide_protocol::{Error, InputSpec, Layout, Names, Result, Spec, limits, random};
 use ebbtide_runtime::{Options, Tensor};
 use ebbtide_store::Hash;
 use rayon::prelude::*;
@@ -16,6 +16,7 @@ pub struct Submission<'a> {
     /// Computes again, even if a result is saved.
     pub fresh: bool,
     pub series: Option<String>,
+    pub inputs_name: Option<&'a str>,
     pub memo: &'a Memo,
 }
 
@@ -28,7 +29,7 @@ pub struct EncodedJob<'a> {
 
 impl<'a> Submission<'a> {
     pub fn encode(&self, detached: bool) -> Result<EncodedJob<'a>> {
-        let Self { program, inputs, options, layout, fresh, series, memo } = self;
+        let Self { program, inputs, options, layout, fresh, series, inputs_name, memo } = self;
         if options.max_recompute.is_nan() {
             return Err(Error::Rejected("max_recompute must be a number".into()));
         }
@@ -62,6 +63,7 @@ impl<'a> Submission<'a> {
             detached,
             request: Some(random()),
             series: series.clone(),
+            names: Names::fitted(program.notes.get("model").map(|name| &**name), *inputs_name),
             numerics: ebbtide_runtime::NUMERICS_VERSION,
         };
         spec.check()?;

@@ -1,8 +1,7 @@
 //! What nodes ask of the leader.
 
 use super::ledger::{
-    Applied, Checkpoint, Command, Epoch, Job, Ledger, Member, NodeId, Owners, Receipt, Seat, Stamp,
-    State,
+    Applied, Checkpoint, Command, Epoch, Job, Ledger, Member, NodeId, Seat, Stamp,
 };
 use super::raft::LogId;
 use super::roster::RosterDelta;
@@ -11,8 +10,7 @@ use crate::metrics::METRICS;
 use bytes::Bytes;
 use ebbtide_protocol::timeouts::ROSTER_CALM;
 use ebbtide_protocol::{
-    Access, Change, Drain, Error, JobId, Machine, Result, Spec, Spent, Stage, Status, Times,
-    Upload, Users, scaling, wire,
+    Change, Drain, Error, JobId, Machine, Result, Spec, Spent, Stage, Upload, Users, scaling, wire,
 };
 use ebbtide_runtime::Progress;
 use ebbtide_store::{Backlog, Blob, Group};
@@ -42,7 +40,7 @@ pub enum LeaderRequest {
     Prospect(String, Box<Spec>),
     /// Whether any job is to go on with no client.
     AnyDetached,
-    /// Gives a [`Status`] once the job has ended, or after `hold`.
+    /// Gives a [`Status`](ebbtide_protocol::Status) once the job has ended, or after `hold`.
     Status {
         user: String,
         job: JobId,
@@ -363,120 +361,6 @@ impl Controller {
             Stage::Failed(error) => Err(Error::Rejected(format!("job {job} failed: {error}"))),
             _ => Err(Error::Rejected(format!("job {job} has not finished"))),
         }
-    }
-
-    pub(super) fn status(&self, ledger: &Ledger, user: &str, id: JobId) -> Result<Status> {
-        let is_theirs = |receipt: &Receipt| ledger.may_see(user, &receipt.owners);
-        let receipt = ledger.saved.get(&id);
-        if let Some(receipt) = receipt.filter(|r| is_theirs(r) || r.withdrawn.contains(user)) {
-            let steps = receipt.steps;
-            let (owners, series_owner, series) = as_seen_by(ledger, user, &receipt.owners);
-            let loss = self.soft_state.lock().unwrap().losses.of(id, receipt.result);
-            let note = loss.as_ref().map(Error::to_string);
-            let saved = Status {
-                job: id,
-                stage: loss.filter(|e| !e.is_transient()).map_or(Stage::Saved, Stage::Failed),
-                progress: Progress { forward_steps: steps, fraction: 1.0, ..Progress::default() },
-                steps,
-                machines: receipt.machines,
-                nodes: Vec::new(),
-                recoveries: receipt.recoveries,
-                checkpoint: None,
-                resumed_from: receipt.resumed_from,
-                note,
-                owners,
-                series,
-                series_owner,
-                times: times(ledger, receipt.submitted, Some(receipt.started), Some(receipt.ended)),
-                ranks: receipt.ranks,
-                cores: receipt.cores,
-                misfit: Some(receipt.misfit),
-                reused: receipt.is_reused_by(user),
-            };
-            return Ok(if is_theirs(receipt) {
-                saved
-            } else {
-                let (stage, owners) = (Stage::Failed(Error::CANCELLED), vec![user.into()]);
-                Status { stage, owners, misfit: None, note: None, ..saved }
-            });
-        }
-        let job = ledger.jobs.get(&id).filter(|job| ledger.may_see(user, &job.owners));
-        let job = job.ok_or_else(|| Error::no_job(id))?;
-        let soft_state = self.soft_state.lock().unwrap();
-        let epoch_status = job.epoch().and_then(|epoch| soft_state.epoch_status.get(&epoch.id));
-        let seats = job.epoch().map_or(&[][..], |epoch| &epoch.seats);
-        let checkpoint = job.checkpoints.last().map(|checkpoint| checkpoint.reached.progress);
-        let setback = job.setbacks.last().map(|setback| setback.reason.clone());
-        let (stage, note) = match &job.state {
-            _ if job.owners.get(user).is_some_and(|claim| claim.is_withdrawn) => {
-                (Stage::Failed(Error::CANCELLED), None)
-            }
-            State::Queued => {
-                (Stage::Queued, soft_state.waits.get(&id).map(|why| why.to_string()).or(setback))
-            }
-            State::Running(_) => match epoch_status {
-                Some(epoch_status) => {
-                    (epoch_status.stage.clone(), epoch_status.note.clone().or(setback))
-                }
-                None => (Stage::Starting, setback),
-            },
-            State::Failed(error) => {
-                let why = (*error != Error::CANCELLED).then(|| error.to_string());
-                (Stage::Failed(error.clone()), why)
-            }
-        };
-        let (owners, series_owner, series) = as_seen_by(ledger, user, &job.owners);
-        Ok(Status {
-            job: id,
-            stage,
-            progress: epoch_status
-                .map(|epoch_status| epoch_status.progress)
-                .or(checkpoint)
-                .unwrap_or_default(),
-            steps: epoch_status.map_or(0, |epoch_status| epoch_status.steps),
-            machines: seats.len(),
-            nodes: seats.iter().map(|seat| seat.address.clone()).collect(),
-            recoveries: job.epochs.saturating_sub(1),
-            checkpoint,
-            resumed_from: job.epoch().and_then(Epoch::resumed_from),
-            note,
-            owners,
-            series,
-            series_owner,
-            times: times(
-                ledger,
-                job.submitted,
-                job.started,
-                (!job.is_live()).then_some(job.changed),
-            ),
-            ranks: job.spec.ranks,
-            cores: job.epoch().map_or(0, Epoch::cores_used),
-            misfit: None,
-            reused: false,
-        })
-    }
-}
-
-/// The owners that `user` may know of, and in whose series of what name the job is for them.
-fn as_seen_by(
-    ledger: &Ledger,
-    user: &str,
-    owners: &Owners,
-) -> (Vec<String>, Option<String>, Option<String>) {
-    let known = owners.keys().filter(|owner| ledger.allows(owner, user, Access::Read));
-    let known: Vec<_> = known.cloned().collect();
-    let claim = owners.get_key_value(user).or_else(|| owners.get_key_value(known.first()?));
-    let series = claim.and_then(|(owner, claim)| Some((owner.clone(), claim.series.clone()?)));
-    let (series_owner, series) = series.unzip();
-    (known, series_owner, series)
-}
-
-fn times(ledger: &Ledger, submitted: Stamp, started: Option<Stamp>, ended: Option<Stamp>) -> Times {
-    let seconds = |stamp| ledger.calendar.seconds(stamp);
-    Times {
-        submitted: seconds(submitted),
-        started: started.map(seconds),
-        ended: ended.map(seconds),
     }
 }
 

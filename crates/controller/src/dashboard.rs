@@ -4,8 +4,9 @@
 use super::Controller;
 use super::clock::Time;
 use super::ledger::{Claim, Job, Ledger, Owners, Stamp, State};
+use super::status::{known, left_to_others};
 use super::telemetry::{longest_wait_s, queued, seconds};
-use ebbtide_protocol::{Access, JobId, Result, Stage, Status};
+use ebbtide_protocol::{Error, JobId, Result, Status};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use std::collections::BTreeMap;
@@ -17,6 +18,7 @@ const CURVE_POINTS: usize = 2000;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum DashboardQuery {
     Cluster,
+    Seats,
     Jobs(Filter),
     Series(Filter),
     Curve(Series),
@@ -27,7 +29,7 @@ pub enum DashboardQuery {
 #[serde(default)]
 pub struct Filter {
     state: Option<Category>,
-    /// Part of an id, of a user's name or of a series's.
+    /// The start of an id, or part of the name of a user, a series, a model or inputs.
     find: String,
     skip: usize,
 }
@@ -49,6 +51,7 @@ enum Category {
 }
 
 /// What a list needs to know of a job, whether or not it is saved.
+#[derive(Clone, Copy)]
 struct Entry<'a> {
     id: JobId,
     category: Category,
@@ -56,6 +59,7 @@ struct Entry<'a> {
     submitted: Stamp,
     ended: Option<Stamp>,
     misfit: Option<f64>,
+    failure: Option<&'a Error>,
 }
 
 /// The ledger, as one user may see it.
@@ -72,8 +76,10 @@ impl Controller {
         let viewer = Viewer { ledger: &self.ledger.borrow(), user };
         Ok(match query {
             DashboardQuery::Jobs(filter) => {
-                viewer.jobs(&filter, |id| self.status(viewer.ledger, user, id))?
+                let places = self.soft_state.lock().unwrap().queue.places.clone();
+                viewer.jobs(&filter, &places, |id| self.status(viewer.ledger, user, id))?
             }
+            DashboardQuery::Seats => viewer.seats(),
             DashboardQuery::Series(filter) => viewer.series(&filter),
             DashboardQuery::Curve(series) => viewer.curve(&series),
             _ => viewer.cluster(self.time(viewer.ledger)),
@@ -82,13 +88,13 @@ impl Controller {
 
     fn history(&self, ledger: &Ledger, user: &str, id: JobId) -> Result<Value> {
         let status = self.status(ledger, user, id)?;
-        let (mut attempts, reverses) = match (&status.stage, ledger.jobs.get(&id)) {
-            (Stage::Saved, _) | (_, None) => {
-                let attempts = ledger.saved[&id].attempts.clone();
+        let (mut attempts, reverses) = match (ledger.saved.get(&id), ledger.jobs.get(&id)) {
+            (Some(receipt), _) if status.misfit.is_some() => {
+                let attempts = receipt.attempts.clone();
                 let spent = attempts.last().and_then(|last| last.spent);
                 (attempts, spent.is_some_and(|spent| spent.reverse_s > 0.0))
             }
-            (_, Some(job)) => {
+            (_, Some(job)) if left_to_others(ledger, user, job).is_none() => {
                 let (mut attempts, soft_state) =
                     (job.attempts.clone(), self.soft_state.lock().unwrap());
                 let epoch_status =
@@ -98,6 +104,7 @@ impl Controller {
                 }
                 (attempts, job.spec.options.goal != ebbtide_runtime::Goal::Forward)
             }
+            _ => (Vec::new(), false),
         };
         // The ledger has them as stamps, in seconds.
         let date = |seconds: f64| ledger.calendar.seconds((1e6 * seconds).round() as Stamp);
@@ -108,11 +115,31 @@ impl Controller {
     }
 }
 
+impl Entry<'_> {
+    /// As it stands for the owner of this claim.
+    fn under(self, claim: &Claim) -> Self {
+        self.cancelled_at(claim.withdrawal())
+    }
+
+    fn cancelled_at(self, ended: Option<Stamp>) -> Self {
+        match ended {
+            Some(_) => Self { category: Category::Failed, ended, failure: None, ..self },
+            None => self,
+        }
+    }
+
+    fn is_cancelled(&self) -> bool {
+        self.category == Category::Failed && self.failure.is_none()
+    }
+}
+
 impl<'a> Viewer<'a> {
     /// Totals over all users, which name none.
     fn cluster(&self, now: Time) -> Value {
         let Self { ledger, user } = self;
         let up = ledger.up().count();
+        let used = ledger.epochs().map(|epoch| epoch.cores() as u64).sum::<u64>();
+        let (free, drained) = ledger.unheld(|part| part.cores as u64);
         json!({
             "user": user,
             "now": seconds(0, now.stamp.saturating_add_signed(now.offset)),
@@ -121,19 +148,50 @@ impl<'a> Viewer<'a> {
             "longest_wait_s": longest_wait_s(ledger, now.stamp),
             "machines_up": up,
             "machines_down": ledger.members.len() - up,
-            "cores": ledger.up().map(|member| member.capacity.cores).sum::<usize>(),
-            "cores_used": ledger.epochs().map(|epoch| epoch.cores()).sum::<usize>(),
+            "cores": used + free,
+            "cores_used": used,
+            "cores_drained": drained,
+            "express": ledger.epochs().filter(|epoch| epoch.is_express()).count(),
         })
     }
 
-    /// Those that run, then those that wait, oldest first, and then the rest, latest first.
-    fn jobs(&self, filter: &Filter, status: impl Fn(JobId) -> Result<Status>) -> Result<Value> {
+    /// What runs on each machine. Of a job that the user may not see, only its size is told.
+    fn seats(&self) -> Value {
+        let Self { ledger, user } = *self;
+        let mut seats = Vec::new();
+        for (id, job) in &ledger.jobs {
+            let Some(epoch) = job.epoch() else { continue };
+            let owners = known(ledger, user, &job.owners).filter(|(_, claim)| !claim.is_withdrawn);
+            let owners = Vec::from_iter(owners.map(|(owner, _)| owner));
+            seats.extend(epoch.seats.iter().map(|seat| {
+                json!({
+                    "address": seat.address,
+                    "job": (!owners.is_empty()).then_some(id),
+                    "owners": owners,
+                    "cores": seat.as_used().share.cores,
+                    "express": epoch.is_express(),
+                })
+            }));
+        }
+        seats.into()
+    }
+
+    /// Those that run, oldest first, then those that wait, by their places, and then the rest, latest first.
+    fn jobs(
+        &self,
+        filter: &Filter,
+        places: &BTreeMap<JobId, usize>,
+        status: impl Fn(JobId) -> Result<Status>,
+    ) -> Result<Value> {
         let find = filter.find.to_lowercase();
         let is_found = |entry: &Entry| {
             let mut claims = self.claims(entry);
             find.is_empty()
                 || entry.id.to_string().starts_with(&find)
-                || claims.any(|(owner, claim)| mentions(owner, claim.all_series(), &find))
+                || claims.any(|(owner, claim)| {
+                    let names = claim.names.model.iter().chain(&claim.names.inputs);
+                    mentions(owner, claim.all_series().chain(names), &find)
+                })
         };
         let lots = [Category::Running, Category::Queued, Category::Saved, Category::Failed];
         let mut counts = BTreeMap::from(lots.map(|category| (category, 0)));
@@ -142,7 +200,9 @@ impl<'a> Viewer<'a> {
             *counts.entry(entry.category).or_default() += 1;
             if filter.state.is_none_or(|category| category == entry.category) {
                 let order = entry.ended.map_or(entry.submitted, |ended| Stamp::MAX - ended);
-                found.push((entry.category.min(Category::Saved), order, entry.id));
+                let place = places.get(&entry.id).filter(|_| entry.category == Category::Queued);
+                let place = place.copied().unwrap_or(usize::MAX);
+                found.push((entry.category.min(Category::Saved), place, order, entry.id));
             }
         }
         found.sort_unstable();
@@ -154,25 +214,28 @@ impl<'a> Viewer<'a> {
     /// The one that was last added to comes first.
     fn series(&self, filter: &Filter) -> Value {
         let (entries, find) = (Vec::from_iter(self.entries()), filter.find.to_lowercase());
-        let mut all = BTreeMap::<_, Vec<&Entry>>::new();
+        let mut all = BTreeMap::<_, Vec<Entry>>::new();
         for entry in &entries {
             for (owner, claim) in self.claims(entry) {
                 for name in claim.all_series() {
-                    all.entry((owner, name)).or_default().push(entry);
+                    all.entry((owner, name)).or_default().push(entry.under(claim));
                 }
             }
         }
         all.retain(|(owner, name), _| mentions(owner, [*name], &find));
-        let latest = |jobs: &[&Entry]| jobs.iter().map(|job| job.submitted).max().unwrap_or(0);
+        let latest = |jobs: &[Entry]| jobs.iter().map(|job| job.submitted).max().unwrap_or(0);
         let mut all = Vec::from_iter(all);
         all.sort_by_cached_key(|(_, jobs)| Stamp::MAX - latest(jobs));
         let page = all.iter().skip(filter.skip).take(PAGE).map(|((owner, name), jobs)| {
             let saved = || jobs.iter().filter(|job| job.misfit.is_some());
+            let last = jobs.iter().max_by_key(|job| job.submitted);
             json!({
                 "owner": owner,
                 "name": name,
                 "saved": saved().count(),
                 "unfinished": jobs.iter().filter(|job| job.ended.is_none()).count(),
+                "failure": last.and_then(|job| job.failure).map(Error::to_string),
+                "cancelled": last.is_some_and(Entry::is_cancelled),
                 "first_misfit": saved().min_by_key(|job| job.submitted).and_then(|job| job.misfit),
                 "least_misfit": saved().filter_map(|job| job.misfit).reduce(f64::min),
                 "latest": self.ledger.calendar.seconds(latest(jobs)),
@@ -182,30 +245,39 @@ impl<'a> Viewer<'a> {
     }
 
     fn curve(&self, Series { owner, name }: &Series) -> Value {
-        let mut jobs = Vec::from_iter(self.entries().filter(|entry| {
-            self.claims(entry)
-                .any(|(by, claim)| by == owner && claim.all_series().any(|its| its == name))
+        let mut jobs = Vec::from_iter(self.entries().filter_map(|entry| {
+            let (_, claim) = self.claims(&entry).find(|(by, _)| *by == owner)?;
+            claim.all_series().any(|its| its == name).then(|| entry.under(claim))
         }));
         jobs.sort_by_key(|job| job.submitted);
         let latest = jobs[jobs.len().saturating_sub(CURVE_POINTS)..].iter();
         Value::from_iter(latest.map(|job| {
             let date = |stamp| self.ledger.calendar.seconds(stamp);
             let (submitted, ended) = (date(job.submitted), job.ended.map(date));
-            json!({ "job": job.id, "submitted": submitted, "ended": ended, "misfit": job.misfit })
+            json!({
+                "job": job.id,
+                "submitted": submitted,
+                "ended": ended,
+                "misfit": job.misfit,
+                "failure": job.failure.map(Error::to_string),
+                "cancelled": job.is_cancelled(),
+            })
         }))
     }
 
     fn entries(&self) -> impl Iterator<Item = Entry<'a>> {
         let Self { ledger, user } = *self;
         let unsaved = ledger.jobs.iter().map(move |(&id, job @ Job { owners, .. })| {
-            let is_withdrawn = owners.get(user).is_some_and(|claim| claim.is_withdrawn);
-            let category = match job.state {
-                State::Running(_) if !is_withdrawn => Category::Running,
-                State::Queued if !is_withdrawn => Category::Queued,
-                _ => Category::Failed,
+            let (category, failure) = match &job.state {
+                State::Running(_) => (Category::Running, None),
+                State::Queued => (Category::Queued, None),
+                State::Failed(error) => {
+                    (Category::Failed, Some(error).filter(|&e| *e != Error::CANCELLED))
+                }
             };
             let ended = (category == Category::Failed).then_some(job.changed);
-            Entry { id, category, owners, submitted: job.submitted, ended, misfit: None }
+            Entry { id, category, owners, submitted: job.submitted, ended, misfit: None, failure }
+                .cancelled_at(left_to_others(ledger, user, job))
         });
         let saved = ledger.saved.iter().map(|(&id, receipt)| Entry {
             id,
@@ -214,13 +286,13 @@ impl<'a> Viewer<'a> {
             submitted: receipt.submitted,
             ended: Some(receipt.ended),
             misfit: Some(receipt.misfit),
+            failure: None,
         });
         unsaved.chain(saved).filter(move |entry| ledger.may_see(user, entry.owners))
     }
 
-    /// Sharing a run with a stranger tells neither their name nor what they call it.
     fn claims(&self, entry: &Entry<'a>) -> impl Iterator<Item = (&'a String, &'a Claim)> {
-        entry.owners.iter().filter(|(owner, _)| self.ledger.allows(owner, self.user, Access::Read))
+        known(self.ledger, self.user, entry.owners)
     }
 }
 

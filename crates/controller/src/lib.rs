@@ -22,6 +22,7 @@ mod rejoin;
 mod roster;
 mod schedule;
 mod shares;
+mod status;
 mod telemetry;
 #[cfg(test)]
 mod tests;

@@ -47,6 +47,8 @@ pub struct Queue {
     seen: BTreeMap<Stamp, Ticks>,
     /// The epochs that are asked to move.
     pub moves: BTreeMap<Stamp, MoveReason>,
+    /// Of the jobs that are ready, from 1.
+    pub places: BTreeMap<JobId, usize>,
 }
 
 #[derive(Clone, Copy)]
@@ -88,6 +90,7 @@ impl Queue {
                 break;
             }
             if chosen.is_empty() {
+                self.note_places(&round, &lines);
                 self.is_lane_closed = express::is_in_the_way(&round, &ready);
             }
             let express =
@@ -119,6 +122,7 @@ impl Queue {
     /// With no job waiting, a running one may have what is free.
     fn rest(&mut self, now: Ticks, mut round: Round, lines: &Lines, is_calm: bool) {
         self.blocked.clear();
+        self.places.clear();
         self.moves.retain(|_, move_reason| *move_reason == MoveReason::Grow && is_calm);
         if is_calm && now.is_multiple_of(GROWTH_INTERVAL) {
             lines.values().flatten().for_each(|heir| take(&mut round.offers, heir.seats()));
@@ -226,6 +230,24 @@ impl Queue {
             }
         }
         None
+    }
+
+    /// The order in which the jobs would start if all were alike: users take turns by their weights.
+    fn note_places(&mut self, round: &Round, lines: &Lines) {
+        let mut order = Vec::new();
+        for (user, line) in lines {
+            let share = round.shares[user];
+            for (ahead, (id, job)) in (0u32..).zip(line.iter().filter_map(Entry::job)) {
+                let turns = (f64::from(ahead) / share.weight).floor();
+                order.push((!is_displaced(job), turns, share.standing(), job.turn, id));
+            }
+        }
+        order.sort_by(|a, b| a.partial_cmp(b).expect("standings are finite"));
+        self.places.clear();
+        for (.., id) in order {
+            let next = self.places.len() + 1;
+            self.places.entry(id).or_insert(next);
+        }
     }
 
     fn note_the_time(&mut self, now: Ticks, ledger: &Ledger) {

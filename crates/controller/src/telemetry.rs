@@ -159,8 +159,8 @@ fn read_machines(ledger: &Ledger, readings: &Readings) {
     let split = |amount: fn(&Capacity) -> u64| {
         let seats = ledger.epochs().flat_map(|epoch| &epoch.seats);
         let used: u64 = seats.map(|seat| amount(&seat.share)).sum();
-        let all: u64 = ledger.up().map(|member| amount(&member.capacity)).sum();
-        [("used", used as f64), ("free", all.saturating_sub(used) as f64)]
+        let (free, drained) = ledger.unheld(amount);
+        [("used", used as f64), ("free", free as f64), ("drained", drained as f64)]
     };
     readings.levels("cores", "Of the nodes that are up", &split(|part| part.cores as u64));
     readings.levels("memory_bytes", "Of the nodes that are up", &split(|part| part.memory_bytes));

@@ -206,6 +206,7 @@ fn submission<'a>(
         layout: options.layout(is_profiled),
         fresh: options.fresh || is_profiled,
         series: options.series.clone(),
+        inputs_name: options.inputs_name.as_deref(),
         memo,
     })
 }

@@ -39,6 +39,9 @@ pub struct Options {
     /// A name that groups the jobs of one calibration
     #[arg(long, value_name = "NAME")]
     pub series: Option<String>,
+    /// What lists of jobs call the inputs [default: their file's name]
+    #[arg(long, value_name = "NAME")]
+    pub inputs_name: Option<String>,
     /// Run the plain interpreter in place of compiled kernels
     #[arg(long, conflicts_with = "vectors")]
     pub interpret: bool,

@@ -1,7 +1,7 @@
 //! How far a job has come, and how long the rest will take.
 
 use crate::JobId;
-use ebbtide_protocol::{Stage, Status, Times};
+use ebbtide_protocol::{Names, Stage, Status, Times};
 use serde::Serialize;
 use std::fmt;
 use std::time::Instant;
@@ -32,6 +32,11 @@ pub struct Progress {
     pub note: Option<String>,
     pub owners: Vec<String>,
     pub series: Option<String>,
+    pub names: Names,
+    /// In the queue, from 1.
+    pub place: Option<usize>,
+    /// Whether it runs in the express lane.
+    pub express: bool,
     pub times: Times,
     pub ranks: u32,
     /// Those that it holds, or held when it was saved.
@@ -75,6 +80,9 @@ impl From<&Status> for Progress {
             note,
             owners: status.owners.clone(),
             series: status.series.clone(),
+            names: status.names.clone(),
+            place: status.place,
+            express: status.express,
             times: status.times,
             ranks: status.ranks,
             cores: status.cores,
@@ -107,6 +115,7 @@ impl Pace {
 impl fmt::Display for Progress {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         write!(f, "{}", self.stage)?;
+        self.place.iter().try_for_each(|place| write!(f, ", place {place}"))?;
         let sweeps = [("forward", self.forward_steps), ("reverse", self.reversed_steps)];
         if let Some((_, done)) = sweeps.iter().find(|(stage, _)| *stage == self.stage) {
             let percent = (100.0 * self.fraction).floor();

@@ -10,6 +10,12 @@ import { Listing, card, figures, jobLink, seriesLink, table, tag } from "./parts
 const REMARK = "The model's own misfit, without priors. A grey point was no better than an earlier one.";
 const misfit = (value) => (value == null ? "–" : real(value, 6));
 
+/** A line search may survive a job's failure, so only the last job's ends a calibration. */
+function state(isUnfinished, { failure, cancelled } = {}) {
+  if (isUnfinished) return tag("forward", "running");
+  return failure ? tag("failed") : cancelled && tag("cancelled");
+}
+
 export function calibrations(refresh) {
   const list = new Listing("Find a calibration or user", refresh, h("h2", "Calibrations"));
   return {
@@ -20,7 +26,7 @@ export function calibrations(refresh) {
         series,
         ["Name", ".prose", ({ owner, name }) => seriesLink(owner, name)],
         ["User", ".text", ({ owner }) => owner],
-        ["", ".wide", ({ unfinished }) => unfinished > 0 && tag("forward", "running")],
+        ["State", "", (series) => h("span", { title: series.failure }, state(series.unfinished > 0, series))],
         ["Gradients", ".number", ({ saved }) => count(saved)],
         ["First misfit", ".number.wide", ({ first_misfit }) => misfit(first_misfit)],
         ["Least misfit", ".number", ({ least_misfit }) => misfit(least_misfit)],
@@ -40,9 +46,12 @@ export function calibration({ owner, name }) {
       const saved = jobs.filter((job) => job.misfit != null);
       const best = saved.reduce((a, b) => (b.misfit < a.misfit ? b : a), saved[0]);
       const current = jobs.findLast((job) => job.ended == null);
+      const [last, failed] = [jobs.at(-1), jobs.filter((job) => job.failure)];
+      const failure = !current && last?.failure && h("p.failure", "Its last job, ", jobLink(last.job), ", failed: ", last.failure);
       const facts = figures(
         ["User", owner],
         ["Gradients", count(saved.length)],
+        failed.length > 0 && ["Failed jobs", count(failed.length), jobLink(failed.at(-1).job)],
         best && ["First misfit", misfit(saved[0].misfit)],
         best && ["Least misfit", misfit(best.misfit), jobLink(best.job)],
         best && ["Took", duration(Math.max(...saved.map((job) => job.ended)) - saved[0].submitted)],
@@ -50,7 +59,8 @@ export function calibration({ owner, name }) {
       );
       // A card's padding and borders take the rest.
       const width = body.clientWidth - 34;
-      show(body, h("h1", name), h("section.card", facts), best && card("Misfit", curve(saved, width), h("p.faint", REMARK)));
+      const title = h("div.row.title", h("h1", name), state(current, last));
+      show(body, title, h("section.card", facts, failure), best && card("Misfit", curve(saved, width), h("p.faint", REMARK)));
       maps.of(best?.job, "The gradient at the least misfit");
     },
   };

@@ -44,14 +44,17 @@ function title(status) {
 }
 
 function facts({ status }, now) {
-  const { owners, ranks, cores, machines, times, misfit, recoveries, note } = status;
+  const { owners, names, place, express, ranks, cores, machines, times, misfit, recoveries, note } = status;
   return h(
     "section.card",
     figures(
       misfit != null && ["Misfit", real(misfit, 7)],
       [owners.length > 1 ? "Users" : "User", owners.join(", ")],
+      names.model && ["Model", names.model],
+      names.inputs && ["Inputs", names.inputs],
+      place && ["Place in the queue", count(place)],
       ["Ranks", count(ranks)],
-      machines > 0 && ["Machines", count(machines), `with ${counted(cores, "core")}`],
+      machines > 0 && ["Machines", count(machines), `with ${counted(cores, express ? "borrowed core" : "core")}`],
       ["Submitted", moment(times.submitted)],
       [times.ended ? "Took" : "So far", duration((times.ended ?? now) - times.submitted)],
       ["Recoveries", count(recoveries)],
@@ -113,6 +116,8 @@ function spans({ status: { times, stage }, attempts }, now) {
 }
 
 function time(history, now) {
+  // One that went on for others tells nothing of its attempts.
+  if (history.status.times.started && !history.attempts.length) return null;
   const all = spans(history, now);
   const sum = (spans) => spans.reduce((total, [, seconds]) => total + seconds, 0);
   const whole = sum(all);

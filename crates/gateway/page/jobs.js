@@ -3,7 +3,7 @@
 import { get } from "./api.js";
 import { h, show } from "./dom.js";
 import { count, duration, moment, percent, real } from "./format.js";
-import { Listing, bar, figures, jobLink, seriesLink, stageOf, table, tag } from "./parts.js";
+import { Listing, bar, jobLink, nameOf, seriesLink, stageOf, summary, table, tag } from "./parts.js";
 
 const STATES = ["all", "running", "queued", "saved", "failed"];
 
@@ -18,7 +18,7 @@ export function jobs(refresh) {
     return button;
   });
   const top = h("section.card");
-  const list = new Listing("Find a job, user or calibration", refresh, buttons);
+  const list = new Listing("Find a job, user or name", refresh, buttons);
   return {
     nodes: [top, list.node],
     load: () => get("listing", { ...list.query, ...(state !== "all" && { state }) }),
@@ -34,23 +34,13 @@ export function jobs(refresh) {
   };
 }
 
-function summary({ running, queued, longest_wait_s, machines_up, machines_down, cores, cores_used }) {
-  return figures(
-    ["Running, of all users", count(running)],
-    ["Queued, of all users", count(queued)],
-    ["Longest in the queue", queued ? duration(longest_wait_s) : "–"],
-    ["Cores in use", count(cores_used), `of ${count(cores)}`],
-    ["Machines up", count(machines_up), machines_down > 0 && tag("down", `${count(machines_down)} down`)],
-  );
-}
-
 function rows(jobs, { now }) {
   return table(
     jobs,
     ["Job", "", (job) => jobLink(job.job)],
     ["User", ".text.short", (job) => h("span", { title: job.owners.join(", ") }, job.owners.join(", "))],
-    ["Calibration", ".text.wide", (job) => job.series && seriesLink(job.series_owner, job.series)],
-    ["Stage", "", (job) => tag(stageOf(job))],
+    ["Model and inputs", ".text.wide", subject],
+    ["Stage", "", (job) => [tag(stageOf(job)), job.express && h("span.faint.wide", ", express")]],
     ["Progress or misfit", ".text", headway],
     ["Ranks", ".number.wide", (job) => count(job.ranks)],
     ["Recoveries", ".number.wide", (job) => job.recoveries || null],
@@ -59,9 +49,14 @@ function rows(jobs, { now }) {
   );
 }
 
+function subject(job) {
+  const name = nameOf(job);
+  return [name && h("div", { title: name }, name), job.series && h("div.faint", "in ", seriesLink(job.series_owner, job.series))];
+}
+
 function headway(job) {
   const [stage, { fraction }] = [stageOf(job), job.progress];
   if (job.misfit != null) return real(job.misfit, 6);
   if (job.nodes.length) return [bar([[stage, fraction]]), h("span.faint.wide", percent(fraction))];
-  return h("span.faint", { title: job.note }, job.note);
+  return [job.place && `Place ${count(job.place)} `, h("span.faint", { title: job.note }, job.note)];
 }

@@ -9,6 +9,7 @@ import { moment } from "./format.js";
 import { job } from "./job.js";
 import { jobs } from "./jobs.js";
 import { machines } from "./machines.js";
+import { users } from "./users.js";
 
 const INTERVAL_MS = 1500;
 /** An answer that takes longer than this is most likely waiting for an election. */
@@ -24,6 +25,7 @@ function open() {
   const [, section = "jobs", id] = path.split("/");
   const series = Object.fromEntries(new URLSearchParams(query));
   if (section === "machines") view = machines(refresh);
+  else if (section === "users") view = users(refresh);
   else if (section === "calibrations") view = query ? calibration(series) : calibrations(refresh);
   else view = id ? job(id) : jobs(refresh);
   for (const link of document.querySelectorAll("nav a")) {

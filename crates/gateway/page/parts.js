@@ -1,7 +1,7 @@
 // What several views are made of.
 
 import { h, show } from "./dom.js";
-import { count } from "./format.js";
+import { count, duration } from "./format.js";
 
 export const PAGE = 50;
 
@@ -30,6 +30,20 @@ export function table(rows, ...columns) {
   const headings = columns.map(([heading, classes]) => h(`th${classes}`, heading));
   return h("table", h("thead", h("tr", headings)), h("tbody", rows.map(line)));
 }
+
+/** How the whole cluster stands. */
+export function summary({ running, queued, longest_wait_s, machines_up, machines_down, cores, cores_used, cores_drained, express }) {
+  return figures(
+    ["Running, of all users", count(running), express > 0 && `with ${count(express)} express`],
+    ["Queued, of all users", count(queued)],
+    ["Longest in the queue", queued ? duration(longest_wait_s) : "–"],
+    ["Cores held", count(cores_used), `of ${count(cores)}${cores_drained ? `, and ${count(cores_drained)} drained` : ""}`],
+    ["Machines up", count(machines_up), machines_down > 0 && tag("down", `${count(machines_down)} down`)],
+  );
+}
+
+/** What a job's user knows it by. */
+export const nameOf = ({ names }) => [names.model, names.inputs].filter(Boolean).join(" on ");
 
 /** The word for a job's stage. */
 export function stageOf({ stage, progress, misfit }) {

@@ -7,7 +7,7 @@ use axum::http::{HeaderMap, header};
 use axum::{Extension, Json};
 use ebbtide_node::Unnamed;
 use ebbtide_protocol::timeouts::REFUSED_FORM_READ;
-use ebbtide_protocol::{At, Error, Result, Status, limits};
+use ebbtide_protocol::{At, Error, Names, Result, Status, limits};
 use ebbtide_store::blocking;
 use std::collections::BTreeMap;
 use std::ffi::OsString;
@@ -57,14 +57,22 @@ async fn read(
 ) -> Result<([Unnamed; 2], Vec<OsString>)> {
     let length = headers.get(header::CONTENT_LENGTH).and_then(|n| n.to_str().ok()?.parse().ok());
     limits::check("bytes in a request", length.unwrap_or(0), limits::BLOB_BYTES)?;
-    let (mut program, mut inputs, mut options) = (None, None, Vec::new());
+    let (mut program, mut inputs, mut file_name) = (None, None, None);
+    let mut options = Vec::<OsString>::new();
     while let Some(field) = form.next_field().await.map_err(unreadable)? {
         match field.name() {
             Some("program") => program = Some(spool(field, converter).await?),
-            Some("inputs") => inputs = Some(spool(field, converter).await?),
+            Some("inputs") => {
+                file_name = Names::fitted(None, field.file_name()).inputs;
+                inputs = Some(spool(field, converter).await?);
+            }
             _ => options.push(option(field).await?.into()),
         }
         limits::check("options", options.len() as u64, MOST_OPTIONS)?;
+    }
+    const NAMING: &str = "--inputs-name=";
+    if !options.iter().any(|option| option.as_encoded_bytes().starts_with(NAMING.as_bytes())) {
+        options.extend(file_name.map(|name| format!("{NAMING}{name}").into()));
     }
     match (program, inputs) {
         (Some(program), Some(inputs)) => Ok(([program, inputs], options)),

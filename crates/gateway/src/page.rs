@@ -26,7 +26,7 @@ pub fn routes() -> Router<Arc<Node>> {
         "text/css; charset=utf-8" => "style.css",
         "image/svg+xml" => "icon.svg",
         SCRIPT => "api.js" "calibrations.js" "chart.js" "dom.js" "format.js" "job.js" "jobs.js"
-            "machines.js" "main.js" "maps.js" "parts.js"
+            "machines.js" "main.js" "maps.js" "parts.js" "users.js"
     ];
     let router = files.into_iter().fold(Router::new(), |router, (name, kind, text)| {
         let path = if kind == HTML { "/".into() } else { format!("/page/{name}") };
@@ -37,6 +37,7 @@ pub fn routes() -> Router<Arc<Node>> {
     };
     router
         .route("/v1/cluster", get(|node, user| query(node, user, DashboardQuery::Cluster)))
+        .route("/v1/seats", get(|node, user| query(node, user, DashboardQuery::Seats)))
         .route("/v1/listing", list(DashboardQuery::Jobs))
         .route("/v1/series", list(DashboardQuery::Series))
         .route(

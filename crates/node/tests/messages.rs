@@ -23,6 +23,7 @@ fn spec(ranks: u32) -> Spec {
         detached: true,
         request: None,
         series: None,
+        names: Default::default(),
         numerics: 3,
     }
 }

@@ -158,6 +158,27 @@ pub struct InputSpec {
     pub upload: Upload,
 }
 
+/// What its user knows a job by. They are no part of its identity.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Names {
+    pub model: Option<String>,
+    /// Of the inputs as a whole, such as their file's.
+    pub inputs: Option<String>,
+}
+
+impl Names {
+    /// Nobody chose these for a list, so they are cut to fit one, and not refused.
+    pub fn fitted(model: Option<&str>, inputs: Option<&str>) -> Self {
+        let fit = |name: &str| {
+            let name = name.replace(char::is_control, " ");
+            let start = name.len().saturating_sub(limits::NAME_BYTES as usize);
+            name[name.ceil_char_boundary(start)..].to_owned()
+        };
+        let fit = |name: Option<&str>| name.filter(|name| !name.is_empty()).map(fit);
+        Self { model: fit(model), inputs: fit(inputs) }
+    }
+}
+
 /// A submission, as it travels.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Spec {
@@ -176,6 +197,8 @@ pub struct Spec {
     pub request: Option<u64>,
     /// Groups the jobs of one calibration. It is no part of the job's identity.
     pub series: Option<String>,
+    #[serde(default)]
+    pub names: Names,
     /// The node that takes the job fills it in, so that an upgrade changes no job's id.
     #[serde(default = "first_numerics")]
     pub numerics: u32,
@@ -233,15 +256,21 @@ impl Spec {
         if let Some((name, _)) = counts.iter().find(|(_, count)| *count == Some(0)) {
             return Err(Error::Rejected(format!("the number of {name} must be at least 1")));
         }
-        if let Some(series) = &self.series {
+        let names = [
+            ("a series", &self.series),
+            ("a model", &self.names.model),
+            ("inputs", &self.names.inputs),
+        ];
+        for (what, name) in names {
+            let Some(name) = name else { continue };
             limits::check(
-                "bytes in the name of a series",
-                series.len() as u64,
+                &format!("bytes in the name of {what}"),
+                name.len() as u64,
                 limits::NAME_BYTES,
             )?;
-            if series.is_empty() || series.contains(char::is_control) {
-                let rule = "the name of a series must be one line of text, and not empty";
-                return Err(Error::Rejected(rule.into()));
+            if name.is_empty() || name.contains(char::is_control) {
+                let rule = format!("the name of {what} must be one line of text, and not empty");
+                return Err(Error::Rejected(rule));
             }
         }
         self.uploads().try_for_each(Upload::check)?;
@@ -297,6 +326,12 @@ pub struct Status {
     pub series: Option<String>,
     /// Whose series that is.
     pub series_owner: Option<String>,
+    /// As the asker, or else its first owner, gave them.
+    pub names: Names,
+    /// Among all the jobs that wait only for room, from 1, if users keep their turns.
+    pub place: Option<usize>,
+    /// Whether it runs on borrowed cores.
+    pub express: bool,
     pub times: Times,
     pub ranks: u32,
     /// Those that it holds, or held when it was saved.

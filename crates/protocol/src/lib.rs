@@ -22,7 +22,7 @@ pub use account::{Access, Allowance, Change, EVERYONE, Terms, Usage, Users};
 pub use ebbtide_store::Backlog;
 pub use error::{At, Error, Result};
 pub use history::{Attempt, Reached, Spent};
-pub use job::{InputSpec, JobId, Layout, Spec, Stage, Status, Times, Upload, Vectors};
+pub use job::{InputSpec, JobId, Layout, Names, Spec, Stage, Status, Times, Upload, Vectors};
 pub use machine::{Capacity, Drain, Machine};
 pub use result::{Laps, Origin, Profile, Saved, Verified};
 

@@ -26,6 +26,7 @@ impl Options {
             checkpoint_interval: keywords.take("checkpoint_interval", |x| x.extract())?,
             fresh: keywords.take("fresh", |x| x.extract())?.unwrap_or_default(),
             series: keywords.take("series", |x| x.str()?.extract())?,
+            inputs_name: keywords.take("inputs_name", |x| x.str()?.extract())?,
             interpret: keywords.take("interpret", |x| x.extract())?.unwrap_or_default(),
             vectors: keywords.take("vectors", |x| {
                 x.extract::<String>()?.parse().map_err(|why| InputError::new_err(format!("{why}")))

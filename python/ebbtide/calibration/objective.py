@@ -14,7 +14,7 @@ from ebbtide.errors import InputError
 from ebbtide.files import Dataset, Source
 from ebbtide.program import Model, TracedModel, traced
 from ebbtide.results import Result
-from ebbtide.run import Cluster, Options, Place, Progress, connected, problem, watcher
+from ebbtide.run import Cluster, Options, Place, Progress, connected, parse, problem, watcher
 from ebbtide.summaries import LABEL_WIDTH, Summarised
 
 if TYPE_CHECKING:
@@ -38,7 +38,7 @@ class Objective(Summarised):
         progress: Progress,
         options: Options,
     ) -> None:
-        parsed, self._dataset = _native.Options(**options), Dataset(inputs)
+        parsed, self._dataset = parse(options, inputs), Dataset(inputs)
         program = traced(model, self._dataset, ranks, parsed.wrt)
         self.wrt: list[str] = list(dict.fromkeys(parsed.wrt or program.default_wrt))
         _check_wrt(self.wrt, program)

@@ -133,6 +133,7 @@ pub fn work(plan: Plan, steps: u64) -> Work {
         detached: true,
         request: None,
         series: None,
+        names: Default::default(),
         numerics: runtime::NUMERICS_VERSION,
     };
     Work { spec, uploads, expected }

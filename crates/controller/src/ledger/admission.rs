@@ -151,7 +151,7 @@ impl Ledger {
         if self.page_for(id).is_some_and(|page| searched != Some((id, page))) {
             return Err(Error::unavailable("the archive changed while the job was submitted"));
         }
-        let claim = Claim::new(spec.series.clone(), now);
+        let claim = Claim::new(spec.series.clone(), spec.names.clone(), now);
         if self.saved.contains_key(&id) {
             self.claim_result(id, user, claim)?;
             self.adopt_uploads(&spec, blobs);
@@ -206,7 +206,9 @@ impl Ledger {
         }
         let job = self.jobs.get_mut(&id).expect("it was just read");
         for (owner, claim) in &mut job.owners {
-            claim.is_withdrawn |= leaving.contains(owner);
+            if leaving.contains(owner) && !claim.is_withdrawn {
+                (claim.is_withdrawn, claim.withdrawn_at) = (true, Some(self.stamp));
+            }
         }
         if job.claimants().next().is_none() {
             job.stop(State::Failed(Error::CANCELLED), self.stamp);

@@ -1,6 +1,7 @@
 //! Who has asked for a job, and in which series.
 
 use super::Stamp;
+use ebbtide_protocol::Names;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -21,6 +22,9 @@ pub struct Claim {
     earlier_series: Vec<String>,
     /// The user has cancelled the job, which may go on for others.
     pub is_withdrawn: bool,
+    pub(super) withdrawn_at: Option<Stamp>,
+    #[serde(default)]
+    pub names: Names,
     /// When the user last submitted it, or it was saved.
     pub(super) asked: Stamp,
     /// The same by the time that retention counts, which is known at the next expiry.
@@ -28,9 +32,17 @@ pub struct Claim {
 }
 
 impl Claim {
-    pub(super) fn new(series: Option<String>, now: Stamp) -> Self {
-        let earlier_series = Vec::new();
-        Self { series, earlier_series, is_withdrawn: false, asked: now, kept_from: None }
+    pub(super) fn new(series: Option<String>, names: Names, now: Stamp) -> Self {
+        let (earlier_series, withdrawn_at) = (Vec::new(), None);
+        Self {
+            series,
+            earlier_series,
+            is_withdrawn: false,
+            withdrawn_at,
+            names,
+            asked: now,
+            kept_from: None,
+        }
     }
 
     /// Takes the place of a user's former claim, and stays in its series.
@@ -40,6 +52,11 @@ impl Claim {
             Vec::from_iter(others.filter(|&s| self.series.as_ref() != Some(s)).cloned());
         self.earlier_series = others.split_off(others.len().saturating_sub(EARLIER_SERIES));
         self
+    }
+
+    /// When the user cancelled the job. The first release did not note that.
+    pub fn withdrawal(&self) -> Option<Stamp> {
+        self.is_withdrawn.then(|| self.withdrawn_at.unwrap_or(self.asked))
     }
 
     pub fn all_series(&self) -> impl Iterator<Item = &String> {

@@ -144,7 +144,8 @@ impl Ledger {
                 }
                 let wanted = job.owners.iter().filter(|(_, claim)| !claim.is_withdrawn);
                 let owners = wanted.map(|(user, claim)| {
-                    (user.clone(), Claim::new(claim.series.clone(), now).after(Some(claim)))
+                    let anew = Claim::new(claim.series.clone(), claim.names.clone(), now);
+                    (user.clone(), anew.after(Some(claim)))
                 });
                 let withdrawn = job.owners.iter().filter(|(_, claim)| claim.is_withdrawn);
                 let receipt = Receipt {

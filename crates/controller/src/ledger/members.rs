@@ -4,6 +4,7 @@ use super::{Boot, Cause, Ledger, NodeId, Setback, Stamp};
 use ebbtide_protocol::Capacity;
 use ebbtide_protocol::timeouts::ABSENT_MEMBERS_KEPT;
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Member {
@@ -17,6 +18,19 @@ pub struct Member {
 impl Ledger {
     pub fn up(&self) -> impl Iterator<Item = &Member> {
         self.members.values().filter(|member| member.down_since.is_none())
+    }
+
+    /// How much of something the machines that are up have that no job holds: free, and drained.
+    pub fn unheld(&self, amount: impl Fn(&Capacity) -> u64) -> (u64, u64) {
+        let mut left = BTreeMap::from_iter(self.up().map(|m| (m.boot, amount(&m.capacity))));
+        for seat in self.epochs().flat_map(|epoch| &epoch.seats) {
+            left.entry(seat.boot)
+                .and_modify(|left| *left = left.saturating_sub(amount(&seat.share)));
+        }
+        let of = |are_drained| {
+            self.up().filter(|m| self.is_drained(m) == are_drained).map(|m| left[&m.boot]).sum()
+        };
+        (of(false), of(true))
     }
 
     pub(super) fn join(&mut self, member: Member) {

@@ -192,6 +192,22 @@ pub struct JobArgs {
     pub asking: Asking,
 }
 
+impl Command {
+    /// Jobs are listed under the name of their inputs' file, unless they are given another.
+    pub fn with_inputs_named(mut self) -> Self {
+        if let Self::Gradient { job, .. }
+        | Self::Forward { job, .. }
+        | Self::Check { job }
+        | Self::Submit { job }
+        | Self::Profile(Profiling { job, .. }) = &mut self
+        {
+            let file = job.model.inputs.file_name().map(|name| name.to_string_lossy().into());
+            job.options.inputs_name = job.options.inputs_name.take().or(file);
+        }
+        self
+    }
+}
+
 #[derive(Args)]
 pub struct Profiling {
     #[command(flatten)]

@@ -35,7 +35,9 @@ pub fn up(
 
 pub fn machines(asking: &Asking) -> Result<()> {
     let machines = connect(asking)?.machines()?;
-    let line = |Machine { address, capacity, up, controller, leader, drain, .. }: &Machine| {
+    let line = |Machine {
+                    address, capacity, up, controller, leader, drain, used_cores, ..
+                }: &Machine| {
         let state = match drain {
             _ if !*up => "down",
             None => "up",
@@ -51,7 +53,9 @@ pub fn machines(asking: &Asking) -> Result<()> {
         };
         let (cores, memory, vectors) =
             (capacity.cores, Size(capacity.memory_bytes), capacity.vectors);
-        format!("{address:24} {state:8}  {role:10} {cores:4} cores {memory:>10}  {vectors:?}")
+        let held =
+            if *used_cores > 0 { format!("  jobs hold {used_cores}") } else { String::new() };
+        format!("{address:24} {state:8}  {role:10} {cores:4} cores {memory:>10}  {vectors:?}{held}")
     };
     let text = Vec::from_iter(machines.iter().map(line).chain(repair(&machines))).join("\n");
     print(asking.json, text, json!({ "machines": machines }))

@@ -59,17 +59,20 @@ fn table(jobs: &[Progress]) -> String {
             job.job.to_string(),
             job.owners.join(","),
             humantime::format_rfc3339(submitted).to_string(),
+            job.names.model.clone().unwrap_or_default(),
+            job.names.inputs.clone().unwrap_or_default(),
             job.ranks.to_string(),
             job.series.clone().unwrap_or_default(),
             job.misfit.map(|misfit| format!("{misfit:.6e}")).unwrap_or_default(),
             job.to_string(),
         ]
     };
-    let headings = ["job", "user", "submitted", "ranks", "series", "misfit", "stage"];
+    let headings =
+        ["job", "user", "submitted", "model", "inputs", "ranks", "series", "misfit", "stage"];
     let rows = Vec::from_iter(once(headings.map(String::from)).chain(jobs.iter().map(row)));
-    let widths: [usize; 7] =
+    let widths: [usize; 9] =
         array::from_fn(|i| rows.iter().map(|row| row[i].chars().count()).max().unwrap_or(0));
-    let line = |row: &[String; 7]| {
+    let line = |row: &[String; 9]| {
         let cells = row.iter().zip(widths).map(|(cell, width)| format!("{cell:width$}  "));
         String::from_iter(cells).trim_end().to_owned()
     };

@@ -24,7 +24,7 @@ const REFUSED: u8 = 2;
 
 fn main() -> ExitCode {
     let command = match Command::try_parse() {
-        Ok(command) => command,
+        Ok(command) => command.with_inputs_named(),
         // Left to itself, clap would give a typing mistake the status of a refusal.
         Err(usage) if usage.use_stderr() => {
             let _ = usage.print();

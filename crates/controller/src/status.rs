@@ -1,0 +1,159 @@
+//! How a job stands, as one user may see it.
+
+use super::Controller;
+use super::ledger::{Claim, Epoch, Job, Ledger, Owners, Receipt, Stamp, State};
+use ebbtide_protocol::{Access, Error, JobId, Result, Stage, Status, Times};
+use ebbtide_runtime::Progress;
+
+impl Controller {
+    pub(super) fn status(&self, ledger: &Ledger, user: &str, id: JobId) -> Result<Status> {
+        match (ledger.saved.get(&id), ledger.jobs.get(&id)) {
+            (Some(receipt), _) if ledger.may_see(user, &receipt.owners) => {
+                Ok(self.of_saved(ledger, user, id, receipt))
+            }
+            (Some(receipt), _) if receipt.withdrawn.contains(user) => {
+                let times =
+                    times(ledger, receipt.submitted, Some(receipt.started), Some(receipt.ended));
+                let status = bare(ledger, user, id, &Owners::new(), receipt.ranks, times);
+                Ok(Status { owners: vec![user.into()], ..status })
+            }
+            (_, Some(job)) if ledger.may_see(user, &job.owners) => {
+                Ok(self.of_unsaved(ledger, user, id, job))
+            }
+            _ => Err(Error::no_job(id)),
+        }
+    }
+
+    fn of_saved(&self, ledger: &Ledger, user: &str, id: JobId, receipt: &Receipt) -> Status {
+        let loss = self.soft_state.lock().unwrap().losses.of(id, receipt.result);
+        let times = times(ledger, receipt.submitted, Some(receipt.started), Some(receipt.ended));
+        Status {
+            note: loss.as_ref().map(Error::to_string),
+            stage: loss.filter(|e| !e.is_transient()).map_or(Stage::Saved, Stage::Failed),
+            progress: Progress {
+                forward_steps: receipt.steps,
+                fraction: 1.0,
+                ..Progress::default()
+            },
+            steps: receipt.steps,
+            machines: receipt.machines,
+            recoveries: receipt.recoveries,
+            resumed_from: receipt.resumed_from,
+            cores: receipt.cores,
+            misfit: Some(receipt.misfit),
+            reused: receipt.is_reused_by(user),
+            ..bare(ledger, user, id, &receipt.owners, receipt.ranks, times)
+        }
+    }
+
+    fn of_unsaved(&self, ledger: &Ledger, user: &str, id: JobId, job: &Job) -> Status {
+        let until = |ended: Option<Stamp>| {
+            let started = job.started.filter(|&started| ended.is_none_or(|ended| started <= ended));
+            let times =
+                times(ledger, job.submitted.min(ended.unwrap_or(Stamp::MAX)), started, ended);
+            bare(ledger, user, id, &job.owners, job.spec.ranks, times)
+        };
+        if let left @ Some(_) = left_to_others(ledger, user, job) {
+            return until(left);
+        }
+        let soft_state = self.soft_state.lock().unwrap();
+        let heard = job.epoch().and_then(|epoch| soft_state.epoch_status.get(&epoch.id));
+        let seats = job.epoch().map_or(&[][..], |epoch| &epoch.seats);
+        let checkpoint = job.checkpoints.last().map(|checkpoint| checkpoint.reached.progress);
+        let setback = job.setbacks.last().map(|setback| setback.reason.clone());
+        let (stage, note) = match (&job.state, heard) {
+            (State::Queued, _) => {
+                (Stage::Queued, soft_state.waits.get(&id).map(|why| why.to_string()).or(setback))
+            }
+            (State::Running(_), Some(heard)) => {
+                (heard.stage.clone(), heard.note.clone().or(setback))
+            }
+            (State::Running(_), None) => (Stage::Starting, setback),
+            (State::Failed(error), _) => {
+                let why = (*error != Error::CANCELLED).then(|| error.to_string());
+                (Stage::Failed(error.clone()), why)
+            }
+        };
+        Status {
+            place: soft_state.queue.places.get(&id).copied().filter(|_| stage == Stage::Queued),
+            stage,
+            progress: heard.map(|heard| heard.progress).or(checkpoint).unwrap_or_default(),
+            steps: heard.map_or(0, |heard| heard.steps),
+            machines: seats.len(),
+            nodes: seats.iter().map(|seat| seat.address.clone()).collect(),
+            recoveries: job.epochs.saturating_sub(1),
+            checkpoint,
+            resumed_from: job.epoch().and_then(Epoch::resumed_from),
+            note,
+            cores: job.epoch().map_or(0, Epoch::cores_used),
+            express: job.epoch().is_some_and(Epoch::is_express),
+            ..until((!job.is_live()).then_some(job.changed))
+        }
+    }
+}
+
+/// When the user, or all whose jobs the user sees, cancelled one that went on for others. For this
+/// user it ended then, and nothing that it has done since is shown.
+pub(super) fn left_to_others(ledger: &Ledger, user: &str, job: &Job) -> Option<Stamp> {
+    let left = match job.owners.get(user) {
+        Some(own) => own.withdrawal(),
+        None => known(ledger, user, &job.owners)
+            .try_fold(0, |latest, (_, claim)| Some(claim.withdrawal()?.max(latest))),
+    };
+    left.filter(|&left| job.is_live() || left != job.changed)
+}
+
+/// Sharing a run with a stranger tells neither their name nor what they call it.
+pub(super) fn known<'a>(
+    ledger: &Ledger,
+    user: &str,
+    owners: &'a Owners,
+) -> impl Iterator<Item = (&'a String, &'a Claim)> {
+    owners.iter().filter(move |(owner, _)| ledger.allows(owner, user, Access::Read))
+}
+
+/// That of a cancelled job, of which nothing is told but whose it was, and when.
+fn bare(
+    ledger: &Ledger,
+    user: &str,
+    job: JobId,
+    owners: &Owners,
+    ranks: u32,
+    times: Times,
+) -> Status {
+    let claim = owners.get_key_value(user).or_else(|| known(ledger, user, owners).next());
+    let series = claim.and_then(|(owner, claim)| Some((owner.clone(), claim.series.clone()?)));
+    let (series_owner, series) = series.unzip();
+    Status {
+        job,
+        stage: Stage::Failed(Error::CANCELLED),
+        progress: Progress::default(),
+        steps: 0,
+        machines: 0,
+        nodes: Vec::new(),
+        recoveries: 0,
+        checkpoint: None,
+        resumed_from: None,
+        note: None,
+        owners: known(ledger, user, owners).map(|(owner, _)| owner.clone()).collect(),
+        series,
+        series_owner,
+        names: claim.map(|(_, claim)| claim.names.clone()).unwrap_or_default(),
+        place: None,
+        express: false,
+        times,
+        ranks,
+        cores: 0,
+        misfit: None,
+        reused: false,
+    }
+}
+
+fn times(ledger: &Ledger, submitted: Stamp, started: Option<Stamp>, ended: Option<Stamp>) -> Times {
+    let seconds = |stamp| ledger.calendar.seconds(stamp);
+    Times {
+        submitted: seconds(submitted),
+        started: started.map(seconds),
+        ended: ended.map(seconds),
+    }
+}
