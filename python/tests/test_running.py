@@ -12,6 +12,7 @@ from numpy.testing import assert_allclose, assert_array_equal
 
 import ebbtide as eb
 from ebbtide.files import write_whole
+from ebbtide.models.coastal_inputs import Case, make_inputs
 from ebbtide.run import Options
 
 DEPTH = np.arange(1.0, 13.0).reshape(3, 4)
@@ -224,7 +225,7 @@ def test_a_plan_and_a_refusal():
     ids=str,
 )
 def test_a_bad_value_is_refused_by_its_keyword(options):
-    with pytest.raises(eb.InputError, match=f"`{[*options][0]}` cannot be"):
+    with pytest.raises(eb.InputError, match=f"`{next(iter(options))}` cannot be"):
         eb.plan(model, PLAIN, **options)
 
 
@@ -279,3 +280,10 @@ def test_the_command_starts_without_the_heavy_libraries():
     code = "import sys, ebbtide._command, ebbtide.models; print(*sys.modules)"
     loaded = subprocess.check_output([sys.executable, "-c", code], text=True).split()
     assert not {"xarray", "pandas", "matplotlib", "scipy", "netCDF4", "zarr"} & set(loaded)
+
+
+def test_tracing_an_npz_loads_no_masked_arrays(tmp_path):
+    np.savez(tmp_path / "in.npz", **make_inputs(Case(nx=16, ny=16, nz=2, steps=40, gauges=4)))
+    code = "import sys, ebbtide; ebbtide.trace('coastal', sys.argv[1]); print(*sys.modules)"
+    loaded = subprocess.check_output([sys.executable, "-c", code, tmp_path / "in.npz"], text=True)
+    assert "numpy.ma" not in loaded.split()

@@ -30,13 +30,21 @@ pub struct Link {
     pub embedded: Option<Embedded>,
     /// Counts the nodes that have failed, to pass on to the next.
     turn: AtomicUsize,
+    /// With the certificate that it trusts. It resumes TLS sessions, which spares most of a handshake.
+    tls: Mutex<Option<(String, TlsConnector)>>,
     /// Why the latest request is being repeated.
     pub last_error: Mutex<Option<String>>,
 }
 
 impl Link {
     pub fn new(file: PathBuf, embedded: Option<Embedded>) -> Self {
-        Self { file, embedded, turn: AtomicUsize::new(0), last_error: Mutex::default() }
+        Self {
+            file,
+            embedded,
+            turn: AtomicUsize::new(0),
+            tls: Mutex::default(),
+            last_error: Mutex::default(),
+        }
     }
 
     pub async fn get<T: DeserializeOwned>(&self, path: &str, patience: Duration) -> Result<T> {
@@ -90,13 +98,23 @@ impl Link {
         unreachable!("attempts do not run out")
     }
 
+    fn tls(&self, credentials: &Credentials) -> Result<TlsConnector> {
+        let mut kept = self.tls.lock().unwrap();
+        let tls = match kept.take() {
+            Some((certificate, tls)) if certificate == credentials.certificate => tls,
+            _ => credentials.user_tls()?.into(),
+        };
+        *kept = Some((credentials.certificate.clone(), tls.clone()));
+        Ok(tls)
+    }
+
     async fn attempt(&self, method: Method, path: &str, body: Bytes) -> Result<Response<Bytes>> {
         let credentials = match Credentials::read(&self.file) {
             // Another client's node is starting, and has yet to write it.
             Err(error) if self.embedded.is_some() => return Err(Error::unavailable(error)),
             credentials => credentials?,
         };
-        let tls = TlsConnector::from(credentials.user_tls()?);
+        let tls = self.tls(&credentials)?;
         let (addresses, turn) = (&credentials.addresses, self.turn.load(Relaxed));
         let dials = (0..addresses.len()).map(|later| {
             let (address, tls) = (&addresses[(turn + later) % addresses.len()], &tls);

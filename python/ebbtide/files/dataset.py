@@ -13,7 +13,7 @@ from ebbtide.errors import InputError
 from ebbtide.files.axes import Axes, Label, is_geographic
 from ebbtide.files.reading import gathered, is_npz, open_arrays, variables_of
 from ebbtide.files.units import SECONDS
-from ebbtide.files.values import counted, date_units, decoded, holds_times
+from ebbtide.files.values import counted, date_units, decoded, holds_times, is_masked
 
 if TYPE_CHECKING:
     import xarray
@@ -185,7 +185,7 @@ class Dataset:
         kind = {"f": np.float64, "i": np.int64, "u": np.int64, "b": np.bool_}.get(array.dtype.kind)
         if kind is None:
             raise InputError(f"the input `{name}` must hold real numbers, not {array.dtype}")
-        if np.ma.is_masked(given):
+        if is_masked(given):
             array, kind = np.where(given.mask, np.nan, array), np.float64
         if kind is np.int64 and array.size and max(int(array.max()), -int(array.min())) > 2**53:
             raise InputError(f"the input `{name}` holds integers beyond 2**53")

@@ -5,6 +5,7 @@ written, so those are put through the same decoder as the values, and compared w
 """
 
 import datetime
+import sys
 import warnings
 from collections.abc import Iterable, Mapping
 from typing import Any
@@ -186,3 +187,8 @@ def counted(variable: Any, clock: tuple[str, str]) -> Any:
         numbers = numbers.astype(np.int64)
     attrs = variable.attrs | {"units": units}
     return xarray.Variable(variable.dims, numbers.reshape(variable.shape), attrs)
+
+
+def is_masked(values: Any) -> bool:
+    """`np.ma` is slow to import, and nothing has a mask until it has been."""
+    return "numpy.ma" in sys.modules and np.ma.is_masked(values)

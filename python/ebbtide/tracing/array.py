@@ -11,6 +11,7 @@ from typing import Any, NoReturn, TypeVar
 import numpy as np
 
 from ebbtide import _native
+from ebbtide.files.values import is_masked
 
 Axes = int | tuple[int, ...] | None
 Function = TypeVar("Function", bound=Callable[..., Any])
@@ -356,7 +357,7 @@ def from_plain(values: Any) -> Any:
     """What the native layer takes in place of a list or a NumPy value."""
     if isinstance(values, list | tuple) and _holds_traced(values):
         return FUNCTIONS[np.stack](values)
-    if np.ma.is_masked(values):
+    if is_masked(values):
         refuse("a masked array would lose its mask. Use its `.filled(np.nan)`")
     array = np.asarray(values)
     kind = {"f": "float64", "i": "int64", "u": "int64", "b": "bool"}.get(array.dtype.kind)

@@ -324,6 +324,15 @@ def _labelled(value: Any) -> Contents:
     return {name: x.dims for name, x in variables.items()}, members
 
 
+def _plain(state: Any) -> Any:
+    """A generator's state, in a form that `==` compares."""
+    if isinstance(state, dict):
+        return {name: _plain(part) for name, part in state.items()}
+    if isinstance(state, tuple):
+        return tuple(map(_plain, state))
+    return state.tobytes() if isinstance(state, np.ndarray) else repr(state)
+
+
 READERS: dict[type, Callable[[Any], Contents]] = {
     **dict.fromkeys([dict, types.MappingProxyType], _mapping),
     **dict.fromkeys([list, tuple, collections.deque], _sequence),
@@ -350,8 +359,8 @@ READERS: dict[type, Callable[[Any], Contents]] = {
     np.generic: lambda x: (x.tobytes(), {}),
     np.flatiter: lambda x: (x.index, {0: x.base}),
     np.random.Generator: lambda x: _sequence([x.bit_generator]),
-    np.random.BitGenerator: lambda x: (repr(x.__getstate__()), {}),
-    np.random.RandomState: lambda x: (repr(x.get_state(legacy=False)), {}),
+    np.random.BitGenerator: lambda x: (_plain(x.__getstate__()), {}),
+    np.random.RandomState: lambda x: (_plain(x.get_state(legacy=False)), {}),
     random.SystemRandom: lambda x: (OPAQUE, {}),
     random.Random: lambda x: (x.getstate(), {}),
     np.dtype: lambda x: (x, {}),
