@@ -14,7 +14,7 @@ use super::placement::{self, Offer, Placing, take};
 use super::shares::History;
 use ebbtide_protocol::JobId;
 use ebbtide_protocol::timeouts::{
-    EXPRESS_STAY, OVERDUE, PROMPT, SEATS_KEPT, SETTLED, TICK, Ticks, UNDISTURBED,
+    EXPRESS_STAY, GROWTH_INTERVAL, OVERDUE, PROMPT, SEATS_KEPT, SETTLED, TICK, Ticks, UNDISTURBED,
 };
 use round::Round;
 use serde::{Deserialize, Serialize};
@@ -23,7 +23,6 @@ use std::collections::{BTreeMap, BTreeSet};
 /// These bound the work of one decision.
 const MOST_STARTS: usize = 32;
 const MOST_ATTEMPTS: usize = 64;
-const GROWTH_INTERVAL: Ticks = 10;
 
 /// Why a running job should take a checkpoint, and begin again elsewhere.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

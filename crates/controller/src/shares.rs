@@ -2,11 +2,9 @@
 
 use super::ledger::{Job, Ledger, Seat};
 use super::placement::total;
-use ebbtide_protocol::timeouts::Ticks;
+use ebbtide_protocol::timeouts::{HALF_LIFE, Ticks};
 use std::collections::BTreeMap;
 
-/// What a user held this long ago counts half.
-const HALF_LIFE: Ticks = 6000;
 /// A part of the cluster that is as good as none.
 const FORGOTTEN: f64 = 1e-9;
 

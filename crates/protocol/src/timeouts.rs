@@ -1,6 +1,7 @@
 //! How long each part of a cluster waits for another, and why. The compiler checks the orderings
 //! that they rely on, which are listed at the end.
 //!
+//! The store and the links between workers know nothing of a cluster, and pace themselves.
 //! A large cluster multiplies those that concern signs of life by its [slack](crate::scaling::slack).
 
 use std::time::Duration;
@@ -123,6 +124,10 @@ pub const SMALL_WORK: Duration = mins(1);
 pub const EXPRESS_STAY: Ticks = ticks(mins(2));
 /// How long a new leader lets small jobs wait for the nodes to find it.
 pub const GATHERING: Ticks = ticks(ms(500));
+/// Between the leader's searches for running jobs that could have more cores, which take time.
+pub const GROWTH_INTERVAL: Ticks = ticks(secs(1));
+/// What a user held this long ago counts half.
+pub const HALF_LIFE: Ticks = ticks(mins(10));
 
 // An epoch.
 
