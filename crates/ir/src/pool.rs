@@ -128,6 +128,8 @@ pub fn stock_pool(bytes: usize, is_wanted: impl Fn() -> bool) {
 }
 
 struct Cache {
+    /// The bins of small blocks, by their number of lines, which need no search.
+    by_lines: Vec<Vec<usize>>,
     bins: Bins,
     bytes: usize,
     fresh: Fresh,
@@ -137,7 +139,25 @@ struct Cache {
 
 impl Cache {
     const fn new() -> Self {
-        Self { bins: Bins::with_hasher(FxBuildHasher), bytes: 0, fresh: 0..0, tiny: Vec::new() }
+        let bins = Bins::with_hasher(FxBuildHasher);
+        Self { by_lines: Vec::new(), bins, bytes: 0, fresh: 0..0, tiny: Vec::new() }
+    }
+
+    #[inline]
+    fn bin(&mut self, bytes: usize) -> &mut Vec<usize> {
+        if bytes / LINE < self.by_lines.len() {
+            return &mut self.by_lines[bytes / LINE];
+        }
+        self.distant_bin(bytes)
+    }
+
+    #[inline(never)]
+    fn distant_bin(&mut self, bytes: usize) -> &mut Vec<usize> {
+        if bytes > SMALL_BYTES {
+            return self.bins.entry(bytes).or_default();
+        }
+        self.by_lines.resize(bytes / LINE + 1, Vec::new());
+        &mut self.by_lines[bytes / LINE]
     }
 
     #[inline]
@@ -155,7 +175,7 @@ impl Cache {
             }
             bin.pop()
         };
-        match self.bins.get_mut(&bytes).and_then(pop) {
+        match pop(self.bin(bytes)) {
             Some(address) => {
                 self.bytes -= bytes;
                 address
@@ -169,7 +189,7 @@ impl Cache {
         if bytes == TINY_BYTES && self.tiny.len() < TINY_BLOCKS {
             return self.tiny.push(address);
         }
-        self.bins.entry(bytes).or_default().push(address);
+        self.bin(bytes).push(address);
         self.bytes += bytes;
         if self.bytes > CACHE_BYTES {
             self.shed(CACHE_BYTES / 2);
@@ -181,7 +201,7 @@ impl Cache {
         let mut heap = heap();
         let waiting = heap.depot.get(&bytes).map_or(0, Vec::len).saturating_sub(1);
         let spare = waiting.min(REFILL_BLOCKS - 1).min((CACHE_BYTES - self.bytes) / 2 / bytes);
-        self.bins.entry(bytes).or_default().extend((0..spare).map(|_| heap.take(bytes, None)));
+        self.bin(bytes).extend((0..spare).map(|_| heap.take(bytes, None)));
         self.bytes += spare * bytes;
         heap.take(bytes, (bytes > SMALL_BYTES).then_some(&mut self.fresh))
     }
@@ -191,7 +211,9 @@ impl Cache {
     fn shed(&mut self, keep: usize) {
         let mut heap = heap();
         while self.bytes > keep {
-            for (&bytes, bin) in self.bins.iter_mut().filter(|(_, bin)| !bin.is_empty()) {
+            let small = (0..).step_by(LINE).zip(&mut self.by_lines);
+            let bins = small.chain(self.bins.iter_mut().map(|(&bytes, bin)| (bytes, bin)));
+            for (bytes, bin) in bins.filter(|(_, bin)| !bin.is_empty()) {
                 let cold = bin.len().div_ceil(2);
                 self.bytes -= cold * bytes;
                 heap.depot.entry(bytes).or_default().extend(bin.drain(..cold));
@@ -203,7 +225,8 @@ impl Cache {
 impl Drop for Cache {
     fn drop(&mut self) {
         self.bytes += self.tiny.len() * TINY_BYTES;
-        self.bins.entry(TINY_BYTES).or_default().append(&mut self.tiny);
+        let tiny = std::mem::take(&mut self.tiny);
+        self.bin(TINY_BYTES).extend(tiny);
         self.shed(0);
         heap().left_over.extend(Some(self.fresh.clone()).filter(|fresh| !fresh.is_empty()));
     }
@@ -342,7 +365,9 @@ mod tests {
         let cached = std::thread::spawn(|| {
             drop(arrays);
             let held = |cache: &Cache| {
-                cache.bins.iter().map(|(size, bin)| size * bin.len()).sum::<usize>()
+                let small = (0..).step_by(LINE).zip(&cache.by_lines);
+                let bins = small.chain(cache.bins.iter().map(|(&size, bin)| (size, bin)));
+                bins.map(|(size, bin)| size * bin.len()).sum::<usize>()
             };
             CACHES.with_borrow(|caches| caches.iter().map(held).sum())
         });

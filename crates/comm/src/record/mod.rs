@@ -12,9 +12,9 @@ pub use disk::{Disk, FileDisk};
 
 use crate::Found;
 use ebbtide_ir::{Context, Rank};
+use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use shelf::{INDEX_BYTES, Shelf};
-use std::collections::HashMap;
 use std::io;
 use std::sync::Arc;
 
@@ -103,7 +103,7 @@ pub(crate) struct Record {
     shelf: Shelf,
     /// The chapter that is being written, with the position of each of its patterns.
     latest: Chapter,
-    positions: HashMap<Arc<[Event]>, u32>,
+    positions: FxHashMap<Arc<[Event]>, u32>,
     latest_bytes: usize,
     /// The events of the step that is being recorded.
     noted: Vec<Event>,
@@ -121,7 +121,7 @@ impl Record {
             most_bytes: limits.bytes,
             shelf: Shelf::new(limits.disk),
             latest: Chapter::default(),
-            positions: HashMap::new(),
+            positions: FxHashMap::default(),
             latest_bytes: 0,
             noted: Vec::new(),
             reopened: Chapter::default(),

@@ -15,8 +15,8 @@ pub struct Scalars {
 #[derive(Clone, Copy, Debug)]
 enum Step {
     Literal(f64),
-    Argument(u32),
-    /// An element of an argument.
+    /// An argument's element at a known place.
+    Element(u32, usize),
     Gather {
         table: u32,
         index: u32,
@@ -35,6 +35,7 @@ impl Scalars {
             Op::Unary(_) | Op::Binary(_) | Op::Select | Op::Reshape | Op::Broadcast => &args[..],
             // A table of one element might be made within the run.
             Op::Gather { .. } if tables[args[0]].elements() > 1 => &args[1..],
+            Op::Slice(_) if tables[args[0]].elements() > 1 => &[],
             _ => return false,
         };
         numbers.iter().chain(outs).all(|&value| tables[value].elements() == 1)
@@ -58,15 +59,21 @@ impl Scalars {
                 args.iter().position(|&arg| arg == value).expect("it was just added") as u32
             };
             let table = inst.args[0];
-            let table = matches!(inst.op, Op::Gather { .. }).then(|| argument(table));
+            let table =
+                matches!(inst.op, Op::Gather { .. } | Op::Slice(_)).then(|| argument(table));
             let mut number = |arg: usize| {
                 let value = inst.args[arg];
                 *made.entry(value).or_insert_with(|| {
                     let step = literal(value).map(Step::Literal);
-                    push(&mut steps, step.unwrap_or_else(|| Step::Argument(argument(value))))
+                    push(&mut steps, step.unwrap_or_else(|| Step::Element(argument(value), 0)))
                 })
             };
             let step = match (&inst.op, table) {
+                (Op::Slice(region), Some(table)) => {
+                    let axes = region.iter().zip(&*tables[inst.args[0]].shape);
+                    let place = axes.fold(0, |place, (span, extent)| place * extent + span.start);
+                    Step::Element(table, place)
+                }
                 (_, Some(table)) => Step::Gather { table, index: number(1) },
                 (&Op::Unary(f), _) => Step::Unary(f, number(0)),
                 (&Op::Binary(f), _) => Step::Binary(f, [0, 1].map(number)),
@@ -96,7 +103,7 @@ impl Scalars {
             let (of, mut out) = (|position: u32| made[position as usize], [0.0]);
             made.push(match step {
                 Step::Literal(number) => number,
-                Step::Argument(position) => arg(position as usize)[0],
+                Step::Element(table, place) => arg(table as usize)[place],
                 Step::Gather { table, index } => {
                     let index = Some(of(index)).filter(|&index| index >= 0.0)?;
                     *arg(table as usize).get(index as usize)?
