@@ -35,10 +35,13 @@ def groundwater(comm, inputs):
         flow = [conductance[i] * (h[i - 2] - h[i - 1]) for i in range(3)]
         return kept * head + mesh.assemble(*(flow[i - 1] - flow[i - 2] for i in range(3)))
 
+    def jacobi(residual):
+        return residual / diagonal
+
     def step(head, n):
         water = capacity * head - DT * inputs["pumping"][n] * wells
         head = eb.conjugate_gradient(
-            comm, matrix_times, water, precondition=lambda r: r / diagonal, tolerance=TOLERANCE
+            comm, matrix_times, water, guess=head, precondition=jacobi, tolerance=TOLERANCE
         )
         eb.add_misfit(0.5 * boreholes * (head - inputs["observed"][n]) ** 2)
         return head

@@ -96,6 +96,20 @@ def test_solves_include_the_matrix_sensitivity(slope):
     assert slope(by_own_solver, 1.0) == (0.4, -0.16)
 
 
+@pytest.mark.parametrize("guess", [lambda p: [0, 0], lambda p: np.stack([p, -3 * p])])
+def test_a_first_guess_gets_no_derivative(gradient, guess):
+    def model(comm, inputs):
+        p = inputs["p"][...]
+
+        def apply(x):
+            return np.stack([(2 + p) * x[0] - x[1], 2 * x[1] - x[0]])
+
+        eb.add_misfit(eb.conjugate_gradient(comm, apply, [1.0, 0.0], guess=guess(p))[0])
+
+    result = gradient(model, {"p": 1.0}, wrt="p", interpret=True)
+    assert (result.misfit, float(result.gradient["p"])) == pytest.approx((0.4, -0.16), rel=1e-12)
+
+
 def test_bilinear_reaches_the_position(slope):
     assert slope(lambda p: eb.bilinear([[0.0, 1.0], [2.0, 7.0]], p, 0.5), 0.25) == (1.5, 4)
 

@@ -61,55 +61,75 @@ impl ConjugateGradient {
         b: Traced,
         precondition: impl Fn(Traced) -> Traced,
     ) -> Traced {
-        let tolerance = self.tolerance;
+        self.solve_from(comm, apply, b, precondition, None)
+    }
+
+    /// Starts from the best multiple of `guess`, so a poor one does no harm. The solution does not
+    /// depend on it beyond the tolerance, and so it gets no derivative.
+    #[track_caller]
+    pub fn solve_from(
+        self,
+        comm: &Comm,
+        apply: impl Fn(Traced) -> Traced,
+        b: Traced,
+        precondition: impl Fn(Traced) -> Traced,
+        guess: impl Into<Option<Traced>>,
+    ) -> Traced {
+        let (tolerance, guess) = (self.tolerance, guess.into());
         ensure!(
             0.0 < tolerance && tolerance < 1.0,
             Bounds,
             "tolerance {tolerance} is not in (0, 1)"
         );
+        if let Some(guess) = guess {
+            let (given, wanted) = (guess.ty(), b.ty());
+            let fits = given.shape == wanted.shape;
+            ensure!(fits, Shape, "the guess is {given}, but the right side is {wanted}");
+        }
         let apply = |x| keeping_site(|| apply(x));
         let precondition = |residual| keeping_site(|| precondition(residual));
-        let solve = |b| self.iterate(comm, &apply, b, &precondition);
-        linear_solve(apply, b, solve, |cotangent| {
-            let solution = solve(cotangent);
+        let solve = |b, guess| self.iterate(comm, &apply, b, &precondition, guess);
+        let solve_transposed = |cotangent| {
+            let solution = solve(cotangent, None);
             check_symmetry(comm, &apply, solution);
             solution
-        })
+        };
+        linear_solve(apply, b, |b| solve(b, guess), solve_transposed)
     }
 
+    /// The form of Chronopoulos and Gear, in which a turn's sums are all taken at one point.
     fn iterate(
         self,
         comm: &Comm,
         apply: &impl Fn(Traced) -> Traced,
         b: Traced,
         precondition: &impl Fn(Traced) -> Traced,
+        guess: Option<Traced>,
     ) -> Traced {
-        // A decaying adjoint is soon too small to square.
-        let size = comm.sum(b.abs());
-        let residual = b / select(size.eq(0), 1.0, size);
-        let measure = |residual: Traced| {
-            let descent = precondition(residual);
-            let [error, progress] = dots(comm, [(residual, residual), (residual, descent)]);
-            (descent, error, progress)
+        let (b, size) = normalised(comm, b);
+        let nothing = zeros(&b.shape());
+        let (x, residual, scale) = match guess {
+            Some(guess) => start_from(comm, apply, b, guess),
+            None => (nothing, b, comm.sum(b * b)),
         };
-        let (direction, error, progress) = measure(residual);
-        let target = error * self.tolerance.powi(2);
+        let target = scale * self.tolerance.powi(2);
+        // Each pair is a vector and the matrix times it. `kept` is the share of the last direction
+        // that the next one takes. The first turn has no direction yet, and only measures.
+        let (none, [zero, one]) = ((nothing, nothing), [0.0, 1.0].map(Traced::from));
         let (x, .., error) = while_loop(
-            self.most,
-            (zeros(&b.shape()), residual, direction, progress, error),
-            |&(.., error), taken| error.gt(target) & taken.lt(self.most),
-            |(x, residual, direction, progress, _), _| {
-                let image = apply(direction);
-                let length = progress / comm.sum(direction * image);
-                let residual = residual - length * image;
-                let (descent, error, next) = measure(residual);
-                (
-                    x + length * direction,
-                    residual,
-                    descent + next / progress * direction,
-                    next,
-                    error,
-                )
+            self.most.saturating_add(1),
+            (x, residual, none, none, (zero, one, one), one),
+            |&(.., error), taken| taken.eq(0) | error.gt(target) & taken.le(self.most),
+            |(x, residual, descent, last, (kept, length, progress), _), taken| {
+                let direction = (descent.0 + kept * last.0, descent.1 + kept * last.1);
+                let (x, residual) = (x + length * direction.0, residual - length * direction.1);
+                let descent = precondition(residual);
+                let image = apply(descent);
+                let [error, next, curvature] =
+                    dots(comm, [(residual, residual), (residual, descent), (descent, image)]);
+                let kept = select(taken.eq(0), 0.0, next / progress);
+                let length = next / select(error.eq(0), 1.0, curvature - kept * next / length);
+                (x, residual, (descent, image), direction, (kept, length, next), error)
             },
         );
         let failure = format!(
@@ -122,11 +142,33 @@ impl ConjugateGradient {
     }
 }
 
+/// `x` divided by its size, and that size. A decaying adjoint is soon too small to square.
+fn normalised(comm: &Comm, x: Traced) -> (Traced, Traced) {
+    let size = comm.sum(x.abs());
+    (x / select(size.eq(0), 1.0, size), size)
+}
+
+/// The multiple of `guess` that is nearest to the solution in the matrix's norm, its residual, and
+/// the square of the norm of `b`. A guess that is zero or not finite counts for nothing.
+fn start_from(
+    comm: &Comm,
+    apply: &impl Fn(Traced) -> Traced,
+    b: Traced,
+    guess: Traced,
+) -> (Traced, Traced, Traced) {
+    let (guess, _) = normalised(comm, guess.cast(DType::Float));
+    let image = apply(guess);
+    let [along, curvature, scale] = dots(comm, [(guess, b), (guess, image), (b, b)]);
+    let helps = curvature.gt(0);
+    let multiple = along / select(helps, curvature, 1.0);
+    let part = |x: Traced| select(helps, multiple * x, 0.0);
+    (part(guess), b - part(image), scale)
+}
+
 /// The method may converge on a matrix that is nearly symmetric, but would then solve the
 /// wrong system in reverse. For a symmetric one, `u . A v` equals `v . A u`.
 fn check_symmetry(comm: &Comm, apply: &impl Fn(Traced) -> Traced, u: Traced) {
-    let size = comm.sum(u.abs());
-    let u = u / select(size.eq(0), 1.0, size);
+    let (u, _) = normalised(comm, u);
     let v = u * u.abs();
     let (au, av) = (apply(u), apply(v));
     let [a, b, uu, vv, auau, avav] =

@@ -121,8 +121,9 @@ pub fn conjugate_gradient(
     functions: [Bound<PyAny>; 2],
     tolerance: f64,
     most: u64,
+    guess: Option<Operand>,
 ) -> Answer {
     let [apply, precondition] = functions.each_ref().map(mapping);
     let method = ConjugateGradient { tolerance, most };
-    traced(py, || method.solve_preconditioned(&comm.0, apply, b.get(), precondition))
+    traced(py, || method.solve_from(&comm.0, apply, b.get(), precondition, guess.map(|x| x.get())))
 }

@@ -61,6 +61,7 @@ def conjugate_gradient(
     apply: Mapping,
     b: Any,
     *,
+    guess: Any = None,
     precondition: Mapping = lambda residual: residual,
     tolerance: float = 1e-12,
     most: int = 1000,
@@ -68,11 +69,12 @@ def conjugate_gradient(
     """`linear_solve` for a symmetric positive definite matrix whose rows are spread over `comm`.
 
     `b` holds this rank's own rows. It stops when the residual's norm is `tolerance` times that of
-    `b`, and fails the job if that takes more than `most` iterations.
+    `b`, and fails the job if that takes more than `most` iterations. It starts from the best
+    multiple of `guess`, which has the shape of `b` and gets no derivative.
     """
 
     def checked(function: Mapping) -> Mapping:
         return lambda x: call_for_all_turns("map", lambda: [function(x)], function, is_sure=True)[0]
 
     functions = checked(apply), checked(precondition)
-    return _native.conjugate_gradient(comm._comm, b, functions, tolerance, most)
+    return _native.conjugate_gradient(comm._comm, b, functions, tolerance, most, guess)

@@ -37,7 +37,7 @@ pub fn groundwater(comm: &Comm, island: &Island) {
     let head = time_loop(island.pumping.len() as u64, zeros(&kept.shape()), |head, n| {
         let now = |name| input(name).read_part(index![n]);
         let water = capacity * head - DT * now("pumping") * wells;
-        let head = solver.solve_preconditioned(comm, matrix_times, water, |r| r / diagonal);
+        let head = solver.solve_from(comm, matrix_times, water, |r| r / diagonal, head);
         add_misfit(0.5 * boreholes * (head - now("observed")).pow(2));
         head
     });

@@ -136,6 +136,36 @@ fn conjugate_gradients_take_any_scale() {
 }
 
 #[test]
+fn a_first_guess_changes_neither_the_solution_nor_its_derivative() {
+    for factor in [0.0, 1.0, -1e200, 1e-200, f64::NAN, f64::INFINITY] {
+        let outcome = gradient(2, &x(&[4], &[1.0, 2.0, 4.0, 0.5]), |comm| {
+            let (solver, own) = (ConjugateGradient::default(), own_share(comm));
+            let b = zeros(&own.shape()) + 1.0;
+            add_misfit(solver.solve_from(comm, |u| own * u, b, |r| r, factor * own));
+        });
+        assert_result(&outcome, 3.75, &[-1.0, -0.25, -0.0625, -4.0]);
+    }
+}
+
+#[test]
+fn a_good_guess_saves_iterations() {
+    let data = x(&[4], &[1.0, 2.0, 4.0, 0.5]);
+    let model = |power: f64| {
+        move |comm: &Comm| {
+            let (solver, own) = (ConjugateGradient { most: 1, tolerance: 1e-9 }, own_share(comm));
+            let (own, b) = (own.stop_gradient(), zeros(&own.shape()) + 1.0);
+            add_misfit(solver.solve_from(comm, |u| own * u, b, |r| r, own.pow(power) * 7.0));
+        }
+    };
+    assert_result(&gradient(2, &data, model(-1.0)), 3.75, &[0.0; 4]);
+    assert_fails(2, &data, &["did not converge"], model(2.0));
+    assert_fails(1, &data, &["the guess is float[3]"], |comm| {
+        let solver = ConjugateGradient::default();
+        add_misfit(solver.solve_from(comm, |u| u, input("x").read(), |r| r, zeros(&[3])));
+    });
+}
+
+#[test]
 fn either_branch_may_give_a_plain_number() {
     let outcome = gradient(1, &x(&[2], &[2.0, 3.0]), |_| {
         let x = input("x").read();
