@@ -262,8 +262,12 @@ def mismatched(comm, x, is_due):
     eb.when(~is_due | (comm.rank != 2), lambda: eb.record("total", comm.sum(x)))
 
 
-def mismatched_tree(comm, x, is_due):
+def mismatched_extreme(comm, x, is_due):
     eb.when(~is_due | (comm.rank != 2), lambda: eb.record("most", comm.allreduce(x, eb.MAX)))
+
+
+def mismatched_tree(comm, x, is_due):
+    eb.when(~is_due | (comm.rank != 2), lambda: eb.record("most", comm.allreduce(x, eb.PROD)))
 
 
 def truncated(comm, x, is_due):
@@ -277,6 +281,7 @@ def truncated(comm, x, is_due):
         (deadlock, "deadlock"),
         (unmatched, "rank 2 never received"),
         (mismatched, "mismatched collectives"),
+        (mismatched_extreme, "mismatched collectives"),
         (mismatched_tree, "deadlock"),
         (truncated, "truncated receive"),
     ],

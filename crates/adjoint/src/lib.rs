@@ -14,7 +14,7 @@ mod prune;
 mod reverse;
 
 pub use emit::{Hoisted, hoist};
-pub use lower::{lag, renumber};
+pub use lower::{lag, makes_choices, renumber};
 pub use prune::{prune, prune_repeats};
 
 use activity::{Activity, Channels};
@@ -37,6 +37,8 @@ pub enum Error {
          lower its greatest count, or give it a custom rule"
     )]
     LoopTooLong { site: Arc<str> },
+    #[error("{site}: a search for the least must be finished in the block that starts it")]
+    LooseLeast { site: Arc<str> },
 }
 
 /// The sums across ranks that need care, by their contexts.
@@ -76,6 +78,9 @@ pub fn differentiate(
     sums: &Sums,
 ) -> Result<Vec<Sweeps>, Error> {
     wrt.iter().try_for_each(|name| check_input(inputs, name))?;
+    if let Some(site) = ranks.iter().find_map(|rank| loose::loose_least(rank, &sums.loose)) {
+        return Err(Error::LooseLeast { site });
+    }
     let channels = Channels::new(&ranks);
     let activities = Activity::of_ranks(&ranks, &channels, wrt);
     let each = || ranks.par_iter().zip(&activities);

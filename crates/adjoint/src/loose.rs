@@ -4,12 +4,26 @@
 //! Their reverse is their mirror image. The others are *loose*: only a run can tell which start a
 //! finish belongs to, so their adjoints go by the record.
 
+use crate::Hoisted;
 use ebbtide_ir::{Block, Context, Op, Value};
+use rustc_hash::FxHashSet;
+use std::sync::Arc;
 
 pub fn loose_sums(main: &Block) -> Vec<Context> {
     let mut loose = Vec::new();
     search(main, &mut Vec::new(), &mut loose);
     loose
+}
+
+/// Where a loose search for the least starts. The record would not tell its adjoint who had won.
+pub fn loose_least(rank: &Hoisted, loose: &FxHashSet<Context>) -> Option<Arc<str>> {
+    let mut site = None;
+    rank.main.visit(&mut |inst| {
+        if matches!(inst.op, Op::StartSum { context, keys: 1.., .. } if loose.contains(&context)) {
+            site = Some(rank.emitter.tables.sites[inst.site.line as usize].clone());
+        }
+    });
+    site
 }
 
 /// `open` holds the sums that the blocks around this one have started.

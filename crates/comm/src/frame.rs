@@ -4,16 +4,16 @@
 //! payload is packed, and then that payload. A plain one has eight little-endian bytes an element.
 
 use crate::compression::{Compressor, Packing, Route};
-use crate::exchange::{Signal, SumKey};
+use crate::exchange::{Share, Signal, SumKey};
 use crate::message::{Header, MOST_ELEMENTS};
-use ebbtide_ir::{Array, ExactSum, Rank};
+use ebbtide_ir::{Array, Rank};
 use serde::{Deserialize, Serialize};
 
 /// Room for the largest message and its header.
 const MOST_FRAME_BYTES: usize = 8 * MOST_ELEMENTS + 1024;
 const LENGTH_BYTES: usize = 4;
 /// Workers refuse each other unless they agree on this.
-pub(crate) const PROTOCOL_VERSION: u32 = 3;
+pub(crate) const PROTOCOL_VERSION: u32 = 4;
 /// A frame of no length, which only shows that its link is alive.
 pub(crate) const PING: [u8; LENGTH_BYTES] = [0; LENGTH_BYTES];
 
@@ -23,11 +23,11 @@ pub(crate) enum Frame {
         destination: Rank,
         header: Header,
     },
-    /// A subtree's share of a sum, on its way to the root.
+    /// A subtree's share of a sum, on its way to a root.
     Partial {
         key: SumKey,
         round: u32,
-        totals: Vec<ExactSum>,
+        share: Share,
     },
     /// A sum's result, on its way back.
     Total {

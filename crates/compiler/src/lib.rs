@@ -7,6 +7,7 @@ mod axes;
 mod bundle;
 mod fusion;
 mod known;
+mod overlap;
 mod rotate;
 mod simplify;
 mod unroll;
@@ -38,6 +39,8 @@ pub enum Pass {
     Hoist,
     /// Removes dead code.
     Prune,
+    /// Puts off the wait for a sum until the messages that do not need it are under way.
+    Overlap,
     /// Cuts the program into phases, and gives a reverse to those that derivatives flow through.
     Differentiate,
     /// Takes checks, records and misfits out of repeated steps.
@@ -96,7 +99,16 @@ fn run(program: &Program, wrt: &[&str], fuses: bool, watch: &Watch) -> Result<Co
         watch.hoisted(Pass::Prune, rank, &hoisted, program)?;
         Ok(hoisted)
     });
-    let hoisted = hoisted.collect::<Result<Vec<_>, Error>>()?;
+    let mut hoisted = hoisted.collect::<Result<Vec<_>, Error>>()?;
+
+    let has_choices = hoisted.par_iter().any(adjoint::makes_choices);
+    hoisted.par_iter_mut().enumerate().try_for_each(|(rank, hoisted)| {
+        if !has_choices {
+            let (main, tables) = hoisted.parts_mut();
+            overlap::overlap(main, tables);
+        }
+        watch.hoisted(Pass::Overlap, rank, hoisted, program)
+    })?;
 
     let sums = adjoint::Sums::of(&hoisted);
     let mut ranks = adjoint::differentiate(hoisted, &program.inputs, wrt, &sums)?;

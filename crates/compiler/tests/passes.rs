@@ -124,3 +124,33 @@ fn a_constant_where_keeps_only_its_chosen_side() {
         assert_eq!(simplified(&body), [left]);
     }
 }
+
+/// The order of a block's messages, with `between` after a first sum and before a second of `terms`.
+fn overlapped(between: &str, terms: &str, context: &str) -> String {
+    let body = format!(
+        "v1: int = start_sum(v0) context=c1 group=all totals=1
+        v2: float = finish_sum(v1) context=c1
+        v3: float = sqrt(v2)
+        {between}
+        v6: float[2, 3] = mul(v0, v0)
+        v7: int = start_sum({terms}) context={context} group=all totals=1
+        v8: float = finish_sum(v7) context={context}
+        v9: float = mul(v3, v8)
+        add_misfit(v9)"
+    );
+    let text = after(Pass::Overlap, &["x"], &body);
+    let names = text.split([' ', '(']).filter_map(|word| word.strip_suffix("_sum"));
+    Vec::from_iter(names).join(" ")
+}
+
+#[test]
+fn only_independent_sums_overlap() {
+    assert_eq!(overlapped("", "v6", "c2"), "start start finish finish");
+    let check = "v4: bool = less(v2, v3)\ncheck(v4) message=\"no\"";
+    let choice = "v4: int = const [-2.0]\nv5: int = choose(v4) blocking=false";
+    for (between, terms, context) in
+        [("", "v3", "c2"), ("", "v6", "c1"), (check, "v6", "c2"), (choice, "v6", "c2")]
+    {
+        assert_eq!(overlapped(between, terms, context), "start finish start finish");
+    }
+}

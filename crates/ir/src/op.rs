@@ -94,7 +94,18 @@ pub enum Op {
     Probe { channel: Channel, blocking: bool },
     /// `(x) -> request`: starts an exact sum over a group. `x` is taken as `totals` equal runs of
     /// elements, and each run is summed, over all the ranks too, with one rounding.
-    StartSum { context: Context, group: Group, totals: usize },
+    ///
+    /// With `keys` above zero it finds a least and not a sum. `x` then has `totals` elements, in
+    /// `keys` rows, and each column of the result is the least of the members' columns: by its
+    /// first number, then by its second, and so on. A NaN comes before all, and zeros are equal.
+    /// The last row must tell the members apart. The winner gets the whole derivative.
+    StartSum {
+        context: Context,
+        group: Group,
+        totals: usize,
+        #[serde(default)]
+        keys: usize,
+    },
     /// `(request) -> totals`, in any shape with that many elements.
     FinishSum { context: Context },
     /// `(cotangent, ticket) -> ()`: the transpose of `Wait`, or with a request for a ticket, of

@@ -142,9 +142,11 @@ pub fn output_types(
             integers(&args, &["a source", "a tag"])?;
             return Ok(smallvec![Type::scalar(Bool), int(), int(), int()]);
         }
-        (Op::StartSum { totals, .. }, [x]) => {
+        (Op::StartSum { totals, keys, .. }, [x]) => {
             let even = *totals <= MAX_ELEMENTS && x.elements().is_multiple_of(*totals);
             require!(even, Shape, "{x} does not divide into {totals} sums of equal length");
+            let fits = *keys == 0 || (x.elements() == *totals && x.shape.first() == Some(keys));
+            require!(fits, Shape, "{x} is not {totals} elements in {keys} rows of keys");
             int()
         }
         (Op::FinishSum { .. }, [_]) => {

@@ -1,7 +1,7 @@
 //! The pass that sends a whole traced program through the emitter.
 
 use super::{Emitter, Names, Runs};
-use ebbtide_ir::{Block, RankProgram};
+use ebbtide_ir::{Block, RankProgram, Tables};
 
 /// A rank's program without repeated or needlessly looped work.
 pub struct Hoisted {
@@ -19,6 +19,11 @@ pub fn hoist(rank: &RankProgram) -> Hoisted {
 }
 
 impl Hoisted {
+    /// For a pass that only changes the order of instructions.
+    pub fn parts_mut(&mut self) -> (&mut Block, &Tables) {
+        (&mut self.main, &self.emitter.tables)
+    }
+
     pub fn to_program(&self) -> RankProgram {
         RankProgram { tables: self.emitter.tables.clone(), main: self.main.clone() }
     }

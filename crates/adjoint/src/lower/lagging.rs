@@ -10,16 +10,8 @@ const MOST_DEFERRED: usize = 1024;
 
 /// The sums that this rank starts after an open choice in the same step. Waiting for one of them
 /// may decide which messages exist when the choice is made.
-pub fn sums_after_choices(Hoisted { emitter, main }: &Hoisted) -> Vec<Context> {
-    let mut wild = FxHashSet::default();
-    main.visit(&mut |inst| {
-        let may_be_any = |&x| emitter.literal(x).is_none_or(|x| x == ebbtide_ir::ANY as f64);
-        if let Op::Post { channel, .. } = inst.op
-            && inst.args.iter().any(may_be_any)
-        {
-            wild.insert(channel.context);
-        }
-    });
+pub fn sums_after_choices(rank: &Hoisted) -> Vec<Context> {
+    let (main, wild) = (&rank.main, wild_contexts(rank));
     let mut sums = Vec::new();
     for inst in &main.insts {
         let Op::TimeLoop { body, .. } = &inst.op else { continue };
@@ -32,6 +24,27 @@ pub fn sums_after_choices(Hoisted { emitter, main }: &Hoisted) -> Vec<Context> {
         });
     }
     sums
+}
+
+/// Whether the rank ever makes an open choice, which may depend on where any rank waits.
+pub fn makes_choices(rank: &Hoisted) -> bool {
+    let is_choice = |op: &Op| matches!(op, Op::Choose { .. } | Op::Probe { .. });
+    let mut insts = rank.main.insts.iter();
+    insts.any(|inst| crate::contains(inst, &is_choice)) || !wild_contexts(rank).is_empty()
+}
+
+/// The contexts in which a receive may be from any source, or have any tag.
+fn wild_contexts(Hoisted { emitter, main }: &Hoisted) -> FxHashSet<Context> {
+    let mut wild = FxHashSet::default();
+    main.visit(&mut |inst| {
+        let may_be_any = |&x| emitter.literal(x).is_none_or(|x| x == ebbtide_ir::ANY as f64);
+        if let Op::Post { channel, .. } = inst.op
+            && inst.args.iter().any(may_be_any)
+        {
+            wild.insert(channel.context);
+        }
+    });
+    wild
 }
 
 /// Moves what can wait from a time loop's `first` to its `lagging`. A loose sum cannot, since

@@ -3,7 +3,8 @@
 //! Each is written even where the cotangent is zero or unwanted, since another rank expects it.
 
 use super::Reverser;
-use ebbtide_ir::{Block, Context, DType, Inst, Op, Type, Value};
+use ebbtide_ir::elementwise::Writer;
+use ebbtide_ir::{Binary, Block, Context, DType, Inst, Op, Span, Type, Value};
 
 impl Reverser<'_> {
     pub fn message(&mut self, inst: &Inst) {
@@ -19,6 +20,9 @@ impl Reverser<'_> {
                 self.e.push(Op::SendAdjoint, args, None);
             }
             Op::FinishSum { context } => self.send_totals(context, args[0], outs[0]),
+            Op::StartSum { context, keys: 1.., .. } => {
+                self.receive_least(context, args[0], outs[0])
+            }
             Op::StartSum { context, totals, .. } => {
                 self.receive_totals(context, totals, args[0], outs[0])
             }
@@ -30,7 +34,7 @@ impl Reverser<'_> {
     pub fn reverse_loose_sums(&mut self, body: &Block) {
         let mut opened = Vec::new();
         body.visit(&mut |inst| {
-            if let Op::StartSum { context, ref group, totals } = inst.op
+            if let Op::StartSum { context, ref group, totals, .. } = inst.op
                 && self.loose.contains(&context)
                 && self.activity.inst(inst, self.phase)
             {
@@ -45,14 +49,31 @@ impl Reverser<'_> {
     }
 
     /// Every member got a sum's totals, so their cotangents are summed in turn.
-    fn send_totals(&mut self, context: Context, request: Value, totals: Value) {
-        let cotangent = self.take_or_zeros(totals);
+    fn send_totals(&mut self, context: Context, request: Value, result: Value) {
+        let cotangent = self.take_or_zeros(result);
         if self.loose.contains(&context) {
             self.e.push(Op::SendAdjoint, vec![cotangent, self.primal.of(request)], None);
         } else if let Op::StartSum { ref group, totals, .. } = self.definitions[&request].op {
-            let op = Op::StartSum { context: context.adjoint(), group: group.clone(), totals };
+            let (context, group) = (context.adjoint(), group.clone());
+            let op = Op::StartSum { context, group, totals, keys: 0 };
+            self.results.bind(&[request], &[result]);
             self.adjoint_sums.bind(&[request], &self.e.push(op, vec![cotangent], None));
         }
+    }
+
+    /// A member takes the cotangents of the columns that it won, which it knows by its last key.
+    fn receive_least(&mut self, context: Context, x: Value, request: Value) {
+        let (op, ty) = (Op::FinishSum { context: context.adjoint() }, self.e.floats(x));
+        let sums = self.e.push(op, vec![self.adjoint_sums.of(request)], Some(&ty))[0];
+        let mut last = Vec::from_iter(ty.shape.iter().map(|&extent| Span::from(0..extent)));
+        last[0] = (ty.shape[0] - 1..ty.shape[0]).into();
+        let keys = [x, self.results.of(request)].map(|value| {
+            let rows = self.e.reshape(self.primal.of(value), &ty.shape);
+            self.e.apply(Op::Slice(last.clone().into()), &[rows])
+        });
+        let (won, zero) = (self.e.apply(Op::Binary(Binary::Equal), &keys), self.e.float(0.0));
+        let cotangent = self.e.apply(Op::Select, &[won, sums, zero]);
+        self.add(x, cotangent.into());
     }
 
     fn receive_totals(&mut self, context: Context, totals: usize, x: Value, request: Value) {

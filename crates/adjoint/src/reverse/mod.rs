@@ -109,6 +109,8 @@ struct Reverser<'a> {
     cotangents: Cotangents,
     /// For the request of a sum that is not loose, that of its adjoint.
     adjoint_sums: Names,
+    /// For the same request, its forward result.
+    results: Names,
     /// The cotangents of a stretch's results.
     seeds: FxHashMap<Value, Value>,
 }
@@ -133,6 +135,7 @@ impl<'a> Reverser<'a> {
             replayed: FxHashSet::default(),
             cotangents: Cotangents::default(),
             adjoint_sums: Names::default(),
+            results: Names::default(),
             seeds: FxHashMap::default(),
         }
     }

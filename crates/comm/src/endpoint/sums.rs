@@ -26,12 +26,14 @@ pub(super) struct AdjointSum {
 }
 
 impl Endpoint {
-    /// Starts a sum of `totals` equal runs of `elements`. It is pending only after a mistake.
+    /// Starts a sum of `totals` equal runs of `elements`, or with `keys` a search for the least, as
+    /// [`Op::StartSum`](ebbtide_ir::Op::StartSum) says. It is pending only after a mistake.
     pub fn start_sum(
         &mut self,
         context: Context,
         group: &Group,
         totals: usize,
+        keys: u32,
         elements: &[f64],
         site: Site,
     ) -> Poll<i64> {
@@ -55,7 +57,7 @@ impl Endpoint {
         });
         let ordinal = counts[index].1;
         counts[index].1 += 1;
-        let key = SumKey { turn: self.turn, context, ordinal, group: kind.group, totals };
+        let key = SumKey { turn: self.turn, context, ordinal, group: kind.group, totals, keys };
         let outcome = match &self.kept {
             Some(kept) if self.shares_turn => {
                 let Some(totals) = kept.totals(request) else {
@@ -74,7 +76,7 @@ impl Endpoint {
     /// element for each total, or none.
     pub fn confer(&mut self, totals: usize, share: &[f64]) -> Poll<Array> {
         let (turn, site) = (self.turn, Site::default());
-        let key = SumKey { turn, context: Context(0), ordinal: 0, group: 0, totals };
+        let key = SumKey { turn, context: Context(0), ordinal: 0, group: 0, totals, keys: 0 };
         let outcome = self.conference.take();
         let outcome = outcome.unwrap_or_else(|| self.contribute(key, &Group::All, share, site));
         self.conference = Some(outcome.clone());
@@ -125,7 +127,7 @@ impl Endpoint {
             Err(error) => return self.fail_on_disk(&error),
         };
         for (ordinal, (position, is_left_open)) in (0..).zip(sums) {
-            let key = SumKey { turn, context, ordinal, group: kind.group, totals };
+            let key = SumKey { turn, context, ordinal, group: kind.group, totals, keys: 0 };
             let outcome = is_left_open.then(|| {
                 let held = take(&mut self.cotangents, self.rank, step, MOST_A_STEP + position);
                 held.iter().for_each(|message| self.backlog.note_taken(message, turn));

@@ -103,7 +103,8 @@ impl Exchange {
                     ranks.dedup();
                 }
             }
-            let (started, totals) = (shares[0].lowest.clone(), shares[0].key.totals);
+            let (started, key) = (shares[0].lowest.clone(), shares[0].key);
+            let totals = key.totals / key.keys.max(1) as usize;
             sums.push(UnfinishedSum { started, totals, missing });
         }
         sums.sort_by_key(|sum| sum.started.rank);

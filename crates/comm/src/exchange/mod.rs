@@ -3,12 +3,14 @@
 mod census;
 mod inquiry;
 mod mailbox;
+mod share;
 mod sums;
 mod tally;
 mod tree;
 
 pub(crate) use census::Signal;
 pub(crate) use mailbox::{Choice, Trigger, Waiting};
+pub(crate) use share::Share;
 pub(crate) use sums::{Contribution, Outcome, SumKey};
 pub(crate) use tally::{Closure, scramble};
 
@@ -25,7 +27,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, Mutex, OnceLock};
 use sums::Sums;
 use tally::Tally;
-use tree::Tree;
+use tree::{Roads, Tree};
 
 /// A process that runs some of a job's ranks. Workers are numbered from zero.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -78,6 +80,8 @@ pub struct Exchange {
     /// For what comes from each worker.
     unpackers: Box<[Mutex<Compressor>]>,
     tree: Tree,
+    /// The way of sums over all ranks.
+    roads: Roads,
     /// The ranks of this worker, in order.
     local: Vec<Rank>,
     /// Indexed by rank; only those of this worker have one.
@@ -120,6 +124,7 @@ impl Exchange {
             census: Mutex::new(Census::new(&tree)),
             halted: AtomicBool::new(false),
             disturbance: OnceLock::new(),
+            roads: Roads::new(config.placement.iter().copied(), config.worker),
             tree,
             config,
         })
@@ -203,7 +208,7 @@ impl Exchange {
                 self.deliver(destination, Message { header, payload });
                 Ok(())
             }
-            Frame::Partial { key, totals, .. } => self.add_partial(key, totals),
+            Frame::Partial { key, share, .. } => self.add_partial(key, share),
             Frame::Total { key, .. } => self.take_total(key, payload),
             Frame::Signal(_) => unreachable!(),
         }

@@ -1,7 +1,8 @@
-//! Exact sums: merged within each worker, then up a tree of the group's workers and down again.
+//! Exact sums and searches for the least: merged within each worker, and then among the group's
+//! workers, who trade their shares directly if they are few, and otherwise over a tree.
 
 use super::tally::scramble;
-use super::{Exchange, Tree, Trigger};
+use super::{Exchange, Roads, Share, Trigger, Worker};
 use crate::frame::Frame;
 use crate::{Place, lock};
 use ebbtide_ir::{Array, Context, ExactSum, Group, Rank};
@@ -24,9 +25,16 @@ pub(crate) struct SumKey {
     /// A hash of the members.
     pub group: u64,
     pub totals: usize,
+    /// Above zero, the rows of a search for the least.
+    pub keys: u32,
 }
 
 impl SumKey {
+    /// How many of a member's elements go into each total.
+    pub fn run(&self, elements: &[f64]) -> usize {
+        elements.len().checked_div(self.totals).unwrap_or(0)
+    }
+
     /// The hash of a group that holds `rank` and is well formed. It ignores the members' order.
     pub fn hash_group(group: &Group, rank: Rank, ranks: usize) -> Option<u64> {
         let Group::Only(members) = group else { return Some(0) };
@@ -72,16 +80,19 @@ pub(super) struct Sums(BTreeMap<SumKey, Sum>);
 
 #[derive(Default)]
 struct Sum {
-    totals: Vec<ExactSum>,
-    /// How many of this worker's members and children have added their share.
-    shares: usize,
+    /// From this worker's members.
+    ours: Share,
+    /// From other workers, which are all children or all peers.
+    theirs: Share,
+    /// How many other workers have sent their share.
+    heard: usize,
     /// Unknown until one of this worker's members has started the sum.
     here: Option<Here>,
     outcome: Arc<Outcome>,
 }
 
 struct Here {
-    tree: Tree,
+    roads: Roads,
     members: usize,
     progress: Unfinished,
 }
@@ -97,43 +108,47 @@ impl Exchange {
     /// Returns where the result will be, and whether a frame awaits a flush.
     pub(crate) fn contribute(&self, part: Contribution) -> (Arc<Outcome>, bool) {
         let Contribution { key, group, elements, place } = part;
-        let run = elements.len().checked_div(key.totals).unwrap_or(0);
-        if self.is_alone(group) {
+        let run = key.run(elements);
+        if key.keys == 0 && self.is_alone(group) {
             let mut totals = Array::filled(key.totals, 0.0);
             let runs = totals.make_mut().iter_mut().zip(elements.chunks(run.max(1)));
             runs.for_each(|(total, run)| *total = ExactSum::of(run));
             let result = (totals, self.closure(key.turn).round).into();
             return (Arc::new(Outcome { result, ..Outcome::default() }), false);
         }
-        let add_runs = |totals: &mut [ExactSum]| {
-            let runs = elements.chunks(run.max(1));
-            totals.iter_mut().zip(runs).for_each(|(total, run)| total.add_slice(run));
-        };
-        let mut ours = Vec::new();
+        let mut long = Share::Nothing;
         if run >= SHORT_RUN {
-            ours.resize(key.totals, ExactSum::default());
-            add_runs(&mut ours);
+            long.add(key, elements);
         }
 
         let mut sums = lock(&self.sums);
         let sum = self.sum(&mut sums, key);
-        if run < SHORT_RUN {
-            add_runs(&mut sum.totals);
+        match long {
+            Share::Nothing => sum.ours.add(key, elements),
+            long => sum.ours.merge(key, long),
         }
         let here = sum.here.get_or_insert_with(|| self.here(key, group, place.clone()));
         here.progress.started.push(place.rank);
         if place.rank < here.progress.lowest.rank {
             here.progress.lowest = place;
         }
-        let outcome = sum.outcome.clone();
-        (outcome, self.add_share(&mut sums, key, &ours))
+        let (outcome, is_last) = (sum.outcome.clone(), here.progress.started.len() == here.members);
+        if is_last {
+            self.send_share(key, &here.roads.peers, &sum.ours);
+            self.pass_on(&mut sums, key);
+        }
+        (outcome, is_last)
     }
 
-    pub(super) fn add_partial(&self, key: SumKey, totals: Vec<ExactSum>) -> Result<(), String> {
-        if totals.len() != key.totals {
+    pub(super) fn add_partial(&self, key: SumKey, share: Share) -> Result<(), String> {
+        if !share.fits(key) {
             return Err("a partial sum has the wrong length".into());
         }
-        self.add_share(&mut lock(&self.sums), key, &totals);
+        let mut sums = lock(&self.sums);
+        let sum = self.sum(&mut sums, key);
+        sum.theirs.merge(key, share);
+        sum.heard += 1;
+        self.pass_on(&mut sums, key);
         Ok(())
     }
 
@@ -163,48 +178,53 @@ impl Exchange {
     fn sum<'a>(&self, sums: &'a mut Sums, key: SumKey) -> &'a mut Sum {
         sums.0.entry(key).or_insert_with(|| {
             self.tally(key.turn).open_sums.fetch_add(1, SeqCst);
-            Sum { totals: vec![ExactSum::default(); key.totals], ..Sum::default() }
+            Sum::default()
         })
     }
 
     fn here(&self, key: SumKey, group: &Group, lowest: Place) -> Here {
-        let (tree, members) = match group {
-            Group::All => (self.tree.clone(), self.local.len()),
+        let (roads, members) = match group {
+            Group::All => (self.roads.clone(), self.local.len()),
             Group::Only(members) => {
                 let here = self.config.worker;
                 let workers = members.iter().map(|rank| self.config.placement[rank.0 as usize]);
-                (Tree::new(workers.clone(), here), workers.filter(|w| *w == here).count())
+                (Roads::new(workers.clone(), here), workers.filter(|w| *w == here).count())
             }
         };
         let started = Vec::with_capacity(members);
-        Here { tree, members, progress: Unfinished { key, group: group.clone(), started, lowest } }
+        Here { roads, members, progress: Unfinished { key, group: group.clone(), started, lowest } }
     }
 
-    /// Returns whether this was the worker's last share.
-    fn add_share(&self, sums: &mut Sums, key: SumKey, share: &[ExactSum]) -> bool {
+    /// Once all shares are in, sends them up the tree, or finds the result.
+    fn pass_on(&self, sums: &mut Sums, key: SumKey) {
         let sum = self.sum(sums, key);
-        sum.totals.iter_mut().zip(share).for_each(|(total, part)| total.merge(part));
-        sum.shares += 1;
-        let Some(Here { tree, members, .. }) = &sum.here else { return false };
-        if sum.shares != members + tree.children.len() {
-            return false;
+        let Some(Here { roads: Roads { tree, peers }, members, progress }) = &sum.here else {
+            return;
+        };
+        if (progress.started.len(), sum.heard) != (*members, tree.children.len() + peers.len()) {
+            return;
         }
-        let totals = std::mem::take(&mut sum.totals);
-        if let Some(parent) = tree.parent {
+        let mut share = std::mem::take(&mut sum.ours);
+        share.merge(key, std::mem::take(&mut sum.theirs));
+        match tree.parent {
+            Some(parent) => self.send_share(key, &[parent], &share),
+            None => self.complete(sums, key, share.result()),
+        }
+    }
+
+    fn send_share(&self, key: SumKey, to: &[Worker], share: &Share) {
+        if !to.is_empty() {
             let round = self.closure(key.turn).round;
-            self.queue(parent, &Frame::Partial { key, round, totals }, &Array::default());
-        } else {
-            let rounded: Vec<f64> = totals.iter().map(ExactSum::round).collect();
-            self.complete(sums, key, rounded[..].into());
+            let frame = Frame::Partial { key, round, share: share.clone() };
+            to.iter().for_each(|&worker| self.queue(worker, &frame, &Array::default()));
         }
-        true
     }
 
     fn complete(&self, sums: &mut Sums, key: SumKey, totals: Array) {
         let Sum { here, outcome, .. } = sums.0.remove(&key).expect("the sum is open");
         self.tally(key.turn).open_sums.fetch_sub(1, SeqCst);
         let round = self.closure(key.turn).round;
-        for child in here.expect("a member has started the sum").tree.children {
+        for child in here.expect("a member has started the sum").roads.tree.children {
             self.queue(child, &Frame::Total { key, round }, &totals);
         }
         outcome.result.set((totals, round)).expect("a sum completes once");

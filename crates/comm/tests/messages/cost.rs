@@ -72,7 +72,7 @@ fn one_closure_serves_a_whole_gathering() {
 }
 
 #[test]
-fn a_sum_goes_once_up_and_once_down_a_tree() {
+fn a_sum_crosses_once_among_few_workers_and_goes_up_and_down_a_tree_among_more() {
     let hops = |ranks: u32, sums: usize| {
         let mut simulation = Simulation { hops: Some(0), ..Simulation::new(ranks as usize, 0) };
         simulation.config.placement = (0..ranks).map(Worker).collect();
@@ -84,7 +84,7 @@ fn a_sum_goes_once_up_and_once_down_a_tree() {
         simulation.run(async |rank| first_pass(rank, step).await).unwrap();
         simulation.hops.unwrap()
     };
-    for (ranks, tree_depth) in [(8, 1), (64, 2), (512, 3)] {
-        assert_eq!(hops(ranks, 11) - hops(ranks, 1), 10 * 2 * tree_depth, "{ranks}");
+    for (ranks, crossings) in [(2, 1), (9, 1), (10, 4), (64, 4), (512, 6)] {
+        assert_eq!(hops(ranks, 11) - hops(ranks, 1), 10 * crossings, "{ranks}");
     }
 }

@@ -1,8 +1,9 @@
 //! Random programs, under random placements, windows, timings and schedules.
 
 use crate::oracle;
+use crate::rank::Rank;
 use crate::script::{Digest, Outcome, Script};
-use crate::simulation::Simulation;
+use crate::simulation::{Simulation, first_pass};
 use ebbtide_comm::{Error, Halt};
 
 /// `EBBTIDE_SEEDS` asks for a longer search.
@@ -38,6 +39,26 @@ fn every_run_matches_as_the_rules_say_and_reverses() {
         }
     }
     assert!(finished > 4 * deadlocked && deadlocked > 0, "{finished} and {deadlocked}");
+}
+
+#[test]
+fn the_least_is_the_same_on_any_placement() {
+    for seed in seeds(60) {
+        let ranks = 1 + seed as i64 % 20;
+        let keys = |rank: i64, step: i64| [((rank * 7 + step) % 3) as f64, -rank as f64];
+        let steps = async |rank: &mut Rank| {
+            for step in 1..5 {
+                let request = rank.start_least(&keys(rank.me, step)).await;
+                assert_eq!(rank.sum(1, &[1.0]).await, [ranks as f64]);
+                let all = (0..ranks).map(|rank| keys(rank, step));
+                let least = all.reduce(|a, b| if b < a { b } else { a }).unwrap();
+                assert_eq!(rank.finish_sum(request, 2).await, least, "seed {seed}");
+                rank.next_step(step as u64).await;
+            }
+        };
+        let mut simulation = Simulation::new(ranks as usize, seed);
+        simulation.run(async |rank| first_pass(rank, steps).await).unwrap();
+    }
 }
 
 #[test]

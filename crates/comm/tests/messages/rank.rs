@@ -87,7 +87,13 @@ impl Rank {
 
     pub async fn start_sum(&mut self, group: &Group, totals: usize, elements: &[f64]) -> i64 {
         let context = self.context;
-        self.call(|e, site| e.start_sum(context, group, totals, elements, site)).await
+        self.call(|e, site| e.start_sum(context, group, totals, 0, elements, site)).await
+    }
+
+    /// The least of the ranks' single columns.
+    pub async fn start_least(&mut self, keys: &[f64]) -> i64 {
+        let (context, len) = (self.context, keys.len());
+        self.call(|e, site| e.start_sum(context, &Group::All, len, len as u32, keys, site)).await
     }
 
     pub async fn finish_sum(&mut self, request: i64, totals: usize) -> Vec<f64> {

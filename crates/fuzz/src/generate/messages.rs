@@ -83,9 +83,25 @@ impl Author {
         // Sums in one context are told apart only by their order.
         let context = Context(if self.shared.bool() { self.fresh() } else { 0 });
         let only_reported = self.shared.bool();
-        let sum = self.start_sum(context, colours, totals, only_reported)?;
+        let sum = match self.shared.u8(..3) {
+            0 => self.start_least(colours, totals, only_reported)?,
+            _ => self.start_sum(context, colours, totals, only_reported)?,
+        };
         self.pending.push(sum);
         Ok(())
+    }
+
+    /// The first key is a sign, so that it often ties, and the last is the rank.
+    fn start_least(&mut self, colours: usize, len: usize, only_reported: bool) -> Built<Pending> {
+        let (context, group) = (Context(self.fresh()), self.group(colours));
+        let totals = Type::new(DType::Float, &[3, len]);
+        let row = |row: usize| [(row..row + 1).into(), (0..len).into()];
+        let (x, signs) = (self.exactly(&totals.shape)?, self.exactly(&[1, len])?);
+        let (signs, rank) = (self.b.unary(Unary::Sign, signs)?, self.b.float(self.rank as f64));
+        let x = self.b.update(x, &row(0), signs, false)?;
+        let x = self.b.update(x, &row(2), rank, false)?;
+        let request = self.b.start_least(context, group, x)?;
+        Ok(Pending::Sum { context, request, totals, only_reported })
     }
 
     /// Ranks sum with those that have the same remainder by `colours`.

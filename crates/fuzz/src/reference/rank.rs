@@ -26,6 +26,8 @@ struct Process<'a> {
     clock: u64,
     receives: Vec<Receive>,
     sums: Vec<(Context, Group, usize)>,
+    /// The rows of keys of each sum.
+    keys: Vec<usize>,
 }
 
 struct Receive {
@@ -59,6 +61,7 @@ pub async fn run(program: &Program, rank: usize, choices: &Named<Tensor>, world:
         clock: 0,
         receives: Vec::new(),
         sums: Vec::new(),
+        keys: Vec::new(),
     };
     process.block(main, Vec::new()).await;
 }
@@ -208,7 +211,8 @@ impl Process<'_> {
             Op::Choose { .. } => vec![integer(self.choice(inst.outs[0]))],
             // The generated probes are used only for their source, which a receive then takes.
             Op::Probe { .. } => vec![integer(1), integer(self.choice(inst.outs[1]))],
-            Op::StartSum { context, group, .. } => {
+            Op::StartSum { context, group, keys, .. } => {
+                self.keys.push(*keys);
                 let earlier = self.sums.iter().filter(|sum| sum.0 == *context).count();
                 let key = (*context, group.clone(), earlier);
                 world.borrow_mut().sums.entry(key.clone()).or_default().push(args[0].clone());
@@ -227,6 +231,19 @@ impl Process<'_> {
                 };
                 until(|| (world.borrow().sums[key].len() == members).then_some(())).await;
                 let parts = world.borrow().sums[key].clone();
+                if let Some(columns) = totals.checked_div(self.keys[int(0) as usize]) {
+                    let least = |at: usize| {
+                        let column = |part: &Numbers| {
+                            let keys = part.iter().skip(at % columns).step_by(columns);
+                            Vec::from_iter(keys.map(|key| key.value))
+                        };
+                        let order = |a: &&Numbers, b: &&Numbers| {
+                            column(a).partial_cmp(&column(b)).expect("no key is NaN")
+                        };
+                        parts.iter().min_by(order).expect("a group has members")[at]
+                    };
+                    return vec![(0..totals).map(least).collect()];
+                }
                 let total = |i: usize| {
                     let run = |part: &Numbers| {
                         part[i * part.len() / totals..][..part.len() / totals].to_vec()

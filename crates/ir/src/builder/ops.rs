@@ -241,7 +241,14 @@ impl Builder {
         x: Value,
         totals: usize,
     ) -> Built<Value> {
-        self.value(Op::StartSum { context, group, totals }, &[x])
+        self.value(Op::StartSum { context, group, totals, keys: 0 }, &[x])
+    }
+
+    /// Each row of `x` is a key. It is finished as a sum is.
+    pub fn start_least(&mut self, context: Context, group: Group, x: Value) -> Built<Value> {
+        let ty = self.type_of(x);
+        let (totals, keys) = (ty.elements(), ty.shape.first().copied().unwrap_or(1));
+        self.value(Op::StartSum { context, group, totals, keys }, &[x])
     }
 
     pub fn finish_sum(&mut self, context: Context, request: Value, totals: &Type) -> Built<Value> {

@@ -65,15 +65,19 @@ impl Syntax for Inst {
     }
 }
 
-/// Each field of an operation is written ` name=value`, or ` value` if it has no name.
+/// Each field of an operation is written ` name=value`, or ` value` if it has no name. A count in
+/// square brackets is left out when it is zero.
 macro_rules! operations {
-    ($($name:literal $op:ident $(($only:ident))? $({$($field:ident),+})?,)+) => {
+    ($($name:literal $op:ident $(($only:ident))? $({$($field:ident),+ $([$count:ident])?})?,)+) => {
         fn print_fields(op: &Op, to: &mut Printer) -> Result {
             match op {
                 Op::Unary(_) | Op::Binary(_) => {}
-                $(Op::$op $(($only))? $({$($field),+})? => {
+                $(Op::$op $(($only))? $({$($field),+ $(, $count)?})? => {
                     $(write!(to, " ").and_then(|()| $only.print(to))?;)?
-                    $($(write!(to, " {}=", stringify!($field)).and_then(|()| $field.print(to))?;)+)?
+                    $($(write!(to, " {}=", stringify!($field)).and_then(|()| $field.print(to))?;)+
+                    $(if *$count != 0 {
+                        write!(to, " {}={}", stringify!($count), $count)?;
+                    })?)?
                 })+
             }
             Ok(())
@@ -83,8 +87,9 @@ macro_rules! operations {
             match name {
                 $($name => {
                     $(let $only = Syntax::parse(from)?;)?
-                    $($(let $field = from.expect(stringify!($field)).and_then(|()| from.after("="))?;)+)?
-                    Ok(Op::$op $(($only))? $({$($field),+})?)
+                    $($(let $field = from.expect(stringify!($field)).and_then(|()| from.after("="))?;)+
+                    $(let $count = if from.take(stringify!($count)) { from.after("=")? } else { 0 };)?)?
+                    Ok(Op::$op $(($only))? $({$($field),+ $(, $count)?})?)
                 })+
                 _ => (name.parse().map(Op::Unary).or_else(|_| name.parse().map(Op::Binary)))
                     .map_err(|_| from.expected(&format!("an operation, not `{name}`"))),
@@ -121,7 +126,7 @@ operations! {
     "wait" Wait(channel),
     "choose" Choose { blocking },
     "probe" Probe { channel, blocking },
-    "start_sum" StartSum { context, group, totals },
+    "start_sum" StartSum { context, group, totals [keys] },
     "finish_sum" FinishSum { context },
     "send_adjoint" SendAdjoint,
     "receive_adjoint" ReceiveAdjoint,

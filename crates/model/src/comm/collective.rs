@@ -1,5 +1,5 @@
-//! Blocking collectives. They are made of sends, receives and exact sums, so none has a derivative
-//! of its own. All but `alltoall` take O(log P) rounds.
+//! Blocking collectives. They are made of sends, receives and the engine's sums and searches for
+//! the least, so none has a derivative of its own. All but `alltoall` take O(log P) rounds.
 
 use super::request::Pending;
 use super::{Comm, Request, is_nobody};
@@ -9,6 +9,10 @@ use crate::trace::{self, emit};
 use crate::{Traced, check, concatenate, constant, index, select, stack, zeros};
 use ebbtide_ir::{DType, MAX_INT, NOBODY, Op, Reduction, ShapeText, Type};
 use std::ops::Range;
+
+/// The most elements whose extremes the engine finds. For more, the bytes of their keys and of their
+/// exact adjoints would cost more than a tree of messages does.
+const MOST_COMPARED: usize = 4096;
 
 /// An extreme value and where it is.
 #[derive(Clone, Copy, Debug)]
@@ -22,7 +26,7 @@ impl Comm {
     #[track_caller]
     pub fn barrier(&self) {
         let call = self.collective("barrier".into());
-        call.all_fold([zeros(&[0])], |own, _| own);
+        call.engine_sum(zeros(&[0]), Type::new(DType::Float, &[0]), 0).wait();
     }
 
     /// The root's `x`, on every rank. Elsewhere `x` gives only the type.
@@ -64,11 +68,30 @@ impl Comm {
             true => self.collective(format!("sum into {totals}")),
             false => self.collective(format!("non-blocking sum into {totals}")).carriable(),
         };
-        let (context, group) = (call.context, self.group.clone());
         call.give(x, Reduction::Sum);
-        let handle = emit(Op::StartSum { context, group, totals: totals.elements() }, &[x]);
-        let request = Request::new(handle, Pending::Sum { context, totals });
+        let request = call.engine_sum(x, totals, 0);
         Request::joined([request], move |totals| call.replicated(totals[0], Reduction::Sum))
+    }
+
+    #[track_caller]
+    fn engine_sum(&self, x: Traced, totals: Type, keys: usize) -> Request {
+        let (context, group) = (self.context, self.group.clone());
+        let handle = emit(Op::StartSum { context, group, totals: totals.elements(), keys }, &[x]);
+        Request::new(handle, Pending::Sum { context, totals })
+    }
+
+    /// Element by element, the least of the ranks' keys, compared in order. Of ranks that tie in
+    /// all, the lowest wins. A NaN is the least of all.
+    #[track_caller]
+    fn least_keys<const N: usize>(&self, own: [Traced; N]) -> [Traced; N] {
+        let rank = constant(DType::Int, &own[0].shape(), &[self.rank as f64]);
+        let rows = stack(&[&own[..], &[rank]].concat(), 0);
+        let least = self.engine_sum(rows, rows.ty(), N + 1).wait().data;
+        std::array::from_fn(|i| least.get(index![i]).cast(own[i].dtype()))
+    }
+
+    fn compares_in_engine(&self, x: Traced) -> bool {
+        self.size > 1 && x.size() <= MOST_COMPARED
     }
 
     /// Combines the ranks' arrays element by element. Sums are exact. Where the least or greatest
@@ -81,7 +104,12 @@ impl Comm {
         }
         let call = self.collective(format!("allreduce by {kind:?} of {}", x.ty()));
         call.give(x, kind);
-        let [all] = call.all_fold([operand(x, kind)], |[a], [b]| [combine(kind, a, b)]);
+        let flip = |x: Traced| if x.dtype() == DType::Bool { !x } else { -x };
+        let [all] = match (kind, call.compares_in_engine(x)) {
+            (Reduction::Min, true) => call.least_keys([x]),
+            (Reduction::Max, true) => call.least_keys([flip(x)]).map(flip),
+            _ => call.all_fold([operand(x, kind)], |[a], [b]| [combine(kind, a, b)]),
+        };
         call.replicated(all, kind)
     }
 
@@ -128,7 +156,11 @@ impl Comm {
         let value = signed(own.value);
         let call = self.collective(format!("minloc or maxloc of {}", value.ty()));
         call.give(among, kind);
-        let best = call.all_fold([value, own.index.broadcast_to(&value.shape())], least);
+        let own = [value, own.index.broadcast_to(&value.shape())];
+        let best = match call.compares_in_engine(value) {
+            true => call.least_keys(own),
+            false => call.all_fold(own, least),
+        };
         let [value, index] = best.map(|x| call.replicated(x, kind));
         Located { value: signed(value), index }
     }

@@ -237,6 +237,28 @@ fn ties_go_to_the_lowest_global_index_for_every_rank_count() {
 }
 
 #[test]
+fn extremes_keep_the_winners_bits_however_many_there_are() {
+    let rows = [[0.0, -0.0, 1.0, 2.0], [-0.0, 0.0, f64::NAN, f64::NEG_INFINITY], [0.0; 4]];
+    for copies in [1, 2000] {
+        let outcome = gradient(3, &x(&[3], &[2.0, 5.0, 5.0]), |comm| {
+            let own = constant(DType::Float, &[4], &rows[comm.rank()]).broadcast_to(&[copies, 4]);
+            let all = [Min, Max].map(|kind| comm.allreduce(own, kind).get(index![0]));
+            record("extremes", stack(&all, 0));
+            let is_first = Traced::from(comm.rank() == 0).broadcast_to(&[copies, 4]);
+            let truths = [Min, Max].map(|kind| comm.allreduce(is_first, kind).get(index![0, 0]));
+            assert_eq!(truths.map(|truth| truth.dtype()), [DType::Bool; 2]);
+            record("truths", stack(&truths, 0));
+            let tied = own_row(comm).broadcast_to(&[copies, 4]);
+            add_misfit(comm.allreduce(tied, Max).get(index![0]));
+        });
+        assert_result(&outcome, 20.0, &[0.0, 4.0, 0.0]);
+        let extremes = format!("{:?}", outcome.outputs["extremes"].elements);
+        assert_eq!(extremes, "[0.0, -0.0, NaN, -inf, 0.0, -0.0, NaN, 2.0]");
+        assert_eq!(outcome.outputs["truths"].elements, [0.0, 1.0]);
+    }
+}
+
+#[test]
 fn split_communicators_order_ranks_by_key() {
     let team =
         |size: usize, rank: usize| Vec::from_iter((0..size).rev().filter(|r| r % 2 == rank % 2));

@@ -314,8 +314,8 @@ impl Lowering<'_> {
             Op::Probe { channel, blocking } => {
                 Message::Probe { context: channel.context, blocking }
             }
-            Op::StartSum { context, ref group, totals } => {
-                Message::StartSum { context, group: group.clone(), totals }
+            Op::StartSum { context, ref group, totals, keys } => {
+                Message::StartSum { context, group: group.clone(), totals, keys: keys as u32 }
             }
             Op::FinishSum { context } => Message::FinishSum { context, totals: out().elements() },
             Op::ReverseSums { context, ref group, totals } => {

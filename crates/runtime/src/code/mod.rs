@@ -178,6 +178,7 @@ pub enum Message {
         context: Context,
         group: Group,
         totals: usize,
+        keys: u32,
     },
     FinishSum {
         context: Context,

@@ -102,9 +102,9 @@ impl Link {
                     &found.map_or([0, NOBODY, 0, 0], |f| [1, f.source, f.tag, f.count]),
                 );
             }
-            Message::StartSum { context, ref group, totals } => {
+            Message::StartSum { context, ref group, totals, keys } => {
                 let terms = &slots[args[0]];
-                let request = self.with(|e| e.start_sum(context, group, totals, terms, site));
+                let request = self.with(|e| e.start_sum(context, group, totals, keys, terms, site));
                 give(slots, outs, &[ready!(request)]);
             }
             Message::FinishSum { context, totals } => {
