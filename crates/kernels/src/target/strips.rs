@@ -30,20 +30,16 @@ pub struct Pipeline {
     /// Where the prefetching queue and the rings start in scratch memory.
     pub queue: isize,
     pub rings: isize,
-    pub fetches: &'static [Fetch],
+    /// How many slots the prefetching may be ahead of the copying.
+    pub distance: isize,
     pub tasks: &'static [Task],
-}
-
-/// Some layers of the row that a task copies, this many turns after they go in the queue.
-pub struct Fetch {
-    pub task: usize,
-    pub layers: [isize; 2],
-    pub turns: isize,
-    pub slot: isize,
+    /// The rows that the walk advances in a turn.
+    pub batch: isize,
+    /// A turn's work, in order: a task, and how many rows ahead of the walk it is.
+    pub turn: &'static [(u16, i16)],
 }
 
 pub struct Task {
-    pub lead: isize,
     pub rows: [isize; 2],
     pub wanted: [isize; 2],
     pub writes: &'static [Ring],
@@ -61,8 +57,8 @@ pub struct Stage {
     pub run: [unsafe fn(&Call); 2],
     pub rows: &'static [Place],
     pub masks: &'static [Cells],
-    /// Its part of the prefetching queue.
-    pub slots: [isize; 2],
+    /// How many slots of the prefetching queue it gets through. A slot has one layer of one row.
+    pub slots: isize,
 }
 
 pub struct Port {
@@ -159,9 +155,6 @@ impl Pipeline {
     pub unsafe fn run(&self, guarded: bool, arrays: *const *mut f64, scratch: *mut f64, numbers: *const f64) -> Verdict {
         let frame = [*numbers as isize, *numbers.add(1) as isize];
         let queue = at(scratch, self.queue).cast::<*mut f64>();
-        for entry in 0..self.rings - self.queue {
-            *queue.offset(entry) = scratch;
-        }
         let overlap = self.reach[0] + self.reach[1];
         let inner = (frame[1] - overlap).max(1);
         let blocks = (inner - 1) / (self.capacity - overlap).max(1) + 1;
@@ -178,17 +171,106 @@ impl Pipeline {
                 if first + step >= inner { frame[1] } else { end - self.reach[1] },
             ];
             let block = Block { frame, first, kept, arrays, rings: at(scratch, self.rings), call };
-            for walk in self.walks[0]..frame[0] - self.walks[1] {
-                for fetch in self.fetches {
-                    block.enqueue(fetch, self.tasks.get_unchecked(fetch.task), walk);
+            let mut walk = self.walks[0];
+            let mut ahead = Lookahead { walk, next: 0, row: scratch, plane: 0, layers: 0, asked: 0, copied: 0 };
+            while walk < frame[0] - self.walks[1] {
+                for &(task, lead) in self.turn {
+                    let (task, j) = (self.tasks.get_unchecked(task as usize), walk + lead as isize);
+                    if block.has(task.wanted, j) {
+                        self.perform(&block, task, j, guarded, &mut ahead, &mut found);
+                    }
                 }
-                for task in self.tasks {
-                    block.perform(task, walk + task.lead, guarded, &mut found);
-                }
+                walk += self.batch;
             }
             first += step;
         }
         found.verdict()
+    }
+
+    #[inline(always)]
+    unsafe fn perform(&self, block: &Block, task: &Task, j: isize, guarded: bool, ahead: &mut Lookahead, found: &mut Findings) {
+        match &task.work {
+            _ if !block.has(task.rows, j) => {
+                for ring in task.writes {
+                    block.ring_row(ring, j).write_bytes(0, (block.call.vectors * ring.layers) as usize * N);
+                }
+            }
+            Work::Load(port) => {
+                block.load(&block.row(port, j), block.ring_row(&port.ring, j));
+                ahead.copied += port.ring.layers;
+            }
+            Work::Store(port) => {
+                block.store(&block.row(port, j), block.ring_row(&port.ring, j), &mut found.watch);
+                ahead.copied += port.ring.layers;
+            }
+            Work::Stage(stage) => {
+                ahead.fill_queue(self, block, stage.slots);
+                block.stage(stage, j, guarded);
+            }
+        }
+    }
+}
+
+/// Goes through the copies before the walk does, so that stages can prefetch their rows.
+struct Lookahead {
+    /// Its place: a turn, and an entry of that turn.
+    walk: isize,
+    next: usize,
+    /// What is left of the row at hand.
+    row: *mut f64,
+    plane: isize,
+    layers: isize,
+    /// The layers that it has passed, and those that the walk has.
+    asked: isize,
+    copied: isize,
+}
+
+impl Lookahead {
+    #[inline(always)]
+    unsafe fn fill_queue(&mut self, pipeline: &Pipeline, block: &Block, slots: isize) {
+        while self.asked < self.copied {
+            self.next_layer(pipeline, block);
+        }
+        let (lines, mut entries) = (block.lines(), block.call.queue);
+        for _ in 0..slots {
+            let is_due = self.asked < self.copied + pipeline.distance;
+            let start = if is_due { self.next_layer(pipeline, block) } else { block.call.scratch };
+            // The row before has brought any line that the two share.
+            let (start, mut line) = (at(start, LINE - 1), 0);
+            while line < lines {
+                store(entries.offset(line).cast(), addresses(at(start, line * LINE)));
+                line = index(line + LANES);
+            }
+            entries = entries.offset(lines);
+        }
+    }
+
+    #[inline(always)]
+    unsafe fn next_layer(&mut self, pipeline: &Pipeline, block: &Block) -> *mut f64 {
+        if self.layers == 0 {
+            self.next_row(pipeline, block);
+        }
+        (self.layers, self.asked) = (self.layers - 1, self.asked + 1);
+        let after = at(self.row, self.plane);
+        core::mem::replace(&mut self.row, after)
+    }
+
+    #[inline(never)]
+    unsafe fn next_row(&mut self, pipeline: &Pipeline, block: &Block) {
+        while self.walk < block.frame[0] - pipeline.walks[1] {
+            while let Some(&(task, lead)) = pipeline.turn.get(self.next) {
+                self.next += 1;
+                let (task, j) = (pipeline.tasks.get_unchecked(task as usize), self.walk + lead as isize);
+                let (Work::Load(port) | Work::Store(port)) = &task.work else { continue };
+                if block.has(task.wanted, j) && block.has(task.rows, j) {
+                    let row = block.row(port, j);
+                    (self.row, self.plane, self.layers) = (row.start, row.plane, row.layers);
+                    return;
+                }
+            }
+            (self.walk, self.next) = (self.walk + pipeline.batch, 0);
+        }
+        (self.row, self.plane, self.layers) = (block.call.scratch, 0, isize::MAX);
     }
 }
 
@@ -219,48 +301,6 @@ impl Block {
     }
 
     #[inline(always)]
-    unsafe fn enqueue(&self, fetch: &Fetch, task: &Task, walk: isize) {
-        let (Work::Load(port) | Work::Store(port)) = &task.work else { return };
-        let (j, lines) = (walk + fetch.turns + task.lead, self.lines());
-        if !self.has(task.rows, j) || !self.has(task.wanted, j) {
-            return;
-        }
-        let (row, mut entries) = (self.row(port, j), self.call.queue.offset(fetch.slot * lines));
-        for layer in fetch.layers[0]..fetch.layers[1] {
-            // The row before has brought any line that the two share.
-            let (start, mut line) = (at(row.start, layer * row.plane + LINE - 1), 0);
-            while line < lines {
-                store(entries.offset(line).cast(), addresses(at(start, line * LINE)));
-                line = index(line + LANES);
-            }
-            entries = entries.offset(lines);
-        }
-    }
-
-    #[inline(always)]
-    unsafe fn perform(&self, task: &Task, j: isize, guarded: bool, found: &mut Findings) {
-        if let (Work::Stage(stage), false) = (&task.work, self.has(task.rows, j)) {
-            // Stages that have not begun, or have ended, still prefetch for the others.
-            for entry in stage.slots[0] * self.lines()..stage.slots[1] * self.lines() {
-                prefetch(*self.call.queue.offset(entry));
-            }
-        }
-        if !self.has(task.wanted, j) {
-            return;
-        } else if !self.has(task.rows, j) {
-            for ring in task.writes {
-                self.ring_row(ring, j).write_bytes(0, (self.call.vectors * ring.layers) as usize * N);
-            }
-            return;
-        }
-        match &task.work {
-            Work::Load(port) => self.load(&self.row(port, j), self.ring_row(&port.ring, j)),
-            Work::Store(port) => self.store(&self.row(port, j), self.ring_row(&port.ring, j), &mut found.watch),
-            Work::Stage(stage) => self.stage(stage, j, guarded),
-        }
-    }
-
-    #[inline(always)]
     unsafe fn stage(&self, stage: &Stage, j: isize, guarded: bool) {
         let mut rows = core::mem::MaybeUninit::<[*mut f64; MOST_ARGUMENTS]>::uninit();
         let mut limits = core::mem::MaybeUninit::<[[f64; 2]; MOST_ARGUMENTS]>::uninit();
@@ -275,8 +315,7 @@ impl Block {
             let end = if self.has([low[0], high[0]], j) { self.frame[1] - high[1] } else { 0 };
             *limits.add(nth) = [low[1] as f64, end as f64];
         }
-        let queue = self.call.queue.offset(stage.slots[0] * self.lines());
-        stage.run[guarded as usize](&Call { rows, limits, queue, ..self.call });
+        stage.run[guarded as usize](&Call { rows, limits, ..self.call });
     }
 
     /// Fills a ring's row, with zeros where the array has no cells.

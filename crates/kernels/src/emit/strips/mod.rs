@@ -19,11 +19,9 @@ use crate::schedule::column::Buffer;
 use crate::schedule::regions::Regions;
 use crate::schedule::stages::Layout;
 use crate::source::{Calls, Tuning};
-use prefetch::Fetch;
 use rings::Rings;
 use stage::Context;
 use std::collections::BTreeMap;
-use std::ops::Range;
 use tasks::{Task, Tasks, Work};
 
 /// A block is at least this many times as wide as the columns that it shares with its neighbours.
@@ -47,19 +45,19 @@ pub fn emit(
     let least_vectors = abreast.max(tasks.widest_shift + 1);
     let capacity = capacity.max(least_vectors * WIDEST);
     let walks = tasks.walks();
-    let rings = Rings::new(graph, &tasks, capacity, walks, calls.frame[0]);
+    let batch = crate::knob("BATCH", 1);
+    let rings = Rings::new(graph, &tasks, capacity, walks, calls.frame[0], batch);
 
     let copied = |task: &Task| match task.work {
         Work::Load(buffer) | Work::Store(buffer) => graph.nodes[buffer.node(graph)].layers,
         Work::Stage(_) => 0,
     };
-    let spacing = prefetch::spacing(layout, tasks.list.iter().map(copied).sum());
+    let spacing = prefetch::spacing(layout, tasks.list.iter().map(copied).sum::<usize>() * crate::knob("PACE", 100) / 100);
     let numbers = number_texts(&calls.numbers);
     let context = Context { graph, regions, rings: &rings, numbers, spacing, abreast };
     let (mut table, mut shared) = (String::new(), BTreeMap::new());
-    let (mut columns, mut slots, mut copies) = (0, 0, Vec::new());
-    for (position, task) in tasks.list.iter().enumerate() {
-        copies.extend(Some((position, slots, copied(task))).filter(|copy| copy.2 > 0));
+    let (mut columns, mut slots) = (0, 0);
+    for task in &tasks.list {
         let port = |buffer: Buffer, array: usize| {
             let cells = margins(graph.nodes[buffer.node(graph)].bounds);
             format!("Port {{ array: {array}, cells: {cells}, ring: {} }}", rings.text(buffer))
@@ -72,7 +70,7 @@ pub fn emit(
                 if code.rows.len().max(code.masks.len()) > MOST_ARGUMENTS {
                     return None;
                 }
-                (columns, slots) = (columns.max(code.column_elements), slots + code.slots);
+                (columns, slots) = (columns.max(code.column_elements), slots.max(code.slots));
                 let name = format!("stage_{:.16}", blake3::hash(code.text.as_bytes()).to_hex());
                 let [quick, guarded] = calls.variants.names(code.is_guarded);
                 let rows = code.rows.iter().map(|&buffer| match tasks.has_ring(buffer) {
@@ -81,10 +79,10 @@ pub fn emit(
                 });
                 let work = format!(
                     "Stage(Stage {{ run: [{name}::{quick}::run, {name}::{guarded}::run], \
-                     rows: &[{}], masks: &[{}], slots: {:?} }})",
+                     rows: &[{}], masks: &[{}], slots: {} }})",
                     list(rows),
                     list(code.masks.iter().copied().map(margins)),
-                    [slots - code.slots, slots],
+                    code.slots,
                 );
                 shared.insert(name, code.text);
                 work
@@ -92,28 +90,24 @@ pub fn emit(
         };
         line!(
             table,
-            "Task {{ lead: {}, rows: {:?}, wanted: {:?}, writes: &[{}], work: Work::{work} }},",
-            task.lead,
+            "Task {{ rows: {:?}, wanted: {:?}, writes: &[{}], work: Work::{work} }},",
             task.rows,
             task.wanted,
             list(task.writes.iter().map(|&buffer| rings.text(buffer)))
         );
     }
-    let fetches = prefetch::plan(&copies, slots).into_iter().map(|fetch| {
-        let Fetch { task, layers: Range { start, end }, turns, slot } = fetch;
-        format!("Fetch {{ task: {task}, layers: [{start}, {end}], turns: {turns}, slot: {slot} }}")
-    });
     // Filling the last slot may write up to a vector beyond it.
     let queue = (slots * capacity / WIDEST + WIDEST).next_multiple_of(WIDEST);
     let text = format!(
         "use super::*;\nuse crate::strips::*;\n\
          const PIPELINE: &Pipeline = &Pipeline {{ capacity: {capacity}, reach: {reach:?}, \
          least_vectors: {least_vectors}, walks: {walks:?}, queue: {columns}, rings: {}, \
-         fetches: &[{}], tasks: &[\n{table}] }};\n\
+         distance: {}, batch: {batch}, turn: &{:?}, tasks: &[\n{table}] }};\n\
          unsafe fn walk<const GUARDED: bool>({PARAMETERS}) -> Verdict {{\n\
          PIPELINE.run(GUARDED, arrays, scratch, numbers)\n}}\n",
         columns + queue,
-        list(fetches),
+        crate::knob("DISTANCE", 96),
+        tasks.turn(batch),
     );
     Some(Code { text, shared, elements: columns + queue + rings.elements, lines: 0 })
 }
