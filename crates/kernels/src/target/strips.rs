@@ -33,13 +33,10 @@ pub struct Pipeline {
     /// How many slots the prefetching may be ahead of the copying.
     pub distance: isize,
     pub tasks: &'static [Task],
-    /// The rows that the walk advances in a turn.
-    pub batch: isize,
-    /// A turn's work, in order: a task, and how many rows ahead of the walk it is.
-    pub turn: &'static [(u16, i16)],
 }
 
 pub struct Task {
+    pub lead: isize,
     pub rows: [isize; 2],
     pub wanted: [isize; 2],
     pub writes: &'static [Ring],
@@ -50,6 +47,7 @@ pub enum Work {
     Load(Port),
     Stage(Stage),
     Store(Port),
+    Recall(Ring),
 }
 
 pub struct Stage {
@@ -174,13 +172,13 @@ impl Pipeline {
             let mut walk = self.walks[0];
             let mut ahead = Lookahead { walk, next: 0, row: scratch, plane: 0, layers: 0, asked: 0, copied: 0 };
             while walk < frame[0] - self.walks[1] {
-                for &(task, lead) in self.turn {
-                    let (task, j) = (self.tasks.get_unchecked(task as usize), walk + lead as isize);
+                for task in self.tasks {
+                    let j = walk + task.lead;
                     if block.has(task.wanted, j) {
                         self.perform(&block, task, j, guarded, &mut ahead, &mut found);
                     }
                 }
-                walk += self.batch;
+                walk += 1;
             }
             first += step;
         }
@@ -203,6 +201,7 @@ impl Pipeline {
                 block.store(&block.row(port, j), block.ring_row(&port.ring, j), &mut found.watch);
                 ahead.copied += port.ring.layers;
             }
+            Work::Recall(ring) => ahead.copied += ring.layers,
             Work::Stage(stage) => {
                 ahead.fill_queue(self, block, stage.slots);
                 block.stage(stage, j, guarded);
@@ -258,17 +257,21 @@ impl Lookahead {
     #[inline(never)]
     unsafe fn next_row(&mut self, pipeline: &Pipeline, block: &Block) {
         while self.walk < block.frame[0] - pipeline.walks[1] {
-            while let Some(&(task, lead)) = pipeline.turn.get(self.next) {
+            while let Some(task) = pipeline.tasks.get(self.next) {
                 self.next += 1;
-                let (task, j) = (pipeline.tasks.get_unchecked(task as usize), self.walk + lead as isize);
-                let (Work::Load(port) | Work::Store(port)) = &task.work else { continue };
-                if block.has(task.wanted, j) && block.has(task.rows, j) {
-                    let row = block.row(port, j);
-                    (self.row, self.plane, self.layers) = (row.start, row.plane, row.layers);
-                    return;
-                }
+                let j = self.walk + task.lead;
+                (self.row, self.plane, self.layers) = match &task.work {
+                    _ if !block.has(task.wanted, j) || !block.has(task.rows, j) => continue,
+                    Work::Stage(_) => continue,
+                    Work::Recall(ring) => (block.ring_row(ring, j), block.call.vectors * LANES, ring.layers),
+                    Work::Load(port) | Work::Store(port) => {
+                        let row = block.row(port, j);
+                        (row.start, row.plane, row.layers)
+                    }
+                };
+                return;
             }
-            (self.walk, self.next) = (self.walk + pipeline.batch, 0);
+            (self.walk, self.next) = (self.walk + 1, 0);
         }
         (self.row, self.plane, self.layers) = (block.call.scratch, 0, isize::MAX);
     }

@@ -45,19 +45,24 @@ pub fn emit(
     let least_vectors = abreast.max(tasks.widest_shift + 1);
     let capacity = capacity.max(least_vectors * WIDEST);
     let walks = tasks.walks();
-    let batch = crate::knob("BATCH", 1);
-    let rings = Rings::new(graph, &tasks, capacity, walks, calls.frame[0], batch);
+    let rings = Rings::new(graph, &tasks, capacity, walks, calls.frame[0]);
 
     let copied = |task: &Task| match task.work {
         Work::Load(buffer) | Work::Store(buffer) => graph.nodes[buffer.node(graph)].layers,
         Work::Stage(_) => 0,
     };
-    let spacing = prefetch::spacing(layout, tasks.list.iter().map(copied).sum::<usize>() * crate::knob("PACE", 100) / 100);
+    let cold = tasks.cold_reads(graph, layout);
+    let recalled: usize = cold.iter().map(|c| graph.nodes[c.1.node(graph)].layers).sum();
+    let spacing = prefetch::spacing(layout, (recalled + tasks.list.iter().map(copied).sum::<usize>()) * crate::knob("PACE", 100) / 100);
     let numbers = number_texts(&calls.numbers);
     let context = Context { graph, regions, rings: &rings, numbers, spacing, abreast };
     let (mut table, mut shared) = (String::new(), BTreeMap::new());
     let (mut columns, mut slots) = (0, 0);
-    for task in &tasks.list {
+    for (position, task) in tasks.list.iter().enumerate() {
+        for &(_, buffer, down) in cold.iter().filter(|c| c.0 == position) {
+            let rows = [task.rows[0] + down, task.rows[1] - down];
+            line!(table, "Task {{ lead: {}, rows: {rows:?}, wanted: {rows:?}, writes: &[], work: Work::Recall({}) }},", task.lead + down, rings.text(buffer));
+        }
         let port = |buffer: Buffer, array: usize| {
             let cells = margins(graph.nodes[buffer.node(graph)].bounds);
             format!("Port {{ array: {array}, cells: {cells}, ring: {} }}", rings.text(buffer))
@@ -90,7 +95,8 @@ pub fn emit(
         };
         line!(
             table,
-            "Task {{ rows: {:?}, wanted: {:?}, writes: &[{}], work: Work::{work} }},",
+            "Task {{ lead: {}, rows: {:?}, wanted: {:?}, writes: &[{}], work: Work::{work} }},",
+            task.lead,
             task.rows,
             task.wanted,
             list(task.writes.iter().map(|&buffer| rings.text(buffer)))
@@ -102,12 +108,11 @@ pub fn emit(
         "use super::*;\nuse crate::strips::*;\n\
          const PIPELINE: &Pipeline = &Pipeline {{ capacity: {capacity}, reach: {reach:?}, \
          least_vectors: {least_vectors}, walks: {walks:?}, queue: {columns}, rings: {}, \
-         distance: {}, batch: {batch}, turn: &{:?}, tasks: &[\n{table}] }};\n\
+         distance: {}, tasks: &[\n{table}] }};\n\
          unsafe fn walk<const GUARDED: bool>({PARAMETERS}) -> Verdict {{\n\
          PIPELINE.run(GUARDED, arrays, scratch, numbers)\n}}\n",
         columns + queue,
         crate::knob("DISTANCE", 96),
-        tasks.turn(batch),
     );
     Some(Code { text, shared, elements: columns + queue + rings.elements, lines: 0 })
 }

@@ -25,16 +25,15 @@ impl Rings {
         capacity: usize,
         walks: [i32; 2],
         rows: usize,
-        batch: usize,
     ) -> Self {
         let mut this = Self { capacity, starts: BTreeMap::new(), elements: 0 };
-        let mut heights: BTreeMap<usize, Vec<(Buffer, &Life)>> = BTreeMap::new();
-        for (&buffer, life) in &tasks.lives {
+        let mut heights: BTreeMap<usize, Vec<(Buffer, Life)>> = BTreeMap::new();
+        for (&buffer, &life) in &tasks.lives {
             heights.entry(graph.nodes[buffer.node(graph)].layers).or_default().push((buffer, life));
         }
         let turns = (rows as isize - (walks[0] + walks[1]) as isize).max(1) as usize;
         for (layers, rings) in heights {
-            let (delays, stride) = (delays(rings, tasks, batch), this.stride(layers));
+            let (delays, stride) = (delays(rings, tasks.list.len()), this.stride(layers));
             let longest = delays.last().map_or(0, |&(.., delay)| delay);
             for (buffer, life, delay) in delays {
                 let ahead = (longest - delay) as i32 - walks[0] - tasks.list[life.writer].lead;
@@ -58,23 +57,17 @@ impl Rings {
     }
 }
 
-/// The order in which rings take over a row of memory, and how many rows of the walk after the first
-/// each writes it.
-fn delays<'a>(
-    mut waiting: Vec<(Buffer, &'a Life)>,
-    tasks: &Tasks,
-    batch: usize,
-) -> Vec<(Buffer, &'a Life, usize)> {
-    let mut order: Vec<(Buffer, &Life, usize)> = Vec::new();
+/// The order in which rings take over a row of memory, and how many turns after the first each
+/// writes it. A turn has `tasks` tasks.
+fn delays(mut waiting: Vec<(Buffer, Life)>, tasks: usize) -> Vec<(Buffer, Life, usize)> {
+    let (mut order, mut free_from) = (Vec::new(), 0usize);
     while !waiting.is_empty() {
-        let after = |&(_, before, delay): &(_, &Life, usize), life: &Life| {
-            delay + tasks.free_after(before, life.writer, batch)
-        };
-        let delay = |life: &Life| order.last().map_or(0, |last| after(last, life));
-        let written = |&at: &usize| (delay(waiting[at].1), waiting[at].1.writer);
+        let delay = |life: &Life| free_from.saturating_sub(life.writer).div_ceil(tasks);
+        let written = |&at: &usize| delay(&waiting[at].1) * tasks + waiting[at].1.writer;
         let (buffer, life) = waiting.remove((0..waiting.len()).min_by_key(written).unwrap_or(0));
-        let delay = delay(life);
+        let delay = delay(&life);
         order.push((buffer, life, delay));
+        free_from = delay * tasks + life.writer + life.length + 1;
     }
     order
 }

@@ -25,16 +25,14 @@ pub struct Task {
     /// The rows that it works on or that are read from it. It gives zeros for the latter.
     pub wanted: Rows,
     pub writes: Vec<Buffer>,
-    /// Tasks of one group take a turn's rows together, one row after another.
-    pub group: usize,
 }
 
-#[derive(Clone)]
+#[derive(Clone, Copy)]
 pub struct Life {
     /// The task that writes a row.
     pub writer: usize,
-    /// Each task that uses the row, and how many rows the walk has advanced by then.
-    pub uses: Vec<(usize, usize)>,
+    /// How many tasks later the row is last read.
+    pub length: usize,
 }
 
 pub struct Tasks {
@@ -64,22 +62,19 @@ impl Tasks {
         fronts.retain(|buffer, _| matches!(buffer, Buffer::Input(_)));
 
         let mut readers = Vec::new();
-        let (mut group, mut size) = (0, 0);
         for (index, stage) in layout.stages.iter().enumerate() {
-            size += stage.column.steps.len();
-            if size > crate::knob("GROUP", 0) { (group, size) = (group + 1, stage.column.steps.len()); }
             for (&buffer, &(lead, _)) in fronts.iter().filter(|(_, front)| front.1 == index) {
-                this.push(Work::Load(buffer), lead, rows(buffer), vec![buffer], group);
+                this.push(Work::Load(buffer), lead, rows(buffer), vec![buffer]);
             }
             let writes = Vec::from_iter(stage.column.steps.iter().filter_map(|step| {
                 if let Action::Store(buffer) = step.action { Some(buffer) } else { None }
             }));
             let own = [stage.bounds.low[0], stage.bounds.high[0]];
             readers.extend(reads(graph, stage).map(|read| (this.list.len(), read)));
-            this.push(Work::Stage(index), stage.lead, own, writes.clone(), group);
+            this.push(Work::Stage(index), stage.lead, own, writes.clone());
             for buffer in writes.into_iter().filter(|buffer| matches!(buffer, Buffer::Output(_))) {
                 readers.push((this.list.len(), (buffer, [0, 0])));
-                this.push(Work::Store(buffer), stage.lead, rows(buffer), Vec::new(), group);
+                this.push(Work::Store(buffer), stage.lead, rows(buffer), Vec::new());
             }
         }
         readers
@@ -88,44 +83,45 @@ impl Tasks {
         this
     }
 
-    fn push(&mut self, work: Work, lead: i32, rows: Rows, writes: Vec<Buffer>, group: usize) {
-        let life = Life { writer: self.list.len(), uses: vec![(self.list.len(), 0)] };
-        self.lives.extend(writes.iter().map(|&buffer| (buffer, life.clone())));
+    fn push(&mut self, work: Work, lead: i32, rows: Rows, writes: Vec<Buffer>) {
+        let life = Life { writer: self.list.len(), length: 0 };
+        self.lives.extend(writes.iter().map(|&buffer| (buffer, life)));
         let wanted = if let Work::Load(_) = work { [i32::MAX; 2] } else { rows };
-        self.list.push(Task { work, lead, rows, wanted, writes, group });
+        self.list.push(Task { work, lead, rows, wanted, writes });
     }
 
     fn read(&mut self, reader: usize, buffer: Buffer, [down, across]: [i32; 2]) {
-        let Task { lead, rows, .. } = &self.list[reader];
+        let (count, Task { lead, rows, .. }) = (self.list.len(), &self.list[reader]);
         let (row, read) = (lead + down, [rows[0] + down, rows[1] - down]);
         let life = self.lives.get_mut(&buffer).expect("a task writes every ring");
         let writer = &mut self.list[life.writer];
         writer.wanted = [0, 1].map(|side| writer.wanted[side].min(read[side]));
-        let later = usize::try_from(writer.lead - row).expect("a writer runs ahead");
-        life.uses.push((reader, later));
+        let later = usize::try_from(writer.lead - row).expect("a writer runs ahead") * count;
+        let length = (later + reader).checked_sub(life.writer).expect("it writes first");
+        life.length = life.length.max(length);
         self.widest_shift = self.widest_shift.max(across.unsigned_abs() as usize);
+    }
+
+    /// The reads of rows that have lain unused for long: the task, the ring and the row's offset.
+    pub fn cold_reads(&self, graph: &Graph, layout: &Layout) -> Vec<(usize, Buffer, i32)> {
+        let mut uses = std::collections::BTreeSet::new();
+        let count = self.list.len() as i32;
+        for (position, task) in self.list.iter().enumerate() {
+            let time = |down: i32| position as i32 - (task.lead + down) * count;
+            uses.extend(task.writes.iter().map(|&buffer| (buffer, time(0), position, 0)));
+            let Work::Stage(index) = task.work else { continue };
+            uses.extend(reads(graph, &layout.stages[index]).map(|(buffer, [down, _])| (buffer, time(down), position, down)));
+        }
+        let uses = Vec::from_iter(uses);
+        let gap = count * crate::knob("GAP", 10000) as i32 / 100;
+        let cold = uses.windows(2).filter(|pair| pair[0].0 == pair[1].0 && pair[1].1 - pair[0].1 > gap);
+        let cold = Vec::from_iter(cold.map(|pair| (pair[1].2, pair[1].0, pair[1].3)));
+        if cold.len() > 5 { eprintln!("cold {} layered {}", cold.len(), cold.iter().filter(|c| graph.nodes[c.1.node(graph)].layers > 1).count()); }
+        cold
     }
 
     pub fn has_ring(&self, buffer: Buffer) -> bool {
         self.lives.contains_key(&buffer)
-    }
-
-    /// The work of a turn of `batch` rows, in order: each task, and its row from the turn's first.
-    pub fn turn(&self, batch: usize) -> Vec<(usize, i32)> {
-        let each = |task: usize| (0..batch).map(move |nth| (task, nth));
-        let mut turn = Vec::from_iter((0..self.list.len()).flat_map(each));
-        turn.sort_by_key(|&(task, nth)| (self.list[task].group, nth, task));
-        turn.into_iter().map(|(task, nth)| (task, self.list[task].lead + nth as i32)).collect()
-    }
-
-    /// How many rows after a ring's row is written `writer` may write over it.
-    pub fn free_after(&self, life: &Life, writer: usize, batch: usize) -> usize {
-        let after = |&(user, later): &(usize, usize)| match writer > user {
-            true => later,
-            false if self.list[writer].group == self.list[user].group => later + 1,
-            false => later + batch,
-        };
-        life.uses.iter().map(after).max().unwrap_or(0)
     }
 
     /// The walk goes from the first of these to the frame's rows less the second.
@@ -137,11 +133,10 @@ impl Tasks {
 
     /// How many lines, each one layer of one row, the rings hold on average.
     pub fn live_lines(&self, graph: &Graph) -> usize {
-        let each = self.lives.iter().map(|(buffer, life)| {
-            let ends = life.uses.iter().map(|(task, later)| later * self.list.len() + task);
-            let length = ends.max().unwrap_or(0) + 1 - life.writer;
-            graph.nodes[buffer.node(graph)].layers * length
-        });
+        let each = self
+            .lives
+            .iter()
+            .map(|(buffer, life)| graph.nodes[buffer.node(graph)].layers * (life.length + 1));
         each.sum::<usize>() / self.list.len().max(1)
     }
 }
