@@ -1,5 +1,6 @@
 //! Builds a [`Source`] with `rustc`, through a cache named by content.
 
+use crate::emit::strips::MOST_ARGUMENTS;
 use crate::source::{Source, Variants};
 use crate::{Compiler, Error};
 use serde::{Deserialize, Serialize};
@@ -90,6 +91,7 @@ fn crate_text(jobs: &[&Source], isa: Isa) -> String {
     let strips = include_str!("target/strips.rs");
     let mut text = format!(
         "#![no_std]\n#![allow(warnings)]\nuse prelude::*;\n\
+         const MOST_ARGUMENTS: usize = {MOST_ARGUMENTS};\n\
          mod prelude {{\n{common}\n{verdict}\n{vectors}\npub mod math {{\n{math}}}\n}}\n\
          mod strips {{\n{strips}}}\n"
     );

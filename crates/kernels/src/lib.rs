@@ -42,5 +42,3 @@ pub enum Error {
     #[error("this processor cannot run {0:?} kernels")]
     Processor(Isa),
 }
-
-fn knob(name: &str, default: usize) -> usize { std::env::var(name).map_or(default, |v| v.parse().unwrap()) }

@@ -9,7 +9,7 @@ use super::expansion::Expansion;
 use super::passes::Passes;
 use super::regions::Regions;
 use crate::frame::Bounds;
-use crate::graph::Graph;
+use crate::graph::{Graph, Kind};
 use std::collections::BTreeMap;
 
 pub struct Stage {
@@ -118,19 +118,22 @@ impl Layout {
 }
 
 /// The first stage that can compute each node. A stored value can be read at an offset only once
-/// its own stage has finished the row. Work without layers gets stages of its own, the even ones,
-/// since it often covers more cells and would drag the costly work over those too.
+/// its own stage has finished the row. Work that needs no pass over the layers gets stages of its
+/// own, the even ones. It often covers more cells or reads further ahead, and would drag the costly
+/// work along.
 fn levels(graph: &Graph, stored: &[bool]) -> Vec<usize> {
     let count = graph.nodes.len();
     let (mut in_place, mut at_offset) = (vec![0; count], vec![0; count]);
-    let (mut is_layered, mut levels) = (vec![false; count], vec![0; count]);
+    let (mut needs_pass, mut levels) = (vec![false; count], vec![0; count]);
     for (id, node) in graph.nodes.iter().enumerate() {
         let latest = |levels: &[usize]| node.args.iter().map(|&arg| levels[arg]).max().unwrap_or(0);
         let earliest = latest(if node.offset() == [0, 0] { &in_place } else { &at_offset });
-        let brings_layers =
-            |&arg: &usize| is_layered[arg] && !(stored[arg] && graph.nodes[arg].layers == 1);
-        is_layered[id] = node.layers > 1 || node.args.iter().any(brings_layers);
-        levels[id] = earliest + usize::from((earliest % 2 == 1) != is_layered[id]);
+        let is_column_wide =
+            matches!(node.kind, Kind::Sum | Kind::Cumsum { .. } | Kind::Tridiagonal { .. });
+        let brings_pass = |&arg: &usize| needs_pass[arg] && !stored[arg];
+        needs_pass[id] = is_column_wide || node.args.iter().any(brings_pass);
+        let is_layered = node.layers > 1 || needs_pass[id];
+        levels[id] = earliest + usize::from((earliest % 2 == 1) != is_layered);
         (in_place[id], at_offset[id]) = match stored[id] {
             true => (levels[id], levels[id] + 1),
             false => (earliest, latest(&at_offset)),

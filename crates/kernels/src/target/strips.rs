@@ -1,13 +1,14 @@
 // Runs the table of tasks of a kernel that works in strips, and copies its rows in and out.
 // Lane `l` of a row's vector `i` holds column `l * vectors + i` of the block.
 
+use crate::MOST_ARGUMENTS;
 use crate::prelude::*;
 
 const N: usize = LANES as usize;
 /// The elements in a line of the cache.
 const LINE: isize = 8;
-/// The most rows and masks of one stage.
-const MOST_ARGUMENTS: usize = 1024;
+/// How many slots of the queue the prefetching may be ahead of the copying.
+const DISTANCE: isize = 96;
 
 /// An array with an element for each index. The library's own functions for this are not inlined.
 macro_rules! each {
@@ -30,8 +31,6 @@ pub struct Pipeline {
     /// Where the prefetching queue and the rings start in scratch memory.
     pub queue: isize,
     pub rings: isize,
-    /// How many slots the prefetching may be ahead of the copying.
-    pub distance: isize,
     pub tasks: &'static [Task],
 }
 
@@ -47,7 +46,6 @@ pub enum Work {
     Load(Port),
     Stage(Stage),
     Store(Port),
-    Recall(Ring),
 }
 
 pub struct Stage {
@@ -169,16 +167,14 @@ impl Pipeline {
                 if first + step >= inner { frame[1] } else { end - self.reach[1] },
             ];
             let block = Block { frame, first, kept, arrays, rings: at(scratch, self.rings), call };
-            let mut walk = self.walks[0];
-            let mut ahead = Lookahead { walk, next: 0, row: scratch, plane: 0, layers: 0, asked: 0, copied: 0 };
-            while walk < frame[0] - self.walks[1] {
+            let mut ahead = Lookahead { walk: self.walks[0], next: 0, row: scratch, plane: 0, layers: 0, asked: 0, copied: 0 };
+            for walk in self.walks[0]..frame[0] - self.walks[1] {
                 for task in self.tasks {
                     let j = walk + task.lead;
                     if block.has(task.wanted, j) {
                         self.perform(&block, task, j, guarded, &mut ahead, &mut found);
                     }
                 }
-                walk += 1;
             }
             first += step;
         }
@@ -201,7 +197,6 @@ impl Pipeline {
                 block.store(&block.row(port, j), block.ring_row(&port.ring, j), &mut found.watch);
                 ahead.copied += port.ring.layers;
             }
-            Work::Recall(ring) => ahead.copied += ring.layers,
             Work::Stage(stage) => {
                 ahead.fill_queue(self, block, stage.slots);
                 block.stage(stage, j, guarded);
@@ -212,7 +207,7 @@ impl Pipeline {
 
 /// Goes through the copies before the walk does, so that stages can prefetch their rows.
 struct Lookahead {
-    /// Its place: a turn, and an entry of that turn.
+    /// Its place: a turn, and a task.
     walk: isize,
     next: usize,
     /// What is left of the row at hand.
@@ -232,7 +227,7 @@ impl Lookahead {
         }
         let (lines, mut entries) = (block.lines(), block.call.queue);
         for _ in 0..slots {
-            let is_due = self.asked < self.copied + pipeline.distance;
+            let is_due = self.asked < self.copied + DISTANCE;
             let start = if is_due { self.next_layer(pipeline, block) } else { block.call.scratch };
             // The row before has brought any line that the two share.
             let (start, mut line) = (at(start, LINE - 1), 0);
@@ -259,17 +254,13 @@ impl Lookahead {
         while self.walk < block.frame[0] - pipeline.walks[1] {
             while let Some(task) = pipeline.tasks.get(self.next) {
                 self.next += 1;
+                let (Work::Load(port) | Work::Store(port)) = &task.work else { continue };
                 let j = self.walk + task.lead;
-                (self.row, self.plane, self.layers) = match &task.work {
-                    _ if !block.has(task.wanted, j) || !block.has(task.rows, j) => continue,
-                    Work::Stage(_) => continue,
-                    Work::Recall(ring) => (block.ring_row(ring, j), block.call.vectors * LANES, ring.layers),
-                    Work::Load(port) | Work::Store(port) => {
-                        let row = block.row(port, j);
-                        (row.start, row.plane, row.layers)
-                    }
-                };
-                return;
+                if block.has(task.wanted, j) && block.has(task.rows, j) {
+                    let row = block.row(port, j);
+                    (self.row, self.plane, self.layers) = (row.start, row.plane, row.layers);
+                    return;
+                }
             }
             (self.walk, self.next) = (self.walk + 1, 0);
         }

@@ -3,7 +3,7 @@
 //! The grid is cut into upright strips whose padded rows are whole vectors, and each strip into
 //! tiles of any height, which shrink to the water that they hold.
 
-use super::tiling::{self, Tile, lined, work};
+use super::tiling::{self, BLOCK, LANES, Tile, lined, work};
 use std::ops::Range;
 
 /// How many widths a strip may have.
@@ -65,7 +65,9 @@ impl Coast {
         }
         let side = (self.cells / count).isqrt();
         let widths = (1..=WIDTHS).map(|i| side / 3 + 3 * side * i / WIDTHS);
-        let widths = widths.chain([self.shape[1].div_ceil(count)]).map(|x| lined(x.max(1), halo));
+        let in_blocks = (side + 2 * halo).next_multiple_of(BLOCK * LANES) - 2 * halo;
+        let widths = widths.chain([self.shape[1].div_ceil(count), in_blocks]);
+        let widths = widths.map(|x| lined(x.max(1), halo));
         let widths = Vec::from_iter(std::collections::BTreeSet::from_iter(widths));
         let fits = |most| self.strips(&widths, most, halo).filter(|(tiles, _)| *tiles <= count);
         let most = least(work(self.shape, halo), |most| fits(most).is_some());

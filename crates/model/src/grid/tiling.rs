@@ -3,9 +3,9 @@
 use std::ops::Range;
 
 /// Kernels work on rows in vectors of this many cells.
-const LANES: usize = 8;
-/// The rows of a wider frame no longer stay in the cache, so it is done in blocks of this many vectors.
-const BLOCK: usize = 13;
+pub const LANES: usize = 8;
+/// Heavy kernels copy a row by transposing it, this many vectors at a time.
+pub const BLOCK: usize = LANES;
 
 /// The cells that one rank owns.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -72,8 +72,8 @@ fn cost([ny, nx]: [usize; 2], count: usize, bands: usize, halo: usize) -> usize 
 }
 
 /// A tile's work, in vectors. A kernel takes whole padded rows, but fewer of them with each step of
-/// a group. Each block of a row costs about one vector more, for the cells that it takes from its
-/// neighbours, and the exchange of rows as much as three rows.
+/// a group. Copying a block of a row costs about as much as one more vector, even if the block is
+/// not full, and the exchange of rows as much as three rows.
 pub fn work([height, width]: [usize; 2], halo: usize) -> usize {
     let vectors = (width + 2 * halo).div_ceil(LANES);
     (vectors + vectors.div_ceil(BLOCK)) * (height + halo) + 3 * vectors

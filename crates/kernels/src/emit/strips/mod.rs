@@ -27,8 +27,8 @@ use tasks::{Task, Tasks, Work};
 /// A block is at least this many times as wide as the columns that it shares with its neighbours.
 const LEAST_OVERLAPS: usize = 10;
 
-/// The room that `target/strips.rs` has for a stage's rows, and for its masks.
-const MOST_ARGUMENTS: usize = 1024;
+/// The most rows of a stage, and the most masks.
+pub const MOST_ARGUMENTS: usize = 1024;
 
 /// `None` if a stage is too large.
 pub fn emit(
@@ -41,7 +41,8 @@ pub fn emit(
     let tasks = Tasks::new(graph, layout);
     let reach = graph.reach();
     let capacity = capacity(calls.frame[1], reach[0] + reach[1], tasks.live_lines(graph), tuning);
-    let abreast = if (capacity / WIDEST).is_multiple_of(3) { 3 } else { 2 };
+    let is_one_width = calls.numbers[1].is_some();
+    let abreast = if is_one_width && (capacity / WIDEST).is_multiple_of(3) { 3 } else { 2 };
     let least_vectors = abreast.max(tasks.widest_shift + 1);
     let capacity = capacity.max(least_vectors * WIDEST);
     let walks = tasks.walks();
@@ -51,18 +52,12 @@ pub fn emit(
         Work::Load(buffer) | Work::Store(buffer) => graph.nodes[buffer.node(graph)].layers,
         Work::Stage(_) => 0,
     };
-    let cold = tasks.cold_reads(graph, layout);
-    let recalled: usize = cold.iter().map(|c| graph.nodes[c.1.node(graph)].layers).sum();
-    let spacing = prefetch::spacing(layout, (recalled + tasks.list.iter().map(copied).sum::<usize>()) * crate::knob("PACE", 100) / 100);
+    let spacing = prefetch::spacing(layout, tasks.list.iter().map(copied).sum());
     let numbers = number_texts(&calls.numbers);
     let context = Context { graph, regions, rings: &rings, numbers, spacing, abreast };
     let (mut table, mut shared) = (String::new(), BTreeMap::new());
     let (mut columns, mut slots) = (0, 0);
-    for (position, task) in tasks.list.iter().enumerate() {
-        for &(_, buffer, down) in cold.iter().filter(|c| c.0 == position) {
-            let rows = [task.rows[0] + down, task.rows[1] - down];
-            line!(table, "Task {{ lead: {}, rows: {rows:?}, wanted: {rows:?}, writes: &[], work: Work::Recall({}) }},", task.lead + down, rings.text(buffer));
-        }
+    for task in &tasks.list {
         let port = |buffer: Buffer, array: usize| {
             let cells = margins(graph.nodes[buffer.node(graph)].bounds);
             format!("Port {{ array: {array}, cells: {cells}, ring: {} }}", rings.text(buffer))
@@ -108,11 +103,10 @@ pub fn emit(
         "use super::*;\nuse crate::strips::*;\n\
          const PIPELINE: &Pipeline = &Pipeline {{ capacity: {capacity}, reach: {reach:?}, \
          least_vectors: {least_vectors}, walks: {walks:?}, queue: {columns}, rings: {}, \
-         distance: {}, tasks: &[\n{table}] }};\n\
+         tasks: &[\n{table}] }};\n\
          unsafe fn walk<const GUARDED: bool>({PARAMETERS}) -> Verdict {{\n\
          PIPELINE.run(GUARDED, arrays, scratch, numbers)\n}}\n",
         columns + queue,
-        crate::knob("DISTANCE", 96),
     );
     Some(Code { text, shared, elements: columns + queue + rings.elements, lines: 0 })
 }

@@ -102,24 +102,6 @@ impl Tasks {
         self.widest_shift = self.widest_shift.max(across.unsigned_abs() as usize);
     }
 
-    /// The reads of rows that have lain unused for long: the task, the ring and the row's offset.
-    pub fn cold_reads(&self, graph: &Graph, layout: &Layout) -> Vec<(usize, Buffer, i32)> {
-        let mut uses = std::collections::BTreeSet::new();
-        let count = self.list.len() as i32;
-        for (position, task) in self.list.iter().enumerate() {
-            let time = |down: i32| position as i32 - (task.lead + down) * count;
-            uses.extend(task.writes.iter().map(|&buffer| (buffer, time(0), position, 0)));
-            let Work::Stage(index) = task.work else { continue };
-            uses.extend(reads(graph, &layout.stages[index]).map(|(buffer, [down, _])| (buffer, time(down), position, down)));
-        }
-        let uses = Vec::from_iter(uses);
-        let gap = count * crate::knob("GAP", 10000) as i32 / 100;
-        let cold = uses.windows(2).filter(|pair| pair[0].0 == pair[1].0 && pair[1].1 - pair[0].1 > gap);
-        let cold = Vec::from_iter(cold.map(|pair| (pair[1].2, pair[1].0, pair[1].3)));
-        if cold.len() > 5 { eprintln!("cold {} layered {}", cold.len(), cold.iter().filter(|c| graph.nodes[c.1.node(graph)].layers > 1).count()); }
-        cold
-    }
-
     pub fn has_ring(&self, buffer: Buffer) -> bool {
         self.lives.contains_key(&buffer)
     }
