@@ -8,6 +8,8 @@ use std::ops::Range;
 
 /// How many widths a strip may have.
 const WIDTHS: usize = 12;
+/// How many bounds on a tile's work are tried, from the least that can be met.
+const LOOSER_BOUNDS: usize = 4;
 
 /// The cells that must belong to some rank: the water, and a margin round it.
 pub struct Coast {
@@ -57,8 +59,8 @@ impl Coast {
         self.cells
     }
 
-    /// Covers the cells with `count` tiles, whose greatest work with this `halo` is as small as it
-    /// can find, and then the sum of their work.
+    /// Covers the cells with `count` tiles, whose greatest and mean work with this `halo` are
+    /// together as small as it can find.
     pub fn cover(&self, count: usize, halo: usize) -> Vec<Tile> {
         if self.cells < count {
             return tiling::cover(self.shape, count, halo);
@@ -71,8 +73,24 @@ impl Coast {
         let widths = Vec::from_iter(std::collections::BTreeSet::from_iter(widths));
         let fits = |most| self.strips(&widths, most, halo).filter(|(tiles, _)| *tiles <= count);
         let most = least(work(self.shape, halo), |most| fits(most).is_some());
-        let (tiles, strips) = fits(most).expect("a strip can be one tile");
 
+        // Rows come in whole numbers, so a slightly looser bound may admit better widths.
+        let bounds = (0..LOOSER_BOUNDS).map(|nth| most + most * nth / 48);
+        let covers = bounds.filter_map(|most| Some(self.tiles(&fits(most)?.1, most, count, halo)));
+        let cost = |tiles: &Vec<Tile>| {
+            let each = tiles.iter().map(|tile| work(tile.shape(), halo));
+            each.clone().sum::<usize>() + count * each.max().unwrap_or(0)
+        };
+        let mut tiles = covers.min_by_key(cost).expect("a strip can be one tile");
+
+        // Rank 0 collects gauges and the like, which would make it the fullest and the slowest.
+        let smallest = (0..count).min_by_key(|&i| tiles[i].cells()).expect("there is a rank");
+        tiles[..=smallest].rotate_right(1);
+        tiles
+    }
+
+    /// Cuts strips into `count` tiles, given that so many with at most this much work are enough.
+    fn tiles(&self, strips: &[Range<usize>], most: usize, count: usize, halo: usize) -> Vec<Tile> {
         // Each strip is cut evenly, and spare ranks go to those with the most work.
         let cut = |x: &Range<usize>, count: usize| {
             let fits = |most| self.cut(x, most, halo).filter(|tiles| tiles.len() <= count);
@@ -81,7 +99,7 @@ impl Coast {
         };
         let first = |x| cut(x, self.cut(x, most, halo).expect("it was chosen").len());
         let mut cuts = Vec::from_iter(strips.iter().map(first));
-        for _ in tiles..count {
+        for _ in cuts.iter().map(|cut| cut.1).sum()..count {
             let fullest = (0..cuts.len()).max_by_key(|&i| cuts[i].0).expect("there is water");
             cuts[fullest] = cut(&strips[fullest], cuts[fullest].1 + 1);
         }
@@ -91,9 +109,6 @@ impl Coast {
             let half = split_off(&mut tiles[largest]);
             tiles.insert(largest + 1, half);
         }
-        // Rank 0 collects gauges and the like, which would make it the fullest and the slowest.
-        let smallest = (0..count).min_by_key(|&i| tiles[i].cells()).expect("there is a rank");
-        tiles[..=smallest].rotate_right(1);
         tiles
     }
 

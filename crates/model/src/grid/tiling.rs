@@ -72,11 +72,11 @@ fn cost([ny, nx]: [usize; 2], count: usize, bands: usize, halo: usize) -> usize 
 }
 
 /// A tile's work, in vectors. A kernel takes whole padded rows, but fewer of them with each step of
-/// a group. Copying a block of a row costs about as much as one more vector, even if the block is
-/// not full, and the exchange of rows as much as three rows.
+/// a group. Each block of a row, full or not, costs about two vectors more in copying and in halos,
+/// and the exchange of rows as much as three rows.
 pub fn work([height, width]: [usize; 2], halo: usize) -> usize {
     let vectors = (width + 2 * halo).div_ceil(LANES);
-    (vectors + vectors.div_ceil(BLOCK)) * (height + halo) + 3 * vectors
+    (vectors + 2 * vectors.div_ceil(BLOCK)) * (height + halo) + 3 * vectors
 }
 
 #[cfg(test)]
