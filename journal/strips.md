@@ -46,10 +46,8 @@ out of strips.
 On Zen 5, with both in strips, three steps took 5.48 and 19.8 where four took 5.07 and 20.5. A cluster
 preferred four by about 14%, in one run of each. So four.
 
-**That gain was not seen again on Zen 3.** At `4159d30`, with the new tiles and automatic grouping, the same job took
-71.9, 69.1 and 73.7 s against the release's 83.2, 73.1 and 68.5, on a host that kept its cores waiting. The first pass was
-14% shorter and the reverse pass no shorter. Noise may explain it, or wider tiles, whose rings overflow that processor's
-cache of 512 kB sooner. The next step is to time the two tilings in turn, and then to cut wide adjoints into blocks.
+That gain was not seen again on Zen 3 at `4159d30`, whose tiles were 80 cells wide with their halos. The same job took
+71.9, 69.1 and 73.7 s against the release's 83.2, 73.1 and 68.5, on a host that kept its cores waiting.
 
 ## What was tried
 
@@ -68,19 +66,55 @@ cache of 512 kB sooner. The next step is to time the two tilings in turn, and th
 | Frames of exactly 64 columns, so that the copying is aligned | The copying alone, 1.50 to 1.30 | no rule for it |
 | Stages of their own for work on one layer of a ring | 2%, within the noise | no |
 
+## A second attempt, on a machine of its own
+
+An 8-core Zen 5 ran nothing else, but shared its host. Single runs lay between about 4 and 7 ns forward, and between 16 and
+26 in the adjoint, even on one thread: probably by whether the other thread of each core was busy. So these are medians of
+9 to 13 ratios, of variants that took turns in one process. The first table is against a frame of 35 x 80.
+
+| Change | Forward | Adjoint | Kept |
+|---|---|---|---|
+| Frames 40, 48 and 56 wide, for the same own cells | 1.16, 1.07, 1.03 | 1.16, 1.05, 1.01 | no |
+| **Frames 64 wide**, which transpose in one block | 0.89 to 0.95 | 0.94 to 0.96 | yes |
+| **One cursor that prefetches the next copies**, in place of a plan made while compiling | 1.01 | 1.00 | yes: it is less code |
+| Each stage takes 2 or 4 rows at a turn (see "Try several rows at a turn") | 1.09, 1.19 | 1.01, 1.06 | no |
+| Each step's stages take 4 or 8 rows at a turn | 1.04, 1.00 | 1.04, 1.17 | no |
+
+The guess behind the last two was that a turn touches more rows than the second cache holds, so that several rows at a turn would
+reuse them. But the rings grow, and that cost more. The variants of the first of those rows also gave wrong bits, for a reason that we did not
+look for. The rest are against frames of 64:
+
+| Change | Forward | Adjoint | Kept |
+|---|---|---|---|
+| Prefetching rows of rings that have lain unused for 1.5, 1 or 0.5 turns (see "Try prefetching the rows of rings") | 1.01, 1.09, 1.35 | 1.05, 1.12, 1.26 | no |
+| **Work on single layers in stages of its own**: the adjoint's first step runs 9 rows ahead, not 12 | 1.00 | 0.97 | yes |
+| Those stages split further by how far ahead they must run | 0.98 | 1.00 | no |
+| Other prices for rings in the search, five settings | 0.96 to 1.00 | 0.98 to 1.04 | no |
+| Streaming stores for the outputs | 0.99 to 1.05 | 0.97 to 1.02 | no |
+| Prefetching twice as far or as fast, or with other hints | 1.00 to 1.10 | 1.01 to 1.03 | no |
+| Contracting every multiply and add, which changes bits | 1.02 | 0.98 | no |
+| Tuning for `znver5` | 0.98 | 1.00 | no |
+| Working memory in huge pages | 0.98 to 1.01 | 0.98 to 1.00 | no |
+
+Together the kept changes take 0.90 and 0.93 of the time. In whole gradients, streaming stores and flushing subnormal numbers
+to zero made no difference that showed above the noise.
+
 ## Where the limit is
 
-The core does 3.4 vector operations a cycle, and the momentum loop reaches 3. But the salt's solve runs at the
-latency of its divisions, and the adjoint's loops read up to 44 columns of 1 kB, more than the first cache holds.
-Patches that give wrong answers bound what is left:
+Patches that give wrong answers bound what is left, for frames of 64:
 
-- The copying alone takes 1.2 of the forward kernel's 4.0, and 2.6 of the adjoint's 16.5.
-- The adjoint's rings take 1.9 MB, and the second cache has 1. Folding them into 0.4 MB saved 15%.
-- Taking out all masks saved nothing.
+| Taken out, one after another | Forward | Adjoint |
+|---|---|---|
+| All copying and prefetching | 0.74 | 0.81 |
+| The rings' misses in the second cache | 0.67 | 0.61 |
+| Their misses in the first | 0.63 | 0.58 |
+| Divisions and roots | 0.58 | 0.55 |
 
-The prototype, without its new numerics, took 3.8 and 13.1 for four steps on a cached tile, where we take 4.0 and
-16.5. Its lead of 1.8 times over the release needs two steps, state in strips and fused halos all at once, and two
-steps are too few for a cluster.
+So even with no memory at all, these kernels would be only 1.7 times as fast, and every attempt on the misses above made things
+worse. Packing and filling halos inside the kernel was not built. They are 12% of a forward pass and 7% of the reverse pass, and the
+copies themselves would remain. We had guessed that they also bring 32 cores to the limit of memory's bandwidth, but the passes
+keep the same ratio there as on 8 cores. The prototype's lead of 1.8 times over the release needs two steps, state in strips and
+fused halos all at once, and two steps are too few for a cluster.
 
 What would remove the repeated halo work altogether is an adjoint whose bits do not depend on the tiling: one in
 gather form, with an exchange of cotangents. A machine could then run its ranks as one tile, with a period that

@@ -6,6 +6,8 @@ use std::ops::Range;
 pub const LANES: usize = 8;
 /// Heavy kernels copy a row by transposing it, this many vectors at a time.
 pub const BLOCK: usize = LANES;
+/// A halo this wide serves three steps or more, which make a heavy kernel.
+const HEAVY_HALO: usize = 4;
 
 /// The cells that one rank owns.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -72,11 +74,12 @@ fn cost([ny, nx]: [usize; 2], count: usize, bands: usize, halo: usize) -> usize 
 }
 
 /// A tile's work, in vectors. A kernel takes whole padded rows, but fewer of them with each step of
-/// a group. Each block of a row, full or not, costs about two vectors more in copying and in halos,
-/// and the exchange of rows as much as three rows.
+/// a group. The exchange of rows costs as much as three rows.
 pub fn work([height, width]: [usize; 2], halo: usize) -> usize {
     let vectors = (width + 2 * halo).div_ceil(LANES);
-    (vectors + 2 * vectors.div_ceil(BLOCK)) * (height + halo) + 3 * vectors
+    // Copying a block, full or not, and its halos costs about two vectors. Any row costs one.
+    let overhead = if halo >= HEAVY_HALO { 2 * vectors.div_ceil(BLOCK) } else { 1 };
+    (vectors + overhead) * (height + halo) + 3 * vectors
 }
 
 #[cfg(test)]
