@@ -80,7 +80,15 @@ async fn read(
     }
 }
 
-async fn spool(mut field: Field<'_>, converter: &Converter) -> Result<Unnamed> {
+/// Only the store can say that there is no room for a job. Another node may have room for its form.
+async fn spool(field: Field<'_>, converter: &Converter) -> Result<Unnamed> {
+    write(field, converter).await.map_err(|error| match error {
+        Error::Full(why) => Error::Unavailable(format!("{why}; send the form to another node")),
+        other => other,
+    })
+}
+
+async fn write(mut field: Field<'_>, converter: &Converter) -> Result<Unnamed> {
     let file = converter.file()?;
     while let Some(chunk) = field.chunk().await.map_err(unreadable)? {
         blocking(|| (&file.0).write_all(&chunk)).at(converter.scratch.display())?;

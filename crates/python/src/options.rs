@@ -4,6 +4,8 @@ use crate::errors::{InputError, from_job};
 use pyo3::exceptions::PyTypeError;
 use pyo3::prelude::*;
 use pyo3::types::{PyBool, PyDict, PyString};
+use std::fmt::Display;
+use std::str::FromStr;
 
 #[pyclass(frozen)]
 pub struct Options(pub ebbtide::Options);
@@ -18,12 +20,12 @@ impl Options {
         let options = ebbtide::Options {
             wrt: keywords.take("wrt", names)?.unwrap_or_default(),
             memory: keywords.take("memory", size)?,
-            max_recompute: keywords.take("max_recompute", |x| x.extract())?,
+            max_recompute: keywords.take("max_recompute", number)?,
             disk: keywords.take("disk", size)?,
-            machines: keywords.take("machines", |x| x.extract())?,
-            threads: keywords.take("threads", |x| x.extract())?,
-            ranks_per_process: keywords.take("ranks_per_process", |x| x.extract())?,
-            checkpoint_interval: keywords.take("checkpoint_interval", |x| x.extract())?,
+            machines: keywords.take("machines", number)?,
+            threads: keywords.take("threads", number)?,
+            ranks_per_process: keywords.take("ranks_per_process", number)?,
+            checkpoint_interval: keywords.take("checkpoint_interval", number)?,
             fresh: keywords.take("fresh", |x| x.extract())?.unwrap_or_default(),
             series: keywords.take("series", |x| x.str()?.extract())?,
             inputs_name: keywords.take("inputs_name", |x| x.str()?.extract())?,
@@ -31,7 +33,7 @@ impl Options {
             vectors: keywords.take("vectors", |x| {
                 x.extract::<String>()?.parse().map_err(|why| InputError::new_err(format!("{why}")))
             })?,
-            delays: keywords.take("delays", |x| x.extract())?,
+            delays: keywords.take("delays", number)?,
         };
         keywords.refuse_the_rest()?;
         if options.interpret && options.vectors.is_some() {
@@ -89,4 +91,9 @@ fn names(value: &Bound<PyAny>) -> PyResult<Vec<String>> {
 /// Bytes, or text such as `128MiB`.
 fn size(value: &Bound<PyAny>) -> PyResult<u64> {
     ebbtide::parse_size(&value.str()?.to_cow()?).map_err(from_job)
+}
+
+/// A number, or text that spells one, as on the command line.
+fn number<T: FromStr<Err: Display>>(value: &Bound<PyAny>) -> PyResult<T> {
+    value.str()?.to_cow()?.parse().map_err(|why| InputError::new_err(format!("{why}")))
 }
