@@ -35,7 +35,6 @@ class Readings:
             np.asarray(inputs.get(name))  # Its values, or its absence, shape the program.
         #: The gauges, to sample or record a field at.
         self.gauges = Gauges(grid._grid.gauges(table.rows, table.columns))
-        self._tile = tuple(cells.stop - cells.start for cells in grid.tile)
         #: The quantities that were observed, such as `eta` for the input `observed_eta`.
         self.names = [
             name.removeprefix("observed_")
@@ -77,8 +76,7 @@ class Readings:
 
     def no_sums(self) -> Array:
         """What `add_up` starts from."""
-        # Sampled, since a lone zero would look like a number of the rank's own.
-        return self.gauges.sample(zeros(self._tile)) if self._count else zeros(0)
+        return zeros(len(self.gauges.own))
 
     def add_up(self, n: Array, sums: Any, field: Any) -> Any:
         """At each of this rank's gauges, a field's sum since the present mean began. Keep it in the

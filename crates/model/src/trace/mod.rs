@@ -59,9 +59,18 @@ pub fn trace(
     dataset: Arc<dyn Dataset>,
     model: impl Fn(&Comm) + Sync,
 ) -> Result<Program, Error> {
-    trace_job(ranks, dataset, |job: &Arc<SharedState>, pending: &[usize], ranks| {
+    trace_in_parallel(ranks, dataset, &model)
+}
+
+/// Not generic, or it would be compiled again for every model, with all of `rayon` that it uses.
+fn trace_in_parallel(
+    ranks: usize,
+    dataset: Arc<dyn Dataset>,
+    model: &(dyn Fn(&Comm) + Sync),
+) -> Result<Program, Error> {
+    trace_job(ranks, dataset, &mut |job, pending, ranks| {
         let traces: Vec<_> =
-            pending.par_iter().map(|&rank| trace_rank(job, rank, ranks, &model)).collect();
+            pending.par_iter().map(|&rank| trace_rank(job, rank, ranks, model)).collect();
         traces.into_iter().collect()
     })
 }
@@ -72,7 +81,7 @@ pub fn trace_serially(
     dataset: Arc<dyn Dataset>,
     mut model: impl FnMut(&Comm),
 ) -> Result<Program, Error> {
-    trace_job(ranks, dataset, |job: &Arc<SharedState>, pending: &[usize], ranks| {
+    trace_job(ranks, dataset, &mut |job, pending, ranks| {
         pending.iter().map(|&rank| trace_rank(job, rank, ranks, &mut model)).collect()
     })
 }
@@ -90,24 +99,19 @@ fn trace_rank(
 }
 
 /// Traces the given ranks of a job with so many.
-trait Round: FnMut(&Arc<SharedState>, &[usize], usize) -> Result<Vec<Recorder>, Error> {}
-impl<F: FnMut(&Arc<SharedState>, &[usize], usize) -> Result<Vec<Recorder>, Error>> Round for F {}
+type Round<'a> = dyn FnMut(&Arc<SharedState>, &[usize], usize) -> Result<Vec<Recorder>, Error> + 'a;
 
-fn trace_job(
-    ranks: usize,
-    dataset: Arc<dyn Dataset>,
-    mut round: impl Round,
-) -> Result<Program, Error> {
+fn trace_job(ranks: usize, dataset: Arc<dyn Dataset>, round: &mut Round) -> Result<Program, Error> {
     if !(1..=MAX_RANKS).contains(&ranks) {
         return Err(Error::Job(format!("a job has 1 to {MAX_RANKS} ranks, not {ranks}")));
     }
     let (usage, memos, notices, retraced) = Default::default();
     let job = Arc::new(SharedState { dataset, usage, memos, notices, retraced });
-    let (mut program, marks, recorders) = trace_in_rounds(&job, ranks, &mut round)?;
+    let (mut program, marks, recorders) = trace_in_rounds(&job, ranks, round)?;
     let hashes = terms::settle(&mut program, &marks, &*job.dataset, &mut |ranks| {
         lock(&job.notices).clear();
         // A model need not have been written for so few ranks, and may then fail in any way.
-        let serial = catch_unwind(AssertUnwindSafe(|| trace_in_rounds(&job, ranks, &mut round)));
+        let serial = catch_unwind(AssertUnwindSafe(|| trace_in_rounds(&job, ranks, round)));
         serial.ok()?.ok().map(|(program, marks, _)| (program, marks))
     })?;
     crate::grid::group_steps(&mut program.ranks, recorders, &hashes)?;
@@ -118,7 +122,7 @@ fn trace_job(
 fn trace_in_rounds(
     job: &Arc<SharedState>,
     ranks: usize,
-    round: &mut impl Round,
+    round: &mut Round,
 ) -> Result<(Program, Vec<Marks>, Vec<Recorder>), Error> {
     let (mut traces, mut stalled) = (Vec::new(), Vec::<Recorder>::new());
     let mut pending: Vec<_> = (0..ranks).collect();

@@ -35,7 +35,16 @@ pub fn run_with(
     data: &Arrays,
     model: impl Fn(&Comm) + Sync,
 ) -> Result<Outcome, String> {
-    let program = trace(ranks, Arc::new(data.clone()), model).map_err(|e| e.to_string())?;
+    run(trace(ranks, Arc::new(data.clone()), model), data, options, local)
+}
+
+fn run(
+    program: Result<ebbtide_ir::Program, Error>,
+    data: &Arrays,
+    options: Options,
+    local: Local,
+) -> Result<Outcome, String> {
+    let program = program.map_err(|e| e.to_string())?;
     let tensor = |(name, (ty, values)): (&String, &(Type, Arc<[f64]>))| {
         let tensor = Tensor { shape: ty.shape.to_vec(), elements: values.to_vec() };
         (name.as_str().into(), tensor.into())
@@ -100,7 +109,18 @@ pub fn assert_like_serial(
     serial: impl Fn(&[f64]) -> f64,
     model: impl Fn(&Comm) + Sync,
 ) -> Outcome {
-    let (outcome, x) = (gradient(ranks, data, &model), &data.0["x"].1);
+    like_serial(ranks, data, &serial, &model)
+}
+
+/// Not generic, so that it is compiled once.
+#[track_caller]
+fn like_serial(
+    ranks: usize,
+    data: &Arrays,
+    serial: &dyn Fn(&[f64]) -> f64,
+    model: &(dyn Fn(&Comm) + Sync),
+) -> Outcome {
+    let (outcome, x) = (gradient(ranks, data, model), &data.0["x"].1);
     let moved = |i: usize, by: f64| {
         let mut x = x.to_vec();
         x[i] += by;

@@ -10,6 +10,7 @@ mod harness;
 mod mesh;
 mod messages;
 mod mistakes;
+mod mixed_steps;
 mod mixed_terms;
 mod overlaps;
 mod replicated;

@@ -230,8 +230,7 @@ fn domain(comm: &Comm, choice: u64) -> Domain {
     }
 }
 
-/// For each rank count, whether the model was right by construction and whether it was refused.
-fn try_model(seed: u64, data: &Arrays) -> Vec<(bool, bool)> {
+fn try_model(seed: u64, data: &Arrays, counts: &mut Counts) {
     let has_erred = AtomicBool::new(false);
     let model = |comm: &Comm| {
         let (rng, domain, may_err) = (Rng::with_seed(seed), domain(comm, seed % 4), seed % 8 < 4);
@@ -273,17 +272,51 @@ fn try_model(seed: u64, data: &Arrays) -> Vec<(bool, bool)> {
                     program()
                 );
             }
-            Err(message) => {
-                let is_plain = message.contains(file!()) && message.contains("add_own_misfit");
-                assert!(is_plain, "seed {seed} on {ranks} ranks: {message}");
-                if is_right {
-                    println!("seed {seed} on {ranks} ranks is right, but: {message}");
-                }
-            }
+            Err(message) => assert!(
+                message.contains(file!()) && message.contains("add_own_misfit"),
+                "seed {seed}: {message}"
+            ),
         }
-        (is_right, answer.is_err())
+        if ranks > 1 {
+            counts.note(&format!("seed {seed} on {ranks} ranks"), file!(), is_right, answer.err());
+        }
     };
-    [1, 2, 3, 5, 12].map(try_on)[1..].to_vec()
+    [1, 2, 3, 5, 12].into_iter().for_each(try_on);
+}
+
+/// `EBBTIDE_SEEDS` and `EBBTIDE_FIRST_SEED` ask for others.
+pub fn seeds(count: u64) -> std::ops::Range<u64> {
+    let number = |name, default| std::env::var(name).map_or(default, |x| x.parse().unwrap());
+    let first = number("EBBTIDE_FIRST_SEED", 0);
+    first..first + number("EBBTIDE_SEEDS", count)
+}
+
+/// Of runs, by whether they were right by construction and by whether they were refused.
+#[derive(Default)]
+pub struct Counts([[usize; 2]; 2]);
+
+impl Counts {
+    pub fn note(&mut self, run: &str, file: &str, is_right: bool, refusal: Option<String>) {
+        self.0[usize::from(is_right)][usize::from(refusal.is_some())] += 1;
+        let Some(message) = refusal else { return };
+        assert!(message.contains(file) && message.contains("add_own_misfit"), "{run}: {message}");
+        // That is said by a trial that is held only because the model is small.
+        assert!(!message.contains("this line adds to it"), "{run}: {message}");
+        if is_right {
+            println!("{run} is right, but: {message}");
+        }
+    }
+
+    pub fn assert_few_right_ones_are_refused(&self) {
+        let [[harmless, caught], [accepted, refused]] = self.0;
+        println!(
+            "right: {accepted} accepted, {refused} refused; suspect: {harmless} accepted, {caught} refused"
+        );
+        assert!(
+            refused * 20 < accepted && caught > harmless,
+            "{refused} of {accepted}, {caught} of {harmless}"
+        );
+    }
 }
 
 #[test]
@@ -291,17 +324,7 @@ fn any_mix_of_terms_gives_the_answer_of_one_rank_or_is_refused() {
     let wet = Vec::from_iter((0..CELLS).map(|cell| f64::from(cell / SIDE < 2 || cell % SIDE > 3)));
     let data = x(&[CELLS], &numbers(CELLS)).with("field", &[SIDE; 2], numbers(CELLS));
     let data = data.with("k", &[2], [0.7, 1.3]).with("wet", &[SIDE; 2], wet);
-    let seeds = std::env::var("EBBTIDE_SEEDS").map_or(160, |seeds| seeds.parse().unwrap());
-    let first = std::env::var("EBBTIDE_FIRST_SEED").map_or(0, |seed| seed.parse().unwrap());
-    let runs = Vec::from_iter((first..first + seeds).flat_map(|seed| try_model(seed, &data)));
-    let count = |run: (bool, bool)| runs.iter().filter(|&&other| other == run).count();
-    let [refused, accepted, caught, harmless] =
-        [(true, true), (true, false), (false, true), (false, false)].map(count);
-    println!(
-        "right: {accepted} accepted, {refused} refused; suspect: {harmless} accepted, {caught} refused"
-    );
-    assert!(
-        refused * 20 < accepted && caught > harmless,
-        "{refused} of {accepted}, {caught} of {harmless}"
-    );
+    let mut counts = Counts::default();
+    seeds(160).for_each(|seed| try_model(seed, &data, &mut counts));
+    counts.assert_few_right_ones_are_refused();
 }

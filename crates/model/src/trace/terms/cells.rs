@@ -5,6 +5,7 @@ use super::flow::{Facts, Rules};
 use super::{Made, Mark};
 use crate::trace::sources::{Source, Sources};
 use ebbtide_ir::*;
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 #[derive(Clone, PartialEq)]
@@ -86,15 +87,27 @@ impl Cells {
     /// Joins or keeps axes to fit the shape. If one must be split, its labels are lost.
     fn reshape(&mut self, shape: &[usize]) {
         let old = std::mem::take(&mut self.axes);
-        let mut old = old.iter().flat_map(Axis::factors).peekable();
+        let mut old = VecDeque::from_iter(old.iter().flat_map(Axis::factors));
+        // A single layer must not be mistaken for the single row of a thin tile, nor joined to rows.
+        let is_row = |x: &Axis| x.len() == 1 && (x.has(Role::Owned) || x.has_halo());
+        let is_field = old.iter().any(|x| x.has(Role::Owned) || x.has_halo());
+        let is_layer = |x: &Axis| is_field && x.len() == 1 && !is_row(x);
         for (axis, &len) in shape.iter().enumerate() {
-            let (mut joined, mut size) = (Vec::new(), 1);
-            let is_last = axis + 1 == shape.len();
-            while let Some(next) =
-                old.next_if(|x| is_last || size < len || (joined.is_empty() && x.len() == len))
+            let (mut joined, mut size, left) = (Vec::new(), 1, shape.len() - axis);
+            let is_new = old.len() < left
+                && shape.get(axis + 1) == Some(&1)
+                && old.front().is_some_and(|x| is_row(x));
+            while let Some(&next) = old.front()
+                && (left == 1 || size < len || (joined.is_empty() && next.len() == len && !is_new))
             {
-                size *= next.len();
-                joined.push(next.clone());
+                let is_spare = len != 1 || (old.len() > left && is_row(old[1]));
+                old.pop_front();
+                if is_layer(next) && is_spare {
+                    self.fixed = self.fixed.and(next.at(0));
+                } else {
+                    size *= next.len();
+                    joined.push(next.clone());
+                }
             }
             self.axes.push(match joined.len() {
                 _ if size != len => return self.axes = repeated(Label::UNKNOWN, shape),
@@ -103,7 +116,7 @@ impl Cells {
                 _ => Axis::Joined(joined.into()),
             });
         }
-        self.fixed = old.fold(self.fixed, |fixed, axis| fixed.and(axis.at(0)));
+        self.fixed = old.into_iter().fold(self.fixed, |fixed, axis| fixed.and(axis.at(0)));
     }
 
     /// Gives a slab that was written its new labels. Any smaller box changes only their reach.
@@ -366,6 +379,11 @@ impl Rules for Placing<'_> {
                 (cells.uniform, cells.blank) = (None, None);
             }
             &Op::Reduce { axis, .. } => {
+                // A column still lies at its cell once its layers are gone.
+                if let Axis::Joined(_) = cells.axes[axis] {
+                    let single = cells.axes[axis].factors().into_iter().filter(|x| x.len() == 1);
+                    cells.fixed = single.fold(cells.fixed, |fixed, x| fixed.and(x.at(0)));
+                }
                 cells.axes[axis] = Axis::Repeated(Label::UNIT, 1);
                 cells.uniform = cells.uniform.filter(|_| is_zero(cells.uniform));
                 cells.blank = cells.blank.filter(|_| is_zero(cells.blank));

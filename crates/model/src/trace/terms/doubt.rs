@@ -1,6 +1,6 @@
 //! Finds what a misfit depends on that labels cannot follow, so that a trial must decide it.
 
-use super::axis::Axis;
+use super::axis::{Axis, Label, Role};
 use super::cells::Halo;
 use super::flow::Facts;
 use super::kind::Kind;
@@ -20,7 +20,13 @@ pub(super) struct Doubt {
 
 impl Survey<'_> {
     /// The first among `needed`, which are the values that the misfit depends on.
-    pub fn doubt(&self, kinds: &Facts<Kind>, needed: &FxHashSet<Value>) -> Option<Doubt> {
+    /// `formulas` are those of one rank.
+    pub fn doubt(
+        &self,
+        kinds: &Facts<Kind>,
+        needed: &FxHashSet<Value>,
+        formulas: &FxHashSet<u64>,
+    ) -> Option<Doubt> {
         let is_needed = |x: &Value| {
             needed.contains(x)
                 && match self.marks.get(x) {
@@ -30,7 +36,11 @@ impl Survey<'_> {
         };
         self.insts().into_iter().find_map(|inst| {
             let out = inst.outs.iter().copied().find(is_needed);
+            let counts = out.is_some() || (inst.outs.is_empty() && inst.args.iter().any(is_needed));
             let cause = match (&inst.op, out) {
+                _ if counts && self.formulas(inst).any(|x| !formulas.contains(&x)) => {
+                    "computes something else on some ranks than on one"
+                }
                 (Op::When { .. } | Op::Repeat { .. }, _)
                     if needed.contains(&inst.args[0]) && kinds[inst.args[0]] != Kind::Whole =>
                 {
@@ -41,6 +51,21 @@ impl Survey<'_> {
             };
             Some(Doubt { line: self.text(inst.site).into(), cause })
         })
+    }
+
+    /// If the time loops are not as long as those of `serial`.
+    pub fn other_steps(&self, serial: &Survey) -> Option<Doubt> {
+        let [ours, theirs] = [self, serial].map(|survey| {
+            Vec::from_iter(survey.main.insts.iter().filter_map(|inst| match inst.op {
+                Op::TimeLoop { steps, .. } => Some((steps, survey.text(inst.site))),
+                _ => None,
+            }))
+        });
+        let steps = |loops: &[(u64, &str)], i: usize| loops.get(i).map(|x| x.0);
+        let first =
+            (0..ours.len().max(theirs.len())).find(|&i| steps(&ours, i) != steps(&theirs, i))?;
+        let line = ours.get(first).unwrap_or_else(|| &theirs[first]).1.into();
+        Some(Doubt { line, cause: "takes a number of steps that depends on the rank count" })
     }
 
     fn cause(&self, inst: &Inst, out: Value, kinds: &Facts<Kind>) -> Option<&'static str> {
@@ -70,7 +95,23 @@ impl Survey<'_> {
             {
                 Some(STALE)
             }
+            Op::Window { .. } | Op::Slice(_) | Op::Reshape if self.loses_neighbours(inst) => {
+                Some("splits an axis of the rank's cells, or moves along a flattened one")
+            }
             _ => None,
+        }
+    }
+
+    fn loses_neighbours(&self, inst: &Inst) -> bool {
+        let [from, to] = [inst.args[0], inst.outs[0]].map(|x| &self.cells[x].axes);
+        let is_held = |axis: &Axis| axis.has(Role::Owned) || axis.has(Role::Read);
+        let is_lost = |axis: &Axis| matches!(axis, Axis::Repeated(Label::UNKNOWN, _));
+        match inst.op {
+            Op::Reshape => !to.is_empty() && to.iter().all(is_lost) && from.iter().any(is_held),
+            _ => from
+                .iter()
+                .zip(to)
+                .any(|(a, b)| matches!(a, Axis::Joined(_)) && is_held(a) && a != b),
         }
     }
 

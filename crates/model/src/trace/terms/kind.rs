@@ -1,6 +1,6 @@
 //! How each value stands to its counterpart in a job of one rank, with one rule for each operation.
 
-use super::axis::{Axis, Role};
+use super::axis::Role;
 use super::cells::is_zero;
 use super::flow::{Facts, Rules};
 use super::recipe::Basis;
@@ -92,7 +92,16 @@ impl Sorting<'_> {
     /// An argument's kind. A whole one must be what this line takes on one rank.
     fn operand(&self, inst: &Inst, arg: Value, kinds: &Facts<Kind>) -> Kind {
         let is_mask = self.survey.tables[arg].dtype == DType::Bool && self.survey.size(arg) > 1;
+        let is_carried = matches!(self.survey.sources[arg], Source::OneOf(..));
         match kinds[arg] {
+            // A loop's state may start as that of one rank, and part from it in a later turn.
+            Whole
+                if is_carried
+                    && !self.comparison.is_ensemble()
+                    && !self.comparison.is_common(self.survey, arg) =>
+            {
+                Cells
+            }
             Whole if !is_mask && !self.comparison.has(self.survey.use_of(inst, arg)) => {
                 Local(inst.site)
             }
@@ -117,7 +126,6 @@ impl Sorting<'_> {
             Subtotal(_) | Mixed(_) if args.iter().any(|&arg| kinds[arg] == Received) => Received,
             Subtotal(_) if survey.summands(inst, kinds).is_none() => Mixed(inst.site),
             Local(_) if self.is_fraction(inst) => Cells,
-            Local(site) if self.scales_by_rank(inst, kinds) => Mixed(site),
             kind => kind,
         }
     }
@@ -136,24 +144,6 @@ impl Sorting<'_> {
             if value > position { source.inputs().to_vec() } else { Vec::new() }
         });
         is_its_cell
-    }
-
-    /// Whether a share that trades by hand is scaled by a number of the rank's own, which no
-    /// treatment of its edges calls for.
-    fn scales_by_rank(&self, inst: &Inst, kinds: &Facts<Kind>) -> bool {
-        let cells = &self.survey.cells[inst.outs[0]];
-        let is_share =
-            |axis: &Axis| axis.len() > 1 && (axis.has(Role::Read) || axis.has(Role::Owned));
-        let is_own = |&x: &Value| {
-            self.survey.number(x).is_some_and(|x| x != 0.0 && x.abs() != 1.0)
-                && matches!(self.operand(inst, x, kinds), Local(_))
-        };
-        matches!(inst.op, Op::Binary(Binary::Mul | Binary::Div))
-            && cells.has_mail
-            && !cells.has_slots
-            && !cells.axes.is_empty()
-            && cells.axes.iter().all(is_share)
-            && inst.args.iter().any(is_own)
     }
 
     /// Of a result that a member's own value goes into.
@@ -243,6 +233,16 @@ impl Sorting<'_> {
         is_suspect && !self.comparison.has(survey.shape_in(inst))
     }
 
+    /// Whether a rank's own data picks one level for all its cells. A trial would miss that if the
+    /// ranks happened to pick alike.
+    fn picks_for_all_cells(&self, inst: &Inst) -> bool {
+        let (survey, index) = (self.survey, inst.args[1]);
+        survey.tables[index].shape.is_empty()
+            && survey.cells[index].fixed.is_held()
+            && survey.looked_along(inst).is_some_and(|axis| self.comparison.has(axis))
+            && !self.comparison.has(survey.shape_in(inst))
+    }
+
     /// Indices may be offset by the rank's place.
     fn index(&self, inst: &Inst, kinds: &Facts<Kind>) -> Kind {
         match kinds[inst.args[1]] {
@@ -289,6 +289,9 @@ impl Rules for Sorting<'_> {
             Op::Gather { .. } => match (self.cut(inst, kinds), self.index(inst, kinds)) {
                 (Cells, index @ (Whole | Cells)) if self.looks_past_share(inst, index) => {
                     Local(site)
+                }
+                (Cells, _) if kinds[args[1]] == Cells && self.picks_for_all_cells(inst) => {
+                    Mixed(site)
                 }
                 (kind, Whole) => kind,
                 (kind, index) => kind.bent(site).or(index),

@@ -29,6 +29,11 @@ pub(super) fn check(
         ranks.iter().zip(kinds).enumerate().filter(|_| !received.is_empty())
     {
         let is_subtotal = |x: Value| matches!(kinds[x], Kind::Subtotal(_));
+        let picks_by_own_cells = |inst: &Inst| {
+            matches!(inst.op, Op::Gather { .. })
+                && inst.args.iter().all(|&x| kinds[x] == Kind::Cells)
+                && matches!(kinds[inst.outs[0]], Kind::Mixed(_))
+        };
         for inst in survey.insts() {
             // What a rank sends, or adds to what it has been sent.
             let value = match inst.op {
@@ -46,6 +51,14 @@ pub(super) fn check(
                     Kind::Mixed(site),
                     Source::Inst(Inst { op: Op::Unary(_) | Op::Binary(_), args, .. }),
                 ) if args.iter().all(|&x| is_subtotal(x) || kinds[x] == Kind::Whole) => {
+                    return Err(mixed(survey, &term, site));
+                }
+                (Kind::Mixed(site), _)
+                    if survey
+                        .insts()
+                        .into_iter()
+                        .any(|x| x.site == site && picks_by_own_cells(x)) =>
+                {
                     return Err(mixed(survey, &term, site));
                 }
                 (Kind::Subtotal(_), _) => {

@@ -12,6 +12,7 @@ mod cells;
 mod doubt;
 mod edit;
 mod flow;
+mod formula;
 mod kind;
 mod ledger;
 mod marks;
@@ -97,6 +98,8 @@ pub(super) fn settle(
     let (edits, doubt) = decide(&surveys, &kinds, ranks.len(), &comparison)?;
     let is_ensemble = comparison.is_ensemble();
     let own = surveys.iter().flat_map(Survey::own_lines).collect();
+    let carried = serial.iter().zip(&kinds[ranks.len()..]).enumerate().filter(|_| doubt.is_some());
+    let fields = carried.flat_map(|(rank, (survey, kinds))| survey.carried(rank, kinds)).collect();
     drop(comparison);
     let recipes = surveys.into_par_iter().take(program.ranks.len()).map(|survey| survey.recipes);
     let hashes = Hashes(recipes.collect());
@@ -106,7 +109,7 @@ pub(super) fn settle(
         if serial.ranks.len() > 1 {
             settle(&mut serial, &marks, dataset, &mut |_| None)?;
         }
-        Trial { job: program, serial: &serial, own, doubt }.hold(dataset)?;
+        Trial { job: program, serial: &serial, fields, own, doubt }.hold(dataset)?;
     }
     Ok(hashes)
 }
@@ -151,8 +154,14 @@ fn decide(
             .for_each(|(entry, halo)| edits[entry.rank.unwrap_or(0)].check(entry, halo));
     }
     let unmatched = reach::check(&surveys[..ranks], comparison.serial, &needed)?;
+    let of_serial = comparison
+        .serial
+        .iter()
+        .flat_map(|x| x.insts().into_iter().flat_map(|inst| x.formulas(inst)));
+    let formulas = FxHashSet::from_iter(of_serial);
     let doubts = surveys.par_iter().zip(kinds).zip(&needed);
-    let doubt = doubts.find_map_first(|((survey, kinds), needed)| survey.doubt(kinds, needed));
+    let doubt =
+        doubts.find_map_first(|((survey, kinds), needed)| survey.doubt(kinds, needed, &formulas));
     // Dropping the records that a lower rank always overwrites only saves work.
     let mut firsts = FxHashMap::default();
     for (rank, edits) in edits.iter_mut().enumerate() {
@@ -166,7 +175,8 @@ fn decide(
             }
         }
     }
-    Ok((edits, doubt.or(unmatched)))
+    let steps = comparison.serial.first().and_then(|serial| surveys[0].other_steps(serial));
+    Ok((edits, steps.or(doubt).or(unmatched)))
 }
 
 /// What the misfit depends on, through collectives too: their names, and each rank's values.

@@ -144,38 +144,43 @@ pub(super) fn check(
     }
     let is_irregular = ours.iter().chain(&theirs).any(|stops| stops.is_irregular);
     let (found, wanted) = (spans(ranks, &ours, is_irregular), spans(serial, &theirs, is_irregular));
-    let differs = |key: &&(u64, u64)| {
-        let (Some(found), Some(Some(wanted))) = (&found[key], wanted.get(key)) else {
-            return false;
+    let differing = |differ: fn(&Label, &Label) -> bool| {
+        let differs = |key: &&(u64, u64)| {
+            let (Some(found), Some(Some(wanted))) = (&found[key], wanted.get(key)) else {
+                return false;
+            };
+            found.iter().any(|(name, a)| wanted.get(name).is_some_and(|b| differ(a, b)))
         };
-        found.iter().any(|(name, a)| {
-            wanted.get(name).is_some_and(|b| a.reach != b.reach || (a.is_patched && !b.is_patched))
-        })
+        FxHashSet::from_iter(found.keys().filter(differs).map(|&(key, _)| key))
     };
-    let wrong = FxHashSet::from_iter(found.keys().filter(differs).map(|(key, _)| key));
-    for ((survey, stops), needed) in ranks.iter().zip(&ours).zip(needed) {
-        let is_wrong = |stop: &&Stop| wrong.contains(&stop.key) && needed.contains(&stop.value);
-        if let Some(stop) = stops.all.iter().find(is_wrong) {
-            let is_thin = |x: &Stop| {
-                x.places
-                    .iter()
-                    .any(|x| x.has(Role::Owned) && x.labels().filter(|x| x.is_held()).count() < 3)
-            };
-            let hint = match () {
-                _ if is_irregular => IRREGULAR,
-                _ if ours.iter().flat_map(|stops| &stops.all).any(is_thin) => THIN,
-                _ => "",
-            };
-            return Err(Error::Job(format!(
-                "{}: the misfit may change with the rank count: a field that is carried or exchanged here is not made from \
-                 the neighbours that it has on one rank. Look for a forgotten exchange, too narrow a halo, or a boundary \
-                 condition that every rank applies to its own edge. {hint}{OR_OWN}",
-                survey.text(stop.site)
-            )));
-        }
+    let (unlike, patched) =
+        (differing(|a, b| a.reach != b.reach), differing(|a, b| a.is_patched && !b.is_patched));
+    let is_thin = || {
+        let is_thin =
+            |x: &Axis| x.has(Role::Owned) && x.labels().filter(|x| x.is_held()).count() < 3;
+        ours.iter().flat_map(|stops| &stops.all).flat_map(|stop| stop.places).any(is_thin)
+    };
+    // A write to all of a thin tile need not be one to its edge.
+    let edge = doubt(
+        "carries a field that is written at the edge of tiles too thin to tell, which fewer ranks avoid",
+        &|stop| patched.contains(&stop.key),
+    );
+    let wrong =
+        doubt("", &|stop| unlike.contains(&stop.key)).or(edge.clone().filter(|_| !is_thin()));
+    if let Some(Doubt { line, .. }) = wrong {
+        let hint = match () {
+            _ if is_irregular => IRREGULAR,
+            _ if is_thin() => THIN,
+            _ => "",
+        };
+        return Err(Error::Job(format!(
+            "{line}: the misfit may change with the rank count: a field that is carried or exchanged here is not made from \
+             the neighbours that it has on one rank. Look for a forgotten exchange, too narrow a halo, or a boundary \
+             condition that every rank applies to its own edge. {hint}{OR_OWN}"
+        )));
     }
     let keys = FxHashSet::from_iter(theirs.iter().flat_map(|x| &x.all).map(|stop| stop.key));
     let is_new =
         |stop: &Stop| !keys.contains(&stop.key) && stop.places.iter().any(|x| x.has(Role::Owned));
-    Ok(doubt("carries or exchanges a field that one rank makes elsewhere", &is_new))
+    Ok(edge.or(doubt("carries or exchanges a field that one rank makes elsewhere", &is_new)))
 }

@@ -2,6 +2,7 @@
 
 import numpy as np
 import pytest
+from divided import assert_one_misfit, assert_refused
 
 import ebbtide as eb
 
@@ -84,10 +85,9 @@ def an_exchange_on_another_line(comm, inputs, right):
     grid, a = on_grid(comm, inputs)
 
     def step(f, n):
-        if comm.size == 1:
+        p = grid.exchange(f) if comm.size == 1 else np.pad(f, 1)
+        if right and comm.size > 1:
             p = grid.exchange(f)
-        else:
-            p = grid.exchange(f) if right else np.pad(f, 1)
         return f + 0.1 * grid.at(p, x=1)
 
     eb.add_misfit(eb.time_loop(step, a[0], 4) ** 2)
@@ -154,23 +154,67 @@ def an_exchange_before_collecting(comm, inputs, right):
         eb.add_misfit(levels**2)
 
 
+@MODELS.append
+def an_exchange_of_one_layer(comm, inputs, right):
+    grid, a = on_grid(comm, inputs)
+
+    def step(t, n):
+        south = grid.at(grid.exchange(t[1]), y=1) if right else eb.shift(t[1], 1, 0)
+        return t.at[1].add(0.1 * south)
+
+    eb.add_misfit(eb.time_loop(step, a, 4) ** 2)
+
+
+@MODELS.append
+def a_flattened_field(comm, inputs, right):
+    _, a = on_grid(comm, inputs)
+    eb.add_misfit(eb.time_loop(lambda f, n: f * np.roll(f, 0 if right else 1), a[0].ravel(), 2))
+
+
+@MODELS.append
+def a_field_that_is_flattened_and_restored(comm, inputs, right):
+    _, a = on_grid(comm, inputs)
+
+    def step(f, n):
+        order = np.roll(np.arange(f.size), 0 if right else 1)
+        return f + 0.1 * f.ravel()[order].reshape(f.shape)
+
+    eb.add_misfit(eb.time_loop(step, a[0], 4) ** 2)
+
+
+@MODELS.append
+def the_first_column_of_a_tile(comm, inputs, right):
+    _, a = on_grid(comm, inputs)
+    eb.add_misfit(a * (a.max(axis=0) if right else a[:, 0, 0].max()))
+
+
+@MODELS.append
+def a_field_by_rank(comm, inputs, right):
+    _, a = on_grid(comm, inputs)
+    u, v = eb.time_loop(lambda state, n: (np.sin(state[0]), np.cos(state[1])), (a, a), 2)
+    eb.add_misfit(u if right or comm.rank == 0 else v)
+
+
+@MODELS.append
+def a_number_of_steps(comm, inputs, right):
+    _, a = on_grid(comm, inputs)
+    step = (lambda f, n: np.abs(f)) if right else (lambda f, n: np.sin(f))
+    eb.add_misfit(eb.time_loop(step, a[0], 100 + 6 * comm.size))
+
+
 def given(model, right):
     return lambda comm, inputs: model(comm, inputs, right)
 
 
 @pytest.mark.parametrize("model", MODELS)
 def test_the_right_model_has_one_misfit(forward, model):
-    inputs = make_inputs(SMALL)
-    runs = (forward(given(model, True), inputs, ranks=n, interpret=True) for n in (1, 4, 6))
-    first, *others = (run.misfit for run in runs)
-    assert others == pytest.approx([first] * 2, rel=1e-12)
+    assert_one_misfit(forward, given(model, True), inputs=make_inputs(SMALL))
 
 
 @pytest.mark.parametrize("size", [SMALL, LARGE])
 @pytest.mark.parametrize("model", MODELS)
 def test_the_wrong_model_is_refused(model, size):
-    with pytest.raises(eb.Error, match=REFUSAL):
-        eb.trace(given(model, False), make_inputs(size), ranks=4)
+    assert_refused(given(model, False), inputs=make_inputs(size))
 
 
 def diffusing(left, steps=4, due=None, own=False):
@@ -196,6 +240,44 @@ def test_a_late_term_is_waited_for():
     eb.trace(diffusing(-1, 10**6, due=500), make_inputs(SMALL), ranks=4)
     with pytest.raises(eb.Error, match=REFUSAL):
         eb.trace(diffusing(0, 10**6, due=500), make_inputs(SMALL), ranks=4)
+
+
+def gauged(right, due=None, wrong_from=0):
+    """Too large to run for long, with a gauge that is far from the edge of any tile."""
+
+    def model(comm, inputs):
+        grid, a = on_grid(comm, inputs)
+        gauges = grid.gauges([LARGE // 4], [LARGE // 4])
+
+        def step(t, n):
+            def east():
+                return grid.at(grid.exchange(t[n % 2]), x=1)
+
+            def wrong():
+                return eb.shift(t[n % 2], 0, 1)
+
+            new = east() if right else eb.when(n < wrong_from, east, wrong)
+            t = t.at[(n + 1) % 2].set(0.5 * (t[n % 2] + new))
+            eb.when(n == (due or 5), lambda: eb.add_misfit(gauges.sample(t) ** 2))
+            return t
+
+        eb.time_loop(step, a[:2], 10**5)
+
+    return model
+
+
+def test_a_large_model_jumps_to_a_late_term():
+    eb.trace(gauged(True, due=99_000), make_inputs(LARGE), ranks=4)
+
+
+def test_a_mistake_is_found_before_it_reaches_a_gauge():
+    with pytest.raises(eb.Error, match=r"fields of .* differ.*own=True"):
+        eb.trace(gauged(False), make_inputs(LARGE), ranks=4)
+
+
+def test_a_mistake_in_a_late_branch_is_refused():
+    with pytest.raises(eb.Error, match=r"first taken in step 50000.*own=True"):
+        eb.trace(gauged(False, wrong_from=50_000), make_inputs(LARGE), ranks=4)
 
 
 def test_the_way_out_needs_no_trial():

@@ -1,0 +1,78 @@
+//! Compares the fields that two jobs' time loops leave. In a few steps, a mistake at the edge of a
+//! tile need not reach any gauge.
+
+use super::super::flow::Facts;
+use super::super::kind::Kind;
+use super::super::survey::Survey;
+use super::excerpt::{record_name, state_name};
+use ebbtide_ir::*;
+use ebbtide_runtime::Outcome;
+use rayon::prelude::*;
+
+/// Wide enough for rounding in a solver, and too narrow for wrong values to match by chance.
+const TOLERANCE: f64 = 1e-9;
+
+/// An array that a time loop of the job of one rank carries.
+pub(in super::super) struct Carried {
+    /// The loop's number and line.
+    number: usize,
+    line: String,
+    output: String,
+    /// Which cells are neither land nor halo, along the middle axis of this shape.
+    counted: Option<([usize; 3], Vec<bool>)>,
+}
+
+impl Survey<'_> {
+    pub(in super::super) fn carried(&self, rank: usize, kinds: &Facts<Kind>) -> Vec<Carried> {
+        let loops = self.main.insts.iter().filter(|inst| matches!(inst.op, Op::TimeLoop { .. }));
+        let is_field = |&(.., x): &(usize, Site, Value)| {
+            matches!(kinds[x], Kind::Cells | Kind::Received | Kind::Local(_))
+                && self.tables[x].dtype == DType::Float
+                && self.size(x) > 1
+        };
+        let state =
+            loops.enumerate().flat_map(|(i, x)| x.outs.iter().map(move |&out| (i, x.site, out)));
+        let carried = |(number, site, value)| Carried {
+            number,
+            line: self.text(site).into(),
+            output: state_name(number, rank, value),
+            counted: self.cells[value].counted(true),
+        };
+        state.filter(is_field).map(carried).collect()
+    }
+}
+
+/// The line of a loop that leaves a number on one rank which it leaves on none of the job's. That
+/// needs no knowledge of which rank has which cell.
+pub(super) fn unmatched<'a>(
+    fields: &'a [Carried],
+    job: &Outcome,
+    serial: &Outcome,
+) -> Option<&'a str> {
+    fields.chunk_by(|a, b| a.number == b.number).find_map(|fields| {
+        let arrays =
+            job.outputs.iter().filter(|x| x.0.starts_with(&record_name(fields[0].number, "")));
+        let found = sorted(arrays.flat_map(|(_, array)| array.elements.iter().copied()));
+        let is_missing = |field: &Carried| {
+            let counts = |index: usize| {
+                field.counted.as_ref().is_none_or(|([_, len, after], x)| x[index / after % len])
+            };
+            let all = serial.outputs.get(&*field.output).map_or(&[][..], |x| &x.elements);
+            let wanted = sorted(all.iter().enumerate().filter(|x| counts(x.0)).map(|x| *x.1));
+            // A typical size, which no fill value decides.
+            let size = [1, 3].map(|i| wanted.get(wanted.len() * i / 4).map_or(0.0, |x| x.abs()));
+            wanted.par_iter().any(|&x| {
+                let room = TOLERANCE * x.abs().max(size[0]).max(size[1]);
+                found.get(found.partition_point(|&y| y < x - room)).is_none_or(|&y| y > x + room)
+            })
+        };
+        fields.iter().any(is_missing).then_some(&*fields[0].line)
+    })
+}
+
+fn sorted(numbers: impl Iterator<Item = f64>) -> Vec<f64> {
+    let mut numbers = Vec::from_iter(numbers.filter(|x| x.is_finite()));
+    numbers.par_sort_unstable_by(f64::total_cmp);
+    numbers.dedup();
+    numbers
+}

@@ -1,0 +1,225 @@
+//! Runs a job beside that of one rank for some of their steps, and compares what they give.
+//!
+//! This decides what labels cannot follow. It is also done whenever it costs little.
+
+mod excerpt;
+mod fields;
+mod inputs;
+mod steps;
+
+use super::doubt::Doubt;
+use super::ledger::OR_OWN;
+use crate::{Dataset, Error};
+use ebbtide_ir::*;
+use ebbtide_runtime::{self as runtime, Goal, Local, Options, Outcome};
+use excerpt::{Excerpt, term_names};
+use fields::Carried;
+use inputs::Given;
+use rustc_hash::FxHashSet;
+use std::sync::Arc;
+use steps::{CYCLE, Loop};
+
+/// The work that a trial gets at first, in operations on one element.
+const LITTLE: u64 = 1 << 24;
+/// The most work and the most steps that it gets, if fewer settle nothing.
+const MOST: u64 = 1 << 33;
+const MOST_STEPS: u64 = 1 << 20;
+/// How far inputs are moved.
+const STIR: f64 = 1e-2;
+/// Two misfits agree if rounding the inputs by this much would part them as far.
+const ROUNDING: f64 = 1e-12;
+
+pub(super) struct Trial<'a> {
+    pub job: &'a Program,
+    pub serial: &'a Program,
+    pub fields: Vec<Carried>,
+    /// The lines whose terms are said to be the ranks' own.
+    pub own: FxHashSet<Arc<str>>,
+    /// If there is one, the trial must show that the jobs agree.
+    pub doubt: Option<Doubt>,
+}
+
+enum Finding {
+    Same,
+    Different([f64; 2]),
+    /// The job fails or has no finite misfit, and will say so itself.
+    Fails,
+    /// A run gave nothing to compare, for this reason.
+    Broken(String),
+    /// The misfits agree so far, but later steps may part them, for this reason.
+    Unsettled(String),
+}
+
+/// A trial on one set of inputs.
+struct Round<'a> {
+    trial: &'a Trial<'a>,
+    loops: &'a [Loop],
+    given: &'a Given,
+    stir: f64,
+}
+
+impl Trial<'_> {
+    pub fn hold(&self, dataset: &dyn Dataset) -> Result<(), Error> {
+        let [once, each_step] = steps::cost([self.job, self.serial]);
+        let mut loops = Loop::all(self.job);
+        let others = Loop::all(self.serial);
+        let longest = loops.iter().chain(&others).map(|x| x.steps).max().unwrap_or(0);
+        if loops != others {
+            // Neither job can be cut short to match the other.
+            if each_step.saturating_mul(longest) > MOST {
+                return self.judge(Finding::Broken("there are too many steps to run".into()));
+            }
+            loops.clear();
+        }
+        if self.doubt.is_none() && once + each_step * CYCLE.min(longest) > LITTLE {
+            return Ok(());
+        }
+        let given = &Given::load(dataset, self.serial);
+        let first = (LITTLE / each_step).clamp(CYCLE, 10 * CYCLE);
+        let most = if self.doubt.is_some() { (MOST / each_step).min(MOST_STEPS) } else { first };
+        if self.doubt.is_some()
+            && loops.iter().any(|x| x.steps > first)
+            && let Ok(outcome) = run(&steps::branches(self.serial), given, [0.0; 2])
+        {
+            loops.iter_mut().enumerate().for_each(|(number, x)| x.note(number, &outcome));
+        }
+        let on = |stir| Round { trial: self, loops: &loops, given, stir }.settle(first, most);
+        self.judge(match on(STIR) {
+            // Moved inputs may be out of the model's range.
+            Finding::Fails | Finding::Broken(_) => on(0.0),
+            finding => finding,
+        })
+    }
+
+    fn judge(&self, finding: Finding) -> Result<(), Error> {
+        let fewer = match self.serial.ranks.len() {
+            1 => "one".into(),
+            ranks => ranks.to_string(),
+        };
+        let Doubt { line, cause } = match (&self.doubt, &finding) {
+            (Some(doubt), _) => doubt.clone(),
+            (None, Finding::Different(_)) => {
+                let line = self.terms(self.job).next().unwrap_or_default().into();
+                Doubt { line, cause: "adds to it" }
+            }
+            (None, _) => return Ok(()),
+        };
+        let problem = match finding {
+            Finding::Same | Finding::Fails => return Ok(()),
+            Finding::Different([found, wanted]) => format!(
+                "the misfit changes with the rank count, and this line {cause}. A trial of the first steps, on \
+                 inputs near these, gave {found} on {} ranks and {wanted} on {fewer}",
+                self.job.ranks.len()
+            ),
+            Finding::Broken(why) | Finding::Unsettled(why) => format!(
+                "the misfit may change with the rank count, since this line {cause}. A trial against {fewer} could \
+                 not settle it: {why}. `ebbtide check` can compare a smaller case in full"
+            ),
+        };
+        Err(Error::Job(format!(
+            "{line}: {problem}. Look for a forgotten or wrong exchange, a boundary condition that every rank applies \
+             to its own edge, or a number that depends on the rank or on the size of its share. {OR_OWN}"
+        )))
+    }
+
+    /// The lines of the terms that are compared.
+    fn terms<'a>(&'a self, program: &'a Program) -> impl Iterator<Item = &'a str> {
+        let mut lines = Vec::new();
+        for RankProgram { tables, main } in &program.ranks {
+            main.visit(&mut |inst| {
+                let line = &*tables.sites[inst.site.line as usize];
+                lines.extend(matches!(inst.op, Op::AddMisfit).then_some(line));
+            });
+        }
+        lines.into_iter().filter(|line| !self.own.contains(*line))
+    }
+}
+
+impl Round<'_> {
+    /// Runs `count` steps of each loop, and then more, up to `most`, until that settles something.
+    fn settle(&self, mut count: u64, most: u64) -> Finding {
+        let pick = |count, jumps| Vec::from_iter(self.loops.iter().map(|x| x.pick(count, jumps)));
+        // A jump may upset a right model, so it can only clear one.
+        let with_jumps = pick(count, true);
+        if with_jumps != pick(count, false) && matches!(self.compare(&with_jumps), Finding::Same) {
+            return Finding::Same;
+        }
+        loop {
+            let steps = pick(count, false);
+            let mut loops = self.loops.iter().zip(&steps);
+            let late = loops.find_map(|(x, steps)| x.firsts.iter().find(|x| !steps.contains(x)));
+            let finding = match (self.compare(&steps), late) {
+                (Finding::Same, Some(step)) => {
+                    Finding::Unsettled(format!("a branch is first taken in step {step}"))
+                }
+                (finding, _) => finding,
+            };
+            let is_open = matches!(finding, Finding::Broken(_) | Finding::Unsettled(_));
+            if !is_open || count >= most || self.is_whole(&steps) {
+                return finding;
+            }
+            count = most.min(4 * count);
+        }
+    }
+
+    fn is_whole(&self, steps: &[Vec<u64>]) -> bool {
+        self.loops.iter().zip(steps).all(|(all, steps)| steps.len() as u64 == all.steps)
+    }
+
+    fn compare(&self, steps: &[Vec<u64>]) -> Finding {
+        let (Trial { job, serial, fields, own, doubt }, is_whole) =
+            (self.trial, self.is_whole(steps));
+        let is_watched = doubt.is_some() && !is_whole;
+        let excerpt = Excerpt { steps, own, records_terms: false, records_states: is_watched };
+        let (job, serial) =
+            (excerpt.of(job), Excerpt { records_terms: is_watched, ..excerpt }.of(serial));
+        let run = |program, rounding| run(program, self.given, [self.stir, rounding]);
+        let (found, wanted) = match rayon::join(|| run(&job, 0.0), || run(&serial, 0.0)) {
+            (Ok(found), Ok(wanted)) if found.misfit.is_finite() || wanted.misfit.is_finite() => {
+                (found, wanted)
+            }
+            (Ok(found), _) if !found.misfit.is_finite() && is_whole => return Finding::Fails,
+            (Ok(_), Ok(_)) => return Finding::Broken("the misfit is not finite".into()),
+            (Ok(_), Err(error)) => return Finding::Broken(format!("on fewer ranks, {error}")),
+            (Err(runtime::Error::Invalid(_)), _) if is_whole => return Finding::Fails,
+            // Otherwise it may have failed only for being cut short.
+            (Err(runtime::Error::Model(failure)), _)
+                if is_whole || (steps.len() == 1 && failure.step.is_some()) =>
+            {
+                return Finding::Fails;
+            }
+            (Err(error), _) => return Finding::Broken(error.to_string()),
+        };
+        let gap = (found.misfit - wanted.misfit).abs();
+        let explains = |by| run(&serial, by).is_ok_and(|x| gap <= (x.misfit - wanted.misfit).abs());
+        let is_small = gap.is_finite() && gap <= ROUNDING * wanted.misfit.abs();
+        if !(is_small || explains(ROUNDING) || explains(-3.0 * ROUNDING)) {
+            return Finding::Different([found.misfit, wanted.misfit]);
+        } else if !is_watched {
+            return Finding::Same;
+        }
+        let count = steps.iter().map(Vec::len).max().unwrap_or(0);
+        let has_added =
+            |name: &String| wanted.outputs.get(&**name).is_some_and(|x| x.elements.contains(&1.0));
+        if let Some(line) = fields::unmatched(fields, &found, &wanted) {
+            Finding::Unsettled(format!("after {count} steps, the fields of {line} differ"))
+        } else if let Some(line) =
+            self.trial.terms(&serial).find(|line| !term_names(line).iter().any(has_added))
+        {
+            Finding::Unsettled(format!("{line} adds nothing in {count} steps"))
+        } else {
+            Finding::Same
+        }
+    }
+}
+
+fn run(
+    program: &Program,
+    given: &Given,
+    [stir, rounding]: [f64; 2],
+) -> Result<Outcome, runtime::Error> {
+    let options = Options { goal: Goal::Forward, compiled: false, ..Options::default() };
+    let threads = Some(rayon::current_num_threads().min(program.ranks.len().div_ceil(4)));
+    let local = Local { threads, ..Local::default() };
+    runtime::run(program, &given.moved(program, stir, rounding), &options, &local)
+}

@@ -1,0 +1,60 @@
+"""What the tests of whole models share. `test_rank_counts.py` has single terms."""
+
+import numpy as np
+import pytest
+
+import ebbtide as eb
+
+RNG = np.random.default_rng(0)
+WET = np.ones((12, 12))
+WET[3:, :7] = 0
+WEIGHTS = RNG.random((12, 12))
+SHAPES = {
+    "x": 24,
+    "p": 3,
+    "f": (12, 12),
+    "g": (12, 12),
+    "f3": (3, 12, 12),
+    "tide": (5, 12),
+    "e": (4, 5),
+    "e8": (8, 5),
+}
+INPUTS = {name: RNG.random(shape) for name, shape in SHAPES.items()} | {
+    "k": 0.13,
+    "wet": WET,
+    "z": WET * WEIGHTS,
+}
+
+
+def share(comm, n=24):
+    return slice(n * comm.rank // comm.size, n * (comm.rank + 1) // comm.size)
+
+
+def laplacian(p):
+    return eb.shift(p, 0, 1) + eb.shift(p, 0, -1) + eb.shift(p, 1, 0) + eb.shift(p, -1, 0) - 4 * p
+
+
+def on_grid(comm, inputs, **k):
+    grid = eb.Grid(comm, (12, 12), **k)
+    return (grid, grid.read(inputs["f"]))
+
+
+def score_after(grid, step, s):
+    eb.add_misfit(grid.interior(eb.time_loop(lambda s, n: step(s), s, 5)) ** 2)
+
+
+def diffused(grid, f):
+    return f + 0.1 * grid.interior(laplacian(grid.exchange(f)))
+
+
+def assert_one_misfit(forward, model, counts=(1, 4, 6), inputs=INPUTS):
+    first, *others = (forward(model, inputs, ranks=n, interpret=True).misfit for n in counts)
+    assert others == pytest.approx([first] * len(others), rel=1e-12)
+
+
+def assert_refused(model, ranks=4, inputs=INPUTS, saying=""):
+    line = r"(test_\w+|divided)\.py:\d+"
+    with pytest.raises(eb.Error, match=f"{line}.*{saying}.*own=True") as refusal:
+        eb.trace(model, inputs, ranks=ranks)
+    # That is said by a trial that is held only because the model is small.
+    assert "this line adds to it" not in str(refusal.value)
