@@ -61,15 +61,14 @@ also make tracing slower than it was, and have not been tuned.
 
 ## What is taken as written
 
-The manual lists it: what the model's own messages bring, the neighbours of a loop that exchanges
-on other lines than one rank does, ensembles, and the fewest ranks on which a model can be traced. A traced factor between a
-rank's own extreme and `allreduce` is taken to be positive.
+The manual lists it: ensembles, the fewest ranks on which a model can be traced, and what a trial does
+not meet. A traced factor between a rank's own extreme and `allreduce` is taken to be positive.
 
 ## A second reading
 
 About 110 small whole models were written without the generator, and run on 1, 2, 4 and 6 ranks. Of the
 first 65, 28 gave a wrong misfit and 4 a wrong gradient with no message, and 2 right ones were refused.
-`python/tests/test_decompositions.py` keeps most of them.
+`python/tests/decompositions` keeps most of them.
 
 | Found | Rule |
 |---|---|
@@ -101,6 +100,49 @@ grid of 12 by 12, 12 of the wrong models passed on some count from 6 to 144 rank
   branch that exchanges hide one that pads with zeros. So such a model is followed turn by turn, with
   the step's number worked out. A long loop is followed for 64 turns, so only a test that is shown to
   repeat is trusted. Under any other, a halo cell counts only if both branches give it one span.
+
+## Trials
+
+Labels could not follow a model's own messages, a write at a traced index, or an exchange on another
+line than one rank's, and all of these were accepted. An independent check got wrong misfits from each.
+
+| Option | Why not, or why |
+|---|---|
+| A rule for each | Rotating levels need labels for each level and each turn, and messages need the ranks followed together |
+| Refuse them all | The channel, the drifters and every mesh would need `own=True`, which checks nothing |
+| Evaluate with a hash or in a finite field for each cell | Exact, but indices and branches need real values too, and messages need a second runtime |
+| Run both jobs in the runtime, in place of the labels | Tried by accident on the main job, which took 46 to 84 s to trace, not 2 to 5 |
+| Run both where labels are in doubt, or where it is cheap | Chosen. The first three were not built |
+
+Inputs are the job's own, moved by 1%. Random ones would fail a model's checks and indices, and the given
+ones may be at rest. A gap counts as rounding if moving the inputs by 1e-12 opens one as wide, which serves
+terms that cancel.
+
+The first version (b01e7ab) compared only the misfits of the first steps. That is blind to a gauge far from
+any tile's edge, and had to wait for a late term. Now each number in one rank's fields is looked for among
+all the ranks', which needs no map of cells, and the trial jumps to the steps in which branches are first
+taken. Both can upset a right model, so neither refuses one at once: they only make the trial run on.
+
+The main job's gauges came by `collect`, whose messages hid the whole state from the check. It now counts
+as a collective, and the main job needs no trial.
+
+Random time loops (`mixed_steps.rs`) fail if a model is caught only by the trial that small models get
+anyway, since a large one would pass. They found three faults within 232 seeds.
+
+| Found | Rule |
+|---|---|
+| A forgotten exchange along the rows of `t[0]`, whose axis had been joined to the layer's | A single layer is kept apart. Any other shift of a joined axis is a doubt |
+| A level picked by `argmax` of a tile's first column, on which the ranks agreed during the trial | It is refused without one |
+| Rank 0 took one field and the others another, with the same cells | What each line computes from which arrays is compared, and a difference is a doubt |
+
+After those fixes, seeds 0 to 599 on 2, 5 and 12 ranks gave no wrong misfit. None of 900 right runs was
+refused. Of 900 with a mistake, 737 were refused and 163 agreed with one rank. The same seeds of the older
+generator gave 1,404 right runs, none refused, and 996 suspect ones, of which 948 were refused.
+
+On a loaded machine, tracing with a trial took 0.7 s for a channel of 256 by 128 by 16, and 10 s for a mesh
+of 68,000 nodes that solves by conjugate gradients in each step. Labels take about a seventh of the
+processor time of tracing the main job on 512 ranks. The check has not become smaller. Trials could replace
+`turns.rs` and `messages.rs`, but those hold for any inputs, and a trial does not.
 
 ## State outside the trace
 

@@ -176,7 +176,7 @@ fn decide(
         }
     }
     let steps = comparison.serial.first().and_then(|serial| surveys[0].other_steps(serial));
-    Ok((edits, steps.or(doubt).or(unmatched)))
+    Ok((edits, steps.or(unmatched).or(doubt)))
 }
 
 /// What the misfit depends on, through collectives too: their names, and each rank's values.
