@@ -35,7 +35,7 @@ from remote import Watcher, ask, ebbtide, local_cluster
 
 # Ranks, and how often a job has so many.
 SIZES = {16: 40, 32: 25, 64: 15, 128: 10, 256: 6, 512: 4}
-# The ranks of a large job. Its tiles are 9 times as wide as the others, for 100 times the steps.
+# The ranks of a large job. Its tiles are 9 times as wide as the others'.
 LARGE = 48
 HEAVY_USERS, LARGE_USERS = 5, 3
 KINDS = ("light", "light large", "chain", "small", "duplicate", "impossible", "burst", "large")
@@ -283,6 +283,7 @@ def parse() -> argparse.Namespace:
     option("--large", type=int, default=6, help="the large jobs of each user who has many")
     option("--tile", type=int, default=16, help="the side of a rank's tile")
     option("--steps", type=int, default=1000)
+    option("--large-steps", type=int, help="of a large job; by default 100 times as many")
     option("--seed", type=int, default=0)
     option("--programs", type=Path, help="a folder that keeps the traced programs")
     option("--kill", action="store_true", help="a machine and the leader, at the peak")
@@ -302,7 +303,9 @@ def main() -> None:
         (kept := options.programs or folder).mkdir(exist_ok=True)
         programs = {ranks: prepare(kept, ranks, options.tile, options.steps) for ranks in SIZES}
         if options.large:
-            programs[LARGE] = prepare(kept, LARGE, 9 * options.tile, 100 * options.steps)
+            programs[LARGE] = prepare(
+                kept, LARGE, 9 * options.tile, options.large_steps or 100 * options.steps
+            )
         wishes = traffic(options.users, options.seconds, options.burst, options.large, options.seed)
         if not wishes:
             return

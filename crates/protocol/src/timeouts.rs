@@ -120,6 +120,8 @@ pub const UNDISTURBED: Ticks = ticks(mins(2));
 pub const SEATS_KEPT: (Ticks, Ticks) = (ticks(secs(1)), ticks(secs(30)));
 /// A job is small if one core is foreseen to do it in this time.
 pub const SMALL_WORK: Duration = mins(1);
+/// One that takes less than this finds room in the express lane when those have filled it.
+pub const TINY_WORK: Duration = secs(5);
 /// One that is still in the express lane after this long was misjudged, and joins the queue.
 pub const EXPRESS_STAY: Ticks = ticks(mins(2));
 /// How long a new leader lets small jobs wait for the nodes to find it.
@@ -291,7 +293,7 @@ ascending!(time(DOWN), NEWS_PATIENCE, REPORT_PATIENCE, LINK_STALL, TASK_PATIENCE
 ascending!(PULSE_INTERVAL.saturating_mul(10), WORKER_SILENCE, LINK_STALL);
 ascending!(REPORT_INTERVAL, LINK_CAUSE_AWAITED, REPORT_PATIENCE);
 // A small job that takes as long as foreseen keeps its place.
-ascending!(SMALL_WORK, time(EXPRESS_STAY));
+ascending!(TINY_WORK, SMALL_WORK, time(EXPRESS_STAY));
 // A job that makes way has had time to tell how far it has to go.
 ascending!(time(PROMPT), STRAGGLER_WINDOW, time(SETTLED), time(OVERDUE), time(UNDISTURBED));
 // A worker's news reaches the lead before the next checkpoint is decided on.

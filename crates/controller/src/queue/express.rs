@@ -7,7 +7,7 @@ use super::MOST_ATTEMPTS;
 use super::round::Round;
 use crate::ledger::{Boot, Job, Member, Seat};
 use crate::placement::{self, Offer, Placing, place};
-use ebbtide_protocol::timeouts::{EXPRESS_STAY, SMALL_WORK, TICK};
+use ebbtide_protocol::timeouts::{EXPRESS_STAY, SMALL_WORK, TICK, TINY_WORK};
 use ebbtide_protocol::{Attempt, Capacity, JobId};
 use std::collections::BTreeMap;
 
@@ -17,6 +17,8 @@ const CORES_A_LANE: usize = 4;
 const BYTES_A_LANE: u64 = 16;
 /// A job passes those that have so many times its work. Passing its like would gain nothing.
 const DWARFED: f64 = 4.0;
+/// So many small jobs of one user that wait together are a burst.
+const BURST: usize = 5;
 /// A job is lent a core for so many seconds of its work.
 const WORK_A_CORE_S: f64 = 2.0;
 /// Those for which the lane may be closed. Any that starves comes to be among the oldest.
@@ -35,69 +37,97 @@ fn work_s(job: &Job) -> f64 {
     forecast.map_or(f64::INFINITY, |forecast| forecast.work_s)
 }
 
-/// The next job for the lane. Half of it is kept for jobs that are far smaller than any that their
-/// users have running, so that a burst of small jobs does not hold up another user's one.
+/// The next job for the lane. It is twice as wide for the smallest, which would otherwise wait a
+/// minute behind the others.
 pub fn choose(
     round: &Round,
     ready: &[(JobId, &Job)],
     starting: &[(JobId, Placing)],
 ) -> Option<(JobId, Placing)> {
-    let jobs = &round.ledger.jobs;
-    let running = jobs.values().filter_map(|job| Some((job, &job.epoch()?.seats)));
-    let running = running.chain(starting.iter().map(|(id, placing)| (&jobs[id], &placing.seats)));
-    let (mut lent, mut least, mut most_s) =
-        (BTreeMap::<Boot, (usize, u64)>::new(), BTreeMap::new(), 0.0);
-    for (job, seats) in running {
-        for seat in seats.iter().filter(|seat| seat.borrowed_cores > 0) {
-            let (cores, bytes) = lent.entry(seat.boot).or_default();
-            (*cores, *bytes) = (*cores + seat.borrowed_cores, *bytes + seat.share.memory_bytes);
-        }
-        let work_s = work_s(job);
-        most_s = work_s.max(most_s);
-        for user in job.claimants() {
-            least.entry(user).and_modify(|least| *least = work_s.min(*least)).or_insert(work_s);
-        }
-    }
-    let all_cores = round.offers.iter().map(|offer| offer.member.capacity.cores).sum::<usize>();
-    let (width, in_use) =
-        (all_cores.div_ceil(CORES_A_LANE), lent.values().map(|lent| lent.0).sum::<usize>());
-    // With nothing running, whatever holds a job up is no other job.
-    if in_use >= width || least.is_empty() {
-        return None;
-    }
-
-    let rank = |&(id, job): &(JobId, &'_ Job)| {
-        let passes = |other_s: f64| DWARFED * work_s(job) <= other_s;
-        let is_first = job.claimants().any(|user| least.get(user).is_none_or(|&s| passes(s)));
-        let standing =
-            job.claimants().map(|user| round.shares[user].standing()).reduce(f64::min)?;
-        (is_first || (2 * in_use < width && passes(most_s)))
-            .then_some(((!is_first, standing, work_s(job), job.turn), id))
-    };
-    let mut small = Vec::from_iter(ready.iter().filter(|(_, job)| is_small(job)).filter_map(rank));
-    small.sort_by(|a, b| a.partial_cmp(b).expect("all are finite"));
+    let small = Vec::from_iter(ready.iter().copied().filter(|(_, job)| is_small(job)));
     small.first()?;
+    let lane = Lane::new(round, starting);
+    let (tiny, rest): (Vec<_>, Vec<_>) =
+        small.into_iter().partition(|(_, job)| work_s(job) <= TINY_WORK.as_secs_f64());
+    lane.admit(&tiny, 2).or_else(|| lane.admit(&rest, 1))
+}
 
-    // To the placement, the lane is a cluster of smaller machines.
-    let lent = |offer: &Offer| lent.get(&offer.member.boot).copied().unwrap_or_default();
-    let narrow = |offer: &Offer| {
-        let whole = offer.member.capacity;
-        let memory_bytes =
-            (offer.free.memory_bytes + lent(offer).1).max(whole.memory_bytes / BYTES_A_LANE);
-        let capacity =
-            Capacity { cores: whole.cores.div_ceil(CORES_A_LANE), memory_bytes, ..whole };
-        Member { capacity, ..offer.member.clone() }
-    };
-    let members = Vec::from_iter(round.offers.iter().map(narrow));
-    let lane = Vec::from_iter(round.offers.iter().zip(&members).map(|(offer, member)| {
-        let cores = member.capacity.cores.saturating_sub(lent(offer).0);
-        Offer { member, free: Capacity { cores, ..offer.free }, ..offer.clone() }
-    }));
-    let most_cores = round.machine_cores.div_ceil(CORES_A_LANE);
-    small
-        .into_iter()
-        .take(MOST_ATTEMPTS)
-        .find_map(|(_, id)| Some((id, borrow(&jobs[&id], &lane, most_cores)?)))
+struct Lane<'a> {
+    round: &'a Round<'a>,
+    /// The cores and bytes that it has of each machine.
+    lent: BTreeMap<Boot, (usize, u64)>,
+    /// The work of each user's smallest running job, and of the largest of all.
+    least_s: BTreeMap<&'a str, f64>,
+    most_s: f64,
+}
+
+impl<'a> Lane<'a> {
+    fn new(round: &'a Round<'a>, starting: &[(JobId, Placing)]) -> Self {
+        let jobs = &round.ledger.jobs;
+        let running = jobs.values().filter_map(|job| Some((job, &job.epoch()?.seats)));
+        let starting = starting.iter().map(|(id, placing)| (&jobs[id], &placing.seats));
+        let mut lane = Self { round, lent: BTreeMap::new(), least_s: BTreeMap::new(), most_s: 0.0 };
+        for (job, seats) in running.chain(starting) {
+            for seat in seats.iter().filter(|seat| seat.borrowed_cores > 0) {
+                let (cores, bytes) = lane.lent.entry(seat.boot).or_default();
+                (*cores, *bytes) = (*cores + seat.borrowed_cores, *bytes + seat.share.memory_bytes);
+            }
+            let work_s = work_s(job);
+            lane.most_s = work_s.max(lane.most_s);
+            for user in job.claimants() {
+                lane.least_s.entry(user).and_modify(|s| *s = work_s.min(*s)).or_insert(work_s);
+            }
+        }
+        lane
+    }
+
+    /// Half of the lane is kept for jobs that are of no burst, and are far smaller than any that
+    /// their users have running. Those go in the order in which they came, whatever their users hold.
+    fn admit(&self, jobs: &[(JobId, &Job)], widening: usize) -> Option<(JobId, Placing)> {
+        let Round { ledger, offers, shares, machine_cores, .. } = self.round;
+        let width_of = |cores: usize| widening * cores.div_ceil(CORES_A_LANE);
+        let width = width_of(offers.iter().map(|offer| offer.member.capacity.cores).sum());
+        let in_use: usize = self.lent.values().map(|lent| lent.0).sum();
+        // With nothing running, whatever holds a job up is no other job.
+        if in_use >= width || self.least_s.is_empty() {
+            return None;
+        }
+        let mut waiting = BTreeMap::<_, usize>::new();
+        jobs.iter()
+            .flat_map(|(_, job)| job.claimants())
+            .for_each(|user| *waiting.entry(user).or_default() += 1);
+        let rank = |&(id, job): &(JobId, &Job)| {
+            let passes = |other_s: f64| DWARFED * work_s(job) <= other_s;
+            let is_alone =
+                |user| waiting[user] < BURST && self.least_s.get(user).is_none_or(|&s| passes(s));
+            if job.claimants().any(is_alone) {
+                return Some(((None, job.turn), id));
+            }
+            let standing = job.claimants().map(|user| shares[user].standing()).reduce(f64::min);
+            (2 * in_use < width && passes(self.most_s)).then_some(((standing, job.turn), id))
+        };
+        let mut ranked = Vec::from_iter(jobs.iter().filter_map(rank));
+        ranked.sort_by(|a, b| a.partial_cmp(b).expect("all are finite"));
+        ranked.first()?;
+
+        // To the placement, the lane is a cluster of smaller machines.
+        let lent = |offer: &Offer| self.lent.get(&offer.member.boot).copied().unwrap_or_default();
+        let members = Vec::from_iter(offers.iter().map(|offer| {
+            let whole = offer.member.capacity;
+            let memory_bytes =
+                (offer.free.memory_bytes + lent(offer).1).max(whole.memory_bytes / BYTES_A_LANE);
+            let capacity =
+                Capacity { cores: width_of(whole.cores).min(whole.cores), memory_bytes, ..whole };
+            Member { capacity, ..offer.member.clone() }
+        }));
+        let lane = Vec::from_iter(offers.iter().zip(&members).map(|(offer, member)| {
+            let cores = member.capacity.cores.saturating_sub(lent(offer).0);
+            Offer { member, free: Capacity { cores, ..offer.free }, ..offer.clone() }
+        }));
+        let most_cores = machine_cores.div_ceil(CORES_A_LANE);
+        let mut first = ranked.into_iter().take(MOST_ATTEMPTS);
+        first.find_map(|(_, id)| Some((id, borrow(&ledger.jobs[&id], &lane, most_cores)?)))
+    }
 }
 
 /// A job that has been short of memory gets one more try, with what it lacked.

@@ -83,7 +83,7 @@ fn small_jobs_without_end_starve_no_large_one() {
                 submit(&mut lab, &format!("u{second}-{n}"), small(), (1 + dice.below(6)) as f64);
             }
             lab.tick();
-            assert!(borrowed(&lab) <= 8 + 1);
+            assert!(borrowed(&lab) <= 16 + 1);
             for &id in large.iter().filter(|_| needs_all) {
                 if lab.ledger.jobs.get(&id).is_some_and(|j| j.epochs == 1 && j.epoch().is_some()) {
                     lab.interrupt(id, Cause::Shortage { least_bytes: 128 * GIB });
@@ -115,4 +115,27 @@ fn a_user_who_has_nothing_gets_machines_for_a_large_job_within_seconds() {
     lab.pass(600);
     assert!(lab.wait(id) <= 3, "{}", lab.wait(id));
     assert!(lab.runs.values().map(|run| run.moves).sum::<u32>() <= 2);
+}
+
+#[test]
+fn a_job_of_a_second_passes_those_of_a_minute_that_fill_the_lane() {
+    let mut lab = Lab::new(6, 2);
+    (0..6).for_each(|_| _ = submit(&mut lab, "heavy", job(64, 8), HOURS));
+    lab.pass(1);
+    (0..5).for_each(|n| _ = submit(&mut lab, &format!("u{n}"), small(), 55.0));
+    lab.pass(1);
+    assert_eq!(borrowed(&lab), 3);
+    let id = submit(&mut lab, "heavy", small(), 1.0);
+    lab.finish(id, 2);
+}
+
+#[test]
+fn bursts_of_users_who_have_less_do_not_pass_a_lone_small_job() {
+    let mut lab = Lab::new(2, 2);
+    (0..6).for_each(|_| _ = submit(&mut lab, "heavy", job(64, 8), HOURS));
+    lab.pass(1);
+    (0..200).for_each(|n| _ = submit(&mut lab, &format!("u{}", n % 5), small(), 3.0));
+    lab.pass(1);
+    let id = submit(&mut lab, "heavy", small(), 3.0);
+    lab.finish(id, 4);
 }
