@@ -86,8 +86,55 @@ Its `tenants` storm has users who share, remove and ask again, with receipts fil
 | 3 of 600 | A late copy of a submission brought back a removed result, since its number was remembered with the job. |
 | 1 of 2,000 | The cure for that told a client "no such job" for ever, if an outage had outlasted its retention. |
 
+## Small jobs behind large ones
+
+Behind one user's six large jobs, that user's small one waited 154 s. Only the chosen way was built. The others were argued.
+
+| Way | Verdict |
+|---|---|
+| Shortest first | The job still waits for a running one to end, which may take hours. |
+| A large job makes way | A checkpoint and a restart of 500 machines cost more than the small job does, and a stream of them starves the large one. |
+| Cores that are kept idle | Every large job pays, all the time. |
+| **Borrowed cores, and memory that is kept free** | Chosen. Cores can be shared and memory cannot, so P5 stands. |
+
+A borrowed seat holds no cores in the ledger, so every sum of what is given out stayed as it was. The price is a sixteenth of the
+memory, one more attempt for a job that needs that too, and a forecast from every client. On three nodes of one core under six
+endless jobs, the same user's three small ones were queued for 3, 3 and 11 ms. Another user's large one was queued for 2.1 s.
+
+### Rehearsals of the load
+
+`bench/load.py --users 100 --burst 10 --seconds 40 --kill`, one run each, at load averages of 60 to 170 on 32 cores. They show
+faults, and are no timings: the third also had more cores and lighter small jobs.
+
+| Run | Light users' worst 1% in the queue | Small jobs' | What it showed |
+|---|---|---|---|
+| One lane, in the order of standing. 12 cores, `--large 3 --steps 300`. | 46.7 s | 74.1 s | The large jobs were foreseen at under a minute, and filled the lane. |
+| Twice the width for jobs of 5 s or less. The same load. | 20.9 s | 49.9 s | The lane was saturated, and a busy user's one small job came after every burst. |
+| Lone jobs first, as they came. 16 cores, `--large 1 --steps 50 --large-steps 60000`. | 6.6 s | 6.2 s | The worst small ones were queued through the election. Four submissions failed, whose upload's holders died after the client had been told that it was there. Clients now send it again. |
+
+In the first and third, the two dead machines held both copies of part of a large job's checkpoint, and it waited the two minutes.
+
+## Full disks
+
+A lack of room was a setback on some paths and a failure on others. The lead now sorts it in one place, and the simulation no longer
+excuses such a failure. Trying each machine in turn would take most of an hour among a thousand, so nodes say in their heartbeats that they are
+full. The first scene passed without the fix on 23 seeds of 24: its full disks also stopped the controllers, so no failure could be committed. Real stores
+leave room for the log.
+
+The causes that kept a job's turn were a list, which lacked `HoldersAway`, a lost checkpoint, an upgrade, and a machine that had
+come back. Now all causes keep it, except a move that the leader asked for.
+
+## A leader that steps aside
+
+A leader cannot tell dead nodes from its own bad link, or a slow disk from a slow cluster, without another's word. A rule such as
+"step down when half are silent" would hold an election whenever a rack is lost, and could elect the same node. So the leader
+has the other controllers call the silent nodes and time their logs, and hands over by Raft's transfer to one that does better.
+Each handover raises the nodes reached, so there is no cycle. Above 64 nodes it goes by a sample, and one that has just stepped aside is passed over for a slight gain.
+
 ## What is left
 
-- An impossible budget is refused only when its job has a seat, since the plan is made there.
+- A small job waits if running jobs need all the memory.
+- A job that is queued when the leader dies waits for the election, which is most of the 5 s.
+- A light user's large job waits for one that has under 30 s to go, or has run for under 20 s.
 - A job with no budget, from a client that sends no forecast, may be given too little memory once or twice before it has enough.
 - The leader walks the whole queue at each change, and for each heartbeat that it holds. That has not been timed with 10,000 jobs on 1,000 machines.

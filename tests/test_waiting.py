@@ -76,6 +76,22 @@ def test_full_disks_fail_no_job_and_hide_no_result(frail, desk):
     assert not parsed(finish(late))["reused"]
 
 
+def test_an_upload_that_is_lost_during_a_submission_is_sent_again(frail, desk):
+    cluster, faults = frail
+    cluster.ask("gradient", *ring(desk, 0), out=desk.out, **RING)
+    known = {group.name for group in cluster.copies("*-*")}
+    uploads = [c for c in cluster.copies("*-*/*") if not c.parent.name.endswith("f" * 16)]
+
+    (faults / "slow").write_text("/store/")
+    submitting = start("submit", *ring(desk, 1), cluster=cluster.folder, json=True, **RING)
+    # Once the new input is being written, the client has been told that the program is there.
+    while all(group.name in known for group in cluster.copies("*-*")):
+        assert submitting.poll() is None
+    for chunk in uploads:
+        chunk.unlink(missing_ok=True)
+    assert cluster.ask("wait", parsed(finish(submitting))["job"])["stage"] == "saved"
+
+
 def test_a_leader_with_a_slow_disk_steps_aside(frail, desk):
     cluster, faults = frail
     slow = cluster.leader()

@@ -26,6 +26,7 @@ use std::ops::ControlFlow;
 use std::path::Path;
 use std::time::Duration;
 
+const MOST_POSTS: usize = 3;
 const UPLOADS_AT_ONCE: usize = 4;
 
 /// Is told how a job stands about ten times a second, and ends the wait by breaking.
@@ -143,8 +144,19 @@ impl Client {
         submission.encode(detached)
     }
 
+    /// An upload's holders may die before its job is taken, and then it is sent again.
+    async fn post(&self, job: &EncodedJob<'_>, follow: bool) -> Result<Status> {
+        for _ in 1..MOST_POSTS {
+            match self.post_once(job, follow).await {
+                Err(Error::Lost(_)) => {}
+                answer => return answer,
+            }
+        }
+        self.post_once(job, follow).await
+    }
+
     /// Uploads only what the cluster lacks.
-    async fn post(
+    async fn post_once(
         &self,
         EncodedJob { spec, contents, memo }: &EncodedJob<'_>,
         follow: bool,
