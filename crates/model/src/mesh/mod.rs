@@ -24,6 +24,8 @@ pub struct Mesh {
     corners: usize,
     /// The corners of this rank's elements, as positions in a padded field.
     local_elements: Arc<[usize]>,
+    /// The same, as an array for each corner, so that the program holds them only once.
+    corner_arrays: Vec<Traced>,
     trades: Arc<[Trade]>,
     own_axis: Axis,
     padded_axis: Axis,
@@ -126,6 +128,9 @@ impl Mesh {
             partition,
             element_count,
             corners,
+            corner_arrays: (0..corners)
+                .map(|at| corner_array(&local_elements, corners, at))
+                .collect(),
             local_elements,
             trades,
             own_axis,
@@ -273,8 +278,13 @@ impl Mesh {
     }
 
     fn corner(&self, corner: usize) -> Traced {
-        let nodes = self.local_elements.iter().skip(corner).step_by(self.corners);
-        Vec::from_iter(nodes.copied())[..].into()
+        let array = self.corner_arrays[corner];
+        // A mesh may outlive the branch that made it.
+        let is_at_hand = trace::with(|recorder| {
+            let value = recorder.value(array);
+            recorder.builder.in_scope(value)
+        });
+        if is_at_hand { array } else { corner_array(&self.local_elements, self.corners, corner) }
     }
 
     /// The exact sum of a field over the whole mesh, each node counted once.
@@ -290,6 +300,10 @@ impl Mesh {
         let place = [whole(&layers), vec![Pick::List(self.own_nodes().into())]].concat();
         record_part(name, &[&layers[..], &[self.owners().len()]].concat(), &place, own);
     }
+}
+
+fn corner_array(elements: &[usize], corners: usize, corner: usize) -> Traced {
+    Vec::from_iter(elements.iter().skip(corner).step_by(corners).copied())[..].into()
 }
 
 /// Tells the trace which nodes or elements a field has, so that the misfit counts each once.
