@@ -84,13 +84,17 @@ def gradient(given: argparse.Namespace, name: str, machines: int) -> Any:
 
 
 def run(given: argparse.Namespace) -> None:
-    print("| Case | Machines | First pass, s | Reverse, s | Misfit |\n|---|---|---|---|---|")
+    print(
+        "| Case | Machines | First pass, s | Reverse, s | Wait, s | Misfit |\n" + "|---" * 6 + "|"
+    )
     for name in given.cases:
         results = [gradient(given, name, machines) for machines in (1, given.machines)]
         if results[0]["checksum"] != results[1]["checksum"]:
             raise SystemExit(f"the gradient of {name} is not that of one machine")
         for result in results:
-            seconds = f"{result['forward_s']:.2f} | {result['reverse_s']:.2f}"
+            seconds = " | ".join(
+                f"{result[key]:.2f}" for key in ("forward_s", "reverse_s", "total_s")
+            )
             print(f"| {name} | {result['machines']} | {seconds} | {result['misfit']} |", flush=True)
 
 

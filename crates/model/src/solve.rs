@@ -2,7 +2,7 @@
 
 use crate::error::ensure;
 use crate::trace::keeping_site;
-use crate::{Comm, Traced, check, custom, index, select, stack, while_loop, zeros};
+use crate::{Carried, Comm, State, Traced, check, custom, index, select, stack, while_loop, zeros};
 use ebbtide_ir::DType;
 
 /// The `x` for which `apply(x)` equals `b`. `apply` is linear in `x`, and derivatives reach all
@@ -28,6 +28,11 @@ pub fn linear_solve(
         |_, _, cotangent| (zeros(&solution.shape()), solve_transposed(cotangent)),
     )
 }
+
+/// Products with the matrix are renewed after this many turns, before their rounding errors show.
+const RENEWED_EVERY: u64 = 16;
+/// They are also renewed when the residual has shrunk by this factor, since those errors have not.
+const RENEWED_BELOW: f64 = 1e-8;
 
 /// Conjugate gradients, for a symmetric positive definite matrix whose unknowns are spread over
 /// the ranks. Its sums are exact, so it takes the same iterations for every rank count.
@@ -97,7 +102,8 @@ impl ConjugateGradient {
         linear_solve(apply, b, |b| solve(b, guess), solve_transposed)
     }
 
-    /// The form of Chronopoulos and Gear, in which a turn's sums are all taken at one point.
+    /// The pipelined form of Ghysels and Vanroose, in which a turn's sums travel together with the
+    /// messages of `apply`. It carries the matrix's products along, and so must renew them often.
     fn iterate(
         self,
         comm: &Comm,
@@ -113,23 +119,44 @@ impl ConjugateGradient {
             None => (nothing, b, comm.sum(b * b)),
         };
         let target = scale * self.tolerance.powi(2);
-        // Each pair is a vector and the matrix times it. `kept` is the share of the last direction
-        // that the next one takes. The first turn has no direction yet, and only measures.
-        let (none, [zero, one]) = ((nothing, nothing), [0.0, 1.0].map(Traced::from));
-        let (x, .., error) = while_loop(
-            self.most.saturating_add(1),
-            (x, residual, none, none, (zero, one, one), one),
-            |&(.., error), taken| taken.eq(0) | error.gt(target) & taken.le(self.most),
-            |(x, residual, descent, last, (kept, length, progress), _), taken| {
-                let direction = (descent.0 + kept * last.0, descent.1 + kept * last.1);
-                let (x, residual) = (x + length * direction.0, residual - length * direction.1);
-                let descent = precondition(residual);
-                let image = apply(descent);
-                let [error, next, curvature] =
-                    dots(comm, [(residual, residual), (residual, descent), (descent, image)]);
-                let kept = select(taken.eq(0), 0.0, next / progress);
-                let length = next / select(error.eq(0), 1.0, curvature - kept * next / length);
-                (x, residual, (descent, image), direction, (kept, length, next), error)
+        let lift = |x: Traced| {
+            let descent = precondition(x);
+            (descent, apply(descent))
+        };
+        let turn = |Turn { x, r, p, s, u, w, q, z, length, progress, done, .. }, floor: Traced| {
+            let sums = start_dots(comm, [(r, r), (r, u), (u, w)]);
+            let (m, n) = lift(w);
+            let [error, next, curvature] = sums();
+            let moved = error.gt(target) & error.gt(floor) & done.lt(self.most);
+            let kept = select(done.eq(0), 0.0, next / progress);
+            let step =
+                select(moved, next, 0.0) / select(moved, curvature - kept * next / length, 1.0);
+            let [s, q, z] = [(w, s), (m, q), (n, z)].map(|(new, old)| new + kept * old);
+            let p = select(moved, u + kept * p, p);
+            let (x, [r, u, w]) =
+                (x + step * p, [(r, s), (u, q), (w, z)].map(|(a, b)| a - step * b));
+            let (length, progress) = (select(moved, step, length), select(moved, next, progress));
+            Turn { x, r, p, s, u, w, q, z, length, progress, error, done: done + moved, moved }
+        };
+        let one = Traced::from(1.0);
+        let falls = (self.tolerance.ln() / RENEWED_BELOW.ln()).ceil() as u64;
+        let ((x, ..), _, (error, ..), _) = while_loop(
+            self.most / RENEWED_EVERY + falls + 2,
+            ((x, residual, nothing), (one, one), (one, Traced::from(0), Traced::from(true)), scale),
+            |&(_, _, (error, done, moved), _), _| moved | error.gt(target) & done.lt(self.most),
+            |((x, r, p), (length, progress), (_, done, _), floor), _| {
+                let sum = start_dots(comm, [(r, r)]);
+                let s = apply(p);
+                let ((u, w), (q, z), [error]) = (lift(r), lift(s), sum());
+                let floor = select(error.le(floor), error * RENEWED_BELOW.powi(2), floor);
+                let moved = true.into();
+                let Turn { x, r, p, length, progress, error, done, moved, .. } = while_loop(
+                    RENEWED_EVERY,
+                    Turn { x, r, p, s, u, w, q, z, length, progress, error, done, moved },
+                    |last, taken| last.moved & taken.lt(RENEWED_EVERY),
+                    |last, _| turn(last, floor),
+                );
+                ((x, r, p), (length, progress), (error, done, moved), floor)
             },
         );
         let failure = format!(
@@ -139,6 +166,37 @@ impl ConjugateGradient {
         );
         check(error.le(target), &failure);
         x * size
+    }
+}
+
+/// What one turn leaves to the next, with `A` for the matrix and `M` for the preconditioner.
+#[derive(Clone)]
+struct Turn {
+    /// The solution, its residual, and the last direction.
+    x: Traced,
+    r: Traced,
+    p: Traced,
+    /// `A p`, `M r`, `A u`, `M s` and `A q`.
+    s: Traced,
+    u: Traced,
+    w: Traced,
+    q: Traced,
+    z: Traced,
+    /// The last step along `p`, and `r . u` before it.
+    length: Traced,
+    progress: Traced,
+    /// `r . r` as the turn found it.
+    error: Traced,
+    /// The steps so far, and whether this turn took one. If it did not, the products are spoiled.
+    done: Traced,
+    moved: Traced,
+}
+
+impl State for Turn {
+    fn visit(&mut self, visitor: &mut dyn FnMut(&mut Carried)) {
+        let Self { x, r, p, s, u, w, q, z, length, progress, error, done, moved } = self;
+        let parts = [x, r, p, s, u, w, q, z, length, progress, error, done, moved];
+        parts.into_iter().for_each(|part| part.visit(visitor));
     }
 }
 
@@ -178,8 +236,19 @@ fn check_symmetry(comm: &Comm, apply: &impl Fn(Traced) -> Traced, u: Traced) {
 }
 
 fn dots<const N: usize>(comm: &Comm, pairs: [(Traced, Traced); N]) -> [Traced; N] {
+    start_dots(comm, pairs)()
+}
+
+/// Gives the means to wait for them.
+fn start_dots<const N: usize>(
+    comm: &Comm,
+    pairs: [(Traced, Traced); N],
+) -> impl Fn() -> [Traced; N] {
     // Kernels write whole layers, so a stack of those needs no copies.
     let layer = |x: Traced| if let [len] = x.shape()[..] { x.reshape(&[1, len]) } else { x };
-    let totals = comm.sums(stack(&pairs.map(|(a, b)| layer(a * b)), 0), 1);
-    std::array::from_fn(|i| totals.get(index![i]))
+    let request = comm.start_sum(stack(&pairs.map(|(a, b)| layer(a * b)), 0), &[N], true);
+    move || {
+        let totals = request.wait().data;
+        std::array::from_fn(|i| totals.get(index![i]))
+    }
 }

@@ -62,7 +62,7 @@ impl Comm {
     }
 
     #[track_caller]
-    pub(super) fn start_sum(&self, x: Traced, shape: &[usize], blocking: bool) -> Request {
+    pub(crate) fn start_sum(&self, x: Traced, shape: &[usize], blocking: bool) -> Request {
         let totals = Type::new(x.dtype().join(DType::Int), shape);
         let call = match blocking {
             true => self.collective(format!("sum into {totals}")),

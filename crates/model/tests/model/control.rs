@@ -148,6 +148,22 @@ fn a_first_guess_changes_neither_the_solution_nor_its_derivative() {
 }
 
 #[test]
+fn conjugate_gradients_keep_their_accuracy_over_few_turns_and_many() {
+    for (len, shift, tolerance) in [(3, 1.0, 1e-30), (300, 10.0, 1e-20), (300, 1e-4, 1e-12)] {
+        let values = Vec::from_iter((0..len).map(|i| (f64::from(i).powi(2)).sin()));
+        let outcome = gradient(1, &x(&[len as usize], &values), |comm| {
+            let apply = |u: Traced| (2.0 + shift) * u - u.shift(&[1]) - u.shift(&[-1]);
+            let (solver, b) = (ConjugateGradient { tolerance, most: 400 }, input("x").read());
+            let residual = b - apply(solver.solve(comm, apply, b.stop_gradient()));
+            record("residual", comm.sum(residual * residual) / comm.sum(b * b));
+            add_misfit(b);
+        });
+        let residual = outcome.outputs["residual"].elements[0].sqrt();
+        assert!(residual < 2.0 * tolerance + 1e-14, "{len}, {shift}: {residual:e}");
+    }
+}
+
+#[test]
 fn a_good_guess_saves_iterations() {
     let data = x(&[4], &[1.0, 2.0, 4.0, 0.5]);
     let model = |power: f64| {
