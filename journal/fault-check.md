@@ -373,3 +373,23 @@ on without that machine, and another allows this. The check asks only for new ch
 - The manual gives no time by which a controller's replacement is complete. The limit was first 15 s, an election and the 1 s: 20 s. A trial passed
   with nothing to spare, and the 2 s in which a leader is given up on were added before the runs above. **The last run would have failed the
   first limit**, and barely met this one.
+
+### A review of those corrections
+
+Someone who wrote none of these checks held each against the manual.
+
+| Change | Was the old check wrong? | Is the new one as strict? |
+|---|---|---|
+| The limit of 22 s | **No.** An election takes 4 s: a lease of 2, and `ELECTION_MAX`. The new leader then counts `REPLACED`, 15 s. The 2 s of `DOUBTFUL` are read off the same count, so they do not add. With 1 s of slack that is 20 s. | No. **It is 20 s again.** |
+| `memory` | Yes: the job had its memory. | It looked only at the last status, and its 30 s saw 8 tries, where 20 fail a job. Now no status may show the job running, for 100 s. That saw 37. |
+| The upgrade's restart | Yes: the attempt that lists the old checkpoint is followed at once by one from the inputs. | Yes, for the attempt that gives the result. The history's `resumed_from` misleads there. |
+| The upgrade's ids | Yes: the numerics had changed. | Stricter |
+| `room` | Yes: nothing promises the queue. | Yes, but the job waits in one attempt, so it does not show "more than 20 tries", as was claimed. A single run of 320 s outlasted `SAVING_PATIENCE` too. |
+| The `.npz` that is saved without Python | Yes: it demanded that the misfit's units be missing. | Stricter: it adds the axes, and compares every entry's bytes. |
+
+So **`b01e7ab` broke the promise to replace a controller**, with its 22.0 s, and nothing has been mended since. Two later runs kept it, narrowly: the fifth
+controller came between 19.4 and 20.0 s, and between 18.7 and 19.3 s. The likely cause is that a tick is counted only once the scheduler's last turn has
+confirmed its lead and committed, so 150 ticks take more than 15 s under load. That was read from `controller/src/schedule.rs`, and not measured.
+
+At `f2bf141`, with a load of 80 to 200, `quorum`, `memory`, `room` and `upgrade` kept every promise. Just before `1633c91`, `damage` did too, and `room` had 17 of the
+refusals with 507 that this commit mends.

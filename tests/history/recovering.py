@@ -158,7 +158,7 @@ def needs_room(status):
 
 
 def room(lab):
-    """One full disk is done without, and all are waited out for more than 20 tries of 3 s."""
+    """One full disk is done without, and all are waited out for 70 s after it must save."""
     lab.found(4, controllers=3)
     lab.busy()
     before = at_work(lab)
@@ -191,7 +191,8 @@ def memory(lab):
     read_only(lab)
     before = lab.long_job(machines=1)
     lab.kill(1)
-    waits(lab, before, 30, lambda: lab.start(1))
+    # It is tried again every 3 s or so, and must outlast the 20 tries that fail a job.
+    waits(lab, before, 100, lambda: lab.start(1))
 
 
 def checkpoint_chunks(lab):

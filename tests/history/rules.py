@@ -12,8 +12,9 @@ from promises import PROGRESS_S, place
 # For the leader's next tick and its commit. Any more, and 2 s could not be told from 4.
 SLACK_S = 1
 HARMLESS_PAUSE_S, SPARE_S, SILENT_NODE_S, SILENT_WORKER_S = 1.4, 2, 4, 6
-# A leader is given up on within 2 s of an election of 4 s.
-GONE_LEADER_S, GONE_CONTROLLER_S = 4 + 2, 15
+# A new leader counts a silence from its election. The 2 s in which it gives up on its predecessor
+# are the first of those 15, and do not come before them.
+ELECTION_S, GONE_CONTROLLER_S = 4, 15
 MOST_CRASHES, MOST_MEMORY_KILLS = 20, 3
 STANDSTILL_S = 60
 GRADIENT_TOLERANCE = 1e-11
@@ -79,7 +80,8 @@ def the_3rd_memory_kill_fails_a_job(statuses):
 
 def a_job_waits_and_keeps_its_checkpoint(before, watch, after):
     """For memory, or for the holders of the checkpoint."""
-    has_waited = watch[-1]["stage"] in ("Queued", "Starting")
+    since = [status for status in watch if not is_unbroken(before, status)]
+    has_waited = all(status["stage"] in ("Queued", "Starting") for status in [*since, watch[-1]])
     return has_waited and not any(map(has_failed, watch)) and goes_on(before, after)
 
 
@@ -109,7 +111,7 @@ def ranks_run_on_without_controllers(before, after, busy_before_s, busy_during_s
 
 def a_gone_controller_is_replaced(counts, wanted):
     """Of the controllers that are up, each with the seconds until it was asked for."""
-    limit = GONE_LEADER_S + GONE_CONTROLLER_S + SLACK_S
+    limit = ELECTION_S + GONE_CONTROLLER_S + SLACK_S
     late = [count for asked, count in counts if asked > limit]
     return bool(late) and set(late) == {wanted}
 

@@ -82,6 +82,7 @@ RECORDS = {
         {"before": RUNNING, "watch": watch((80, QUEUED)), "after": RESUMED},
         {"watch": watch((1, QUEUED), (80, FAILED))},
         {"watch": watch((0.1, QUEUED), (80, RESUMED))},
+        {"watch": watch((0.1, QUEUED), (40, RESTARTED), (80, QUEUED))},
         {"after": RESTARTED},
         {"after": FAILED},
     ),
@@ -111,7 +112,7 @@ RECORDS = {
     ),
     rules.a_gone_controller_is_replaced: (
         {"counts": [(10, 4), (23, 5)], "wanted": 5},
-        {"counts": [(23, 4), (29, 5)]},
+        {"counts": [(20.5, 4), (29, 5)]},
         {"counts": [(23, 6)]},
         {"counts": [(10, 5)]},
     ),
