@@ -1,14 +1,15 @@
 //! What nodes ask of the leader.
 
 use super::ledger::{
-    Applied, Checkpoint, Command, Epoch, Job, Ledger, Member, NodeId, Seat, Stamp,
+    Applied, Boot, Cause, Checkpoint, Command, Epoch, Job, Ledger, Member, NodeId, Report, Seat,
+    Setback, Stamp,
 };
 use super::raft::LogId;
 use super::roster::RosterDelta;
 use super::{Controller, MoveReason, Raft};
 use crate::metrics::METRICS;
 use bytes::Bytes;
-use ebbtide_protocol::timeouts::ROSTER_CALM;
+use ebbtide_protocol::timeouts::{LINK_INTERVAL, RAFT_HEARTBEAT, ROSTER_CALM};
 use ebbtide_protocol::{
     Change, Drain, Error, JobId, Machine, Result, Spec, Spent, Stage, Upload, Users, scaling, wire,
 };
@@ -18,7 +19,7 @@ use openraft::async_runtime::WatchReceiver;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep, timeout};
 
 /// How many of the saved jobs a listing shows.
 const SAVED_LISTED: usize = 100;
@@ -31,6 +32,8 @@ pub enum LeaderRequest {
     Ping,
     /// Gives a [`View`], as soon as there is news for the node.
     Beat(Beat),
+    /// These nodes have not answered one that watches them.
+    Missed(Vec<Boot>),
     Commit(Command),
     /// Gives their fates and those of the results removed since the stamp, with the next stamp to ask with.
     Fates(Vec<Group>, Stamp),
@@ -163,6 +166,10 @@ impl Controller {
         Ok(match ask {
             LeaderRequest::Ping => wire::encode(&()),
             LeaderRequest::Beat(beat) => wire::encode(&self.beat(beat).await?),
+            LeaderRequest::Missed(boots) => {
+                self.miss(&boots);
+                wire::encode(&())
+            }
             LeaderRequest::Commit(command) => wire::encode(&self.carry_out(command).await?),
             LeaderRequest::Fates(mut groups, since) => {
                 let ledger = self.ledger.borrow();
@@ -250,7 +257,16 @@ impl Controller {
         })
     }
 
-    /// Commits a command, once the ledger has the receipt that it is about.
+    /// Tells whether this controller leads, as soon as it does.
+    pub async fn until_leading(&self) -> Result<bool> {
+        let (raft, asked) = (self.raft()?, Instant::now());
+        while !raft.is_leader() && asked.elapsed() < LINK_INTERVAL {
+            sleep(RAFT_HEARTBEAT).await;
+        }
+        Ok(raft.is_leader() && self.confirm_lead().await.is_ok())
+    }
+
+    /// Commits a command, once the ledger has the receipt that it is about, or a blame is checked.
     async fn carry_out(&self, mut command: Command) -> Result<Applied> {
         match &mut command {
             Command::Submit { user, spec, searched, .. } => {
@@ -266,6 +282,10 @@ impl Controller {
                     spec.fresh = Some(result.group.lease);
                 }
             }
+            Command::Report(
+                ..,
+                Report::Interrupted(Setback { cause: Cause::Blame { by, on }, .. }),
+            ) if by != on => self.check_on(*on).await,
             Command::Change(_, Change::Remove { job, .. }, _)
                 if self.with_job(*job, |_, lacking| lacking.is_some()).await? =>
             {
@@ -305,12 +325,16 @@ impl Controller {
         };
         // In a large cluster, not every change of the members may set off a beat from each of them.
         let slack = scaling::slack(self.ledger.borrow().members.len());
-        let calm = beat.hold.min(ROSTER_CALM * (slack - 1));
+        let calm = beat.hold.min(if slack > 1 { ROSTER_CALM } else { Duration::ZERO });
         if !calm.is_zero() {
             self.hold(calm, news).await;
         }
         let any_news = |ledger: &Ledger| ledger.members_stamp != beat.roster_stamp || news(ledger);
-        self.hold(beat.hold - calm, any_news).await;
+        tokio::select! {
+            biased;
+            () = self.hold(beat.hold - calm, any_news) => {}
+            () = self.until_missed(boot) => {}
+        }
 
         let (committed, voters) = standing(self.raft()?);
         let ledger = self.ledger.borrow();

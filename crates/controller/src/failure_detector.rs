@@ -5,12 +5,13 @@ use super::raft::Raft;
 use super::{Beat, Controller, LeaderRequest, Probe, Request};
 use ebbtide_protocol::scaling;
 use ebbtide_protocol::timeouts::{
-    DOUBTFUL, DOWN, LATE, PROBE_PATIENCE, TICK, Ticks, UNANSWERED, WARY,
+    BLAME_DOUBTED, DOUBTFUL, DOWN, LATE, LOSSES_GATHERED, MISSED, PROBE_PATIENCE, TICK, Ticks,
+    UNANSWERED, WARY,
 };
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 /// When many are late it is the leader that is slow, and calling them all would make it slower.
 const PROBES_AT_ONCE: usize = 16;
@@ -26,6 +27,10 @@ pub struct FailureDetector {
     opinions: BTreeMap<Boot, Opinion>,
     members: usize,
     heard: BTreeMap<Boot, Heard>,
+    /// When the leader was first told that each does not answer another node.
+    missed: BTreeMap<Boot, Ticks>,
+    /// Until then, a loss in a large cluster may prove to be one of several.
+    gathering_until: Ticks,
     /// Their machines answer that nothing listens, which no load can cause.
     closed: BTreeSet<Boot>,
     /// When each late node last answered a call.
@@ -59,8 +64,27 @@ impl FailureDetector {
         self.answered.remove(&beat.member.boot);
         let next_by = self.now + beat.hold.div_duration_f32(TICK) as Ticks + LATE;
         self.heard.insert(beat.member.boot, Heard { at: self.now, next_by });
+        self.missed.remove(&beat.member.boot);
         self.closed.remove(&beat.member.boot);
         self.opinions.remove(&beat.member.boot);
+    }
+
+    /// Tells whether that is news. The node's heartbeat is then due at once.
+    fn miss(&mut self, boot: Boot) -> bool {
+        if let Some(heard) = self.heard.get_mut(&boot) {
+            heard.next_by = heard.next_by.min(self.now + LATE);
+        }
+        let is_news = !self.is_missed(boot);
+        self.missed.entry(boot).or_insert(self.now);
+        is_news
+    }
+
+    pub fn is_missed(&self, boot: Boot) -> bool {
+        self.missed.contains_key(&boot)
+    }
+
+    pub fn expects_more_losses(&self) -> bool {
+        self.now < self.gathering_until
     }
 
     /// The nodes to ask the other controllers about, first those that they have not been.
@@ -103,10 +127,12 @@ impl FailureDetector {
         !self.has_heard(boot) && self.of(boot) < DOUBTFUL
     }
 
-    /// Silence counts for less in a large cluster.
+    /// How long a node has been silent. A large cluster's heartbeats are further apart, so there it
+    /// is mostly the node's neighbours who tell.
     pub fn of(&self, boot: Boot) -> Ticks {
         let ticks = self.now - self.heard.get(&boot).map_or(0, |heard| heard.at);
-        ticks / Ticks::from(scaling::slack(self.members))
+        let missed = self.missed.get(&boot).map_or(0, |told| self.now - told + MISSED);
+        (ticks / Ticks::from(scaling::slack(self.members))).max(missed)
     }
 
     /// A node that others have found silent, and for longer, is not given the full time again.
@@ -123,6 +149,9 @@ impl FailureDetector {
             DOUBTFUL..=DOWN => self.is_deposed(member) || is_accused(member.boot),
             _ => true,
         });
+        if member.is_some() && scaling::slack(self.members) > 1 {
+            self.gathering_until = self.now + LOSSES_GATHERED;
+        }
         member
             .map(|member| member.boot)
             .or_else(|| self.replace(ledger, leaving))
@@ -173,6 +202,38 @@ impl FailureDetector {
 }
 
 impl Controller {
+    pub(super) fn miss(&self, boots: &[Boot]) {
+        let detector = &mut self.soft_state.lock().unwrap().detector;
+        if boots.iter().filter(|&&boot| detector.miss(boot)).count() > 0 {
+            self.misses.notify_waiters();
+        }
+    }
+
+    /// Returns once the node has shown that it is sound, or is down. Then its epochs are over, and
+    /// so no link to it is blamed.
+    pub(super) async fn check_on(&self, boot: Boot) {
+        self.miss(&[boot]);
+        let start = Instant::now();
+        let is_in_doubt = || {
+            let is_up = self.ledger.borrow().up().any(|member| member.boot == boot);
+            is_up && self.soft_state.lock().unwrap().detector.is_missed(boot)
+        };
+        while is_in_doubt() && start.elapsed() < BLAME_DOUBTED {
+            sleep(TICK).await;
+        }
+    }
+
+    /// A node that is sound answers this with its next heartbeat.
+    pub(super) async fn until_missed(&self, boot: Boot) {
+        loop {
+            let news = self.misses.notified();
+            if self.soft_state.lock().unwrap().detector.is_missed(boot) {
+                return;
+            }
+            news.await;
+        }
+    }
+
     /// Tells a node that has died from one that is only silent, and that from one that is late.
     pub(super) async fn probe(&self, raft: &Raft) -> Infallible {
         loop {

@@ -8,7 +8,6 @@ use super::failure_detector::FailureDetector;
 use super::ledger::{Member, NodeId};
 use super::raft::{Raft, Vote};
 use super::{Controller, Probe, Request};
-use ebbtide_protocol::scaling;
 use ebbtide_protocol::timeouts::{
     DOUBTFUL, ELECTION_MAX, OPINION_PATIENCE, REACH_PATIENCE, SLOW_WRITE, SLOWNESS_DOUBTED,
     STEPPED_ASIDE, TICK,
@@ -147,7 +146,7 @@ impl Controller {
                 voters.filter_map(|id| ledger.members.get(&id).filter(|m| m.down_since.is_none()));
             Vec::from_iter(up.cloned())
         };
-        let patience = (REACH_PATIENCE + OPINION_PATIENCE) * self.slack();
+        let patience = REACH_PATIENCE + OPINION_PATIENCE;
         let asks = voters.into_iter().map(|voter| {
             let request = Request::Fitness(addresses.clone());
             async move {
@@ -161,9 +160,9 @@ impl Controller {
     }
 
     pub async fn fitness(&self, addresses: &[String]) -> Fitness {
-        let patience = REACH_PATIENCE * self.slack();
-        let calls =
-            addresses.iter().map(|address| self.node.probe(address, Request::RaftStatus, patience));
+        let calls = addresses
+            .iter()
+            .map(|address| self.node.probe(address, Request::RaftStatus, REACH_PATIENCE));
         let answers = join_all(Vec::from_iter(calls)).await;
         Fitness {
             reaches: answers.iter().map(|answer| matches!(answer, Probe::Answered)).collect(),
@@ -176,10 +175,6 @@ impl Controller {
         let mut handovers = self.handovers.lock().unwrap();
         handovers.retain(|at| at.elapsed() < STEPPED_ASIDE);
         handovers.len()
-    }
-
-    fn slack(&self) -> u32 {
-        scaling::slack(self.ledger.borrow().members.len())
     }
 
     /// What was learnt in one term says nothing in the next.

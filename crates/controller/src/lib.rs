@@ -73,6 +73,8 @@ pub struct Controller {
     rosters: Mutex<roster::Rosters>,
     /// Wakes the scheduler when the soft state changes in a way that could start a job.
     news: Notify,
+    /// Wakes the heartbeats that are held, when some node has been missed.
+    misses: Notify,
     /// When this node has lately handed the lead to another.
     handovers: Mutex<Vec<Instant>>,
 }
@@ -89,6 +91,7 @@ impl Controller {
             soft_state: Mutex::default(),
             rosters: Mutex::default(),
             news: Notify::new(),
+            misses: Notify::new(),
             handovers: Mutex::default(),
         }
     }

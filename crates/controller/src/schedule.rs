@@ -93,7 +93,8 @@ impl SoftState {
     }
 
     fn is_fit(&self, boot: Boot) -> bool {
-        self.detector.has_heard(boot) && self.detector.of(boot) < DOUBTFUL && !self.is_leaving(boot)
+        let is_doubted = self.detector.of(boot) >= DOUBTFUL || self.detector.is_missed(boot);
+        self.detector.has_heard(boot) && !is_doubted && !self.is_leaving(boot)
     }
 
     fn forget_the_past(&mut self, ledger: &Ledger) {
@@ -214,7 +215,9 @@ impl SoftState {
         }
         // A new leader has yet to hear from the nodes, and would squeeze jobs onto the first. That
         // does a small one no harm, while a node that has died would keep it waiting.
-        if ledger.up().any(|member| self.detector.is_awaited(member.boot)) {
+        if ledger.up().any(|member| self.detector.is_awaited(member.boot))
+            || self.detector.expects_more_losses()
+        {
             let has_most = self.detector.now >= GATHERING && 2 * offers.len() > ledger.up().count();
             ready
                 .retain(|(_, job)| has_most && is_small(job) && job.spec.layout.machines.is_none());

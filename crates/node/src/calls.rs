@@ -23,6 +23,10 @@ use std::time::Duration;
 pub enum Request {
     Raft(NodeId, Message),
     RaftStatus,
+    /// Any node answers it.
+    Ping,
+    /// Gives whether a controller leads, as soon as it does, or after a while.
+    UntilLeading,
     Fitness(Vec<String>),
     Leader(LeaderRequest),
     HasCompiler,
@@ -59,7 +63,7 @@ impl Calls {
         wire::decode(&self.send_within(address, request, patience).await?)
     }
 
-    async fn send_within(
+    pub(super) async fn send_within(
         &self,
         address: &str,
         request: Request,

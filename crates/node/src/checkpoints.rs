@@ -105,8 +105,7 @@ impl Lead {
             let rest =
                 took[0].min(took[1]) * if self.spans_machines() { REST_ACROSS_MACHINES } else { 0 };
             let due = async {
-                tokio::time::sleep((CHECKPOINT_SETTLING * self.node.slack()).max(least).max(rest))
-                    .await;
+                tokio::time::sleep(CHECKPOINT_SETTLING.max(least).max(rest)).await;
                 _ = seat_statuses
                     .wait_for(|all| all.iter().all(|seat_status| seat_status.due))
                     .await;

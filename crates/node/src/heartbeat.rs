@@ -2,15 +2,13 @@
 
 use super::worker_group::WorkerGroup;
 use super::{Node, Request};
-use ebbtide_controller::{
-    Beat, Controller, LeaderRequest, RaftStatus, Role, StoreStatus, Survey, View,
-};
+use ebbtide_controller::{Beat, Controller, LeaderRequest, Role, StoreStatus, Survey, View};
 use ebbtide_protocol::timeouts::{
     ELECTION_PATIENCE, HANDOVER_LIMIT, IDLE_HOLD, LEADER_PATIENCE, LEADING_HOLD, LEAVING_LINGER,
-    LINK_INTERVAL, RETRY_PAUSES, RETRY_SPREAD,
+    RETRY_PAUSES, RETRY_SPREAD,
 };
 use ebbtide_protocol::{Error, Result, scaling};
-use futures::future::{join_all, select_ok};
+use futures::future::select_ok;
 use serde::de::DeserializeOwned;
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -63,19 +61,6 @@ impl Node {
                 }
                 Err(_) => self.stand_back(&mut pause, slack).await,
             }
-        }
-    }
-
-    /// Calls every controller now and then, so that a new leader of a large cluster is not met by
-    /// a handshake from each of its nodes.
-    pub(super) async fn keep_links(self: Arc<Self>) {
-        loop {
-            sleep(LINK_INTERVAL).await;
-            let controllers = self.record().controllers;
-            let calls = controllers.iter().filter(|_| self.slack() > 1).map(|address| {
-                self.calls.call::<RaftStatus>(address, Request::RaftStatus, LINK_INTERVAL)
-            });
-            join_all(calls.collect::<Vec<_>>()).await;
         }
     }
 

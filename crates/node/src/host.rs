@@ -24,6 +24,10 @@ pub trait Host: Send + Sync {
     fn round_trip(&self) -> Option<Duration> {
         None
     }
+    /// To how many other nodes one passes on an epoch's tasks.
+    fn fan_out(&self) -> usize {
+        crate::FAN_OUT
+    }
     fn start_worker(&self) -> io::Result<WorkerLink>;
     fn has_compiler(&self) -> bool {
         true

@@ -27,7 +27,7 @@ const MANY_SEATS: usize = 4;
 pub type Files = Arc<Mutex<BTreeMap<Hash, Weak<InputCopy>>>>;
 
 /// What one machine needs of one input.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Delivery {
     /// The same for this input in every epoch of the job, and in every job of its series.
     slot: Hash,

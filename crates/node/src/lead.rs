@@ -1,32 +1,32 @@
 //! Leading one epoch of a job, from its program to its saved result.
 
+use super::Node;
 use super::checkpoints::{Manifests, excerpts};
 use super::epoch_error::EpochError;
 use super::heartbeat::Backoff;
+use super::tree::SeatError;
 use super::worker_group::{SeatStatus, Start, Task, WorkerGroup, slowest};
 use super::worker_process::WorkerProcess;
-use super::{Node, Request};
 use bytes::Bytes;
 use ebbtide_controller::ledger::{
     Applied, Cause, Command, DURABLE_COPIES, RESULT_SERIAL, Report, Seat, Setback,
 };
 use ebbtide_controller::{Allocation, EpochStatus, LeaderRequest, PROCESS_BYTES};
-use ebbtide_protocol::timeouts::{
-    LINK_CAUSE_AWAITED, REPORT_PATIENCE, SAVING_PATIENCE, SHEDDING, TASK_PATIENCE,
-};
+use ebbtide_protocol::timeouts::{SAVING_PATIENCE, SHEDDING};
 use ebbtide_protocol::{Error, Profile, Result, Spent, Stage, limits};
 use ebbtide_store::{Blob, Group};
 use ebbtide_worker::{Event, Merging, Order, Prepared, RunConfig};
-use futures::future::{FutureExt, try_join_all};
+use futures::future::FutureExt;
 use futures::stream::{self, FuturesUnordered, StreamExt, TryStreamExt};
 use serde::de::DeserializeOwned;
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::panic::AssertUnwindSafe;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 
 /// Seats that bulk is sent to, or fetched from, together. More would only hold up the reports.
 const SEATS_AT_ONCE: usize = 32;
@@ -36,7 +36,7 @@ pub struct Lead {
     pub worker_group: Arc<WorkerGroup>,
     pub allocation: Allocation,
     /// The tasks that have been given out.
-    turns: AtomicU64,
+    pub turns: AtomicU64,
     /// On the wall clock.
     began: Duration,
     born: Instant,
@@ -173,7 +173,6 @@ impl Lead {
                 placement: placement.clone(),
                 peers: peers.clone(),
                 delays: spec.layout.delays,
-                slack: self.node.slack(),
                 resume: resume.keys().copied().collect(),
             };
             let portions = portions[seat].clone();
@@ -186,6 +185,8 @@ impl Lead {
             status.spent.threads = prepared.workers.iter().map(|portion| portion.threads).sum();
         });
         self.ask_in_turn::<()>(start).await?;
+        // Together, or the first would take those that are still being served for broken links.
+        self.ask_all::<()>(|_| Task::Run).await?;
         if resume.is_empty() {
             self.tell(|status| status.stage = Stage::Running);
         }
@@ -194,41 +195,31 @@ impl Lead {
 
     /// Returns only when the epoch cannot go on.
     async fn follow_seats(&self) -> EpochError {
-        let mut worker_groups: FuturesUnordered<_> =
-            (0..self.allocation.seats.len()).map(|seat| self.follow_seat(seat)).collect();
-        let first = worker_groups.next().await.expect("an epoch has a seat");
-        let (seat, EpochError::Link { .. }) = first else { return self.blame(first.0, first.1) };
-        let cause = async {
-            loop {
-                match worker_groups.next().await {
-                    Some((_, EpochError::Link { .. })) => {}
-                    Some((seat, cause)) => return self.blame(seat, cause),
-                    None => std::future::pending().await,
-                }
-            }
-        };
-        match timeout(LINK_CAUSE_AWAITED, cause).await {
-            Ok(cause) => cause,
-            Err(_) => self.blame(seat, self.follow_seat(seat).await.1),
+        let mut branches: FuturesUnordered<_> =
+            self.branches().map(|seats| self.follow_branch(seats)).collect();
+        let (seat, failure) = branches.next().await.expect("an epoch has a seat");
+        // A broken link is mostly an echo of a loss, anywhere. It is blamed only if all are well.
+        if let EpochError::Link { .. } = failure
+            && let Err(cause) = self.ask_all::<()>(|_| Task::Diagnose).await
+        {
+            return cause;
         }
+        self.blame(seat, failure)
     }
 
-    async fn follow_seat(&self, seat: usize) -> (usize, EpochError) {
-        let mut misses = 0;
-        loop {
+    async fn follow_branch(&self, seats: Range<usize>) -> SeatError {
+        let report = |seat: usize| {
             let SeatStatus { done, leaving, .. } = self.seat_statuses.borrow()[seat];
-            let (asked, patience) = (Instant::now(), REPORT_PATIENCE * self.node.slack());
-            match self.call(seat, Task::Report { done, leaving }, patience).await {
-                Ok(Ok(seat_status)) => {
-                    misses = 0;
-                    self.seat_statuses.send_modify(|all| all[seat] = seat_status);
-                    self.tell_progress();
+            Task::Report { done, leaving }
+        };
+        loop {
+            match self.ask_branch(seats.clone(), report).await {
+                Ok(new) => {
+                    self.seat_statuses.send_modify(|all| all[seats.clone()].clone_from_slice(&new))
                 }
-                Ok(Err(failure)) => return (seat, failure),
-                // One reset connection is no verdict, nor is a silence that this node slept through.
-                Err(_) if misses == 0 && !is_about(asked.elapsed(), patience) => misses += 1,
-                Err(error) => return (seat, self.unreachable(seat, error)),
+                Err(failure) => return failure,
             }
+            self.tell_progress();
         }
     }
 
@@ -321,13 +312,6 @@ impl Lead {
         while self.node.ask_leader::<Applied>(ask.clone()).await.is_err_and(|e| e.is_transient()) {}
     }
 
-    pub async fn ask_all<T: DeserializeOwned>(
-        &self,
-        task: impl Fn(usize) -> Task,
-    ) -> Result<Vec<T>, EpochError> {
-        try_join_all((0..self.allocation.seats.len()).map(|seat| self.ask(seat, task(seat)))).await
-    }
-
     /// For tasks that move much data to or from this node.
     async fn ask_in_turn<T: DeserializeOwned>(
         &self,
@@ -336,30 +320,6 @@ impl Lead {
         let asks =
             stream::iter(0..self.allocation.seats.len()).map(|seat| self.ask(seat, task(seat)));
         asks.buffered(SEATS_AT_ONCE).try_collect().await
-    }
-
-    pub async fn ask<T: DeserializeOwned>(&self, seat: usize, task: Task) -> Result<T, EpochError> {
-        let reply = self.call(seat, task, TASK_PATIENCE).await;
-        let reply = reply.map_err(|error| self.unreachable(seat, error))?;
-        reply.map_err(|failure| self.blame(seat, failure))
-    }
-
-    async fn call<T: DeserializeOwned>(
-        &self,
-        seat: usize,
-        task: Task,
-        patience: Duration,
-    ) -> Result<Result<T, EpochError>> {
-        let numbered =
-            matches!(task, Task::Spawn(_) | Task::Start(_) | Task::Propose | Task::Capture(_));
-        let turn = numbered.then(|| self.turns.fetch_add(1, Relaxed) + 1);
-        let request = Request::WorkerGroup { epoch: self.worker_group.epoch, turn, task };
-        self.node.calls.call(&self.allocation.seats[seat].address, request, patience).await
-    }
-
-    fn unreachable(&self, seat: usize, error: Error) -> EpochError {
-        let cause = Cause::Blame { by: self.node.me.boot, on: self.allocation.seats[seat].boot };
-        EpochError::setback(cause, error)
     }
 
     /// Names the machines to do without, if the trouble of `seat` is a link's or its own.
@@ -417,8 +377,4 @@ impl Lead {
 
 fn host_of(seat: &Seat) -> &str {
     seat.address.rsplit_once(':').map_or(&seat.address, |(host, _)| host)
-}
-
-fn is_about(elapsed: Duration, expected: Duration) -> bool {
-    (expected..expected + Duration::from_secs(1)).contains(&elapsed)
 }

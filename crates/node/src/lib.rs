@@ -16,18 +16,21 @@ mod heartbeat;
 mod host;
 mod inputs;
 mod lead;
+mod neighbours;
 mod preparation;
 mod readings;
 mod revocations;
 mod screening;
 mod service;
 mod stragglers;
+mod tree;
 mod upkeep;
 mod worker_group;
 mod worker_process;
 
 pub use calls::Request;
 pub use host::{Host, ScratchFile, Setup, Unnamed, WorkerLink};
+pub use tree::FAN_OUT;
 
 use bytes::Bytes;
 use calls::Calls;
@@ -139,7 +142,8 @@ impl Node {
         // Tasks of their own, so that a slow disk holds up no heartbeat.
         let mut chores = tokio::task::JoinSet::new();
         chores.spawn(self.clone().beat());
-        chores.spawn(self.clone().keep_links());
+        chores.spawn(self.clone().watch_neighbours());
+        chores.spawn(self.clone().watch_controllers());
         chores.spawn(self.clone().keep_revocations());
         if !self.shared_disk {
             chores.spawn(self.clone().remember());
@@ -185,6 +189,8 @@ impl Node {
                 let (vote, last_entry, record) = (log.vote(), log.last(), self.record());
                 Ok(wire::encode(&RaftStatus { id: log.id(), vote, last_entry, record }))
             }
+            Request::Ping => Ok(wire::encode(&())),
+            Request::UntilLeading => Ok(wire::encode(&controller()?.until_leading().await?)),
             Request::Fitness(nodes) => Ok(wire::encode(&controller()?.fitness(&nodes).await)),
             Request::HasCompiler => Ok(wire::encode(&self.has_compiler())),
             Request::Prepare(job) => Ok(wire::encode(&self.prepare_here(job).await)),

@@ -6,11 +6,12 @@ use super::checkpoints::{Capture, Manifests, Stored};
 use super::epoch_error::EpochError;
 use super::inputs::{Delivery, InputCopy};
 use super::preparation::{PreparationKey, PreparedJob};
+use super::tree::Branch;
 use super::worker_process::WorkerProcess;
 use bytes::Bytes;
 use ebbtide_controller::ledger::{Cause, Stamp};
 use ebbtide_controller::{EpochStatus, MoveReason};
-use ebbtide_protocol::timeouts::{NEWS_PATIENCE, REPORT_INTERVAL};
+use ebbtide_protocol::timeouts::{LINK_CAUSE_AWAITED, NEWS_PATIENCE, REPORT_INTERVAL};
 use ebbtide_protocol::{Error, Result, wire};
 use ebbtide_runtime::Progress;
 use ebbtide_worker::{Arrays, Assignment, Event, Order, Portion, Pulse, RunConfig};
@@ -28,20 +29,27 @@ use tokio_util::sync::CancellationToken;
 /// Blobs that one node reads or writes together.
 pub const BLOBS_AT_ONCE: usize = 8;
 
-/// Each is answered by a `Result<_, EpochError>`. They come in this order, but for `Report`.
-#[derive(Debug, Serialize, Deserialize)]
+/// Each is answered by a `Result<_, EpochError>`. They come in this order, but for the first three.
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Task {
     /// Gives a [`SeatStatus`], soon, or as soon as it differs from this in more than its progress.
     Report {
         done: bool,
         leaving: bool,
     },
+    /// Fails with any trouble but a link's that shows itself within a moment.
+    Diagnose,
+    /// Gives the answers of a whole branch of the tree, or its first failure.
+    Relay(Branch),
     /// Gives a [`PreparedJob`] job that suits these terms, if the node has one.
     Recall(PreparationKey),
     Fetch(Arrays<Delivery>),
     /// Starts this many workers, and gives their ports.
     Spawn(usize),
+    /// Delivers what the workers will need.
     Start(Box<Start>),
+    /// Has them begin.
+    Run,
     /// Keeps the job for a later `Recall`.
     Retain(PreparedJob),
     /// Gives the earliest boundary that all the workers can still capture, if any.
@@ -52,7 +60,7 @@ pub enum Task {
     Collect,
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Start {
     pub config: RunConfig,
     /// By worker.
@@ -89,7 +97,9 @@ pub struct WorkerGroup {
     /// The number of the last task.
     turn: AtomicU64,
     inputs: Mutex<Arrays<Arc<InputCopy>>>,
-    /// Set when the workers start.
+    /// Until the workers begin.
+    start: Mutex<Option<Box<Start>>>,
+    /// Set when they do.
     stored: Arc<OnceLock<Stored>>,
     pub handles: tokio::sync::Mutex<Vec<WorkerHandle>>,
     state: watch::Sender<State>,
@@ -123,7 +133,7 @@ impl Node {
             let known = known.wait_for(|known| known.view.stamp >= epoch).await;
             known.ok().and_then(|known| known.worker_groups.get(&epoch).cloned())
         };
-        let worker_group = timeout(NEWS_PATIENCE * self.slack(), told).await.map_err(|_| {
+        let worker_group = timeout(NEWS_PATIENCE, told).await.map_err(|_| {
             Error::Unavailable(format!("node {} does not hear from the leader", self.me.address))
         })?;
         let reply = match &worker_group {
@@ -153,6 +163,7 @@ impl WorkerGroup {
             move_reason: Mutex::default(),
             turn: AtomicU64::new(0),
             inputs: Mutex::default(),
+            start: Mutex::default(),
             stored: Arc::default(),
             handles: Default::default(),
             state: watch::Sender::default(),
@@ -165,11 +176,19 @@ impl WorkerGroup {
 
     async fn work(&self, node: &Node, task: Task) -> Bytes {
         match task {
+            Task::Diagnose => wire::encode(&self.diagnose().await),
+            Task::Relay(branch) => {
+                wire::encode(&Ok::<_, EpochError>(node.relay(self.epoch, branch).await))
+            }
             Task::Report { done, leaving } => wire::encode(&self.report(node, done, leaving).await),
             Task::Recall(key) => wire::encode(&Ok::<_, EpochError>(node.recall(&key))),
             Task::Fetch(inputs) => wire::encode(&self.fetch(node, inputs).await),
             Task::Spawn(count) => wire::encode(&self.spawn(node, count).await),
-            Task::Start(start) => wire::encode(&self.start(node, *start).await),
+            Task::Start(start) => {
+                *self.start.lock().unwrap() = Some(start);
+                wire::encode(&Ok::<_, EpochError>(()))
+            }
+            Task::Run => wire::encode(&self.run(node).await),
             Task::Retain(ready) => {
                 node.retain(ready);
                 wire::encode(&Ok::<_, EpochError>(()))
@@ -191,7 +210,7 @@ impl WorkerGroup {
             biased;
             _ = state.wait_for(|state| state.failure.is_some() || state.is_done() != done) => {}
             _ = leaves.wait_for(|now| *now != leaving) => {}
-            () = tokio::time::sleep(REPORT_INTERVAL * node.slack()) => {}
+            () = tokio::time::sleep(REPORT_INTERVAL) => {}
         }
         let state = self.state.borrow();
         state.failure.clone().map_or(Ok(()), Err)?;
@@ -205,6 +224,15 @@ impl WorkerGroup {
             share_bytes: state.shares.iter().map(|share| share.len() as u64).sum(),
             leaving: *node.leaving.borrow(),
         })
+    }
+
+    async fn diagnose(&self) -> Result<(), EpochError> {
+        let cause = |state: &State| {
+            state.failure.clone().filter(|failure| !matches!(failure, EpochError::Link { .. }))
+        };
+        let mut state = self.state.subscribe();
+        _ = timeout(LINK_CAUSE_AWAITED, state.wait_for(|state| cause(state).is_some())).await;
+        cause(&self.state.borrow()).map_or(Ok(()), Err)
     }
 
     async fn fetch(&self, node: &Node, inputs: Arrays<Delivery>) -> Result<(), EpochError> {
@@ -239,8 +267,9 @@ impl WorkerGroup {
         .await
     }
 
-    async fn start(&self, node: &Node, start: Start) -> Result<(), EpochError> {
-        let Start { config, portions, resume, impatient } = start;
+    async fn run(&self, node: &Node) -> Result<(), EpochError> {
+        let start = self.start.lock().unwrap().take().ok_or_else(EpochError::out_of_turn)?;
+        let Start { config, portions, resume, impatient } = *start;
         self.stored.get_or_init(|| Stored::new(node.calls.node.clone(), resume, impatient));
         let handles = self.handles.lock().await;
         let inputs = self.inputs.lock().unwrap();

@@ -2,9 +2,8 @@
 
 use std::time::Duration;
 
-/// How many times as long as usual a cluster waits for a sign of life, and between such signs. Among
-/// a thousand machines some are always late, and one false alarm stops a job on all of them. This also
-/// bounds the heartbeats that reach the leader, and the reports that reach a job's lead.
+/// How many times as long as usual a cluster's nodes leave between their heartbeats, and wait for
+/// the leader, which bounds its work. With more than 1, they watch each other for losses.
 pub fn slack(nodes: usize) -> u32 {
     nodes.div_ceil(250).max(1) as u32
 }

@@ -2,7 +2,7 @@
 //! that they rely on, which are listed at the end.
 //!
 //! The store and the links between workers know nothing of a cluster, and pace themselves.
-//! A large cluster multiplies those that concern signs of life by its [slack](crate::scaling::slack).
+//! A large cluster spaces its heartbeats by its [slack](crate::scaling::slack), but notices a loss as soon.
 
 use std::time::Duration;
 
@@ -44,7 +44,7 @@ pub const IDLE_HOLD: Duration = secs(1);
 /// Shorter, because a lead's heartbeat carries its job's progress.
 pub const LEADING_HOLD: Duration = ms(200);
 /// In a large cluster, changes of the members are gathered for this long before nodes are told.
-pub const ROSTER_CALM: Duration = ms(250);
+pub const ROSTER_CALM: Duration = ms(750);
 /// Besides the hold, for the answer to a heartbeat. Then the node looks for another leader.
 pub const LEADER_PATIENCE: Duration = ms(1500);
 /// How long a request waits for there to be a leader, and for its answer.
@@ -53,7 +53,7 @@ pub const ELECTION_PATIENCE: Duration = secs(6);
 pub const RETRY_PAUSES: (Duration, Duration) = (ms(2), ms(200));
 /// In a large cluster, nodes that have failed together come back at random within this.
 pub const RETRY_SPREAD: Duration = ms(500);
-/// Between the calls that keep a large cluster's links to all its controllers open.
+/// How long a large cluster's controllers hold the calls that ask whether they lead.
 pub const LINK_INTERVAL: Duration = secs(15);
 /// How long a node that has only just started makes a request wait.
 pub const JOIN_PATIENCE: Duration = secs(6);
@@ -62,6 +62,12 @@ pub const JOIN_PATIENCE: Duration = secs(6);
 
 /// A node whose heartbeat is this late is probed, to see whether its port is closed.
 pub const LATE: Ticks = ticks(ms(200));
+/// Between a node's calls to its neighbours, in a large cluster.
+pub const PING_INTERVAL: Duration = ms(500);
+/// When it tells the leader that one has not answered, its last answer is this old.
+pub const MISSED: Ticks = 2 * ticks(PING_INTERVAL);
+/// After such a loss, time for all the others that came with it to be told, so that one recovery does.
+pub const LOSSES_GATHERED: Ticks = ticks(PING_INTERVAL);
 /// A closed port answers at once, and the next round of probes must not be held up.
 pub const PROBE_PATIENCE: Duration = ms(300);
 /// A late node that answers no probe for this long is given up on at once, if a spare can take its
@@ -139,6 +145,10 @@ pub const NEWS_PATIENCE: Duration = secs(5);
 pub const REPORT_INTERVAL: Duration = ms(200);
 /// Longer than the leader takes to notice a dead node, so that this catches only cuts.
 pub const REPORT_PATIENCE: Duration = secs(6);
+/// Besides that, for each node that passes a task on.
+pub const RELAY_PATIENCE: Duration = secs(1);
+/// How long the leader holds a blame back, to find out whether the accused node is lost.
+pub const BLAME_DOUBTED: Duration = secs(5);
 /// Tasks move data, and may take long. A node that is gone fails its reports much sooner.
 pub const TASK_PATIENCE: Duration = mins(15);
 /// How long after a link has failed its cause may still show itself.
@@ -282,6 +292,8 @@ ascending!(RAFT_HEARTBEAT.saturating_mul(3), ELECTION_MIN, ELECTION_MAX, ELECTIO
 ascending!(RAFT_REPLY_PATIENCE, QUORUM_PATIENCE, ELECTION_PATIENCE, CLIENT_PATIENCE);
 // A node whose heartbeat the leader holds is never doubted.
 ascending!(LEADING_HOLD, sum(IDLE_HOLD, time(LATE)), time(DOUBTFUL), time(DOWN), time(REPLACED));
+// One that its neighbours miss has time to show that it is sound.
+ascending!(sum(time(MISSED), ROSTER_CALM), time(DOUBTFUL));
 // One whose leader has died looks for the next before that one gives up on it.
 ascending!(sum(IDLE_HOLD, LEADER_PATIENCE), time(DOWN));
 // A spare is brought in only after several probes, and saves time.
@@ -290,6 +302,7 @@ ascending!(PROBE_PATIENCE.saturating_mul(3), time(UNANSWERED), time(DOWN));
 ascending!(sum(REACH_PATIENCE, OPINION_PATIENCE), time(UNANSWERED));
 // Whoever knows most about a fault speaks first, so that no sound link or machine is blamed.
 ascending!(time(DOWN), NEWS_PATIENCE, REPORT_PATIENCE, LINK_STALL, TASK_PATIENCE);
+ascending!(time(DOWN), BLAME_DOUBTED, ELECTION_PATIENCE);
 ascending!(PULSE_INTERVAL.saturating_mul(10), WORKER_SILENCE, LINK_STALL);
 ascending!(REPORT_INTERVAL, LINK_CAUSE_AWAITED, REPORT_PATIENCE);
 // A small job that takes as long as foreseen keeps its place.

@@ -128,8 +128,6 @@ pub struct RunConfig {
     /// Each worker's `host:port`.
     pub peers: Vec<String>,
     pub delays: Option<u64>,
-    /// How many times as long as usual a link may be silent.
-    pub slack: u32,
     /// The stored checkpoints, in order. The ranks go on from the last.
     pub resume: Vec<Boundary>,
 }

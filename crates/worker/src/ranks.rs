@@ -91,7 +91,7 @@ pub(super) fn run(
         epoch: config.epoch,
         worker: comm::Worker(*worker),
         listener,
-        stall: stall(&peers) * config.slack,
+        stall: stall(&peers),
         peers,
         client: settings.credentials.node_tls(&[])?,
         server: settings.credentials.worker_server_tls()?,

@@ -8,6 +8,7 @@
 //! `EBBTIDE_SCENE=pause` that of a scene.
 
 mod chance;
+mod crowds;
 mod disk;
 mod faults;
 mod keeping;
@@ -29,6 +30,8 @@ const STORM: &str = "storm";
 const TENANTS: &str = "tenants";
 /// From this seed on, jobs have so little memory that they keep payloads or snapshots on disk.
 const CRAMPED: u64 = 1_000_000;
+/// From this seed up to that one, each node passes an epoch's tasks on to the next.
+const RELAYED: u64 = 500_000;
 
 /// Each seed gets a process, because libraries keep global counters that feed their own dice.
 fn run(scene: &str, seed: u64) -> Output {
@@ -50,10 +53,14 @@ fn one_seed() {
     std::thread::spawn(move || {
         chance::seed(seed);
         users::IS_CRAMPED.set(seed >= CRAMPED);
+        if (RELAYED..CRAMPED).contains(&seed) {
+            world::FAN_OUT.set(1);
+        }
         world::tell_of_nodes();
         let scene = std::env::var(SCENE).unwrap_or(STORM.into());
         scenes::SCENES
             .into_iter()
+            .chain(crowds::SCENES)
             .chain(storage::SCENES)
             .chain(upgrade::SCENES)
             .chain(keeping::SCENES)
@@ -98,6 +105,18 @@ fn faults_cost_no_more_than_they_must() {
 #[test]
 fn the_promises_hold_with_payloads_and_snapshots_on_disk() {
     assert_all_pass(STORM, CRAMPED..CRAMPED + 50);
+}
+
+#[test]
+fn the_promises_hold_when_tasks_are_passed_on() {
+    assert_all_pass(STORM, RELAYED..RELAYED + 50);
+}
+
+#[test]
+fn a_large_cluster_notices_losses_soon_and_blames_no_others() {
+    for (scene, _) in crowds::SCENES {
+        assert_all_pass(scene, seeds("0..1"));
+    }
 }
 
 #[test]

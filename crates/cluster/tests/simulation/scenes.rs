@@ -31,7 +31,7 @@ pub const SCENES: [(&str, fn()); 15] = [
     ("quitter", a_job_that_went_on_for_others_stays_cancelled),
     ("cut leader", a_leader_that_reaches_only_the_controllers_steps_aside),
     ("cut node", a_node_that_no_controller_reaches_costs_no_election),
-    (CROWD, a_large_cluster_is_patient_and_outlives_ten_losses),
+    (CROWD, a_large_cluster_outlives_a_pause_and_ten_losses),
 ];
 
 fn a_machine_that_was_paused_is_used_again() {
@@ -303,13 +303,13 @@ fn a_node_that_no_controller_reaches_costs_no_election() {
     assert_eq!((down, scene.leader()), (vec![address(4)], leader));
 }
 
-fn a_large_cluster_is_patient_and_outlives_ten_losses() {
+fn a_large_cluster_outlives_a_pause_and_ten_losses() {
     const MACHINES: usize = 260;
     let mut scene = Scene::new(MACHINES, 3);
     scene.user.machines = vec![0];
     let seated = scene.status().nodes.iter().map(|node| machine_at(node)).max().unwrap();
     scene.storm.hold(Fault::Pause(seated));
-    scene.storm.pass(Duration::from_secs(5));
+    scene.storm.pass(Duration::from_millis(2900));
     scene.storm.relent();
     scene.storm.pass(Duration::from_secs(3));
     assert_eq!(scene.status().recoveries, 0);
@@ -321,14 +321,14 @@ fn a_large_cluster_is_patient_and_outlives_ten_losses() {
     assert!(after.resumed_from.is_some() && now() - start < Duration::from_secs(12));
 }
 
-fn runs_on(status: &Status, machines: usize) -> bool {
+pub fn runs_on(status: &Status, machines: usize) -> bool {
     status.stage == Stage::Running && status.machines == machines
 }
 
-struct Scene {
-    storm: Storm,
-    user: User,
-    job: JobId,
+pub struct Scene {
+    pub storm: Storm,
+    pub user: User,
+    pub job: JobId,
 }
 
 impl Scene {
@@ -343,13 +343,17 @@ impl Scene {
         scene
     }
 
-    fn status(&mut self) -> Status {
+    pub fn status(&mut self) -> Status {
         let (user, job) = (self.user.clone(), self.job);
         self.storm.complete("a status", async move { user.status(job, Duration::ZERO).await })
     }
 
     /// The first status that meets the condition, of a job that has machines.
-    fn until(&mut self, goal: &str, reached: impl Fn(&Status) -> bool + Send + 'static) -> Status {
+    pub fn until(
+        &mut self,
+        goal: &str,
+        reached: impl Fn(&Status) -> bool + Send + 'static,
+    ) -> Status {
         let (user, job) = (self.user.clone(), self.job);
         self.storm.complete(goal, async move {
             loop {
@@ -362,13 +366,13 @@ impl Scene {
         })
     }
 
-    fn machines(&mut self) -> Vec<Machine> {
+    pub fn machines(&mut self) -> Vec<Machine> {
         let user = self.user.clone();
         let machines = async move { user.ask(async |node: Arc<Node>| node.machines().await).await };
         self.storm.complete("the machines", machines).unwrap()
     }
 
-    fn leader(&mut self) -> usize {
+    pub fn leader(&mut self) -> usize {
         machine_at(&self.machines().iter().find(|machine| machine.leader).unwrap().address)
     }
 }

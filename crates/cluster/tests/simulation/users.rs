@@ -4,6 +4,7 @@ use crate::chance;
 use crate::disk::Disk;
 use crate::world::{Network, now, tell};
 use bytes::Bytes;
+use ebbtide_ir::Program;
 use ebbtide_model::{
     ANY, Arrays, Index, Traced, add_misfit, check, input, record, time_loop, trace,
 };
@@ -54,7 +55,7 @@ pub struct User {
 pub type Promise = (JobId, String);
 
 pub struct Work {
-    spec: Spec,
+    pub spec: Spec,
     uploads: [Bytes; 2],
     pub expected: Result<String, runtime::Error>,
 }
@@ -111,17 +112,23 @@ pub fn work(plan: Plan, steps: u64) -> Work {
     };
     let networked = Options { networked: true, ..options.clone() };
     assert!(!is_cramped || runtime::prepare(&program, &networked).is_ok_and(keeps));
+    work_of(&program, x, options)
+}
+
+/// The program has one input, named `x`.
+pub fn work_of(program: &Program, x: Vec<f64>, options: Options) -> Work {
+    let shape = vec![x.len()];
     let uploads = [
-        Bytes::from(ebbtide_protocol::sealed::PROGRAM.encode(&program)),
+        Bytes::from(ebbtide_protocol::sealed::PROGRAM.encode(program)),
         x.iter().flat_map(|x| x.to_le_bytes()).collect(),
     ];
     let inputs = [("x".into(), Tensor { shape: shape.clone(), elements: x }.into())].into();
     let local = Local { threads: Some(1), ..Local::default() };
-    let expected = runtime::run(&program, &inputs, &options, &local).map(|o| o.checksum());
+    let expected = runtime::run(program, &inputs, &options, &local).map(|o| o.checksum());
     let spec = Spec {
         forecast: None,
         program: Upload::of(&uploads[0]),
-        ranks: RANKS as u32,
+        ranks: program.ranks.len() as u32,
         inputs: [("x".into(), InputSpec { shape, upload: Upload::of(&uploads[1]) })].into(),
         options,
         layout: Layout {

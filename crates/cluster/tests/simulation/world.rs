@@ -8,8 +8,8 @@ use bytes::Bytes;
 use ebbtide_controller::Log;
 use ebbtide_node::{Host, Node, ScratchFile, Setup, WorkerLink};
 use ebbtide_protocol::{Capacity, Vectors, stored};
-use std::cell::RefCell;
-use std::collections::BTreeSet;
+use std::cell::{Cell, RefCell};
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -60,6 +60,8 @@ pub struct Shared {
     pub only_processes_die: bool,
     pub clock_errors_s: Vec<i64>,
     pub workers: Workers,
+    /// How many the first machine has made to the second.
+    pub calls: BTreeMap<(usize, usize), u64>,
 }
 
 #[derive(Clone, Default)]
@@ -111,6 +113,8 @@ impl Network {
 }
 
 thread_local! {
+    /// With 1, the tasks of even a small epoch are passed on from node to node.
+    pub static FAN_OUT: Cell<usize> = const { Cell::new(ebbtide_node::FAN_OUT) };
     /// Those of the machines, if their disks come from a real cluster. No two have the same host.
     pub static ADDRESSES: RefCell<Vec<String>> = const { RefCell::new(Vec::new()) };
 }
@@ -134,6 +138,7 @@ struct Surroundings {
 #[async_trait]
 impl Host for Surroundings {
     async fn call(&self, address: &str, request: Bytes) -> io::Result<Bytes> {
+        *self.network.shared().calls.entry((self.machine, machine_at(address))).or_default() += 1;
         let call = || {
             let request = request.clone();
             let serve = |node: Arc<Node>| async move { node.serve(request).await };
@@ -144,6 +149,10 @@ impl Host for Surroundings {
             Err(error) if error.kind() == ErrorKind::ConnectionReset => call().await,
             reply => reply,
         }
+    }
+
+    fn fan_out(&self) -> usize {
+        FAN_OUT.get()
     }
 
     fn start_worker(&self) -> io::Result<WorkerLink> {

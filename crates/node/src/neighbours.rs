@@ -1,0 +1,85 @@
+//! How a large cluster notices a loss as soon as a small one does.
+//!
+//! Its heartbeats are far apart, to spare the leader. So each node calls the next few in the roster,
+//! and tells the leader of any that does not answer. That is only a hint: the leader asks the node
+//! for a heartbeat at once, and gives up on it only if none comes.
+
+use super::{Node, Request};
+use ebbtide_controller::LeaderRequest;
+use ebbtide_controller::ledger::Boot;
+use ebbtide_protocol::scaling;
+use ebbtide_protocol::timeouts::{
+    HANDSHAKE_PATIENCE, LEADER_PATIENCE, LINK_INTERVAL, PING_INTERVAL,
+};
+use futures::future::{join, join_all};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use tokio::task::JoinSet;
+use tokio::time::sleep;
+
+/// Ids are random, so when ten of a thousand go, one goes with all its watchers once in 100,000 times.
+/// It is then found by those who take their places.
+const WATCHED: usize = 3;
+
+impl Node {
+    pub(super) async fn watch_neighbours(self: Arc<Self>) {
+        // A call stays open until it is answered, so that a slow handshake is not begun again.
+        let (mut pings, mut telling) = (BTreeMap::<Boot, JoinSet<bool>>::new(), JoinSet::new());
+        self.until_large().await;
+        loop {
+            let (neighbours, mut missed) = (self.neighbours(), Vec::new());
+            pings.retain(|boot, _| neighbours.contains_key(boot));
+            for (boot, address) in neighbours {
+                let ping = pings.entry(boot).or_default();
+                if !ping.is_empty() && !matches!(ping.try_join_next(), Some(Ok(true))) {
+                    missed.push(boot);
+                }
+                if ping.is_empty() {
+                    let calls = self.calls.clone();
+                    ping.spawn(async move {
+                        calls.call::<()>(&address, Request::Ping, HANDSHAKE_PATIENCE).await.is_ok()
+                    });
+                }
+            }
+            _ = telling.try_join_next();
+            let leader = self.leader.borrow().clone();
+            if let Some(leader) = leader.filter(|_| !missed.is_empty() && telling.is_empty()) {
+                let (calls, hint) = (self.calls.clone(), LeaderRequest::Missed(missed));
+                telling.spawn(async move {
+                    _ = calls.call::<()>(&leader, Request::Leader(hint), LEADER_PATIENCE).await;
+                });
+            }
+            sleep(PING_INTERVAL).await;
+        }
+    }
+
+    /// Keeps a call open to every controller, which answers when it leads. So a new leader is known
+    /// before a slow heartbeat has failed, and is not met by a handshake from each of its nodes.
+    pub(super) async fn watch_controllers(self: Arc<Self>) {
+        loop {
+            self.until_large().await;
+            let calls = self.record().controllers.into_iter().map(async |address| {
+                let patience = LINK_INTERVAL + HANDSHAKE_PATIENCE;
+                if let Ok(true) = self.calls.call(&address, Request::UntilLeading, patience).await {
+                    self.leader.send_replace(Some(address));
+                }
+            });
+            let calls = Vec::from_iter(calls);
+            join(join_all(calls), sleep(LINK_INTERVAL)).await;
+        }
+    }
+
+    async fn until_large(&self) {
+        let mut known = self.known.subscribe();
+        _ = known.wait_for(|known| scaling::slack(known.roster.members.len()) > 1).await;
+    }
+
+    /// The next nodes that are up, round the roster, with their addresses.
+    fn neighbours(&self) -> BTreeMap<Boot, String> {
+        let members = &self.known.borrow().roster.members;
+        let (before, after) = members.split_at(members.partition_point(|m| m.id <= self.me.id));
+        let others =
+            after.iter().chain(before).filter(|m| m.down_since.is_none() && m.id != self.me.id);
+        others.take(WATCHED).map(|member| (member.boot, member.address.clone())).collect()
+    }
+}

@@ -1,0 +1,184 @@
+//! How the lead's tasks reach an epoch's seats, and their answers come back.
+//!
+//! The lead cuts the other seats into a fixed number of branches, and calls only the first of each.
+//! That one does the same with the rest of its branch. So no node makes more calls in a large epoch
+//! than in a small one. The tree is never mended, since the loss of any seat ends the epoch.
+
+use super::epoch_error::EpochError;
+use super::lead::Lead;
+use super::worker_group::Task;
+use super::{Node, Request};
+use bytes::Bytes;
+use ebbtide_controller::ledger::{Boot, Cause, Seat, Stamp};
+use ebbtide_protocol::timeouts::{RELAY_PATIENCE, REPORT_PATIENCE, TASK_PATIENCE};
+use ebbtide_protocol::{Result, wire};
+use futures::stream::{FuturesUnordered, TryStreamExt};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use std::ops::Range;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+use tokio::time::Instant;
+
+/// Two levels reach a thousand seats.
+pub const FAN_OUT: usize = 32;
+
+/// Some seats, each with its task. The tasks are all of one kind.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Branch {
+    /// The number of tasks that must not be done twice.
+    turn: Option<u64>,
+    seats: Vec<SeatTask>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct SeatTask {
+    seat: usize,
+    boot: Boot,
+    address: String,
+    task: Task,
+}
+
+/// A failure, and the seat that met with it.
+pub type SeatError = (usize, EpochError);
+
+impl Task {
+    fn is_numbered(&self) -> bool {
+        matches!(self, Self::Spawn(_) | Self::Run | Self::Propose | Self::Capture(_))
+    }
+
+    /// Whether a sound node answers within moments, and may be asked again.
+    fn is_prompt(&self) -> bool {
+        matches!(self, Self::Report { .. } | Self::Diagnose)
+    }
+}
+
+impl Lead {
+    /// The lead's own seat, and the branches below it.
+    pub fn branches(&self) -> impl Iterator<Item = Range<usize>> + use<> {
+        branches(self.allocation.seats.len(), self.node.host.fan_out())
+    }
+
+    pub async fn ask_all<T: DeserializeOwned>(
+        &self,
+        task: impl Fn(usize) -> Task,
+    ) -> Result<Vec<T>, EpochError> {
+        let asks = Vec::from_iter(self.branches().map(|seats| self.ask_branch(seats, &task)));
+        in_order(asks).await.map_err(|(seat, failure)| self.blame(seat, failure))
+    }
+
+    pub async fn ask<T: DeserializeOwned>(&self, seat: usize, task: Task) -> Result<T, EpochError> {
+        let answers = self.ask_branch(seat..seat + 1, |_| task.clone()).await;
+        Ok(answers.map_err(|(seat, failure)| self.blame(seat, failure))?.remove(0))
+    }
+
+    pub async fn ask_branch<T: DeserializeOwned>(
+        &self,
+        seats: Range<usize>,
+        task: impl Fn(usize) -> Task,
+    ) -> Result<Vec<T>, SeatError> {
+        let with_task = |seat: usize| {
+            let Seat { boot, address, .. } = self.allocation.seats[seat].clone();
+            SeatTask { seat, boot, address, task: task(seat) }
+        };
+        let (first, seats) = (seats.start, Vec::from_iter(seats.map(with_task)));
+        let turn = seats[0].task.is_numbered().then(|| self.turns.fetch_add(1, Relaxed) + 1);
+        let answers =
+            self.node.call_branch(self.worker_group.epoch, Branch { turn, seats }).await?;
+        (first..).zip(&answers).map(|(seat, answer)| opened(seat, answer)).collect()
+    }
+}
+
+impl Node {
+    /// Does the first task of a branch, and passes the others on.
+    pub(super) async fn relay(
+        &self,
+        epoch: Stamp,
+        Branch { turn, seats }: Branch,
+    ) -> Result<Vec<Bytes>, SeatError> {
+        let (parts, mut seats) = (branches(seats.len(), self.host.fan_out()), seats.into_iter());
+        let calls = parts.map(|part| {
+            // This node has counted the turn already, when it was given the branch.
+            let turn = turn.filter(|_| part.start > 0);
+            self.call_branch(
+                epoch,
+                Branch { turn, seats: seats.by_ref().take(part.len()).collect() },
+            )
+        });
+        in_order(Vec::from_iter(calls)).await
+    }
+
+    /// Gives each seat's answer, encoded.
+    async fn call_branch(&self, epoch: Stamp, mut branch: Branch) -> Result<Vec<Bytes>, SeatError> {
+        let SeatTask { seat, boot, ref address, ref task } = branch.seats[0];
+        let (address, is_prompt, turn) = (address.clone(), task.is_prompt(), branch.turn);
+        // Whoever is nearest to a silent seat gives up first, and so names the right one.
+        let levels = height(branch.seats.len(), self.host.fan_out());
+        let patience =
+            if is_prompt { REPORT_PATIENCE } else { TASK_PATIENCE } + RELAY_PATIENCE * levels;
+        let task = if levels == 0 { branch.seats.remove(0).task } else { Task::Relay(branch) };
+        let call = async |task| {
+            let (asked, request) = (Instant::now(), Request::WorkerGroup { epoch, turn, task });
+            let answer = self.calls.send_within(&address, request, patience).await;
+            answer.map_err(|error| (error, asked.elapsed()))
+        };
+        let again = is_prompt.then(|| task.clone());
+        let answer = match (call(task).await, again) {
+            // One reset connection is no verdict, nor is a silence that this node slept through.
+            (Err((_, took)), Some(task)) if !is_about(took, patience) => call(task).await,
+            (answer, _) => answer,
+        };
+        match answer {
+            Ok(answer) if levels == 0 => opened::<()>(seat, &answer).map(|()| vec![answer]),
+            Ok(answers) => opened(seat, &answers)?,
+            Err((error, _)) => {
+                Err((seat, EpochError::setback(Cause::Blame { by: self.me.boot, on: boot }, error)))
+            }
+        }
+    }
+}
+
+/// As `()`, it reads only whether the seat has failed.
+fn opened<T: DeserializeOwned>(seat: usize, answer: &[u8]) -> Result<T, SeatError> {
+    let answer = wire::decode(answer).unwrap_or_else(|error| Err(EpochError::from(error)));
+    answer.map_err(|failure| (seat, failure))
+}
+
+/// Joins the branches' answers, or gives the first failure without waiting for the rest.
+async fn in_order<T>(
+    calls: Vec<impl Future<Output = Result<Vec<T>, SeatError>>>,
+) -> Result<Vec<T>, SeatError> {
+    let open = FuturesUnordered::new();
+    for (place, call) in calls.into_iter().enumerate() {
+        open.push(async move { call.await.map(|answers| (place, answers)) });
+    }
+    let mut all: Vec<_> = open.try_collect().await?;
+    all.sort_by_key(|(place, _)| *place);
+    Ok(all.into_iter().flat_map(|(_, answers)| answers).collect())
+}
+
+/// The first of so many seats alone, and the rest in at most `fan_out` runs.
+fn branches(seats: usize, fan_out: usize) -> impl Iterator<Item = Range<usize>> {
+    let len = (seats - 1).div_ceil(fan_out).max(1);
+    let rest = (1..seats).step_by(len).map(move |first| first..seats.min(first + len));
+    std::iter::once(0..1).chain(rest)
+}
+
+/// How many times a task is passed on in a branch of so many seats.
+fn height(seats: usize, fan_out: usize) -> u32 {
+    if seats == 1 { 0 } else { 1 + height((seats - 1).div_ceil(fan_out), fan_out) }
+}
+
+fn is_about(elapsed: Duration, expected: Duration) -> bool {
+    (expected..expected + Duration::from_secs(1)).contains(&elapsed)
+}
+
+#[test]
+fn branches_hold_every_seat_once_and_are_lower_than_their_tree() {
+    for (seats, fan_out) in (2..1100).flat_map(|seats| [(seats, 2), (seats, FAN_OUT)]) {
+        let all = Vec::from_iter(branches(seats, fan_out));
+        assert!(all.len() <= 1 + fan_out && all.iter().cloned().flatten().eq(0..seats));
+        assert!(all.iter().all(|branch| height(branch.len(), fan_out) < height(seats, fan_out)));
+    }
+    assert_eq!([33, 34, 1000].map(|seats| height(seats, FAN_OUT)), [1, 2, 2]);
+}
