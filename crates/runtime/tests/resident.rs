@@ -20,8 +20,8 @@ fn resident_memory_stays_within_the_budgets_and_levels_off() {
     let program = trace(ranks, dataset, |comm| {
         let (grid, p) = (Grid::new(comm, shape, GridOptions::default()), input("p").read());
         let step = |t: Traced, _| t + p * (grid.at(grid.exchange(&[t])[0], 1, 1) - t);
-        let flat = time_loop(300, full(&grid.tile_shape(), p), step);
-        add_misfit(time_loop(100, stack(&[flat, p * flat, flat * flat], 0), step));
+        let flat = time_loop(600, full(&grid.tile_shape(), p), step);
+        add_misfit(time_loop(200, stack(&[flat, p * flat, flat * flat], 0), step));
     });
     let options = Options {
         goal: Goal::Gradient { wrt: vec!["p".into()] },

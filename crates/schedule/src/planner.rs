@@ -58,6 +58,8 @@ pub struct Refusal {
     pub max_recompute: f64,
     /// The repeats for each step that the given memory would take, if any schedule fits it.
     pub recompute: Option<f64>,
+    /// Whether a loop's steps are grouped, which takes more memory than running them as written.
+    pub is_grouped: bool,
 }
 
 impl fmt::Display for Refusal {
@@ -83,7 +85,14 @@ impl fmt::Display for Refusal {
                 ". To run in {given}, raise max_recompute to {}",
                 (times * 100.0).ceil() / 100.0
             )
-        })
+        })?;
+        if self.is_grouped {
+            write!(
+                f,
+                ". Steps that share an exchange need more: try `exchange_every=1` on the grid"
+            )?;
+        }
+        Ok(())
     }
 }
 
@@ -164,6 +173,7 @@ pub fn plan(
         least_at_all_bytes: least(0, u64::MAX, |bytes| with(bytes).fits()),
         max_recompute: limits.max_recompute,
         recompute: found.map(|plan| recompute(&fullest(&plan))),
+        is_grouped: phases.iter().any(|phase| phase.stride > 1),
     })
 }
 

@@ -19,7 +19,6 @@ WIND_X, WIND_Y = 5e-5, -2e-5  # kinematic stress, m2/s2
 VISCOSITY = 0.02  # in cells squared for each step
 SIGMAS = {"eta": 0.05, "salt": 0.5}  # the standard errors of readings that have none of their own
 DOMAIN_LENGTH, SECONDS_PER_METRE = 102400.0, 0.02  # these give `dx` and `dt` their defaults
-LARGE_TILE = 1024  # columns
 
 # The maps that the model reads, each with a harmless value to stand in on land.
 MAPS = {
@@ -143,9 +142,7 @@ class Sea:
 
     def __init__(self, comm: eb.Comm, inputs: eb.Inputs) -> None:
         shape = inputs["mask"].shape
-        # On a small tile, the wider halo of grouped steps would take much of a tight budget.
-        every = 1 if shape[0] * shape[1] < LARGE_TILE * comm.size else None
-        self.grid = grid = eb.Grid(comm, shape, halo=1, wet=inputs["mask"], exchange_every=every)
+        self.grid = grid = eb.Grid(comm, shape, halo=1, wet=inputs["mask"])
         self.nz = int(inputs["nz"])
         self.dx = float(inputs.get("dx", DOMAIN_LENGTH / max(shape)))
         self.dt = float(inputs.get("dt", SECONDS_PER_METRE * self.dx))

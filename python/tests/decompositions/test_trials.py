@@ -18,7 +18,10 @@ def make_inputs(size):
 
 
 def on_grid(comm, inputs):
-    grid = eb.Grid(comm, inputs["a"].shape[1:])
+    shape = inputs["a"].shape[1:]
+    # The mistakes are along x, so tiles must not be whole rows. This period cuts both ways.
+    grid = eb.Grid(comm, shape, exchange_every=4 if shape[0] == LARGE else None)
+    assert comm.size != 4 or grid.tile_shape[1] < shape[1]
     return grid, grid.read(inputs["a"])
 
 

@@ -33,7 +33,8 @@ fn listing_of_a_decay() {
 #[test]
 fn listing_of_a_halo_exchange_with_a_check() {
     let case = with("x", &[2, 4, 20], &[1.0; 160]).on(2, |comm| {
-        let grid = Grid::new(comm, [4, 20], GridOptions::default());
+        let options = GridOptions { exchange_every: Some(2), ..GridOptions::default() };
+        let grid = Grid::new(comm, [4, 20], options);
         let last = time_loop(10, grid.read_padded(&input("x"), 0.0), |x, _| {
             let solved = tridiagonal(-0.1, 1.2 + grid.interior(x), -0.1, grid.at(x, 0, 1), 0);
             let x = grid.exchange(&[solved])[0];

@@ -153,7 +153,7 @@ impl Grid {
         let layout = trace::memo(blake3::hash(format!("{call} on {ranks}").as_bytes()), || {
             let wet = wet.map(Mask::cells);
             trace::with(|recorder| recorder.job.usage().note_grid(shape, wet.as_deref()));
-            let frame = |cells| grouping::likely_halo(cells / ranks, width, exchange_every);
+            let frame = |cells| grouping::likely_halo(shape, cells, ranks, &options);
             let Some(wet) = wet else {
                 return Layout {
                     tiles: tiling::cover(shape, ranks, frame(cells)),

@@ -129,10 +129,29 @@ fn a_plain_model_is_grouped_unasked_unless_it_waits_for_a_sum_in_each_step() {
             u + rate * start * (grid.at(t, 0, 1) + grid.at(t, -1, 0) - 2.0 * u)
         }));
     };
-    for ranks in [1, 4] {
+    for ranks in [2, 4] {
         assert!(period(ranks, &data, |comm| heat(comm, false)) > 1);
         assert_eq!(period(ranks, &data, |comm| heat(comm, true)), 1);
     }
+}
+
+#[test]
+fn the_period_follows_the_work_the_tiles_and_the_ranks() {
+    let chosen = |ranks: usize, side: usize, operations: usize| {
+        period(ranks, &x(&[side, side], &numbers(side * side)), |comm| {
+            let grid = Grid::new(comm, [side, side], GridOptions::default());
+            add_misfit(time_loop(24, grid.read(&input("x")), |u, _| {
+                let t = grid.exchange(&[u])[0];
+                let around = grid.at(t, 0, 1) + grid.at(t, 0, -1) + grid.at(t, 1, 0);
+                (0..operations).fold(around + grid.at(t, -1, 0), |new, _| new * u)
+            }));
+        })
+    };
+    assert_eq!(chosen(4, 128, 2), 4, "a light step is bound by memory and messages");
+    assert_eq!(chosen(4, 128, 60), 2, "a heavy step pays for its halo");
+    assert_eq!(chosen(81, 400, 60), 4, "but a network costs more");
+    assert_eq!(chosen(17, 128, 2), 1, "small tiles keep their memory");
+    assert_eq!([chosen(1, 128, 2), chosen(1, 512, 2)], [1, 4], "a lone rank gains past its cache");
 }
 
 #[test]

@@ -10,12 +10,18 @@ pub fn wave(len: usize, frequency: f64) -> Vec<f64> {
 /// Nonlinear diffusion with a little of everything: a spin-up that is not reversed, two loops that
 /// are, streamed forcing, a lagging check, outputs, gauges from any source, and an inner loop.
 pub fn heat(ranks: usize, shape: [usize; 2], steps: u64) -> Case {
-    heat_on(GridOptions::default(), ranks, shape, steps)
+    let has_room = shape[0] * shape[1] >= 100 * ranks;
+    heat_on(if has_room { grouped() } else { ungrouped() }, ranks, shape, steps)
 }
 
 /// For tests whose figures are those of single steps and a halo of one cell.
 pub fn ungrouped() -> GridOptions<'static> {
     GridOptions { exchange_every: Some(1), ..GridOptions::default() }
+}
+
+/// Three steps for an exchange, which a small grid does not get unasked.
+pub fn grouped() -> GridOptions<'static> {
+    GridOptions { exchange_every: Some(3), ..GridOptions::default() }
 }
 
 pub fn heat_on(options: GridOptions, ranks: usize, [ny, nx]: [usize; 2], steps: u64) -> Case {

@@ -107,8 +107,19 @@ fn a_worker_repeats_steps_while_the_others_stand_still() {
 
 #[test]
 fn repeats_are_spread_among_the_reversed_steps_and_stay_within_the_budget() {
-    let case = models::heat_on(models::ungrouped(), 6, [90, 80], 150);
-    let (job, expected) = (case.prepare(Some(3 << 19)).unwrap(), bits(&case.outcome().unwrap()));
+    assert_spread(models::heat_on(models::ungrouped(), 6, [90, 80], 150), 3 << 19, 150);
+}
+
+#[test]
+fn so_are_the_repeats_of_grouped_steps() {
+    assert_spread(models::heat_on(models::grouped(), 6, [90, 80], 150), GROUPED_BUDGET, 50);
+}
+
+/// Too little to store every turn of three steps.
+const GROUPED_BUDGET: u64 = 5 << 19;
+
+fn assert_spread(case: Case, budget: u64, turns: usize) {
+    let (job, expected) = (case.prepare(Some(budget)).unwrap(), bits(&case.outcome().unwrap()));
     for has_failed in [false, true] {
         let (volumes, mut repeated, mut busy) = (volumes(), 0, BTreeSet::new());
         if has_failed {
@@ -122,7 +133,7 @@ fn repeats_are_spread_among_the_reversed_steps_and_stay_within_the_budget() {
         });
         let outcome = outcome.unwrap();
         let Statistics { offline_steps, peak_rank_bytes, .. } = outcome.statistics;
-        assert!(busy.len() > 75, "{busy:?}");
+        assert!(busy.len() > turns / 2, "{busy:?}");
         assert_eq!((bits(&outcome), offline_steps == 0), (expected.clone(), has_failed));
         assert!(peak_rank_bytes <= job.plan.rank_bytes);
     }
@@ -130,8 +141,16 @@ fn repeats_are_spread_among_the_reversed_steps_and_stay_within_the_budget() {
 
 #[test]
 fn the_planner_keeps_payloads_within_the_budget_unless_told_not_to() {
-    let mut case = models::heat_on(models::ungrouped(), 6, [90, 80], 150);
-    let (budget, expected) = (Some(3 << 19), bits(&case.outcome().unwrap()));
+    assert_kept(models::heat_on(models::ungrouped(), 6, [90, 80], 150), 3 << 19);
+}
+
+#[test]
+fn so_it_does_for_grouped_steps() {
+    assert_kept(models::heat_on(models::grouped(), 6, [90, 80], 150), GROUPED_BUDGET);
+}
+
+fn assert_kept(mut case: Case, budget: u64) {
+    let (budget, expected) = (Some(budget), bits(&case.outcome().unwrap()));
     let job = case.prepare(budget).unwrap();
     assert!(job.plan.to_string().contains("those that cross machines are kept"));
     let outcome = case.run_in_turns(&job, &on(&volumes()), None, |_| ()).unwrap();

@@ -86,6 +86,32 @@ fn ranks_stay_within_an_account_that_is_nearly_tight() {
 }
 
 #[test]
+fn grouped_ranks_stay_within_an_account_that_is_nearly_tight() {
+    let heat = || models::heat_on(models::grouped(), 2, [160, 320], 72);
+    for mut case in [heat(), heat().compiled()] {
+        case.options.disk_bytes = Some(0);
+        let state = 160 * 160 * 8;
+        for snapshots in [1, 4, 15] {
+            let job = case.with_snapshots(snapshots);
+            assert!(job.plan.phases.iter().any(|phase| phase.stride == 3));
+            let peak = case.run(&job, &Local::default()).unwrap().statistics.peak_rank_bytes;
+            let account = job.plan.rank_bytes;
+            // What is set aside for a step's records and lagging sums now counts for three.
+            assert!(peak <= account && account <= peak + 40 * state, "{peak} of {account}");
+            assert!(account <= job.plan.budget_bytes && peak >= snapshots * state);
+        }
+    }
+}
+
+#[test]
+fn a_refusal_says_when_grouping_took_the_memory() {
+    for (options, is_grouped) in [(models::grouped(), true), (models::ungrouped(), false)] {
+        let refusal = models::heat_on(options, 2, [16, 32], 24).prepare(Some(1000)).unwrap_err();
+        assert_eq!(refusal.to_string().contains("exchange_every=1"), is_grouped);
+    }
+}
+
+#[test]
 fn every_snapshot_is_charged_for_the_messages_in_a_pipeline() {
     let (len, depth) = (10_000, 5);
     let case = Case::new(2, &[("x", &[], &[1.0])], |comm| {

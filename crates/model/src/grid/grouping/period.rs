@@ -1,8 +1,8 @@
 //! Chooses how many steps share an exchange, from the program and the tiles alone.
 
 use super::reach::Reach;
-use super::stencil::{Arg, Kind, Loop};
-use crate::Grid;
+use super::stencil::{Arg, Kind, Loop, Node};
+use crate::{Grid, GridOptions};
 use std::collections::BTreeMap;
 
 /// The most steps that share an exchange unasked. Each one more saves less than the last did, and
@@ -12,9 +12,23 @@ const LONGEST_PERIOD: u8 = 4;
 const WIDEST_HALO: usize = 8;
 /// A longer group is slow to compile, and its adjoint's values no longer stay in the cache.
 const MOST_OPERATIONS: usize = 1200;
-/// How much larger the frames may be than tiles with the halo of one step. Work, bytes and snapshots
-/// all grow with them, but small tiles spend as long on messages as in kernels.
+/// How much larger the frames may be than tiles with the halo of one step. Snapshots grow with them.
 const MOST_GROWTH: f64 = 1.65;
+/// With fewer columns than this for each rank, a wider halo would take much of a tight budget.
+const LARGE_TILE: usize = 1024;
+/// More ranks than this are taken to span machines. The placement itself must change no bit.
+const RANKS_A_MACHINE: usize = 64;
+
+// What a gradient's sweeps cost together, in operations on one element.
+/// An element that a turn hands on, and so writes, reads and stores.
+const HANDED_ON: f64 = 14.0;
+/// A rank's round of messages, on one machine and between several.
+const LOCAL_ROUND: f64 = 3e4;
+const NETWORK_ROUND: f64 = 1e7;
+/// A lone rank's state of fewer elements than this stays in the cache.
+const CACHED_ELEMENTS: f64 = 131_072.0;
+/// Each further step in a group must save this much, since it takes memory and compiling.
+const LEAST_GAIN: f64 = 1.04;
 
 /// How to group the steps of one loop, on all ranks.
 pub(super) struct Plan {
@@ -37,7 +51,7 @@ pub(super) struct Turns {
 }
 
 impl Plan {
-    /// Takes the longest period that keeps within the limits above. A grid may name its own.
+    /// Takes the cheapest period that keeps within the limits above. A grid may name its own.
     pub fn choose(ranks: &[&Loop], grid: &Grid) -> Option<Self> {
         let first = ranks[0];
         let is_alike = |rank: &&Loop| {
@@ -52,21 +66,52 @@ impl Plan {
             return (period > 1).then(|| with(period))?;
         }
         // A collective parts the kernels, and all ranks wait for it in any case.
-        if ranks.iter().any(|rank| rank.waits) {
+        if ranks.iter().any(|rank| rank.waits) || !may_group(grid.shape, ranks.len()) {
             return None;
         }
-        let is_work = |kind: &Kind| matches!(kind, Kind::Work(op) if op.cost() > 0);
-        let operations = first.nodes.iter().filter(|x| x.varies && is_work(&x.kind)).count();
+        let operations = first.nodes.iter().filter(|node| is_work(node)).count();
         let frames =
             |halo: usize| grid.tiles().iter().map(|tile| frame(tile.shape(), halo)).sum::<f64>();
-        let periods = (2..=first.steps.min(LONGEST_PERIOD.into()) as u8).rev();
-        periods.filter(|&period| usize::from(period) * operations <= MOST_OPERATIONS).find_map(
-            |period| {
-                let fits =
-                    |halo| halo <= WIDEST_HALO && frames(halo) <= MOST_GROWTH * frames(grid.width);
-                with(period).filter(|plan| fits(plan.halo))
-            },
-        )
+        let fits = |plan: &Self| {
+            plan.halo <= WIDEST_HALO && frames(plan.halo) <= MOST_GROWTH * frames(grid.width)
+        };
+        let periods = (2..=first.steps.min(LONGEST_PERIOD.into()) as u8)
+            .filter(|&period| usize::from(period) * operations <= MOST_OPERATIONS);
+        let grouped = periods.filter_map(with).filter(fits);
+        let cheapest = grouped.map(|plan| (plan.cost(first, grid), plan));
+        let (cost, plan) = cheapest.min_by(|a, b| a.0.total_cmp(&b.0))?;
+        with(1).is_none_or(|as_written| cost < as_written.cost(first, grid)).then_some(plan)
+    }
+
+    /// Of one step on all ranks. With a period of 1, it is that of the loop as it was written.
+    fn cost(&self, found: &Loop, grid: &Grid) -> f64 {
+        let steps = &self.loops.last().expect("the loop has steps").steps;
+        let (period, ranks) = (steps.len() as f64, grid.tiles().len());
+        let elements = |node: &Node, cells: Reach| {
+            let columns = grid.tiles().iter().map(|tile| cells.count(tile.shape()));
+            node.layers.iter().product::<usize>() as f64 * columns.sum::<f64>()
+        };
+        let wanted = steps.iter().flat_map(|step| found.nodes.iter().zip(step));
+        let wanted = wanted.filter_map(|(node, cells)| Some((node, (*cells)?)));
+        let work: f64 = wanted.filter(|(node, _)| is_work(node)).map(|(n, c)| elements(n, c)).sum();
+
+        let slot = |(slot, &cells)| elements(&found.nodes[found.slots[slot].param], cells);
+        let state: f64 = self.state.iter().map(slot).sum();
+        // The rest of a step mostly reads one layer of a field, which a group has to hand on.
+        let is_read = |(node, read): &(&Node, &Option<Reach>)| node.varies && read.is_some();
+        let read = found.nodes.iter().zip(&self.read).filter(is_read).count();
+        let columns: f64 = grid.tiles().iter().map(|tile| frame(tile.shape(), 0)).sum();
+        let rounds = if period > 1.0 { 1.0 } else { f64::from(found.rounds()) };
+        // As written, each further round parts the step's kernel, and about half a state crosses.
+        let handed_on = state * (1.0 + rounds) / 2.0 + (period - 1.0) * read as f64 * columns;
+        let (element, round) = match ranks {
+            1 if state < CACHED_ELEMENTS => (0.0, 0.0),
+            1 => (HANDED_ON, 0.0),
+            2..=RANKS_A_MACHINE => (HANDED_ON, LOCAL_ROUND),
+            _ => (HANDED_ON, NETWORK_ROUND),
+        };
+        let turn = work + element * handed_on + round * rounds * ranks as f64;
+        turn / period * LEAST_GAIN.powf(period)
     }
 
     /// `None` if no halo is wide enough.
@@ -152,16 +197,34 @@ fn frame([rows, columns]: [usize; 2], halo: usize) -> f64 {
     ((rows + 2 * halo) * (columns + 2 * halo)) as f64
 }
 
-/// The halo to cut tiles of so many cells for, before the step is known. Most steps read as far as
-/// the grid's halo, and a staggered grid reads one cell more.
-pub(in crate::grid) fn likely_halo(cells: usize, width: usize, period: Option<u8>) -> usize {
-    if let Some(period) = period {
+fn is_work(node: &Node) -> bool {
+    node.varies && matches!(&node.kind, Kind::Work(op) if op.cost() > 0)
+}
+
+fn may_group([rows, columns]: [usize; 2], ranks: usize) -> bool {
+    rows * columns >= LARGE_TILE * ranks
+}
+
+/// The halo to cut a grid's `cells` for, before the step is known. Most steps read as far as the
+/// grid's halo, and a staggered grid reads one cell more.
+pub(in crate::grid) fn likely_halo(
+    shape: [usize; 2],
+    cells: usize,
+    ranks: usize,
+    options: &GridOptions,
+) -> usize {
+    let width = options.halo;
+    if let Some(period) = options.exchange_every {
         return if period > 1 { width.max(usize::from(period) + 1) } else { width };
     }
-    let tile = [cells.isqrt(); 2];
+    let tile = [(cells / ranks).isqrt(); 2];
     let fits = |&halo: &usize| {
         width > 0 && halo <= WIDEST_HALO && frame(tile, halo) <= MOST_GROWTH * frame(tile, width)
     };
-    let halos = (2..=usize::from(LONGEST_PERIOD)).map(|period| period * width + 1);
-    halos.filter(fits).fold(width, usize::max)
+    let longest = match ranks {
+        _ if !may_group(shape, ranks) => 1,
+        ..=RANKS_A_MACHINE => 2,
+        _ => usize::from(LONGEST_PERIOD),
+    };
+    (2..=longest).map(|period| period * width + 1).filter(fits).fold(width, usize::max)
 }

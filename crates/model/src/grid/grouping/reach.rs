@@ -35,6 +35,12 @@ impl Reach {
         self.0.iter().map(|&[first, last]| last.max(-first)).fold(0, isize::max) as usize
     }
 
+    /// How many cells it has, about a tile of this shape.
+    pub fn count(self, tile: [usize; 2]) -> f64 {
+        let extent = |axis: usize| tile[axis] as isize + self.0[axis][1] - self.0[axis][0];
+        (extent(0).max(0) * extent(1).max(0)) as f64
+    }
+
     /// Its place in an array that has the tile at `tile`.
     pub fn cells(self, tile: Cells) -> Cells {
         [0, 1].map(|axis| [0, 1].map(|side| tile[axis][side] + self.0[axis][side]))

@@ -86,6 +86,20 @@ impl Loop {
         self.values.binary_search(&value).ok()
     }
 
+    /// The most exchanges of a step that wait for one another.
+    pub fn rounds(&self) -> u32 {
+        let mut rounds = Vec::<u32>::new();
+        for node in &self.nodes {
+            let before = node.args.iter().map(|arg| match *arg {
+                Arg::Field(arg, _) => rounds[arg],
+                Arg::Common(_) => 0,
+            });
+            let own = u32::from(node.varies && node.kind == Kind::Exchange);
+            rounds.push(before.max().unwrap_or(0) + own);
+        }
+        rounds.into_iter().max().unwrap_or(0)
+    }
+
     /// The node that takes a value's place in each step.
     pub fn widened(&self, value: Value) -> Option<usize> {
         self.node(value).filter(|&node| self.nodes[node].varies)
