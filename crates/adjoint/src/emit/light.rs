@@ -1,11 +1,12 @@
 //! Values that are cheaper to compute again than to load.
 //!
 //! Memory traffic bounds a kernel, and it gets a shifted or broadcast array for nothing. So such a
-//! value, though hoisted like any other, is written again inside the loop that uses it.
+//! value, though hoisted like any other, is written again inside the loop that uses it. So is simple
+//! work on a single layered array, such as a mask: a loop then loads that, and not each of its forms.
 
 use super::{Emitter, Expression};
 use ebbtide_ir::cost::SIMPLE;
-use ebbtide_ir::{Op, Type, Unary, Value};
+use ebbtide_ir::{DType, Op, Type, Unary, Value};
 
 /// The most instructions that are repeated for one value.
 const MOST_COST: usize = 8;
@@ -16,29 +17,39 @@ pub struct Light {
     cost: usize,
     /// The most long axes of any stored array that it is made from.
     width: usize,
+    /// The stored arrays with layers that it is made from.
+    layered: Vec<Value>,
 }
 
 impl Emitter {
     /// Axes decide, not sizes, so that tiles of all sizes get the same code and share kernels.
     pub(super) fn lightness(&self, expression: &Expression) -> Option<Box<Light>> {
         let Expression { op, args, ty } = expression;
-        let (mut cost, mut width) = (1, 0);
+        let (mut cost, mut width, mut layered) = (1, 0, Vec::new());
         for &arg in args {
             let light = self.facts(arg).light.as_ref();
             cost += light.map_or(0, |light| light.cost);
             width = width.max(light.map_or(long_axes(&self.tables[arg]), |light| light.width));
+            match light {
+                Some(light) => layered.extend(&light.layered),
+                None => layered.extend((long_axes(&self.tables[arg]) > 2).then_some(arg)),
+            }
         }
+        layered.dedup();
         let is_light = match op {
             Op::Broadcast | Op::Window { .. } => true,
             Op::Reshape => significant(&self.tables[args[0]]) == significant(ty),
             Op::Binary(_) if op.cost() > SIMPLE => false,
             Op::Binary(_) | Op::Select | Op::Unary(Unary::Neg | Unary::Abs | Unary::Not) => {
-                long_axes(ty) > width
+                long_axes(ty) > width && !is_section(ty) || layered.len() == 1
+            }
+            Op::Unary(Unary::Cast) => {
+                layered.len() == 1 && self.tables[args[0]].dtype == DType::Bool
             }
             _ => false,
         };
         (is_light && long_axes(ty) > 0 && cost <= MOST_COST)
-            .then(|| Box::new(Light { expression: expression.clone(), cost, width }))
+            .then(|| Box::new(Light { expression: expression.clone(), cost, width, layered }))
     }
 
     /// Gives an instruction at `depth` its own copies of the light values from outside its loop, if
@@ -66,6 +77,12 @@ impl Emitter {
 
 fn long_axes(ty: &Type) -> usize {
     ty.shape.iter().filter(|&&extent| extent != 1).count()
+}
+
+/// Whether it has layers, but only one row or one column. Making it would take a kernel of its own,
+/// and part that of its users in two.
+fn is_section(ty: &Type) -> bool {
+    matches!(*ty.shape, [.., layers, rows, columns] if layers > 1 && (rows > 1) != (columns > 1))
 }
 
 /// A shape without its leading axes of extent 1.

@@ -128,13 +128,15 @@ impl Rewriter<'_> {
         let offset = Vec::from_iter(region.iter().map(|span| -(span.start as isize)));
         let part = self.w.broadcast(part, &Type::new(ty.dtype, &lengths(region)));
         let mut out = self.w.window(part, &offset, &ty.shape);
-        if add {
-            out = self.w.binary(Binary::Add, base, out);
-        }
         if add || self.known.literal(base).is_none_or(|number| number.to_bits() != 0) {
             let inside = self.w.constant(DType::Bool, &lengths(region), &[1.0]);
             let inside = self.w.window(inside, &offset, &ty.shape);
-            out = self.w.apply(Op::Select, &[inside, out, base]);
+            // Adding -0 changes no bit. The base then gets its cotangent whole, with no copy.
+            let outside = if add { self.w.constant(DType::Float, &[], &[-0.0]) } else { base };
+            out = self.w.apply(Op::Select, &[inside, out, outside]);
+        }
+        if add {
+            out = self.w.binary(Binary::Add, base, out);
         }
         self.boxes.extend((!add).then(|| (out, (region.to_vec(), part))));
         out

@@ -13,12 +13,29 @@ use std::collections::{BTreeMap, BTreeSet};
 
 /// Longer stretches are split, so that compiling takes time in proportion to the model.
 const LONGEST_KERNEL: usize = 3000;
+/// Bolder sinking must cut the traffic to memory by this factor.
+const LEAST_GAIN: f64 = 1.08;
+
+/// The rules that sinking may break.
+#[derive(Clone, Copy, Default)]
+struct Sinking {
+    /// Work moves whatever it reads. Where much of it shares operands, only moving it all gains.
+    is_eager: bool,
+    /// Work moves past a wait, whose time it would otherwise help to fill.
+    passes_waits: bool,
+}
 
 impl Cutter<'_> {
     /// The groups, in the order that they run.
     pub(super) fn groups(&self) -> Vec<Group> {
-        let mut rounds = self.earliest_rounds();
-        self.sink(&mut rounds);
+        let earliest = self.earliest_rounds();
+        let mut rounds = self.sink(earliest.clone(), Sinking::default());
+        for (is_eager, passes_waits) in [(true, false), (false, true), (true, true)] {
+            let other = self.sink(earliest.clone(), Sinking { is_eager, passes_waits });
+            if self.traffic(&other) as f64 * LEAST_GAIN < self.traffic(&rounds) as f64 {
+                rounds = other;
+            }
+        }
         let mut groups: BTreeMap<usize, [Vec<Group>; 2]> = BTreeMap::new();
         for (at, &round) in rounds.iter().enumerate() {
             let [kernels, plain] = groups.entry(round).or_default();
@@ -114,8 +131,8 @@ impl Cutter<'_> {
     }
 
     /// Moves work down to the kernel of its first user, if that kernel then reads no more than
-    /// before. It never passes a wait, whose time it helps to fill.
-    fn sink(&self, rounds: &mut [usize]) {
+    /// before, and no wait lies between them.
+    fn sink(&self, mut rounds: Vec<usize>, how: Sinking) -> Vec<usize> {
         let with_role = |role| (0..self.insts.len()).filter(move |&at| self.roles[at] == role);
         let waiting = with_role(Role::Plain).filter(|&at| holds(&self.insts[at].op, waits));
         let waiting: BTreeSet<usize> = waiting.map(|at| rounds[at]).collect();
@@ -130,9 +147,9 @@ impl Cutter<'_> {
             if let Some(&wanted) = first_use.get(&out).filter(|_| !self.exposed.contains(&out)) {
                 let unread = self.sources(at).filter(|&source| !read.contains(&(source, wanted)));
                 let unread: FxHashSet<Value> = unread.filter(|source| size(source) > 1).collect();
-                if unread.iter().map(size).sum::<usize>() <= size(&out)
+                if (how.is_eager || unread.iter().map(size).sum::<usize>() <= size(&out))
                     && unread.is_disjoint(&self.overwritten)
-                    && waiting.range(rounds[at]..wanted).next().is_none()
+                    && (how.passes_waits || waiting.range(rounds[at]..wanted).next().is_none())
                 {
                     rounds[at] = wanted;
                 }
@@ -143,6 +160,25 @@ impl Cutter<'_> {
                 *first = rounds[at].min(*first);
             }
         }
+        rounds
+    }
+
+    /// The elements that kernels read, and write only for one another.
+    fn traffic(&self, rounds: &[usize]) -> usize {
+        // Each value with the round that reads it, or with none for the writing.
+        let mut moved = FxHashSet::default();
+        for at in (0..self.insts.len()).filter(|&at| self.roles[at] == Role::Work) {
+            for source in self.sources(at) {
+                let maker = self.fusable_maker(source, at);
+                if maker.is_none_or(|maker| rounds[maker] != rounds[at]) {
+                    moved.insert((source, Some(rounds[at])));
+                    moved.extend(
+                        maker.filter(|_| !self.exposed.contains(&source)).map(|_| (source, None)),
+                    );
+                }
+            }
+        }
+        moved.into_iter().map(|(value, _)| self.tables[value].elements()).sum()
     }
 }
 
