@@ -10,6 +10,13 @@ const MESSAGE: f64 = 200.0;
 const OPERATION: f64 = 0.025;
 /// Reading or writing one element of an array.
 const ACCESS: f64 = 0.25;
+/// One term of an exact sum.
+const TERM: f64 = 0.8;
+/// An adjoint holds more values at once than its step does, so each operation moves more data.
+const ADJOINT_OPERATION: f64 = 1.6 * OPERATION;
+/// An element of a state that a step is reversed from. It has left the cache since it was stored,
+/// and its checksum is taken.
+const STORED: f64 = 1.2;
 
 /// The first touch of a byte of memory, which the system must find and clear. It takes from 0.2 to
 /// over 2 in a virtual machine, and guessing high costs at most one more forward run.
@@ -31,11 +38,15 @@ pub struct StepCosts {
 
 impl StepCosts {
     pub fn of_phases(sweeps: &Sweeps) -> Vec<Self> {
-        let time = |block| time(block, &sweeps.tables);
-        let phases = sweeps.phases.iter().map(|phase| Self {
-            first: STEP + time(&phase.first) + time(&phase.lagging),
-            again: phase.reverse.as_ref().map_or(0.0, |reverse| STEP + time(&reverse.again)),
-            reverse: phase.reverse.as_ref().map_or(0.0, |reverse| STEP + time(&reverse.step)),
+        let tables = &sweeps.tables;
+        let forward = |block| time(block, tables, OPERATION);
+        let phases = sweeps.phases.iter().map(|phase| {
+            let stored = phase.steps.map_or(0.0, |_| STORED * elements(&phase.initial, tables));
+            let [again, reverse] = phase.reverse.as_ref().map_or([0.0; 2], |reverse| {
+                let adjoint = time(&reverse.step, tables, ADJOINT_OPERATION);
+                [STEP + forward(&reverse.again), STEP + stored + adjoint]
+            });
+            Self { first: STEP + forward(&phase.first) + forward(&phase.lagging), again, reverse }
         });
         phases.collect()
     }
@@ -66,9 +77,12 @@ pub fn visit_expected<'a>(block: &'a Block, times: f64, visit: &mut impl FnMut(&
     }
 }
 
-fn time(block: &Block, tables: &Tables) -> f64 {
-    let elements =
-        |values: &[Value]| values.iter().map(|&v| tables[v].elements() as f64).sum::<f64>();
+fn elements(values: &[Value], tables: &Tables) -> f64 {
+    values.iter().map(|&value| tables[value].elements() as f64).sum()
+}
+
+fn time(block: &Block, tables: &Tables, operation: f64) -> f64 {
+    let elements = |values: &[Value]| elements(values, tables);
     let mut total = 0.0;
     visit_expected(block, 1.0, &mut |inst, times| {
         let touched = match inst.op {
@@ -78,7 +92,9 @@ fn time(block: &Block, tables: &Tables) -> f64 {
             _ => elements(&inst.args) + elements(&inst.outs),
         };
         let fixed = if inst.op.communicates() { MESSAGE } else { INSTRUCTION };
-        total += times * (fixed + touched * ACCESS + operations(inst, tables) * OPERATION);
+        let is_sum = matches!(inst.op, Op::StartSum { .. } | Op::AddMisfit);
+        let access = if is_sum { TERM } else { ACCESS };
+        total += times * (fixed + touched * access + operations(inst, tables) * operation);
     });
     total
 }

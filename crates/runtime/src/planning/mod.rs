@@ -186,7 +186,7 @@ pub fn prepare(program: &Program, options: &Options) -> Result<PlannedJob, Error
     let mut plan = Plan::new(program, wrt, phases, window, keeps_payloads, options, &graph);
     plan.result = result;
     let shelved = |needs: &Vec<Need>| plan.shelf_bytes(needs.iter().map(|need| need.snapshot));
-    plan.disk_snapshot_bytes = needs.iter().map(shelved).sum();
+    plan.set_disk_snapshot_bytes(needs.iter().map(shelved).sum());
     // A backlog may grow into the rest of its rank's budget, but not fill the machines.
     let share = machine_bytes.saturating_sub(plan.total_bytes) / 2 / u64::from(plan.ranks);
     let spare = |load: &Load| options.rank_bytes.map_or(share, |all| share.min(all - load.bytes));

@@ -1,6 +1,6 @@
 //! The schedule that all ranks follow, and what it costs.
 
-use super::cost::StepCosts;
+use super::cost::{DISK_BYTE, StepCosts};
 use super::{Graph, Options, ResultSize};
 use crate::{Boundary, Error, Inputs, Progress};
 use ebbtide_comm::{Pass, Step};
@@ -14,6 +14,8 @@ use std::sync::Arc;
 
 /// The reverse pass that a schedule aims to stay within, in forward runs.
 const REVERSE_AIM: f64 = 5.0;
+/// The estimate of it is seldom low by more than this factor.
+const ESTIMATE_ERROR: f64 = 1.25;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Plan {
@@ -126,6 +128,12 @@ impl Plan {
         }
     }
 
+    /// The reverse pass reads them back, which is half of what the disk costs.
+    pub(super) fn set_disk_snapshot_bytes(&mut self, bytes: u64) {
+        self.disk_snapshot_bytes = bytes;
+        self.reverse_estimate += bytes as f64 * DISK_BYTE / 2.0 / work(&self.phases)[0];
+    }
+
     /// Refuses inputs that are missing, or not of the shapes that the model was traced for.
     pub fn check_inputs(&self, inputs: &Inputs) -> Result<(), Error> {
         self.inputs.iter().try_for_each(|(name, ty)| match inputs.get(name) {
@@ -233,8 +241,9 @@ impl fmt::Display for Plan {
             writeln!(f, "payloads    those that cross machines are kept, in at most {room}")?;
         }
         write!(f, "reverse     about {reverse_estimate:.1} forward runs")?;
-        if reverse_estimate > REVERSE_AIM {
-            write!(f, ", which is more than {REVERSE_AIM}")?;
+        if reverse_estimate * ESTIMATE_ERROR > REVERSE_AIM {
+            let verb = if reverse_estimate > REVERSE_AIM { "which is" } else { "and perhaps" };
+            write!(f, ", {verb} more than {REVERSE_AIM}")?;
             if recomputed_steps > 0 {
                 write!(f, "; more memory would shorten it")?;
             }
