@@ -5,12 +5,13 @@ use super::raft::Raft;
 use super::{Beat, Controller, LeaderRequest, Probe, Request};
 use ebbtide_protocol::scaling;
 use ebbtide_protocol::timeouts::{
-    BLAME_DOUBTED, DOUBTFUL, DOWN, LATE, LOSSES_GATHERED, MISSED, PROBE_PATIENCE, TICK, Ticks,
-    UNANSWERED, WARY,
+    BLAME_DOUBTED, DOUBTFUL, DOWN, ELECTION_MIN, LATE, LOSSES_GATHERED, MISSED, PROBE_PATIENCE,
+    REPLACED, TICK, Ticks, UNANSWERED, WARY,
 };
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
+use std::time::Duration;
 use tokio::time::{Instant, sleep};
 
 /// When many are late it is the leader that is slow, and calling them all would make it slower.
@@ -20,6 +21,8 @@ const PROBES_AT_ONCE: usize = 16;
 #[derive(Default)]
 pub struct FailureDetector {
     pub now: Ticks,
+    /// When the first tick of the term came.
+    pub began: Option<Instant>,
     /// The leader before, which had been silent for a whole election when this term began.
     pub predecessor: Option<NodeId>,
     /// Whether there are other controllers, who must have called a node before it is given up on.
@@ -53,6 +56,7 @@ enum Opinion {
 
 struct Heard {
     at: Ticks,
+    instant: Instant,
     next_by: Ticks,
 }
 
@@ -63,7 +67,8 @@ impl FailureDetector {
         }
         self.answered.remove(&beat.member.boot);
         let next_by = self.now + beat.hold.div_duration_f32(TICK) as Ticks + LATE;
-        self.heard.insert(beat.member.boot, Heard { at: self.now, next_by });
+        self.heard
+            .insert(beat.member.boot, Heard { at: self.now, instant: Instant::now(), next_by });
         self.missed.remove(&beat.member.boot);
         self.closed.remove(&beat.member.boot);
         self.opinions.remove(&beat.member.boot);
@@ -125,6 +130,15 @@ impl FailureDetector {
     /// Whether a new leader has yet to hear from the node, and still expects to.
     pub fn is_awaited(&self, boot: Boot) -> bool {
         !self.has_heard(boot) && self.of(boot) < DOUBTFUL
+    }
+
+    /// Whether a controller is to lose its vote. Ticks stretch on a busy leader, so once they show
+    /// that it is down, the clock counts too.
+    pub fn is_gone_for_good(&self, member: &Member) -> bool {
+        let since = self.heard.get(&member.boot).map(|heard| heard.instant).or(self.began);
+        let before = if self.is_deposed(member) { ELECTION_MIN } else { Duration::ZERO };
+        let is_long = since.is_some_and(|since| since.elapsed() + before > TICK * REPLACED as u32);
+        self.of(member.boot) > if is_long { DOWN } else { REPLACED }
     }
 
     /// How long a node has been silent. A large cluster's heartbeats are further apart, so there it

@@ -11,8 +11,7 @@ use super::{Beat, Controller, EpochStatus, StoreStatus, with_quorum};
 use crate::metrics::METRICS;
 use ebbtide_protocol::timeouts::{
     ABSENCE_NOTED, CHECKPOINT_AWAITED, DOUBTFUL, DOWN, EXPIRY_INTERVAL, GATHERING,
-    LEARNER_PATIENCE, LONGEST_BACKOFF, MACHINES_AWAITED, REPLACED, SHUNNED, TICK, Ticks,
-    UNATTENDED,
+    LEARNER_PATIENCE, LONGEST_BACKOFF, MACHINES_AWAITED, SHUNNED, TICK, Ticks, UNATTENDED,
 };
 use ebbtide_protocol::{Error, JobId};
 use ebbtide_store::Backlog;
@@ -22,7 +21,7 @@ use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::time::Duration;
-use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
+use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout};
 
 /// What the leader has heard in this term. The next leader hears it afresh.
 #[derive(Default)]
@@ -258,7 +257,7 @@ impl SoftState {
         count: usize,
     ) -> BTreeSet<NodeId> {
         let lost = |id: &NodeId| match ledger.members.get(id) {
-            Some(member) => self.detector.of(member.boot) > REPLACED,
+            Some(member) => self.detector.is_gone_for_good(member),
             None => self.detector.now > DOWN,
         };
         let is_drained = |id: &NodeId| ledger.members.get(id).is_some_and(|m| ledger.is_drained(m));
@@ -302,6 +301,7 @@ impl Controller {
                 // How long a jump of the date has lasted is known only by looking.
                 self.time(&ledger);
                 let mut soft_state = self.soft_state.lock().unwrap();
+                soft_state.detector.began.get_or_insert_with(Instant::now);
                 soft_state.detector.now += Ticks::from(ticked);
                 soft_state.detector.predecessor = predecessor;
                 soft_state.detector.needs_opinions = self.voters > 1;
