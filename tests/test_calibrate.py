@@ -52,6 +52,13 @@ def test_the_command_gives_what_python_gives(desk):
         assert (saved[name].values[~land] != inputs[name][~land]).mean() > 0.9
 
 
+def test_a_logbook_may_have_a_name_that_is_not_text(desk):
+    logbook = desk.folder / os.fsdecode(b"caf\xe9")
+    done = finish(calibrate(desk, desk.save(cases.coastal()), iterations=1, logbook=logbook))
+    assert "caf\N{REPLACEMENT CHARACTER}" in parsed(done)["logbook"]
+    assert list(logbook.rglob("*.npz"))
+
+
 def kill(processes):
     for process in processes:
         with suppress(psutil.NoSuchProcess):

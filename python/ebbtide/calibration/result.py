@@ -177,7 +177,7 @@ class Calibration:
             ("gradients", ", ".join([str(stats.gradients), *notes])),
             ("wait", f"{stats.total_s:.1f} s, {stats.sweeps_s:.1f} of them in the sweeps"),
             ("checksum", self.checksum),
-            ("logbook", str(self.logbook)),
+            ("logbook", _as_text(self.logbook)),
         ]
 
     def _figures(self) -> dict[str, Any]:
@@ -188,5 +188,10 @@ class Calibration:
             **{name: getattr(self, name) for name in names},
             **counted,
             "history": [row._asdict() for row in self._history],
-            "logbook": str(self.logbook),
+            "logbook": _as_text(self.logbook),
         }
+
+
+def _as_text(path: Path) -> str:
+    """A path need not be UTF-8, but what is printed must be."""
+    return os.fsencode(path).decode(errors="replace")
