@@ -33,6 +33,9 @@ def drifters(comm, inputs):
     packet = total // nx + 8
     capacity = min(nearby + total // 32, total) + 2 * packet
 
+    # The two messages of a step each have room for a whole packet, but share one between them.
+    post = comm.bounded(3 * packet)
+
     def move(x, y, name, tide):
         place = np.where(name > 0, y % ny, 0.0), np.where(name > 0, (x - west) % nx, 0.0)
         return x + tide * eb.bilinear(u, *place), y + tide * eb.bilinear(v, *place), name
@@ -53,13 +56,13 @@ def drifters(comm, inputs):
         eastward = (leavers[:, 0] - (west + east) / 2) % nx < nx / 2
         for side, going in [(1, eastward), (-1, ~eastward)]:
             rows, sent = first(packet, going & (np.arange(packet) < count))
-            comm.send(leavers[rows], dest=(comm.rank + side) % comm.size, count=3 * sent)
+            post.send(leavers[rows], dest=(comm.rank + side) % comm.size, count=3 * sent)
 
         name = np.where(leaving, 0.0, name)
         slots, count = first(2 * packet, name == 0)
         eb.check(count >= 2 * packet, "too many drifters on one rank")
         # The zeros that pad a message are empty slots.
-        arrivals = np.concatenate([comm.recv((packet, 3), eb.ANY_SOURCE) for _ in range(2)])
+        arrivals = np.concatenate([post.recv((packet, 3), eb.ANY_SOURCE) for _ in range(2)])
         return [old.at[slots].set(new) for old, new in zip((x, y, name), arrivals.T, strict=True)]
 
     def number(name):

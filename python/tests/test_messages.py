@@ -105,6 +105,26 @@ def test_split_and_dup(agree):
     agree(parallel, lambda x, r: [x[[2, 0]], x[1], x[[2, 0]], x[[3]]][r])
 
 
+def test_a_bounded_communicator_holds_a_step_to_its_total(agree):
+    def ring(most):
+        def parallel(comm, x):
+            post = comm.bounded(most)
+            for count in (2, 3):
+                post.send(x, (comm.rank + 1) % RANKS, count=count)
+            return sum(post.recv(x, (comm.rank - 1) % RANKS) for _ in range(2))
+
+        return parallel
+
+    def serial(x, r):
+        return x[r - 1] * np.array([2, 2, 1, 0, 0, 0])
+
+    agree(ring(5), serial)
+    with pytest.raises(eb.Error, match=r"sends 5 elements .* bound of 4"):
+        agree(ring(4), serial)
+    with pytest.raises(ValueError, match="cannot be negative"):
+        agree(ring(-1), serial)
+
+
 def test_a_ring_of_each_kind_of_send(agree):
     def parallel(comm, x):
         right, left = (comm.rank + 1) % RANKS, (comm.rank - 1) % RANKS

@@ -85,6 +85,10 @@ pub enum Misuse {
         "leaves more requests open than fit in the {0} bytes planned for them; wait for each one"
     )]
     Abandoned(usize),
+    #[error("sends {0} elements or more in one step, past its communicator's bound of {1}")]
+    SentPastBound(u64, u64),
+    #[error("receives {0} elements or more in one step, past its communicator's bound of {1}")]
+    ReceivedPastBound(u64, u64),
     #[error("shares a sum with a custom function; wait inside one for what is started inside it")]
     CrossesRule,
     #[error("starts a sum over a group that it is not in, or that repeats a rank")]

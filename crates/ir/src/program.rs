@@ -1,6 +1,6 @@
 //! Programs in static single assignment form.
 
-use crate::{Op, Type};
+use crate::{Context, Op, Type};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -48,13 +48,17 @@ pub struct Block {
     pub results: Vec<Value>,
 }
 
-/// What one rank's values and sites stand for.
+/// What one rank's values and sites stand for, and what it has promised of its messages.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Tables {
     #[serde(with = "crate::encoding::few_types")]
     pub types: Vec<Type>,
     /// Source positions, as `file:line`.
     pub sites: Vec<Arc<str>>,
+    /// For some contexts, the most elements that the rank sends in one of the model's steps, in all
+    /// its messages together, and the most that it receives. The run holds it to that.
+    #[serde(default)]
+    pub bounds: BTreeMap<Context, u64>,
 }
 
 impl Tables {

@@ -36,6 +36,10 @@ impl Comm {
         attempt(py, || Self(self.0.dup()))
     }
 
+    fn bounded(&self, py: Python, elements: usize) -> PyResult<Self> {
+        attempt(py, || Self(self.0.bounded(elements)))
+    }
+
     fn split(&self, py: Python, color: Option<i64>, key: i64) -> PyResult<Option<Self>> {
         attempt(py, || self.0.split(color, key).map(Self))
     }

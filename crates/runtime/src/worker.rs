@@ -133,6 +133,7 @@ impl Worker {
                 piece.rank,
                 exchange.endpoint(piece.rank, &piece.sweeps.tables.sites, piece.reserve),
             );
+            endpoint.bound(&piece.sweeps.tables.bounds);
             endpoint.expect_gathers(&piece.gathers);
             keeper.iter().for_each(|keeper| endpoint.keep(keeper.clone()));
             let keeping_bytes = piece.keeping_bytes;

@@ -1,5 +1,6 @@
 """Communicators, in the style of mpi4py. Calls return arrays, and never fill buffers."""
 
+import operator
 from collections.abc import Callable, Sequence
 from enum import Enum
 from typing import Any
@@ -88,6 +89,17 @@ class Comm:
     def dup(self) -> "Comm":
         """The same ranks, with messages that never meet this communicator's."""
         return Comm(self._comm.dup())
+
+    def bounded(self, elements: int) -> "Comm":
+        """Like `dup`, with a promise that lets memory be planned for a total, not for every room.
+
+        In one step this rank sends at most so many elements on it, in all its messages together,
+        and receives at most so many. Each collective call on it has such an allowance of its own.
+        A step that breaks the promise fails the job.
+        """
+        if operator.index(elements) < 0:
+            raise ValueError(f"a bound on messages cannot be negative, as {elements} is")
+        return Comm(self._comm.bounded(elements))
 
     def send(self, x: Any, dest: Any, tag: Any = 0, *, count: Any = None) -> None:
         """Sends `x`, or its first `count` elements in row-major order. It never blocks."""

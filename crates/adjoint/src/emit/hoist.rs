@@ -11,7 +11,7 @@ pub struct Hoisted {
 }
 
 pub fn hoist(rank: &RankProgram) -> Hoisted {
-    let mut emitter = Emitter::new(rank.tables.sites.clone());
+    let mut emitter = Emitter::new(&rank.tables);
     emitter.open(Runs::AtMostOnce);
     emitter.inline(&rank.main, &mut Names::default(), Some(&rank.tables.types));
     let main = emitter.close(Vec::new());

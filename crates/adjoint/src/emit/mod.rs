@@ -60,8 +60,9 @@ pub struct Emitter {
 }
 
 impl Emitter {
-    pub fn new(sites: Vec<std::sync::Arc<str>>) -> Self {
-        let tables = Tables { types: Vec::new(), sites };
+    /// It begins with none of the rank's values.
+    pub fn new(Tables { sites, bounds, .. }: &Tables) -> Self {
+        let tables = Tables { types: Vec::new(), sites: sites.clone(), bounds: bounds.clone() };
         Self { tables, site: Site::default(), facts: Vec::new(), scopes: Vec::new() }
     }
 

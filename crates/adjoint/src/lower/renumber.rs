@@ -19,7 +19,7 @@ pub fn renumber(Sweeps { tables, mut phases }: Sweeps) -> Sweeps {
         new.block(&mut reverse.step);
         new.define(&mut reverse.finals);
     }
-    Sweeps { tables: Tables { types: new.types, sites: tables.sites }, phases }
+    Sweeps { tables: Tables { types: new.types, ..tables }, phases }
 }
 
 struct Renamer<'a> {

@@ -1,5 +1,6 @@
 //! The operations of the IR on messages between two ranks.
 
+use super::bounds::Way;
 use super::matcher::Pattern;
 use super::{Endpoint, Obstacle};
 use crate::exchange::{Choice, Trigger};
@@ -70,6 +71,7 @@ impl Endpoint {
         } else if !(0..=most as i64).contains(&count) {
             return self.misuse(Misuse::Count { count, most }, site);
         }
+        ready!(self.count(Way::Sent, context, count as usize, site));
         let sequence = ready!(self.ordinal(self.made.messages, site));
         self.made.messages += 1;
         let event = Event::Sent { to: peer, tag, count: count as u32 };
@@ -131,6 +133,7 @@ impl Endpoint {
             let (at, sent) = (self.place(site), message.header.origin());
             return self.stop(Error::CrossesRule { at, sent }.into());
         }
+        ready!(self.count(Way::Received, context, count, site));
         let Stamp { source, sequence, step, .. } = stamp;
         let age = self.step.number.wrapping_sub(step) as u32;
         let event = Event::Received { from: source, age, sequence, tag, count: count as u32 };

@@ -1,6 +1,7 @@
 //! One rank's end of the exchange.
 
 mod backlog;
+mod bounds;
 mod calls;
 mod gather;
 mod kept;
@@ -83,6 +84,7 @@ pub struct Endpoint {
     spare: Vec<Message>,
     reserve: Reserve,
     backlog: Backlog,
+    bounds: bounds::Bounds,
     /// What the captures that are still in use hold.
     captured_bytes: Arc<AtomicUsize>,
     peak_message_bytes: usize,
@@ -145,6 +147,7 @@ impl Endpoint {
             spare: Vec::new(),
             reserve,
             backlog: Backlog::default(),
+            bounds: Default::default(),
             captured_bytes: Arc::default(),
             peak_message_bytes: 0,
             boundary: 0,
@@ -176,6 +179,7 @@ impl Endpoint {
         (self.step, self.in_step, self.closure) = (step, true, Closure::default());
         (self.made.messages, self.made.receives, self.made.sums) = (0, 0, 0);
         self.made.sums_by_context.clear();
+        self.bounds.used.clear();
         (self.made.has_gathered, self.matcher.gathered) = (false, None);
         self.matcher.enter(step.number, 0);
         let is_keeping = step.pass == Pass::First;

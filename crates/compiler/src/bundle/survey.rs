@@ -196,6 +196,10 @@ impl<'a> Reading<'a> {
     ) -> Option<End> {
         let inst = &self.block.insts[at];
         let (channel, peer) = (channel(&inst.op)?, peer.filter(|&peer| peer >= 0.0)? as usize);
+        // A bundle travels in one context, and would be counted against that one's bound.
+        if tables.bounds.contains_key(&channel.context) {
+            return None;
+        }
         let (at, payload, tag, is_plain) = match inst.op {
             Op::Send(_) => {
                 let payload = &tables[inst.args[0]];

@@ -47,7 +47,7 @@ impl Default for Builder {
 impl Builder {
     pub fn new() -> Self {
         Self {
-            tables: Tables { types: Vec::new(), sites: vec!["<model>".into()] },
+            tables: Tables { sites: vec!["<model>".into()], ..Tables::default() },
             open: vec![(Block::default(), 0)],
             is_open: vec![true],
             homes: Vec::new(),
@@ -76,6 +76,11 @@ impl Builder {
 
     pub fn into_tables(self) -> Tables {
         self.tables
+    }
+
+    /// Adds to [`Tables::bounds`].
+    pub fn bound(&mut self, context: crate::Context, elements: u64) {
+        self.tables.bounds.insert(context, elements);
     }
 
     /// Names the source position, as `file:line`, of the instructions that follow.

@@ -39,6 +39,9 @@ impl Display for Program {
 
 impl Display for RankProgram {
     fn fmt(&self, f: &mut Formatter) -> fmt::Result {
+        for (context, elements) in &self.tables.bounds {
+            write!(f, "bound c{}: {elements} ", context.0)?;
+        }
         self.main.display(&self.tables).fmt(f)?;
         writeln!(f)
     }
@@ -113,8 +116,13 @@ impl std::str::FromStr for Program {
                 }
                 "rank" => {
                     from.expect(&program.ranks.len().to_string())?;
+                    let mut bounds = std::collections::BTreeMap::new();
+                    while from.take("bound") {
+                        bounds.insert(Syntax::parse(from)?, from.after(":")?);
+                    }
                     let main = Block::parse(from)?;
-                    program.ranks.push(RankProgram { main, tables: from.take_tables() });
+                    let tables = Tables { bounds, ..from.take_tables() };
+                    program.ranks.push(RankProgram { main, tables });
                 }
                 _ => {
                     return Err(

@@ -27,6 +27,8 @@ pub struct Comm {
     group: Group,
     rank: usize,
     size: usize,
+    /// As given to [`bounded`](Self::bounded).
+    bound: Option<usize>,
 }
 
 /// The envelope of a message that has not been received yet.
@@ -72,7 +74,8 @@ impl Receiver {
 impl Comm {
     pub(crate) fn world(rank: usize, size: usize) -> Self {
         let id = Context(0);
-        Self { id, context: id, recurring: id, group: Group::All, rank, size }.registered()
+        Self { id, context: id, recurring: id, group: Group::All, rank, size, bound: None }
+            .registered()
     }
 
     pub fn rank(&self) -> usize {
@@ -192,6 +195,16 @@ impl Comm {
         self.collective("dup".into()).registered()
     }
 
+    /// Like [`dup`](Self::dup), with a promise: in one step this rank sends at most so many elements
+    /// on it, in all its messages together, and receives at most so many. Memory is planned for that,
+    /// and not for every message at its full size. A step that breaks the promise fails the job.
+    ///
+    /// Each collective call on it has such an allowance of its own. Ranks may give different bounds.
+    #[track_caller]
+    pub fn bounded(&self, elements: usize) -> Comm {
+        Comm { bound: Some(elements), ..self.collective("bounded".into()) }.registered()
+    }
+
     /// Gives the ranks of each colour a communicator, in the order of their keys and then of their
     /// ranks. Ranks learn each other's colours while tracing, so the model may be called again.
     #[track_caller]
@@ -210,6 +223,7 @@ impl Comm {
             group: Group::Only(ranks.iter().map(|&rank| self.member(rank)).collect()),
             rank: ranks.iter().position(|&rank| rank == self.rank).expect("has its own colour"),
             size: ranks.len(),
+            bound: self.bound,
         };
         Some(comm.registered())
     }
@@ -246,6 +260,9 @@ impl Comm {
             ensure!((0.0..=most.into()).contains(&tag), Bounds, "tag {tag} is not in 0 to {most}");
             tag as u32
         });
+        if let Some(elements) = self.bound {
+            trace::with(|recorder| recorder.builder.bound(self.context, elements as u64));
+        }
         Channel { context: self.context, tag }
     }
 

@@ -1,6 +1,7 @@
 //! The memory account: a bound on everything that a rank holds, in each phase.
 
 use super::backlog::Backlog;
+use super::bounds::Bounded;
 use crate::code::{Pass, RankCode, Sizes};
 use crate::rank::{LOG_BYTES, SNAPSHOT_BYTES};
 use ebbtide_comm::{EVENT_BYTES, Keeping, Reserve};
@@ -68,7 +69,7 @@ impl Account {
             lagging_sums: 0.0,
             phases: Vec::new(),
         };
-        let (mut checkpoint, mut events) = (0f64, 0f64);
+        let (mut checkpoint, mut events, bounded) = (0f64, 0f64, Bounded::new(sweeps));
         for (phase, lowered) in sweeps.phases.iter().zip(&code.phases) {
             let made = &phase.first.results[1..][..phase.finals.len() + lowered.kept()];
             let (state, kept) = (size(made), size(&made[phase.finals.len()..]));
@@ -111,7 +112,8 @@ impl Account {
                 events = events
                     .max(worst(&phase.first, false, &|inst| f64::from(inst.op.communicates())));
             }
-            let arriving = |block| worst(block, true, &|inst| arriving(inst, tables, sizes));
+            let full = |inst: &Inst| arriving(inst, tables, sizes);
+            let arriving = |block| bounded.arriving(block, ENVELOPE_BYTES, &full);
             let incoming = blocks.into_iter().map(arriving).fold(0.0, f64::max);
             match is_loop {
                 true => account.incoming[0] = account.incoming[0].max(incoming),

@@ -4,6 +4,7 @@
 //! and to whatever the budget leaves besides.
 
 use super::account::worst;
+use super::bounds::payload_bytes;
 use crate::code::Sizes;
 use ebbtide_comm::Reserve;
 use ebbtide_ir::{Block, Context, DType, Inst, Op, Program, RankProgram, Tables, Value};
@@ -47,16 +48,23 @@ pub fn backlogs(program: &Program, sizes: &Sizes) -> Vec<Backlog> {
     let backlog = |(rank, piles): (&Survey, &Piles)| {
         let forward = piles.values().map(|pile| pile.bytes).sum();
         // What is received late is answered early, and the answer waits where the message began.
-        let (mut reverse, mut summed) = (0.0, FxHashSet::default());
+        let (mut answers, mut summed) = (Piles::default(), FxHashSet::default());
+        let mut reverse = 0.0;
         rank.main.visit(&mut |inst| match inst.op {
             Op::Send(channel) if let Some(pile) = highest.get(&channel.context) => {
-                reverse += pile.bytes.min(pile.count * rank.message_bytes(inst.args[0]));
+                let Pile { count, bytes } = answers.entry(channel.context).or_default();
+                *count += pile.count;
+                *bytes += pile.bytes.min(pile.count * rank.message_bytes(inst.args[0]));
             }
             Op::StartSum { context, .. } if summed.insert(context) => {
                 reverse += piles.get(&context).map_or(0.0, |pile| pile.bytes);
             }
             _ => {}
         });
+        for (context, answers) in answers {
+            let of_one_step = rank.bounded_bytes(context, answers, rank.longest_stride());
+            reverse += answers.bytes.min(of_one_step.max(highest[&context].bytes));
+        }
         let [forward, reverse] =
             [forward, reverse].map(|b| if b > 0.0 { b + SPARE_BYTES } else { b });
         Backlog { forward, reverse }
@@ -123,6 +131,19 @@ impl<'a> Survey<'a> {
         Reserve::message_bytes(self.sizes.room(self.tables[payload].elements())) as f64
     }
 
+    /// What is left of a pile by the model's bound, if it is all from so many of the model's steps.
+    fn bounded_bytes(&self, context: Context, pile: Pile, steps: f64) -> f64 {
+        let Some(&elements) = self.tables.bounds.get(&context) else { return pile.bytes };
+        let payloads = payload_bytes(pile.count, (steps * elements as f64) as u64);
+        pile.bytes.min(pile.count * Reserve::message_bytes(0) as f64 + payloads)
+    }
+
+    fn longest_stride(&self) -> f64 {
+        let stride =
+            |inst: &Inst| if let Op::TimeLoop { stride, .. } = inst.op { stride } else { 1 };
+        self.main.insts.iter().map(stride).max().unwrap_or(1).into()
+    }
+
     fn traffic(&self) -> Vec<(Context, usize, f64)> {
         let mut traffic = Vec::new();
         for (phase, &(_, insts, steps)) in self.phases.iter().enumerate() {
@@ -161,6 +182,11 @@ impl<'a> Survey<'a> {
                 }
                 _ => {}
             });
+            for (piles, steps) in [(&mut late, 1.0), (&mut taken, steps)] {
+                for (&context, pile) in piles {
+                    pile.bytes = self.bounded_bytes(context, *pile, steps * self.longest_stride());
+                }
+            }
             // What a phase takes where no rank sends was all left over from earlier ones.
             for (context, pile) in &mut taken {
                 pile.bytes = pile.bytes.min(traffic[context].range(..phase).map(|(_, b)| b).sum());

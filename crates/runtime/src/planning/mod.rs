@@ -3,6 +3,7 @@
 pub(crate) mod account;
 mod backlog;
 mod borders;
+mod bounds;
 mod cost;
 mod forecast;
 mod gathers;

@@ -1,6 +1,7 @@
 //! Whole jobs, run in this process.
 
 mod backlog;
+mod bounds;
 mod checkpoints;
 mod failures;
 mod forecast;

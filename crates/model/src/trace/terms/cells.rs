@@ -254,7 +254,7 @@ fn number(op: &Op, args: Vec<Option<u64>>) -> Option<u64> {
     }
     let numbers = args.into_iter().map(|bits| Some(Array::scalar(f64::from_bits(bits?))));
     let numbers: Vec<_> = numbers.collect::<Option<_>>()?;
-    let tables = Tables { types: vec![Type::scalar(DType::Float)], sites: Vec::new() };
+    let tables = Tables { types: vec![Type::scalar(DType::Float)], ..Tables::default() };
     let (args, outs) = (vec![Value(0); numbers.len()], vec![Value(0)]);
     let prepared =
         Prepared::new(&Inst { op: op.clone(), args, outs, site: Site::default() }, &tables);
