@@ -273,7 +273,13 @@ impl SoftState {
 fn backoff(job: &Job) -> Ticks {
     match job.setbacks.last().map(|setback| setback.cause) {
         None
-        | Some(Cause::Departure | Cause::Moved | Cause::LostCheckpoint(_) | Cause::Upgrade) => 0,
+        | Some(
+            Cause::Departure
+            | Cause::Moved
+            | Cause::Redealt
+            | Cause::LostCheckpoint(_)
+            | Cause::Upgrade,
+        ) => 0,
         Some(_) => ((1 << (job.setbacks.len() - 1).min(16)) - 1).min(LONGEST_BACKOFF),
     }
 }

@@ -3,6 +3,7 @@
 use super::Node;
 use super::epoch_error::EpochError;
 use super::lead::Lead;
+use super::preparation::PreparedJob;
 use super::stragglers::Move;
 use super::worker_group::{BLOBS_AT_ONCE, Task, WorkerGroup};
 use bytes::Bytes;
@@ -11,7 +12,7 @@ use ebbtide_protocol::timeouts::CHECKPOINT_SETTLING;
 use ebbtide_protocol::{Error, Reached, Result, Spent, scaling, stored};
 use ebbtide_runtime::{BUILD, Boundary, Part};
 use ebbtide_store::{Blob, Copies, Group};
-use ebbtide_worker::{Event, Need, Order, Prepared};
+use ebbtide_worker::{Event, Need, Order};
 use futures::future::{join_all, try_join_all};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -94,9 +95,9 @@ impl Lead {
     }
 
     /// Returns only when the epoch cannot go on. If the job is to move, it takes a last checkpoint.
-    pub async fn keep_checkpoints(&self, prepared: &Prepared) -> EpochError {
+    pub async fn keep_checkpoints(&self, ready: &PreparedJob) -> EpochError {
         let (mut seat_statuses, mut last_call) =
-            (self.seat_statuses.subscribe(), pin!(self.find_move(prepared)));
+            (self.seat_statuses.subscribe(), pin!(self.find_move(ready)));
         let least =
             Duration::from_secs(self.allocation.spec.layout.checkpoint_interval_s.unwrap_or(0));
         let (mut fixed, mut took) = (None, [Duration::ZERO; 2]);
@@ -125,9 +126,7 @@ impl Lead {
             let note = spoilt.as_ref().map(|why| format!("no checkpoint: {why}"));
             self.tell(|status| status.note = note);
             match ending {
-                Some(Move::Asked(..)) if spoilt.is_some() => {
-                    last_call.set(self.find_move(prepared))
-                }
+                Some(Move::Asked(..)) if spoilt.is_some() => last_call.set(self.find_move(ready)),
                 Some(Move::Asked(cause, why)) => return EpochError::setback(cause, why),
                 Some(Move::Leave(failure)) => return failure,
                 None => {}

@@ -5,6 +5,7 @@ use super::checkpoints::{Manifests, excerpts};
 use super::epoch_error::EpochError;
 use super::heartbeat::Backoff;
 use super::tree::SeatError;
+use super::speeds::Timesheet;
 use super::worker_group::{SeatStatus, Start, Task, WorkerGroup, slowest};
 use super::worker_process::WorkerProcess;
 use bytes::Bytes;
@@ -44,6 +45,7 @@ pub struct Lead {
     pub has_checkpoint: AtomicBool,
     /// By seat.
     pub seat_statuses: watch::Sender<Vec<SeatStatus>>,
+    pub timesheet: Mutex<Timesheet>,
     /// Each worker's seat, once they are placed.
     seats_of_workers: Mutex<Vec<usize>>,
 }
@@ -73,6 +75,7 @@ impl Node {
             began: self.host.wall_clock(),
             born: Instant::now(),
             has_checkpoint: (!allocation.resume.is_empty()).into(),
+            timesheet: Mutex::default(),
             seats_of_workers: Mutex::default(),
             allocation,
         };
@@ -110,7 +113,9 @@ impl Lead {
 
     async fn attempt(&self) -> Result<Report, EpochError> {
         let compute = async {
-            let (ready, resume) = futures::try_join!(self.prepare(), self.manifests())?;
+            let (ready, resume, speeds) =
+                futures::try_join!(self.prepare(), self.manifests(), self.recall_speeds())?;
+            let ready = self.deal_at_start(ready, &speeds).await?;
             let prepared = ready.prepared.clone();
             self.allocation.spec.check_shaping(&prepared.shaped_by).map_err(EpochError::Fatal)?;
             futures::join!(self.start(&prepared, &resume), self.give_back_memory(&prepared)).0?;
@@ -118,14 +123,15 @@ impl Lead {
             tokio::select! {
                 biased;
                 _ = seat_statuses.wait_for(|all| all.iter().all(|seat_status| seat_status.done)) => {}
-                failure = self.keep_checkpoints(&prepared) => return Err(failure),
+                failure = self.keep_checkpoints(&ready) => return Err(failure),
                 failure = self.prime_standby(&ready) => return Err(failure),
             }
             self.tell(|status| status.stage = Stage::Saving);
             let bytes =
                 self.seat_statuses.borrow().iter().map(|seat_status| seat_status.share_bytes).sum();
             ebbtide_runtime::check_parts(bytes).map_err(Error::from)?;
-            let shares = self.ask_in_turn::<Vec<Bytes>>(|_| Task::Collect).await?;
+            let shares = self.ask_in_turn::<Vec<Bytes>>(|_| Task::Collect);
+            let (shares, ()) = futures::try_join!(shares, self.rate_at_end(&prepared))?;
             Ok((prepared, shares.concat()))
         };
         let (prepared, shares) = tokio::select! {
@@ -225,6 +231,9 @@ impl Lead {
 
     fn tell_progress(&self) {
         let seat_statuses = self.seat_statuses.borrow();
+        if self.spans_machines() {
+            self.timesheet.lock().unwrap().note(&seat_statuses);
+        }
         if let Some(progress) =
             slowest(seat_statuses.iter().filter_map(|seat_status| seat_status.progress))
         {
@@ -251,7 +260,9 @@ impl Lead {
         let plan = prepared.plan.clone();
         let nodes = seats.iter().map(|seat| seat.address.clone()).collect();
         let (began, machines) = (self.began.as_secs_f64(), seats.len());
-        let profile = prepared.profile.clone().map(|profile| Profile { began, nodes, ..profile });
+        let seats = prepared.workers.iter().map(|portion| portion.seat).collect();
+        let profile =
+            prepared.profile.clone().map(|profile| Profile { began, nodes, seats, ..profile });
         let origin = ebbtide_protocol::Origin::new(&self.allocation.spec, prepared.notes.clone());
         let order = Order::Merge(Merging {
             job,

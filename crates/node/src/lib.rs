@@ -7,6 +7,7 @@
 //! A node reaches the world only through a [`Host`].
 
 mod accounts;
+mod balance;
 mod caches;
 mod calls;
 mod checkpoints;
@@ -22,6 +23,7 @@ mod readings;
 mod revocations;
 mod screening;
 mod service;
+mod speeds;
 mod stragglers;
 mod tree;
 mod upkeep;
@@ -72,6 +74,7 @@ pub struct Node {
     store_status: Mutex<StoreStatus>,
     prepared: preparation::PreparedJobs,
     screening: screening::Screening,
+    rating: speeds::Rating,
     inputs: inputs::Files,
     caches: caches::Caches,
     revocations: revocations::Revocations,
@@ -120,6 +123,7 @@ impl Node {
                 store_status: Mutex::default(),
                 prepared: Default::default(),
                 screening: Default::default(),
+                rating: Default::default(),
                 inputs: Default::default(),
                 caches: Default::default(),
                 revocations,

@@ -9,7 +9,7 @@ use ebbtide_controller::{Allocation, overhead_bytes};
 use ebbtide_protocol::timeouts::STANDBY_AFTER;
 use ebbtide_protocol::{Capacity, Error, wire};
 use ebbtide_store::Hash;
-use ebbtide_worker::{Event, Preparation, Prepared};
+use ebbtide_worker::{Event, Portion, Preparation, Prepared};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, Mutex};
@@ -25,6 +25,8 @@ const PREPARED_KEPT: usize = 4;
 pub struct PreparedJob {
     key: PreparationKey,
     pub prepared: Arc<Prepared>,
+    /// Whether its ranks have been dealt by measured speeds.
+    pub is_redealt: bool,
 }
 
 /// All that goes into a preparation.
@@ -37,6 +39,11 @@ pub struct PreparationKey {
 }
 
 impl PreparedJob {
+    pub fn redealt(&self, workers: Vec<Portion>) -> Self {
+        let prepared = Arc::new(self.prepared.redealt(workers));
+        Self { key: self.key.clone(), prepared, is_redealt: true }
+    }
+
     /// A spare seldom has the very same memory free as the machine that it replaces.
     fn suits(&self, key: &PreparationKey) -> bool {
         let (old, new) = (&self.key.seats, &key.seats);
@@ -66,8 +73,9 @@ impl Node {
 }
 
 impl Lead {
-    pub async fn prepare(&self) -> Result<PreparedJob, EpochError> {
-        let Allocation { spec, blobs, seats, .. } = &self.allocation;
+    /// What the ranks may use of each machine, and the memory for one of them.
+    pub fn room(&self) -> (Vec<Capacity>, u64) {
+        let Allocation { spec, seats, .. } = &self.allocation;
         let ranks = u64::from(spec.ranks);
         // A machine takes whole ranks, so each but one may be left with room for almost another.
         let all: u64 = seats.iter().map(|seat| seat.share.memory_bytes).sum();
@@ -78,7 +86,12 @@ impl Lead {
                 - share.memory_bytes / rank_bytes.max(1) * (rank_bytes - own_bytes),
             ..share
         };
-        let seats: Vec<_> = seats.iter().map(|seat| for_ranks(seat.share)).collect();
+        (seats.iter().map(|seat| for_ranks(seat.share)).collect(), own_bytes)
+    }
+
+    pub async fn prepare(&self) -> Result<PreparedJob, EpochError> {
+        let Allocation { spec, blobs, .. } = &self.allocation;
+        let (ranks, (seats, own_bytes)) = (u64::from(spec.ranks), self.room());
         let (mut options, mut layout) = (spec.options.clone(), spec.layout.clone());
         options.networked = seats.len() > 1;
         // Only a job that has its machines to itself may run more threads than it has cores.
@@ -113,7 +126,7 @@ impl Lead {
             }
             Err(failure) => return Err(self.blame(0, failure)),
         };
-        let ready = PreparedJob { key, prepared };
+        let ready = PreparedJob { key, prepared, is_redealt: false };
         self.node.retain(ready.clone());
         Ok(ready)
     }

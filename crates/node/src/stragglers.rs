@@ -2,6 +2,7 @@
 
 use super::epoch_error::EpochError;
 use super::lead::Lead;
+use super::preparation::PreparedJob;
 use super::worker_group::SeatStatus;
 use ebbtide_controller::MoveReason;
 use ebbtide_controller::ledger::Cause;
@@ -16,7 +17,7 @@ const LASTING: u32 = 2;
 /// A job that is nearer to its end than this stays where it is.
 const WINDOWS_LEFT: f64 = 6.0;
 /// Doing without one machine costs at most a factor of two.
-const SLOWNESS: f64 = 3.0;
+pub const SLOWNESS: f64 = 3.0;
 
 /// What one machine did in a window.
 #[derive(Clone, Copy)]
@@ -37,21 +38,23 @@ enum Verdict {
 pub enum Move {
     /// Away from a node that is slow, or wants to stop.
     Leave(EpochError),
-    /// At the leader's wish, which is not worth the work since the last checkpoint.
+    /// At the leader's wish or for speed, which is not worth the work since the last checkpoint.
     Asked(Cause, &'static str),
 }
 
 const MAKING_WAY: Move = Move::Asked(Cause::Moved, "making way for other jobs");
+const REDEALING: Move = Move::Asked(Cause::Redealt, "moving ranks to the faster machines");
 
 impl Lead {
     /// Returns only once there is a reason to move.
-    pub async fn find_move(&self, prepared: &Prepared) -> Move {
+    pub async fn find_move(&self, ready: &PreparedJob) -> Move {
         let leaver = |all: &Vec<SeatStatus>| all.iter().position(|seat_status| seat_status.leaving);
         let mut seat_statuses = self.seat_statuses.subscribe();
         let seat = tokio::select! {
             biased;
             Ok(all) = seat_statuses.wait_for(|all| leaver(all).is_some()) => leaver(&all),
-            better = self.find_better_machines(prepared) => return better,
+            better = self.find_better_machines(&ready.prepared) => return better,
+            () = self.find_better_deal(ready) => return REDEALING,
         };
         let address = &self.allocation.seats[seat.unwrap_or(0)].address;
         Move::Leave(EpochError::setback(

@@ -43,6 +43,8 @@ pub enum Task {
     Relay(Branch),
     /// Gives a [`PreparedJob`] job that suits these terms, if the node has one.
     Recall(PreparationKey),
+    /// Gives the speed at which the node was last rated.
+    Speed,
     Fetch(Arrays<Delivery>),
     /// Starts this many workers, and gives their ports.
     Spawn(usize),
@@ -56,6 +58,8 @@ pub enum Task {
     Propose,
     /// Stores a checkpoint, and gives what it wrote or why it could not.
     Capture(Capture),
+    /// Tells the node how fast its cores have been, where a usual one has 1.
+    Rate(f64),
     /// Gives the workers' shares.
     Collect,
 }
@@ -182,6 +186,11 @@ impl WorkerGroup {
             }
             Task::Report { done, leaving } => wire::encode(&self.report(node, done, leaving).await),
             Task::Recall(key) => wire::encode(&Ok::<_, EpochError>(node.recall(&key))),
+            Task::Speed => wire::encode(&Ok::<_, EpochError>(node.rating.speed())),
+            Task::Rate(speed) => {
+                node.rating.set(speed);
+                wire::encode(&Ok::<_, EpochError>(()))
+            }
             Task::Fetch(inputs) => wire::encode(&self.fetch(node, inputs).await),
             Task::Spawn(count) => wire::encode(&self.spawn(node, count).await),
             Task::Start(start) => {

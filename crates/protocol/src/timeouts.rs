@@ -165,6 +165,17 @@ pub const STANDBY_AFTER: Duration = secs(2);
 pub const CHECKPOINT_SETTLING: Duration = secs(1);
 /// The machines' paces are compared over this long, which evens out a moment's load.
 pub const STRAGGLER_WINDOW: Duration = secs(5);
+/// Between the lead's notes of how long each machine has worked, and how far it has come.
+pub const SPEED_INTERVAL: Duration = ms(500);
+/// For how long speeds must call for a new deal before a job moves. It is short while a move is
+/// cheap, and the job has made none.
+pub const SPEEDS_WATCHED: (Duration, Duration) = (secs(2), mins(2));
+/// The stretch at a job's end by which its machines are rated for the next.
+pub const SPEEDS_AVERAGED: Duration = secs(30);
+/// Then a machine counts as a usual one again, or one that was slow once might never be tried.
+pub const SPEED_KEPT: Duration = mins(15);
+/// About what a last checkpoint and the start of the next epoch take.
+pub const RESTART: Duration = ms(1500);
 /// Time for every node to delete the checkpoints that a full disk has made a job shed.
 pub const SHEDDING: Duration = secs(5);
 /// A result that has found no room by then is dropped, so that other jobs can have its cores.
@@ -311,6 +322,8 @@ ascending!(TINY_WORK, SMALL_WORK, time(EXPRESS_STAY));
 ascending!(time(PROMPT), STRAGGLER_WINDOW, time(SETTLED), time(OVERDUE), time(UNDISTURBED));
 // A worker's news reaches the lead before the next checkpoint is decided on.
 ascending!(sum(PULSE_INTERVAL, REPORT_INTERVAL), CHECKPOINT_SETTLING);
+// Each half of the shortest watch has news from every worker.
+ascending!(sum(PULSE_INTERVAL, REPORT_INTERVAL), SPEED_INTERVAL, SPEEDS_WATCHED.0, SPEEDS_AVERAGED);
 // Every node has asked what to delete before a result is written again.
 ascending!(UPKEEP_INTERVAL.saturating_mul(2), SHEDDING, SAVING_PATIENCE, time(ROOM_AWAITED));
 // A client that is following its job counts as waiting for it, and gets its answer.

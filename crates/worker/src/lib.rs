@@ -1,5 +1,6 @@
 //! The process in which a job's code runs. It does what its node orders, and dies with it.
 
+mod dealing;
 mod input_file;
 mod prepare;
 mod prepared;
@@ -7,6 +8,7 @@ mod protocol;
 mod ranks;
 mod saver;
 
+pub use dealing::deal;
 pub use input_file::{InputFile, paginate, place_of};
 pub use prepare::{prepare, screen};
 pub use prepared::recall_or_prepare;
@@ -128,6 +130,7 @@ fn obey(settings: &Settings, link: &Arc<NodeLink>, orders: mpsc::Receiver<Order>
                 .map_err(unless_full)?;
             link.send(&Event::Prepared(prepared));
         }
+        Order::Deal(dealing) => link.send(&Event::Dealt(deal(dealing)?)),
         Order::Listen(index) => {
             // A worker that is stopped would never see its socket close.
             _ = rustix::process::set_parent_process_death_signal(Some(Signal::KILL));

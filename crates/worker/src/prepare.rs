@@ -1,16 +1,15 @@
 //! Having the runtime plan, compile and deal out a job, and encoding that for an epoch's machines.
 
-use super::{Portion, Preparation, Prepared};
+use super::dealing::{Dealer, give_pieces};
+use super::{Preparation, Prepared};
 use bytes::Bytes;
 use ebbtide_ir::Program;
 use ebbtide_protocol::sealed::PROGRAM;
-use ebbtide_protocol::{Capacity, Error, Laps, Profile, Result, Vectors, limits, wire};
-use ebbtide_runtime::{PlannedJob, blocks_to_deliver};
-use ebbtide_store::CHUNK_BYTES;
+use ebbtide_protocol::{Capacity, Error, Laps, Profile, Result, Vectors, wire};
+use ebbtide_runtime::{MachineShare, PlannedJob};
 use rayon::prelude::*;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::path::Path;
-use std::sync::Arc;
 
 /// Plans a job for its seats, or refuses it.
 fn plan(preparation: &Preparation, laps: &mut Laps) -> Result<(Program, PlannedJob)> {
@@ -52,28 +51,17 @@ pub fn prepare(preparation: Preparation, cache: &Path) -> Result<Prepared> {
         || job.pieces.par_iter().map(wire::encode).collect::<Vec<_>>(),
     );
     laps.end("compiling");
-    let machines = Vec::from_iter(seats.iter().map(|seat| (seat.cores, seat.memory_bytes)));
-    let dealt = job.deal(&machines)?;
-    let mut workers = Vec::new();
-    for (seat, ranks) in dealt.iter().enumerate() {
-        let groups = ranks.chunks(layout.ranks_per_process.unwrap_or(usize::MAX));
-        let threads = layout.threads.unwrap_or(seats[seat].cores).div_ceil(groups.len().max(1));
-        workers.extend(groups.map(|ranks| Portion {
-            bytes: ranks.iter().map(|&rank| job.graph.ranks[rank as usize].bytes).sum(),
-            work: ranks.iter().map(|&rank| job.graph.ranks[rank as usize].work).sum(),
-            seat,
-            chunks: chunks_read(&program, ranks),
-            is_profiled: layout.profile,
-            threads: threads.min(ranks.len()),
-            pieces: ranks.iter().map(|&rank| (rank, pieces[rank as usize].clone())).collect(),
-        }));
-    }
+    let share =
+        |seat: &Capacity| MachineShare { cores: seat.cores, bytes: seat.memory_bytes, speed: 1.0 };
+    let dealt = job.graph.deal(&Vec::from_iter(seats.iter().map(share)))?;
+    let dealer = Dealer::new(&program, &job, &layout, &seats);
+    let mut workers = dealer.portions(&dealt);
+    give_pieces(&mut workers, |rank| pieces[rank as usize].clone());
     let (plan, steps) = (wire::encode(&job.plan), job.plan.steps);
     let saving_bytes = job.plan.result.saving_bytes;
     let profile = layout.profile.then(|| Profile {
         preparation: laps,
         kernels: job.kernel_lines(),
-        seats: workers.iter().map(|portion| portion.seat).collect(),
         ..Profile::default()
     });
     let notes = program.notes.clone();
@@ -86,16 +74,11 @@ pub fn prepare(preparation: Preparation, cache: &Path) -> Result<Prepared> {
         saving_bytes,
         kernels: kernels?,
         workers,
+        dealer: wire::encode(&dealer),
         profile,
         notes,
         shaped_by,
     })
-}
-
-fn chunks_read(program: &Program, ranks: &[u32]) -> BTreeMap<Arc<str>, BTreeSet<u64>> {
-    // No larger input can have been uploaded, so its job is about to be refused.
-    let most = limits::BLOB_BYTES as usize / size_of::<f64>();
-    blocks_to_deliver(program, ranks, CHUNK_BYTES / size_of::<f64>(), most)
 }
 
 fn build(job: &PlannedJob, seats: &[Capacity], cache: &Path) -> Result<BTreeMap<Vectors, Bytes>> {

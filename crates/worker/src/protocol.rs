@@ -3,7 +3,7 @@
 
 use bytes::Bytes;
 use ebbtide_protocol::{Capacity, Error, JobId, Layout, Profile, Reached, Spent, Vectors};
-use ebbtide_runtime::{Boundary, Options, Part, Progress};
+use ebbtide_runtime::{Boundary, MachineShare, Options, Part, Progress};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
@@ -12,12 +12,17 @@ use std::sync::Arc;
 /// By name, the shapes of a job's inputs and where their elements are.
 pub type Arrays<Place> = BTreeMap<Arc<str>, (Vec<usize>, Place)>;
 
+/// By input, the indices of some of its chunks.
+pub type Chunks = BTreeMap<Arc<str>, BTreeSet<u64>>;
+
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Order {
     /// Answered by [`Event::Prepared`].
     Prepare(Preparation),
     /// Answered by [`Event::Screened`], unless the job is refused.
     Screen(Preparation),
+    /// Answered by [`Event::Dealt`].
+    Deal(Dealing),
     /// Answered by [`Event::Listening`]. The number spreads workers over the allowed ports.
     Listen(usize),
     /// Answered, in the end, by [`Event::Done`] with the worker's share.
@@ -39,6 +44,7 @@ pub enum Event {
     Pulse(Pulse),
     Prepared(Prepared),
     Screened,
+    Dealt(Option<Vec<Portion>>),
     Listening(u16),
     /// The earliest boundary that can still be captured, if any.
     Proposed(Option<Boundary>),
@@ -88,6 +94,14 @@ pub struct Preparation {
 }
 
 #[derive(Debug, Serialize, Deserialize)]
+pub struct Dealing {
+    /// That of the [`Prepared`] job.
+    pub dealer: Bytes,
+    /// By seat.
+    pub machines: Vec<MachineShare>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Prepared {
     pub plan: Bytes,
     pub steps: u64,
@@ -96,6 +110,8 @@ pub struct Prepared {
     pub kernels: BTreeMap<Vectors, Bytes>,
     /// In the order of their seats.
     pub workers: Vec<Portion>,
+    /// What a worker needs to deal the ranks out anew.
+    pub dealer: Bytes,
     pub profile: Option<Profile>,
     pub notes: ebbtide_ir::Notes,
     pub shaped_by: BTreeMap<Arc<str>, [u8; 32]>,
@@ -108,11 +124,13 @@ pub struct Portion {
     pub threads: usize,
     /// The estimated nanoseconds of its ranks, for the whole job.
     pub work: f64,
+    /// The same, of its busiest rank.
+    pub longest: f64,
     /// The most that its ranks will hold.
     pub bytes: u64,
     pub pieces: BTreeMap<u32, Bytes>,
-    /// By input, the chunks that its ranks read.
-    pub chunks: BTreeMap<Arc<str>, BTreeSet<u64>>,
+    /// Those that its ranks read.
+    pub chunks: Chunks,
     pub is_profiled: bool,
 }
 

@@ -13,6 +13,7 @@ mod disk;
 mod faults;
 mod keeping;
 mod scenes;
+mod speeds;
 mod storage;
 mod tenants;
 mod upgrade;
@@ -64,6 +65,7 @@ fn one_seed() {
             .chain(storage::SCENES)
             .chain(upgrade::SCENES)
             .chain(keeping::SCENES)
+            .chain(speeds::SCENES)
             .chain([(TENANTS, tenants::simulate as fn())])
             .find(|(name, _)| *name == scene)
             .map_or(faults::simulate as fn(), |s| s.1)();
@@ -99,6 +101,13 @@ fn seeds(default: &str) -> Range<u64> {
 fn faults_cost_no_more_than_they_must() {
     for (scene, _) in scenes::SCENES {
         assert_all_pass(scene, 0..if scene == scenes::CROWD { 2 } else { 12 });
+    }
+}
+
+#[test]
+fn ranks_follow_the_machines_speeds() {
+    for (scene, _) in speeds::SCENES {
+        assert_all_pass(scene, seeds("0..4"));
     }
 }
 

@@ -23,6 +23,8 @@ use tokio::time::sleep;
 
 const TURN: Duration = Duration::from_millis(100);
 const MOVES_A_RANK_A_TURN: usize = 2;
+/// What a whole job takes a rank, at a speed of 1.
+const RANK_S: f64 = 150.0;
 const TURNS_BETWEEN_CHECKPOINTS: u32 = 15;
 const TURNS_UNTIL_STALLED: u32 = 80;
 
@@ -34,6 +36,8 @@ pub struct Workers {
     pub is_scratch_full: bool,
     /// The machines on which the system kills every worker that has ranks.
     pub starved: Vec<usize>,
+    /// By machine. With none, work takes no time, and ranks wait only for their turns.
+    pub speeds: Vec<f64>,
     ports: u16,
     pub files: Vec<Vec<u8>>,
     pub caches: Vec<Arc<MemoryVolume>>,
@@ -192,6 +196,7 @@ async fn live(network: Network, machine: usize, mut line: Line) -> Option<()> {
             network.shared().workers.preparations += 1;
             worker::prepare(order, Path::new("")).map(Event::Prepared)
         }
+        Order::Deal(order) => worker::deal(order).map(Event::Dealt),
         Order::Screen(order) => worker::screen(order).map(|()| Event::Screened),
         Order::Merge(order) => worker::merge(order).map(|mut saved| {
             // They hold real times, which would make the result's hash differ from run to run.
@@ -238,6 +243,8 @@ async fn run(network: Network, machine: usize, mut line: Line) -> Option<()> {
     let (ranks, mut saver) = worker::set_up_ranks(*assignment, resources).unwrap();
     let (exchange, mut ranks) = (ranks.exchange().clone(), Some(ranks));
     let (mut pulse, mut rested, mut events) = (Pulse::default(), 0, Vec::new());
+    // The time that its threads have yet to spend on what the ranks have done.
+    let mut owed_s = 0.0;
     loop {
         sleep(TURN * (1 + port.with(|me| std::mem::take(&mut me.frozen_turns)))).await;
         if port.with(|me| (me.turns += 1, me.doomed).1) {
@@ -262,9 +269,18 @@ async fn run(network: Network, machine: usize, mut line: Line) -> Option<()> {
             rested = 0;
         }
         if let Some(running) = &ranks {
-            (0..MOVES_A_RANK_A_TURN * count).for_each(|_| _ = running.step(chance::any()));
+            let paid_s = threads as f64 * TURN.as_secs_f64();
+            owed_s = (owed_s - paid_s).max(0.0);
+            let moves = if owed_s < paid_s { MOVES_A_RANK_A_TURN * count } else { 0 };
+            (0..moves).for_each(|_| _ = running.step(chance::any()));
             exchange.nudge();
-            pulse.progress = ebbtide_runtime::Progress { busy_s: 0.0, ..running.progress() };
+            let (before, now) = (pulse.progress, running.progress());
+            // A resumed job starts with a leap.
+            let done = if before.fraction > 0.0 { now.fraction - before.fraction } else { 0.0 };
+            let speed = network.shared().workers.speeds.get(machine).copied();
+            let worked_s = speed.map_or(0.0, |speed| done * count as f64 * RANK_S / speed);
+            owed_s += worked_s;
+            pulse.progress = ebbtide_runtime::Progress { busy_s: before.busy_s + worked_s, ..now };
         }
         if let Some(finished) = ranks.take_if(|ranks| ranks.is_finished()) {
             events.push(Event::ending(finished.finish()));

@@ -92,6 +92,8 @@ pub enum Cause {
     OutOfMemory(Option<Boot>),
     /// The leader asked it to make way, or to grow.
     Moved,
+    /// Its ranks are to follow its machines' speeds. It has not given up its turn.
+    Redealt,
 }
 
 impl Job {

@@ -10,7 +10,7 @@ mod gathers;
 mod graph;
 mod machine;
 mod occasions;
-mod partition;
+pub(crate) mod partition;
 mod plan;
 pub(crate) mod results;
 
@@ -94,6 +94,8 @@ pub struct PlannedJob {
     /// What each rank's worker needs, in rank order.
     pub pieces: Vec<Piece>,
     pub graph: Graph,
+    /// By rank, how far its backlog of messages may grow beyond its account.
+    pub spare_bytes: Vec<u64>,
     /// The kernels, to be built for each kind of processor. Empty if the job is interpreted.
     pub source: ebbtide_kernels::Source,
 }
@@ -209,7 +211,8 @@ pub fn prepare(program: &Program, options: &Options) -> Result<PlannedJob, Error
             }
         });
     let pieces = pieces.collect();
-    Ok(PlannedJob { plan, pieces, graph, source })
+    let spare_bytes = graph.ranks.iter().map(spare).collect();
+    Ok(PlannedJob { plan, pieces, graph, spare_bytes, source })
 }
 
 fn disk_limits(options: &Options, ranks: usize, window: u32) -> DiskLimits {

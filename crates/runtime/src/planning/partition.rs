@@ -115,7 +115,7 @@ impl Subgraph {
 }
 
 #[cfg(test)]
-pub(super) mod tests {
+pub(crate) mod tests {
     use crate::{Graph, Load};
 
     /// Tiles with eight neighbours, under a numbering that tells nothing.

@@ -1,0 +1,167 @@
+//! Jobs on four machines whose speeds differ, and drift.
+
+use crate::chance;
+use crate::faults::Storm;
+use crate::users::{User, work_of};
+use crate::world::{now, tell};
+use ebbtide_model::{Arrays, Index, add_misfit, input, time_loop, trace};
+use ebbtide_protocol::{Stage, Status};
+use ebbtide_runtime::{Goal, Options};
+use std::sync::Arc;
+use std::time::Duration;
+
+const MACHINES: usize = 4;
+/// Seven for each machine, or four for one at half speed and eight for the rest.
+const RANKS: usize = 28;
+const STEPS: u64 = 400;
+/// How much longer a job must take when one machine has half its speed.
+const LEAST_SLOWDOWN: f64 = 8.0 / 7.0;
+
+pub const SCENES: [(&str, fn()); 5] = [
+    ("uneven", a_slow_machine_costs_one_move_and_the_next_job_none),
+    ("drift", a_job_moves_when_a_machine_slows_unless_it_is_nearly_done),
+    ("hiccups", a_moment_of_slowness_moves_nothing),
+    ("seesaw", speeds_that_swing_cause_few_moves),
+    ("squall", moves_and_faults_change_no_bit),
+];
+
+fn a_slow_machine_costs_one_move_and_the_next_job_none() {
+    let mut lab = Lab::new();
+    let usual = lab.run(|_, _| {});
+    lab.slow_down(Some(chance::below(MACHINES)));
+    let [first, next] = [(); 2].map(|()| lab.run(|_, _| {}));
+    assert_eq!([usual.moves, first.moves, next.moves], [0, 1, 0]);
+    assert!(first.wait_s < 1.1 * LEAST_SLOWDOWN * usual.wait_s);
+    assert!(next.wait_s < 1.03 * LEAST_SLOWDOWN * usual.wait_s);
+
+    lab.slow_down(None);
+    let [_, healed] = [(); 2].map(|()| lab.run(|_, _| {}));
+    assert!(healed.moves == 0 && healed.wait_s < 1.03 * usual.wait_s);
+    assert_eq!(lab.storm.world.network.shared().workers.preparations, 1);
+}
+
+fn a_job_moves_when_a_machine_slows_unless_it_is_nearly_done() {
+    let mut lab = Lab::new();
+    let (usual, victim) = (lab.run(|_, _| {}), chance::below(MACHINES));
+    let from = |fraction: f64| {
+        move |lab: &mut Lab, status: &Status| {
+            lab.slow_down((status.progress.fraction > fraction).then_some(victim));
+        }
+    };
+    let fraction = 0.1 + chance::below(40) as f64 / 100.0;
+    let midway = lab.run(from(fraction));
+    assert_eq!(midway.moves, 1);
+    // Staying would double the rest. Noticing takes some 50 steps, and this job has few.
+    assert!(midway.wait_s < (1.15 + (1.0 - fraction) * (LEAST_SLOWDOWN - 1.0)) * usual.wait_s);
+
+    lab.storm.pass(ebbtide_protocol::timeouts::SPEED_KEPT);
+    assert_eq!(lab.run(from(0.97)).moves, 0);
+}
+
+fn a_moment_of_slowness_moves_nothing() {
+    let mut lab = Lab::new();
+    let run = lab.run(|lab, _| {
+        lab.slow_down(Some(chance::below(MACHINES)));
+        lab.storm.pass(chance::millis(500..3000));
+        lab.slow_down(None);
+        lab.storm.pass(chance::millis(20_000..40_000));
+    });
+    assert_eq!(run.moves, 0);
+}
+
+/// Each swing lasts just about long enough to be believed.
+fn speeds_that_swing_cause_few_moves() {
+    let mut lab = Lab::new();
+    let (usual, mut swings) = (lab.run(|_, _| {}), 0);
+    let run = lab.run(|lab, _| {
+        swings += 1;
+        lab.slow_down(Some(swings % MACHINES));
+        lab.storm.pass(chance::millis(20_000..60_000));
+    });
+    assert!(swings > 15 && run.moves <= 5, "{} moves for {swings} swings", run.moves);
+    assert!(run.wait_s < 2.2 * usual.wait_s, "staying would take twice as long");
+}
+
+fn moves_and_faults_change_no_bit() {
+    let mut lab = Lab::new();
+    for _ in 0..2 {
+        lab.run(|lab, _| {
+            let speeds = (0..MACHINES).map(|_| 0.5 + chance::below(100) as f64 / 100.0);
+            lab.storm.world.network.shared().workers.speeds = speeds.collect();
+            lab.storm.pass(chance::millis(5000..60_000));
+            lab.storm.rage(now() + chance::millis(0..10_000), 2);
+        });
+    }
+}
+
+struct Lab {
+    storm: Storm,
+    user: User,
+}
+
+#[derive(Debug)]
+struct Run {
+    wait_s: f64,
+    moves: u32,
+}
+
+impl Lab {
+    fn new() -> Self {
+        let (storm, user) = Storm::new(MACHINES, 3, None);
+        let mut lab = Self { storm, user };
+        lab.slow_down(None);
+        lab.storm.pass(Duration::from_secs(10));
+        lab
+    }
+
+    /// All the others get their full speed.
+    fn slow_down(&mut self, victim: Option<usize>) {
+        let speed = |machine| if Some(machine) == victim { 0.5 } else { 1.0 };
+        self.storm.world.network.shared().workers.speeds = (0..MACHINES).map(speed).collect();
+    }
+
+    /// Runs a gradient and checks its bits. `meddle` is called again and again until it is saved.
+    fn run(&mut self, mut meddle: impl FnMut(&mut Self, &Status)) -> Run {
+        let x: Vec<_> = (0..RANKS).map(|_| chance::below(1000) as f64 / 1000.0).collect();
+        let program =
+            trace(RANKS, Arc::new(Arrays::default().with("x", &[RANKS], &x[..])), |comm| {
+                let x = input("x").read_part(&[Index::At(comm.rank() as isize)]);
+                add_misfit(time_loop(STEPS, x, |u, _| {
+                    comm.send(u, (comm.rank() + 1) % RANKS, 0);
+                    let behind = comm.irecv(&u.ty(), (comm.rank() + RANKS - 1) % RANKS, 0);
+                    u + 0.01 * x * (u * behind.wait().data).sin()
+                }));
+            });
+        let options = Options {
+            goal: Goal::Gradient { wrt: vec!["x".into()] },
+            machine_bytes: Some(1 << 30),
+            free_disk_bytes: Some(1 << 40),
+            compiled: false,
+            ..Options::default()
+        };
+        let mut work = work_of(&program.unwrap(), x, options);
+        work.spec.layout.ranks_per_process = None;
+        let (checksum, user) = (work.expected.clone().unwrap(), self.user.clone());
+        let (start, job) =
+            (now(), self.storm.complete("a submission", async move { user.submit(&work).await }));
+        let status = loop {
+            let user = self.user.clone();
+            let status = self.storm.complete("a status", async move {
+                user.status(job, Duration::from_secs(2)).await
+            });
+            if status.stage.is_final() {
+                break status;
+            }
+            assert!(now() < start + Duration::from_secs(3000), "P4: the job does not end");
+            meddle(self, &status);
+        };
+        assert_eq!(status.stage, Stage::Saved);
+        let (run, user) = (
+            Run { wait_s: (now() - start).as_secs_f64(), moves: status.recoveries },
+            self.user.clone(),
+        );
+        self.storm.complete("the result", async move { user.result("user", job, &checksum).await });
+        tell(format_args!("{run:?}"));
+        run
+    }
+}

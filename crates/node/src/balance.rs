@@ -1,0 +1,165 @@
+//! Giving the faster machines more ranks: when an epoch starts, and by a move while it runs.
+//!
+//! Ranks go in lock step, so a job is as slow as the machine that takes longest over its share.
+
+use super::epoch_error::EpochError;
+use super::lead::Lead;
+use super::preparation::PreparedJob;
+use super::speeds::{Stretch, Workload};
+use super::stragglers::SLOWNESS;
+use super::worker_group::slowest;
+use super::worker_process::WorkerProcess;
+use ebbtide_protocol::Capacity;
+use ebbtide_protocol::timeouts::{REPORT_INTERVAL, RESTART, SPEEDS_WATCHED};
+use ebbtide_runtime::{Goal, MachineShare, Progress};
+use ebbtide_worker::{Dealing, Event, Order};
+use std::time::Duration;
+use tokio::time::{Instant, sleep};
+
+/// The part of its time that the slowest machine must save for a job to start with a new deal,
+const WORTH_A_DEAL: f64 = 0.03;
+/// and for one that resumes, whose kept payloads are then of no use.
+const WORTH_THE_PAYLOADS: f64 = 0.15;
+/// The part of its wait that a running job must save to move.
+const WORTH_A_MOVE: f64 = 0.05;
+/// Speeds waver, and machines that are evenly loaded all wait for the slowest of the moment.
+const WAVERING: f64 = 1.15;
+/// Speeds are watched for this part of what the move would cost.
+const WATCHED_OF_COST: f64 = 0.2;
+
+impl Lead {
+    pub async fn deal_at_start(
+        &self,
+        ready: PreparedJob,
+        speeds: &[f64],
+    ) -> Result<PreparedJob, EpochError> {
+        let worth =
+            if self.allocation.resume.is_empty() { WORTH_A_DEAL } else { WORTH_THE_PAYLOADS };
+        let (seats, old) = (&self.room().0, workloads(&ready));
+        let pays =
+            |new: &[Workload]| time(new, seats, speeds) < (1.0 - worth) * time(&old, seats, speeds);
+        // The first deal is the best for like machines.
+        let is_first = !ready.is_redealt && speeds.iter().all(|&speed| speed == speeds[0]);
+        if !is_first
+            && pays(&ideal(&old, seats, speeds))
+            && let Some(new) = self.deal(&ready, speeds).await?
+            && pays(&workloads(&new))
+        {
+            self.node.retain(new.clone());
+            return Ok(new);
+        }
+        Ok(ready)
+    }
+
+    /// Returns only if the job should start a new epoch, with the deal that this node then retains.
+    pub async fn find_better_deal(&self, ready: &PreparedJob) {
+        if !self.spans_machines() {
+            return std::future::pending().await;
+        }
+        let (seats, old) = (&self.room().0, workloads(ready));
+        let (mut patience, mut next_try) = (SPEEDS_WATCHED.0, Instant::now());
+        loop {
+            sleep(REPORT_INTERVAL * self.node.slack()).await;
+            let Some(outlook) = self.outlook(&old).filter(|_| Instant::now() >= next_try) else {
+                continue;
+            };
+            let speeds = &outlook.whole.speeds;
+            if has_straggler(speeds) || !outlook.pays(&old, &ideal(&old, seats, speeds), seats) {
+                continue;
+            }
+            if let Ok(Some(new)) = self.deal(ready, speeds).await
+                && outlook.pays(&old, &workloads(&new), seats)
+                && self.rate(speeds, 1.0).await.is_ok()
+            {
+                return self.node.retain(new);
+            }
+            // Ranks are whole and memory is bounded, so there may be no deal near to the ideal.
+            (next_try, patience) = (Instant::now() + patience, SPEEDS_WATCHED.1.min(2 * patience));
+        }
+    }
+
+    /// Each epoch that the job has had doubles the watch, so that it cannot flap.
+    fn outlook(&self, workloads: &[Workload]) -> Option<Outlook> {
+        let progress =
+            slowest(self.seat_statuses.borrow().iter().filter_map(|status| status.progress))?;
+        let cost_s = self.cost_of_moving_s(progress);
+        let least = SPEEDS_WATCHED.0 * (1 << self.allocation.recoveries.min(16));
+        let span =
+            Duration::from_secs_f64(WATCHED_OF_COST * cost_s).max(least).min(SPEEDS_WATCHED.1);
+        let [first, second, whole] = self.timesheet.lock().unwrap().latest(span, workloads)?;
+        Some(Outlook { halves: [first, second], whole, left: 1.0 - progress.fraction, cost_s })
+    }
+
+    /// The snapshots are lost, so each step that is yet to be reversed is repeated about once more.
+    fn cost_of_moving_s(&self, progress: Progress) -> f64 {
+        let restart_s = (RESTART * self.node.slack()).as_secs_f64();
+        if self.allocation.spec.options.goal == Goal::Forward {
+            return restart_s;
+        }
+        let reversed = progress.reversed_steps as f64 / progress.forward_steps.max(1) as f64;
+        let first_pass_s = self.allocation.earlier.forward_s + self.spent().forward_s;
+        restart_s + (1.0 - reversed).max(0.0) * first_pass_s
+    }
+
+    async fn deal(
+        &self,
+        ready: &PreparedJob,
+        speeds: &[f64],
+    ) -> Result<Option<PreparedJob>, EpochError> {
+        let share = |(seat, &speed): (&Capacity, &f64)| MachineShare {
+            cores: seat.cores,
+            bytes: seat.memory_bytes,
+            speed,
+        };
+        let machines = self.room().0.iter().zip(speeds).map(share).collect();
+        let order = Order::Deal(Dealing { dealer: ready.prepared.dealer.clone(), machines });
+        let dealt = WorkerProcess::start(&*self.node.host, order)?.answer().await?;
+        let Event::Dealt(workers) = dealt else { return Err(EpochError::out_of_turn()) };
+        Ok(workers.map(|workers| ready.redealt(workers)))
+    }
+}
+
+/// What a running job has to go by.
+struct Outlook {
+    halves: [Stretch; 2],
+    whole: Stretch,
+    /// The part of the job that is still to do.
+    left: f64,
+    cost_s: f64,
+}
+
+impl Outlook {
+    /// Both halves must say so, which a moment's load cannot bring about.
+    fn pays(&self, old: &[Workload], new: &[Workload], seats: &[Capacity]) -> bool {
+        self.halves.iter().all(|Stretch { speeds, job_s, .. }| {
+            let saved_s = time(old, seats, speeds) - WAVERING * time(new, seats, speeds);
+            saved_s > WORTH_A_MOVE * job_s && self.left * saved_s > self.cost_s
+        })
+    }
+}
+
+fn workloads(ready: &PreparedJob) -> Vec<Workload> {
+    Workload::by_seat(&ready.prepared.workers)
+}
+
+/// For how long the slowest machine's cores work.
+fn time(workloads: &[Workload], seats: &[Capacity], speeds: &[f64]) -> f64 {
+    let each = workloads.iter().zip(seats).zip(speeds);
+    let times =
+        each.map(|((load, seat), speed)| load.longest.max(load.work / seat.cores as f64) / speed);
+    times.fold(0.0, f64::max)
+}
+
+/// The deal that there would be if ranks could be split.
+fn ideal(workloads: &[Workload], seats: &[Capacity], speeds: &[f64]) -> Vec<Workload> {
+    let powers = || seats.iter().zip(speeds).map(|(seat, speed)| seat.cores as f64 * speed);
+    let each = workloads.iter().map(|load| load.work).sum::<f64>() / powers().sum::<f64>();
+    powers().map(|power| Workload { work: each * power, longest: 0.0 }).collect()
+}
+
+/// Such a machine is about to be left out, and one move is enough.
+fn has_straggler(speeds: &[f64]) -> bool {
+    let mut speeds = speeds.to_vec();
+    speeds.sort_by(f64::total_cmp);
+    SLOWNESS * speeds[0] < speeds[speeds.len() / 2]
+}

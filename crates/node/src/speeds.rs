@@ -1,0 +1,159 @@
+//! Measuring how fast an epoch's machines are, and remembering that for the next job.
+//!
+//! The lead compares the time for which each machine's ranks have run with their planned work. Only
+//! the ratios mean anything to another program, so a node is rated against the others.
+
+use super::epoch_error::EpochError;
+use super::lead::Lead;
+use super::worker_group::{SeatStatus, Task};
+use ebbtide_protocol::timeouts::{SPEED_INTERVAL, SPEED_KEPT, SPEEDS_AVERAGED, SPEEDS_WATCHED};
+use ebbtide_runtime::Progress;
+use ebbtide_worker::{Portion, Prepared};
+use std::collections::VecDeque;
+use std::sync::Mutex;
+use std::time::Duration;
+use tokio::time::Instant;
+
+/// A step that is under way has been worked on and is not yet counted, so a reading needs several.
+const LEAST_STEPS: u64 = 16;
+const READINGS_KEPT: usize = 2 * SPEEDS_WATCHED.1.div_duration_f64(SPEED_INTERVAL) as usize;
+
+/// How fast this node's cores were in its last job on several machines.
+#[derive(Default)]
+pub struct Rating(Mutex<Option<(Instant, f64)>>);
+
+impl Rating {
+    pub fn speed(&self) -> f64 {
+        let rating = self.0.lock().unwrap().filter(|(at, _)| at.elapsed() < SPEED_KEPT);
+        rating.map_or(1.0, |(_, speed)| speed)
+    }
+
+    pub fn set(&self, speed: f64) {
+        *self.0.lock().unwrap() = Some((Instant::now(), speed));
+    }
+}
+
+/// What a deal gives one machine, in the planner's nanoseconds for the whole job.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Workload {
+    pub work: f64,
+    /// That of the busiest rank, which no second core can help.
+    pub longest: f64,
+}
+
+impl Workload {
+    pub fn by_seat(workers: &[Portion]) -> Vec<Self> {
+        let mut all = vec![Self::default(); workers.last().map_or(0, |last| last.seat + 1)];
+        for portion in workers {
+            let Self { work, longest } = &mut all[portion.seat];
+            (*work, *longest) = (*work + portion.work, longest.max(portion.longest));
+        }
+        all
+    }
+}
+
+/// The machines' latest readings, oldest first.
+#[derive(Default)]
+pub struct Timesheet {
+    /// By seat, the speeds at which they were rated when the epoch began.
+    rated: Vec<f64>,
+    readings: VecDeque<(Instant, Vec<Progress>)>,
+}
+
+/// What the machines did between two readings.
+pub struct Stretch {
+    pub lasted: Duration,
+    /// What the whole job would take at this pace.
+    pub job_s: f64,
+    /// By seat, the planned work that a core did in a second.
+    pub speeds: Vec<f64>,
+}
+
+impl Timesheet {
+    /// Takes a reading if one is due, and all have come far enough since the last.
+    pub fn note(&mut self, statuses: &[SeatStatus]) {
+        if self.readings.back().is_some_and(|(at, _)| at.elapsed() < SPEED_INTERVAL) {
+            return;
+        }
+        let begun = |status: &SeatStatus| {
+            Some(Progress {
+                busy_s: status.busy_s,
+                ..status.progress.filter(|at| at.fraction > 0.0)?
+            })
+        };
+        let Some(now) = statuses.iter().map(begun).collect::<Option<Vec<_>>>() else { return };
+        let steps = |at: &Progress| at.forward_steps + at.reversed_steps;
+        let is_new = self.readings.back().is_none_or(|(_, last)| {
+            last.iter().zip(&now).all(|(last, now)| steps(now) >= steps(last) + LEAST_STEPS)
+        });
+        if is_new {
+            self.readings.drain(..self.readings.len().saturating_sub(READINGS_KEPT));
+            self.readings.push_back((Instant::now(), now));
+        }
+    }
+
+    /// The halves of the shortest stretch up to now that has lasted so long, and then the whole.
+    pub fn latest(&self, span: Duration, workloads: &[Workload]) -> Option<[Stretch; 3]> {
+        let (first, last) = (self.older_than(span)?, self.readings.len() - 1);
+        let first = first.min(last.checked_sub(2)?);
+        let middle = first.midpoint(last);
+        let stretch = |from, to| self.stretch(from, to, workloads);
+        Some([stretch(first, middle)?, stretch(middle, last)?, stretch(first, last)?])
+    }
+
+    fn older_than(&self, span: Duration) -> Option<usize> {
+        let (end, _) = self.readings.back()?;
+        self.readings.iter().rposition(|(at, _)| *end - *at >= span)
+    }
+
+    fn stretch(&self, from: usize, to: usize, workloads: &[Workload]) -> Option<Stretch> {
+        let ((start, before), (end, after)) = (self.readings.get(from)?, self.readings.get(to)?);
+        let speed = |((before, after), load): ((&Progress, &Progress), &Workload)| {
+            let speed =
+                load.work * (after.fraction - before.fraction) / (after.busy_s - before.busy_s);
+            (speed.is_normal() && speed > 0.0).then_some(speed)
+        };
+        let speeds = before.iter().zip(after).zip(workloads).map(speed).collect::<Option<_>>()?;
+        let lasted = *end - *start;
+        let job_s = lasted.as_secs_f64() / (after[0].fraction - before[0].fraction);
+        Some(Stretch { lasted, job_s, speeds })
+    }
+
+    /// Together the machines keep the rating that they had, so they still compare with those that
+    /// took no part. The new figures count for `weight`, and the old for the rest.
+    fn ratings(&self, speeds: &[f64], weight: f64) -> Vec<f64> {
+        let mean = |all: &[f64]| all.iter().map(|speed| speed.ln()).sum::<f64>() / all.len() as f64;
+        let scale = (mean(&self.rated) - mean(speeds)).exp();
+        let each = self.rated.iter().zip(speeds);
+        each.map(|(old, new)| old.powf(1.0 - weight) * (scale * new).powf(weight)).collect()
+    }
+}
+
+impl Lead {
+    /// Nodes on one machine share its cores, so what they show of their speeds is noise.
+    pub async fn recall_speeds(&self) -> Result<Vec<f64>, EpochError> {
+        let speeds = match self.spans_machines() {
+            true => self.ask_all(|_| Task::Speed).await?,
+            false => vec![1.0; self.allocation.seats.len()],
+        };
+        self.timesheet.lock().unwrap().rated.clone_from(&speeds);
+        Ok(speeds)
+    }
+
+    /// A short job changes the ratings little.
+    pub async fn rate_at_end(&self, prepared: &Prepared) -> Result<(), EpochError> {
+        let workloads = Workload::by_seat(&prepared.workers);
+        let stretch = {
+            let timesheet = self.timesheet.lock().unwrap();
+            let first = timesheet.older_than(SPEEDS_AVERAGED).unwrap_or(0);
+            timesheet.stretch(first, timesheet.readings.len().saturating_sub(1), &workloads)
+        };
+        let Some(Stretch { lasted, speeds, .. }) = stretch else { return Ok(()) };
+        self.rate(&speeds, lasted.div_duration_f64(lasted + SPEEDS_WATCHED.0)).await
+    }
+
+    pub async fn rate(&self, speeds: &[f64], weight: f64) -> Result<(), EpochError> {
+        let ratings = self.timesheet.lock().unwrap().ratings(speeds, weight);
+        self.ask_all::<()>(|seat| Task::Rate(ratings[seat])).await.map(drop)
+    }
+}
