@@ -78,6 +78,8 @@ pub struct Beat {
     /// The epochs that it takes part in, with the status of those that it leads.
     pub epochs: BTreeMap<Stamp, Option<EpochStatus>>,
     pub round_trip: Option<Duration>,
+    /// Of its cores in its last job, where a usual machine has 1.
+    pub speed: f64,
     pub hold: Duration,
     pub wall_clock: Duration,
 }
@@ -98,6 +100,8 @@ pub struct EpochStatus {
     pub steps: u64,
     pub note: Option<String>,
     pub spent: Spent,
+    /// For how long the cores of its busiest machine have worked.
+    pub busiest_s: f64,
 }
 
 impl EpochStatus {

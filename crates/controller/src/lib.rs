@@ -9,6 +9,7 @@ mod clock;
 mod dashboard;
 mod disks;
 mod environment;
+mod experience;
 mod failure_detector;
 mod handover;
 pub mod ledger;

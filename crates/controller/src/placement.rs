@@ -1,16 +1,23 @@
 //! Choosing a job's machines, so that no core and no byte of memory is given out twice.
 
+use super::experience::Lessons;
 use super::ledger::{Boot, Job, Member, Seat};
 use ebbtide_protocol::{Capacity, Spec};
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 /// What a worker process holds besides its ranks.
 pub const PROCESS_BYTES: u64 = 8 << 20;
 
 /// More machines are taken only if fewer would be this many times as slow.
-const WORTHWHILE: f64 = 1.05;
+const WORTHWHILE: f64 = 1.03;
+/// A job keeps the number that it had unless that is this slow, since another needs a new plan.
+const WORTH_A_PLAN: f64 = 1.07;
+/// Machines below this speed are taken last. A finer order would change with every job, and each
+/// new machine must fetch its inputs.
+const SLOW: f64 = 0.8;
 
 /// A machine that can be given work, and what running epochs have left of it.
 #[derive(Clone)]
@@ -19,8 +26,18 @@ pub struct Offer<'a> {
     pub free: Capacity,
     /// To other machines. Nodes that share one machine have none.
     pub round_trip: Option<Duration>,
+    /// Of its cores, where a usual machine has 1.
+    pub speed: f64,
+    /// The cluster's, and so the same in all offers.
+    pub lessons: Arc<Lessons>,
     /// Whether a job has lately found no room on its disk.
     pub is_full: bool,
+}
+
+impl Offer<'_> {
+    fn is_quick(&self) -> bool {
+        self.speed >= SLOW
+    }
 }
 
 /// What one rank costs a machine besides its own budget.
@@ -50,6 +67,8 @@ struct Size<'a> {
 pub fn place(job: &Job, offers: &[Offer], allowed: Option<usize>) -> Option<Placing> {
     let size = size(job, offers, allowed)?;
     let is_sharing = allowed.is_some() && !is_starved(job);
+    let quick = size.offers.iter().filter(|(offer, _)| offer.is_quick());
+    let quick = BTreeSet::from_iter(quick.map(|(offer, _)| offer.member.boot));
     let free = size.offers.iter().map(|&(offer, _)| (offer.member, usable(&job.spec, offer.free)));
     // Cores with no memory would stand idle, while their ranks crowded onto the other machines.
     let is_of_use = |(Member { capacity: whole, .. }, free): &(&Member, Capacity)| {
@@ -57,7 +76,9 @@ pub fn place(job: &Job, offers: &[Offer], allowed: Option<usize>) -> Option<Plac
         free.cores > 0 && free.memory_bytes >= of_core
     };
     let mut free: Vec<_> = free.filter(is_of_use).collect();
-    free.sort_by_key(|(_, free)| Reverse((free.cores, free.memory_bytes)));
+    free.sort_by_key(|(member, free)| {
+        Reverse((free.cores, quick.contains(&member.boot), free.memory_bytes))
+    });
     let fewest_with = |cores, most: usize| {
         let count = fewest(free.iter().map(|(_, free)| free), |_| (cores, size.bytes))?;
         let count =
@@ -175,7 +196,8 @@ fn size<'a>(job: &Job, offers: &'a [Offer], allowed: Option<usize>) -> Option<Si
     let offers = offers.into_iter();
     let mut offers: Vec<_> =
         offers.map(|offer| (offer, usable(spec, offer.member.capacity))).collect();
-    offers.sort_by_key(|(_, whole)| Reverse((whole.cores, whole.memory_bytes)));
+    offers
+        .sort_by_key(|(offer, whole)| Reverse((whole.cores, offer.is_quick(), whole.memory_bytes)));
     let idle: Vec<_> = offers.iter().map(|&(_, whole)| whole).take(ranks).collect();
     let of_core = |(offer, _): &(&Offer, _)| {
         offer.member.capacity.memory_bytes / offer.member.capacity.cores as u64
@@ -187,8 +209,9 @@ fn size<'a>(job: &Job, offers: &'a [Offer], allowed: Option<usize>) -> Option<Si
     let wish = |machines| budget.map(|bytes| bytes.saturating_mul((ranks + machines - 1) as u64));
     let enough = || fewest(&idle, |machines| (ranks, wish(machines).unwrap_or(0)));
     let most = spec.layout.machines.or_else(enough).unwrap_or(idle.len()).min(idle.len());
-    let trips = offers.iter().filter_map(|(offer, _)| offer.round_trip);
-    let most = worthwhile(spec, &idle[..most], trips.collect(), wish).unwrap_or(most);
+    let round_trip = usual_round_trip(offers.iter().filter_map(|(offer, _)| offer.round_trip));
+    let most =
+        round_trip.and_then(|time| worthwhile(job, &offers[..most], time, wish)).unwrap_or(most);
     let (most_cores, most_bytes) = total(&idle[..most]);
     let most_cores = most_cores.min(ranks);
 
@@ -238,22 +261,36 @@ fn usable(spec: &Spec, capacity: Capacity) -> Capacity {
     }
 }
 
+/// A node's quickest answer may have taken two trips, as when the leader asks its followers.
+pub fn usual_round_trip(trips: impl Iterator<Item = Duration>) -> Option<Duration> {
+    let mut trips = Vec::from_iter(trips);
+    trips.sort();
+    trips.get(trips.len() / 4).copied()
+}
+
 /// How many of the machines shorten the job, if that is to be chosen and can be foreseen.
 fn worthwhile(
-    spec: &Spec,
-    machines: &[Capacity],
-    mut trips: Vec<Duration>,
+    Job { spec, seated, .. }: &Job,
+    machines: &[(&Offer, Capacity)],
+    round_trip: Duration,
     wish: impl Fn(usize) -> Option<u64>,
 ) -> Option<usize> {
     let forecast = spec.forecast.as_ref().filter(|_| spec.layout.machines.is_none())?;
-    // A node's quickest answer may have taken two trips, as when the leader asks its followers.
-    trips.sort();
-    let round_trip = *trips.get(trips.len() / 4)?;
+    let corrections = machines.first()?.0.lessons.corrections(spec);
     let memory = |count| (0, wish(count).unwrap_or(u64::MAX).min(forecast.ample_bytes));
-    let seconds = |(count, (cores, _))| (count, forecast.seconds(count, cores, round_trip));
-    let waits: Vec<_> = totals(machines).skip(fewest(machines, memory)? - 1).map(seconds).collect();
+    let fewest = fewest(machines.iter().map(|(_, whole)| whole), memory)?;
+    let cores = machines.iter().scan(0.0, |cores, (offer, whole)| {
+        *cores += whole.cores as f64 * offer.speed;
+        Some(*cores)
+    });
+    let seconds = |(count, cores)| (count, forecast.seconds(count, cores, round_trip, corrections));
+    let waits: Vec<_> = (1..).zip(cores).skip(fewest - 1).map(seconds).collect();
     let least = waits.iter().map(|&(_, wait)| wait).fold(f64::INFINITY, f64::min);
-    waits.into_iter().find(|&(_, wait)| wait <= WORTHWHILE * least).map(|(count, _)| count)
+    let as_before =
+        waits.iter().find(|&&(count, wait)| count == seated.len() && wait <= WORTH_A_PLAN * least);
+    as_before
+        .or_else(|| waits.iter().find(|(_, wait)| *wait <= WORTHWHILE * least))
+        .map(|&(count, _)| count)
 }
 
 /// Leaves out the stragglers, and one end of every link that has failed the job, but never all.

@@ -1,10 +1,11 @@
 //! The leader's own work: starting epochs, and keeping up the voters.
 
 use super::disks::{Disks, Verdict};
+use super::experience::{Conditions, Experience};
 use super::failure_detector::FailureDetector;
 use super::ledger::{Boot, Cause, Command, Job, Ledger, Member, NodeId, Report, Stamp, State};
 use super::losses::is_timing_an_absence;
-use super::placement::{Offer, Placing, take};
+use super::placement::{Offer, Placing, take, usual_round_trip};
 use super::queue::{Queue, is_small};
 use super::raft::{Raft, Vote};
 use super::{Beat, Controller, EpochStatus, StoreStatus, with_quorum};
@@ -31,6 +32,8 @@ pub struct SoftState {
     pub clock: super::clock::Clock,
     leaving: BTreeSet<Boot>,
     round_trips: BTreeMap<Boot, Duration>,
+    speeds: BTreeMap<Boot, f64>,
+    experience: Experience,
     attended: BTreeMap<JobId, Ticks>,
     /// Since when each job has been queued, by the stamp at which it was.
     queued: BTreeMap<(JobId, Stamp), Ticks>,
@@ -63,6 +66,7 @@ impl SoftState {
         self.detector.hear(beat);
         self.clock.hear(beat.member.boot, beat.wall_clock);
         self.round_trips.extend(beat.round_trip.map(|time| (beat.member.boot, time)));
+        self.speeds.insert(beat.member.boot, beat.speed);
         self.store_status.insert(beat.member.boot, beat.store_status);
         self.disks.hear(self.detector.now, beat.member.boot, beat.store_status.is_full);
         self.leaving.extend(beat.leaving.then_some(beat.member.boot));
@@ -100,6 +104,7 @@ impl SoftState {
         let (now, epochs) =
             (self.detector.now, ledger.epochs().map(|e| e.id).collect::<BTreeSet<_>>());
         self.epoch_status.retain(|id, _| epochs.contains(id));
+        self.experience.forget_the_past(now, |id| epochs.contains(id));
         self.attended.retain(|_, seen| now - *seen < UNATTENDED);
         self.queued
             .retain(|(id, stamp), _| ledger.jobs.get(id).is_some_and(|j| j.changed == *stamp));
@@ -111,8 +116,31 @@ impl SoftState {
         self.waits.clear();
     }
 
+    fn speed(&self, boot: Boot) -> f64 {
+        self.speeds.get(&boot).copied().unwrap_or(1.0)
+    }
+
+    fn learn(&mut self, ledger: &Ledger) {
+        for (job, epoch) in ledger.jobs.values().filter_map(|job| Some((job, job.epoch()?))) {
+            // It shares its cores with another job.
+            let Some(status) = self.epoch_status.get(&epoch.id).filter(|_| !epoch.is_express())
+            else {
+                continue;
+            };
+            let seats = || epoch.seats.iter();
+            let conditions = Conditions {
+                cores: seats().map(|seat| seat.share.cores as f64 * self.speed(seat.boot)).sum(),
+                round_trip: usual_round_trip(
+                    seats().filter_map(|seat| self.round_trips.get(&seat.boot).copied()),
+                ),
+            };
+            self.experience.note(self.detector.now, &job.spec, epoch, status, conditions);
+        }
+    }
+
     /// The next things to do. They are applied before any more are chosen.
     pub(super) fn decide(&mut self, ledger: &Ledger) -> Vec<Command> {
+        self.learn(ledger);
         self.forget_the_past(ledger);
         let down = self.detector.take_down(ledger, &self.leaving);
         if let Some(command) = down.or_else(|| self.pardon(ledger)) {
@@ -241,6 +269,8 @@ impl SoftState {
             member,
             free: member.capacity,
             round_trip: self.round_trips.get(&member.boot).copied(),
+            speed: self.speed(member.boot),
+            lessons: self.experience.lessons.clone(),
             is_full: self.disks.is_full(member.boot),
         };
         let mut offers: Vec<_> = fit.map(offer).collect();

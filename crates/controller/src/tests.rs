@@ -2,6 +2,7 @@
 
 mod express;
 mod fairness;
+mod forecasts;
 mod lab;
 mod results;
 
@@ -80,6 +81,17 @@ fn checkpoint(lease: Stamp, serial: u64) -> Report {
         Checkpoint { manifest, fixed: Group { lease, serial: 1 }, reached },
         Default::default(),
     )
+}
+
+fn idle_offer(member: &Member) -> Offer<'_> {
+    Offer {
+        member,
+        free: member.capacity,
+        round_trip: None,
+        speed: 1.0,
+        lessons: Default::default(),
+        is_full: false,
+    }
 }
 
 #[test]
@@ -241,7 +253,7 @@ fn a_job_gets_only_what_is_free_and_always_gets_an_idle_cluster() {
                 free.cores = dice.below(free.cores as u64 + 1) as usize;
                 free.memory_bytes = dice.below(free.memory_bytes + 1);
             }
-            Offer { member, free, round_trip: None, is_full: false }
+            Offer { free, ..idle_offer(member) }
         });
         let offers: Vec<_> = offers.collect();
         let allowed = (seed % 4 > 1).then(|| 1 + dice.below(50) as usize);
@@ -272,12 +284,7 @@ fn a_job_gets_no_machine_whose_memory_is_all_held() {
         let offer = |member| {
             let &Member { boot, capacity, .. } = member;
             let left = Capacity { cores: 1, memory_bytes: 0, ..capacity };
-            Offer {
-                member,
-                free: if boot < held { left } else { capacity },
-                round_trip: None,
-                is_full: false,
-            }
+            Offer { free: if boot < held { left } else { capacity }, ..idle_offer(member) }
         };
         place(&ledger.jobs[&job], &Vec::from_iter(members.iter().map(offer)), allowed).is_some()
     };
@@ -291,10 +298,7 @@ fn a_job_does_without_one_end_of_a_failed_link() {
     let mut ledger = Ledger::default();
     let id = ledger.queue(spec(100));
     let members: Vec<_> = (0..4).map(|n| member(n, 4, 1 << 30)).collect();
-    let offers: Vec<_> = members
-        .iter()
-        .map(|m| Offer { member: m, free: m.capacity, round_trip: None, is_full: false })
-        .collect();
+    let offers: Vec<_> = members.iter().map(idle_offer).collect();
     let used = |blames: &[(Boot, Boot)]| {
         let mut job = ledger.jobs[&id].clone();
         job.blames = blames.into();
@@ -322,14 +326,15 @@ fn a_node_that_goes_down_clears_its_links_of_blame_but_not_itself() {
 #[test]
 fn a_job_leaves_out_the_machines_that_would_not_shorten_it() {
     let members: Vec<_> = (0..64).map(|n| member(n, 8, 32 << 30)).collect();
-    let used = |work_s, ample_bytes, micros: Option<u64>, machines| {
-        let (crossings, sent_bytes) = (20_000.0, vec![1e9; 9]);
+    let used = |work_s: f64, ample_bytes, micros: Option<u64>, machines| {
+        let (crossings, sent_bytes) = (20_000.0, vec![4e9; 9]);
+        let work_s = work_s / ebbtide_runtime::Corrections::default().work;
         let forecast = Forecast { work_s, longest_s: 0.0, crossings, sent_bytes, ample_bytes };
         let layout = Layout { machines, ..Layout::default() };
         let mut ledger = Ledger::default();
         let id = ledger.queue(Spec { forecast: Some(forecast), layout, ..spec(512) });
         let round_trip = micros.map(Duration::from_micros);
-        let offer = |member| Offer { member, free: member.capacity, round_trip, is_full: false };
+        let offer = |member| Offer { round_trip, ..idle_offer(member) };
         place(&ledger.jobs[&id], &members.iter().map(offer).collect::<Vec<_>>(), None)
             .unwrap()
             .seats

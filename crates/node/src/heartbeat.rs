@@ -45,6 +45,7 @@ impl Node {
                     epochs: epochs.collect(),
                     wall_clock: self.host.wall_clock(),
                     round_trip: self.host.round_trip(),
+                    speed: self.rating.speed(),
                     hold: if leads || *self.leaving.borrow() { LEADING_HOLD } else { hold },
                 }
             };

@@ -63,6 +63,7 @@ impl Node {
             steps: 0,
             note: None,
             spent: Spent::default(),
+            busiest_s: 0.0,
         };
         if worker_group.epoch_status.lock().unwrap().replace(status).is_some() {
             return;
@@ -240,6 +241,9 @@ impl Lead {
             self.tell(|status| {
                 status.spent.busy_s =
                     seat_statuses.iter().map(|seat_status| seat_status.busy_s).sum();
+                let each = seat_statuses.iter().zip(&self.allocation.seats);
+                let of_core = each.map(|(status, seat)| status.busy_s / seat.share.cores as f64);
+                status.busiest_s = of_core.fold(0.0, f64::max);
                 // Ranks that resume have none until they have read their checkpoint.
                 if progress.fraction > 0.0 {
                     status.progress = progress;

@@ -135,7 +135,7 @@ impl Lead {
         let mut ready = self.node.recall(key);
         // The last lead and its standby keep their seats, or have moved to the front.
         for seat in 1..self.allocation.seats.len().min(SEATS_ASKED) {
-            if ready.is_none() && self.allocation.recoveries > 0 {
+            if ready.is_none() {
                 ready = self.ask(seat, Task::Recall(key.clone())).await?;
             }
         }

@@ -136,6 +136,8 @@ pub const GATHERING: Ticks = ticks(ms(500));
 pub const GROWTH_INTERVAL: Ticks = ticks(secs(1));
 /// What a user held this long ago counts half.
 pub const HALF_LIFE: Ticks = ticks(mins(10));
+/// How long the times that a job took correct the forecasts of later ones.
+pub const EXPERIENCE_KEPT: Ticks = ticks(hours(6));
 
 // An epoch.
 

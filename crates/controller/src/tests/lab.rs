@@ -171,6 +171,7 @@ impl Lab {
                 wall_clock: Duration::ZERO,
                 epochs: Default::default(),
                 round_trip: None,
+                speed: 1.0,
                 hold: Duration::ZERO,
             });
         }

@@ -13,7 +13,8 @@ const GRADIENT_WORK: f64 = 5.0;
 const GRADIENT_SWEEPS: f64 = 2.0;
 const INTERPRETER_SLOWNESS: f64 = 10.0;
 /// A network's bandwidth is taken to go with its latency: 1 ms with 400 MB/s, or 40 us with 10 GB/s.
-const BYTES_A_ROUND_TRIP: f64 = 400e3;
+/// Packing, and the work that goes on while they travel, hide three quarters of the bytes.
+const BYTES_A_ROUND_TRIP: f64 = 4.0 * 400e3;
 /// The start and the end of a job on several machines.
 const ROUND_TRIPS_OUTSIDE: f64 = 100.0;
 /// Every step waits for its slowest machine, so each doubling adds this part to the network's time.
@@ -31,6 +32,20 @@ pub struct Forecast {
     pub sent_bytes: Vec<f64>,
     /// Memory with which all the ranks are sure to fit.
     pub ample_bytes: u64,
+}
+
+/// How many times as long as its forecast each part of a job takes on some cluster.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Corrections {
+    pub work: f64,
+    pub network: f64,
+}
+
+impl Default for Corrections {
+    /// The forecast is for a core on its own, and a machine's cores share its memory.
+    fn default() -> Self {
+        Self { work: 2.0, network: 1.0 }
+    }
 }
 
 impl Forecast {
@@ -59,14 +74,27 @@ impl Forecast {
         })
     }
 
-    /// The wait on machines that have `cores` together.
-    pub fn seconds(&self, machines: usize, cores: usize, round_trip: Duration) -> f64 {
-        let work = self.longest_s.max(self.work_s / cores as f64);
-        let Some(halvings) = (machines - 1).checked_ilog2() else { return work };
+    /// The wait on machines that have `cores` together, each counted by its speed.
+    pub fn seconds(
+        &self,
+        machines: usize,
+        cores: f64,
+        round_trip: Duration,
+        by: Corrections,
+    ) -> f64 {
+        by.work * self.computing_s(cores) + by.network * self.network_s(machines, round_trip)
+    }
+
+    pub fn computing_s(&self, cores: f64) -> f64 {
+        self.longest_s.max(self.work_s / cores)
+    }
+
+    pub fn network_s(&self, machines: usize, round_trip: Duration) -> f64 {
+        let Some(halvings) = (machines - 1).checked_ilog2() else { return 0.0 };
         let bytes = self.sent_bytes.get(halvings as usize).or(self.sent_bytes.last());
         let trips = self.crossings / 2.0 + bytes.unwrap_or(&0.0) / BYTES_A_ROUND_TRIP;
         let straggling = 1.0 + STRAGGLING * (machines as f64 / 2.0).log2();
-        work + (ROUND_TRIPS_OUTSIDE + trips * straggling) * round_trip.as_secs_f64()
+        (ROUND_TRIPS_OUTSIDE + trips * straggling) * round_trip.as_secs_f64()
     }
 }
 

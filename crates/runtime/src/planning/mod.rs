@@ -14,7 +14,7 @@ pub(crate) mod partition;
 mod plan;
 pub(crate) mod results;
 
-pub use forecast::Forecast;
+pub use forecast::{Corrections, Forecast};
 pub use graph::{Graph, Load};
 pub use machine::{free_disk, spare_memory};
 pub use plan::{Output, PhasePlan, Plan};

@@ -33,7 +33,8 @@ fn crossings_and_bytes_are_those_of_the_halo() {
 fn only_a_large_grid_gains_from_a_slow_network() {
     let gain = |side| {
         let (forecast, round_trip) = (forecast(side), Duration::from_millis(1));
-        forecast.seconds(1, 1, round_trip) / forecast.seconds(16, 16, round_trip)
+        let seconds = |count| forecast.seconds(count, count as f64, round_trip, Default::default());
+        seconds(1) / seconds(16)
     };
     assert!(gain(64) < 0.5 && gain(2048) > 2.0);
 }

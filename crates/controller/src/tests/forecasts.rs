@@ -1,0 +1,87 @@
+//! How many machines a job is given, on clusters that its forecast does not describe.
+
+use super::*;
+use crate::EpochStatus;
+use crate::experience::{Conditions, Experience};
+use ebbtide_protocol::timeouts::EXPERIENCE_KEPT;
+use ebbtide_protocol::{Spent, Stage};
+use ebbtide_runtime::{Corrections, Progress};
+
+const ROUND_TRIP: Duration = Duration::from_millis(1);
+
+fn forecast() -> Forecast {
+    Forecast {
+        work_s: 500.0,
+        longest_s: 1.0,
+        crossings: 20_000.0,
+        sent_bytes: vec![4e9; 9],
+        ample_bytes: 0,
+    }
+}
+
+fn seconds(machines: usize, truth: Corrections) -> f64 {
+    forecast().seconds(machines, 8.0 * machines as f64, ROUND_TRIP, truth)
+}
+
+/// Places a job on 64 idle machines, of which the first are slow, and gives their boots.
+fn chosen(experience: &Experience, seated: usize, slow: u64) -> Vec<Boot> {
+    let members = Vec::from_iter((0..64).map(|n| member(n, 8, 32 << 30)));
+    let mut ledger = Ledger::default();
+    let id = ledger.queue(Spec { forecast: Some(forecast()), ..spec(512) });
+    let mut job = ledger.jobs[&id].clone();
+    job.seated = (0..seated as u64).collect();
+    let offers = members.iter().map(|member| Offer {
+        round_trip: Some(ROUND_TRIP),
+        speed: if member.boot < slow { 0.5 } else { 1.0 },
+        lessons: experience.lessons.clone(),
+        ..idle_offer(member)
+    });
+    place(&job, &Vec::from_iter(offers), None).unwrap().seats.iter().map(|seat| seat.boot).collect()
+}
+
+/// Shows the leader an epoch that is three quarters through.
+fn watch(experience: &mut Experience, machines: usize, truth: Corrections) {
+    let (mut ledger, spec) = (Ledger::default(), Spec { forecast: Some(forecast()), ..spec(512) });
+    let id = ledger.queue(spec.clone());
+    ledger.start(id);
+    let mut epoch = ledger.jobs[&id].epoch().unwrap().clone();
+    epoch.seats = vec![epoch.seats[0].clone(); machines];
+    let status = EpochStatus {
+        stage: Stage::Running,
+        progress: Progress { fraction: 0.75, ..Progress::default() },
+        steps: 0,
+        note: None,
+        spent: Spent { forward_s: 0.75 * seconds(machines, truth), ..Spent::default() },
+        busiest_s: 0.75 * seconds(machines, Corrections { network: 0.0, ..truth }),
+    };
+    let conditions = Conditions { cores: 8.0 * machines as f64, round_trip: Some(ROUND_TRIP) };
+    experience.note(0, &spec, &epoch, &status, conditions);
+}
+
+#[test]
+fn the_second_job_is_within_a_twentieth_of_the_best_until_the_lesson_is_old() {
+    for (work, network) in [(20.0, 0.1), (0.5, 3.0), (0.2, 10.0)] {
+        let (truth, mut experience) = (Corrections { work, network }, Experience::default());
+        let best = (1..=64).map(|count| seconds(count, truth)).fold(f64::MAX, f64::min);
+        let first = chosen(&experience, 0, 0).len();
+        assert!(seconds(first, truth) > 1.1 * best, "the guess is poor for {truth:?}");
+        watch(&mut experience, first, truth);
+        experience.forget_the_past(1, |_| true);
+        assert_eq!(chosen(&experience, 0, 0).len(), first, "the job is still running");
+        experience.forget_the_past(2, |_| false);
+        assert!(seconds(chosen(&experience, first, 0).len(), truth) < 1.05 * best);
+        experience.forget_the_past(EXPERIENCE_KEPT, |_| false);
+        assert_eq!(chosen(&experience, 0, 0).len(), first);
+    }
+}
+
+#[test]
+fn a_series_keeps_a_number_that_is_nearly_as_good_and_slow_machines_come_last() {
+    let none = Experience::default();
+    let usual = chosen(&none, 0, 0).len();
+    assert_eq!(
+        [usual - 1, usual + 1, 2].map(|had| chosen(&none, had, 0).len()),
+        [usual - 1, usual + 1, usual]
+    );
+    assert!(chosen(&none, 0, 10).iter().all(|&boot| boot >= 10));
+}
