@@ -6,7 +6,6 @@ use super::epoch_error::EpochError;
 use super::lead::Lead;
 use super::preparation::PreparedJob;
 use super::speeds::{Stretch, Workload};
-use super::stragglers::SLOWNESS;
 use super::worker_group::slowest;
 use super::worker_process::WorkerProcess;
 use ebbtide_protocol::Capacity;
@@ -24,6 +23,9 @@ const WORTH_THE_PAYLOADS: f64 = 0.15;
 const WORTH_A_MOVE: f64 = 0.05;
 /// Speeds waver, and machines that are evenly loaded all wait for the slowest of the moment.
 const WAVERING: f64 = 1.15;
+/// What a step without its snapshot adds, as a part of its time in the first pass. Some are repeated
+/// no more often than they would have been, and repeats overlap with waiting.
+const REPEATING: f64 = 0.7;
 /// Speeds are watched for this part of what the move would cost.
 const WATCHED_OF_COST: f64 = 0.2;
 
@@ -35,7 +37,7 @@ impl Lead {
     ) -> Result<PreparedJob, EpochError> {
         let worth =
             if self.allocation.resume.is_empty() { WORTH_A_DEAL } else { WORTH_THE_PAYLOADS };
-        let (seats, old) = (&self.room().0, workloads(&ready));
+        let (seats, old) = (&self.room().0, self.workloads(&ready.prepared));
         let pays =
             |new: &[Workload]| time(new, seats, speeds) < (1.0 - worth) * time(&old, seats, speeds);
         // The first deal is the best for like machines.
@@ -43,7 +45,7 @@ impl Lead {
         if !is_first
             && pays(&ideal(&old, seats, speeds))
             && let Some(new) = self.deal(&ready, speeds).await?
-            && pays(&workloads(&new))
+            && pays(&self.workloads(&new.prepared))
         {
             self.node.retain(new.clone());
             return Ok(new);
@@ -56,7 +58,7 @@ impl Lead {
         if !self.spans_machines() {
             return std::future::pending().await;
         }
-        let (seats, old) = (&self.room().0, workloads(ready));
+        let (seats, old) = (&self.room().0, self.workloads(&ready.prepared));
         let (mut patience, mut next_try) = (SPEEDS_WATCHED.0, Instant::now());
         loop {
             sleep(REPORT_INTERVAL * self.node.slack()).await;
@@ -64,18 +66,44 @@ impl Lead {
                 continue;
             };
             let speeds = &outlook.whole.speeds;
-            if has_straggler(speeds) || !outlook.pays(&old, &ideal(&old, seats, speeds), seats) {
+            if !outlook.pays(&old, &ideal(&old, seats, speeds), seats) {
                 continue;
             }
             if let Ok(Some(new)) = self.deal(ready, speeds).await
-                && outlook.pays(&old, &workloads(&new), seats)
-                && self.rate(speeds, 1.0).await.is_ok()
+                && outlook.pays(&old, &self.workloads(&new.prepared), seats)
+                && self.rate(speeds, &old, 1.0).await.is_ok()
             {
                 return self.node.retain(new);
             }
             // Ranks are whole and memory is bounded, so there may be no deal near to the ideal.
             (next_try, patience) = (Instant::now() + patience, SPEEDS_WATCHED.1.min(2 * patience));
         }
+    }
+
+    /// Tells whether it has retained a deal that gives a straggler no ranks. That needs no new plan,
+    /// as doing without its seat would, but a spare in its seat is better still.
+    pub async fn relieve(&self, ready: &PreparedJob, seat: usize, slowness: f64) -> bool {
+        let up = self
+            .node
+            .known
+            .borrow()
+            .roster
+            .members
+            .iter()
+            .filter(|it| it.down_since.is_none())
+            .count();
+        if !self.spans_machines() || up > self.allocation.seats.len() {
+            return false;
+        }
+        let mut speeds = self.timesheet.lock().unwrap().rated.clone();
+        speeds[seat] = 1.0 / slowness;
+        let Ok(Some(new)) = self.deal(ready, &speeds).await else { return false };
+        let is_relieved = self.workloads(&new.prepared)[seat].work == 0.0
+            && self.rate(&speeds, &self.workloads(&ready.prepared), 1.0).await.is_ok();
+        if is_relieved {
+            self.node.retain(new);
+        }
+        is_relieved
     }
 
     /// Each epoch that the job has had doubles the watch, so that it cannot flap.
@@ -90,7 +118,7 @@ impl Lead {
         Some(Outlook { halves: [first, second], whole, left: 1.0 - progress.fraction, cost_s })
     }
 
-    /// The snapshots are lost, so each step that is yet to be reversed is repeated about once more.
+    /// The snapshots are lost, so most steps that are yet to be reversed are repeated once more.
     fn cost_of_moving_s(&self, progress: Progress) -> f64 {
         let restart_s = (RESTART * self.node.slack()).as_secs_f64();
         if self.allocation.spec.options.goal == Goal::Forward {
@@ -98,7 +126,7 @@ impl Lead {
         }
         let reversed = progress.reversed_steps as f64 / progress.forward_steps.max(1) as f64;
         let first_pass_s = self.allocation.earlier.forward_s + self.spent().forward_s;
-        restart_s + (1.0 - reversed).max(0.0) * first_pass_s
+        restart_s + REPEATING * (1.0 - reversed).max(0.0) * first_pass_s
     }
 
     async fn deal(
@@ -106,12 +134,7 @@ impl Lead {
         ready: &PreparedJob,
         speeds: &[f64],
     ) -> Result<Option<PreparedJob>, EpochError> {
-        let share = |(seat, &speed): (&Capacity, &f64)| MachineShare {
-            cores: seat.cores,
-            bytes: seat.memory_bytes,
-            speed,
-        };
-        let machines = self.room().0.iter().zip(speeds).map(share).collect();
+        let machines = shares(&self.room().0, speeds);
         let order = Order::Deal(Dealing { dealer: ready.prepared.dealer.clone(), machines });
         let dealt = WorkerProcess::start(&*self.node.host, order)?.answer().await?;
         let Event::Dealt(workers) = dealt else { return Err(EpochError::out_of_turn()) };
@@ -138,28 +161,24 @@ impl Outlook {
     }
 }
 
-fn workloads(ready: &PreparedJob) -> Vec<Workload> {
-    Workload::by_seat(&ready.prepared.workers)
+fn shares(seats: &[Capacity], speeds: &[f64]) -> Vec<MachineShare> {
+    let share = |(seat, &speed): (&Capacity, &f64)| MachineShare {
+        cores: seat.cores,
+        bytes: seat.memory_bytes,
+        speed,
+    };
+    seats.iter().zip(speeds).map(share).collect()
 }
 
-/// For how long the slowest machine's cores work.
+/// That of the machine which takes longest.
 fn time(workloads: &[Workload], seats: &[Capacity], speeds: &[f64]) -> f64 {
-    let each = workloads.iter().zip(seats).zip(speeds);
-    let times =
-        each.map(|((load, seat), speed)| load.longest.max(load.work / seat.cores as f64) / speed);
-    times.fold(0.0, f64::max)
+    let each = workloads.iter().zip(shares(seats, speeds));
+    each.map(|(load, share)| share.time(load.work, load.longest)).fold(0.0, f64::max)
 }
 
 /// The deal that there would be if ranks could be split.
 fn ideal(workloads: &[Workload], seats: &[Capacity], speeds: &[f64]) -> Vec<Workload> {
-    let powers = || seats.iter().zip(speeds).map(|(seat, speed)| seat.cores as f64 * speed);
+    let powers = || shares(seats, speeds).into_iter().map(|share| share.power());
     let each = workloads.iter().map(|load| load.work).sum::<f64>() / powers().sum::<f64>();
     powers().map(|power| Workload { work: each * power, longest: 0.0 }).collect()
-}
-
-/// Such a machine is about to be left out, and one move is enough.
-fn has_straggler(speeds: &[f64]) -> bool {
-    let mut speeds = speeds.to_vec();
-    speeds.sort_by(f64::total_cmp);
-    SLOWNESS * speeds[0] < speeds[speeds.len() / 2]
 }

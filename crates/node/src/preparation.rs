@@ -115,7 +115,7 @@ impl Lead {
         let program = program.await.map_err(|error| membership.on_input(error.into()))?;
         let preparation = Preparation { program, ranks: spec.ranks, options, layout, seats };
         let prepared = match self.node.prepare(preparation).await {
-            Ok(Event::Prepared(prepared)) => Arc::new(prepared),
+            Ok(Event::Prepared(prepared)) => Arc::from(prepared),
             Ok(_) => return Err(EpochError::out_of_turn()),
             Err(EpochError::Fatal(refusal))
                 if let Some(least_bytes) = memory_lacked(&refusal)

@@ -8,7 +8,7 @@ use super::lead::Lead;
 use super::worker_group::{SeatStatus, Task};
 use ebbtide_protocol::timeouts::{SPEED_INTERVAL, SPEED_KEPT, SPEEDS_AVERAGED, SPEEDS_WATCHED};
 use ebbtide_runtime::Progress;
-use ebbtide_worker::{Portion, Prepared};
+use ebbtide_worker::Prepared;
 use std::collections::VecDeque;
 use std::sync::Mutex;
 use std::time::Duration;
@@ -41,22 +41,12 @@ pub struct Workload {
     pub longest: f64,
 }
 
-impl Workload {
-    pub fn by_seat(workers: &[Portion]) -> Vec<Self> {
-        let mut all = vec![Self::default(); workers.last().map_or(0, |last| last.seat + 1)];
-        for portion in workers {
-            let Self { work, longest } = &mut all[portion.seat];
-            (*work, *longest) = (*work + portion.work, longest.max(portion.longest));
-        }
-        all
-    }
-}
-
 /// The machines' latest readings, oldest first.
 #[derive(Default)]
 pub struct Timesheet {
     /// By seat, the speeds at which they were rated when the epoch began.
-    rated: Vec<f64>,
+    pub rated: Vec<f64>,
+    /// Of the seats that have ranks.
     readings: VecDeque<(Instant, Vec<Progress>)>,
 }
 
@@ -65,7 +55,7 @@ pub struct Stretch {
     pub lasted: Duration,
     /// What the whole job would take at this pace.
     pub job_s: f64,
-    /// By seat, the planned work that a core did in a second.
+    /// By seat, the planned work that a core did in a second, or would have by its rating.
     pub speeds: Vec<f64>,
 }
 
@@ -81,7 +71,8 @@ impl Timesheet {
                 ..status.progress.filter(|at| at.fraction > 0.0)?
             })
         };
-        let Some(now) = statuses.iter().map(begun).collect::<Option<Vec<_>>>() else { return };
+        let working = statuses.iter().filter(|status| status.progress.is_some() || !status.done);
+        let Some(now) = working.map(begun).collect::<Option<Vec<_>>>() else { return };
         let steps = |at: &Progress| at.forward_steps + at.reversed_steps;
         let is_new = self.readings.back().is_none_or(|(_, last)| {
             last.iter().zip(&now).all(|(last, now)| steps(now) >= steps(last) + LEAST_STEPS)
@@ -108,28 +99,47 @@ impl Timesheet {
 
     fn stretch(&self, from: usize, to: usize, workloads: &[Workload]) -> Option<Stretch> {
         let ((start, before), (end, after)) = (self.readings.get(from)?, self.readings.get(to)?);
-        let speed = |((before, after), load): ((&Progress, &Progress), &Workload)| {
-            let speed =
-                load.work * (after.fraction - before.fraction) / (after.busy_s - before.busy_s);
+        let working = || (0..workloads.len()).filter(|&seat| workloads[seat].work > 0.0);
+        let speed = |(seat, (before, after)): (usize, (&Progress, &Progress))| {
+            let speed = workloads[seat].work * (after.fraction - before.fraction)
+                / (after.busy_s - before.busy_s);
             (speed.is_normal() && speed > 0.0).then_some(speed)
         };
-        let speeds = before.iter().zip(after).zip(workloads).map(speed).collect::<Option<_>>()?;
+        let shown: Vec<_> =
+            working().zip(before.iter().zip(after)).map(speed).collect::<Option<_>>()?;
+        let scale = geometric_mean(&shown)
+            / geometric_mean(&Vec::from_iter(working().map(|seat| self.rated[seat])));
+        let mut speeds = Vec::from_iter(self.rated.iter().map(|rating| scale * rating));
+        working().zip(shown).for_each(|(seat, speed)| speeds[seat] = speed);
         let lasted = *end - *start;
-        let job_s = lasted.as_secs_f64() / (after[0].fraction - before[0].fraction);
+        let job_s = lasted.as_secs_f64() / (after.first()?.fraction - before.first()?.fraction);
         Some(Stretch { lasted, job_s, speeds })
     }
 
     /// Together the machines keep the rating that they had, so they still compare with those that
     /// took no part. The new figures count for `weight`, and the old for the rest.
     fn ratings(&self, speeds: &[f64], weight: f64) -> Vec<f64> {
-        let mean = |all: &[f64]| all.iter().map(|speed| speed.ln()).sum::<f64>() / all.len() as f64;
-        let scale = (mean(&self.rated) - mean(speeds)).exp();
+        let scale = geometric_mean(&self.rated) / geometric_mean(speeds);
         let each = self.rated.iter().zip(speeds);
         each.map(|(old, new)| old.powf(1.0 - weight) * (scale * new).powf(weight)).collect()
     }
 }
 
+fn geometric_mean(all: &[f64]) -> f64 {
+    (all.iter().map(|speed| speed.ln()).sum::<f64>() / all.len() as f64).exp()
+}
+
 impl Lead {
+    /// By seat.
+    pub fn workloads(&self, prepared: &Prepared) -> Vec<Workload> {
+        let mut all = vec![Workload::default(); self.allocation.seats.len()];
+        for portion in &prepared.workers {
+            let Workload { work, longest } = &mut all[portion.seat];
+            (*work, *longest) = (*work + portion.work, longest.max(portion.longest));
+        }
+        all
+    }
+
     /// Nodes on one machine share its cores, so what they show of their speeds is noise.
     pub async fn recall_speeds(&self) -> Result<Vec<f64>, EpochError> {
         let speeds = match self.spans_machines() {
@@ -142,18 +152,25 @@ impl Lead {
 
     /// A short job changes the ratings little.
     pub async fn rate_at_end(&self, prepared: &Prepared) -> Result<(), EpochError> {
-        let workloads = Workload::by_seat(&prepared.workers);
+        let workloads = self.workloads(prepared);
         let stretch = {
             let timesheet = self.timesheet.lock().unwrap();
             let first = timesheet.older_than(SPEEDS_AVERAGED).unwrap_or(0);
             timesheet.stretch(first, timesheet.readings.len().saturating_sub(1), &workloads)
         };
         let Some(Stretch { lasted, speeds, .. }) = stretch else { return Ok(()) };
-        self.rate(&speeds, lasted.div_duration_f64(lasted + SPEEDS_WATCHED.0)).await
+        self.rate(&speeds, &workloads, lasted.div_duration_f64(lasted + SPEEDS_WATCHED.0)).await
     }
 
-    pub async fn rate(&self, speeds: &[f64], weight: f64) -> Result<(), EpochError> {
+    /// The rating of a machine with no ranks is left to lapse, so that it is tried again.
+    pub async fn rate(
+        &self,
+        speeds: &[f64],
+        workloads: &[Workload],
+        weight: f64,
+    ) -> Result<(), EpochError> {
         let ratings = self.timesheet.lock().unwrap().ratings(speeds, weight);
-        self.ask_all::<()>(|seat| Task::Rate(ratings[seat])).await.map(drop)
+        let rate = |seat: usize| Task::Rate((workloads[seat].work > 0.0).then_some(ratings[seat]));
+        self.ask_all::<()>(rate).await.map(drop)
     }
 }

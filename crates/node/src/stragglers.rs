@@ -3,11 +3,10 @@
 use super::epoch_error::EpochError;
 use super::lead::Lead;
 use super::preparation::PreparedJob;
-use super::worker_group::SeatStatus;
+use super::worker_group::{SeatStatus, slowest};
 use ebbtide_controller::MoveReason;
 use ebbtide_controller::ledger::Cause;
 use ebbtide_protocol::timeouts::STRAGGLER_WINDOW;
-use ebbtide_worker::Prepared;
 
 /// How often in a window the lead looks whether another job waits for its machines.
 const GLANCES: u32 = 25;
@@ -17,7 +16,7 @@ const LASTING: u32 = 2;
 /// A job that is nearer to its end than this stays where it is.
 const WINDOWS_LEFT: f64 = 6.0;
 /// Doing without one machine costs at most a factor of two.
-pub const SLOWNESS: f64 = 3.0;
+const SLOWNESS: f64 = 3.0;
 
 /// What one machine did in a window.
 #[derive(Clone, Copy)]
@@ -26,6 +25,8 @@ struct Effort {
     work: f64,
     threads: usize,
     busy_s: f64,
+    /// The part of the job that its ranks did.
+    done: f64,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -53,7 +54,7 @@ impl Lead {
         let seat = tokio::select! {
             biased;
             Ok(all) = seat_statuses.wait_for(|all| leaver(all).is_some()) => leaver(&all),
-            better = self.find_better_machines(&ready.prepared) => return better,
+            better = self.find_better_machines(ready) => return better,
             () = self.find_better_deal(ready) => return REDEALING,
         };
         let address = &self.allocation.seats[seat.unwrap_or(0)].address;
@@ -64,10 +65,12 @@ impl Lead {
     }
 
     /// Returns only if it finds a straggler, or the leader asks it to move.
-    async fn find_better_machines(&self, prepared: &Prepared) -> Move {
-        let mut efforts =
-            vec![Effort { work: 0.0, threads: 0, busy_s: 0.0 }; self.allocation.seats.len()];
-        for portion in &prepared.workers {
+    async fn find_better_machines(&self, ready: &PreparedJob) -> Move {
+        let mut efforts = vec![
+            Effort { work: 0.0, threads: 0, busy_s: 0.0, done: 0.0 };
+            self.allocation.seats.len()
+        ];
+        for portion in &ready.prepared.workers {
             efforts[portion.seat].work += portion.work;
             efforts[portion.seat].threads += portion.threads;
         }
@@ -81,22 +84,32 @@ impl Lead {
                     return MAKING_WAY;
                 }
             }
-            let after = self.seat_statuses.borrow();
-            for (effort, (before, after)) in efforts.iter_mut().zip(before.iter().zip(&*after)) {
+            let after = self.seat_statuses.borrow().clone();
+            for (effort, (before, after)) in efforts.iter_mut().zip(before.iter().zip(&after)) {
                 let frozen_s = (after.frozen_s - before.frozen_s) * effort.threads as f64;
                 effort.busy_s = frozen_s.max(after.busy_s - before.busy_s);
+                let fraction = |status: &SeatStatus| status.progress.unwrap_or_default().fraction;
+                effort.done = fraction(after) - fraction(before);
             }
-            let done =
-                |all: &[SeatStatus]| all[0].progress.map_or(0.0, |progress| progress.fraction);
+            let done = |all: &[SeatStatus]| {
+                slowest(all.iter().filter_map(|it| it.progress))
+                    .map_or(0.0, |progress| progress.fraction)
+            };
             is_ending = 1.0 - done(&after) < WINDOWS_LEFT * (done(&after) - done(&before));
-            let latest = match straggler(&efforts) {
+            let straggler = straggler(&efforts);
+            let latest = match straggler {
                 _ if is_ending => Verdict::Stay,
-                Some(seat) => Verdict::Shun(seat),
+                Some((seat, _)) => Verdict::Shun(seat),
                 None => reason().map_or(Verdict::Stay, Verdict::Asked),
             };
             (verdict, windows) = (latest, if latest == verdict { windows + 1 } else { 1 });
             match verdict {
                 Verdict::Shun(seat) if windows >= LASTING << self.allocation.blames.min(8) => {
+                    if let Some((_, slowness)) = straggler
+                        && self.relieve(ready, seat, slowness).await
+                    {
+                        return REDEALING;
+                    }
                     let seat = &self.allocation.seats[seat];
                     let reason = format!("node {} is much slower than the others", seat.address);
                     let cause = Cause::Blame { by: seat.boot, on: seat.boot };
@@ -117,17 +130,19 @@ impl Lead {
     }
 }
 
-/// The machine that holds the others up, and takes much longer than most for the same work. Load
-/// that all share, or work that is dealt unevenly, makes none.
-fn straggler(efforts: &[Effort]) -> Option<usize> {
+/// The machine that holds the others up, and how many times as long as most it takes for the same
+/// work. Load that all share, or work that is dealt unevenly, makes none.
+fn straggler(efforts: &[Effort]) -> Option<(usize, f64)> {
     let working = efforts.iter().enumerate().filter(|(_, effort)| effort.work > 0.0);
     let mut paces: Vec<_> = working.map(|(seat, e)| (e.busy_s / e.work, seat)).collect();
     paces.sort_by(|a, b| a.0.total_cmp(&b.0));
     let (worst, seat) = paces.pop()?;
-    let (usual, _) = paces.get(paces.len() / 2)?;
-    let Effort { busy_s, threads, .. } = efforts[seat];
+    let &(usual, other) = paces.get(paces.len() / 2)?;
+    let Effort { busy_s, threads, done, .. } = efforts[seat];
+    // Where steps are long, one machine may have fitted more of them into the window.
+    let usual = usual * (done / efforts[other].done.max(f64::MIN_POSITIVE)).clamp(1.0, 2.0);
     let saturated = busy_s > 0.6 * threads as f64 * STRAGGLER_WINDOW.as_secs_f64();
-    (saturated && *usual > 0.0 && worst > SLOWNESS * usual).then_some(seat)
+    (saturated && usual > 0.0 && worst > SLOWNESS * usual).then(|| (seat, worst / usual))
 }
 
 #[cfg(test)]
@@ -135,8 +150,8 @@ mod tests {
     use super::*;
 
     fn among(machines: &[(f64, f64)]) -> Option<usize> {
-        let effort = |&(work, busy_s): &(f64, f64)| Effort { work, threads: 1, busy_s };
-        straggler(&machines.iter().map(effort).collect::<Vec<_>>())
+        let effort = |&(work, busy_s): &(f64, f64)| Effort { work, threads: 1, busy_s, done: 0.1 };
+        straggler(&machines.iter().map(effort).collect::<Vec<_>>()).map(|(seat, _)| seat)
     }
 
     #[test]

@@ -58,8 +58,8 @@ pub enum Task {
     Propose,
     /// Stores a checkpoint, and gives what it wrote or why it could not.
     Capture(Capture),
-    /// Tells the node how fast its cores have been, where a usual one has 1.
-    Rate(f64),
+    /// Tells the node how fast its cores have been, if it had ranks. A usual one has 1.
+    Rate(Option<f64>),
     /// Gives the workers' shares.
     Collect,
 }
@@ -188,7 +188,7 @@ impl WorkerGroup {
             Task::Recall(key) => wire::encode(&Ok::<_, EpochError>(node.recall(&key))),
             Task::Speed => wire::encode(&Ok::<_, EpochError>(node.rating.speed())),
             Task::Rate(speed) => {
-                node.rating.set(speed);
+                speed.inspect(|&speed| node.rating.set(speed));
                 wire::encode(&Ok::<_, EpochError>(()))
             }
             Task::Fetch(inputs) => wire::encode(&self.fetch(node, inputs).await),

@@ -11,6 +11,16 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::sync::Arc;
 
+/// A rank with a core to itself has nothing to do while its messages travel. This is how much longer
+/// that makes it,
+const ALONE: f64 = 1.2;
+/// and this is the least for a machine on which any two ranks must take turns.
+const IN_TURNS: f64 = 1.7;
+/// A machine with less than this part of the median speed delays every message to it, however few
+/// its ranks. Such machines are done without, up to `DISPENSABLE` of all the power.
+const LAGGING: f64 = 0.65;
+const DISPENSABLE: f64 = 0.1;
+
 impl PlannedJob {
     /// Compiles the kernels once for each of these instruction sets.
     pub fn build(
@@ -33,17 +43,26 @@ pub struct MachineShare {
 }
 
 impl MachineShare {
-    fn power(&self) -> f64 {
+    pub fn power(&self) -> f64 {
         self.cores as f64 * self.speed
+    }
+
+    /// How long it takes over so much `work`, of which the busiest rank has `longest`.
+    pub fn time(&self, work: f64, longest: f64) -> f64 {
+        let of_core = work / self.cores as f64;
+        (if of_core <= longest { ALONE * longest } else { of_core.max(IN_TURNS * longest) })
+            / self.speed
     }
 }
 
 impl Graph {
-    /// Each machine's ranks, in order, so that all end at about the same time. Those that overfill
-    /// a machine go where there is most room.
+    /// Each machine's ranks, in order, so that all end at about the same time. A machine gets none
+    /// if even one would hold the others up. Those that overfill one go where there is most room.
     pub fn deal(&self, machines: &[MachineShare]) -> Result<Vec<Vec<u32>>, Error> {
         let mut room = Vec::from_iter(machines.iter().map(|machine| machine.bytes));
-        let parts = self.place(&self.weights(machines));
+        let parts = among_weighted(&self.weights(&without_laggards(machines)), |weights| {
+            self.place(weights)
+        });
         let mut dealt = vec![Vec::new(); machines.len()];
         let mut largest_first =
             Vec::from_iter(self.ranks.iter().map(|load| load.bytes).enumerate());
@@ -68,13 +87,16 @@ impl Graph {
             return powers;
         }
         let badness = |weights: &[f64]| {
-            let mut held = vec![(0.0, 0); machines.len()];
-            for (load, part) in self.ranks.iter().zip(self.partition(weights)) {
-                held[part] = (held[part].0 + load.work, held[part].1 + load.bytes);
+            let mut held = vec![(0.0, 0.0, 0); machines.len()];
+            for (load, part) in
+                self.ranks.iter().zip(among_weighted(weights, |weights| self.partition(weights)))
+            {
+                let (work, longest, bytes) = held[part];
+                held[part] = (work + load.work, load.work.max(longest), bytes + load.bytes);
             }
             let each = || held.iter().zip(machines);
-            let times = each().map(|((work, _), machine)| work / machine.power());
-            (each().any(|((_, bytes), machine)| *bytes > machine.bytes), times.fold(0.0, f64::max))
+            let times = each().map(|(&(work, longest, _), machine)| machine.time(work, longest));
+            (each().any(|((.., bytes), machine)| *bytes > machine.bytes), times.fold(0.0, f64::max))
         };
         let quotas = self.quotas(machines);
         if badness(&powers) < badness(&quotas) { powers } else { quotas }
@@ -83,11 +105,15 @@ impl Graph {
     /// How many ranks of the mean size each machine gets, if each goes where it ends soonest.
     fn quotas(&self, machines: &[MachineShare]) -> Vec<f64> {
         let bytes = self.ranks.iter().map(|load| load.bytes as f64).sum::<f64>();
-        let (mean_bytes, mut quotas) = (bytes / self.ranks.len() as f64, vec![1.0; machines.len()]);
-        for _ in machines.len()..self.ranks.len() {
+        let (mean_bytes, mut quotas) = (bytes / self.ranks.len() as f64, vec![0.0; machines.len()]);
+        for _ in &self.ranks {
             let with_one_more = |machine: usize| {
                 let (count, share) = (quotas[machine] + 1.0, &machines[machine]);
-                (count * mean_bytes > share.bytes as f64, count / share.power())
+                (
+                    count * mean_bytes > share.bytes as f64,
+                    share.time(count, 1.0),
+                    count / share.power(),
+                )
             };
             let sooner = |a, b| if with_one_more(b) < with_one_more(a) { b } else { a };
             let soonest = (0..machines.len()).fold(0, sooner);
@@ -95,6 +121,29 @@ impl Graph {
         }
         quotas
     }
+}
+
+/// They are left with so little speed that only a lack of memory elsewhere gives them ranks.
+fn without_laggards(machines: &[MachineShare]) -> Vec<MachineShare> {
+    let mut machines = machines.to_vec();
+    let mut spare = DISPENSABLE * machines.iter().map(MachineShare::power).sum::<f64>();
+    let mut slowest_first = Vec::from_iter(&mut machines);
+    slowest_first.sort_by(|a, b| a.speed.total_cmp(&b.speed));
+    let least = LAGGING * slowest_first[slowest_first.len() / 2].speed;
+    for machine in slowest_first.into_iter().filter(|machine| machine.speed < least) {
+        spare -= machine.power();
+        if spare >= 0.0 {
+            machine.speed *= 1e-6;
+        }
+    }
+    machines
+}
+
+/// Each rank's part, where those with no weight get no ranks.
+fn among_weighted(weights: &[f64], split: impl Fn(&[f64]) -> Vec<usize>) -> Vec<usize> {
+    let (parts, weights): (Vec<usize>, Vec<f64>) =
+        (0..).zip(weights).filter(|(_, weight)| **weight > 0.0).unzip();
+    split(&weights).into_iter().map(|part| parts[part]).collect()
 }
 
 /// For each input of at most `most` elements, the blocks of `len` that a rank may read.
@@ -130,18 +179,26 @@ mod tests {
         graph.ranks.iter_mut().for_each(|load| load.bytes = 1);
         assert_eq!(sizes(&graph, &[(1.0, 60), (0.5, 60), (1.5, 60)]), [20, 10, 30]);
         assert_eq!(sizes(&graph, &[(1.0, 60), (0.5, 60), (1.5, 24)]), [24, 12, 24]);
-        assert_eq!(sizes(&graph, &[(1.0, 60), (1e-3, 60)]), [59, 1]);
+        assert_eq!(sizes(&graph, &[(1.0, 60), (1e-3, 60)]), [60, 0]);
+        let with_laggard = [&[(0.5, 60)][..], &[(1.0, 60); 5]].concat();
+        assert_eq!(sizes(&graph, &with_laggard), [0, 12, 12, 12, 12, 12]);
+        assert_eq!(sizes(&graph, &[(1.0, 50), (1e-3, 60)]), [50, 10]);
     }
 
     #[test]
     fn no_deal_of_like_ranks_would_end_sooner() {
         let (graph, mut dice) = (tiles(8, 8), fastrand::Rng::with_seed(1));
         for count in [2, 5, 13, 31, 60] {
-            let machines = Vec::from_iter((0..count).map(|_| (0.5 + dice.f64(), 0)));
+            let machines = Vec::from_iter((0..count).map(|_| (1.0 + 0.5 * dice.f64(), 0)));
             let sizes = sizes(&graph, &machines);
-            let each = || sizes.iter().zip(&machines).map(|(&n, (speed, _))| (n as f64, speed));
-            let last = each().filter(|(n, _)| *n > 1.0).map(|(n, s)| n / s).fold(0.0, f64::max);
-            assert!(each().all(|(n, speed)| n > 0.0 && (n + 1.0) / speed >= last), "{sizes:?}");
+            let time = |count: usize, speed| {
+                MachineShare { cores: 2, bytes: 0, speed }.time(count as f64, 1.0)
+            };
+            let each = || sizes.iter().zip(&machines).map(|(&count, &(speed, _))| (count, speed));
+            let times =
+                each().filter(|&(count, _)| count > 0).map(|(count, speed)| time(count, speed));
+            let last = times.fold(0.0, f64::max);
+            assert!(each().all(|(count, speed)| time(count + 1, speed) >= last), "{sizes:?}");
         }
     }
 }

@@ -128,7 +128,7 @@ fn obey(settings: &Settings, link: &Arc<NodeLink>, orders: mpsc::Receiver<Order>
             rustix::process::setpgid(None, None).at("cannot make a process group")?;
             let prepared = recall_or_prepare(with_disks(preparation), &settings.kernels)
                 .map_err(unless_full)?;
-            link.send(&Event::Prepared(prepared));
+            link.send(&Event::Prepared(prepared.into()));
         }
         Order::Deal(dealing) => link.send(&Event::Dealt(deal(dealing)?)),
         Order::Listen(index) => {

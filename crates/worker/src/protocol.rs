@@ -42,7 +42,7 @@ pub enum Order {
 pub enum Event {
     /// Sent several times a second, whatever the worker is doing.
     Pulse(Pulse),
-    Prepared(Prepared),
+    Prepared(Box<Prepared>),
     Screened,
     Dealt(Option<Vec<Portion>>),
     Listening(u16),

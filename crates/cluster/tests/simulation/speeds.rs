@@ -3,8 +3,10 @@
 use crate::chance;
 use crate::faults::Storm;
 use crate::users::{User, work_of};
+use crate::worker::REPEAT_S;
 use crate::world::{now, tell};
 use ebbtide_model::{Arrays, Index, add_misfit, input, time_loop, trace};
+use ebbtide_protocol::timeouts::SPEED_KEPT;
 use ebbtide_protocol::{Stage, Status};
 use ebbtide_runtime::{Goal, Options};
 use std::sync::Arc;
@@ -17,9 +19,10 @@ const STEPS: u64 = 400;
 /// How much longer a job must take when one machine has half its speed.
 const LEAST_SLOWDOWN: f64 = 8.0 / 7.0;
 
-pub const SCENES: [(&str, fn()); 5] = [
+pub const SCENES: [(&str, fn()); 6] = [
+    ("crawl", a_machine_that_crawls_gets_no_ranks_until_its_rating_lapses),
     ("uneven", a_slow_machine_costs_one_move_and_the_next_job_none),
-    ("drift", a_job_moves_when_a_machine_slows_unless_it_is_nearly_done),
+    ("drift", a_job_moves_when_a_machine_slows_if_that_pays),
     ("hiccups", a_moment_of_slowness_moves_nothing),
     ("seesaw", speeds_that_swing_cause_few_moves),
     ("squall", moves_and_faults_change_no_bit),
@@ -40,7 +43,25 @@ fn a_slow_machine_costs_one_move_and_the_next_job_none() {
     assert_eq!(lab.storm.world.network.shared().workers.preparations, 1);
 }
 
-fn a_job_moves_when_a_machine_slows_unless_it_is_nearly_done() {
+fn a_machine_that_crawls_gets_no_ranks_until_its_rating_lapses() {
+    let mut lab = Lab::new();
+    let workers_at_half = |lab: &mut Lab| {
+        let mut count = 0;
+        let run = lab.run(|lab, status| {
+            if status.progress.fraction < 0.5 {
+                count = lab.storm.world.network.shared().workers.running.len();
+            }
+        });
+        (count, run.moves)
+    };
+    lab.storm.world.network.shared().workers.speeds[chance::below(MACHINES)] = 0.2;
+    assert_eq!([(); 2].map(|()| workers_at_half(&mut lab)), [(3, 1), (3, 0)]);
+    lab.slow_down(None);
+    assert_eq!(workers_at_half(&mut lab), (4, 0));
+    assert_eq!(lab.storm.world.network.shared().workers.preparations, 1);
+}
+
+fn a_job_moves_when_a_machine_slows_if_that_pays() {
     let mut lab = Lab::new();
     let (usual, victim) = (lab.run(|_, _| {}), chance::below(MACHINES));
     let from = |fraction: f64| {
@@ -48,13 +69,22 @@ fn a_job_moves_when_a_machine_slows_unless_it_is_nearly_done() {
             lab.slow_down((status.progress.fraction > fraction).then_some(victim));
         }
     };
-    let fraction = 0.1 + chance::below(40) as f64 / 100.0;
-    let midway = lab.run(from(fraction));
-    assert_eq!(midway.moves, 1);
-    // Staying would double the rest. Noticing takes some 50 steps, and this job has few.
-    assert!(midway.wait_s < (1.15 + (1.0 - fraction) * (LEAST_SLOWDOWN - 1.0)) * usual.wait_s);
+    let early = 0.05 + chance::below(10) as f64 / 100.0;
+    let run = lab.run(from(early));
+    assert_eq!(run.moves, 1);
+    // Noticing takes some 50 steps, and this job has few. A core then has four ranks' repeats.
+    let repeating_s = 4.0 * REPEAT_S * (run.repeats - usual.repeats) as f64;
+    assert!(
+        run.wait_s - repeating_s < (1.15 + (1.0 - early) * (LEAST_SLOWDOWN - 1.0)) * usual.wait_s
+    );
 
-    lab.storm.pass(ebbtide_protocol::timeouts::SPEED_KEPT);
+    // Near the turn the snapshots may be worth more than a move, and staying doubles the rest.
+    lab.storm.pass(SPEED_KEPT);
+    let midway = 0.15 + chance::below(55) as f64 / 100.0;
+    let run = lab.run(from(midway));
+    assert!(run.moves <= 1 && run.wait_s < 1.02 * (2.0 - midway) * usual.wait_s);
+
+    lab.storm.pass(SPEED_KEPT);
     assert_eq!(lab.run(from(0.97)).moves, 0);
 }
 
@@ -85,8 +115,13 @@ fn speeds_that_swing_cause_few_moves() {
 fn moves_and_faults_change_no_bit() {
     let mut lab = Lab::new();
     for _ in 0..2 {
+        // Faults that come faster than snapshots are rebuilt would keep any job from its end.
+        let calm = now() + Duration::from_secs(1500);
         lab.run(|lab, _| {
-            let speeds = (0..MACHINES).map(|_| 0.5 + chance::below(100) as f64 / 100.0);
+            if now() > calm {
+                return;
+            }
+            let speeds = (0..MACHINES).map(|_| 0.2 + chance::below(130) as f64 / 100.0);
             lab.storm.world.network.shared().workers.speeds = speeds.collect();
             lab.storm.pass(chance::millis(5000..60_000));
             lab.storm.rage(now() + chance::millis(0..10_000), 2);
@@ -103,6 +138,7 @@ struct Lab {
 struct Run {
     wait_s: f64,
     moves: u32,
+    repeats: u64,
 }
 
 impl Lab {
@@ -144,6 +180,7 @@ impl Lab {
         let (checksum, user) = (work.expected.clone().unwrap(), self.user.clone());
         let (start, job) =
             (now(), self.storm.complete("a submission", async move { user.submit(&work).await }));
+        let mut repeats = 0;
         let status = loop {
             let user = self.user.clone();
             let status = self.storm.complete("a status", async move {
@@ -153,11 +190,12 @@ impl Lab {
                 break status;
             }
             assert!(now() < start + Duration::from_secs(3000), "P4: the job does not end");
+            repeats = status.progress.recomputed_steps;
             meddle(self, &status);
         };
         assert_eq!(status.stage, Stage::Saved);
         let (run, user) = (
-            Run { wait_s: (now() - start).as_secs_f64(), moves: status.recoveries },
+            Run { wait_s: (now() - start).as_secs_f64(), moves: status.recoveries, repeats },
             self.user.clone(),
         );
         self.storm.complete("the result", async move { user.result("user", job, &checksum).await });

@@ -8,7 +8,7 @@ use ebbtide_comm::{self as comm, Fault, Transport};
 use ebbtide_ir::Rank;
 use ebbtide_node::{ScratchFile, WorkerLink};
 use ebbtide_protocol::Result;
-use ebbtide_runtime::{Boundary, CheckpointSource, Input, Part};
+use ebbtide_runtime::{Boundary, CheckpointSource, Input, Part, Progress};
 use ebbtide_worker::{
     self as worker, Assignment, Event, InputFile, Need, Order, Portion, Pulse, Resources,
 };
@@ -23,8 +23,9 @@ use tokio::time::sleep;
 
 const TURN: Duration = Duration::from_millis(100);
 const MOVES_A_RANK_A_TURN: usize = 2;
-/// What a whole job takes a rank, at a speed of 1.
+/// What a whole job takes a rank at a speed of 1, and what each step that it repeats adds.
 const RANK_S: f64 = 150.0;
+pub const REPEAT_S: f64 = 0.1;
 const TURNS_BETWEEN_CHECKPOINTS: u32 = 15;
 const TURNS_UNTIL_STALLED: u32 = 80;
 
@@ -194,7 +195,7 @@ async fn live(network: Network, machine: usize, mut line: Line) -> Option<()> {
     let answer: Result<Event> = match line.orders.recv().await? {
         Order::Prepare(order) => {
             network.shared().workers.preparations += 1;
-            worker::prepare(order, Path::new("")).map(Event::Prepared)
+            worker::prepare(order, Path::new("")).map(Box::new).map(Event::Prepared)
         }
         Order::Deal(order) => worker::deal(order).map(Event::Dealt),
         Order::Screen(order) => worker::screen(order).map(|()| Event::Screened),
@@ -275,12 +276,14 @@ async fn run(network: Network, machine: usize, mut line: Line) -> Option<()> {
             (0..moves).for_each(|_| _ = running.step(chance::any()));
             exchange.nudge();
             let (before, now) = (pulse.progress, running.progress());
+            let seconds =
+                |at: Progress| RANK_S * at.fraction + REPEAT_S * at.recomputed_steps as f64;
             // A resumed job starts with a leap.
-            let done = if before.fraction > 0.0 { now.fraction - before.fraction } else { 0.0 };
+            let done_s = if before.fraction > 0.0 { seconds(now) - seconds(before) } else { 0.0 };
             let speed = network.shared().workers.speeds.get(machine).copied();
-            let worked_s = speed.map_or(0.0, |speed| done * count as f64 * RANK_S / speed);
+            let worked_s = speed.map_or(0.0, |speed| done_s.max(0.0) * count as f64 / speed);
             owed_s += worked_s;
-            pulse.progress = ebbtide_runtime::Progress { busy_s: before.busy_s + worked_s, ..now };
+            pulse.progress = Progress { busy_s: before.busy_s + worked_s, ..now };
         }
         if let Some(finished) = ranks.take_if(|ranks| ranks.is_finished()) {
             events.push(Event::ending(finished.finish()));
