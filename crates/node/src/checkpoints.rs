@@ -8,7 +8,7 @@ use super::stragglers::Move;
 use super::worker_group::{BLOBS_AT_ONCE, Task, WorkerGroup};
 use bytes::Bytes;
 use ebbtide_controller::ledger::{Cause, Checkpoint, Report};
-use ebbtide_protocol::timeouts::CHECKPOINT_SETTLING;
+use ebbtide_protocol::timeouts::{CHECKPOINT_SETTLING, RESTART};
 use ebbtide_protocol::{Error, Reached, Result, Spent, scaling, stored};
 use ebbtide_runtime::{BUILD, Boundary, Part};
 use ebbtide_store::{Blob, Copies, Group};
@@ -101,6 +101,7 @@ impl Lead {
         let least =
             Duration::from_secs(self.allocation.spec.layout.checkpoint_interval_s.unwrap_or(0));
         let (mut fixed, mut took) = (None, [Duration::ZERO; 2]);
+        let mut stored_at: Option<Instant> = None;
         for number in 1.. {
             // One slow checkpoint, as when a disk hesitates, must not leave a long stretch with none.
             let rest =
@@ -116,10 +117,17 @@ impl Lead {
                 reason = &mut last_call => Some(reason),
                 () = due => None,
             };
+            // Another would wait for the slow machine to catch up with the others.
+            if let Some(Move::Asked(Cause::Redealt, why)) = ending
+                && stored_at.is_some_and(|at| at.elapsed() < RESTART)
+            {
+                return EpochError::setback(Cause::Redealt, why);
+            }
             let spoilt = match self.checkpoint(number, &mut fixed).await {
                 Ok(taken) => taken.map(|latest| took = [took[1], latest]).err(),
                 Err(failure) => return failure,
             };
+            stored_at = spoilt.is_none().then(Instant::now);
             if let Some(Error::Full(_)) = spoilt {
                 self.report(Report::Shed).await;
             }
