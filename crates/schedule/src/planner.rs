@@ -59,6 +59,7 @@ pub struct Refusal {
     /// The repeats for each step that the given memory would take, if any schedule fits it.
     pub recompute: Option<f64>,
     /// Whether a loop's steps are grouped, which takes more memory than running them as written.
+    #[serde(default)]
     pub is_grouped: bool,
 }
 
