@@ -24,7 +24,7 @@ Heartbeats, reports and kernels could go over a tree of nodes. But then a one-co
 busy with ranks would speak for thirty others, and its loss would look like theirs. Each star instead
 slows down with the cluster's size, by one number, which holds the leader to about 250 heartbeats a
 second. The price is 16 s to notice a silent machine among 1,000, where a small cluster takes 4. It is
-also the protection, since one false alarm stops a job on all the machines. The tree was not built.
+also the protection, since one false alarm stops a job on all the machines. The tree was not built then; [it has been since](large-clusters.md).
 
 ## Checkpoints
 

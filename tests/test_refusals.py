@@ -1,5 +1,7 @@
 """What cannot run is refused before it runs or waits, through every interface."""
 
+import re
+
 import numpy as np
 import pytest
 from cases import FRUGAL, coastal, endless
@@ -36,7 +38,9 @@ def test_a_result_that_cannot_be_saved_is_refused_before_any_step(desk):
     message = desk.failure(inputs, RECORDER, status=2, ranks=1).splitlines()[-1]
     assert "the output `x` takes 156.25GiB" in message
     planned = ebbtide("plan", RECORDER, inputs, ranks=1)
-    assert (planned.returncode, planned.stderr.strip()) == (2, message)
+    # The machine's free memory changes from one moment to the next.
+    said, told = (re.sub(r"at most \S+", "", text) for text in (planned.stderr.strip(), message))
+    assert (planned.returncode, said) == (2, told)
 
     seldom = desk.save(recording(steps=160_000, every=40_000))
     assert ask("plan", RECORDER, seldom, ranks=1)["result"]["most_bytes"] == 5 * 2**20
@@ -55,7 +59,7 @@ def test_an_impossible_job_does_not_queue(busy, desk):
             call("coastal", coastal(), **options)
 
     for arrays, words in [
-        (recording(steps=160_000), "at most 2GiB can be saved"),
+        (recording(steps=160_000), "the output `x` takes 156.25GiB"),
         (recording(steps=500), "of memory on one machine"),
         (recording(steps=10**4, every=10**4), "the machines have 1GiB"),
     ]:

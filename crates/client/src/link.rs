@@ -144,8 +144,10 @@ impl Link {
         let request = request.map_err(|_| Error::Rejected("the token is malformed".into()))?;
         let response = timeout(time, sender.send_request(request)).await.map_err(|e| broken(&e))?;
         let (head, body) = response.map_err(|error| broken(&error))?.into_parts();
-        let time = allowed(hyper::body::Body::size_hint(&body).lower());
-        let body = timeout(time, Limited::new(body, limits::FRAME_BYTES as usize).collect()).await;
+        // Only a result may be longer than a frame, and it says how long it is.
+        let length = hyper::body::Body::size_hint(&body).lower();
+        let body = Limited::new(body, limits::FRAME_BYTES.max(length) as usize);
+        let body = timeout(allowed(length), body.collect()).await;
         let body = body.map_err(|e| broken(&e))?.map_err(|error| broken(&error))?.to_bytes();
         if !head.status.is_success() {
             return Err(parse::<ErrorBody>(&body)?.error);

@@ -38,8 +38,10 @@ pub fn routes() -> Router<Arc<Node>> {
 }
 
 async fn stored(node: Served, Extension(user): By, Path(job): Path<JobId>) -> Result<Response> {
-    let (hash, bytes) = node.result(&user.0, job).await?;
-    Ok(([(CHECKSUM_HEADER, hash.to_string())], bytes).into_response())
+    let (blob, chunks) = node.result_in_chunks(&user.0, job).await?;
+    let checksum = [(CHECKSUM_HEADER, blob.hash.to_string())];
+    let kind = [(CONTENT_TYPE, "application/octet-stream")];
+    Ok((checksum, kind, [(CONTENT_LENGTH, blob.len)], Body::from_stream(chunks)).into_response())
 }
 
 async fn archive(

@@ -28,6 +28,10 @@ pub trait Host: Send + Sync {
     fn fan_out(&self) -> usize {
         crate::FAN_OUT
     }
+    /// How much of the ranks' parts of a result the lead fetches at once.
+    fn batch_bytes(&self) -> usize {
+        32 << 20
+    }
     fn start_worker(&self) -> io::Result<WorkerLink>;
     fn has_compiler(&self) -> bool {
         true

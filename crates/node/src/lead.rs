@@ -4,6 +4,7 @@ use super::Node;
 use super::checkpoints::{Manifests, excerpts};
 use super::epoch_error::EpochError;
 use super::heartbeat::Backoff;
+use super::merging::Listing;
 use super::speeds::Timesheet;
 use super::tree::SeatError;
 use super::worker_group::{SeatStatus, Start, Task, WorkerGroup, slowest};
@@ -14,12 +15,11 @@ use ebbtide_controller::ledger::{
 };
 use ebbtide_controller::{Allocation, EpochStatus, LeaderRequest, PROCESS_BYTES};
 use ebbtide_protocol::timeouts::{SAVING_PATIENCE, SHEDDING};
-use ebbtide_protocol::{Error, Profile, Result, Spent, Stage, limits};
+use ebbtide_protocol::{Error, Profile, Result, Spent, Stage};
 use ebbtide_store::{Blob, Group};
-use ebbtide_worker::{Event, Merging, Order, Prepared, RunConfig};
+use ebbtide_worker::{Merging, Order, Prepared, RunConfig};
 use futures::future::FutureExt;
-use futures::stream::{self, FuturesUnordered, StreamExt, TryStreamExt};
-use serde::de::DeserializeOwned;
+use futures::stream::{FuturesUnordered, StreamExt};
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::panic::AssertUnwindSafe;
@@ -28,9 +28,6 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
-
-/// Seats that bulk is sent to, or fetched from, together. More would only hold up the reports.
-const SEATS_AT_ONCE: usize = 32;
 
 pub struct Lead {
     pub node: Arc<Node>,
@@ -128,19 +125,15 @@ impl Lead {
                 failure = self.prime_standby(&ready) => return Err(failure),
             }
             self.tell(|status| status.stage = Stage::Saving);
-            let bytes =
-                self.seat_statuses.borrow().iter().map(|seat_status| seat_status.share_bytes).sum();
-            ebbtide_runtime::check_parts(bytes).map_err(Error::from)?;
-            let shares = self.ask_in_turn::<Vec<Bytes>>(|_| Task::Collect);
+            let shares = self.ask_all::<Listing>(|_| Task::Collect);
             let (shares, ()) = futures::try_join!(shares, self.rate_at_end(&prepared))?;
-            Ok((prepared, shares.concat()))
+            Ok((self.merge(&prepared, &shares).await?, prepared))
         };
-        let (prepared, shares) = tokio::select! {
+        let ((result, misfit), prepared) = tokio::select! {
             biased;
             failure = self.follow_seats() => return Err(failure),
             computed = compute => computed?,
         };
-        let (result, misfit) = self.merge(&prepared, shares).await?;
         let result = self.save(result).await?;
         Ok(Report::Saved { result, steps: prepared.steps, misfit, spent: self.spent() })
     }
@@ -171,27 +164,32 @@ impl Lead {
             ports.into_iter().map(move |port| format!("{host}:{port}"))
         });
         let peers: Vec<_> = peers.collect();
-        let start = |seat: usize| {
+        let configs = prepared.kernels.iter().map(|(&vectors, kernels)| {
             let config = RunConfig {
                 job: *job,
                 epoch: self.worker_group.epoch,
                 plan: prepared.plan.clone(),
-                kernels: prepared.kernels[&seats[seat].share.vectors].clone(),
+                kernels: kernels.clone(),
                 placement: placement.clone(),
                 peers: peers.clone(),
                 delays: spec.layout.delays,
                 resume: resume.keys().copied().collect(),
             };
-            let portions = portions[seat].clone();
+            (vectors, config)
+        });
+        let configs = BTreeMap::from_iter(configs);
+        let start = |seat: usize| {
+            let (vectors, portions) = (seats[seat].share.vectors, portions[seat].clone());
             let ranks = portions.values().flat_map(|portion| portion.pieces.keys().copied());
             let (resume, impatient) = (excerpts(resume, ranks), self.allocation.impatient);
-            Task::Start(Box::new(Start { config, portions, resume, impatient }))
+            Task::Start(Box::new(Start { vectors, portions, resume, impatient }))
         };
         self.tell(|status| {
             status.steps = prepared.steps;
             status.spent.threads = prepared.workers.iter().map(|portion| portion.threads).sum();
         });
-        self.ask_in_turn::<()>(start).await?;
+        self.ask_all::<()>(|_| Task::Configure(configs.clone())).await?;
+        self.ask_all::<()>(start).await?;
         // Together, or the first would take those that are still being served for broken links.
         self.ask_all::<()>(|_| Task::Run).await?;
         if resume.is_empty() {
@@ -258,8 +256,9 @@ impl Lead {
     async fn merge(
         &self,
         prepared: &Prepared,
-        shares: Vec<Bytes>,
+        listings: &[Listing],
     ) -> Result<(Bytes, f64), EpochError> {
+        let shares = listings.iter().flat_map(|seat| seat.indices.clone()).collect();
         let Allocation { job, recoveries, earlier, ref seats, .. } = self.allocation;
         let plan = prepared.plan.clone();
         let nodes = seats.iter().map(|seat| seat.address.clone()).collect();
@@ -278,19 +277,14 @@ impl Lead {
             earlier,
             profile,
         });
-        let merged = WorkerProcess::start(&*self.node.host, order)?.answer().await;
-        match merged.map_err(|failure| self.blame(0, failure))? {
-            Event::Merged(result, misfit, sweeps) => {
-                self.tell(|status| status.spent.settle(&sweeps, earlier));
-                Ok((result, misfit))
-            }
-            _ => Err(EpochError::out_of_turn()),
-        }
+        let merger = WorkerProcess::start(&*self.node.host, order)?;
+        let (result, misfit, sweeps) = self.feed(merger, listings).await?;
+        self.tell(|status| status.spent.settle(&sweeps, earlier));
+        Ok((result, misfit))
     }
 
     /// Waits for as long as it takes for enough nodes to be up, and for a while for room on their disks.
     async fn save(&self, result: Bytes) -> Result<Blob> {
-        limits::check("bytes in a result", result.len() as u64, limits::BLOB_BYTES)?;
         let (store, mut pause, mut full_since) = (&self.node.store, Backoff::default(), None);
         loop {
             let copies = self.node.copies(DURABLE_COPIES);
@@ -325,16 +319,6 @@ impl Lead {
             report,
         ));
         while self.node.ask_leader::<Applied>(ask.clone()).await.is_err_and(|e| e.is_transient()) {}
-    }
-
-    /// For tasks that move much data to or from this node.
-    async fn ask_in_turn<T: DeserializeOwned>(
-        &self,
-        task: impl Fn(usize) -> Task,
-    ) -> Result<Vec<T>, EpochError> {
-        let asks =
-            stream::iter(0..self.allocation.seats.len()).map(|seat| self.ask(seat, task(seat)));
-        asks.buffered(SEATS_AT_ONCE).try_collect().await
     }
 
     /// Names the machines to do without, if the trouble of `seat` is a link's or its own.

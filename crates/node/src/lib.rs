@@ -17,6 +17,7 @@ mod heartbeat;
 mod host;
 mod inputs;
 mod lead;
+mod merging;
 mod neighbours;
 mod preparation;
 mod readings;

@@ -8,7 +8,7 @@ use ebbtide_protocol::credentials::ADMIN;
 use ebbtide_protocol::timeouts::{JOIN_PATIENCE, STATUS_HOLD};
 use ebbtide_protocol::{Error, JobId, Machine, Result, Spec, Stage, Status, Upload, limits};
 use ebbtide_store::{Blob, Hash, blocking};
-use futures::stream::{self, StreamExt};
+use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use std::time::Duration;
 use tokio::time::timeout;
 
@@ -106,8 +106,30 @@ impl Node {
     /// The result as it is stored, checked against the hash that comes with it.
     pub async fn result(&self, user: &str, job: JobId) -> Result<(Hash, Bytes)> {
         let blob = self.result_blob(user, job).await?;
+        if blob.len > limits::BLOB_BYTES {
+            let why = "is too large for a node to convert or draw; save it with `ebbtide result`";
+            return Err(Error::Refused(format!("the result of job {job} {why}")));
+        }
         match self.read_kept(blob, &format!("the saved result of job {job}")).await {
             Ok(bytes) => Ok((blob.hash, bytes)),
+            Err(error) => Err(self.why_unread(user, job, error).await),
+        }
+    }
+
+    /// A result of any size, chunk by chunk. One that is too large to hold is read twice, so that a
+    /// loss is told before the first byte is sent.
+    pub async fn result_in_chunks(
+        &self,
+        user: &str,
+        job: JobId,
+    ) -> Result<(Blob, BoxStream<'static, Result<Bytes>>)> {
+        let blob = self.result_blob(user, job).await?;
+        if blob.len <= limits::BLOB_BYTES {
+            return Ok((blob, stream::iter([Ok(self.result(user, job).await?.1)]).boxed()));
+        }
+        let chunks = || self.store.stream(blob).map_err(Error::from);
+        match chunks().try_for_each(|_| std::future::ready(Ok(()))).await {
+            Ok(()) => Ok((blob, chunks().boxed())),
             Err(error) => Err(self.why_unread(user, job, error).await),
         }
     }
@@ -135,7 +157,7 @@ impl Node {
             return Ok(copies);
         }
         // Reading searches further than counting does, and a label can be made again.
-        self.result(user, job).await?;
+        _ = self.result_in_chunks(user, job).await?;
         self.store.label(blob, job.label(), self.copies(DURABLE_COPIES)).await?;
         Ok(count().await.max(1))
     }

@@ -23,20 +23,21 @@ use tokio::time::Instant;
 /// Two levels reach a thousand seats.
 pub const FAN_OUT: usize = 32;
 
-/// Some seats, each with its task. The tasks are all of one kind.
+/// Some seats, and their tasks, which are all of one kind.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Branch {
     /// The number of tasks that must not be done twice.
     turn: Option<u64>,
-    seats: Vec<SeatTask>,
+    seats: Vec<Place>,
+    /// One for each seat, or one for all.
+    tasks: Vec<Task>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-struct SeatTask {
+struct Place {
     seat: usize,
     boot: Boot,
     address: String,
-    task: Task,
 }
 
 /// A failure, and the seat that met with it.
@@ -45,6 +46,11 @@ pub type SeatError = (usize, EpochError);
 impl Task {
     fn is_numbered(&self) -> bool {
         matches!(self, Self::Spawn(_) | Self::Run | Self::Propose | Self::Capture(_))
+    }
+
+    /// Whether it is large and the same for every seat, and so is sent once to a branch.
+    fn is_common(&self) -> bool {
+        matches!(self, Self::Configure(_))
     }
 
     /// Whether a sound node answers within moments, and may be asked again.
@@ -77,14 +83,17 @@ impl Lead {
         seats: Range<usize>,
         task: impl Fn(usize) -> Task,
     ) -> Result<Vec<T>, SeatError> {
-        let with_task = |seat: usize| {
+        let place = |seat: usize| {
             let Seat { boot, address, .. } = self.allocation.seats[seat].clone();
-            SeatTask { seat, boot, address, task: task(seat) }
+            Place { seat, boot, address }
         };
-        let (first, seats) = (seats.start, Vec::from_iter(seats.map(with_task)));
-        let turn = seats[0].task.is_numbered().then(|| self.turns.fetch_add(1, Relaxed) + 1);
-        let answers =
-            self.node.call_branch(self.worker_group.epoch, Branch { turn, seats }).await?;
+        let (first, mut tasks) = (seats.start, vec![task(seats.start)]);
+        if !tasks[0].is_common() {
+            tasks.extend(seats.clone().skip(1).map(task));
+        }
+        let turn = tasks[0].is_numbered().then(|| self.turns.fetch_add(1, Relaxed) + 1);
+        let branch = Branch { turn, seats: seats.map(place).collect(), tasks };
+        let answers = self.node.call_branch(self.worker_group.epoch, branch).await?;
         (first..).zip(&answers).map(|(seat, answer)| opened(seat, answer)).collect()
     }
 }
@@ -94,29 +103,26 @@ impl Node {
     pub(super) async fn relay(
         &self,
         epoch: Stamp,
-        Branch { turn, seats }: Branch,
+        Branch { turn, seats, tasks }: Branch,
     ) -> Result<Vec<Bytes>, SeatError> {
-        let (parts, mut seats) = (branches(seats.len(), self.host.fan_out()), seats.into_iter());
-        let calls = parts.map(|part| {
+        let calls = branches(seats.len(), self.host.fan_out()).map(|part| {
             // This node has counted the turn already, when it was given the branch.
             let turn = turn.filter(|_| part.start > 0);
-            self.call_branch(
-                epoch,
-                Branch { turn, seats: seats.by_ref().take(part.len()).collect() },
-            )
+            let tasks = if tasks.len() == 1 { &tasks[..] } else { &tasks[part.clone()] }.to_vec();
+            self.call_branch(epoch, Branch { turn, seats: seats[part].to_vec(), tasks })
         });
         in_order(Vec::from_iter(calls)).await
     }
 
     /// Gives each seat's answer, encoded.
     async fn call_branch(&self, epoch: Stamp, mut branch: Branch) -> Result<Vec<Bytes>, SeatError> {
-        let SeatTask { seat, boot, ref address, ref task } = branch.seats[0];
-        let (address, is_prompt, turn) = (address.clone(), task.is_prompt(), branch.turn);
+        let Place { seat, boot, address } = branch.seats[0].clone();
+        let (is_prompt, turn) = (branch.tasks[0].is_prompt(), branch.turn);
         // Whoever is nearest to a silent seat gives up first, and so names the right one.
         let levels = height(branch.seats.len(), self.host.fan_out());
         let patience =
             if is_prompt { REPORT_PATIENCE } else { TASK_PATIENCE } + RELAY_PATIENCE * levels;
-        let task = if levels == 0 { branch.seats.remove(0).task } else { Task::Relay(branch) };
+        let task = if levels == 0 { branch.tasks.remove(0) } else { Task::Relay(branch) };
         let call = async |task| {
             let (asked, request) = (Instant::now(), Request::WorkerGroup { epoch, turn, task });
             let answer = self.calls.send_within(&address, request, patience).await;

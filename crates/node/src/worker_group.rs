@@ -5,6 +5,7 @@ use super::caches::Ending;
 use super::checkpoints::{Capture, Manifests, Stored};
 use super::epoch_error::EpochError;
 use super::inputs::{Delivery, InputCopy};
+use super::merging::Shares;
 use super::preparation::{PreparationKey, PreparedJob};
 use super::tree::Branch;
 use super::worker_process::WorkerProcess;
@@ -12,13 +13,14 @@ use bytes::Bytes;
 use ebbtide_controller::ledger::{Cause, Stamp};
 use ebbtide_controller::{EpochStatus, MoveReason};
 use ebbtide_protocol::timeouts::{LINK_CAUSE_AWAITED, NEWS_PATIENCE, REPORT_INTERVAL};
-use ebbtide_protocol::{Error, Result, wire};
-use ebbtide_runtime::Progress;
+use ebbtide_protocol::{Error, Result, Vectors, wire};
+use ebbtide_runtime::{ParcelId, Progress};
 use ebbtide_worker::{Arrays, Assignment, Event, Order, Portion, Pulse, RunConfig};
 use futures::future::try_join_all;
 use futures::stream::{self, StreamExt, TryStreamExt};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, OnceLock};
 use tokio::sync::{mpsc, watch};
@@ -48,7 +50,9 @@ pub enum Task {
     Fetch(Arrays<Delivery>),
     /// Starts this many workers, and gives their ports.
     Spawn(usize),
-    /// Delivers what the workers will need.
+    /// Delivers what the workers of all machines need, for each width of vectors.
+    Configure(BTreeMap<Vectors, RunConfig>),
+    /// Delivers what these alone need.
     Start(Box<Start>),
     /// Has them begin.
     Run,
@@ -60,13 +64,15 @@ pub enum Task {
     Capture(Capture),
     /// Tells the node how fast its cores have been, if it had ranks. A usual one has 1.
     Rate(Option<f64>),
-    /// Gives the workers' shares.
+    /// Gives a listing of the workers' shares.
     Collect,
+    /// Gives those of their parcels that have these ids.
+    Parcels(RangeInclusive<ParcelId>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Start {
-    pub config: RunConfig,
+    pub vectors: Vectors,
     /// By worker.
     pub portions: BTreeMap<u32, Portion>,
     pub resume: Manifests,
@@ -85,8 +91,6 @@ pub struct SeatStatus {
     /// Whether every worker would have a checkpoint.
     pub due: bool,
     pub done: bool,
-    /// Of the shares of the workers that are done.
-    pub share_bytes: u64,
     pub leaving: bool,
 }
 
@@ -103,6 +107,7 @@ pub struct WorkerGroup {
     inputs: Mutex<Arrays<Arc<InputCopy>>>,
     /// Until the workers begin.
     start: Mutex<Option<Box<Start>>>,
+    configs: Mutex<BTreeMap<Vectors, RunConfig>>,
     /// Set when they do.
     stored: Arc<OnceLock<Stored>>,
     pub handles: tokio::sync::Mutex<Vec<WorkerHandle>>,
@@ -119,14 +124,14 @@ pub struct WorkerHandle {
 struct State {
     is_spawned: bool,
     pulses: Vec<Pulse>,
-    shares: Vec<Bytes>,
+    shares: Shares,
     failure: Option<EpochError>,
     is_faulty: bool,
 }
 
 impl State {
     fn is_done(&self) -> bool {
-        self.is_spawned && self.shares.len() == self.pulses.len()
+        self.is_spawned && self.shares.indices.len() == self.pulses.len()
     }
 }
 
@@ -168,6 +173,7 @@ impl WorkerGroup {
             turn: AtomicU64::new(0),
             inputs: Mutex::default(),
             start: Mutex::default(),
+            configs: Mutex::default(),
             stored: Arc::default(),
             handles: Default::default(),
             state: watch::Sender::default(),
@@ -193,6 +199,10 @@ impl WorkerGroup {
             }
             Task::Fetch(inputs) => wire::encode(&self.fetch(node, inputs).await),
             Task::Spawn(count) => wire::encode(&self.spawn(node, count).await),
+            Task::Configure(configs) => {
+                *self.configs.lock().unwrap() = configs;
+                wire::encode(&Ok::<_, EpochError>(()))
+            }
             Task::Start(start) => {
                 *self.start.lock().unwrap() = Some(start);
                 wire::encode(&Ok::<_, EpochError>(()))
@@ -204,7 +214,14 @@ impl WorkerGroup {
             }
             Task::Propose => wire::encode(&self.propose().await),
             Task::Capture(capture) => wire::encode(&self.capture(node, capture).await),
-            Task::Collect => wire::encode(&Ok::<_, EpochError>(&self.state.borrow().shares)),
+            Task::Collect => {
+                wire::encode(&Ok::<_, EpochError>(self.state.borrow().shares.listing()))
+            }
+            Task::Parcels(ids) => {
+                let mut parcels = Vec::new();
+                self.state.send_modify(|state| parcels = state.shares.hand_over(ids));
+                wire::encode(&Ok::<_, EpochError>(parcels))
+            }
         }
     }
 
@@ -230,7 +247,6 @@ impl WorkerGroup {
             frozen_s: state.pulses.iter().map(|pulse| pulse.frozen_s).fold(0.0, f64::max),
             due: state.is_spawned && state.pulses.iter().all(|pulse| pulse.due),
             done: state.is_done(),
-            share_bytes: state.shares.iter().map(|share| share.len() as u64).sum(),
             leaving: *node.leaving.borrow(),
         })
     }
@@ -278,7 +294,9 @@ impl WorkerGroup {
 
     async fn run(&self, node: &Node) -> Result<(), EpochError> {
         let start = self.start.lock().unwrap().take().ok_or_else(EpochError::out_of_turn)?;
-        let Start { config, portions, resume, impatient } = *start;
+        let Start { vectors, portions, resume, impatient } = *start;
+        let config = std::mem::take(&mut *self.configs.lock().unwrap()).remove(&vectors);
+        let config = config.ok_or_else(EpochError::out_of_turn)?;
         self.stored.get_or_init(|| Stored::new(node.calls.node.clone(), resume, impatient));
         let handles = self.handles.lock().await;
         let inputs = self.inputs.lock().unwrap();
@@ -352,7 +370,10 @@ async fn follow(
                     Ok(())
                 });
             }
-            Ok(Event::Done(share)) => state.send_modify(|state| state.shares.push(share)),
+            Ok(Event::Parcel(id, parcel)) => {
+                state.send_modify(|state| _ = state.shares.parcels.insert(id, parcel))
+            }
+            Ok(Event::Done(index)) => state.send_modify(|state| state.shares.indices.push(index)),
             Ok(Event::Faulty(error)) => {
                 state.send_modify(|state| state.is_faulty = true);
                 break error.into();

@@ -48,8 +48,14 @@ stored_roots! {
 }
 
 pub fn encode<T: Stored<O>, O>(value: &T) -> Bytes {
-    let bytes = postcard::to_extend(&(SCHEMA.version(), value), Vec::new());
-    bytes.expect("every type here can be encoded").into()
+    let mut bytes = Vec::new();
+    write(value, &mut bytes);
+    bytes.into()
+}
+
+/// The same, to a writer that cannot fail.
+pub fn write<T: Stored<O>, O>(value: &T, to: impl io::Write) {
+    postcard::to_io(&(SCHEMA.version(), value), to).expect("every type here can be encoded");
 }
 
 /// Of bytes whose checksum was right.

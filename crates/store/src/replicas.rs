@@ -7,7 +7,7 @@ use crate::{
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::TryFutureExt;
-use futures::stream::{self, FuturesUnordered, StreamExt, TryStreamExt};
+use futures::stream::{self, FuturesUnordered, Stream, StreamExt, TryStreamExt};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
@@ -111,6 +111,16 @@ impl Store {
             self.read(blob, append).await?;
         }
         Ok(lone.unwrap_or(whole.into()))
+    }
+
+    /// A blob's chunks in order, as they are wanted. Their seals vouch for them.
+    pub fn stream(&self, blob: Blob) -> impl Stream<Item = Result<Bytes>> + Send + use<> {
+        let store = self.clone();
+        let reads = stream::iter(blob.chunks()).map(move |id| {
+            let store = store.clone();
+            async move { Ok(store.get_chunk(id).await?.0) }
+        });
+        reads.buffered(CHUNKS_AT_ONCE)
     }
 
     /// Hands over some of a blob's chunks, each with its index. Their seals vouch for them.

@@ -2,6 +2,7 @@
 
 mod dealing;
 mod input_file;
+mod merging;
 mod prepare;
 mod prepared;
 mod protocol;
@@ -10,6 +11,7 @@ mod saver;
 
 pub use dealing::deal;
 pub use input_file::{InputFile, paginate, place_of};
+pub use merging::{Merge, send_result};
 pub use prepare::{prepare, screen};
 pub use prepared::recall_or_prepare;
 pub use protocol::*;
@@ -20,9 +22,8 @@ use bytes::Bytes;
 use ebbtide_ir::Rank;
 use ebbtide_protocol::credentials::Credentials;
 use ebbtide_protocol::timeouts::PULSE_INTERVAL;
-use ebbtide_protocol::{At, Error, Result, Saved, limits, wire};
-use ebbtide_runtime::{Boundary, CheckpointSource, Part, Share, Statistics, free_disk};
-use rayon::prelude::*;
+use ebbtide_protocol::{At, Error, Result, limits, wire};
+use ebbtide_runtime::{Boundary, CheckpointSource, Part, Share, free_disk};
 use rustix::process::{Signal, getpid, kill_process_group};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -136,38 +137,37 @@ fn obey(settings: &Settings, link: &Arc<NodeLink>, orders: mpsc::Receiver<Order>
             _ = rustix::process::set_parent_process_death_signal(Some(Signal::KILL));
             ranks::run(settings, index, link, orders)?;
         }
-        Order::Merge(merging) => link.send(&Event::merged(&merge(merging)?)),
+        Order::Merge(merging) => {
+            let mut merge = Merge::new(merging)?;
+            while !merge.is_complete() {
+                link.send(&Event::ParcelsDue);
+                let Ok(Order::Parcels(parcels)) = orders.recv() else { return Err(out_of_turn()) };
+                merge.add(parcels)?;
+            }
+            send_result(&merge.finish()?, |event| link.send(&event));
+        }
         _ => return Err(out_of_turn()),
     }
     Ok(())
 }
 
-pub fn merge(merging: Merging) -> Result<Saved> {
-    let Merging { job, origin, plan, shares, machines, recoveries, earlier, mut profile } = merging;
-    let shares = shares.into_par_iter().map(|share| wire::decode(&share)).collect::<Result<_>>()?;
-    let mut outcome = ebbtide_runtime::merge(&wire::decode(&plan)?, shares)?;
-    outcome.statistics.forward_s += earlier.forward_s;
-    outcome.statistics.reverse_s += earlier.reverse_s;
-    profile.iter_mut().for_each(|profile| profile.merged = ebbtide_runtime::wall_clock());
-    Ok(Saved { job, origin, outcome, machines, recoveries, profile, reused: false })
-}
-
 impl Event {
-    pub fn merged(saved: &Saved) -> Self {
-        let sweeps = Statistics { workers: Vec::new(), ..saved.outcome.statistics };
-        Self::Merged(ebbtide_protocol::stored::encode(saved), saved.outcome.misfit, sweeps)
-    }
-
     /// How a worker tells that its ranks have stopped.
-    pub fn ending(ending: Result<Share, ebbtide_runtime::Error>) -> Self {
+    pub fn ending(ending: Result<Share, ebbtide_runtime::Error>, mut send: impl FnMut(Self)) {
         use ebbtide_runtime::Error::{Checkpoint, Full, Link, Machine};
-        match ending {
-            Ok(share) => Self::Done(wire::encode(&share)),
+        let last = match ending.map(Share::into_parcels) {
+            Ok((index, parcels)) => {
+                for parcel in parcels {
+                    send(Self::Parcel(parcel.id, wire::encode(&parcel)));
+                }
+                Self::Done(wire::encode(&index))
+            }
             Err(Link { peer, cause }) => Self::LinkFailed(peer, cause),
             Err(Checkpoint { boundary, cause }) => Self::BadCheckpoint(boundary, cause),
             Err(error @ (Machine(_) | Full(_))) => Self::Faulty(error.into()),
             Err(error) => Self::Failed(error.into()),
-        }
+        };
+        send(last);
     }
 }
 

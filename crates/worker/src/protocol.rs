@@ -3,7 +3,7 @@
 
 use bytes::Bytes;
 use ebbtide_protocol::{Capacity, Error, JobId, Layout, Profile, Reached, Spent, Vectors};
-use ebbtide_runtime::{Boundary, MachineShare, Options, Part, Progress};
+use ebbtide_runtime::{Boundary, MachineShare, Options, ParcelId, Part, Progress};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
@@ -25,7 +25,7 @@ pub enum Order {
     Deal(Dealing),
     /// Answered by [`Event::Listening`]. The number spreads workers over the allowed ports.
     Listen(usize),
-    /// Answered, in the end, by [`Event::Done`] with the worker's share.
+    /// Answered, in the end, by [`Event::Parcel`]s and then [`Event::Done`].
     Run(Box<Assignment>),
     /// Answered by [`Event::Proposed`]. No rank passes the proposal until the next order.
     Propose,
@@ -34,8 +34,11 @@ pub enum Order {
     Capture { from: Option<Boundary>, stored_stage: Option<usize> },
     /// The answer to an [`Event::Need`].
     Supply(Need, Bytes),
-    /// Answered by [`Event::Merged`].
+    /// Answered by [`Event::ParcelsDue`] for as long as parcels are due, then by [`Event::Encoded`]s
+    /// and [`Event::Merged`].
     Merge(Merging),
+    /// The answer to an [`Event::ParcelsDue`]: the next parcels, in the order of their ids.
+    Parcels(Vec<Bytes>),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -53,8 +56,13 @@ pub enum Event {
     /// With `None` the ranks never got there, and what they sent is no checkpoint.
     Captured(Option<Reached>),
     Need(Need),
+    Parcel(ParcelId, Bytes),
+    /// With the index of the worker's share.
     Done(Bytes),
-    /// The result as it is stored, its misfit, and its sweeps' figures.
+    ParcelsDue,
+    /// The next bytes of the result, as it is stored.
+    Encoded(Bytes),
+    /// Its last bytes, its misfit, and its sweeps' figures.
     Merged(Bytes, f64, ebbtide_runtime::Statistics),
     Failed(Error),
     /// The link to this worker broke or stalled.
@@ -166,6 +174,7 @@ pub struct Merging {
     pub job: JobId,
     pub origin: ebbtide_protocol::Origin,
     pub plan: Bytes,
+    /// The index of each worker's share.
     pub shares: Vec<Bytes>,
     pub machines: usize,
     pub recoveries: u32,

@@ -139,7 +139,7 @@ pub(super) fn run(
             ControlFlow::Continue(())
         });
         finished.store(true, SeqCst);
-        link.send(&Event::ending(ending));
+        Event::ending(ending, |event| link.send(&event));
     });
     Ok(())
 }

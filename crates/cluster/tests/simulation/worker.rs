@@ -10,7 +10,8 @@ use ebbtide_node::{ScratchFile, WorkerLink};
 use ebbtide_protocol::Result;
 use ebbtide_runtime::{Boundary, CheckpointSource, Input, Part, Progress};
 use ebbtide_worker::{
-    self as worker, Assignment, Event, InputFile, Need, Order, Portion, Pulse, Resources,
+    self as worker, Assignment, Event, InputFile, Merge, Merging, Need, Order, Portion, Pulse,
+    Resources,
 };
 use std::collections::{BTreeMap, HashMap};
 use std::io::{self, Write};
@@ -199,16 +200,37 @@ async fn live(network: Network, machine: usize, mut line: Line) -> Option<()> {
         }
         Order::Deal(order) => worker::deal(order).map(Event::Dealt),
         Order::Screen(order) => worker::screen(order).map(|()| Event::Screened),
-        Order::Merge(order) => worker::merge(order).map(|mut saved| {
-            // They hold real times, which would make the result's hash differ from run to run.
-            saved.outcome.statistics = Default::default();
-            Event::merged(&saved)
-        }),
+        Order::Merge(order) => return merge(order, line).await,
         Order::Listen(_) => return run(network, machine, line).await,
         order => panic!("a worker's first order was {order:?}"),
     };
     sleep(chance::millis(0..500)).await;
     line.events.send(answer.unwrap_or_else(Event::Failed)).await.ok()
+}
+
+async fn merge(order: Merging, mut line: Line) -> Option<()> {
+    let mut merge = Merge::new(order);
+    while let Ok(open) = &mut merge
+        && !open.is_complete()
+    {
+        line.events.send(Event::ParcelsDue).await.ok()?;
+        let Order::Parcels(parcels) = line.next_order().await? else { panic!("it is out of turn") };
+        open.add(parcels).unwrap();
+    }
+    sleep(chance::millis(0..500)).await;
+    let mut events = Vec::new();
+    match merge.and_then(Merge::finish) {
+        Ok(mut saved) => {
+            // They hold real times, which would make the result's hash differ from run to run.
+            saved.outcome.statistics = Default::default();
+            worker::send_result(&saved, |event| events.push(event));
+        }
+        Err(error) => events.push(Event::Failed(error)),
+    }
+    for event in events {
+        line.events.send(event).await.ok()?;
+    }
+    Some(())
 }
 
 async fn run(network: Network, machine: usize, mut line: Line) -> Option<()> {
@@ -286,7 +308,7 @@ async fn run(network: Network, machine: usize, mut line: Line) -> Option<()> {
             pulse.progress = Progress { busy_s: before.busy_s + worked_s, ..now };
         }
         if let Some(finished) = ranks.take_if(|ranks| ranks.is_finished()) {
-            events.push(Event::ending(finished.finish()));
+            Event::ending(finished.finish(), |event| events.push(event));
         }
         if saver.is_busy() {
             saver.work(Duration::ZERO, ranks.is_none(), &mut |event| events.push(event));

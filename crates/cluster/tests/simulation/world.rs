@@ -155,6 +155,11 @@ impl Host for Surroundings {
         FAN_OUT.get()
     }
 
+    /// So that even a small result takes several batches.
+    fn batch_bytes(&self) -> usize {
+        if self.network.shared().doors.len() < 100 { 100 } else { 10_000 }
+    }
+
     fn start_worker(&self) -> io::Result<WorkerLink> {
         Ok(worker::start(self.network.clone(), self.machine))
     }

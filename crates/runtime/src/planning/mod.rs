@@ -18,7 +18,7 @@ pub use forecast::{Corrections, Forecast};
 pub use graph::{Graph, Load};
 pub use machine::{free_disk, spare_memory};
 pub use plan::{Output, PhasePlan, Plan};
-pub use results::{ResultSize, check_parts};
+pub use results::ResultSize;
 
 use crate::Error;
 use crate::code::Sizes;
@@ -127,7 +127,7 @@ pub fn prepare(program: &Program, options: &Options) -> Result<PlannedJob, Error
     let wrt = wrt(program, &options.goal)?;
     let Compiled { ranks, source } =
         compile(program, &wrt, options.compiled).map_err(Error::invalid)?;
-    let result = ResultSize::new(program, &ranks, &wrt)?;
+    let result = ResultSize::new(program, &ranks, &wrt);
 
     let sizes = Sizes::new(&ranks);
     let (accounts, costs): (Vec<Account>, Vec<Vec<StepCosts>>) = ranks
@@ -154,6 +154,7 @@ pub fn prepare(program: &Program, options: &Options) -> Result<PlannedJob, Error
         return Err(Error::Invalid(format!("a job must have fewer than {MOST_STEPS} steps")));
     }
     let machine_bytes = options.machine_bytes.unwrap_or_else(spare_memory);
+    result.check_all_memory(machine_bytes)?;
     let disk = disk_limits(options, ranks.len(), window);
     let planned = |keeps_payloads| {
         let needs: Vec<_> = accounts.iter().map(|a| a.needs(window, keeps_payloads)).collect();

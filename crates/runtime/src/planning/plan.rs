@@ -219,7 +219,7 @@ impl fmt::Display for Plan {
         writeln!(f, "ranks       {ranks}")?;
         writeln!(f, "steps       {steps}")?;
         writeln!(f, "memory      {fullest} of {budget} on the fullest rank, {total} in all")?;
-        let ResultSize { least_bytes, most_bytes, saving_bytes } = self.result;
+        let ResultSize { least_bytes, most_bytes, saving_bytes, .. } = self.result;
         write!(f, "result      {}, saved in {} of memory", Size(least_bytes), Size(saving_bytes))?;
         if most_bytes > least_bytes {
             write!(f, "; data may ask for up to {}", Size(most_bytes))?;

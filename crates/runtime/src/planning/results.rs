@@ -10,18 +10,18 @@ use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-/// The most that a saved result may take.
+/// The most that rows which no plan can count may add to a result. No memory is held for them.
 const RESULT_BYTES: u64 = 2 << 30;
-/// The same for the ranks' parts of it together, which may overlap.
+/// The same for one worker's parts of it, which may overlap.
 const PARTS_BYTES: u64 = 2900 << 20;
 /// What a row takes on its way, beside its numbers.
 const ROW_BYTES: u64 = 16;
 /// What it takes in memory, beside its numbers.
 const HELD_ROW_BYTES: f64 = 256.0;
-/// How many copies of the parts, and of the result, the merging machine holds at once.
-const COPIES: [f64; 2] = [5.0, 3.0];
+/// How many copies of the parts, and of the result, the merging machine holds if all ranks are its own.
+const COPIES: [f64; 2] = [3.0, 3.0];
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct ResultSize {
     /// The gradients, and the rows of outputs that are sure to be written.
     pub least_bytes: u64,
@@ -29,6 +29,10 @@ pub struct ResultSize {
     pub most_bytes: u64,
     /// The memory with which one machine merges and saves the least.
     pub saving_bytes: u64,
+    /// The ranks' parts of the least, together.
+    parts_bytes: u64,
+    /// What the largest array is, and its bytes.
+    largest: Option<(String, u64)>,
 }
 
 /// What one rank writes to one part of an output in one of the model's steps, whenever any of
@@ -43,12 +47,7 @@ struct Write<'a> {
 }
 
 impl ResultSize {
-    /// Refuses a result that is sure to be too large.
-    pub(super) fn new(
-        program: &Program,
-        ranks: &[Sweeps],
-        wrt: &[Arc<str>],
-    ) -> Result<Self, Error> {
+    pub(super) fn new(program: &Program, ranks: &[Sweeps], wrt: &[Arc<str>]) -> Self {
         let writes: Vec<Write> = program.ranks.par_iter().flat_map_iter(writes).collect();
         let mut rows = BTreeMap::<_, (f64, BTreeSet<Guard>)>::new();
         for Write { output, moment, row_elements, guards, .. } in &writes {
@@ -73,16 +72,8 @@ impl ResultSize {
                 if is_loop { [bytes[0] + least * row, bytes[1] + most * row] } else { [row; 2] };
         }
         let [least, most] = [0, 1].map(|i| arrays.values().map(|bytes| bytes[i]).sum::<f64>());
-        if least > RESULT_BYTES as f64 {
-            let largest = arrays.iter().max_by(|a, b| a.1[0].total_cmp(&b.1[0]));
-            let (name, [bytes, _]) = largest.expect("the result is not empty");
-            return Err(Error::TooLarge(format!(
-                "the result would take {}, and at most {} can be saved: {name} takes {}. {ADVICE}",
-                Size(least as u64),
-                Size(RESULT_BYTES),
-                Size(*bytes as u64),
-            )));
-        }
+        let largest = arrays.into_iter().map(|(name, [bytes, _])| (name, bytes as u64));
+        let largest = largest.max_by_key(|(_, bytes)| *bytes);
 
         let outputs = writes.iter().map(|write| (occasions.of(&write.guards)[0], write.elements));
         let gradients: Vec<f64> = ranks.par_iter().flat_map_iter(gradient_parts).collect();
@@ -91,16 +82,10 @@ impl ResultSize {
             (count + rows, bytes + 8.0 * rows * elements)
         });
         let parts = numbers + count * ROW_BYTES as f64;
-        if parts > PARTS_BYTES as f64 {
-            return Err(Error::TooLarge(format!(
-                "the ranks' parts of the result would take {} together, and at most {} can be \
-                 gathered. Have each rank read and record only its own part, or record less often",
-                Size(parts as u64),
-                Size(PARTS_BYTES),
-            )));
-        }
         let saving = COPIES[0] * parts + COPIES[1] * least + HELD_ROW_BYTES * count;
-        Ok(Self { least_bytes: least as u64, most_bytes: most as u64, saving_bytes: saving as u64 })
+        let [least_bytes, most_bytes, saving_bytes, parts_bytes] =
+            [least, most, saving, parts].map(|bytes| bytes as u64);
+        Self { least_bytes, most_bytes, saving_bytes, parts_bytes, largest }
     }
 
     /// Refuses a result that a machine with this much memory cannot save.
@@ -108,27 +93,45 @@ impl ResultSize {
         if self.saving_bytes <= machine_bytes {
             return Ok(());
         }
+        let cause = match &self.largest {
+            Some((name, bytes)) if self.parts_bytes / 2 <= self.least_bytes => {
+                format!("{name} takes {}. {ADVICE}", Size(*bytes))
+            }
+            _ => format!(
+                "the ranks' parts of it take {} together. Have each rank read and record only its \
+                 own part, or record less often",
+                Size(self.parts_bytes)
+            ),
+        };
         Err(Error::TooLarge(format!(
-            "gathering and saving a result of {} takes {} of memory on one machine, which has {} \
-             for this job. {ADVICE}",
+            "gathering and saving a result of {} takes {} of memory on one machine, which has at \
+             most {} for this job: {cause}",
             Size(self.least_bytes),
             Size(self.saving_bytes),
             Size(machine_bytes),
         )))
     }
+
+    /// Refuses a large result that not even all the machines together could hold. This comes before
+    /// the ranks are planned, whose refusal would give advice that cannot help.
+    pub(super) fn check_all_memory(&self, all_bytes: u64) -> Result<(), Error> {
+        let is_hopeless = self.least_bytes > all_bytes.max(RESULT_BYTES);
+        if is_hopeless { self.check_memory(all_bytes) } else { Ok(()) }
+    }
+
+    /// For rows that data asked for, and so no plan could count.
+    pub(crate) fn check_result(&self, bytes: u64) -> Result<(), Error> {
+        check("the result has", bytes, self.least_bytes.saturating_add(RESULT_BYTES))
+    }
+
+    /// The same for one worker's parts.
+    pub(crate) fn check_parts(&self, bytes: u64) -> Result<(), Error> {
+        let limit = self.parts_bytes.saturating_add(PARTS_BYTES);
+        check("the ranks' parts of the result have", bytes, limit)
+    }
 }
 
 const ADVICE: &str = "Record fewer steps, under `when`, or fewer cells";
-
-/// For rows that data asked for, and so no plan could count.
-pub(crate) fn check_result(bytes: u64) -> Result<(), Error> {
-    check("the result has", bytes, RESULT_BYTES)
-}
-
-/// The same for some or all of the ranks' parts.
-pub fn check_parts(bytes: u64) -> Result<(), Error> {
-    check("the ranks' parts of the result have", bytes, PARTS_BYTES)
-}
 
 fn check(what: &str, bytes: u64, limit: u64) -> Result<(), Error> {
     let outgrown = || Error::TooLarge(format!("{what} passed {}. {ADVICE}", Size(limit)));

@@ -331,7 +331,11 @@ impl Machine {
         self.ledger.write((target, row), elements, is_gradient, &*self.around.disk)?;
         match std::mem::take(&mut self.ledger.newly_spilled) {
             0 => Ok(()),
-            new => crate::check_parts(self.around.parts_bytes.fetch_add(new, Relaxed) + new)
+            new => self
+                .around
+                .plan
+                .result
+                .check_parts(self.around.parts_bytes.fetch_add(new, Relaxed) + new)
                 .map_err(|error| Stop::Fault(error.into())),
         }
     }

@@ -23,7 +23,7 @@ use crate::scheduler::Scheduler;
 use crate::{Checkpoints, Error, Inputs, Piece, Plan, Resume};
 use durable::Durable;
 use ebbtide_comm::{Disk, Endpoint, Pass, Step};
-use ebbtide_ir::{ExactSum, Pick, Rank};
+use ebbtide_ir::{ExactSum, Rank};
 use ebbtide_kernels::Library;
 use ledger::Ledger;
 use link::{Link, unmetered};
@@ -120,17 +120,6 @@ impl Stop {
 impl From<std::io::Error> for Stop {
     fn from(error: std::io::Error) -> Self {
         Self::disk("cannot keep a rank's outputs on disk", &error)
-    }
-}
-
-impl Contribution {
-    /// What it wrote to one gradient or output, with where each part goes.
-    pub fn writes(&self, name: &str, is_gradient: bool) -> impl Iterator<Item = (&Entry, &[Pick])> {
-        self.entries.iter().filter_map(move |entry| {
-            let target = &self.targets[entry.target];
-            (*target.name == *name && target.is_gradient == is_gradient)
-                .then_some((entry, &*target.selection))
-        })
     }
 }
 

@@ -10,6 +10,7 @@ mod inputs;
 mod messages;
 mod models;
 mod non_finite;
+mod parcels;
 mod payloads;
 mod record;
 mod result_sizes;

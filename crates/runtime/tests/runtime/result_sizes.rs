@@ -37,10 +37,11 @@ fn bytes(outcome: &Outcome) -> u64 {
     arrays.map(|array| 8 * array.elements.len() as u64).sum()
 }
 
+/// On a machine of 4 GiB.
 fn refusal(case: &Case) -> String {
-    match case.prepare(None) {
+    match case.prepare(None).and_then(|job| job.plan.result.check_memory(4 << 30)) {
         Err(Error::TooLarge(why)) => why,
-        other => panic!("it was not refused: {:?}", other.map(|job| job.plan.result)),
+        other => panic!("it was not refused: {other:?}"),
     }
 }
 
@@ -87,15 +88,16 @@ fn rows_that_data_decides_are_bounded_and_not_refused() {
 }
 
 #[test]
-fn a_result_past_the_limit_is_refused_by_the_name_of_its_largest_array() {
+fn a_result_past_the_memory_is_refused_by_the_name_of_its_largest_array() {
     let always = recording(21_000_000, |x, _| {
         record("total", x.sum());
         record("field", x);
     });
     assert_eq!(
         refusal(&always),
-        "the result would take 156.62GiB, and at most 2GiB can be saved: the output `field` takes \
-         156.47GiB. Record fewer steps, under `when`, or fewer cells"
+        "gathering and saving a result of 156.62GiB takes 951.61GiB of memory on one machine, which \
+         has at most 4GiB for this job: the output `field` takes 156.47GiB. Record fewer steps, under `when`, \
+         or fewer cells"
     );
     let plain = prepare(&always.program, &Options { goal: Goal::Forward, ..always.options });
     assert!(matches!(plain, Err(Error::TooLarge(_))));
@@ -103,6 +105,7 @@ fn a_result_past_the_limit_is_refused_by_the_name_of_its_largest_array() {
     let every =
         |period| recording(1_000_000, |x, n| only_if((n % period).eq(0), || record("x", x)));
     assert!(refusal(&every(3)).contains("`x` takes 2.49GiB"));
+    assert!(size(&every(3)).check_memory(16 << 30).is_ok(), "only memory limits a result");
     assert_eq!(size(&every(4)).least_bytes, 8 * CELLS * 250_001);
     assert!(size(&every(4)).check_memory(4 << 30).is_err());
     assert!(size(&every(400)).check_memory(4 << 30).is_ok());
@@ -114,5 +117,7 @@ fn parts_that_overlap_are_counted_for_each_rank() {
     let overlapping = Case::new(400, &[("x", &[LEN], &vec![1.0; LEN])], |_| {
         add_own_misfit(input("x").read().sin());
     });
-    assert!(refusal(&overlapping).starts_with("the ranks' parts of the result would take 3.13GiB"));
+    let options = Options { machine_bytes: Some(1 << 40), ..overlapping.options };
+    let overlapping = Case { options, ..overlapping };
+    assert!(refusal(&overlapping).contains("the ranks' parts of it take 3.13GiB together"));
 }
