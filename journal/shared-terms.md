@@ -144,6 +144,38 @@ of 68,000 nodes that solves by conjugate gradients in each step. Labels take abo
 processor time of tracing the main job on 512 ranks. The check has not become smaller. Trials could replace
 `turns.rs` and `messages.rs`, but those hold for any inputs, and a trial does not.
 
+## Mistakes that begin late
+
+An independent check of 162 models found 13 whose mistake acted only after the trial's steps, and 3 whose
+misfit agreed while the gradient was off by 7 to 100%.
+
+| Option | Why not, or why |
+|---|---|
+| Run every step | Chosen where it costs little. It cannot serve a large job |
+| Single steps spread over the loop | Misses a storm of ten steps, and any limiter |
+| A random state | Needs a map of cells, which a halo that is traded by hand does not have |
+| Refuse whatever is rank-local | Every boundary that is treated by hand is |
+| Shake both programs | Chosen. The three before it were not built |
+
+Shaking adds a thousandth of a sine of what a choice passed over, and of each factor of a product, to the
+result. That is a function of one cell, so it needs no map, and it carries the noise of a coefficient into a
+field that is flat. A right model whose unchosen side is garbage differs when shaken. So a difference only
+calls for all the real steps, and refuses the model if they are too many. Drifters' empty slots are such garbage
+at any size, so their own choices are left alone.
+
+The same models were traced again with 2.4 million more steps, which no trial can run. None of the late
+mistakes passed, and shaking refused no right model and no example. Each refusal has a test whose mistake acts in
+the middle of 100,000 steps, beside a right twin. The check grew by about 500 lines.
+
+A trial found a `maxloc` of local indices only if another rank than the first won, and its test failed for that
+reason. It is now refused without one.
+
+A singular matrix keeps a part of a first guess, whose derivative was dropped: 0 against -127. Refusing a guess
+that depends on `wrt` would refuse the last step's state. The true derivative is zero exactly when the transposed
+system has a solution, so that system is now always solved, and the job fails if it has none.
+
+A guess or a preconditioner that depends on the tile stays refused, since it moves the misfit by the tolerance.
+
 ## State outside the trace
 
 A body is traced once, so a Python counter stands still. Comparing the numbers that the body itself

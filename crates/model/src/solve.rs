@@ -1,7 +1,7 @@
 //! Linear systems, differentiated through their equation and not through a solver's iterations.
 
 use crate::error::ensure;
-use crate::trace::keeping_site;
+use crate::trace::{Mark, keeping_site, mark};
 use crate::{Carried, Comm, State, Traced, check, custom, index, select, stack, while_loop, zeros};
 use ebbtide_ir::DType;
 
@@ -15,6 +15,20 @@ pub fn linear_solve(
     solve: impl FnOnce(Traced) -> Traced,
     solve_transposed: impl FnOnce(Traced) -> Traced,
 ) -> Traced {
+    solve_beside(apply, b, zeros(&[0]), solve, solve_transposed)
+}
+
+/// The transposed system is also solved if only `guess` needs a derivative. That derivative is zero
+/// if the system has a solution. If it has none, the result kept a part of the guess that a singular
+/// matrix does not see, and the solver fails the job.
+#[track_caller]
+fn solve_beside(
+    apply: impl FnOnce(Traced) -> Traced,
+    b: Traced,
+    guess: Traced,
+    solve: impl FnOnce(Traced) -> Traced,
+    solve_transposed: impl FnOnce(Traced) -> Traced,
+) -> Traced {
     let b = b.cast(DType::Float);
     // Inside `custom`, the solver's messages have no adjoints even if they share `apply`'s tags.
     let solution = keeping_site(|| custom((), |()| solve(b), |(), _, _| ())).stop_gradient();
@@ -23,9 +37,11 @@ pub fn linear_solve(
     ensure!(given == wanted, Shape, "the matrix gives {given}, but the right side is {wanted}");
     // A change in the residual moves the solution by the inverse of the matrix times that change.
     custom(
-        (solution, b - image),
-        |(solution, _)| solution,
-        |_, _, cotangent| (zeros(&solution.shape()), solve_transposed(cotangent)),
+        (solution, b - image, guess),
+        |(solution, ..)| solution,
+        |_, _, cotangent| {
+            (zeros(&solution.shape()), solve_transposed(cotangent), zeros(&guess.shape()))
+        },
     )
 }
 
@@ -70,7 +86,8 @@ impl ConjugateGradient {
     }
 
     /// Starts from the best multiple of `guess`, so a poor one does no harm. The solution does not
-    /// depend on it beyond the tolerance, and so it gets no derivative.
+    /// depend on it beyond the tolerance, and so its derivative is zero. If a singular matrix makes
+    /// that untrue of the misfit, the gradient fails.
     #[track_caller]
     pub fn solve_from(
         self,
@@ -93,13 +110,21 @@ impl ConjugateGradient {
         }
         let apply = |x| keeping_site(|| apply(x));
         let precondition = |residual| keeping_site(|| precondition(residual));
-        let solve = |b, guess| self.iterate(comm, &apply, b, &precondition, guess);
+        let solve = |b, guess, hint| self.iterate(comm, &apply, b, &precondition, guess, hint);
+        let hint = match guess {
+            Some(_) => {
+                " If it is singular, the solution keeps a part of the guess, which the misfit must not depend on"
+            }
+            None => "",
+        };
         let solve_transposed = |cotangent| {
-            let solution = solve(cotangent, None);
+            let solution = solve(cotangent, None, hint);
+            mark(zeros(&[0]), Mark::ExactRule);
             check_symmetry(comm, &apply, solution);
             solution
         };
-        linear_solve(apply, b, |b| solve(b, guess), solve_transposed)
+        let start = guess.map_or_else(|| zeros(&[0]), |guess| guess.cast(DType::Float));
+        solve_beside(apply, b, start, |b| solve(b, guess, ""), solve_transposed)
     }
 
     /// The pipelined form of Ghysels and Vanroose, in which a turn's sums travel together with the
@@ -111,6 +136,7 @@ impl ConjugateGradient {
         b: Traced,
         precondition: &impl Fn(Traced) -> Traced,
         guess: Option<Traced>,
+        hint: &str,
     ) -> Traced {
         let (b, size) = normalised(comm, b);
         let nothing = zeros(&b.shape());
@@ -161,7 +187,7 @@ impl ConjugateGradient {
         );
         let failure = format!(
             "conjugate gradients did not converge to {:e} in {} iterations; \
-             is the matrix symmetric, positive definite and finite?",
+             is the matrix symmetric, positive definite and finite?{hint}",
             self.tolerance, self.most
         );
         check(error.le(target), &failure);

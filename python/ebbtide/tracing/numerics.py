@@ -70,7 +70,8 @@ def conjugate_gradient(
 
     `b` holds this rank's own rows. It stops when the residual's norm is `tolerance` times that of
     `b`, and fails the job if that takes more than `most` iterations. It starts from the best
-    multiple of `guess`, which has the shape of `b` and gets no derivative.
+    multiple of `guess`, which has the shape of `b`. A singular matrix keeps a part of that, and the
+    gradient fails if the misfit depends on the part.
     """
 
     def checked(function: Mapping) -> Mapping:

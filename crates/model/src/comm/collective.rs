@@ -110,7 +110,7 @@ impl Comm {
             (Reduction::Max, true) => call.least_keys([flip(x)]).map(flip),
             _ => call.all_fold([operand(x, kind)], |[a], [b]| [combine(kind, a, b)]),
         };
-        call.replicated(all, kind)
+        call.replicated(settled(all, kind), kind)
     }
 
     /// As [`allreduce`](Self::allreduce), but for the root alone. Other ranks get `None`, or zeros
@@ -156,13 +156,15 @@ impl Comm {
         let value = signed(own.value);
         let call = self.collective(format!("minloc or maxloc of {}", value.ty()));
         call.give(among, kind);
-        let own = [value, own.index.broadcast_to(&value.shape())];
+        let given = own.index;
+        let own = [value, given.broadcast_to(&value.shape())];
         let best = match call.compares_in_engine(value) {
             true => call.least_keys(own),
             false => call.all_fold(own, least),
         };
         let [value, index] = best.map(|x| call.replicated(x, kind));
-        Located { value: signed(value), index }
+        call.find(given, index);
+        Located { value: settled(signed(value), kind), index }
     }
 
     /// The least of all elements on all ranks, and its index. `index` numbers the elements, each
@@ -183,7 +185,7 @@ impl Comm {
     #[track_caller]
     pub fn max_of_all(&self, x: Traced, index: impl Into<Traced>) -> Located {
         let Located { value, index } = self.min_of_all(-x, index);
-        Located { value: -value, index }
+        Located { value: settled(-value, Reduction::Max), index }
     }
 
     /// Combines the arrays of the ranks up to and including this one.
@@ -471,6 +473,13 @@ pub(super) fn operand(x: Traced, kind: Reduction) -> Traced {
         Reduction::Sum | Reduction::Product => x.cast(x.dtype().join(DType::Int)),
         Reduction::Min | Reduction::Max => x.cast(x.dtype()),
     }
+}
+
+/// Makes an extreme of zero positive. Which of two zeros wins depends on how they are divided.
+#[track_caller]
+pub(super) fn settled(x: Traced, kind: Reduction) -> Traced {
+    let is_extreme = matches!(kind, Reduction::Min | Reduction::Max);
+    if is_extreme && x.dtype() == DType::Float { x + 0.0 } else { x }
 }
 
 pub(super) fn combine(kind: Reduction, lower: Traced, higher: Traced) -> Traced {

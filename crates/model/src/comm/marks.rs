@@ -16,6 +16,13 @@ impl Comm {
         trace::mark(place, Mark::Gives { call: self.context, given, combined });
     }
 
+    /// Notes that `found` is one of the ranks' `given` indices.
+    #[track_caller]
+    pub(crate) fn find(&self, given: Traced, found: Traced) {
+        let [given, found] = trace::with(|recorder| [given, found].map(|x| recorder.value(x)));
+        trace::mark(constant(DType::Bool, &[0], &[0.0]), Mark::Finds { given, found });
+    }
+
     /// Marks the result of this collective call as the same on all the ranks that get it.
     #[track_caller]
     pub(crate) fn replicated(&self, x: Traced, combined: Reduction) -> Traced {

@@ -1,7 +1,7 @@
 //! Non-blocking collectives. A rank must not need another to reach its `wait` before it can finish
 //! its own, so nothing is forwarded: sums use the engine's tree, and the rest go direct.
 
-use super::collective::{combine, identity, least, operand, rows, with_rows};
+use super::collective::{combine, identity, least, operand, rows, settled, with_rows};
 use super::{Comm, Request, agree, derive};
 use crate::error::ensure;
 use crate::{Traced, concatenate, index, select, stack, zeros};
@@ -42,7 +42,7 @@ impl Comm {
         let call = self.collective(format!("iallreduce by {kind:?} of {}", x.ty())).carriable();
         call.give(x, kind);
         let (requests, fold) = (call.trade(x, all.clone(), all), folding(kind, x.ty()));
-        Request::joined(requests, move |data| call.replicated(fold(data), kind))
+        Request::joined(requests, move |data| call.replicated(settled(fold(data), kind), kind))
     }
 
     /// Ranks other than the root get zeros.
@@ -90,7 +90,7 @@ impl Comm {
         Request::joined(call.trade(pair, 0..self.size, 0..self.size), move |pairs| {
             let pairs = pairs.iter().map(|pair| [0, 1].map(|row| pair.get(index![row])));
             let [value, index] = pairs.reduce(least).expect("a communicator has a rank");
-            call.replicated(stack(&[sign * value, index], 0), kind)
+            call.replicated(stack(&[settled(sign * value, kind), index], 0), kind)
         })
     }
 

@@ -237,7 +237,7 @@ fn ties_go_to_the_lowest_global_index_for_every_rank_count() {
 }
 
 #[test]
-fn extremes_keep_the_winners_bits_however_many_there_are() {
+fn extremes_have_the_same_bits_however_many_there_are() {
     let rows = [[0.0, -0.0, 1.0, 2.0], [-0.0, 0.0, f64::NAN, f64::NEG_INFINITY], [0.0; 4]];
     for copies in [1, 2000] {
         let outcome = gradient(3, &x(&[3], &[2.0, 5.0, 5.0]), |comm| {
@@ -253,7 +253,7 @@ fn extremes_keep_the_winners_bits_however_many_there_are() {
         });
         assert_result(&outcome, 20.0, &[0.0, 4.0, 0.0]);
         let extremes = format!("{:?}", outcome.outputs["extremes"].elements);
-        assert_eq!(extremes, "[0.0, -0.0, NaN, -inf, 0.0, -0.0, NaN, 2.0]");
+        assert_eq!(extremes, "[0.0, 0.0, NaN, -inf, 0.0, 0.0, NaN, 2.0]");
         assert_eq!(outcome.outputs["truths"].elements, [0.0, 1.0]);
     }
 }

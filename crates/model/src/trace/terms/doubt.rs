@@ -4,7 +4,6 @@ use super::axis::{Axis, Label, Role};
 use super::cells::Halo;
 use super::flow::Facts;
 use super::kind::Kind;
-use super::recipe::Basis;
 use super::survey::Survey;
 use super::{Mark, choice};
 use crate::trace::sources::Source;
@@ -41,6 +40,15 @@ impl Survey<'_> {
                 _ if counts && self.formulas(inst).any(|x| !formulas.contains(&x)) => {
                     "computes something else on some ranks than on one"
                 }
+                _ if inst.outs.iter().any(|x| needed.contains(x) && self.is_ranked(*x)) => {
+                    "compares the ranks' arrays element by element, or takes an index from them"
+                }
+                (Op::Custom { .. }, _)
+                    if inst.outs.iter().any(|x| needed.contains(x))
+                        && self.alters_derivative(inst) =>
+                {
+                    "has a derivative of the model's own"
+                }
                 (Op::When { .. } | Op::Repeat { .. }, _)
                     if needed.contains(&inst.args[0]) && kinds[inst.args[0]] != Kind::Whole =>
                 {
@@ -71,7 +79,7 @@ impl Survey<'_> {
     fn cause(&self, inst: &Inst, out: Value, kinds: &Facts<Kind>) -> Option<&'static str> {
         let args = &inst.args;
         let is_traced = |index: Value| self.sources.numbers(index).is_none();
-        let is_own = |index: Value| is_traced(index) && kinds[index] != Kind::Whole;
+        let is_own = |index: Value| self.is_own_index(index, kinds);
         let is_stale = || self.cells[args[0]].halo == Halo::Stale;
         const OWN_INDEX: &str = "takes an index that may differ between the ranks";
         const STALE: &str = "reads a halo that may be out of date";
@@ -102,6 +110,31 @@ impl Survey<'_> {
         }
     }
 
+    /// Whether it is the result of a search that depends on more than which cells were searched.
+    fn is_ranked(&self, x: Value) -> bool {
+        matches!(self.marks.get(&x), Some(Mark::Result { is_sum: false, .. }))
+            && (self.size(x) > 1 || self.tables[x].dtype == DType::Int)
+    }
+
+    pub fn is_own_index(&self, index: Value, kinds: &Facts<Kind>) -> bool {
+        self.sources.numbers(index).is_none() && kinds[index] != Kind::Whole
+    }
+
+    /// Whether the derivative is the model's own, and so need not be that of the values.
+    pub fn alters_derivative(&self, inst: &Inst) -> bool {
+        match &inst.op {
+            Op::StopGradient => {
+                !matches!(self.sources[inst.args[0]], Source::OneOf(Inst { op: Op::Custom { .. }, args, .. }, _) if args.is_empty())
+            }
+            Op::Custom { reverse, .. } => {
+                let mut made = reverse.insts.iter().flat_map(|inst| &inst.outs);
+                !inst.args.is_empty()
+                    && !made.any(|x| matches!(self.marks.get(x), Some(Mark::ExactRule)))
+            }
+            _ => false,
+        }
+    }
+
     fn loses_neighbours(&self, inst: &Inst) -> bool {
         let [from, to] = [inst.args[0], inst.outs[0]].map(|x| &self.cells[x].axes);
         let is_held = |axis: &Axis| axis.has(Role::Owned) || axis.has(Role::Read);
@@ -120,6 +153,6 @@ impl Survey<'_> {
         let (list, index) = (&self.tables[inst.args[0]], inst.args[1]);
         list.shape.len() == 1
             && (kinds[inst.args[0]] != Kind::Whole || list.dtype == DType::Int)
-            && self.recipes[index].is_some_and(|index| index.basis == Basis::Constants)
+            && self.is_plain(index)
     }
 }

@@ -1,7 +1,7 @@
 //! Names what each line computes from which arrays, so that a rank that does otherwise is noticed.
 
 use super::axis::Role;
-use super::recipe::{Basis, hash};
+use super::recipe::hash;
 use super::survey::Survey;
 use super::{Field, Made, Mark};
 use crate::trace::sources::Source;
@@ -38,8 +38,8 @@ impl Survey<'_> {
 
     /// Stands for what last computed an array's elements, unless it is plain or not of floats.
     fn maker(&self, value: Value) -> Option<u64> {
-        let is_plain = self.recipes[value].is_some_and(|x| x.basis == Basis::Constants);
-        if is_plain || self.tables[value].dtype != DType::Float || self.size(value) == 0 {
+        if self.is_plain(value) || self.tables[value].dtype != DType::Float || self.size(value) == 0
+        {
             return None;
         }
         match (self.marks.get(&value), &self.sources[value]) {

@@ -10,10 +10,14 @@ pub(crate) type Marks = FxHashMap<Value, Mark>;
 pub(crate) enum Mark {
     /// The model has said that this term is the rank's own.
     Own,
+    /// Stands in a custom rule of the library's, which gives the true derivative.
+    ExactRule,
     /// A field of a grid or a mesh.
     Field(Field),
     /// Stands where the rank gives a value to a collective.
     Gives { call: Context, given: Value, combined: Reduction },
+    /// Stands where `minloc` or `maxloc` has `found` one of the indices that the ranks have `given`.
+    Finds { given: Value, found: Value },
     /// The result of a collective, which is the same on all the ranks that get it. `team` is the
     /// lowest of those, unless they are the whole job.
     Result { call: Context, team: Option<Rank>, is_sum: bool, site: Site },

@@ -44,7 +44,7 @@ use recipe::{Recipe, hash};
 use rustc_hash::{FxHashMap, FxHashSet};
 use std::collections::BTreeMap;
 use survey::{Comparison, Survey};
-use trial::Trial;
+use trial::{Shake, Trial};
 
 /// By rank, a hash of each value that is the same on two ranks only if the value is.
 pub(crate) struct Hashes(Vec<Facts<Option<Recipe>>>);
@@ -98,8 +98,13 @@ pub(super) fn settle(
     let (edits, doubt) = decide(&surveys, &kinds, ranks.len(), &comparison)?;
     let is_ensemble = comparison.is_ensemble();
     let own = surveys.iter().flat_map(Survey::own_lines).collect();
+    let traded = ranks.iter().flat_map(Survey::traded).collect();
     let carried = serial.iter().zip(&kinds[ranks.len()..]).enumerate().filter(|_| doubt.is_some());
-    let fields = carried.flat_map(|(rank, (survey, kinds))| survey.carried(rank, kinds)).collect();
+    let fields =
+        carried.flat_map(|(rank, (survey, kinds))| survey.carried(rank, kinds, &traded)).collect();
+    let shakes = doubt.as_ref().map_or(Vec::new(), |_| Shake::plan(&surveys, &kinds));
+    let alters_derivative =
+        surveys.par_iter().any(|x| x.insts().into_iter().any(|inst| x.alters_derivative(inst)));
     drop(comparison);
     let recipes = surveys.into_par_iter().take(program.ranks.len()).map(|survey| survey.recipes);
     let hashes = Hashes(recipes.collect());
@@ -109,7 +114,8 @@ pub(super) fn settle(
         if serial.ranks.len() > 1 {
             settle(&mut serial, &marks, dataset, &mut |_| None)?;
         }
-        Trial { job: program, serial: &serial, fields, own, doubt }.hold(dataset)?;
+        Trial { job: program, serial: &serial, fields, shakes, alters_derivative, own, doubt }
+            .hold(dataset)?;
     }
     Ok(hashes)
 }
@@ -152,6 +158,19 @@ fn decide(
         checks
             .into_iter()
             .for_each(|(entry, halo)| edits[entry.rank.unwrap_or(0)].check(entry, halo));
+    }
+    let positions = |rank: usize| {
+        let sites = surveys[rank].local_positions(&kinds[rank], &needed[rank]);
+        Vec::from_iter(sites.into_iter().map(|site| surveys[rank].text(site)))
+    };
+    let is_on_all =
+        |line: &&str| ranks > 1 && (1..ranks).all(|rank| positions(rank).contains(line));
+    if let Some(line) = positions(0).into_iter().find(is_on_all) {
+        return Err(Error::Job(format!(
+            "{line}: the misfit depends on this index, which counts from the start of each rank's share. \
+             Add the place of that start. {}",
+            ledger::OR_OWN
+        )));
     }
     let unmatched = reach::check(&surveys[..ranks], comparison.serial, &needed)?;
     let of_serial = comparison

@@ -8,6 +8,7 @@ use super::recipe::hash;
 use super::survey::Survey;
 use crate::trace::sources::Source;
 use ebbtide_ir::*;
+use rustc_hash::FxHashSet;
 use std::collections::BTreeMap;
 
 /// A term of the misfit, or what is given to a collective.
@@ -246,6 +247,67 @@ impl Survey<'_> {
         Ok(())
     }
 
+    /// Without the reshapes and casts that it last went through.
+    fn unshaped(&self, value: Value) -> Value {
+        match self.sources[value] {
+            Source::Inst(Inst { op: Op::Reshape | Op::Unary(Unary::Cast), args, .. }) => {
+                self.unshaped(args[0])
+            }
+            _ => value,
+        }
+    }
+
+    /// The arguments of what made a value, if that was `op`.
+    fn made_by(&self, value: Value, op: Op) -> Option<&[Value]> {
+        let Source::Inst(inst) = self.sources[self.unshaped(value)] else { return None };
+        (inst.op == op).then_some(&inst.args)
+    }
+
+    /// The vector whose `argmin` or `argmax` this index is, once indexing has wrapped it.
+    fn extreme_at(&self, index: Value, kind: Reduction) -> Option<Value> {
+        let over_all = |kind| Op::Reduce { kind, axis: 0 };
+        let position = self.made_by(index, Op::Select)?[2];
+        let wins =
+            self.made_by(self.made_by(position, over_all(Reduction::Min))?[0], Op::Select)?[0];
+        let equal = self
+            .made_by(self.made_by(wins, Op::Binary(Binary::Or))?[0], Op::Binary(Binary::Equal))?;
+        Some(self.unshaped(self.made_by(equal[1], over_all(kind))?[0]))
+    }
+
+    /// The lines of `minloc` or `maxloc` whose index is `needed`, and is given as a position within
+    /// the rank's share. A trial would miss that whenever the first rank wins.
+    pub fn local_positions(&self, kinds: &Facts<Kind>, needed: &FxHashSet<Value>) -> Vec<Site> {
+        let is_position = |x: Value| {
+            let unmoved =
+                self.made_by(x, Op::Binary(Binary::Add)).filter(|x| self.number(x[1]) == Some(0.0));
+            let search = Op::Reduce { kind: Reduction::Min, axis: 0 };
+            matches!(kinds[x], Kind::Mixed(_))
+                && self.made_by(unmoved.map_or(x, |x| x[0]), search).is_some()
+        };
+        let site = |inst: &Inst| match self.marks.get(inst.outs.first()?)? {
+            Mark::Finds { given, found } if needed.contains(found) && is_position(*given) => {
+                Some(inst.site)
+            }
+            _ => None,
+        };
+        self.insts().into_iter().filter_map(site).collect()
+    }
+
+    /// The booleans that a value is the sum of.
+    fn counted(&self, value: Value) -> Option<Value> {
+        match self.sources[self.unshaped(value)] {
+            Source::Inst(Inst { op: Op::Reduce { kind: Reduction::Sum, .. }, args, .. }) => {
+                let flags = self.unshaped(args[0]);
+                if self.tables[flags].dtype == DType::Bool {
+                    Some(flags)
+                } else {
+                    self.counted(flags)
+                }
+            }
+            _ => None,
+        }
+    }
+
     /// The arrays among whose elements a least, a greatest or a product is taken.
     fn candidates(&self, part: Part, kind: Reduction, kinds: &Facts<Kind>, parts: &mut Vec<Part>) {
         use {Binary::*, Reduction as R, Unary::*};
@@ -269,6 +331,18 @@ impl Survey<'_> {
             | (Op::Binary(Max), R::Max)
             | (Op::Binary(Mul), R::Product) => vec![(0, kind), (1, kind)],
             (_, R::Product) => vec![],
+            (Op::Gather { .. }, _)
+                if self.extreme_at(args[1], kind) == Some(self.unshaped(args[0])) =>
+            {
+                vec![(0, kind)]
+            }
+            // Some element is true if any rank's count of them is above zero.
+            (Op::Binary(Less), R::Max)
+                if self.number(args[0]) == Some(0.0)
+                    && let Some(flags) = self.counted(args[1]) =>
+            {
+                return self.candidates(Part { value: flags, ..part }, kind, kinds, parts);
+            }
             (Op::Unary(Sqrt | Cbrt | Exp | Log), _) => vec![(0, kind)],
             (Op::Unary(Neg), _) => vec![(0, opposite)],
             (Op::Binary(Add | Sub | Min | Max), _) if is_whole(1) => vec![(0, kind)],

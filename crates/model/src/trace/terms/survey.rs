@@ -3,7 +3,7 @@
 use super::cells::{Cells, Placing};
 use super::flow::{Facts, solve};
 use super::plain::Originals;
-use super::recipe::{Recipe, Recipes, hash, name_calls};
+use super::recipe::{Basis, Recipe, Recipes, hash, name_calls};
 use super::{Mark, Marks};
 use crate::trace::sources::{Source, Sources};
 use ebbtide_ir::*;
@@ -51,6 +51,11 @@ impl<'a> Survey<'a> {
 
     pub fn size(&self, value: Value) -> usize {
         self.tables[value].elements()
+    }
+
+    /// Whether it depends on no input and no message.
+    pub fn is_plain(&self, value: Value) -> bool {
+        self.recipes[value].is_some_and(|recipe| recipe.basis == Basis::Constants)
     }
 
     /// Whether a window or a slice leaves nothing out.

@@ -8,6 +8,7 @@ use super::excerpt::{record_name, state_name};
 use ebbtide_ir::*;
 use ebbtide_runtime::Outcome;
 use rayon::prelude::*;
+use rustc_hash::FxHashSet;
 
 /// Wide enough for rounding in a solver, and too narrow for wrong values to match by chance.
 const TOLERANCE: f64 = 1e-9;
@@ -18,12 +19,29 @@ pub(in super::super) struct Carried {
     number: usize,
     line: String,
     output: String,
+    /// Whether the ranks trade it by hand, and it is no list of slots.
+    is_traded: bool,
     /// Which cells are neither land nor halo, along the middle axis of this shape.
     counted: Option<([usize; 3], Vec<bool>)>,
 }
 
 impl Survey<'_> {
-    pub(in super::super) fn carried(&self, rank: usize, kinds: &Facts<Kind>) -> Vec<Carried> {
+    /// The lines of the time loops whose state takes in the model's own messages.
+    pub(in super::super) fn traded(&self) -> impl Iterator<Item = u64> {
+        let loops = self.main.insts.iter().filter(|inst| matches!(inst.op, Op::TimeLoop { .. }));
+        loops
+            .filter(|inst| {
+                inst.outs.iter().any(|&x| self.cells[x].has_mail && !self.cells[x].has_slots)
+            })
+            .map(|inst| self.line(inst.site))
+    }
+
+    pub(in super::super) fn carried(
+        &self,
+        rank: usize,
+        kinds: &Facts<Kind>,
+        traded: &FxHashSet<u64>,
+    ) -> Vec<Carried> {
         let loops = self.main.insts.iter().filter(|inst| matches!(inst.op, Op::TimeLoop { .. }));
         let is_field = |&(.., x): &(usize, Site, Value)| {
             matches!(kinds[x], Kind::Cells | Kind::Received | Kind::Local(_))
@@ -36,6 +54,7 @@ impl Survey<'_> {
             number,
             line: self.text(site).into(),
             output: state_name(number, rank, value),
+            is_traded: traded.contains(&self.line(site)) && !self.cells[value].has_slots,
             counted: self.cells[value].counted(true),
         };
         state.filter(is_field).map(carried).collect()
@@ -68,6 +87,18 @@ pub(super) fn unmatched<'a>(
         };
         fields.iter().any(is_missing).then_some(&*fields[0].line)
     })
+}
+
+/// The line of a loop that trades a field by hand, and leaves it flat in most places but not in all.
+/// A message of the wrong cells would not show until what is elsewhere has spread.
+pub(super) fn flat<'a>(fields: &'a [Carried], serial: &Outcome) -> Option<&'a str> {
+    let is_flat = |field: &&Carried| {
+        let all = serial.outputs.get(&*field.output).map_or(&[][..], |x| &x.elements);
+        let alike =
+            all.windows(2).filter(|x| (x[0] - x[1]).abs() <= TOLERANCE * x[0].abs()).count();
+        2 * alike > all.len() && alike + 1 < all.len()
+    };
+    fields.iter().filter(|field| field.is_traded).find(is_flat).map(|field| &*field.line)
 }
 
 fn sorted(numbers: impl Iterator<Item = f64>) -> Vec<f64> {

@@ -22,6 +22,17 @@ impl Given {
         Self(program.inputs.iter().map(load).collect())
     }
 
+    /// Those that a gradient could be taken for.
+    pub fn free(&self, program: &Program) -> Vec<Arc<str>> {
+        let is_free = |name: &&Arc<str>| {
+            let values = &self.0[*name].1;
+            values.dtype == DType::Float
+                && values.given.is_some()
+                && !program.shaped_by.contains_key(*name)
+        };
+        program.inputs.keys().filter(is_free).cloned().collect()
+    }
+
     /// Those that a program reads, each element moved by random shares of `stir` and of `rounding`.
     pub fn moved(&self, program: &Program, stir: f64, rounding: f64) -> Inputs {
         let input = |name: &Arc<str>| {

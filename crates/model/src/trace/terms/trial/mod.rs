@@ -5,6 +5,7 @@
 mod excerpt;
 mod fields;
 mod inputs;
+mod shake;
 mod steps;
 
 use super::doubt::Doubt;
@@ -16,6 +17,7 @@ use excerpt::{Excerpt, term_names};
 use fields::Carried;
 use inputs::Given;
 use rustc_hash::FxHashSet;
+pub(super) use shake::Shake;
 use std::sync::Arc;
 use steps::{CYCLE, Loop};
 
@@ -28,11 +30,17 @@ const MOST_STEPS: u64 = 1 << 20;
 const STIR: f64 = 1e-2;
 /// Two misfits agree if rounding the inputs by this much would part them as far.
 const ROUNDING: f64 = 1e-12;
+/// Two gradients agree if they differ by this share of the largest element, as solvers' may.
+const SLOPES: f64 = 1e-8;
 
 pub(super) struct Trial<'a> {
     pub job: &'a Program,
     pub serial: &'a Program,
     pub fields: Vec<Carried>,
+    /// For the ranks of `job` and then of `serial`, if there is a doubt.
+    pub shakes: Vec<Shake>,
+    /// Whether gradients may differ where misfits agree.
+    pub alters_derivative: bool,
     /// The lines whose terms are said to be the ranks' own.
     pub own: FxHashSet<Arc<str>>,
     /// If there is one, the trial must show that the jobs agree.
@@ -42,6 +50,8 @@ pub(super) struct Trial<'a> {
 enum Finding {
     Same,
     Different([f64; 2]),
+    /// The misfits agree, but not the gradients for this input.
+    OtherSlopes(Arc<str>),
     /// The job fails or has no finite misfit, and will say so itself.
     Fails,
     /// A run gave nothing to compare, for this reason.
@@ -53,6 +63,9 @@ enum Finding {
 /// A trial on one set of inputs.
 struct Round<'a> {
     trial: &'a Trial<'a>,
+    /// The job and that of one rank, which may have been shaken.
+    programs: [&'a Program; 2],
+    is_shaken: bool,
     loops: &'a [Loop],
     given: &'a Given,
     stir: f64,
@@ -75,15 +88,35 @@ impl Trial<'_> {
             return Ok(());
         }
         let given = &Given::load(dataset, self.serial);
-        let first = (LITTLE / each_step).clamp(CYCLE, 10 * CYCLE);
+        let first = match LITTLE / each_step {
+            all if self.doubt.is_some() && all >= longest => longest,
+            some => some.clamp(CYCLE, 10 * CYCLE),
+        };
         let most = if self.doubt.is_some() { (MOST / each_step).min(MOST_STEPS) } else { first };
         if self.doubt.is_some()
             && loops.iter().any(|x| x.steps > first)
-            && let Ok(outcome) = run(&steps::branches(self.serial), given, [0.0; 2])
+            && let Ok(outcome) = run(&steps::branches(self.serial), Goal::Forward, given, [0.0; 2])
         {
             loops.iter_mut().enumerate().for_each(|(number, x)| x.note(number, &outcome));
         }
-        let on = |stir| Round { trial: self, loops: &loops, given, stir }.settle(first, most);
+        let on = |stir| {
+            let programs = [self.job, self.serial];
+            let round =
+                Round { trial: self, programs, is_shaken: false, loops: &loops, given, stir };
+            match round.settle(first, most) {
+                Finding::Same if self.doubt.is_some() && loops.iter().any(|x| x.steps > first) => {
+                    match round.shaken() {
+                        None => Finding::Same,
+                        // Shaking may upset a right model, which only all its steps can then clear.
+                        Some(_) if longest <= most => round.settle(longest, most),
+                        Some(why) => Finding::Unsettled(format!(
+                            "there are too many steps to run, and {why}"
+                        )),
+                    }
+                }
+                finding => finding,
+            }
+        };
         self.judge(match on(STIR) {
             // Moved inputs may be out of the model's range.
             Finding::Fails | Finding::Broken(_) => on(0.0),
@@ -98,7 +131,7 @@ impl Trial<'_> {
         };
         let Doubt { line, cause } = match (&self.doubt, &finding) {
             (Some(doubt), _) => doubt.clone(),
-            (None, Finding::Different(_)) => {
+            (None, Finding::Different(_) | Finding::OtherSlopes(_)) => {
                 let line = self.terms(self.job).next().unwrap_or_default().into();
                 Doubt { line, cause: "adds to it" }
             }
@@ -109,6 +142,12 @@ impl Trial<'_> {
             Finding::Different([found, wanted]) => format!(
                 "the misfit changes with the rank count, and this line {cause}. A trial of the first steps, on \
                  inputs near these, gave {found} on {} ranks and {wanted} on {fewer}",
+                self.job.ranks.len()
+            ),
+            Finding::OtherSlopes(input) => format!(
+                "the gradient for `{input}` changes with the rank count, and this line {cause}. A trial gave one \
+                 misfit on {} ranks and on {fewer}, so a custom rule or a `stop_gradient` treats a rank's edge or \
+                 share in a way of its own",
                 self.job.ranks.len()
             ),
             Finding::Broken(why) | Finding::Unsettled(why) => format!(
@@ -162,18 +201,58 @@ impl Round<'_> {
         }
     }
 
+    /// Why the jobs may part in later steps, if a few shaken ones do not agree.
+    fn shaken(&self) -> Option<String> {
+        let (of_job, of_serial) = self.trial.shakes.split_at(self.trial.job.ranks.len());
+        let programs =
+            [&Shake::apply(of_job, self.trial.job), &Shake::apply(of_serial, self.trial.serial)];
+        let steps = Vec::from_iter(self.loops.iter().map(|x| x.pick(CYCLE, false)));
+        let outcome = match (Round { programs, is_shaken: true, ..*self }).compare(&steps) {
+            Finding::Same => return None,
+            Finding::Different(_) => "the misfits differ".into(),
+            Finding::OtherSlopes(input) => format!("the gradients for `{input}` differ"),
+            Finding::Fails => "the model fails".into(),
+            Finding::Broken(why) | Finding::Unsettled(why) => why,
+        };
+        Some(format!("with every branch taken and all forcing switched on, {outcome}"))
+    }
+
+    /// An input for which the jobs' gradients differ. One that either cannot give is left to the job
+    /// that asks for it.
+    fn other_slopes(&self, programs: [&Program; 2], wrt: &[Arc<str>]) -> Option<Arc<str>> {
+        let run = |i: usize, rounding| {
+            run(programs[i], Goal::Gradient { wrt: wrt.into() }, self.given, [self.stir, rounding])
+        };
+        let (Ok(found), Ok(wanted)) = rayon::join(|| run(0, 0.0), || run(1, 0.0)) else {
+            let mut each = wrt.chunks(1).filter(|_| wrt.len() > 1);
+            return each.find_map(|wrt| self.other_slopes(programs, wrt));
+        };
+        let rounded = std::cell::LazyCell::new(|| run(1, ROUNDING));
+        let differs = |name: &&Arc<str>| {
+            let wanted = &wanted.gradients[*name].elements;
+            let gap = |other: &Outcome| {
+                let pairs = other.gradients[*name].elements.iter().zip(wanted);
+                pairs.fold(0.0, |most, (a, b)| (a - b).abs().max(most))
+            };
+            gap(&found) > SLOPES * wanted.iter().fold(0.0, |most, x| x.abs().max(most))
+                && !rounded.as_ref().is_ok_and(|rounded| gap(&found) <= gap(rounded))
+        };
+        wrt.iter().find(differs).cloned()
+    }
+
     fn is_whole(&self, steps: &[Vec<u64>]) -> bool {
         self.loops.iter().zip(steps).all(|(all, steps)| steps.len() as u64 == all.steps)
     }
 
     fn compare(&self, steps: &[Vec<u64>]) -> Finding {
-        let (Trial { job, serial, fields, own, doubt }, is_whole) =
-            (self.trial, self.is_whole(steps));
+        let (Trial { fields, own, doubt, .. }, [job, serial]) = (self.trial, self.programs);
+        let is_whole = self.is_whole(steps);
         let is_watched = doubt.is_some() && !is_whole;
         let excerpt = Excerpt { steps, own, records_terms: false, records_states: is_watched };
         let (job, serial) =
             (excerpt.of(job), Excerpt { records_terms: is_watched, ..excerpt }.of(serial));
-        let run = |program, rounding| run(program, self.given, [self.stir, rounding]);
+        let run =
+            |program, rounding| run(program, Goal::Forward, self.given, [self.stir, rounding]);
         let (found, wanted) = match rayon::join(|| run(&job, 0.0), || run(&serial, 0.0)) {
             (Ok(found), Ok(wanted)) if found.misfit.is_finite() || wanted.misfit.is_finite() => {
                 (found, wanted)
@@ -195,6 +274,13 @@ impl Round<'_> {
         let is_small = gap.is_finite() && gap <= ROUNDING * wanted.misfit.abs();
         if !(is_small || explains(ROUNDING) || explains(-3.0 * ROUNDING)) {
             return Finding::Different([found.misfit, wanted.misfit]);
+        }
+        let mut wrt = self.given.free(&serial);
+        wrt.retain(|name| self.trial.alters_derivative && job.inputs.contains_key(name));
+        if !wrt.is_empty()
+            && let Some(input) = self.other_slopes([&job, &serial], &wrt)
+        {
+            return Finding::OtherSlopes(input);
         } else if !is_watched {
             return Finding::Same;
         }
@@ -203,6 +289,10 @@ impl Round<'_> {
             |name: &String| wanted.outputs.get(&**name).is_some_and(|x| x.elements.contains(&1.0));
         if let Some(line) = fields::unmatched(fields, &found, &wanted) {
             Finding::Unsettled(format!("after {count} steps, the fields of {line} differ"))
+        } else if self.is_shaken {
+            fields::flat(fields, &wanted).map_or(Finding::Same, |line| {
+                Finding::Unsettled(format!("a field of {line} is too flat to show a wrong message"))
+            })
         } else if let Some(line) =
             self.trial.terms(&serial).find(|line| !term_names(line).iter().any(has_added))
         {
@@ -215,10 +305,11 @@ impl Round<'_> {
 
 fn run(
     program: &Program,
+    goal: Goal,
     given: &Given,
     [stir, rounding]: [f64; 2],
 ) -> Result<Outcome, runtime::Error> {
-    let options = Options { goal: Goal::Forward, compiled: false, ..Options::default() };
+    let options = Options { goal, compiled: false, ..Options::default() };
     let threads = Some(rayon::current_num_threads().min(program.ranks.len().div_ceil(4)));
     let local = Local { threads, ..Local::default() };
     runtime::run(program, &given.moved(program, stir, rounding), &options, &local)
