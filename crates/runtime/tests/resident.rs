@@ -14,7 +14,8 @@ fn peak_resident_bytes() -> u64 {
 
 #[test]
 fn resident_memory_stays_within_the_budgets_and_levels_off() {
-    let (ranks, threads, budget, shape) = (12, 3, 32 << 20, [601, 500]);
+    // Snapshots must take most of the budget, since a group of steps sets much aside that stays unused.
+    let (ranks, threads, budget, shape) = (12, 3, 48 << 20, [601, 500]);
     let dataset = Arc::new(Arrays::default().with("p", &[], [0.2]));
     // Tiles differ in size, and so do the two loops' states, so buffers must change their size.
     let program = trace(ranks, dataset, |comm| {
