@@ -3,7 +3,7 @@
 ## The problem
 
 On 32 machines a loss added 12 s in the median and 20 at worst, against aims of 6 and 10. Checkpoints added
-7.7%, against 3%. Nothing below has yet been timed on real machines. The sizes are measured, and the
+7.7%, against 3%. Real machines' times [came later](unequal-machines.md#losses-and-checkpoints). The sizes are measured, and the
 seconds for the main job are arithmetic: 6,000 turns, about 85 snapshots, 15 s forward and 40 s in reverse.
 
 | Where a loss's seconds go | Before | Now, expected |

@@ -88,5 +88,4 @@ That is 1.1 times as long in all, but 1.65 in the first pass. Load slows the cor
 ## Not built
 
 - **Shadows** add work on the machine that already sets the pace in reverse.
-- **Dealing ranks by measured speed** is the largest gain that is left: the busiest machine has 1.4 to 1.55 times the mean one's load. But speeds drift within minutes, so
-  ranks would have to move during a job, with their snapshots and kept payloads. A machine is still left out only when it is three times as slow as most.
+- **Dealing ranks by measured speed** was [built later](unequal-machines.md).
