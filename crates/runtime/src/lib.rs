@@ -7,6 +7,7 @@
 mod checkpoint;
 mod code;
 mod deployment;
+mod edges;
 mod error;
 mod inputs;
 mod local;
