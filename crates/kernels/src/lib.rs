@@ -24,11 +24,6 @@ pub use library::Library;
 pub use source::{Source, Tuning, fuse, fuse_with};
 pub use verdict::Verdict;
 
-/// The numbers with which a kernel is called for this body.
-pub fn numbers(body: &ebbtide_ir::Block, tables: &ebbtide_ir::Tables) -> Vec<f64> {
-    graph::Graph::of(body, tables).1
-}
-
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
     #[error(

@@ -7,7 +7,6 @@
 mod checkpoint;
 mod code;
 mod deployment;
-mod edges;
 mod error;
 mod inputs;
 mod local;

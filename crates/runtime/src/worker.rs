@@ -97,11 +97,6 @@ impl Worker {
         ebbtide_ir::tidy_pool();
         let Setup { placement, worker, transport, library, disk, payloads, snapshots, threads } =
             setup;
-        if transport.is_some() {
-            for piece in &mut pieces {
-                crate::edges::edges_first(&mut piece.sweeps, &|peer| placement[peer] != worker);
-            }
-        }
         let threads = threads.clamp(1, pieces.len());
         let scheduler = Arc::new(Scheduler::new(seats(&pieces, threads), threads));
         let disk_bytes = plan.disk_bytes.map(|each| each.saturating_mul(pieces.len() as u64));

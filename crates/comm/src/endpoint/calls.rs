@@ -57,18 +57,6 @@ pub struct Found {
 }
 
 impl Endpoint {
-    /// Transmits what a later [`send`](Self::send) of this step will then only record.
-    pub fn send_ahead(&mut self, outgoing: Outgoing, overtakes: u32, site: Site) -> Poll<()> {
-        let Outgoing { context, payload, dtype, destination, tag, count } = outgoing;
-        let (peer, sequence) = (ready!(self.peer(destination, site)), self.made.messages + overtakes);
-        let (kind, step) = (Kind::Ordinary(self.step.pass), self.step.number);
-        let header = Header { context, tag, dtype, ..self.header(kind, step, sequence, site) };
-        let payload = resized(payload, count as usize);
-        self.must_flush |= self.exchange.send(peer, Message { header, payload });
-        self.made.ahead.push(sequence);
-        Poll::Ready(())
-    }
-
     /// It is pending only after a mistake.
     pub fn send(&mut self, outgoing: Outgoing, site: Site) -> Poll<Ticket> {
         let Outgoing { context, payload, dtype, destination, tag, count } = outgoing;
@@ -77,8 +65,7 @@ impl Endpoint {
             return Poll::Ready(Ticket::NONE);
         }
         let peer = ready!(self.peer(destination, site));
-        let has_left = self.made.ahead.contains(&self.made.messages);
-        let most = if has_left { MOST_ELEMENTS } else { payload.len().min(MOST_ELEMENTS) };
+        let most = payload.len().min(MOST_ELEMENTS);
         if tag < 0 {
             return self.misuse(Misuse::Tag(tag), site);
         } else if !(0..=most as i64).contains(&count) {
@@ -91,7 +78,7 @@ impl Endpoint {
         ready!(self.note_or_check(event, site));
         let (kind, step) = (Kind::Ordinary(self.step.pass), self.step.number);
         let header = Header { context, tag, dtype, ..self.header(kind, step, sequence, site) };
-        if !has_left && !self.has_kept(peer) {
+        if !self.has_kept(peer) {
             let payload = resized(payload, count as usize);
             self.must_flush |= self.exchange.send(peer, Message { header, payload });
         }

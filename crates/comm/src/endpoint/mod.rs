@@ -102,8 +102,6 @@ pub struct Endpoint {
 #[derive(Default)]
 struct Made {
     messages: u32,
-    /// The messages that have been sent ahead.
-    ahead: Vec<u32>,
     receives: u32,
     sums: u32,
     /// Whether it has taken a message that only a closed round would otherwise have given.
@@ -182,7 +180,6 @@ impl Endpoint {
         (self.made.messages, self.made.receives, self.made.sums) = (0, 0, 0);
         self.made.sums_by_context.clear();
         self.bounds.used.clear();
-        self.made.ahead.clear();
         (self.made.has_gathered, self.matcher.gathered) = (false, None);
         self.matcher.enter(step.number, 0);
         let is_keeping = step.pass == Pass::First;

@@ -303,9 +303,8 @@ impl Lowering<'_> {
         let is_request = |ticket: Value| self.tables[ticket].shape.is_empty();
         match inst.op {
             Op::Send(channel) => {
-                let (dtype, known) = (self.tables[inst.args[0]].dtype, self.known(&inst.args[1..4]));
-                let overtakes = self.known(&inst.args[4..]).map(|[n]| n as u32);
-                Message::Send { context: channel.context, dtype, known, overtakes }
+                let (dtype, known) = (self.tables[inst.args[0]].dtype, self.known(&inst.args[1..]));
+                Message::Send { context: channel.context, dtype, known }
             }
             Op::Post { channel, .. } => {
                 Message::Post { context: channel.context, known: self.known(&inst.args) }

@@ -156,8 +156,6 @@ pub enum Message {
         context: Context,
         dtype: DType,
         known: Option<[i32; 3]>,
-        /// How many sends it goes ahead of, if it leaves before its time.
-        overtakes: Option<u32>,
     },
     Post {
         context: Context,

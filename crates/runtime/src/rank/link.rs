@@ -60,14 +60,11 @@ impl Link {
             slots.put_numbers(outs[4], &got.ticket.to_array());
         };
         match *message {
-            Message::Send { context, dtype, known, overtakes } => {
+            Message::Send { context, dtype, known } => {
                 let [destination, tag, count] = known
                     .map_or_else(|| [1, 2, 3].map(|arg| int(slots, arg)), |n| n.map(i64::from));
                 let payload = disown(slots.fetch(args[0]));
                 let outgoing = Outgoing { context, payload, dtype, destination, tag, count };
-                if let Some(overtakes) = overtakes {
-                    return self.with(|e| e.send_ahead(outgoing, overtakes, site));
-                }
                 let ticket = ready!(self.with(|e| e.send(outgoing, site)));
                 slots.put_numbers(outs[0], &ticket.to_array());
             }
