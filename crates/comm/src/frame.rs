@@ -37,6 +37,14 @@ pub(crate) enum Frame {
     Signal(Signal),
 }
 
+pub(crate) struct Decoded<'a> {
+    pub frame: Frame,
+    pub payload: Array,
+    pub bytes: &'a [u8],
+    /// If it came packed, how many payloads of its route have, with this one.
+    pub nth: Option<u64>,
+}
+
 impl Frame {
     /// The turn and round of a frame that can wake a rank. Such frames are counted.
     pub fn moment(&self) -> Option<(u64, u32)> {
@@ -76,10 +84,10 @@ impl Frame {
     }
 
     /// Takes one frame and its payload off the front of `bytes`, if a whole one is there.
-    pub fn decode(
-        bytes: &mut &[u8],
+    pub fn decode<'a>(
+        bytes: &mut &'a [u8],
         compressor: &mut Compressor,
-    ) -> Result<Option<(Self, Array)>, String> {
+    ) -> Result<Option<Decoded<'a>>, String> {
         while let Some(rest) = bytes.strip_prefix(&PING) {
             *bytes = rest;
         }
@@ -101,7 +109,8 @@ impl Frame {
             None => Array::from_bytes(elements),
         };
         let payload = payload.ok_or("a frame's payload is malformed")?;
-        *bytes = rest;
-        Ok(Some((frame, payload)))
+        let nth = packing.and(frame.route()).map(|route| compressor.count(route));
+        let own = &std::mem::replace(bytes, rest)[..LENGTH_BYTES + length];
+        Ok(Some(Decoded { frame, payload, bytes: own, nth }))
     }
 }

@@ -1,6 +1,7 @@
 //! A message, and the ticket that names it.
 
 use crate::Place;
+use crate::compression::Original;
 use ebbtide_ir::{Array, Context, DType, NOBODY, Rank, Site, TICKET_LEN};
 use serde::{Deserialize, Serialize};
 
@@ -87,16 +88,24 @@ impl Header {
 pub(crate) struct Message {
     pub header: Header,
     pub payload: Array,
+    /// Only on its way from a link to a rank that may keep it.
+    #[serde(skip)]
+    pub original: Option<Box<Original>>,
 }
 
 impl Message {
+    pub fn new(header: Header, payload: Array) -> Self {
+        Self { header, payload, original: None }
+    }
+
     pub fn is(&self, source: Rank, step: u64, sequence: u32) -> bool {
         let stamp = &self.header.stamp;
         stamp.sequence == sequence && stamp.source == source && stamp.step == step
     }
 
     pub fn bytes(&self) -> usize {
-        size_of::<Self>() + Array::footprint(self.payload.len())
+        let original = self.original.as_ref().map_or(0, |original| original.bytes.len());
+        size_of::<Self>() + Array::footprint(self.payload.len()) + original
     }
 }
 

@@ -40,6 +40,8 @@ pub struct History {
     len: usize,
     /// Newest first, and tamed.
     past: VecDeque<Box<[f64]>>,
+    /// Of any length, and of this one.
+    all_payloads: u64,
     payloads: usize,
     recipe: Recipe,
     next_trial: usize,
@@ -50,10 +52,14 @@ impl History {
         self.len
     }
 
+    pub fn payloads(&self) -> u64 {
+        self.all_payloads
+    }
+
     /// A payload of another length starts afresh.
     pub fn resized(&mut self, len: usize) -> &mut Self {
         if self.len != len {
-            *self = Self { len, ..Self::default() };
+            *self = Self { len, all_payloads: self.all_payloads, ..Self::default() };
         }
         self
     }
@@ -98,6 +104,7 @@ impl History {
         code_layers(recipe, guesses.make_mut(), words, &mut newest, code);
         self.past.push_front(newest);
         self.payloads += 1;
+        self.all_payloads += 1;
     }
 
     /// The best of these recipes, at any order.

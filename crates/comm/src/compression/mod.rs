@@ -6,6 +6,7 @@
 mod bits;
 mod history;
 pub(crate) mod packed;
+mod transcript;
 
 use crate::message::{Header, Kind};
 use ebbtide_ir::{Array, Context, Rank};
@@ -13,6 +14,7 @@ pub(crate) use history::DEPTH;
 use history::{History, Recipe};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
+pub(crate) use transcript::{Original, Transcript};
 
 /// Shorter payloads are not worth a history.
 const LEAST_ELEMENTS: usize = 32;
@@ -63,9 +65,19 @@ impl Compressor {
         Self { histories: Default::default(), bytes: 0, most_bytes: most_bytes.min(MOST_BYTES) }
     }
 
-    /// Lets a new compressor unpack what is packed from now on.
-    pub fn forget(&mut self) {
-        self.histories.values_mut().for_each(History::forget);
+    /// Lets a new compressor unpack what is packed on a route from now on.
+    fn forget(&mut self, route: Route) {
+        self.histories.get_mut(&route).into_iter().for_each(History::forget);
+    }
+
+    /// Whether a payload of this length would be packed. If so, its history now has room.
+    fn admits(&mut self, route: Route, len: usize) -> bool {
+        self.history(route, len).is_some()
+    }
+
+    /// How many payloads of a route have been packed or unpacked here.
+    pub fn count(&self, route: Route) -> u64 {
+        self.histories.get(&route).map_or(0, History::payloads)
     }
 
     /// `None` if the payload is to travel plain. Otherwise it must be [`pack`](Self::pack)ed next.
@@ -182,7 +194,7 @@ mod tests {
     fn a_new_compressor_takes_over_once_the_past_is_forgotten() {
         let mut ends = <[Compressor; 2]>::default();
         let mut run = |steps: std::ops::Range<usize>| -> usize {
-            ends[0].forget();
+            ends[0].forget(route(0));
             ends[1] = Compressor::default();
             steps.map(|step| send(&mut ends, route(0), &wave(step, 512))).sum()
         };

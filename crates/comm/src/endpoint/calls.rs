@@ -80,7 +80,7 @@ impl Endpoint {
         let header = Header { context, tag, dtype, ..self.header(kind, step, sequence, site) };
         if !self.has_kept(peer) {
             let payload = resized(payload, count as usize);
-            self.must_flush |= self.exchange.send(peer, Message { header, payload });
+            self.must_flush |= self.exchange.send(peer, Message::new(header, payload));
         }
         Poll::Ready(Ticket {
             peer: destination,
@@ -255,7 +255,7 @@ impl Endpoint {
                 if !blocking && this.is_refused() {
                     return Ok(None);
                 }
-                if let Some(Message { header, payload }) = this.matcher.peek(&pattern) {
+                if let Some(Message { header, payload, .. }) = this.matcher.peek(&pattern) {
                     let (source, count) = (header.stamp.source.0.into(), payload.len() as i64);
                     return Ok(Some(Found { source, tag: header.tag, count }));
                 }
@@ -280,7 +280,7 @@ impl Endpoint {
                 self.header(Kind::Adjoint, ticket.step as u64, ticket.sequence as u32, site);
             let count = cotangent.len().min(ticket.count as usize);
             let payload = resized(cotangent, count);
-            self.must_flush |= self.exchange.send(peer, Message { header, payload });
+            self.must_flush |= self.exchange.send(peer, Message::new(header, payload));
         }
         Poll::Ready(())
     }

@@ -4,15 +4,16 @@
 //! would from the network. So one that is received late needs nothing special.
 
 use super::Endpoint;
-use crate::compression::Compressor;
+use crate::compression::{Compressor, Transcript};
 use crate::exchange::Outcome;
-use crate::frame::Frame;
+use crate::frame::{Decoded, Frame};
 use crate::kept::{BLOCKS, Blocks};
 use crate::message::{Kind, Message};
 use crate::{Keeper, Pass, Repeats, Step};
 use ebbtide_ir::{Array, Rank};
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 use std::task::{Poll, ready};
 
 /// A total is a whole number below 2^53.
@@ -24,9 +25,9 @@ pub(super) struct Kept {
     seat: usize,
     /// The steps of the first pass for which more may come.
     unsettled: VecDeque<Noted>,
-    last_bytes: usize,
+    transcript: Transcript,
+    /// What reads the transcript in reverse, and the step after the last that it has read.
     compressor: Compressor,
-    /// The step after the last that it has packed, or in reverse unpacked.
     next: u64,
     is_closed: bool,
     stays_online: bool,
@@ -40,8 +41,19 @@ pub(super) struct Kept {
 struct Noted {
     turn: u64,
     step: u64,
-    messages: Vec<Message>,
+    frames: Vec<Vec<u8>>,
     sums: Vec<(i64, Arc<Outcome>)>,
+}
+
+impl Noted {
+    /// A rank's part of a step is its totals, and then a frame for each message.
+    fn part(&self) -> Vec<u8> {
+        let totals = Vec::from_iter(self.sums.iter().map(|(of, sum)| (of, &sum.result.wait().0)));
+        let mut part = postcard::to_stdvec(&totals).expect("memory can be written");
+        part.reserve_exact(self.frames.iter().map(Vec::len).sum());
+        self.frames.iter().for_each(|frame| part.extend_from_slice(frame));
+        part
+    }
 }
 
 impl Kept {
@@ -51,8 +63,8 @@ impl Kept {
             self.keeper.start_at(number);
         }
         if in_loop.is_some() && self.keeper.wants(number) {
-            let (messages, sums) = Default::default();
-            self.unsettled.push_back(Noted { turn, step: number, messages, sums });
+            let (frames, sums) = Default::default();
+            self.unsettled.push_back(Noted { turn, step: number, frames, sums });
         }
     }
 
@@ -69,27 +81,8 @@ impl Kept {
         while let Some(noted) =
             self.unsettled.pop_front_if(|noted| noted.turn < settled && has_totals(noted))
         {
-            let (step, part) = (noted.step, self.pack(noted));
-            self.keeper.put(self.seat, step, part);
+            self.keeper.put(self.seat, noted.step, noted.part());
         }
-    }
-
-    /// A rank's part of a step is its totals, and then a frame for each message.
-    fn pack(&mut self, Noted { step, messages, sums, .. }: Noted) -> Vec<u8> {
-        let keeping = &self.keeper.keeping;
-        if std::mem::replace(&mut self.next, step + 1) <= keeping.run_start(step) {
-            self.compressor.forget();
-        }
-        let mut part = Vec::with_capacity(self.last_bytes);
-        let totals = Vec::from_iter(sums.iter().map(|(of, sum)| (of, &sum.result.wait().0)));
-        postcard::to_io(&totals, &mut part).expect("memory can be written");
-        for Message { header, payload } in messages {
-            let frame = Frame::Message { destination: keeping.ranks[self.seat], header };
-            frame.encode(&payload, Some(&mut self.compressor), &mut part);
-        }
-        self.last_bytes = part.capacity().min(4 * part.len());
-        part.shrink_to_fit();
-        part
     }
 
     /// Gives the messages of a step, and takes in its totals.
@@ -100,7 +93,9 @@ impl Kept {
         let mut rest;
         (self.totals, rest) = postcard::take_from_bytes(part).unwrap_or_default();
         let message = || match Frame::decode(&mut rest, &mut self.compressor) {
-            Ok(Some((Frame::Message { header, .. }, payload))) => Some(Message { header, payload }),
+            Ok(Some(Decoded { frame: Frame::Message { header, .. }, payload, .. })) => {
+                Some(Message::new(header, payload))
+            }
             Ok(None) => None,
             _ => unreachable!("its checksum was right"),
         };
@@ -125,12 +120,13 @@ impl Endpoint {
         let seat =
             keeper.keeping.ranks.binary_search(&self.rank).expect("the rank is the keeper's");
         let history_bytes = keeper.keeping.history_bytes() / keeper.keeping.ranks.len();
+        self.exchange.is_keeping.store(true, SeqCst);
         self.kept = Some(Kept {
             keeper,
             seat,
             unsettled: VecDeque::new(),
-            last_bytes: 0,
-            compressor: Compressor::within(history_bytes),
+            transcript: Transcript::within(history_bytes),
+            compressor: Compressor::default(),
             next: 0,
             is_closed: false,
             stays_online: false,
@@ -149,7 +145,7 @@ impl Endpoint {
             kept.unsettled.iter().flat_map(|n| &n.sums).for_each(|(_, sum)| _ = sum.result.wait());
             kept.hand_over(u64::MAX);
             kept.keeper.close();
-            kept.next = 0;
+            kept.transcript = Transcript::within(0);
         }
         let (keeper, config) = (kept.keeper.clone(), &self.exchange.config);
         let held = ready!(keeper.held(self.rank));
@@ -212,14 +208,16 @@ impl Endpoint {
         pass == Pass::Repeat && worker != config.worker && self.kept.as_ref().is_some_and(is_held)
     }
 
-    pub(super) fn note_message(&mut self, message: &Message) {
+    pub(super) fn note_message(&mut self, message: &mut Message) {
+        let original = message.original.take().map(|original| *original);
         let (config, header) = (&self.exchange.config, &message.header);
         if let Some(kept) = &mut self.kept
             && header.kind == Kind::Ordinary(Pass::First)
             && config.placement[header.stamp.source.0 as usize] != config.worker
             && let Some(noted) = kept.unsettled.iter_mut().rfind(|n| n.step == header.stamp.step)
         {
-            noted.messages.push(message.clone());
+            let run = kept.keeper.keeping.run_start(noted.step);
+            noted.frames.push(kept.transcript.frame(run, self.rank, message, original));
         }
     }
 

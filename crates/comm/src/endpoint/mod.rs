@@ -381,16 +381,16 @@ impl Endpoint {
     /// Empties `spare`.
     fn sort_mail(&mut self) {
         let mut mail = std::mem::take(&mut self.spare);
-        for message in mail.drain(..) {
+        for mut message in mail.drain(..) {
             message.payload.prefetch();
             if message.header.tick >= self.tick + u64::from(self.in_step) {
                 self.early.push(message);
                 continue;
             }
+            self.note_message(&mut message);
             let open = self.incomplete.iter().rev();
             let open = open.take_while(|(_, tick, _)| message.header.tick < *tick);
             open.filter_map(|(.., open)| open.upgrade()).for_each(|open| open.offer(&message));
-            self.note_message(&message);
             self.file(message);
         }
         self.spare = mail;

@@ -149,7 +149,7 @@ impl Endpoint {
             // It waits for its step as a message from this rank, with a number that no other has.
             let sequence = MOST_A_STEP + ordinal_of(request);
             let header = self.header(Kind::Adjoint, step_of(request), sequence, site);
-            self.cotangents.push(Message { header, payload: cotangent });
+            self.cotangents.push(Message::new(header, cotangent));
             return Poll::Ready(());
         }
         let is_due = |sum: &AdjointSum| sum.request == request && sum.outcome.is_none();

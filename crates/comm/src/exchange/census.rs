@@ -326,7 +326,7 @@ impl Exchange {
             }
         }
         let mut early = std::mem::take(&mut census.early).into_iter();
-        early.try_for_each(|(from, frame, payload)| self.accept(census, from, frame, payload))
+        early.try_for_each(|(from, frame, payload)| self.accept(census, from, frame, payload, None))
     }
 
     pub(super) fn announce(&self, halt: Halt) {

@@ -14,9 +14,9 @@ pub(crate) use share::Share;
 pub(crate) use sums::{Contribution, Outcome, SumKey};
 pub(crate) use tally::{Closure, scramble};
 
-use crate::compression::Compressor;
-use crate::frame::Frame;
-use crate::message::Message;
+use crate::compression::{Compressor, Original};
+use crate::frame::{Decoded, Frame};
+use crate::message::{Kind, Message, Pass};
 use crate::testing::Disturbance;
 use crate::{Endpoint, Fault, Halt, RecordLimits, Reserve, lock};
 use census::Census;
@@ -94,6 +94,8 @@ pub struct Exchange {
     /// Held while frames are delivered, so that a census sees all of a frame's effects or none.
     census: Mutex<Census>,
     halted: AtomicBool,
+    /// Whether its ranks keep what comes from other workers in the first pass.
+    pub(crate) is_keeping: AtomicBool,
     pub(crate) disturbance: OnceLock<Disturbance>,
 }
 
@@ -123,6 +125,7 @@ impl Exchange {
             sums: Mutex::default(),
             census: Mutex::new(Census::new(&tree)),
             halted: AtomicBool::new(false),
+            is_keeping: AtomicBool::new(false),
             disturbance: OnceLock::new(),
             roads: Roads::new(config.placement.iter().copied(), config.worker),
             tree,
@@ -172,14 +175,23 @@ impl Exchange {
         let frames = std::iter::from_fn(|| Frame::decode(bytes, &mut lock(link)).transpose());
         let frames: Vec<_> = frames.collect::<Result<_, _>>()?;
         let mut census = lock(&self.census);
-        for (frame, payload) in frames {
+        for decoded in frames {
+            let original = self.original(&decoded);
+            let Decoded { frame, payload, .. } = decoded;
             match frame {
                 Frame::Signal(signal) => self.hear(&mut census, from, signal)?,
-                frame => self.accept(&mut census, from, frame, payload)?,
+                frame => self.accept(&mut census, from, frame, payload, original)?,
             }
         }
         self.review(census);
         Ok(())
+    }
+
+    /// A frame's packed bytes, if a rank may keep them.
+    fn original(&self, Decoded { frame, bytes, nth, .. }: &Decoded) -> Option<Box<Original>> {
+        let Frame::Message { header, .. } = frame else { return None };
+        let is_wanted = header.kind == Kind::Ordinary(Pass::First) && self.is_keeping.load(SeqCst);
+        nth.filter(|_| is_wanted).map(|nth| Original { bytes: bytes.to_vec(), nth }.into())
     }
 
     /// Delivers a counted frame. One from a round that has not begun here waits for the news,
@@ -190,6 +202,7 @@ impl Exchange {
         from: Worker,
         frame: Frame,
         payload: Array,
+        original: Option<Box<Original>>,
     ) -> Result<(), String> {
         let (turn, round) = frame.moment().expect("signals are not counted");
         let tally = self.checked_tally(turn)?;
@@ -205,7 +218,7 @@ impl Exchange {
                 if ends != (Some(from), Some(self.config.worker)) {
                     return Err("a message is between other workers' ranks".into());
                 }
-                self.deliver(destination, Message { header, payload });
+                self.deliver(destination, Message { header, payload, original });
                 Ok(())
             }
             Frame::Partial { key, share, .. } => self.add_partial(key, share),
@@ -221,7 +234,7 @@ impl Exchange {
             self.deliver(destination, message);
             return false;
         }
-        let Message { header, payload } = message;
+        let Message { header, payload, .. } = message;
         self.queue(worker, &Frame::Message { destination, header }, &payload);
         true
     }
