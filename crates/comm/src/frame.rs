@@ -17,7 +17,7 @@ pub(crate) const PROTOCOL_VERSION: u32 = 4;
 /// A frame of no length, which only shows that its link is alive.
 pub(crate) const PING: [u8; LENGTH_BYTES] = [0; LENGTH_BYTES];
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Frame {
     Message {
         destination: Rank,

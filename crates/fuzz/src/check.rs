@@ -127,6 +127,8 @@ pub fn check(seed: u64, compiled: Option<Compiled>) -> Checked<Tally> {
     // These programs are too small for the planner to give them the memory, so none is checked.
     let mut keeping = tight.clone();
     (keeping.plan.keeps_payloads, keeping.plan.rank_bytes) = (true, u64::MAX);
+    // Nor do they need a narrower window in reverse.
+    keeping.plan.windows.reverse = keeping.plan.windows.reverse.min(2 << (seed % 4));
     same("from kept payloads", &keeping, &Local { workers: 3, ..stormy(&mut rng) })?;
 
     let phases = roomy.pieces.iter().flat_map(|piece| &piece.sweeps.phases);

@@ -107,7 +107,9 @@ impl Worker {
         let stored = pieces.iter().map(|piece| plan.stored_bytes(&piece.snapshot_bytes));
         let stored_bytes = stored.sum::<u64>() as usize;
         let config = comm::Config {
-            window: plan.window,
+            window: plan.windows.first,
+            reverse_window: plan.windows.reverse,
+            sums_lag: plan.sums_lag,
             record: (plan.phases.iter().any(|phase| phase.schedule.steps > 0))
                 .then(|| RecordLimits { bytes: RECORD_BYTES, disk: disk.clone() }),
             placement,
@@ -263,9 +265,9 @@ impl Worker {
                 profile.ranks.insert(rank.0, counters.busy_s());
             }
             share.statistics.offline_steps = counters.offline_steps.load(Relaxed);
-            let bytes = meter.peak as u64 + (keeping_share * keeping_bytes as f64) as u64;
+            let bytes = (meter.peak as usize + ending.message_bytes).max(ending.first_pass_bytes);
             let peak = &mut share.statistics.peak_rank_bytes;
-            *peak = (bytes + ending.message_bytes as u64).max(*peak);
+            *peak = (bytes as u64 + (keeping_share * keeping_bytes as f64) as u64).max(*peak);
             share.contributions.extend(ending.contribution);
             share.symptoms.extend(ending.symptom);
             share.origins.extend(ending.origins);
@@ -332,7 +334,7 @@ fn keeping(
     let fingerprints: Vec<_> = pieces.iter().map(|piece| piece.fingerprint).collect();
     Keeping {
         steps: plan.reversed_steps(),
-        window: plan.window,
+        window: plan.windows.reverse,
         ranks: pieces.iter().map(|piece| piece.rank).collect(),
         memory_bytes: pieces.iter().map(|piece| piece.keeping_bytes).sum(),
         volume,

@@ -85,6 +85,8 @@ pub fn work(plan: Plan, steps: u64) -> Work {
         let (end, last) = time_loop(steps, (start, pass_on(x)), |(u, request), n| {
             check(last_good_step.gt(n), "the model has had enough");
             let u = u + 0.1 * x * (u * request.wait().data).sin();
+            // A sum that lags is held for its batch of turns when a fault or a checkpoint comes.
+            check(comm.sum(u).abs().gt(-1.0), "the state is not a number");
             if plan == Plan::Record {
                 record("u", u.broadcast_to(&[512]));
             }

@@ -111,7 +111,8 @@ mod tests {
                 let place = original.as_ref().map(|original| original.bytes.as_ptr());
                 let held = original.clone().zip(place);
                 let kept = transcript.frame(step / RUN, Rank(1), &sent, original);
-                copied += usize::from(held.is_some_and(|h| h.0.bytes == kept && h.1 == kept.as_ptr()));
+                copied +=
+                    usize::from(held.is_some_and(|h| h.0.bytes == kept && h.1 == kept.as_ptr()));
                 let read = Frame::decode(&mut &kept[..], &mut reader).unwrap().unwrap();
                 assert_eq!(read.payload.as_bytes(), sent.payload.as_bytes(), "seed {seed}");
             }

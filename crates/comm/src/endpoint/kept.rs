@@ -46,7 +46,8 @@ struct Noted {
 }
 
 impl Noted {
-    /// A rank's part of a step is its totals, and then a frame for each message.
+    /// A rank's part of a step is its totals, and then a frame for each message. Totals are set a
+    /// moment after their sum counts as complete.
     fn part(&self) -> Vec<u8> {
         let totals = Vec::from_iter(self.sums.iter().map(|(of, sum)| (of, &sum.result.wait().0)));
         let mut part = postcard::to_stdvec(&totals).expect("memory can be written");
@@ -74,14 +75,16 @@ impl Kept {
         }
     }
 
-    /// Gives the keeper the steps before this turn. The rank must have all their messages.
-    pub fn hand_over(&mut self, settled: u64) {
-        let has_totals =
-            |noted: &Noted| noted.sums.iter().all(|(_, sum)| sum.result.get().is_some());
-        while let Some(noted) =
-            self.unsettled.pop_front_if(|noted| noted.turn < settled && has_totals(noted))
+    /// Gives the keeper the steps before this turn. The rank must have all their messages. Many may
+    /// settle at once, so up to a `window` of steps stay here while the keeper is short of room.
+    pub fn hand_over(&mut self, settled: u64, window: usize) {
+        while let Some(noted) = self.unsettled.front()
+            && noted.turn < settled
+            && noted.sums.iter().all(|(_, sum)| sum.result.get().is_some())
+            && (self.unsettled.len() > window || self.keeper.is_ready_for(noted.step))
         {
             self.keeper.put(self.seat, noted.step, noted.part());
+            self.unsettled.pop_front();
         }
     }
 
@@ -141,10 +144,8 @@ impl Endpoint {
     pub fn compare_kept(&mut self) -> Poll<()> {
         let Some(kept) = &mut self.kept else { return Poll::Ready(()) };
         if !std::mem::replace(&mut kept.is_closed, true) {
-            // A sum's totals are set a moment after it counts as complete.
-            kept.unsettled.iter().flat_map(|n| &n.sums).for_each(|(_, sum)| _ = sum.result.wait());
-            kept.hand_over(u64::MAX);
-            kept.keeper.close();
+            let rest = kept.unsettled.drain(..).map(|noted| (noted.step, noted.part()));
+            kept.keeper.close(kept.seat, rest.collect());
             kept.transcript = Transcript::within(0);
         }
         let (keeper, config) = (kept.keeper.clone(), &self.exchange.config);

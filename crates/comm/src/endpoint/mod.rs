@@ -18,7 +18,7 @@ use crate::exchange::{Choice, Closure, Exchange, Outcome, Trigger, Waiting};
 use crate::message::{Kind, Message};
 use crate::record::Record;
 use crate::testing::{Dice, Disturbance};
-use crate::{Awaited, Error, Fault, Halt, Misuse, Pass, Place};
+use crate::{Awaited, Config, Error, Fault, Halt, Misuse, Pass, Place};
 use backlog::Backlog;
 use calls::{ordinal_of, step_of};
 use ebbtide_ir::{Context, Rank, Site};
@@ -163,7 +163,17 @@ impl Endpoint {
             self.matcher.in_arrival_order = arrival_order;
             self.dice = self.dice.take().or(delays.map(|seed| Dice::new(seed, self.rank.0.into())));
         }
-        let window = u64::from(self.exchange.config.window);
+        let Config { window, reverse_window, .. } = self.exchange.config;
+        let window = u64::from(if step.pass == Pass::First { window } else { reverse_window });
+        // Only the loops of the first pass can do without their sums for a while.
+        let has_released = match (step.pass, step.in_loop) {
+            (Pass::First, Some(_)) => false,
+            (Pass::First, None) => self.exchange.release(self.turn + 1),
+            (Pass::Repeat | Pass::Reverse, _) => self.exchange.turn_back(),
+        };
+        if has_released {
+            self.flush_soon();
+        }
         self.is_interrupted &= step.pass == Pass::Repeat;
         self.shares_turn = self.is_interrupted || self.can_go_offline(step);
         if !self.shares_turn {
@@ -188,7 +198,7 @@ impl Endpoint {
         std::mem::swap(&mut self.early, &mut self.spare);
         self.sort_mail();
         self.absorb(true);
-        self.kept.iter_mut().for_each(|kept| kept.hand_over(settled));
+        self.kept.iter_mut().for_each(|kept| kept.hand_over(settled, window as usize));
         Poll::Ready(())
     }
 
@@ -277,6 +287,14 @@ impl Endpoint {
     /// The most memory that waiting messages and captures have taken, plus the most that the record has.
     pub fn peak_bytes(&self) -> usize {
         self.peak_message_bytes + self.record.as_ref().map_or(0, Record::peak_bytes)
+    }
+
+    /// Gives [`peak_bytes`](Self::peak_bytes), and measures messages afresh from now on.
+    pub fn take_peak_bytes(&mut self) -> usize {
+        let peak = self.peak_bytes();
+        self.peak_message_bytes = 0;
+        self.measure();
+        peak
     }
 
     fn end_turn(&mut self, stops: Option<Place>) {

@@ -181,6 +181,7 @@ impl Endpoint {
 
     pub(super) fn watch(&self, outcome: &Outcome) {
         lock(&outcome.waiters).push(self.rank);
+        self.exchange.hurry_sums(self.turn);
     }
 
     fn kind_of_sum(

@@ -16,8 +16,6 @@ use serde::{Deserialize, Serialize};
 use std::sync::MutexGuard;
 use std::sync::atomic::Ordering::SeqCst;
 
-const REPORTS_A_WINDOW: u32 = 4;
-
 /// What travels along the tree.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Signal {
@@ -182,8 +180,8 @@ impl Exchange {
     /// Unless they are demanded, turns are reported a few at a time, which spares most frames.
     fn own_report(&self, census: &mut Census) -> Report {
         let mut report = self.observe(census);
-        let batch = u64::from(self.config.window / REPORTS_A_WINDOW).max(1);
-        let due = census.demanded.max(report.position() / batch * batch);
+        self.release_due(census.demanded);
+        let due = census.demanded.max(self.batches.start(report.position()));
         report.ended.truncate(due.saturating_sub(report.first) as usize);
         report
     }

@@ -9,6 +9,7 @@ use crate::compression::Compressor;
 use crate::message::Message;
 use crate::{Awaited, Halt, Place, lock};
 use ebbtide_ir::{Rank, Site};
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, Mutex, OnceLock};
 
 #[derive(Default)]
@@ -17,6 +18,8 @@ pub(super) struct Mailbox {
     pub inbox: Mutex<Inbox>,
     /// For what the rank sends to other machines.
     pub packer: Mutex<Compressor>,
+    /// How many turns the rank has ended.
+    pub turn: AtomicU64,
     pub sites: OnceLock<Box<[Arc<str>]>>,
 }
 
@@ -133,6 +136,7 @@ impl Exchange {
 
     /// Notes that a rank has ended a turn, and where it stopped its loop if it did.
     pub(crate) fn end_turn(&self, rank: Rank, turn: u64, stops: Option<Place>) {
+        self.mailbox(rank).turn.store(turn + 1, SeqCst);
         let tally = self.tally(turn);
         match stops {
             Some(place) => tally.note_stopping(place),

@@ -1,5 +1,6 @@
 //! What the ranks of one worker share.
 
+mod batches;
 mod census;
 mod inquiry;
 mod mailbox;
@@ -19,6 +20,7 @@ use crate::frame::{Decoded, Frame};
 use crate::message::{Kind, Message, Pass};
 use crate::testing::Disturbance;
 use crate::{Endpoint, Fault, Halt, RecordLimits, Reserve, lock};
+use batches::Batches;
 use census::Census;
 use ebbtide_ir::{Array, Rank};
 use mailbox::Mailbox;
@@ -67,8 +69,13 @@ pub struct Config {
     /// The worker of each rank. Every worker holds at least one.
     pub placement: Arc<[Worker]>,
     pub worker: Worker,
-    /// How many turns can be under way at once, and so how many steps' messages a rank may hold.
+    /// How many turns of the first pass can be under way at once, and so how many steps' messages
+    /// a rank may hold.
     pub window: u32,
+    /// The same for the reverse pass. It is no wider.
+    pub reverse_window: u32,
+    /// Whether the loops of the first pass seldom wait for a sum. It changes only their speed.
+    pub sums_lag: bool,
     /// `None` for a run that repeats nothing.
     pub record: Option<RecordLimits>,
 }
@@ -91,6 +98,7 @@ pub struct Exchange {
     /// The ranks that wait for `settled` to grow.
     held_back: Mutex<Vec<Rank>>,
     sums: Mutex<Sums>,
+    batches: Batches,
     /// Held while frames are delivered, so that a census sees all of a frame's effects or none.
     census: Mutex<Census>,
     halted: AtomicBool,
@@ -106,7 +114,7 @@ impl Exchange {
         host: Arc<dyn Host>,
         transport: Option<Arc<dyn Transport>>,
     ) -> Arc<Self> {
-        assert!(config.window >= 1, "at least one turn must be able to run");
+        assert!((1..=config.window).contains(&config.reverse_window));
         let is_here = |worker: &Worker| *worker == config.worker;
         assert!(transport.is_some() || config.placement.iter().all(is_here));
         let tree = Tree::new(config.placement.iter().copied(), config.worker);
@@ -123,6 +131,7 @@ impl Exchange {
             settled: AtomicU64::new(0),
             held_back: Mutex::default(),
             sums: Mutex::default(),
+            batches: Batches::new(&config),
             census: Mutex::new(Census::new(&tree)),
             halted: AtomicBool::new(false),
             is_keeping: AtomicBool::new(false),
@@ -187,10 +196,15 @@ impl Exchange {
         Ok(())
     }
 
-    /// A frame's packed bytes, if a rank may keep them.
+    /// A frame's packed bytes, if a rank may keep them. They take memory beside the payload, so
+    /// they are left out for a rank that is over a turn behind.
     fn original(&self, Decoded { frame, bytes, nth, .. }: &Decoded) -> Option<Box<Original>> {
-        let Frame::Message { header, .. } = frame else { return None };
-        let is_wanted = header.kind == Kind::Ordinary(Pass::First) && self.is_keeping.load(SeqCst);
+        let Frame::Message { destination, header } = frame else { return None };
+        let mailbox = self.mailboxes.get(destination.0 as usize)?.as_ref()?;
+        let is_wanted = header.kind == Kind::Ordinary(Pass::First)
+            && header.loop_step.is_some()
+            && header.turn <= mailbox.turn.load(SeqCst) + 1
+            && self.is_keeping.load(SeqCst);
         nth.filter(|_| is_wanted).map(|nth| Original { bytes: bytes.to_vec(), nth }.into())
     }
 
@@ -242,7 +256,14 @@ impl Exchange {
     fn queue(&self, to: Worker, frame: &Frame, payload: &Array) {
         if let Some((turn, _)) = frame.moment() {
             self.tally(turn).count_sent(self.config.worker, to);
+            if self.hold(turn, to, frame, payload) {
+                return;
+            }
         }
+        self.transmit(to, frame, payload);
+    }
+
+    fn transmit(&self, to: Worker, frame: &Frame, payload: &Array) {
         let transport = self.transport.as_ref().expect("there are other workers");
         match frame {
             // Ranks pack side by side, and not while they hold the link's queue.

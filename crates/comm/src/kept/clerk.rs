@@ -36,10 +36,18 @@ impl Clerk {
     }
 }
 
+/// A batch thread has its fair share of the processor, but does not take it from a rank as it wakes.
+/// That suits writing, for which nobody waits. A refusal costs only time.
+fn set_policy(policy: i32) {
+    // SAFETY: the parameters are valid, and only the calling thread is changed.
+    unsafe { libc::sched_setscheduler(0, policy, &libc::sched_param { sched_priority: 0 }) };
+}
+
 impl Keeper {
     /// Works on the calling thread until [`dismiss`](Self::dismiss).
     pub fn serve(&self) {
-        let mut checked = Instant::now();
+        let (mut checked, mut is_writing) = (Instant::now(), true);
+        set_policy(libc::SCHED_BATCH);
         loop {
             if checked.elapsed() >= DISK_CHECK_EVERY {
                 self.give_way();
@@ -51,6 +59,10 @@ impl Keeper {
             let mut desk = waited.expect("another thread of this worker panicked").0;
             if desk.is_dismissed {
                 return;
+            }
+            if is_writing && desk.held.is_some() {
+                is_writing = false;
+                set_policy(libc::SCHED_OTHER);
             }
             desk.is_called = false;
         }

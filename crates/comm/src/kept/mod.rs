@@ -39,6 +39,7 @@ pub type Repeats = Box<dyn Iterator<Item = Range<u64>> + Send>;
 pub struct Keeping {
     /// The steps that may be repeated lie within these.
     pub steps: Range<u64>,
+    /// That of the reverse pass.
     pub window: u32,
     /// This worker's ranks, in order.
     pub ranks: Vec<Rank>,
@@ -72,6 +73,11 @@ impl Keeping {
 
     fn step_bytes(&self) -> usize {
         self.memory_bytes / Self::steps_held(self.window)
+    }
+
+    /// For the parts that await the clerk, which holds a step and a page besides.
+    fn room(&self) -> usize {
+        self.memory_bytes - (3 + DEPTH) * self.step_bytes()
     }
 
     /// What the ranks together may hold to pack with.
@@ -181,30 +187,42 @@ impl Keeper {
         }
     }
 
+    /// Whether a part of this step would find plenty of room, or help to make some.
+    pub(crate) fn is_ready_for(&self, step: u64) -> bool {
+        let desk = lock(&self.desk);
+        let is_oldest = desk.unwritten.first_key_value().is_some_and(|(first, _)| step <= *first);
+        is_oldest || desk.bytes <= self.keeping.room() / 2
+    }
+
     /// Takes a rank's part of a step. A disk that falls behind loses the block, and holds up no rank.
     pub(crate) fn put(&self, seat: usize, step: u64, part: Vec<u8>) {
-        let (mut desk, ranks) = (lock(&self.desk), self.keeping.ranks.len());
+        let mut desk = lock(&self.desk);
+        if desk.bytes + part.capacity() > self.keeping.room() {
+            self.give_up(&mut desk, |block| Some(block) == self.keeping.block(step));
+        }
+        self.take_in(&mut desk, seat, step, part);
+        desk.peak_bytes = desk.peak_bytes.max(desk.bytes);
+    }
+
+    /// Takes a rank's last parts. They count as its own memory, since it will have no others to hold.
+    pub(crate) fn close(&self, seat: usize, parts: Vec<(u64, Vec<u8>)>) {
+        let mut desk = lock(&self.desk);
+        parts.into_iter().for_each(|(step, part)| self.take_in(&mut desk, seat, step, part));
+        desk.closed += 1;
+        self.call(&mut desk);
+    }
+
+    fn take_in(&self, desk: &mut Desk, seat: usize, step: u64, part: Vec<u8>) {
         if !self.wants(step) {
             return;
         }
-        // The clerk holds a step and a page besides.
-        let room = self.keeping.memory_bytes - (3 + DEPTH) * self.keeping.step_bytes();
-        if desk.bytes + part.capacity() > room {
-            return self.give_up(&mut desk, |block| Some(block) == self.keeping.block(step));
-        }
-        desk.charge(part.capacity());
+        desk.bytes += part.capacity();
+        let ranks = self.keeping.ranks.len();
         let (given, parts) = desk.unwritten.entry(step).or_insert_with(|| (0, vec![vec![]; ranks]));
         (parts[seat], *given) = (part, *given + 1);
         if *given == ranks {
-            self.call(&mut desk);
+            self.call(desk);
         }
-    }
-
-    /// Notes that a rank has put all its steps.
-    pub(crate) fn close(&self) {
-        let mut desk = lock(&self.desk);
-        desk.closed += 1;
-        self.call(&mut desk);
     }
 
     /// The blocks that this worker holds. It is pending until all its ranks have closed.

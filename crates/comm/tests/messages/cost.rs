@@ -19,6 +19,11 @@ enum Gather {
 /// The frames and the crossings of a run with one rank a worker. Each step has two dependent
 /// exchanges on a square grid and a sum that lags, and now and then rank 0 hears from all.
 fn cost(side: i64, gather: Gather) -> (usize, usize) {
+    let simulation = simulate(side, gather, false);
+    (simulation.frames, simulation.hops.unwrap())
+}
+
+fn simulate(side: i64, gather: Gather, sums_lag: bool) -> Simulation {
     let ranks = side * side;
     let steps = async |rank: &mut Rank| {
         let neighbours = [1, side, ranks - 1, ranks - side].map(|by| (rank.me + by) % ranks);
@@ -47,9 +52,42 @@ fn cost(side: i64, gather: Gather) -> (usize, usize) {
     };
     let mut simulation = Simulation { hops: Some(0), ..Simulation::new(ranks as usize, 0) };
     simulation.config.placement = (0..ranks as u32).map(Worker).collect();
-    simulation.config.window = WINDOW;
+    (simulation.config.window, simulation.config.sums_lag) = (WINDOW, sums_lag);
     simulation.run(async |rank| first_pass(rank, steps).await).unwrap();
-    (simulation.frames, simulation.hops.unwrap())
+    simulation
+}
+
+#[test]
+fn sums_that_lag_share_packets_and_hold_up_no_step() {
+    for side in [3, 4, 16] {
+        let [eager, held] = [false, true].map(|sums_lag| simulate(side, Gather::ByName, sums_lag));
+        assert!(held.hops <= eager.hops.map(|hops| hops + 5), "{:?} {:?}", held.hops, eager.hops);
+        // Over half of a packet for each worker and step.
+        let saved = (side * side) as usize * STEPS as usize / 2;
+        assert!(held.packets + saved < eager.packets, "{} {}", held.packets, eager.packets);
+        assert_eq!(held.stalls, 0);
+    }
+}
+
+#[test]
+fn a_held_sum_comes_unnudged_when_only_one_rank_waits_for_it() {
+    for seed in 0..100 {
+        let mut simulation = Simulation { is_impatient: false, ..Simulation::new(12, seed) };
+        (simulation.config.window, simulation.config.sums_lag) = (WINDOW, true);
+        let steps = async |rank: &mut Rank| {
+            for number in 1..=20 {
+                let sum = rank.start_sum(&Group::All, 1, &[1.0]).await;
+                if number % 3 == 0 && rank.me == number as i64 % 12 {
+                    assert_eq!(rank.finish_sum(sum, 1).await, [12.0]);
+                }
+                rank.send((rank.me + 1) % 12, 0, &[]).await;
+                rank.receive((rank.me + 11) % 12, 0).await;
+                rank.next_step(number).await;
+            }
+        };
+        simulation.run(async |rank| first_pass(rank, steps).await).unwrap();
+        assert_eq!(simulation.stalls, 0, "seed {seed}");
+    }
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use crate::rank::Rank;
 use crate::simulation::{Simulation, always};
-use ebbtide_comm::{Found, Pass, Ticket};
+use ebbtide_comm::{Config, Found, Pass, Ticket};
 use ebbtide_ir::{ANY, Group, NOBODY};
 use std::cell::RefCell;
 use std::mem::replace;
@@ -146,13 +146,15 @@ fn sums_round_once() {
 #[test]
 fn ranks_run_a_window_ahead_and_no_further() {
     let mut leads = Vec::new();
-    for seed in 0..50 {
+    for (seed, pass) in (0..50).flat_map(|seed| [(seed, Pass::First), (seed, Pass::Reverse)]) {
         let mut simulation = Simulation::new(3, seed);
-        let (window, ended) = (u64::from(simulation.config.window), RefCell::new([0; 3]));
+        let Config { window, reverse_window, .. } = simulation.config;
+        let window = u64::from(if pass == Pass::First { window } else { reverse_window });
+        let ended = RefCell::new([0; 3]);
         let lead = simulation.run(async |rank| {
             let mut lead = 0;
             for number in 0..40 {
-                rank.begin(number, Pass::First).await;
+                rank.begin(number, pass).await;
                 lead = lead.max(number + 1 - ended.borrow().iter().min().unwrap());
                 ended.borrow_mut()[rank.me as usize] += 1;
                 rank.end().await;

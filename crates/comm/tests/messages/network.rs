@@ -86,7 +86,14 @@ fn run<T: Send>(
 
 fn apart(ranks: u32) -> Config {
     let placement = (0..ranks).map(Worker).collect();
-    Config { placement, worker: Worker(0), window: 8, record: None }
+    Config {
+        placement,
+        worker: Worker(0),
+        window: 8,
+        reverse_window: 8,
+        sums_lag: false,
+        record: None,
+    }
 }
 
 /// Two ranks trade messages until the job halts, and call `midway` once they are going.
@@ -171,8 +178,10 @@ fn no_wake_up_is_lost_when_ranks_race_through_short_steps() {
     };
     for (workers, window) in [(1, 1), (1, 4), (1, 8), (2, 8)] {
         let placement = (0..4).map(|rank| Worker(rank % workers)).collect();
-        let (config, sockets) =
-            (Config { placement, window, ..apart(0) }, sockets(workers as usize));
+        let (config, sockets) = (
+            Config { placement, window, reverse_window: window, ..apart(0) },
+            sockets(workers as usize),
+        );
         run(config, sockets, None, async |rank| first_pass(rank, race).await).unwrap();
     }
 }

@@ -75,12 +75,16 @@ pub struct Simulation {
     pub patience: usize,
     /// How many frames the last run sent.
     pub frames: usize,
+    /// Where `hops` are counted: how many times bytes arrived over a link.
+    pub packets: usize,
+    /// How many times nothing could move until the workers were nudged.
+    pub stalls: usize,
     /// If set, ranks take no time and every link takes the same, and this counts those times.
     pub hops: Option<usize>,
 }
 
 impl Simulation {
-    /// The seed also picks the placement, the window and the record's memory.
+    /// The seed also picks the placement, the windows, whether sums are held, and the record's memory.
     pub fn new(ranks: usize, seed: u64) -> Self {
         let mut dice = Dice::new(seed, 0);
         let workers = [1, ranks, 1 + dice.below(ranks as u64) as usize][dice.below(3) as usize];
@@ -88,9 +92,12 @@ impl Simulation {
             (0..ranks).map(|rank| Worker((rank % workers) as u32)).collect();
         (1..ranks).for_each(|rank| placement.swap(rank, dice.below(rank as u64 + 1) as usize));
         let bytes = 1 << (4 + dice.below(14));
+        let (window, mut more) = (1 << dice.below(5), Dice::new(seed, 1));
         let config = Config {
             placement: placement.into(),
-            window: 1 << dice.below(5),
+            window,
+            reverse_window: (window >> more.below(3)).max(1),
+            sums_lag: more.below(2) == 0,
             record: Some(RecordLimits { bytes, disk: Arc::new(MemoryDisk::default()) }),
             worker: Worker(0),
         };
@@ -103,6 +110,8 @@ impl Simulation {
             damage: |_, _| (),
             patience: 10_000_000,
             frames: 0,
+            packets: 0,
+            stalls: 0,
             hops: None,
         }
     }
@@ -165,6 +174,7 @@ impl Simulation {
                 }
                 workers.iter().for_each(|(exchange, ..)| exchange.nudge());
                 idle_nudges += 1;
+                self.stalls += 1;
                 continue;
             }
             idle_nudges = 0;
@@ -173,6 +183,7 @@ impl Simulation {
                 if actors.iter().all(|actor| links.contains_key(actor)) {
                     for ((from, to), (bytes, _)) in std::mem::take(&mut links) {
                         workers[to].0.receive(Worker(from as u32), &bytes);
+                        self.packets += 1;
                     }
                     *hops += 1;
                 }

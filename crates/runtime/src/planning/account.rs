@@ -1,5 +1,6 @@
 //! The memory account: a bound on everything that a rank holds, in each phase.
 
+use super::Windows;
 use super::backlog::Backlog;
 use super::bounds::Bounded;
 use crate::code::{Pass, RankCode, Sizes};
@@ -18,7 +19,8 @@ const INSTRUCTION_BYTES: f64 = 320.0;
 const ENVELOPE_BYTES: f64 = 192.0;
 /// A backlog is held by the rank itself, and by a durable checkpoint while that is written.
 const LIVE_COPIES: f64 = 2.0;
-const WIDEST_WINDOW: u32 = 16;
+/// How many steps' payloads a rank may also have as a link packed them, to keep.
+const PACKED_STEPS: f64 = 2.0;
 
 /// Sizes are kept as floats, so that an absurd program saturates and is refused.
 pub struct Account {
@@ -43,17 +45,6 @@ struct PhaseAccount {
     snapshot: f64,
     /// What a repeated step holds at most.
     again: f64,
-}
-
-/// How many steps can be under way at once: as many as fit in the memory of about two states. It
-/// depends on the program alone, since it sets the lag, and so which of two failures is reported.
-pub fn window(accounts: &[Account]) -> u32 {
-    let most = |of: &dyn Fn(&Account) -> f64| accounts.iter().map(of).fold(0.0, f64::max);
-    let in_phases =
-        |of: fn(&PhaseAccount) -> f64| most(&|a| a.phases.iter().map(of).fold(0.0, f64::max));
-    let room = (2.0 * in_phases(|phase| phase.state)).max(256.0 * 1024.0);
-    let each = most(&|account| account.incoming[0]) + in_phases(|phase| phase.deferred);
-    ((room / each) as u32).clamp(2, WIDEST_WINDOW)
 }
 
 impl Account {
@@ -134,41 +125,66 @@ impl Account {
         (again / snapshot.max(1.0)).ceil() as u64
     }
 
-    /// What it takes to keep payloads on disk.
-    pub fn keeping_bytes(&self, window: u32) -> f64 {
-        Keeping::rank_bytes(window, self.incoming[0])
+    pub fn state_bytes(&self) -> f64 {
+        self.phases.iter().map(|phase| phase.state).fold(0.0, f64::max)
     }
 
-    pub fn needs(&self, window: u32, keeps_payloads: bool) -> Vec<Need> {
-        let (Backlog { forward, reverse }, [each, once]) = (self.backlog(window), self.incoming);
-        // Each turn under way may then bring the messages of a step that is repeated early.
-        let keeping = self.keeping_bytes(window) + f64::from(window) * each;
-        let keeping = if keeps_payloads { keeping } else { 0.0 };
-        let window = f64::from(window);
+    pub fn deferred_bytes(&self) -> f64 {
+        self.phases.iter().map(|phase| phase.deferred).fold(0.0, f64::max)
+    }
+
+    pub fn lagging_sum_bytes(&self) -> f64 {
+        self.lagging_sums
+    }
+
+    /// The most that comes in during one step of a loop.
+    pub fn step_bytes(&self) -> f64 {
+        self.incoming[0]
+    }
+
+    /// What it takes to keep payloads on disk.
+    pub fn keeping_bytes(&self, windows: Windows) -> f64 {
+        Keeping::rank_bytes(windows.reverse, self.step_bytes())
+    }
+
+    pub fn needs(&self, windows: Windows, keeps_payloads: bool) -> Vec<Need> {
+        let (Backlog { forward, reverse }, [each, once]) = (self.backlog(windows), self.incoming);
+        let [lag, mut first, mut back] =
+            [windows.lag, windows.first, windows.reverse].map(f64::from);
         let backlog = self.lasting_copies() * forward + LIVE_COPIES * reverse;
-        let always = self.constant + window * each + once + backlog + keeping;
+        let mut always = self.constant + once + backlog;
+        if keeps_payloads {
+            // A turn under way then also holds what it will keep, or in reverse the messages of a
+            // step that is repeated early.
+            (first, back) = (2.0 * first + PACKED_STEPS, 2.0 * back);
+            always += self.keeping_bytes(windows);
+        }
         // Far above any machine, and low enough that sums over ranks and phases cannot overflow.
         let whole = |bytes: f64| bytes.min((1u64 << 60) as f64) as u64;
         let need = |phase: &PhaseAccount| Need {
-            first: whole(always + phase.first + window * phase.deferred),
-            reverse: if phase.reverse > 0.0 { whole(always + phase.reverse) } else { 0 },
+            first: whole(always + first * each + phase.first + lag * phase.deferred),
+            reverse: if phase.reverse > 0.0 {
+                whole(always + back * each + phase.reverse)
+            } else {
+                0
+            },
             snapshot: if phase.snapshot > 0.0 { whole(phase.snapshot + forward) } else { 0 },
         };
         self.phases.iter().map(need).collect()
     }
 
     /// The planned backlog, and as much more as `spare` bytes allow under these schedules.
-    pub fn reserve(&self, window: u32, schedules: &[Schedule], spare: u64) -> Reserve {
+    pub fn reserve(&self, windows: Windows, schedules: &[Schedule], spare: u64) -> Reserve {
         let phases = self.phases.iter().zip(schedules).filter(|(phase, _)| phase.snapshot > 0.0);
         let snapshots: f64 = phases.map(|(_, schedule)| schedule.snapshots as f64).sum();
         // A payload's block may be a fifth longer than the payload.
         let more = spare as f64 / (1.2 * (snapshots + self.lasting_copies() + LIVE_COPIES));
-        let Backlog { forward, reverse } = self.backlog(window);
+        let Backlog { forward, reverse } = self.backlog(windows);
         Reserve { forward: (forward + more) as usize, reverse: (reverse + more) as usize }
     }
 
-    fn backlog(&self, window: u32) -> Backlog {
-        let forward = self.backlog.forward + f64::from(window) * self.lagging_sums;
+    fn backlog(&self, windows: Windows) -> Backlog {
+        let forward = self.backlog.forward + f64::from(windows.lag) * self.lagging_sums;
         let is_reversed = self.phases.iter().any(|phase| phase.reverse > 0.0);
         Backlog { forward, reverse: if is_reversed { self.backlog.reverse } else { 0.0 } }
     }

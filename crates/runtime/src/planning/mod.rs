@@ -13,12 +13,14 @@ mod occasions;
 pub(crate) mod partition;
 mod plan;
 pub(crate) mod results;
+mod windows;
 
 pub use forecast::{Corrections, Forecast};
 pub use graph::{Graph, Load};
 pub use machine::{free_disk, spare_memory};
 pub use plan::{Output, PhasePlan, Plan};
 pub use results::ResultSize;
+pub use windows::Windows;
 
 use crate::Error;
 use crate::code::Sizes;
@@ -32,6 +34,7 @@ use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use windows::{affords, sums_lag};
 
 /// Changes whenever the same program and inputs may give other bits.
 pub const NUMERICS_VERSION: u32 = 4;
@@ -137,7 +140,7 @@ pub fn prepare(program: &Program, options: &Options) -> Result<PlannedJob, Error
             (Account::new(sweeps, &sizes, backlog), StepCosts::of_phases(sweeps))
         })
         .unzip();
-    let window = account::window(&accounts);
+    let narrow = Windows::narrow(&accounts);
     let cost = |p: usize| costs.iter().map(|rank| rank[p]).sum::<StepCosts>();
     let mut strides = program.ranks[0].main.insts.iter().filter_map(|inst| match inst.op {
         Op::TimeLoop { stride, .. } => Some(u64::from(stride)),
@@ -155,19 +158,26 @@ pub fn prepare(program: &Program, options: &Options) -> Result<PlannedJob, Error
     }
     let machine_bytes = options.machine_bytes.unwrap_or_else(spare_memory);
     result.check_all_memory(machine_bytes)?;
-    let disk = disk_limits(options, ranks.len(), window);
-    let planned = |keeps_payloads| {
-        let needs: Vec<_> = accounts.iter().map(|a| a.needs(window, keeps_payloads)).collect();
-        schedules(&outlines, &needs, options, machine_bytes, disk)
+    let disk = disk_limits(options, ranks.len());
+    let planned = |windows: Windows, keeps_payloads| {
+        let needs: Vec<_> = accounts.iter().map(|a| a.needs(windows, keeps_payloads)).collect();
+        schedules(&outlines, &needs, options, machine_bytes, disk(windows))
             .map(|schedules| (schedules, needs))
     };
-    let plain = planned(false)?;
+    let plain = planned(narrow, false)?;
     let may_keep = options.networked && options.disk_bytes != Some(0) && repeats(&plain.0) > 0.0;
-    let keeping = may_keep.then(|| planned(true).ok()).flatten();
+    let keeping = may_keep.then(|| planned(narrow, true).ok()).flatten();
     let keeping =
         keeping.filter(|keeping| repeats(&keeping.0) <= OFFLINE_WORTH * repeats(&plain.0));
     let keeps_payloads = keeping.is_some();
-    let (schedules, needs) = keeping.unwrap_or(plain);
+    let least = keeping.unwrap_or(plain);
+    let room = if options.rank_bytes.is_some() { machine_bytes } else { machine_bytes / 2 };
+    let wide = narrow.wider().filter(|_| options.networked).find_map(|windows| {
+        let (schedules, needs) = planned(windows, keeps_payloads).ok()?;
+        let bytes: u64 = needs.iter().map(|needs| peak_bytes(needs, &schedules)).sum();
+        (bytes <= room && affords(&least.0, &schedules)).then_some((windows, (schedules, needs)))
+    });
+    let (windows, (schedules, needs)) = wide.unwrap_or((narrow, least));
 
     let mut offset = 0;
     let phases = schedules.iter().enumerate().map(|(p, &schedule)| {
@@ -187,8 +197,8 @@ pub fn prepare(program: &Program, options: &Options) -> Result<PlannedJob, Error
             .map(|(phase, costs)| phase.work(costs).iter().sum::<f64>());
         (work.sum(), peak_bytes(&needs[rank], &schedules))
     });
-    let mut plan = Plan::new(program, wrt, phases, window, keeps_payloads, options, &graph);
-    plan.result = result;
+    let mut plan = Plan::new(program, wrt, phases, windows, keeps_payloads, options, &graph);
+    (plan.result, plan.sums_lag) = (result, sums_lag(&ranks));
     let shelved = |needs: &Vec<Need>| plan.shelf_bytes(needs.iter().map(|need| need.snapshot));
     plan.set_disk_snapshot_bytes(needs.iter().map(shelved).sum());
     // A backlog may grow into the rest of its rank's budget, but not fill the machines.
@@ -204,9 +214,9 @@ pub fn prepare(program: &Program, options: &Options) -> Result<PlannedJob, Error
                 sweeps,
                 load: load.clone(),
                 sizes: sizes.clone(),
-                reserve: accounts[rank].reserve(window, &schedules, spare(load)),
+                reserve: accounts[rank].reserve(windows, &schedules, spare(load)),
                 gathers: gathers[rank].clone(),
-                keeping_bytes: accounts[rank].keeping_bytes(window) as usize,
+                keeping_bytes: accounts[rank].keeping_bytes(windows) as usize,
                 snapshot_bytes: needs[rank].iter().map(|need| need.snapshot).collect(),
                 fingerprint,
             }
@@ -216,14 +226,14 @@ pub fn prepare(program: &Program, options: &Options) -> Result<PlannedJob, Error
     Ok(PlannedJob { plan, pieces, graph, spare_bytes, source })
 }
 
-fn disk_limits(options: &Options, ranks: usize, window: u32) -> DiskLimits {
+fn disk_limits(options: &Options, ranks: usize) -> impl Fn(Windows) -> DiskLimits {
     let free = options.free_disk_bytes.unwrap_or_else(|| free_disk(&std::env::temp_dir()));
     let cores = ranks.min(cost::CORES_A_DISK) as f64;
-    DiskLimits {
+    move |windows| DiskLimits {
         rank_bytes: options.disk_bytes.unwrap_or(u64::MAX),
         machine_bytes: Allotment::room(free, options.disk_bytes.is_some()),
         // A state is written once the messages that cross it have come, and before the next is due.
-        least_period: u64::from(window) + 2,
+        least_period: u64::from(windows.first) + 2,
         byte_cost: cores * cost::DISK_BYTE,
         fixed_cost: cores * cost::DISK_LEVEL,
     }

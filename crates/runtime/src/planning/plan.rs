@@ -1,7 +1,7 @@
 //! The schedule that all ranks follow, and what it costs.
 
 use super::cost::{DISK_BYTE, StepCosts};
-use super::{Graph, Options, ResultSize};
+use super::{Graph, Options, ResultSize, Windows};
 use crate::{Boundary, Error, Inputs, Progress};
 use ebbtide_comm::{Pass, Step};
 use ebbtide_ir::{Program, ShapeText, Type};
@@ -40,8 +40,9 @@ pub struct Plan {
     pub total_bytes: u64,
     pub result: ResultSize,
     pub phases: Vec<PhasePlan>,
-    /// How many steps can be under way at once.
-    pub window: u32,
+    pub windows: Windows,
+    /// Whether no step of a loop waits for a sum in the first pass.
+    pub sums_lag: bool,
     /// Whether what crosses between workers is kept on disk, for the steps that are repeated.
     pub keeps_payloads: bool,
     /// As in [`Options`].
@@ -96,7 +97,7 @@ impl Plan {
         program: &Program,
         wrt: Vec<Arc<str>>,
         phases: Vec<PhasePlan>,
-        window: u32,
+        windows: Windows,
         keeps_payloads: bool,
         options: &Options,
         graph: &Graph,
@@ -119,7 +120,8 @@ impl Plan {
             rank_bytes,
             total_bytes: bytes().sum(),
             result: ResultSize::default(),
-            window,
+            windows,
+            sums_lag: false,
             keeps_payloads,
             disk_bytes: options.disk_bytes,
             inputs: program.inputs.clone(),

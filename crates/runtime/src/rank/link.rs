@@ -35,6 +35,13 @@ impl Link {
         self.with(|endpoint| endpoint.restore(open));
     }
 
+    /// The most that the rank and its messages have held. Messages are then measured afresh.
+    pub fn take_peak_bytes(&mut self) -> usize {
+        let meter = Meter::default().install();
+        meter.install();
+        meter.peak as usize + self.0.take_peak_bytes()
+    }
+
     /// What the endpoint makes or frees belongs to messages in flight, and not to this rank.
     #[inline]
     pub fn with<T>(&mut self, call: impl FnOnce(&mut Endpoint) -> T) -> T {

@@ -88,7 +88,8 @@ pub struct Ending {
     pub symptom: Option<Symptom>,
     pub origins: Vec<Origin>,
     pub times: Times,
-    /// The most that its messages and their record took.
+    pub first_pass_bytes: usize,
+    /// The most that its messages and their record took after that pass.
     pub message_bytes: usize,
 }
 
@@ -150,10 +151,17 @@ pub async fn run(
         staged: Vec::new(),
     };
     let durable = Durable { fingerprint: piece.fingerprint, fixed, ..Durable::default() };
-    let mut timeline =
-        Timeline { machine, task, trails: Vec::new(), lagging: Default::default(), durable, shelf };
+    let mut timeline = Timeline {
+        machine,
+        task,
+        trails: Vec::new(),
+        lagging: Default::default(),
+        durable,
+        shelf,
+        first_pass_bytes: 0,
+    };
     let ended = timeline.sweep(&phases, &around.plan.phases).await;
-    let mut machine = timeline.machine;
+    let (mut machine, first_pass_bytes) = (timeline.machine, timeline.first_pass_bytes);
     if let Some((_, reply)) = around.inspected.get().filter(|(rank, _)| *rank == machine.rank) {
         _ = reply.send(machine.link.with(|endpoint| endpoint.describe_record()));
     }
@@ -175,5 +183,5 @@ pub async fn run(
         }
     }
     let (origins, message_bytes) = (machine.watch.origins, machine.link.0.peak_bytes());
-    Ending { contribution, symptom, origins, times: machine.times, message_bytes }
+    Ending { contribution, symptom, origins, times: machine.times, first_pass_bytes, message_bytes }
 }

@@ -64,6 +64,8 @@ pub struct Timeline {
     pub lagging: VecDeque<(Step, Vec<Array>)>,
     pub durable: Durable,
     pub shelf: Shelf,
+    /// The most that the first pass held, whose messages may use memory that is later for adjoints.
+    pub first_pass_bytes: usize,
 }
 
 impl Timeline {
@@ -75,6 +77,7 @@ impl Timeline {
                 self.flood(&phases[p], &plans[p], resumed.take()).await?;
             }
             self.machine.until(Endpoint::finish_pass).await?;
+            self.first_pass_bytes = self.machine.link.take_peak_bytes();
             self.machine.times.turned = Some(Instant::now());
         }
         self.machine.until(Endpoint::compare_kept).await?;
@@ -116,7 +119,7 @@ impl Timeline {
             let step = plan.step(n, Pass::First);
             self.begin(step).await?;
             // The window has just ensured that the oldest step's sums are complete.
-            self.catch_up(phase, self.machine.around.plan.window as usize - 1).await?;
+            self.catch_up(phase, self.machine.around.plan.windows.lag as usize - 1).await?;
             self.machine.step = step;
             if let Err(stop) = self.machine.call(&phase.first, &mut values).await {
                 // A check of an earlier step may still be waiting to name the cause.

@@ -17,6 +17,7 @@ mod result_sizes;
 mod results;
 mod schedules;
 mod shelves;
+mod windows;
 
 use ebbtide_ir::Program;
 use ebbtide_model::{Arrays, Comm, trace};

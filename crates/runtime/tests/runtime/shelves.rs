@@ -12,10 +12,10 @@ impl Case {
     /// With so many snapshots in memory, and up to so many on disk for each loop.
     pub(crate) fn shelving(&self, snapshots: u64, states: u64) -> PlannedJob {
         let mut job = self.keeping(snapshots);
-        let Plan { phases, window, disk_snapshots, recomputed_steps, .. } = &mut job.plan;
+        let Plan { phases, windows, disk_snapshots, recomputed_steps, .. } = &mut job.plan;
         *recomputed_steps = 0;
         for PhasePlan { schedule, stride, .. } in phases {
-            let period = u64::from(*window) + 2;
+            let period = u64::from(windows.first) + 2;
             let states = states.min((schedule.steps.saturating_sub(1) / period).saturating_sub(1));
             schedule.disk = ebbtide_schedule::DiskLevel { states, period };
             *disk_snapshots += schedule.disk.states;
