@@ -87,5 +87,5 @@ That is 1.1 times as long in all, but 1.65 in the first pass. Load slows the cor
 
 ## Not built
 
-- **Shadows** add work on the machine that already sets the pace in reverse.
+- **Shadows** add work on the machine that already sets the pace in reverse. [A later search](hiding-the-crossing.md) tried edges first again.
 - **Dealing ranks by measured speed** was [built later](unequal-machines.md).
