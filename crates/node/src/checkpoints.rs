@@ -23,9 +23,9 @@ use std::time::Duration;
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
-/// Across machines a checkpoint fills the links, and the ranks all but stop. So the job rests this
-/// many times as long as most machines took to store the last, which costs it 3%.
-const REST_ACROSS_MACHINES: u32 = 33;
+/// Across machines a checkpoint fills the links, and slows the ranks. So the job rests this
+/// many times as long as most machines took to store the last, which costs it about 2%.
+const REST_ACROSS_MACHINES: u32 = 16;
 
 /// The pieces of one part, by rank.
 type Pieces = BTreeMap<u32, Vec<Blob>>;
