@@ -134,6 +134,15 @@ def a_limiter(comm, inputs, right):
 
 
 @MODELS.append
+def a_weir_that_overflows(comm, inputs, right):
+    def step(t, n):
+        t = t + mixing(comm, t) + 1e-4
+        return t.at[0].add(-0.1 * (t[0] > 4)) if comm.rank == 0 or not right else t
+
+    rod(comm, inputs, step)
+
+
+@MODELS.append
 def a_limiter_after_the_loop(comm, inputs, right):
     start = inputs["x"][share(comm, CELLS)]
     t = eb.time_loop(lambda t, n: t + mixing(comm, t) + 1e-4, start, STEPS)

@@ -123,6 +123,7 @@ impl Survey<'_> {
             let Some(&out) = inst.outs.first() else { continue };
             let (args, name) = (&inst.args, (self.line(inst.site), inst.op.name()));
             let varies = |i: usize| varying.contains(&args[i]);
+            let is_switch = |i: usize| varies(i) && self.tables[args[i]].dtype == DType::Bool;
             let is_data = |i: usize| varies(i) || !self.is_plain(args[i]);
             let signals = args.iter().filter(|&&x| is_signal(&x) && self.size(x) == 1);
             shake.signals.extend(signals.map(|&x| (out, x)));
@@ -140,6 +141,8 @@ impl Survey<'_> {
                 Op::Binary(Min | Max) if varies(0) || varies(1) => {
                     Vec::from_iter((0..2).filter(|&i| is_data(i)))
                 }
+                Op::Binary(Mul) if let Some(i) = (0..2).find(|&i| is_switch(i)) => vec![1 - i],
+                Op::Unary(Unary::Cast) if is_switch(0) => vec![],
                 // This also spreads the inputs' noise over a field that is flat.
                 Op::Binary(Mul) if is_data(0) && is_data(1) && (varies(0) || varies(1)) => {
                     Vec::from_iter((0..2).filter(|&i| varies(1 - i)))
