@@ -6,7 +6,7 @@
 time-out with the cluster: 16 s to notice a silent machine among 1,000. At 500 real machines, three that were destroyed as a job
 started cost three recoveries, and two of those blamed sound machines. A result had to pass whole through three frames, so it stopped at 2 GiB.
 
-All figures here are from the simulation, in its own seconds. It has real nodes, controllers and ranks, but no TLS, no bandwidth and no
+Unless they say otherwise, the figures here are from the simulation, in its own seconds. It has real nodes, controllers and ranks, but no TLS, no bandwidth and no
 busy cores. **None of this has met a real network.**
 
 ## Noticing a loss
@@ -47,7 +47,11 @@ only when all have been served. Without that, a link's 8 s would have had to gro
 | Three lost as the job starts | 2.5 s, 3.0 s | 2.5 s, 3.0 s |
 
 Each had one recovery, blamed only the lost, and gave the bits of one process. The scene looks twice a second, so its times are up to a second late. Planning takes no
-time in it. These runs came before the start and the result went over the tree.
+time in it. These runs came before the start and the result went over the tree. Afterwards, seeds 1 to 6 of all four scenes passed on 260 nodes. Their worst
+times until the job ran again were 5.5 s, and 10.0 s with the leader lost.
+
+One run was made with 260 real processes on one machine, at a load average of 86 to 171. Ten of a job's 70 nodes were frozen together. The epoch ended after 3.9 s, and the
+job ran again after 6.4 s, with one recovery. No other node was down at its end, and it had the checksum of one node.
 
 ## Merging
 
@@ -60,10 +64,15 @@ The adjoint of a read adds in rank order, and which ranks share a machine depend
 | Parts come up the tree in rank order, 32 MiB at a time, and one worker adds them | Chosen. |
 
 So the lead still adds every part, which is work that grows with the job and not with its machines, and it still holds the whole result. The stored form did not
-change: it was always chunks of 2 MiB, and only the frames on the way there were limited.
+change: it was always chunks of 2 MiB, and only the frames on the way there were limited. One real node saved a result of 2.05 GiB, with every row right.
+Its processes and the client together held 7.9 GiB at most, where the plan reserves 12.3.
 
 ## A bound on a step's messages
 
 The bound belongs to a communicator, and not to the rank, so that a grid's halos and their grouping do not count against it. It is kept in the rank's tables
 and is no instruction, so no pass has to know of it but bundling, which leaves such messages alone. Each rank counts what it sends and what it takes, not what has
 arrived, so timing cannot change the verdict. Sends count because their cotangents come back.
+
+The gain depends on what the model does with its messages. A ring that gets 20 a step, and keeps only their means, needs under a third of the least budget
+(`runtime/tests/runtime/bounds.rs`). One that gets eight of 470 kB, and whose adjoint keeps each padded array, went only from 30.8 to 24.7 MiB. The particle
+model that was refused at 128 MiB was not at hand to try.
