@@ -78,6 +78,8 @@ fn wide_work(ranks: usize, steps: u64) -> Work {
     let program = trace(ranks, Arc::new(Arrays::default().with("x", &[ranks], &x[..])), |comm| {
         // All read the first element, so its gradient shows the order in which theirs are added.
         let [shared, x] = [0, comm.rank()].map(|i| input("x").read_part(&[Index::At(i as isize)]));
+        // It leaves no room, so a recovery that counted a message twice would fail the job.
+        let comm = comm.bounded(1);
         add_misfit(time_loop(steps, x, |u, _| {
             comm.send(u, (comm.rank() + 1) % ranks, 0);
             let other = comm.recv(&u.ty(), (comm.rank() + ranks - 1) % ranks, 0).data;
