@@ -27,6 +27,33 @@ def test_new_values_without_python(desk, program):
     desk.failure(inputs, "coastal", ranks=4, executable=alone)
 
 
+def test_only_the_same_whole_compiled_job_is_taken_from_the_store(empty_desk, program):
+    desk = empty_desk
+    inputs = desk.save(coastal())
+
+    def compilations():
+        return (desk.store / "node.log").read_text().count('"preparing"')
+
+    first = desk.gradient(inputs, program)
+    assert desk.gradient(inputs, program, memory="8MiB", threads=1).bits() == first.bits()
+    assert compilations() == 1
+    desk.gradient(inputs, program, wrt="depth")
+    desk.forward(inputs, program)
+    assert compilations() == 3
+
+    chunks = [path for path in desk.store.rglob("*-0") if path.is_file()]
+    upload = next(path for path in chunks if program.read_bytes() in path.read_bytes())
+    entries = [path for path in upload.parent.iterdir() if path != upload]
+    for path in entries:
+        held = bytearray(path.read_bytes())
+        if len(held) > 1000:
+            held[len(held) // 2] ^= 1
+            path.write_bytes(held)
+    for _ in range(2):
+        assert desk.gradient(inputs, program).bits() == first.bits()
+        assert compilations() == 4
+
+
 def test_arrays_as_numpy_may_save_them(desk, program):
     arrays = coastal()
     arrays["log_mix"] = arrays["log_mix"].astype(np.float32).astype(float)

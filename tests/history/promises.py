@@ -6,7 +6,7 @@ FAULTS has a JSON object on each line: its `kind`, the `nodes` that it hit by ad
 `start` and `end` on the clients' clock. A disk that is lost or comes back old is a fault of the
 kind `destroy`. A `power` cut, a `blackout` or a `stop` by SIGTERM keeps the disk, and a `pause`
 or a `cut` of links the processes too. Other kinds, such as `drain` and `full disk`, stop no
-machine. A `damaged cache` of kernels or prepared jobs excuses nothing.
+machine. A `damaged cache` of kernels excuses nothing.
 
 Each promise yields `None` for a piece of evidence that bears it out, and a sentence for one that
 breaks it. One answer is held against another only if it was asked for after the other had come.

@@ -70,9 +70,10 @@ fn check_input(inputs: &BTreeMap<Arc<str>, Type>, name: &str) -> Result<(), Erro
 }
 
 /// Each rank's sweeps for the gradient of the misfit with respect to the inputs named in `wrt`.
-/// With none, they make a plain forward run.
+/// With none, they make a plain forward run. Each stands for as many ranks as `counts` says.
 pub fn differentiate(
     ranks: Vec<Hoisted>,
+    counts: &[usize],
     inputs: &BTreeMap<Arc<str>, Type>,
     wrt: &[&str],
     sums: &Sums,
@@ -81,7 +82,7 @@ pub fn differentiate(
     if let Some(site) = ranks.iter().find_map(|rank| loose::loose_least(rank, &sums.loose)) {
         return Err(Error::LooseLeast { site });
     }
-    let channels = Channels::new(&ranks);
+    let channels = Channels::new(&ranks, counts);
     let activities = Activity::of_ranks(&ranks, &channels, wrt);
     let each = || ranks.par_iter().zip(&activities);
     if let Some(error) = each().find_map_first(|(r, a)| reverse::check_limits(r, a).err()) {

@@ -1,6 +1,6 @@
 //! What a client works out once for all the jobs that share a program.
 
-use ebbtide_ir::Program;
+use ebbtide_ir::ClassedProgram;
 use ebbtide_protocol::Upload;
 use ebbtide_protocol::sealed::PROGRAM;
 use ebbtide_runtime::{Forecast, Options, Tensor};
@@ -42,14 +42,14 @@ impl Memo {
         *self.traffic.lock().unwrap()
     }
 
-    pub(super) fn program(&self, program: &Program) -> &(Upload, Vec<u8>) {
+    pub(super) fn program(&self, program: &ClassedProgram) -> &(Upload, Vec<u8>) {
         self.program.get_or_init(|| {
             let bytes = PROGRAM.encode(program);
             (self.hash(&bytes), bytes)
         })
     }
 
-    pub(super) fn forecast(&self, program: &Program, options: &Options) -> Option<Forecast> {
+    pub(super) fn forecast(&self, program: &ClassedProgram, options: &Options) -> Option<Forecast> {
         self.forecast.get_or_init(|| Forecast::new(program, options)).clone()
     }
 

@@ -1,7 +1,7 @@
 //! A job as its user holds it, and as it travels.
 
 use crate::Memo;
-use ebbtide_ir::Program;
+use ebbtide_ir::ClassedProgram;
 use ebbtide_protocol::{Error, InputSpec, Layout, Names, Result, Spec, limits, random};
 use ebbtide_runtime::{Options, Tensor};
 use ebbtide_store::Hash;
@@ -9,7 +9,7 @@ use rayon::prelude::*;
 use std::collections::BTreeMap;
 
 pub struct Submission<'a> {
-    pub program: &'a Program,
+    pub program: &'a ClassedProgram,
     pub inputs: BTreeMap<&'a str, &'a Tensor>,
     pub options: Options,
     pub layout: Layout,

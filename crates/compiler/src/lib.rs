@@ -1,4 +1,4 @@
-//! The compiler's passes, in order, from a traced [`Program`] to each rank's [`Sweeps`].
+//! The compiler's passes, in order, from a traced program to the [`Sweeps`] of each class of ranks.
 //!
 //! [`run`] is the list. The work of most passes is in `adjoint` and `kernels`.
 
@@ -18,7 +18,7 @@ mod writer;
 pub use fusion::{Call, Fusion, Unfused};
 
 use ebbtide_adjoint as adjoint;
-use ebbtide_ir::{Program, Rank, Sweeps, VerifyError};
+use ebbtide_ir::{AsClasses, ClassedProgram, Member, Program, Rank, Sweeps, VerifyError};
 use ebbtide_kernels::Source;
 use rayon::prelude::*;
 use watch::Watch;
@@ -76,27 +76,44 @@ pub struct Compiled {
     pub source: Source,
 }
 
-/// Passes that need only one rank follow each other on it, while it is in the cache.
-fn run(program: &Program, wrt: &[&str], fuses: bool, watch: &Watch) -> Result<Compiled, Error> {
-    let hoisted = program.ranks.par_iter().enumerate().map(|(rank, traced)| {
+/// The same, with ranks that are alike sharing their sweeps.
+#[derive(Debug)]
+pub struct CompiledClasses {
+    /// Those of the program, and then the variants of them that their ranks' neighbours call for.
+    pub classes: Vec<Sweeps>,
+    pub ranks: Vec<Member>,
+    pub source: Source,
+}
+
+impl CompiledClasses {
+    pub fn rank(&self, rank: usize) -> Sweeps {
+        self.ranks[rank].sweeps(&self.classes[self.ranks[rank].class as usize])
+    }
+}
+
+/// Passes take each class for a rank. Those that need only one follow each other on it, while it is
+/// in the cache.
+fn run(wrt: &[&str], fuses: bool, watch: &Watch) -> Result<CompiledClasses, Error> {
+    let program = watch.program;
+    let hoisted = program.classes.par_iter().enumerate().map(|(rank, traced)| {
         let mut code = traced.clone();
         unroll::unroll(&mut code);
-        watch.traced(Pass::Unroll, rank, &code, program)?;
+        watch.traced(Pass::Unroll, rank, &code)?;
 
         rotate::rotate(&mut code);
-        watch.traced(Pass::Rotate, rank, &code, program)?;
+        watch.traced(Pass::Rotate, rank, &code)?;
 
         arrange::arrange(&mut code);
-        watch.traced(Pass::Arrange, rank, &code, program)?;
+        watch.traced(Pass::Arrange, rank, &code)?;
 
         windows::windows(&mut code);
-        watch.traced(Pass::Windows, rank, &code, program)?;
+        watch.traced(Pass::Windows, rank, &code)?;
 
         let mut hoisted = adjoint::hoist(&code);
-        watch.hoisted(Pass::Hoist, rank, &hoisted, program)?;
+        watch.hoisted(Pass::Hoist, rank, &hoisted)?;
 
         adjoint::prune(&mut hoisted.main);
-        watch.hoisted(Pass::Prune, rank, &hoisted, program)?;
+        watch.hoisted(Pass::Prune, rank, &hoisted)?;
         Ok(hoisted)
     });
     let mut hoisted = hoisted.collect::<Result<Vec<_>, Error>>()?;
@@ -107,11 +124,12 @@ fn run(program: &Program, wrt: &[&str], fuses: bool, watch: &Watch) -> Result<Co
             let (main, tables) = hoisted.parts_mut();
             overlap::overlap(main, tables);
         }
-        watch.hoisted(Pass::Overlap, rank, hoisted, program)
+        watch.hoisted(Pass::Overlap, rank, hoisted)
     })?;
 
     let sums = adjoint::Sums::of(&hoisted);
-    let mut ranks = adjoint::differentiate(hoisted, &program.inputs, wrt, &sums)?;
+    let mut ranks =
+        adjoint::differentiate(hoisted, &program.counts(), &program.inputs, wrt, &sums)?;
     watch.all(Pass::Differentiate, &ranks)?;
 
     adjoint::prune_repeats(&mut ranks);
@@ -134,28 +152,41 @@ fn run(program: &Program, wrt: &[&str], fuses: bool, watch: &Watch) -> Result<Co
         watch.all(Pass::Fuse, &ranks)?;
     }
 
-    bundle::bundle(&mut ranks);
-    watch.all(Pass::Bundle, &ranks)?;
-    Ok(Compiled { ranks, source })
+    let mut members = program.ranks.clone();
+    bundle::bundle(&mut ranks, &mut members);
+    watch.regrouped(Pass::Bundle, &ranks, &members)?;
+    Ok(CompiledClasses { classes: ranks, ranks: members, source })
 }
 
 /// Compiles a verified program for the gradient of its misfit with respect to the inputs named in
 /// `wrt`. With none, it makes a plain forward run.
 ///
 /// The result is always verified, and in a debug build so is that of every pass.
-pub fn compile(program: &Program, wrt: &[impl AsRef<str>], fuses: bool) -> Result<Compiled, Error> {
+pub fn compile_classes(
+    program: &ClassedProgram,
+    wrt: &[impl AsRef<str>],
+    fuses: bool,
+) -> Result<CompiledClasses, Error> {
     let only = (!cfg!(debug_assertions)).then_some(Pass::Bundle);
-    run(program, &names(wrt), fuses, &Watch::new(only, None))
+    run(&names(wrt), fuses, &Watch::new(program, only, None))
 }
 
-/// The text of one rank after each pass. Every pass's result is verified, on all ranks.
+/// The same for every rank by itself, which is what sharing is held against.
+pub fn compile(program: &Program, wrt: &[impl AsRef<str>], fuses: bool) -> Result<Compiled, Error> {
+    let CompiledClasses { classes, source, .. } =
+        compile_classes(&ClassedProgram::apart(program.clone()), wrt, fuses)?;
+    Ok(Compiled { ranks: classes, source })
+}
+
+/// The text of one rank after each pass. Every pass's result is verified, on all classes.
 pub fn listings(
-    program: &Program,
+    program: &impl AsClasses,
     wrt: &[impl AsRef<str>],
     rank: Rank,
 ) -> Result<Vec<(Pass, String)>, Error> {
-    let watch = Watch::new(None, Some(rank));
-    run(program, &names(wrt), true, &watch)?;
+    let program = program.as_classes();
+    let watch = Watch::new(&program, None, Some(rank));
+    run(&names(wrt), true, &watch)?;
     Ok(watch.into_listings())
 }
 

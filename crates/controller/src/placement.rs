@@ -13,7 +13,7 @@ pub const PROCESS_BYTES: u64 = 8 << 20;
 
 /// More machines are taken only if fewer would be this many times as slow.
 const WORTHWHILE: f64 = 1.03;
-/// A job keeps the number that it had unless that is this slow, since another needs a new plan.
+/// A job keeps the number that it had unless that is this slow, since another moves all its ranks.
 const WORTH_A_PLAN: f64 = 1.07;
 /// Machines below this speed are taken last. A finer order would change with every job, and each
 /// new machine must fetch its inputs.
@@ -85,7 +85,7 @@ pub fn place(job: &Job, offers: &[Offer], allowed: Option<usize>) -> Option<Plac
             if job.spec.layout.machines.is_some() { count.max(size.machines) } else { count };
         free.get(..count).filter(|_| count <= most.min(size.cores)).map(<[_]>::to_vec)
     };
-    // These have its prepared job, its kernels and its inputs.
+    // These have its deal, its payloads and its inputs.
     let warm = || {
         let seated: BTreeSet<_> = job.seated.iter().collect();
         let mut warm = free.clone();
@@ -227,7 +227,7 @@ fn size<'a>(job: &Job, offers: &'a [Offer], allowed: Option<usize>) -> Option<Si
     if let Some(allowed) = allowed.filter(|&allowed| allowed < cores && !is_starved(job)) {
         // Cores that are left with no memory are of no use to others.
         let fair = allowed.max((need(1).unwrap_or(0) / of_core.max(1)) as usize).max(1);
-        // Few sizes, so that they pack well and a prepared job is often found again.
+        // Few sizes, so that they pack well and a deal is often found again.
         let whole = idle[0].cores;
         cores = cores.min(if fair >= whole { fair - fair % whole } else { 1 << fair.ilog2() });
         if spec.layout.machines.is_none() {

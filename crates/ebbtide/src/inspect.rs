@@ -2,7 +2,7 @@
 
 use crate::profile::text::{main_lines, write_unfused};
 use crate::{Error, Options, Problem, Result};
-use ebbtide_compiler::{Fusion, Pass, compile, listings};
+use ebbtide_compiler::{Fusion, Pass, compile_classes, listings};
 use ebbtide_ir::{Block, Rank, Sweeps};
 use ebbtide_runtime::{Local, Plan, prepare};
 use ebbtide_schedule::{Action, Cursor, DiskLevel, Holding, Schedule};
@@ -34,13 +34,13 @@ pub fn inspect(problem: &Problem, options: &Options, rank: u32) -> Result<Inspec
     let inputs = problem.read_inputs()?.into_iter();
     let inputs = inputs.map(|(name, input)| (name.into(), input.clone().into())).collect();
     let job = prepare(&problem.program, &options.planning(goal))?;
-    let unfused = compile(&problem.program, &job.plan.wrt, false)
+    let unfused = compile_classes(&problem.program, &job.plan.wrt, false)
         .map_err(|error| Error::Input(error.to_string()))?;
     let layout = options.layout(false);
     let local = Local { threads: layout.threads, delays: layout.delays, ..Local::default() };
     Ok(Inspection {
         rank,
-        program: program(&unfused.ranks[rank as usize], &job.plan),
+        program: program(&unfused.rank(rank as usize), &job.plan),
         fusion: match options.interpret {
             true => Fusion::default(),
             false => Fusion::of(&job.pieces[rank as usize].sweeps),

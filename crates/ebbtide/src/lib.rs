@@ -37,7 +37,7 @@ mod progress;
 pub use client::{Client, Watch, plan};
 pub use ebbtide_client::Traffic;
 pub use ebbtide_ir as ir;
-pub use ebbtide_ir::Program;
+pub use ebbtide_ir::ClassedProgram as Program;
 pub use ebbtide_model::{Error as TraceError, *};
 pub use ebbtide_protocol::{
     Access, Allowance, Backlog, Capacity, Change, Drain, JobId, Machine, Origin, Terms, Times,

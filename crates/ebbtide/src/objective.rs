@@ -21,8 +21,11 @@ impl Objective {
     pub fn new(problem: Problem, options: Options) -> Result<Self> {
         problem.check(&options.gradient_goal())?;
         let hash =
-            |rank: &RankProgram| Upload::of(&stored::naming(&(&rank.tables.types, &rank.main)));
-        let instructions = problem.program.ranks.par_iter().map(hash).collect();
+            |rank: RankProgram| Upload::of(&stored::naming(&(&rank.tables.types, &rank.main)));
+        let instructions = (0..problem.program.ranks.len())
+            .into_par_iter()
+            .map(|rank| hash(problem.program.rank(rank)))
+            .collect();
         Ok(Self { problem, options, memo: Memo::default(), instructions })
     }
 

@@ -12,7 +12,8 @@ use std::io::{self, Read, Seek, Write};
 use std::path::Path;
 use std::time::Instant;
 
-static RESULT: Format = Format { kind: "result", schema: schema!("formats/result.jsonl") };
+static RESULT: Format =
+    Format { kind: "result", schema: schema!("formats/result.jsonl"), deflated_from: None };
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Outcome {

@@ -14,7 +14,8 @@ use std::io::{self, Read, Write};
 use std::path::Path;
 use std::sync::Arc;
 
-static PROBLEM: Format = Format { kind: "problem", schema: schema!("formats/problem.jsonl") };
+static PROBLEM: Format =
+    Format { kind: "problem", schema: schema!("formats/problem.jsonl"), deflated_from: None };
 
 /// Whole arrays, by name.
 pub type Tensors = BTreeMap<Arc<str>, Tensor>;
@@ -35,7 +36,10 @@ impl Problem {
         let tensor = |(name, (ty, values)): (String, (Type, Arc<[f64]>))| {
             (name.into(), Tensor { shape: ty.shape.to_vec(), elements: values.to_vec() })
         };
-        Ok(Self { program: Arc::new(program), inputs: inputs.0.into_iter().map(tensor).collect() })
+        Ok(Self {
+            program: Arc::new(program.into()),
+            inputs: inputs.0.into_iter().map(tensor).collect(),
+        })
     }
 
     /// Takes the arrays that the program needs from an `.npz` archive.
@@ -85,7 +89,7 @@ impl Problem {
             }
         }
         let mut lens = BTreeMap::new();
-        self.program.ranks.iter().for_each(|rank| visit(&rank.main, 1, &mut lens));
+        self.program.classes.iter().for_each(|class| visit(&class.main, 1, &mut lens));
         lens.values().sum()
     }
 

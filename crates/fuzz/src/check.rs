@@ -99,6 +99,8 @@ pub fn check(seed: u64, compiled: Option<Compiled>) -> Checked<Tally> {
         Checked::Ok(outcome.statistics.recomputed_steps)
     };
 
+    let apart = prepare(&ebbtide_ir::ClassedProgram::apart(case.program.clone()), &plain);
+    same("with every rank compiled by itself", &apart.map_err(|e| e.to_string())?, &calm)?;
     same("forward", &forward, &stormy(&mut rng))?;
     let least = match prepare(&case.program, &Options { rank_bytes: Some(1), ..plain.clone() }) {
         Err(Error::Refused(refusal)) => refusal.least_at_all_bytes,

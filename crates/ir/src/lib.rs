@@ -1,10 +1,11 @@
 //! The intermediate representation that models are traced into.
 //!
-//! A [`Program`] holds one block of instructions for each rank. Differentiation turns each into
-//! [`Sweeps`], the form that runs. This crate knows nothing of sockets, disks or Python.
+//! A [`Program`] holds one block of instructions for each rank, and a [`ClassedProgram`] one for each
+//! kind of rank. Differentiation turns each into [`Sweeps`], the form that runs. This crate knows nothing of sockets, disks or Python.
 
 mod array;
 mod builder;
+mod classes;
 pub mod cost;
 pub mod elementwise;
 mod encoding;
@@ -26,6 +27,7 @@ mod walk;
 
 pub use array::{Array, SLACK, prefetch};
 pub use builder::{BuildError, Builder, Built, Probed, Received, Request};
+pub use classes::{AsClasses, ClassedProgram, Member};
 pub use eval::{BlockError, EvalError, Part, Prepared, PreparedBlock, Scalars, Strip};
 pub use exact_sum::ExactSum;
 pub use op::*;

@@ -86,8 +86,8 @@ pub struct RankProgram {
 /// Text by name, such as a model's own name under `model`.
 pub type Notes = BTreeMap<Arc<str>, Arc<str>>;
 
-/// A traced model.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+/// A traced model, rank by rank. It is stored and compiled as a [`ClassedProgram`](crate::ClassedProgram).
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct Program {
     /// They change no result, but are saved with it.
     pub notes: Notes,

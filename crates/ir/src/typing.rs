@@ -328,7 +328,7 @@ fn region_shape(region: &[Span], shape: &[usize]) -> Result<Arc<[usize]>, Proble
     Ok(region.iter().map(|span| span.len).collect())
 }
 
-fn check_selection(selection: &[Pick], shape: &[usize]) -> Result<(), Problem> {
+pub(crate) fn check_selection(selection: &[Pick], shape: &[usize]) -> Result<(), Problem> {
     one_for_each_axis(selection.len(), shape)?;
     selection.iter().zip(shape).enumerate().try_for_each(|(axis, (pick, &extent))| match pick {
         Pick::Span(span) => check_span(span, axis, extent),

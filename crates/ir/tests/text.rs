@@ -8,13 +8,26 @@ fn parse(text: &str) -> Program {
     text.parse().unwrap()
 }
 
+/// In classes, and rank by rank as older formats have it.
+fn stored(program: &Program) -> [Vec<u8>; 2] {
+    let older = ClassedProgram { ranks: Vec::new(), ..ClassedProgram::apart(program.clone()) };
+    [program.clone().into(), older].map(|form| postcard::to_stdvec(&form).unwrap())
+}
+
+fn written_out(program: &ClassedProgram) -> Program {
+    let ClassedProgram { notes, inputs, shaped_by, default_wrt, coasts, .. } = program.clone();
+    let ranks = (0..program.ranks.len()).map(|rank| program.rank(rank)).collect();
+    Program { notes, inputs, shaped_by, default_wrt, coasts, ranks }
+}
+
 #[test]
 fn both_forms_round_trip() {
     let program = parse(EVERYTHING);
     program.verify().unwrap();
     assert_eq!(program.to_string(), EVERYTHING);
-    let bytes = postcard::to_stdvec(&program).unwrap();
-    assert_eq!(postcard::from_bytes::<Program>(&bytes).unwrap(), program);
+    for bytes in stored(&program) {
+        assert_eq!(written_out(&postcard::from_bytes(&bytes).unwrap()), program);
+    }
 }
 
 #[test]
@@ -62,22 +75,24 @@ fn deep_nesting_is_refused_before_it_overflows_the_stack() {
 #[test]
 fn damaged_programs_cause_no_panic() {
     let mut rng = fastrand::Rng::with_seed(1);
-    let intact = postcard::to_stdvec(&parse(EVERYTHING)).unwrap();
+    let intact = stored(&parse(EVERYTHING));
     let (mut refused, mut ran) = (0, 0);
-    for _ in 0..15_000 {
-        let mut bytes = intact.clone();
+    for trial in 0..15_000 {
+        let mut bytes = intact[trial % 2].clone();
         let place = rng.usize(..bytes.len());
         match rng.u8(..3) {
             0 => bytes[place] = rng.u8(..8),
             1 => bytes[place] = rng.u8(..),
             _ => drop(bytes.splice(place..place, vec![0xff; rng.usize(1..10)])),
         }
-        let Ok(program) = postcard::from_bytes::<Program>(&bytes) else { continue };
+        let Ok(classed) = postcard::from_bytes::<ClassedProgram>(&bytes) else { continue };
+        let program = written_out(&classed);
         let _ = program.to_string().parse::<Program>();
-        if program.verify().is_err() {
+        if classed.verify().is_err() {
             refused += 1;
             continue;
         }
+        program.verify().unwrap();
         let RankProgram { tables, main } = &program.ranks[0];
         for inst in main.insts.iter().filter(|inst| inst.op.is_pure()) {
             let prepared = Prepared::new(inst, tables);

@@ -4,7 +4,7 @@ use crate::array::Access;
 use crate::error::{Cause, Error, ensure, fail, raise};
 use crate::trace;
 use crate::{Index, Traced};
-use ebbtide_ir::{DType, Pick, Program, ShapeText, Type};
+use ebbtide_ir::{AsClasses, ClassedProgram, DType, Pick, Program, ShapeText, Type};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -97,10 +97,11 @@ fn hash_of(shape: &[usize], values: &[f64]) -> [u8; 32] {
 
 /// Both [`check_wrt`] and [`check_unchanged`].
 pub fn check_shaping(
-    program: &Program,
+    program: &impl AsClasses,
     dataset: &dyn Dataset,
     wrt: &[impl AsRef<str>],
 ) -> Result<(), Error> {
+    let program = &*program.as_classes();
     check_unchanged(&program.shaped_by, |name| match dataset.ty(name) {
         Some(ty) => Ok(hash_of(&ty.shape, &dataset.values(name).map_err(Error::Foreign)?)),
         None => Ok(ABSENT),
@@ -125,7 +126,7 @@ pub fn check_unchanged(
 
 /// Refuses to differentiate a program for an input that shaped it, or past a custom rule, where
 /// part of the derivative would be missing.
-pub fn check_wrt(program: &Program, wrt: &[impl AsRef<str>]) -> Result<(), Error> {
+pub fn check_wrt(program: &ClassedProgram, wrt: &[impl AsRef<str>]) -> Result<(), Error> {
     let wrt = Vec::from_iter(wrt.iter().map(AsRef::as_ref));
     trace::check_closures(program, &wrt)?;
     let is_plain = |name: &&str| program.shaped_by.get(*name).is_some_and(|hash| *hash != ABSENT);

@@ -37,17 +37,18 @@ impl Lead {
     ) -> Result<PreparedJob, EpochError> {
         let worth =
             if self.allocation.resume.is_empty() { WORTH_A_DEAL } else { WORTH_THE_PAYLOADS };
-        let (seats, old) = (&self.room().0, self.workloads(&ready.prepared));
+        let (seats, old) = (&self.room().0, self.workloads(&ready.planned));
         let pays =
             |new: &[Workload]| time(new, seats, speeds) < (1.0 - worth) * time(&old, seats, speeds);
         // The first deal is the best for like machines.
-        let is_first = !ready.is_redealt && speeds.iter().all(|&speed| speed == speeds[0]);
+        let is_first =
+            !ready.planned.follows_speeds && speeds.iter().all(|&speed| speed == speeds[0]);
         if !is_first
             && pays(&ideal(&old, seats, speeds))
             && let Some(new) = self.deal(&ready, speeds).await?
-            && pays(&self.workloads(&new.prepared))
+            && pays(&self.workloads(&new.planned))
         {
-            self.node.retain(new.clone());
+            self.retain(&new);
             return Ok(new);
         }
         Ok(ready)
@@ -58,7 +59,7 @@ impl Lead {
         if !self.spans_machines() {
             return std::future::pending().await;
         }
-        let (seats, old) = (&self.room().0, self.workloads(&ready.prepared));
+        let (seats, old) = (&self.room().0, self.workloads(&ready.planned));
         let (mut patience, mut next_try) = (SPEEDS_WATCHED.0, Instant::now());
         loop {
             sleep(REPORT_INTERVAL * self.node.slack()).await;
@@ -70,18 +71,18 @@ impl Lead {
                 continue;
             }
             if let Ok(Some(new)) = self.deal(ready, speeds).await
-                && outlook.pays(&old, &self.workloads(&new.prepared), seats)
+                && outlook.pays(&old, &self.workloads(&new.planned), seats)
                 && self.rate(speeds, &old, 1.0).await.is_ok()
             {
-                return self.node.retain(new);
+                return self.retain(&new);
             }
             // Ranks are whole and memory is bounded, so there may be no deal near to the ideal.
             (next_try, patience) = (Instant::now() + patience, SPEEDS_WATCHED.1.min(2 * patience));
         }
     }
 
-    /// Tells whether it has retained a deal that gives a straggler no ranks. That needs no new plan,
-    /// as doing without its seat would, but a spare in its seat is better still.
+    /// Tells whether it has retained a deal that gives a straggler no ranks. That keeps its seat,
+    /// but a spare in its seat is better still.
     pub async fn relieve(&self, ready: &PreparedJob, seat: usize, slowness: f64) -> bool {
         let up = self
             .node
@@ -98,10 +99,10 @@ impl Lead {
         let mut speeds = self.timesheet.lock().unwrap().rated.clone();
         speeds[seat] = 1.0 / slowness;
         let Ok(Some(new)) = self.deal(ready, &speeds).await else { return false };
-        let is_relieved = self.workloads(&new.prepared)[seat].work == 0.0
-            && self.rate(&speeds, &self.workloads(&ready.prepared), 1.0).await.is_ok();
+        let is_relieved = self.workloads(&new.planned)[seat].work == 0.0
+            && self.rate(&speeds, &self.workloads(&ready.planned), 1.0).await.is_ok();
         if is_relieved {
-            self.node.retain(new);
+            self.retain(&new);
         }
         is_relieved
     }
@@ -135,7 +136,7 @@ impl Lead {
         speeds: &[f64],
     ) -> Result<Option<PreparedJob>, EpochError> {
         let machines = shares(&self.room().0, speeds);
-        let order = Order::Deal(Dealing { dealer: ready.prepared.dealer.clone(), machines });
+        let order = Order::Deal(Dealing { dealer: ready.planned.dealer.clone(), machines });
         let dealt = WorkerProcess::start(&*self.node.host, order)?.answer().await?;
         let Event::Dealt(workers) = dealt else { return Err(EpochError::out_of_turn()) };
         Ok(workers.map(|workers| ready.redealt(workers)))

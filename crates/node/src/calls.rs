@@ -9,9 +9,8 @@ use ebbtide_controller as controller;
 use ebbtide_controller::ledger::{NodeId, Stamp};
 use ebbtide_controller::{Environment, LeaderRequest, Message, Probe};
 use ebbtide_protocol::timeouts::SHELF_PATIENCE;
-use ebbtide_protocol::{At, Error, Result, wire};
+use ebbtide_protocol::{At, Error, Result, Vectors, wire};
 use ebbtide_store::{self as store, Blob, Group};
-use ebbtide_worker::Preparation;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -30,7 +29,7 @@ pub enum Request {
     Fitness(Vec<String>),
     Leader(LeaderRequest),
     HasCompiler,
-    Prepare(Preparation),
+    Build(Bytes, Vectors),
     Shelf(store::Request),
     /// The lead numbers the tasks that must not be done twice.
     WorkerGroup {

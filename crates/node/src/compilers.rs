@@ -1,23 +1,28 @@
-//! A node with no compiler has its jobs prepared by one that has.
+//! A node with no compiler has its kernels built by one that has.
 
 use super::epoch_error::EpochError;
 use super::worker_process::WorkerProcess;
 use super::{Node, Request};
+use bytes::Bytes;
 use ebbtide_controller::ledger::Cause;
 use ebbtide_protocol::timeouts::{COMPILER_QUERY_PATIENCE, PREPARING_PATIENCE};
-use ebbtide_protocol::{Error, Result};
+use ebbtide_protocol::{Error, Result, Vectors};
 use ebbtide_store::blocking;
-use ebbtide_worker::{Event, Order, Preparation};
+use ebbtide_worker::{Event, Order};
 use futures::stream::{self, StreamExt};
 
 const ASKED_AT_ONCE: usize = 32;
 
 impl Node {
     /// Most nodes have a compiler and looking for it takes time, so this one tries first.
-    pub(super) async fn prepare(&self, preparation: Preparation) -> Result<Event, EpochError> {
-        let here = self.prepare_here(preparation.clone()).await;
+    pub(super) async fn build(
+        &self,
+        source: &Bytes,
+        vectors: Vectors,
+    ) -> Result<Bytes, EpochError> {
+        let here = self.build_here(source.clone(), vectors).await;
         let Err(EpochError::Fatal(Error::Rejected(why))) = &here else { return here };
-        if !preparation.options.compiled || self.has_compiler() {
+        if self.has_compiler() {
             return here;
         }
         let away = |reason| EpochError::setback(Cause::HoldersAway { as_of: None }, reason);
@@ -29,14 +34,21 @@ impl Node {
         tracing::info!(event = "compiler_borrowed", machine = other);
         let reply = tokio::select! {
             biased;
-            reply = self.calls.call(&other, Request::Prepare(preparation), PREPARING_PATIENCE) => reply,
+            reply = self.calls.call(&other, Request::Build(source.clone(), vectors), PREPARING_PATIENCE) => reply,
             () = self.until_down(&other) => Err(Error::Unavailable(format!("node {other} is down"))),
         };
         reply.map_err(|error| away(format!("cannot compile: {error}")))?
     }
 
-    pub(super) async fn prepare_here(&self, preparation: Preparation) -> Result<Event, EpochError> {
-        WorkerProcess::start(&*self.host, Order::Prepare(preparation))?.answer().await
+    pub(super) async fn build_here(
+        &self,
+        source: Bytes,
+        vectors: Vectors,
+    ) -> Result<Bytes, EpochError> {
+        match WorkerProcess::start(&*self.host, Order::Build(source, vectors))?.answer().await? {
+            Event::Built(kernels) => Ok(kernels),
+            _ => Err(EpochError::out_of_turn()),
+        }
     }
 
     pub(super) fn has_compiler(&self) -> bool {

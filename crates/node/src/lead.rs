@@ -5,6 +5,7 @@ use super::checkpoints::{Manifests, excerpts};
 use super::epoch_error::EpochError;
 use super::heartbeat::Backoff;
 use super::merging::Listing;
+use super::preparation::PreparedJob;
 use super::speeds::Timesheet;
 use super::tree::SeatError;
 use super::worker_group::{SeatStatus, Start, Task, WorkerGroup, slowest};
@@ -17,7 +18,7 @@ use ebbtide_controller::{Allocation, EpochStatus, LeaderRequest, PROCESS_BYTES};
 use ebbtide_protocol::timeouts::{SAVING_PATIENCE, SHEDDING};
 use ebbtide_protocol::{Error, Profile, Result, Spent, Stage};
 use ebbtide_store::{Blob, Group};
-use ebbtide_worker::{Merging, Order, Prepared, RunConfig};
+use ebbtide_worker::{Merging, Order, Planned, RunConfig};
 use futures::future::FutureExt;
 use futures::stream::{FuturesUnordered, StreamExt};
 use std::collections::BTreeMap;
@@ -114,9 +115,11 @@ impl Lead {
             let (ready, resume, speeds) =
                 futures::try_join!(self.prepare(), self.manifests(), self.recall_speeds())?;
             let ready = self.deal_at_start(ready, &speeds).await?;
-            let prepared = ready.prepared.clone();
-            self.allocation.spec.check_shaping(&prepared.shaped_by).map_err(EpochError::Fatal)?;
-            futures::join!(self.start(&prepared, &resume), self.give_back_memory(&prepared)).0?;
+            self.allocation
+                .spec
+                .check_shaping(&ready.compiled.shaped_by)
+                .map_err(EpochError::Fatal)?;
+            futures::join!(self.start(&ready, &resume), self.give_back_memory(&ready.planned)).0?;
             let mut seat_statuses = self.seat_statuses.subscribe();
             tokio::select! {
                 biased;
@@ -126,36 +129,37 @@ impl Lead {
             }
             self.tell(|status| status.stage = Stage::Saving);
             let shares = self.ask_all::<Listing>(|_| Task::Collect);
-            let (shares, ()) = futures::try_join!(shares, self.rate_at_end(&prepared))?;
-            Ok((self.merge(&prepared, &shares).await?, prepared))
+            let (shares, ()) = futures::try_join!(shares, self.rate_at_end(&ready.planned))?;
+            Ok((self.merge(&ready, &shares).await?, ready))
         };
-        let ((result, misfit), prepared) = tokio::select! {
+        let ((result, misfit), ready) = tokio::select! {
             biased;
             failure = self.follow_seats() => return Err(failure),
             computed = compute => computed?,
         };
         let result = self.save(result).await?;
-        Ok(Report::Saved { result, steps: prepared.steps, misfit, spent: self.spent() })
+        Ok(Report::Saved { result, steps: ready.planned.steps, misfit, spent: self.spent() })
     }
 
-    async fn give_back_memory(&self, prepared: &Prepared) {
+    async fn give_back_memory(&self, planned: &Planned) {
         let mut bytes = vec![0; self.allocation.seats.len()];
-        for portion in &prepared.workers {
+        for portion in &planned.workers {
             bytes[portion.seat] += portion.bytes + PROCESS_BYTES;
         }
-        bytes[0] = bytes[0].max(prepared.saving_bytes);
+        bytes[0] = bytes[0].max(planned.saving_bytes);
         self.report(Report::Planned(bytes)).await;
     }
 
-    async fn start(&self, prepared: &Prepared, resume: &Manifests) -> Result<(), EpochError> {
+    async fn start(&self, ready: &PreparedJob, resume: &Manifests) -> Result<(), EpochError> {
+        let planned = &ready.planned;
         let Allocation { job, spec, seats, .. } = &self.allocation;
         let mut placement = vec![0; spec.ranks as usize];
         let mut portions = vec![BTreeMap::new(); seats.len()];
-        for (worker, portion) in (0..).zip(&prepared.workers) {
+        for (worker, portion) in (0..).zip(&planned.workers) {
             portion.pieces.keys().for_each(|&rank| placement[rank as usize] = worker);
-            portions[portion.seat].insert(worker, portion.clone());
+            portions[portion.seat].insert(worker, ready.filled(portion.clone()));
         }
-        *self.seats_of_workers.lock().unwrap() = prepared.workers.iter().map(|w| w.seat).collect();
+        *self.seats_of_workers.lock().unwrap() = planned.workers.iter().map(|w| w.seat).collect();
 
         let spawn = self.ask_all::<Vec<u16>>(|seat| Task::Spawn(portions[seat].len()));
         let (ports, ()) = futures::try_join!(spawn, self.deliver_inputs(&portions))?;
@@ -164,11 +168,11 @@ impl Lead {
             ports.into_iter().map(move |port| format!("{host}:{port}"))
         });
         let peers: Vec<_> = peers.collect();
-        let configs = prepared.kernels.iter().map(|(&vectors, kernels)| {
+        let configs = ready.kernels.iter().map(|(&vectors, kernels)| {
             let config = RunConfig {
                 job: *job,
                 epoch: self.worker_group.epoch,
-                plan: prepared.plan.clone(),
+                plan: planned.plan.clone(),
                 kernels: kernels.clone(),
                 placement: placement.clone(),
                 peers: peers.clone(),
@@ -185,8 +189,8 @@ impl Lead {
             Task::Start(Box::new(Start { vectors, portions, resume, impatient }))
         };
         self.tell(|status| {
-            status.steps = prepared.steps;
-            status.spent.threads = prepared.workers.iter().map(|portion| portion.threads).sum();
+            status.steps = planned.steps;
+            status.spent.threads = planned.workers.iter().map(|portion| portion.threads).sum();
         });
         self.ask_all::<()>(|_| Task::Configure(configs.clone())).await?;
         self.ask_all::<()>(start).await?;
@@ -255,18 +259,20 @@ impl Lead {
 
     async fn merge(
         &self,
-        prepared: &Prepared,
+        PreparedJob { compiled, planned, laps, .. }: &PreparedJob,
         listings: &[Listing],
     ) -> Result<(Bytes, f64), EpochError> {
         let shares = listings.iter().flat_map(|seat| seat.indices.clone()).collect();
         let Allocation { job, recoveries, earlier, ref seats, .. } = self.allocation;
-        let plan = prepared.plan.clone();
+        let plan = planned.plan.clone();
         let nodes = seats.iter().map(|seat| seat.address.clone()).collect();
         let (began, machines) = (self.began.as_secs_f64(), seats.len());
-        let seats = prepared.workers.iter().map(|portion| portion.seat).collect();
-        let profile =
-            prepared.profile.clone().map(|profile| Profile { began, nodes, seats, ..profile });
-        let origin = ebbtide_protocol::Origin::new(&self.allocation.spec, prepared.notes.clone());
+        let seats = planned.workers.iter().map(|portion| portion.seat).collect();
+        let profile = self.allocation.spec.layout.profile.then(|| {
+            let (preparation, kernels) = (laps.clone(), compiled.kernel_lines.clone());
+            Profile { began, preparation, kernels, nodes, seats, ..Profile::default() }
+        });
+        let origin = ebbtide_protocol::Origin::new(&self.allocation.spec, compiled.notes.clone());
         let order = Order::Merge(Merging {
             job,
             origin,

@@ -11,6 +11,7 @@ mod balance;
 mod caches;
 mod calls;
 mod checkpoints;
+mod compiled;
 mod compilers;
 mod epoch_error;
 mod heartbeat;
@@ -73,7 +74,7 @@ pub struct Node {
     known: watch::Sender<Known>,
     leaving: watch::Sender<bool>,
     store_status: Mutex<StoreStatus>,
-    prepared: preparation::PreparedJobs,
+    deals: preparation::Deals,
     screening: screening::Screening,
     rating: speeds::Rating,
     inputs: inputs::Files,
@@ -122,7 +123,7 @@ impl Node {
                 leader: watch::Sender::default(),
                 leaving: watch::Sender::new(false),
                 store_status: Mutex::default(),
-                prepared: Default::default(),
+                deals: Default::default(),
                 screening: Default::default(),
                 rating: Default::default(),
                 inputs: Default::default(),
@@ -198,7 +199,7 @@ impl Node {
             Request::UntilLeading => Ok(wire::encode(&controller()?.until_leading().await?)),
             Request::Fitness(nodes) => Ok(wire::encode(&controller()?.fitness(&nodes).await)),
             Request::HasCompiler => Ok(wire::encode(&self.has_compiler())),
-            Request::Prepare(job) => Ok(wire::encode(&self.prepare_here(job).await)),
+            Request::Build(source, isa) => Ok(wire::encode(&self.build_here(source, isa).await)),
             Request::Shelf(request) => Ok(wire::encode(&self.shelf.serve_peer(request))),
             Request::WorkerGroup { epoch, turn, task } => self.work(epoch, turn, task).await,
         }

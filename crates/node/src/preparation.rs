@@ -1,74 +1,61 @@
-//! Getting a job ready for an epoch's machines, or finding that some node has done so before.
+//! Getting a job ready for an epoch's machines.
 
 use super::Node;
+use super::compiled::Entries;
 use super::epoch_error::EpochError;
 use super::lead::Lead;
 use super::worker_group::Task;
+use super::worker_process::WorkerProcess;
+use bytes::Bytes;
 use ebbtide_controller::ledger::{Cause, Seat};
 use ebbtide_controller::{Allocation, overhead_bytes};
 use ebbtide_protocol::timeouts::STANDBY_AFTER;
-use ebbtide_protocol::{Capacity, Error, wire};
+use ebbtide_protocol::{Capacity, Error, Laps, Vectors, wire};
 use ebbtide_store::Hash;
-use ebbtide_worker::{Event, Portion, Preparation, Prepared};
-use serde::{Deserialize, Serialize};
-use std::collections::{BTreeMap, VecDeque};
+use ebbtide_worker::{Compiled, Deal, Event, Order, Planned, Planning, Portion, Room};
+use futures::future::{FutureExt, try_join_all};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::{Arc, Mutex};
 
 const SEATS_ASKED: usize = 16;
 
-/// The last few that this node has used or been given. A calibration asks for the same again and
-/// again, and so does a recovery.
-pub type PreparedJobs = Mutex<VecDeque<PreparedJob>>;
-const PREPARED_KEPT: usize = 4;
+/// The last few that this node has used or been given, by [`Lead::deal_key`]. Ranks that stay where
+/// they were after a recovery still have their inputs and payloads.
+pub type Deals = Mutex<VecDeque<(Hash, Deal)>>;
+const DEALS_KEPT: usize = 32;
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone)]
 pub struct PreparedJob {
-    key: PreparationKey,
-    pub prepared: Arc<Prepared>,
-    /// Whether its ranks have been dealt by measured speeds.
-    pub is_redealt: bool,
-}
-
-/// All that goes into a preparation.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct PreparationKey {
-    /// The program and its settings.
-    job: Hash,
-    /// What the ranks may use of each machine.
-    seats: Vec<Capacity>,
+    pub compiled: Arc<Compiled>,
+    pub kernels: BTreeMap<Vectors, Bytes>,
+    pub planned: Arc<Planned>,
+    pub laps: Laps,
 }
 
 impl PreparedJob {
     pub fn redealt(&self, workers: Vec<Portion>) -> Self {
-        let prepared = Arc::new(self.prepared.redealt(workers));
-        Self { key: self.key.clone(), prepared, is_redealt: true }
+        Self { planned: Arc::new(self.planned.redealt(workers)), ..self.clone() }
     }
 
-    /// A spare seldom has the very same memory free as the machine that it replaces.
-    fn suits(&self, key: &PreparationKey) -> bool {
-        let (old, new) = (&self.key.seats, &key.seats);
-        let memory = |seats: &[Capacity]| seats.iter().map(|seat| seat.memory_bytes).sum::<u64>();
-        let fits = |(seat, (old, new)): (usize, (&Capacity, &Capacity))| {
-            let portions = self.prepared.workers.iter().filter(|portion| portion.seat == seat);
-            (old.cores, old.vectors) == (new.cores, new.vectors)
-                && portions.map(|portion| portion.bytes).sum::<u64>() <= new.memory_bytes
-        };
-        (self.key.job, old.len()) == (key.job, new.len())
-            && memory(old).abs_diff(memory(new)) <= memory(old) / 10
-            && old.iter().zip(new).enumerate().all(fits)
+    /// A worker's portion, with the sweeps of its ranks.
+    pub fn filled(&self, mut portion: Portion) -> Portion {
+        for (&class, sweeps) in &mut portion.classes {
+            *sweeps = self.compiled.classes[class as usize].clone();
+        }
+        portion
     }
 }
 
 impl Node {
-    pub(super) fn recall(&self, key: &PreparationKey) -> Option<PreparedJob> {
-        self.prepared.lock().unwrap().iter().find(|ready| ready.suits(key)).cloned()
+    pub(super) fn recall(&self, key: Hash) -> Option<Deal> {
+        self.deals.lock().unwrap().iter().find(|kept| kept.0 == key).map(|kept| kept.1.clone())
     }
 
-    pub(super) fn retain(&self, ready: PreparedJob) {
-        let mut kept = self.prepared.lock().unwrap();
-        kept.retain(|older| older.key != ready.key);
-        kept.truncate(PREPARED_KEPT - 1);
-        kept.push_front(ready);
+    pub(super) fn retain(&self, key: Hash, deal: Deal) {
+        let mut kept = self.deals.lock().unwrap();
+        kept.retain(|older| older.0 != key);
+        kept.truncate(DEALS_KEPT - 1);
+        kept.push_front((key, deal));
     }
 }
 
@@ -90,7 +77,35 @@ impl Lead {
     }
 
     pub async fn prepare(&self) -> Result<PreparedJob, EpochError> {
-        let Allocation { spec, blobs, .. } = &self.allocation;
+        let mut laps = Laps::default();
+        let mut lap = |stage: &str| {
+            laps.0.push((stage.into(), self.node.host.wall_clock().as_secs_f64()));
+        };
+        let Allocation { spec, blobs, seats, .. } = &self.allocation;
+        let entries = Entries { node: &self.node, spec, program: blobs[blobs.len() - 1] };
+        let ((compiled, keeping), earlier) =
+            futures::try_join!(entries.compiled(), self.earlier_deal())?;
+        lap(if keeping.is_none() {
+            "fetching the compiled job"
+        } else {
+            "differentiating and fusing"
+        });
+        let widths = seats.iter().map(|seat| seat.share.vectors);
+        let build = |vectors| entries.kernels(&compiled, vectors).map(move |k| Ok((vectors, k?)));
+        let kernels = try_join_all(BTreeSet::from_iter(widths).into_iter().map(build));
+        // A refusal ends the wait for the kernels, and says more than their failure would.
+        let planned = self.plan(&compiled, earlier).inspect(|_| lap("planning"));
+        let (planned, kernels) = futures::try_join!(planned, kernels.map(Ok))?;
+        let kernels = Result::<_, EpochError>::map(kernels, BTreeMap::from_iter)?;
+        lap("compiling");
+        let ready =
+            PreparedJob { compiled: compiled.into(), kernels, planned: planned.into(), laps };
+        self.retain(&ready);
+        Ok(ready)
+    }
+
+    async fn plan(&self, job: &Compiled, earlier: Option<Deal>) -> Result<Planned, EpochError> {
+        let spec = &self.allocation.spec;
         let (ranks, (seats, own_bytes)) = (u64::from(spec.ranks), self.room());
         let (mut options, mut layout) = (spec.options.clone(), spec.layout.clone());
         options.networked = seats.len() > 1;
@@ -103,51 +118,55 @@ impl Lead {
         options.machine_bytes =
             Some(options.machine_bytes.unwrap_or(u64::MAX).min(own_bytes * ranks));
 
-        let job = Hash::of(&wire::encode(&(spec.program, ranks, &spec.options, &layout)));
-        let key = PreparationKey { job, seats: seats.clone() };
-        if let Some(ready) = self.recall(&key).await? {
-            self.node.retain(ready.clone());
-            return Ok(ready);
-        }
-        tracing::info!(event = "preparing", job = %self.allocation.job);
-        let (program, membership) =
-            (self.node.store.get(blobs[blobs.len() - 1]), self.node.membership());
-        let program = program.await.map_err(|error| membership.on_input(error.into()))?;
-        let preparation = Preparation { program, ranks: spec.ranks, options, layout, seats };
-        let prepared = match self.node.prepare(preparation).await {
-            Ok(Event::Prepared(prepared)) => Arc::from(prepared),
-            Ok(_) => return Err(EpochError::out_of_turn()),
+        let (summary, room) = (job.summary.clone(), Room { options, seats });
+        let order = Order::Plan(Planning { summary, room, layout, earlier });
+        match WorkerProcess::start(&*self.node.host, order)?.answer().await {
+            Ok(Event::Planned(planned)) => Ok(planned),
+            Ok(_) => Err(EpochError::out_of_turn()),
             Err(EpochError::Fatal(refusal))
                 if let Some(least_bytes) = memory_lacked(&refusal)
                     && self.is_cramped(least_bytes) =>
             {
                 let reason = format!("waiting for more memory: {refusal}");
-                return Err(EpochError::setback(Cause::Shortage { least_bytes }, reason));
+                Err(EpochError::setback(Cause::Shortage { least_bytes }, reason))
             }
-            Err(failure) => return Err(self.blame(0, failure)),
-        };
-        let ready = PreparedJob { key, prepared, is_redealt: false };
-        self.node.retain(ready.clone());
-        Ok(ready)
+            Err(failure) => Err(failure),
+        }
     }
 
-    async fn recall(&self, key: &PreparationKey) -> Result<Option<PreparedJob>, EpochError> {
-        let mut ready = self.node.recall(key);
+    fn deal_key(&self) -> Hash {
+        let Allocation { spec, seats, .. } = &self.allocation;
+        let cores = Vec::from_iter(seats.iter().map(|seat| seat.share.cores));
+        Hash::of(&wire::encode(&(spec.program, spec.ranks, &spec.options, cores)))
+    }
+
+    /// Has the next epoch that this node leads begin with the same deal.
+    pub fn retain(&self, ready: &PreparedJob) {
+        self.node.retain(self.deal_key(), ready.planned.deal(&self.room().0));
+    }
+
+    async fn earlier_deal(&self) -> Result<Option<Deal>, EpochError> {
+        let key = self.deal_key();
+        let mut deal = self.node.recall(key);
+        if self.allocation.recoveries == 0 {
+            return Ok(deal.filter(|deal| !deal.is_tight));
+        }
         // The last lead and its standby keep their seats, or have moved to the front.
         for seat in 1..self.allocation.seats.len().min(SEATS_ASKED) {
-            if ready.is_none() {
-                ready = self.ask(seat, Task::Recall(key.clone())).await?;
+            if deal.is_none() {
+                deal = self.ask(seat, Task::Recall(key)).await?;
             }
         }
-        Ok(ready)
+        Ok(deal)
     }
 
-    /// Gives a second node the job, so that the loss of this one costs no planning or compiling.
+    /// Tells a second node the deal, so that the loss of this one moves no other ranks.
     /// Never returns: if that node fails, its reports tell.
     pub async fn prime_standby(&self, ready: &PreparedJob) -> EpochError {
         if self.allocation.seats.len() > 1 {
             tokio::time::sleep(STANDBY_AFTER).await;
-            _ = self.ask::<()>(1, Task::Retain(ready.clone())).await;
+            let deal = ready.planned.deal(&self.room().0);
+            _ = self.ask::<()>(1, Task::Retain(self.deal_key(), deal)).await;
         }
         std::future::pending().await
     }

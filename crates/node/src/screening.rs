@@ -1,6 +1,7 @@
 //! Planning a job when it is submitted, so that one which cannot run does not queue to be told so.
 
 use super::Node;
+use super::compiled::Entries;
 use super::epoch_error::EpochError;
 use super::worker_process::WorkerProcess;
 use ebbtide_controller::LeaderRequest;
@@ -10,7 +11,8 @@ use ebbtide_protocol::{Error, Result, Spec, wire};
 use ebbtide_runtime::Error::Refused;
 use ebbtide_runtime::Options;
 use ebbtide_store::{Blob, Hash};
-use ebbtide_worker::{Order, Preparation};
+use ebbtide_worker::{Order, Room};
+use futures::future::OptionFuture;
 use std::collections::VecDeque;
 use std::sync::Mutex;
 use tokio::sync::Semaphore;
@@ -71,12 +73,17 @@ impl Node {
         let verdict = async {
             let _turn = turns.acquire().await;
             if !has_passed() {
-                let program = self.store.get(program).await.ok()?;
-                let (ranks, layout) = (spec.ranks, spec.layout.clone());
-                let order = Order::Screen(Preparation { program, ranks, options, layout, seats });
+                let plan = async {
+                    let (job, keeping) = Entries { node: self, spec, program }.compiled().await?;
+                    let order = Order::Screen(job.summary, Room { options, seats });
+                    let mut worker = WorkerProcess::start(&*self.host, order)?;
+                    // The job's lead will then find it in the store.
+                    let (answer, _) = futures::join!(worker.answer(), OptionFuture::from(keeping));
+                    answer
+                };
                 if let Err(EpochError::Fatal(
                     refusal @ (Error::Refused(_) | Error::Job(Refused(_))),
-                )) = WorkerProcess::start(&*self.host, order).ok()?.answer().await
+                )) = plan.await
                 {
                     return Some(refusal);
                 }

@@ -8,7 +8,7 @@ use super::lead::Lead;
 use super::worker_group::{SeatStatus, Task};
 use ebbtide_protocol::timeouts::{SPEED_INTERVAL, SPEED_KEPT, SPEEDS_AVERAGED, SPEEDS_WATCHED};
 use ebbtide_runtime::Progress;
-use ebbtide_worker::Prepared;
+use ebbtide_worker::Planned;
 use std::collections::VecDeque;
 use std::sync::Mutex;
 use std::time::Duration;
@@ -131,9 +131,9 @@ fn geometric_mean(all: &[f64]) -> f64 {
 
 impl Lead {
     /// By seat.
-    pub fn workloads(&self, prepared: &Prepared) -> Vec<Workload> {
+    pub fn workloads(&self, planned: &Planned) -> Vec<Workload> {
         let mut all = vec![Workload::default(); self.allocation.seats.len()];
-        for portion in &prepared.workers {
+        for portion in &planned.workers {
             let Workload { work, longest } = &mut all[portion.seat];
             (*work, *longest) = (*work + portion.work, longest.max(portion.longest));
         }
@@ -151,8 +151,8 @@ impl Lead {
     }
 
     /// A short job changes the ratings little.
-    pub async fn rate_at_end(&self, prepared: &Prepared) -> Result<(), EpochError> {
-        let workloads = self.workloads(prepared);
+    pub async fn rate_at_end(&self, planned: &Planned) -> Result<(), EpochError> {
+        let workloads = self.workloads(planned);
         let stretch = {
             let timesheet = self.timesheet.lock().unwrap();
             let first = timesheet.older_than(SPEEDS_AVERAGED).unwrap_or(0);

@@ -70,7 +70,7 @@ impl Lead {
             Effort { work: 0.0, threads: 0, busy_s: 0.0, done: 0.0 };
             self.allocation.seats.len()
         ];
-        for portion in &ready.prepared.workers {
+        for portion in &ready.planned.workers {
             efforts[portion.seat].work += portion.work;
             efforts[portion.seat].threads += portion.threads;
         }

@@ -6,7 +6,6 @@ use super::checkpoints::{Capture, Manifests, Stored};
 use super::epoch_error::EpochError;
 use super::inputs::{Delivery, InputCopy};
 use super::merging::Shares;
-use super::preparation::{PreparationKey, PreparedJob};
 use super::tree::Branch;
 use super::worker_process::WorkerProcess;
 use bytes::Bytes;
@@ -15,7 +14,8 @@ use ebbtide_controller::{EpochStatus, MoveReason};
 use ebbtide_protocol::timeouts::{LINK_CAUSE_AWAITED, NEWS_PATIENCE, REPORT_INTERVAL};
 use ebbtide_protocol::{Error, Result, Vectors, wire};
 use ebbtide_runtime::{ParcelId, Progress};
-use ebbtide_worker::{Arrays, Assignment, Event, Order, Portion, Pulse, RunConfig};
+use ebbtide_store::Hash;
+use ebbtide_worker::{Arrays, Assignment, Deal, Event, Order, Portion, Pulse, RunConfig};
 use futures::future::try_join_all;
 use futures::stream::{self, StreamExt, TryStreamExt};
 use serde::{Deserialize, Serialize};
@@ -43,8 +43,8 @@ pub enum Task {
     Diagnose,
     /// Gives the answers of a whole branch of the tree, or its first failure.
     Relay(Branch),
-    /// Gives a [`PreparedJob`] job that suits these terms, if the node has one.
-    Recall(PreparationKey),
+    /// Gives the [`Deal`] with this key, if the node has it.
+    Recall(Hash),
     /// Gives the speed at which the node was last rated.
     Speed,
     Fetch(Arrays<Delivery>),
@@ -56,8 +56,8 @@ pub enum Task {
     Start(Box<Start>),
     /// Has them begin.
     Run,
-    /// Keeps the job for a later `Recall`.
-    Retain(PreparedJob),
+    /// Keeps a deal for a later `Recall`.
+    Retain(Hash, Deal),
     /// Gives the earliest boundary that all the workers can still capture, if any.
     Propose,
     /// Stores a checkpoint, and gives what it wrote or why it could not.
@@ -191,7 +191,7 @@ impl WorkerGroup {
                 wire::encode(&Ok::<_, EpochError>(node.relay(self.epoch, branch).await))
             }
             Task::Report { done, leaving } => wire::encode(&self.report(node, done, leaving).await),
-            Task::Recall(key) => wire::encode(&Ok::<_, EpochError>(node.recall(&key))),
+            Task::Recall(key) => wire::encode(&Ok::<_, EpochError>(node.recall(key))),
             Task::Speed => wire::encode(&Ok::<_, EpochError>(node.rating.speed())),
             Task::Rate(speed) => {
                 speed.inspect(|&speed| node.rating.set(speed));
@@ -208,8 +208,8 @@ impl WorkerGroup {
                 wire::encode(&Ok::<_, EpochError>(()))
             }
             Task::Run => wire::encode(&self.run(node).await),
-            Task::Retain(ready) => {
-                node.retain(ready);
+            Task::Retain(key, deal) => {
+                node.retain(key, deal);
                 wire::encode(&Ok::<_, EpochError>(()))
             }
             Task::Propose => wire::encode(&self.propose().await),

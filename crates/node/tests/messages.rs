@@ -66,7 +66,7 @@ fn mutated_messages_are_refused_or_understood() {
         }),
         wire::encode(&ledger).to_vec(),
         serde_json::to_vec(&spec(3)).unwrap(),
-        wire::seal(&ledger),
+        ebbtide_protocol::sealed::checksummed(&wire::encode(&ledger)),
     ];
     let (mut dice, mut understood) = (Dice::new(0, 0), 0);
     for round in 0..200_000 {
@@ -83,7 +83,7 @@ fn mutated_messages_are_refused_or_understood() {
         understood += usize::from(wire::decode::<Request>(&bytes).is_ok());
         _ = (wire::decode::<Ledger>(&bytes), wire::decode::<Event>(&bytes));
         _ = serde_json::from_slice::<Spec>(&bytes).map(|spec| spec.check());
-        assert!(wire::unseal::<Ledger>(&bytes).is_err() || bytes == *sample);
+        assert!(ebbtide_protocol::sealed::verified(&bytes).is_err() || bytes == *sample);
     }
     assert!(understood > 1000, "most mutations stop at the first byte");
     assert!(wire::frame_len([0xff; 8]).is_err());

@@ -1,18 +1,23 @@
 //! Ebbtide's own files: a line that names the kind and version, a checksum, and the value.
 
 use ebbtide_persist::audit::Audit;
-use ebbtide_persist::{Schema, damaged, schema};
+use ebbtide_persist::{Schema, damaged, schema, unknown};
 use ebbtide_store::Hash;
 use serde::{Serialize, de::DeserializeOwned};
 use std::io::{self, Read, Write};
 
 /// A program is uploaded as it is saved.
-pub static PROGRAM: Format = Format { kind: "program", schema: schema!("formats/program.jsonl") };
+pub static PROGRAM: Format =
+    Format { kind: "program", schema: schema!("formats/program.jsonl"), deflated_from: Some(11) };
+
+const DEFLATE_LEVEL: u8 = 1;
 
 /// A kind of file. The newest version is written, and all are read.
 pub struct Format {
     pub kind: &'static str,
     pub schema: Schema,
+    /// The first version whose value is deflated.
+    pub deflated_from: Option<u32>,
 }
 
 impl Format {
@@ -25,6 +30,11 @@ impl Format {
         let header = format!("ebbtide {} {}\n", self.kind, self.schema.version());
         let start = [header.as_bytes(), &[0; size_of::<Hash>()]].concat();
         let mut bytes = postcard::to_extend(value, start).expect("every type here can be encoded");
+        if self.is_deflated(self.schema.version()) {
+            // Unlike zlib's, these bytes do not depend on the processor, so nor does a job's id.
+            let plain = bytes.split_off(header.len() + size_of::<Hash>());
+            bytes.extend(miniz_oxide::deflate::compress_to_vec(&plain, DEFLATE_LEVEL));
+        }
         let (checksum, body) = bytes[header.len()..].split_at_mut(size_of::<Hash>());
         checksum.copy_from_slice(&Hash::of(body).0);
         bytes
@@ -42,7 +52,18 @@ impl Format {
         let (version, sealed) = self.split(bytes).ok_or_else(other)?;
         let body =
             verified(sealed).map_err(|why| damaged(format!("the {kind} is damaged: {why}")))?;
-        self.schema.decode(version, kind, body)
+        if !self.is_deflated(version) {
+            return self.schema.decode(version, kind, body);
+        }
+        let most = crate::limits::BLOB_BYTES as usize;
+        let plain = miniz_oxide::inflate::decompress_to_vec_with_limit(body, most);
+        let plain = plain.map_err(|why| unknown(format!("the {kind} is malformed: {why}")))?;
+        self.schema.decode(version, kind, &plain)
+    }
+
+    /// Nothing is known of a later version than this build's.
+    fn is_deflated(&self, version: u32) -> bool {
+        self.deflated_from.is_some_and(|first| (first..=self.schema.version()).contains(&version))
     }
 
     /// For the test that holds `T` to the schema.
@@ -71,5 +92,5 @@ pub fn verified(checksummed: &[u8]) -> io::Result<&[u8]> {
 
 #[test]
 fn programs_agree_with_their_schema() {
-    PROGRAM.audit::<ebbtide_ir::Program>().assert_passes(env!("CARGO_MANIFEST_DIR"));
+    PROGRAM.audit::<ebbtide_ir::ClassedProgram>().assert_passes(env!("CARGO_MANIFEST_DIR"));
 }

@@ -157,7 +157,7 @@ pub const TASK_PATIENCE: Duration = mins(15);
 pub const LINK_CAUSE_AWAITED: Duration = ms(400);
 /// For a node to say whether it has a compiler, which it runs to find out.
 pub const COMPILER_QUERY_PATIENCE: Duration = secs(10);
-/// For another node to plan and compile a job. One that goes down ends the wait sooner.
+/// For another node to build a job's kernels. One that goes down ends the wait sooner.
 pub const PREPARING_PATIENCE: Duration = mins(15);
 /// For planning a job as it is submitted. After that it is queued unplanned.
 pub const SCREENING_PATIENCE: Duration = secs(12);

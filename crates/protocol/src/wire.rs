@@ -1,6 +1,5 @@
 //! How values are encoded between processes of one build. Nothing that must last is: see `stored`.
 
-use crate::sealed::{checksummed, verified};
 use crate::{Error, Result, limits};
 use bytes::Bytes;
 use serde::Serialize;
@@ -42,15 +41,6 @@ pub fn inflate<T: DeserializeOwned>(packed: &[u8]) -> Result<T> {
     let read = io::copy(&mut flate2::bufread::DeflateDecoder::new(packed), &mut plain);
     read.map_err(|why| Error::Rejected(format!("unreadable data: {why}")))?;
     decode(&plain)
-}
-
-/// Encodes a value for a cache on disk, behind its checksum.
-pub fn seal(value: &impl Serialize) -> Vec<u8> {
-    checksummed(&encode(value))
-}
-
-pub fn unseal<T: DeserializeOwned>(sealed: &[u8]) -> Result<T> {
-    decode(verified(sealed).map_err(|why| Error::Lost(why.to_string()))?)
 }
 
 /// The length of the frame that `header` starts.

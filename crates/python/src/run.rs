@@ -68,7 +68,7 @@ impl Program {
 
     fn text(&self, rank: usize) -> PyResult<String> {
         let absent = || InputError::new_err(format!("there is no rank {rank} of {}", self.ranks()));
-        Ok(self.0.ranks.get(rank).ok_or_else(absent)?.to_string())
+        (rank < self.ranks()).then(|| self.0.rank(rank).to_string()).ok_or_else(absent)
     }
 }
 

@@ -52,7 +52,7 @@ pub fn trace(
     let mut program = program.map_err(from_trace)?;
     let notes: BTreeMap<String, String> = notes.extract()?;
     program.notes = notes.into_iter().map(|(name, text)| (name.into(), text.into())).collect();
-    Ok(Program(Arc::new(program)))
+    Ok(Program(Arc::new(program.into())))
 }
 
 #[pyclass(frozen)]

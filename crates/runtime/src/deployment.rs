@@ -1,14 +1,12 @@
-//! Fitting a planned job to its machines: the kernels for their processors, the ranks of each, and
-//! the parts of the inputs that those read.
+//! Fitting a planned job to its machines: the ranks of each, and the parts of the inputs that
+//! those read.
 
-use crate::{Error, Graph, PlannedJob, Size, blocks_read};
-use ebbtide_ir::Program;
-use ebbtide_kernels::{Binary, Isa};
+use crate::{Error, Graph, Size, blocks_read};
+use ebbtide_ir::{ClassedProgram, Member, Op, RankProgram};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
-use std::path::Path;
 use std::sync::Arc;
 
 /// A rank with a core to itself has nothing to do while its messages travel. This is how much longer
@@ -20,18 +18,6 @@ const IN_TURNS: f64 = 1.7;
 /// its ranks. Such machines are done without, up to `DISPENSABLE` of all the power.
 const LAGGING: f64 = 0.65;
 const DISPENSABLE: f64 = 0.1;
-
-impl PlannedJob {
-    /// Compiles the kernels once for each of these instruction sets.
-    pub fn build(
-        &self,
-        isas: impl IntoIterator<Item = Isa>,
-        cache: &Path,
-    ) -> Result<BTreeMap<Isa, Binary>, ebbtide_kernels::Error> {
-        let build = |isa| Ok((isa, self.source.build(isa, cache)?));
-        BTreeSet::from_iter(isas).into_par_iter().map(build).collect()
-    }
-}
 
 /// What a job's ranks may use of one machine.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -146,16 +132,27 @@ fn among_weighted(weights: &[f64], split: impl Fn(&[f64]) -> Vec<usize>) -> Vec<
     split(&weights).into_iter().map(|part| parts[part]).collect()
 }
 
-/// For each input of at most `most` elements, the blocks of `len` that a rank may read.
+/// By rank, and for each input of at most `most` elements, the blocks of `len` that it may read.
 pub fn blocks_to_deliver(
-    program: &Program,
-    rank: usize,
+    program: &ClassedProgram,
     len: usize,
     most: usize,
-) -> BTreeMap<Arc<str>, BTreeSet<u64>> {
-    let inputs = program.inputs.par_iter().filter(|(_, ty)| ty.elements() <= most);
-    let read = |name, shape| blocks_read(&program.ranks[rank], name, shape, len);
-    inputs.map(|(name, ty)| (name.clone(), read(name, &ty.shape))).collect()
+) -> Vec<BTreeMap<Arc<str>, BTreeSet<u64>>> {
+    let only_reads = |class: &RankProgram| {
+        let mut reads = RankProgram::default();
+        class.main.visit(&mut |inst| {
+            reads.main.insts.extend(matches!(inst.op, Op::Read { .. }).then(|| inst.clone()));
+        });
+        reads
+    };
+    let classes: Vec<_> = program.classes.par_iter().map(only_reads).collect();
+    let of_rank = |member: &Member| {
+        let mut reads = classes[member.class as usize].clone();
+        member.bind(&mut reads.main);
+        let inputs = program.inputs.iter().filter(|(_, ty)| ty.elements() <= most);
+        inputs.map(|(name, ty)| (name.clone(), blocks_read(&reads, name, &ty.shape, len))).collect()
+    };
+    program.ranks.par_iter().map(of_rank).collect()
 }
 
 #[cfg(test)]

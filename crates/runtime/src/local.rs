@@ -3,7 +3,7 @@
 use crate::{Error, Inputs, Options, Outcome, PlannedJob, Setup, Worker, merge, prepare};
 use ebbtide_comm::testing::{Disturbance, Loopback};
 use ebbtide_comm::{self as comm, FileDisk, Volume};
-use ebbtide_ir::{Program, Rank};
+use ebbtide_ir::{AsClasses, Rank};
 use ebbtide_kernels::{Isa, Library};
 use std::ops::ControlFlow;
 use std::path::PathBuf;
@@ -40,7 +40,7 @@ fn temporary() -> Option<Arc<dyn Volume>> {
 
 /// Prepares a job, runs it inside this process, and merges the result.
 pub fn run(
-    program: &Program,
+    program: &impl AsClasses,
     inputs: &Inputs,
     options: &Options,
     local: &Local,

@@ -217,6 +217,19 @@ impl Store {
         self.put_chunk(blob.label(name), payload.into(), None, copies).await
     }
 
+    /// Looks for a label of this group on its usual holders, and only briefly. It suits a blob that
+    /// can be made again.
+    pub async fn peek(&self, group: Group, name: Hash) -> Option<Blob> {
+        let id = ChunkId::label(group, name);
+        let mut holders = self.ranked(id);
+        holders.truncate(USUAL_HOLDERS);
+        let all = Copies { required: 1, wanted: USUAL_HOLDERS };
+        let asked = self.gather(holders, Request::Get(id), all);
+        let (mut found, _) = timeout(PATIENCE * self.peers.slack(), asked).await.ok()?;
+        let Reply::Chunk(id, sealed) = found.pop()? else { return None };
+        id.verify(&sealed).and_then(|_| postcard::from_bytes(&sealed.payload).ok())
+    }
+
     /// Searches every shelf for a label, which is slow.
     pub async fn find(&self, name: Hash) -> Result<Blob> {
         let (payload, _) = self

@@ -1,23 +1,34 @@
-//! Dealing a prepared job's ranks out to workers, as often as its machines' speeds call for.
+//! Dealing a planned job's ranks out to workers, as often as its machines' speeds call for.
 
-use super::{Chunks, Dealing, Portion, Prepared};
+use super::{Chunks, Deal, Dealing, Planned, Portion};
 use bytes::Bytes;
-use ebbtide_ir::Program;
+use ebbtide_ir::ClassedProgram;
 use ebbtide_protocol::{Capacity, Layout, Result, limits, wire};
 use ebbtide_runtime::{Graph, PlannedJob, blocks_to_deliver};
 use ebbtide_store::CHUNK_BYTES;
-use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Mutex;
+
+/// The ranks that read each set of chunks. Neighbours often read the same.
+pub(super) type Readers = BTreeMap<Chunks, BTreeSet<u32>>;
+
+pub(super) fn readers(program: &ClassedProgram) -> Readers {
+    // No larger input can have been uploaded, so its job is about to be refused.
+    let most = limits::BLOB_BYTES as usize / size_of::<f64>();
+    let by_rank = blocks_to_deliver(program, CHUNK_BYTES / size_of::<f64>(), most);
+    let mut readers = Readers::new();
+    (0..).zip(by_rank).for_each(|(rank, read)| _ = readers.entry(read).or_default().insert(rank));
+    readers
+}
 
 /// All that a deal needs to know of a job.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Dealer {
     graph: Graph,
     spare_bytes: Vec<u64>,
-    /// The ranks that read each set of chunks. Neighbours often read the same.
-    readers: BTreeMap<Chunks, BTreeSet<u32>>,
+    /// By rank.
+    classes: Vec<u32>,
+    readers: Readers,
     /// By seat.
     threads: Vec<usize>,
     ranks_per_process: Option<usize>,
@@ -25,25 +36,19 @@ pub(super) struct Dealer {
 }
 
 impl Dealer {
-    pub fn new(program: &Program, job: &PlannedJob, layout: &Layout, seats: &[Capacity]) -> Self {
-        // No larger input can have been uploaded, so its job is about to be refused.
-        let most = limits::BLOB_BYTES as usize / size_of::<f64>();
-        let readers = Mutex::new(BTreeMap::<_, BTreeSet<_>>::new());
-        (0..program.ranks.len()).into_par_iter().for_each(|rank| {
-            let chunks = blocks_to_deliver(program, rank, CHUNK_BYTES / size_of::<f64>(), most);
-            readers.lock().unwrap().entry(chunks).or_default().insert(rank as u32);
-        });
+    pub fn new(readers: Readers, job: &PlannedJob, layout: &Layout, seats: &[Capacity]) -> Self {
         Self {
             graph: job.graph.clone(),
             spare_bytes: job.spare_bytes.clone(),
-            readers: readers.into_inner().unwrap(),
+            classes: job.pieces.iter().map(|piece| piece.member.class).collect(),
+            readers,
             threads: seats.iter().map(|seat| layout.threads.unwrap_or(seat.cores)).collect(),
             ranks_per_process: layout.ranks_per_process,
             is_profiled: layout.profile,
         }
     }
 
-    /// Given each seat's ranks. The pieces are left empty.
+    /// Given each seat's ranks. The pieces and classes are left empty.
     pub fn portions(&self, dealt: &[Vec<u32>]) -> Vec<Portion> {
         let mut portions = Vec::new();
         for (seat, ranks) in dealt.iter().enumerate() {
@@ -70,13 +75,14 @@ impl Dealer {
             longest: loads().map(|load| load.work).fold(0.0, f64::max),
             bytes: loads().map(|load| load.bytes).sum(),
             pieces: ranks.iter().map(|&rank| (rank, Bytes::new())).collect(),
+            classes: ranks.iter().map(|&r| (self.classes[r as usize], Bytes::new())).collect(),
             chunks,
             is_profiled: self.is_profiled,
         }
     }
 }
 
-/// Gives portions for [`Prepared::redealt`], or `None` if it finds no deal that fits.
+/// Gives portions for [`Planned::redealt`], or `None` if it finds no deal that fits.
 pub fn deal(Dealing { dealer, machines }: Dealing) -> Result<Option<Vec<Portion>>> {
     let dealer: Dealer = wire::decode(&dealer)?;
     // A machine that takes more than its share of the ranks must have room for their backlogs too.
@@ -90,12 +96,22 @@ pub(super) fn give_pieces(portions: &mut [Portion], piece_of: impl Fn(u32) -> By
     pieces.for_each(|(&rank, piece)| *piece = piece_of(rank));
 }
 
-impl Prepared {
-    /// The same plan and kernels, with the ranks in other places.
+impl Planned {
+    /// The same plan, with the ranks in other places.
     pub fn redealt(&self, mut workers: Vec<Portion>) -> Self {
         let pieces = BTreeMap::from_iter(self.workers.iter().flat_map(|portion| &portion.pieces));
         give_pieces(&mut workers, |rank| pieces[&rank].clone());
-        workers.iter_mut().for_each(|portion| portion.is_profiled = self.profile.is_some());
-        Self { workers, ..self.clone() }
+        Self { workers, follows_speeds: true, ..self.clone() }
+    }
+
+    pub fn deal(&self, seats: &[Capacity]) -> Deal {
+        let (mut ranks, mut held) = (vec![Vec::new(); seats.len()], vec![0; seats.len()]);
+        for portion in &self.workers {
+            ranks[portion.seat].extend(portion.pieces.keys());
+            held[portion.seat] += portion.bytes;
+        }
+        let is_full = |(held, seat): (&u64, &Capacity)| held + self.rank_bytes > seat.memory_bytes;
+        let is_tight = held.iter().zip(seats).any(is_full);
+        Deal { ranks, follows_speeds: self.follows_speeds, is_tight }
     }
 }

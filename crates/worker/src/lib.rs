@@ -4,7 +4,6 @@ mod dealing;
 mod input_file;
 mod merging;
 mod prepare;
-mod prepared;
 mod protocol;
 mod ranks;
 mod saver;
@@ -12,8 +11,7 @@ mod saver;
 pub use dealing::deal;
 pub use input_file::{InputFile, paginate, place_of};
 pub use merging::{Merge, send_result};
-pub use prepare::{prepare, screen};
-pub use prepared::recall_or_prepare;
+pub use prepare::{build, compile, plan, screen};
 pub use protocol::*;
 pub use ranks::{Resources, set_up_ranks};
 pub use saver::Saver;
@@ -105,10 +103,10 @@ pub fn run_worker() -> ! {
 
 fn obey(settings: &Settings, link: &Arc<NodeLink>, orders: mpsc::Receiver<Order>) -> Result<()> {
     // The other machines are taken to be like this one. Any that is not keeps less.
-    let with_disks = |mut preparation: Preparation| {
-        let free = free_disk(&settings.scratch).saturating_mul(preparation.seats.len() as u64);
-        preparation.options.free_disk_bytes.get_or_insert(free);
-        preparation
+    let with_disks = |mut room: Room| {
+        let free = free_disk(&settings.scratch).saturating_mul(room.seats.len() as u64);
+        room.options.free_disk_bytes.get_or_insert(free);
+        room
     };
     // A job that needs snapshots on disk may fit once there is room for them again.
     let unless_full = |error| match error {
@@ -120,16 +118,19 @@ fn obey(settings: &Settings, link: &Arc<NodeLink>, orders: mpsc::Receiver<Order>
         other => other,
     };
     match orders.recv().map_err(Error::unavailable)? {
-        Order::Screen(preparation) => {
-            screen(with_disks(preparation)).map_err(unless_full)?;
+        Order::Screen(summary, room) => {
+            screen(&summary, with_disks(room)).map_err(unless_full)?;
             link.send(&Event::Screened);
         }
-        Order::Prepare(preparation) => {
+        Order::Compile(compilation) => link.send(&Event::Compiled(compile(compilation)?)),
+        Order::Build(source, vectors) => {
             // A group of its own, so that its compilers die with it.
             rustix::process::setpgid(None, None).at("cannot make a process group")?;
-            let prepared = recall_or_prepare(with_disks(preparation), &settings.kernels)
-                .map_err(unless_full)?;
-            link.send(&Event::Prepared(prepared.into()));
+            link.send(&Event::Built(build(&source, vectors, &settings.kernels)?));
+        }
+        Order::Plan(planning) => {
+            let planning = Planning { room: with_disks(planning.room), ..planning };
+            link.send(&Event::Planned(plan(planning).map_err(unless_full)?));
         }
         Order::Deal(dealing) => link.send(&Event::Dealt(deal(dealing)?)),
         Order::Listen(index) => {

@@ -1,88 +1,97 @@
-//! Having the runtime plan, compile and deal out a job, and encoding that for an epoch's machines.
+//! The three stages that get a job ready. It is compiled once, and its kernels are built once for
+//! each kind of processor. Only planning, which is quick, knows of an epoch's machines.
 
-use super::dealing::{Dealer, give_pieces};
-use super::{Preparation, Prepared};
+use super::dealing::{Dealer, Readers, give_pieces, readers};
+use super::{Compilation, Compiled, Deal, Planned, Planning, Room};
 use bytes::Bytes;
-use ebbtide_ir::Program;
+use ebbtide_ir::ClassedProgram;
+use ebbtide_kernels::Source;
 use ebbtide_protocol::sealed::PROGRAM;
-use ebbtide_protocol::{Capacity, Error, Laps, Profile, Result, Vectors, wire};
-use ebbtide_runtime::{MachineShare, PlannedJob};
+use ebbtide_protocol::{Capacity, Error, Result, Vectors, wire};
+use ebbtide_runtime::{CompiledJob, MachineShare, Options, PlannedJob, Summary};
 use rayon::prelude::*;
-use std::collections::BTreeMap;
 use std::path::Path;
 
-/// Plans a job for its seats, or refuses it.
-fn plan(preparation: &Preparation, laps: &mut Laps) -> Result<(Program, PlannedJob)> {
-    let Preparation { program, ranks, options, seats, .. } = preparation;
+pub fn compile(Compilation { program, ranks, goal, fuses }: Compilation) -> Result<Compiled> {
     let unreadable = |why| Error::Rejected(format!("unreadable program: {why}"));
-    let program: Program = PROGRAM.decode(program).map_err(unreadable)?;
-    laps.end("reading the program");
-    if program.ranks.len() != *ranks as usize {
+    let program: ClassedProgram = PROGRAM.decode(&program).map_err(unreadable)?;
+    if program.ranks.len() != ranks as usize {
         return Err(Error::Rejected(format!("the program does not have {ranks} ranks")));
     }
-    let job = ebbtide_runtime::prepare(&program, options)?;
-    ebbtide_model::check_wrt(&program, &job.plan.wrt).map_err(Error::rejected)?;
-    job.plan.result.check_memory(seats[0].memory_bytes)?;
-    laps.end("differentiating and planning");
-    Ok((program, job))
+    let job = CompiledJob::new(&program, &goal, fuses)?;
+    ebbtide_model::check_wrt(&program, &job.summary.wrt).map_err(Error::rejected)?;
+    let compiled = Compiled {
+        summary: wire::encode(&(&job.summary, readers(&program))),
+        classes: job.classes.par_iter().map(wire::deflate).collect(),
+        source: wire::deflate(&job.source),
+        kernel_lines: job.kernel_lines(),
+        notes: program.notes.clone(),
+        shaped_by: program.shaped_by.clone(),
+    };
+    // The process is about to be killed, and freeing half a million values takes time.
+    std::mem::forget((program, job));
+    Ok(compiled)
 }
 
-/// Refuses what `prepare` would on any choice of these seats, of which the first is the largest.
-pub fn screen(mut preparation: Preparation) -> Result<()> {
-    let largest = preparation.seats[0].memory_bytes;
-    let (program, job) = plan(&preparation, &mut Laps::default())?;
-    let is_too_large = job.plan.rank_bytes > largest;
-    std::mem::forget((program, job));
-    if !is_too_large {
+pub fn build(source: &[u8], vectors: Vectors, cache: &Path) -> Result<Bytes> {
+    let binary = wire::inflate::<Source>(source)?.build(vectors.into(), cache);
+    Ok(wire::deflate(&binary.map_err(super::ranks::from_kernels)?))
+}
+
+fn planned(summary: &Summary, options: &Options, seats: &[Capacity]) -> Result<PlannedJob> {
+    let job = summary.plan(options)?;
+    job.plan.result.check_memory(seats[0].memory_bytes)?;
+    Ok(job)
+}
+
+/// Refuses what [`plan`] would on any choice of these seats, of which the first is the largest.
+pub fn screen(summary: &[u8], Room { mut options, seats }: Room) -> Result<()> {
+    let (summary, _): (Summary, Readers) = wire::decode(summary)?;
+    let largest = seats[0].memory_bytes;
+    if planned(&summary, &options, &seats)?.plan.rank_bytes <= largest {
         return Ok(());
     }
-    preparation.options.rank_bytes = Some(largest);
-    plan(&preparation, &mut Laps::default()).map(drop).map_err(|refusal| {
+    options.rank_bytes = Some(largest);
+    planned(&summary, &options, &seats).map(drop).map_err(|refusal| {
         Error::Refused(format!("no machine has room for one of this job's ranks: {refusal}"))
     })
 }
 
-pub fn prepare(preparation: Preparation, cache: &Path) -> Result<Prepared> {
-    let mut laps = Laps::default();
-    let (program, job) = plan(&preparation, &mut laps)?;
-    let Preparation { layout, seats, .. } = preparation;
-    let (kernels, pieces) = rayon::join(
-        || build(&job, &seats, cache),
-        || job.pieces.par_iter().map(wire::encode).collect::<Vec<_>>(),
-    );
-    laps.end("compiling");
-    let share =
-        |seat: &Capacity| MachineShare { cores: seat.cores, bytes: seat.memory_bytes, speed: 1.0 };
-    let dealt = job.graph.deal(&Vec::from_iter(seats.iter().map(share)))?;
-    let dealer = Dealer::new(&program, &job, &layout, &seats);
-    let mut workers = dealer.portions(&dealt);
-    give_pieces(&mut workers, |rank| pieces[rank as usize].clone());
-    let (plan, steps) = (wire::encode(&job.plan), job.plan.steps);
-    let saving_bytes = job.plan.result.saving_bytes;
-    let profile = layout.profile.then(|| Profile {
-        preparation: laps,
-        kernels: job.kernel_lines(),
-        ..Profile::default()
-    });
-    let notes = program.notes.clone();
-    let shaped_by = program.shaped_by.clone();
-    // The process is about to be killed, and freeing half a million values takes time.
-    std::mem::forget((program, job));
-    Ok(Prepared {
-        plan,
-        steps,
-        saving_bytes,
-        kernels: kernels?,
+pub fn plan(planning: Planning) -> Result<Planned> {
+    let Planning { summary, room: Room { options, seats }, layout, earlier } = planning;
+    let (summary, readers): (Summary, Readers) = wire::decode(&summary)?;
+    let job = planned(&summary, &options, &seats)?;
+    let (ranks, follows_speeds) = match earlier.filter(|deal| fits(deal, &job, &seats)) {
+        Some(deal) => (deal.ranks, deal.follows_speeds),
+        None => {
+            let share = |seat: &Capacity| MachineShare {
+                cores: seat.cores,
+                bytes: seat.memory_bytes,
+                speed: 1.0,
+            };
+            (job.graph.deal(&Vec::from_iter(seats.iter().map(share)))?, false)
+        }
+    };
+    let dealer = Dealer::new(readers, &job, &layout, &seats);
+    let mut workers = dealer.portions(&ranks);
+    give_pieces(&mut workers, |rank| wire::encode(&job.pieces[rank as usize]));
+    Ok(Planned {
+        plan: wire::encode(&job.plan),
+        steps: job.plan.steps,
+        saving_bytes: job.plan.result.saving_bytes,
+        rank_bytes: job.plan.rank_bytes,
         workers,
+        follows_speeds,
         dealer: wire::encode(&dealer),
-        profile,
-        notes,
-        shaped_by,
     })
 }
 
-fn build(job: &PlannedJob, seats: &[Capacity], cache: &Path) -> Result<BTreeMap<Vectors, Bytes>> {
-    let widths = seats.iter().map(|seat| seat.vectors.into());
-    let binaries = job.build(widths, cache).map_err(super::ranks::from_kernels)?;
-    Ok(binaries.par_iter().map(|(isa, binary)| ((*isa).into(), wire::deflate(binary))).collect())
+/// By the rule under which the deal was made.
+fn fits(deal: &Deal, job: &PlannedJob, seats: &[Capacity]) -> bool {
+    let bytes = |&rank: &u32| {
+        let spare = if deal.follows_speeds { job.spare_bytes[rank as usize] } else { 0 };
+        job.graph.ranks[rank as usize].bytes + spare
+    };
+    let mut each = deal.ranks.iter().zip(seats);
+    each.all(|(ranks, seat)| ranks.iter().map(bytes).sum::<u64>() <= seat.memory_bytes)
 }

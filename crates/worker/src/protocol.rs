@@ -3,7 +3,7 @@
 
 use bytes::Bytes;
 use ebbtide_protocol::{Capacity, Error, JobId, Layout, Profile, Reached, Spent, Vectors};
-use ebbtide_runtime::{Boundary, MachineShare, Options, ParcelId, Part, Progress};
+use ebbtide_runtime::{Boundary, Goal, Lines, MachineShare, Options, ParcelId, Part, Progress};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
@@ -17,10 +17,14 @@ pub type Chunks = BTreeMap<Arc<str>, BTreeSet<u64>>;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Order {
-    /// Answered by [`Event::Prepared`].
-    Prepare(Preparation),
-    /// Answered by [`Event::Screened`], unless the job is refused.
-    Screen(Preparation),
+    /// Answered by [`Event::Compiled`].
+    Compile(Compilation),
+    /// Answered by [`Event::Built`], given a [`Compiled::source`].
+    Build(Bytes, Vectors),
+    /// Answered by [`Event::Planned`].
+    Plan(Planning),
+    /// Answered by [`Event::Screened`], unless the job with this summary is refused.
+    Screen(Bytes, Room),
     /// Answered by [`Event::Dealt`].
     Deal(Dealing),
     /// Answered by [`Event::Listening`]. The number spreads workers over the allowed ports.
@@ -45,7 +49,9 @@ pub enum Order {
 pub enum Event {
     /// Sent several times a second, whatever the worker is doing.
     Pulse(Pulse),
-    Prepared(Box<Prepared>),
+    Compiled(Compiled),
+    Built(Bytes),
+    Planned(Planned),
     Screened,
     Dealt(Option<Vec<Portion>>),
     Listening(u16),
@@ -91,38 +97,77 @@ pub struct Need {
     pub part: Part,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Preparation {
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Compilation {
     pub program: Bytes,
     pub ranks: u32,
+    pub goal: Goal,
+    pub fuses: bool,
+}
+
+/// A job that suits any machines, with any budget.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Compiled {
+    /// What a worker needs to plan it.
+    pub summary: Bytes,
+    /// The sweeps of each class of ranks.
+    pub classes: Vec<Bytes>,
+    /// Of the kernels.
+    pub source: Bytes,
+    pub kernel_lines: BTreeMap<u32, Lines>,
+    pub notes: ebbtide_ir::Notes,
+    pub shaped_by: BTreeMap<Arc<str>, [u8; 32]>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Room {
     pub options: Options,
-    pub layout: Layout,
     /// What the ranks may use of each machine.
     pub seats: Vec<Capacity>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
+pub struct Planning {
+    /// That of the [`Compiled`] job.
+    pub summary: Bytes,
+    pub room: Room,
+    pub layout: Layout,
+    /// It stands if there is still room for it.
+    pub earlier: Option<Deal>,
+}
+
+/// Where a job's ranks have been.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Deal {
+    /// By seat.
+    pub ranks: Vec<Vec<u32>>,
+    pub follows_speeds: bool,
+    /// Whether some machine had no room for one more, so that memory may have shaped it.
+    pub is_tight: bool,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
 pub struct Dealing {
-    /// That of the [`Prepared`] job.
+    /// That of the [`Planned`] job.
     pub dealer: Bytes,
     /// By seat.
     pub machines: Vec<MachineShare>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Prepared {
+pub struct Planned {
     pub plan: Bytes,
     pub steps: u64,
     /// The memory that the first seat needs for the result, once the ranks have ended.
     pub saving_bytes: u64,
-    pub kernels: BTreeMap<Vectors, Bytes>,
+    /// What the fullest rank will hold.
+    pub rank_bytes: u64,
     /// In the order of their seats.
     pub workers: Vec<Portion>,
+    /// Whether the ranks have been dealt by measured speeds.
+    pub follows_speeds: bool,
     /// What a worker needs to deal the ranks out anew.
     pub dealer: Bytes,
-    pub profile: Option<Profile>,
-    pub notes: ebbtide_ir::Notes,
-    pub shaped_by: BTreeMap<Arc<str>, [u8; 32]>,
 }
 
 /// One worker's portion of a job.
@@ -137,6 +182,8 @@ pub struct Portion {
     /// The most that its ranks will hold.
     pub bytes: u64,
     pub pieces: BTreeMap<u32, Bytes>,
+    /// Those of its ranks. The lead fills them in from [`Compiled::classes`].
+    pub classes: BTreeMap<u32, Bytes>,
     /// Those that its ranks read.
     pub chunks: Chunks,
     pub is_profiled: bool,

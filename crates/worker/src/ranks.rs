@@ -9,7 +9,7 @@ use ebbtide_kernels::{Binary, Library};
 use ebbtide_protocol::credentials::server_name;
 use ebbtide_protocol::timeouts::{LINK_STALL, PULSE_INTERVAL};
 use ebbtide_protocol::{At, Error, Result, wire};
-use ebbtide_runtime::{CheckpointSource, Input, Inputs, Plan, Resume, Setup, Worker};
+use ebbtide_runtime::{CheckpointSource, Input, Inputs, Piece, Plan, Resume, Setup, Worker};
 use rayon::prelude::*;
 use std::collections::HashMap;
 use std::fs::File;
@@ -39,7 +39,9 @@ pub fn set_up_ranks(assignment: Assignment, resources: Resources) -> Result<(Wor
         resources;
     let plan: Plan = wire::decode(&config.plan)?;
     let pieces = portion.pieces.into_par_iter().map(|(_, piece)| wire::decode(&piece));
-    let pieces = pieces.collect::<Result<Vec<_>>>()?;
+    let mut pieces = pieces.collect::<Result<Vec<_>>>()?;
+    let classes = portion.classes.into_par_iter().map(|(n, class)| Ok((n, wire::inflate(&class)?)));
+    Piece::join(&mut pieces, classes.collect::<Result<Vec<_>>>()?);
     let setup = Setup {
         placement: config.placement.into_iter().map(comm::Worker).collect(),
         worker: comm::Worker(worker),
@@ -146,8 +148,9 @@ pub(super) fn run(
 
 /// Left alone, each thread's heap grows a page at a time, under a lock that all of them share.
 fn make_room_to_decode(portion: &Portion) {
-    const DECODED_TO_ENCODED: usize = 12;
-    let encoded: usize = portion.pieces.values().map(|piece| piece.len()).sum();
+    const DECODED_TO_ENCODED: usize = 40;
+    let classes = portion.classes.values().map(|class| class.len());
+    let encoded = classes.min().unwrap_or(0) * portion.pieces.len();
     let bytes = (DECODED_TO_ENCODED * encoded / portion.threads).min(64 << 20);
     if bytes > 1 << 20 {
         // SAFETY: they only change when the allocator asks the system for address space.

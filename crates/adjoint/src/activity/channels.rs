@@ -15,15 +15,18 @@ pub struct Channels {
 }
 
 impl Channels {
-    pub fn new(ranks: &[Hoisted]) -> Self {
+    pub fn new(ranks: &[Hoisted], counts: &[usize]) -> Self {
         let surpluses: Vec<_> = ranks.par_iter().map(surplus).collect();
         let all = || surpluses.iter().flatten();
         let untagged = all().filter(|((c, _), _)| c.tag.is_none()).map(|((c, _), _)| c.context);
         let mut channels = Self { untagged: untagged.collect(), first_leak: FxHashMap::default() };
 
         let mut totals = Surplus::default();
-        for (&(channel, phase), &count) in all() {
-            *totals.entry((channels.joined(channel), phase)).or_default() += count;
+        for (surplus, &ranks) in surpluses.iter().zip(counts) {
+            for (&(channel, phase), &each) in surplus {
+                *totals.entry((channels.joined(channel), phase)).or_default() +=
+                    each * ranks as f64;
+            }
         }
         for ((channel, phase), _) in totals.into_iter().filter(|&(_, count)| count > 0.0) {
             let first = channels.first_leak.entry(channel).or_insert(phase);

@@ -4,11 +4,13 @@ use crate::chance;
 use crate::disk::{Contents, Disk};
 use crate::users::{Excuses, User};
 use crate::world::{World, now, tell};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 const STORM: Duration = Duration::from_secs(50);
 const CALM: Duration = Duration::from_secs(180);
+const LABEL_BYTES: usize = 128;
 pub const RESULT_FOLDER_END: &str = "-ffffffffffffffff/";
 
 #[derive(Clone, Copy, Debug)]
@@ -71,11 +73,22 @@ pub fn simulate() {
     storm.pass_until("clean-up", |storm| {
         let workers = storm.world.network.shared().workers.running.len();
         let uploads = storm.excuses.uploads.lock().unwrap();
-        let is_kept = |path: &String| {
-            let is_upload = uploads.iter().any(|hash| path.contains(hash));
-            is_upload || path.contains(RESULT_FOLDER_END) || !path.contains('/')
+        let compiled = storm.world.network.shared().workers.compiled.clone();
+        let names = |path: &str| uploads.iter().chain(&compiled).any(|hash| path.contains(hash));
+        // What was compiled stays in its program's folder, under a label that holds its blob's name.
+        let folder = |path: &str| path.split('/').next().map(str::to_owned);
+        let mut folders = BTreeSet::new();
+        for disk in user.disks.iter() {
+            folders
+                .extend(disk.state().contents.files.keys().filter(|p| names(p)).map(|p| folder(p)));
+        }
+        let is_kept = |path: &str, len: usize| {
+            let is_label = len <= LABEL_BYTES && folders.contains(&folder(path));
+            names(path) || is_label || path.contains(RESULT_FOLDER_END) || !path.contains('/')
         };
-        let is_clean = |disk: &Disk| disk.state().contents.files.keys().all(is_kept);
+        let is_clean = |disk: &Disk| {
+            disk.state().contents.files.iter().all(|(path, file)| is_kept(path, file.len()))
+        };
         workers == 0 && user.disks.iter().all(is_clean)
     });
     if machines >= 3 {

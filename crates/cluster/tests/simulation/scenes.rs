@@ -16,11 +16,12 @@ use std::time::Duration;
 /// Too costly for many seeds.
 pub const CROWD: &str = "crowd";
 
-pub const SCENES: [(&str, fn()); 15] = [
+pub const SCENES: [(&str, fn()); 16] = [
     ("pause", a_machine_that_was_paused_is_used_again),
     ("cut", a_link_that_was_cut_is_tried_again),
     ("death", a_dead_process_is_noticed_at_once),
     ("spare", a_recovery_does_nothing_twice),
+    ("fewer", a_new_lead_on_fewer_machines_compiles_nothing),
     ("silence", a_short_silence_costs_nothing),
     ("replacement", a_spare_takes_over_soon_unless_that_has_proved_hasty),
     ("memory", a_worker_that_lacks_memory_moves_and_is_not_tried_for_long),
@@ -68,6 +69,17 @@ fn a_dead_process_is_noticed_at_once() {
     scene.until("a recovery", |status| status.machines == 2);
     let (took, limit) = (now() - start, if victim == leader { 7.0 } else { 1.5 });
     assert!(took.as_secs_f64() < limit, "it took {took:?}");
+}
+
+fn a_new_lead_on_fewer_machines_compiles_nothing() {
+    let mut scene = Scene::new(3, 3);
+    let lead = machine_at(&scene.status().nodes[0]);
+    scene.storm.pass(Duration::from_secs(1));
+    scene.storm.hold(Fault::Crash(lead));
+    scene.user.machines.retain(|&machine| machine != lead);
+    scene.until("a recovery", |status| status.recoveries > 0 && runs_on(status, 2));
+    let workers = &scene.storm.world.network.shared().workers;
+    assert_eq!(workers.compiled.len(), 2, "the job and its kernels are made once each");
 }
 
 fn a_recovery_does_nothing_twice() {

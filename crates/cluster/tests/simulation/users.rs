@@ -4,7 +4,7 @@ use crate::chance;
 use crate::disk::Disk;
 use crate::world::{Network, now, tell};
 use bytes::Bytes;
-use ebbtide_ir::Program;
+use ebbtide_ir::{AsClasses, Program};
 use ebbtide_model::{
     ANY, Arrays, Index, Traced, add_misfit, check, input, record, time_loop, trace,
 };
@@ -121,7 +121,7 @@ pub fn work(plan: Plan, steps: u64) -> Work {
 pub fn work_of(program: &Program, x: Vec<f64>, options: Options) -> Work {
     let shape = vec![x.len()];
     let uploads = [
-        Bytes::from(ebbtide_protocol::sealed::PROGRAM.encode(program)),
+        Bytes::from(ebbtide_protocol::sealed::PROGRAM.encode(&program.as_classes())),
         x.iter().flat_map(|x| x.to_le_bytes()).collect(),
     ];
     let inputs = [("x".into(), Tensor { shape: shape.clone(), elements: x }.into())].into();

@@ -35,6 +35,8 @@ pub struct Workers {
     /// By port.
     pub running: BTreeMap<u16, Presence>,
     pub preparations: usize,
+    /// The hashes of the compiled jobs and kernels that they have made.
+    pub compiled: Vec<String>,
     pub is_scratch_full: bool,
     /// The machines on which the system kills every worker that has ranks.
     pub starved: Vec<usize>,
@@ -192,14 +194,23 @@ pub fn start(network: Network, machine: usize) -> WorkerLink {
     WorkerLink { orders: to_worker, events: from_worker }
 }
 
+fn noted<T: serde::Serialize>(network: &Network, compiled: T) -> T {
+    let hash = ebbtide_store::Hash::of(&ebbtide_protocol::wire::encode(&compiled));
+    network.shared().workers.compiled.push(hash.to_string());
+    compiled
+}
+
 async fn live(network: Network, machine: usize, mut line: Line) -> Option<()> {
     let answer: Result<Event> = match line.orders.recv().await? {
-        Order::Prepare(order) => {
+        Order::Compile(order) => {
             network.shared().workers.preparations += 1;
-            worker::prepare(order, Path::new("")).map(Box::new).map(Event::Prepared)
+            worker::compile(order).map(|job| Event::Compiled(noted(&network, job)))
         }
+        Order::Build(source, isa) => worker::build(&source, isa, Path::new(""))
+            .map(|code| Event::Built(noted(&network, code))),
+        Order::Plan(order) => worker::plan(order).map(Event::Planned),
         Order::Deal(order) => worker::deal(order).map(Event::Dealt),
-        Order::Screen(order) => worker::screen(order).map(|()| Event::Screened),
+        Order::Screen(job, room) => worker::screen(&job, room).map(|()| Event::Screened),
         Order::Merge(order) => return merge(order, line).await,
         Order::Listen(_) => return run(network, machine, line).await,
         order => panic!("a worker's first order was {order:?}"),

@@ -10,7 +10,7 @@ const MOST_LAYERS: usize = 128;
 /// Shorter parts, such as corners, gain too little from layers to pay for padding.
 const LEAST_LAYERED: usize = 128;
 
-#[derive(Clone)]
+#[derive(Clone, PartialEq, Eq, Hash)]
 pub struct Layout {
     pub ty: Type,
     /// The first column of each part, and then the end.

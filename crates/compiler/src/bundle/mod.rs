@@ -9,7 +9,7 @@ mod layout;
 mod rewrite;
 mod survey;
 
-use ebbtide_ir::{Channel, Context, DType, Sweeps};
+use ebbtide_ir::{Channel, Context, DType, Member, Sweeps};
 use layout::Layout;
 use rayon::prelude::*;
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -21,6 +21,7 @@ const MOST_ELEMENTS: usize = 8192;
 const MOST_PARTS: usize = 64;
 
 /// One end of a joined message.
+#[derive(PartialEq, Eq, Hash)]
 struct Bundle<'a> {
     channel: Channel,
     layout: Layout,
@@ -31,11 +32,17 @@ struct Bundle<'a> {
 /// The two ends of a message.
 type Pair<'a> = [&'a End; 2];
 
-pub fn bundle(ranks: &mut [Sweeps]) {
-    let surveys: Vec<_> = ranks.par_iter().map(Survey::new).collect();
-    let phases = ranks.first().map_or(0, |rank| rank.phases.len());
+/// One rank's bundles, by phase.
+type Bundles<'a> = BTreeMap<usize, Vec<Bundle<'a>>>;
+
+/// What can be joined depends on both ends. So a rank whose bundles are not those of the first in
+/// its class moves to a new class.
+pub fn bundle(classes: &mut Vec<Sweeps>, ranks: &mut [Member]) {
+    let surveys: Vec<_> = classes.par_iter().map(Survey::new).collect();
+    let phases = classes.first().map_or(0, |rank| rank.phases.len());
     let mut irregular = FxHashSet::from_iter(surveys.iter().flat_map(|s| &s.irregular).copied());
-    let pairs = Vec::from_iter((0..phases).map(|phase| pair(&surveys, phase, &mut irregular)));
+    let pairs =
+        Vec::from_iter((0..phases).map(|phase| pair(&surveys, ranks, phase, &mut irregular)));
     let is_regular = |channel: Channel| {
         !irregular.contains(&channel) && !irregular.contains(&Channel { tag: None, ..channel })
     };
@@ -43,7 +50,7 @@ pub fn bundle(ranks: &mut [Sweeps]) {
     // With a context of its own, a bundle cannot overtake any other message.
     let known = pairs.iter().flatten().flat_map(|(_, pairs)| pairs).map(|[sent, _]| &sent.channel);
     let used = FxHashSet::from_iter(known.chain(&irregular).map(|channel| channel.context));
-    let mut bundles = Vec::from_iter(ranks.iter().map(|_| BTreeMap::<_, Vec<_>>::new()));
+    let mut bundles = Vec::from_iter(ranks.iter().map(|_| Bundles::new()));
     for (phase, routes) in pairs.into_iter().enumerate() {
         for (ends, mut pairs) in routes {
             pairs.retain(|[sent, _]| is_regular(sent.channel));
@@ -62,9 +69,22 @@ pub fn bundle(ranks: &mut [Sweeps]) {
             }
         }
     }
-    ranks.par_iter_mut().zip(bundles).for_each(|(Sweeps { tables, phases }, bundles)| {
-        for (phase, bundles) in bundles {
-            rewrite::phase(&mut phases[phase], &bundles, tables);
+    let (mut variants, mut chosen) = (FxHashMap::default(), vec![None; classes.len()]);
+    for (rank, bundles) in ranks.iter_mut().zip(&bundles) {
+        let class = rank.class as usize;
+        rank.class = *variants.entry((class, bundles)).or_insert_with(|| {
+            if chosen[class].is_none() {
+                chosen[class] = Some(bundles);
+                return class as u32;
+            }
+            classes.push(classes[class].clone());
+            chosen.push(Some(bundles));
+            classes.len() as u32 - 1
+        });
+    }
+    classes.par_iter_mut().zip(chosen).for_each(|(Sweeps { tables, phases }, bundles)| {
+        for (&phase, bundles) in bundles.into_iter().flatten() {
+            rewrite::phase(&mut phases[phase], bundles, tables);
         }
     });
 }
@@ -73,13 +93,15 @@ pub fn bundle(ranks: &mut [Sweeps]) {
 /// it leaves any over.
 fn pair<'a>(
     surveys: &'a [Survey],
+    ranks: &[Member],
     phase: usize,
     irregular: &mut FxHashSet<Channel>,
 ) -> BTreeMap<[usize; 2], Vec<Pair<'a>>> {
     let mut queues = FxHashMap::<_, [Vec<&End>; 2]>::default();
-    for (rank, survey) in surveys.iter().enumerate() {
-        for end in &survey.phases[phase] {
-            let ranks = if end.is_sent { [rank, end.peer] } else { [end.peer, rank] };
+    for (rank, member) in ranks.iter().enumerate() {
+        for end in &surveys[member.class as usize].phases[phase] {
+            let peer = member.number(end.peer as f64) as usize;
+            let ranks = if end.is_sent { [rank, peer] } else { [peer, rank] };
             queues.entry((ranks, end.channel)).or_default()[usize::from(!end.is_sent)].push(end);
         }
     }

@@ -12,6 +12,7 @@ pub struct Survey {
 }
 
 /// A send or a receive that every step makes, with the same peer and tag.
+#[derive(PartialEq, Eq, Hash)]
 pub struct End {
     pub is_sent: bool,
     pub peer: usize,
@@ -27,14 +28,14 @@ pub struct End {
     pub kept: Option<usize>,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub struct Place {
     pub at: usize,
     /// Sends with the same number have only copies between them.
     pub burst: usize,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub struct Adjoint {
     pub place: Place,
     /// The ticket's position among the values that a step keeps.

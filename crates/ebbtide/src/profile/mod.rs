@@ -5,8 +5,8 @@ mod trace;
 
 use crate::{Error, Outcome, Result};
 pub use ebbtide_compiler::Unfused;
-use ebbtide_compiler::{Fusion, compile};
-use ebbtide_ir::Program;
+use ebbtide_compiler::{Fusion, compile_classes};
+use ebbtide_ir::ClassedProgram;
 use ebbtide_protocol::Saved;
 use ebbtide_runtime::{Breakdown, KernelTime, WorkerProfile};
 use serde::Serialize;
@@ -130,10 +130,11 @@ impl Profile {
     }
 
     /// Compiles the program again, here, so that the cluster need keep nothing for this.
-    pub(crate) fn find_unfused(&mut self, program: &Program) -> Result<()> {
+    pub(crate) fn find_unfused(&mut self, program: &ClassedProgram) -> Result<()> {
         let wrt = Vec::from_iter(self.outcome.gradient.keys());
-        let compiled = compile(program, &wrt, true).map_err(|e| Error::Input(e.to_string()))?;
-        self.unfused = Fusion::of(&compiled.ranks[self.slowest_rank]).unfused;
+        let compiled =
+            compile_classes(program, &wrt, true).map_err(|e| Error::Input(e.to_string()))?;
+        self.unfused = Fusion::of(&compiled.rank(self.slowest_rank)).unfused;
         Ok(())
     }
 

@@ -8,23 +8,38 @@ use crate::*;
 use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 impl Program {
     /// Reports the first fault of the lowest rank that has one.
     pub fn verify(&self) -> Result<(), VerifyError> {
-        let ranks = self.ranks.len();
+        let job = Job { inputs: &self.inputs, ranks: self.ranks.len() };
+        job.verify(&Vec::from_iter(self.ranks.iter().enumerate()))
+    }
+}
+
+/// What a rank is checked against.
+#[derive(Clone, Copy)]
+pub(super) struct Job<'a> {
+    pub inputs: &'a BTreeMap<Arc<str>, Type>,
+    pub ranks: usize,
+}
+
+impl<'a> Job<'a> {
+    /// Checks some of the ranks, of which the first is rank 0.
+    pub fn verify(self, some: &[(usize, &'a RankProgram)]) -> Result<(), VerifyError> {
+        let ranks = self.ranks;
         let allowed = (1..=MAX_RANKS).contains(&ranks);
         require!(allowed, Limit, "a job has from 1 to {MAX_RANKS} ranks, not {ranks}");
         self.inputs.values().try_for_each(|ty| check_size(&ty.shape))?;
 
         let checked: Vec<_> =
-            (0..ranks).into_par_iter().map(|r| self.verify_rank(r, &self.ranks[r])).collect();
+            some.par_iter().map(|&(index, code)| self.verify_rank(index, code)).collect();
         let (mut loops, mut outputs) = (None, BTreeMap::new());
-        for (index, checked) in checked.into_iter().enumerate() {
+        for (&(index, code), checked) in some.iter().zip(checked) {
             let on_rank = |error| VerifyError { rank: Some(Rank(index as u32)), ..error };
             let at = |site: Option<Site>, message| {
-                let site =
-                    site.map(|site| self.ranks[index].tables.sites[site.line as usize].clone());
+                let site = site.map(|site| code.tables.sites[site.line as usize].clone());
                 on_rank(VerifyError { rank: None, site, problem: Problem::Malformed(message) })
             };
             let rank = checked.map_err(on_rank)?;
@@ -52,17 +67,12 @@ impl Program {
         Ok(())
     }
 
-    /// Checks what a pass made of one of this program's ranks, by the rules for a rank alone.
-    pub fn verify_rewritten(
-        &self,
-        Rank(rank): Rank,
-        code: &RankProgram,
-    ) -> Result<(), VerifyError> {
-        self.verify_rank(rank as usize, code).map(drop)
+    pub fn verify_alone(self, index: usize, code: &'a RankProgram) -> Result<(), VerifyError> {
+        self.verify_rank(index, code).map(drop)
     }
 
-    fn verify_rank<'a>(
-        &'a self,
+    fn verify_rank(
+        self,
         index: usize,
         RankProgram { tables, main }: &'a RankProgram,
     ) -> Result<Traced<'a>, VerifyError> {
@@ -71,7 +81,7 @@ impl Program {
         let closed = main.params.is_empty() && main.results.is_empty();
         require!(closed, Malformed, "a rank's main block has no parameters or results");
         let rules = Traced {
-            program: self,
+            job: self,
             rank: Rank(index as u32),
             tables,
             numbers: FxHashMap::default(),
@@ -86,7 +96,7 @@ impl Program {
 }
 
 struct Traced<'a> {
-    program: &'a Program,
+    job: Job<'a>,
     rank: Rank,
     tables: &'a Tables,
     /// The integer constants, any of which may be a tag.
@@ -148,7 +158,7 @@ impl<'a> Rules<'a> for Traced<'a> {
                 self.numbers.insert(inst.outs[0], numbers[0]);
             }
             Op::Read { input, selection } => {
-                let Some(ty) = self.program.inputs.get(input) else {
+                let Some(ty) = self.job.inputs.get(input) else {
                     return Err(Problem::Malformed(format!("there is no input `{input}`")));
                 };
                 let (held, read) = (ty.dtype, self.dtype(inst));
@@ -184,7 +194,7 @@ impl Traced<'_> {
     }
 
     fn check_group(&self, members: &[Rank]) -> Result<(), Problem> {
-        let mut unseen = vec![true; self.program.ranks.len()];
+        let mut unseen = vec![true; self.job.ranks];
         for &Rank(member) in members {
             let fresh = unseen.get_mut(member as usize).is_some_and(std::mem::take);
             require!(

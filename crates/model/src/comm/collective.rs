@@ -271,7 +271,14 @@ impl Comm {
     /// Sends row `i` to rank `i`, and returns a row from each rank.
     #[track_caller]
     pub fn alltoall(&self, x: Traced) -> Traced {
-        self.ialltoall(x).wait().data
+        let ty = self.check_rows(x, &vec![1; self.size], self.size);
+        let (row, ranks) = (Type::new(ty.dtype, &ty.shape[1..]), self.size as u64);
+        let call = self.collective(format!("alltoall of one row of {row} each"));
+        // Written out, the loops would make the program grow with the square of the ranks.
+        crate::for_loop(ranks, (), |(), rank| call.send(x.gather(rank, 0), rank, 0));
+        crate::for_loop(ranks, constant(ty.dtype, &ty.shape, &[0.0]), |all, rank| {
+            all.scatter(rank, 0, call.recv(&row, rank, 0).data, false)
+        })
     }
 
     /// Sends `sent[i]` rows to rank `i`, and joins `received[i]` rows from each.

@@ -3,8 +3,9 @@
 use super::{Grid, Point};
 use crate::array::whole;
 use crate::error::{ensure, fail};
-use crate::{Traced, constant, for_loop, record_part};
+use crate::{Traced, constant, for_loop, record_part, trace};
 use ebbtide_ir::{ANY, DType, Pick, Reduction, Type};
+use std::sync::Arc;
 
 /// Places on a grid, each sampled by the rank that has its cell.
 #[derive(Clone, Debug)]
@@ -15,7 +16,7 @@ pub struct Gauges {
     /// For each gauge, how it interpolates. `None` if all are on cells.
     stencils: Option<Vec<Stencil>>,
     /// For each rank, its gauges.
-    owned: Vec<Vec<usize>>,
+    owned: Arc<Vec<Vec<usize>>>,
 }
 
 /// A bilinear blend of the points around a gauge that are in water.
@@ -112,10 +113,16 @@ impl Grid {
     }
 
     fn place_gauges(&self, cells: Vec<[usize; 2]>, stencils: Option<Vec<Stencil>>) -> Gauges {
-        let mut owned = vec![Vec::new(); self.comm.size()];
-        for (gauge, &[y, x]) in cells.iter().enumerate() {
-            owned[self.owner(y, x).expect("cells near water have owners")].push(gauge);
-        }
+        // The job keeps every layout, so an address names one.
+        let key = cells.as_flattened().iter().copied().chain([Arc::as_ptr(&self.layout).addr()]);
+        let key = blake3::keyed_hash(&[1; 32], &Vec::from_iter(key.flat_map(usize::to_le_bytes)));
+        let owned = trace::memo(key, || {
+            let mut owned = vec![Vec::new(); self.comm.size()];
+            for (gauge, &[y, x]) in cells.iter().enumerate() {
+                owned[self.owner(y, x).expect("cells near water have owners")].push(gauge);
+            }
+            owned
+        });
         Gauges { grid: self.clone(), cells, stencils, owned }
     }
 

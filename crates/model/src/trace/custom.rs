@@ -24,7 +24,7 @@ fn customs(rank: &RankProgram) -> Vec<(&Inst, &Block, &Block)> {
 
 /// Refuses a function whose result depends on `wrt` through more than its arguments, since its rule
 /// cannot give that part of the derivative.
-pub(crate) fn check_closures(program: &Program, wrt: &[&str]) -> Result<(), Error> {
+pub(crate) fn check_closures(program: &ClassedProgram, wrt: &[&str]) -> Result<(), Error> {
     let search = |rank: &RankProgram| {
         let customs = customs(rank);
         let sources = (!customs.is_empty() && !wrt.is_empty()).then(|| Sources::new(rank))?;
@@ -51,7 +51,7 @@ pub(crate) fn check_closures(program: &Program, wrt: &[&str]) -> Result<(), Erro
                        argument, or through `stop_gradient` if it should have no derivative";
         Some(refusal(rank, inst.site, problem))
     };
-    program.ranks.par_iter().find_map_first(search).map_or(Ok(()), Err)
+    program.classes.par_iter().find_map_first(search).map_or(Ok(()), Err)
 }
 
 /// Refuses a rule that is not linear for a result that several ranks hold, since each rank has only

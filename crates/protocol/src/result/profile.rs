@@ -20,7 +20,6 @@ pub struct Profile {
     /// When the last epoch began, and when its result was whole, on its lead's clock.
     pub began: f64,
     pub merged: f64,
-    /// They lie before `began` if the job was already prepared.
     pub preparation: Laps,
     pub kernels: BTreeMap<u32, Lines>,
     /// Each worker's place in `nodes`.

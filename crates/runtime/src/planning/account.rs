@@ -8,6 +8,7 @@ use crate::rank::{LOG_BYTES, SNAPSHOT_BYTES};
 use ebbtide_comm::{EVENT_BYTES, Keeping, Reserve};
 use ebbtide_ir::{Array, Block, Group, Inst, Op, Sweeps, Tables, Value};
 use ebbtide_schedule::{Need, Schedule};
+use serde::{Deserialize, Serialize};
 
 /// What a rank's record of its messages may take before it goes to disk.
 pub const RECORD_BYTES: usize = 32 << 10;
@@ -23,6 +24,7 @@ const LIVE_COPIES: f64 = 2.0;
 const PACKED_STEPS: f64 = 2.0;
 
 /// Sizes are kept as floats, so that an absurd program saturates and is refused.
+#[derive(Serialize, Deserialize)]
 pub struct Account {
     /// What is charged throughout: the program, the results, the record, a durable checkpoint.
     constant: f64,
@@ -34,7 +36,7 @@ pub struct Account {
     phases: Vec<PhaseAccount>,
 }
 
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 struct PhaseAccount {
     /// Of a time loop.
     state: f64,

@@ -7,16 +7,17 @@ use super::account::worst;
 use super::bounds::payload_bytes;
 use crate::code::Sizes;
 use ebbtide_comm::Reserve;
-use ebbtide_ir::{Block, Context, DType, Inst, Op, Program, RankProgram, Tables, Value};
+use ebbtide_ir::{Block, ClassedProgram, Context, DType, Inst, Op, RankProgram, Tables, Value};
 use rayon::prelude::*;
 use rustc_hash::{FxHashMap, FxHashSet};
+use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
 /// What a rank that may be late at all is allowed beyond the estimate: a few small messages.
 const SPARE_BYTES: f64 = 4096.0;
 
 /// One rank's bytes, as in [`Reserve`].
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Backlog {
     pub forward: f64,
     pub reverse: f64,
@@ -35,11 +36,14 @@ type Piles = FxHashMap<Context, Pile>;
 /// For each context, the phases that use it, with the most bytes that all ranks send in each.
 type Traffic = FxHashMap<Context, BTreeMap<usize, f64>>;
 
-pub fn backlogs(program: &Program, sizes: &Sizes) -> Vec<Backlog> {
-    let ranks: Vec<_> = program.ranks.par_iter().map(|rank| Survey::new(rank, sizes)).collect();
+/// By class.
+pub fn backlogs(program: &ClassedProgram, sizes: &Sizes) -> Vec<Backlog> {
+    let ranks: Vec<_> = program.classes.par_iter().map(|rank| Survey::new(rank, sizes)).collect();
     let mut traffic = Traffic::default();
-    for (context, phase, bytes) in ranks.iter().flat_map(Survey::traffic) {
-        *traffic.entry(context).or_default().entry(phase).or_default() += bytes;
+    for (survey, count) in ranks.iter().zip(program.counts()) {
+        for (context, phase, bytes) in survey.traffic() {
+            *traffic.entry(context).or_default().entry(phase).or_default() += count as f64 * bytes;
+        }
     }
     let piles: Vec<_> = ranks.par_iter().map(|rank| rank.piles(&traffic)).collect();
     let mut highest = Piles::default();

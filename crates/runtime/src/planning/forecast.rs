@@ -3,7 +3,7 @@
 
 use super::cost::{fused_time, visit_expected};
 use super::{Goal, Graph, Options};
-use ebbtide_ir::{Block, Op, Program, RankProgram};
+use ebbtide_ir::{AsClasses, Block, Op, RankProgram};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
@@ -50,7 +50,8 @@ impl Default for Corrections {
 
 impl Forecast {
     /// `None` if the program is not well formed, which its job will report.
-    pub fn new(program: &Program, options: &Options) -> Option<Self> {
+    pub fn new(program: &impl AsClasses, options: &Options) -> Option<Self> {
+        let program = &*program.as_classes();
         program.verify().ok()?;
         let is_gradient = options.goal != Goal::Forward;
         let (work, sweeps) =
@@ -60,8 +61,9 @@ impl Forecast {
             let time = work * fused_time(&rank.main, &rank.tables);
             (time, ample_bytes(rank, is_gradient), crossings(&rank.main))
         };
-        let ranks: Vec<_> = program.ranks.par_iter().map(each).collect();
-        let graph = Graph::new(program, |rank| (ranks[rank].0, 0));
+        let classes: Vec<_> = program.classes.par_iter().map(each).collect();
+        let ranks = Vec::from_iter(program.ranks.iter().map(|rank| classes[rank.class as usize]));
+        let graph = Graph::new(program).loaded(|rank| (ranks[rank].0, 0));
         Some(Self {
             work_s: 1e-9 * ranks.iter().map(|rank| rank.0).sum::<f64>(),
             longest_s: 1e-9 * ranks.iter().map(|rank| rank.0).fold(0.0, f64::max),

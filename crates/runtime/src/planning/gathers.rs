@@ -6,7 +6,7 @@
 //! qualifies only if, within a step, no other rank can wait for what a receiver does afterwards.
 
 use ebbtide_comm::Gather;
-use ebbtide_ir::{ANY, Block, Context, Inst, Op, Program, RankProgram, Sweeps, Value};
+use ebbtide_ir::{ANY, Block, ClassedProgram, Context, Inst, Member, Op, Sweeps, Value};
 use rayon::prelude::*;
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -27,8 +27,9 @@ struct Survey {
 }
 
 /// Each rank's gathers.
-pub fn gathers(program: &Program, compiled: &[Sweeps]) -> Vec<Vec<Gather>> {
-    let surveys: Vec<_> = program.ranks.par_iter().enumerate().map(Survey::new).collect();
+pub fn gathers(program: &ClassedProgram, compiled: &[Sweeps]) -> Vec<Vec<Gather>> {
+    let surveys: Vec<_> =
+        (0..program.ranks.len()).into_par_iter().map(|r| Survey::new(program, r)).collect();
     let mut ordered = FxHashSet::from_iter(surveys.iter().flat_map(|s| &s.ordered).copied());
     // Sums that lag have been moved out of these blocks.
     for sweeps in compiled {
@@ -68,17 +69,20 @@ pub fn gathers(program: &Program, compiled: &[Sweeps]) -> Vec<Vec<Gather>> {
     surveys.iter().map(of_rank).collect()
 }
 
-#[derive(Clone, Copy, Default)]
-struct Position {
+#[derive(Clone, Copy)]
+struct Position<'a> {
+    member: &'a Member,
     time_loop: Option<usize>,
     in_inner_loop: bool,
 }
 
 impl Survey {
-    fn new((rank, program): (usize, &RankProgram)) -> Self {
+    fn new(program: &ClassedProgram, rank: usize) -> Self {
         let mut survey = Self { rank: rank as i64, ..Self::default() };
-        survey.walk(&program.main, Position::default(), &mut false);
-        survey
+        let member = &program.ranks[rank];
+        let here = Position { member, time_loop: None, in_inner_loop: false };
+        survey.walk(&program.class_of(rank).main, here, &mut false);
+        Self { constants: FxHashMap::default(), ..survey }
     }
 
     /// `has_chosen` is whether the step may have received from any source so far.
@@ -87,7 +91,7 @@ impl Survey {
         for (index, Inst { op, args, outs, .. }) in block.insts.iter().enumerate() {
             match op {
                 Op::Const(numbers) if numbers.len() == 1 => {
-                    self.constants.insert(outs[0], numbers[0] as i64);
+                    self.constants.insert(outs[0], here.member.number(numbers[0]) as i64);
                 }
                 Op::Send(channel) => {
                     let to = self.constants.get(&args[1]).copied();

@@ -1,7 +1,7 @@
 //! Who talks to whom, and how much.
 
 use super::cost::visit_expected;
-use ebbtide_ir::{Op, Program, RankProgram};
+use ebbtide_ir::{ClassedProgram, Op, RankProgram};
 use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -28,11 +28,13 @@ pub struct Load {
 }
 
 impl Graph {
-    pub(super) fn new(program: &Program, work_and_bytes: impl Fn(usize) -> (f64, u64)) -> Self {
-        let seen: Vec<_> = program.ranks.par_iter().map(traffic).collect();
-        let mut edges = vec![BTreeMap::<u32, f64>::new(); seen.len()];
-        for (rank, seen) in (0..).zip(seen) {
-            for (peer, bytes) in seen {
+    /// With no work and no bytes as yet.
+    pub(super) fn new(program: &ClassedProgram) -> Self {
+        let seen: Vec<_> = program.classes.par_iter().map(traffic).collect();
+        let mut edges = vec![BTreeMap::<u32, f64>::new(); program.ranks.len()];
+        for (rank, member) in (0..).zip(&program.ranks) {
+            for &(peer, bytes) in &seen[member.class as usize] {
+                let peer = member.number(peer) as u32;
                 if peer != rank && (peer as usize) < edges.len() {
                     // Each end sees a message, and gives half.
                     *edges[rank as usize].entry(peer).or_default() += bytes / 2.0;
@@ -40,21 +42,25 @@ impl Graph {
                 }
             }
         }
-        let load = |(rank, edges): (usize, BTreeMap<u32, f64>)| {
-            let (work, bytes) = work_and_bytes(rank);
-            Load { work, bytes, edges: edges.into_iter().collect() }
-        };
-        Self { ranks: edges.into_iter().enumerate().map(load).collect() }
+        let load = |edges| Load { edges: Vec::from_iter(edges), ..Load::default() };
+        Self { ranks: edges.into_iter().map(load).collect() }
+    }
+
+    pub(super) fn loaded(mut self, work_and_bytes: impl Fn(usize) -> (f64, u64)) -> Self {
+        for (rank, load) in self.ranks.iter_mut().enumerate() {
+            (load.work, load.bytes) = work_and_bytes(rank);
+        }
+        self
     }
 }
 
 /// The bytes that a rank sends to, or receives from, each peer that it names by a constant.
-fn traffic(rank: &RankProgram) -> Vec<(u32, f64)> {
+fn traffic(rank: &RankProgram) -> Vec<(f64, f64)> {
     let (mut constants, mut seen) = (FxHashMap::default(), Vec::new());
     visit_expected(&rank.main, 1.0, &mut |inst, times| {
         let (peer, payload) = match &inst.op {
             Op::Const(numbers) if numbers.len() == 1 && numbers[0] >= 0.0 => {
-                constants.insert(inst.outs[0], numbers[0] as u32);
+                constants.insert(inst.outs[0], numbers[0]);
                 return;
             }
             Op::Send(_) => (inst.args[1], &rank.tables[inst.args[0]]),

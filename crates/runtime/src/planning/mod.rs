@@ -1,9 +1,10 @@
-//! What is done once for a job: verify, differentiate, fuse and plan.
+//! What is done before a job runs: it is `compiled` once, and then planned for the memory at hand.
 
 pub(crate) mod account;
 mod backlog;
 mod borders;
 mod bounds;
+mod compiled;
 mod cost;
 mod forecast;
 mod gathers;
@@ -15,6 +16,7 @@ mod plan;
 pub(crate) mod results;
 mod windows;
 
+pub use compiled::{CompiledJob, Summary};
 pub use forecast::{Corrections, Forecast};
 pub use graph::{Graph, Load};
 pub use machine::{free_disk, spare_memory};
@@ -24,17 +26,15 @@ pub use windows::Windows;
 
 use crate::Error;
 use crate::code::Sizes;
-use account::Account;
+use compiled::PhaseSummary;
 use cost::StepCosts;
-use ebbtide_comm::{Allotment, Gather, MOST_STEPS, Reserve};
-use ebbtide_compiler::{Compiled, compile};
-use ebbtide_ir::{Op, Program, Rank, Sweeps};
+use ebbtide_comm::{Allotment, Gather, Reserve};
+use ebbtide_ir::{AsClasses, Member, Rank, Sweeps};
 use ebbtide_schedule::{DiskLimits, Limits, Need, Phase, Refusal, Schedule, peak_bytes};
-use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use windows::{affords, sums_lag};
+use windows::affords;
 
 /// Changes whenever the same program and inputs may give other bits.
 pub const NUMERICS_VERSION: u32 = 4;
@@ -89,6 +89,16 @@ impl Default for Options {
     }
 }
 
+impl Options {
+    fn check(&self) -> Result<(), Error> {
+        let given = self.max_recompute;
+        if given.is_nan() || given < 0.0 {
+            return Err(Error::Invalid(format!("max_recompute must be 0 or more, not {given}")));
+        }
+        Ok(())
+    }
+}
+
 /// A program that is ready to run, on any placement and with any values of its inputs.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PlannedJob {
@@ -107,7 +117,10 @@ pub struct PlannedJob {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Piece {
     pub rank: Rank,
-    pub sweeps: Sweeps,
+    /// Those of its class. They travel apart, once for all of a worker's ranks.
+    #[serde(skip)]
+    pub sweeps: Arc<Sweeps>,
+    pub member: Member,
     pub(crate) load: Load,
     pub(crate) sizes: Sizes,
     pub(crate) reserve: Reserve,
@@ -121,109 +134,105 @@ pub struct Piece {
     pub(crate) fingerprint: [u8; 32],
 }
 
-pub fn prepare(program: &Program, options: &Options) -> Result<PlannedJob, Error> {
-    if options.max_recompute.is_nan() || options.max_recompute < 0.0 {
-        let given = options.max_recompute;
-        return Err(Error::Invalid(format!("max_recompute must be 0 or more, not {given}")));
-    }
-    program.verify().map_err(Error::invalid)?;
-    let wrt = wrt(program, &options.goal)?;
-    let Compiled { ranks, source } =
-        compile(program, &wrt, options.compiled).map_err(Error::invalid)?;
-    let result = ResultSize::new(program, &ranks, &wrt);
+pub fn prepare(program: &impl AsClasses, options: &Options) -> Result<PlannedJob, Error> {
+    options.check()?;
+    let CompiledJob { summary, classes, source } =
+        CompiledJob::new(&program.as_classes(), &options.goal, options.compiled)?;
+    let mut job = PlannedJob { source, ..summary.plan(options)? };
+    Piece::join(&mut job.pieces, (0..).zip(classes));
+    Ok(job)
+}
 
-    let sizes = Sizes::new(&ranks);
-    let (accounts, costs): (Vec<Account>, Vec<Vec<StepCosts>>) = ranks
-        .par_iter()
-        .zip(backlog::backlogs(program, &sizes))
-        .map(|(sweeps, backlog)| {
-            (Account::new(sweeps, &sizes, backlog), StepCosts::of_phases(sweeps))
-        })
-        .unzip();
-    let narrow = Windows::narrow(&accounts);
-    let cost = |p: usize| costs.iter().map(|rank| rank[p]).sum::<StepCosts>();
-    let mut strides = program.ranks[0].main.insts.iter().filter_map(|inst| match inst.op {
-        Op::TimeLoop { stride, .. } => Some(u64::from(stride)),
-        _ => None,
-    });
-    let outline = |(p, phase): (usize, &ebbtide_ir::Phase)| Phase {
-        steps: phase.steps.unwrap_or(1),
-        stride: phase.steps.and_then(|_| strides.next()).unwrap_or(1),
-        reversed: phase.reverse.is_some(),
-        step_cost: cost(p).again,
-    };
-    let outlines: Vec<Phase> = ranks[0].phases.iter().enumerate().map(outline).collect();
-    if outlines.iter().map(|phase| phase.steps + 1).sum::<u64>() >= MOST_STEPS {
-        return Err(Error::Invalid(format!("a job must have fewer than {MOST_STEPS} steps")));
+impl Piece {
+    /// Gives pieces their sweeps, from those of their classes.
+    pub fn join(pieces: &mut [Self], classes: impl IntoIterator<Item = (u32, Sweeps)>) {
+        let shared = classes.into_iter().map(|(class, sweeps)| (class, Arc::new(sweeps)));
+        let classes = BTreeMap::from_iter(shared);
+        pieces.iter_mut().for_each(|piece| piece.sweeps = classes[&piece.member.class].clone());
     }
-    let machine_bytes = options.machine_bytes.unwrap_or_else(spare_memory);
-    result.check_all_memory(machine_bytes)?;
-    let disk = disk_limits(options, ranks.len());
-    let planned = |windows: Windows, keeps_payloads| {
-        let needs: Vec<_> = accounts.iter().map(|a| a.needs(windows, keeps_payloads)).collect();
-        schedules(&outlines, &needs, options, machine_bytes, disk(windows))
-            .map(|schedules| (schedules, needs))
-    };
-    let plain = planned(narrow, false)?;
-    let may_keep = options.networked && options.disk_bytes != Some(0) && repeats(&plain.0) > 0.0;
-    let keeping = may_keep.then(|| planned(narrow, true).ok()).flatten();
-    let keeping =
-        keeping.filter(|keeping| repeats(&keeping.0) <= OFFLINE_WORTH * repeats(&plain.0));
-    let keeps_payloads = keeping.is_some();
-    let least = keeping.unwrap_or(plain);
-    let room = if options.rank_bytes.is_some() { machine_bytes } else { machine_bytes / 2 };
-    let wide = narrow.wider().filter(|_| options.networked).find_map(|windows| {
-        let (schedules, needs) = planned(windows, keeps_payloads).ok()?;
-        let bytes: u64 = needs.iter().map(|needs| peak_bytes(needs, &schedules)).sum();
-        (bytes <= room && affords(&least.0, &schedules)).then_some((windows, (schedules, needs)))
-    });
-    let (windows, (schedules, needs)) = wide.unwrap_or((narrow, least));
+}
 
-    let mut offset = 0;
-    let phases = schedules.iter().enumerate().map(|(p, &schedule)| {
-        let (steps, is_loop) = (outlines[p].steps, ranks[0].phases[p].steps.is_some());
-        offset += steps + 1;
-        let stride = outlines[p].stride;
-        let repeat_room = accounts.iter().map(|account| account.repeat_room(p)).fold(1, u64::max);
-        let repeats_sums = ranks.iter().any(|sweeps| repeats_sums(&sweeps.phases[p]));
-        let (offset, costs) = (offset - steps - 1, cost(p));
-        PhasePlan { steps, stride, is_loop, schedule, offset, repeat_room, repeats_sums, costs }
-    });
-    let phases: Vec<PhasePlan> = phases.collect();
-    let graph = Graph::new(program, |rank| {
-        let work = phases
-            .iter()
-            .zip(&costs[rank])
-            .map(|(phase, costs)| phase.work(costs).iter().sum::<f64>());
-        (work.sum(), peak_bytes(&needs[rank], &schedules))
-    });
-    let mut plan = Plan::new(program, wrt, phases, windows, keeps_payloads, options, &graph);
-    (plan.result, plan.sums_lag) = (result, sums_lag(&ranks));
-    let shelved = |needs: &Vec<Need>| plan.shelf_bytes(needs.iter().map(|need| need.snapshot));
-    plan.set_disk_snapshot_bytes(needs.iter().map(shelved).sum());
-    // A backlog may grow into the rest of its rank's budget, but not fill the machines.
-    let share = machine_bytes.saturating_sub(plan.total_bytes) / 2 / u64::from(plan.ranks);
-    let spare = |load: &Load| options.rank_bytes.map_or(share, |all| share.min(all - load.bytes));
-    let gathers = gathers::gathers(program, &ranks);
-    let pieces =
-        ranks.into_par_iter().zip(&graph.ranks).enumerate().map(|(rank, (sweeps, load))| {
-            let code = postcard::to_stdvec(&(rank, &sweeps.phases, &sweeps.tables.types));
-            let fingerprint = blake3::hash(&code.expect("memory can be written")).into();
-            Piece {
-                rank: Rank(rank as u32),
-                sweeps,
-                load: load.clone(),
-                sizes: sizes.clone(),
-                reserve: accounts[rank].reserve(windows, &schedules, spare(load)),
-                gathers: gathers[rank].clone(),
-                keeping_bytes: accounts[rank].keeping_bytes(windows) as usize,
-                snapshot_bytes: needs[rank].iter().map(|need| need.snapshot).collect(),
-                fingerprint,
-            }
+impl Summary {
+    /// Chooses the schedules that suit these budgets. The job is given without its code: its
+    /// source and its pieces' sweeps are left empty.
+    pub fn plan(&self, options: &Options) -> Result<PlannedJob, Error> {
+        options.check()?;
+        let Self { accounts, costs, members, .. } = self;
+        let (narrow, class) =
+            (Windows::narrow(accounts), |rank: usize| members[rank].class as usize);
+        let cost =
+            |p: usize| (0..members.len()).map(|rank| costs[class(rank)][p]).sum::<StepCosts>();
+        let outline = |(p, phase): (usize, &PhaseSummary)| Phase {
+            steps: phase.steps,
+            stride: phase.stride,
+            reversed: phase.is_reversed,
+            step_cost: cost(p).again,
+        };
+        let outlines: Vec<Phase> = self.phases.iter().enumerate().map(outline).collect();
+        let machine_bytes = options.machine_bytes.unwrap_or_else(spare_memory);
+        self.result.check_all_memory(machine_bytes)?;
+        let disk = disk_limits(options, members.len());
+        let planned = |windows: Windows, keeps_payloads| {
+            let of_rank = |rank| accounts[class(rank)].needs(windows, keeps_payloads);
+            let needs = Vec::from_iter((0..members.len()).map(of_rank));
+            schedules(&outlines, &needs, options, machine_bytes, disk(windows))
+                .map(|schedules| (schedules, needs))
+        };
+        let plain = planned(narrow, false)?;
+        let may_keep =
+            options.networked && options.disk_bytes != Some(0) && repeats(&plain.0) > 0.0;
+        let keeping = may_keep.then(|| planned(narrow, true).ok()).flatten();
+        let keeping =
+            keeping.filter(|keeping| repeats(&keeping.0) <= OFFLINE_WORTH * repeats(&plain.0));
+        let keeps_payloads = keeping.is_some();
+        let least = keeping.unwrap_or(plain);
+        let room = if options.rank_bytes.is_some() { machine_bytes } else { machine_bytes / 2 };
+        let wide = narrow.wider().filter(|_| options.networked).find_map(|windows| {
+            let (schedules, needs) = planned(windows, keeps_payloads).ok()?;
+            let bytes: u64 = needs.iter().map(|needs| peak_bytes(needs, &schedules)).sum();
+            (bytes <= room && affords(&least.0, &schedules))
+                .then_some((windows, (schedules, needs)))
         });
-    let pieces = pieces.collect();
-    let spare_bytes = graph.ranks.iter().map(spare).collect();
-    Ok(PlannedJob { plan, pieces, graph, spare_bytes, source })
+        let (windows, (schedules, needs)) = wide.unwrap_or((narrow, least));
+
+        let mut offset = 0;
+        let phases = schedules.iter().enumerate().map(|(p, &schedule)| {
+            let PhaseSummary { steps, stride, is_loop, repeats_sums, .. } = self.phases[p];
+            offset += steps + 1;
+            let repeat_room =
+                accounts.iter().map(|account| account.repeat_room(p)).fold(1, u64::max);
+            let (offset, costs) = (offset - steps - 1, cost(p));
+            PhasePlan { steps, stride, is_loop, schedule, offset, repeat_room, repeats_sums, costs }
+        });
+        let phases: Vec<PhasePlan> = phases.collect();
+        let graph = self.graph.clone().loaded(|rank| {
+            let each = phases.iter().zip(&costs[class(rank)]);
+            let work = each.map(|(phase, costs)| phase.work(costs).iter().sum::<f64>());
+            (work.sum(), peak_bytes(&needs[rank], &schedules))
+        });
+        let mut plan = Plan::new(self, phases, windows, keeps_payloads, options, &graph);
+        let shelved = |needs: &Vec<Need>| plan.shelf_bytes(needs.iter().map(|need| need.snapshot));
+        plan.set_disk_snapshot_bytes(needs.iter().map(shelved).sum());
+        // A backlog may grow into the rest of its rank's budget, but not fill the machines.
+        let share = machine_bytes.saturating_sub(plan.total_bytes) / 2 / u64::from(plan.ranks);
+        let spare =
+            |load: &Load| options.rank_bytes.map_or(share, |all| share.min(all - load.bytes));
+        let piece = |(rank, load): (usize, &Load)| Piece {
+            rank: Rank(rank as u32),
+            sweeps: Arc::default(),
+            member: members[rank].clone(),
+            load: load.clone(),
+            sizes: self.sizes.clone(),
+            reserve: accounts[class(rank)].reserve(windows, &schedules, spare(load)),
+            gathers: self.gathers[rank].clone(),
+            keeping_bytes: accounts[class(rank)].keeping_bytes(windows) as usize,
+            snapshot_bytes: needs[rank].iter().map(|need| need.snapshot).collect(),
+            fingerprint: compiled::hash(&(rank, self.hashes[class(rank)], &members[rank])),
+        };
+        let pieces = graph.ranks.iter().enumerate().map(piece).collect();
+        let spare_bytes = graph.ranks.iter().map(spare).collect();
+        Ok(PlannedJob { plan, pieces, graph, spare_bytes, source: Default::default() })
+    }
 }
 
 fn disk_limits(options: &Options, ranks: usize) -> impl Fn(Windows) -> DiskLimits {
@@ -237,14 +246,6 @@ fn disk_limits(options: &Options, ranks: usize) -> impl Fn(Windows) -> DiskLimit
         byte_cost: cores * cost::DISK_BYTE,
         fixed_cost: cores * cost::DISK_LEVEL,
     }
-}
-
-fn repeats_sums(phase: &ebbtide_ir::Phase) -> bool {
-    let starts = |inst: &ebbtide_ir::Inst| f64::from(matches!(inst.op, Op::StartSum { .. }));
-    phase
-        .reverse
-        .as_ref()
-        .is_some_and(|reverse| account::worst(&reverse.again, false, &starts) > 0.0)
 }
 
 fn repeats(schedules: &[Schedule]) -> f64 {
@@ -268,37 +269,4 @@ fn schedules(
         Some(_) => within(all),
         None => within(all / 2).or_else(|refusal| within(refusal.least_bytes.min(all))),
     }
-}
-
-fn wrt(program: &Program, goal: &Goal) -> Result<Vec<Arc<str>>, Error> {
-    let mut wrt = match goal {
-        Goal::Forward => return Ok(Vec::new()),
-        Goal::Gradient { wrt } if wrt.is_empty() => program.default_wrt.clone(),
-        Goal::Gradient { wrt } => wrt.clone(),
-    };
-    if wrt.is_empty() {
-        let read: Vec<&str> = program.inputs.keys().map(|name| &**name).collect();
-        return Err(Error::Invalid(format!(
-            "name the inputs to differentiate for with `wrt`, since the model has no default; it reads: {}",
-            read.join(", ")
-        )));
-    }
-    wrt.sort();
-    wrt.dedup();
-    Ok(wrt)
-}
-
-fn outputs(program: &Program) -> BTreeMap<Arc<str>, Output> {
-    let mut outputs = BTreeMap::new();
-    for top in program.ranks.iter().flat_map(|rank| &rank.main.insts) {
-        let mut note = |inst: &ebbtide_ir::Inst| {
-            if let Op::Record { output, shape, .. } = &inst.op {
-                let has_rows = matches!(top.op, Op::TimeLoop { .. });
-                outputs.insert(output.clone(), Output { shape: shape.clone(), has_rows });
-            }
-        };
-        note(top);
-        top.op.blocks().for_each(|block| block.visit(&mut note));
-    }
-    outputs
 }

@@ -1,10 +1,10 @@
 //! The schedule that all ranks follow, and what it costs.
 
 use super::cost::{DISK_BYTE, StepCosts};
-use super::{Graph, Options, ResultSize, Windows};
+use super::{Graph, Options, ResultSize, Summary, Windows};
 use crate::{Boundary, Error, Inputs, Progress};
 use ebbtide_comm::{Pass, Step};
-use ebbtide_ir::{Program, ShapeText, Type};
+use ebbtide_ir::{ShapeText, Type};
 use ebbtide_schedule::{Schedule, Size};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -94,8 +94,7 @@ impl PhasePlan {
 
 impl Plan {
     pub(super) fn new(
-        program: &Program,
-        wrt: Vec<Arc<str>>,
+        summary: &Summary,
         phases: Vec<PhasePlan>,
         windows: Windows,
         keeps_payloads: bool,
@@ -108,8 +107,8 @@ impl Plan {
         let bytes = || graph.ranks.iter().map(|load| load.bytes);
         let rank_bytes = bytes().max().unwrap_or(0);
         Self {
-            ranks: program.ranks.len() as u32,
-            wrt,
+            ranks: graph.ranks.len() as u32,
+            wrt: summary.wrt.clone(),
             steps: loops().map(|phase| phase.steps * phase.stride).sum(),
             snapshots: reversed.map(|schedule| schedule.snapshots).max().unwrap_or(0),
             disk_snapshots: loops().map(|phase| phase.schedule.disk.states).sum(),
@@ -119,13 +118,13 @@ impl Plan {
             budget_bytes: options.rank_bytes.unwrap_or(rank_bytes),
             rank_bytes,
             total_bytes: bytes().sum(),
-            result: ResultSize::default(),
+            result: summary.result.clone(),
             windows,
-            sums_lag: false,
+            sums_lag: summary.sums_lag,
             keeps_payloads,
             disk_bytes: options.disk_bytes,
-            inputs: program.inputs.clone(),
-            outputs: super::outputs(program),
+            inputs: summary.inputs.clone(),
+            outputs: summary.outputs.clone(),
             phases,
         }
     }

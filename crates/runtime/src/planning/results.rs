@@ -2,7 +2,8 @@
 
 use super::occasions::{Guard, Occasions};
 use crate::Error;
-use ebbtide_ir::{Inst, Op, Pick, Program, RankProgram, Sweeps};
+use ebbtide_compiler::CompiledClasses;
+use ebbtide_ir::{ClassedProgram, Inst, Op, Pick, RankProgram, Sweeps};
 use ebbtide_schedule::Size;
 use rayon::prelude::*;
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -43,12 +44,19 @@ struct Write<'a> {
     moment: (usize, u8),
     row_elements: f64,
     elements: f64,
+    /// How many ranks write the like.
+    ranks: f64,
     guards: BTreeSet<Guard>,
 }
 
 impl ResultSize {
-    pub(super) fn new(program: &Program, ranks: &[Sweeps], wrt: &[Arc<str>]) -> Self {
-        let writes: Vec<Write> = program.ranks.par_iter().flat_map_iter(writes).collect();
+    pub(super) fn new(
+        program: &ClassedProgram,
+        compiled: &CompiledClasses,
+        wrt: &[Arc<str>],
+    ) -> Self {
+        let writes: Vec<Write> =
+            program.classes.par_iter().zip(program.counts()).flat_map_iter(writes).collect();
         let mut rows = BTreeMap::<_, (f64, BTreeSet<Guard>)>::new();
         for Write { output, moment, row_elements, guards, .. } in &writes {
             let (elements, all) = rows.entry((*output, *moment)).or_default();
@@ -75,9 +83,12 @@ impl ResultSize {
         let largest = arrays.into_iter().map(|(name, [bytes, _])| (name, bytes as u64));
         let largest = largest.max_by_key(|(_, bytes)| *bytes);
 
-        let outputs = writes.iter().map(|write| (occasions.of(&write.guards)[0], write.elements));
-        let gradients: Vec<f64> = ranks.par_iter().flat_map_iter(gradient_parts).collect();
-        let parts = outputs.chain(gradients.into_iter().map(|elements| (1.0, elements)));
+        let outputs = writes
+            .iter()
+            .map(|write| (write.ranks * occasions.of(&write.guards)[0], write.elements));
+        let gradients: Vec<_> = compiled.classes.par_iter().map(gradient_parts).collect();
+        let gradients = compiled.ranks.iter().flat_map(|rank| &gradients[rank.class as usize]);
+        let parts = outputs.chain(gradients.map(|&elements| (1.0, elements)));
         let (count, numbers) = parts.fold((0.0, 0.0), |(count, bytes), (rows, elements)| {
             (count + rows, bytes + 8.0 * rows * elements)
         });
@@ -142,7 +153,7 @@ fn elements(selection: &[Pick]) -> f64 {
     selection.iter().map(|pick| pick.count() as f64).product()
 }
 
-fn writes(rank: &RankProgram) -> Vec<Write<'_>> {
+fn writes((rank, count): (&RankProgram, usize)) -> Vec<Write<'_>> {
     let mut writes = FxHashMap::default();
     let is_record = |inst: &Inst| matches!(inst.op, Op::Record { .. });
     for (phase, inst, guard) in Guard::of_each(rank, is_record) {
@@ -153,6 +164,7 @@ fn writes(rank: &RankProgram) -> Vec<Write<'_>> {
             moment,
             row_elements: shape.iter().map(|&len| len as f64).product(),
             elements: elements(selection),
+            ranks: count as f64,
             guards: BTreeSet::new(),
         });
         write.guards.insert(guard);

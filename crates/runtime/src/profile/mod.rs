@@ -4,7 +4,7 @@ mod recorder;
 
 pub(crate) use recorder::{Recorder, begin_step, kernel, turn};
 
-use crate::PlannedJob;
+use crate::CompiledJob;
 use ebbtide_ir::{Inst, Op};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -140,11 +140,11 @@ impl CheckpointTimes {
     }
 }
 
-impl PlannedJob {
+impl CompiledJob {
     /// Where each kernel comes from, by its first call.
     pub fn kernel_lines(&self) -> BTreeMap<u32, Lines> {
         let mut kernels = BTreeMap::new();
-        for sweeps in self.pieces.iter().map(|piece| &piece.sweeps) {
+        for sweeps in &self.classes {
             let mut note = |inst: &Inst| {
                 let Op::Fused(call) = &inst.op else { return };
                 kernels.entry(call.kernel).or_insert_with(|| {

@@ -132,13 +132,13 @@ pub async fn run(
     shelf: Shelf,
     around: Arc<Surroundings>,
 ) -> Ending {
-    let RankCode { phases, slots, targets, watched, fixed } =
-        RankCode::new(&piece.sweeps, &piece.sizes);
-    drop(piece.sweeps.phases);
+    let sweeps = piece.member.sweeps(&piece.sweeps);
+    let RankCode { phases, slots, targets, watched, fixed } = RankCode::new(&sweeps, &piece.sizes);
+    drop((sweeps.phases, piece.sweeps, piece.member));
     let machine = Machine {
         around: around.clone(),
         rank: piece.rank,
-        tables: piece.sweeps.tables,
+        tables: sweeps.tables,
         ledger: Ledger::new(targets.len()),
         targets,
         slots: Slots(slots),

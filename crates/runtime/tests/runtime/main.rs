@@ -3,6 +3,7 @@
 mod backlog;
 mod bounds;
 mod checkpoints;
+mod classes;
 mod failures;
 mod forecast;
 mod gathers;

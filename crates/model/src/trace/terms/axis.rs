@@ -5,9 +5,12 @@
 //! that of one rank, then they have the same cells as it has, each as often.
 
 use super::recipe::hash;
+use rustc_hash::FxBuildHasher;
+use std::cell::RefCell;
+use std::hash::BuildHasher;
 use std::sync::Arc;
 
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, Hash)]
 pub(crate) struct Label {
     /// Zero if the cell is not known.
     pub name: u64,
@@ -22,7 +25,7 @@ pub(crate) struct Label {
 }
 
 /// The first and the last index that an element was made from, since the last exchange.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, Hash)]
 pub(crate) struct Reach(i32, i32);
 
 impl Reach {
@@ -34,7 +37,7 @@ impl Reach {
 }
 
 /// Where two labels meet, the earlier of these names the cell.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) enum Role {
     /// In the rank's tile or part of a mesh.
     Owned,
@@ -127,8 +130,26 @@ pub(crate) enum Axis {
 
 impl FromIterator<Label> for Axis {
     fn from_iter<I: IntoIterator<Item = Label>>(labels: I) -> Self {
-        Self::Listed(labels.into_iter().collect())
+        Self::Listed(shared(labels.into_iter().collect()))
     }
+}
+
+/// An equal list that this thread has made lately, or else this one. Most of a rank's arrays have
+/// the same rows as some other, and the same columns as its neighbour's.
+fn shared(labels: Arc<[Label]>) -> Arc<[Label]> {
+    const SLOTS: usize = 2048;
+    const LONGEST: usize = 256;
+    thread_local!(static RECENT: RefCell<Vec<Arc<[Label]>>> = vec![Arc::default(); SLOTS].into());
+    if labels.len() > LONGEST {
+        return labels;
+    }
+    let slot = FxBuildHasher.hash_one(&labels) as usize % SLOTS;
+    RECENT.with_borrow_mut(|recent| {
+        if recent[slot] != labels {
+            recent[slot] = labels;
+        }
+        recent[slot].clone()
+    })
 }
 
 impl Axis {

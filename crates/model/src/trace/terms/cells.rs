@@ -162,7 +162,7 @@ impl Cells {
                 };
                 label.is_patched |= is_cut && old.is_held();
             }
-            self.axes[i] = Axis::Listed(labels.into());
+            self.axes[i] = labels.into_iter().collect();
         }
         let fixed = self.fixed;
         self.draw_on(part);

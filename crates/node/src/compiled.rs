@@ -1,0 +1,81 @@
+//! Compiled jobs and their kernels, which the store keeps for as long as their program.
+//!
+//! They know nothing of placement or memory, so any node that comes to lead the program can use
+//! them. One that is missing, damaged or cannot be written costs only the time to make it again.
+
+use super::Node;
+use super::epoch_error::EpochError;
+use super::worker_process::WorkerProcess;
+use bytes::Bytes;
+use ebbtide_controller::ledger::DURABLE_COPIES;
+use ebbtide_protocol::{Spec, Vectors, wire};
+use ebbtide_store::{Blob, Copies, Hash, RESERVE_BYTES, blocking};
+use ebbtide_worker::{Compilation, Compiled, Event, Order};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tokio::task::JoinHandle;
+
+/// On a disk with less room than this many times an entry's size, the store has better uses for it.
+const ROOM_TO_SPARE: u64 = 64;
+
+/// The entries of one job's program and goal.
+pub struct Entries<'a> {
+    pub node: &'a Node,
+    pub spec: &'a Spec,
+    pub program: Blob,
+}
+
+impl Entries<'_> {
+    /// Unless the store had it, it comes with the task that puts it there.
+    pub async fn compiled(&self) -> Result<(Compiled, Option<JoinHandle<()>>), EpochError> {
+        if let Some(compiled) = self.pull(None).await {
+            return Ok((compiled, None));
+        }
+        let Spec { ranks, options, .. } = self.spec;
+        tracing::info!(event = "preparing", program = %self.program.hash);
+        let (program, membership) = (self.node.store.get(self.program), self.node.membership());
+        let program = program.await.map_err(|error| membership.on_input(error.into()))?;
+        let (goal, fuses) = (options.goal.clone(), options.compiled);
+        let order = Order::Compile(Compilation { program, ranks: *ranks, goal, fuses });
+        let answer = WorkerProcess::start(&*self.node.host, order)?.answer().await?;
+        let Event::Compiled(compiled) = answer else { return Err(EpochError::out_of_turn()) };
+        let keeping = self.keep(None, &compiled);
+        Ok((compiled, Some(keeping)))
+    }
+
+    pub async fn kernels(&self, job: &Compiled, vectors: Vectors) -> Result<Bytes, EpochError> {
+        if let Some(kernels) = self.pull(Some(vectors)).await {
+            return Ok(kernels);
+        }
+        let kernels = self.node.build(&job.source, vectors).await?;
+        self.keep(Some(vectors), &kernels);
+        Ok(kernels)
+    }
+
+    /// Of the job, or of its kernels for some processors. Encoding adds the engine's build.
+    fn name(&self, vectors: Option<Vectors>) -> Hash {
+        let Spec { program, ranks, options, .. } = self.spec;
+        Hash::of(&wire::encode(&(program, ranks, &options.goal, options.compiled, vectors)))
+    }
+
+    async fn pull<T: DeserializeOwned>(&self, vectors: Option<Vectors>) -> Option<T> {
+        let blob = self.node.store.peek(self.program.group, self.name(vectors)).await?;
+        let bytes = self.node.store.get(blob).await.ok()?;
+        blocking(|| wire::decode(&bytes)).ok()
+    }
+
+    /// In a task of its own, so that no epoch waits for it, and none ends it.
+    fn keep(&self, vectors: Option<Vectors>, entry: &impl Serialize) -> JoinHandle<()> {
+        let (store, disk) = (self.node.store.clone(), self.node.disk.clone());
+        let (group, name) = (self.program.group, self.name(vectors));
+        let (bytes, copies) = (wire::encode(entry), Copies { required: 1, wanted: DURABLE_COPIES });
+        tokio::spawn(async move {
+            let needed = RESERVE_BYTES + ROOM_TO_SPARE * bytes.len() as u64;
+            if blocking(|| disk.free_bytes()).is_ok_and(|free| free >= needed)
+                && let Ok(blob) = store.put(group, bytes, copies).await
+            {
+                _ = store.label(blob, name, copies).await;
+            }
+        })
+    }
+}

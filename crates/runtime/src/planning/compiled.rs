@@ -1,0 +1,151 @@
+//! The costly part of preparing a job, which knows nothing of machines or budgets.
+
+use super::account::{self, Account};
+use super::cost::StepCosts;
+use super::{Goal, Graph, Output, ResultSize, backlog, gathers, windows};
+use crate::Error;
+use crate::code::Sizes;
+use ebbtide_comm::{Gather, MOST_STEPS};
+use ebbtide_compiler::{CompiledClasses, compile_classes};
+use ebbtide_ir::{ClassedProgram, Member, Op, Sweeps, Type};
+use rayon::prelude::*;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+/// A program that has been verified, differentiated, fused and accounted for.
+pub struct CompiledJob {
+    pub summary: Summary,
+    pub classes: Vec<Sweeps>,
+    pub source: ebbtide_kernels::Source,
+}
+
+/// All that it takes to plan a compiled job for any machines.
+#[derive(Serialize, Deserialize)]
+pub struct Summary {
+    pub wrt: Vec<Arc<str>>,
+    pub result: ResultSize,
+    pub(super) inputs: BTreeMap<Arc<str>, Type>,
+    pub(super) outputs: BTreeMap<Arc<str>, Output>,
+    pub(super) phases: Vec<PhaseSummary>,
+    pub(super) sums_lag: bool,
+    pub(super) sizes: Sizes,
+    /// By class.
+    pub(super) accounts: Vec<Account>,
+    pub(super) costs: Vec<Vec<StepCosts>>,
+    pub(super) hashes: Vec<[u8; 32]>,
+    /// By rank.
+    pub(super) members: Vec<Member>,
+    pub(super) gathers: Vec<Vec<Gather>>,
+    pub(super) graph: Graph,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct PhaseSummary {
+    pub steps: u64,
+    pub stride: u64,
+    pub is_loop: bool,
+    pub is_reversed: bool,
+    pub repeats_sums: bool,
+}
+
+impl CompiledJob {
+    /// `fuses` is [`Options::compiled`](super::Options::compiled).
+    pub fn new(program: &ClassedProgram, goal: &Goal, fuses: bool) -> Result<Self, Error> {
+        program.verify().map_err(Error::invalid)?;
+        let wrt = wrt(program, goal)?;
+        let compiled = compile_classes(program, &wrt, fuses).map_err(Error::invalid)?;
+        let result = ResultSize::new(program, &compiled, &wrt);
+        let CompiledClasses { classes, ranks: members, source } = compiled;
+        let phases = phases(program, &classes)?;
+
+        let sizes = Sizes::new(&classes);
+        let traced = backlog::backlogs(program, &sizes);
+        let mut backlogs = vec![traced[0]; classes.len()];
+        for (now, before) in members.iter().zip(&program.ranks) {
+            backlogs[now.class as usize] = traced[before.class as usize];
+        }
+        let account = |(sweeps, backlog)| Account::new(sweeps, &sizes, backlog);
+        let accounts: Vec<_> = classes.par_iter().zip(backlogs).map(account).collect();
+        let summary = Summary {
+            wrt,
+            result,
+            inputs: program.inputs.clone(),
+            outputs: outputs(program),
+            phases,
+            sums_lag: windows::sums_lag(&classes),
+            sizes,
+            accounts,
+            costs: classes.par_iter().map(StepCosts::of_phases).collect(),
+            hashes: classes.par_iter().map(|c| hash(&(&c.phases, &c.tables.types))).collect(),
+            members,
+            gathers: gathers::gathers(program, &classes),
+            graph: Graph::new(program),
+        };
+        Ok(Self { summary, classes, source })
+    }
+}
+
+pub(super) fn hash(value: &impl Serialize) -> [u8; 32] {
+    blake3::hash(&postcard::to_stdvec(value).expect("memory can be written")).into()
+}
+
+fn phases(program: &ClassedProgram, classes: &[Sweeps]) -> Result<Vec<PhaseSummary>, Error> {
+    let mut strides = program.classes[0].main.insts.iter().filter_map(|inst| match inst.op {
+        Op::TimeLoop { stride, .. } => Some(u64::from(stride)),
+        _ => None,
+    });
+    let summary = |(p, phase): (usize, &ebbtide_ir::Phase)| PhaseSummary {
+        steps: phase.steps.unwrap_or(1),
+        stride: phase.steps.and_then(|_| strides.next()).unwrap_or(1),
+        is_loop: phase.steps.is_some(),
+        is_reversed: phase.reverse.is_some(),
+        repeats_sums: classes.iter().any(|sweeps| repeats_sums(&sweeps.phases[p])),
+    };
+    let phases = Vec::from_iter(classes[0].phases.iter().enumerate().map(summary));
+    if phases.iter().map(|phase| phase.steps + 1).sum::<u64>() >= MOST_STEPS {
+        return Err(Error::Invalid(format!("a job must have fewer than {MOST_STEPS} steps")));
+    }
+    Ok(phases)
+}
+
+fn repeats_sums(phase: &ebbtide_ir::Phase) -> bool {
+    let starts = |inst: &ebbtide_ir::Inst| f64::from(matches!(inst.op, Op::StartSum { .. }));
+    phase
+        .reverse
+        .as_ref()
+        .is_some_and(|reverse| account::worst(&reverse.again, false, &starts) > 0.0)
+}
+
+fn wrt(program: &ClassedProgram, goal: &Goal) -> Result<Vec<Arc<str>>, Error> {
+    let mut wrt = match goal {
+        Goal::Forward => return Ok(Vec::new()),
+        Goal::Gradient { wrt } if wrt.is_empty() => program.default_wrt.clone(),
+        Goal::Gradient { wrt } => wrt.clone(),
+    };
+    if wrt.is_empty() {
+        let read: Vec<&str> = program.inputs.keys().map(|name| &**name).collect();
+        return Err(Error::Invalid(format!(
+            "name the inputs to differentiate for with `wrt`, since the model has no default; it reads: {}",
+            read.join(", ")
+        )));
+    }
+    wrt.sort();
+    wrt.dedup();
+    Ok(wrt)
+}
+
+fn outputs(program: &ClassedProgram) -> BTreeMap<Arc<str>, Output> {
+    let mut outputs = BTreeMap::new();
+    for top in program.classes.iter().flat_map(|class| &class.main.insts) {
+        let mut note = |inst: &ebbtide_ir::Inst| {
+            if let Op::Record { output, shape, .. } = &inst.op {
+                let has_rows = matches!(top.op, Op::TimeLoop { .. });
+                outputs.insert(output.clone(), Output { shape: shape.clone(), has_rows });
+            }
+        };
+        note(top);
+        top.op.blocks().for_each(|block| block.visit(&mut note));
+    }
+    outputs
+}
