@@ -101,7 +101,7 @@ def laggard(comm, inputs):
 
     x = share(comm, inputs["x"])
     x, queue = eb.time_loop(step, (x, [start(x) for _ in range(3)]), steps=int(inputs["steps"]))
-    eb.add_misfit(x * sum(mail.wait() for mail, _ in queue))
+    eb.add_misfit(x * sum(mail.wait() for mail, _ in queue), own=True)
 
 
 def recorder(comm, inputs):
