@@ -48,7 +48,7 @@ only when all have been served. Without that, a link's 8 s would have had to gro
 
 Each had one recovery, blamed only the lost, and gave the bits of one process. The scene looks twice a second, so its times are up to a second late. Planning takes no
 time in it. These runs came before the start and the result went over the tree. Afterwards, seeds 1 to 6 of all four scenes passed on 260 nodes. Their worst
-times until the job ran again were 5.5 s, and 10.0 s with the leader lost.
+times until the job ran again were 5.5 s, and 10.0 s with the leader lost. On 1,000 nodes, seed 1 of the three in the table ran again after 4.0, 9.0 and 3.5 s.
 
 One run was made with 260 real processes on one machine, at a load average of 86 to 171. Ten of a job's 70 nodes were frozen together. The epoch ended after 3.9 s, and the
 job ran again after 6.4 s, with one recovery. No other node was down at its end, and it had the checksum of one node.
