@@ -36,7 +36,9 @@ HOLDERS_AWAITED_S = 300
 def churn(lab):
     """Repair and a drain end while the roster changes every 3 s, 10 ms away from one another."""
     lab.host, restless = "127.0.0.2", 7
-    relay = subprocess.Popen([lab.folder.parent / "relay", str(lab.port), "96", "10000", "0", "99"])
+    relay = subprocess.Popen(
+        [lab.folder.parent / "relay", "127.0.0.2", str(lab.port), "96", "10000", "0", "99"]
+    )
     lab.exits.callback(relay.kill)
     lab.found(8, controllers=3)
     lab.load(lab.write, 28, rest=0, until=lambda: len(lab.saved) >= 1000)
@@ -352,7 +354,11 @@ def main():
     folder.mkdir(parents=True)
     shim = ["cc", "-O2", "-shared", "-fPIC", HERE / "machine.c", "-o", folder / "machine.so"]
     subprocess.run(shim, check=True)
-    subprocess.run(["rustc", "--edition=2024", "-O", HERE / "relay.rs"], cwd=folder, check=True)
+    subprocess.run(
+        ["rustc", "--edition=2024", "-O", HERE.parents[1] / "bench/relay.rs"],
+        cwd=folder,
+        check=True,
+    )
     with ProcessPoolExecutor(len(given.only)) as pool:
         plays = {n: pool.submit(play, scenes[n], given) for n in given.only}
         broken = [name for name, played in plays.items() if played.result()]

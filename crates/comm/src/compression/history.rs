@@ -83,6 +83,21 @@ impl History {
         Recipe { order: self.recipe.order.min(self.past.len()), ..self.recipe }
     }
 
+    /// The next payload, unless its recipe or its bytes are damaged.
+    pub fn unpack(&mut self, len: usize, recipe: Recipe, bytes: &[u8]) -> Option<Array> {
+        if !self.resized(len).can_follow(recipe) {
+            return None;
+        }
+        let mut array = Array::scratch(len);
+        let words = bytemuck::cast_slice_mut(array.make_mut());
+        bits::unpack(bytes, words)?;
+        self.advance(recipe, words, |word, predicted| {
+            *word = bits::restore(*word, predicted);
+            *word
+        });
+        Some(array)
+    }
+
     /// The payloads that follow will rest on none before them.
     pub fn forget(&mut self) {
         self.past.clear();

@@ -102,17 +102,7 @@ impl Compressor {
     pub fn unpack(&mut self, route: Route, packing: Packing, bytes: &[u8]) -> Option<Array> {
         let Packing { len, recipe } = packing;
         let history = self.histories.entry(route).or_default();
-        if len > MOST_BYTES / size_of::<f64>() || !history.resized(len).can_follow(recipe) {
-            return None;
-        }
-        let mut array = Array::scratch(len);
-        let words = bytemuck::cast_slice_mut(array.make_mut());
-        bits::unpack(bytes, words)?;
-        history.advance(recipe, words, |word, predicted| {
-            *word = bits::restore(*word, predicted);
-            *word
-        });
-        Some(array)
+        (len <= MOST_BYTES / size_of::<f64>()).then(|| history.unpack(len, recipe, bytes))?
     }
 
     fn history(&mut self, route: Route, len: usize) -> Option<&mut History> {

@@ -64,22 +64,12 @@ impl<'de> Deserialize<'de> for Packed {
 
 impl Stored<'_> {
     fn unpack(self) -> Option<Array> {
-        let (len, recipe, bytes) = match self {
-            Self::Plain(array) => return Some(array),
-            Self::Packed { len, recipe, bytes } => (len, recipe, bytes),
-        };
-        let mut history = History::default();
-        if !PACKED_LENS.contains(&len) || !history.resized(len).can_follow(recipe) {
-            return None;
+        match self {
+            Self::Plain(array) => Some(array),
+            Self::Packed { len, recipe, bytes } => {
+                PACKED_LENS.contains(&len).then(|| History::default().unpack(len, recipe, bytes))?
+            }
         }
-        let mut array = Array::scratch(len);
-        let words = bytemuck::cast_slice_mut(array.make_mut());
-        bits::unpack(bytes, words)?;
-        history.advance(recipe, words, |word, predicted| {
-            *word = bits::restore(*word, predicted);
-            *word
-        });
-        Some(array)
     }
 }
 
