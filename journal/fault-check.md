@@ -393,3 +393,34 @@ confirmed its lead and committed, so 150 ticks take more than 15 s under load. T
 
 At `f2bf141`, with a load of 80 to 200, `quorum`, `memory`, `room` and `upgrade` kept every promise. Just before `1633c91`, `damage` did too, and `room` had 17 of the
 refusals with 507 that this commit mends.
+
+## A review of the tests that changed from `afadcd6` to `77e5002`
+
+Someone who wrote none of them held each change against the manual. A seed's story changes with the build, so each failure names its commit.
+
+| Change | Was the old test wrong? | Is the new one as strict? |
+|---|---|---|
+| `drift` | Yes. It took repeats to be free, and demanded a move near the turn, where the manual does not. It failed 18 of 20 seeds. | No: past 14% of the job, no move was needed. **One is now demanded until 39%**, with its repeats bounded. 20 seeds pass. |
+| `squall` stops its faults, and has slower machines | Not shown to be, though no document gives its 3,000 s. | **No**, and the old one fails, as told below. |
+| Two seeds for those scenes, not four | No | **No**, and seed 2 of `seesaw` fails. |
+| Two scenes were named `hiccups` | | **The one about speeds had never run.** It is now `moments`, and passes 20 seeds. A name must match one scene. |
+| `crowd` pauses for 2.9 s, not 5 | Yes, since a large cluster now waits only 4 s. | Yes |
+| A lagging sum in the model; no excuse for full disks; the windows in the simulation of messages and in the fuzzer | No | Stricter |
+| The clean-up may leave compiled jobs | Yes, since the store now keeps them. | Nearly: any file of up to 128 bytes beside them passes too. |
+| 17 borrowed cores, not 9; a large job to queue | Yes, since the lane is new, and twice as wide for the smallest. | Yes. Another test holds the rest to a quarter. |
+| The lab's cause `Moved`; the rescaled forecast | Yes: that is the lead's cause, and the constants changed by those factors. | Yes |
+| `resident.rs` | Only its check that half of the budget is filled, which 54% barely met. | Yes. It reaches 67% of the same limit, where the old one reached 63% ungrouped. |
+| The grouped account's slack of 40 states | No document gives 28. | Yes. It needs 38.5, as the original needs 21.2 of its 22. Both accounts are about twice the peak, and P5's assertions are the same. |
+| Trials on a grid that is cut both ways | Yes. On whole rows, five of the mistakes are accepted, and each gives exactly the misfit of one rank. | Yes |
+| Unasked grouping on 2 ranks, not 1; `mismatched_tree` by a product; the sign of a zero extreme; no limit of 2 GiB | Yes, by the manual. | Yes. The lone rank and the maximum have cases of their own. |
+| The solver's allowance of 1e-14 | No document gives 1e-15, but the usual form reaches 2e-16 in NumPy. The pipelined one reaches 1.11e-15. | No. **It is now 2e-15.** |
+
+Three failures are open. None gave a wrong bit, and the suite's own seeds show none.
+
+- **`squall` as it first was**, with endless faults and speeds from 0.5, overran its 3,000 s on one seed of 20 at `dcc2d6c`: seed 1, with 91% done. It is no livelock.
+  Its checkpoints kept advancing, and with the slower machines and no limit, all eight jobs ended, in up to 3,991 s against 530 s undisturbed. Nor is it flapping: of 535 restarts, 5 were moves.
+  A fault restarts the job about every 50 s, and the reverse pass must then repeat steps before it gains any.
+- **`seesaw`**, seeds 2 and 14 of 20 at `77e5002`, takes 2.21 times the usual wait, where 2.2 is allowed and staying would take 2. The likely cause is that a job
+  moves for a passing slowness, and keeps that uneven deal when another machine slows, which costs up to 2.29.
+- **`losses at the start`**, seed 15 of 20 at `dcc2d6c`, needs two recoveries for three machines that crash together, where the manual promises one. The next epoch was
+  placed 0.44 s after the first was down, on a machine whose closed port took 1.8 s to find.

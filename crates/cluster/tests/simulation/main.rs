@@ -59,16 +59,17 @@ fn one_seed() {
         }
         world::tell_of_nodes();
         let scene = std::env::var(SCENE).unwrap_or(STORM.into());
-        scenes::SCENES
+        let named = scenes::SCENES
             .into_iter()
             .chain(crowds::SCENES)
             .chain(storage::SCENES)
             .chain(upgrade::SCENES)
             .chain(keeping::SCENES)
             .chain(speeds::SCENES)
-            .chain([(TENANTS, tenants::simulate as fn())])
-            .find(|(name, _)| *name == scene)
-            .map_or(faults::simulate as fn(), |s| s.1)();
+            .chain([(TENANTS, tenants::simulate as fn()), (STORM, faults::simulate)])
+            .filter(|(name, _)| *name == scene);
+        let [(_, play)] = Vec::from_iter(named)[..] else { panic!("no one scene is `{scene}`") };
+        play();
     })
     .join()
     .unwrap();

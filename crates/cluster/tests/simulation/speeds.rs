@@ -23,7 +23,7 @@ pub const SCENES: [(&str, fn()); 6] = [
     ("crawl", a_machine_that_crawls_gets_no_ranks_until_its_rating_lapses),
     ("uneven", a_slow_machine_costs_one_move_and_the_next_job_none),
     ("drift", a_job_moves_when_a_machine_slows_if_that_pays),
-    ("hiccups", a_moment_of_slowness_moves_nothing),
+    ("moments", a_moment_of_slowness_moves_nothing),
     ("seesaw", speeds_that_swing_cause_few_moves),
     ("squall", moves_and_faults_change_no_bit),
 ];
@@ -69,9 +69,10 @@ fn a_job_moves_when_a_machine_slows_if_that_pays() {
             lab.slow_down((status.progress.fraction > fraction).then_some(victim));
         }
     };
-    let early = 0.05 + chance::below(10) as f64 / 100.0;
+    let early = 0.05 + chance::below(35) as f64 / 100.0;
     let run = lab.run(from(early));
     assert_eq!(run.moves, 1);
+    assert!(run.repeats <= usual.repeats + STEPS, "a move repeats no step twice");
     // Noticing takes some 50 steps, and this job has few. A core then has four ranks' repeats.
     let repeating_s = 4.0 * REPEAT_S * (run.repeats - usual.repeats) as f64;
     assert!(
@@ -80,7 +81,7 @@ fn a_job_moves_when_a_machine_slows_if_that_pays() {
 
     // Near the turn the snapshots may be worth more than a move, and staying doubles the rest.
     lab.storm.pass(SPEED_KEPT);
-    let midway = 0.15 + chance::below(55) as f64 / 100.0;
+    let midway = 0.4 + chance::below(30) as f64 / 100.0;
     let run = lab.run(from(midway));
     assert!(run.moves <= 1 && run.wait_s < 1.02 * (2.0 - midway) * usual.wait_s);
 
@@ -115,7 +116,7 @@ fn speeds_that_swing_cause_few_moves() {
 fn moves_and_faults_change_no_bit() {
     let mut lab = Lab::new();
     for _ in 0..2 {
-        // Faults that come faster than snapshots are rebuilt would keep any job from its end.
+        // Under endless faults a job keeps advancing, but takes up to eight times as long.
         let calm = now() + Duration::from_secs(1500);
         lab.run(|lab, _| {
             if now() > calm {

@@ -159,7 +159,7 @@ fn conjugate_gradients_keep_their_accuracy_over_few_turns_and_many() {
             add_misfit(b);
         });
         let residual = outcome.outputs["residual"].elements[0].sqrt();
-        assert!(residual < 2.0 * tolerance + 1e-14, "{len}, {shift}: {residual:e}");
+        assert!(residual < 2.0 * tolerance + 2e-15, "{len}, {shift}: {residual:e}");
     }
 }
 
