@@ -182,9 +182,11 @@ impl ConjugateGradient {
                     |last, taken| last.moved & taken.lt(RENEWED_EVERY),
                     |last, _| turn(last, floor),
                 );
+                mark(error, Mark::Iterates);
                 ((x, r, p), (length, progress), (error, done, moved), floor)
             },
         );
+        mark(error, Mark::Iterates);
         let failure = format!(
             "conjugate gradients did not converge to {:e} in {} iterations; \
              is the matrix symmetric, positive definite and finite?{hint}",

@@ -1,6 +1,7 @@
 //! Refuses custom rules that would silently give only part of a gradient.
 
 use super::sources::{Source, Sources};
+use super::terms::{Mark, Marks};
 use crate::Error;
 use ebbtide_ir::*;
 use rayon::prelude::*;
@@ -58,20 +59,28 @@ pub(crate) fn check_closures(program: &ClassedProgram, wrt: &[&str]) -> Result<(
 /// its part of the cotangent. Values with one `recipe` are equal, on whichever ranks.
 pub(super) fn check_linear(
     program: &Program,
+    marks: &[Marks],
     recipe: impl Fn(usize, Value) -> Option<u64> + Sync,
 ) -> Result<(), Error> {
     let results = |(number, rank)| {
         let bent = customs(rank).into_iter().filter(|(inst, _, rule)| bends(rule, inst.outs.len()));
-        let outs = bent.flat_map(|(inst, ..)| inst.outs.iter().map(|&out| (out, inst.site)));
-        Vec::from_iter(outs.filter_map(|(out, site)| Some((recipe(number, out)?, site))))
+        let outs = bent
+            .flat_map(|(inst, _, rule)| inst.outs.iter().map(move |&out| (out, (inst.site, rule))));
+        Vec::from_iter(outs.filter_map(|(out, made)| Some((recipe(number, out)?, made))))
     };
     let found: Vec<_> = program.ranks.par_iter().enumerate().map(results).collect();
     let mut seen = FxHashSet::default();
-    for (results, rank) in found.into_iter().zip(&program.ranks) {
-        if let Some(&(_, site)) = results.iter().find(|(hash, _)| seen.contains(hash)) {
-            let problem = "several ranks hold this function's result alike, so each has only a part \
-                           of its cotangent, and the custom rule is not linear. Apply the rule to \
-                           `comm.allreduce` of the cotangent, and divide by `comm.size`";
+    for ((results, rank), marks) in found.into_iter().zip(&program.ranks).zip(marks) {
+        if let Some(&(_, (site, rule))) = results.iter().find(|(hash, _)| seen.contains(hash)) {
+            let mut made = rule.insts.iter().flat_map(|inst| &inst.outs);
+            let problem = if made.any(|x| matches!(marks.get(x), Some(Mark::ExactRule))) {
+                "several ranks give conjugate gradients the same system, but its unknowns must be \
+                 divided among the ranks. Give each rank only its own rows"
+            } else {
+                "several ranks hold this function's result alike, so each has only a part of its \
+                 cotangent, and the custom rule is not linear. Apply the rule to `comm.allreduce` of \
+                 the cotangent, and divide by `comm.size`"
+            };
             return Err(refusal(rank, site, problem));
         }
         seen.extend(results.into_iter().map(|(hash, _)| hash));

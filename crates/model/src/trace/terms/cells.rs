@@ -434,7 +434,11 @@ impl Rules for Placing<'_> {
 
     fn marked(&self, out: Value, mark: &Mark, cells: Cells, facts: &Facts<Cells>) -> Cells {
         let field = match mark {
-            Mark::Own | Mark::ExactRule | Mark::Finds { .. } | Mark::Gives { .. } => return cells,
+            Mark::Own
+            | Mark::ExactRule
+            | Mark::Iterates
+            | Mark::Finds { .. }
+            | Mark::Gives { .. } => return cells,
             Mark::Result { .. } => {
                 return Cells {
                     axes: repeated(Label::UNKNOWN, &self.tables[out].shape),

@@ -338,7 +338,7 @@ impl Rules for Sorting<'_> {
     fn marked(&self, out: Value, mark: &Mark, kind: Kind, kinds: &Facts<Kind>) -> Kind {
         match *mark {
             Mark::Own => Own,
-            Mark::ExactRule | Mark::Finds { .. } | Mark::Gives { .. } => kind,
+            Mark::ExactRule | Mark::Iterates | Mark::Finds { .. } | Mark::Gives { .. } => kind,
             Mark::Field(ref field) => match field.made {
                 Made::From(x) => self.settle(out, kinds[x].or(Cells)),
                 Made::Directly | Made::WithoutLand => self.settle(out, kind.or(Cells)),

@@ -12,6 +12,8 @@ pub(crate) enum Mark {
     Own,
     /// Stands in a custom rule of the library's, which gives the true derivative.
     ExactRule,
+    /// A result of a loop of conjugate gradients, which a trial may cut short.
+    Iterates,
     /// A field of a grid or a mesh.
     Field(Field),
     /// Stands where the rank gives a value to a collective.

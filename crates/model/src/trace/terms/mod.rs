@@ -44,7 +44,7 @@ use recipe::{Recipe, hash};
 use rustc_hash::{FxHashMap, FxHashSet};
 use std::collections::BTreeMap;
 use survey::{Comparison, Survey};
-use trial::{Shake, Trial};
+use trial::{Shake, Solvers, Trial};
 
 /// By rank, a hash of each value that is the same on two ranks only if the value is.
 pub(crate) struct Hashes(Vec<Facts<Option<Recipe>>>);
@@ -87,7 +87,7 @@ pub(super) fn settle(
     let surveys: Vec<_> =
         traces.par_iter().map(|(rank, marks)| Survey::new(rank, marks, &teamed, turns)).collect();
     let (ranks, serial) = surveys.split_at(program.ranks.len());
-    check_linear(program, |rank, value| Some(ranks[rank].recipes[value]?.hash))?;
+    check_linear(program, marks, |rank, value| Some(ranks[rank].recipes[value]?.hash))?;
 
     let comparison = Comparison::new(ranks, serial, &program.inputs);
     let sort = |(survey, (rank, marks)): (&Survey, &(&RankProgram, &Marks))| {
@@ -103,6 +103,7 @@ pub(super) fn settle(
     let fields =
         carried.flat_map(|(rank, (survey, kinds))| survey.carried(rank, kinds, &traded)).collect();
     let shakes = doubt.as_ref().map_or(Vec::new(), |_| Shake::plan(&surveys, &kinds));
+    let solvers = traces.iter().map(|(_, marks)| Solvers::new(marks)).collect();
     let alters_derivative =
         surveys.par_iter().any(|x| x.insts().into_iter().any(|inst| x.alters_derivative(inst)));
     drop(comparison);
@@ -114,8 +115,17 @@ pub(super) fn settle(
         if serial.ranks.len() > 1 {
             settle(&mut serial, &marks, dataset, &mut |_| None)?;
         }
-        Trial { job: program, serial: &serial, fields, shakes, alters_derivative, own, doubt }
-            .hold(dataset)?;
+        Trial {
+            job: program,
+            serial: &serial,
+            fields,
+            shakes,
+            solvers,
+            alters_derivative,
+            own,
+            doubt,
+        }
+        .hold(dataset)?;
     }
     Ok(hashes)
 }

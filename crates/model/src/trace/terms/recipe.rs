@@ -145,7 +145,11 @@ impl Rules for Recipes<'_> {
     ) -> Self::Fact {
         match mark {
             Mark::Own => None,
-            Mark::Field(_) | Mark::ExactRule | Mark::Finds { .. } | Mark::Gives { .. } => fact,
+            Mark::Field(_)
+            | Mark::ExactRule
+            | Mark::Iterates
+            | Mark::Finds { .. }
+            | Mark::Gives { .. } => fact,
             Mark::Result { team, site, .. } => {
                 let team =
                     team.filter(|_| self.teamed.contains(&*self.tables.sites[site.line as usize]));

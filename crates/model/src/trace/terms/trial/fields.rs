@@ -25,6 +25,13 @@ pub(in super::super) struct Carried {
     counted: Option<([usize; 3], Vec<bool>)>,
 }
 
+impl Carried {
+    /// An output in which every cell counts.
+    pub(super) fn whole(number: usize, line: &str, output: String) -> Self {
+        Self { number, line: line.into(), output, is_traded: false, counted: None }
+    }
+}
+
 impl Survey<'_> {
     /// The lines of the time loops whose state takes in the model's own messages.
     pub(in super::super) fn traded(&self) -> impl Iterator<Item = u64> {
@@ -78,10 +85,9 @@ pub(super) fn unmatched<'a>(
             };
             let all = serial.outputs.get(&*field.output).map_or(&[][..], |x| &x.elements);
             let wanted = sorted(all.iter().enumerate().filter(|x| counts(x.0)).map(|x| *x.1));
-            // A typical size, which no fill value decides.
-            let size = [1, 3].map(|i| wanted.get(wanted.len() * i / 4).map_or(0.0, |x| x.abs()));
+            let size = typical(&wanted);
             wanted.par_iter().any(|&x| {
-                let room = TOLERANCE * x.abs().max(size[0]).max(size[1]);
+                let room = TOLERANCE * x.abs().max(size);
                 found.get(found.partition_point(|&y| y < x - room)).is_none_or(|&y| y > x + room)
             })
         };
@@ -99,6 +105,22 @@ pub(super) fn flat<'a>(fields: &'a [Carried], serial: &Outcome) -> Option<&'a st
         2 * alike > all.len() && alike + 1 < all.len()
     };
     fields.iter().filter(|field| field.is_traded).find(is_flat).map(|field| &*field.line)
+}
+
+/// Whether it was recorded, and no three cells in a row are so alike that a mistake could hide there.
+pub(super) fn varies_everywhere(field: &Carried, serial: &Outcome) -> bool {
+    let all = serial.outputs.get(&*field.output).map_or(&[][..], |x| &x.elements);
+    let size = typical(&sorted(all.iter().copied()));
+    let differ = |a: f64, b: f64| (a - b).abs() > 10.0 * TOLERANCE * a.abs().max(size);
+    all.len() > 2
+        && all.iter().all(|x| x.is_finite())
+        && all.windows(3).all(|x| differ(x[0], x[1]) || differ(x[1], x[2]))
+}
+
+/// A size that no fill value decides.
+fn typical(sorted: &[f64]) -> f64 {
+    let [a, b] = [1, 3].map(|i| sorted.get(sorted.len() * i / 4).map_or(0.0, |x| x.abs()));
+    a.max(b)
 }
 
 fn sorted(numbers: impl Iterator<Item = f64>) -> Vec<f64> {

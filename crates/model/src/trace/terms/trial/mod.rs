@@ -6,6 +6,7 @@ mod excerpt;
 mod fields;
 mod inputs;
 mod shake;
+mod solvers;
 mod steps;
 
 use super::doubt::Doubt;
@@ -18,6 +19,7 @@ use fields::Carried;
 use inputs::Given;
 use rustc_hash::FxHashSet;
 pub(super) use shake::Shake;
+pub(super) use solvers::Solvers;
 use std::sync::Arc;
 use steps::{CYCLE, Loop};
 
@@ -26,6 +28,8 @@ const LITTLE: u64 = 1 << 24;
 /// The most work and the most steps that it gets, if fewer settle nothing.
 const MOST: u64 = 1 << 33;
 const MOST_STEPS: u64 = 1 << 20;
+/// A run of more work repays compiling, which changes no bit of it.
+const COMPILED: u64 = 1 << 31;
 /// How far inputs are moved.
 const STIR: f64 = 1e-2;
 /// Two misfits agree if rounding the inputs by this much would part them as far.
@@ -39,6 +43,8 @@ pub(super) struct Trial<'a> {
     pub fields: Vec<Carried>,
     /// For the ranks of `job` and then of `serial`, if there is a doubt.
     pub shakes: Vec<Shake>,
+    /// For the same ranks.
+    pub solvers: Vec<Solvers>,
     /// Whether gradients may differ where misfits agree.
     pub alters_derivative: bool,
     /// The lines whose terms are said to be the ranks' own.
@@ -66,6 +72,8 @@ struct Round<'a> {
     /// The job and that of one rank, which may have been shaken.
     programs: [&'a Program; 2],
     is_shaken: bool,
+    /// Whether solvers are cut short.
+    is_cut: bool,
     loops: &'a [Loop],
     given: &'a Given,
     stir: f64,
@@ -99,12 +107,18 @@ impl Trial<'_> {
         {
             loops.iter_mut().enumerate().for_each(|(number, x)| x.note(number, &outcome));
         }
+        let can_cut = loops == others && self.can_cut();
         let on = |stir| {
             let programs = [self.job, self.serial];
-            let round =
-                Round { trial: self, programs, is_shaken: false, loops: &loops, given, stir };
+            let (is_shaken, is_cut, loops) = (false, false, &*loops);
+            let round = Round { trial: self, programs, is_shaken, is_cut, loops, given, stir };
+            if can_cut && stir != 0.0 && round.clears_cut_short(first) {
+                return Finding::Same;
+            }
             match round.settle(first, most) {
-                Finding::Same if self.doubt.is_some() && loops.iter().any(|x| x.steps > first) => {
+                Finding::Same
+                    if self.doubt.is_some() && !round.is_whole(&round.pick(first, false)) =>
+                {
                     match round.shaken() {
                         None => Finding::Same,
                         // Shaking may upset a right model, which only all its steps can then clear.
@@ -122,6 +136,20 @@ impl Trial<'_> {
             Finding::Fails | Finding::Broken(_) => on(0.0),
             finding => finding,
         })
+    }
+
+    fn can_cut(&self) -> bool {
+        let ranks = [self.job, self.serial]
+            .into_iter()
+            .flat_map(|program| program.ranks.iter().map(|rank| (rank, program.ranks.len())));
+        self.doubt.is_some()
+            && !self.alters_derivative
+            && ranks.zip(&self.solvers).all(|((rank, ranks), solvers)| solvers.can_cut(rank, ranks))
+    }
+
+    fn shaken(&self) -> [Program; 2] {
+        let (of_job, of_serial) = self.shakes.split_at(self.job.ranks.len());
+        [Shake::apply(of_job, self.job), Shake::apply(of_serial, self.serial)]
     }
 
     fn judge(&self, finding: Finding) -> Result<(), Error> {
@@ -175,16 +203,33 @@ impl Trial<'_> {
 }
 
 impl Round<'_> {
+    fn pick(&self, count: u64, jumps: bool) -> Vec<Vec<u64>> {
+        self.loops.iter().map(|x| x.pick(count, jumps)).collect()
+    }
+
+    /// Whether `count` steps agree with their solvers cut short, both as they are and shaken, which
+    /// stirs the cells that no source has reached. Any other finding says nothing.
+    fn clears_cut_short(&self, count: u64) -> bool {
+        let (steps, shaken) = (self.pick(count, true), self.trial.shaken());
+        let agrees = |programs, is_shaken| {
+            let round = Round { programs, is_shaken, is_cut: true, ..*self };
+            matches!(round.compare(&steps), Finding::Same)
+        };
+        rayon::join(|| agrees(self.programs, false), || agrees(shaken.each_ref(), true))
+            == (true, true)
+    }
+
     /// Runs `count` steps of each loop, and then more, up to `most`, until that settles something.
     fn settle(&self, mut count: u64, most: u64) -> Finding {
-        let pick = |count, jumps| Vec::from_iter(self.loops.iter().map(|x| x.pick(count, jumps)));
         // A jump may upset a right model, so it can only clear one.
-        let with_jumps = pick(count, true);
-        if with_jumps != pick(count, false) && matches!(self.compare(&with_jumps), Finding::Same) {
+        let with_jumps = self.pick(count, true);
+        if with_jumps != self.pick(count, false)
+            && matches!(self.compare(&with_jumps), Finding::Same)
+        {
             return Finding::Same;
         }
         loop {
-            let steps = pick(count, false);
+            let steps = self.pick(count, false);
             let mut loops = self.loops.iter().zip(&steps);
             let late = loops.find_map(|(x, steps)| x.firsts.iter().find(|x| !steps.contains(x)));
             let finding = match (self.compare(&steps), late) {
@@ -203,10 +248,8 @@ impl Round<'_> {
 
     /// Why the jobs may part in later steps, if a few shaken ones do not agree.
     fn shaken(&self) -> Option<String> {
-        let (of_job, of_serial) = self.trial.shakes.split_at(self.trial.job.ranks.len());
-        let programs =
-            [&Shake::apply(of_job, self.trial.job), &Shake::apply(of_serial, self.trial.serial)];
-        let steps = Vec::from_iter(self.loops.iter().map(|x| x.pick(CYCLE, false)));
+        let (steps, shaken) = (self.pick(CYCLE, false), self.trial.shaken());
+        let programs = shaken.each_ref();
         let outcome = match (Round { programs, is_shaken: true, ..*self }).compare(&steps) {
             Finding::Same => return None,
             Finding::Different(_) => "the misfits differ".into(),
@@ -247,10 +290,16 @@ impl Round<'_> {
     fn compare(&self, steps: &[Vec<u64>]) -> Finding {
         let (Trial { fields, own, doubt, .. }, [job, serial]) = (self.trial, self.programs);
         let is_whole = self.is_whole(steps);
-        let is_watched = doubt.is_some() && !is_whole;
+        let is_watched = doubt.is_some() && (!is_whole || self.is_cut);
         let excerpt = Excerpt { steps, own, records_terms: false, records_states: is_watched };
-        let (job, serial) =
+        let (mut job, mut serial) =
             (excerpt.of(job), Excerpt { records_terms: is_watched, ..excerpt }.of(serial));
+        let mut solutions = Vec::new();
+        if self.is_cut {
+            let (of_job, of_serial) = self.trial.solvers.split_at(job.ranks.len());
+            Solvers::cut(of_job, &mut job);
+            solutions = Solvers::cut(of_serial, &mut serial);
+        }
         let run =
             |program, rounding| run(program, Goal::Forward, self.given, [self.stir, rounding]);
         let (found, wanted) = match rayon::join(|| run(&job, 0.0), || run(&serial, 0.0)) {
@@ -289,6 +338,10 @@ impl Round<'_> {
             |name: &String| wanted.outputs.get(&**name).is_some_and(|x| x.elements.contains(&1.0));
         if let Some(line) = fields::unmatched(fields, &found, &wanted) {
             Finding::Unsettled(format!("after {count} steps, the fields of {line} differ"))
+        } else if fields::unmatched(&solutions, &found, &wanted).is_some()
+            || (self.is_shaken && !solutions.iter().all(|x| fields::varies_everywhere(x, &wanted)))
+        {
+            Finding::Unsettled("the solvers' first turns differ, or miss some cells".into())
         } else if self.is_shaken {
             fields::flat(fields, &wanted).map_or(Finding::Same, |line| {
                 Finding::Unsettled(format!("a field of {line} is too flat to show a wrong message"))
@@ -309,7 +362,8 @@ fn run(
     given: &Given,
     [stir, rounding]: [f64; 2],
 ) -> Result<Outcome, runtime::Error> {
-    let options = Options { goal, compiled: false, ..Options::default() };
+    let options =
+        Options { goal, compiled: steps::work_in_all(program) > COMPILED, ..Options::default() };
     let threads = Some(rayon::current_num_threads().min(program.ranks.len().div_ceil(4)));
     let local = Local { threads, ..Local::default() };
     runtime::run(program, &given.moved(program, stir, rounding), &options, &local)

@@ -124,6 +124,18 @@ pub(super) fn cost(programs: [&Program; 2]) -> [u64; 2] {
     [once, each_step.max(1)]
 }
 
+/// Of running all the steps of a program.
+pub(super) fn work_in_all(program: &Program) -> u64 {
+    let of_rank = |RankProgram { tables, main }: &RankProgram| {
+        let of_loop = |inst: &Inst| match &inst.op {
+            Op::TimeLoop { steps, body, .. } => work(body, tables).saturating_mul(*steps),
+            _ => 0,
+        };
+        main.insts.iter().map(of_loop).fold(work(main, tables), u64::saturating_add)
+    };
+    program.ranks.iter().map(of_rank).fold(0, u64::saturating_add)
+}
+
 /// Without time loops. An inner loop is taken to end within a hundred turns.
 fn work(block: &Block, tables: &Tables) -> u64 {
     let of = |inst: &Inst| match &inst.op {
