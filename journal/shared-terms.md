@@ -176,6 +176,27 @@ system has a solution, so that system is now always solved, and the job fails if
 
 A guess or a preconditioner that depends on the tile stays refused, since it moves the misfit by the tolerance.
 
+## What trials cost
+
+Tracing the large groundwater example (77,000 nodes, 8 ranks) took 82 s of processor time, where 0.1.0 took 0.4.
+It waited for every solve to converge, on 8 ranks and on one, in real steps and again in shaken ones.
+
+| Option | Why not, or why |
+|---|---|
+| Do not shake a trial that has run every step | Kept, since it loses nothing. It saved little here: 79 s |
+| Compile long runs | Kept. The channel went from 28 s to 13, but groundwater only to 53. Short runs gain nothing |
+| Cut every inner loop | Not built. A model's own loop may do something else in its hundredth turn |
+| Cut conjugate gradients, and compare | Unsound by itself. Four turns from a well reach no rank's edge, and no threshold |
+| The same, shaken too, for solutions that vary everywhere and meet only arithmetic | Chosen: 4 s |
+
+With those two conditions taken out, three of the wrong models in `test_solver_trials.py` passed. Square roots
+and exponentials count as thresholds, since `abs` and a steep switch can be made of them. The 162 models got the
+same verdicts and the same numbers in their messages, though they are too small to be cut.
+
+The times are single runs on a machine with three times as much load as cores. Tracing is still ten times as dear as
+in 0.1.0, with no single cost left to remove. A million nodes took 72 s and 6 GB. A model that takes `abs` or
+`maximum` of its solution still pays for the whole solves.
+
 ## State outside the trace
 
 A body is traced once, so a Python counter stands still. Comparing the numbers that the body itself

@@ -1,5 +1,10 @@
 """Mistakes round conjugate gradients, on a mesh so large that a trial cuts the solver short."""
 
+import os
+import subprocess
+import sys
+from pathlib import Path
+
 import numpy as np
 import pytest
 from divided import assert_refused
@@ -103,3 +108,11 @@ def test_a_system_that_every_rank_holds_is_refused_as_that():
 
     with pytest.raises(eb.Error, match="conjugate gradients the same system"):
         eb.trace(model, INPUTS, ranks=4)
+
+
+def test_a_long_trial_needs_no_compiler():
+    script = "from test_solver_trials import *; eb.trace(aquifer(None, True), INPUTS, ranks=4)"
+    without = os.environ | {"RUSTC": "no-such-compiler"}
+    subprocess.run(
+        [sys.executable, "-c", script], cwd=Path(__file__).parent, env=without, check=True
+    )

@@ -362,9 +362,17 @@ fn run(
     given: &Given,
     [stir, rounding]: [f64; 2],
 ) -> Result<Outcome, runtime::Error> {
-    let options =
-        Options { goal, compiled: steps::work_in_all(program) > COMPILED, ..Options::default() };
     let threads = Some(rayon::current_num_threads().min(program.ranks.len().div_ceil(4)));
-    let local = Local { threads, ..Local::default() };
-    runtime::run(program, &given.moved(program, stir, rounding), &options, &local)
+    let (local, inputs) =
+        (Local { threads, ..Local::default() }, given.moved(program, stir, rounding));
+    let run = |compiled| {
+        let options = Options { goal: goal.clone(), compiled, ..Options::default() };
+        runtime::run(program, &inputs, &options, &local)
+    };
+    let is_long = steps::work_in_all(program) > COMPILED;
+    match run(is_long) {
+        // The machine that traces need not have a compiler.
+        Err(runtime::Error::Machine(_)) if is_long => run(false),
+        outcome => outcome,
+    }
 }
