@@ -424,3 +424,69 @@ Three failures are open. None gave a wrong bit, and the suite's own seeds show n
   moves for a passing slowness, and keeps that uneven deal when another machine slows, which costs up to 2.29.
 - **`losses at the start`**, seed 15 of 20 at `dcc2d6c`, needs two recoveries for three machines that crash together, where the manual promises one. The next epoch was
   placed 0.44 s after the first was down, on a machine whose closed port took 1.8 s to find.
+
+## The histories at `633e452`
+
+This repeats the check after the express lane, dealing by speed, the tree and the stored compilations. It is by someone who wrote
+none of the system or its tests. All ran side by side, once each, on one machine of 32 cores at a load of 37 to 139.
+No run gave a wrong bit, lost a result or broke a promise. **But `keeping.py` exits with 1**, since one scene could not give its verdict.
+
+| Run | Outcome |
+|---|---|
+| `storm.py`, seed 0 | 13 faults, which all hit, and 7,301 requests besides the tenants'. All 28 promises had evidence, and were kept. |
+| `storm.py`, seed 57 | 13 faults, of which 8 hit, and 6,443 requests. The same. |
+| `keeping.py`, 44,659 requests | Sixteen scenes kept every promise. **`silences` stopped before its last audit.** |
+| The 16 scripts of inputs that failed at `ecb15ab` | None of their 57 faults stands. |
+
+| Promise | Outcome |
+|---|---|
+| P2: the same bits; P3: saved stays saved; P4: a job resumes; P5: budgets and refusals | Kept |
+| Limits, sharing, revoking, retention, draining and privacy | Kept |
+| Silent, crashing and starved workers; waiting for memory | Kept |
+| A closed port, a spare's 2 s, a silent node's 4 s, a short pause | Kept |
+| After a false alarm all get the full time | **Not judged.** The record bears it out, as told below. |
+| Most controllers down; a gone controller is replaced in 20 s | Kept. It was broken at `b01e7ab`. |
+| Work is refused only if every disk is full | Kept. It was broken at `b01e7ab`. |
+| Damage, bad sectors, locked logs, full disks, clocks, churn, absent holders, the upgrade | Kept |
+
+### Two faults of the check
+
+Neither check was changed for these runs, and nothing was run again.
+
+**`silences` throws away evidence.** It pauses a node for 2.7 s, and judges the job only if that took less than 3 s. Under load it
+took 3.2 s, so the scene ended with "the pauses were too long to tell". The job had gone through that pause with no recovery, which
+is more than the rule asks. A pause that is too long should void only a verdict against the system. The scene's 79 results were not counted at its end.
+
+**`resumes_from_newest_checkpoint` skips most recoveries.** It takes statuses in the order in which they were asked for, and judges the first
+with each count of recoveries. A `wait` is asked for early and tells the last count, so it hid every job's last recovery. In the order of the
+answers, the same two records have 17 and 11 pieces of evidence, where they had 8 and 2. None is a violation, nor is any when every status is judged.
+
+### New promises that no history checks
+
+| Promise | What has it |
+|---|---|
+| The express lane | The scheduler's tests, and one with no fault. No status in these histories shows it, and the simulation's jobs have no forecast, so never count as small. |
+| Making way after 2 s; the lane's two minutes; a job's `place` | No history. The first two have tests of the scheduler. |
+| A leader with a slow disk or cut links steps aside | `test_waiting.py`, and the scenes `cut leader` and `cut node` |
+| Ranks are dealt and moved by speed | The simulation alone, since nodes on one host are not rated. On real machines, `no_recovery_without_a_fault` would call a move a violation. It should excuse only a move that the job's history names, and that loses no step. |
+| The tree, and losses in a large cluster | The simulation alone. No history has over 33 nodes. |
+| A damaged compilation costs only time; it goes with its program | Nothing |
+| A result of more than 2 GiB | One run with no fault, and a test of merging parcels |
+
+Two of these were tried once on three real nodes. Six jobs in the lane met a killed node, a killed leader, a pause, killed workers,
+SIGTERM and the loss of all nodes. Each had one recovery and the right bits, and three with no fault cost the large job no recovery. With every copy
+of a compiled job damaged, and then of its labels, the next job compiled once and was right, and the one after did not compile.
+A first try at this damaged the entries of another program, and showed little.
+
+### Changed tests
+
+These were read, and not run.
+
+| Test | Verdict |
+|---|---|
+| The simulation's clean-up | The old one was wrong, and a leaked checkpoint still fails. **Looser than it need be:** any number of files of up to 128 bytes pass in the folder of any upload, an input's too. It should allow one label for each entry, in the program's folder. |
+| `crowd` | The old 5 s is no longer promised. It is as strict as the scene for three nodes, and its 12 s for ten losses is unchanged. |
+| `result_sizes.rs` | The limit of 2 GiB is gone, and the words are still exact. Its helper now makes the memory check itself, so only `test_refusals.py` shows that a job does. |
+| `test_refusals.py` | As strict. It leaves out only the figure for free memory. |
+| The sign of a zero extreme | As strict: it compares signs, on both paths. The manual and the changelog give the new rule. |
+| `own=True` in `laggard` | Right, since a ring's misfit does depend on the rank count. The faults and the checksum's comparison are unchanged. |
