@@ -470,7 +470,7 @@ answers, the same two records have 17 and 11 pieces of evidence, where they had 
 | A leader with a slow disk or cut links steps aside | `test_waiting.py`, and the scenes `cut leader` and `cut node` |
 | Ranks are dealt and moved by speed | The simulation alone, since nodes on one host are not rated. On real machines, `no_recovery_without_a_fault` would call a move a violation. It should excuse only a move that the job's history names, and that loses no step. |
 | The tree, and losses in a large cluster | The simulation alone. No history has over 33 nodes. |
-| A damaged compilation costs only time; it goes with its program | Nothing |
+| A damaged compilation costs only time | `test_programs.py`, on one node. Nothing checks that a compilation is deleted with its program. |
 | A result of more than 2 GiB | One run with no fault, and a test of merging parcels |
 
 Two of these were tried once on three real nodes. Six jobs in the lane met a killed node, a killed leader, a pause, killed workers,
