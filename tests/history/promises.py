@@ -206,7 +206,8 @@ def resumes_from_newest_checkpoint(history):
     for job in history.jobs:
         statuses = history.statuses(job)
         begun = set()
-        for later in statuses:
+        # A `wait` is asked for early, and tells of the last recovery.
+        for later in sorted(statuses, key=lambda event: event["end"]):
             now = later["answer"]
             if now["stage"] not in (*RUNNING, "saved") or now["recoveries"] in begun:
                 continue
