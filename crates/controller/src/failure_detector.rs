@@ -32,8 +32,8 @@ pub struct FailureDetector {
     heard: BTreeMap<Boot, Heard>,
     /// When the leader was first told that each does not answer another node.
     missed: BTreeMap<Boot, Ticks>,
-    /// Until then, a loss in a large cluster may prove to be one of several.
-    gathering_until: Ticks,
+    /// When a large cluster gave up on a node, if that may yet prove to be the first of several.
+    first_loss: Option<Ticks>,
     /// Their machines answer that nothing listens, which no load can cause.
     closed: BTreeSet<Boot>,
     /// When each late node last answered a call.
@@ -88,8 +88,11 @@ impl FailureDetector {
         self.missed.contains_key(&boot)
     }
 
-    pub fn expects_more_losses(&self) -> bool {
-        self.now < self.gathering_until
+    /// Whether it may have gone with a node that was just lost. News of that loss brings a heartbeat
+    /// from every sound node, and the others are soon missed.
+    pub fn is_unaccounted_for(&self, boot: Boot) -> bool {
+        let is_unheard = |since| self.heard.get(&boot).is_some_and(|heard| heard.at < since);
+        self.first_loss.is_some_and(is_unheard) && !self.is_missed(boot)
     }
 
     /// The nodes to ask the other controllers about, first those that they have not been.
@@ -163,8 +166,9 @@ impl FailureDetector {
             DOUBTFUL..=DOWN => self.is_deposed(member) || is_accused(member.boot),
             _ => true,
         });
+        self.first_loss.take_if(|at| self.now > *at + LOSSES_GATHERED);
         if member.is_some() && scaling::slack(self.members) > 1 {
-            self.gathering_until = self.now + LOSSES_GATHERED;
+            self.first_loss.get_or_insert(self.now);
         }
         member
             .map(|member| member.boot)

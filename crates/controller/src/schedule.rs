@@ -241,10 +241,11 @@ impl SoftState {
             ready.push((id, job));
         }
         // A new leader has yet to hear from the nodes, and would squeeze jobs onto the first. That
-        // does a small one no harm, while a node that has died would keep it waiting.
-        if ledger.up().any(|member| self.detector.is_awaited(member.boot))
-            || self.detector.expects_more_losses()
-        {
+        // does a small one no harm, while a node that has died would keep it waiting. After a loss
+        // in a large cluster, a job might be given nodes that are lost too.
+        let is_in_doubt =
+            |boot| self.detector.is_awaited(boot) || self.detector.is_unaccounted_for(boot);
+        if ledger.up().any(|member| is_in_doubt(member.boot)) {
             let has_most = self.detector.now >= GATHERING && 2 * offers.len() > ledger.up().count();
             ready
                 .retain(|(_, job)| has_most && is_small(job) && job.spec.layout.machines.is_none());

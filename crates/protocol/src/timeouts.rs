@@ -66,8 +66,9 @@ pub const LATE: Ticks = ticks(ms(200));
 pub const PING_INTERVAL: Duration = ms(500);
 /// When it tells the leader that one has not answered, its last answer is this old.
 pub const MISSED: Ticks = 2 * ticks(PING_INTERVAL);
-/// After such a loss, time for all the others that came with it to be told, so that one recovery does.
-pub const LOSSES_GATHERED: Ticks = ticks(PING_INTERVAL);
+/// After such a loss, the longest that jobs wait for every node to be heard from or missed, so that
+/// one recovery does for all that went together.
+pub const LOSSES_GATHERED: Ticks = ticks(secs(3));
 /// A closed port answers at once, and the next round of probes must not be held up.
 pub const PROBE_PATIENCE: Duration = ms(300);
 /// A late node that answers no probe for this long is given up on at once, if a spare can take its
@@ -307,6 +308,8 @@ ascending!(RAFT_REPLY_PATIENCE, QUORUM_PATIENCE, ELECTION_PATIENCE, CLIENT_PATIE
 ascending!(LEADING_HOLD, sum(IDLE_HOLD, time(LATE)), time(DOUBTFUL), time(DOWN), time(REPLACED));
 // One that its neighbours miss has time to show that it is sound.
 ascending!(sum(time(MISSED), ROSTER_CALM), time(DOUBTFUL));
+// After a loss, there is time to hear from the sound nodes and to miss the rest.
+ascending!(sum(time(MISSED), ROSTER_CALM), time(LOSSES_GATHERED));
 // One whose leader has died looks for the next before that one gives up on it.
 ascending!(sum(IDLE_HOLD, LEADER_PATIENCE), time(DOWN));
 // A spare is brought in only after several probes, and saves time.
