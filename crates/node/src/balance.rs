@@ -26,7 +26,8 @@ const WAVERING: f64 = 1.15;
 /// What a step without its snapshot adds, as a part of its time in the first pass. Some are repeated
 /// no more often than they would have been, and repeats overlap with waiting.
 const REPEATING: f64 = 0.7;
-/// Speeds are watched for this part of what the move would cost.
+/// Speeds are watched for this part of what a job's first move would cost. One that has begun again
+/// before may have seen a slowness pass, and watches for the whole cost.
 const WATCHED_OF_COST: f64 = 0.2;
 
 impl Lead {
@@ -107,15 +108,17 @@ impl Lead {
         is_relieved
     }
 
-    /// Each epoch that the job has had doubles the watch, so that it cannot flap.
+    /// Each epoch that the job has had doubles the least watch, so that it cannot flap. Where steps
+    /// are long, it is they that set the least.
     fn outlook(&self, workloads: &[Workload]) -> Option<Outlook> {
         let progress =
             slowest(self.seat_statuses.borrow().iter().filter_map(|status| status.progress))?;
         let cost_s = self.cost_of_moving_s(progress);
-        let least = SPEEDS_WATCHED.0 * (1 << self.allocation.recoveries.min(16));
-        let span =
-            Duration::from_secs_f64(WATCHED_OF_COST * cost_s).max(least).min(SPEEDS_WATCHED.1);
-        let [first, second, whole] = self.timesheet.lock().unwrap().latest(span, workloads)?;
+        let (timesheet, recoveries) = (self.timesheet.lock().unwrap(), self.allocation.recoveries);
+        let least = SPEEDS_WATCHED.0.max(timesheet.shortest()?) * (1 << recoveries.min(16));
+        let part = if recoveries == 0 { WATCHED_OF_COST } else { 1.0 };
+        let span = Duration::from_secs_f64(part * cost_s).max(least).min(SPEEDS_WATCHED.1);
+        let [first, second, whole] = timesheet.latest(span, workloads)?;
         Some(Outlook { halves: [first, second], whole, left: 1.0 - progress.fraction, cost_s })
     }
 

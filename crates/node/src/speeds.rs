@@ -92,6 +92,11 @@ impl Timesheet {
         Some([stretch(first, middle)?, stretch(middle, last)?, stretch(first, last)?])
     }
 
+    /// How long the shortest stretch up to now that has two halves has lasted.
+    pub fn shortest(&self) -> Option<Duration> {
+        Some(self.readings.back()?.0 - self.readings.iter().nth_back(2)?.0)
+    }
+
     fn older_than(&self, span: Duration) -> Option<usize> {
         let (end, _) = self.readings.back()?;
         self.readings.iter().rposition(|(at, _)| *end - *at >= span)

@@ -19,7 +19,7 @@ const WINDOWS_LEFT: f64 = 6.0;
 const SLOWNESS: f64 = 3.0;
 
 /// What one machine did in a window.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 struct Effort {
     /// The planner's estimate for the whole job.
     work: f64,
@@ -27,6 +27,8 @@ struct Effort {
     busy_s: f64,
     /// The part of the job that its ranks did.
     done: f64,
+    /// The steps that they repeated, which are no part of that.
+    repeats: u64,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -66,10 +68,7 @@ impl Lead {
 
     /// Returns only if it finds a straggler, or the leader asks it to move.
     async fn find_better_machines(&self, ready: &PreparedJob) -> Move {
-        let mut efforts = vec![
-            Effort { work: 0.0, threads: 0, busy_s: 0.0, done: 0.0 };
-            self.allocation.seats.len()
-        ];
+        let mut efforts = vec![Effort::default(); self.allocation.seats.len()];
         for portion in &ready.planned.workers {
             efforts[portion.seat].work += portion.work;
             efforts[portion.seat].threads += portion.threads;
@@ -88,8 +87,9 @@ impl Lead {
             for (effort, (before, after)) in efforts.iter_mut().zip(before.iter().zip(&after)) {
                 let frozen_s = (after.frozen_s - before.frozen_s) * effort.threads as f64;
                 effort.busy_s = frozen_s.max(after.busy_s - before.busy_s);
-                let fraction = |status: &SeatStatus| status.progress.unwrap_or_default().fraction;
-                effort.done = fraction(after) - fraction(before);
+                let [before, after] = [before, after].map(|it| it.progress.unwrap_or_default());
+                effort.done = after.fraction - before.fraction;
+                effort.repeats = after.recomputed_steps.saturating_sub(before.recomputed_steps);
             }
             let done = |all: &[SeatStatus]| {
                 slowest(all.iter().filter_map(|it| it.progress))
@@ -138,9 +138,13 @@ fn straggler(efforts: &[Effort]) -> Option<(usize, f64)> {
     paces.sort_by(|a, b| a.0.total_cmp(&b.0));
     let (worst, seat) = paces.pop()?;
     let &(usual, other) = paces.get(paces.len() / 2)?;
-    let Effort { busy_s, threads, done, .. } = efforts[seat];
-    // Where steps are long, one machine may have fitted more of them into the window.
-    let usual = usual * (done / efforts[other].done.max(f64::MIN_POSITIVE)).clamp(1.0, 2.0);
+    let (Effort { busy_s, threads, done, repeats, .. }, other) = (efforts[seat], efforts[other]);
+    // One that is catching up takes more steps than those who ran ahead, and now wait for it.
+    let gain = match done > 0.0 || other.done > 0.0 {
+        true => done / other.done.max(f64::MIN_POSITIVE),
+        false => repeats as f64 / other.repeats.max(1) as f64,
+    };
+    let usual = usual * gain.max(1.0);
     let saturated = busy_s > 0.6 * threads as f64 * STRAGGLER_WINDOW.as_secs_f64();
     (saturated && usual > 0.0 && worst > SLOWNESS * usual).then(|| (seat, worst / usual))
 }
@@ -150,7 +154,13 @@ mod tests {
     use super::*;
 
     fn among(machines: &[(f64, f64)]) -> Option<usize> {
-        let effort = |&(work, busy_s): &(f64, f64)| Effort { work, threads: 1, busy_s, done: 0.1 };
+        let effort = |&(work, busy_s): &(f64, f64)| Effort {
+            work,
+            threads: 1,
+            busy_s,
+            done: 0.1,
+            repeats: 0,
+        };
         straggler(&machines.iter().map(effort).collect::<Vec<_>>()).map(|(seat, _)| seat)
     }
 
@@ -161,5 +171,19 @@ mod tests {
         assert_eq!(among(&[(1.0, 1.0), (5.0, 5.0), (1.0, 1.0)]), None, "it has more work");
         assert_eq!(among(&[(1.0, 0.1), (1.0, 1.0), (1.0, 0.1)]), None, "the network is the limit");
         assert_eq!(among(&[(1.0, 5.0)]), None);
+    }
+
+    #[test]
+    fn a_machine_that_catches_up_is_judged_by_its_steps() {
+        let is_found = |(done, repeats), (others_done, others_repeats)| {
+            let busy = Effort { work: 1.0, threads: 1, busy_s: 5.0, done, repeats };
+            let other = Effort { busy_s: 0.5, done: others_done, repeats: others_repeats, ..busy };
+            straggler(&[busy, other, other]).is_some()
+        };
+        assert!(!is_found((0.05, 0), (0.01, 0)), "it has half the speed");
+        assert!(!is_found((0.0, 5), (0.0, 1)), "so it has when all repeat");
+        assert!(is_found((0.02, 0), (0.01, 0)) && is_found((0.0, 2), (0.0, 1)));
+        assert!(is_found((0.01, 9), (0.01, 0)), "the others may have no need to repeat");
+        assert!(is_found((0.0, 0), (0.01, 0)) && is_found((0.0, 0), (0.0, 0)), "it is frozen");
     }
 }
