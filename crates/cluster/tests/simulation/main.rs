@@ -108,7 +108,7 @@ fn faults_cost_no_more_than_they_must() {
 #[test]
 fn ranks_follow_the_machines_speeds() {
     for (scene, _) in speeds::SCENES {
-        assert_all_pass(scene, seeds("0..2"));
+        assert_all_pass(scene, seeds("0..4"));
     }
 }
 

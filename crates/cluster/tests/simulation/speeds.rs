@@ -19,13 +19,14 @@ const STEPS: u64 = 400;
 /// How much longer a job must take when one machine has half its speed.
 const LEAST_SLOWDOWN: f64 = 8.0 / 7.0;
 
-pub const SCENES: [(&str, fn()); 6] = [
+pub const SCENES: [(&str, fn()); 7] = [
     ("crawl", a_machine_that_crawls_gets_no_ranks_until_its_rating_lapses),
     ("uneven", a_slow_machine_costs_one_move_and_the_next_job_none),
     ("drift", a_job_moves_when_a_machine_slows_if_that_pays),
     ("moments", a_moment_of_slowness_moves_nothing),
     ("seesaw", speeds_that_swing_cause_few_moves),
     ("squall", moves_and_faults_change_no_bit),
+    ("gale", nor_do_faults_among_machines_that_crawl),
 ];
 
 fn a_slow_machine_costs_one_move_and_the_next_job_none() {
@@ -116,16 +117,19 @@ fn speeds_that_swing_cause_few_moves() {
 fn moves_and_faults_change_no_bit() {
     let mut lab = Lab::new();
     for _ in 0..2 {
-        // Under endless faults a job keeps advancing, but takes up to eight times as long.
+        lab.run(|lab, _| lab.shake(|| 0.5 + chance::below(100) as f64 / 100.0));
+    }
+}
+
+/// Some are so slow that they lose all their ranks. Such a job is not held to a time while faults last.
+fn nor_do_faults_among_machines_that_crawl() {
+    let mut lab = Lab::new();
+    for _ in 0..2 {
         let calm = now() + Duration::from_secs(1500);
         lab.run(|lab, _| {
-            if now() > calm {
-                return;
+            if now() <= calm {
+                lab.shake(|| 0.2 + chance::below(130) as f64 / 100.0);
             }
-            let speeds = (0..MACHINES).map(|_| 0.2 + chance::below(130) as f64 / 100.0);
-            lab.storm.world.network.shared().workers.speeds = speeds.collect();
-            lab.storm.pass(chance::millis(5000..60_000));
-            lab.storm.rage(now() + chance::millis(0..10_000), 2);
         });
     }
 }
@@ -155,6 +159,14 @@ impl Lab {
     fn slow_down(&mut self, victim: Option<usize>) {
         let speed = |machine| if Some(machine) == victim { 0.5 } else { 1.0 };
         self.storm.world.network.shared().workers.speeds = (0..MACHINES).map(speed).collect();
+    }
+
+    /// Draws new speeds, and brings faults a while later.
+    fn shake(&mut self, speed: fn() -> f64) {
+        let speeds = (0..MACHINES).map(|_| speed());
+        self.storm.world.network.shared().workers.speeds = speeds.collect();
+        self.storm.pass(chance::millis(5000..60_000));
+        self.storm.rage(now() + chance::millis(0..10_000), 2);
     }
 
     /// Runs a gradient and checks its bits. `meddle` is called again and again until it is saved.
