@@ -415,7 +415,7 @@ Someone who wrote none of them held each change against the manual. A seed's sto
 | Unasked grouping on 2 ranks, not 1; `mismatched_tree` by a product; the sign of a zero extreme; no limit of 2 GiB | Yes, by the manual. | Yes. The lone rank and the maximum have cases of their own. |
 | The solver's allowance of 1e-14 | No document gives 1e-15, but the usual form reaches 2e-16 in NumPy. The pipelined one reaches 1.11e-15. | No. **It is now 2e-15.** |
 
-Three failures are open. None gave a wrong bit, and the suite's own seeds show none.
+Three failures were open, and the next section takes them up. None gave a wrong bit, and the suite's own seeds show none.
 
 - **`squall` as it first was**, with endless faults and speeds from 0.5, overran its 3,000 s on one seed of 20 at `dcc2d6c`: seed 1, with 91% done. It is no livelock.
   Its checkpoints kept advancing, and with the slower machines and no limit, all eight jobs ended, in up to 3,991 s against 530 s undisturbed. Nor is it flapping: of 535 restarts, 5 were moves.
@@ -490,3 +490,39 @@ These were read, and not run.
 | `test_refusals.py` | As strict. It leaves out only the figure for free memory. |
 | The sign of a zero extreme | As strict: it compares signs, on both paths. The manual and the changelog give the new rule. |
 | `own=True` in `laggard` | Right, since a ring's misfit does depend on the rank count. The faults and the checksum's comparison are unchanged. |
+
+## Those three failures
+
+"Before" is `26ef27b`.
+
+**Losses at the start: mended.** Before, seed 124 of 200 failed. The lead met a closed port at once, so the first machine was down after 0.46 s. The leader
+then waited a fixed 0.5 s, but a neighbour's hint can take twice that. Now jobs wait until every node has been heard from since the first loss or is missed, for 3 s at most.
+The change of the roster brings those heartbeats anyway, so no message is added. All 200 seeds pass, and the job runs again after 2.5 to 6.0 s, as before. One failure in 200
+is thin evidence by itself; the case rests on that seed's story. A small job that names no number of machines still does not wait.
+
+**`seesaw`: mended.** The limit is 1,166 s. There were two causes, and neither cure was enough alone.
+
+| Build | Seeds that fail | Longest wait, s |
+|---|---|---|
+| Before | 1 of 20 | 1,177 |
+| A recovery doubles the whole watch, and its 32 steps too | 1 of 120 | 1,253 |
+| That, and both halves of the watch must favour the same deal | 1 of 120 | 1,253 |
+| A recovery doubles the least watch and its steps, and then the whole cost counts | 4 of 200 | 1,253 |
+| Stragglers are judged by their steps | 10 of 100 | 1,205 |
+| **The last two together** | 0 of 200 | 1,131 |
+
+The first cause was that 32 steps take 40 s here, so doubling the 2 s changed nothing, and a job moved up to five times. The agreement of the halves was a wrong guess at the rest, and was
+dropped. The remaining moves came from the search for stragglers. When a machine slows, the others run ahead and then wait, while it takes up to seven steps for their one. That was allowed for
+only up to a factor of two, and not at all during repeats. So a machine at half speed passed for one at a fifth, and lost all its ranks. The price is that a job which has recovered
+is slower to follow a lasting change. That was not measured on real machines.
+
+**`squall`: restored, but not mended.** With its endless faults it passes seeds 0 to 39, in 2,332 s at the median and 2,805 s at most. **Seed 47 of 100 fails, and is a livelock**, unlike the
+failure above. It took no checkpoint in its last 2,300 s, at 55% of the job, through epochs of up to 150 s. Just before, one disk was full for 13 s. The likely cause, read from the code, is
+that the job then shed all but its last checkpoint, as it does when it has shunned nearly as many machines as are up. Each epoch must then repeat the first pass from the start, and a repeat takes no
+checkpoints. Taking them there, or shedding only after a disk has stayed full, is yet to be tried.
+
+The milder version stays, as `gale`, since only its machines are slow enough to lose all their ranks. Seed 5 of 40 overran at 98%, with three machines left at 0.25 to 0.39 of their speed. Before, it
+overran too, on seed 106, and the median waits are alike: 2,171 s then and 2,153 s now.
+
+**`drift` is open.** It fails 2 of 40 seeds, and failed 1 of 40 before. The job stays, and takes 1.6 times as long, which fits a slowing at the very end of the range in which the scene demands a move. The
+rule for a first move has not changed.
