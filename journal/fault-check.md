@@ -526,3 +526,26 @@ overran too, on seed 106, and the median waits are alike: 2,171 s then and 2,153
 
 **`drift` is open.** It fails 2 of 40 seeds, and failed 1 of 40 before. The job stays, and takes 1.6 times as long, which fits a slowing at the very end of the range in which the scene demands a move. The
 rule for a first move has not changed.
+
+## The histories at `79f302d`
+
+This repeats the check after those fixes, by someone who wrote none of the system or its tests. All ran side by side, once each and
+to their ends, on one machine of 32 cores at a load of 15 to 86. **Every run exited with 0, and no promise was broken.**
+
+| Run | Outcome |
+|---|---|
+| `storm.py`, seed 0 | 13 faults, of which 10 hit a running job, and 8,333 requests besides the tenants'. All 28 promises had evidence, and were kept. |
+| `storm.py`, seed 57 | 13 faults, of which 10 hit, and 7,734 requests. The same. |
+| `keeping.py` | All 17 scenes kept every promise, in 98,449 checks. `silences` now judged the false alarm. |
+| The 16 scripts of inputs that failed at `ecb15ab` | None of their 57 faults stands. |
+
+The simulation was not run. These histories have one host and at most 33 nodes, so they hardly reach the fixes to moves by speed and
+to losses in a large cluster. **The livelock of `squall` at seed 47 is still open**, as are the failures of `gale` and `drift`.
+
+| Changed test | Verdict |
+|---|---|
+| `resumes_from_newest_checkpoint` (`8ccef14`) | Stricter. It judged 16 and 12 recoveries. Judging every status finds the same ones, and no violation. The first storm had 25 in all: one is judged only if statuses surround it. |
+| `silences` (`8ccef14`) | As strict. A recovery after a short pause is still a violation, and one after a pause that overran still fails the scene as too long to tell. |
+| `squall`, and four seeds | Restored: its speeds, endless faults, 3,000 s and seeds are those of `6245225`. Seeds 0 to 3 do not show the livelock. |
+| `gale` | It is the softened scene unchanged, and now only adds to `squall`. Its comment says that no time is demanded while faults last, but its 3,000 s count from the submission. |
+| A sum of ghosts fails the job, and is not refused | Right: the manual promises just that. The test demands the message, but only of an interpreted forward run. Tried once, compiled runs on 2 and 4 ranks and a gradient on 4 fail with it too. |
