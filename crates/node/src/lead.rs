@@ -355,7 +355,7 @@ impl Lead {
     }
 
     fn has_other_disks(&self) -> bool {
-        self.allocation.blames + 1 < self.node.shelves_up()
+        self.allocation.full_disks + 1 < self.node.shelves_up()
     }
 
     pub fn spans_machines(&self) -> bool {
