@@ -516,10 +516,13 @@ dropped. The remaining moves came from the search for stragglers. When a machine
 only up to a factor of two, and not at all during repeats. So a machine at half speed passed for one at a fifth, and lost all its ranks. The price is that a job which has recovered
 is slower to follow a lasting change. That was not measured on real machines.
 
-**`squall`: restored, but not mended.** With its endless faults it passes seeds 0 to 39, in 2,332 s at the median and 2,805 s at most. **Seed 47 of 100 fails, and is a livelock**, unlike the
+**`squall`: restored, and mended later.** With its endless faults it passes seeds 0 to 39, in 2,332 s at the median and 2,805 s at most. **Seed 47 of 100 fails, and is a livelock**, unlike the
 failure above. It took no checkpoint in its last 2,300 s, at 55% of the job, through epochs of up to 150 s. Just before, one disk was full for 13 s. The likely cause, read from the code, is
 that the job then shed all but its last checkpoint, as it does when it has shunned nearly as many machines as are up. Each epoch must then repeat the first pass from the start, and a repeat takes no
-checkpoints. Taking them there, or shedding only after a disk has stayed full, is yet to be tried.
+checkpoints. Taking them there, or shedding only after a disk has stayed full, was not tried.
+
+The rule did count every shunned machine and link as a full disk. Since `94694dd` it counts only the disks that were found full, and seeds 0 to 99 pass. The job can
+still stall while faults come faster than it can repeat its way from the last forward checkpoint, since repeats take no checkpoints.
 
 The milder version stays, as `gale`, since only its machines are slow enough to lose all their ranks. Seed 5 of 40 overran at 98%, with three machines left at 0.25 to 0.39 of their speed. Before, it
 overran too, on seed 106, and the median waits are alike: 2,171 s then and 2,153 s now.

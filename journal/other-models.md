@@ -132,3 +132,4 @@ diffusion with `waitany` on its least budget and 8 cores, at 5.1 for 7.4. All fi
 Tracing and compiling took 2 s for A and 3 for B, against the release's 2 to 3 and 4. Veros's isoneutral routine took 12 against 12, and its
 momentum 4 against 3. Planning 200 time loops takes under 2 s.
 **Tracing the large groundwater example took 28 s, where the release took 0.3.** The time is the interpreter's, in the trial of its misfit against one rank.
+[Cutting its solver short](shared-terms.md) has since brought that to 2 or 3 s.

@@ -77,7 +77,7 @@ An 8-core Zen 5 ran nothing else, but shared its host. Single runs lay between a
 | Frames 40, 48 and 56 wide, for the same own cells | 1.16, 1.07, 1.03 | 1.16, 1.05, 1.01 | no |
 | **Frames 64 wide**, which transpose in one block | 0.89 to 0.95 | 0.94 to 0.96 | yes |
 | **One cursor that prefetches the next copies**, in place of a plan made while compiling | 1.01 | 1.00 | yes: it is less code |
-| Each stage takes 2 or 4 rows at a turn (see "Try several rows at a turn") | 1.09, 1.19 | 1.01, 1.06 | no |
+| Each stage takes 2 or 4 rows at a turn (`0bda5ef`) | 1.09, 1.19 | 1.01, 1.06 | no |
 | Each step's stages take 4 or 8 rows at a turn | 1.04, 1.00 | 1.04, 1.17 | no |
 
 The guess behind the last two was that a turn touches more rows than the second cache holds, so that several rows at a turn would
@@ -86,7 +86,7 @@ look for. The rest are against frames of 64:
 
 | Change | Forward | Adjoint | Kept |
 |---|---|---|---|
-| Prefetching rows of rings that have lain unused for 1.5, 1 or 0.5 turns (see "Try prefetching the rows of rings") | 1.01, 1.09, 1.35 | 1.05, 1.12, 1.26 | no |
+| Prefetching rows of rings that have lain unused for 1.5, 1 or 0.5 turns (`1685690`) | 1.01, 1.09, 1.35 | 1.05, 1.12, 1.26 | no |
 | **Work on single layers in stages of its own**: the adjoint's first step runs 9 rows ahead, not 12 | 1.00 | 0.97 | yes |
 | Those stages split further by how far ahead they must run | 0.98 | 1.00 | no |
 | Other prices for rings in the search, five settings | 0.96 to 1.00 | 0.98 to 1.04 | no |
@@ -115,6 +115,10 @@ worse. Packing and filling halos inside the kernel was not built. They are 12% o
 copies themselves would remain. We had guessed that they also bring 32 cores to the limit of memory's bandwidth, but the passes
 keep the same ratio there as on 8 cores. The prototype's lead of 1.8 times over the release needs two steps, state in strips and
 fused halos all at once, and two steps are too few for a cluster.
+
+The whole main job took 337 s against the release's 400 on Zen 5, in one run each. On Zen 3, 2,400 steps of its grid were 1.31, 1.23 and 1.14 times as fast in
+the sweeps, and 2.2 times as fast as the expert. That expert was built with clang 15 and another build of Enzyme, which was about 1.3 times
+slower on a small case, so the true ratio is probably under 2. The aim was 4.
 
 What would remove the repeated halo work altogether is an adjoint whose bits do not depend on the tiling: one in
 gather form, with an exchange of cotangents. A machine could then run its ranks as one tile, with a period that
