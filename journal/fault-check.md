@@ -552,3 +552,8 @@ to losses in a large cluster. **The livelock of `squall` at seed 47 is still ope
 | `squall`, and four seeds | Restored: its speeds, endless faults, 3,000 s and seeds are those of `6245225`. Seeds 0 to 3 do not show the livelock. |
 | `gale` | It is the softened scene unchanged, and now only adds to `squall`. Its comment says that no time is demanded while faults last, but its 3,000 s count from the submission. |
 | A sum of ghosts fails the job, and is not refused | Right: the manual promises just that. The test demands the message, but only of an interpreted forward run. Tried once, compiled runs on 2 and 4 ranks and a gradient on 4 fail with it too. |
+
+## The histories at `94694dd`
+
+`storm.py` made 49,589 checks and `keeping.py` 97,077, once each, with no violation. Reading the fix showed an older fault: from 66 nodes on, a resuming
+job never shed its checkpoints, since only 64 setbacks are remembered. It now does so after 48 full disks. No test has that many.

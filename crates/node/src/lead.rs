@@ -355,7 +355,9 @@ impl Lead {
     }
 
     fn has_other_disks(&self) -> bool {
-        self.allocation.full_disks + 1 < self.node.shelves_up()
+        // The ledger remembers only so many setbacks, so a large cluster cannot be tried to its end.
+        const MOST_TRIED: usize = 48;
+        self.allocation.full_disks + 1 < self.node.shelves_up().min(MOST_TRIED)
     }
 
     pub fn spans_machines(&self) -> bool {
