@@ -212,3 +212,25 @@ first. Only the first rank to go through a set of lines is checked, so the cost 
 the rank count. Checking rank 0 alone would miss a counter in the gauges' branch. The first version
 took a loop's test and its body for the same when they shared a line, and compared values by their
 numbers, which a nested loop's own second call had shifted.
+
+## A wrong misfit that still gets through
+
+A `when` whose condition differs between the ranks is not shaken, and a long loop is not run to its end. This model is accepted, and
+gives 2996.1 on one rank and 3744.4 on four, with `a = np.linspace(1, 2, 48)`. Without the `when`, both give 2703.2.
+
+```python
+def model(comm, inputs):
+    m = 48 // comm.size
+    start = inputs["a"][comm.rank * m : (comm.rank + 1) * m]
+
+    def step(t, n):
+        comm.send(t[-1:], (comm.rank + 1) % comm.size)
+        left = comm.recv((1,), (comm.rank - 1) % comm.size)
+        t = t + 1e-6 * (np.concatenate([left, t[:-1]]) - t)
+        t = eb.when(t[0] > 5, lambda: t.at[0].add(1e-5), lambda: t)
+        return t + 2e-6
+
+    eb.add_misfit(eb.time_loop(step, start, steps=3_000_000) ** 2)
+```
+
+The kind is that a trial which leaves steps out accepts what it cannot shake. It should refuse that, unless it has seen each such branch taken.
