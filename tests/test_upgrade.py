@@ -58,10 +58,8 @@ def test_a_cluster_keeps_its_results_accounts_and_queue(facts):
             assert refused.returncode != 0
             assert "revoked" in refused.stderr
 
-        for name, inputs, model in [
-            ("running", "long.npz", f"{RELEASES[0].with_name('models.py')}:ring"),
-            ("queued", "queued.npz", "ring.ebb"),
-        ]:
+        model = f"{RELEASES[0].with_name('models.py')}:ring"
+        for name, inputs in [("running", "long.npz"), ("queued", "queued.npz")]:
             ask("wait", facts[name]["job"], **ada)
             ask("result", facts[name]["job"], out="found.npz", **ada)
             ask("gradient", model, inputs, ranks=3, dir="apart", out="expected.npz")

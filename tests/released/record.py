@@ -76,7 +76,9 @@ def cluster():
         long = ("models.py:ring", inputs("long", 1, steps=20_000))
         running = ask("submit", *long, ranks=3, machines=3, **ada)["job"]
         eventually(lambda: ask("status", running, **admin)["checkpoint"], "a checkpoint")
-        queued = ask("submit", "ring.ebb", inputs("queued", 5), machines=3, **ada)["job"]
+        # A much shorter one would take the express lane.
+        next_one = ("models.py:ring", inputs("queued", 5, steps=6_000))
+        queued = ask("submit", *next_one, ranks=3, machines=3, **ada)["job"]
         assert ask("status", queued, **admin)["stage"] == "queued"
     finally:
         for node in nodes:
@@ -84,7 +86,7 @@ def cluster():
     apart = {"dir": "apart", "out": "out.npz", "ranks": 3}
     unfinished = {
         "running": {"job": running, "checksum": ask("gradient", *long, **apart)["checksum"]},
-        "queued": {"job": queued, "checksum": gradient("queued", 5, dir="apart")["checksum"]},
+        "queued": {"job": queued, "checksum": ask("gradient", *next_one, **apart)["checksum"]},
     }
     do("down", dir="apart")
     ended = {"profiled": profiled["job"], "removed": removed, "failed": failed}
