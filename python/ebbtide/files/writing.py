@@ -1,5 +1,6 @@
 """Files appear whole or not at all."""
 
+import datetime
 import io
 import json
 import os
@@ -20,18 +21,46 @@ def save_arrays(arrays: Mapping[Any, Any], path: Path) -> None:
     import xarray
 
     kind = format_of(path)
+    if kind != "npz" or isinstance(arrays, xarray.Dataset):
+        arrays = _storable(arrays if isinstance(arrays, xarray.Dataset) else xarray.Dataset(arrays))
     if kind == "npz":
         variables = [_variable(name, x) for name, x in variables_of(arrays).items()]
         attrs = arrays.attrs if isinstance(arrays, xarray.Dataset) else None
         attributes = None if attrs is None else json.dumps(attrs, default=str)
         return write_whole(path, lambda to: _native.write_npz(to, variables, attributes))
+    dataset: Any = arrays
+    try:
+        if kind == "zarr":
+            # Version 3 warns either its writer or its readers about consolidated metadata.
+            return write_whole(path, lambda to: dataset.to_zarr(to, zarr_format=2))
+        write_whole(path, dataset.to_netcdf)
+    except (TypeError, ValueError) as error:
+        raise InputError(f"{path} cannot be written: {error}") from error
+
+
+def _storable(given: Any) -> Any:
+    """A dataset without what only pandas can hold: stacked axes keep their levels as coordinates,
+    times with a zone are in UTC, and categories, periods and intervals are plain values or text."""
+    import pandas
+
+    stacked = [dim for dim in given.dims if isinstance(given.indexes.get(dim), pandas.MultiIndex)]
     # Packing belongs to the file that the arrays came from, whose format may be another.
-    dataset = arrays if isinstance(arrays, xarray.Dataset) else xarray.Dataset(arrays)
-    dataset = dataset.drop_encoding()
-    if kind == "zarr":
-        # Version 3 warns either its writer or its readers about consolidated metadata.
-        return write_whole(path, lambda to: dataset.to_zarr(to, zarr_format=2))
-    write_whole(path, dataset.to_netcdf)
+    dataset = given.reset_index(stacked).drop_encoding()
+    for name, x in dict(dataset.variables).items():
+        if not isinstance(x.dtype, np.dtype) or x.dtype.kind == "O":
+            values = np.asarray(x).ravel()
+            first = values[0] if values.size else None
+            if getattr(first, "tzinfo", None):
+                values = pandas.to_datetime(values, utc=True).tz_localize(None).to_numpy()
+            elif isinstance(first, pandas.Interval | pandas.Period | tuple) or (
+                type(first) is datetime.date
+            ):
+                values = np.array([str(each) for each in values])
+            dataset[name] = x.dims, values.reshape(x.shape), x.attrs
+        # Where a grid has several kinds of point, only this says which are the variable's.
+        if "coordinates" in given.variables[name].encoding:
+            dataset.variables[name].encoding["coordinates"] = given[name].encoding["coordinates"]
+    return dataset
 
 
 def write_whole(path: Path, write: Callable[[Path], object]) -> None:

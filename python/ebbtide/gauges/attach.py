@@ -20,7 +20,8 @@ POSITIONS = {
 }
 #: Before a quantity's name, this names the input with its standard errors.
 SIGMAS = "reading_sigma_"
-REPLACED = ("gauge_y", "gauge_x", "gauge_mean_over", "observe_every", "reading_", "observed_")
+#: Before a quantity's name, these name inputs that may hold readings.
+QUANTITIES = ("observed_", SIGMAS)
 
 
 def with_gauges(
@@ -78,7 +79,7 @@ def with_gauges(
         units = {"units": "m"} if quantity == "eta" else {}
         prefix = "observed_" if name == quantity else SIGMAS
         new[prefix + quantity] = "reading", readings[name].to_numpy(float), units
-    return _merged(dataset, new)
+    return _merged(dataset, new, _old_readings(dataset, new, mask))
 
 
 def _seconds(times: "pandas.Series", start: Any, zone: str | None) -> tuple[Any, dict[str, str]]:
@@ -96,19 +97,47 @@ def _seconds(times: "pandas.Series", start: Any, zone: str | None) -> tuple[Any,
     return times.dt.total_seconds().to_numpy(), {"units": "s", "long_name": f"time after {since}"}
 
 
-def _merged(dataset: Dataset, new: Any) -> Any:
-    import xarray
+def _old_readings(dataset: Dataset, new: Any, mask: str) -> set[str]:
+    """The inputs that describe earlier gauges. A name such as `observed_sst` does not show that."""
 
-    def is_old(name: str) -> bool:
-        label = dataset.label(name)
-        is_listed = label is not None and bool({"gauge", "reading"} & {*label.dims})
-        ours = [*new.variables, *(name for pair in POSITIONS.values() for name in pair.values())]
-        return is_listed or name in ours or name.startswith(REPLACED)
+    def axes(name: str) -> tuple[Any, ...]:
+        return getattr(dataset.variables[name], "dims", ())
+
+    def shape(name: str) -> tuple[int, ...]:
+        return np.shape(dataset.variables[name])
+
+    def is_map(name: str) -> bool:
+        if axes(name) and axes(mask):
+            return {*axes(mask)} <= {*axes(name)}
+        return shape(name)[-2:] == shape(mask)
+
+    def goes_with(name: str, listing: str, more_axes: int) -> bool:
+        if listing not in dataset.names or len(shape(name)) != len(shape(listing)) + more_axes:
+            return False
+        return shape(name)[more_axes:] == shape(listing) or bool({*axes(name)} & {*axes(listing)})
+
+    old = {*new.variables, "gauge_y", "gauge_x", "gauge_mean_over"}
+    old |= {name for pair in POSITIONS.values() for name in pair.values()}
+    old |= {"observe_every"} if "gauge_y" in dataset.names else set()
+    old |= {name for name in dataset.names if {"gauge", "reading"} & {*axes(name)}}
+    for name in (name for name in dataset.names if name.startswith(QUANTITIES)):
+        is_record = goes_with(name, "gauge_y", 1)
+        if goes_with(name, "reading_time", 0) or (is_record and not is_map(name)):
+            old.add(name)
+        elif name in new and is_map(name) and not is_record:
+            raise InputError(f"the readings would replace the map `{name}`: rename or drop it")
+        elif name not in old and shape(name) == new["reading_time"].shape:
+            raise InputError(f"the input `{name}` would pass for readings: rename or drop it")
+    return old
+
+
+def _merged(dataset: Dataset, new: Any, old: set[str]) -> Any:
+    import xarray
 
     source: Any = dataset.source
     if not isinstance(source, xarray.Dataset):
-        return {name: source[name] for name in source if not is_old(name)} | dict(new.data_vars)
-    kept = source.drop_vars([name for name in dataset.names if is_old(name)])
+        return {name: source[name] for name in source if name not in old} | dict(new.data_vars)
+    kept = source.drop_vars([name for name in dataset.names if name in old])
     if dataset.path:
         # What is returned may be saved in another format, or over this very file.
         plain = {name: decoded(x).load() for name, x in kept.variables.items()}
@@ -116,5 +145,6 @@ def _merged(dataset: Dataset, new: Any) -> Any:
             if "coordinates" in x.encoding:
                 plain[name].encoding["coordinates"] = x.encoding["coordinates"]
         kept = xarray.Dataset(plain, attrs=kept.attrs).set_coords(list(kept.coords))
+        kept.encoding["source"] = dataset.path
         dataset.let_go()
     return kept.assign(new.data_vars)

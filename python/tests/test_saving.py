@@ -1,0 +1,83 @@
+"""Adding gauges and saving results lose nothing of what the user has."""
+
+import numpy as np
+import pandas as pd
+import pytest
+import xarray as xr
+from numpy.testing import assert_array_equal
+
+import ebbtide as eb
+from ebbtide.gauges import command
+
+MAP = ("lat", "lon"), np.ones((3, 4))
+
+
+def sea(**more):
+    coords = {"lat": [50.0, 51.0, 52.0], "lon": np.arange(4.0)}
+    return xr.Dataset({"mask": MAP, "depth": MAP, **more}, coords)
+
+
+def squares(comm, inputs):
+    eb.add_misfit(inputs["depth"][...] ** 2)
+
+
+@pytest.fixture
+def pier(tmp_path):
+    (tmp_path / "pier.csv").write_text("station,lat,lon,time (s),level (m)\nPier,51,1,600,1\n")
+    return str(tmp_path / "pier.csv")
+
+
+@pytest.mark.parametrize("is_plain", [False, True])
+def test_gauges_replace_only_earlier_readings(pier, is_plain):
+    others = {"observed_sst": MAP, "observed_flow": ("day", [1.0, 2.0]), "reading_room": 1.0}
+    others |= {"gauge_years": 3.0}
+    records = {"gauge_y": ("g", [0, 1]), "gauge_x": ("g", [0, 1]), "observe_every": 2}
+    records |= {"observed_salt": (("record", "g"), np.ones((5, 2)))}
+    readings = {"reading_time": ("r", np.ones(7)), "observed_salt": ("r", np.ones(7))}
+    for old in records, readings:
+        given = sea(**others, **old)
+        given = {name: x.values for name, x in given.variables.items()} if is_plain else given
+        placed = eb.with_gauges(given, pier)
+        assert {*others} <= {*placed} and not {*old} - {"reading_time"} & {*placed}
+
+
+@pytest.mark.parametrize("own", [{"observed_eta": MAP}, {"observed_flow": ("day", [1.0])}])
+def test_an_input_that_readings_would_hide_is_refused(pier, own):
+    with pytest.raises(eb.InputError, match=f"`{next(iter(own))}`.*rename or drop"):
+        eb.with_gauges(sea(**own), pier)
+
+
+def test_the_command_keeps_other_maps_and_their_coordinates(pier, tmp_path):
+    lat, lon = np.meshgrid([50.0, 51.0, 52.0], np.arange(4.0), indexing="ij")
+    points = {"TLAT": lat, "TLONG": lon, "ULAT": lat + 0.5, "ULONG": lon + 0.5}
+    units = {True: {"units": "degrees_north"}, False: {"units": "degrees_east"}}
+    axes = "nlat", "nlon"
+    given = xr.Dataset(
+        dict.fromkeys(["mask", "sst"], (axes, MAP[1])),
+        {name: (axes, x, units["LAT" in name]) for name, x in points.items()},
+    )
+    given["mask"].encoding["coordinates"] = "TLONG TLAT"
+    given.to_netcdf(tmp_path / "sea.nc")
+    command.run(str(tmp_path / "sea.nc"), [pier], str(tmp_path / "out.nc"), [], datum=None)
+    saved = xr.load_dataset(tmp_path / "out.nc")
+    assert saved["mask"].encoding["coordinates"] == "TLONG TLAT" and "sst" in saved
+
+
+@pytest.mark.parametrize("suffix", ["nc", "zarr", "npz"])
+def test_any_coordinates_can_be_saved(gradient, tmp_path, suffix):
+    def saved(depth):
+        path = tmp_path / f"result.{suffix}"
+        gradient(squares, {"depth": depth}, wrt="depth", interpret=True).save(path)
+        return dict(np.load(path)) if suffix == "npz" else xr.load_dataset(path)
+
+    def along(index):
+        return saved(pd.Series([1.0, 2.0], index.rename("n")).to_xarray())["n"]
+
+    hours = pd.date_range("2024-01-01 09:00", periods=2, freq="h", tz="Asia/Tokyo")
+    assert_array_equal(along(hours), np.array(["2024-01-01T00", "2024-01-01T01"], "M8[ns]"))
+    assert_array_equal(along(pd.CategoricalIndex(["mud", "sand"])), ["mud", "sand"])
+    assert_array_equal(along(pd.interval_range(0, 2)), ["(0, 1]", "(1, 2]"])
+    assert_array_equal(along(pd.period_range("2024", periods=2, freq="M")), ["2024-01", "2024-02"])
+    cells = saved(sea().depth.stack(cell=["lat", "lon"]))
+    assert_array_equal(cells["lat"], np.repeat([50, 51, 52], 4))
+    assert_array_equal(cells["gradient_depth"], np.full(12, 2))
