@@ -18,8 +18,8 @@ pub struct Embedded {
 impl Embedded {
     pub fn attach(executable: &Path, dir: Option<&Path>) -> Result<Self> {
         let folder = match dir {
-            Some(dir) => Folder::create(dir)?,
-            None => Folder::create(&default_dir(executable)?)?,
+            Some(dir) => Folder::for_node(dir, true)?,
+            None => Folder::for_node(&default_dir(executable)?, true)?,
         };
         let presence = Presence(folder.clients()?);
         presence.arrive().at(format_args!("cannot lock {folder}"))?;

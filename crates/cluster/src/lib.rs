@@ -16,7 +16,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use ebbtide_gateway::routes;
 use ebbtide_node::{Host, Node, ScratchFile, Setup, Unnamed, WorkerLink};
-use ebbtide_protocol::credentials::{Credentials, port_of};
+use ebbtide_protocol::credentials::{Credentials, FILE_NAME, port_of};
 use ebbtide_protocol::local::{Folder, Presence, announce};
 use ebbtide_protocol::timeouts::{
     CLEANING_PATIENCE, FOLDER_POLL, LOG_PATIENCE, RESTART_PAUSE, SHUTDOWN_PATIENCE,
@@ -142,7 +142,7 @@ impl<'a> Process<'a> {
         // A whole cluster may call at once. The system lowers this to its own limit.
         rustix::net::listen(&listener, i32::MAX).map_err(io::Error::from).at(&address)?;
         let address = format!("{host}:{}", listener.local_addr().at(&address)?.port());
-        let folder = Folder::create(&options.dir)?;
+        let folder = Folder::for_node(&options.dir, options.cluster.is_none())?;
         Ok(Self { options, folder, listener, address, has_lived: Cell::new(false) })
     }
 
@@ -151,6 +151,9 @@ impl<'a> Process<'a> {
         loop {
             if lock.is_none() {
                 lock = self.folder.take()?;
+            }
+            if self.options.cluster.is_none() {
+                self.folder.check_maker(FILE_NAME)?;
             }
             let credentials = match (&self.options.cluster, &lock) {
                 (Some(file), Some(_)) => Credentials::read(file)?,

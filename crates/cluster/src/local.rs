@@ -37,6 +37,7 @@ pub fn up(
     if root.raft_log().exists() {
         return Err(Error::Rejected(format!("{root} is the folder of a single node")));
     }
+    root.check_maker(FILE_NAME)?;
     let mut places =
         (0..nodes).map(|index| Place::new(&root, index)).collect::<Result<Vec<_>>>()?;
     let file = root.path().join(FILE_NAME);
@@ -130,7 +131,8 @@ struct Place {
 
 impl Place {
     fn new(root: &Folder, index: usize) -> Result<Self> {
-        let folder = Folder::create(&node_folder(root.path(), index))?;
+        root.check_maker(&node_folder(Path::new(""), index).to_string_lossy())?;
+        let folder = Folder::for_node(&node_folder(root.path(), index), false)?;
         // A killed process keeps its locks for a moment.
         wait_while(STOP_PATIENCE, || folder.holder_id().is_some_and(is_killed));
         // Beside the node's folder, so that the node keeps its address if it loses its disk.

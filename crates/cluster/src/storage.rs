@@ -2,7 +2,7 @@
 
 use ebbtide_controller::{Log, LogFile};
 use ebbtide_protocol::credentials::{Credentials, FILE_NAME};
-use ebbtide_protocol::local::{Folder, durable};
+use ebbtide_protocol::local::{ENROLMENT, Folder, durable};
 use ebbtide_protocol::sealed::checksummed;
 use ebbtide_protocol::{At, Error, Result, random, stored};
 use ebbtide_store::{Disk, FileDisk, Hash};
@@ -10,8 +10,6 @@ use std::fs::{self, File};
 use std::io;
 use std::time::Duration;
 
-/// Names the cluster that the folder's data belongs to.
-const ENROLMENT: &str = "enrolment";
 /// In place of a cluster's name, in a folder that holds its own keys.
 const UNENROLLED: Hash = Hash([0; 32]);
 
@@ -22,10 +20,21 @@ impl Storage<'_> {
     pub fn enrol(&self, credentials: &Credentials) -> Result<()> {
         let first = Hash::of(credentials.certificate.as_bytes());
         let ours = Hash::of(&first.0);
+        let own_keys = Credentials::read(self.0.path()).map(|own| own.certificate);
+        let has_own_ledger = self.0.raft_log().exists()
+            && own_keys.as_ref().is_ok_and(|own| *own != credentials.certificate);
         match self.enrolment()? {
             Some(theirs) if theirs == ours => Ok(()),
             Some(theirs) if theirs != first && theirs != UNENROLLED => {
                 Err(Error::Rejected(format!("{} holds another cluster's data", self.0)))
+            }
+            Some(theirs) if theirs == first => self.write_enrolment(ours),
+            theirs if has_own_ledger || (theirs.is_some() && own_keys.is_err()) => {
+                Err(Error::Rejected(format!(
+                    "{} holds a cluster of its own, which was started without --cluster: give \
+                     --dir another folder, or delete this one if it has nothing that you need",
+                    self.0
+                )))
             }
             _ => self.write_enrolment(ours),
         }
@@ -46,9 +55,13 @@ impl Storage<'_> {
     pub fn publish(&self, address: &str) -> Result<Credentials> {
         let (enrolment, has) = (self.enrolment()?, |name| self.0.path().join(name).exists());
         let is_enrolled = enrolment.map_or(has(ENROLMENT) && !has(FILE_NAME), |e| e != UNENROLLED);
-        if is_enrolled || super::local::node_folder(self.0.path(), 0).exists() {
+        let has_controllers = Credentials::read(self.0.path()).is_ok_and(|c| c.addresses.len() > 1);
+        if is_enrolled || has_controllers || super::local::node_folder(self.0.path(), 0).exists() {
             let reason = format!("{} belongs to a cluster; reach that with --cluster", self.0);
             return Err(Error::Rejected(reason));
+        }
+        if enrolment.is_none() {
+            self.write_enrolment(UNENROLLED)?;
         }
         // New keys void every user's file, so only damage or absence calls for them.
         let disk = self.disk()?;
@@ -62,9 +75,6 @@ impl Storage<'_> {
         };
         credentials.addresses = vec![address.into()];
         credentials.write(&self.0.path().join(FILE_NAME))?;
-        if enrolment.is_none() {
-            self.write_enrolment(UNENROLLED)?;
-        }
         Ok(credentials)
     }
 

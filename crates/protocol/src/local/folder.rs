@@ -1,7 +1,9 @@
 //! A node's folder, and the locks in it.
 
 use super::durable;
-use crate::{At, Result};
+use crate::credentials::FILE_NAME;
+use crate::sealed::verified;
+use crate::{At, Error, Result};
 use rustix::process::Pid;
 use std::fs::{self, File, TryLockError};
 use std::io::{self, Write};
@@ -15,6 +17,11 @@ const CLIENTS_LOCK: &str = "clients.lock";
 const RAFT_LOG: &str = "raft.redb";
 const EVENTS: &str = "node.log";
 const MESSAGES: &str = "node.stderr";
+/// Names the cluster that the folder's data belongs to. A node writes it before all else.
+pub const ENROLMENT: &str = "enrolment";
+/// What a node believes, overwrites and cleans, beside its log and its cluster's file.
+const PARTS: [&str; 4] = [ENROLMENT, "store", "scratch", "kernels"];
+
 pub struct Folder(PathBuf);
 
 impl std::fmt::Display for Folder {
@@ -27,6 +34,63 @@ impl Folder {
     pub fn create(path: &Path) -> Result<Self> {
         durable::create_folder(path).at(path.display())?;
         Ok(Self(path.canonicalize().at(path.display())?))
+    }
+
+    /// Refuses a folder in which a node would harm someone's files, or trust another user's. It
+    /// `has_keys` unless the node is given a cluster's file.
+    pub fn for_node(path: &Path, has_keys: bool) -> Result<Self> {
+        let folder = Self::create(path)?;
+        let parts = Vec::from_iter(PARTS.into_iter().chain(has_keys.then_some(FILE_NAME)));
+        let is_empty = |path: &Path| fs::read_dir(path).is_ok_and(|mut all| all.next().is_none());
+        let is_there = |name: &&&str| {
+            let path = folder.0.join(name);
+            path.exists() && !is_empty(&path)
+        };
+        // In this order, since another node may be starting here at this moment.
+        if let Some(name) = parts.iter().find(is_there)
+            && !folder.has_had_a_node()
+        {
+            let hint = if *name == FILE_NAME { ", or use --cluster for that file" } else { "" };
+            return Err(Error::Rejected(format!(
+                "{folder} is not a node's folder, and its `{name}` would be overwritten: give \
+                 --dir a new folder{hint}"
+            )));
+        }
+        parts.into_iter().chain([RAFT_LOG]).try_for_each(|name| folder.check_maker(name))?;
+        Ok(folder)
+    }
+
+    /// Any one sign will do, since the others may be lost or damaged.
+    fn has_had_a_node(&self) -> bool {
+        let is_sealed = |name| fs::read(self.0.join(name)).is_ok_and(|all| verified(&all).is_ok());
+        self.raft_log().exists() || [ENROLMENT, "store/format"].into_iter().any(is_sealed)
+    }
+
+    /// Refuses an entry that another user has made, or that everyone may change. The folder itself
+    /// may be a laboratory's.
+    pub fn check_maker(&self, name: &str) -> Result<()> {
+        let path = self.0.join(name);
+        for entry in [path.symlink_metadata(), path.metadata()].into_iter().flatten() {
+            // In a sticky folder, such as a new mount, nobody can replace another's files.
+            let is_open = |mode: u32| !entry.is_symlink() && mode & 0o1002 == 0o002;
+            let is_ours = [0, rustix::process::geteuid().as_raw()].contains(&entry.uid());
+            if is_ours && !is_open(entry.mode()) {
+                continue;
+            }
+            // Some file systems show all files with one owner, or with one mode.
+            let usual = tempfile::NamedTempFile::new_in(&self.0);
+            let usual = usual.and_then(|file| file.as_file().metadata()).at(self)?;
+            let why = if !is_ours && entry.uid() != usual.uid() {
+                "belongs to another user"
+            } else if is_open(entry.mode()) && !is_open(usual.mode()) {
+                "can be changed by every user"
+            } else {
+                continue;
+            };
+            let path = path.display();
+            return Err(Error::Rejected(format!("{path} {why}: give --dir a folder of your own")));
+        }
+        Ok(())
     }
 
     pub fn path(&self) -> &Path {

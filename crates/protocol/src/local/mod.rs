@@ -5,6 +5,6 @@ mod folder;
 mod launch;
 mod presence;
 
-pub use folder::Folder;
+pub use folder::{ENROLMENT, Folder};
 pub use launch::{Starting, announce, start_node};
 pub use presence::Presence;
