@@ -177,7 +177,7 @@ class Comm:
 
     def allreduce(self, x: Any, op: Op = SUM) -> Array:
         """Combines the ranks' arrays element by element. In a tie for the least or the greatest,
-        the lowest rank gets the derivative."""
+        the tied elements share the derivative equally."""
         return self._collective("allreduce", x, op=_name(op))
 
     def reduce_scatter(self, x: Any, counts: Counts, op: Op = SUM) -> Array:

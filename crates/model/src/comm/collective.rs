@@ -90,12 +90,22 @@ impl Comm {
         std::array::from_fn(|i| least.get(index![i]).cast(own[i].dtype()))
     }
 
+    /// The sums of the ranks' arrays element by element, within this collective call.
+    #[track_caller]
+    pub(super) fn add_up(&self, x: Traced) -> Traced {
+        let call = self.collective(format!("sum of {}", x.ty()));
+        match x.size() <= 2 * MOST_COMPARED {
+            true => call.engine_sum(x, x.ty(), 0).wait().data,
+            false => call.all_fold([x], |[a], [b]| [a + b])[0],
+        }
+    }
+
     fn compares_in_engine(&self, x: Traced) -> bool {
         self.size > 1 && x.size() <= MOST_COMPARED
     }
 
-    /// Combines the ranks' arrays element by element. Sums are exact. Where the least or greatest
-    /// values tie, the lowest rank's gets the derivative.
+    /// Combines the ranks' arrays element by element. Sums are exact. The least or greatest values
+    /// that tie share the derivative equally, as do the elements of which they are the extremes.
     #[track_caller]
     pub fn allreduce(&self, x: impl Into<Traced>, kind: Reduction) -> Traced {
         let x = x.into();
@@ -105,11 +115,13 @@ impl Comm {
         let call = self.collective(format!("allreduce by {kind:?} of {}", x.ty()));
         call.give(x, kind);
         let flip = |x: Traced| if x.dtype() == DType::Bool { !x } else { -x };
-        let [all] = match (kind, call.compares_in_engine(x)) {
-            (Reduction::Min, true) => call.least_keys([x]),
-            (Reduction::Max, true) => call.least_keys([flip(x)]).map(flip),
-            _ => call.all_fold([operand(x, kind)], |[a], [b]| [combine(kind, a, b)]),
+        let find = |x: Traced| match (kind, call.compares_in_engine(x)) {
+            (Reduction::Min, true) => call.least_keys([x])[0],
+            (Reduction::Max, true) => flip(call.least_keys([flip(x)])[0]),
+            _ => call.all_fold([operand(x, kind)], |[a], [b]| [combine(kind, a, b)])[0],
         };
+        let may_tie = kind != Reduction::Product && x.dtype() == DType::Float && self.size > 1;
+        let all = if may_tie { call.sharing_ties(x, find) } else { find(x) };
         call.replicated(settled(all, kind), kind)
     }
 
@@ -224,8 +236,9 @@ impl Comm {
         let whole = with_rows(&x.ty(), counts.iter().sum());
         call.give(x, Reduction::Sum);
         let joined = call.join_on_first(x, counts);
-        call.hand_over(joined, &whole, 0.into(), root)
-            .map(|rows| call.replicated(rows, Reduction::Sum))
+        let rows = call.hand_over(joined, &whole, 0.into(), root)?;
+        // With a traced root every rank gets an array, and all but one get zeros.
+        Some(root.known().map_or(rows, |_| call.replicated(rows, Reduction::Sum)))
     }
 
     #[track_caller]

@@ -33,6 +33,6 @@ impl Comm {
             _ => None,
         };
         let is_sum = combined == Reduction::Sum;
-        trace::mark(copy, Mark::Result { call: self.context, team, is_sum, site })
+        trace::mark(copy, Mark::Result { call: self.context, id: self.id, team, is_sum, site })
     }
 }

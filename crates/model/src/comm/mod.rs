@@ -4,6 +4,7 @@ mod collective;
 mod marks;
 mod nonblocking;
 mod request;
+mod ties;
 
 pub use collective::Located;
 pub use request::{Received, Request, waitall, waitany, waitsome};

@@ -228,7 +228,7 @@ fn ties_go_to_the_lowest_global_index_for_every_rank_count() {
     }
     let outcome =
         gradient(7, &x(&[7], &values), |comm| add_misfit(comm.allreduce(own_row(comm), Min)));
-    assert_result(&outcome, 1.0, &[0.0, 1.0, 0.0, 0.0, 0.0, 0.0, 0.0]);
+    assert_result(&outcome, 1.0, &values.map(|x| f64::from(x == 1.0) / 3.0));
     let outcome = gradient(7, &x(&[7], &values), |comm| {
         let (own, index) = (own_row(comm), 60 - 10 * comm.rank());
         add_misfit(comm.iminloc(own, index).wait().data + comm.imaxloc(own, index).wait().data);
@@ -251,7 +251,7 @@ fn extremes_have_the_same_bits_however_many_there_are() {
             let tied = own_row(comm).broadcast_to(&[copies, 4]);
             add_misfit(comm.allreduce(tied, Max).get(index![0]));
         });
-        assert_result(&outcome, 20.0, &[0.0, 4.0, 0.0]);
+        assert_result(&outcome, 20.0, &[0.0, 2.0, 2.0]);
         let extremes = format!("{:?}", outcome.outputs["extremes"].elements);
         assert_eq!(extremes, "[0.0, 0.0, NaN, -inf, 0.0, 0.0, NaN, 2.0]");
         assert_eq!(outcome.outputs["truths"].elements, [0.0, 1.0]);

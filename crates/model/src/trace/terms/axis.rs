@@ -16,13 +16,17 @@ pub(crate) struct Label {
     pub name: u64,
     /// As `name`, for all the cells that the element was made from.
     pub stencil: u64,
-    /// This index's share of the cell's row-major position in its grid.
+    /// This index's share of the row-major position in the grid at which the element stands. A shift
+    /// brings another cell's value there, and does not move it.
     pub position: u32,
     pub role: Role,
     pub reach: Reach,
     /// Whether it was made from a cell that was written apart from the rest, as a boundary is.
     pub is_patched: bool,
 }
+
+/// Past the end of any grid, alone or added to any position.
+const NOWHERE: u32 = u32::MAX / 2;
 
 /// The first and the last index that an element was made from, since the last exchange.
 #[derive(Clone, Copy, Debug, PartialEq, Hash)]
@@ -113,6 +117,13 @@ impl Label {
         Self { stencil: self.stencil.wrapping_mul(stencil), ..self.reaching(other) }
     }
 
+    /// As `using`, for an elementwise result. One of two places of a grid stands at neither.
+    fn meeting(self, other: Self) -> Self {
+        let is_on_grid = |x: Self| matches!(x.role, Role::Owned | Role::Halo);
+        let is_between = is_on_grid(self) && is_on_grid(other) && self.position != other.position;
+        Self { position: if is_between { NOWHERE } else { self.position }, ..self.using(other) }
+    }
+
     /// As `using`, but for the stencil.
     pub fn reaching(self, other: Self) -> Self {
         let is_patched = self.is_patched || other.is_patched;
@@ -199,7 +210,8 @@ impl Axis {
 
     /// Whether it was shifted past an edge, so that its names are not those of its places.
     pub fn has_edge(&self) -> bool {
-        [0, self.len() - 1].into_iter().any(|index| self.at(index).role == Role::Filled)
+        let is_filled = |index| self.at(index).role == Role::Filled;
+        self.len() > 0 && (is_filled(0) || is_filled(self.len() - 1))
     }
 
     /// Lower for the axis that says more. One that was broadcast says little.
@@ -219,6 +231,21 @@ impl Axis {
         if other.doubt() < self.doubt() { [other, self] } else { [self, other] }
     }
 
+    /// Gives what was cut from a grid's axis the positions at which it now stands: those of the
+    /// axis if it is as long, or those of the tile if a halo has gone.
+    pub fn seat(&self, cut: Self) -> Self {
+        let owned = || self.labels().filter(|label| label.role == Role::Owned).count();
+        let is_tile = || self.has(Role::Halo) && cut.len() == owned();
+        if !matches!(self, Self::Listed(_)) || !(cut.len() == self.len() || is_tile()) {
+            return cut;
+        }
+        let places = self.labels().skip((self.len() - cut.len()) / 2);
+        cut.labels()
+            .zip(places)
+            .map(|(label, at)| Label { position: at.position, ..label })
+            .collect()
+    }
+
     /// Of an elementwise result.
     pub fn meet(&self, other: &Self) -> Self {
         match (self, other) {
@@ -235,10 +262,10 @@ impl Axis {
             _ => match self.ranked(other) {
                 [Self::Repeated(a, len), Self::Repeated(b, _)] => Self::Repeated(a.using(*b), *len),
                 [Self::Listed(best), Self::Listed(other)] => {
-                    best.iter().zip(&**other).map(|(a, &b)| a.using(b)).collect()
+                    best.iter().zip(&**other).map(|(a, &b)| a.meeting(b)).collect()
                 }
                 [best, other] => {
-                    best.labels().zip(other.labels()).map(|(a, b)| a.using(b)).collect()
+                    best.labels().zip(other.labels()).map(|(a, b)| a.meeting(b)).collect()
                 }
             },
         }

@@ -407,6 +407,15 @@ impl Rules for Placing<'_> {
                 unreachable!("`{}` makes no traced value by itself", op.name())
             }
         }
+        if cells.wet.is_some() && matches!(inst.op, Op::Window { .. } | Op::Slice(_)) {
+            let is_reversed =
+                |i: usize| matches!(&inst.op, Op::Slice(region) if region[i].step < 0);
+            for (i, (axis, from)) in cells.axes.iter_mut().zip(&arg(0).axes).enumerate() {
+                if axis != from && !is_reversed(i) {
+                    *axis = from.seat(axis.clone());
+                }
+            }
+        }
         if cells.halo == Halo::Stale && !matches!(inst.op, Op::Scatter { .. }) && !cells.has_halo()
         {
             cells.halo = Halo::Worn;

@@ -3,19 +3,22 @@
 use super::flow::Facts;
 use super::kind::Kind;
 use super::ledger::{Entry, OR_OWN};
+use super::parts::scaled;
 use super::survey::Survey;
 use ebbtide_ir::*;
 use rustc_hash::{FxHashMap, FxHashSet};
 use std::collections::BTreeSet;
 
-/// Instructions, each with the arguments that it sums.
-type Sums = Vec<(Inst, Vec<Value>)>;
+/// A value with its scale. A term may use one value in several ways, of which only some are copies.
+type Use = (Value, u64);
+/// Instructions, each with its scale and the arguments that it sums.
+type Sums = Vec<(Inst, u64, Vec<Use>)>;
 
 #[derive(Default)]
 pub(super) struct Edits {
     /// By a term's place among the rank's misfit terms: its parts that are copies, and the sums
     /// that lead from its parts to it.
-    pub terms: FxHashMap<usize, (FxHashSet<Value>, Sums)>,
+    pub terms: FxHashMap<usize, (FxHashSet<Use>, Sums)>,
     /// The places of the records that a lower rank always overwrites.
     pub records: FxHashSet<usize>,
     checks: FxHashMap<Value, Check>,
@@ -32,7 +35,7 @@ struct Check {
 impl Edits {
     pub fn leave_out(&mut self, Entry { survey, kinds, term, index, part, .. }: Entry) {
         let new = || (FxHashSet::default(), sums(survey, kinds, term.value));
-        self.terms.entry(index).or_insert_with(new).0.insert(part.value);
+        self.terms.entry(index).or_insert_with(new).0.insert((part.value, part.scale));
     }
 
     pub fn check(&mut self, entry: Entry, drops_halo: bool) {
@@ -88,12 +91,13 @@ impl Edits {
 
 /// The sums that a term is made of, in the program's order.
 fn sums(survey: &Survey, kinds: &Facts<Kind>, term: Value) -> Sums {
-    let (mut sums, mut open) = (Vec::new(), BTreeSet::from([term]));
-    while let Some(value) = open.pop_last() {
+    let (mut sums, mut open) = (Vec::new(), BTreeSet::from([(term, 0)]));
+    while let Some((value, scale)) = open.pop_last() {
         if let Some((inst, summands)) = survey.sum(value, kinds) {
-            let summands = Vec::from_iter(summands.into_iter().map(|(arg, ..)| arg));
+            let summands =
+                Vec::from_iter(summands.iter().map(|&(x, _, by)| (x, scaled(scale, by))));
             open.extend(&summands);
-            sums.push((inst.clone(), summands));
+            sums.push((inst.clone(), scale, summands));
         }
     }
     sums.reverse();
@@ -119,21 +123,25 @@ impl Writer<'_> {
     }
 
     /// What is left of a term without its copies, if anything.
-    fn rest_of(&mut self, term: Value, copies: FxHashSet<Value>, sums: Sums) -> Option<Value> {
+    fn rest_of(&mut self, term: Value, copies: FxHashSet<Use>, sums: Sums) -> Option<Value> {
         let mut rests = FxHashMap::from_iter(copies.into_iter().map(|copy| (copy, None)));
-        for (Inst { op, mut args, outs, .. }, summands) in sums {
+        for (Inst { op, mut args, outs, .. }, scale, summands) in sums {
             if summands.iter().all(|x| rests.get(x) == Some(&None)) {
-                rests.insert(outs[0], None);
+                rests.insert((outs[0], scale), None);
             } else if summands.iter().any(|x| rests.contains_key(x)) {
-                for arg in args.iter_mut().filter(|arg| summands.contains(arg)) {
-                    let rest = rests.get(arg).copied().unwrap_or(Some(*arg));
-                    *arg = rest.unwrap_or_else(|| self.zeros(self.tables[*arg].clone()));
+                // The summands come in the order of the arguments.
+                let mut places = args.iter_mut();
+                for summand @ (value, _) in summands {
+                    let rest = rests.get(&summand).copied().unwrap_or(Some(value));
+                    let arg = places.find(|arg| **arg == value).expect("a summand is an argument");
+                    *arg = rest.unwrap_or_else(|| self.zeros(self.tables[value].clone()));
                 }
                 self.mask(&op, &mut args, &outs);
-                rests.insert(outs[0], Some(self.emit(op, &args, self.tables[outs[0]].clone())));
+                let rest = self.emit(op, &args, self.tables[outs[0]].clone());
+                rests.insert((outs[0], scale), Some(rest));
             }
         }
-        rests.get(&term).copied().unwrap_or(Some(term))
+        rests.get(&(term, 0)).copied().unwrap_or(Some(term))
     }
 
     /// Which cells count, a value in the shape that fits them, and a zero.

@@ -21,8 +21,8 @@ pub(crate) enum Mark {
     /// Stands where `minloc` or `maxloc` has `found` one of the indices that the ranks have `given`.
     Finds { given: Value, found: Value },
     /// The result of a collective, which is the same on all the ranks that get it. `team` is the
-    /// lowest of those, unless they are the whole job.
-    Result { call: Context, team: Option<Rank>, is_sum: bool, site: Site },
+    /// lowest of those, unless they are the whole job. Calls may share a context, but not an `id`.
+    Result { call: Context, id: Context, team: Option<Rank>, is_sum: bool, site: Site },
 }
 
 pub(crate) struct Field {

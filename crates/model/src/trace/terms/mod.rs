@@ -40,7 +40,7 @@ use kind::{Kind, Sorting};
 use ledger::{Entry, Verdict};
 use parts::Term;
 use rayon::prelude::*;
-use recipe::{Recipe, hash};
+use recipe::{Recipe, name_calls};
 use rustc_hash::{FxHashMap, FxHashSet};
 use std::collections::BTreeMap;
 use survey::{Comparison, Survey};
@@ -84,8 +84,11 @@ pub(super) fn settle(
     // A change in one part of a loop's state reaches any other within as many turns as there are parts.
     let (teamed, turns) =
         (teamed(&traces), traces.iter().map(|(rank, _)| most_state(rank)).max().unwrap_or(0) + 2);
-    let surveys: Vec<_> =
-        traces.par_iter().map(|(rank, marks)| Survey::new(rank, marks, &teamed, turns)).collect();
+    let mut calls = name_calls(&program.ranks, marks);
+    calls.extend(fewer.iter().flat_map(|(program, marks)| name_calls(&program.ranks, marks)));
+    let surveys: Vec<_> = (traces.par_iter().zip(calls))
+        .map(|((rank, marks), calls)| Survey::new(rank, marks, calls, &teamed, turns))
+        .collect();
     let (ranks, serial) = surveys.split_at(program.ranks.len());
     check_linear(program, marks, |rank, value| Some(ranks[rank].recipes[value]?.hash))?;
 
@@ -191,15 +194,14 @@ fn decide(
     let doubts = surveys.par_iter().zip(kinds).zip(&needed);
     let doubt =
         doubts.find_map_first(|((survey, kinds), needed)| survey.doubt(kinds, needed, &formulas));
-    // Dropping the records that a lower rank always overwrites only saves work.
+    // Every rank would otherwise send a row for each step of a global sum that all record.
     let mut firsts = FxHashMap::default();
     for (rank, edits) in edits.iter_mut().enumerate() {
         for (place, (inst, term)) in records[rank].iter().enumerate() {
-            if let (Op::Record { output, selection, .. }, Some(occasion)) =
-                (&inst.op, surveys[rank].occasion(term))
+            if let (Op::Record { output, selection, .. }, Some(rows)) =
+                (&inst.op, surveys[rank].rows_written(term))
             {
-                let first =
-                    *firsts.entry(hash((output, selection, occasion, term.times))).or_insert(rank);
+                let first = *firsts.entry((output, selection, rows)).or_insert(rank);
                 edits.records.extend((first < rank).then_some(place));
             }
         }

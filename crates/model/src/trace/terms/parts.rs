@@ -23,13 +23,23 @@ pub(super) struct Term {
     pub conditions: Vec<(Value, bool)>,
     /// The steps of the time loop that it is in.
     pub times: u64,
+    /// Which time loop that is, counted from one.
+    pub time_loop: usize,
 }
 
 impl Term {
     /// Under no condition and in no loop.
     pub fn outermost() -> Self {
         let (combined, site) = (Reduction::Sum, Site::default());
-        Self { call: None, value: Value(0), combined, site, conditions: vec![], times: 1 }
+        Self {
+            call: None,
+            value: Value(0),
+            combined,
+            site,
+            conditions: vec![],
+            times: 1,
+            time_loop: 0,
+        }
     }
 }
 
@@ -46,10 +56,15 @@ pub(super) struct Part {
 /// An argument in which an instruction is linear, with its weight and what else it is scaled by.
 type Summand = (Value, f64, Option<u64>);
 
+/// The scale of a summand, within a sum that has this one.
+pub(super) fn scaled(scale: u64, by: Option<u64>) -> u64 {
+    by.map_or(scale, |by| scale.wrapping_add(hash(by)))
+}
+
 impl Survey<'_> {
     /// In the program's order. `record` is given each record, as a term too.
     pub fn terms(&self) -> (Vec<Term>, Vec<(&Inst, Term)>) {
-        let (mut terms, mut records) = (Vec::new(), Vec::new());
+        let (mut terms, mut records, mut time_loop) = (Vec::new(), Vec::new(), 0);
         let mut open = vec![(self.main.insts.iter(), Term::outermost())];
         while let Some((insts, outer)) = open.last_mut() {
             let Some(inst) = insts.next() else {
@@ -72,7 +87,11 @@ impl Survey<'_> {
                     vec![(body, under(&[(inst.args[0], true), (body.results[0], true)]))]
                 }
                 Op::TimeLoop { body, steps, .. } => {
-                    vec![(body, Term { times: *steps, ..under(&[(body.results[0], true)]) })]
+                    time_loop += 1;
+                    vec![(
+                        body,
+                        Term { times: *steps, time_loop, ..under(&[(body.results[0], true)]) },
+                    )]
                 }
                 Op::Custom { forward, .. } => vec![(forward, under(&[]))],
                 op => {
@@ -102,6 +121,16 @@ impl Survey<'_> {
         let add =
             |sum, &(test, way): &(Value, bool)| Some(hash((sum, self.recipes[test]?.hash, way)));
         term.conditions.iter().try_fold(0, add)
+    }
+
+    /// Stands for the rows that a record writes, if no message and no loop's state decides them.
+    pub fn rows_written(&self, record: &Term) -> Option<(usize, u64)> {
+        let mut is_known = true;
+        self.sources.walk(record.conditions.iter().map(|&(test, _)| test), |_, source| {
+            is_known &= matches!(source, Source::Inst(_));
+            if is_known { source.inputs().to_vec() } else { Vec::new() }
+        });
+        Some((record.time_loop, self.occasion(record).filter(|_| is_known)?))
     }
 
     pub fn number(&self, value: Value) -> Option<f64> {
@@ -214,8 +243,7 @@ impl Survey<'_> {
             let part = Part { value, weight, scale, ..sum };
             if let Some((_, summands)) = self.sum(value, kinds) {
                 for (arg, factor, by) in summands {
-                    let scale = by.map_or(scale, |by| scale.wrapping_add(hash(by)));
-                    *open.entry((arg, scale)).or_default() += weight * factor;
+                    *open.entry((arg, scaled(scale, by))).or_default() += weight * factor;
                 }
             } else if let (Source::OneOf(inst, values), Kind::Subtotal(_)) =
                 (&self.sources[value], kinds[value])

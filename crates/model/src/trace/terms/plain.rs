@@ -97,7 +97,9 @@ impl<'a> Original<'a> {
     /// Whether they agree on all the cells that both are known to have.
     fn includes(&self, piece: &Meeting) -> bool {
         let whole = &self.meeting;
-        if piece.numbers.len() == 1 && piece.numbers == whole.numbers {
+        let is_empty = |x: &Meeting| x.cells.iter().any(|axis| axis.len() == 0);
+        let is_one_number = piece.numbers.len() == 1 && piece.numbers == whole.numbers;
+        if is_empty(piece) || is_empty(whole) || is_one_number {
             return true;
         }
         // The positions of each such cell in the piece and in the whole.

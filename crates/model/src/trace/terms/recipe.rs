@@ -58,22 +58,37 @@ fn of_numbers(numbers: &[f64]) -> u64 {
 
 const STEP: Recipe = Recipe { hash: 1, elements: 1, basis: Basis::Constants };
 
-/// Names each collective's marks by their line and their order on it, which hold for any rank count.
-pub(super) fn name_calls(rank: &RankProgram, marks: &Marks) -> FxHashMap<Value, u64> {
-    let (mut names, mut counts) = (FxHashMap::default(), FxHashMap::<_, usize>::default());
-    rank.main.visit(&mut |inst| {
-        if matches!(inst.op, Op::TimeLoop { .. }) {
-            counts.clear();
-        }
-        for &out in &inst.outs {
-            if let Some(mark @ (Mark::Gives { .. } | Mark::Result { .. })) = marks.get(&out) {
-                let count = counts.entry((inst.site, std::mem::discriminant(mark))).or_default();
-                names.insert(out, hash((&rank.tables.sites[inst.site.line as usize], *count)));
-                *count += 1;
+/// For each of a job's ranks, names for the marks of its collectives, which hold for any rank count.
+///
+/// A name is made of a time loop, a line, and an order on that line. A result takes it from the
+/// lowest rank that gets it, so two results have one name exactly if they are of one call.
+pub(super) fn name_calls(job: &[RankProgram], marks: &[Marks]) -> Vec<FxHashMap<Value, u64>> {
+    fn next(counts: &mut FxHashMap<u64, u64>, key: u64) -> u64 {
+        let count = counts.entry(key).or_default();
+        *count += 1;
+        hash((key, *count))
+    }
+    let (mut results, mut results_by_line) = (FxHashMap::default(), FxHashMap::default());
+    let of_rank = |(rank, marks): (&RankProgram, &Marks)| {
+        let (mut names, mut counts, mut loops) = (FxHashMap::default(), FxHashMap::default(), 0);
+        rank.main.visit(&mut |inst| {
+            loops += u32::from(matches!(inst.op, Op::TimeLoop { .. }));
+            let line =
+                |gives: bool| hash((loops, &rank.tables.sites[inst.site.line as usize], gives));
+            for &out in &inst.outs {
+                let name = match marks.get(&out) {
+                    Some(Mark::Gives { .. }) => next(&mut counts, line(true)),
+                    Some(Mark::Result { id, .. }) => *results
+                        .entry(next(&mut counts, id.0))
+                        .or_insert_with(|| next(&mut results_by_line, line(false))),
+                    _ => continue,
+                };
+                names.insert(out, name);
             }
-        }
-    });
-    names
+        });
+        names
+    };
+    job.iter().zip(marks).map(of_rank).collect()
 }
 
 /// A value has no recipe if it depends on a message to this rank alone.

@@ -3,7 +3,7 @@
 use super::cells::{Cells, Placing};
 use super::flow::{Facts, solve};
 use super::plain::Originals;
-use super::recipe::{Basis, Recipe, Recipes, hash, name_calls};
+use super::recipe::{Basis, Recipe, Recipes, hash};
 use super::{Mark, Marks};
 use crate::trace::sources::{Source, Sources};
 use ebbtide_ir::*;
@@ -30,11 +30,11 @@ impl<'a> Survey<'a> {
     pub fn new(
         rank: &'a RankProgram,
         marks: &'a Marks,
+        calls: FxHashMap<Value, u64>,
         teamed: &FxHashSet<&str>,
         turns: usize,
     ) -> Self {
         let (RankProgram { tables, main }, sources) = (rank, Sources::new(rank));
-        let calls = name_calls(rank, marks);
         let recipes = solve(&Recipes { tables, calls: &calls, teamed }, rank, marks, turns);
         let cells = solve(&Placing { tables, sources: &sources }, rank, marks, turns);
         let lines = tables.sites.iter().map(hash).collect();
