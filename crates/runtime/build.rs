@@ -7,7 +7,7 @@ use std::{fs, io};
 use twox_hash::XxHash3_64;
 
 /// These have no part in a rank's bits, or in the layout of its checkpoints.
-const AROUND_THE_ENGINE: [&str; 13] = [
+const AROUND_THE_ENGINE: [&str; 12] = [
     "client",
     "cluster",
     "controller",
@@ -20,7 +20,6 @@ const AROUND_THE_ENGINE: [&str; 13] = [
     "protocol",
     "python",
     "store",
-    "worker",
 ];
 
 fn main() -> io::Result<()> {

@@ -1,7 +1,7 @@
-//! Saved results are found again by the version of the numerics, so no bit may change without it.
+//! Saved results are found again by the version of the numerics, which must follow the engine.
 
 use ebbtide::{Problem, load_program};
-use ebbtide_runtime::{Local, NUMERICS_VERSION, Options, run};
+use ebbtide_runtime::{BUILD, Local, NUMERICS_VERSION, Options, run};
 use std::process::Command;
 
 const RELEASE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/released/0.1.0");
@@ -9,26 +9,20 @@ const RELEASE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/released
 /// Saved programs, so that no change to tracing or to a model has a part in this.
 const CASES: [(&str, &str); 2] = [("ring.ebb", "short.npz"), ("coastal.ebb", "coastal.npz")];
 
-/// Each version's checksums for the cases. A new version gets a line, and no line is ever changed.
-const PINNED: &[(u32, [&str; 2])] = &[
-    (
-        3,
-        [
-            "5ab1c2b50769dcbc30d64f2b5e34eb5358eb3f8adc8fe7b07738953fb6b506b2",
-            "3a0319d5abf1cbf0a724f254f893682969828a2be500e092a5baf7de8d323303",
-        ],
-    ),
-    (
-        4,
-        [
-            "5ab1c2b50769dcbc30d64f2b5e34eb5358eb3f8adc8fe7b07738953fb6b506b2",
-            "3a0319d5abf1cbf0a724f254f893682969828a2be500e092a5baf7de8d323303",
-        ],
-    ),
+/// What both releases gave for them.
+const PINNED: [&str; 2] = [
+    "5ab1c2b50769dcbc30d64f2b5e34eb5358eb3f8adc8fe7b07738953fb6b506b2",
+    "3a0319d5abf1cbf0a724f254f893682969828a2be500e092a5baf7de8d323303",
 ];
 
 #[test]
-fn the_bits_are_those_of_the_numerics_version() {
+fn no_result_of_an_earlier_release_is_reused() {
+    assert!(![3, 4].contains(&NUMERICS_VERSION));
+    assert_eq!(NUMERICS_VERSION, BUILD as u32);
+}
+
+#[test]
+fn the_bits_do_not_change_unnoticed() {
     let folder = tempfile::tempdir().unwrap();
     let mut tar = Command::new("tar");
     tar.args(["-xzf", &format!("{RELEASE}/stored.tar.gz"), "-C"]).arg(folder.path());
@@ -44,10 +38,5 @@ fn the_bits_are_those_of_the_numerics_version() {
         let options = Options { compiled: false, ..Options::default() };
         run(&problem.program, &inputs, &options, &Local::default()).unwrap().checksum()
     });
-    assert_eq!(
-        PINNED.last(),
-        Some(&(NUMERICS_VERSION, checksums.each_ref().map(String::as_str))),
-        "if the bits are meant to change, raise NUMERICS_VERSION and add a line"
-    );
-    assert!(PINNED.is_sorted_by(|older, newer| older.0 < newer.0));
+    assert_eq!(checksums, PINNED, "if the bits are meant to change, say so in the changelog");
 }

@@ -31,8 +31,12 @@ pub use planning::*;
 pub use profile::*;
 pub use worker::*;
 
-/// Differs between any two builds of the engine whose sources differ, and so whenever
-/// [`NUMERICS_VERSION`] does. No build uses another's checkpoints.
+/// Names the arithmetic in jobs' ids and logbooks' keys. It follows the sources, so that no fix can
+/// be hidden by a result that was saved before it.
+pub const NUMERICS_VERSION: u32 = BUILD as u32;
+
+/// Differs between any two builds of the engine whose sources differ. No build uses another's
+/// checkpoints.
 pub const BUILD: u64 = match u64::from_str_radix(env!("EBBTIDE_BUILD"), 10) {
     Ok(build) => build,
     Err(_) => panic!("the build script gives a number"),

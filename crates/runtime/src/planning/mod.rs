@@ -36,9 +36,6 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use windows::affords;
 
-/// Changes whenever the same program and inputs may give other bits.
-pub const NUMERICS_VERSION: u32 = 4;
-
 /// Keeping payloads takes memory from the snapshots. It may multiply the repeats by this much.
 const OFFLINE_WORTH: f64 = 1.5;
 
