@@ -36,6 +36,7 @@ impl Drop for Worker {
 
 impl Launcher {
     pub fn new(settings: &Settings) -> Self {
+        ebbtide_kernels::tidy_cache(&settings.kernels);
         let (requests, queue) = std::sync::mpsc::channel::<SpawnRequest>();
         let runtime = tokio::runtime::Handle::current();
         // A worker is killed when the thread that started it ends, so one lasting thread does that.

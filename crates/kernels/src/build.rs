@@ -4,6 +4,8 @@ use crate::emit::strips::MOST_ARGUMENTS;
 use crate::source::{Source, Variants};
 use crate::{Compiler, Error};
 use serde::{Deserialize, Serialize};
+use std::fs::File;
+use std::io::{self, Write};
 use std::path::Path;
 use std::sync::Arc;
 
@@ -56,6 +58,9 @@ pub struct Binary {
 /// Every compiler gives the same bits, so the cache does not ask which built an entry.
 const FLAGS: &str = "--edition=2021 --crate-type=cdylib --crate-name=kernels -Copt-level=3 \
     -Cpanic=abort -Ccodegen-units=64 -Clto=off -Cstrip=debuginfo";
+
+/// Starts the name of a build's folder in the cache.
+const WORK: &str = ".tmp";
 
 /// A build that fails with less than this free is put down to the disk.
 const COMPILER_ROOM_BYTES: usize = 64 << 20;
@@ -114,22 +119,13 @@ fn compile(text: String, isa: Isa, cache: &Path) -> Result<Vec<u8>, Error> {
         return Ok(object.into());
     }
     std::fs::create_dir_all(cache).map_err(failed)?;
-    let work = tempfile::tempdir_in(cache).map_err(failed)?;
+    tidy_cache(cache);
+    // Where it cannot be had, nobody gets it to tidy either.
+    let _building = builders(cache).and_then(|lock| lock.lock_shared().map(|()| lock));
+    let work = tempfile::Builder::new().prefix(WORK).tempdir_in(cache).map_err(failed)?;
     std::fs::write(work.path().join("kernels.rs"), text).map_err(failed)?;
-    let output = Compiler::find(work.path())?
-        .command(work.path())
-        .args(FLAGS.split_whitespace())
-        .arg(format!("-Ctarget-feature={}", isa.features()))
-        .args(["kernels.rs", "-o", "kernels.so"])
-        .output()
-        .map_err(failed)?;
-    if !output.status.success() {
-        // A full disk is the machine's fault, which rustc and its linker report in many ways.
-        std::fs::write(work.path().join("room"), vec![0; COMPILER_ROOM_BYTES]).map_err(failed)?;
-        return Err(Error::Compile(
-            String::from_utf8_lossy(&output.stderr).chars().take(4000).collect(),
-        ));
-    }
+    // A linker that was killed looks like any other failure, so only a repeated one is believed.
+    run_compiler(work.path(), isa, cache).or_else(|_| run_compiler(work.path(), isa, cache))?;
     let object = std::fs::read(work.path().join("kernels.so")).map_err(failed)?;
     let staged = work.path().join("entry");
     let contents = [blake3::hash(&object).as_bytes(), &object[..]].concat();
@@ -137,4 +133,42 @@ fn compile(text: String, isa: Isa, cache: &Path) -> Result<Vec<u8>, Error> {
         .and_then(|()| std::fs::rename(staged, entry))
         .map_err(failed)?;
     Ok(object)
+}
+
+fn run_compiler(work: &Path, isa: Isa, cache: &Path) -> Result<(), Error> {
+    let failed = |source| Error::Io { path: cache.into(), source };
+    let output = Compiler::find(work)?
+        .command(work)
+        .args(FLAGS.split_whitespace())
+        .arg(format!("-Ctarget-feature={}", isa.features()))
+        .args(["kernels.rs", "-o", "kernels.so"])
+        .output()
+        .map_err(failed)?;
+    match output.status.code() {
+        Some(0) => Ok(()),
+        None => Err(failed(io::Error::other(format!("rustc ended with {}", output.status)))),
+        Some(_) => {
+            // A full disk is the machine's fault, which rustc and its linker report in many ways.
+            let mut room = tempfile::tempfile_in(work).map_err(failed)?;
+            room.write_all(&vec![0; COMPILER_ROOM_BYTES]).map_err(failed)?;
+            let complaint = String::from_utf8_lossy(&output.stderr).chars().take(4000).collect();
+            Err(Error::Compile(complaint))
+        }
+    }
+}
+
+/// Every build holds this lock, shared, for as long as it has a folder.
+fn builders(cache: &Path) -> io::Result<File> {
+    File::options().read(true).append(true).create(true).open(cache.join("builds.lock"))
+}
+
+/// Deletes the folders of builds that were killed, unless some build is running.
+pub fn tidy_cache(cache: &Path) {
+    let Ok(lock) = builders(cache) else { return };
+    let (Ok(()), Ok(entries)) = (lock.try_lock(), std::fs::read_dir(cache)) else { return };
+    for entry in entries.flatten() {
+        if entry.file_name().as_encoded_bytes().starts_with(WORK.as_bytes()) {
+            _ = std::fs::remove_dir_all(entry.path());
+        }
+    }
 }

@@ -16,7 +16,7 @@ mod schedule;
 mod source;
 mod verdict;
 
-pub use build::{Binary, Isa};
+pub use build::{Binary, Isa, tidy_cache};
 pub use compiler::Compiler;
 pub use cut::{REACH, why_unfused};
 pub use frame::extents;

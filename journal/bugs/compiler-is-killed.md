@@ -1,0 +1,12 @@
+# A killed compiler failed the job
+
+**How it showed.** One SIGKILL to `rustc`, as from a lack of memory, ended a job for good.
+
+**Cause.** Every failure of the compiler counted as one that would repeat.
+
+**Fix.** Death by a signal is the machine's fault, and costs a recovery. A killed linker looks like an ordinary failure, so any failure is
+tried once more before it is believed.
+
+**Test.** `test_a_job_outlives_its_compiler_or_linker` in `tests/test_compiling.py`.
+
+**Cost.** A build that really cannot succeed takes twice as long to say so. A linker that is killed twice running still fails the job.
