@@ -23,7 +23,7 @@ class JobReport(Report):
 
     def _rows(self) -> dict[str, str]:
         submitted, started, ended = (self.times[key] for key in ("submitted", "started", "ended"))
-        return {
+        rows = {
             "job": self.job,
             "owners": ", ".join(self.owners),
             "model": self.names["model"] or "",
@@ -33,8 +33,9 @@ class JobReport(Report):
             "ranks": str(self.ranks),
             "took": f"{ended - started:.1f} s" if started and ended else "",
             "misfit": "" if self.misfit is None else repr(self.misfit),
-            "stage": " ".join(self._summary.split()),
+            "stage": self._summary,
         }
+        return {label: _native.printable_line(text) for label, text in rows.items()}
 
 
 class JobList(list[JobReport]):

@@ -6,6 +6,8 @@ from collections.abc import Iterable, Mapping, Sequence
 from html import escape
 from typing import TYPE_CHECKING, Any
 
+from ebbtide import _native
+
 LABEL_WIDTH = 12
 
 
@@ -45,7 +47,7 @@ class Report(Summarised):
     __slots__ = ("__dict__", "_summary")
 
     def __init__(self, summary: str, figures: str) -> None:
-        self._summary = summary
+        self._summary: str = _native.printable(summary)
         vars(self).update(json.loads(figures))
 
     def __repr__(self) -> str:

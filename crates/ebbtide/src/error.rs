@@ -1,3 +1,4 @@
+use crate::printable;
 use std::path::Path;
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
@@ -5,17 +6,17 @@ pub type Result<T, E = Error> = std::result::Result<T, E>;
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
     /// The job was not started, because no schedule fits its budget or no machines can hold it.
-    #[error("{0}")]
+    #[error("{}", printable(.0))]
     Refused(String),
     /// The inputs or options do not suit the program.
-    #[error("{0}")]
+    #[error("{}", printable(.0))]
     Input(String),
     /// The model itself failed: a check, a NaN, a deadlock. Running it again would do the same.
-    #[error("{0}")]
+    #[error("{}", printable(.0))]
     Model(String),
     #[error("cancelled")]
     Cancelled,
-    #[error("{0}")]
+    #[error("{}", printable(.0))]
     Cluster(String),
     #[error("cannot {action}: {cause}")]
     Io { action: String, cause: std::io::Error },

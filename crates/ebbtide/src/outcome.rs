@@ -160,7 +160,8 @@ impl fmt::Display for Outcome {
         let stats = &self.stats;
         let ranks = self.origin.ranks;
         let plural = if ranks == 1 { "" } else { "s" };
-        writeln!(f, "model       {}, on {ranks} rank{plural}", self.origin.model())?;
+        let model = crate::printable_line(self.origin.model());
+        writeln!(f, "model       {model}, on {ranks} rank{plural}")?;
         writeln!(f, "misfit      {:?}", self.misfit)?;
         for (name, gradient) in &self.gradient {
             let norm = crate::check::norm(gradient.elements.iter().copied());

@@ -46,7 +46,10 @@ impl Problem {
     pub fn from_npz(program: Program, path: &Path) -> Result<Self> {
         npz::check_looks(path, &program.notes)?;
         let names = program.inputs.keys().chain(program.shaped_by.keys());
-        let inputs = npz::read(path, names.map(|name| &**name))?;
+        let suits = |name: &str, shape: &[usize]| {
+            program.inputs.get(name).map_or(Ok(()), |ty| check_shape(name, shape, ty))
+        };
+        let inputs = npz::read(path, names.map(|name| &**name), suits)?;
         Ok(Self { program: Arc::new(program), inputs })
     }
 
@@ -97,11 +100,7 @@ impl Problem {
     pub(crate) fn read_inputs(&self) -> Result<BTreeMap<&str, &Tensor>> {
         let checked = |(name, ty): (&Arc<str>, &Type)| match self.inputs.get_key_value(name) {
             None => Err(Error::Input(format!("the input `{name}` is missing"))),
-            Some((_, input)) if input.shape != *ty.shape => Err(Error::Input(format!(
-                "the input `{name}` has shape {:?}, but the program was traced for {:?}",
-                input.shape, ty.shape
-            ))),
-            Some((name, input)) => Ok((&**name, input)),
+            Some((name, input)) => check_shape(name, &input.shape, ty).map(|()| (&**name, input)),
         };
         self.program.inputs.iter().map(checked).collect()
     }
@@ -121,6 +120,16 @@ impl Problem {
 
     pub fn read(from: impl Read) -> io::Result<Self> {
         PROBLEM.read(from)
+    }
+}
+
+fn check_shape(name: &str, shape: &[usize], traced: &Type) -> Result<()> {
+    match *shape == *traced.shape {
+        true => Ok(()),
+        false => Err(Error::Input(format!(
+            "the input `{name}` has shape {shape:?}, but the program was traced for {:?}",
+            traced.shape
+        ))),
     }
 }
 

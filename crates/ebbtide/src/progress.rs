@@ -127,6 +127,6 @@ impl fmt::Display for Progress {
         if self.recoveries > 0 {
             write!(f, ", recoveries: {}", self.recoveries)?;
         }
-        self.note.iter().try_for_each(|note| write!(f, " ({note})"))
+        self.note.iter().try_for_each(|note| write!(f, " ({})", crate::printable_line(note)))
     }
 }

@@ -8,7 +8,8 @@
 use crate::*;
 use rayon::prelude::*;
 use rustc_hash::{FxHashMap, FxHashSet};
-use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
+use serde::de::{Error, SeqAccess, Visitor};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -31,10 +32,35 @@ pub struct ClassedProgram {
     pub default_wrt: Vec<Arc<str>>,
     pub coasts: BTreeMap<Arc<[usize]>, Arc<[usize]>>,
     /// In the order of their lowest ranks. Older formats have each rank's own program here.
-    #[serde(rename = "ranks")]
+    #[serde(rename = "ranks", deserialize_with = "one_for_a_rank")]
     pub classes: Vec<RankProgram>,
-    #[serde(rename = "members", default)]
+    #[serde(rename = "members", default, deserialize_with = "one_for_a_rank")]
     pub ranks: Vec<Member>,
+}
+
+/// Stops at the limit, since a few deflated bytes can list millions.
+fn one_for_a_rank<'de, D: Deserializer<'de>, T: Deserialize<'de>>(
+    from: D,
+) -> Result<Vec<T>, D::Error> {
+    struct Bounded<T>(Vec<T>);
+    impl<'de, T: Deserialize<'de>> Visitor<'de> for Bounded<T> {
+        type Value = Vec<T>;
+
+        fn expecting(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+            write!(f, "at most {MAX_RANKS} ranks")
+        }
+
+        fn visit_seq<A: SeqAccess<'de>>(mut self, mut items: A) -> Result<Vec<T>, A::Error> {
+            while let Some(item) = items.next_element()? {
+                if self.0.len() == MAX_RANKS {
+                    return Err(A::Error::invalid_length(MAX_RANKS + 1, &self));
+                }
+                self.0.push(item);
+            }
+            Ok(self.0)
+        }
+    }
+    from.deserialize_seq(Bounded(Vec::new()))
 }
 
 /// By a global array's name, what is added to the indices along its axes, the last axis first.

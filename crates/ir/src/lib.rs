@@ -39,7 +39,7 @@ pub use sweeps::*;
 pub use text::ParseError;
 pub use types::*;
 pub use typing::output_types;
-pub use verify::VerifyError;
+pub use verify::{VerifyError, check_output_name};
 
 /// The text of [`math`], for compiled kernels to include.
 pub const MATH_SOURCE: &str = include_str!("math.rs");

@@ -32,6 +32,17 @@ fn each_refused(lines: &str) {
 }
 
 #[test]
+fn a_sum_ends_with_as_many_totals_as_it_started_with() {
+    refused(
+        "rank 0 {
+            v0: float[4] = const [0]
+            v1: int = start_sum(v0) context=c0 group=all totals=4
+            v2: float[3] = finish_sum(v1) context=c0 ; error: has 4 totals, not 3
+        }",
+    );
+}
+
+#[test]
 fn shapes_and_element_types() {
     each_refused(
         r#"

@@ -2,9 +2,9 @@
 
 use crate::Traced;
 use crate::array::whole;
-use crate::error::ensure;
+use crate::error::reject;
 use crate::trace::{self, Mark, emit_as, emit_effect};
-use ebbtide_ir::{Op, Pick};
+use ebbtide_ir::{Op, Pick, check_output_name};
 
 /// Adds every element to the job's misfit. The ranks' terms add up to what one rank would add, or
 /// the model is refused. So a global sum or a prior that all ranks add counts once.
@@ -37,10 +37,7 @@ pub fn record(name: &str, x: impl Into<Traced>) {
 /// Writes this rank's part of an output with the given global shape.
 #[track_caller]
 pub fn record_part(name: &str, shape: &[usize], place: &[Pick], x: impl Into<Traced>) {
-    let plain = !name.is_empty() && !name.contains(|c: char| c == '/' || c.is_control());
-    ensure!(plain, Malformed, "{name:?} cannot name an array in a result's file");
-    let taken = ["misfit", "provenance"].contains(&name) || name.starts_with("gradient_");
-    ensure!(!taken, Malformed, "a result's file keeps `misfit`, `provenance` and `gradient_...`");
+    check_output_name(name).unwrap_or_else(|problem| reject(problem));
     let op = Op::Record { output: name.into(), shape: shape.into(), selection: place.into() };
     emit_effect(op, &[x.into()]);
 }

@@ -9,6 +9,16 @@ import_exception!(ebbtide.errors, Refused);
 import_exception!(ebbtide.errors, RunError);
 import_exception!(ebbtide.errors, TraceError);
 
+#[pyfunction]
+pub fn printable(text: &str) -> String {
+    ebbtide::printable(text)
+}
+
+#[pyfunction]
+pub fn printable_line(text: &str) -> String {
+    ebbtide::printable_line(text)
+}
+
 pub fn from_job(error: ebbtide::Error) -> PyErr {
     let message = error.to_string();
     match error {

@@ -35,6 +35,8 @@ mod _native {
         time_loop, when, while_loop,
     };
     #[pymodule_export]
+    use crate::errors::{printable, printable_line};
+    #[pymodule_export]
     use crate::files::{name_axes, replace_whole, write_npz};
     #[pymodule_export]
     use crate::grid::Grid;

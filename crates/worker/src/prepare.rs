@@ -18,6 +18,7 @@ pub fn compile(Compilation { program, ranks, goal, fuses }: Compilation) -> Resu
     if program.ranks.len() != ranks as usize {
         return Err(Error::Rejected(format!("the program does not have {ranks} ranks")));
     }
+    program.verify_names().map_err(Error::rejected)?;
     let job = CompiledJob::new(&program, &goal, fuses)?;
     ebbtide_model::check_wrt(&program, &job.summary.wrt).map_err(Error::rejected)?;
     let compiled = Compiled {

@@ -3,6 +3,7 @@
 use super::{Values, Variable};
 use crate::{Error, Result, Tensor, Tensors};
 use ebbtide_ir::Notes;
+use ebbtide_protocol::limits;
 use npyz::{DType, NpyFile, Order, TypeChar, WriterBuilder};
 use rayon::prelude::*;
 use serde_json::Value;
@@ -12,25 +13,60 @@ use std::io::{self, BufReader, BufWriter, Read, Seek, Write};
 use std::path::Path;
 use zip::{CompressionMethod, ZipArchive, ZipWriter, result::ZipError, write::SimpleFileOptions};
 
-/// Reads those of the named arrays that the archive has.
-pub fn read<'a>(path: &Path, names: impl IntoIterator<Item = &'a str>) -> Result<Tensors> {
+/// NumPy's own limit.
+const HEADER_BYTES: usize = 10_000;
+
+/// Reads those of the named arrays that the archive has. A small file can stand for gigabytes, so
+/// no array is unpacked before `suits` has accepted its shape.
+pub fn read<'a>(
+    path: &Path,
+    names: impl IntoIterator<Item = &'a str>,
+    suits: impl Fn(&str, &[usize]) -> Result<()> + Sync,
+) -> Result<Tensors> {
+    let unreadable = Error::io("read", path);
     let read = |name: &str| {
         // Each has its own place in the file, so that they are read and unpacked side by side.
-        let mut archive = ZipArchive::new(BufReader::new(File::open(path)?))?;
+        let open = || io::Result::Ok(ZipArchive::new(BufReader::new(File::open(path)?))?);
+        let mut archive = open().map_err(unreadable)?;
         let mut entry = match archive.by_name(&format!("{name}.npy")) {
             Err(ZipError::FileNotFound) => return Ok(None),
-            entry => BufReader::with_capacity(1 << 16, entry?),
+            entry => BufReader::with_capacity(1 << 16, entry.map_err(|e| unreadable(e.into()))?),
         };
-        let named = |why| io::Error::other(format!("the array `{name}`: {why}"));
-        let array = NpyFile::new(&mut entry).and_then(decode).map_err(named)?;
+        let named = |why| unreadable(io::Error::other(format!("the array `{name}`: {why}")));
+        let file = open_array(&mut entry).map_err(named)?;
+        let shape = Vec::from_iter(file.shape().iter().map(|&extent| extent as usize));
+        suits(name, &shape)?;
+        let bytes = shape.iter().fold(8, |bytes, &extent| u64::saturating_mul(bytes, extent as _));
+        limits::check(&format!("bytes of the input `{name}`"), bytes, limits::BLOB_BYTES)?;
+        let array = decode(file, shape).map_err(named)?;
         // An entry's checksum is tested only when its end is read.
         io::copy(&mut entry, &mut io::sink()).map_err(named)?;
         Ok(Some((name.into(), array)))
     };
     let names: BTreeSet<&str> = names.into_iter().collect();
-    let arrays: Vec<io::Result<_>> = names.into_par_iter().map(read).collect();
-    let arrays = arrays.into_iter().filter_map(io::Result::transpose);
-    arrays.collect::<io::Result<_>>().map_err(Error::io("read", path))
+    let arrays: Vec<Result<_>> = names.into_par_iter().map(read).collect();
+    arrays.into_iter().filter_map(Result::transpose).collect()
+}
+
+/// The parser's time doubles with each bracket in a header, so it gets only one that is plain.
+fn open_array(mut entry: impl Read) -> io::Result<NpyFile<impl Read>> {
+    let mut start = vec![0; 12];
+    entry.read_exact(&mut start)?;
+    let (text_from, len) = match start[6] {
+        1 => (10, u16::from_le_bytes([start[8], start[9]]).into()),
+        _ => (12, u32::from_le_bytes([start[8], start[9], start[10], start[11]]) as usize),
+    };
+    let not_plain = || io::Error::other("it is not a plain array of numbers");
+    if !(2..=HEADER_BYTES).contains(&len) {
+        return Err(not_plain());
+    }
+    start.resize(text_from + len, 0);
+    entry.read_exact(&mut start[12..])?;
+    // One opens the header, one the shape, and a date's unit has the third.
+    if start[text_from..].iter().filter(|byte| b"{([".contains(byte)).count() > 3 {
+        return Err(not_plain());
+    }
+    NpyFile::new(io::Cursor::new(start).chain(entry))
 }
 
 /// Refuses an archive that differs in something that the model looked at, besides numbers and
@@ -41,7 +77,7 @@ pub fn check_looks(path: &Path, notes: &Notes) -> Result<()> {
         Ok(match question.strip_prefix("the type of ") {
             Some(name) => match archive.by_name(&format!("{}.npy", name.trim_matches('`'))) {
                 Err(ZipError::FileNotFound) => Value::Null,
-                entry => match NpyFile::new(entry?)?.dtype() {
+                entry => match open_array(entry?)?.dtype() {
                     DType::Plain(ty) if ty.type_char() == TypeChar::Float => "float64".into(),
                     DType::Plain(ty) if ty.type_char() == TypeChar::Bool => "bool".into(),
                     _ => "int64".into(),
@@ -66,14 +102,20 @@ pub fn check_looks(path: &Path, notes: &Notes) -> Result<()> {
     Ok(())
 }
 
-fn decode(file: NpyFile<impl Read>) -> io::Result<Tensor> {
+fn decode(file: NpyFile<impl Read>, shape: Vec<usize>) -> io::Result<Tensor> {
     fn all<T: npyz::Deserialize>(
         file: NpyFile<impl Read>,
         widen: fn(T) -> f64,
     ) -> io::Result<Vec<f64>> {
         file.data().map_err(io::Error::other)?.map(|element| element.map(widen)).collect()
     }
-    let shape: Vec<usize> = file.shape().iter().map(|&extent| extent as usize).collect();
+    fn exact<T: npyz::Deserialize + Into<i128>>(file: NpyFile<impl Read>) -> io::Result<Vec<f64>> {
+        let widen = |x: T| match x.into() {
+            x if x.abs() <= 1 << 53 => Ok(x as f64),
+            _ => Err(io::Error::other("it holds integers beyond 2**53")),
+        };
+        file.data().map_err(io::Error::other)?.map(|element| widen(element?)).collect()
+    }
     let (order, dtype) = (file.order(), file.dtype());
     let kind = match &dtype {
         DType::Plain(plain) => Some((plain.type_char(), plain.size_field())),
@@ -82,11 +124,11 @@ fn decode(file: NpyFile<impl Read>) -> io::Result<Tensor> {
     let data = match kind {
         Some((TypeChar::Float, 8)) => all(file, |x: f64| x),
         Some((TypeChar::Float, 4)) => all(file, |x: f32| x.into()),
-        Some((TypeChar::Int, 8)) => all(file, |x: i64| x as f64),
+        Some((TypeChar::Int, 8)) => exact::<i64>(file),
         Some((TypeChar::Int, 4)) => all(file, |x: i32| x.into()),
         Some((TypeChar::Int, 2)) => all(file, |x: i16| x.into()),
         Some((TypeChar::Int, 1)) => all(file, |x: i8| x.into()),
-        Some((TypeChar::Uint, 8)) => all(file, |x: u64| x as f64),
+        Some((TypeChar::Uint, 8)) => exact::<u64>(file),
         Some((TypeChar::Uint, 4)) => all(file, |x: u32| x.into()),
         Some((TypeChar::Uint, 2)) => all(file, |x: u16| x.into()),
         Some((TypeChar::Uint, 1)) => all(file, |x: u8| x.into()),

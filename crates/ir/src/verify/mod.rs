@@ -12,9 +12,12 @@
 //! messages and sums match up.
 
 mod classes;
+mod names;
 mod scope;
 mod sweeps;
 mod traced;
+
+pub use names::check_output_name;
 
 use crate::{Problem, Rank};
 use std::fmt;

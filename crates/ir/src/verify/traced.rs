@@ -85,6 +85,7 @@ impl<'a> Job<'a> {
             rank: Rank(index as u32),
             tables,
             numbers: FxHashMap::default(),
+            sums: FxHashMap::default(),
             loops: Vec::new(),
             steps: 0,
             outputs: Vec::new(),
@@ -101,6 +102,8 @@ struct Traced<'a> {
     tables: &'a Tables,
     /// The integer constants, any of which may be a tag.
     numbers: FxHashMap<Value, f64>,
+    /// How many totals each request for a sum stands for.
+    sums: FxHashMap<Value, usize>,
     loops: Vec<(u64, Site)>,
     steps: u64,
     outputs: Vec<(&'a str, Output<'a>, Site)>,
@@ -172,9 +175,19 @@ impl<'a> Rules<'a> for Traced<'a> {
             Op::Post { channel, .. } | Op::Probe { channel, .. } => {
                 self.check_tag(channel, inst.args[1])?;
             }
-            Op::StartSum { group: Group::Only(members), .. } => self.check_group(members)?,
+            Op::StartSum { group, totals, .. } => {
+                self.sums.insert(inst.outs[0], *totals);
+                if let Group::Only(members) = group {
+                    self.check_group(members)?;
+                }
+            }
+            Op::FinishSum { .. } => {
+                let taken = self.tables[inst.outs[0]].elements();
+                let totals = self.sums.get(&inst.args[0]).copied().unwrap_or(taken);
+                require!(totals == taken, Shape, "the sum has {totals} totals, not {taken}");
+            }
             Op::Step | Op::AddMisfit | Op::Check { .. } | Op::Wait(_) | Op::Choose { .. } => {}
-            Op::StartSum { group: Group::All, .. } | Op::FinishSum { .. } | Op::AssumeEqual(_) => {}
+            Op::AssumeEqual(_) => {}
             Op::When { .. } | Op::Repeat { .. } | Op::Custom { .. } | array_ops!() => {}
         }
         Ok(())

@@ -4,7 +4,7 @@ use crate::arguments::{Asking, JobArgs};
 use crate::clusters::{connect, repair};
 use crate::output::{Destination, print, print_outcome};
 use crate::run;
-use ebbtide::{JobId, Progress, Result};
+use ebbtide::{JobId, Progress, Result, printable_line};
 use serde_json::json;
 use std::array;
 use std::iter::once;
@@ -66,6 +66,7 @@ fn table(jobs: &[Progress]) -> String {
             job.misfit.map(|misfit| format!("{misfit:.6e}")).unwrap_or_default(),
             job.to_string(),
         ]
+        .map(|cell| printable_line(&cell))
     };
     let headings =
         ["job", "user", "submitted", "model", "inputs", "ranks", "series", "misfit", "stage"];

@@ -2,7 +2,7 @@
 
 use crate::python;
 use ebbtide::files::{Reservation, is_zarr_store};
-use ebbtide::{Error, Outcome, Result};
+use ebbtide::{Error, Outcome, Result, printable};
 use serde_json::Value;
 use std::fmt::Display;
 use std::io::{ErrorKind, Write};
@@ -11,7 +11,7 @@ use std::path::Path;
 /// Prints an answer for a person, or as one JSON object.
 pub fn print(json: bool, text: impl Display, object: Value) -> Result<()> {
     let answer: &dyn Display = if json { &object } else { &text };
-    match writeln!(std::io::stdout(), "{answer}") {
+    match writeln!(std::io::stdout(), "{}", printable(&answer.to_string())) {
         Err(error) if error.kind() == ErrorKind::BrokenPipe => Ok(()),
         written => written.map_err(Error::io("write", Path::new("standard output"))),
     }
