@@ -142,6 +142,7 @@ pub fn plan(
     };
     let rank_bytes = limits.rank_bytes.unwrap_or(u64::MAX);
     let found = within(rank_bytes, limits.machine_bytes);
+    let enough = |rank_bytes, machine_bytes| within(rank_bytes, machine_bytes).filter(can_be_quick);
     if let Some(mut best) = found.clone().filter(can_be_quick) {
         // Fresh memory takes time too. Shrink it for as long as the repeats alone cost less.
         let bare = together.iter().map(|need| need.first.max(need.reverse)).max().unwrap_or(0);
@@ -161,16 +162,27 @@ pub fn plan(
         return Ok(with_disks(best));
     }
 
-    let of_machines = limits
-        .rank_bytes
-        .is_none_or(|bytes| within(bytes, u64::MAX).filter(can_be_quick).is_some());
+    // Several loops may repeat more with more memory, since the sharing weighs steps by their cost.
+    // The plan for the least that is enough then serves, so no budget above a named one is refused.
+    let least_for_a_rank = || least(0, u64::MAX, |bytes| enough(bytes, u64::MAX).is_some());
+    let of_a_rank = enough(rank_bytes, u64::MAX).map_or_else(least_for_a_rank, |_| rank_bytes);
+    let of_machines = of_a_rank <= rank_bytes;
+    let least_bytes = match of_machines {
+        true => least(0, u64::MAX, |bytes| enough(of_a_rank, bytes).is_some()),
+        false => of_a_rank,
+    };
+    if of_machines
+        && least_bytes <= limits.machine_bytes
+        && let Some(plan) = enough(of_a_rank, least_bytes)
+    {
+        return Ok(with_disks(plan));
+    }
     let with =
         |bytes| if of_machines { sharing(rank_bytes, bytes) } else { sharing(bytes, u64::MAX) };
-    let is_enough = |bytes| with(bytes).cheapest().filter(can_be_quick).is_some();
     Err(Refusal {
         of_machines,
         given_bytes: if of_machines { limits.machine_bytes } else { rank_bytes },
-        least_bytes: least(0, u64::MAX, is_enough),
+        least_bytes,
         least_at_all_bytes: least(0, u64::MAX, |bytes| with(bytes).fits()),
         max_recompute: limits.max_recompute,
         recompute: found.map(|plan| recompute(&fullest(&plan))),
