@@ -116,7 +116,10 @@ impl Timeline {
         let loops = self.trails.iter_mut().zip(plans);
         for (trail, plan) in loops.filter(|(_, plan)| plan.schedule.disk.states > 0) {
             let (shelved, disk) = (&mut trail.shelved, plan.schedule.disk);
-            shelved.lose_up_to(disk.states.min(trail.steps.saturating_sub(1) / disk.period), plan);
+            // A reversal that resumes has written none, and needs the state after its steps too.
+            let passed = trail.steps.saturating_sub(1) / disk.period;
+            let needed = if shelved.end == 0 { disk.states } else { disk.states.min(passed) };
+            shelved.lose_up_to(needed, plan);
             let allotment = self.shelf.allotment.as_ref().filter(|room| !room.has_given_way());
             let has_room = allotment.is_some_and(|room| self.shelf.end <= room.most_bytes());
             let lost = allotment.map_or(u64::MAX, |_| shelved.lost);

@@ -216,6 +216,21 @@ fn a_resumed_job_writes_its_disk_level_again() {
 }
 
 #[test]
+fn a_reversal_that_resumes_at_a_state_of_the_disk_level_does_not_look_for_it() {
+    let case = relay(2, 200);
+    let (job, expected) = (case.shelving(3, 100), bits(&case.outcome().unwrap()));
+    let shelf = Shelf::new(&job.plan);
+    case.simulate(&job, 0, None, &shelf).unwrap();
+    let boundaries = Vec::from_iter(shelf.complete().into_iter().filter(|from| from.is_reverse()));
+    assert!(boundaries.len() > 10);
+    for from in boundaries {
+        let resume = Resume { earlier: Vec::new(), ..shelf.resume(from) };
+        let outcome = case.run_in_turns(&job, &on(&volumes()), Some(resume), |_| ()).unwrap();
+        assert_eq!(bits(&outcome), expected, "from {from:?}");
+    }
+}
+
+#[test]
 fn older_checkpoints_save_the_reverse_pass_its_recomputation() {
     let case = relay(2, 200);
     let job = case.with_snapshots(30);
