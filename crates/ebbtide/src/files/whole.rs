@@ -1,7 +1,7 @@
 //! Output files appear whole or not at all.
 
 use crate::{Error, Result};
-use rustix::fs::{FallocateFlags, fallocate};
+use rustix::fs::{CWD, FallocateFlags, RenameFlags, fallocate, renameat_with};
 use rustix::io::Errno;
 use std::fs::{self, File, Metadata, Permissions};
 use std::io::{self, BufWriter, Write};
@@ -48,14 +48,29 @@ pub fn replace_whole(path: &Path, make: impl FnOnce(&Path) -> io::Result<()>) ->
     sync_contents(&staged)?;
     new.sync_all()?;
     if staged.is_dir() && is_zarr_store(&target) {
-        // A folder cannot be renamed over another, so the older one steps aside first.
-        let aside = staged.with_added_extension("replaced");
-        fs::rename(&target, &aside)?;
-        fs::rename(&staged, &target).inspect_err(|_| _ = fs::rename(&aside, &target))?;
+        exchange(&staged, &target)?;
     } else {
         fs::rename(&staged, &target)?;
     }
     File::open(folder)?.sync_all()
+}
+
+/// A folder cannot be renamed over another, so the two change places.
+fn exchange(staged: &Path, target: &Path) -> io::Result<()> {
+    match renameat_with(CWD, staged, CWD, target, RenameFlags::EXCHANGE) {
+        Err(Errno::INVAL | Errno::NOSYS | Errno::OPNOTSUPP) => exchange_in_steps(staged, target),
+        done => Ok(done?),
+    }
+}
+
+/// For network file systems. Until the new store has its name, the old one is where its owner will
+/// see it, and where nothing deletes it.
+fn exchange_in_steps(staged: &Path, target: &Path) -> io::Result<()> {
+    let mut names = (1u64..).map(|n| target.with_extension(format!("replaced-{n}.zarr")));
+    let aside = names.find(|name| !name.exists()).expect("the names never end");
+    fs::rename(target, &aside)?;
+    fs::rename(staged, target).inspect_err(|_| _ = fs::rename(&aside, target))?;
+    fs::rename(aside, staged)
 }
 
 /// The only kind of folder that is ever replaced.
@@ -101,4 +116,19 @@ impl Reservation {
             Err(errno) => Err(Error::io("write", &self.path)(errno.into())),
         }
     }
+}
+
+#[test]
+fn an_exchange_in_steps_never_deletes_the_old_store() {
+    let folder = tempfile::tempdir().unwrap();
+    let [staged, target, earlier] =
+        ["new", "best.zarr", "best.replaced-1.zarr"].map(|name| folder.path().join(name));
+    let make = |store: &Path, part| fs::create_dir_all(store.join(part)).unwrap();
+    make(&target, "old");
+    make(&earlier, "older");
+    assert!(exchange_in_steps(&staged, &target).is_err() && target.join("old").exists());
+    make(&staged, "new");
+    exchange_in_steps(&staged, &target).unwrap();
+    assert!(target.join("new").exists() && staged.join("old").exists());
+    assert!(earlier.join("older").exists());
 }
