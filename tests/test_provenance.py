@@ -1,13 +1,15 @@
 """Every saved result has its coordinates and units, and says what made it."""
 
 import json
+import os
+import re
 import zipfile
 
 import numpy as np
 import pytest
 import xarray as xr
 from blake3 import blake3
-from harness import ask
+from harness import ask, ebbtide
 
 import ebbtide as eb
 
@@ -93,3 +95,19 @@ def test_an_npz_is_the_same_with_and_without_python(desk, dims):
     assert saved.pop("units") == {"misfit": "m2", "area": "m2"}
     assert saved.pop("axes") == {name: [*x.dims] for name, x in result.to_dataset().items()}
     assert saved == result.provenance
+
+
+def test_inputs_that_are_written_during_the_run_label_nothing(desk, model):
+    inputs, other, out = (desk.folder / name for name in ("inputs.nc", "other.nc", "out.nc"))
+    INPUTS.to_netcdf(inputs)
+    INPUTS.assign_coords(lat=[-10.0, -11.0]).to_netcdf(other)
+    last_line = f"    import os; os.replace({str(other)!r}, {str(inputs)!r})\n"
+    (desk.folder / "sø.py").write_text(MODEL + last_line)
+    os.utime(inputs, (0, 0))
+    done = ebbtide("forward", model, inputs, ranks=1, out=out, dir=desk.store, interpret=True)
+    assert done.returncode == 1 and "written during the run" in done.stderr and not out.exists()
+
+    (2 * INPUTS).to_netcdf(other)
+    job = re.search(r"ebbtide result (\w+)", done.stderr)[1]
+    done = ebbtide("result", job, inputs=other, out=out, dir=desk.store)
+    assert done.returncode == 1 and "`depth` differs" in done.stderr and not out.exists()

@@ -14,7 +14,7 @@ from ebbtide import _native
 from ebbtide.calibration.command import calibrate
 from ebbtide.errors import Error, Refused
 from ebbtide.files import Dataset, spare, write_whole
-from ebbtide.results import Result
+from ebbtide.results import fetched
 from ebbtide.run import problem
 
 
@@ -23,7 +23,7 @@ def trace(model: str, inputs: str, ranks: str, *wrt: str) -> bytes:
 
 
 def save(result: str, inputs: str, out: str) -> None:
-    Result(_native.Outcome.from_bytes(Path(result).read_bytes()), Dataset(inputs)).save(out)
+    fetched(_native.Outcome.from_bytes(Path(result).read_bytes()), Dataset(inputs)).save(out)
 
 
 def gauges(arguments: str) -> bytes:

@@ -6,9 +6,9 @@ from typing import Any, Unpack
 
 from ebbtide import _native
 from ebbtide.errors import Error
-from ebbtide.files import Dataset, Source
+from ebbtide.files import Dataset, Outline, Source
 from ebbtide.program import Model
-from ebbtide.results import Result
+from ebbtide.results import Result, fetched
 from ebbtide.run import Cluster, Options, Place, Progress, connected, parse, problem, watcher
 from ebbtide.summaries import Report, Summarised, html_table, labelled_lines
 
@@ -59,7 +59,7 @@ class JobList(list[JobReport]):
 class Job(Summarised):
     """A submitted gradient. Another program reaches it by its `id`, on the same cluster.
 
-    `inputs` only gives the result its coordinates.
+    `inputs` only gives the result its coordinates. They must be the job's own.
     """
 
     def __init__(
@@ -72,7 +72,7 @@ class Job(Summarised):
     ) -> None:
         self.id = id
         self._cluster, self._dir = cluster, dir
-        self._inputs = {} if inputs is None else inputs
+        self._inputs: Source | Outline = {} if inputs is None else inputs
 
     def __repr__(self) -> str:
         """It asks the cluster."""
@@ -92,7 +92,10 @@ class Job(Summarised):
     def result(self, progress: Progress = True) -> Result:
         """Waits for the result, and fetches it."""
         self.wait(progress)
-        return Result(self._ask(_native.result), Dataset(self._inputs))
+        outcome = self._ask(_native.result)
+        if isinstance(self._inputs, Outline):
+            return Result(outcome, self._inputs)
+        return fetched(outcome, Dataset(self._inputs))
 
     def cancel(self) -> JobReport:
         return JobReport(*self._ask(_native.cancel))
@@ -120,11 +123,13 @@ def submit(
     **options: Unpack[Options],
 ) -> Job:
     """Queues a gradient and returns at once. Arguments are those of `gradient`."""
-    parsed = parse(options, inputs)
-    job = problem(model, Dataset(inputs), ranks, parsed.wrt)
+    parsed, dataset = parse(options, inputs), Dataset(inputs)
+    job = problem(model, dataset, ranks, parsed.wrt)
     with connected(cluster, dir) as connection:
         id = _native.submit(connection._client, job, parsed)
-    return Job(id, cluster=cluster, dir=dir, inputs=inputs)
+    submitted = Job(id, cluster=cluster, dir=dir)
+    submitted._inputs = dataset.outline()
+    return submitted
 
 
 def list_jobs(*, cluster: Cluster | Place | None = None, dir: Place | None = None) -> JobList:

@@ -3,7 +3,6 @@
 import json
 import os
 from functools import cached_property
-from pathlib import Path
 from types import SimpleNamespace
 from typing import TYPE_CHECKING, Any
 
@@ -12,8 +11,8 @@ from numpy.typing import NDArray
 
 from ebbtide import _native
 from ebbtide.errors import InputError
-from ebbtide.files import Dataset, save_arrays, spare
-from ebbtide.files.axes import label_among
+from ebbtide.files import Dataset, Outline, save_result
+from ebbtide.files.axes import Label, label_among
 from ebbtide.summaries import Summarised
 
 if TYPE_CHECKING:
@@ -23,9 +22,9 @@ if TYPE_CHECKING:
 class Result(Summarised):
     """A saved result. Printing it gives a summary."""
 
-    def __init__(self, outcome: Any, inputs: Dataset) -> None:
+    def __init__(self, outcome: Any, inputs: Dataset | Outline) -> None:
         self._outcome = outcome
-        self._labels, self._source = inputs.labels(), inputs.path
+        self._inputs = inputs.outline() if isinstance(inputs, Dataset) else inputs
         self.misfit: float = outcome.misfit
         #: BLAKE3 of the misfit and the gradients.
         self.checksum: str = outcome.checksum
@@ -41,7 +40,8 @@ class Result(Summarised):
     @cached_property
     def gradient(self) -> "dict[str, xarray.DataArray]":
         """The misfit's derivative for each input of `wrt`, with that input's axes."""
-        return {name: self._as_gradient(name, x) for name, x in self._outcome.gradient()}
+        labels, notes = self._inputs.labels, self._outcome.notes
+        return {k: as_gradient(k, x, labels.get(k), notes) for k, x in self._outcome.gradient()}
 
     @cached_property
     def outputs(self) -> "dict[str, xarray.DataArray]":
@@ -57,32 +57,50 @@ class Result(Summarised):
 
     def save(self, path: str | os.PathLike[str]) -> None:
         """Writes an `.npz`, NetCDF or Zarr file whole. On failure, nothing is left or lost."""
-        spare(self._source, path)
-        save_arrays(self.to_dataset(), Path(path))
-
-    def _as_gradient(self, name: str, values: NDArray[Any]) -> "xarray.DataArray":
-        import xarray
-
-        label = self._labels.get(name)
-        attrs = {"long_name": f"derivative of the misfit with respect to {name}"}
-        if label is None:
-            return xarray.DataArray(values, name=name, attrs=attrs)
-        if label.model_shape != values.shape:
-            raise InputError(
-                f"the inputs' `{name}` has shape {label.model_shape}, but its gradient has "
-                f"{values.shape}: they are not this job's"
-            )
-        if label.units:
-            above = self._outcome.notes.get("units of misfit", "1")
-            attrs["units"] = above if str(label.units) == "1" else f"{above}/({label.units})"
-        return label.restore(values).rename(name).assign_attrs(attrs)
+        save_result(self.to_dataset(), path, self._inputs)
 
     def _as_output(self, name: str, values: NDArray[Any]) -> "xarray.DataArray":
         notes = self._outcome.notes
         names = tuple(json.loads(notes.get(f"axes of {name}", "[]")))
-        array = label_among(self._labels.values(), names, values.shape).restore(values)
+        try:
+            label = label_among(self._inputs.labels, self._outcome.inputs, names, values.shape)
+        except InputError as error:
+            raise InputError(f"the output `{name}` cannot be labelled, as {error}") from None
+        array = label.restore(values)
         units = notes.get(f"units of {name}")
         return array.rename(name).assign_attrs({"units": units} if units else {})
+
+
+def fetched(outcome: Any, inputs: Dataset) -> Result:
+    """A result with the labels of inputs that were read apart from its job, if they are its own."""
+    shared = [name for name in outcome.inputs if name in inputs.names]
+    others = [name for name in shared if not outcome.was_given(name, inputs.flat(name))]
+    if others or (inputs.names and outcome.inputs and not shared):
+        fault = f"`{others[0]}` differs" if others else f"`{outcome.inputs[0]}` is absent"
+        raise InputError(
+            f"{inputs.path or 'the dataset'} does not hold this job's inputs: {fault}. The result "
+            "is still on the cluster: fetch it with the job's own inputs, or with none"
+        )
+    return Result(outcome, inputs)
+
+
+def as_gradient(
+    name: str, values: NDArray[Any], label: Label | None, notes: dict[str, str]
+) -> "xarray.DataArray":
+    import xarray
+
+    attrs = {"long_name": f"derivative of the misfit with respect to {name}"}
+    if label is None:
+        return xarray.DataArray(values, name=name, attrs=attrs)
+    if label.model_shape != values.shape:
+        raise InputError(
+            f"the inputs' `{name}` has shape {label.model_shape}, but its gradient has "
+            f"{values.shape}: they are not this job's"
+        )
+    if label.units:
+        above = notes.get("units of misfit", "1")
+        attrs["units"] = above if str(label.units) == "1" else f"{above}/({label.units})"
+    return label.restore(values).rename(name).assign_attrs(attrs)
 
 
 def as_dataset(arrays: "dict[str, xarray.DataArray]", attrs: dict[str, Any]) -> "xarray.Dataset":

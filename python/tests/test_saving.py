@@ -1,5 +1,9 @@
 """Adding gauges and saving results lose nothing of what the user has."""
 
+import ctypes
+import struct
+import sys
+
 import numpy as np
 import pandas as pd
 import pytest
@@ -7,6 +11,7 @@ import xarray as xr
 from numpy.testing import assert_array_equal
 
 import ebbtide as eb
+from ebbtide.files import Dataset, save_arrays
 from ebbtide.gauges import command
 
 MAP = ("lat", "lon"), np.ones((3, 4))
@@ -81,3 +86,50 @@ def test_any_coordinates_can_be_saved(gradient, tmp_path, suffix):
     cells = saved(sea().depth.stack(cell=["lat", "lon"]))
     assert_array_equal(cells["lat"], np.repeat([50, 51, 52], 4))
     assert_array_equal(cells["gradient_depth"], np.full(12, 2))
+
+
+@pytest.mark.parametrize("name", ["sea.nc", "sea.zarr", "sea.npz"])
+def test_no_result_is_saved_over_inputs_however_they_were_read(gradient, pier, tmp_path, name):
+    path = tmp_path / name
+    save_arrays(sea(), path)
+    opened = dict(np.load(path)) if name == "sea.npz" else xr.load_dataset(path)
+    for inputs in opened, eb.with_gauges(path, pier), {"depth": 2 * np.asarray(opened["depth"])}:
+        result = gradient(squares, inputs, wrt="depth", interpret=True)
+        with pytest.raises(eb.InputError, match="would overwrite"):
+            result.save(path)
+        result.save(path.with_stem("result"))
+    assert_array_equal(Dataset(path)["depth"], MAP[1])
+
+
+def test_a_calibrated_field_is_replaced_only_by_another(cluster, gradient, tmp_path):
+    path = tmp_path / "best.nc"
+    options = {"wrt": "depth", "interpret": True, "progress": False, "cluster": cluster}
+    eb.calibrate(squares, sea(), iterations=1, logbook=tmp_path, **options).save(path)
+    inputs = sea().assign(depth=xr.load_dataset(path).depth)
+    with pytest.raises(eb.InputError, match="holds the input `depth`"):
+        gradient(squares, inputs, **options).save(path)
+    eb.calibrate(squares, inputs, iterations=1, logbook=tmp_path, **options).save(path)
+
+
+def test_a_fetched_result_has_the_labels_of_its_own_inputs(cluster, tmp_path):
+    path = tmp_path / "case.nc"
+    sea().to_netcdf(path)
+    job = eb.submit(squares, path, wrt="depth", cluster=cluster, interpret=True)
+    again = eb.Job(job.id, cluster=cluster, inputs=path)
+    assert_array_equal(again.result(progress=False).gradient["depth"].lat, sea().lat)
+    (2 * sea()).assign_coords(lat=[-10.0, -11, -12]).to_netcdf(path)
+    assert_array_equal(job.result(progress=False).gradient["depth"].lat, sea().lat)
+    with pytest.raises(eb.InputError, match="`depth` differs"):
+        again.result(progress=False)
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="it watches a folder with inotify")
+def test_a_store_that_is_replaced_always_has_its_name(tmp_path):
+    """Names move in one step only if the new store arrives before the old one is seen to leave."""
+    path, libc, moved_from, moved_to = tmp_path / "a.zarr", ctypes.CDLL(None), 0x40, 0x80
+    save_arrays(sea(), path)
+    with open(libc.inotify_init(), "rb", buffering=0) as events:
+        assert libc.inotify_add_watch(events.fileno(), bytes(tmp_path), moved_from | moved_to) > 0
+        save_arrays(2 * sea(), path)
+        assert struct.unpack_from("iI", events.read(4096))[1] & moved_to
+    assert Dataset(path)["depth"].max() == 2 and [*tmp_path.iterdir()] == [path]

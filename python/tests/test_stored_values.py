@@ -217,3 +217,49 @@ def test_an_output_may_have_the_name_of_a_coordinate(forward, tmp_path):
     saved = xr.load_dataset(tmp_path / "a.nc")
     assert saved["x"] == 7
     assert_array_equal(saved["copy"], inputs["map"])
+
+
+@pytest.mark.parametrize("dtype", ["i8", "u8"])
+def test_wide_integers_with_a_fill_value(tmp_path, dtype):
+    fill = np.iinfo(dtype).max - 1
+    for marks in {"fill": fill}, {"missing_value": np.array(fill, dtype)}:
+        assert_array_equal(
+            Dataset(write(tmp_path / "a.nc", [7, fill], dtype, **marks))["v"], [7, NAN]
+        )
+        with pytest.raises(eb.InputError, match=r"beyond 2\*\*53"):
+            Dataset(write(tmp_path / "a.nc", [2**53 + 1, fill], dtype, **marks))["v"]
+
+
+def test_an_unsigned_value_that_may_never_have_been_written_is_refused(tmp_path):
+    with pytest.raises(eb.InputError, match="`missing_value` of -32767"):
+        Dataset(write(tmp_path / "a.nc", [11, None], "i2", **UNSIGNED))["v"]
+    path = write(tmp_path / "a.nc", [11, None], "i2", **UNSIGNED, missing_value=np.int16(-32767))
+    assert_array_equal(Dataset(path)["v"], [11, NAN])
+
+
+@pytest.mark.filterwarnings("ignore:Consolidated")
+def test_a_fill_value_of_zarr_3_may_be_a_value(tmp_path):
+    data = xr.Dataset({"mask": ("n", np.int8([0, 1])), "layers": ("n", [4, 20])})
+    fills = {"mask": {"fill_value": 1}, "layers": {"fill_value": 20}}
+    data.to_zarr(tmp_path / "a.zarr", zarr_format=3, encoding=fills)
+    assert_array_equal(Dataset(tmp_path / "a.zarr")["mask"], [0, 1])
+    with pytest.raises(eb.InputError, match="its fill value is 20"):
+        Dataset(tmp_path / "a.zarr")["layers"]
+
+
+UNDECIDABLE = pytest.mark.xfail(strict=True, reason="Zarr writes the same bytes for a real zero")
+
+
+@pytest.mark.parametrize(
+    ("values", "others"),
+    [
+        ([34, NAN, 36], {}),
+        ([-1, NAN, 1], {"w": ("n", np.ones(3))}),
+        pytest.param([-1, NAN, 1], {}, marks=UNDECIDABLE),
+    ],
+)
+def test_gaps_marked_by_zero_in_a_store_that_is_not_consolidated(tmp_path, values, others):
+    how = {"zarr_format": 2, "consolidated": False, "encoding": {"v": {"_FillValue": 0}}}
+    xr.Dataset({"v": ("n", values), **others}).to_zarr(tmp_path / "a.zarr", **how)
+    with pytest.raises(eb.InputError, match="whether its zeros are missing"):
+        Dataset(tmp_path / "a.zarr")["v"]

@@ -45,3 +45,15 @@ def test_a_model_must_say_what_an_absent_corner_holds(tmp_path):
 
     with pytest.raises(eb.TraceError, match="fewer corners"):
         eb.trace(model, ugrid(tmp_path / "a.nc"))
+
+
+@pytest.mark.parametrize("dims", [("face", "corner"), ("i", "j")])
+def test_a_row_is_an_element_however_the_model_sees_the_table(dims):
+    faces = np.array([[0, 1, 2], [1, 2, 3], [2, 3, 4], [0, 2, 4]])
+
+    def model(comm, inputs):
+        mesh = eb.Mesh(comm, 5, inputs["faces"])
+        assert (len(mesh.elements), len(mesh.has_corners())) == faces.shape
+
+    unused = ("time", *dims[::-1]), np.zeros((2, 3, 4))
+    eb.trace(model, xr.Dataset({"faces": (dims, faces), "flux": unused}))

@@ -195,6 +195,16 @@ impl Outcome {
         Ok(Self(ebbtide::Outcome::read(bytes)?))
     }
 
+    /// The names of those that the ranks read.
+    #[getter]
+    fn inputs(&self) -> Vec<&str> {
+        self.0.origin.inputs.keys().map(|name| &**name).collect()
+    }
+
+    fn was_given(&self, name: &str, input: Plain) -> bool {
+        self.0.origin.was_given(name, &input.elements)
+    }
+
     #[getter]
     fn misfit(&self) -> f64 {
         self.0.misfit

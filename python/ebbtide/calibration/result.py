@@ -15,7 +15,7 @@ import numpy as np
 
 from ebbtide.calibration.controls import Controls
 from ebbtide.calibration.objective import Objective, Vector
-from ebbtide.files import save_arrays, spare
+from ebbtide.files import save_result
 from ebbtide.results import as_dataset
 from ebbtide.summaries import LABEL_WIDTH, html_table
 
@@ -114,8 +114,7 @@ class Calibration:
 
     def save(self, path: str | os.PathLike[str]) -> None:
         """Writes an `.npz`, NetCDF or Zarr file whole. On failure, nothing is left or lost."""
-        spare(self._objective._dataset.path, path)
-        save_arrays(self.to_dataset(), Path(path))
+        save_result(self.to_dataset(), path, self._objective._dataset.outline())
 
     def plot(self, axes: Any = None) -> "Figure":
         """Draws the cost of each iteration, on Matplotlib axes or on a new figure."""

@@ -30,9 +30,8 @@ def spread(keyword: str, value: Any, name: str, dataset: Dataset) -> NDArray[np.
     shape = dataset[name].shape
     try:
         if isinstance(value, str):
-            value = (
-                dataset.labelled(value, dataset[value]) if dataset.label(value) else dataset[value]
-            )
+            are_named = dataset.label(value) and dataset.label(name)
+            value = dataset.labelled(value, dataset[value]) if are_named else dataset[value]
         return np.broadcast_to(dataset.arranged(name, value).astype(float), shape)
     except (TypeError, ValueError) as error:
         raise InputError(f"`{keyword}` does not fit `{name}` of shape {shape}: {error}") from error

@@ -1,7 +1,7 @@
 """Named axes. A model sees one layout, whatever the order and direction of a file's axes."""
 
 import re
-from collections.abc import Iterable, Mapping
+from collections.abc import Container, Iterable, Mapping
 from typing import TYPE_CHECKING, Any, NamedTuple
 
 import numpy as np
@@ -22,6 +22,7 @@ NAMES = {
     r"|xi_\w+|west_east\w*|east(ing)?|col(umn)?s?",
 }
 VERTICAL = r"[nk]?[zk]\w?|[zks]_\w+|\w*(depth|lev|layer|height|sigma|bottom_top)\w*"
+STANDARD_SIDES = r"projection_([yx])_(?:angular_)?coordinate|grid_(lat|long)itude"
 GEOGRAPHIC = {
     "y": ("latitude", r"degrees?_?n(orth)?", r"(nav_)?lat(itude)?(_rho)?"),
     "x": ("longitude", r"degrees?_?e(ast)?", r"(nav_)?lon(gitude)?(_rho)?"),
@@ -62,6 +63,12 @@ class Label(NamedTuple):
     def is_rearranged(self) -> bool:
         return self.order != self.dims or bool(self.flipped)
 
+    @property
+    def layout(self) -> tuple[bool, bool, bool]:
+        """Of a map's two sides: whether they are stored transposed, and whether each is flipped."""
+        *_, y, x = self.order
+        return self.dims.index(x) < self.dims.index(y), y in self.flipped, x in self.flipped
+
     def arrange(self, stored: NDArray[Any]) -> NDArray[Any]:
         """From the user's layout to the model's."""
         turned = stored.transpose([self.dims.index(dim) for dim in self.order])
@@ -75,24 +82,63 @@ class Label(NamedTuple):
         return xarray.DataArray(values, self.coords, self.order).transpose(*self.dims)
 
 
-def label_among(labels: Iterable[Label], names: tuple[str, ...], shape: tuple[int, ...]) -> Label:
+def label_among(
+    labels: Mapping[str, Label],
+    read: Container[str],
+    names: tuple[str, ...],
+    shape: tuple[int, ...],
+) -> Label:
     """For an array that a model made, whose last axes have these names: the layout and coordinates
     of the inputs that have such axes. With no names, its last axes are those of the maps that have
-    their shape, if the maps agree."""
-    labels = list(labels)
-    if not names:
-        maps = [x.order for x in labels if x.dims[1:] and x.model_shape == shape[-len(x.dims) :]]
-        names = max(maps, key=len, default=())
-        names = names if all(dims == names[-len(dims) :] for dims in maps) else ()
+    their shape. If those differ, it takes what they share, with those that were `read` first."""
+    maps = {
+        k: x for k, x in labels.items() if x.dims[1:] and x.model_shape == shape[-len(x.dims) :]
+    }
+    if len({x.layout for x in maps.values()}) > 1:
+        maps = {name: x for name, x in maps.items() if name in read} or maps
+    like = max(maps.values(), key=lambda x: len(x.dims), default=None)
+    if like and not names:
+        names = like.order
+        if any(x.order != names[-len(x.order) :] for x in maps.values()):
+            return _label_shared(list(maps.values()), shape)
     names = names[max(len(names) - len(shape), 0) :]
     order = (*(f"dim_{i}" for i in range(len(shape) - len(names))), *names)
     sizes = dict(zip(order, shape, strict=True))
-    fitting = [x for x in labels if {*x.dims} <= {*names} and x.shape == (*map(sizes.get, x.dims),)]
+    fitting = [
+        x
+        for x in labels.values()
+        if {*x.dims} <= {*names} and x.shape == (*map(sizes.get, x.dims),)
+    ]
     last = max((x.dims for x in fitting if x.dims[1:]), key=len, default=())
     dims = (*(dim for dim in order if dim not in last), *last)
     coords = {key: c for x in fitting if x.dims for key, c in x.coords.items()}
-    flipped = tuple({dim for x in fitting for dim in x.flipped})
-    return Label(dims, tuple(map(sizes.__getitem__, dims)), coords, None, order, flipped)
+    flipped = {dim for x in fitting for dim in x.flipped}
+    # A model's own names for y and x, where the inputs have others.
+    known = {dim for x in labels.values() for dim in x.dims}
+    for role, at in ("y", -2), ("x", -1):
+        is_own = maps and order[at] not in known and _matches(NAMES[role], order[at])
+        if is_own and all(x.order[at] in x.flipped for x in maps.values()):
+            flipped.add(order[at])
+    return Label(dims, tuple(map(sizes.__getitem__, dims)), coords, None, order, tuple(flipped))
+
+
+def _label_shared(maps: list[Label], shape: tuple[int, ...]) -> Label:
+    """Maps on different points, such as cells and faces, may still be stored in the same way."""
+    if len({x.layout for x in maps}) > 1:
+        raise InputError(
+            "the inputs' maps of its shape are stored in different ways: name its axes with "
+            "`eb.label_output(name, dims=...)`"
+        )
+    like, order = maps[0], [f"dim_{i}" for i in range(len(shape))]
+    for at in -2, -1:
+        if len({x.order[at] for x in maps}) == 1:
+            order[at] = like.order[at]
+    sides = dict(zip(like.order[-2:], order[-2:], strict=True))
+    dims = (*order[:-2], *(sides[dim] for dim in like.dims if dim in sides))
+    coords = {key: c for key, c in like.coords.items() if c.dims and {*c.dims} <= {*order}}
+    flipped = tuple(sides[dim] for dim in like.flipped if dim in sides)
+    stored = tuple(shape[order.index(dim)] for dim in dims)
+    return Label(dims, stored, coords, None, tuple(order), flipped)
 
 
 class Axes:
@@ -107,11 +153,23 @@ class Axes:
         self._roles = {dim: self._role(dim) for dim in set().union(*self._largest_first)}
         self._roles |= {dim: self._staggered_role(dim) for dim, x in self._roles.items() if not x}
 
+    def role(self, dim: str) -> str | None:
+        return self._roles[dim]
+
+    def places(self, dim: str) -> tuple[str, NDArray[Any]] | None:
+        """The name and the rising values of the coordinate that places an axis's cells."""
+        values = self._positions(dim)
+        if values is None or values.dtype.kind not in "fiu" or self._only_counts(dim):
+            return None
+        return self._coordinate(dim), np.sort(values)
+
     def _role(self, dim: str) -> str | None:
         """`time`, `y` or `x`, if the axis's coordinate or its name says so."""
         coordinate = self._named.get(dim)
         attrs = getattr(coordinate, "attrs", {})
-        stated = {"T": "time", "Y": "y", "X": "x"}.get(str(attrs.get("axis")))
+        stated = {"T": "time", "Y": "y", "X": "x"}.get(str(attrs.get("axis")).upper())
+        if found := re.fullmatch(STANDARD_SIDES, str(attrs.get("standard_name"))):
+            stated = found[1] or {"lat": "y", "long": "x"}[found[2]]
         if coordinate is not None and (
             (coordinate.dtype.kind != "m" and holds_times(coordinate))
             or " since " in str(attrs.get("units")).lower()
@@ -195,9 +253,9 @@ class Axes:
             twins = [twin for twin in twins if self._stands_in_for(dim, twin)]
         placed = [twin for twin in twins if self._positions(twin) is not None]
         if role and positions is not None and not self._only_counts(dim):
-            return bool(role == "time" or placed or self._spans_a_map(dim)) and self._descends(dim)
+            return bool(role == "time" or placed or self._spans_a_map(dim)) and self.descends(dim)
         placed = [twin for twin in placed if not self._only_counts(twin)]
-        falling = [twin for twin in placed if self._descends(twin)]
+        falling = [twin for twin in placed if self.descends(twin)]
         if not falling:
             return False
         is_akin = any(x[0].lower() == dim[0].lower() or self._stands_in_for(dim, x) for x in placed)
@@ -238,7 +296,7 @@ class Axes:
             return np.unwrap(np.asarray(x, float), period=360)
         return np.asarray(x)
 
-    def _descends(self, dim: str) -> bool:
+    def descends(self, dim: str) -> bool:
         values: Any = self._positions(dim)
         descends = bool((values[1:] < values[:-1]).all())
         if self._spans_a_map(dim) and not descends and not (values[1:] > values[:-1]).all():

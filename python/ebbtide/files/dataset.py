@@ -4,21 +4,45 @@ import os
 from collections.abc import Callable, Iterable, Mapping
 from contextlib import suppress
 from pathlib import Path
-from typing import TYPE_CHECKING, Any
+from typing import TYPE_CHECKING, Any, NamedTuple
+from weakref import WeakKeyDictionary
 
 import numpy as np
 from numpy.typing import NDArray
 
 from ebbtide.errors import InputError
 from ebbtide.files.axes import Axes, Label, is_geographic
+from ebbtide.files.grids import is_shifted, measure, within_a_cell
 from ebbtide.files.reading import gathered, is_npz, open_arrays, variables_of
-from ebbtide.files.units import SECONDS
-from ebbtide.files.values import counted, date_units, decoded, holds_times, is_masked
+from ebbtide.files.units import seconds_in, split_origin
+from ebbtide.files.values import (
+    as_date,
+    counted,
+    date_units,
+    decoded,
+    exceeds_floats,
+    holds_times,
+    is_masked,
+)
 
 if TYPE_CHECKING:
     import xarray
 
 Source = Mapping[Any, Any] | str | os.PathLike[str]
+
+
+# The units of a coordinate that only numbers its records.
+COUNTS = "", "1", "none", "count", "index", "step", "steps", "timestep", "timesteps", "iteration"
+
+
+class Outline(NamedTuple):
+    """What a result needs to know of its inputs. It stays true if their file is written again."""
+
+    labels: dict[str, Label]
+    path: str | None
+    #: The inputs that are not coordinates, and the files that xarray says they were read from.
+    names: list[str]
+    sources: set[str]
 
 
 class Dataset:
@@ -45,6 +69,10 @@ class Dataset:
         self.axes = Axes(self._labelled | self._coords)
         self._loaded: dict[str, NDArray[Any]] = {}
         self._labels: dict[str, Label] = {}
+        #: By their shape and their sides, the first of the maps that have been loaded.
+        self._maps: dict[tuple[int, ...], dict[tuple[str, str], str]] = {}
+        #: The same, by the grid that read them.
+        self._grids: WeakKeyDictionary[object, dict[tuple[str, str], str]] = WeakKeyDictionary()
 
     def __getitem__(self, name: str) -> NDArray[Any]:
         """A read-only array of float64, int64 or bool."""
@@ -83,6 +111,12 @@ class Dataset:
                 self.label(name)
         return {name: self._labels[name] for name in self._labelled if name in self._labels}
 
+    def outline(self) -> Outline:
+        holders = [self.source, *self._labelled.values()]
+        sources = {getattr(x, "encoding", {}).get("source") for x in holders}
+        names = [name for name in self.names if name not in self._coords]
+        return Outline(self.labels(), self.path, names, {x for x in sources if isinstance(x, str)})
+
     def labelled(self, name: str, values: NDArray[Any]) -> "xarray.DataArray":
         """Values in the model's layout, with the layout, coordinates and units of an input."""
         import xarray
@@ -96,16 +130,52 @@ class Dataset:
     def arranged(self, name: str, given: Any) -> NDArray[Any]:
         """An array that goes with an input, such as its bounds, in the model's layout. Named axes
         are matched with the input's. A plain array is laid out as the input is stored."""
+        if hasattr(given, "coords"):
+            given = given.copy(data=decoded(given.variable).values)
+        elif is_masked(given):
+            given = np.ma.filled(given.astype(float), np.nan)
         label = self.label(name)
         if label is None or not np.ndim(given):
             return np.asarray(given)
+        if hasattr(given, "coords"):
+            given = self._on_axes_of(name, label, given)
         if hasattr(given, "coords") and {*given.dims} <= {*label.dims}:
             like = label.restore(np.broadcast_to(0.0, label.model_shape))
             given = gathered({name: like, "given": given})["given"]
             given = given.set_dims(dict(zip(label.dims, label.shape, strict=True))).values
-        elif hasattr(given, "coords") and label.is_rearranged:
-            raise InputError(f"the axes {given.dims} are not those of `{name}`, {label.dims}")
+        elif hasattr(given, "coords"):
+            is_placed = any(c.ndim for c in given.coords.values()) and label.coords
+            if is_placed or label.is_rearranged or {*given.dims} & {*label.dims}:
+                raise InputError(f"the axes {given.dims} are not those of `{name}`, {label.dims}")
         return label.arrange(np.broadcast_to(given, label.shape))
+
+    def _on_axes_of(self, name: str, label: Label, given: Any) -> Any:
+        """An array's time, y and x under the names that an input has for them."""
+        axes = Axes(gathered({"given": given}))
+        roles = [self.axes.role(dim) for dim in label.dims]
+        for dim in [dim for dim in given.dims if dim not in label.dims]:
+            role = axes.role(dim)
+            if (
+                role is None
+                or roles.count(role) != 1
+                or label.dims[roles.index(role)] in given.dims
+            ):
+                continue
+            side = label.dims[roles.index(role)]
+            theirs, ours = axes.places(dim), self.axes.places(side)
+            if role != "time" and theirs and ours:
+                wraps = role == "x" and is_geographic("x", ours[0], self.variables[ours[0]])
+                if len(theirs[1]) != len(ours[1]) or not within_a_cell(
+                    theirs[1], ours[1], wraps=wraps
+                ):
+                    raise InputError(f"`{theirs[0]}` is not the coordinate `{ours[0]}` of `{name}`")
+                if axes.descends(dim) != self.axes.descends(side):
+                    given = given.isel({dim: slice(None, None, -1)})
+                given = given.drop_vars([k for k, c in given.coords.items() if dim in c.dims])
+            elif role != "time" and (side in label.flipped or (theirs and axes.descends(dim))):
+                continue
+            given = given.drop_vars(side, errors="ignore").rename({dim: side})
+        return given
 
     def _read_coords(self) -> dict[str, Any]:
         """Latitudes and longitudes count as coordinates, even where a file does not say so."""
@@ -153,8 +223,34 @@ class Dataset:
         if coordinate.dtype.kind not in "fiu":
             return None
         values = coordinate.values[:: -1 if label.order[0] in label.flipped else 1].astype(float)
-        unit = str(coordinate.attrs.get("units")).lower().partition(" since ")[0]
-        return values * SECONDS.get(unit, 1.0), unit in SECONDS
+        units = str(coordinate.attrs.get("units", ""))
+        seconds = seconds_in(split_origin(units)[0])
+        if seconds is None and units.strip().lower() not in COUNTS:
+            raise InputError(
+                f"the times of `{name}` are in `{units}`, which is no known unit of time: give "
+                f"`{label.order[0]}` units such as `seconds since 2024-01-01`"
+            )
+        return values * (seconds or 1.0), seconds is not None
+
+    def first_date(self, name: str) -> Any:
+        """Where the coordinate of `along` begins, as a date of cftime's, if it has dates."""
+        import cftime
+
+        label, found = self.label(name), self.along(name)
+        if not label or not found or not found[0].size:
+            return None
+        coordinate = label.coords[label.order[0]]
+        if holds_times(coordinate):
+            first = np.asarray(coordinate)[-1 if label.order[0] in label.flipped else 0]
+            return None if coordinate.dtype.kind == "m" else as_date(first)
+        origin = split_origin(str(coordinate.attrs.get("units")))[1]
+        if origin is None or not origin[:1].isdigit():
+            return None
+        calendar = str(coordinate.attrs.get("calendar", "standard"))
+        return self._read(
+            label.order[0],
+            lambda _: cftime.num2date(found[0][0], f"seconds since {origin}", calendar),
+        )
 
     def connectivity(self, name: str) -> tuple[int, bool]:
         """What UGRID's attributes say of a table of node numbers: what they count from, and
@@ -169,7 +265,8 @@ class Dataset:
             if any(k.startswith(f"{kind}_") and str(v) == name for k, v in x.attrs.items())
         }
         start = self._read(name, lambda x: int(x.attrs.get("start_index", 0)))
-        return start, len(label.order) == 2 and label.order[1] in element_axes
+        rows = [dim for dim in label.dims if dim in element_axes] or label.dims
+        return start, len(label.order) == 2 and label.order[1] == rows[0]
 
     def flipped_axis(self) -> str | None:
         """An axis of a map that the model sees from its other end, if there is one."""
@@ -187,11 +284,46 @@ class Dataset:
             raise InputError(f"the input `{name}` must hold real numbers, not {array.dtype}")
         if is_masked(given):
             array, kind = np.where(given.mask, np.nan, array), np.float64
-        if kind is np.int64 and array.size and max(int(array.max()), -int(array.min())) > 2**53:
+        if kind is np.int64 and array.size and exceeds_floats(array):
             raise InputError(f"the input `{name}` holds integers beyond 2**53")
         if label is None:
             self._check_unnamed(name, array.shape)
+        else:
+            self._check_cells(name, label)
         return _frozen(label.arrange(array) if label else array, kind)
+
+    def _check_cells(self, name: str, label: Label) -> None:
+        """A model pairs maps of one shape cell by cell, whatever their axes are called."""
+        sides = self.axes.of_map(label.dims)
+        if not sides:
+            return
+        alike = self._maps.setdefault(label.model_shape[-2:], {})
+        for other in alike.values():
+            self._compare_cells(name, other, is_shifted)
+        alike.setdefault(sides, name)
+
+    def require_one_grid(self, grid: object, name: str) -> None:
+        """Maps that one grid reads must be of the same places, or staggered ones."""
+        sides = self.axes.of_map(self._labelled[name].dims) if name in self._labelled else None
+        if sides and sides not in (read := self._grids.setdefault(grid, {})):
+            for other in read.values():
+                self._compare_cells(
+                    name, other, lambda *x, wraps: not within_a_cell(*x, wraps=wraps)
+                )
+            read[sides] = name
+
+    def _compare_cells(self, name: str, other: str, differ: Callable[..., bool]) -> None:
+        sides = [self.axes.of_map(self._labelled[each].dims) or () for each in (name, other)]
+        for role, *pair in zip("yx", *sides, strict=False):
+            ours, theirs = map(self.axes.places, pair)
+            if not ours or not theirs or ours[0] == theirs[0] or len(ours[1]) != len(theirs[1]):
+                continue
+            one, another = (measure(role, x[0], self.variables[x[0]]) for x in (ours, theirs))
+            if one == another and differ(ours[1], theirs[1], wraps=(role, one) == ("x", "degrees")):
+                raise InputError(
+                    f"the cells of `{name}` along `{ours[0]}` are not those of `{other}` along "
+                    f"`{theirs[0]}`: put them on one grid"
+                )
 
     def _check_unnamed(self, name: str, shape: tuple[int, ...]) -> None:
         """A plain array could be in the layout of its named neighbours, or in the model's."""

@@ -1,14 +1,16 @@
 """Opening users' files, and finding the arrays in them."""
 
+import re
 from collections.abc import Callable, Mapping
 from pathlib import Path
 from typing import Any
 
 import numpy as np
-from numpy.typing import NDArray
 
 from ebbtide.errors import InputError
-from ebbtide.files.values import AS_NUMBERS, UNCLEAR_ZERO
+from ebbtide.files.axes import is_geographic
+from ebbtide.files.grids import same_cells, within_a_cell
+from ebbtide.files.values import AS_NUMBERS, LONE_ZEROS, UNCLEAR_FILL
 
 FORMATS = {".npz": "npz", ".nc": "netcdf4", ".nc4": "netcdf4", ".zarr": "zarr"}
 # Values are decoded when they are read, in the same way as those of a dataset in memory.
@@ -69,12 +71,17 @@ def _is_whole(path: Path, file: Any) -> bool:
 
 
 def _open_zarr(path: Path) -> Any:
-    """Zarr gives every array a fill value. Its default of 0 marks nothing as missing."""
+    """Zarr gives every array a fill value, which need not mark anything as missing. In Zarr 2,
+    xarray keeps a `_FillValue` nowhere else."""
     import xarray
     import zarr
 
     dataset = xarray.open_dataset(path, engine="zarr", consolidated=False, **AS_STORED)
-    for name, array in zarr.open_group(path, mode="r", use_consolidated=False).arrays():
+    arrays = dict(zarr.open_group(path, mode="r", use_consolidated=False).arrays())
+    # Both are xarray's defaults, and neither is Zarr's.
+    fills = [array.metadata.fill_value for array in arrays.values()]
+    is_by_xarray = (path / ".zmetadata").exists() or any(x is None or x != x for x in fills)
+    for name, array in arrays.items():
         variable, fill = dataset.variables[name], array.metadata.fill_value
         if array.metadata.zarr_format == 2:
             variable.attrs.pop("_FillValue", None)
@@ -82,12 +89,24 @@ def _open_zarr(path: Path) -> Any:
         if variable.dtype.kind not in "fiu" or "_FillValue" in variable.attrs or fill is None:
             continue
         is_packed = not variable.attrs.keys().isdisjoint(["scale_factor", "add_offset"])
-        if fill != 0:
+        is_older = array.metadata.zarr_format == 2
+        if fill != 0 and (is_older or _is_a_mark(fill, variable.dtype)):
             variable.attrs["_FillValue"] = fill
-        elif array.metadata.zarr_format == 2 and (is_packed or (path / ".zmetadata").exists()):
-            # Both are signs of xarray, which keeps a `_FillValue` nowhere but in the fill value.
-            variable.encoding[UNCLEAR_ZERO] = "missing_value" not in variable.attrs
+        elif "missing_value" in variable.attrs:
+            continue
+        elif is_older and not (is_packed or is_by_xarray):
+            variable.encoding[LONE_ZEROS] = name not in dataset.dims
+        elif is_older or fill not in (0, 1):
+            variable.encoding[UNCLEAR_FILL] = fill
     return dataset
+
+
+def _is_a_mark(fill: Any, dtype: np.dtype[Any]) -> bool:
+    """Whether it is one of the numbers that are customary for no value."""
+    if not abs(fill) < 1e9 or re.fullmatch(r"-?9{2,}\.(0|9+)|-9\.9+", str(fill + 0.0)):
+        return True
+    ends = [np.iinfo(dtype).min, np.iinfo(dtype).max, -1] if dtype.kind in "iu" else []
+    return fill in (*ends, -32767, -32768)
 
 
 def is_npz(source: Any) -> bool:
@@ -108,7 +127,9 @@ def gathered(arrays: Mapping[Any, Any]) -> dict[str, Any]:
     found = {str(name): x for name, x in arrays.items()}
     first: dict[str, tuple[str, Any]] = {}
     origins: dict[str, str] = {}
+    places: dict[Any, tuple[str, Any]] = {}
     for name, x in found.items():
+        x = _on_known_places(name, x, places) if hasattr(x, "coords") else x
         for dim in getattr(x, "indexes", ()) if hasattr(x, "coords") else ():
             other, expected = first.setdefault(dim, (name, x[dim].values))
             units = str(x[dim].attrs.get("units"))
@@ -117,9 +138,9 @@ def gathered(arrays: Mapping[Any, Any]) -> dict[str, Any]:
                     f"the inputs `{name}` and `{other}` count `{dim}` in different units: open "
                     "them with their times decoded"
                 )
-            if not _same_cells(x[dim].values, expected):
+            if not same_cells(x[dim].values, expected):
                 x = x.isel({dim: slice(None, None, -1)})
-            if not _same_cells(x[dim].values, expected):
+            if not same_cells(x[dim].values, expected):
                 raise InputError(
                     f"the inputs `{name}` and `{other}` differ in their coordinate `{dim}`: put "
                     f"them on one grid, as `{name}.interp_like({other})` does, or rename the axis"
@@ -132,18 +153,30 @@ def gathered(arrays: Mapping[Any, Any]) -> dict[str, Any]:
     }
     variables = {name: x.variable if hasattr(x, "coords") else x for name, x in found.items()}
     for key, (other, values) in first.items():
-        if key in variables and _same_cells(np.asarray(variables[key]), values):
+        if key in variables and same_cells(np.asarray(variables[key]), values):
             variables[key] = coords[key]
         elif key in variables and values.dtype.kind in "fiuM" and (values[:1] > values[-1:]).any():
             raise InputError(f"the input `{key}` is not the coordinate `{key}` of `{other}`")
     return variables | {key: c for key, c in coords.items() if key not in variables}
 
 
-def _same_cells(a: NDArray[Any], b: NDArray[Any]) -> bool:
-    """One file may hold in single precision what another holds in double. Yet times that count
-    from long ago differ by less than that."""
-    if a.shape == b.shape and a.dtype.kind == b.dtype.kind == "f":
-        rounding = np.finfo(np.float32).eps * np.abs(b) + 1e-9
-        spacing = np.abs(np.diff(b)).min(initial=np.inf)
-        return bool((np.abs(a - b) <= np.minimum(rounding, spacing / 10)).all())
-    return np.array_equal(a, b)
+def _on_known_places(name: str, x: Any, known: dict[Any, tuple[str, Any]]) -> Any:
+    """Latitudes and longitudes need not be an axis's own coordinate. Those that are first seen here
+    become `known`."""
+    for key in [key for key in x.coords if key not in x.indexes]:
+        role = next((role for role in "yx" if is_geographic(role, key, x[key])), None)
+        if role is None or not x[key].ndim or x[key].dtype.kind not in "fiu":
+            continue
+        other, theirs = known.setdefault((key, *sorted(x[key].sizes.items())), (name, x[key]))
+        turns = [{}, {theirs.dims[0]: slice(None, None, -1)}][: 2 if theirs.ndim == 1 else 1]
+        for turn in turns:
+            ours = x[key].isel(turn).transpose(*theirs.dims)
+            if within_a_cell(ours.values, theirs.values, wraps=role == "x"):
+                x = x.isel(turn)
+                break
+        else:
+            raise InputError(
+                f"the inputs `{name}` and `{other}` differ in their coordinate `{key}`: put them "
+                "on one grid, or rename the axes"
+            )
+    return x

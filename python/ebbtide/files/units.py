@@ -1,5 +1,7 @@
 """The units of length and time that files state."""
 
+import re
+
 METRES = {
     **dict.fromkeys(["m", "metre", "metres", "meter", "meters"], 1.0),
     **dict.fromkeys(["cm", "centimetre", "centimetres", "centimeter", "centimeters"], 0.01),
@@ -15,3 +17,35 @@ SECONDS = {
     **dict.fromkeys(["h", "hr", "hrs", "hour", "hours"], 3600.0),
     **dict.fromkeys(["d", "day", "days"], 86400.0),
 }
+# The rest of UDUNITS, from which CF takes its units. Its months and years are fixed spans.
+LONGER = {
+    **dict.fromkeys(["week", "weeks"], 604800.0),
+    **dict.fromkeys(["fortnight", "fortnights"], 1209600.0),
+    **dict.fromkeys(["month", "months"], 31556925.9747 / 12),
+    **dict.fromkeys(["yr", "year", "years"], 31556925.9747),
+    **dict.fromkeys(["common_year", "common_years"], 365 * 86400.0),
+}
+PREFIXES = {
+    **{"m": 1e-3, "milli": 1e-3, "n": 1e-9, "nano": 1e-9, "k": 1e3, "kilo": 1e3},
+    **dict.fromkeys(["u", "\N{MICRO SIGN}", "\N{GREEK SMALL LETTER MU}", "micro"], 1e-6),
+}
+
+
+def split_origin(units: str) -> tuple[str, str | None]:
+    """`hours since 2024-01-01` as its unit and its date."""
+    unit, *origin = re.split(
+        r"(?i)\s+(?:since|after|from|ref)\s+|\s*@\s*", units.strip(), maxsplit=1
+    )
+    return unit, origin[0] if origin else None
+
+
+def seconds_in(unit: str) -> float | None:
+    """The length of a unit of time, such as `ms` or `10 minutes`, if it is one."""
+    found = re.fullmatch(r"(\d+\.?\d*)?\s*(\w+)", unit.strip())
+    if not found or found[2] == "Ms":
+        return None
+    count, name = float(found[1] or 1), found[2].lower()
+    known = SECONDS | LONGER
+    for prefix, factor in PREFIXES.items():
+        known = {prefix + x: factor for x, seconds in SECONDS.items() if seconds == 1} | known
+    return count * known[name] if name in known else None

@@ -17,8 +17,10 @@ PACKING = ("scale_factor", "add_offset", "_Unsigned")
 FILLS = ("_FillValue", "missing_value")
 # Times stay numbers in the file's own units, since a model computes with numbers.
 AS_NUMBERS: Any = {"decode_times": False, "decode_timedelta": False}
-#: In the encoding of a Zarr array whose fill value of 0 may or may not have been chosen.
-UNCLEAR_ZERO = "unclear_zero"
+#: In a Zarr array's encoding: a fill value that may or may not mark what is missing.
+UNCLEAR_FILL = "unclear_fill"
+#: There too: its zeros are unclear only if they stand apart from all its other values.
+LONE_ZEROS = "lone_zeros"
 UNIX_TIME = "seconds since 1970-01-01", "proleptic_gregorian"
 
 
@@ -28,11 +30,6 @@ def decoded(variable: Any) -> Any:
 
     if variable.dtype.kind not in "fiu":
         return variable
-    if variable.encoding.get(UNCLEAR_ZERO) and not variable.values.all():
-        raise ValueError(
-            "its fill value is 0, and nothing says whether its zeros are missing. If they are, "
-            "give it a `missing_value` of 0, and if not, one that is none of its values"
-        )
     if variable.dtype.kind != "f" and variable.encoding.get("scale_factor", 1) != 1:
         raise ValueError("xarray unpacked it in integers, which overflow: give its file's path")
     coding = _coding(variable)
@@ -44,8 +41,41 @@ def decoded(variable: Any) -> Any:
     missing = _outside(values, attrs.pop("valid_range", limits), stored, coding)
     for mark in _marks(stored, coding):
         missing |= values == _unpacked(_as_stored(mark, stored, coding), coding)
+    fill = _unclear_fill(values, stored, coding)
+    if (
+        fill is not None
+        and (~missing & (values == _unpacked(np.array(fill, stored), coding))).any()
+    ):
+        raise ValueError(
+            f"its fill value is {fill}, and nothing says whether its "
+            f"{'cells with that value' if fill else 'zeros'} are missing. If they are, give it a "
+            f"`missing_value` of {fill}, and if not, one that is none of its values"
+        )
+    if variable.dtype in ("i8", "u8") and (values.dtype.kind == "f" or missing.any()):
+        whole = variable.values[~(missing | np.isnan(values))]
+        if "scale_factor" not in coding and whole.size and exceeds_floats(whole):
+            raise ValueError("it holds integers beyond 2**53")
     values = np.where(missing, np.nan, values) if missing.any() else values
     return xarray.Variable(variable.dims, values, attrs)
+
+
+def exceeds_floats(integers: NDArray[Any]) -> bool:
+    return max(int(integers.max()), -int(integers.min())) > 2**53
+
+
+def _unclear_fill(values: NDArray[Any], stored: np.dtype[Any], coding: Mapping[str, Any]) -> Any:
+    """A stored number that the file's writer may have meant as a value, or as none."""
+    import netCDF4
+
+    if coding.get(LONE_ZEROS):
+        others = values[(values != 0) & np.isfinite(values)].astype(float)
+        return 0 if others.size and 0 < np.ptp(others) < abs(others).min() else None
+    is_marked = any(coding.get(key) is not None for key in FILLS)
+    is_netcdf = "dtype" in coding and "chunks" not in coding
+    if is_netcdf and "_Unsigned" in coding and stored.itemsize > 1 and not is_marked:
+        # What NetCDF never wrote is, with the other sign, in the middle of the range.
+        return netCDF4.default_fillvals[stored.str[1:]]
+    return coding.get(UNCLEAR_FILL)
 
 
 def _coding(variable: Any) -> dict[str, Any]:
@@ -94,7 +124,7 @@ def _marks(stored: np.dtype[Any], coding: Mapping[str, Any]) -> list[Any]:
     import pandas
 
     stated = [x for key in FILLS for x in np.ravel(coding.get(key, [])).tolist()]
-    marks = [x for x in pandas.to_numeric(stated, errors="coerce") if np.isfinite(x)]
+    marks = [x for x in pandas.to_numeric(stated, errors="coerce").tolist() if np.isfinite(x)]
     if stored.kind != "f":
         marks = [
             x for x in marks if (int(_as_stored(x, stored, coding)) - x) % 256**stored.itemsize == 0
@@ -187,6 +217,19 @@ def counted(variable: Any, clock: tuple[str, str]) -> Any:
         numbers = numbers.astype(np.int64)
     attrs = variable.attrs | {"units": units}
     return xarray.Variable(variable.dims, numbers.reshape(variable.shape), attrs)
+
+
+def as_date(moment: Any, calendar: str | None = None) -> Any:
+    """A date of cftime's, in UTC. With `calendar`, the day and time of the same name in that."""
+    import cftime
+    import pandas
+
+    if not isinstance(moment, cftime.datetime):
+        moment = pandas.to_datetime(moment, utc=True)
+    day = moment.year, moment.month, moment.day
+    time = moment.hour, moment.minute, moment.second, moment.microsecond
+    calendar = calendar or getattr(moment, "calendar", UNIX_TIME[1])
+    return cftime.datetime(*day, *time, calendar=calendar)
 
 
 def is_masked(values: Any) -> bool:

@@ -3,7 +3,6 @@
 import datetime
 import io
 import json
-import os
 from collections.abc import Callable, Mapping
 from pathlib import Path
 from typing import Any
@@ -71,14 +70,6 @@ def write_whole(path: Path, write: Callable[[Path], object]) -> None:
     except (OSError, RuntimeError) as error:  # netCDF4 reports a full disk as a RuntimeError
         cause = getattr(error, "strerror", None) or error
         raise InputError(f"{path} cannot be written: {cause}") from error
-
-
-def spare(source: str | None, out: str | os.PathLike[str]) -> None:
-    """Refuses to write `out` in place of a file that it is made from, or inside or around it."""
-    if source is not None:
-        read, written = Path(source).resolve(), Path(out).resolve()
-        if read.exists() and (read.is_relative_to(written) or written.is_relative_to(read)):
-            raise InputError(f"cannot write {out}: it would overwrite {source}")
 
 
 def _variable(name: str, array: Any) -> tuple[str, Any, str | None, list[str]]:

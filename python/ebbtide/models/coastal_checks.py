@@ -1,5 +1,6 @@
 """The coastal model's refusals of inputs that do not fit together, each naming the cause."""
 
+import re
 from collections.abc import Iterable
 from typing import Any
 
@@ -7,11 +8,13 @@ import numpy as np
 
 import ebbtide as eb
 from ebbtide.files.units import METRES, SECONDS
+from ebbtide.files.values import as_date
 from ebbtide.gauges.coordinates import latitudes_and_longitudes
 from ebbtide.tracing.inputs import TRACING
 
 MOST_LAYERS = 1000
 HIGHEST_LEVEL = 30.0  # metres, which is more than any tide or surge
+UNSTATED = "", "1", "-", "none", "unknown"
 UNITS = {
     **dict.fromkeys(["depth", "dx", "tide", "observed_eta"], (METRES, "metres")),
     "dt": (SECONDS, "seconds"),
@@ -44,7 +47,9 @@ def check_inputs(inputs: eb.Inputs, maps: Iterable[str]) -> None:
     require(int(inputs["nz"]) <= MOST_LAYERS, f"`nz` must be at most {MOST_LAYERS}")
     for name, (factors, wanted) in UNITS.items():
         units = inputs[name].units if name in inputs else None
-        is_right = factors.get(str(units).strip().lower(), 1) == 1
+        # What follows the unit, as in `m above NAP`, is about its zero.
+        unit = re.split(r"[\s,(_]", str(units or "").strip(" [(]).").lower())[0]
+        is_right = unit in UNSTATED or factors.get(unit) == 1
         require(is_right, f"`{name}` is in {units}, but must be in {wanted}")
 
     require(inputs["tide"].ndim == 1, "`tide` must have one axis, with a value for each step")
@@ -93,6 +98,35 @@ def check_series(inputs: eb.Inputs, dt: float) -> None:
     if "reading_time" not in inputs:
         for name in ("observed_eta", "observed_salt"):
             check_times(inputs, name, dt * int(inputs["observe_every"]))
+    check_clocks(inputs, dt)
+
+
+def check_clocks(inputs: eb.Inputs, dt: float) -> None:
+    """The tide and the gauges must begin together, where both have dates. A value may bear the date
+    at which its step or its record begins, or that at which it ends."""
+    dataset = TRACING.get()
+    tide = dataset.along("tide") and dataset.first_date("tide")
+    if tide is None:
+        return
+
+    def require_lead(date: Any, most: float, what: str, remedy: str) -> None:
+        fault = f"`tide` begins at {tide}, but {what} {date}: {remedy}"
+        try:
+            lead = (as_date(date, tide.calendar) - tide).total_seconds()
+        except ValueError:
+            raise eb.InputError(fault) from None
+        require(-1.5 * dt < lead < most + dt / 2, fault)
+
+    if "reading_time" in inputs:
+        stated = getattr(dataset.variables["reading_time"], "attrs", {}).get("long_name")
+        if start := re.fullmatch(r"time after (\d.*)", str(stated)):
+            remedy = "give the gauges the tide's first date as `start`, with a `Z` if it is in UTC"
+            require_lead(start[1], 0, "the gauges' `start` is", remedy)
+        return
+    for name in ("observed_eta", "observed_salt"):
+        if (first := dataset.along(name) and dataset.first_date(name)) is not None:
+            record = dt * int(inputs["observe_every"])
+            require_lead(first, record, f"`{name}` at", "select the same period of both")
 
 
 def check_times(inputs: eb.Inputs, name: str, interval: float) -> None:

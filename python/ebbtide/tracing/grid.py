@@ -72,11 +72,16 @@ class Grid:
 
     def read(self, input: Any, record: Any = None) -> Array:
         """This rank's tile of an input, or of `input[record]`, which streams long forcing."""
-        return self._grid.read(native_input(input), record, None)
+        return self._grid.read(self._map(input), record, None)
 
     def read_padded(self, input: Any, record: Any = None, *, fill: Any = 0) -> Array:
         """As `read`, with the halo, which is `fill` outside the domain. It sends no messages."""
-        return self._grid.read(native_input(input), record, fill)
+        return self._grid.read(self._map(input), record, fill)
+
+    def _map(self, input: Any) -> Any:
+        native = native_input(input)
+        TRACING.get().require_one_grid(self, input.name)
+        return native
 
     def exchange(self, *fields: Any) -> Any:
         """Each field padded with its neighbours' cells, corners included: one array for one field,

@@ -1,6 +1,6 @@
 //! What made a result.
 
-use crate::Spec;
+use crate::{Spec, Upload};
 use ebbtide_ir::Notes;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -30,6 +30,12 @@ impl Origin {
             ranks: spec.ranks,
             inputs: inputs.collect(),
         }
+    }
+
+    /// Whether the job's input of this name had these elements.
+    pub fn was_given(&self, name: &str, elements: &[f64]) -> bool {
+        let bytes: Vec<u8> = elements.iter().flat_map(|x| x.to_le_bytes()).collect();
+        self.inputs.get(name) == Some(&Upload::of(&bytes).hash.to_string())
     }
 
     pub fn model(&self) -> &str {

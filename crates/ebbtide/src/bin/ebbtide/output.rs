@@ -7,6 +7,7 @@ use serde_json::Value;
 use std::fmt::Display;
 use std::io::{ErrorKind, Write};
 use std::path::Path;
+use std::time::SystemTime;
 
 /// Prints an answer for a person, or as one JSON object.
 pub fn print(json: bool, text: impl Display, object: Value) -> Result<()> {
@@ -25,11 +26,19 @@ pub fn has_suffix(path: &Path, suffix: &str) -> bool {
     path.extension().is_some_and(|found| found == suffix)
 }
 
+/// Of a file, or of any part of a store.
+fn last_written(path: &Path) -> Option<SystemTime> {
+    let parts = path.read_dir().into_iter().flatten().flatten();
+    let own = path.metadata().and_then(|found| found.modified()).ok();
+    parts.map(|part| last_written(&part.path())).fold(own, Option::max)
+}
+
 /// A result's file, known to be writable before the job runs.
 pub struct Destination<'a> {
     path: &'a Path,
     /// The file that gives the result its coordinates.
     inputs: Option<&'a Path>,
+    inputs_written: Option<SystemTime>,
     reservation: Reservation,
 }
 
@@ -45,7 +54,8 @@ impl<'a> Destination<'a> {
         if inputs.is_none() && !has_suffix(path, "npz") {
             return refuse("--inputs is needed for its coordinates");
         }
-        Ok(Self { path, inputs, reservation: Reservation::new(path)? })
+        let inputs_written = inputs.and_then(last_written);
+        Ok(Self { path, inputs, inputs_written, reservation: Reservation::new(path)? })
     }
 
     pub fn reserve(&self, elements: usize) -> Result<()> {
@@ -59,6 +69,15 @@ impl<'a> Destination<'a> {
         let is_plain = |inputs| has_suffix(inputs, "npz") && has_suffix(self.path, "npz");
         match self.inputs.filter(|&inputs| !is_plain(inputs)) {
             None => outcome.save_npz(self.path, self.inputs),
+            // Another case may have the same values, and differ only in its coordinates.
+            Some(inputs) if last_written(inputs) != self.inputs_written => {
+                Err(Error::Input(format!(
+                    "{} was written during the run, so it cannot give the result its coordinates. \
+                     The result is saved: `ebbtide result {}` fetches it, with the job's own --inputs",
+                    inputs.display(),
+                    outcome.job
+                )))
+            }
             Some(inputs) => {
                 let mut result = Vec::new();
                 outcome.write(&mut result).map_err(Error::io("write", self.path))?;

@@ -1,0 +1,118 @@
+"""Arrays are paired by where their cells are, and not by their place in a file."""
+
+import numpy as np
+import pytest
+import xarray as xr
+from numpy.testing import assert_array_equal
+
+import ebbtide as eb
+from ebbtide.calibration.settings import spread
+from ebbtide.files import Dataset
+
+LAT, LON = np.array([50.0, 51.0, 52.0, 53.0]), np.arange(4.0)
+PLACES = xr.DataArray(LAT[:, None] + LON / 10, {"lat": LAT, "lon": LON}, ("lat", "lon"))
+BACK = slice(None, None, -1)
+RENAMED = PLACES.rename(lat="latitude", lon="longitude")
+
+
+@pytest.mark.parametrize("stored", [PLACES, PLACES.isel(lat=BACK).T])
+@pytest.mark.parametrize("given", [RENAMED, RENAMED.T, RENAMED.isel(latitude=BACK, longitude=BACK)])
+def test_a_setting_on_axes_of_other_names(stored, given):
+    inputs = Dataset({"k": stored, "limit": given})
+    for setting in given, "limit":
+        assert_array_equal(spread("bounds", setting, "k", inputs), PLACES)
+    profile = spread("bounds", given.latitude, "k", inputs)
+    assert_array_equal(profile, LAT[:, None] + 0 * LON)
+
+
+@pytest.mark.parametrize(
+    "given", [RENAMED.assign_coords(latitude=LAT - 40), PLACES.rename(lat="a", lon="b")]
+)
+def test_a_setting_for_other_places_is_refused(given):
+    with pytest.raises(eb.InputError, match="`k`"):
+        spread("mask", given, "k", Dataset({"k": PLACES}))
+
+
+def test_a_setting_keeps_its_gaps():
+    masked = np.ma.masked_values([1.0, 1e20], 1e20)
+    filled = xr.DataArray(masked.data, attrs={"_FillValue": 1e20})
+    for given in masked, filled:
+        assert_array_equal(spread("mask", given, "k", Dataset({"k": np.ones(2)})), [1, np.nan])
+
+
+def both(a, b):
+    inputs = Dataset({"a": a, "b": b})
+    return inputs["a"], inputs["b"]
+
+
+def world(names, lon):
+    return xr.DataArray(
+        np.ones((3, len(lon))), dict(zip(names, ([-30.0, 0, 30], lon), strict=True)), names
+    )
+
+
+def test_maps_that_begin_at_other_meridians_are_refused():
+    centred = np.arange(-180.0, 180, 30)
+    with pytest.raises(eb.InputError, match=r"`b` along `longitude`.*`a` along `lon`"):
+        both(world(("lat", "lon"), centred), world(("latitude", "longitude"), centred + 180))
+
+
+@pytest.mark.parametrize("lon", [LON, LON + 360, LON + 0.5, LON / 3 + 1, LON + 40])
+def test_staggered_nested_and_distant_maps_are_read(lon):
+    assert_array_equal(*both(world(("lat", "lon"), LON), world(("lat", "lon_b"), lon)))
+
+
+def test_coordinates_that_are_no_index_are_compared():
+    lat, lon = np.meshgrid(LAT, LON, indexing="ij")
+    axes = "y", "x"
+    curved = xr.DataArray(lat, {"nav_lat": (axes, lat), "nav_lon": (axes, lon)}, axes)
+    assert_array_equal(*both(curved, curved.assign_coords(nav_lat=curved.nav_lat + 0.5).T))
+    with pytest.raises(eb.InputError, match="differ in their coordinate `nav_lat`"):
+        both(curved, curved.isel(y=BACK))
+    straight = xr.DataArray(lat, {"lat": ("y", LAT)}, axes)
+    assert_array_equal(*both(straight, straight.isel(y=BACK)))
+
+
+@pytest.mark.parametrize(
+    "names", ["projection_y_coordinate projection_x_coordinate", "grid_latitude grid_longitude"]
+)
+def test_sides_are_known_by_their_standard_names(names):
+    given = PLACES.isel(lat=BACK).T.rename(lat="N", lon="E")
+    for dim, name in zip("NE", names.split(), strict=True):
+        given[dim].attrs["standard_name"] = name
+    assert_array_equal(Dataset({"k": given})["k"], PLACES)
+
+
+def copying(*names, dims=()):
+    def model(comm, inputs):
+        grid = eb.Grid(comm, PLACES.shape)
+        grid.record("copy", grid.read(inputs["k"]))
+        eb.label_output("copy", dims=dims)
+        for name in names:
+            eb.add_misfit(grid.read(inputs[name]))
+
+    return model
+
+
+def test_an_output_beside_staggered_maps_has_the_layout_of_the_file(forward):
+    def copy(faces, *read, **labels):
+        v = PLACES.rename(lat="lat_v").assign_coords(lat_v=faces)
+        inputs = xr.Dataset({"k": PLACES.isel(lat=BACK), "v": v})
+        return forward(copying(*read, **labels), inputs, interpret=True).outputs["copy"]
+
+    falling, rising = LAT[::-1] + 0.5, LAT + 0.5
+    for found in copy(falling, "v"), copy(rising), copy(falling, dims=("y", "x")):
+        assert_array_equal(found, PLACES[::-1])
+    with pytest.raises(eb.InputError, match=r"`copy`.*name its axes"):
+        copy(rising, "v")
+
+
+def test_one_grid_reads_maps_of_one_place():
+    def trace(lon):
+        other = PLACES.rename(lon="longitude").assign_coords(longitude=lon)
+        return eb.trace(copying("other"), {"k": PLACES, "other": other}, ranks=2)
+
+    trace(LON + 360.5)
+    for lon in LON + 40, LON * 3:
+        with pytest.raises(eb.InputError, match="not those of `k` along `lon`"):
+            trace(lon)
