@@ -22,15 +22,21 @@ ROUNDING = 1e-9
 
 
 class Control:
-    """The free cells of one input. For variables `z`, the model sees
+    """The free cells of one input. Variables `z` stand for a raw field, `first + scale * gain * z`,
+    on which the optimiser's own bounds and the prior act. Within the bounds, the model sees
 
-        start + scale * smooth(gain * z),
+        mean + sigma * smooth((raw - mean) / sigma).
 
-    kept within the bounds. The optimiser's own bounds, and the prior, act on that without `smooth`.
+    With no prior, the start and the scale stand for its mean and its sigma.
     """
 
     def __init__(
-        self, name: str, dataset: Dataset, free: NDArray[np.bool_], given: Mapping[str, Any]
+        self,
+        name: str,
+        dataset: Dataset,
+        free: NDArray[np.bool_],
+        wet: Any,
+        given: Mapping[str, Any],
     ) -> None:
         self.name, self._dataset, self._free = name, dataset, free
         self.start = dataset[name][free].astype(float)
@@ -45,29 +51,41 @@ class Control:
         scale = self._positive("scale", given["scale"])
         self.scale = self._default_scale() if scale is None else scale
         self.lengths = self._lengths(given["smoothing"])
-        self.smooth = Smoother(free, self.lengths)
+        self.smooth = Smoother(free, self.lengths, wet)
         # Smoothing averages variables away. With this gain, those of size 1 still make a change of
         # size `scale`, and a cell's prior still has the standard deviation `sigma`.
         self.gain = np.sqrt(self.smooth.footprint)
         self.unit = self.scale * self.gain
+        #: The raw field, and what the model sees, where `z` is zero.
+        self.first = self._origin = self.start
+        self._in_sigmas: Vector | float = 1.0
+        if self.sigma is not None and not self.smooth.is_identity:
+            if np.ptp(ratio := self.scale / self.sigma):
+                self._in_sigmas = ratio
+            if np.ptp(self.sigma) and (self.start != self.mean).any():
+                # A departure of many small sigmas would be smoothed into one of many large ones.
+                self.first = np.clip(self.mean, self.lower, self.upper)
+            departure = (self.first - self.mean) / self.sigma
+            self._origin = self.mean + self.sigma * self.smooth(departure)
 
     def change(self, z: Vector) -> Vector:
         """In units of the scale."""
-        return self.smooth(self.gain * z)
+        return self.smooth(self.gain * z * self._in_sigmas) / self._in_sigmas
 
     def values(self, z: Vector) -> tuple[Vector, NDArray[np.bool_]]:
         """What the model sees, and where that follows `z`."""
-        unbounded = self.start + self.scale * self.change(z)
+        unbounded = self._origin + self.scale * self.change(z)
         values = np.clip(unbounded, self.lower, self.upper)
         return values, self.smooth.is_identity | (abs(unbounded - values) <= ROUNDING * self.scale)
 
     def cost(self, z: Vector, gradient: Vector) -> tuple[float, Vector]:
         """The prior's term, and the gradient for `z` of that and the misfit together."""
-        gradient = self.gain * self.smooth.transposed(self.scale * gradient)
+        gradient = self.smooth.transposed(self.scale * gradient / self._in_sigmas)
+        gradient = self.gain * gradient * self._in_sigmas
         if self.sigma is None:
             return 0.0, gradient
         spread = self.sigma * self.gain
-        departure = (self.start - self.mean + self.unit * z) / spread
+        departure = (self.first - self.mean + self.unit * z) / spread
         return 0.5 * float(np.sum(departure * departure)), gradient + departure * self.unit / spread
 
     def describe(self, values: Vector) -> str:
@@ -144,11 +162,21 @@ class Controls:
     """All the inputs of `wrt`, end to end."""
 
     def __init__(
-        self, dataset: Dataset, free: Mapping[str, NDArray[np.bool_]], **settings: Setting
+        self,
+        dataset: Dataset,
+        free: Mapping[str, NDArray[np.bool_]],
+        wet: Mapping[str, Any] | None = None,
+        **settings: Setting,
     ) -> None:
         given = {key: for_each(key, setting, list(free)) for key, setting in settings.items()}
         self.each = [
-            Control(name, dataset, cells, {key: given[key][name] for key in given})
+            Control(
+                name,
+                dataset,
+                cells,
+                wet[name] if wet else True,
+                {key: given[key][name] for key in given},
+            )
             for name, cells in free.items()
         ]
         #: The settings as text, for a result to say how it was made.
@@ -156,8 +184,8 @@ class Controls:
             {key: each for key, each in given.items() if any(x is not None for x in each.values())},
             default=lambda x: np.asarray(x).tolist() if np.size(x) <= 3 else "an array",
         )
-        self.lower = np.concatenate([(c.lower - c.start) / c.unit for c in self.each])
-        self.upper = np.concatenate([(c.upper - c.start) / c.unit for c in self.each])
+        self.lower = np.concatenate([(c.lower - c.first) / c.unit for c in self.each])
+        self.upper = np.concatenate([(c.upper - c.first) / c.unit for c in self.each])
 
     def values(self, z: Vector) -> tuple[Vector, NDArray[np.bool_]]:
         values, follows = zip(*map(Control.values, self.each, self.split(z)), strict=True)

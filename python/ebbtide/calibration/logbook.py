@@ -28,9 +28,9 @@ KEPT_BYTES = 10 * 2**30
 class Entry(NamedTuple):
     misfit: float
     gradient: Vector
-    #: Of the job, as JSON.
+    #: Of the job, as JSON. For one that failed, its budget.
     provenance: str
-    #: Why the model failed, if it did. It would fail in the same way again.
+    #: Why the model failed, if it did. With that budget, it would fail in the same way again.
     failure: str = ""
 
 

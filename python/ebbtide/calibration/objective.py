@@ -13,7 +13,7 @@ from ebbtide.calibration.settings import Setting, for_each, spread
 from ebbtide.errors import InputError
 from ebbtide.files import Dataset, Source
 from ebbtide.program import Model, TracedModel, traced
-from ebbtide.results import Result
+from ebbtide.results import Result, as_gradient
 from ebbtide.run import Cluster, Options, Place, Progress, connected, parse, problem, watcher
 from ebbtide.summaries import LABEL_WIDTH, Summarised
 
@@ -46,8 +46,9 @@ class Objective(Summarised):
         if options.get("series") is None:
             self._native.set_series(f"gradients-{self._native.fingerprint()[:16]}")
         masks = for_each("mask", mask, self.wrt)
+        self._wet = {name: program.wet(self._dataset[name].shape[-2:]) for name in self.wrt}
         #: For each input of `wrt`, the cells that may change.
-        self.free = {name: self._free_cells(name, masks[name], program) for name in self.wrt}
+        self.free = {name: self._free_cells(name, masks[name]) for name in self.wrt}
         self._outcome: Any = None
         self._turn = threading.Lock()
         self._watcher, self._stack = watcher(progress), ExitStack()
@@ -60,7 +61,11 @@ class Objective(Summarised):
                 raise InputError(f"`{unknown.pop()}` is not in `wrt`: {', '.join(self.wrt)}")
             given = {name: spread(name, x, name, self._dataset) for name, x in values.items()}
             misfit, gradient = self(self._pack({n: self._dataset[n] for n in self.wrt} | given))
-            return misfit, self._labelled(self._unpack(gradient, elsewhere=0.0))
+            notes, slopes = self._outcome.notes, self._unpack(gradient, elsewhere=0.0)
+            return misfit, {
+                name: as_gradient(name, x, self._dataset.label(name), notes)
+                for name, x in slopes.items()
+            }
         with self._turn:  # Some optimisers call from several threads.
             self._move_to(values)
             return self._evaluate()
@@ -72,7 +77,7 @@ class Objective(Summarised):
 
     def fields(self, values: Any) -> "dict[str, xarray.DataArray]":
         """A vector as whole fields with their coordinates. Cells that are not free are as given."""
-        return self._labelled(self._unpack(values))
+        return {name: self._dataset.labelled(name, x) for name, x in self._unpack(values).items()}
 
     @property
     def last(self) -> Result | None:
@@ -108,13 +113,10 @@ class Objective(Summarised):
         self._outcome = self._native.evaluate(self._cluster._client, self._watcher)
         return self._outcome.misfit, self._pack(dict(self._outcome.gradient()))
 
-    def _free_cells(self, name: str, mask: Any, program: TracedModel) -> NDArray[np.bool_]:
+    def _free_cells(self, name: str, mask: Any) -> NDArray[np.bool_]:
         start = self._dataset[name]
-        if mask is None:
-            allowed = program.wet(start.shape[-2:])
-        else:
-            allowed = spread("mask", mask, name, self._dataset) > 0
-        return np.asarray(np.isfinite(start) & allowed)
+        allowed = self._wet[name] if mask is None else spread("mask", mask, name, self._dataset)
+        return np.asarray(np.isfinite(start) & (allowed > 0))
 
     def _pack(self, fields: Mapping[str, NDArray[Any]]) -> Vector:
         return np.concatenate([fields[name][free] for name, free in self.free.items()], dtype=float)
@@ -133,9 +135,6 @@ class Objective(Summarised):
             fields[name] = np.full(free.shape, rest, float)
             fields[name][free] = part
         return fields
-
-    def _labelled(self, fields: Mapping[str, Vector]) -> "dict[str, xarray.DataArray]":
-        return {name: self._dataset.labelled(name, field) for name, field in fields.items()}
 
 
 def _check_wrt(wrt: list[str], program: TracedModel) -> None:

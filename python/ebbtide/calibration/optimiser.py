@@ -41,15 +41,17 @@ class Optimiser:
             stdout=subprocess.PIPE,
             process_group=0,  # Ctrl-C is for the caller.
         )
-        #: Once `points` has ended, whether that was because the cost had stopped falling.
-        self.converged = False
+        self._is_searching = False
 
     def points(self, lower: Vector, upper: Vector) -> Iterator[Vector | None]:
         """From zero on, each point to `tell` of. `None` says that the last one is an iterate."""
+        if self._is_searching and pickle.load(self._process.stdout) is not False:
+            _send(None, self._process.stdin)  # It was left at an iterate, and has asked again.
+        self._is_searching = True
         _send((lower, upper, memory(lower.size)), self._process.stdin)
-        while not isinstance(message := pickle.load(self._process.stdout), bool):
+        while (message := pickle.load(self._process.stdout)) is not False:
             yield message
-        self.converged = message
+        self._is_searching = False
 
     def tell(self, cost: float, gradient: Vector) -> None:
         _send((cost, gradient), self._process.stdin)
@@ -73,16 +75,22 @@ def _send(message: object, to: IO[bytes]) -> None:
     to.flush()
 
 
+class _Abandoned(Exception):
+    """The caller wants a new search."""
+
+
 def _serve(questions: IO[bytes], answers: IO[bytes]) -> None:
     from scipy.optimize import Bounds, minimize
 
     def ask(point: Vector) -> Any:
         _send(point, questions)
-        return pickle.load(answers)
+        if (answer := pickle.load(answers)) is None:
+            raise _Abandoned
+        return answer
 
     lower, upper, pairs = pickle.load(answers)
     is_bounded = np.isfinite(lower).any() or np.isfinite(upper).any()
-    found = minimize(
+    minimize(
         ask,
         np.zeros_like(lower),
         jac=True,
@@ -91,10 +99,12 @@ def _serve(questions: IO[bytes], answers: IO[bytes]) -> None:
         callback=lambda intermediate_result: _send(None, questions),
         options=SETTINGS | {"maxcor": pairs},
     )
-    _send(bool(found.success), questions)
+    _send(False, questions)
 
 
 if __name__ == "__main__":
     with suppress(EOFError, BrokenPipeError, pickle.UnpicklingError):  # The caller was killed.
-        _serve(sys.stdout.buffer, sys.stdin.buffer)
+        while True:
+            with suppress(_Abandoned):
+                _serve(sys.stdout.buffer, sys.stdin.buffer)
     os._exit(0)  # A plain exit would try the broken pipe again, and say so.

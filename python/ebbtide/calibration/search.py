@@ -7,21 +7,28 @@ import pickle
 import sys
 from collections.abc import Callable, Iterator
 from contextlib import closing
+from itertools import chain
 from pathlib import Path
-from typing import NamedTuple, Unpack
+from typing import Unpack
 
 import numpy as np
 
 from ebbtide.calibration.controls import Controls
-from ebbtide.calibration.logbook import Entry, Logbook, default_shelf
-from ebbtide.calibration.objective import Objective, Vector
+from ebbtide.calibration.logbook import Logbook, default_shelf
+from ebbtide.calibration.objective import Objective
 from ebbtide.calibration.optimiser import Optimiser
+from ebbtide.calibration.probes import Probes, is_lower
 from ebbtide.calibration.result import Calibration, Iteration, Stats
 from ebbtide.calibration.settings import Setting
+from ebbtide.calibration.terrain import Point, Terrain
 from ebbtide.errors import Error, InputError, RunError
 from ebbtide.files import Source
 from ebbtide.program import Model
 from ebbtide.run import Cluster, Options, Place, Progress
+
+# Once the gradient has fallen to this part of what it was, the steps before tell nothing of it.
+STALE = 1e-12
+STUCK = "no lower cost was found"
 
 
 def calibrate(
@@ -54,9 +61,10 @@ def calibrate(
     - `smoothing`: the length, in cells, over which changes are smoothed; or one for each axis.
     - `mask`: positive in the cells that may change. By default, those that the grid has wet.
 
-    It ends after `iterations`, once the gradient has fallen to `tolerance` of its first size, or
-    when `callback`, which gets each iterate, raises `StopIteration`. Finished gradients are kept
-    in the folder `logbook`. Other arguments are those of `gradient`.
+    It ends after `iterations`, once the gradient has fallen to `tolerance` of its first size and
+    short steps show that the least is near, or when `callback`, which gets each iterate, raises
+    `StopIteration`. Finished gradients are kept in the folder `logbook`. Other arguments are those
+    of `gradient`.
     """
     if not isinstance(iterations, int | np.integer) or iterations < 0:
         raise InputError(f"`iterations` is {iterations!r}, but must be an integer, 0 or more")
@@ -70,6 +78,7 @@ def calibrate(
         controls = Controls(
             objective._dataset,
             objective.free,
+            objective._wet,
             bounds=bounds,
             scale=scale,
             prior_mean=prior_mean,
@@ -82,10 +91,10 @@ def calibrate(
         book = Logbook(shelf, identity, options.get("fresh", False))
         series = options.get("series") or book.folder.name
         objective._native.set_series(series)
-        search = Search(objective, controls, book, stats)
+        search = Search(Terrain(objective, controls, book, stats, options), tolerance)
 
         history: list[Iteration] = []
-        for point in search.descend(optimiser):
+        for point in search.descend(optimiser, iterations):
             history.append(Iteration(point.misfit, point.prior, point.steepness, stats.gradients))
             made_by = json.loads(point.provenance) | {"series": series}
             best = Calibration(
@@ -98,68 +107,82 @@ def calibrate(
                     callback(best)
             except StopIteration:
                 return best._ended(False, "the callback stopped it", stats)
-            if point.steepness <= tolerance * history[0].gradient_norm:
-                return best._ended(True, "the gradient has fallen to the tolerance", stats)
-            if len(history) > iterations:
-                return best._ended(False, "it has run all its iterations", stats)
-        if optimiser.converged and not search.failure:
-            return best._ended(True, "the cost has stopped falling", stats)
-        nearby = f", and the model fails nearby: {search.failure}" if search.failure else ""
-        return best._ended(False, f"no lower cost was found{nearby}", stats)
-
-
-class Point(NamedTuple):
-    z: Vector
-    values: Vector
-    misfit: float
-    prior: float
-    #: Of the cost, for `z`.
-    gradient: Vector
-    #: The gradient's norm, without the variables that it presses against a bound.
-    steepness: float
-    provenance: str
-
-    @property
-    def cost(self) -> float:
-        return self.misfit + self.prior
+        assert search.end
+        return best._ended(*search.end, stats)
 
 
 class Search:
-    def __init__(
-        self, objective: Objective, controls: Controls, logbook: Logbook, stats: Stats
-    ) -> None:
-        self._objective, self._controls = objective, controls
-        self._logbook, self._stats = logbook, stats
-        #: Why the model failed, if it has on the way to the latest iterate or since.
-        self.failure = ""
+    """L-BFGS-B, begun again whenever what it has learnt of the cost's curvature has gone stale."""
 
-    def descend(self, optimiser: Optimiser) -> Iterator[Point]:
+    def __init__(self, terrain: Terrain, tolerance: float) -> None:
+        self._terrain, self._tolerance = terrain, tolerance
+        self._probes = Probes(terrain, tolerance)
+        #: Why the model failed, if it has on the way to the latest iterate or since.
+        self._failure = ""
+        #: Whether it has converged, and why it has ended, once it has.
+        self.end: tuple[bool, str] | None = None
+
+    def descend(self, optimiser: Optimiser, iterations: int) -> Iterator[Point]:
         """The start, and then each iterate."""
-        controls = self._controls
-        best = latest = self._visit(np.zeros_like(controls.lower))
-        yield best
+        best = self._terrain.visit(np.zeros_like(self._terrain.controls.lower))
+        enough = self._tolerance * best.steepness
+        for done, point in enumerate(chain([best], self._iterates(optimiser, best))):
+            yield (best := point)
+            if not math.isfinite(best.steepness):
+                self.end = False, "the gradient is too large to follow"
+            elif best.steepness <= enough:
+                # The first gradient may have been so steep that a small part of it is steep too.
+                if self._probes.is_least(best):
+                    self.end = True, "the gradient has fallen to the tolerance"
+                enough = best.steepness / 10
+            if not self.end and done == iterations:
+                self.end = False, "it has run all its iterations"
+            if self.end:
+                return
+        if self._probes.is_least(best):
+            self.end = True, "the cost has stopped falling"
+        elif self._failure:
+            self.end = False, f"{STUCK}, and the model fails nearby: {self._failure}"
+        else:
+            self.end = False, f"{STUCK}, though the gradient is not small: there may be a kink here"
+
+    def _iterates(self, optimiser: Optimiser, best: Point) -> Iterator[Point]:
         # L-BFGS-B's first step is the gradient if all variables have two bounds, and otherwise has
         # length 1. In these units the two agree, and move the furthest cell by its scale.
-        length = 1 / controls.reach(self._unblocked(best.z, best.gradient) / best.steepness)
-        slope, has_failed = best.steepness, False
-        lower, upper = controls.lower / length, controls.upper / length
+        length: float | None = self._terrain.stride(best)
+        is_first = True
+        while length is not None:
+            origin = best
+            for best in self._run(optimiser, origin, length):
+                yield best
+                if best.steepness < STALE * origin.steepness:
+                    break
+            if not is_first and not is_lower(best, origin):
+                return
+            length, is_first = self._probes.step_down(best), False
+
+    def _run(self, optimiser: Optimiser, origin: Point, length: float) -> Iterator[Point]:
+        controls = self._terrain.controls
+        best = latest = origin
+        slope, has_failed = origin.steepness, False
+        lower, upper = (controls.lower - origin.z) / length, (controls.upper - origin.z) / length
         try:
             for point in optimiser.points(lower, upper):
                 if point is None:
                     if latest is best or latest.cost > best.cost:
                         return
-                    self.failure, has_failed = self.failure if has_failed else "", False
+                    self._failure, has_failed = self._failure if has_failed else "", False
                     yield (best := latest)
                     continue
-                z = np.where(point == lower, controls.lower, length * point)
+                z = np.where(point == lower, controls.lower, origin.z + length * point)
                 z = np.where(point == upper, controls.upper, z)
                 try:
-                    latest = best if np.array_equal(z, best.z) else self._visit(z)
+                    latest = best if np.array_equal(z, best.z) else self._terrain.visit(z)
                     cost, gradient = latest.cost, latest.gradient
                 except RunError as error:
                     # The line search cannot take an infinity. These values lie on a parabola whose
                     # least is a quarter of the way out, so that it tries there next.
-                    latest, self.failure, has_failed = best, str(error), True
+                    latest, self._failure, has_failed = best, str(error), True
                     cost = best.cost + abs(float(np.sum(best.gradient * (z - best.z))))
                     gradient = -3 * best.gradient
                 optimiser.tell(cost / (slope * length), gradient / slope)
@@ -168,40 +191,3 @@ class Search:
                 f"the optimiser's process ended with status {optimiser.close()}. "
                 "Calibrating again goes on from here"
             ) from error
-
-    def _visit(self, z: Vector) -> Point:
-        values, follows = self._controls.values(z)
-        entry = self._recall_or_compute(values)
-        if entry.failure:
-            raise RunError(entry.failure)
-        prior, gradient = self._controls.cost(z, entry.gradient * follows)
-        unblocked = self._unblocked(z, gradient)
-        steepness = math.sqrt(np.sum(unblocked * unblocked))
-        return Point(z, values, entry.misfit, prior, gradient, steepness, entry.provenance)
-
-    def _unblocked(self, z: Vector, gradient: Vector) -> Vector:
-        is_blocked = np.where(gradient > 0, z <= self._controls.lower, z >= self._controls.upper)
-        return np.where(is_blocked, 0.0, gradient)
-
-    def _recall_or_compute(self, values: Vector) -> Entry:
-        objective, stats = self._objective, self._stats
-        objective._move_to(values)
-        fingerprint = objective._native.fingerprint()
-        entry = self._logbook.find(fingerprint)
-        if entry is None:
-            try:
-                entry = Entry(*objective._evaluate(), objective._outcome.provenance(None))
-            except RunError as error:
-                if not stats.gradients:
-                    raise
-                entry = Entry(math.nan, np.empty(0), "{}", str(error))
-                stats.computed += 1
-            else:
-                job = json.loads(objective._outcome.stats)
-                if not job["reused"]:
-                    stats.computed += 1
-                    stats.sweeps_s += job["forward_s"] + job["reverse_s"]
-            self._logbook.keep(fingerprint, entry)
-        stats.gradients += 1
-        stats.failed += bool(entry.failure)
-        return entry

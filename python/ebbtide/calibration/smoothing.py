@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Callable, Iterable, Sequence
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
@@ -18,11 +19,12 @@ class Smoother:
     """Diffuses the values of the `free` cells, by implicit steps along one axis at a time.
 
     `lengths` is the kernel's standard deviation along each axis, in cells. A result is a weighted
-    mean of the values that water joins it to, so it never leaves their range.
+    mean of the values that water joins it to, so it never leaves their range. Free cells
+    that are not `wet` are joined only to each other.
     """
 
-    def __init__(self, free: NDArray[np.bool_], lengths: Sequence[float]) -> None:
-        lines = [Lines(free, axis, length) for axis, length in enumerate(lengths) if length > 0]
+    def __init__(self, free: NDArray[np.bool_], lengths: Sequence[float], wet: Any = True) -> None:
+        lines = [Lines(free, axis, far, wet) for axis, far in enumerate(lengths) if far > 0]
         lines = [each for each in lines if each.are_joined]
         self._steps = [each.step(part) for part in ROUNDS for each in lines]
         self.is_identity = not self._steps
@@ -39,7 +41,7 @@ class Smoother:
 class Lines:
     """The free cells in the order of their lines along one axis."""
 
-    def __init__(self, free: NDArray[np.bool_], axis: int, length: float) -> None:
+    def __init__(self, free: NDArray[np.bool_], axis: int, length: float, wet: Any = True) -> None:
         numbers = np.full(free.shape, -1)
         numbers[free] = np.arange(np.count_nonzero(free))
         # A cell of land after each line parts it from the next.
@@ -47,7 +49,9 @@ class Lines:
         in_line = np.moveaxis(np.concatenate([numbers, walls], axis), axis, -1).ravel()
         places = np.flatnonzero(in_line >= 0)
         self._order, self._length, self._longest = in_line[places], length, free.shape[axis]
-        self._coupling = (np.diff(places) == 1) * (length * length / 2)
+        is_wet = np.broadcast_to(wet, free.shape)[free][self._order]
+        are_joined = (np.diff(places) == 1) & (is_wet[1:] == is_wet[:-1])
+        self._coupling = are_joined * (length * length / 2)
         self.are_joined = bool(self._coupling.any())
 
     def step(self, part: float) -> Step:

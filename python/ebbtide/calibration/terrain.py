@@ -1,0 +1,99 @@
+"""The cost and its gradient at any point, from the logbook or from a job."""
+
+import json
+import math
+from typing import NamedTuple
+
+import numpy as np
+
+from ebbtide.calibration.controls import Controls
+from ebbtide.calibration.logbook import Entry, Logbook
+from ebbtide.calibration.objective import Objective, Vector
+from ebbtide.calibration.result import Stats
+from ebbtide.errors import Refused, RunError
+from ebbtide.run import Options
+
+#: The options that decide how much room a job's plan has.
+BUDGET = "memory", "disk", "max_recompute", "machines", "ranks_per_process", "checkpoint_interval"
+#: How a job ends whose messages outgrew its memory.
+LACK_OF_MEMORY = "give the job more memory"
+
+
+class Point(NamedTuple):
+    z: Vector
+    values: Vector
+    misfit: float
+    prior: float
+    #: Of the cost, for `z`.
+    gradient: Vector
+    #: The same, without the variables that it presses against a bound; and the norm of that.
+    unblocked: Vector
+    steepness: float
+    provenance: str
+
+    @property
+    def cost(self) -> float:
+        return self.misfit + self.prior
+
+
+class Terrain:
+    def __init__(
+        self,
+        objective: Objective,
+        controls: Controls,
+        logbook: Logbook,
+        stats: Stats,
+        options: Options,
+    ) -> None:
+        self._objective, self.controls = objective, controls
+        self._logbook, self._stats = logbook, stats
+        self._budget = json.dumps({name: str(options.get(name)) for name in BUDGET})
+
+    def visit(self, z: Vector) -> Point:
+        """Raises `RunError` where the model fails."""
+        controls = self.controls
+        values, follows = controls.values(z)
+        entry = self._recall_or_compute(values)
+        if entry.failure:
+            raise RunError(entry.failure)
+        prior, gradient = controls.cost(z, entry.gradient * follows)
+        is_blocked = np.where(gradient > 0, z <= controls.lower, z >= controls.upper)
+        free = np.where(is_blocked, 0.0, gradient)
+        return Point(z, values, entry.misfit, prior, gradient, free, _norm(free), entry.provenance)
+
+    def stride(self, point: Point) -> float:
+        """The length of the step downhill that moves the furthest cell by its scale."""
+        return 1 / self.controls.reach(point.unblocked / point.steepness)
+
+    def _recall_or_compute(self, values: Vector) -> Entry:
+        objective, stats = self._objective, self._stats
+        objective._move_to(values)
+        fingerprint = objective._native.fingerprint()
+        entry = self._logbook.find(fingerprint)
+        if entry is None or (entry.failure and entry.provenance != self._budget):
+            try:
+                entry = Entry(*objective._evaluate(), objective._outcome.provenance(None))
+            except RunError as error:
+                if not stats.gradients:
+                    raise
+                if LACK_OF_MEMORY in str(error):
+                    # To step round it would make the answer depend on the memory.
+                    raise Refused(f"{error}. Calibrating again goes on from here") from error
+                entry = Entry(math.nan, np.empty(0), self._budget, str(error))
+                stats.computed += 1
+            else:
+                job = json.loads(objective._outcome.stats)
+                if not job["reused"]:
+                    stats.computed += 1
+                    stats.sweeps_s += job["forward_s"] + job["reverse_s"]
+            self._logbook.keep(fingerprint, entry)
+        stats.gradients += 1
+        stats.failed += bool(entry.failure)
+        return entry
+
+
+def _norm(vector: Vector) -> float:
+    """Its squares could overflow or vanish. Scaling by a power of two rounds nothing."""
+    power = math.frexp(abs(vector).max())[1]
+    scaled = np.ldexp(vector, -power)
+    return float(np.ldexp(math.sqrt(np.sum(scaled * scaled)), power))

@@ -1,0 +1,151 @@
+"""A calibration says that it has converged only at the least, whatever its start and its units."""
+
+import numpy as np
+import pytest
+import xarray as xr
+from numpy.testing import assert_allclose
+
+import ebbtide as eb
+
+
+@pytest.fixture
+def calibrate(cluster, tmp_path):
+    defaults = {"cluster": cluster, "logbook": tmp_path, "threads": 2, "interpret": True}
+    defaults |= {"wrt": "x", "progress": False}
+    return lambda model, inputs, **more: eb.calibrate(model, inputs, **defaults | more)
+
+
+def spread(t, k):
+    return t + k * (np.roll(t, 1) - 2 * t + np.roll(t, -1))
+
+
+def rod(comm, inputs):
+    k = inputs["x"][0]
+    t = eb.time_loop(lambda t, n: spread(t, k), inputs["start"][:], steps=300)
+    eb.add_misfit((t - inputs["observed"][:]) ** 2)
+
+
+def sources(comm, inputs):
+    eb.add_misfit((inputs["response"][:] * inputs["x"][:] - inputs["observed"][:]) ** 2)
+
+
+@pytest.mark.parametrize("guess", [0.75, 0.6, 0.52])
+def test_a_start_where_the_model_is_unstable(calibrate, guess):
+    observed = start = np.random.default_rng(0).random(40)
+    for _ in range(300):
+        observed = spread(observed, 0.1)
+    best = calibrate(rod, {"x": np.array([guess]), "start": start, "observed": observed})
+    assert best.converged, best.reason
+    assert_allclose(best.fields["x"], 0.1, rtol=1e-3)
+
+
+@pytest.mark.parametrize(
+    ("truth", "response", "bounds"),
+    [
+        ([2e-9, 3e-9, 4e-9], [1e9, 3e9, 1e10], None),
+        ([2e13, 3e13, 4e13], [1, 1, 1], (0, None)),
+        ([2, 3, 4], [1, 1e3, 1e6], None),
+        ([2, 3, 4], [1e-90, 1e-90, 2e-90], None),
+    ],
+)
+def test_a_start_from_zero_in_any_units(calibrate, truth, response, bounds):
+    inputs = {"x": np.zeros(3), "response": response, "observed": np.multiply(response, truth)}
+    best = calibrate(sources, inputs, bounds=bounds)
+    assert best.converged, best.reason
+    assert_allclose(best.fields["x"], truth, rtol=1e-3)
+
+
+@pytest.mark.parametrize("start", [[1.0, 2.0], [0.0, 0.0], [1e-3, 0.0]])
+def test_a_least_at_zero(calibrate, start):
+    best = calibrate(sources, {"x": start, "response": [1.0, 3.0], "observed": [0.0, 0.0]})
+    assert best.converged and abs(best.fields["x"]).max() < 1e-8
+
+
+def test_a_kink_is_not_called_the_least(calibrate):
+    def valley(comm, inputs):
+        x, y = inputs["x"][0], inputs["x"][1]
+        eb.add_misfit(100 * abs(y - x * x) + (1 - x) ** 2)
+
+    best = calibrate(valley, {"x": [-1.2, 1.0]}, iterations=15)
+    assert not best.converged and best.misfit > 1
+    best = calibrate(lambda comm, inputs: eb.add_misfit(abs(inputs["x"] - np.pi)), {"x": 1.0})
+    assert_allclose(best.fields["x"], np.pi)
+    assert best.misfit == 0 or (not best.converged and "kink" in best.reason)
+
+
+SHAPE = 9, 20
+WEST = np.broadcast_to(np.arange(20) < 10, SHAPE)
+
+
+def towards_one(comm, inputs):
+    grid = eb.Grid(comm, inputs["x"].shape, wet=inputs.get("wet"))
+    eb.add_misfit(0.5 * grid.read(inputs["weight"]) * (grid.read(inputs["x"]) - 1) ** 2)
+
+
+@pytest.mark.parametrize("sigma", [0.5, np.where(WEST, 1.0, 0.05)])
+@pytest.mark.parametrize("mean", [1.0, np.random.default_rng(0).random(SHAPE)])
+def test_a_smoothed_prior_alone_ends_at_its_mean(calibrate, mean, sigma):
+    inputs = {"x": np.zeros(SHAPE), "weight": np.zeros(SHAPE)}
+    best = calibrate(towards_one, inputs, smoothing=3, prior_mean=mean, prior_sigma=sigma)
+    assert best.converged
+    assert_allclose(best.fields["x"], np.broadcast_to(mean, SHAPE), atol=1e-4)
+
+
+def test_the_scale_does_not_change_a_smoothed_prior(calibrate):
+    inputs = {"x": np.zeros(SHAPE), "weight": np.zeros(SHAPE)}
+    inputs["weight"][4, 8] = 100.0
+    settings = {"smoothing": 3, "prior_sigma": 0.5, "tolerance": 1e-7}
+    one, other = (
+        calibrate(towards_one, inputs, scale=scale, **settings).fields["x"]
+        for scale in (None, np.where(WEST, 1.0, 0.1))
+    )
+    assert_allclose(one, other, atol=1e-4)
+
+
+def test_a_mask_with_land_in_it_lets_no_change_across(calibrate):
+    wet, weight, box = np.ones((5, 9)), np.zeros((5, 9)), np.zeros((5, 9))
+    wet[:, 4], weight[2, 3], box[1:4, 1:8] = 0, 1, 1
+    inputs = {"x": np.zeros(wet.shape), "wet": wet, "weight": weight}
+    x = calibrate(towards_one, inputs, smoothing=2, mask=box).fields["x"].values
+    assert (x[1:4, 1:4] > 0.1).all() and not x[:, 4:].any()
+
+
+def delayed(comm, inputs):
+    """Messages are late only above 1.05."""
+    other, x = 1 - comm.rank, inputs["x"][0]
+    delay = np.where(x > 1.05, 40, 0)
+
+    def step(u, n):
+        eb.when(n < 600 - delay, lambda: comm.send(u, other))
+        old = eb.when(n >= delay, lambda: comm.recv(u.shape, other), lambda: eb.zeros(u.shape))
+        return u + 1e-9 * np.sin(old)
+
+    eb.add_misfit((eb.time_loop(step, x * inputs["ones"][comm.rank], steps=600) - 2) ** 2)
+
+
+def test_a_lack_of_memory_is_no_failure_of_the_model(calibrate):
+    inputs = {"x": np.ones(1), "ones": np.ones((2, 1000))}
+    with pytest.raises(eb.Refused, match="more memory"):
+        calibrate(delayed, inputs, ranks=2, iterations=3, memory="2MiB")
+    best = calibrate(delayed, inputs, ranks=2, iterations=3, memory="256MiB")
+    assert not best.stats.failed
+    assert_allclose(best.fields["x"], 2, rtol=1e-5)
+
+
+def test_a_failure_is_tried_again_with_another_budget(calibrate):
+    def bounded(comm, inputs):
+        eb.check(inputs["x"] < 2.5, "too large")
+        eb.add_misfit((inputs["x"] - 2) ** 2)
+
+    runs = [calibrate(bounded, {"x": 1.0}, scale=4.0, memory=x) for x in ("8MiB", "8MiB", "9MiB")]
+    assert runs[0].stats.failed == 1 and [run.stats.computed for run in runs[1:]] == [0, 1]
+
+
+def test_the_objective_gives_a_gradient_its_own_units(cluster):
+    def squares(comm, inputs):
+        eb.add_misfit(inputs["x"][...] ** 2)
+
+    inputs = xr.Dataset({"x": ("n", [1.0, 2.0], {"units": "m"})})
+    options = {"wrt": "x", "cluster": cluster, "interpret": True, "progress": False}
+    with eb.value_and_gradient(squares, inputs, **options) as objective:
+        assert objective({})[1]["x"].units == "1/(m)"
