@@ -116,3 +116,40 @@ impl Ledger {
         Ok(entries)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::sync::Mutex;
+
+    #[derive(Default)]
+    struct MemoryDisk(Mutex<Vec<u8>>);
+
+    impl Disk for MemoryDisk {
+        fn append(&self, bytes: &[u8]) -> io::Result<u64> {
+            let mut all = self.0.lock().unwrap();
+            all.extend(bytes);
+            Ok((all.len() - bytes.len()) as u64)
+        }
+
+        fn read(&self, offset: u64, bytes: &mut [u8]) -> io::Result<()> {
+            bytes.copy_from_slice(&self.0.lock().unwrap()[offset as usize..][..bytes.len()]);
+            Ok(())
+        }
+    }
+
+    #[test]
+    fn a_flipped_bit_in_a_spilled_row_is_an_error() {
+        let (mut ledger, disk) = (Ledger::new(1), MemoryDisk::default());
+        for row in 0..100 {
+            ledger.write((0, Some(row)), [1.5; 64][..].into(), false, &disk).unwrap();
+        }
+        assert!(ledger.newly_spilled > 2 * LOG_BYTES as u64);
+        for place in (0..ledger.newly_spilled as usize).step_by(97) {
+            assert_eq!(ledger.entries(&disk).unwrap().len(), 100);
+            disk.0.lock().unwrap()[place] ^= 1;
+            assert!(ledger.entries(&disk).is_err(), "byte {place}");
+            disk.0.lock().unwrap()[place] ^= 1;
+        }
+    }
+}
