@@ -1,11 +1,13 @@
 //! Submitting jobs and getting their results.
 
 mod embedded;
+mod grants;
 mod link;
 mod memo;
 mod proxy;
 mod submission;
 
+pub use grants::grant;
 pub use memo::{Memo, Traffic};
 pub use submission::{EncodedJob, Submission};
 

@@ -65,6 +65,7 @@ impl<'a> Submission<'a> {
             series: series.clone(),
             names: Names::fitted(program.notes.get("model").map(|name| &**name), *inputs_name),
             numerics: ebbtide_runtime::NUMERICS_VERSION,
+            planned_bytes: 0,
         };
         spec.check()?;
         let contents = elements.into_iter().chain([(encoded.0, &encoded.1[..])]);

@@ -9,12 +9,13 @@ use super::roster::RosterDelta;
 use super::{Controller, MoveReason, Raft};
 use crate::metrics::METRICS;
 use bytes::Bytes;
+use ebbtide_protocol::credentials::Bearer;
 use ebbtide_protocol::timeouts::{LINK_INTERVAL, RAFT_HEARTBEAT, ROSTER_CALM};
 use ebbtide_protocol::{
-    Change, Drain, Error, JobId, Machine, Result, Spec, Spent, Stage, Upload, Users, scaling, wire,
+    Change, Drain, Error, JobId, Machine, Result, Spec, Spent, Stage, Users, scaling, wire,
 };
 use ebbtide_runtime::Progress;
-use ebbtide_store::{Backlog, Blob, Group};
+use ebbtide_store::{Backlog, Blob, Group, Hash};
 use openraft::async_runtime::WatchReceiver;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -37,8 +38,12 @@ pub enum LeaderRequest {
     Commit(Command),
     /// Gives their fates and those of the results removed since the stamp, with the next stamp to ask with.
     Fates(Vec<Group>, Stamp),
-    /// Gives the uploads' blobs, if they are all reserved.
-    Pinned(Vec<Upload>),
+    /// Gives the user's [`Reservation`](super::ledger::Reservation)s, if all these have one.
+    Pinned(String, Vec<Hash>),
+    /// Gives the number up to which the user's tokens are void.
+    Revoked(String),
+    /// A request that a user has caused. It is refused if that user's token is void by then.
+    As(Bearer, Box<LeaderRequest>),
     /// Gives a submission's [`Prospect`](super::ledger::Prospect), if it is yet to be planned.
     Prospect(String, Box<Spec>),
     /// Whether any job is to go on with no client.
@@ -168,6 +173,11 @@ pub struct Allocation {
 impl Controller {
     pub async fn answer(&self, ask: LeaderRequest) -> Result<Bytes> {
         self.confirm_lead().await?;
+        let (by, ask) = match ask {
+            LeaderRequest::As(bearer, ask) => (Some(bearer), *ask),
+            ask => (None, ask),
+        };
+        by.iter().try_for_each(|bearer| self.ledger.borrow().check_token(bearer))?;
         METRICS.asks.with_label_values(&[<&str>::from(&ask)]).inc();
         Ok(match ask {
             LeaderRequest::Ping => wire::encode(&()),
@@ -176,17 +186,19 @@ impl Controller {
                 self.miss(&boots);
                 wire::encode(&())
             }
-            LeaderRequest::Commit(command) => wire::encode(&self.carry_out(command).await?),
+            LeaderRequest::Commit(command) => wire::encode(&self.carry_out(by, command).await?),
             LeaderRequest::Fates(mut groups, since) => {
                 let ledger = self.ledger.borrow();
                 groups.extend(ledger.buried_since(since));
                 wire::encode(&(ledger.fates(&groups), ledger.stamp))
             }
-            LeaderRequest::Pinned(uploads) => {
+            LeaderRequest::Pinned(user, hashes) => {
                 let ledger = self.ledger.borrow();
-                let blobs = uploads.into_iter().map(|upload| ledger.pinned(upload));
-                wire::encode(&blobs.collect::<Option<Vec<_>>>())
+                let all = hashes.into_iter().map(|hash| ledger.reservation(&user, hash));
+                wire::encode(&all.collect::<Option<Vec<_>>>())
             }
+            LeaderRequest::Revoked(user) => wire::encode(&self.revoked_until(&user)),
+            LeaderRequest::As(..) => return Err(Error::rejected("a request has one bearer")),
             LeaderRequest::Prospect(user, spec) => {
                 let id = self.ledger.borrow().id_for(&user, &spec);
                 wire::encode(&self.with_job(id, |ledger, _| ledger.prospect(id)).await?)
@@ -263,6 +275,11 @@ impl Controller {
         })
     }
 
+    /// The number up to which the user's tokens are void, by this controller's ledger.
+    pub fn revoked_until(&self, user: &str) -> Option<u64> {
+        self.ledger.borrow().notices.revoked.get(user).copied()
+    }
+
     /// Tells whether this controller leads, as soon as it does.
     pub async fn until_leading(&self) -> Result<bool> {
         let (raft, asked) = (self.raft()?, Instant::now());
@@ -273,7 +290,7 @@ impl Controller {
     }
 
     /// Commits a command, once the ledger has the receipt that it is about, or a blame is checked.
-    async fn carry_out(&self, mut command: Command) -> Result<Applied> {
+    async fn carry_out(&self, by: Option<Bearer>, mut command: Command) -> Result<Applied> {
         match &mut command {
             Command::Submit { user, spec, searched, .. } => {
                 loop {
@@ -299,7 +316,7 @@ impl Controller {
             }
             _ => {}
         }
-        let applied = self.commit(command).await?;
+        let applied = self.commit_for(by, command).await?;
         if let Applied::Submitted(job) = applied {
             self.attend(job);
         }

@@ -13,6 +13,8 @@ mod fates;
 mod job;
 mod members;
 mod results;
+mod tokens;
+mod uploads;
 
 pub use accounts::Notices;
 pub use admission::{Predecessor, Prospect};
@@ -23,14 +25,15 @@ pub use fates::{DURABLE_COPIES, RESULT_SERIAL};
 pub use job::{Cause, Checkpoint, Job, Setback, State};
 pub use members::Member;
 pub use results::{Filing, Page, Receipt};
+pub use uploads::Reservation;
 
 use ebbtide_protocol::timeouts::{PREDECESSORS_KEPT, STOPPED_JOBS_KEPT, UPLOADS_KEPT};
 use ebbtide_protocol::{Allowance, JobId, Result};
 use ebbtide_store::Hash;
-use fates::Pin;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
+use uploads::Pin;
 
 /// Microseconds for which the cluster has had a leader, nudged forward so that it grows with every
 /// command. Ages are differences of stamps, so no wall clock can hurry a deletion. Epochs and leases
@@ -41,9 +44,6 @@ pub type Stamp = u64;
 pub type NodeId = u64;
 /// Drawn whenever a node starts.
 pub type Boot = u64;
-
-/// Reserves the archive's pages. No user can have this name.
-const ARCHIVIST: &str = "";
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Ledger {
@@ -81,8 +81,10 @@ impl Ledger {
         match command {
             Command::Join(member) => self.join(member),
             Command::Down(boot) => self.take_down(|m| m.boot == boot, "stopped answering"),
-            Command::Pin(user, uploads) => self.reserve(&user, &uploads)?,
-            Command::PinPage(page) => self.pin(ARCHIVIST, &[page]),
+            Command::Reserve(user, uploads) => self.reserve(&user, &uploads)?,
+            Command::Sent(user, blob) => self.note_sent(&user, blob)?,
+            Command::Pin(user, uploads) => self.reserve_for_anyone(&user, &uploads)?,
+            Command::PinPage(page) => self.pin(uploads::NOBODY, &[page]),
             Command::Submit { user, spec, blobs, searched } => {
                 return self.submit(user, *spec, &blobs, searched).map(Applied::Submitted);
             }
@@ -128,6 +130,9 @@ impl Ledger {
         let needed: BTreeSet<_> = needed.chain(pages).collect();
         self.predecessors.retain(|_, predecessor| within(predecessor.ended, PREDECESSORS_KEPT));
         self.pins.retain(|hash, pin| needed.contains(hash) || within(pin.used, UPLOADS_KEPT));
+        for pin in self.pins.values_mut() {
+            pin.holds.retain(|_, hold| hold.is_used || within(hold.asked, UPLOADS_KEPT));
+        }
         self.forget_absent_members();
     }
 }

@@ -40,6 +40,7 @@ pub use roster::Roster;
 
 use crate::metrics::METRICS;
 use bytes::Bytes;
+use ebbtide_protocol::credentials::Bearer;
 use ebbtide_protocol::timeouts::{QUORUM_PATIENCE, REJOIN_GRACE, SURVEY_INTERVAL};
 use ebbtide_protocol::{Error, Result};
 use ledger::{Applied, Command, Ledger, NodeId, Stamp};
@@ -217,20 +218,25 @@ impl Controller {
     }
 
     async fn commit(&self, command: Command) -> Result<Applied> {
+        self.commit_for(None, command).await
+    }
+
+    async fn commit_for(&self, by: Option<Bearer>, mut command: Command) -> Result<Applied> {
+        command.abridge();
         let (time, offset) = {
             let ledger = self.ledger.borrow();
             (self.time(&ledger), ledger.calendar.offset(ledger.stamp))
         };
         if time.offset != offset {
-            self.propose(time.stamp, Command::Date(time.offset)).await?;
+            self.propose(time.stamp, Command::Date(time.offset), None).await?;
         }
-        self.propose(time.stamp, command).await
+        self.propose(time.stamp, command, by).await
     }
 
-    async fn propose(&self, stamp: Stamp, command: Command) -> Result<Applied> {
+    async fn propose(&self, stamp: Stamp, command: Command, by: Option<Bearer>) -> Result<Applied> {
         let _timer = METRICS.committing.with_label_values(&[<&str>::from(&command)]).start_timer();
         let news = telemetry::is_news(&command, &self.ledger.borrow()).then(|| command.clone());
-        let written = with_quorum(self.raft()?.client_write(Proposal { stamp, command }));
+        let written = with_quorum(self.raft()?.client_write(Proposal { stamp, command, by }));
         let applied = written.await?.data?;
         news.inspect(|command| telemetry::note(command, &applied, &self.ledger.borrow()));
         Ok(applied)

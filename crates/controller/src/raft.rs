@@ -4,6 +4,7 @@ use super::ledger::{Applied, Command, Ledger, NodeId, Stamp};
 use super::log::Log;
 use super::{Environment, Request};
 use bytes::Bytes;
+use ebbtide_protocol::credentials::Bearer;
 use ebbtide_protocol::timeouts::{
     ELECTION_MAX, ELECTION_MIN, RAFT_HEARTBEAT, RAFT_REPLY_PATIENCE, SNAPSHOT_PATIENCE,
 };
@@ -40,6 +41,8 @@ pub struct Proposal {
     #[serde(rename = "wall_clock")]
     pub stamp: Stamp,
     pub command: Command,
+    /// Whose request it is, if it came from outside.
+    pub by: Option<Bearer>,
 }
 
 impl fmt::Display for Proposal {
@@ -125,8 +128,13 @@ impl RaftStateMachine<Types> for Machine {
             let mut applied = Ok(Applied::Done);
             match entry.payload {
                 EntryPayload::Blank => {}
-                EntryPayload::Normal(Proposal { stamp, command }) => {
-                    self.ledger.send_modify(|ledger| applied = ledger.apply(stamp, command));
+                EntryPayload::Normal(Proposal { stamp, command, by }) => {
+                    self.ledger.send_modify(|ledger| {
+                        applied = match by {
+                            Some(bearer) => ledger.apply_for(&bearer, stamp, command),
+                            None => ledger.apply(stamp, command),
+                        }
+                    });
                 }
                 EntryPayload::Membership(voters) => {
                     self.meta.last_membership = StoredMembership::new(Some(entry.log_id), voters);

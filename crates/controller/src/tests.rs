@@ -32,6 +32,7 @@ fn spec(ranks: u32) -> Spec {
         series: None,
         names: Default::default(),
         numerics: 3,
+        planned_bytes: 0,
     }
 }
 

@@ -81,6 +81,11 @@ impl Client {
         Ok(self.0.change(change)?)
     }
 
+    /// Voids all the files that the user has been granted so far.
+    pub fn revoke(&self, user: &str) -> Result<()> {
+        Ok(self.0.revoke(user)?)
+    }
+
     /// Gives up a saved result, which is deleted once it has no owner.
     pub fn remove(&self, job: JobId) -> Result<()> {
         let status = self.0.status(job)?;

@@ -42,7 +42,7 @@ pub async fn submit(
     for upload in uploads.into_values() {
         let bytes = conversion.next(upload).await?;
         if missing.contains(&upload) {
-            node.upload(upload.hash, bytes).await?;
+            node.upload(&user.0, upload.hash, bytes).await?;
         }
     }
     drop((conversion, files));

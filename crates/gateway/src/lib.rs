@@ -21,7 +21,7 @@ use converter::Converter;
 use ebbtide_node::Node;
 use ebbtide_protocol::credentials::Credentials;
 use ebbtide_protocol::http::HEADERS;
-use ebbtide_protocol::{Error, JobId, Result, Spec, Status, Upload, limits};
+use ebbtide_protocol::{Change, Error, JobId, Result, Spec, Status, Upload, limits};
 use ebbtide_store::Hash;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
@@ -66,6 +66,7 @@ pub fn routes(node: Arc<Node>, credentials: Credentials, scratch: PathBuf) -> Ro
         .route("/v1/jobs/{job}/copies", get(copies))
         .route("/v1/machines", get(machines))
         .route("/v1/users", get(users))
+        .route("/v1/revoked/{user}", get(revoked))
         .route("/v1/changes", post(change))
         .merge(results::routes())
         .merge(page::routes())
@@ -86,16 +87,12 @@ async fn admit(
         let error = Error::Rejected("the token is missing, or not of this cluster".into());
         return (StatusCode::UNAUTHORIZED, error).into_response();
     };
-    match node.has_revoked(&bearer).await {
-        Ok(false) => {}
-        Ok(true) => {
-            let error = Error::Rejected("the token has been revoked: ask for a new file".into());
-            return (StatusCode::UNAUTHORIZED, error).into_response();
-        }
-        Err(error) => return error.into_response(),
-    }
-    request.extensions_mut().insert(User(bearer.user.clone()));
-    (Extension(User(bearer.user)), next.run(request).await).into_response()
+    let user = User(bearer.account().into());
+    request.extensions_mut().insert(user.clone());
+    let response = node.serve_as(bearer, next.run(request)).await.into_response();
+    let is_revoked = response.extensions().get::<Error>().is_some_and(|e| *e == Error::revoked());
+    let status = if is_revoked { StatusCode::UNAUTHORIZED } else { response.status() };
+    (status, Extension(user), response).into_response()
 }
 
 fn token(headers: &HeaderMap) -> &str {
@@ -131,8 +128,13 @@ async fn reserve(node: Served, Extension(user): By, body: Body) -> Result<Json<V
     node.reserve(&user.0, parse(body).await?).await.map(Json)
 }
 
-async fn upload(node: Served, Path(hash): Path<Hash>, body: Body) -> Result<Json<()>> {
-    node.upload(hash, read(body, limits::BLOB_BYTES).await?).await.map(Json)
+async fn upload(
+    node: Served,
+    Extension(user): By,
+    Path(hash): Path<Hash>,
+    body: Body,
+) -> Result<Json<()>> {
+    node.upload(&user.0, hash, read(body, limits::BLOB_BYTES).await?).await.map(Json)
 }
 
 async fn submit(
@@ -180,7 +182,11 @@ async fn change(
     Query(Numbered { request }): Query<Numbered>,
     body: Body,
 ) -> Result<Json<()>> {
-    node.change(&user.0, parse(body).await?, Some(request)).await.map(Json)
+    node.change(&user.0, parse::<Change>(body).await?.as_asked(), Some(request)).await.map(Json)
+}
+
+async fn revoked(node: Served, Extension(by): By, Path(user): Path<String>) -> Result<Json<u64>> {
+    node.revoked_until(&by.0, &user).await.map(Json)
 }
 
 async fn machines(node: Served) -> Result<Json<Vec<ebbtide_protocol::Machine>>> {

@@ -1,12 +1,41 @@
 //! What any node does for the operator, and for users about their own accounts.
 
 use super::Node;
-use ebbtide_controller::LeaderRequest;
+use bytes::Bytes;
 use ebbtide_controller::ledger::{Applied, Command};
-use ebbtide_protocol::credentials::Bearer;
-use ebbtide_protocol::{Change, Result, Users};
+use ebbtide_controller::{Controller, LeaderRequest};
+use ebbtide_protocol::credentials::{ADMIN, Bearer};
+use ebbtide_protocol::{Change, Error, Result, Users};
+
+tokio::task_local!(static BEARER: Bearer);
+
+/// Names the token of the request that this task serves, if it serves one.
+pub(super) fn signed(ask: LeaderRequest) -> LeaderRequest {
+    match BEARER.try_with(Bearer::clone) {
+        Ok(bearer) => LeaderRequest::As(bearer, Box::new(ask)),
+        Err(_) => ask,
+    }
+}
 
 impl Node {
+    /// Serves a user's request. All that it asks of the leader names the token, and the leader
+    /// checks that when it acts: this node may be cut off, and the request may take any time.
+    pub async fn serve_as<T>(&self, bearer: Bearer, request: impl Future<Output = T>) -> Result<T> {
+        if self.has_revoked(&bearer).await? {
+            return Err(Error::revoked());
+        }
+        Ok(BEARER.scope(bearer, request).await)
+    }
+
+    /// For the operator: the number up to which a user's tokens are void.
+    pub async fn revoked_until(&self, asker: &str, user: &str) -> Result<u64> {
+        if asker != ADMIN {
+            return Err(Error::rejected("only the operator may ask that"));
+        }
+        let told: Option<u64> = self.ask_leader(LeaderRequest::Revoked(user.into())).await?;
+        Ok(told.max(self.revocations.until(user)).unwrap_or(0))
+    }
+
     pub async fn users(&self, user: &str) -> Result<Users> {
         self.ask_leader(LeaderRequest::Users { user: user.into() }).await
     }
@@ -24,9 +53,40 @@ impl Node {
 
     /// The leader tells every node of a revocation at once.
     pub async fn has_revoked(&self, bearer: &Bearer) -> Result<bool> {
-        let Some(granted) = bearer.granted else { return Ok(false) };
+        if bearer.granted.is_none() {
+            return Ok(false);
+        }
         self.ready().await?;
         let told = self.known.borrow().roster.notices.revoked.get(&bearer.user).copied();
-        Ok(told.max(self.revocations.until(&bearer.user)).is_some_and(|until| granted <= until))
+        Ok(bearer.check(told.max(self.revocations.until(&bearer.user))).is_err())
+    }
+
+    /// The node's own copy of the revocations may know more than a new ledger. It also has each
+    /// revocation before that is said to be done.
+    pub(super) async fn answer_as_leader(
+        &self,
+        controller: &Controller,
+        ask: LeaderRequest,
+    ) -> Result<Bytes> {
+        let mut inner = &ask;
+        if let LeaderRequest::As(bearer, ask) = &ask {
+            bearer.check(self.revocations.until(&bearer.user))?;
+            inner = ask;
+        }
+        let revoked = match inner {
+            LeaderRequest::Commit(Command::Change(
+                _,
+                Change::Revoke { user, .. } | Change::Void { user, .. },
+                _,
+            )) => Some(user.clone()),
+            _ => None,
+        };
+        let answer = controller.answer(ask).await?;
+        if let Some(user) = revoked
+            && let Some(until) = controller.revoked_until(&user)
+        {
+            self.keep_revoked([(user, until)].into())?;
+        }
+        Ok(answer)
     }
 }

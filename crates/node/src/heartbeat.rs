@@ -132,7 +132,7 @@ impl Node {
 
     /// The leader may get the request more than once.
     pub(super) async fn ask_leader<T: DeserializeOwned>(&self, ask: LeaderRequest) -> Result<T> {
-        let slack = self.slack();
+        let (ask, slack) = (super::accounts::signed(ask), self.slack());
         let patience = ELECTION_PATIENCE * slack;
         let persist = async {
             let mut pause = Backoff::default();

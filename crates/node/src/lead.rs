@@ -90,12 +90,13 @@ impl Lead {
         let attempt = AssertUnwindSafe(self.attempt()).catch_unwind().await;
         let attempt = attempt.unwrap_or_else(|_| Err(EpochError::Fatal(bug())));
         // What no seat has been blamed for by now is this node's own.
-        let report = match attempt.map_err(|failure| self.blame(0, failure)) {
+        let mut report = match attempt.map_err(|failure| self.blame(0, failure)) {
             Ok(saved) => saved,
             Err(EpochError::Fatal(error)) => Report::Failed(error),
             Err(EpochError::Setback(setback)) => Report::Interrupted(setback),
             Err(EpochError::Link { .. }) => unreachable!("`ask` blames every link"),
         };
+        report.abridge();
         let reason = match &report {
             Report::Failed(error) => Some(error.to_string()),
             Report::Interrupted(setback) => Some(setback.reason.clone()),

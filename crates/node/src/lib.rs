@@ -29,22 +29,22 @@ mod speeds;
 mod stragglers;
 mod tree;
 mod upkeep;
+mod uploads;
 mod worker_group;
 mod worker_process;
 
 pub use calls::Request;
 pub use host::{Host, ScratchFile, Setup, Unnamed, WorkerLink};
 pub use tree::FAN_OUT;
+pub use uploads::check_room;
 
 use bytes::Bytes;
 use calls::Calls;
-use ebbtide_controller::ledger::{Command, Member, Stamp};
+use ebbtide_controller::ledger::{Member, Stamp};
 use ebbtide_controller::metrics::METRICS;
-use ebbtide_controller::{
-    ClusterRecord, Controller, LeaderRequest, RaftStatus, Roster, StoreStatus, View,
-};
+use ebbtide_controller::{ClusterRecord, Controller, RaftStatus, Roster, StoreStatus, View};
 use ebbtide_protocol::timeouts::RECORD_INTERVAL;
-use ebbtide_protocol::{At, Change, Error, Result, scaling, stored, wire};
+use ebbtide_protocol::{At, Error, Result, scaling, stored, wire};
 use ebbtide_store::{Copies, Disk, Shelf, Store};
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
@@ -178,18 +178,7 @@ impl Node {
         };
         match request {
             Request::Raft(to, message) => controller()?.receive(to, message).await,
-            Request::Leader(ask) => {
-                let revoked = match &ask {
-                    LeaderRequest::Commit(Command::Change(
-                        _,
-                        Change::Revoke { user, until },
-                        _,
-                    )) => Some([(user.clone(), *until)].into()),
-                    _ => None,
-                };
-                let answer = controller()?.answer(ask).await?;
-                revoked.map_or(Ok(()), |revoked| self.keep_revoked(revoked)).map(|()| answer)
-            }
+            Request::Leader(ask) => self.answer_as_leader(controller()?, ask).await,
             Request::RaftStatus => {
                 let log = &controller()?.log;
                 let (vote, last_entry, record) = (log.vote(), log.last(), self.record());

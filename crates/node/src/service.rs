@@ -6,33 +6,13 @@ use ebbtide_controller::ledger::{Applied, Command, DURABLE_COPIES};
 use ebbtide_controller::{DashboardQuery, LeaderRequest};
 use ebbtide_protocol::credentials::ADMIN;
 use ebbtide_protocol::timeouts::{JOIN_PATIENCE, STATUS_HOLD};
-use ebbtide_protocol::{Error, JobId, Machine, Result, Spec, Stage, Status, Upload, limits};
-use ebbtide_store::{Blob, Hash, blocking};
+use ebbtide_protocol::{Error, JobId, Machine, Result, Spec, Stage, Status, limits};
+use ebbtide_store::{Blob, Hash};
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use std::time::Duration;
 use tokio::time::timeout;
 
 impl Node {
-    /// Keeps room for uploads, and gives those whose bytes are still needed.
-    pub async fn reserve(&self, user: &str, uploads: Vec<Upload>) -> Result<Vec<Upload>> {
-        limits::check("uploads", uploads.len() as u64, limits::INPUTS + 1)?;
-        uploads.iter().copied().try_for_each(Upload::check)?;
-        self.ask_leader::<Applied>(LeaderRequest::Commit(Command::Pin(
-            user.into(),
-            uploads.clone(),
-        )))
-        .await?;
-        Ok(self.missing(&self.reserved(uploads).await?).await)
-    }
-
-    pub async fn upload(&self, hash: Hash, bytes: Bytes) -> Result<()> {
-        let upload = blocking(|| Upload::of(&bytes));
-        if upload.hash != hash {
-            return Err(Error::Rejected(format!("the upload does not have the hash {hash}")));
-        }
-        self.keep(self.reserved(vec![upload]).await?[0], bytes).await
-    }
-
     pub(crate) async fn keep(&self, blob: Blob, bytes: Bytes) -> Result<()> {
         self.ready().await?;
         self.store.put(blob.group, bytes, self.copies(DURABLE_COPIES)).await?;
@@ -54,12 +34,10 @@ impl Node {
     /// Once this returns, the job and its inputs are as safe as a result, or its result can be read.
     /// It `is_followed` if the client will wait for it.
     pub async fn submit(&self, user: &str, spec: Spec, is_followed: bool) -> Result<Status> {
-        let spec = Spec { numerics: ebbtide_runtime::NUMERICS_VERSION, ..spec };
+        let numerics = ebbtide_runtime::NUMERICS_VERSION;
+        let spec = Spec { numerics, planned_bytes: 0, ..spec };
         spec.check()?;
-        let blobs = self.reserved(spec.uploads().collect()).await?;
-        if let Some(Upload { hash, .. }) = self.missing(&blobs).await.first() {
-            return Err(Error::Lost(format!("upload {hash} is not in the store")));
-        }
+        let blobs = self.uploads_of(user, &spec).await?;
         self.screen(user, &spec, blobs[blobs.len() - 1], is_followed).await?;
         let command =
             Command::Submit { user: user.into(), spec: Box::new(spec), blobs, searched: None };
@@ -185,23 +163,6 @@ impl Node {
             return Err(error);
         }
         self.store.find(job.label()).await.or(Err(error))
-    }
-
-    async fn reserved(&self, uploads: Vec<Upload>) -> Result<Vec<Blob>> {
-        self.ready().await?;
-        let blobs: Option<_> = self.ask_leader(LeaderRequest::Pinned(uploads)).await?;
-        blobs.ok_or_else(|| Error::Lost("an upload was not reserved, or has expired".into()))
-    }
-
-    /// Those that have too few whole copies.
-    async fn missing(&self, blobs: &[Blob]) -> Vec<Upload> {
-        let required = self.copies(DURABLE_COPIES).required;
-        let checks = blobs.iter().map(|&blob @ Blob { hash, len, .. }| async move {
-            (self.store.copies(blob.chunks(), required).await < required)
-                .then_some(Upload { hash, len })
-        });
-        let checks = stream::iter(checks.collect::<Vec<_>>()).buffered(8);
-        checks.collect::<Vec<_>>().await.into_iter().flatten().collect()
     }
 
     pub(crate) async fn ready(&self) -> Result<()> {

@@ -1,5 +1,6 @@
 //! Users as an operator sees them: what each is allowed, and what each has.
 
+use crate::credentials::{ADMIN, NAMESAKE};
 use crate::{Error, JobId, Result, limits};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -73,10 +74,16 @@ pub enum Change {
         address: String,
         undo: bool,
     },
-    /// Voids the tokens that were granted up to then, in microseconds since 1970.
+    /// Voids the tokens up to that number. From the operator, it is taken for a `Void`.
     Revoke {
         user: String,
         until: u64,
+    },
+    /// Voids all the tokens that were granted so far. `until`, in microseconds since 1970, spares
+    /// those that bear a later date.
+    Void {
+        user: String,
+        until: Option<u64>,
     },
     /// Of the asker's own jobs. `None` takes it back.
     Share {
@@ -97,6 +104,17 @@ pub enum Change {
 }
 
 impl Change {
+    /// As it is meant when it comes from outside. A date alone would miss the tokens that have none.
+    pub fn as_asked(self) -> Self {
+        match self {
+            Self::Revoke { user, until } => Self::Void { user, until: Some(until) }.as_asked(),
+            Self::Void { user, until } if user == NAMESAKE => {
+                Self::Void { user: ADMIN.into(), until }
+            }
+            other => other,
+        }
+    }
+
     pub fn check(&self) -> Result<()> {
         match self {
             Self::Allow { user, allowance, .. } => {
@@ -107,16 +125,24 @@ impl Change {
                     ));
                 }
                 limits::check("a weight", weight.into(), limits::WEIGHT)?;
-                user.as_deref().map_or(Ok(()), check_name)
+                user.as_deref().map_or(Ok(()), check_account)
             }
             Self::List(count) => limits::check("listed results", *count, limits::LISTED_RESULTS),
             Self::Share { with, .. } if with == EVERYONE => Ok(()),
-            Self::Revoke { user, .. }
-            | Self::Share { with: user, .. }
-            | Self::RemoveOlder { user: Some(user), .. } => check_name(user),
-            _ => Ok(()),
+            Self::Revoke { user, .. } | Self::Void { user, .. } => check_name(user),
+            Self::Share { with: user, .. } | Self::RemoveOlder { user: Some(user), .. } => {
+                check_account(user)
+            }
+            Self::Drain { address, .. } => {
+                limits::check("bytes in an address", address.len() as u64, limits::ADDRESS_BYTES)
+            }
+            Self::Remove { .. } | Self::RemoveOlder { user: None, .. } => Ok(()),
         }
     }
+}
+
+fn check_account(user: &str) -> Result<()> {
+    if user == NAMESAKE { Ok(()) } else { check_name(user) }
 }
 
 pub(crate) fn check_name(user: &str) -> Result<()> {

@@ -10,11 +10,16 @@ use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
 use rustls::server::WebPkiClientVerifier;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use serde::{Deserialize, Serialize};
+use std::num::NonZeroU64;
 use std::path::Path;
 use std::sync::Arc;
 
 /// The user of a nodes' file, who may see and cancel every job.
 pub const ADMIN: &str = "admin";
+/// The user of a file that an earlier release granted under the operator's name.
+pub const NAMESAKE: &str = "user:admin";
+/// Above every date. `revoke` raises a user's tokens past it, so that no clock decides which are void.
+pub const PAST_ALL_DATES: u64 = 1 << 62;
 /// What the file is called inside a cluster's folder.
 pub const FILE_NAME: &str = "cluster.json";
 /// Tells a node's connection from a user's, on the same port.
@@ -35,11 +40,27 @@ pub struct Credentials {
 }
 
 /// Who has shown a token.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Bearer {
+    /// The name in the token, which its revocation has too.
     pub user: String,
-    /// In microseconds since 1970. The nodes' own token has none, and cannot be revoked.
+    /// The token's number. A revocation voids all up to some number. One that was granted with no
+    /// cluster at hand is a date, in microseconds since 1970. The nodes' own token has none, and
+    /// cannot be revoked.
     pub granted: Option<u64>,
+}
+
+impl Bearer {
+    /// Under which name the ledger knows the bearer. Only the nodes' own token is the operator's.
+    pub fn account(&self) -> &str {
+        if self.user == ADMIN && self.granted.is_some() { NAMESAKE } else { &self.user }
+    }
+
+    /// Refuses a token that is void, if its user's are so `until` that number.
+    pub fn check(&self, until: Option<u64>) -> Result<()> {
+        let is_void = self.granted.zip(until).is_some_and(|(granted, until)| granted <= until);
+        if is_void { Err(Error::revoked()) } else { Ok(()) }
+    }
 }
 
 /// Writes the file that every node of a new cluster is started with.
@@ -52,17 +73,22 @@ pub fn init(file: &Path, controllers: &[String]) -> Result<()> {
     Credentials::generate(controllers.to_vec())?.create(file)
 }
 
-/// Writes the file with which `user` reaches the cluster.
-pub fn grant(cluster: &Path, user: &str, file: &Path) -> Result<()> {
+/// Writes the file with which `user` reaches the cluster. `number` gives its token's, which must be
+/// above the user's revocation.
+pub fn grant(
+    cluster: &Path,
+    user: &str,
+    file: &Path,
+    number: impl FnOnce() -> Result<NonZeroU64>,
+) -> Result<()> {
     crate::account::check_name(user)?;
+    if user == ADMIN {
+        return Err(Error::Rejected(format!("`{ADMIN}` is the operator's name: choose another")));
+    }
     let credentials = Credentials::read(cluster)?;
-    let token = credentials.token(user, token_clock())?;
+    credentials.key()?;
+    let token = credentials.token(user, number()?.get())?;
     Credentials { token, key: None, ..credentials }.create(file)
-}
-
-/// Dates tokens and their revocations. Both are made by the operator, and so by one clock.
-pub fn token_clock() -> u64 {
-    std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64
 }
 
 pub fn port_of(address: &str) -> Result<u16> {
@@ -125,7 +151,7 @@ impl Credentials {
     pub fn admit(&self, token: &str) -> Option<Bearer> {
         let (claim, signature) = token.rsplit_once(':')?;
         let (user, granted) = claim.split_once(':')?;
-        let granted = Some(granted.parse().ok()?).filter(|&granted| granted > 0);
+        let granted = Some(granted.parse().ok()?).filter(|&granted| granted > 0 || user != ADMIN);
         // BLAKE3's hashes compare in constant time.
         let is_ours = blake3::Hash::from_hex(signature).ok()? == self.signature(claim).ok()?;
         is_ours.then(|| Bearer { user: user.into(), granted })

@@ -1,5 +1,6 @@
 //! Failures, told apart by what a caller should do about them.
 
+use crate::limits;
 use ebbtide_persist::{Verdict, is_full};
 use serde::{Deserialize, Serialize};
 use std::fmt::Display;
@@ -51,8 +52,49 @@ impl Error {
         Self::Rejected(format!("there is no job {job} of yours on this cluster"))
     }
 
+    pub fn revoked() -> Self {
+        Self::rejected("the token has been revoked: ask for a new file")
+    }
+
+    /// Cuts its words to a length that the ledger can keep. A model chooses them.
+    pub fn abridge(&mut self) {
+        use ebbtide_runtime::Error as Job;
+        let words = match self {
+            Self::Refused(words)
+            | Self::Rejected(words)
+            | Self::Lost(words)
+            | Self::Unavailable(words)
+            | Self::Full(words)
+            | Self::Job(
+                Job::Invalid(words)
+                | Job::Machine(words)
+                | Job::TooLarge(words)
+                | Job::Full(words)
+                | Job::Link { cause: words, .. }
+                | Job::Checkpoint { cause: words, .. },
+            ) => words,
+            Self::Job(Job::Model(failure)) => {
+                failure.site.iter_mut().for_each(|site| abridge(site, limits::MESSAGE_BYTES / 8));
+                &mut failure.message
+            }
+            Self::Job(Job::Refused(_) | Job::Cancelled) => return,
+        };
+        abridge(words, limits::MESSAGE_BYTES);
+    }
+
     pub fn is_transient(&self) -> bool {
         matches!(self, Self::Unavailable(_))
+    }
+}
+
+/// Keeps both ends of a text that is too long, since a cause is told last.
+pub fn abridge(text: &mut String, bytes: usize) {
+    const GAP: &str = " [...] ";
+    if text.len() > bytes {
+        let kept = (bytes - GAP.len()) / 2;
+        let head = &text[..text.floor_char_boundary(kept)];
+        let tail = &text[text.ceil_char_boundary(text.len() - kept)..];
+        *text = [head, GAP, tail].concat();
     }
 }
 

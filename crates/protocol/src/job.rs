@@ -202,6 +202,10 @@ pub struct Spec {
     /// The node that takes the job fills it in, so that an upgrade changes no job's id.
     #[serde(default = "first_numerics")]
     pub numerics: u32,
+    /// The size of the gradients and of the rows that are sure to be recorded, for quotas. The
+    /// cluster fills it in when it has planned the job.
+    #[serde(default)]
+    pub planned_bytes: u64,
 }
 
 /// Those of the first release, whose specifications did not say.
@@ -236,16 +240,39 @@ impl Spec {
         self.inputs.values().map(|input| input.upload).chain([self.program])
     }
 
-    /// The size of its gradients, or more if the model chooses them.
-    pub fn gradient_bytes(&self) -> u64 {
-        let Goal::Gradient { wrt } = &self.options.goal else { return 0 };
+    /// What a quota counts for its result. Until it is planned, that is the size of its gradients,
+    /// or more if the model chooses them.
+    pub fn result_bytes(&self) -> u64 {
+        let Goal::Gradient { wrt } = &self.options.goal else { return self.planned_bytes };
         let inputs = self.inputs.iter().filter(|(name, _)| wrt.is_empty() || wrt.contains(name));
-        inputs.map(|(_, input)| input.upload.len).sum()
+        self.planned_bytes.max(inputs.map(|(_, input)| input.upload.len).sum())
+    }
+
+    /// About the bytes that its lists take in the ledger. All else in it has a bounded size.
+    pub fn bulk(&self) -> u64 {
+        let input = |(name, input): (&Arc<str>, &InputSpec)| {
+            name.len() + size_of_val(&input.shape[..]) + size_of::<Upload>()
+        };
+        let wrt = match &self.options.goal {
+            Goal::Gradient { wrt } => wrt.iter().map(|name| name.len() + 8).sum(),
+            Goal::Forward => 0,
+        };
+        let sent = self.forecast.as_ref().map_or(0, |f| size_of_val(&f.sent_bytes[..]));
+        (self.inputs.iter().map(input).sum::<usize>() + wrt + sent) as u64
     }
 
     pub fn check(&self) -> Result<()> {
         limits::check("ranks", self.ranks.into(), limits::RANKS)?;
         limits::check("inputs", self.inputs.len() as u64, limits::INPUTS)?;
+        limits::check("bytes in a job's names, shapes and lists", self.bulk(), limits::SPEC_BYTES)?;
+        if let Some(Forecast { work_s, longest_s, crossings, sent_bytes, .. }) = &self.forecast {
+            // One for each doubling of the machines.
+            let most = limits::RANKS.ilog2().into();
+            limits::check("numbers in `sent_bytes`", sent_bytes.len() as u64, most)?;
+            if !sent_bytes.iter().chain([work_s, longest_s, crossings]).all(|&x| x >= 0.0) {
+                return Err(Error::rejected("no number of a forecast can be negative"));
+            }
+        }
         limits::check("threads", self.layout.threads.unwrap_or(0) as u64, limits::THREADS)?;
         let counts = [
             ("ranks", Some(self.ranks as usize)),

@@ -21,6 +21,14 @@ pub const WEIGHT: u64 = 1000;
 pub const LISTED_RESULTS: u64 = 50_000;
 /// The name of a series.
 pub const NAME_BYTES: u64 = 128;
+/// A host's name and a port.
+pub const ADDRESS_BYTES: u64 = 300;
+/// The names and shapes of a job's inputs, and the other lists of its specification.
+pub const SPEC_BYTES: u64 = 160 << 10;
+/// The same for all of one user's unfinished jobs, which every controller holds in memory.
+pub const SPEC_BYTES_OF_A_USER: u64 = 32 << 20;
+/// The controllers cut the words of a failure to this, and those of an interruption to an eighth.
+pub const MESSAGE_BYTES: usize = 16 << 10;
 pub const THREADS: u64 = 4096;
 
 /// The other end would hang up on a larger one, which looks like a crash and would be tried again.

@@ -79,15 +79,27 @@ impl Store {
     ) -> Result<Blob> {
         let blob =
             Blob { group, hash: blocking(|| Hash::of(&bytes)), len: bytes.len() as u64, home };
-        let writes = blob.chunks().map(|id| {
+        self.put_from(blob, |part| Ok::<_, Error>(bytes.slice(part)), copies).await?;
+        Ok(blob)
+    }
+
+    /// Stores a blob that need not be in memory, and whose hash the caller has checked. `read`
+    /// gives each part as it is wanted.
+    pub async fn put_from<E: From<Error>>(
+        &self,
+        blob: Blob,
+        read: impl Fn(std::ops::Range<usize>) -> Result<Bytes, E>,
+        copies: Copies,
+    ) -> Result<(), E> {
+        let (read, len) = (&read, blob.len as usize);
+        let writes = blob.chunks().map(|id| async move {
             let start = id.index as usize * CHUNK_BYTES;
-            let payload = bytes.slice(start..bytes.len().min(start + CHUNK_BYTES));
-            let hash = (payload.len() == bytes.len()).then_some(blob.hash);
-            self.put_chunk(id, payload, hash, copies)
+            let payload = read(start..len.min(start + CHUNK_BYTES))?;
+            let hash = (payload.len() == len).then_some(blob.hash);
+            Ok(self.put_chunk(id, payload, hash, copies).await?)
         });
         let writes = stream::iter(writes.collect::<Vec<_>>()).buffer_unordered(CHUNKS_AT_ONCE);
-        writes.try_collect::<()>().await?;
-        Ok(blob)
+        writes.try_collect().await
     }
 
     pub async fn get(&self, blob: Blob) -> Result<Bytes> {

@@ -144,6 +144,7 @@ pub fn work_of(program: &Program, x: Vec<f64>, options: Options) -> Work {
         series: None,
         names: Default::default(),
         numerics: runtime::NUMERICS_VERSION,
+        planned_bytes: 0,
     };
     Work { spec, uploads, expected }
 }
@@ -173,7 +174,7 @@ impl User {
             let submit = async move |node: Arc<Node>| {
                 let missing = node.reserve(name, spec.uploads().collect()).await?;
                 for bytes in uploads.into_iter().filter(|b| missing.contains(&Upload::of(b))) {
-                    node.upload(Upload::of(&bytes).hash, bytes).await?;
+                    node.upload(name, Upload::of(&bytes).hash, bytes).await?;
                 }
                 node.submit(name, spec, true).await
             };

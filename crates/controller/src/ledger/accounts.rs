@@ -24,7 +24,7 @@ pub struct Account {
 pub struct Notices {
     /// Since when each address has been drained.
     pub drained: BTreeMap<String, Stamp>,
-    /// Up to when each user's tokens are void.
+    /// Up to which number each user's tokens are void.
     pub revoked: BTreeMap<String, u64>,
 }
 
@@ -130,10 +130,8 @@ impl Ledger {
                 }
                 self.members_stamp = now;
             }
-            Change::Revoke { user, until } => {
-                let old = self.notices.revoked.entry(user).or_default();
-                (*old, self.members_stamp) = (until.max(*old), now);
-            }
+            Change::Revoke { user, until } => self.recall_revocation(user, until),
+            Change::Void { user, until } => self.void(user, until),
             Change::Share { with, access: Some(access) } => {
                 let guests = &mut self.account(asker).guests;
                 let count = guests.len() + usize::from(!guests.contains_key(&with));

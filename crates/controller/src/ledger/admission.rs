@@ -1,19 +1,21 @@
-//! Taking in uploads and jobs, or refusing them, and letting a job's owners go.
+//! Taking in jobs, or refusing them, and letting a job's owners go.
 
-use super::{Claim, Job, Ledger, Owners, Pin, Receipt, Seat, Stamp, State};
+use super::{Claim, Job, Ledger, Owners, Receipt, Seat, Stamp, State};
 use ebbtide_protocol::stored::name_of;
 use ebbtide_protocol::{Access, Capacity, Error, JobId, Result, Spec, Upload, limits};
 use ebbtide_runtime::Size;
-use ebbtide_store::{Blob, Group, Hash};
+use ebbtide_store::{Blob, Hash};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
-use std::collections::BTreeSet;
+use std::iter::empty;
 
 /// The last places in the queue are for users who have fewer unfinished jobs than `FEW`.
 const RESERVED_PLACES: u64 = limits::UNFINISHED_JOBS / 10;
 const FEW: u64 = 3;
 /// Failed and cancelled jobs, whose checkpoints and causes are kept for a while.
 const STOPPED_KEPT: usize = 2000;
+/// Of the lists in those of one user.
+const STOPPED_BYTES_KEPT: u64 = 16 << 20;
 const REQUESTS_KEPT: usize = 10_000;
 
 /// Names jobs that follow one another: their user, their series and their program.
@@ -57,27 +59,6 @@ impl Ledger {
             may_wait: !are_all_fit || self.jobs.values().any(Job::is_live),
             has_checkpoints: job.is_some_and(|job| !job.checkpoints.is_empty()),
         })
-    }
-
-    pub(super) fn reserve(&mut self, user: &str, uploads: &[Upload]) -> Result<()> {
-        let new: Vec<_> = uploads.iter().filter(|u| !self.pins.contains_key(&u.hash)).collect();
-        if !new.is_empty() {
-            let loose = self.loose(user).count() + new.len();
-            limits::check("uploads that no job has used", loose as u64, limits::LOOSE_UPLOADS)?;
-            self.check_storage(user, new.into_iter().copied(), 0)?;
-        }
-        self.pin(user, uploads);
-        Ok(())
-    }
-
-    pub(super) fn pin(&mut self, user: &str, uploads: &[Upload]) {
-        let now = self.stamp;
-        for (serial, &Upload { hash, len }) in (0..).zip(uploads) {
-            let group = Group { lease: now, serial };
-            let new = || Pin { group, used: now, awaited: 0, loose: Some((user.into(), len)) };
-            let pin = self.pins.entry(hash).or_insert_with(new);
-            (pin.used, pin.awaited) = (now, pin.awaited.saturating_add(1));
-        }
     }
 
     /// The job that a submission is, joins or continues.
@@ -153,18 +134,20 @@ impl Ledger {
         }
         let claim = Claim::new(spec.series.clone(), spec.names.clone(), now);
         if self.saved.contains_key(&id) {
-            self.claim_result(id, user, claim)?;
-            self.adopt_uploads(&spec, blobs);
+            self.claim_result(id, user.clone(), claim)?;
+            self.adopt_uploads(&user, &spec, blobs);
             return Ok(id);
         }
         let earlier = self.jobs.get(&id);
+        let planned_bytes = earlier.map_or(0, |job| job.spec.planned_bytes).max(spec.planned_bytes);
+        let spec = Spec { planned_bytes, ..spec };
         if !spec.uploads().all(|upload| self.pinned(upload).is_some_and(|b| blobs.contains(&b))) {
             return Err(Error::unavailable("the uploads expired before the job was submitted"));
         }
         if !earlier.is_some_and(|job| job.is_live() && job.claimants().any(|owner| owner == user)) {
             self.check_room(&user, &spec)?;
         }
-        self.adopt_uploads(&spec, blobs);
+        self.adopt_uploads(&user, &spec, blobs);
         self.account(&user);
         if !self.jobs.contains_key(&id) {
             self.forget_stopped();
@@ -205,14 +188,7 @@ impl Ledger {
             return Err(Error::Rejected(format!("you may read job {id}, but not cancel it")));
         }
         let job = self.jobs.get_mut(&id).expect("it was just read");
-        for (owner, claim) in &mut job.owners {
-            if leaving.contains(owner) && !claim.is_withdrawn {
-                (claim.is_withdrawn, claim.withdrawn_at) = (true, Some(self.stamp));
-            }
-        }
-        if job.claimants().next().is_none() {
-            job.stop(State::Failed(Error::CANCELLED), self.stamp);
-        }
+        job.withdraw(self.stamp, |owner, _| leaving.contains(owner));
         Ok(())
     }
 
@@ -239,28 +215,6 @@ impl Ledger {
         }
     }
 
-    /// A calibration never comes back to its old parameter values, so they do not get their hour.
-    fn drop_superseded(&mut self, mut uploads: BTreeSet<Hash>) {
-        if uploads.is_empty() {
-            return;
-        }
-        let live = self.jobs.values().filter(|job| job.is_live());
-        let needed = live.flat_map(|job| job.spec.uploads()).map(|upload| upload.hash);
-        for hash in needed.chain(self.results.pages.values().map(|page| page.hash)) {
-            uploads.remove(&hash);
-        }
-        self.pins.retain(|hash, pin| pin.awaited > 0 || !uploads.contains(hash));
-    }
-
-    fn adopt_uploads(&mut self, spec: &Spec, whole: &[Blob]) {
-        let is_whole = |upload: &Upload| self.pinned(*upload).is_some_and(|b| whole.contains(&b));
-        let hashes: BTreeSet<_> = spec.uploads().filter(is_whole).map(|u| u.hash).collect();
-        for hash in hashes {
-            let pin = self.pins.get_mut(&hash).expect("it was just read");
-            (pin.loose, pin.awaited) = (None, pin.awaited.saturating_sub(1));
-        }
-    }
-
     fn check_room(&self, user: &str, spec: &Spec) -> Result<()> {
         let (own, limit) = (self.unfinished(user).count() as u64, self.terms(user).jobs);
         if own >= limit {
@@ -274,7 +228,7 @@ impl Ledger {
                 "the queue is full, with {all} unfinished jobs, {own} of them {user}'s: try again later"
             )));
         }
-        self.check_storage(user, spec.uploads(), spec.gradient_bytes())
+        self.check_storage(user, spec.uploads(), spec.result_bytes())
     }
 
     /// Results to come are counted, so that none has to be refused once it has been computed.
@@ -290,9 +244,9 @@ impl Ledger {
         let read =
             read.chain(self.loose(user)).chain(uploads).map(|upload| (upload.hash, upload.len));
         let read: u64 = read.collect::<BTreeMap<_, _>>().into_values().sum();
-        let written: u64 = self.unfinished(user).map(|job| job.spec.gradient_bytes()).sum();
-        let more = read + written + result_bytes;
-        if saved + more > quota {
+        let written = self.unfinished(user).map(|job| job.spec.result_bytes());
+        let more = written.chain([result_bytes]).fold(read, u64::saturating_add);
+        if saved.saturating_add(more) > quota {
             return Err(Error::Refused(format!(
                 "{user} would pass a storage quota of {}, with {} of saved results and {} for \
                  unfinished jobs and this one: `ebbtide remove` makes room",
@@ -304,11 +258,41 @@ impl Ledger {
         Ok(())
     }
 
-    fn loose<'a>(&'a self, user: &'a str) -> impl Iterator<Item = Upload> {
-        self.pins.iter().filter_map(move |(&hash, pin)| {
-            let (_, len) = pin.loose.as_ref().filter(|(owner, _)| owner == user)?;
-            Some(Upload { hash, len: *len })
-        })
+    /// Notes how large a job's result will be, and fails the job if nobody may keep that much.
+    pub(super) fn foresee(&mut self, id: JobId, bytes: u64) {
+        let job = &self.jobs[&id];
+        let more = bytes.saturating_sub(job.spec.result_bytes());
+        let verdicts = job.claimants().map(|user| self.check_storage(user, empty(), more));
+        let verdict = verdicts.reduce(Result::or).filter(|_| more > 0);
+        let job = self.jobs.get_mut(&id).expect("it was just read");
+        job.spec.planned_bytes = bytes;
+        if let Some(Err(refusal)) = verdict {
+            job.stop(State::Failed(refusal), self.stamp);
+        }
+    }
+
+    /// Keeps what one user's jobs add to the ledger within bounds: refuses one more that is
+    /// unfinished, and forgets the bulkiest of those that have stopped.
+    pub(super) fn make_room_for(&mut self, user: &str, spec: &Spec) -> Result<()> {
+        let id = self.id_for(user, spec);
+        if self.saved.contains_key(&id) || self.jobs.get(&id).is_some_and(Job::is_live) {
+            return Ok(());
+        }
+        let bulk = self.unfinished(user).map(|job| job.spec.bulk()).sum::<u64>() + spec.bulk();
+        let what = "bytes in the names, shapes and lists of one user's unfinished jobs";
+        limits::check(what, bulk, limits::SPEC_BYTES_OF_A_USER)?;
+        let is_own = |job: &Job| !job.is_live() && job.owners.keys().eq([user]);
+        let stopped = self.jobs.iter().filter(|&(&other, job)| other != id && is_own(job));
+        let mut stopped = Vec::from_iter(stopped.map(|(&id, job)| (job.spec.bulk(), id)));
+        stopped.sort();
+        let mut kept = 0;
+        for (bulk, id) in stopped {
+            kept += bulk;
+            if kept > STOPPED_BYTES_KEPT {
+                self.jobs.remove(&id);
+            }
+        }
+        Ok(())
     }
 
     /// Those with no checkpoint go first, since nothing is lost with them but a message.
@@ -330,6 +314,17 @@ impl Receipt {
 }
 
 impl Job {
+    pub(super) fn withdraw(&mut self, now: Stamp, is_leaving: impl Fn(&String, &Claim) -> bool) {
+        for (owner, claim) in &mut self.owners {
+            if is_leaving(owner, claim) && !claim.is_withdrawn {
+                (claim.is_withdrawn, claim.withdrawn_at) = (true, Some(now));
+            }
+        }
+        if self.claimants().next().is_none() {
+            self.stop(State::Failed(Error::CANCELLED), now);
+        }
+    }
+
     fn new(spec: Spec, now: Stamp, predecessor: Option<Predecessor>) -> Self {
         Self {
             identity: spec.identity(),

@@ -29,6 +29,8 @@ pub struct Claim {
     pub(super) asked: Stamp,
     /// The same by the time that retention counts, which is known at the next expiry.
     pub(super) kept_from: Option<Duration>,
+    /// The number of the token with which an unfinished job was submitted.
+    pub(super) token: Option<u64>,
 }
 
 impl Claim {
@@ -42,6 +44,7 @@ impl Claim {
             names,
             asked: now,
             kept_from: None,
+            token: None,
         }
     }
 

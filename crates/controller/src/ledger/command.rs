@@ -1,7 +1,7 @@
 //! The entries of the Raft log.
 
 use super::{Boot, Checkpoint, Member, Page, Seat, Setback, Stamp};
-use ebbtide_protocol::{Change, Error, JobId, Spec, Spent, Upload};
+use ebbtide_protocol::{Change, Error, JobId, Spec, Spent, Upload, abridge, limits};
 use ebbtide_store::Blob;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
@@ -13,8 +13,12 @@ pub enum Command {
     Join(Member),
     Down(Boot),
     /// Keeps uploads for a while, whether or not their bytes have come yet.
+    Reserve(String, Vec<Upload>),
+    /// This user has sent bytes of this hash and length, and they are stored.
+    Sent(String, Blob),
+    /// What the first two releases logged for `Reserve`. It gives nobody the use of an upload.
     Pin(String, Vec<Upload>),
-    /// The same for a page of the archive.
+    /// Keeps a page of the archive for a while.
     PinPage(Upload),
     /// The blobs are those that the submitting node found whole.
     Submit {
@@ -54,8 +58,21 @@ pub enum Command {
     Date(i64),
 }
 
+impl Command {
+    /// Cuts the texts that a model or a machine has worded, before they enter the log.
+    pub(crate) fn abridge(&mut self) {
+        match self {
+            Self::Stop(_, error) => error.abridge(),
+            Self::Report(.., report) => report.abridge(),
+            _ => {}
+        }
+    }
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Report {
+    /// The least that its result will take. It fails if no owner's quota has room for that.
+    Sized(u64),
     /// The memory that each seat needs, now that the job has been planned.
     Planned(Vec<u64>),
     /// With the time that the epoch took to get there.
@@ -72,6 +89,16 @@ pub enum Report {
     Interrupted(Setback),
     /// No client waits for the job, and it was not meant to outlive them.
     Unattended,
+}
+
+impl Report {
+    pub fn abridge(&mut self) {
+        match self {
+            Self::Failed(error) => error.abridge(),
+            Self::Interrupted(setback) => abridge(&mut setback.reason, limits::MESSAGE_BYTES / 8),
+            _ => {}
+        }
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

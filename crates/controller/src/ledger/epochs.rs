@@ -136,6 +136,7 @@ impl Ledger {
                     share.memory_bytes = share.memory_bytes.min(bytes);
                 }
             }
+            Report::Sized(bytes) => self.foresee(id, bytes),
             Report::Shed => keep_last(&mut job.checkpoints, 1),
             Report::Saved { result, steps, misfit, spent } => {
                 let mut attempts = std::mem::take(&mut job.attempts);

@@ -1,32 +1,14 @@
 //! Which groups of blobs the store must keep, and which it may delete.
 
-use super::{Ledger, Stamp};
-use ebbtide_protocol::Upload;
-use ebbtide_store::{Blob, Fate, Group};
-use serde::{Deserialize, Serialize};
+use super::Ledger;
+use ebbtide_store::{Fate, Group};
 use std::collections::BTreeMap;
 
 /// The serial of an epoch's result. Its checkpoints count up from 1.
 pub const RESULT_SERIAL: u64 = u64::MAX;
 pub const DURABLE_COPIES: usize = 3;
 
-/// An upload that is kept.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Pin {
-    pub group: Group,
-    pub used: Stamp,
-    /// The reservations that no submission has followed yet.
-    pub awaited: u32,
-    /// Who reserved it, and its length, until a job has used it.
-    pub loose: Option<(String, u64)>,
-}
-
 impl Ledger {
-    pub fn pinned(&self, upload: Upload) -> Option<Blob> {
-        let Upload { hash, len } = upload;
-        self.pins.get(&hash).map(|pin| Blob { group: pin.group, hash, len, home: None })
-    }
-
     /// A group that is dead stays dead, so a node may act on this answer however late it comes.
     pub fn fates(&self, groups: &[Group]) -> Vec<(Group, Fate)> {
         let running: BTreeMap<_, _> = self.epochs().map(|e| (e.id, e.last_serial)).collect();

@@ -6,6 +6,7 @@ use crate::output::print;
 use ebbtide::{Access, Allowance, Change, Client, Drain, JobId, Result, Terms, Usage};
 use ebbtide_schedule::Size;
 use serde_json::json;
+use std::path::Path;
 use std::time::{Duration, Instant};
 
 const NO_LIMIT: &str = "none";
@@ -100,11 +101,8 @@ pub fn dispatch(command: Command) -> Result<()> {
         Command::Drain { address, undo, asking } => drain(address, undo, &asking),
         Command::Revoke { user, asking } => {
             let done = format!("{user} needs a new file from `ebbtide grant`");
-            change(
-                &Change::Revoke { user, until: ebbtide_protocol::credentials::token_clock() },
-                &done,
-                &asking,
-            )
+            connect(&asking)?.revoke(&user)?;
+            print(asking.json, &done, json!({ "done": done }))
         }
         Command::Share { user, cancel, undo, asking } => {
             let (access, may) = match (undo, cancel) {
@@ -131,6 +129,16 @@ pub fn dispatch(command: Command) -> Result<()> {
             print(asking.json, "removed", json!({ "done": "removed" }))
         }
     }
+}
+
+pub fn grant(cluster: &Path, user: &str, out: &Path) -> Result<()> {
+    if !ebbtide_client::grant(cluster, user, out)? {
+        eprintln!(
+            "the cluster does not answer, so this file is void if {user} has been revoked from \
+             another machine; if so, grant it again when the cluster runs"
+        );
+    }
+    Ok(())
 }
 
 fn change(change: &Change, done: &str, asking: &Asking) -> Result<()> {

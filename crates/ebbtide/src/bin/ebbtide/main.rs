@@ -72,9 +72,7 @@ fn dispatch(command: Command) -> Result<()> {
         Command::Init { file, controllers } => {
             Ok(ebbtide_protocol::credentials::init(&file, &controllers)?)
         }
-        Command::Grant { user, cluster, out } => {
-            Ok(ebbtide_protocol::credentials::grant(&cluster, &user, &out)?)
-        }
+        Command::Grant { user, cluster, out } => accounts::grant(&cluster, &user, &out),
         Command::Accounts(command) => accounts::dispatch(command),
         Command::Node(options) => Ok(ebbtide_cluster::run_node(options)?),
         Command::Web { port, asking } => web::serve(port, &asking),

@@ -1,0 +1,161 @@
+//! Which uploads are kept, who is charged for them, and who may use them.
+//!
+//! The store has one copy for all users. But a hash is no secret, and a stated length is no fact, so
+//! a user may use an upload only after sending its bytes.
+
+use super::{Ledger, Stamp};
+use ebbtide_protocol::{Error, Result, Spec, Upload, limits};
+use ebbtide_store::{Blob, Group, Hash};
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// No user can have this name.
+pub(super) const NOBODY: &str = "";
+
+/// An upload that is kept.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Pin {
+    pub group: Group,
+    pub used: Stamp,
+    /// The reservations that no submission has followed yet.
+    pub awaited: u32,
+    /// It is set until a job has used it. The first two releases charged this user for this length.
+    pub loose: Option<(String, u64)>,
+    /// By user.
+    #[serde(default)]
+    pub holds: BTreeMap<String, Hold>,
+}
+
+/// One user's part in an upload.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Hold {
+    /// The most that the user has reserved, or once it is sent, its true length.
+    len: u64,
+    is_sent: bool,
+    /// Whether a job of the user's has used it. From then on, the jobs are charged for it.
+    pub is_used: bool,
+    pub asked: Stamp,
+}
+
+/// What a node needs to know of a [`Hold`].
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Reservation {
+    pub blob: Blob,
+    pub is_sent: bool,
+}
+
+impl Reservation {
+    /// Refuses a length that the bytes are known not to have.
+    pub fn check(&self, Upload { hash, len }: Upload) -> Result<()> {
+        if self.is_sent && self.blob.len != len {
+            let why = format!("upload {hash} has {} bytes, and not {len}", self.blob.len);
+            return Err(Error::Rejected(why));
+        }
+        Ok(())
+    }
+}
+
+impl Ledger {
+    /// For an upload whose length has been checked.
+    pub fn pinned(&self, upload: Upload) -> Option<Blob> {
+        let Upload { hash, len } = upload;
+        self.pins.get(&hash).map(|pin| Blob { group: pin.group, hash, len, home: None })
+    }
+
+    pub fn reservation(&self, user: &str, hash: Hash) -> Option<Reservation> {
+        let &Hold { len, is_sent, .. } = self.pins.get(&hash)?.holds.get(user)?;
+        Some(Reservation { blob: self.pinned(Upload { hash, len })?, is_sent })
+    }
+
+    pub(super) fn reserve(&mut self, user: &str, uploads: &[Upload]) -> Result<()> {
+        let (mut lengths, mut new) = (BTreeMap::new(), Vec::new());
+        for &upload @ Upload { hash, len } in uploads {
+            if lengths.insert(hash, len).is_some_and(|other| other != len) {
+                return Err(Error::Rejected(format!("upload {hash} is given two lengths")));
+            }
+            match self.reservation(user, hash) {
+                Some(known) if known.is_sent || known.blob.len >= len => known.check(upload)?,
+                _ => new.push(upload),
+            }
+        }
+        self.check_loose(user, new)?;
+        self.pin(NOBODY, uploads);
+        for (hash, len) in lengths {
+            let pin = self.pins.get_mut(&hash).expect("it was just pinned");
+            let hold = pin.holds.entry(user.into()).or_default();
+            (hold.len, hold.asked) = (hold.len.max(len), self.stamp);
+        }
+        Ok(())
+    }
+
+    pub(super) fn reserve_for_anyone(&mut self, user: &str, uploads: &[Upload]) -> Result<()> {
+        let new = uploads.iter().filter(|upload| !self.pins.contains_key(&upload.hash));
+        self.check_loose(user, new.copied().collect())?;
+        self.pin(user, uploads);
+        Ok(())
+    }
+
+    pub(super) fn note_sent(&mut self, user: &str, blob: Blob) -> Result<()> {
+        let pin = self.pins.get_mut(&blob.hash).filter(|pin| pin.group == blob.group);
+        let hold = pin.and_then(|pin| pin.holds.get_mut(user)).filter(|hold| hold.len >= blob.len);
+        let hold = hold.ok_or_else(|| Error::Lost("an upload has expired".into()))?;
+        (hold.len, hold.is_sent) = (blob.len, true);
+        Ok(())
+    }
+
+    pub(super) fn pin(&mut self, user: &str, uploads: &[Upload]) {
+        let now = self.stamp;
+        for (serial, &Upload { hash, len }) in (0..).zip(uploads) {
+            let group = Group { lease: now, serial };
+            let (loose, holds) = (Some((user.into(), len)), BTreeMap::new());
+            let new = Pin { group, used: now, awaited: 0, loose, holds };
+            let pin = self.pins.entry(hash).or_insert(new);
+            (pin.used, pin.awaited) = (now, pin.awaited.saturating_add(1));
+        }
+    }
+
+    /// A calibration never comes back to its old parameter values, so they do not get their hour.
+    pub(super) fn drop_superseded(&mut self, mut uploads: BTreeSet<Hash>) {
+        if uploads.is_empty() {
+            return;
+        }
+        let live = self.jobs.values().filter(|job| job.is_live());
+        let needed = live.flat_map(|job| job.spec.uploads()).map(|upload| upload.hash);
+        for hash in needed.chain(self.results.pages.values().map(|page| page.hash)) {
+            uploads.remove(&hash);
+        }
+        self.pins.retain(|hash, pin| pin.awaited > 0 || !uploads.contains(hash));
+    }
+
+    pub(super) fn adopt_uploads(&mut self, user: &str, spec: &Spec, whole: &[Blob]) {
+        let is_whole = |upload: &Upload| self.pinned(*upload).is_some_and(|b| whole.contains(&b));
+        let hashes: BTreeSet<_> = spec.uploads().filter(is_whole).map(|u| u.hash).collect();
+        for hash in hashes {
+            let pin = self.pins.get_mut(&hash).expect("it was just read");
+            (pin.loose, pin.awaited) = (None, pin.awaited.saturating_sub(1));
+            if let Some(hold) = pin.holds.get_mut(user) {
+                hold.is_used = true;
+            }
+        }
+    }
+
+    /// What the user has reserved, and has used in no job.
+    pub(super) fn loose<'a>(&'a self, user: &'a str) -> impl Iterator<Item = Upload> {
+        self.pins.iter().filter_map(move |(&hash, pin)| {
+            let len = match pin.holds.get(user) {
+                Some(hold) => (!hold.is_used).then_some(hold.len)?,
+                None => pin.loose.as_ref().filter(|(owner, _)| owner == user)?.1,
+            };
+            Some(Upload { hash, len })
+        })
+    }
+
+    fn check_loose(&self, user: &str, new: Vec<Upload>) -> Result<()> {
+        if new.is_empty() {
+            return Ok(());
+        }
+        let loose = self.loose(user).count() + new.len();
+        limits::check("uploads that no job has used", loose as u64, limits::LOOSE_UPLOADS)?;
+        self.check_storage(user, new.into_iter(), 0)
+    }
+}

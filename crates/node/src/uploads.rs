@@ -1,0 +1,102 @@
+//! Taking in users' programs and inputs. A job gets only those whose bytes its own user has sent.
+
+use super::Node;
+use bytes::Bytes;
+use ebbtide_controller::LeaderRequest;
+use ebbtide_controller::ledger::{Applied, Command, DURABLE_COPIES, Reservation};
+use ebbtide_protocol::{Error, Result, Spec, Upload, limits};
+use ebbtide_store::{Blob, Hash, blocking};
+use futures::stream::{self, StreamExt};
+use std::ops::Range;
+
+impl Node {
+    /// Keeps room for uploads, and gives those whose bytes are still needed.
+    pub async fn reserve(&self, user: &str, uploads: Vec<Upload>) -> Result<Vec<Upload>> {
+        limits::check("uploads", uploads.len() as u64, limits::INPUTS + 1)?;
+        uploads.iter().copied().try_for_each(Upload::check)?;
+        let reserve = Command::Reserve(user.into(), uploads.clone());
+        self.ask_leader::<Applied>(LeaderRequest::Commit(reserve)).await?;
+        self.missing(&uploads, &self.reservations(user, &uploads).await?).await
+    }
+
+    /// The most bytes that the user may send under this name.
+    pub async fn room_for(&self, user: &str, hash: Hash) -> Result<u64> {
+        Ok(self.reservations(user, &[Upload { hash, len: 0 }]).await?[0].blob.len)
+    }
+
+    pub async fn upload(&self, user: &str, hash: Hash, bytes: Bytes) -> Result<()> {
+        let upload = blocking(|| Upload::of(&bytes));
+        self.upload_from(user, hash, upload, |part| Ok(bytes.slice(part))).await
+    }
+
+    /// Stores what the user has sent as `named`. It has been found to be `upload`, and `read` gives
+    /// any part of it.
+    pub async fn upload_from(
+        &self,
+        user: &str,
+        named: Hash,
+        upload @ Upload { hash, len }: Upload,
+        read: impl Fn(Range<usize>) -> Result<Bytes> + Sync,
+    ) -> Result<()> {
+        if hash != named {
+            return Err(Error::Rejected(format!("the upload does not have the hash {named}")));
+        }
+        let Reservation { blob, is_sent } = self.reservations(user, &[upload]).await?[0];
+        check_room(len, blob.len)?;
+        let (blob, copies) = (Blob { len, ..blob }, self.copies(DURABLE_COPIES));
+        match self.store.put_from(blob, read, copies).await {
+            // Another user has sent the same.
+            Err(Error::Full(_)) if self.is_whole(blob).await => {}
+            stored => stored?,
+        }
+        if !is_sent {
+            let sent = Command::Sent(user.into(), blob);
+            self.ask_leader::<Applied>(LeaderRequest::Commit(sent)).await?;
+        }
+        Ok(())
+    }
+
+    /// The blobs of a job's inputs and its program, if the user has sent them all, and they are whole.
+    pub(super) async fn uploads_of(&self, user: &str, spec: &Spec) -> Result<Vec<Blob>> {
+        let uploads = Vec::from_iter(spec.uploads());
+        let reservations = self.reservations(user, &uploads).await?;
+        match self.missing(&uploads, &reservations).await?.first() {
+            Some(Upload { hash, .. }) => {
+                Err(Error::Lost(format!("upload {hash} is not in the store")))
+            }
+            None => Ok(reservations.iter().map(|reservation| reservation.blob).collect()),
+        }
+    }
+
+    async fn reservations(&self, user: &str, uploads: &[Upload]) -> Result<Vec<Reservation>> {
+        self.ready().await?;
+        let hashes = uploads.iter().map(|upload| upload.hash).collect();
+        let all: Option<_> = self.ask_leader(LeaderRequest::Pinned(user.into(), hashes)).await?;
+        all.ok_or_else(|| Error::Lost("an upload was not reserved, or has expired".into()))
+    }
+
+    /// Those that the user has not sent, or that have too few whole copies.
+    async fn missing(&self, uploads: &[Upload], held: &[Reservation]) -> Result<Vec<Upload>> {
+        let checks = uploads.iter().zip(held).map(|(&upload, held)| async move {
+            held.check(upload)?;
+            Ok((!held.is_sent || !self.is_whole(held.blob).await).then_some(upload))
+        });
+        let checks = stream::iter(checks.collect::<Vec<_>>()).buffered(8);
+        checks.collect::<Vec<_>>().await.into_iter().filter_map(Result::transpose).collect()
+    }
+
+    async fn is_whole(&self, blob: Blob) -> bool {
+        let required = self.copies(DURABLE_COPIES).required;
+        self.store.copies(blob.chunks(), required).await >= required
+    }
+}
+
+/// Refuses more bytes than a quota has been charged for.
+pub fn check_room(sent: u64, reserved: u64) -> Result<()> {
+    if sent > reserved {
+        let why =
+            format!("the upload has more than the {reserved} bytes that were reserved for it");
+        return Err(Error::Rejected(why));
+    }
+    Ok(())
+}

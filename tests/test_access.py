@@ -1,0 +1,221 @@
+"""A user gets nothing by a name, a checksum, a false length or a token that is void."""
+
+import json
+import subprocess
+import time
+
+import numpy as np
+import pytest
+from blake3 import blake3
+from callers import Caller, answer_on, name_of
+from harness import ask, ebbtide
+
+import ebbtide as eb
+
+MIB = 1 << 20
+FAST_CLOCK = """
+#include <sys/syscall.h>
+#include <time.h>
+#include <unistd.h>
+int clock_gettime(clockid_t clock, struct timespec *now) {
+  int failed = syscall(SYS_clock_gettime, clock, now);
+  now->tv_sec += clock == CLOCK_REALTIME ? 7200 : 0;
+  return failed;
+}
+"""
+
+
+@pytest.fixture
+def grant(cluster, tmp_path):
+    def grant(user, through=cluster):
+        return Caller.granted(user, through, tmp_path / f"{len(list(tmp_path.iterdir()))}.json")
+
+    return grant
+
+
+@pytest.fixture
+def operator(cluster):
+    return Caller(cluster / "cluster.json")
+
+
+@pytest.fixture
+def ahead(tmp_path):
+    """Runs a function while commands see a clock that is two hours fast."""
+    (tmp_path / "fast.c").write_text(FAST_CLOCK)
+    subprocess.run(["cc", "-shared", "-fPIC", "fast.c", "-o", "fast.so"], cwd=tmp_path, check=True)
+
+    def ahead(function, *arguments, **options):
+        with pytest.MonkeyPatch.context() as patch:
+            patch.setenv("LD_PRELOAD", str(tmp_path / "fast.so"))
+            return function(*arguments, **options)
+
+    return ahead
+
+
+def released_file(operator, user, date, file):
+    """What `grant` wrote in the first two releases."""
+    key = blake3(operator.keys["key"].encode(), derive_key_context="ebbtide tokens, format 2")
+    claim = f"{user}:{date}"
+    token = f"{claim}:{blake3(claim.encode(), key=key.digest()).hexdigest()}"
+    file.write_text(json.dumps(operator.keys | {"token": token, "key": None}))
+    return Caller(file)
+
+
+def test_a_file_granted_under_the_operators_name_is_a_users(cluster, grant, operator, tmp_path):
+    refused = ebbtide("grant", "admin", cluster=cluster, out=tmp_path / "new.json")
+    assert (refused.returncode, "the operator's name" in refused.stderr) == (1, True)
+    ada = grant("ada")
+    namesake = released_file(operator, "admin", time.time_ns() // 1000, tmp_path / "old.json")
+    for owner in (ada, operator):
+        job = owner.run(owner.specify(np.arange(3.0)))["job"]
+        assert namesake.ask("GET", f"/v1/jobs/{job}/result")[0] == 400
+        namesake.ask("POST", "/v1/changes", {"Remove": {"job": job}})
+        assert owner.ask("GET", f"/v1/jobs/{job}/result")[0] == 200
+    assert "only the operator" in ebbtide("revoke", "ada", cluster=namesake.file).stderr
+    assert namesake.run(namesake.specify(np.arange(4.0)))["misfit"] == 14
+    assert (
+        ask("limit", "user:admin", jobs=5, cluster=cluster)["users"]["user:admin"]["results"] == 1
+    )
+    ask("revoke", "user:admin", cluster=cluster)
+    assert (namesake.is_admitted(), operator.is_admitted()) == (False, True)
+
+
+def test_a_request_that_was_held_open_does_nothing_after_a_revocation(cluster, grant, operator):
+    bea = grant("bea")
+    spec = bea.specify(np.arange(5.0))
+    job = bea.run(spec)["job"]
+    bea.reserve(name_of(b"late"))
+    requests = [
+        ("POST", "/v1/changes", {"Share": {"with": "everyone", "access": "Read"}}),
+        ("POST", "/v1/changes", {"Remove": {"job": job}}),
+        ("POST", "/v1/jobs", spec | {"fresh": 1}),
+        ("POST", "/v1/uploads", [name_of(b"more")]),
+        ("PUT", f"/v1/uploads/{name_of(b'late')['hash']}", b"late"),
+    ]
+    held = []
+    for method, path, body in requests:
+        body = body if isinstance(body, bytes) else json.dumps(body).encode()
+        held.append((link := bea.begin(method, path, len(body), "Expect: 100-continue"), body))
+        # The node has admitted the request once it asks for the body.
+        assert link.recv(4096).startswith(b"HTTP/1.1 100")
+    ask("revoke", "bea", cluster=cluster)
+    for link, body in held:
+        with link:
+            link.sendall(body)
+            assert answer_on(link)[0] == 401
+    usage = operator.ask("GET", "/v1/users")[1]["users"]["bea"]
+    assert (usage["results"], usage["shared_with"]) == (1, {})
+
+
+def test_no_clock_decides_which_files_are_void(cluster, grant, operator, ahead, tmp_path):
+    tomorrow = (time.time_ns() // 1000) + 86_400_000_000
+    files = [ahead(grant, "cy"), released_file(operator, "cy", tomorrow, tmp_path / "old.json")]
+    for revoke in (ask, lambda *words, **options: ahead(ask, *words, **options), ask):
+        assert all(file.is_admitted() for file in files)
+        revoke("revoke", "cy", cluster=cluster)
+        assert not any(file.is_admitted() for file in files)
+        files = [grant("cy"), ahead(grant, "cy")]
+
+
+def test_a_revocation_with_a_date_voids_what_was_granted_before_it(cluster, grant, operator, ahead):
+    now = time.time_ns() // 1000
+    for until in (now, now + 10**12, now, None, now):
+        file = ahead(grant, "di")
+        assert file.is_admitted()
+        change = {"Revoke" if until else "Void": {"user": "di", "until": until}}
+        assert operator.ask("POST", "/v1/changes", change)[0] == 200
+        assert not file.is_admitted()
+
+
+def test_a_file_can_be_granted_while_the_cluster_is_down(tmp_path, ahead):
+    folder, files = tmp_path / "cluster", [tmp_path / f"{n}.json" for n in range(3)]
+
+    def granted_while_down(file):
+        ebbtide("down", dir=folder)
+        user = ahead(Caller.granted, "eve", folder, file)
+        ask("up", nodes=1, dir=folder)
+        return user
+
+    try:
+        ask("up", nodes=1, dir=folder)
+        for file in files:
+            eve = granted_while_down(file)
+            assert eve.is_admitted()
+            ask("revoke", "eve", cluster=folder)
+            assert not eve.is_admitted()
+    finally:
+        ebbtide("down", dir=folder)
+
+
+def test_a_checksum_opens_neither_an_input_nor_its_result(grant):
+    fay, gus, x = grant("fay"), grant("gus"), np.arange(6.0)
+    spec = fay.specify(x)
+    job, secret = fay.run(spec)["job"], spec["inputs"]["x"]["upload"]
+    assert gus.specify(0 * x)["program"] == spec["program"]
+    assert gus.submit(spec)[0] == 410
+    assert gus.reserve(secret) == (200, [secret])
+    assert [gus.submit(spec | {"fresh": fresh})[0] for fresh in (None, 1)] == [410, 410]
+    assert gus.ask("GET", f"/v1/jobs/{job}/result")[0] == 400
+    # Whoever has the values has the job, and sends them only once.
+    assert gus.put(x.tobytes())[0] == 200
+    assert gus.reserve(secret) == fay.reserve(secret) == (200, [])
+    assert gus.run(spec)["job"] == job
+
+
+@pytest.mark.parametrize("sent", [8, 32, 1 << 19], ids=["shorter", "longer", "whole chunks"])
+def test_an_input_is_never_padded_or_cut(grant, sent):
+    hal, stated = grant("hal"), min(sent // 2, 1 << 18) if sent > 16 else 16
+    spec, content = hal.specify(np.ones(stated)), np.arange(float(sent)).tobytes()
+    spec["inputs"]["x"]["upload"] = false = name_of(content) | {"len": 8 * stated}
+    hal.reserve(false)
+    hal.put(content)
+    assert hal.submit(spec)[0] in (400, 410)
+    hal.upload(content)
+    code, answer = hal.submit(spec)
+    assert (code, f"has {8 * sent} bytes" in answer["message"]) == (400, True)
+
+
+def test_a_false_length_passes_no_quota_and_hinders_nobody(cluster, grant):
+    ivy, jo, content = grant("ivy"), grant("jo"), np.arange(MIB / 4).tobytes()
+    ask("limit", "ivy", storage="1MiB", cluster=cluster)
+    true, false = name_of(content), name_of(content) | {"len": 1}
+    assert ivy.reserve(false)[0] == 200
+    assert ivy.put(content)[0] == 400
+    assert ivy.reserve(true)[0] == 422
+    assert ivy.reserve(true, false)[0] == 400
+    assert not list(cluster.glob(f"node*/store/*/{true['hash']}*"))
+    # Neither is another user's reservation hers, nor does hers stand in that user's way.
+    assert jo.reserve(true) == (200, [true])
+    assert ivy.put(content)[0] == 400
+    assert jo.put(content)[0] == 200
+    assert jo.reserve(true) == (200, [])
+
+
+def test_the_lists_of_a_specification_are_bounded(grant):
+    kim = grant("kim")
+    spec = kim.specify(np.arange(7.0))
+    x, forecast = spec["inputs"]["x"], {"work_s": 1, "longest_s": 1, "crossings": 0}
+    bulky = [
+        {"forecast": forecast | {"ample_bytes": MIB, "sent_bytes": [0] * 17}},
+        {"inputs": {"x": x, "y" * 200_000: x}},
+        {"inputs": {"x": x | {"shape": [7] + [1] * 200_000}}},
+        {"options": spec["options"] | {"goal": {"Gradient": {"wrt": [""] * 200_000}}}},
+    ]
+    for change in bulky:
+        code, answer = kim.submit(spec | change)
+        assert (code, "past the limit" in answer["message"]) == (422, True)
+    drain = {"Drain": {"address": "x" * 200_000, "undo": False}}
+    assert kim.ask("POST", "/v1/changes", drain)[0] == 422
+    many = {f"the_forcing_at_boundary_{n}": x for n in range(1023)}
+    assert kim.run(spec | {"inputs": many | {"x": x}})["misfit"] == 91
+
+
+def test_the_words_of_a_failure_are_cut(grant):
+    def failing(comm, inputs):
+        eb.check(inputs["x"][...] < 0, "from here " + "é" * MIB + " to there")
+        eb.add_misfit(inputs["x"][...])
+
+    lou = grant("lou")
+    note = lou.run(lou.specify(np.arange(8.0), failing))["note"]
+    assert (note.startswith("from here"), "to there" in note) == (True, True)
+    assert len(note.encode()) < 17 << 10
