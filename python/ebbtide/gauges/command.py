@@ -27,11 +27,12 @@ def run(inputs: str, tables: list[str], out: str, columns: list[str], **options:
     placed = with_gauges(inputs, tables, columns=renames or columns, **options)
     save_arrays(placed, Path(out))
 
-    def frame(prefix: str) -> pd.DataFrame:
-        names = [name for name in placed if name.startswith(prefix) and name != "gauge_series"]
+    def frame(prefix: str, axis: str = "reading") -> pd.DataFrame:
+        listed = (name for name in placed if getattr(placed[name], "dims", ()) == (axis,))
+        names = [name for name in listed if name.startswith(prefix)]
         return pd.DataFrame({name.removeprefix(prefix): placed[name].values for name in names})
 
-    gauges = frame("gauge_").drop(columns="number")
+    gauges = frame("gauge_", "gauge").drop(columns="number")
     readings = frame("observed_").join(frame(SIGMAS).add_suffix(SIGMA))
     readings = readings.groupby(np.asarray(placed["reading_gauge"]))
     hours = pd.Series(placed["reading_time"].values / 3600).groupby(placed["reading_gauge"].values)

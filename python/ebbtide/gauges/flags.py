@@ -7,23 +7,37 @@ from typing import Any
 import numpy as np
 import pandas as pd
 
+from ebbtide.errors import InputError
 from ebbtide.gauges.headings import Heading, listed
-from ebbtide.gauges.sheet import is_gap, refuse
-from ebbtide.gauges.statements import BAD, GOOD
+from ebbtide.gauges.sheet import refuse
+from ebbtide.gauges.statements import Statements
+from ebbtide.gauges.words import BAD, DOUBTFUL, GOOD, LENGTHS, says
+from ebbtide.gauges.zones import is_utc
+
+#: What programs write for an empty cell.
+EMPTY = r"|nan?|<na>"
+#: What people write for one. A legend or `good` may give these a meaning.
+BLANK = r"-+|\.|n/a|n\.a\.|null|none"
 
 
 def passes(
     heading: Heading, flags: "pd.Series", legend: Mapping[str, bool], good: Any
 ) -> "pd.Series":
     """Whether to keep each reading. `good` settles only the flags that the table leaves unclear."""
-    codes = flags.astype(object).mask(is_gap(flags), "").map(_code)
+    codes = flags.astype(object).mask(flags.isna(), "").map(_code)
+    own = Statements(legend=dict(legend))
+    own.read_legend(f"flag {heading.text}")
+    # Under such a heading the good readings are ticked, so an empty cell is no tick.
+    is_ticked = says("valid|good|use|usable", heading.name) and (codes != "").any()
     chosen = None if good is None else set(map(_code, np.ravel(np.array(good, object))))
 
     def verdict(code: str) -> bool | None:
         if not code:
-            return True
-        known = heading.verdict(code) if heading.verdict else _meaning(heading, code, legend)
-        return code in chosen if known is None and chosen is not None else known
+            return (None if chosen is None else code in chosen) if is_ticked else True
+        known = heading.verdict(code) if heading.verdict else _meaning(heading, code, own.legend)
+        if known is None and chosen is not None:
+            return code in chosen
+        return True if known is None and re.fullmatch(BLANK, code, re.IGNORECASE) else known
 
     verdicts = {code: verdict(code) for code in codes.unique()}
     if unclear := [code for code, known in verdicts.items() if known is None]:
@@ -36,12 +50,24 @@ def passes(
 
 
 def _code(flag: Any) -> str:
-    return re.sub(r"(?<=\d)\.0$", "", str(flag).strip())
+    return re.sub(rf"(?i)(?<=\d)\.0$|^({EMPTY})$", "", str(flag).strip())
 
 
 def _meaning(heading: Heading, code: str, legend: Mapping[str, bool]) -> bool | None:
     if re.fullmatch(BAD, code, re.IGNORECASE):
         return False
     if heading.role == "remark":
-        return None if re.search(rf"\b({BAD})\b", code, re.IGNORECASE) else True
+        return legend.get(code, None if may_bear(code) else True)
     return True if re.fullmatch(GOOD, code, re.IGNORECASE) else legend.get(code)
+
+
+def may_bear(remark: str) -> bool:
+    """Whether a remark doubts its reading, or says what would count in a note."""
+    if says(DOUBTFUL, remark) or re.search(r"\?|^[*!]+$", remark):
+        return True
+    try:
+        stated = Statements().read([remark])
+    except InputError:
+        return True
+    has_unit = any(LENGTHS.get(unit) != 1 for unit in stated.units + stated.other_units)
+    return has_unit or bool(stated.doubts) or not all(map(is_utc, stated.zones))

@@ -11,7 +11,8 @@ from ebbtide.errors import InputError
 from ebbtide.gauges.headings import Heading, slug
 from ebbtide.gauges.layout import Block, block, under
 from ebbtide.gauges.sheet import Sheet
-from ebbtide.gauges.statements import Statements, lengths_in
+from ebbtide.gauges.statements import Statements
+from ebbtide.gauges.words import BAD, lengths_in
 
 # What these abbreviations mean in the United States and Canada, in hours from UTC.
 AMERICAN = {"UTC": 0, "GMT": 0, "NST": -3.5, "NDT": -2.5, "AST": -4, "ADT": -3, "EST": -5}
@@ -21,13 +22,14 @@ USGS_LEVELS = {
     **dict.fromkeys(["00065", "62614", "62615", "62619", "62620", "63158", "63160", "72279"], "ft"),
     "30207": "m",
 }
-USGS_SALINITY = {"00480", "70386", "90860"}
+USGS_SALINITY = {"00480", "90860"}
 USGS_GAPS = {"Ice", "Eqp", "Ssn", "Bkw", "Dis", "Dry", "Fld", "Mnt", "Pr", "Rat", "ZFl", "***"}
+USGS_GAPS |= {"Pmp", "Tst", "Zfl"}
 
 
 def named_format(sheet: Sheet) -> list[Block]:
     """The tables in a file whose layout is an agency's own, or none."""
-    for read in _usgs, _gesla, _meds, _bodc:
+    for read in _usgs, _gesla, _meds, _bodc, _campbell:
         if blocks := list(read(sheet)):
             return blocks
     return []
@@ -36,8 +38,14 @@ def named_format(sheet: Sheet) -> list[Block]:
 def by_headings(table: Block, is_renamed: bool) -> Block:
     """Some formats are ordinary tables that are known by their headings, in a data frame too."""
     names = [heading.name for heading in table.headings]
-    if {"water_level", "sigma"} <= {*names} and {"date_time", "l"} & {*names}:
+    if "water_level" in names and _is_noaa(table, names):
         return _noaa(table)
+    texts = [heading.text.strip() for heading in table.headings]
+    if texts == ["Date Time", "Water Level", "Sigma"] and not is_renamed:
+        raise InputError(
+            "`Sigma` may be a standard error, or NOAA's measure of the waves: name it `eta_sigma` "
+            "or `ignore` with `columns`"
+        )
     if {"preliminary", "verified"} <= {*names}:
         return _noaa_page(table, names.index("verified"), names.index("preliminary"), is_renamed)
     if "water_level_niveau_d_eau" in names:
@@ -57,13 +65,25 @@ def _offset(hours: float) -> str:
     return f"{'-' if hours < 0 else '+'}{whole:02}:{minutes:02}"
 
 
+def _is_noaa(table: Block, names: list[str]) -> bool:
+    """Anyone's table may have its other headings, so it is known by its flags."""
+    if len({"o", "o_or_i", "i", "f", "r", "l"} & {*names}) > 1:
+        return True
+    if not {"sigma", "quality"} <= {*names}:
+        return {"sigma", "date_time"} <= {*names} and bool({"o", "o_or_i", "l"} & {*names})
+    codes = table.rows[names.index("quality")].dropna().astype(str).str.strip()
+    return {*codes} - {""} in ({"p"}, {"v"}, {"p", "v"})
+
+
 def _noaa(table: Block) -> Block:
     """CO-OPS's data service. `Sigma` is the scatter of the waves, not a standard error. `O` counts
     outliers, and the other letters mark levels that were inferred or failed a test."""
 
     def known(old: Heading) -> Heading:
-        if old.name in ("sigma", "quality", "o"):
+        if old.name in ("sigma", "o"):
             return old._replace(role="ignore")
+        if old.name == "quality":
+            return _flag(old, "p|v", BAD)
         return _flag(old, "0", "1") if old.name in ("i", "f", "r", "l", "t") else old
 
     headings, rows = list(map(known, table.headings)), table.rows
@@ -132,7 +152,10 @@ def _usgs_series(old: Heading, notes: list[str]) -> Heading:
     series, parameter, *statistic = old.name.split("_")
     described = [note for note in notes if note.split()[:2] == [series, parameter]]
     unit = next(iter(lengths_in(" ".join(described))), USGS_LEVELS.get(parameter, ""))
-    role = "eta" if parameter in USGS_LEVELS else "salt" if parameter in USGS_SALINITY else None
+    is_salt = parameter in USGS_SALINITY or re.search(
+        r"Salinity, water.*(per thousand|practical salinity)", " ".join(described)
+    )
+    role = "eta" if parameter in USGS_LEVELS else "salt" if is_salt else None
     is_mean = statistic in ([], ["00003"])
     return old._replace(
         text=f"{old.text} ({unit})" if unit else old.text, role=role if is_mean else None
@@ -204,6 +227,22 @@ def _bodc(sheet: Sheet) -> Iterator[Block]:
         table.rows[at] = table.rows[at].mask(table.rows[at].str.fullmatch(r"[-\d.]+[MNT]"), "")
         table.headings[at] = old._replace(role="eta" if old.name.startswith("aslv") else None)
     yield table
+
+
+def _campbell(sheet: Sheet) -> Iterator[Block]:
+    """A logger's TOA5 file has a title, and rows of names, of units, and of how each was sampled.
+    What is not a sample is stamped at the end of its interval."""
+    cells = sheet.cells
+    if cells.iloc[0, 0] != "TOA5" or len(cells) < 4 or cells.iloc[2, 0] != "TS":
+        return
+
+    def heading(name: str, unit: str, how: str) -> str:
+        said = [] if unit in ("", "TS", "RN") else [unit]
+        said += [] if how in ("", "Smp") else [f"{how} at end of interval"]
+        return f"{name} ({', '.join(said)})" if name and said else name
+
+    names = pd.Series(map(heading, *cells.iloc[1:4].to_numpy()), cells.columns)
+    yield block(under(names, cells.iloc[4:], sheet.separator), Statements())
 
 
 def _number(key: str, value: str) -> float:

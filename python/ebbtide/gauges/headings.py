@@ -1,12 +1,11 @@
 """What a table's columns hold, from their headings."""
 
 import re
-import unicodedata
 from collections.abc import Callable, Mapping, Sequence
 from typing import Any, NamedTuple
 
 from ebbtide.errors import InputError
-from ebbtide.gauges.statements import LENGTHS, zones_in
+from ebbtide.gauges.words import LENGTHS, plain, zones_in
 
 # Where several columns could serve as `station`, the first of these that fits is taken.
 ROLES = [
@@ -23,8 +22,8 @@ ROLES = [
     ("month", r"month|mon"),
     ("day", r"day|dd"),
     ("hour", r"hour|hh|hr"),
-    ("minute", r"minute|min"),
-    ("second", r"second|sec|ss"),
+    ("minute", r"minutes?|mins?"),
+    ("second", r"seconds?|secs?|ss"),
     ("zone", r"(time_?)?zone|tz(_cd)?|(utc|gmt|tz)_?offset"),
     ("mean_over", r"mean_over"),
     ("units", r"(level_|eta_)?units?|uom|unit_of_measure(ment)?"),
@@ -41,6 +40,7 @@ COMPANIONS = {
     r"|grade|(is_)?(valid|good|bad)|use|usable|suspect|rejected|flagged",
     "remark": r"remarks?|comments?|notes?",
 }
+AFTER_NAME = r"[(\[]|, | in (?=\w)"
 SUFFIXES = {*LENGTHS, "s", "seconds", "hours", "days", "utc", "gmt", "local", "psu", "deg"}
 
 
@@ -56,16 +56,18 @@ class Heading(NamedTuple):
     subject: str = ""
     #: For the flags of a named format, whether each marks a good reading, if it is known.
     verdict: Callable[[str], bool | None] | None = None
+    #: Whether the user gave it its role.
+    is_chosen: bool = False
 
     @staticmethod
     def of(given: Any) -> "Heading":
-        text = unicodedata.normalize("NFKC", str(given)).replace("\u2212", "-")
-        name, *rest = re.split(r"[(\[]|, | in (?=\w)", text, maxsplit=1)
+        text = plain(given)
+        name, *rest = re.split(AFTER_NAME, text, maxsplit=1)
         name, unit = slug(name), "".join(rest).strip(")] ")
         unit = unit if unit.strip("-") else ""
         stem, _, suffix = name.rpartition("_")
         spellings = [(name, unit), *([(stem, suffix)] if suffix in SUFFIXES else [])]
-        timed = re.match(r"(date_?time|time_?stamp|time|date)_(?!zone)", name)
+        timed = re.match(r"(date_?time|time_?stamp|time|date)(_(?!zone)|utc|gmt)", name)
         spellings += [(timed[1], unit)] if timed and zones_in(text) else []
         for spelling, its_unit in spellings:
             for precedence, (role, pattern) in enumerate(ROLES):
@@ -78,6 +80,12 @@ class Heading(NamedTuple):
                 subject = re.sub(r"^(obs\w*|measurement|reading|value|data)$", "", subject)
                 return Heading(text, name, its_unit, role, subject=subject)
         return Heading(text, name, unit, None)
+
+
+def in_brackets(heading: Heading) -> tuple[str, str]:
+    """A heading's name as it is written, and all that follows it."""
+    name, *rest = re.split(AFTER_NAME, heading.text, maxsplit=1)
+    return name, "".join(rest).strip(")] ")
 
 
 def slug(text: Any) -> str:
@@ -112,7 +120,7 @@ def _named(old: Heading, new: Heading) -> Heading:
         return old
     text = f"{old.text} {new.text}" if new.unit else old.text or new.text
     name = old.name if new.role and old.name else new.name
-    return new._replace(text=text, name=name, unit=new.unit or old.unit)
+    return new._replace(text=text, name=name, unit=new.unit or old.unit, is_chosen=True)
 
 
 def listed(headings: Any) -> str:

@@ -8,12 +8,10 @@ import pandas as pd
 
 from ebbtide.errors import InputError
 from ebbtide.gauges.headings import Heading, slug
-from ebbtide.gauges.sheet import Sheet
+from ebbtide.gauges.sheet import DATE, NUMBER, Sheet, refuse
 from ebbtide.gauges.statements import Statements
 
 MOST_TITLES = 200
-NUMBER = re.compile(r"[-+\u2212]?[.,]?\d")
-DATE = re.compile(r"\d+[-/. ]\w+[-/. ]\d+|\d{8}")
 NOOS_UNIT = r"Unit\s*:\s*waterlevel\w*$"
 NOOS_POSITION = r"Position\s*:\s*\(\s*(-?[\d.]+)\s*,\s*(-?[\d.]+)\s*\)"
 CLOCK = re.compile(r"\d\d?:\d\d")
@@ -40,6 +38,7 @@ def any_layout(sheet: Sheet, columns: Mapping[str, str] | Sequence[str]) -> Bloc
     rows, titles, notes = _find_rows(sheet, columns)
     first, filled = rows.iloc[:, 0], (rows != "").sum(axis=1)
     is_footer = (filled == 1) & first.str.contains(r"^[^\d\s][^:=]*[\s:=]")
+    _check_separated(rows[filled < rows.shape[1]].rename_axis("line"))
     titles = pd.concat([titles, rows[is_footer].set_axis(range(rows.shape[1]), axis=1)]).fillna("")
     between = {" ": " ", ",": ","}.get(sheet.separator or "", "\t")
     lines = [between.join(filter(None, row)) for row in titles.to_numpy().tolist()]
@@ -49,6 +48,16 @@ def any_layout(sheet: Sheet, columns: Mapping[str, str] | Sequence[str]) -> Bloc
         stated.state("lon", position[1])
         stated.state("lat", position[2])
     return block(rows[~is_footer], stated)
+
+
+def _check_separated(rows: pd.DataFrame) -> None:
+    """A row from a file with another separator falls into one cell, and would pass for a gap."""
+    date, value = r"\d+[-/.]\d+[-/.]\d+", r"-?\d+(?:[.,]\d+)?(?:[;,|\t].*)?"
+    stamp = rf"{date}[;,|\t]|{date}[T ;,|\t]\d\d?:[\d:]+Z?[;,|\t ]"
+    for at in range(rows.shape[1] - 1):
+        cells = rows.iloc[:, at][(rows.iloc[:, at + 1 :] == "").all(axis=1)]
+        if (is_row := cells.str.fullmatch(rf"(?:.*[;,|\t ])?(?:{stamp}) *{value}")).any():
+            refuse(cells, is_row, "is a row that is not separated as the others are")
 
 
 def _find_rows(
@@ -63,13 +72,17 @@ def _find_rows(
 
     def is_data(row: list[str]) -> bool:
         """A title may have a date, but not as many cells as a row."""
-        numbers = sum(bool(NUMBER.match(text)) for text in row)
         is_full = sum(map(bool, row)) >= max(width - 1, 2)
-        return (numbers > 1 and not known(row)) or (is_full and any(map(DATE.match, row)))
+        is_dated = is_full and any(map(DATE.match, row))
+        return is_dated or (len(_numbers(row)) > 1 and not known(row))
 
     width = (cells != "").sum(axis=1).mode().max()
     top = cells.head(MOST_TITLES).to_numpy().tolist()
-    first = next((i for i, row in enumerate(top) if is_data(row)), 1)
+    # A logger's title may be full of numbers, but not in the places where the rows have them.
+    clear = next((i for i, row in enumerate(top) if known(row) > 1 and not _numbers(row)), 0)
+    later = {_numbers(row) for row in top[clear + 1 :]}
+    is_title = [i < clear and _numbers(row) not in later for i, row in enumerate(top)]
+    first = next((i for i, row in enumerate(top) if is_data(row) and not is_title[i]), 1)
     rows = cells.iloc[first:].loc[:, lambda rows: (rows != "").any()]
 
     header = max(reversed(range(first)), key=lambda i: known(top[i]), default=None)
@@ -88,6 +101,10 @@ def _find_rows(
     return rows.set_axis(headings, axis=1), cells.iloc[:first], sheet.notes
 
 
+def _numbers(row: list[str]) -> tuple[int, ...]:
+    return tuple(at for at, text in enumerate(row) if NUMBER.match(text))
+
+
 def _is_known(text: str) -> bool:
     """A cell of data or of a title may well be `good`, or speak of `quality`."""
     return Heading.of(text).role not in (None, "flag", "remark")
@@ -99,6 +116,7 @@ def under(headings: "pd.Series", rows: pd.DataFrame, separator: str | None) -> p
     while len(rows) and not any(map(NUMBER.match, rows.iloc[0].str.replace("1e-3", ""))):
         units, rows = rows.iloc[0].str.strip("()[]-=: "), rows.iloc[1:]
         headings = headings.mask((units != "") & (headings != ""), headings + " (" + units + ")")
+    rows = _without_row_names(headings, rows)
     is_headed = headings != ""
     if separator == " " and len(rows) and (rows.iloc[0] != "").sum() == is_headed.sum() + 1:
         rows = _with_whole_stamps(rows)
@@ -109,6 +127,10 @@ def under(headings: "pd.Series", rows: pd.DataFrame, separator: str | None) -> p
             f"line {is_long.idxmax()} has more cells than the table has headings. Is there a "
             "decimal comma between commas, or a name with a space between spaces?"
         )
+    # A column between others may hold flags, though it has no heading.
+    is_inner = ~is_headed & is_headed.cummax() & (rows != "").any()
+    headings = headings.mask(is_inner, [f"Unnamed: {at}" for at in range(len(headings))])
+    is_headed |= is_inner
     rows = rows.loc[:, is_headed].set_axis(list(headings[is_headed]), axis=1)
     if separator == " " and rows.shape[1] > 2 and (is_short := (rows == "").any(axis=1)).any():
         raise InputError(
@@ -116,6 +138,16 @@ def under(headings: "pd.Series", rows: pd.DataFrame, separator: str | None) -> p
             "is missing: write NaN for it"
         )
     return rows
+
+
+def _without_row_names(headings: "pd.Series", rows: pd.DataFrame) -> pd.DataFrame:
+    """R numbers its rows, and may leave no room for that among the headings."""
+    is_shifted = len(rows) and headings.iloc[-1] == "" and (headings.iloc[:-1] != "").all()
+    if not is_shifted or (rows.iloc[:, -1] == "").any() or not any(map(DATE.match, rows.iloc[0])):
+        return rows
+    names = rows.iloc[:, 0]
+    is_counted = names.str.fullmatch(r"\d{1,7}").all() and names.is_unique and names.iloc[0] == "1"
+    return rows.shift(-1, axis=1, fill_value="") if is_counted else rows
 
 
 def _with_whole_stamps(rows: pd.DataFrame) -> pd.DataFrame:

@@ -37,6 +37,8 @@ class Chart:
         self.names = [name for name in names if name in dataset.names]
         labels = filter(None, map(dataset.label, self.names))
         self._units = {str(label.units).lower() for label in labels} & METRES.keys()
+        #: The metres in a unit of `y` and of `x`. Rows, columns and a map's degrees have none.
+        self.metres = [_metres(dataset, name) for name in names]
         y, x = (
             dataset[name] if name in self.names else np.arange(extent)
             for name, extent in zip(names, self.wet.shape, strict=True)
@@ -57,6 +59,8 @@ class Chart:
                 f"the gauges' positions are in {unit}, but `{self.mask}` has "
                 f"{'coordinates ' + has if has else 'only rows and columns'}: convert them"
             )
+        if unit in METRES and not self._units:
+            self.metres = [METRES[unit]] * 2
 
     def place(
         self, names: Sequence[Any], y: NDArray[Any], x: NDArray[Any], within: float = 0.0
@@ -73,8 +77,13 @@ class Chart:
         outside = sites == "outside"
         unknown = (sites == "hole") & (self.wet & ~known).any()
         moved = np.zeros(len(gauges))
+        is_measured = self.geographic or all(self.metres)
         if ashore.any():
-            cells[ashore], moved[ashore] = _nearest(centres, known & self.wet, gauges[ashore])
+            scale = self.metres if is_measured and not self.geographic else 1
+            cells[ashore], moved[ashore] = _nearest(
+                centres * scale, known & self.wet, gauges[ashore] * scale
+            )
+        within = within if is_measured else 0
 
         faults = []
         for gauge in np.flatnonzero(outside | unknown | (moved > within)).tolist():
@@ -87,11 +96,17 @@ class Chart:
                     f"{where} is in no cell that has a position, and some wet cells have none: "
                     f"fill the holes in `{'` and `'.join(self.names)}`"
                 )
+            elif not is_measured:
+                wet = self._text(*(f"{z[*cells[gauge]]:g}" for z in (self.y, self.x)))
+                faults.append(
+                    f"{where} is on land, where `{self.mask}` is not positive. The nearest wet "
+                    f"cell is at {wet}: put it there, since `within` needs coordinates in metres"
+                )
             else:
                 reach = f"{np.ceil(moved[gauge]):.0f}"
                 faults.append(
                     f"{where} is on land, where `{self.mask}` is not positive. The nearest wet "
-                    f"cell is {reach}{' m' if self.geographic else ''} away: a `within` of "
+                    f"cell is {reach} m away: a `within` of "
                     f"{reach} moves it there"
                 )
         if len(faults) > MOST_NAMED:
@@ -110,6 +125,14 @@ class Chart:
         lat, lon = np.radians(y), np.radians(x)
         outward = np.cos(lat) * np.cos(lon), np.cos(lat) * np.sin(lon), np.sin(lat)
         return EARTH_RADIUS * np.stack(outward, axis=-1)
+
+
+def _metres(dataset: Dataset, name: str) -> float:
+    if name not in dataset.names:
+        return 0.0
+    label = dataset.label(name)
+    unit = str((label and label.units) or "").lower()
+    return METRES.get(unit, 0.0) if unit else float(not name.lower().startswith(("lat", "lon")))
 
 
 def _nearest(centres: NDArray[Any], among: NDArray[Any], points: NDArray[Any]) -> tuple[Any, Any]:

@@ -6,6 +6,7 @@ import numpy as np
 import pandas as pd
 
 from ebbtide.errors import InputError
+from ebbtide.gauges.doubts import Doubt
 from ebbtide.gauges.table import KEYS, PLACES, SIGMA, TableOptions
 
 # Positions are the same if they differ by no more than rounding: about 100 m, in degrees.
@@ -35,6 +36,8 @@ class Stations(NamedTuple):
     #: Whether the standard errors of levels were given with no unit.
     has_bare_sigma: bool
     map_unit: str
+    #: Its columns that are not applied to the readings, but may be meant to be.
+    doubts: list[Doubt]
 
 
 def key(names: Any) -> Any:
@@ -79,6 +82,12 @@ def joined(tables: list[Tidied], stations: Stations | None, options: TableOption
     order = pd.Index(rows["station"].unique()).get_indexer(readings["station"])
     readings = readings.iloc[np.argsort(order, kind="stable")].reset_index(drop=True)
     if options.get("datum") == "mean" and "eta" in readings:
+        counts = readings["eta"].groupby(readings["station"]).count()
+        if 2 * (counts == 1).sum() > counts.sum():
+            raise InputError(
+                f"gauge `{(counts == 1).idxmax()}` has one level, like most others, so `datum` "
+                "'mean' leaves only zeros. Is the right column the `station`?"
+            )
         readings["eta"] -= readings["eta"].groupby(readings["station"]).transform("mean")
     elif options.get("datum") and len({table.units for table in tables if table.units}) > 1:
         raise InputError("the tables have different units, so it is unclear which `datum` is in")

@@ -1,15 +1,19 @@
-"""From a table as a person or a spreadsheet saved it, to its cells and their numbers."""
+"""From a table as a person or a spreadsheet saved it, to its cells."""
 
 import csv
 import io
 import re
+from bisect import bisect
+from datetime import datetime, time
 from itertools import zip_longest
 from pathlib import Path
 from typing import Any, NamedTuple, NoReturn
 
 import numpy as np
+import openpyxl
 import pandas as pd
 from bs4 import UnicodeDammit
+from openpyxl.styles.numbers import is_datetime
 
 from ebbtide.errors import InputError
 
@@ -19,6 +23,10 @@ NOTE = re.compile(rf"\s*\"?(?!{FAILED_FORMULA})#")
 # The separators that are least likely to be part of a value come first.
 SEPARATORS = "\t;|,"
 MOST_COLUMNS = 2000
+NUMBER = re.compile(r"[-+\u2212]?[.,]?\d")
+DATE = re.compile(r"\d+[-/. ]\w+[-/. ]\d+|\d{8}|[A-Za-z]{3,9}\.? \d\d?,? \d{4}")
+#: Cells by their line.
+Rows = dict[Any, list[str]]
 
 
 class Sheet(NamedTuple):
@@ -40,8 +48,8 @@ def read_sheet(path: Path) -> Sheet:
 
 def _from_workbook(content: bytes) -> Sheet:
     try:
-        plainly = {"header": None, "dtype": str, "keep_default_na": False}
-        sheets = pd.read_excel(io.BytesIO(content), None, engine="openpyxl", **plainly)
+        book = openpyxl.load_workbook(io.BytesIO(content), read_only=True, data_only=True)
+        sheets = {sheet.title: _shown(sheet) for sheet in book.worksheets}
     except Exception as error:
         raise InputError(f"it cannot be read as a workbook: {error}") from error
     tables = [name for name, cells in sheets.items() if min(cells.shape) > 1] or list(sheets)[:1]
@@ -50,12 +58,29 @@ def _from_workbook(content: bytes) -> Sheet:
             f"the sheets {', '.join(tables)} each hold a table: save one as CSV, or give "
             "`pandas.read_excel(path, sheet_name)`"
         )
-    cells = sheets[tables[0]]
-    cells = _tidy(cells.set_axis(cells.index + 1))
-    is_note = cells.iloc[:, 0].str.match(NOTE.pattern)
-    others = [rows for name, rows in sheets.items() if name != tables[0]]
-    noted = [row for rows in (cells[is_note], *others) for row in rows.fillna("").to_numpy()]
-    return Sheet(_tidy(cells[~is_note]), [" ".join(row).strip("# ") for row in noted], None)
+    rows = _tidy(sheets[tables[0]]).T.to_dict("list")
+    marked = {line: row for line, row in rows.items() if NOTE.match(row[0])}
+    kept, noted = _sort_out(marked, {k: row for k, row in rows.items() if k not in marked})
+    others = [cells for name, cells in sheets.items() if name != tables[0]]
+    notes = [*(marked[line] for line in noted), *(row for x in others for row in x.to_numpy())]
+    return Sheet(_cells(kept), [" ".join(row).strip("# ") for row in notes], None)
+
+
+def _shown(sheet: Any) -> pd.DataFrame:
+    """A date has a time of day only if its cell has or shows one."""
+
+    def text(cell: Any) -> str:
+        value = cell.value
+        if isinstance(value, datetime) and value.time() == time():
+            return str(value.date() if is_datetime(cell.number_format.lower()) == "date" else value)
+        if isinstance(value, float) and value.is_integer():
+            return str(int(value))
+        return "" if value is None else str(value)
+
+    sheet.reset_dimensions()
+    cells = pd.DataFrame([list(map(text, row)) for row in sheet.rows]).fillna("")
+    cells = cells.set_axis(cells.index + 1)
+    return cells.loc[(cells != "").any(axis=1), (cells != "").any(axis=0)]
 
 
 def _from_text(content: bytes) -> Sheet:
@@ -63,21 +88,81 @@ def _from_text(content: bytes) -> Sheet:
     if "\0" in text:
         raise InputError("it is not text: save it as CSV in UTF-8, or as .xlsx")
     lines = io.StringIO(text.lstrip("\ufeff").rstrip("\x1a"), newline=None).readlines()
-    notes = [line.strip('"#,; \t\n') for line in lines if NOTE.match(line)]
+    marked = {at: line for at, line in enumerate(lines, 1) if NOTE.match(line)}
     lines = ["\n" if NOTE.match(line) or re.match('"?sep=', line) else line for line in lines]
-    separator = _separator([line for line in lines if line.strip()])
+    unmarked = [line for line in lines if line.strip()]
+    separator = _separator(unmarked if len(unmarked) > 1 else [*marked.values(), *unmarked])
+    split = {at: _rows([line], separator)[1] for at, line in marked.items()}
+    rows, noted = _sort_out(split, _rows(lines, separator))
+    return Sheet(_cells(rows), [marked[at].strip('"#,; \t\n') for at in noted], separator)
+
+
+def _rows(lines: list[str], separator: str) -> Rows:
     if separator == " ":
-        lines = [" ".join(line.split()) for line in lines]
+        lines = [" ".join(line.split()) + "\n" for line in lines]
     reader = csv.reader(lines, delimiter=separator, skipinitialspace=True)
+    rows, first = {}, 1
     try:
-        rows = [(reader.line_num, row) for row in reader]
+        for row in reader:
+            if len(row) > MOST_COLUMNS:
+                raise InputError(f"line {first} has more than {MOST_COLUMNS} cells")
+            # A cell may have several lines, but none that is a row.
+            within = [x for cell in row if "\n" in cell.strip(" ") for x in cell.split("\n")]
+            for line in within if reader.line_num > first else ():
+                if sum(kind != "" for kind in _shape(line.split(separator))) > 1:
+                    raise InputError(
+                        f"line {first} has a quote that is left open, and takes in `{line}`: close "
+                        "it, or take it out"
+                    )
+            rows[first], first = row, reader.line_num + 1
     except csv.Error as error:
-        raise InputError(f"line {reader.line_num}: {error}. Is a quote left open?") from error
-    if widest := next((line for line, row in rows if len(row) > MOST_COLUMNS), None):
-        raise InputError(f"line {widest} has more than {MOST_COLUMNS} cells")
-    columns = zip_longest(*(row for _, row in rows), fillvalue="")
-    cells = pd.DataFrame(dict(enumerate(columns)), [line for line, _ in rows])
-    return Sheet(_tidy(cells), notes, separator)
+        raise InputError(f"line {first}: {error}. Is a quote left open?") from error
+    return rows
+
+
+def _shape(row: list[str]) -> list[str]:
+    cells = (cell.strip() for cell in row)
+    return ["date" if DATE.match(x) else "number" if NUMBER.match(x) else "" for x in cells]
+
+
+def _sort_out(marked: Rows, rows: Rows) -> tuple[Rows, list[int]]:
+    """The rows, and the lines of the notes. A line that begins with `#` may also be headings, a row
+    such as that of station `#2`, or a row that was struck out."""
+    rows = {line: row for line, row in rows.items() if any(row)}
+    lines, noted = list(rows), []
+    data = [row for row in rows.values() if marked and any(_shape(row[1:]))]
+    shapes = {tuple(_shape(row[1:])) for row in data}
+    firsts = {row[0].strip() for row in data}
+    kinds = set(_shape(list(firsts)))
+    for line, row in marked.items():
+        first, shape = row[0].strip().lstrip("# "), _shape(row[1:])
+        after = bisect(lines, line)
+        following = rows[lines[after]] if after < len(lines) else []
+        is_full = len(row) == len(following) > 2 and all(row[1:]) and any(_shape(following))
+        is_row = after > 0 and (tuple(shape) in shapes if data else sum(map(bool, shape)) > 1)
+        if not first and is_full and not any(shape) and _shape(following)[0] != "date":
+            rows[line] = row
+        elif not is_row or (not first and len(row) > 2):
+            noted.append(line)
+        elif first in firsts or _shape([first])[0] in kinds - {""}:
+            continue
+        elif "" not in kinds and data:
+            noted.append(line)
+        elif first.isdigit():
+            rows[line] = row
+        elif sum(map(bool, shape)) < 2:
+            noted.append(line)
+        else:
+            raise InputError(
+                f"line {line} begins with `{row[0]}`, and may be a row or a note: take out the `#` "
+                "or the line"
+            )
+    return dict(sorted(rows.items())), noted
+
+
+def _cells(rows: Rows) -> pd.DataFrame:
+    columns = zip_longest(*rows.values(), fillvalue="")
+    return _tidy(pd.DataFrame(dict(enumerate(columns)), list(rows)))
 
 
 def _separator(lines: list[str]) -> str:
@@ -105,46 +190,3 @@ def refuse(column: "pd.Series", where: Any, why: str) -> NoReturn:
     first = int(np.argmax(np.asarray(where)))
     row = f"{column.index.name or 'row'} {column.index[first]}"
     raise InputError(f"{row}: `{column.iloc[first]}` in the column `{column.name}` {why}")
-
-
-def decimal_mark(
-    needed: "list[pd.Series]", others: "list[pd.Series]", separator: str | None
-) -> str:
-    """`1,234` is read by the numbers around it, since `1,5` and `0.125` can be read in one way."""
-
-    def matching(columns: "list[pd.Series]", pattern: str) -> "list[tuple[pd.Series, pd.Series]]":
-        texts = (column for column in columns if pd.api.types.is_string_dtype(column.dropna()))
-        return [(column, column.str.fullmatch(pattern, na=False)) for column in texts]
-
-    grouping = r"\D?[1-9]\d{{0,2}}[{0}]\d{{3}}"
-    plain = rf"(?!{grouping}$)\D?(\d+[^{{0}}\d])*\d*[{{0}}]\d+([eE]\S+|\W*[NSEW])?"
-    for columns in (needed, others):
-        counts = {m: sum(hit.sum() for _, hit in matching(columns, plain.format(m))) for m in ".,"}
-        if any(counts.values()):
-            return max(counts, key=counts.__getitem__)
-    usual, unusual = ",." if separator == ";" else ".,"
-    for column, unclear in matching(needed, grouping.format(unusual)):
-        if unclear.any():
-            why = "may have a decimal mark or a separator of thousands: give `decimal`, '.' or ','"
-            refuse(column, unclear, why)
-    return usual
-
-
-def numbers(column: "pd.Series", decimal: str) -> "pd.Series":
-    """Floats, with NaN in the gaps."""
-    if pd.api.types.is_numeric_dtype(column):
-        values = column.astype(float)
-    else:
-        text = column.mask(is_gap(column)).astype("string").str.replace("\u2212", "-")
-        other = "," if decimal == "." else "."
-        groups = f"[{other}' \u00a0\u202f\u2019]"
-        grouped = text.str.fullmatch(rf"[-+]?[1-9]\d{{0,2}}({groups}\d{{3}})+([{decimal}]\d*)?")
-        text = text.mask(grouped.fillna(False), text.str.replace(groups, "", regex=True))
-        whole = rf"[-+]?(\d+[{decimal}]?\d*|[{decimal}]\d+)([eE][-+]?\d+)?"
-        if (wrong := ~text.str.fullmatch(whole).fillna(True)).any():
-            hint = f" with the decimal mark '{decimal}'" if other in text[wrong].iloc[0] else ""
-            refuse(column, wrong, f"is not a number{hint}")
-        values = text.str.replace(",", ".").fillna("nan").astype(object).astype(float)
-    if np.isinf(values).any():
-        refuse(column, np.isinf(values), "is infinite")
-    return values

@@ -9,23 +9,37 @@ from typing import Any, NamedTuple
 import pandas as pd
 
 from ebbtide.errors import InputError
-from ebbtide.gauges.columns import Column, Columns, columns_of
+from ebbtide.gauges.columns import INSTRUMENTS, Column, Columns, columns_of
+from ebbtide.gauges.doubts import Doubt
 from ebbtide.gauges.flags import passes
+from ebbtide.gauges.gaps import (
+    WIDEST_RANGE,
+    check_apart,
+    check_nulls,
+    without_marks,
+    without_stated,
+)
 from ebbtide.gauges.headings import TIME_ROLES, Heading, listed, slug
 from ebbtide.gauges.records import Stations, Tidied, distinct_positions, one_each
-from ebbtide.gauges.sheet import numbers, refuse
+from ebbtide.gauges.sheet import NUMBER, refuse
+from ebbtide.gauges.stamps import times_of
 from ebbtide.gauges.table import KEYS, SIGMA, Table, TableOptions
+from ebbtide.gauges.unread import distinct
 from ebbtide.gauges.values import (
     check_metres,
-    check_nulls,
     check_salinity,
+    has_thousands,
     in_metres,
     unit_of_levels,
     unit_of_sigma,
-    without_gaps,
 )
+from ebbtide.gauges.words import says
 
 NOT_QUANTITIES = {*KEYS, *TIME_ROLES, "zone", "units", "datum"}
+#: Columns that are named like standard errors or flags, but are a density or an agency's codes.
+NOT_COMPANIONS = r"^sigma (t|theta|[0-4])$|^(agency|site|station|state|county|parm|parameter) cd$"
+#: No water has so much more salt than the rest of its record.
+WIDEST_SALINITY = 100
 
 
 class Series(NamedTuple):
@@ -70,8 +84,8 @@ def _tidied(
     name = options.get("station") or columns.stated.constants.get("station")
     all_series = _series(columns, stations)
     columns.check_unread([series.heading for series in all_series])
-    sigmas = [column for heading, column in columns.companions if heading.role == "sigma"]
-    decimal = columns.decimal(options.get("decimal"), [s.cells for s in all_series] + sigmas)
+    columns.stated.doubts += stations.doubts if stations else []
+    decimal, missing = options.get("decimal"), options.get("missing")
 
     parts: dict[Any, pd.DataFrame] = {}
     units, has_unit = set(), True
@@ -79,7 +93,10 @@ def _tidied(
         part = parts.setdefault(series.station, columns.positions(decimal))
         if "station" not in part:
             part.insert(0, "station", series.station or _names(columns, part, name or file_name))
-        values = _sound_values(series, part["station"], columns, decimal, options)
+        thousands = series.quantity == "eta" and has_thousands(series.heading, columns, options)
+        thousands = thousands if series.quantity in ("eta", "salt") else None
+        values = columns.numbers(series.cells, decimal, thousands)
+        values = _sound_values(series, values, part["station"], columns, options)
         factor = None
         if series.quantity == "eta":
             heading = series.heading
@@ -91,14 +108,17 @@ def _tidied(
                 factor, has_unit = 1.0, False
             units |= set(pd.Series(factor).dropna().unique())
             values = in_metres(values, factor, options.get("datum"))
+            check_apart(series.cells, values, part["station"], WIDEST_RANGE)
         elif series.quantity == "salt":
             check_salinity(series.heading)
+            check_apart(series.cells, values, part["station"], WIDEST_SALINITY)
         part[series.quantity] = values
         for heading, cells in _companions(series, all_series, columns, "sigma"):
             if series.quantity + SIGMA in part:
                 raise InputError(f"`{series.cells.name}` has two columns of standard errors")
-            sigma = without_gaps(numbers(cells, decimal), part["station"], columns, options)
-            sigma = _positive(cells, sigma.where(values.notna()))
+            sigma = without_stated(columns.numbers(cells, decimal, False), columns.stated, missing)
+            sigma = without_marks(cells, sigma.where(values.notna()), part["station"], ())
+            sigma = _positive(cells, sigma)
             if factor is not None:
                 sigma = in_metres(sigma, unit_of_sigma(heading) or factor)
             elif series.quantity == "salt":
@@ -110,25 +130,47 @@ def _tidied(
     if not is_read.any():
         return None
     first = next(iter(parts.values()))
-    times, is_local = columns.times(is_read, first["station"], decimal, options)
+    times, is_local = times_of(columns, is_read, first["station"], options)
+    _check_doubts(columns, stations, options)
     rows = pd.concat([part[is_read].join(times) for part in parts.values()])
     rows = rows.dropna(subset=quantities, how="all")
     is_named = bool(name or "station" in columns or all_series[0].station)
     is_named |= stations is not None and file_name in stations.rows.index
-    datum = columns.datum(is_read, first["station"])
+    datum = columns.datum(is_read, first["station"], options.get("datum"))
     return Tidied(rows, is_named, frozenset(units), has_unit, is_local, datum, columns.map_unit())
 
 
+def _check_doubts(columns: Columns, stations: Stations | None, options: TableOptions) -> None:
+    """Those of its zone, its means and its unit are settled where these are read."""
+    has_flags = any(heading.role == "flag" for heading, _ in columns.companions)
+    is_settled = {
+        "datum": options.get("datum") is not None
+        or columns.known.keys() & {"eta", "salt"} == {"salt"},
+        "missing": options.get("missing") is not None or has_flags,
+        "position": options.get("position") is not None or stations is not None,
+    }
+    for doubt in columns.stated.doubts:
+        if not is_settled.get(doubt.kind, True):
+            doubt.refuse()
+
+
 def _sound_values(
-    series: Series, stations: "pd.Series", columns: Columns, decimal: str, options: TableOptions
+    series: Series,
+    values: "pd.Series",
+    stations: "pd.Series",
+    columns: Columns,
+    options: TableOptions,
 ) -> "pd.Series":
-    values = without_gaps(numbers(series.cells, decimal), stations, columns, options)
+    missing = options.get("missing")
+    values = without_stated(values, columns.stated, missing)
+    # Marks that are plainly gaps need no flag, and those that are flagged need no `missing`.
+    values = without_marks(series.cells, values, stations, ())
     flags = _companions(series, [], columns, "flag") + _companions(series, [], columns, "remark")
     for heading, cells in flags:
         kept = passes(heading, cells[values.notna()], columns.stated.legend, options.get("good"))
         values = values.where(kept.reindex(values.index, fill_value=False))
-    check_nulls(values, columns, options)
-    return values
+    check_nulls(values, columns.stated, missing)
+    return without_marks(series.cells, values, stations, missing)
 
 
 def _companions(series: Series, among: list[Series], columns: Columns, role: str) -> list[Column]:
@@ -138,9 +180,14 @@ def _companions(series: Series, among: list[Series], columns: Columns, role: str
         if heading.role != role:
             continue
         subject = columns.subject_of(heading)
-        # Such as `sigma_t`, which is a density, and `agency_cd`.
-        if subject is None and heading.subject and (role == "sigma" or heading.name[-3:] == "_cd"):
+        if subject is None and says(NOT_COMPANIONS, heading.name) and not heading.is_chosen:
             continue
+        is_of_all = not heading.subject or says(f"^({INSTRUMENTS})$", heading.subject)
+        if subject is None and role == "sigma" and not is_of_all:
+            raise InputError(
+                f"it is unclear what the column `{cells.name}` is the standard error of: name it "
+                f"`{series.quantity}{SIGMA}`, say, or `ignore`, with `columns`"
+            )
         if subject is None and len({other.quantity for other in among}) > 1:
             raise InputError(
                 f"the column `{cells.name}` could be the standard error of any quantity: name it "
@@ -165,7 +212,7 @@ def read_stations(options: TableOptions) -> Stations | None:
     with naming(table):
         columns, *_ = columns_of(table, {})
         sigmas = [column for column in columns.companions if column[0].role == "sigma"]
-        decimal = columns.decimal(options.get("decimal"), [cells for _, cells in sigmas])
+        decimal = options.get("decimal")
         rows = columns.positions(decimal)
         if "station" not in columns or (rows.empty and not sigmas):
             raise InputError(
@@ -176,9 +223,8 @@ def read_stations(options: TableOptions) -> Stations | None:
         is_bare = False
         for heading, cells in sigmas:
             quantity = Heading.of(heading.subject or "eta")
-            sigma = _positive(
-                cells, numbers(cells, decimal).mask(lambda x: x.isin(columns.stated.nulls))
-            )
+            sigma = without_stated(columns.numbers(cells, decimal, False), columns.stated, None)
+            sigma = _positive(cells, sigma)
             if quantity.role == "eta":
                 is_bare |= unit_of_sigma(heading) is None
                 sigma = in_metres(sigma, unit_of_sigma(heading) or 1.0)
@@ -187,7 +233,20 @@ def read_stations(options: TableOptions) -> Stations | None:
             found = found.join(one_each(each, "standard errors", "keep one"), how="outer")
         if found.index.str.casefold().has_duplicates:
             raise InputError("it has names that differ only in their case")
-        return Stations(found, is_bare, columns.map_unit())
+        return Stations(found, is_bare, columns.map_unit(), _unapplied(columns))
+
+
+def _unapplied(stations: Columns) -> list[Doubt]:
+    """A table of stations gives no zone, unit or datum to their readings."""
+    found = []
+    for heading, cells in [*stations.known.values(), *stations.unknown]:
+        text, some = f"{heading.text}` among the `stations", distinct(cells)
+        is_height = any(NUMBER.match(cell) and cell.strip("-+0.,") for cell in some)
+        if is_height and says("datum|offset|zero", heading.name) and heading.role != "zone":
+            found.append(Doubt(text, "datum"))
+        elif heading.role in ("zone", "units") and {*some} - {"UTC", "GMT", "0", "m"}:
+            found.append(Doubt(text, heading.role, is_weak=True))
+    return found
 
 
 def _series(columns: Columns, stations: Stations | None) -> list[Series]:
@@ -199,11 +258,12 @@ def _series(columns: Columns, stations: Stations | None) -> list[Series]:
     if known:
         return known
     by_slug = {slug(name): name for name in ([] if stations is None else stations.rows.index)}
+    named = [(h, x) for h, x in columns.unknown if h.name and not h.name.startswith("unnamed_")]
     if "station" not in columns and by_slug.keys() & {h.name for h, _ in columns.unknown}:
-        return [Series(by_slug.get(h.name, h.name), "eta", h, x) for h, x in columns.unknown]
+        return [Series(by_slug.get(h.name, h.name), "eta", h, x) for h, x in named]
     others = [
         Series(None, heading.name, heading, column)
-        for heading, column in columns.unknown
+        for heading, column in named
         if column.astype(str).str.match(r"[-+\u2212]?[.,]?\d").any()
     ]
     if not others:

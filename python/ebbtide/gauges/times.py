@@ -8,7 +8,8 @@ import pandas as pd
 
 from ebbtide.errors import InputError
 from ebbtide.files.units import SECONDS
-from ebbtide.gauges.sheet import is_gap, numbers, refuse
+from ebbtide.gauges.digits import numbers
+from ebbtide.gauges.sheet import is_gap, refuse
 from ebbtide.gauges.zones import STANDARD, abbreviations, clear_zone, in_utc, is_utc
 
 CLOCK = (
@@ -19,12 +20,15 @@ ZONE = r"\s*(?P<zone>(?:UTC|GMT)?\s*[-+]\d\d?(?::?\d\d)?|[A-Z]{1,5})?"
 MONTHS = ["JAN", "FEB", "MAR", "APR", "MAY", "JUN", "JUL", "AUG", "SEP", "OCT", "NOV", "DEC"]
 DATES = [
     r"(?P<year>\d{4})[-/. ](?P<month>\d\d?)[-/. ](?P<day>\d\d?)" + CLOCK,
-    r"(?P<year>\d{4})(?P<month>\d\d)(?P<day>\d\d)[T ]?"
+    # Unix times have ten digits too.
+    r"(?!18\d{8}$)(?P<year>(?:1[89]|20)\d\d)(?P<month>\d\d)(?P<day>\d\d)[T ]?"
     r"(?:(?P<hour>\d\d)(?::?(?P<minute>\d\d)(?::?(?P<second>\d\d))?)?)?",
     r"(?P<first>\d\d?)[-/.](?P<next>\d\d?)[-/.](?P<year>\d{4}|\d\d)" + CLOCK,
     r"(?P<day>\d\d?)[-. ]+(?P<month>[A-Z]{3})[A-Z]*[-., ]+(?P<year>\d{4}|\d\d)" + CLOCK,
     r"(?P<month>[A-Z]{3})[A-Z]*[. ]+(?P<day>\d\d?)[, ]+(?P<year>\d{4})" + CLOCK,
 ]
+#: In seconds, about the most that pandas can count.
+LONGEST = 290 * 365.25 * 86400
 PARTS = ["year", "month", "day", "first", "next", "hour", "minute", "second", "half", "zone"]
 
 
@@ -38,8 +42,34 @@ def moment(given: Any, zone: str | None) -> pd.Timestamp:
         ) from error
 
 
-def _origin(text: str, stated: str, zone: str | None) -> pd.Timestamp:
-    return parse_times(pd.Series([text], name="since"), stated=stated, zone=zone).iloc[0]
+def is_serial(unit: str) -> bool:
+    """Whether a unit is that of a spreadsheet's dates."""
+    return bool(re.fullmatch(r"(?i)d(ays?)? since (1899-12-3[01]|190[04]-01-01)[ T0:]*", unit))
+
+
+def _since(
+    column: "pd.Series", elapsed: "pd.Series", unit: str, stated: str, zone: str | None, who: Any
+) -> "pd.Series":
+    """A spreadsheet counts on the clock. Another count may be of the time that has passed, which
+    differs once the clocks have changed."""
+    origin = pd.Series([unit.partition(" since ")[2]], name="since")
+    parts = _split(origin)
+    local = _assemble(origin, parts, "").iloc[0]
+    if local.year < 1583:
+        raise InputError(f"`{unit}` may be in the Julian calendar: count from a later date")
+    if parts["zone"].notna().any():
+        return parse_times(origin, zone=zone).iloc[0] + elapsed
+    if is_serial(unit):
+        return in_utc(column, (local + elapsed).dt.round("ms"), stated, zone, who)
+    times = parse_times(origin, stated=stated, zone=zone).iloc[0] + elapsed
+    place = clear_zone(stated) or clear_zone(zone or "UTC")
+    is_unix = local == pd.Timestamp(0) and not stated
+    if stated != STANDARD:
+        shown = times.dt.tz_convert("UTC" if is_unix else place).dt.tz_localize(None)
+        if (differs := shown != local + elapsed).any():
+            why = f"may count on the clock of {place}, or not: end its unit with `UTC` or an offset"
+            refuse(column, differs, why)
+    return times
 
 
 def parse_times(
@@ -65,9 +95,12 @@ def parse_times(
         return in_utc(column, column, stated, zone, stations)
     span, _, origin = unit.partition(" since ")
     if span.lower() in SECONDS:
-        elapsed = pd.to_timedelta(numbers(column, decimal) * SECONDS[span.lower()], unit="s")
+        seconds = numbers(column, decimal) * SECONDS[span.lower()]
+        if (is_long := seconds.abs() > LONGEST).any():
+            refuse(column, is_long, "is over 290 years: count from a later date")
+        elapsed = pd.to_timedelta(seconds, unit="s")
         is_dated = origin and origin.lower() != "start"
-        return _origin(origin, stated, zone) + elapsed if is_dated else elapsed
+        return _since(column, elapsed, unit, stated, zone, stations) if is_dated else elapsed
 
     parts = _split(column)
     local = _assemble(column, parts, order)
@@ -115,6 +148,15 @@ def own_zones(column: "pd.Series") -> list[str]:
     return list(_split(column.head())["zone"].dropna())
 
 
+def finest_part(column: "pd.Series") -> str:
+    """The last part that any of some times is written with."""
+    if column.dtype.kind in "mM":
+        is_whole = column.dtype.kind == "M" and (column == column.dt.normalize()).all()
+        return "day" if is_whole else "second"
+    parts = _split(column.iloc[:: len(column) // 100 + 1])
+    return next((x for x in ("second", "minute", "hour") if parts[x].notna().any()), "day")
+
+
 def are_dates(column: "pd.Series") -> bool:
     """Whether all are written as dates, with no time of day."""
     if column.dtype.kind in "mM":
@@ -123,6 +165,8 @@ def are_dates(column: "pd.Series") -> bool:
 
 
 def _split(column: "pd.Series") -> pd.DataFrame:
+    if (gaps := is_gap(column)).any():
+        refuse(column, gaps, "leaves a reading with no time")
     text, found = column.astype(str).str.upper().str.replace(r"\s+", " ", regex=True), []
     for pattern in DATES:
         parts = text.str.extract(f"^{pattern}{ZONE}$").dropna(subset="year")
@@ -132,7 +176,8 @@ def _split(column: "pd.Series") -> pd.DataFrame:
         why = "is not a date and time, such as 2024-03-31 06:00"
         if re.fullmatch(r"[-+\d.,E]+", text.iloc[0]):
             why += (
-                ". For a count, put its unit in the heading: `time (s)` from the run's start, or "
+                ". For a count, put its unit in the heading: `time (s)` from the run's start, "
+                "`time (s since 1970-01-01 UTC)` for Unix times, or "
                 "`time (days since 1899-12-30)` for a spreadsheet's serial numbers"
             )
         refuse(column, column.index.isin(text.index), why)
@@ -152,14 +197,14 @@ def _assemble(column: "pd.Series", parts: pd.DataFrame, order: str) -> "pd.Serie
     clock = pd.to_timedelta(seconds.where(is_clock), unit="s")
     _check_clocks(column, counts)
 
-    is_numeric = counts["first"].notna()
+    is_numeric, is_short = counts["first"].notna(), parts["year"].str.len() == 2
 
     def read(order: str) -> "pd.Series":
         """Only a date that is all short numbers has an order to choose."""
         written = dict(zip(order, (counts[x] for x in ("first", "next", "year")), strict=True))
         given = {x: counts[x].mask(is_numeric, written[x[0]]) for x in ("year", "month", "day")}
         year = given["year"]
-        given["year"] = year.mask(year < 100, 1969 + (year - 69) % 100)
+        given["year"] = year.mask(is_short, 1969 + (year - 69) % 100)
         dates = pd.to_datetime(pd.DataFrame(given).fillna(0), errors="coerce")
         return (dates + clock).where(year.notna()).dt.round("us").dt.as_unit("us")
 
@@ -179,7 +224,7 @@ def _assemble(column: "pd.Series", parts: pd.DataFrame, order: str) -> "pd.Serie
             why = f"may have the day or the {first} first: give `day_first`"
             why += ", or put `(yy-mm-dd)` in the heading" if "ymd" in readings else ""
             refuse(column, other != times, why)
-    years = times.dt.year[counts["year"] < 100]
+    years = times.dt.year[is_short]
     if years.max() - years.min() > 50:
         refuse(
             column, times.dt.year == years.max(), "may be in either century: write its year whole"

@@ -17,6 +17,7 @@ OFFSET = r"(?:UTC?|GMT|Z)?\s*(?:([-+])\s*(\d\d?):?(\d\d)?)?"
 GERMAN = {"MEZ": "CET", "MESZ": "CEST"}
 #: Local time all year without summer time, and local time with it.
 STANDARD, CLOCK = "LST", "LST/LDT"
+SUMMER = r"daylight|dst|(summer|sommer|sommar|zomer) ?(time|zeit|tid|tijd)|d ete|de verano|legale"
 HOW = "give `zone` as an offset such as '+01:00', or as a place such as 'Europe/Amsterdam'"
 
 
@@ -102,15 +103,9 @@ def _explained(
     column: "pd.Series", local: "pd.Series", stated: str, place: tzinfo, stations: Any
 ) -> "pd.Series":
     offset, offsets = place.utcoffset(None), abbreviations().get(stated)
-    # In `Time zone: 10` only the sign is unclear.
-    hours = [
-        timedelta(hours=float(x))
-        for x in re.findall(r"(?<![\d:.])\d\d?(?:\.\d+)?(?![\d:])", stated)
-    ]
-    if hours and offset is None:
-        raise InputError(f"its times are in `{stated}`: give `zone` as that offset, with its sign")
+    if not offsets and stated not in (STANDARD, CLOCK):
+        _check_offsets(stated, place, local.max().year)
     if offset is not None:
-        offsets = offsets or {*hours, *(-x for x in hours)}
         if stated == CLOCK or (offsets and offset not in offsets):
             raise InputError(
                 f"its times are in `{stated}`, which `zone` cannot make {place}: {HOW}"
@@ -127,6 +122,35 @@ def _explained(
             refuse(column, wrong, why)
         return times
     return _on_the_clock(column, local, place, stations)
+
+
+def _check_offsets(text: str, place: tzinfo, year: int) -> None:
+    """A statement that is not understood still rules out the zones that none of its numbers fit."""
+    utc = r"(?i)(?<![a-z])(?:UTC?|GMT)(?![a-z])(?:\s*[-+]\s*\d[\d:]*(?![\d.]))?"
+    named = {zone.utcoffset(None) for zone in map(clear_zone, re.findall(utc, text)) if zone}
+    number = r"(\d\d?(?:\.\d+)?)(?::(\d\d))?(?![\d:])"
+    counts = rf"(?:^|(?<!\d)[-+]|(?:plus|minus|hours|zone|utc)\W*){number}|\b{number} ?h"
+    rest = re.sub(utc, "utc", text).replace("_", " ").lower()
+    hours = [
+        timedelta(hours=float(m[1] or m[3]), minutes=int(m[2] or m[4] or 0))
+        for m in re.finditer(counts, rest)
+    ]
+    # In `Time zone: 10` only the sign is unclear.
+    fitting: set[timedelta | None] = {sign * x for x in hours for sign in (1, -1)}
+    fitting |= (
+        named if (not hours and "hour" not in rest) or re.search("local|to get", rest) else set()
+    )
+    is_seasonal = re.search(rf"{SUMMER}|\(utc\) \w", rest)
+    if place.utcoffset(None) is None:
+        seasons = {place.utcoffset(datetime(year, month, 1)) for month in (1, 7)}
+        if fitting and not (is_seasonal and fitting & seasons):
+            raise InputError(
+                f"its times are in `{text}`: give `zone` as that offset, with its sign"
+            )
+    elif (fitting and place.utcoffset(None) not in fitting) or re.search(
+        rf"\b(with|and|including) ({SUMMER})", rest
+    ):
+        raise InputError(f"its times are in `{text}`, which `zone` cannot make {place}: {HOW}")
 
 
 def _both_readings(local: "pd.Series", place: tzinfo) -> tuple[Any, Any]:

@@ -1,0 +1,103 @@
+"""A column that is not read must not seem to say what the others mean."""
+
+import re
+from collections.abc import Container
+
+import pandas as pd
+
+from ebbtide.errors import InputError
+from ebbtide.gauges.doubts import Doubt
+from ebbtide.gauges.headings import Heading
+from ebbtide.gauges.sheet import NUMBER, is_gap
+from ebbtide.gauges.statements import NULL
+from ebbtide.gauges.words import BAD, DOUBTFUL, LENGTHS, plain, says, words, zones_in
+
+OF_WORTH = (
+    r"ok|keep|drop|omit|skip|exclude[ds]?|validity|validat\w+|verified|approv\w+|reliab\w+|errors?"
+    r"|err|outliers?|spikes?|interp\w*|filled|masked|fault\w*|alarm|qualit\w+|kwaliteit\w*|kvalitet"
+    r"|calidad|gute|pruf\w*|symbol"
+)
+OF_LEVELS = r"offsets?|corrections?|adjustment|bias|shift|scale|multiplier|datum|zero|\w*nullpunkt"
+OF_ZONES = r"utc|gmt|tz|dst|daylight saving\w*|summer ?time|time ?zone|zeitzone|time offset"
+#: What would be the next part of times that end in each.
+OF_CLOCKS = {
+    "day": r"times?|hours?|hrs?|hh|hhmm|clock|uhr\w*|zeit|stunde|tijd|uur|tid|heure|hora|tod",
+    "hour": r"minut\w*|mins?|mn|mi|^mm$",
+    "minute": r"^(seconds?|secs?|ss|sekund\w*)$",
+}
+YES_OR_NO = r"true|false|yes|no|y|n|t|f|ja|nein|oui|non"
+
+
+def distinct(cells: "pd.Series") -> list[str]:
+    """Those of a long column's cells that are not numbers, or else some that are."""
+    texts = pd.Series(cells.dropna().unique()).astype(str).str.strip()
+    texts = texts[~is_gap(texts) | texts.str.fullmatch(r"[*?]+|missing", case=False)]
+    worded = texts[~texts.str.match(NUMBER.pattern)]
+    return [plain(text) for text in [*worded[:1000], *texts.drop(worded.index)[:100]]]
+
+
+def check_unread(
+    heading: Heading, cells: "pd.Series", roles: Container[str], follows: str | None
+) -> list[Doubt]:
+    """`roles` are those of the columns that are read, and this one `follows` one of them or not."""
+    some = distinct(cells)
+    if not some or all(re.fullmatch(r"[-+]?0+([.,:]0+)?", cell) for cell in some):
+        return []
+    role = _seeming_role(heading, some, bool(is_gap(cells).any()), follows)
+    if role and role not in roles:
+        raise InputError(
+            f"the column `{heading.text}` seems to say what the readings mean: "
+            + (f"name it `{role}` with `columns`" if role != "other" else "apply it")
+            + ", or name it `ignore`"
+        )
+    return [Doubt(heading.text, "zone", is_weak=True)] * says(OF_ZONES, heading.text)
+
+
+def _seeming_role(heading: Heading, cells: list[str], has_gaps: bool, follows: str | None) -> str:
+    def all_are(pattern: str) -> bool:
+        return all(re.fullmatch(pattern, cell, re.IGNORECASE) for cell in cells)
+
+    name = " ".join(words(heading.name))
+    is_switch = all_are(YES_OR_NO) or all_are(r"[01](\.0)?")
+    if all(cell.lower() in LENGTHS for cell in cells) and cells != ["M"]:
+        # That of another quantity is named after it.
+        return "" if says("rain|wave|depth|precip\\w*", name) else "units"
+    if all(re.fullmatch(r"[-+]\d\d?:\d\d", x) or zones_in(x) == [x] for x in cells):
+        return "zone"
+    if all_are("[ap]\\.?m\\.?") or re.search(rf"(?i){NULL}.?value|scale.?factor", heading.text):
+        return "other"
+    if all_are("[NSEW]|north|south|east|west") and (
+        follows in ("lat", "lon") or says(r"hemi\w*|lat\w*|lon\w*|n ?s|e ?w", name)
+    ):
+        return "other"
+    if says(OF_ZONES, heading.text):
+        return ""
+    if says(OF_LEVELS, heading.text) and not says(r"above|to|rel\w*", heading.text):
+        return "other" if all(map(NUMBER.match, cells)) else "datum" if says("datum", name) else ""
+    is_coded = all_are(r"[a-z*?!]|[*?!]+")
+    is_measured = all(map(NUMBER.match, cells)) and not all_are(r"-?\d{1,3}(\.0)?")
+    if says(r"^(\w+ )?(error|err)$", name) and is_measured:
+        return "sigma" if says(r"^(error|err)$|level|eta|wl", name) else ""
+    if (
+        any(says(DOUBTFUL, cell) or re.fullmatch(r"[*?!]+", cell) for cell in cells)
+        or (says(OF_WORTH, name) and not is_measured)
+        or (says(f"{BAD}|{DOUBTFUL}", name) and (is_switch or is_coded))
+        or (all_are(YES_OR_NO) and len(cells) > 1)
+        or (is_coded and has_gaps)
+    ):
+        return "flag"
+    return ""
+
+
+def check_finer(heading: Heading, cells: "pd.Series", finest: str) -> None:
+    """That a column does not hold the next part of times that end at the `finest`."""
+    some = distinct(cells)
+    is_clock = finest == "day" and all(re.fullmatch(r"\d\d?:\d\d.*", cell) for cell in some)
+    is_whole = all(re.fullmatch(r"\d{1,4}(\.0)?", cell) for cell in some)
+    is_named = finest in OF_CLOCKS and says(OF_CLOCKS[finest], heading.name)
+    if any(re.search("[1-9]", cell) for cell in some) and (is_clock or (is_named and is_whole)):
+        role = {"day": "time" if is_clock else "hour", "hour": "minute"}.get(finest, "second")
+        raise InputError(
+            f"the column `{heading.text}` may be part of its times: name it `{role}`, with a "
+            "`date` beside it, or `ignore`, with `columns`"
+        )
