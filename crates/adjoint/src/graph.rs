@@ -24,6 +24,12 @@ pub enum Shared {
     Messages(Channel, usize),
     /// The custom rules that communicate in a context.
     Rule(Context),
+    /// Inside custom functions: sums, rules, and the messages of one line's calls or of all.
+    InnerSum(Context),
+    InnerRule(Context),
+    InnerMessages(Channel, Option<usize>),
+    /// The sums that are started inside a custom function, for whatever finishes them outside.
+    LeftOpen(Context),
 }
 
 impl From<Value> for Node {

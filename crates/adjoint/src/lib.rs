@@ -13,6 +13,7 @@ mod lower;
 mod prune;
 mod reverse;
 
+pub use activity::check_rules;
 pub use emit::{Hoisted, hoist};
 pub use lower::{lag, makes_choices, renumber};
 pub use prune::{prune, prune_repeats};
@@ -39,21 +40,34 @@ pub enum Error {
     LoopTooLong { site: Arc<str> },
     #[error("{site}: a search for the least must be finished in the block that starts it")]
     LooseLeast { site: Arc<str> },
+    #[error(
+        "{site}: this function has a custom rule, but uses a value that is not among its \
+         arguments and may depend on what is differentiated for. Pass that as an argument, or \
+         through `stop_gradient` if it should have no derivative"
+    )]
+    Closure { site: Arc<str> },
+    #[error(
+        "{site}: this function has a custom rule, but starts a sum that is finished outside it, \
+         and the rule cannot give that sum's derivative. Wait for the sum inside the function"
+    )]
+    SumLeftOpen { site: Arc<str> },
 }
 
 /// The sums across ranks that need care, by their contexts.
 pub struct Sums {
     /// Those that some rank does not finish in the block that starts them.
     loose: FxHashSet<Context>,
-    /// Those that some rank starts after an open choice.
+    /// Those that may not be complete until some rank has made an open choice.
     after_choices: FxHashSet<Context>,
 }
 
 impl Sums {
     pub fn of(ranks: &[Hoisted]) -> Self {
+        let has_choices = ranks.par_iter().any(makes_choices);
+        let after_choices = |rank| lower::sums_after_choices(rank, has_choices);
         Self {
             loose: ranks.par_iter().flat_map_iter(|rank| loose::loose_sums(&rank.main)).collect(),
-            after_choices: ranks.par_iter().flat_map_iter(lower::sums_after_choices).collect(),
+            after_choices: ranks.par_iter().flat_map_iter(after_choices).collect(),
         }
     }
 }
@@ -95,10 +109,12 @@ pub fn differentiate(
 
     let lower = |(rank, activity): (Hoisted, Activity)| {
         let mut reverser = RankReverser::new(&activity, &sums.loose);
-        lower::lower(rank, |emitter, position, phase| match is_reversed[position] {
+        let sweeps = lower::lower(rank, |emitter, position, phase| match is_reversed[position] {
             true => reverser.reverse(emitter, position, phase),
             false => Vec::new(),
-        })
+        });
+        reverser.finish();
+        sweeps
     };
     Ok(ranks.into_par_iter().zip(activities).map(lower).collect())
 }

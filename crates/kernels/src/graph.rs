@@ -193,9 +193,21 @@ impl Graph {
 
     /// For each node, whether it depends on a product in which zero times anything is zero.
     pub fn scaled(&self) -> Vec<bool> {
+        self.after_guarded_products(|_| true)
+    }
+
+    /// For each node, whether the sign of its zeros is free. Adding zero makes them all positive.
+    pub fn signless(&self) -> Vec<bool> {
+        self.after_guarded_products(|node| {
+            node.kind != Kind::Pointwise(Pointwise::Binary(Binary::Add))
+                || node.args.iter().all(|&arg| self.nodes[arg].kind != Kind::Zero)
+        })
+    }
+
+    fn after_guarded_products(&self, inherits: impl Fn(&Node) -> bool) -> Vec<bool> {
         let mut scaled = Vec::with_capacity(self.nodes.len());
         for node in &self.nodes {
-            let inherited = node.args.iter().any(|&arg| scaled[arg]);
+            let inherited = inherits(node) && node.args.iter().any(|&arg| scaled[arg]);
             let is_guarded = matches!(
                 node.kind,
                 Kind::Pointwise(Pointwise::Binary(Binary::Scale))

@@ -8,6 +8,10 @@ use ebbtide_ir::{Array, Block, DType, Inst, Op, Prepared, Tables, Value};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
+const WAY_OUT: &str = ". If the model divides by zero, or takes a root or a logarithm of it, mask \
+    those cells with `where`, add a small number, or rewrite it, as `a * b / (a + b)` for \
+    `1 / (1 / a + 1 / b)`";
+
 /// A rank's own failure.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Symptom {
@@ -44,11 +48,13 @@ impl Symptom {
             let other_sweep = origin.moment.is_reverse() != self.moment.is_reverse();
             Some(((other_sweep, doubt(origin)?, origin.moment, origin.birth.rank), &origin.birth))
         });
+        let advice = if self.is_non_finite && self.moment.is_reverse() { WAY_OUT } else { "" };
         let Some((_, birth)) = ranked.min_by_key(|(key, _)| *key) else {
-            return self.failure.clone();
+            let message = format!("{}{advice}", self.failure.message);
+            return ModelFailure { message, ..self.failure.clone() };
         };
         if self.is_non_finite {
-            let message = format!("{}. It began when {}", self.failure, birth.message);
+            let message = format!("{}{advice}. It began when {}", self.failure, birth.message);
             ModelFailure { message, ..birth.clone() }
         } else {
             let message = format!("{}, after {birth}", self.failure.message);

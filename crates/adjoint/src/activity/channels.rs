@@ -40,7 +40,7 @@ impl Channels {
         Shared::Messages(channel, self.first_leak.get(&channel).map_or(phase, |&p| p.min(phase)))
     }
 
-    fn joined(&self, Channel { context, tag }: Channel) -> Channel {
+    pub fn joined(&self, Channel { context, tag }: Channel) -> Channel {
         Channel { context, tag: tag.filter(|_| !self.untagged.contains(&context)) }
     }
 }

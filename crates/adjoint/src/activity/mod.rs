@@ -5,36 +5,61 @@
 //! members of a sum, agree on whether it has an adjoint.
 
 mod channels;
+mod closures;
+mod poles;
 
 pub use channels::Channels;
+pub use closures::check_rules;
+pub use poles::{is_logarithm, pole};
 
 use crate::Hoisted;
+use crate::emit::Emitter;
 use crate::graph::{Graph, Node, Shared};
+use closures::Closures;
 use ebbtide_ir::{
     Block, Context, DType, Inst, Op, Tables, Unary, Value, array_ops, control_ops, impure_ops,
     result_ops,
 };
+use poles::Pole;
 use rayon::prelude::*;
 
 /// One rank's share of the answer.
 pub struct Activity<'a> {
     active: Graph,
+    after_poles: Graph,
+    after_logarithms: Graph,
     channels: &'a Channels,
 }
 
 impl<'a> Activity<'a> {
     pub fn of_ranks(ranks: &[Hoisted], channels: &'a Channels, wrt: &[&str]) -> Vec<Self> {
-        let flows: Vec<_> = ranks.par_iter().map(|rank| Flow::new(rank, channels, wrt)).collect();
-        let mut varied: Vec<_> = flows.par_iter().map(Flow::downstream).collect();
-        Graph::search_together(&mut varied);
-        let upstream = |(flow, varied): (&Flow, Graph)| flow.upstream(&varied);
-        let mut active: Vec<_> = flows.par_iter().zip(varied).map(upstream).collect();
-        Graph::search_together(&mut active);
-        active.into_iter().map(|active| Self { active, channels }).collect()
+        let flow = |rank| Flow::new(rank, channels, wrt, None);
+        let flows: Vec<_> = ranks.par_iter().map(flow).collect();
+        let active = active(&flows);
+        let after_poles = poles::after(&flows, &active, |_| true);
+        let after_logarithms = poles::after(&flows, &active, |pole| pole.is_logarithm);
+        let each = active.into_iter().zip(after_poles).zip(after_logarithms);
+        each.map(|((active, after_poles), after_logarithms)| Self {
+            active,
+            after_poles,
+            after_logarithms,
+            channels,
+        })
+        .collect()
     }
 
     pub fn value(&self, value: Value) -> bool {
         self.active.reached(value)
+    }
+
+    /// Whether an active value may be infinite because another is zero.
+    pub fn follows_pole(&self, value: Value) -> bool {
+        self.after_poles.reached(value)
+    }
+
+    /// The same, by way of a logarithm.
+    pub fn follows_logarithm(&self, value: Value) -> bool {
+        self.after_logarithms.reached(value)
     }
 
     /// Whether an instruction of the given phase has a transpose.
@@ -71,21 +96,39 @@ impl<'a> Activity<'a> {
     }
 }
 
+/// For each rank, what varies with the inputs and moves the misfit.
+fn active(flows: &[Flow]) -> Vec<Graph> {
+    let mut varied: Vec<_> = flows.par_iter().map(Flow::downstream).collect();
+    Graph::search_together(&mut varied);
+    let upstream = |(flow, varied): (&Flow, Graph)| flow.upstream(&varied);
+    let mut active: Vec<_> = flows.par_iter().zip(varied).map(upstream).collect();
+    Graph::search_together(&mut active);
+    active
+}
+
 /// The paths along which a small change travels on one rank.
 struct Flow<'a> {
     edges: Vec<(Node, Node)>,
     misfits: Vec<Value>,
-    tables: &'a Tables,
+    poles: Vec<Pole>,
+    /// `None` takes custom rules at their word.
+    closures: Option<Closures<'a>>,
+    e: &'a Emitter,
     channels: &'a Channels,
     wrt: &'a [&'a str],
     phase: usize,
+    nodes: u32,
 }
 
 impl<'a> Flow<'a> {
-    fn new(rank: &'a Hoisted, channels: &'a Channels, wrt: &'a [&'a str]) -> Self {
-        let tables = &rank.emitter.tables;
-        let (edges, misfits) = Default::default();
-        let mut flow = Self { edges, misfits, tables, channels, wrt, phase: 0 };
+    fn new(
+        rank: &'a Hoisted,
+        channels: &'a Channels,
+        wrt: &'a [&'a str],
+        closures: Option<Closures<'a>>,
+    ) -> Self {
+        let (e, (edges, misfits, poles, phase, nodes)) = (&rank.emitter, Default::default());
+        let mut flow = Self { edges, misfits, poles, closures, e, channels, wrt, phase, nodes };
         flow.block(&rank.main);
         flow
     }
@@ -113,6 +156,9 @@ impl<'a> Flow<'a> {
 
     fn inst(&mut self, inst: &Inst) {
         let Inst { op, args, outs, .. } = inst;
+        if self.inner_inst(inst) {
+            return;
+        }
         match op {
             Op::Read { input, .. } if self.wrt.contains(&&**input) => self.feed(Node::Source, outs),
             Op::AddMisfit => self.misfits.push(args[0]),
@@ -130,14 +176,9 @@ impl<'a> Flow<'a> {
                 self.looped(body, args, &body.params, outs);
                 self.phase += 1;
             }
-            Op::Custom { .. } => {
-                let rule = Node::Inst(self.edges.len() as u32);
-                args.iter().for_each(|&arg| self.link(arg, rule));
-                self.feed(rule, outs);
-                for context in contexts(inst) {
-                    self.link(rule, Shared::Rule(context));
-                    self.link(Shared::Rule(context), rule);
-                }
+            Op::Custom { forward, .. } => {
+                let rule = self.rule(inst, contexts(inst).into_iter().map(Shared::Rule));
+                self.look_inside(inst, forward, rule);
             }
             Op::Step | Op::Read { .. } | Op::Post { .. } | Op::Choose { .. } | Op::Probe { .. } => {
             }
@@ -145,11 +186,32 @@ impl<'a> Flow<'a> {
             Op::Record { .. } | Op::Check { .. } | Op::AddGradient { .. } | Op::CountKinks => {}
             Op::SendAdjoint | Op::ReceiveAdjoint | Op::ReverseSums { .. } | Op::Fused(_) => {}
             array_ops!() => {
-                for &position in differentiable(inst, self.tables) {
+                for &position in differentiable(inst, &self.e.tables) {
                     self.link(args[position], outs[0]);
+                }
+                if let Some(at) = pole(inst, self.e) {
+                    let is_logarithm = is_logarithm(op);
+                    self.poles.push(Pole { arg: args[at], out: outs[0], is_logarithm });
                 }
             }
         }
+    }
+
+    /// Links a custom function's arguments to its results, and to the rules that run with its own.
+    fn rule(&mut self, inst: &Inst, partners: impl Iterator<Item = Shared>) -> Node {
+        let rule = self.node();
+        inst.args.iter().for_each(|&arg| self.link(arg, rule));
+        self.feed(rule, &inst.outs);
+        for partner in partners {
+            self.link(rule, partner);
+            self.link(partner, rule);
+        }
+        rule
+    }
+
+    fn node(&mut self) -> Node {
+        self.nodes += 1;
+        Node::Inst(self.nodes)
     }
 
     fn looped(&mut self, body: &Block, initial: &[Value], state: &[Value], outs: &[Value]) {
@@ -165,7 +227,7 @@ impl<'a> Flow<'a> {
 
     /// Links to those of the values that are real numbers.
     fn feed(&mut self, from: impl Into<Node> + Copy, values: &[Value]) {
-        let real = values.iter().filter(|&&value| self.tables[value].dtype == DType::Float);
+        let real = values.iter().filter(|&&value| self.e.tables[value].dtype == DType::Float);
         self.edges.extend(real.map(|&value| (from.into(), value.into())));
     }
 

@@ -1,16 +1,17 @@
 //! Lets a step go on without waiting for the sums that only checks, records and misfits read.
 
 use crate::{Hoisted, Sums};
-use ebbtide_ir::{Block, Context, Inst, Op, Phase, Sweeps, Tables, Value};
+use ebbtide_ir::{Block, Context, Group, Inst, Op, Phase, Sweeps, Tables, Value};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 /// The most elements that a step may leave behind for its lagging block. Whole fields would fill
 /// memory, and could no longer be updated in place.
 const MOST_DEFERRED: usize = 1024;
 
-/// The sums that this rank starts after an open choice in the same step. Waiting for one of them
-/// may decide which messages exist when the choice is made.
-pub fn sums_after_choices(rank: &Hoisted) -> Vec<Context> {
+/// The sums that may be complete only after an open choice of the same step. Waiting for one of
+/// them may decide which messages exist when the choice is made. The others have every rank for a
+/// member, and each waits for them before it chooses.
+pub fn sums_after_choices(rank: &Hoisted, job_has_choices: bool) -> Vec<Context> {
     let (main, wild) = (&rank.main, wild_contexts(rank));
     let mut sums = Vec::new();
     for inst in &main.insts {
@@ -19,7 +20,12 @@ pub fn sums_after_choices(rank: &Hoisted) -> Vec<Context> {
         body.visit(&mut |inst| match inst.op {
             Op::Choose { .. } | Op::Probe { .. } => has_chosen = true,
             Op::Wait(channel) => has_chosen |= wild.contains(&channel.context),
-            Op::StartSum { context, .. } if has_chosen => sums.push(context),
+            Op::StartSum { context, group: Group::Only(_), .. } if job_has_choices => {
+                sums.push(context);
+            }
+            Op::StartSum { context, .. } | Op::FinishSum { context } if has_chosen => {
+                sums.push(context);
+            }
             _ => {}
         });
     }
@@ -69,6 +75,9 @@ fn lag_phase(phase: &mut Phase, tables: &Tables, Sums { after_choices, loose }: 
         }
         is_late.push(late);
     }
+    if !keeps_order_of_writes(&phase.first, &is_late) {
+        return;
+    }
     let fixed = FxHashSet::from_iter(phase.first.captures());
     lagging.params = lagging.captures().into_iter().filter(|v| !fixed.contains(v)).collect();
     if lagging.params.iter().map(|&value| tables[value].elements()).sum::<usize>() <= MOST_DEFERRED
@@ -78,6 +87,24 @@ fn lag_phase(phase: &mut Phase, tables: &Tables, Sums { after_choices, loose }: 
         phase.first.results.extend(&lagging.params);
         phase.lagging = lagging;
     }
+}
+
+/// The last write of a step stays, so none may be put off past another to its row.
+fn keeps_order_of_writes(step: &Block, is_late: &[bool]) -> bool {
+    let (mut put_off, mut keeps_order) = (FxHashSet::default(), true);
+    for (top, &is_late) in step.insts.iter().zip(is_late) {
+        let mut note = |inst: &Inst| {
+            let Op::Record { output, .. } = &inst.op else { return };
+            let row = (output.clone(), inst.site.later);
+            match is_late {
+                true => _ = put_off.insert(row),
+                false => keeps_order &= !put_off.contains(&row),
+            }
+        };
+        note(top);
+        top.op.blocks().for_each(|block| block.visit(&mut note));
+    }
+    keeps_order
 }
 
 /// The totals of the step's own sums that no result and no message needs.
@@ -99,7 +126,9 @@ fn sums_that_can_wait(
             can_wait.insert(inst.outs[0]);
         } else if is_urgent || crate::communicates(inst) {
             urgent.extend(inst.uses());
-            if crate::handles_messages(inst) {
+            // A sum that starts early lets its other members send early.
+            let starts_sum = crate::contains(inst, &|op| matches!(op, Op::StartSum { .. }));
+            if starts_sum || crate::handles_messages(inst) {
                 earliest_to_follow = earliest_to_follow.min(earliest);
             }
         }

@@ -31,9 +31,9 @@ impl<'a> Reverser<'a> {
             for (&target, term) in targets.iter().zip(running).chain(results) {
                 term.into_iter().for_each(|term| self.add(target, term));
             }
-            self.block(branch);
+            self.block(branch, &[]);
             let after: Vec<_> = targets.iter().map(|&target| self.take_plain(target)).collect();
-            self.cotangents = Default::default();
+            std::mem::take(&mut self.cotangents).finish();
             (self.e.close(Vec::new()), after)
         });
         self.cotangents = outer;
@@ -82,7 +82,8 @@ impl<'a> Reverser<'a> {
     pub fn custom(&mut self, inst: &Inst, reverse: &Block) {
         let mut given = [self.primal.all(&inst.args), self.primal.all(&inst.outs)].concat();
         for &out in &inst.outs {
-            let cotangent = self.take_plain(out);
+            // Kernels choose the sign of a zero cotangent, and a rule could see it.
+            let cotangent = self.take_plain(out).map(|g| self.e.with_number(Binary::Add, g, 0.0));
             given.push(cotangent.unwrap_or_else(|| self.e.full(self.e.tables[out].clone(), 0.0)));
         }
         self.primal.bind(&reverse.params, &given);
@@ -124,9 +125,9 @@ impl<'a> Reverser<'a> {
             let after = self.e.param(self.e.floats(item.param));
             self.add(item.result, after.into());
         }
-        self.block(body);
+        self.block(body, &[]);
         let before = carried.iter().map(|item| self.take_or_zeros(item.param)).collect();
-        self.cotangents = outer;
+        std::mem::replace(&mut self.cotangents, outer).finish();
         before
     }
 }

@@ -29,6 +29,13 @@ pub struct Cotangents {
     unsettled: Vec<Value>,
 }
 
+impl Cotangents {
+    /// Ends a block. A cotangent that nothing has taken would be missing from the gradient.
+    pub fn finish(self) {
+        assert!(self.terms.is_empty(), "the cotangents of {:?} were lost", self.terms.keys());
+    }
+}
+
 impl Reverser<'_> {
     pub fn add(&mut self, target: Value, term: Scaled) {
         if self.activity.value(target) && term.by != 0.0 {
@@ -38,7 +45,9 @@ impl Reverser<'_> {
     }
 
     pub fn patch(&mut self, target: Value, patch: Patch) {
-        self.cotangents.terms.entry(target).or_default().patches.push(patch);
+        if self.activity.value(target) {
+            self.cotangents.terms.entry(target).or_default().patches.push(patch);
+        }
     }
 
     pub fn has_cotangent(&self, target: Value) -> bool {

@@ -4,7 +4,7 @@
 
 use super::Reverser;
 use ebbtide_ir::elementwise::Writer;
-use ebbtide_ir::{Binary, Block, DType, Inst, Op, Reduction, Unary, Value, impure_ops};
+use ebbtide_ir::{Binary, Block, DType, Inst, Op, Phase, Reduction, Unary, Value, impure_ops};
 use rustc_hash::FxHashMap;
 use {Binary::*, Unary::*};
 
@@ -13,11 +13,43 @@ const SIGN_DEPTH: usize = 8;
 /// How many operations on a `where` is looked for.
 const MASK_DEPTH: usize = 64;
 
+/// How many operations of a later phase are repeated to find a mask.
+const STEADY_DEPTH: usize = 8;
+
+/// A phase that has been reversed already, where a fixed value may yet be masked.
+pub struct Later {
+    position: usize,
+    body: Block,
+    /// What enters a loop's state, and so goes out of sight.
+    into_state: Vec<Value>,
+    from_state: Vec<Value>,
+}
+
+impl Later {
+    pub fn new(position: usize, phase: &Phase, body: Block) -> Self {
+        let (into_state, from_state) = match phase.steps {
+            Some(_) => (
+                [&phase.initial[..], &body.results].concat(),
+                [&body.params[..], &phase.finals].concat(),
+            ),
+            None => Default::default(),
+        };
+        Self { position, body, into_state, from_state }
+    }
+}
+
+/// An instruction and its phase. `None` is a use that cannot be followed.
+type User<'a> = Option<(&'a Inst, usize)>;
+
 /// What is known about one block.
 pub struct Kinks<'a> {
     block: &'a Block,
-    /// Each value's users, once they are needed. `None` stands for the block's results.
-    users: FxHashMap<Value, Vec<Option<&'a Inst>>>,
+    phase: usize,
+    later: &'a [Later],
+    /// Each value's users, once they are needed.
+    users: FxHashMap<Value, Vec<User<'a>>>,
+    /// How later phases make their values. `None` is from their state.
+    makers: FxHashMap<Value, Option<&'a Inst>>,
     masks: FxHashMap<Value, Mask>,
 }
 
@@ -25,18 +57,31 @@ pub struct Kinks<'a> {
 type Mask = Option<Value>;
 
 impl<'a> Kinks<'a> {
-    pub fn new(block: &'a Block) -> Self {
-        Self { block, users: FxHashMap::default(), masks: FxHashMap::default() }
+    pub fn new(block: &'a Block, phase: usize, later: &'a [Later]) -> Self {
+        let (users, makers, masks) = Default::default();
+        Self { block, phase, later, users, makers, masks }
     }
 
-    fn users(&mut self, value: Value) -> Vec<Option<&'a Inst>> {
+    fn users(&mut self, value: Value) -> Vec<User<'a>> {
         if self.users.is_empty() {
-            let uses = self.block.insts.iter().flat_map(|i| i.uses().map(move |v| (v, Some(i))));
-            for (value, user) in uses.chain(self.block.results.iter().map(|&v| (v, None))) {
-                self.users.entry(value).or_default().push(user);
+            let results = if self.later.is_empty() { &self.block.results[..] } else { &[] };
+            self.add_users(self.block, self.phase, results);
+            for Later { position, body, into_state, from_state } in self.later {
+                self.add_users(body, *position, into_state);
+                self.makers.extend(from_state.iter().map(|&state| (state, None)));
+                for inst in &body.insts {
+                    self.makers.extend(inst.outs.iter().map(|&out| (out, Some(inst))));
+                }
             }
         }
         self.users.get(&value).cloned().unwrap_or_default()
+    }
+
+    fn add_users(&mut self, block: &'a Block, phase: usize, out_of_sight: &[Value]) {
+        let uses = block.insts.iter().flat_map(|i| i.uses().map(move |v| (v, Some((i, phase)))));
+        for (value, user) in uses.chain(out_of_sight.iter().map(|&value| (value, None))) {
+            self.users.entry(value).or_default().push(user);
+        }
     }
 }
 
@@ -48,7 +93,7 @@ enum Least {
 }
 
 /// The positions of the arguments that are all zero at an operation's kinks, if it can have any.
-pub fn singular_args(op: &Op) -> &'static [usize] {
+fn singular_args(op: &Op) -> &'static [usize] {
     match op {
         Op::Unary(Sqrt | Cbrt) | Op::Binary(Pow) => &[0],
         Op::Binary(Atan2) => &[0, 1],
@@ -117,11 +162,9 @@ impl<'a> Reverser<'a> {
         let mut mask = None;
         for user in kinks.users(value) {
             let used = match user {
-                Some(inst) if !self.activity.inst(inst, self.phase) => continue,
-                Some(inst) if depth > 0 => self.used_by(inst, value, kinks, depth - 1),
-                Some(_) => None,
-                // Later phases are out of sight, but what they threw away has no cotangent.
-                None => self.seeds.get(&value).map(|&g| self.e.with_number(NotEqual, g, 0.0)),
+                Some((inst, phase)) if !self.activity.inst(inst, phase) => continue,
+                Some((inst, _)) if depth > 0 => self.used_by(inst, value, kinks, depth - 1),
+                _ => None,
             };
             mask = used.map(|used| mask.map_or(used, |mask| self.e.binary(Or, mask, used)));
             if mask.is_none() {
@@ -134,11 +177,12 @@ impl<'a> Reverser<'a> {
 
     fn used_by(&mut self, user: &Inst, value: Value, kinks: &mut Kinks<'a>, depth: usize) -> Mask {
         let Inst { op, args, outs, .. } = user;
+        let condition = (*op == Op::Select && args[1] != args[2]).then(|| args[0]);
+        let condition = condition.and_then(|x| self.at_hand(x, kinks, STEADY_DEPTH));
         let mut beyond = |this: &mut Self| this.mask(outs[0], kinks, depth);
         let shape = self.e.shape(value);
         let used = match op {
-            Op::Select if args[1] != args[2] => {
-                let condition = self.primal.of(args[0]);
+            Op::Select if let Some(condition) = condition => {
                 let chosen =
                     if value == args[1] { condition } else { self.e.unary(Not, condition) };
                 beyond(self).map_or(chosen, |mask| self.e.binary(And, mask, chosen))
@@ -162,6 +206,16 @@ impl<'a> Reverser<'a> {
         }
         let used = self.e.broadcast(used, &self.e.shape(outs[0]));
         Some(self.e.unbroadcast(Reduction::Max, used, &shape))
+    }
+
+    /// A value of this phase or an earlier one, or one of a later phase that follows from those.
+    fn at_hand(&mut self, value: Value, kinks: &Kinks<'a>, depth: usize) -> Option<Value> {
+        let Some(&maker) = kinks.makers.get(&value) else { return Some(self.primal.of(value)) };
+        let is_steady = |op: &Op| op.is_pure() || matches!(op, Op::Read { .. });
+        let Inst { op, args, .. } = maker.filter(|inst| depth > 0 && is_steady(&inst.op))?;
+        let args = args.iter().map(|&arg| self.at_hand(arg, kinks, depth - 1));
+        let args = args.collect::<Option<_>>()?;
+        Some(self.e.expression(op.clone(), args, self.e.tables[value].clone()))
     }
 
     /// A lower bound that the way a value is written proves, as for a sum of squares.

@@ -8,11 +8,11 @@ mod control;
 mod cotangents;
 mod delay;
 mod elementwise;
+mod infinities;
 mod keep;
 mod kinks;
 mod limits;
 mod messages;
-mod reads;
 mod recover;
 mod replay;
 mod rules;
@@ -27,6 +27,7 @@ use cotangents::Cotangents;
 use ebbtide_ir::{
     Block, Context, Inst, Op, Phase, Reverse, Value, array_ops, message_ops, result_ops,
 };
+use kinks::{Kinks, Later};
 use recover::Recoveries;
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -36,11 +37,21 @@ pub struct RankReverser<'a> {
     loose: &'a FxHashSet<Context>,
     /// For each fixed value, the fixed values that add up to its cotangent so far.
     running: FxHashMap<Value, Vec<Value>>,
+    /// The values whose cotangents may mark an infinity, and how far back that is followed.
+    doubted: FxHashMap<Value, usize>,
+    later: Vec<Later>,
 }
 
 impl<'a> RankReverser<'a> {
     pub fn new(activity: &'a Activity<'a>, loose: &'a FxHashSet<Context>) -> Self {
-        Self { activity, loose, running: FxHashMap::default() }
+        let (running, doubted, later) = Default::default();
+        Self { activity, loose, running, doubted, later }
+    }
+
+    /// Ends the rank. A cotangent that no phase has taken would be missing from the gradient.
+    pub fn finish(self) {
+        let lost = Vec::from_iter(self.running.keys().filter(|&&x| self.activity.value(x)));
+        assert!(lost.is_empty(), "the cotangents of {lost:?} were lost");
     }
 
     /// Gives a phase its reverse, once the later ones have theirs. Returns the instructions that
@@ -55,6 +66,7 @@ impl<'a> RankReverser<'a> {
         let mut reverser = Reverser::new(e, self, position, &body);
         let (mut first, kept) = reverser.keeping_step(&body, runs);
         let (start, mut step, carried) = reverser.reverse_step(&body, phase, runs, &kept);
+        reverser.cotangents.finish();
         let replayed = reverser.replayed;
 
         prune(&mut step);
@@ -71,6 +83,7 @@ impl<'a> RankReverser<'a> {
         }
         phase.first = first;
         phase.reverse = Some(Reverse { kept: kept.len(), again, start, step, finals });
+        self.later.push(Later::new(position, phase, body));
         hoisted
     }
 }
@@ -93,7 +106,10 @@ struct Reverser<'a> {
     activity: &'a Activity<'a>,
     loose: &'a FxHashSet<Context>,
     running: &'a mut FxHashMap<Value, Vec<Value>>,
+    doubted: &'a mut FxHashMap<Value, usize>,
+    later: &'a [Later],
     phase: usize,
+    state: &'a [Value],
     definitions: FxHashMap<Value, &'a Inst>,
     summaries: FxHashSet<Value>,
     /// What the reverse step calls each forward value.
@@ -111,8 +127,6 @@ struct Reverser<'a> {
     adjoint_sums: Names,
     /// For the same request, its forward result.
     results: Names,
-    /// The cotangents of a stretch's results.
-    seeds: FxHashMap<Value, Value>,
 }
 
 impl<'a> Reverser<'a> {
@@ -126,7 +140,10 @@ impl<'a> Reverser<'a> {
             activity: rank.activity,
             loose: rank.loose,
             running: &mut rank.running,
+            doubted: &mut rank.doubted,
+            later: &rank.later,
             phase,
+            state: &body.params,
             definitions,
             primal: Names::default(),
             kept: Names::default(),
@@ -136,7 +153,6 @@ impl<'a> Reverser<'a> {
             cotangents: Cotangents::default(),
             adjoint_sums: Names::default(),
             results: Names::default(),
-            seeds: FxHashMap::default(),
         }
     }
 
@@ -178,16 +194,16 @@ impl<'a> Reverser<'a> {
     }
 
     fn stretch(&mut self, body: &'a Block) -> (Vec<Value>, Vec<Value>) {
-        for &result in &body.results {
-            self.resume(result);
-            if let Some(cotangent) = self.take_plain(result) {
-                self.seeds.insert(result, cotangent);
-                self.add(result, cotangent.into());
+        // Not only its results: a value that only a custom rule answers for is read by nothing.
+        for &value in body.insts.iter().flat_map(|inst| &inst.outs) {
+            self.resume(value);
+            if let Some(cotangent) = self.take_plain(value) {
+                self.add(value, cotangent.into());
             }
         }
         let fixed = self.active_captures([body]);
         fixed.iter().for_each(|&value| self.resume(value));
-        self.block(body);
+        self.block(body, self.later);
         fixed.into_iter().filter_map(|value| Some((self.take_plain(value)?, value))).unzip()
     }
 
@@ -197,11 +213,12 @@ impl<'a> Reverser<'a> {
         terms.into_iter().for_each(|term| self.add(value, term.into()));
     }
 
-    /// Turns the cotangents of a block's results into those of its parameters and captures.
-    fn block(&mut self, block: &'a Block) {
+    /// Turns the cotangents of a block's results into those of its parameters and captures. `later`
+    /// are the phases that can read its values.
+    fn block(&mut self, block: &'a Block, later: &'a [Later]) {
         self.replay(block);
         let local: FxHashSet<_> = block.insts.iter().flat_map(|inst| &inst.outs).collect();
-        let mut kinks = kinks::Kinks::new(block);
+        let mut kinks = Kinks::new(block, self.phase, later);
         for inst in block.insts.iter().rev() {
             if !self.activity.inst(inst, self.phase) {
                 continue;
@@ -218,6 +235,7 @@ impl<'a> Reverser<'a> {
                 message_ops!() => self.message(inst),
                 array_ops!() | Op::Step | Op::Read { .. } | result_ops!() => {
                     self.count_kinks(inst, &mut kinks);
+                    self.heed_infinities(inst);
                     self.rule(inst);
                 }
             }

@@ -1,13 +1,10 @@
 //! Finds the values of a step that can be read from the next state, with no computing.
 //!
-//! A field that is padded and then given its halo is still there, inside the padded array. So
-//! is one whose halo the step computed for itself, if the program says that the two agree.
+//! A field that is padded and then given its halo is still there, inside the padded array.
 
-use super::reads::Reads;
 use crate::emit::Emitter;
 use ebbtide_ir::{Block, Inst, Op, Span, Tables, Value};
 use rustc_hash::FxHashMap;
-use std::cell::LazyCell;
 use std::sync::Arc;
 
 type Definitions<'a> = FxHashMap<Value, &'a Inst>;
@@ -24,14 +21,9 @@ struct Place {
 
 #[derive(Default)]
 pub struct Recoveries {
-    /// Values that are right in every cell that is read.
     exact: FxHashMap<Value, Place>,
-    /// Values that are only trimmed, and solutions that are also masked. The cells that are cut off
-    /// are lost, but have no cotangent.
+    /// Values that are only trimmed. The cells that are cut off are lost, but have no cotangent.
     trimmed: FxHashMap<Value, Place>,
-    /// Solutions of which whole columns are only masked, and the masked array. That serves the
-    /// solve's rule as well, so a kernel need not hold both.
-    pub masked: FxHashMap<Value, Value>,
 }
 
 impl Recoveries {
@@ -49,24 +41,8 @@ impl Recoveries {
                 found.exact.entry(padded.field).or_insert(Place { state, offset });
             }
         }
-
-        found.add_assumed(body, tables);
         found.add_trimmed(body, definitions, tables);
         found
-    }
-
-    fn add_assumed(&mut self, body: &Block, tables: &Tables) {
-        let reads = LazyCell::new(|| Reads::of(body, tables));
-        let mut assumed = Vec::new();
-        for Inst { op, args, .. } in &body.insts {
-            if let Op::AssumeEqual(region) = op
-                && let Some(place) = self.exact.get(&args[1])
-                && reads.lie_within(args[0], region)
-            {
-                assumed.push((args[0], place.clone()));
-            }
-        }
-        self.exact.extend(assumed);
     }
 
     fn add_trimmed(&mut self, body: &Block, definitions: &Definitions, tables: &Tables) {
@@ -82,18 +58,6 @@ impl Recoveries {
             {
                 let offset = offset.iter().zip(&**trim).map(|(a, b)| a - b).collect();
                 places.entry(args[0]).or_default().push(Place { state: *state, offset });
-            }
-            if *op == Op::Select
-                && let Some(Inst { op: Op::Tridiagonal { axis, .. }, .. }) =
-                    definitions.get(&args[1])
-                && tables[args[1]] == tables[outs[0]]
-                && tables[args[0]].shape.len() + axis < tables[outs[0]].shape.len()
-            {
-                if uses[&args[1]] == 1 {
-                    self.masked.insert(args[1], outs[0]);
-                } else {
-                    places.entry(args[1]).or_default().extend(self.exact.get(&outs[0]).cloned());
-                }
             }
         }
         for (value, places) in places {
@@ -198,7 +162,7 @@ pub fn opposite(offset: &[isize]) -> Arc<[isize]> {
 }
 
 /// The least box around a region.
-pub fn hull(region: &[Span]) -> impl Iterator<Item = (isize, isize)> {
+fn hull(region: &[Span]) -> impl Iterator<Item = (isize, isize)> {
     region.iter().map(|&Span { start, step, len }| {
         let (first, last) = (start as isize, start as isize + step * (len.max(1) as isize - 1));
         (first.min(last), first.max(last) + 1)

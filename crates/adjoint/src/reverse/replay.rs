@@ -87,7 +87,6 @@ impl Reverser<'_> {
 
     /// An operation's own output, right at least wherever it has a cotangent.
     pub fn output(&mut self, y: Value) -> Value {
-        let y = self.recoveries.masked.get(&y).copied().unwrap_or(y);
         self.recoveries.where_it_matters(y, self.e).unwrap_or(self.primal.of(y))
     }
 }

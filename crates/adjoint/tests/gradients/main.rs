@@ -1,6 +1,5 @@
 //! Models are traced, differentiated and run on the real runtime.
 
-mod assumed;
 mod case;
 mod control;
 mod messages;

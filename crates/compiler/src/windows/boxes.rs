@@ -60,9 +60,10 @@ impl Rewriter<'_> {
             (span.step == 1 && start + span.len <= written.len).then_some(Span { start, ..*span })
         };
         let inner: Vec<Span> = region.iter().zip(written).map(within).collect::<Option<_>>()?;
-        let part = *part;
+        let (part, first_new) = (*part, Value(self.w.tables.types.len() as u32));
         let out = is_wide(&inner, &self.w.shape(part)).then(|| self.read(part, &inner))?;
-        if out != part {
+        // An older value may have users that come before `x`.
+        if out >= first_new {
             self.note_view(out, x, region);
         }
         Some(out)

@@ -10,7 +10,7 @@ use std::hint::select_unpredictable;
 
 type Loop = fn(Rows);
 /// From the arguments and the output's cotangent `g`, to the arguments' cotangents. Both are
-/// written; the one for an inactive argument is pruned.
+/// written, for a constant too, which a custom rule can make active. An unused one is pruned.
 type Rule = fn(&mut dyn ChainRule, [Value; 2], Scaled) -> [Scaled; 2];
 
 impl Binary {
@@ -139,14 +139,16 @@ fn product(e: &mut dyn ChainRule, [a, b]: [Value; 2], g: Scaled) -> [Scaled; 2] 
 /// One division serves both terms, and every other quotient with this divisor.
 fn quotient(e: &mut dyn ChainRule, [a, b]: [Value; 2], g: Scaled) -> [Scaled; 2] {
     if let Some(number) = e.literal(b) {
-        return [e.times_number(g, 1.0 / number), g];
+        let over_b = e.times_number(g, 1.0 / number);
+        let times_a = e.times(over_b, a);
+        return [over_b, e.times_number(times_a, -1.0 / number)];
     }
     if let Some(number) = e.literal(a).filter(|number| number.is_normal()) {
         // The quotient is the reciprocal but for a constant, and is usually needed anyway.
         let y = e.output();
         let once = e.times(g, y);
         let twice = e.times(once, y);
-        return [g, e.times_number(twice, -1.0 / number)];
+        return [e.times_number(once, 1.0 / number), e.times_number(twice, -1.0 / number)];
     }
     let inverse = e.reciprocal(b);
     let over_b = e.times(g, inverse);

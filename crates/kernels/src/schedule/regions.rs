@@ -18,7 +18,7 @@ pub struct Regions {
 
 impl Regions {
     pub fn of(graph: &Graph) -> Self {
-        let signless = graph.scaled();
+        let signless = graph.signless();
         let support = supports(graph, &signless);
         let mut computed = vec![None; graph.nodes.len()];
         for &id in graph.outputs.iter().chain(graph.checks.iter().map(|(id, _)| id)) {

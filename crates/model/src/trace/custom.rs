@@ -1,6 +1,5 @@
 //! Refuses custom rules that would silently give only part of a gradient.
 
-use super::sources::{Source, Sources};
 use super::terms::{Mark, Marks};
 use crate::Error;
 use ebbtide_ir::*;
@@ -26,33 +25,17 @@ fn customs(rank: &RankProgram) -> Vec<(&Inst, &Block, &Block)> {
 /// Refuses a function whose result depends on `wrt` through more than its arguments, since its rule
 /// cannot give that part of the derivative.
 pub(crate) fn check_closures(program: &ClassedProgram, wrt: &[&str]) -> Result<(), Error> {
-    let search = |rank: &RankProgram| {
-        let customs = customs(rank);
-        let sources = (!customs.is_empty() && !wrt.is_empty()).then(|| Sources::new(rank))?;
-        let (inst, ..) = customs.into_iter().find(|(inst, forward, _)| {
-            let (inside, mut varies) =
-                (forward.params[0]..inst.outs.first().copied().unwrap_or(Value(0)), false);
-            sources.walk(forward.results.clone(), |value, source| {
-                match source {
-                    _ if rank.tables[value].dtype != DType::Float => {}
-                    _ if forward.params.contains(&value) => {}
-                    Source::Inst(Inst { op: Op::StopGradient, .. }) => {}
-                    Source::Inst(Inst { op: Op::Read { input, .. }, .. }) => {
-                        varies |= wrt.contains(&&**input);
-                    }
-                    Source::Opaque => varies |= !inside.contains(&value),
-                    source => return source.inputs().to_vec(),
-                }
-                Vec::new()
-            });
-            varies
-        })?;
-        let problem = "this function has a custom rule, but uses a value that is not among its \
-                       arguments and may depend on what is differentiated for. Pass that as an \
-                       argument, or through `stop_gradient` if it should have no derivative";
-        Some(refusal(rank, inst.site, problem))
+    let has_rule = |rank: &RankProgram| {
+        let mut found = false;
+        rank.main.visit(&mut |inst| found |= matches!(inst.op, Op::Custom { .. }));
+        found
     };
-    program.classes.par_iter().find_map_first(search).map_or(Ok(()), Err)
+    if wrt.is_empty() || !program.classes.par_iter().any(has_rule) {
+        return Ok(());
+    }
+    let ranks: Vec<_> = program.classes.par_iter().map(ebbtide_adjoint::hoist).collect();
+    ebbtide_adjoint::check_rules(&ranks, &program.counts(), wrt)
+        .map_err(|error| Error::Job(error.to_string()))
 }
 
 /// Refuses a rule that is not linear for a result that several ranks hold, since each rank has only

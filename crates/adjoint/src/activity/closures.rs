@@ -1,0 +1,149 @@
+//! Finds the derivatives that custom rules would drop.
+//!
+//! A rule answers for the way from its function's arguments to its results. Here the activity
+//! analysis also follows every other way through the function, and none of those may be active.
+
+use super::{Channels, Flow, active, contexts};
+use crate::graph::{Node, Shared};
+use crate::{Error, Hoisted};
+use ebbtide_ir::{Block, Channel, Inst, NOBODY, Op};
+use rayon::prelude::*;
+use rustc_hash::{FxHashMap, FxHashSet};
+use std::sync::Arc;
+
+/// Refuses a gradient that would pass through a custom function by a way that its rule does not
+/// cover. Each program stands for as many ranks as `counts` says.
+pub fn check_rules(ranks: &[Hoisted], counts: &[usize], wrt: &[&str]) -> Result<(), Error> {
+    let (channels, calls) = (Channels::new(ranks, counts), Calls::new(ranks, counts));
+    let flow = |rank| Flow::new(rank, &channels, wrt, Some(Closures::new(&calls)));
+    let flows: Vec<_> = ranks.par_iter().map(flow).collect();
+    for (flow, active) in flows.iter().zip(active(&flows)) {
+        let mut gaps = flow.closures.iter().flat_map(|closures| &closures.gaps);
+        if let Some((_, error)) = gaps.find(|(node, _)| active.reached(*node)) {
+            return Err(error.clone());
+        }
+    }
+    Ok(())
+}
+
+/// Tells apart the messages of functions that share a tag, as a solver and a filter may.
+struct Calls {
+    /// A number for each line that calls a custom function.
+    lines: FxHashMap<Arc<str>, usize>,
+    /// The channels on which the calls of some line do not receive as much as they send.
+    mixed: FxHashSet<Channel>,
+}
+
+impl Calls {
+    fn new(ranks: &[Hoisted], counts: &[usize]) -> Self {
+        let mut lines = FxHashMap::default();
+        let mut surplus = FxHashMap::<(Channel, usize), i64>::default();
+        for (Hoisted { emitter, main }, &count) in ranks.iter().zip(counts) {
+            let is_somebody = |peer| emitter.literal(peer) != Some(NOBODY as f64);
+            outermost(main, &mut |call, forward| {
+                let (site, next) = (&emitter.tables.sites[call.site.line as usize], lines.len());
+                let line = *lines.entry(site.clone()).or_insert(next);
+                forward.visit(&mut |Inst { op, args, .. }| {
+                    let (channel, sent) = match *op {
+                        Op::Send(channel) if is_somebody(args[1]) => (channel, 1),
+                        Op::Post { channel, .. } if is_somebody(args[0]) => (channel, -1),
+                        _ => return,
+                    };
+                    *surplus.entry((channel, line)).or_default() += sent * count as i64;
+                });
+            });
+        }
+        let mixed = surplus.into_iter().filter(|&(_, surplus)| surplus != 0);
+        let mixed = mixed.map(|((channel, _), _)| Channel { tag: None, ..channel });
+        Self { lines, mixed: mixed.collect() }
+    }
+}
+
+fn outermost(block: &Block, visit: &mut impl FnMut(&Inst, &Block)) {
+    for inst in &block.insts {
+        match &inst.op {
+            Op::Custom { forward, .. } => visit(inst, forward),
+            op => op.blocks().for_each(|nested| outermost(nested, visit)),
+        }
+    }
+}
+
+pub(super) struct Closures<'a> {
+    calls: &'a Calls,
+    /// The rule and the line of the outermost function that the walk is in.
+    within: Option<(Node, Arc<str>)>,
+    /// The ways that no rule covers.
+    gaps: Vec<(Node, Error)>,
+}
+
+impl<'a> Closures<'a> {
+    fn new(calls: &'a Calls) -> Self {
+        Self { calls, within: None, gaps: Vec::new() }
+    }
+}
+
+impl Flow<'_> {
+    /// Links what a function's results take from anything but its arguments.
+    pub(super) fn look_inside(&mut self, inst: &Inst, forward: &Block, rule: Node) {
+        let site = self.e.tables.sites[inst.site.line as usize].clone();
+        let Some(closures) = &mut self.closures else { return };
+        closures.within = Some((rule, site.clone()));
+        self.block(forward);
+        for (&result, &out) in forward.results.iter().zip(&inst.outs) {
+            let gap = self.gap(Error::Closure { site: site.clone() });
+            self.link(result, gap);
+            self.feed(gap, &[out]);
+        }
+        self.closures.iter_mut().for_each(|closures| closures.within = None);
+    }
+
+    /// Links an instruction that means something else inside a function. Returns whether it did.
+    pub(super) fn inner_inst(&mut self, inst: &Inst) -> bool {
+        let Inst { op, args, outs, .. } = inst;
+        let Some(Closures { calls, within, .. }) = &self.closures else { return false };
+        let Some((rule, site)) = within.clone() else {
+            if let Op::FinishSum { context } = *op {
+                self.feed(Shared::LeftOpen(context), outs);
+            }
+            return false;
+        };
+        let messages = |channel: Channel| {
+            let is_mixed = calls.mixed.contains(&Channel { tag: None, ..channel });
+            Shared::InnerMessages(
+                self.channels.joined(channel),
+                (!is_mixed).then(|| calls.lines[&site]),
+            )
+        };
+        match *op {
+            Op::Send(channel) => self.link(args[0], messages(channel)),
+            Op::Wait(channel) => self.feed(messages(channel), outs),
+            Op::StartSum { context, .. } => {
+                self.link(args[0], Shared::InnerSum(context));
+                if self.e.tables[args[0]].dtype == ebbtide_ir::DType::Float {
+                    let gap = self.gap(Error::SumLeftOpen { site });
+                    self.link(args[0], gap);
+                    self.link(rule, gap);
+                    self.link(gap, Shared::LeftOpen(context));
+                }
+            }
+            Op::FinishSum { context } => {
+                self.feed(Shared::InnerSum(context), outs);
+                self.feed(Shared::Sum(context), outs);
+            }
+            // Both its rule and what it closes over are ways through the outer function.
+            Op::Custom { ref forward, .. } => {
+                self.rule(inst, contexts(inst).into_iter().map(Shared::InnerRule));
+                self.block(forward);
+                self.pairs(&forward.results, outs);
+            }
+            _ => return false,
+        }
+        true
+    }
+
+    fn gap(&mut self, error: Error) -> Node {
+        let node = self.node();
+        self.closures.as_mut().expect("it looks inside").gaps.push((node, error));
+        node
+    }
+}

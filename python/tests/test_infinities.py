@@ -1,0 +1,132 @@
+"""No slope hides behind an infinity, and every kink is counted."""
+
+import numpy as np
+import pytest
+from complex_step import plain_loop, slopes
+
+import ebbtide as eb
+
+K, HEAD = np.array([1.0, 0.8, 0.0, 1.2, 0.9, 0.7]), np.linspace(3.0, 0.5, 6) ** 2
+WET = K > 0
+
+
+def harmonic(k):
+    return 2 / (1 / k[:-1] + 1 / k[1:])
+
+
+def safe_harmonic(k):
+    return 2 * k[:-1] * k[1:] / (k[:-1] + k[1:])
+
+
+def heads(loop, flux):
+    return loop(lambda h, n: h + 0.1 * np.diff(np.pad(flux(h), 1)), HEAD, 4) ** 2
+
+
+def resisted(k):
+    """The infinity is made before the loop, and meets its division inside."""
+    resistance = 1 / k[:-1] + 1 / k[1:]
+    return heads(eb.time_loop, lambda h: np.diff(h) / (resistance + h[1:] ** 2))
+
+
+def safe_resisted(k):
+    mean = safe_harmonic(k) / 2
+    return heads(plain_loop, lambda h: np.diff(h) * mean / (1 + mean * h[1:] ** 2))
+
+
+def run(gradient, terms, k=K, **options):
+    def model(comm, inputs):
+        eb.add_misfit(terms(inputs["k"][...]))
+
+    return gradient(model, {"k": k}, **{"wrt": "k", "ranks": 1, "interpret": True} | options)
+
+
+HIDDEN = {
+    "a harmonic mean": harmonic,
+    "by powers": lambda k: (k[:-1] ** -1.0 + k[1:] ** -1.0) ** -1.0,
+    "of a whole column": lambda k: 1 / np.sum(1 / k),
+    "an uptake": lambda k: 1 / (1 + 0.5 / k),
+    "a logarithm undone": lambda k: np.exp(np.log(k) + 1),
+    "an angle": lambda k: np.arctan(1 / k),
+    "across a loop's edge": resisted,
+    "in the state": lambda k: 1 / eb.time_loop(lambda r, n: r + 1, 1 / k, 3),
+    "in a branch": lambda k: 1 / eb.when(k[0] > 0, lambda: 1 / k, lambda: k),
+    "on a diagonal": lambda k: eb.tridiagonal(-0.1, 1 + 1 / k, -0.1, HEAD + 0 * k)[0],
+}
+
+
+@pytest.mark.parametrize("name", HIDDEN)
+def test_a_slope_behind_an_infinity_fails_the_job(gradient, name):
+    with pytest.raises(eb.RunError, match="gradient for `k` is not finite") as error:
+        run(gradient, HIDDEN[name])
+    assert error.match(r"test_infinities.py:\d+") and error.match("mask those cells")
+
+
+def test_it_fails_in_kernels_too(gradient):
+    with pytest.raises(eb.RunError, match="gradient for `k` is not finite"):
+        run(gradient, resisted, interpret=False)
+
+
+def test_it_fails_across_ranks(gradient):
+    def model(comm, inputs):
+        other = 1 - comm.rank
+        resistance = comm.sendrecv(1 / inputs["k"][comm.rank + 1], dest=other, source=other)
+        eb.add_misfit(1 / (1 + resistance), own=True)
+
+    with pytest.raises(eb.RunError, match="gradient for `k` is not finite"):
+        gradient(model, {"k": K}, wrt="k", ranks=2, interpret=True)
+
+
+FACES = WET[:-1] & WET[1:]
+HARMLESS = {
+    "masked afterwards": (
+        lambda k: np.where(FACES, harmonic(k), 0.0),
+        lambda k: FACES * safe_harmonic(k),
+    ),
+    "multiplied by a mask": (lambda k: FACES * harmonic(k), lambda k: FACES * safe_harmonic(k)),
+    "masked beforehand": (lambda k: harmonic(k * WET), lambda k: safe_harmonic(k * WET)),
+    "masked before a loop": (
+        lambda k: resisted(np.where(WET, k, 0.0)),
+        lambda k: safe_resisted(k * WET),
+    ),
+    "a masked column": (lambda k: k[0] + 1 / np.sum(1 / (k * WET)), lambda k: k[0]),
+    "limited": (lambda k: 1 / np.minimum(1 / k, 5.0), lambda k: k * WET),
+    "a constant zero": (lambda k: 1 / (1 + (k + 1) / K), lambda k: K / (K + k + 1)),
+    "flattened": (lambda k: np.exp(-1 / k), lambda k: np.exp(-1 / k[WET])),
+    "an overflow": (
+        lambda k: 1 / (k[0] + np.exp(800 * ~WET / (1 + k))),
+        lambda k: WET / (k[0] + 1),
+    ),
+}
+
+
+@pytest.mark.parametrize("name", HARMLESS)
+def test_an_infinity_that_hides_nothing_is_harmless(gradient, name):
+    terms, plain = HARMLESS[name]
+    found = run(gradient, terms).gradient["k"].values
+    np.testing.assert_allclose(found, slopes(plain, K), rtol=1e-12, atol=1e-15)
+
+
+def test_masked_land_is_harmless_in_kernels_too(gradient):
+    terms, plain = HARMLESS["masked before a loop"]
+    found = run(gradient, terms, interpret=False).gradient["k"].values
+    np.testing.assert_allclose(found, slopes(plain, K), rtol=1e-12, atol=1e-15)
+
+
+@pytest.mark.parametrize(
+    ("step", "kinks"),
+    [
+        (lambda h, root, wet: h - (root * h) * root, 1),
+        (lambda h, root, wet: h - wet * (root * h) * root, 1),
+        (lambda h, root, wet: np.where(wet, h - root * h, 0.0), 0),
+        (lambda h, root, wet: np.where(~eb.shift(wet, 1), (root * h) * root, h), 0),
+        (lambda h, root, wet: np.where(eb.shift(wet, 1), (root * h) * root, h), 1),
+    ],
+)
+def test_a_root_before_a_loop_is_a_kink_unless_the_loop_discards_it(gradient, step, kinks):
+    def terms(k):
+        root, wet = np.sqrt(k), k > 0
+        return eb.time_loop(lambda h, n: step(h, root, wet), HEAD, 3)
+
+    result = run(gradient, terms)
+    assert result.kinks == kinks
+    assert ("kinks" in repr(result)) == bool(kinks)

@@ -1,0 +1,203 @@
+"""Custom rules and solvers give the whole gradient, or the job is refused."""
+
+import numpy as np
+import pytest
+from complex_step import plain_loop, slopes
+
+import ebbtide as eb
+
+CELLS, RANKS = 6, 2
+K, X = np.linspace(0.5, 1.0, CELLS), np.linspace(2.0, 1.0, CELLS)
+INPUTS = {"k": K, "x": X}
+
+
+def for_k(gradient, model, **options):
+    options = {"wrt": "k", "interpret": True} | options
+    return gradient(model, INPUTS, **options).gradient["k"].values
+
+
+@pytest.mark.parametrize("steady", ["matrix", "right side"])
+def test_a_solve_that_was_factored_before_the_loop(gradient, steady):
+    difference = np.diff(np.eye(CELLS + 1), axis=0)[:, 1:]
+
+    def run(loop, solver, k, x):
+        weights = k if steady == "matrix" else x
+        solve = solver(np.eye(CELLS) + difference.T @ (weights[:, None] * difference))
+        source = k**2
+        if steady == "matrix":
+            return loop(lambda t, n: solve(t), x, 4) ** 2
+        return loop(lambda t, n: 0.5 * t + solve(source) * (n + 1), x, 4) ** 2
+
+    def factored(matrix):
+        inverse = np.linalg.inv(matrix)
+        ways = (lambda r: inverse @ r, lambda r: inverse.T @ r)
+        return lambda b: eb.linear_solve(lambda x: matrix @ x, b, *ways)
+
+    def model(comm, inputs):
+        eb.add_misfit(run(eb.time_loop, factored, inputs["k"][...], inputs["x"][...]))
+
+    expected = slopes(lambda k: run(plain_loop, lambda m: lambda b: np.linalg.solve(m, b), k, X), K)
+    np.testing.assert_allclose(for_k(gradient, model, ranks=1), expected, rtol=1e-11)
+
+
+@pytest.mark.parametrize("place", ["in the loop", "after the loop"])
+def test_an_argument_that_only_the_rule_answers_for(gradient, place):
+    tied = eb.custom_gradient(lambda _, result, c: (c, 3 * c))(lambda x, k: x)
+
+    def model(comm, inputs):
+        k, x = inputs["k"][...] ** 2, inputs["x"][...]
+        if place == "in the loop":
+            eb.add_misfit(eb.time_loop(lambda x, n: 2 * tied(x, k), x, 1))
+        else:
+            eb.add_misfit(2 * tied(eb.time_loop(lambda x, n: x + 1, x, 2), k))
+
+    np.testing.assert_allclose(for_k(gradient, model, ranks=1), 12 * K)
+
+
+@pytest.mark.parametrize(
+    ("term", "expected"),
+    [
+        (lambda x, two: x * two, X),
+        (lambda x, two: x / two, -X / 4),
+        (lambda x, two: two / x, 1 / X),
+        (lambda x, two: 3 / two + 0 * x, -0.75 + 0 * X),
+        (lambda x, two: x**two, X**2 * np.log(X)),
+    ],
+)
+def test_a_constant_with_a_rule(gradient, term, expected):
+    two = eb.custom_gradient(lambda _, result, c: (c,))(lambda k: np.full_like(k, 2.0))
+
+    def model(comm, inputs):
+        eb.add_misfit(term(inputs["x"][...], two(inputs["k"][...])))
+
+    np.testing.assert_allclose(for_k(gradient, model, ranks=1), expected, rtol=1e-13)
+
+
+@pytest.mark.parametrize("sign", [1, -1])
+def test_a_rule_sees_the_same_zeros_in_kernels(gradient, sign):
+    @eb.custom_gradient(lambda _, result, c: (np.copysign(np.maximum(abs(c), 1e-3), sign * c),))
+    def floored(x):
+        return x
+
+    def model(comm, inputs):
+        def step(t, n):
+            return eb.shift(1 / (floored(t) + 3), 0, 1) * inputs["rate"]
+
+        eb.add_misfit(eb.time_loop(step, inputs["start"][...], steps=2) ** 2)
+
+    rng = np.random.default_rng(0)
+    inputs = {"start": rng.random((3, 16, 24)), "rate": rng.normal(size=(3, 16, 24))}
+    plain, compiled = (
+        gradient(model, inputs, wrt="start", ranks=1, interpret=way).gradient["start"].values
+        for way in (True, False)
+    )
+    np.testing.assert_array_equal(compiled, plain)
+
+
+def times(factor):
+    return eb.custom_gradient(lambda _, result, c: (c * factor,))(lambda x: x * factor)
+
+
+def swap(comm, x):
+    other = (comm.rank + 1) % comm.size
+    return comm.sendrecv(x, dest=other, source=other)
+
+
+def over_a_solution(comm, k, x):
+    return times(eb.conjugate_gradient(comm, lambda v: (1 + k) * v, x))(x)
+
+
+def through_a_sum(comm, k, x):
+    rule = eb.custom_gradient(lambda _, result, c: (comm.allreduce(c) * k,))
+    return x * rule(lambda x: comm.sum(k * x))(x)
+
+
+def through_a_message(comm, k, x):
+    rule = eb.custom_gradient(lambda _, result, c: (k * swap(comm, c),))
+    return rule(lambda x: swap(comm, k * x))(x)
+
+
+def over_an_open_sum(comm, k, x):
+    total = comm.iallreduce(k.sum())
+    rule = eb.custom_gradient(lambda given, result, c: (c * result / given[0],))
+    return rule(lambda x: x * total.wait())(x)
+
+
+def leaving_a_sum_open(comm, k, x):
+    rule = eb.custom_gradient(lambda _, result, c: (2 * c[0],))
+    twice, total = rule(lambda k: (2 * k, comm.iallreduce(k.sum())))(k)
+    return twice * total.wait()
+
+
+def over_a_loop_of_no_turns(comm, k, x):
+    return times(eb.while_loop(lambda k: comm.sum(k) > 100, np.ones_like, k, most=1))(x)
+
+
+def with_no_argument(comm, k, x):
+    return eb.custom_gradient(lambda *_: ())(lambda: k * x)()
+
+
+def in_an_inner_function(comm, k, x):
+    return eb.custom_gradient(lambda _, result, c: (c * k,))(lambda x: times(k)(x))(x)
+
+
+def over_a_received_value(comm, k, x):
+    return times(swap(comm, k))(x)
+
+
+def squares_of(terms):
+    def model(comm, inputs):
+        mine = slice(CELLS * comm.rank // comm.size, CELLS * (comm.rank + 1) // comm.size)
+        eb.add_misfit(terms(comm, inputs["k"][mine], inputs["x"][mine]) ** 2, own=True)
+
+    return model
+
+
+@pytest.mark.parametrize(
+    "terms",
+    [
+        over_a_solution,
+        through_a_sum,
+        through_a_message,
+        over_an_open_sum,
+        leaving_a_sum_open,
+        over_a_loop_of_no_turns,
+        with_no_argument,
+        in_an_inner_function,
+        over_a_received_value,
+    ],
+)
+def test_a_way_that_no_rule_covers_is_refused(gradient, terms):
+    with pytest.raises(eb.Error, match=r"test_rules.py:\d+: this function has a custom rule, but"):
+        for_k(gradient, squares_of(terms), ranks=RANKS)
+
+
+def hidden_as_advised(comm, k, x):
+    return times(eb.stop_gradient(eb.conjugate_gradient(comm, lambda v: (1 + k) * v, x)))(k)
+
+
+def only_recorded(comm, k, x):
+    eb.record("seen", times(k)(x).sum())
+    return k * x
+
+
+def beside_a_solver_with_the_same_tag(comm, k, x):
+    def solve(b):
+        return b / k + 0 * swap(comm, b / k)
+
+    solution = eb.linear_solve(lambda v: k * v, x, solve, solve)
+    rule = eb.custom_gradient(lambda _, result, c: (swap(comm, c),))
+    return rule(lambda x: swap(comm, x))(solution)
+
+
+@pytest.mark.parametrize(
+    ("terms", "plain"),
+    [
+        (hidden_as_advised, lambda k: k * X / (1 + k.real)),
+        (only_recorded, lambda k: k * X),
+        (beside_a_solver_with_the_same_tag, lambda k: X / k),
+    ],
+)
+def test_a_rule_that_hides_nothing_is_accepted(gradient, terms, plain):
+    found = for_k(gradient, squares_of(terms), ranks=RANKS)
+    np.testing.assert_allclose(found, slopes(lambda k: plain(k) ** 2, K), rtol=1e-9)
