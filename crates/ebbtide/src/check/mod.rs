@@ -1,10 +1,12 @@
 //! Tests a gradient against plain runs of its model, and against the same model on one rank.
 
+mod input;
 mod sweep;
 
 pub use sweep::{Step, Sweep};
 
 use crate::{Client, Error, Options, Outcome, Problem, Result, Tensor, Watch};
+use input::Found;
 use serde::Serialize;
 use std::collections::BTreeMap;
 use std::fmt;
@@ -46,7 +48,7 @@ pub enum OneRank {
 }
 
 impl Client {
-    /// Runs the gradient, and about twenty plain runs for each of its inputs. `one_rank` traces the
+    /// Runs the gradient, and twenty or more plain runs for each input. `one_rank` traces the
     /// same model for a single rank; if it fails, or that run does, the check says so and goes on.
     pub fn check(
         &self,
@@ -56,25 +58,27 @@ impl Client {
         watch: Watch,
     ) -> Result<Check> {
         let outcome = self.gradient(problem, options, watch)?;
-        let (mut moved, mut inputs) = (problem.clone(), BTreeMap::new());
+        let mut inputs = BTreeMap::new();
         for (name, gradient) in &outcome.gradient {
-            let start = &problem.inputs[name];
-            let direction = direction(&start.elements);
-            let terms = || direction.iter().zip(&gradient.elements).map(|(d, g)| d * g);
-            let claim =
-                sweep::Claim { misfit: outcome.misfit, slope: terms().sum(), size: norm(terms()) };
-            let sweep = sweep::sweep(claim, |step| {
-                let elements =
-                    start.elements.iter().zip(&direction).map(|(x, d)| x + step * d).collect();
-                moved.inputs.insert(name.clone(), Tensor { shape: start.shape.clone(), elements });
-                match self.forward(&moved, options, watch) {
-                    Ok(plain) => Ok(Some(plain.misfit).filter(|misfit| misfit.is_finite())),
-                    Err(Error::Model(_)) => Ok(None),
+            let (start, mut moved) = (&problem.inputs[name], problem.clone());
+            let mut run = |elements: Vec<f64>, wants_gradient: bool| {
+                let shape = start.shape.clone();
+                moved.inputs.insert(name.clone(), Tensor { shape, elements: elements.into() });
+                let outcome = match wants_gradient {
+                    true => self.gradient(&moved, options, watch),
+                    false => self.forward(&moved, options, watch),
+                };
+                match outcome {
+                    Ok(Outcome { misfit, mut gradient, .. }) if misfit.is_finite() => {
+                        let gradient = gradient.remove(name).map(|x| x.elements.to_vec());
+                        Ok(Some(Found { misfit, gradient: gradient.unwrap_or_default() }))
+                    }
+                    Ok(_) | Err(Error::Model(_)) => Ok(None),
                     Err(error) => Err(error),
                 }
-            })?;
-            moved.inputs.insert(name.clone(), start.clone());
-            inputs.insert(name.clone(), sweep);
+            };
+            let found = Found { misfit: outcome.misfit, gradient: gradient.elements.to_vec() };
+            inputs.insert(name.clone(), input::check(&start.elements, &found, &mut run)?);
         }
 
         let alone = Options { memory: None, machines: None, ..options.clone() };
@@ -107,28 +111,6 @@ impl Client {
 
 pub(crate) fn norm(elements: impl IntoIterator<Item = f64>) -> f64 {
     elements.into_iter().fold(0.0, f64::hypot)
-}
-
-/// Moves each element by about its own size, so that steps mean the same in any units and a small
-/// step changes no sign. It is random, since the gradient's own direction hides what it leaves out.
-fn direction(start: &[f64]) -> Vec<f64> {
-    let finite = start.iter().copied().filter(|x| x.is_finite());
-    let typical = match norm(finite) {
-        0.0 => 1.0,
-        norm => norm / (start.len() as f64).sqrt(),
-    };
-    let mut random = fastrand::Rng::with_seed(0);
-    let mut towards = |&x: &f64| {
-        let size = if x == 0.0 {
-            typical
-        } else if x.is_finite() {
-            x.abs()
-        } else {
-            0.0
-        };
-        size * (0.5 + 0.5 * random.f64()) * if random.bool() { 1.0 } else { -1.0 }
-    };
-    start.iter().map(&mut towards).collect()
 }
 
 fn difference(parallel: &Outcome, serial: &Outcome) -> f64 {

@@ -25,6 +25,8 @@ pub struct Claim {
     pub slope: f64,
     /// The slope's size if its terms had not cancelled by chance.
     pub size: f64,
+    /// The misfit's noise, as far as another sweep has shown it.
+    pub noise: f64,
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -38,6 +40,20 @@ pub struct Sweep {
     pub relative_error: Option<f64>,
     /// From the largest step down. A step at which the model fails is left out.
     pub steps: Vec<Step>,
+    /// The sweeps that test what this one cannot see, each with what it is. `verdict` covers them.
+    pub further: Vec<(String, Sweep)>,
+}
+
+impl Sweep {
+    /// Whether it measured a slope, and found the gradient right.
+    pub(super) fn confirms(&self) -> bool {
+        self.verdict == Verdict::Right && self.difference.is_some_and(|slope| slope != 0.0)
+    }
+
+    pub(super) fn noise(&self) -> f64 {
+        let felt = Vec::from_iter(self.steps.iter().copied().filter(|step| step.change() > 0.0));
+        noise(&felt[felt.len().saturating_sub(2)..])
+    }
 }
 
 #[derive(Clone, Copy, Debug, Serialize)]
@@ -66,7 +82,12 @@ impl Step {
 }
 
 /// `misfit_at` gives the misfit some way along the direction, or `None` where the model fails.
-pub fn sweep(claim: Claim, mut misfit_at: impl FnMut(f64) -> Result<Option<f64>>) -> Result<Sweep> {
+/// Steps of 1 and more change signs, and are taken only if it `may_climb`.
+pub fn sweep(
+    claim: Claim,
+    may_climb: bool,
+    mut misfit_at: impl FnMut(f64) -> Result<Option<f64>>,
+) -> Result<Sweep> {
     let mut take = |power| -> Result<Option<Step>> {
         let size = 10f64.powi(power);
         let Some(ahead) = misfit_at(size)? else { return Ok(None) };
@@ -85,7 +106,7 @@ pub fn sweep(claim: Claim, mut misfit_at: impl FnMut(f64) -> Result<Option<f64>>
         let hidden = |top: &Step| {
             claim.rounding() / top.size > 1e-3 * NEGLIGIBLE * claim.scale(top.central())
         };
-        if !steps.first().is_some_and(hidden) {
+        if !may_climb || !steps.first().is_some_and(hidden) {
             break;
         }
         let Some(step) = take(power)? else { break };
@@ -96,7 +117,14 @@ pub fn sweep(claim: Claim, mut misfit_at: impl FnMut(f64) -> Result<Option<f64>>
         0.0 => 0.0,
         scale => (found - claim.slope).abs() / scale,
     });
-    Ok(Sweep { verdict, slope: claim.slope, difference, relative_error, steps })
+    Ok(Sweep {
+        verdict,
+        slope: claim.slope,
+        difference,
+        relative_error,
+        steps,
+        further: Vec::new(),
+    })
 }
 
 /// A central difference with its error bar.
@@ -115,7 +143,7 @@ impl Estimate {
 impl Claim {
     /// The least error in a misfit: its own rounding, and that of the moved input.
     fn rounding(&self) -> f64 {
-        4.0 * f64::EPSILON * (self.misfit.abs() + self.size)
+        (4.0 * f64::EPSILON * (self.misfit.abs() + self.size)).max(self.noise)
     }
 
     fn scale(&self, slope: f64) -> f64 {
@@ -141,9 +169,7 @@ impl Claim {
         if greatest(&smallest[1..], Step::change) > 0.1 * greatest(steps, Step::change) {
             return (Verdict::Inconclusive, None);
         }
-        // At the smallest steps curvature has died away, and what is left is the model's noise.
-        let noise =
-            greatest(&smallest[1..], |step| step.size * step.gap().abs()).max(self.rounding());
+        let noise = noise(&smallest[1..]).max(self.rounding());
 
         let matters = |step: &&Step| step.gap().abs() > NEGLIGIBLE * self.scale(step.central());
         if let Some(step) = lasting_gap(steps, noise).filter(matters) {
@@ -179,6 +205,11 @@ impl Claim {
         let counted = estimates.iter().copied().enumerate().filter(counts);
         counted.map(|(_, found)| found).min_by(|a, b| a.bar.total_cmp(&b.bar))
     }
+}
+
+/// At the smallest steps curvature has died away, and what is left is the model's noise.
+fn noise(smallest: &[Step]) -> f64 {
+    greatest(smallest, |step| step.size * step.gap().abs())
 }
 
 fn greatest(steps: &[Step], of: impl Fn(&Step) -> f64) -> f64 {
@@ -220,7 +251,8 @@ impl fmt::Display for Sweep {
             last = Some(step);
         }
         write!(f, " gradient  {:18.10e}", self.slope)?;
-        self.relative_error.iter().try_for_each(|error| write!(f, "  differs by {error:.1e}"))
+        self.relative_error.iter().try_for_each(|error| write!(f, "  differs by {error:.1e}"))?;
+        self.further.iter().try_for_each(|(what, sweep)| write!(f, "\n\n{what}:\n{sweep}"))
     }
 }
 
@@ -229,8 +261,10 @@ mod tests {
     use super::*;
 
     fn verdict(misfit: impl Fn(f64) -> f64, at: f64, slope: f64) -> Verdict {
-        let claim = Claim { misfit: misfit(at), slope, size: slope.abs() };
-        sweep(claim, |step| Ok(Some(misfit(at + step)).filter(|x| x.is_finite()))).unwrap().verdict
+        let claim = Claim { misfit: misfit(at), slope, size: slope.abs(), noise: 0.0 };
+        sweep(claim, true, |step| Ok(Some(misfit(at + step)).filter(|x| x.is_finite())))
+            .unwrap()
+            .verdict
     }
 
     /// Noise of about a thousand roundings, as an iterative solver leaves.
