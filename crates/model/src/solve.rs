@@ -2,7 +2,7 @@
 
 use crate::error::ensure;
 use crate::trace::{Mark, keeping_site, mark};
-use crate::{Carried, Comm, State, Traced, check, custom, index, select, stack, while_loop, zeros};
+use crate::{Comm, Traced, check, custom, index, select, stack, while_loop, zeros};
 use ebbtide_ir::DType;
 
 /// The `x` for which `apply(x)` equals `b`. `apply` is linear in `x`, and derivatives reach all
@@ -45,16 +45,21 @@ fn solve_beside(
     )
 }
 
-/// Products with the matrix are renewed after this many turns, before their rounding errors show.
-const RENEWED_EVERY: u64 = 16;
-/// They are also renewed when the residual has shrunk by this factor, since those errors have not.
-const RENEWED_BELOW: f64 = 1e-8;
+/// How often the method may start, each time from the true residual of its last solution.
+const STARTS: u64 = 4;
+/// What rounding leaves of a residual, relative to the norms of the matrix and the solution.
+const ROUNDING: f64 = 4.0 * f64::EPSILON;
+/// How much further off the last start may end. A matrix that is itself applied by a solver is noisy.
+const SLACK: f64 = 100.0;
+/// Neither excuses a relative residual above this, which is a sign of a singular matrix.
+const MOST_EXCUSED: f64 = 1e-3;
 
 /// Conjugate gradients, for a symmetric positive definite matrix whose unknowns are spread over
 /// the ranks. Its sums are exact, so it takes the same iterations for every rank count.
 #[derive(Clone, Copy, Debug)]
 pub struct ConjugateGradient {
-    /// The norm of the residual to stop at, relative to that of the right-hand side.
+    /// The norm of the residual to stop at, relative to that of the right-hand side. The true
+    /// residual may exceed it by the rounding of the matrix's product.
     pub tolerance: f64,
     /// Needing more iterations fails the job.
     pub most: u64,
@@ -127,8 +132,8 @@ impl ConjugateGradient {
         solve_beside(apply, b, start, |b| solve(b, guess, ""), solve_transposed)
     }
 
-    /// The pipelined form of Ghysels and Vanroose, in which a turn's sums travel together with the
-    /// messages of `apply`. It carries the matrix's products along, and so must renew them often.
+    /// The usual form of the method. The residual that it carries drifts from the true one, so that
+    /// is worked out at the end, and the method starts again from it if need be.
     fn iterate(
         self,
         comm: &Comm,
@@ -144,87 +149,59 @@ impl ConjugateGradient {
             Some(guess) => start_from(comm, apply, b, guess),
             None => (nothing, b, comm.sum(b * b)),
         };
-        let target = scale * self.tolerance.powi(2);
-        let lift = |x: Traced| {
-            let descent = precondition(x);
-            (descent, apply(descent))
+        let (target, most_excused) = (self.tolerance * scale.sqrt(), MOST_EXCUSED * scale.sqrt());
+        let measure = |residual: Traced| {
+            let descent = precondition(residual);
+            let [error, progress] = dots(comm, [(residual, residual), (residual, descent)]);
+            (descent, error.sqrt(), progress)
         };
-        let turn = |Turn { x, r, p, s, u, w, q, z, length, progress, done, .. }, floor: Traced| {
-            let sums = start_dots(comm, [(r, r), (r, u), (u, w)]);
-            let (m, n) = lift(w);
-            let [error, next, curvature] = sums();
-            let moved = error.gt(target) & error.gt(floor) & done.lt(self.most);
-            let kept = select(done.eq(0), 0.0, next / progress);
-            let step =
-                select(moved, next, 0.0) / select(moved, curvature - kept * next / length, 1.0);
-            let [s, q, z] = [(w, s), (m, q), (n, z)].map(|(new, old)| new + kept * old);
-            let p = select(moved, u + kept * p, p);
-            let (x, [r, u, w]) =
-                (x + step * p, [(r, s), (u, q), (w, z)].map(|(a, b)| a - step * b));
-            let (length, progress) = (select(moved, step, length), select(moved, next, progress));
-            Turn { x, r, p, s, u, w, q, z, length, progress, error, done: done + moved, moved }
+        // Gives the step that removes a residual, the norm of what is left, and the turns so far.
+        let descend = |residual: Traced, done: Traced| {
+            let (direction, error, progress) = measure(residual);
+            let (step, .., error, done) = while_loop(
+                self.most,
+                (nothing, residual, direction, progress, error, done),
+                |&(.., error, done), _| error.gt(target) & done.lt(self.most),
+                |(step, residual, direction, progress, _, done), _| {
+                    let image = apply(direction);
+                    let [curvature] = dots(comm, [(direction, image)]);
+                    let length = progress / curvature;
+                    let residual = residual - length * image;
+                    let (descent, error, next) = measure(residual);
+                    let turned = descent + next / progress * direction;
+                    (step + length * direction, residual, turned, next, error, done + 1)
+                },
+            );
+            (step, mark(error, Mark::Iterates), done)
         };
-        let one = Traced::from(1.0);
-        let falls = (self.tolerance.ln() / RENEWED_BELOW.ln()).ceil() as u64;
-        let ((x, ..), _, (error, ..), _) = while_loop(
-            self.most / RENEWED_EVERY + falls + 2,
-            ((x, residual, nothing), (one, one), (one, Traced::from(0), Traced::from(true)), scale),
-            |&(_, _, (error, done, moved), _), _| moved | error.gt(target) & done.lt(self.most),
-            |((x, r, p), (length, progress), (_, done, _), floor), _| {
-                let sum = start_dots(comm, [(r, r)]);
-                let s = apply(p);
-                let ((u, w), (q, z), [error]) = (lift(r), lift(s), sum());
-                let floor = select(error.le(floor), error * RENEWED_BELOW.powi(2), floor);
-                let moved = true.into();
-                let Turn { x, r, p, length, progress, error, done, moved, .. } = while_loop(
-                    RENEWED_EVERY,
-                    Turn { x, r, p, s, u, w, q, z, length, progress, error, done, moved },
-                    |last, taken| last.moved & taken.lt(RENEWED_EVERY),
-                    |last, _| turn(last, floor),
-                );
-                mark(error, Mark::Iterates);
-                ((x, r, p), (length, progress), (error, done, moved), floor)
+        let (x, _, error, allowed, _) = while_loop(
+            STARTS,
+            (x, residual, Traced::from(f64::INFINITY), target, Traced::from(0)),
+            |&(.., error, allowed, done), starts| {
+                starts.eq(0) | error.gt(allowed) & done.lt(self.most) & starts.lt(STARTS)
+            },
+            |(x, residual, .., done), _| {
+                let (step, left, done) = descend(residual, done);
+                let x = x + step;
+                let residual = b - apply(x);
+                // Rounding errors lie in the largest rows, so they show the norm of the matrix.
+                let image = apply(residual);
+                let [error, image, length] =
+                    dots(comm, [(residual, residual), (image, image), (x, x)]).map(Traced::sqrt);
+                let rounding = ROUNDING * length * (image / select(error.gt(0), error, 1.0));
+                let allowed = target + select(rounding.lt(most_excused), rounding, most_excused);
+                (x, residual, error, select(left.le(target), allowed, 0.0), done)
             },
         );
         mark(error, Mark::Iterates);
+        let is_near = error.le(SLACK * allowed) & error.le(most_excused);
         let failure = format!(
             "conjugate gradients did not converge to {:e} in {} iterations; \
              is the matrix symmetric, positive definite and finite?{hint}",
             self.tolerance, self.most
         );
-        check(error.le(target), &failure);
+        check(error.le(target) | error.le(allowed) | is_near, &failure);
         x * size
-    }
-}
-
-/// What one turn leaves to the next, with `A` for the matrix and `M` for the preconditioner.
-#[derive(Clone)]
-struct Turn {
-    /// The solution, its residual, and the last direction.
-    x: Traced,
-    r: Traced,
-    p: Traced,
-    /// `A p`, `M r`, `A u`, `M s` and `A q`.
-    s: Traced,
-    u: Traced,
-    w: Traced,
-    q: Traced,
-    z: Traced,
-    /// The last step along `p`, and `r . u` before it.
-    length: Traced,
-    progress: Traced,
-    /// `r . r` as the turn found it.
-    error: Traced,
-    /// The steps so far, and whether this turn took one. If it did not, the products are spoiled.
-    done: Traced,
-    moved: Traced,
-}
-
-impl State for Turn {
-    fn visit(&mut self, visitor: &mut dyn FnMut(&mut Carried)) {
-        let Self { x, r, p, s, u, w, q, z, length, progress, error, done, moved } = self;
-        let parts = [x, r, p, s, u, w, q, z, length, progress, error, done, moved];
-        parts.into_iter().for_each(|part| part.visit(visitor));
     }
 }
 
@@ -264,19 +241,8 @@ fn check_symmetry(comm: &Comm, apply: &impl Fn(Traced) -> Traced, u: Traced) {
 }
 
 fn dots<const N: usize>(comm: &Comm, pairs: [(Traced, Traced); N]) -> [Traced; N] {
-    start_dots(comm, pairs)()
-}
-
-/// Gives the means to wait for them.
-fn start_dots<const N: usize>(
-    comm: &Comm,
-    pairs: [(Traced, Traced); N],
-) -> impl Fn() -> [Traced; N] {
     // Kernels write whole layers, so a stack of those needs no copies.
     let layer = |x: Traced| if let [len] = x.shape()[..] { x.reshape(&[1, len]) } else { x };
-    let request = comm.start_sum(stack(&pairs.map(|(a, b)| layer(a * b)), 0), &[N], true);
-    move || {
-        let totals = request.wait().data;
-        std::array::from_fn(|i| totals.get(index![i]))
-    }
+    let totals = comm.sums(stack(&pairs.map(|(a, b)| layer(a * b)), 0), 1);
+    std::array::from_fn(|i| totals.get(index![i]))
 }
