@@ -19,6 +19,8 @@ pub struct Coast {
     starts: Vec<u32>,
     ends: Vec<u32>,
     cells: usize,
+    /// Marks those cells, in row-major order.
+    pub near: Vec<bool>,
 }
 
 impl Coast {
@@ -52,7 +54,7 @@ impl Coast {
                 (starts[back * ny + y], ends[x * ny + y]) = (start, end);
             }
         }
-        Self { shape, starts, ends, cells: near.iter().filter(|&&near| near).count() }
+        Self { shape, starts, ends, cells: near.iter().filter(|&&near| near).count(), near }
     }
 
     pub fn cells(&self) -> usize {

@@ -29,9 +29,9 @@ pub struct GridOptions<'a> {
     pub halo: usize,
     /// Whether y and x wrap round.
     pub periodic: [bool; 2],
-    /// Marks the cells that matter. Land further than `halo` from them may then belong to no rank,
-    /// and halos hold zero there. So that the tiling does not show, all land is left out of sums and
-    /// extremes, and is NaN in records.
+    /// Marks the cells that matter. Land further than `halo` from them may then belong to no rank.
+    /// So that the tiling does not show, an exchanged field holds zero there, and all land is left
+    /// out of sums and extremes, and is NaN in records.
     pub wet: Option<Mask<'a>>,
     /// How many steps of a time loop share one exchange, where that is valid. With `None`, it is
     /// chosen from the step and the tiles.
@@ -110,6 +110,8 @@ struct Layout {
     wet: Option<Arc<Vec<bool>>>,
     /// Whether some land is so far from water that a tiling may leave it out.
     has_inland: bool,
+    /// With a mask, the cells that every tiling covers.
+    near_water: Option<Vec<bool>>,
 }
 
 #[derive(Clone, Debug)]
@@ -159,11 +161,13 @@ impl Grid {
                     tiles: tiling::cover(shape, ranks, frame(cells)),
                     wet: None,
                     has_inland: false,
+                    near_water: None,
                 };
             };
             let coast = coast::Coast::new(shape, periodic, width, &wet);
             let tiles = coast.cover(ranks, frame(coast.cells()));
-            Layout { tiles, wet: Some(wet.into()), has_inland: coast.cells() < cells }
+            let has_inland = coast.cells() < cells;
+            Layout { tiles, wet: Some(wet.into()), has_inland, near_water: Some(coast.near) }
         });
         comm.collective(call);
         layout.note_land(shape, comm.rank(), width);
@@ -276,7 +280,8 @@ impl Grid {
     #[track_caller]
     pub fn exchange(&self, fields: &[Traced]) -> Vec<Traced> {
         let given = Vec::from_iter(fields.iter().map(|&x| (x, self.halo.padded_cells())));
-        let (start, padded, end) = (Moment::now(), self.exchange_cells(&given), Moment::now());
+        let start = Moment::now();
+        let (padded, end) = (self.exchange_cells(&given, self.without_inland()), Moment::now());
         for (field, &result) in fields.iter().zip(&padded).filter(|_| self.width > 0) {
             let field = field.value().expect("a field is no plain number");
             self.note(result, Origin::Exchange { field, made: start.0..end.0 });
@@ -284,9 +289,33 @@ impl Grid {
         padded
     }
 
-    /// Gives each field the part of its halo that lies in these cells. The rest holds zero.
+    /// Marks the cells of a padded field that are on the grid and near water, unless none is inland.
+    /// Whether a rank has an inland cell depends on the tiling, so no other cell may see one.
     #[track_caller]
-    fn exchange_cells(&self, fields: &[(Traced, Cells)]) -> Vec<Traced> {
+    fn without_inland(&self) -> Option<Traced> {
+        let near = self.layout.near_water.as_ref().filter(|_| self.width > 0)?;
+        let (tile, width) = (self.tile(), self.width as isize);
+        let [rows, columns] = [0, 1].map(|axis| {
+            let (own, extent) = ([&tile.y, &tile.x][axis], self.shape[axis] as isize);
+            let cell = |place: isize| {
+                let exists = self.periodic[axis] || (0..extent).contains(&place);
+                exists.then(|| place.rem_euclid(extent) as usize)
+            };
+            Vec::from_iter((own.start as isize - width..own.end as isize + width).map(cell))
+        });
+        let cells = || {
+            let places = rows.iter().flat_map(|&y| columns.iter().map(move |&x| y.zip(x)));
+            places.map(|place| place.map(|(y, x)| near[y * self.shape[1] + x]))
+        };
+        cells().find(|&is_near| is_near == Some(false))?;
+        let marks = Vec::from_iter(cells().map(|is_near| f64::from(is_near == Some(true))));
+        Some(constant(DType::Bool, &self.padded_shape(), &marks))
+    }
+
+    /// Gives each field the part of its halo that lies in these cells. The rest holds zero, and so
+    /// does all that is not `kept`.
+    #[track_caller]
+    fn exchange_cells(&self, fields: &[(Traced, Cells)], kept: Option<Traced>) -> Vec<Traced> {
         let mut padded = Vec::new();
         for &(field, cells) in fields {
             let (tile, reach) = (self.interior(field), self.halo.reach(cells));
@@ -295,7 +324,8 @@ impl Grid {
             let call = format!("exchange of {} layers {layers}, as far as {reach:?}", ty.dtype);
             padded.push((tile.pad(&[(width, width); 2], 0), reach, self.comm.collective(call)));
         }
-        let padded = self.halo.exchange(padded);
+        let masked = |x: Traced| Some(select(kept?, x, Traced::from(false).cast(x.dtype())));
+        let padded = self.halo.exchange(padded).into_iter().map(|x| masked(x).unwrap_or(x));
         fields.iter().zip(padded).map(|(&(x, _), padded)| self.exchanged(x, padded)).collect()
     }
 

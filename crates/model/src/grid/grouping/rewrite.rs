@@ -24,6 +24,7 @@ pub(super) fn time_loop(inst: Inst, found: &Loop, plan: &Plan, grid: &Grid) {
         found,
         plan,
         owned: wide.halo.owned(),
+        near_water: wide.without_inland(),
         wide,
         fields: vec![None; found.nodes.len()],
         names: FxHashMap::default(),
@@ -62,6 +63,8 @@ struct Writer<'a> {
     wide: Grid,
     /// The cells of the frame that some rank owns.
     owned: Traced,
+    /// Those that an exchange keeps, if it clears some land.
+    near_water: Option<Traced>,
     /// By node, its field on the frame.
     fields: Vec<Option<Traced>>,
     /// What the step being written calls the values of the model's.
@@ -88,7 +91,7 @@ impl Writer<'_> {
             };
             (tile, self.wide.halo.padded_cells())
         };
-        let fields = self.wide.exchange_cells(&Vec::from_iter(fetched.iter().map(tile)));
+        let fields = self.wide.exchange_cells(&Vec::from_iter(fetched.iter().map(tile)), None);
         for (node, field) in fetched.into_iter().zip(fields) {
             self.fields[node] = Some(match nodes[node].kind {
                 Kind::Fetch { exchanged: true } => field,
@@ -155,8 +158,11 @@ impl Writer<'_> {
             Kind::Exchange => {
                 let Arg::Field(field, _) = node.args[0] else { unreachable!("it takes a field") };
                 let field = self.fields[field].expect("it comes before its uses");
-                let result = select(self.owned, field, Traced::from(false).cast(ty.dtype));
-                self.stand_ins.insert(value(result), self.before_exchange(field));
+                let kept = self.near_water.unwrap_or(self.owned);
+                let result = select(kept, field, Traced::from(false).cast(ty.dtype));
+                if self.near_water.is_none() {
+                    self.stand_ins.insert(value(result), self.before_exchange(field));
+                }
                 result
             }
             Kind::Read { .. } => {
@@ -274,7 +280,7 @@ impl Writer<'_> {
         let (work, mut rest) = work_first(&fields);
         let last = rest.iter().rposition(|inst| inst.outs.iter().any(|out| fields.contains(out)));
         work.into_iter().chain(rest.drain(..last.map_or(0, |last| last + 1))).for_each(append);
-        let received = self.wide.exchange_cells(&sent);
+        let received = self.wide.exchange_cells(&sent, None);
         rest.into_iter().for_each(append);
         for ((&slot, &cells), field) in slots.into_iter().zip(received) {
             // The adjoint can then read from the next state what it would have to compute again.
