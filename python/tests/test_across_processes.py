@@ -141,9 +141,9 @@ def test_a_collective_is_polled_before_the_message_that_lets_the_next_rank_join(
             if comm.rank > 0:
                 x = mix(x, comm.recv(x, comm.rank - 1))
             request = comm.iallreduce(x, op)
-            _, early = request.test()
+            done, early = request.test()
             comm.send(x, comm.rank + 1 if comm.rank + 1 < RANKS else eb.PROC_NULL)
-            return mix(x, 0.1 * (early + request.wait()))
+            return mix(x, 0.1 * (early + ~done * request.wait()))
 
         return eb.time_loop(step, x, STEPS)
 

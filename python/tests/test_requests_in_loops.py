@@ -123,3 +123,113 @@ def test_a_request_that_a_loop_does_not_carry_is_refused():
 
     with pytest.raises(eb.TraceError, match=r"may complete `requests\[0\]`, so carry"):
         eb.trace(model, {"x": np.ones(3)})
+
+
+def polled(requests, x):
+    for request in requests:
+        request.test()
+    return requests
+
+
+def one_of_them(requests, x):
+    eb.waitany(requests)
+    return requests
+
+
+def some_of_them(requests, x):
+    eb.waitsome(requests)
+    return requests
+
+
+def polled_by_a_loops_test(requests, x):
+    return eb.while_loop(lambda left: ~left[0].test()[0], lambda left: left, requests, most=3)
+
+
+def polled_in_a_loop(requests, x):
+    return eb.for_loop(lambda left, _: polled(left, x), requests, 3)
+
+
+def one_in_each_step(requests, x):
+    return eb.time_loop(lambda left, n: one_of_them(left, x), requests, 3)
+
+
+def polled_in_one_branch(requests, x):
+    eb.when(x[0] > 0, lambda: polled(requests, x) and None)
+    return requests
+
+
+def polled_in_the_other_branch(requests, x):
+    return eb.when(x[0] > 0, lambda: requests, lambda: polled(requests, x))
+
+
+def polled_in_nested_loops(requests, x):
+    return eb.time_loop(lambda left, n: polled_in_a_loop(left, x), requests, 2)
+
+
+@pytest.mark.parametrize(("ranks", "sign"), [(1, 1), (3, -1)])
+@pytest.mark.parametrize(
+    "complete",
+    [
+        polled,
+        one_of_them,
+        some_of_them,
+        polled_by_a_loops_test,
+        polled_in_a_loop,
+        one_in_each_step,
+        polled_in_one_branch,
+        polled_in_the_other_branch,
+        polled_in_nested_loops,
+    ],
+)
+def test_a_wait_gives_what_came_earlier(gradient, complete, ranks, sign):
+    def model(comm, inputs):
+        statuses = eb.Status(), eb.Status()
+        once, twice = eb.waitall(complete(posted(comm, inputs), inputs["x"][:]), statuses)
+        for status in statuses:
+            eb.check((status.source == (comm.rank - 1) % comm.size) & (status.count == 3), "lost")
+        eb.add_misfit(once + 10 * twice, own=True)
+
+    result = gradient(model, {"x": np.array([sign, 1.0, 2])}, wrt="x", ranks=ranks, interpret=True)
+    assert result.misfit == 21 * ranks * (sign + 3)
+    assert result.gradient["x"].values.tolist() == [21 * ranks] * 3
+
+
+@pytest.mark.parametrize("ranks", [1, 3])
+def test_a_sum_is_tested_in_one_step_and_awaited_in_the_next(gradient, ranks):
+    def model(comm, inputs):
+        mine = inputs["x"][6 * comm.rank // comm.size : 6 * (comm.rank + 1) // comm.size]
+
+        def step(total, n):
+            later = comm.isum(mine * total.wait())
+            later.test()
+            return later
+
+        eb.add_misfit(eb.time_loop(step, comm.isum(mine), 2).wait())
+
+    result = gradient(model, {"x": np.arange(6.0)}, wrt="x", ranks=ranks, interpret=True)
+    assert result.misfit == 15**3
+    assert result.gradient["x"].values.tolist() == [3 * 15**2] * 6
+
+
+@pytest.mark.parametrize("is_traced", [False, True])
+@pytest.mark.parametrize("way", ["waitany", "in a loop", "waitsome"])
+def test_a_receive_from_no_rank_completes_once(forward, way, is_traced):
+    def model(comm, inputs):
+        nobody = eb.PROC_NULL + 0 * inputs["i"][...] if is_traced else eb.PROC_NULL
+        requests = [comm.irecv((), 0), comm.irecv((), nobody)]
+        comm.send(1.0, 0)
+
+        def count(state, turn):
+            counts, left = state
+            if way == "waitsome":
+                return counts + eb.waitsome(left)[0], left
+            return counts + (eb.waitany(left)[0] == np.arange(2)), left
+
+        state = eb.zeros(2), requests
+        if way == "in a loop":
+            state = eb.for_loop(count, state, 3)
+        else:
+            state = count(count(count(state, 0), 1), 2)
+        eb.record("counts", state[0])
+
+    assert forward(model, {"i": 1}, interpret=True).outputs["counts"].values.tolist() == [1, 1]

@@ -1,13 +1,44 @@
 //! Loops, branches and custom derivatives. Each body is traced once.
 
 use crate::error::ensure;
-use crate::state::{conform, flatten, flatten_like, refill};
-use crate::trace::{block, continue_block, emit, emit_all, keeping_site};
+use crate::state::{buffers, conform, flatten, flatten_like, join_buffers, refill, with_buffers};
+use crate::trace::{self, block, continue_block, emit, emit_all, keeping_site};
 use crate::{Request, State, Traced};
-use ebbtide_ir::{DType, Op, Type};
+use ebbtide_ir::{Block, DType, Op, Type};
 
 fn types(arrays: &[Traced]) -> Vec<Type> {
     arrays.iter().map(|x| x.ty()).collect()
+}
+
+/// Traces a loop's body, and gives the first state in the form that the loop carries. `body` gets
+/// that form, and the means to flatten a later state like it. If it completes a request that had no
+/// buffer, the form gains one and the body is traced again.
+#[track_caller]
+fn loop_body<S: State>(
+    mut form: S,
+    body: impl Fn(&S, &mut dyn FnMut(&S) -> Vec<Traced>) -> Block,
+) -> (S, Block) {
+    loop {
+        let (calls, mut wanted) = (trace::with(|recorder| recorder.count_calls()), buffers(&form));
+        let traced = body(&form, &mut |next| {
+            join_buffers(&mut wanted, next);
+            flatten_like(&form, next)
+        });
+        if wanted == buffers(&form) {
+            return (form, traced);
+        }
+        trace::with(|recorder| recorder.rewind_calls(&calls));
+        form = with_buffers(&form, &wanted);
+    }
+}
+
+/// A block that may run several times within a step.
+#[track_caller]
+fn repeating_block(params: &[Type], body: impl FnOnce(&[Traced]) -> Vec<Traced>) -> Block {
+    trace::with(|recorder| recorder.repeating += 1);
+    let traced = block(params, body);
+    trace::with(|recorder| recorder.repeating -= 1);
+    traced
 }
 
 /// Takes `steps` time steps. `step` maps the state and the step's number, from 0, to the next
@@ -32,12 +63,21 @@ pub fn time_loop_until<S: State>(
     initial: S,
     step: impl Fn(S, Traced) -> (S, Traced),
 ) -> S {
-    let finals = strided_loop(steps, 1, &flatten(&initial), |params| {
-        let n = emit(Op::Step, &[]);
-        let (next, stop) = keeping_site(|| step(refill(&initial, params), n));
-        [vec![!stop], flatten_like(&initial, &next)].concat()
+    let nested = trace::with(|recorder| recorder.builder.depth()) > 0;
+    ensure!(
+        !nested,
+        Malformed,
+        "a time loop cannot be inside another loop or a branch; within a step, use `for_loop`"
+    );
+    let (initial, body) = loop_body(initial, |form, flatten_next| {
+        block(&types(&flatten(form)), |params| {
+            let n = emit(Op::Step, &[]);
+            let (next, stop) = keeping_site(|| step(refill(form, params), n));
+            [vec![!stop], flatten_next(&next)].concat()
+        })
     });
-    refill(&initial, &finals)
+    let op = Op::TimeLoop { steps, stride: 1, body: body.into() };
+    refill(&initial, &emit_all(op, &flatten(&initial), None))
 }
 
 /// A time loop whose `body` stands for `stride` steps, and also says whether to go on.
@@ -48,12 +88,6 @@ pub(crate) fn strided_loop(
     initial: &[Traced],
     body: impl FnOnce(&[Traced]) -> Vec<Traced>,
 ) -> Vec<Traced> {
-    let nested = crate::trace::with(|recorder| recorder.builder.depth()) > 0;
-    ensure!(
-        !nested,
-        Malformed,
-        "a time loop cannot be inside another loop or a branch; within a step, use `for_loop`"
-    );
     let body = block(&types(initial), body).into();
     emit_all(Op::TimeLoop { steps, stride, body }, initial, None)
 }
@@ -80,18 +114,16 @@ pub fn polling_loop<S: State>(
     body: impl Fn(S, Traced) -> S,
 ) -> S {
     let (begin, initial) = keeping_site(|| go_on(initial, 0.into()));
-    let arrays = flatten(&initial);
-    let params = [vec![Type::scalar(DType::Int)], types(&arrays)].concat();
-    let body = block(&params, |params| {
-        let next = keeping_site(|| body(refill(&initial, &params[1..]), params[0]));
-        let next = flatten_like(&initial, &next);
-        let (more, next) = go_on(refill(&initial, &next), params[0] + 1);
-        [vec![more], flatten(&next)].concat()
+    let (initial, body) = loop_body(initial, |form, flatten_next| {
+        let params = [vec![Type::scalar(DType::Int)], types(&flatten(form))].concat();
+        repeating_block(&params, |params| {
+            let next = keeping_site(|| body(refill(form, &params[1..]), params[0]));
+            let (more, next) = go_on(refill(form, &flatten_next(&next)), params[0] + 1);
+            [vec![more], flatten_next(&next)].concat()
+        })
     });
-    refill(
-        &initial,
-        &emit_all(Op::Repeat { most, body: body.into() }, &[vec![begin], arrays].concat(), None),
-    )
+    let args = [vec![begin], flatten(&initial)].concat();
+    refill(&initial, &emit_all(Op::Repeat { most, body: body.into() }, &args, None))
 }
 
 /// Repeats `body` within a step, as a faster component sub-cycles. It gets the turn's number.
@@ -122,15 +154,20 @@ pub fn when_completing<S: State>(
     let mut form = None;
     let then = block(&[], |_| flatten(form.insert(then())));
     let (mut form, mut last) = ((form.expect("the branch was traced"), Vec::new()), Vec::new());
+    let mut wanted = Vec::new();
     let otherwise = block(&[], |_| {
         let (state, pairs) = keeping_site(otherwise);
         let requests: Vec<_>;
         (form.1, requests) = pairs.into_iter().unzip();
-        last = flatten_like(&form, &(state, requests));
+        let second = (state, requests);
+        wanted = buffers(&form);
+        join_buffers(&mut wanted, &second);
+        last = flatten_like(&with_buffers(&form, &wanted), &second);
         last.clone()
     });
     // The first branch may have given a plain number where the second gives more.
     let then = continue_block(then, || {
+        form = with_buffers(&form, &wanted);
         flatten(&form).into_iter().zip(last).map(|(x, like)| conform(x, like)).collect()
     });
     refill(
@@ -158,7 +195,7 @@ pub fn custom<X: State, Y: State>(
     let forward = block(&x_types, |params| flatten(y.insert(forward(refill(&x, params)))));
     let y = y.expect("the function was traced");
     let y_types = types(&flatten(&y));
-    let reverse = block(&[&x_types[..], &y_types, &y_types].concat(), |params| {
+    let reverse = repeating_block(&[&x_types[..], &y_types, &y_types].concat(), |params| {
         let (given, rest) = params.split_at(x_types.len());
         let (results, cotangents) = rest.split_at(y_types.len());
         let back = || reverse(refill(&x, given), refill(&y, results), refill(&y, cotangents));

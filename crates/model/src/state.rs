@@ -20,7 +20,7 @@ impl Carried {
     fn arrays(&mut self) -> Vec<&mut Traced> {
         match self {
             Self::Array(x) => vec![x],
-            Self::Request(request) => request.handles().collect(),
+            Self::Request(request) => request.arrays(),
         }
     }
 
@@ -95,6 +95,26 @@ pub(crate) fn flatten(state: &impl State) -> Vec<Traced> {
     parts(state).iter_mut().flat_map(Carried::arrays).map(|x| *x).collect()
 }
 
+/// Which parts are requests that have a buffer.
+pub(crate) fn buffers(state: &impl State) -> Vec<bool> {
+    parts(state).iter().map(|x| matches!(x, Carried::Request(x) if x.has_buffer())).collect()
+}
+
+/// Adds the buffers of a state to those that are `wanted`.
+pub(crate) fn join_buffers(wanted: &mut [bool], state: &impl State) {
+    wanted.iter_mut().zip(buffers(state)).for_each(|(wanted, has)| *wanted |= has);
+}
+
+pub(crate) fn with_buffers<S: State>(state: &S, wanted: &[bool]) -> S {
+    let (mut state, mut wanted) = (state.clone(), wanted.iter());
+    state.visit(&mut |part| {
+        if let (Carried::Request(request), Some(&wanted)) = (part, wanted.next()) {
+            request.set_buffered(wanted);
+        }
+    });
+    state
+}
+
 /// A state of the same form with other arrays.
 pub(crate) fn refill<S: State>(form: &S, arrays: &[Traced]) -> S {
     let (mut state, mut arrays) = (form.clone(), arrays.iter());
@@ -114,7 +134,8 @@ pub(crate) fn flatten_like<S: State>(form: &S, state: &S) -> Vec<Traced> {
         let (a, b) = (old.kind(), new.kind());
         ensure!(a == b, Shape, "item {i} of this loop or branch is {a}, and then {b}");
     }
-    flatten(state).into_iter().zip(flatten(form)).map(|(x, like)| conform(x, like)).collect()
+    let state = with_buffers(state, &buffers(form));
+    flatten(&state).into_iter().zip(flatten(form)).map(|(x, like)| conform(x, like)).collect()
 }
 
 /// Lets a number stand for an array, and an integer for a float.

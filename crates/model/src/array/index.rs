@@ -103,6 +103,8 @@ struct Lookup {
     axis: usize,
     merged_shape: Vec<usize>,
     indices: Traced,
+    /// The arrays that were merged, each with the extent of its axis.
+    parts: Vec<(Traced, usize)>,
 }
 
 impl Access {
@@ -200,7 +202,27 @@ impl Lookup {
             }
             merged = Some(merged.map_or(indices, |outer: Traced| outer * extent + indices));
         }
-        Self { order, axis, merged_shape, indices: merged.expect("there is an index array") }
+        let parts = arrays.iter().map(|&(axis, indices)| (indices, shape[axis])).collect();
+        Self { order, axis, merged_shape, indices: merged.expect("there is an index array"), parts }
+    }
+
+    /// Every element of the merged array, if all its parts are constants.
+    #[track_caller]
+    fn positions(&self) -> Option<Vec<usize>> {
+        let (shape, mut merged) = (self.indices.shape(), vec![0; self.indices.size()]);
+        for &(indices, extent) in &self.parts {
+            let (known, own) = (known_positions(indices, extent)?, indices.shape());
+            for (mut rest, position) in merged.iter_mut().enumerate() {
+                let (mut at, mut stride) = (0, 1);
+                for (len, own_len) in shape.iter().rev().zip(own.iter().rev()) {
+                    at += rest % len % own_len * stride;
+                    (rest, stride) = (rest / len, stride * own_len);
+                }
+                // One number may fill a constant.
+                *position = *position * extent + known[at % known.len()];
+            }
+        }
+        Some(merged)
     }
 
     fn merge(&self, x: Traced) -> Traced {
@@ -364,7 +386,7 @@ impl Traced {
         let place = [&merged_shape[..axis], &indices.shape(), &merged_shape[axis + 1..]].concat();
         let contents = lookup.merge(self.cut(&region).reshape(&shape));
         let contents = match how {
-            Store::Combine(f) => contents.combine(indices, axis, f, values.fit(&place)),
+            Store::Combine(f) => contents.combine(&lookup, f, values.fit(&place)),
             Store::Set | Store::Add => contents.scatter(indices, axis, values.fit(&place), add),
         };
         let contents = lookup.unmerge(contents, &shape).reshape(&box_shape);
@@ -374,10 +396,10 @@ impl Traced {
 
     /// Works in rounds, in each of which no index repeats.
     #[track_caller]
-    fn combine(mut self, indices: Traced, axis: usize, f: Binary, values: Traced) -> Traced {
-        let (shape, indices) = (self.shape(), indices.ravel());
+    fn combine(mut self, lookup: &Lookup, f: Binary, values: Traced) -> Traced {
+        let (shape, axis, indices) = (self.shape(), lookup.axis, lookup.indices.ravel());
         let values = values.reshape(&resized(&shape, axis, indices.size()));
-        let Some(positions) = known_positions(indices, shape[axis]) else {
+        let Some(positions) = lookup.positions() else {
             let ones = full(&[indices.size()], 1);
             let visits = full(&[shape[axis]], 0).scatter(indices, 0, ones, true);
             check(visits.le(1), "traced indices may repeat only in `set` and `add`");

@@ -3,8 +3,8 @@
 use super::{Comm, is_nobody};
 use crate::error::ensure;
 use crate::trace::{emit, emit_all, emit_as};
-use crate::{Traced, constant, select, stack, zeros};
-use ebbtide_ir::{Channel, Context, NOBODY, Op, Type};
+use crate::{Traced, check, constant, select, stack, zeros};
+use ebbtide_ir::{Channel, Context, DType, MAX_INT, NOBODY, Op, Type};
 use std::fmt;
 use std::sync::Arc;
 
@@ -22,6 +22,16 @@ impl Received {
     fn only(data: Traced) -> Self {
         Self { data, source: NOBODY.into(), tag: NOBODY.into(), count: 0.into() }
     }
+
+    #[track_caller]
+    fn select(condition: Traced, a: Self, b: Self) -> Self {
+        Self {
+            data: select(condition, a.data, b.data),
+            source: select(condition, a.source, b.source),
+            tag: select(condition, a.tag, b.tag),
+            count: select(condition, a.count, b.count),
+        }
+    }
 }
 
 /// One thing to wait for, as far as it is known while tracing.
@@ -34,18 +44,32 @@ pub(super) enum Pending {
 
 impl Pending {
     #[track_caller]
+    fn nothing(&self) -> Received {
+        Received::only(match self {
+            Self::Sent => zeros(&[0]),
+            Self::Message { room: ty, .. } | Self::Sum { totals: ty, .. } => {
+                constant(ty.dtype, &ty.shape, &[0.0])
+            }
+        })
+    }
+
+    #[track_caller]
     fn complete(&self, handle: Traced) -> Received {
         match self {
-            Self::Sent => Received::only(zeros(&[0])),
-            Self::Message { room, .. } if is_nobody(handle) => {
-                Received::only(constant(room.dtype, &room.shape, &[0.0]))
-            }
+            Self::Sent => self.nothing(),
+            Self::Message { .. } if is_nobody(handle) => self.nothing(),
             Self::Message { comm, channel, room } => {
                 let o = emit_all(Op::Wait(*channel), &[handle], Some(room));
                 Received { data: o[0], source: comm.own_rank(o[1]), tag: o[2], count: o[3] }
             }
             &Self::Sum { context, ref totals } => {
-                Received::only(emit_as(Op::FinishSum { context }, &[handle], totals))
+                let sums = emit_as(Op::FinishSum { context }, &[handle], totals);
+                if totals.dtype == DType::Int {
+                    // The engine rounds the exact sum to a float, whatever its type.
+                    let fits = sums.le(MAX_INT as i64) & sums.ge(-MAX_INT as i64);
+                    check(fits, "a sum of integers over the ranks is not below 2^53");
+                }
+                Received::only(sums)
             }
         }
     }
@@ -56,10 +80,20 @@ type Combine = Arc<dyn Fn(&[Traced]) -> Traced + Send + Sync>;
 /// A send, receive or collective that has been started. A loop's state may carry it.
 #[derive(Clone)]
 pub struct Request {
-    /// Each handle is `NOBODY` once its part is complete.
+    /// A handle is `NOBODY` if its part is complete, or is a receive from nobody.
     parts: Vec<(Traced, Pending)>,
     /// Makes a collective's result from the data of its parts.
     combine: Option<Combine>,
+    /// Only a request that [`test`](Self::test), [`waitany`] or [`waitsome`] may have completed has
+    /// one, so that no other makes a loop's state larger.
+    buffer: Option<Buffer>,
+}
+
+/// Keeps what came for a later `wait`, as the buffer of a request does in MPI.
+#[derive(Clone)]
+struct Buffer {
+    is_complete: Traced,
+    parts: Vec<Received>,
 }
 
 impl fmt::Debug for Request {
@@ -70,7 +104,7 @@ impl fmt::Debug for Request {
 
 impl Request {
     pub(super) fn new(handle: Traced, pending: Pending) -> Self {
-        Self { parts: vec![(handle, pending)], combine: None }
+        Self { parts: vec![(handle, pending)], combine: None, buffer: None }
     }
 
     /// A request that is already complete, as that of any send is.
@@ -78,13 +112,13 @@ impl Request {
         Self::new(0.into(), Pending::Sent)
     }
 
-    /// A request that completes when all of `requests` have.
+    /// A request that completes when all of `requests` have. They must be new.
     pub(super) fn joined(
         requests: impl IntoIterator<Item = Request>,
         combine: impl Fn(&[Traced]) -> Traced + Send + Sync + 'static,
     ) -> Self {
         let parts = requests.into_iter().flat_map(|request| request.parts).collect();
-        Self { parts, combine: Some(Arc::new(combine)) }
+        Self { parts, combine: Some(Arc::new(combine)), buffer: None }
     }
 
     /// The same request, with `finish` applied to its data.
@@ -95,8 +129,42 @@ impl Request {
         })
     }
 
-    pub(crate) fn handles(&mut self) -> impl Iterator<Item = &mut Traced> {
-        self.parts.iter_mut().map(|(handle, _)| handle)
+    /// What a state carries of it.
+    pub(crate) fn arrays(&mut self) -> Vec<&mut Traced> {
+        let mut arrays = Vec::from_iter(self.parts.iter_mut().map(|(handle, _)| handle));
+        if let Some(Buffer { is_complete, parts }) = &mut self.buffer {
+            arrays.push(is_complete);
+            for Received { data, source, tag, count } in parts {
+                arrays.extend([data, source, tag, count]);
+            }
+        }
+        arrays
+    }
+
+    pub(crate) fn has_buffer(&self) -> bool {
+        self.buffer.is_some()
+    }
+
+    /// Adds an empty buffer or drops the one that it has, as needed.
+    pub(crate) fn set_buffered(&mut self, is_buffered: bool) {
+        self.buffer = self.buffer.take().filter(|_| is_buffered);
+        if is_buffered && self.buffer.is_none() {
+            let parts = self.parts.iter().map(|(_, pending)| pending.nothing()).collect();
+            self.buffer = Some(Buffer { is_complete: false.into(), parts });
+        }
+    }
+
+    fn is_open(&self) -> Traced {
+        self.buffer.as_ref().map_or(true.into(), |buffer| !buffer.is_complete)
+    }
+
+    /// Whether it is an open send or receive that needs no other rank to complete.
+    #[track_caller]
+    fn is_immediate(&self) -> Traced {
+        match self.parts[0] {
+            (_, Pending::Sent) => self.is_open(),
+            (handle, _) => self.is_open() & handle.eq(NOBODY),
+        }
     }
 
     /// Describes all that must stay the same when one request takes another's place.
@@ -114,12 +182,28 @@ impl Request {
         self.parts.iter().map(describe).collect::<Vec<String>>().join(" and ")
     }
 
+    /// What the request gave, even if [`test`](Self::test), [`waitany`] or [`waitsome`] has
+    /// completed it already.
     #[track_caller]
     pub fn wait(&self) -> Received {
         let mut results = Vec::new();
         for (handle, pending) in &self.parts {
             results.push(pending.complete(*handle));
         }
+        self.combined(&self.or_buffered(results))
+    }
+
+    #[track_caller]
+    fn or_buffered(&self, mut results: Vec<Received>) -> Vec<Received> {
+        if let Some(Buffer { is_complete, parts }) = &self.buffer {
+            for (result, &earlier) in results.iter_mut().zip(parts) {
+                *result = Received::select(*is_complete, earlier, *result);
+            }
+        }
+        results
+    }
+
+    fn combined(&self, results: &[Received]) -> Received {
         match &self.combine {
             Some(combine) => {
                 Received::only(combine(&Vec::from_iter(results.iter().map(|r| r.data))))
@@ -143,11 +227,14 @@ impl Request {
 
     #[track_caller]
     fn wait_if(&mut self, due: Traced) -> Received {
-        let mut now = self.clone();
-        for (now, later) in now.handles().zip(self.handles()) {
-            (*now, *later) = (select(due, *now, NOBODY), select(due, NOBODY, *now));
+        let mut results = Vec::new();
+        for (handle, pending) in &mut self.parts {
+            results.push(pending.complete(select(due, *handle, NOBODY)));
+            *handle = select(due, NOBODY, *handle);
         }
-        now.wait()
+        let parts = self.or_buffered(results.clone());
+        self.buffer = Some(Buffer { is_complete: due | !self.is_open(), parts });
+        self.combined(&results)
     }
 }
 
@@ -168,23 +255,21 @@ pub fn waitall(requests: &[Request]) -> Vec<Received> {
 /// The position of a request that can be completed, or -1 if all have been.
 #[track_caller]
 fn first_ready(requests: &[Request]) -> Traced {
-    let (mut send, mut handles) = (Traced::from(-1), Vec::new());
+    let (mut first, mut handles) = (Traced::from(-1), Vec::new());
     for (position, request) in requests.iter().enumerate() {
         let single = request.parts.len() == 1;
         ensure!(single, Malformed, "complete a non-blocking collective with wait, waitall or test");
+        first = select(first.lt(0) & request.is_immediate(), position, first);
         let (handle, ref pending) = request.parts[0];
-        if *pending == Pending::Sent {
-            send = select(send.lt(0) & handle.ne(NOBODY), position, send);
-        }
         handles.push(if *pending == Pending::Sent { NOBODY.into() } else { handle });
     }
     let handles: Vec<_> =
-        handles.iter().map(|&handle| select(send.lt(0), handle, NOBODY)).collect();
-    select(send.lt(0), choose(&handles, true), send)
+        handles.iter().map(|&handle| select(first.lt(0), handle, NOBODY)).collect();
+    select(first.lt(0), choose(&handles, true), first)
 }
 
 /// Completes one request, and returns its position, or -1 if none was open, and what it gave.
-/// Sends go first. The receives must all have room of one shape.
+/// Sends and receives from `NOBODY` go first. The receives must all have room of one shape.
 #[track_caller]
 pub fn waitany(requests: &mut [Request]) -> (Traced, Received) {
     let chosen = first_ready(requests);
@@ -198,12 +283,7 @@ pub fn waitany(requests: &mut [Request]) -> (Traced, Received) {
         let old = result.unwrap_or(new);
         let (a, b) = (old.data.ty(), new.data.ty());
         ensure!(a.shape == b.shape, Shape, "waitany cannot give both {a} and {b}; use waitsome");
-        result = Some(Received {
-            data: select(due, new.data, old.data),
-            source: select(due, new.source, old.source),
-            tag: select(due, new.tag, old.tag),
-            count: select(due, new.count, old.count),
-        });
+        result = Some(Received::select(due, new, old));
     }
     (chosen, result.unwrap_or_else(|| Received::only(zeros(&[0]))))
 }
@@ -216,8 +296,8 @@ pub fn waitsome(requests: &mut [Request]) -> (Traced, Vec<Received>) {
     let complete = |(position, request): (usize, &mut Request)| {
         let (handle, ref pending) = request.parts[0];
         let due = match pending {
-            Pending::Sent => handle.ne(NOBODY),
-            _ => chosen.eq(position) | choose(&[handle], false).eq(0),
+            Pending::Sent => request.is_immediate(),
+            _ => request.is_immediate() | chosen.eq(position) | choose(&[handle], false).eq(0),
         };
         (due, request.wait_if(due))
     };

@@ -197,7 +197,8 @@ impl Gauges {
         self.collect_samples(self.sample(field))
     }
 
-    /// Brings each rank's samples to rank 0, which takes them from any source.
+    /// Brings each rank's samples to rank 0. It takes them from any source, unless a rank may send
+    /// again within the step: its next message could then be taken for a slower rank's.
     #[track_caller]
     pub fn collect_samples(&self, samples: Traced) -> Option<Traced> {
         let layers = self.layers(samples);
@@ -219,10 +220,15 @@ impl Gauges {
         };
         let places: Vec<_> = self.owned.iter().flat_map(padded).collect();
         let places = constant(DType::Int, &[call.size(), most], &places);
-        let senders = self.owned.iter().filter(|own| !own.is_empty()).count();
+        let senders = Vec::from_iter((0..call.size()).filter(|&rank| !self.owned[rank].is_empty()));
+        let repeats = trace::with(|recorder| recorder.repeating > 0);
         let none = constant(samples.dtype(), &room(spare + 1).shape, &[0.0]);
-        let all = for_loop(senders as u64, none, |all, _| {
-            let message = call.recv(&room(most), ANY, 0);
+        let all = for_loop(senders.len() as u64, none, |all, turn| {
+            let source = match repeats && !senders.is_empty() {
+                true => Traced::from(&senders[..]).gather(turn, 0),
+                false => ANY.into(),
+            };
+            let message = call.recv(&room(most), source, 0);
             all.scatter(places.gather(message.source, 0), 0, message.data, false)
         });
         Some(call.replicated(all.narrow(0, 0..spare).moveaxis(0, -1), Reduction::Sum))

@@ -27,6 +27,8 @@ pub(crate) struct Recorder {
     pub origins: Origins,
     /// The shapes of the fields of grids that have land.
     pub coasts: Vec<[usize; 2]>,
+    /// How many of the open blocks may run several times within a step.
+    pub repeating: usize,
     /// Whether the model stopped for something that a rank not yet traced will say.
     pub stalled: bool,
     /// Tells this trace's handles from any other's.
@@ -53,6 +55,7 @@ impl Recorder {
             marks: Marks::default(),
             origins: Origins::default(),
             coasts: Vec::new(),
+            repeating: 0,
             stalled: false,
             serial: SERIALS.fetch_add(1, Ordering::Relaxed),
             caller: None,
