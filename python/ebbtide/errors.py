@@ -1,5 +1,10 @@
 """What can go wrong, by whose move it is next."""
 
+from contextvars import ContextVar
+
+#: The refusals of the rank being traced. They stand even if a general fallback catches them.
+REFUSALS: ContextVar[list["TraceError"] | None] = ContextVar("refusals", default=None)
+
 
 class Error(Exception):
     """Any failure that Ebbtide reports."""
@@ -11,6 +16,17 @@ class InputError(Error):
 
 class TraceError(Error):
     """A line of the model cannot be traced. The message names the line and offers a fix."""
+
+    def __init__(self, *args: object) -> None:
+        super().__init__(*args)
+        if (refusals := REFUSALS.get()) is not None:
+            refusals.append(self)
+
+    def withdrawn(self) -> "TraceError":
+        """For a mistake that plain NumPy would raise too, which may therefore be caught."""
+        if self in (refusals := REFUSALS.get() or []):
+            refusals.remove(self)
+        return self
 
 
 class RunError(Error):

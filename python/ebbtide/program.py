@@ -13,12 +13,13 @@ from typing import Any
 import numpy as np
 
 from ebbtide import _native
-from ebbtide.errors import InputError, TraceError
+from ebbtide.errors import REFUSALS, InputError, TraceError
 from ebbtide.files import Dataset, Source
 from ebbtide.summaries import Summarised, labelled_lines
 from ebbtide.tracing.comm import Comm
 from ebbtide.tracing.contents import OWN_PACKAGES, package_of
 from ebbtide.tracing.control import NOTES
+from ebbtide.tracing.in_place import undoing_writes
 from ebbtide.tracing.inputs import TRACING, Inputs
 from ebbtide.tracing.looks import WatchedDataset, check_looks
 from ebbtide.tracing.reach import LARGE, LargeArrays
@@ -96,13 +97,20 @@ def traced(model: Model, dataset: Dataset, ranks: int | None, wrt: Iterable[str]
 
     def trace_rank(comm: Any) -> None:
         LARGE.get().next_rank()
+        refusals: list[TraceError] = []
+        REFUSALS.set(refusals)
         try:
-            returned = found(Comm(comm), Inputs(watched))
+            with undoing_writes():  # Ranks may share the state that their loops start from.
+                returned = found(Comm(comm), Inputs(watched))
         except ValueError as error:
             # NumPy puts a vaguer message of its own in front of ours.
             if isinstance(error.__cause__, TraceError):
                 raise error.__cause__.with_traceback(error.__traceback__) from None
             raise
+        if swallowed := next((error for error in refusals if not _was_expected(error)), None):
+            raise TraceError(
+                f"{swallowed}. The model caught this error, but must not go on without that line"
+            ) from swallowed
         if returned is not None:
             raise TraceError(
                 f"`{getattr(found, '__name__', 'the model')}` returned a value, but a model "
@@ -123,6 +131,12 @@ def traced(model: Model, dataset: Dataset, ranks: int | None, wrt: Iterable[str]
     if large.has_changed():
         return copy_context().run(trace_ranks, LargeArrays(trusts_earlier_ranks=False))
     return program
+
+
+def _was_expected(error: TraceError) -> bool:
+    """Whether the function that caught it names its class, and so has a way round on purpose."""
+    catcher = error.__traceback__
+    return catcher is not None and TraceError.__name__ in catcher.tb_frame.f_code.co_names
 
 
 def _name_of(function: Any) -> str:

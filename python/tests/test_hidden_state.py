@@ -5,6 +5,7 @@ import functools
 import itertools
 import logging
 import sys
+import sysconfig
 import types
 
 import numpy as np
@@ -352,3 +353,18 @@ def test_ranks_that_go_through_the_same_lines_are_checked_once(capsys):
 
     eb.trace(model, {}, ranks=4)
     assert capsys.readouterr().out == "0 0 1 2 3 "
+
+
+def test_a_counter_in_a_large_installed_package_is_refused(monkeypatch):
+    folder = sysconfig.get_path("purelib")
+    for name in ["laboratory", *(f"laboratory.part{i}" for i in range(200))]:
+        part = types.ModuleType(name)
+        part.__file__ = f"{folder}/{name.replace('.', '/')}.py"
+        monkeypatch.setitem(sys.modules, name, part)
+    exec("day = 0\ndef rain():\n global day\n day += 1\n return day > 30", vars(part))
+
+    def model(comm, inputs):
+        eb.time_loop(lambda total, n: total + part.rain(), 0.0, 100)
+
+    with pytest.raises(eb.TraceError, match=r"changes `(part\.)?day`"):
+        eb.trace(model, {})

@@ -55,12 +55,24 @@ pub fn while_loop(
 }
 
 #[pyfunction]
-pub fn same_each_time(py: Python, name: &str, body: Bound<PyAny>, again: Bound<PyAny>) -> Answer {
+pub fn same_each_time(
+    py: Python,
+    name: &str,
+    given: Vec<Leaf>,
+    body: Bound<PyAny>,
+    again: Bound<PyAny>,
+) -> Answer {
     let body = || {
         let (state, has_changed) = call(&body, NOTHING);
         (carried(state), has_changed)
     };
-    traced(py, || model::same_each_time(name, body, || carried(call(&again, NOTHING))))
+    let again = |others| carried(call(&again, vec![others]));
+    traced(py, || model::same_each_time(name, &carried(given), body, again))
+}
+
+#[pyfunction]
+pub fn tentatively(py: Python, body: Bound<PyAny>) -> PyResult<bool> {
+    attempt(py, || model::tentatively(|| call(&body, NOTHING)))
 }
 
 #[pyclass(frozen)]

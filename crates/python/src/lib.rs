@@ -32,7 +32,7 @@ mod _native {
     #[pymodule_export]
     use crate::control::{
         Moment, conjugate_gradient, custom, interpolate_in_time, linear_solve, same_each_time,
-        time_loop, when, while_loop,
+        tentatively, time_loop, when, while_loop,
     };
     #[pymodule_export]
     use crate::errors::{printable, printable_line};

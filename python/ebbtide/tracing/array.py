@@ -277,6 +277,14 @@ class Array(Operand):
             "or `eb.while_loop` to repeat"
         )
 
+    def __hash__(self) -> NoReturn:
+        if self.shape:
+            raise TypeError("an array is unhashable")
+        refuse(
+            "a traced value cannot be a key of a dict, a set or a cache, since it is not known "
+            "until the job runs. Use `eb.asarray(table)[i]` to look up"
+        )
+
     def __array__(self, *args: Any, **options: Any) -> NoReturn:
         refuse(
             "a traced array cannot become a plain NumPy array, since its numbers are not known "

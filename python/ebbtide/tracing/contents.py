@@ -50,8 +50,11 @@ INERT = (
 )
 # Their functions and classes keep nothing but caches. Their objects are looked into like any other.
 STATELESS = {*sys.stdlib_module_names, "numpy", "scipy", "pandas", "xarray"}
-MOST_MODULES = 40  # in an installed package that is read like the user's own code
-#: The packages of the model and of its loops' bodies, which are read whatever their size.
+# Their code is left unread too, since that would take seconds for each call. Any other package is
+# read like the user's own code, whatever its size.
+FRAMEWORKS = {"jax", "jaxlib", "torch", "tensorflow", "numba", "dask", "sympy", "sklearn"}
+FRAMEWORKS |= {"matplotlib", "IPython", "pytest", "_pytest", "zarr", "pint", "astropy"}
+#: The packages of the model and of its loops' bodies, which are always read.
 OWN_PACKAGES: ContextVar[set[str]] = ContextVar("the model's packages")
 INSTALLED = tuple(map(sysconfig.get_path, ["purelib", "platlib"]))
 EBBTIDE = os.path.dirname(os.path.dirname(__file__)) + os.sep
@@ -106,12 +109,10 @@ def _is_trusted(module: str | None) -> bool:
 
 @functools.cache
 def _trusted_package(module: str | None) -> str | None:
-    """To read through a framework such as JAX would take seconds for each call."""
     if _is_stateless(str(module)):
         return ""
     package = str(module).partition(".")[0]
-    size = sum(name.startswith((f"{package}.", f"_{package}.")) for name in [*sys.modules])
-    return package if size > MOST_MODULES and _file(str(module)).startswith(INSTALLED) else None
+    return package if package in FRAMEWORKS and _file(str(module)).startswith(INSTALLED) else None
 
 
 class Usage(NamedTuple):

@@ -17,6 +17,7 @@ import numpy as np
 
 from ebbtide import _native
 from ebbtide.tracing.array import Array, as_shape, asarray, refuse
+from ebbtide.tracing.in_place import LoopState, Writes, undoing_writes, write
 from ebbtide.tracing.nest import leaves, outline, rebuild, strays
 from ebbtide.tracing.reach import Reach
 from ebbtide.tracing.request import Completions
@@ -39,16 +40,28 @@ def time_loop(
     The loop ends early after a step whose new state satisfies `until`. All ranks must run the same
     time loops, and agree on `until`.
     """
+    loop = LoopState(state, step, until)
 
     def body(flat: Any, n: Array) -> Any:
-        def call() -> list[Any]:
-            new = step(rebuild(state, flat), n)
-            return [*like(state, new, "a step"), False if until is None else until(new)]
-
-        *new, stop = call_for_all_turns("step", call, step, until, is_sure=steps > 0)
+        *new, stop = trace_step(loop, step, until, [*flat, n], steps)
         return new, stop
 
-    return rebuild(state, _native.time_loop(count_of(steps, "steps"), leaves(state), body))
+    return loop.end(_native.time_loop(count_of(steps, "steps"), leaves(state), body))
+
+
+def trace_step(loop: LoopState, step: Any, until: Any, given: list[Any], steps: int) -> list[Any]:
+    """From a state's leaves and the step's number, the next leaves and whether to stop."""
+
+    def finish(new: Any) -> list[Any]:
+        return [*like(loop.start, new, "a step"), False if until is None else until(new)]
+
+    def call(given: Sequence[Any]) -> list[Any]:
+        *flat, n = given
+        return loop.advance(flat, lambda now: step(now, n), finish)
+
+    return loop.trace(
+        lambda: call_for_all_turns("step", call, given, step, until, is_sure=steps > 0)
+    )
 
 
 def while_loop(
@@ -70,25 +83,27 @@ def for_loop(body: Callable[[State, Array], State], state: State, turns: int) ->
 
 
 def _repeat(go_on: Any, body: Any, state: State, most: int, *, counts: bool) -> State:
-    def given(flat: Any, turn: Array) -> tuple[Any, ...]:
-        return (rebuild(state, flat), turn) if counts else (rebuild(state, flat),)
+    loop, is_sure = LoopState(state, go_on, body), counts and most > 0
+
+    def at(turn: Array, function: Any) -> Callable[[State], Any]:
+        return (lambda now: function(now, turn)) if counts else function
 
     def test(flat: Any, turn: Array) -> Any:
-        def call() -> list[Any]:
-            arguments = given(flat, turn)
-            held = leaves(arguments[0])  # The test may complete their requests.
-            return [go_on(*arguments), *held]
-
-        more, *held = call_for_all_turns("test", call, go_on, is_sure=True)
+        more, *held = call_for_all_turns(
+            "test", lambda _: loop.look(flat, at(turn, go_on)), (), go_on, is_sure=True
+        )
         return more, held
 
+    def call(given: Sequence[Any]) -> list[Any]:
+        *flat, turn = given
+        return loop.advance(flat, at(turn, body), lambda new: like(state, new, "a loop's body"))
+
     def advance(flat: Any, turn: Array) -> Any:
-        def call() -> list[Any]:
-            return like(state, body(*given(flat, turn)), "a loop's body")
+        return loop.trace(
+            lambda: call_for_all_turns("body", call, [*flat, turn], body, is_sure=is_sure)
+        )
 
-        return call_for_all_turns("body", call, body, is_sure=counts and most > 0)
-
-    return rebuild(state, _native.while_loop(count_of(most, "turns"), leaves(state), test, advance))
+    return loop.end(_native.while_loop(count_of(most, "turns"), leaves(state), test, advance))
 
 
 def when(
@@ -99,9 +114,11 @@ def when(
     A branch may communicate, record and add to the misfit.
     """
     first, completions = None, Completions()
+    written: list[Writes] = []
 
     def trace_branch(side: int, branch: Callable[[], Any]) -> Any:
-        with completions.branch(side):
+        with completions.branch(side), undoing_writes() as undone:
+            written.append(undone)
             result = branch()
             return rebuild(result, leaves(result))
 
@@ -116,6 +133,8 @@ def when(
 
     flat, requests = _native.when(condition, trace_then, trace_otherwise)
     completions.merge(requests)
+    for undone in written:  # These arrays exist only in their branch, so a later use is refused.
+        write(undone)
     return rebuild(first, flat)
 
 

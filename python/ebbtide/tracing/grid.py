@@ -9,10 +9,10 @@ from ebbtide import _native
 from ebbtide.errors import InputError
 from ebbtide.tracing.array import Array, as_shape, refuse
 from ebbtide.tracing.comm import Comm
-from ebbtide.tracing.control import State, count_of, like
+from ebbtide.tracing.control import State, count_of, trace_step
+from ebbtide.tracing.in_place import LoopState
 from ebbtide.tracing.inputs import TRACING, Input, native_input
-from ebbtide.tracing.nest import leaves, rebuild
-from ebbtide.tracing.side_effects import call_for_all_turns
+from ebbtide.tracing.nest import leaves
 
 Point = Literal["centre", "east", "north", "corner"]
 
@@ -92,14 +92,12 @@ class Grid:
     def time_loop(self, step: Callable[[State, Array], State], state: State, steps: int) -> State:
         """As `eb.time_loop`. If the grid has an `exchange_every`, each padded field of the state
         that the step begins by exchanging also leaves the loop exchanged."""
+        loop = LoopState(state, step)
 
         def body(flat: Any, n: Array) -> Any:
-            def call() -> list[Any]:
-                return like(state, step(rebuild(state, flat), n), "a step")
+            return trace_step(loop, step, None, [*flat, n], steps)[:-1]
 
-            return call_for_all_turns("step", call, step, is_sure=steps > 0)
-
-        return rebuild(state, self._grid.time_loop(count_of(steps, "steps"), leaves(state), body))
+        return loop.end(self._grid.time_loop(count_of(steps, "steps"), leaves(state), body))
 
     def at(self, padded: Any, *, y: int = 0, x: int = 0) -> Array:
         """For each cell of the tile, a padded field's value `y` rows and `x` columns on."""

@@ -61,16 +61,20 @@ class Input(Operand):
 
     def __float__(self) -> float:
         if self.size != 1:
-            refuse(f"the input `{self.name}` must be one number, but has shape {self.shape}")
+            self._is_not(f"one number, but has shape {self.shape}")
         return float(np.asarray(self).item())
 
     def __index__(self) -> int:
         if not float(self).is_integer():
-            refuse(f"the input `{self.name}` must be a whole number, but is {float(self)}")
+            self._is_not(f"a whole number, but is {float(self)}")
         return int(float(self))
 
     def __bool__(self) -> bool:
         return bool(float(self))
+
+    def _is_not(self, wanted: str) -> NoReturn:
+        """NumPy asks this of any index or shape, and then goes on to take it as an array."""
+        raise _native.trace_error(f"the input `{self.name}` must be {wanted}").withdrawn()
 
     def _lacks(self, name: str) -> NoReturn:
         refuse(

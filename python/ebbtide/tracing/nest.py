@@ -2,12 +2,15 @@
 
 import copy
 import dataclasses
-from collections.abc import Iterable, Iterator
+from collections.abc import Collection, Iterable, Iterator
 from functools import cached_property
 from typing import Any
 
 from ebbtide.tracing.array import Array
 from ebbtide.tracing.request import snapshot
+
+#: What a list, a dict or a dataclass holds, by position, key or field.
+Entries = dict[Any, Any]
 
 
 def _is_dataclass(nest: Any) -> bool:
@@ -56,25 +59,54 @@ def leaves(nest: Any) -> list[Any]:
     return [] if nest is None else [nest]
 
 
-def rebuild(like: Any, new_leaves: Iterable[Any]) -> Any:
-    """A nest with the structure of `like`, around other leaves."""
-    return _rebuild(like, iter(new_leaves))
+def entries(container: Any) -> Entries:
+    branches = _fields(container)
+    return dict(branches if isinstance(branches, dict) else enumerate(branches))
 
 
-def _rebuild(like: Any, supply: Iterator[Any]) -> Any:
-    if _is_dataclass(like):
-        rebuilt = copy.copy(like)
-        for name in cached_in(like):
-            del vars(rebuilt)[name]  # It was worked out from the old leaves.
-        for name, branch in _rebuild(_fields(like), supply).items():
-            object.__setattr__(rebuilt, name, branch)  # It may be frozen.
+def fill(container: Any, held: Entries) -> None:
+    """Makes a list, a dict or a dataclass hold these."""
+    if _is_dataclass(container):
+        for name in cached_in(container):
+            del vars(container)[name]  # It was worked out from the old leaves.
+        for name, branch in held.items():
+            object.__setattr__(container, name, branch)  # It may be frozen.
+    elif isinstance(container, list):
+        container[:] = held.values()
+    else:
+        container.clear()
+        for key, branch in held.items():
+            container[key] = branch
+
+
+def containers(nest: Any, path: tuple[Any, ...] = ()) -> dict[tuple[Any, ...], Any]:
+    """The parts of a nest that can be changed in place, by the keys that lead to them."""
+    if not (isinstance(nest, tuple | list | dict) or _is_dataclass(nest)):
+        return {}
+    found = {} if isinstance(nest, tuple) else {path: nest}
+    for key, branch in entries(nest).items():
+        found |= containers(branch, (*path, key))
+    return found
+
+
+def rebuild(like: Any, new_leaves: Iterable[Any], in_place: Iterable[Any] = ()) -> Any:
+    """A nest with the structure of `like`, around other leaves. The containers `in_place` are
+    changed, and the others are copied."""
+    return _rebuild(like, iter(new_leaves), {*map(id, in_place)})
+
+
+def _rebuild(like: Any, supply: Iterator[Any], in_place: Collection[int]) -> Any:
+    if _is_dataclass(like) or id(like) in in_place:
+        rebuilt = like if id(like) in in_place else copy.copy(like)
+        parts = _rebuild([*like] if isinstance(like, list) else entries(like), supply, in_place)
+        fill(rebuilt, entries(parts))
         return rebuilt
     if isinstance(like, dict):
-        branches = {key: _rebuild(like[key], supply) for key in sorted(like, key=repr)}
+        branches = {key: _rebuild(like[key], supply, in_place) for key in sorted(like, key=repr)}
         return {key: branches[key] for key in like}
     if isinstance(like, tuple | list):
         make = getattr(like, "_make", type(like))  # a named tuple keeps its names
-        return make([_rebuild(branch, supply) for branch in like])
+        return make([_rebuild(branch, supply, in_place) for branch in like])
     return None if like is None else snapshot(next(supply))
 
 

@@ -68,14 +68,17 @@ def conjugate_gradient(
 ) -> Array:
     """`linear_solve` for a symmetric positive definite matrix whose rows are spread over `comm`.
 
-    `b` holds this rank's own rows. It stops when the residual's norm is `tolerance` times that of
-    `b`, and fails the job if that takes more than `most` iterations. It starts from the best
-    multiple of `guess`, which has the shape of `b`. A singular matrix keeps a part of that, and the
-    gradient fails if the misfit depends on the part.
+    `b` holds this rank's own rows. It stops when the true residual's norm is `tolerance` times that
+    of `b`, apart from rounding, and fails the job if that takes more than `most` iterations. It
+    starts from the best multiple of `guess`, which has the shape of `b`. A singular matrix keeps a
+    part of that, and the gradient fails if the misfit depends on the part.
     """
 
     def checked(function: Mapping) -> Mapping:
-        return lambda x: call_for_all_turns("map", lambda: [function(x)], function, is_sure=True)[0]
+        def call(x: Array) -> Any:
+            return call_for_all_turns("map", lambda _: [function(x)], (), function, is_sure=True)[0]
+
+        return call
 
     functions = checked(apply), checked(precondition)
     return _native.conjugate_gradient(comm._comm, b, functions, tolerance, most, guess)

@@ -127,6 +127,9 @@ class Reach:
         #: An object of the model's whose state cannot be seen, with its name.
         self.opaque = next(self._opaque(), None) if self._has_opaque else None
 
+    def __contains__(self, value: Any) -> bool:
+        return id(value) in self._nodes
+
     def _walk(self, queue: list[Any]) -> None:
         nodes, readers = self._nodes, self._readers
         for value in queue:

@@ -6,7 +6,7 @@ nothing more: by induction, so would every later call.
 """
 
 import random
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, Sequence
 from typing import Any, NoReturn
 
 import numpy as np
@@ -22,35 +22,43 @@ ONCE = "but it is called only once, while tracing, so every turn would get the s
 
 
 def call_for_all_turns(
-    role: str, call: Callable[[], list[Any]], *functions: Any, is_sure: bool
+    role: str,
+    call: Callable[[Sequence[Any]], list[Any]],
+    given: Sequence[Any],
+    *functions: Any,
+    is_sure: bool,
 ) -> list[Any]:
     """Makes a call of the model's `functions`, which stands for all the turns of a loop. Unless the
-    loop `is_sure` to take a turn, its body is also a branch."""
+    loop `is_sure` to take a turn, its body is also a branch. `call` takes the values that are
+    `given` anew in each turn."""
     changes: list[Change] = []
+    second_start = None
 
     def first() -> tuple[list[Any], bool]:
-        result, change = _watch(call, functions)
+        nonlocal second_start
+        result, change = _watch(lambda: call(given), functions)
+        second_start = _native.Moment()
         if change and not is_sure:
             changes.append(change)
         return result, change is not None
 
-    def repeated() -> list[Any]:
+    def repeated(others: Sequence[Any]) -> list[Any]:
         try:
-            return call()
+            return call(others)
         except Exception as error:
             refuse(
                 f"this loop's body fails when it is called again, with {error!r}. It is traced "
                 "only once, so carry all that changes in the loop's state"
             )
 
-    def again() -> list[Any]:
-        result, change = _watch(repeated, functions, GENERATORS)
+    def again(others: Sequence[Any]) -> list[Any]:
+        result, change = _watch(lambda: repeated(others), functions, GENERATORS, second_start)
         if change:
             _refuse_body(change)
         return result
 
     name = " ".join(getattr(function, "__qualname__", "") for function in functions)
-    result = _native.same_each_time(f"{role} {name}", first, again)
+    result = _native.same_each_time(f"{role} {name}", given, first, again)
     for change in changes:
         _refuse_branch("this loop may take no turn, so like a branch its body", change)
     return result
@@ -65,11 +73,11 @@ def call_branch(what: str, call: Callable[[], Any], function: Any) -> Any:
 
 
 def _watch(
-    call: Callable[[], Any], functions: Any, also: Mapping[str, Any] = {}
+    call: Callable[[], Any], functions: Any, also: Mapping[str, Any] = {}, start: Any = None
 ) -> tuple[Any, Change | None]:
     roots = {f"<{i}>": function for i, function in enumerate(functions)} | dict(also)
     OWN_PACKAGES.get().update(map(package_of, functions))
-    before, start = Reach(roots), _native.Moment()
+    before, start = Reach(roots), start or _native.Moment()
     if before.opaque:
         name, value = before.opaque
         refuse(

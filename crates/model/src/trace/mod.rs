@@ -13,7 +13,7 @@ pub use recorder::attempt;
 pub(crate) use recorder::{
     Recorder, block, continue_block, emit, emit_all, emit_as, emit_effect, keeping_site, mark, with,
 };
-pub use retrace::{Moment, same_each_time};
+pub use retrace::{Moment, same_each_time, tentatively};
 pub(crate) use sources::{Source, Sources};
 pub(crate) use terms::{Axis, Field, Hashes, Label, Made, Mark, Role};
 

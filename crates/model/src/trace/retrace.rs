@@ -5,7 +5,7 @@
 use super::{block, lock, with};
 use crate::array::Handle;
 use crate::error::fail;
-use crate::state::flatten;
+use crate::state::{flatten, refill};
 use crate::{State, Traced};
 use ebbtide_ir::{Block, Inst, Site, Type, Value};
 use std::collections::{BTreeSet, HashMap};
@@ -14,23 +14,30 @@ use std::collections::{BTreeSet, HashMap};
 /// `again` traces differently. Of the ranks that go through the same lines in a body of this
 /// `name`, only the first calls `again`, and so does any whose `body` says that it changed
 /// something. What `again` traces is thrown away.
-pub fn same_each_time<S: State>(
+///
+/// `given` are the loop's own values that the body takes. `again` gets others in their place, as a
+/// later turn would, so that it shows if the first were remembered.
+pub fn same_each_time<G: State, S: State>(
     name: &str,
+    given: &G,
     body: impl FnOnce() -> (S, bool),
-    again: impl FnOnce() -> S,
+    again: impl FnOnce(G) -> S,
 ) -> S {
     let calls_before = with(|recorder| recorder.count_calls());
     let (mut state, mut has_changed) = (None, false);
-    let first = Take::of(|| {
-        let given;
-        (given, has_changed) = body();
-        flatten(state.insert(given))
+    let mut first = Take::of(&[], |_| {
+        let next;
+        (next, has_changed) = body();
+        flatten(state.insert(next))
     });
+    let arrays = flatten(given);
+    first.block.params = with(|recorder| arrays.iter().map(|&x| recorder.value(x)).collect());
     let kept = (first.is_new(name) || has_changed).then(|| first.clone());
     with(|recorder| first.block.insts.into_iter().for_each(|inst| recorder.builder.append(inst)));
     if let Some(first) = kept {
         let calls = with(|recorder| recorder.rewind_calls(&calls_before));
-        let second = Take::of(|| flatten(&again()));
+        let types = Vec::from_iter(arrays.iter().map(|x| x.ty()));
+        let second = Take::of(&types, |others| flatten(&again(refill(given, others))));
         with(|recorder| recorder.calls = calls);
         if let Some(site) = first.difference(second) {
             with(|recorder| recorder.builder.use_site(site));
@@ -43,6 +50,20 @@ pub fn same_each_time<S: State>(
         }
     }
     state.expect("the body was called")
+}
+
+/// For bindings: keeps what `body` traces only if it returns true.
+pub fn tentatively(body: impl FnOnce() -> bool) -> bool {
+    let (calls, mut is_kept) = (with(|recorder| recorder.count_calls()), false);
+    let traced = block(&[], |_| {
+        is_kept = body();
+        Vec::new()
+    });
+    with(|recorder| match is_kept {
+        true => traced.insts.into_iter().for_each(|inst| recorder.builder.append(inst)),
+        false => drop(recorder.rewind_calls(&calls)),
+    });
+    is_kept
 }
 
 /// A point in a rank's trace.
@@ -63,6 +84,7 @@ impl Moment {
 /// One call of a body.
 #[derive(Clone)]
 struct Take {
+    /// Its parameters are the values that the body was given.
     block: Block,
     results: Vec<Traced>,
     /// The number of the first value that it made.
@@ -70,10 +92,10 @@ struct Take {
 }
 
 impl Take {
-    fn of(body: impl FnOnce() -> Vec<Traced>) -> Self {
+    fn of(params: &[Type], body: impl FnOnce(&[Traced]) -> Vec<Traced>) -> Self {
         let (Moment(start), mut results) = (Moment::now(), Vec::new());
-        let block = block(&[], |_| {
-            results = body();
+        let block = block(params, |params| {
+            results = body(params);
             Vec::new()
         });
         Self { block, results, start }
@@ -97,8 +119,12 @@ impl Take {
     fn renumbered(mut self) -> (Self, Vec<Type>) {
         let (start, mut numbers, mut types) = (self.start, HashMap::new(), Vec::new());
         with(|recorder| {
+            for &param in &self.block.params {
+                numbers.insert(param, Value(!(types.len() as u32)));
+                types.push(recorder.builder.type_of(param).clone());
+            }
             let mut rename = |value: Value| match value.0 < start {
-                true => value,
+                true => numbers.get(&value).copied().unwrap_or(value),
                 false => *numbers.entry(value).or_insert_with(|| {
                     types.push(recorder.builder.type_of(value).clone());
                     Value(!(types.len() as u32 - 1))

@@ -1,0 +1,155 @@
+"""Gives a body that changes its state in place the meaning that it has in a plain `for` loop.
+
+A body is first handed a copy of the state's lists, dicts and dataclasses. If it changes one, the
+original must follow, since the model may know it by another name, such as `self`. So the original
+gets the loop's results, and a body that can reach it is traced again and handed the original.
+"""
+
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager
+from contextvars import ContextVar
+from typing import Any
+
+from ebbtide import _native
+from ebbtide.tracing.array import refuse
+from ebbtide.tracing.nest import Entries, containers, entries, fill, leaves, rebuild
+from ebbtide.tracing.reach import Reach
+
+Writes = list[tuple[Any, Entries]]
+#: The model's containers that loops have written to, each with what it held before.
+OVERWRITTEN: ContextVar[Writes] = ContextVar("overwritten containers")
+
+
+@contextmanager
+def undoing_writes() -> Iterator[Writes]:
+    """Takes back what loops write meanwhile, and then lists it."""
+    earlier: Writes = []
+    undone: Writes = []
+    token = OVERWRITTEN.set(earlier)
+    try:
+        yield undone
+    finally:
+        OVERWRITTEN.reset(token)
+        undone += [(container, entries(container)) for container, _ in earlier]
+        for container, held in reversed(earlier):
+            fill(container, held)
+
+
+def write(writes: Writes) -> None:
+    for container, held in writes:
+        OVERWRITTEN.get().append((container, entries(container)))
+        fill(container, held)
+
+
+def _changes(before: Entries, container: Any) -> set[Any]:
+    now = entries(container)
+    return {key for key in before.keys() & now.keys() if before[key] is not now[key]} | (
+        before.keys() ^ now.keys()
+    )
+
+
+class LoopState:
+    """The state that a loop starts from, and what its body does to it."""
+
+    def __init__(self, start: Any, *functions: Any) -> None:
+        self.start, self._functions = start, functions
+        self._originals = containers(start)
+        #: The originals that every turn changes and hands on.
+        self._followed: list[Any] = []
+        #: Those that it changes and leaves behind, with arrays whose later use is refused.
+        self._spoiled: Writes = []
+        self._hands_originals = False
+
+    @contextmanager
+    def handed(self, flat: Sequence[Any]) -> Iterator[Any]:
+        """The state around these leaves, for one call."""
+        originals = self._followed if self._hands_originals else []
+        earlier = [(original, entries(original)) for original in originals]
+        try:
+            yield rebuild(self.start, flat, originals)
+        finally:
+            for original, held in earlier:
+                fill(original, held)
+
+    def look(self, flat: Sequence[Any], test: Callable[[Any], Any]) -> list[Any]:
+        """What a loop's test says, and the state's leaves, whose requests it may have completed."""
+        with self.handed(flat) as state:
+            before = [(container, entries(container)) for container in containers(state).values()]
+            held, answer = leaves(state), test(state)
+            if any(_changes(was, container) for container, was in before):
+                refuse("a loop's test may not change the state. Make the change in the body")
+            return [answer, *held]
+
+    def advance(
+        self, flat: Sequence[Any], body: Callable[[Any], Any], finish: Callable[[Any], list[Any]]
+    ) -> list[Any]:
+        """What `finish` makes of the next state."""
+        with self.handed(flat) as state:
+            if self._hands_originals or not self._originals:
+                return finish(body(state))
+            copies = containers(state)
+            given = {path: entries(copy) for path, copy in copies.items()}
+            held = {path: entries(original) for path, original in self._originals.items()}
+            new = body(state)
+            result = finish(new)
+            changes = {
+                path: _changes(given[path], copies[path]) | _changes(held[path], original)
+                for path, original in self._originals.items()
+            }
+            if any(changes.values()):
+                self._sort(changes, copies, given, containers(new))
+                for path in filter(changes.get, changes):
+                    fill(self._originals[path], held[path])
+            return result
+
+    def _sort(self, changes: Any, copies: Any, given: Any, returned: Any) -> None:
+        def stays(path: Any) -> bool:
+            return any(returned.get(path) is x for x in (copies[path], self._originals[path]))
+
+        changed = [path for path in changes if changes[path]]
+        for nest in self._originals, returned:
+            places = [*map(id, nest.values())]
+            if any(places.count(id(nest[path])) > 1 for path in changed if path in nest):
+                refuse(
+                    "this loop's body changes a list, dict or dataclass that the state holds "
+                    "twice. Give each place a copy of its own"
+                )
+        self._followed = [self._originals[path] for path in changed if stays(path)]
+        lost = {path: changes[path] for path in changed if not stays(path)}
+        if lost:  # What moves to another place in the state may be changed in a later turn.
+            handed_on = {*map(id, returned.values())}
+            moved = (path for path in copies if id(copies[path]) in handed_on and not stays(path))
+            lost |= {path: given[path].keys() for path in moved}
+        self._spoiled = [
+            (self._originals[path], {key: given[path][key] for key in keys & given[path].keys()})
+            for path, keys in lost.items()
+        ]
+
+    def trace(self, body: Callable[[], list[Any]]) -> list[Any]:
+        """Traces a body, which calls `advance`, in the way that its changes need."""
+        if self._hands_originals or not self._originals:
+            return body()
+        result: list[Any] = []
+
+        def with_copies() -> bool:
+            result.extend(body())
+            if not (self._followed or self._spoiled):
+                return True
+            reach = Reach({f"<{i}>": function for i, function in enumerate(self._functions)})
+            if any(original in reach for original, _ in self._spoiled):
+                refuse(
+                    "this loop's body changes a part of its state in place, can reach that part by "
+                    "another name, and returns something else in its stead. Return the very "
+                    "list, dict or dataclass that it changed, or leave it unchanged"
+                )
+            self._hands_originals = any(original in reach for original in self._followed)
+            return not self._hands_originals
+
+        return result if _native.tentatively(with_copies) else body()
+
+    def end(self, flat: Sequence[Any]) -> Any:
+        """The last state."""
+        write([(original, entries(original)) for original in self._followed])
+        last = rebuild(self.start, flat, self._followed)
+        write([(original, entries(original) | spoiled) for original, spoiled in self._spoiled])
+        return last

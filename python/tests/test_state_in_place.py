@@ -1,0 +1,181 @@
+"""A body that changes its state in place gives what it gives in a plain `for` loop."""
+
+import dataclasses
+
+import numpy as np
+import pytest
+
+import ebbtide as eb
+
+
+def plain_loop(step, state, steps):
+    for n in range(steps):
+        state = step(state, n)
+    return state
+
+
+def while_loop(step, state, steps):
+    def body(both):
+        return step(*both), both[1] + 1
+
+    return eb.while_loop(lambda both: both[1] < steps, body, (state, 0), most=steps)[0]
+
+
+class Pond:
+    def __init__(self, algae):
+        self.fields = {"algae": algae, "deep": [algae]}
+
+    def reads_through_self(self, fields, n):
+        fields["algae"] = fields["algae"] + 0.1 * self.fields["algae"]
+        return fields
+
+    def writes_through_self(self, fields, n):
+        self.fields["algae"] = 1.1 * fields["algae"]
+        return fields
+
+    def ignores_its_argument(self, _, n):
+        self.fields["algae"] = 1.1 * self.fields["algae"]
+        return self.fields
+
+    def changes_an_inner_list(self, fields, n):
+        fields["deep"][0] = 1.1 * self.fields["deep"][0]
+        return {"algae": self.fields["deep"][0] + fields["algae"], "deep": fields["deep"]}
+
+    def relaxes_to_the_start(self, fields, n):
+        return fields | {"algae": 0.5 * fields["algae"] + 0.7 * self.fields["algae"]}
+
+
+@dataclasses.dataclass
+class Lake:
+    heat: object
+
+    def step(self, n):
+        self.heat = 0.9 * self.heat
+        return self
+
+
+def pond(method):
+    def case(loop, start):
+        pond = Pond(start)
+        last = loop(getattr(pond, method), pond.fields, 5)
+        return last["algae"] + 2 * pond.fields["algae"] + 3 * pond.fields["deep"][0]
+
+    return pytest.param(case, id=method)
+
+
+def read_after_two_loops(loop, start):
+    lake = Lake(start)
+    loop(Lake.step, loop(Lake.step, lake, 3), 2)
+    return lake.heat
+
+
+def changed_by_an_inner_loop(loop, start):
+    inner = plain_loop if loop is plain_loop else eb.for_loop
+
+    def step(lake, n):
+        inner(Lake.step, lake, 2)
+        return lake
+
+    return loop(step, Lake(start), 3).heat
+
+
+def changed_by_a_loop_in_a_branch(loop, start):
+    def step(lake, n):
+        if loop is plain_loop:
+            return plain_loop(Lake.step, lake, 2) if n > 0 else lake
+        return eb.when(n > 0, lambda: eb.for_loop(Lake.step, lake, 2), lambda: lake)
+
+    return loop(step, Lake(start), 3).heat
+
+
+@pytest.mark.parametrize("loop", [eb.time_loop, eb.for_loop, while_loop])
+@pytest.mark.parametrize(
+    "case",
+    [
+        *(pond(name) for name in vars(Pond) if not name.startswith("_")),
+        read_after_two_loops,
+        changed_by_an_inner_loop,
+        changed_by_a_loop_in_a_branch,
+    ],
+)
+def test_it_means_what_it_means_in_python(gradient, case, loop):
+    def model(comm, inputs):
+        eb.add_misfit(case(loop, inputs["x"][:]))
+
+    found = gradient(model, {"x": np.array([1.0, 2.0])}, wrt="x", interpret=True)
+    assert found.misfit == pytest.approx(3 * case(plain_loop, 1.0), rel=1e-14)
+    np.testing.assert_allclose(found.gradient["x"].values, case(plain_loop, 1.0), rtol=1e-14)
+
+
+def test_a_loops_test_sees_the_state_by_its_other_name(forward):
+    def model(comm, inputs):
+        lake = Lake(1.0)
+        eb.while_loop(lambda _: lake.heat > 0.8, lambda now: now.step(0), lake, most=9)
+        eb.add_misfit(lake.heat)
+
+    assert forward(model, {}, interpret=True).misfit == 0.9 * 0.9 * 0.9
+
+
+def test_ranks_may_start_from_one_object(forward):
+    lake = Lake(1.0)
+
+    def model(comm, inputs):
+        eb.add_misfit(eb.time_loop(Lake.step, lake, 2).heat, own=True)
+
+    assert forward(model, {}, ranks=2, interpret=True).misfit == 2 * 0.9 * 0.9
+    assert lake == Lake(1.0)
+
+
+def remembers_its_first_state(loop, start):
+    first = {}
+    return loop(lambda t, n: 0.9 * t + first.setdefault("t", t), start, 3)
+
+
+def remembers_its_first_turn(loop, start):
+    first = {}
+    return loop(lambda t, n: t + first.setdefault("n", n), start, 3)
+
+
+def reads_what_the_first_turn_left_behind(loop, start):
+    lake = Lake(start)
+    loop(lambda now, n: Lake(now.step(n).heat), lake, 3)
+    return lake.heat
+
+
+def reaches_what_the_first_turn_left_behind(loop, start):
+    lake = Lake(start)
+    return loop(lambda now, n: Lake(now.step(n).heat + lake.heat), lake, 3).heat
+
+
+def holds_one_object_twice(loop, start):
+    lake = Lake(start)
+    return loop(lambda both, n: (both[0].step(n), both[1]), (lake, lake), 3)[1].heat
+
+
+@pytest.mark.parametrize("loop", [eb.time_loop, eb.for_loop])
+@pytest.mark.parametrize(
+    "case",
+    [
+        remembers_its_first_state,
+        remembers_its_first_turn,
+        reads_what_the_first_turn_left_behind,
+        reaches_what_the_first_turn_left_behind,
+        holds_one_object_twice,
+    ],
+)
+def test_what_one_trace_cannot_follow_is_refused(case, loop):
+    with pytest.raises(eb.TraceError, match=r"^test_state_in_place\.py:\d+"):
+        eb.trace(lambda comm, inputs: eb.add_misfit(case(loop, inputs["x"][...])), {"x": 1.0})
+
+
+def test_a_body_may_keep_its_present_state_as_scratch(forward):
+    held = {}
+
+    def step(t, n):
+        held.update(t=t, n=n)
+        return held["t"] + held["n"]
+
+    def model(comm, inputs):
+        eb.add_misfit(eb.time_loop(step, 1.0, 4))
+
+    assert forward(model, {}, interpret=True).misfit == 7
