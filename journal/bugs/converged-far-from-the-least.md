@@ -15,7 +15,11 @@ again. Rejected on paper: a test on the cost's relative fall never ends a twin e
 least is zero; a test on the step's length passes on an exponential wall, where steps are short; the
 last step's curvature is far too great after a steep start.
 
+**What failed.** One short probe of the lagging cells let a cell of 3e3 pass at 0 beside one of 3e-9,
+since it gained less than rounding. That probe now grows for as long as it runs downhill.
+
 **Test.** `python/tests/test_convergence.py`.
 
-**Cost.** One to three gradients for each check, and up to 40 for a scan after a stall. A search
+**Cost.** Mostly one to three gradients for each check,
+ and up to 40 for a scan after a stall. A search
 that never stalls has the iterates that it had.

@@ -37,6 +37,10 @@ def test_units_that_are_not_known_are_refused():
         eb.trace("coastal", CASE | {"tide": series("tide", STEPS, "tides since 2024-01-01")})
     with pytest.raises(eb.InputError, match="must be in seconds"):
         eb.trace("coastal", CASE | {"dt": xr.DataArray(DT, attrs={"units": "ms"})})
+    for units in "feet MLLW", "international_foot":
+        depth = xr.DataArray(CASE["depth"], dims=("y", "x"), attrs={"units": units})
+        with pytest.raises(eb.InputError, match="must be in metres"):
+            eb.trace("coastal", CASE | {"depth": depth})
 
 
 @pytest.mark.parametrize("calendar", [None, "standard", "noleap"])

@@ -149,3 +149,16 @@ def test_the_objective_gives_a_gradient_its_own_units(cluster):
     options = {"wrt": "x", "cluster": cluster, "interpret": True, "progress": False}
     with eb.value_and_gradient(squares, inputs, **options) as objective:
         assert objective({})[1]["x"].units == "1/(m)"
+
+
+def test_a_start_that_was_rounded_past_its_bound(calibrate):
+    inputs = {"x": np.full(1, 0.001, "f4"), "response": [1e3], "observed": [2.0]}
+    assert calibrate(sources, inputs, bounds=(0, 0.001)).fields["x"] == 0.001
+    with pytest.raises(eb.InputError, match="within the `bounds`"):
+        calibrate(sources, inputs, bounds=(0, 0.0009999))
+
+
+def test_a_cell_that_has_not_moved_is_not_hidden_by_a_stiff_one(calibrate):
+    truth = np.array([3e-9, 3e3])
+    best = calibrate(sources, {"x": np.zeros(2), "response": 1 / truth, "observed": np.ones(2)})
+    assert best.converged == np.allclose(best.fields["x"], truth, rtol=1e-3, atol=0)

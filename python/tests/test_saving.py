@@ -58,14 +58,14 @@ def test_the_command_keeps_other_maps_and_their_coordinates(pier, tmp_path):
     units = {True: {"units": "degrees_north"}, False: {"units": "degrees_east"}}
     axes = "nlat", "nlon"
     given = xr.Dataset(
-        dict.fromkeys(["mask", "sst"], (axes, MAP[1])),
+        dict.fromkeys(["mask", "observed_sst"], (axes, MAP[1])),
         {name: (axes, x, units["LAT" in name]) for name, x in points.items()},
     )
     given["mask"].encoding["coordinates"] = "TLONG TLAT"
     given.to_netcdf(tmp_path / "sea.nc")
     command.run(str(tmp_path / "sea.nc"), [pier], str(tmp_path / "out.nc"), [], datum=None)
     saved = xr.load_dataset(tmp_path / "out.nc")
-    assert saved["mask"].encoding["coordinates"] == "TLONG TLAT" and "sst" in saved
+    assert saved["mask"].encoding["coordinates"] == "TLONG TLAT" and "observed_sst" in saved
 
 
 @pytest.mark.parametrize("suffix", ["nc", "zarr", "npz"])

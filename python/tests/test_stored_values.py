@@ -263,3 +263,13 @@ def test_gaps_marked_by_zero_in_a_store_that_is_not_consolidated(tmp_path, value
     xr.Dataset({"v": ("n", values), **others}).to_zarr(tmp_path / "a.zarr", **how)
     with pytest.raises(eb.InputError, match="whether its zeros are missing"):
         Dataset(tmp_path / "a.zarr")["v"]
+
+
+@pytest.mark.parametrize(
+    "text", ["0 to 11000", "[0., 1.1e4]", "0-11000", "-0.f, 11000.f", "0 11000"]
+)
+def test_a_valid_range_in_words(tmp_path, text):
+    path = write(tmp_path / "a.nc", [-1, 4, 12000], "i2", valid_range=text)
+    assert_array_equal(Dataset(path)["v"], [NAN, 4, NAN])
+    with pytest.raises(eb.InputError, match="is the text"):
+        Dataset(write(path, [4], "i2", valid_range=text, **PACKED))["v"]

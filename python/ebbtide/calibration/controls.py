@@ -114,6 +114,11 @@ class Control:
         lower = self._cells("bounds", bounds[0], -np.inf)
         upper = self._cells("bounds", bounds[1], np.inf)
         self._require(lower <= upper, "the `bounds` must be (lower, upper)", lower, upper)
+        # In a file of single precision, a start on a bound may have been rounded past it.
+        nearest = np.clip(self.start, lower, upper)
+        with np.errstate(over="ignore"):
+            is_on = (nearest.astype("f4") == self.start) | (self.start.astype("f4") == nearest)
+        self.start = np.where(is_on, nearest, self.start)
         inside = (lower <= self.start) & (self.start <= upper)
         self._require(inside, "the start must lie within the `bounds`", self.start)
         return lower, upper

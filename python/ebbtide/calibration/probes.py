@@ -35,9 +35,10 @@ class Probes:
         moves = zip(controls.each, controls.split(downhill), short, strict=True)
         length = min(far / abs(c.change(z)).max() for c, z, far in moves if z.any())
         beyond = self._visit(point, length * downhill)
-        if beyond is None or not _slope(beyond, point, beyond) > -CLIMB * _slope(
-            point, point, beyond
-        ):
+        if beyond is None:
+            return False
+        fall, climb = -_slope(point, point, beyond), _slope(beyond, point, beyond)
+        if not climb > CLIMB * fall:
             return False
         # The stiffest variables decide that direction. Others may still be far from their least,
         # and their gradients then hardly change when every variable takes a short step.
@@ -49,25 +50,14 @@ class Probes:
         if step.size == 1 or (beyond := self._visit(point, step)) is None:
             return True
         lags = abs(beyond.gradient - point.gradient) < abs(point.unblocked) / 2
-        beyond = self._visit(point, step * lags)
-        return beyond is None or not (is_lower(beyond, point) and _slope(beyond, point, beyond) < 0)
+        return self._step_out(point, step * lags, 1.0) is None
 
     def step_down(self, point: Point) -> float | None:
         """The length of a step downhill that lowers the cost, if there is one. The scale may be
         wrong by many powers of ten, as the default is for an input that starts from zero."""
         downhill, length = -point.unblocked / point.steepness, self._terrain.stride(point)
-        found, last = None, point
-        for _ in range(TRIES):
-            beyond = self._visit(point, length * downhill)
-            if beyond is None or beyond.cost > last.cost or np.array_equal(beyond.z, last.z):
-                break
-            found, last = length, beyond
-            if _slope(beyond, point, beyond) >= 0:
-                break
-            length *= FACTOR
-        if is_lower(last, point):
+        if found := self._step_out(point, downhill, length):
             return found
-        length = self._terrain.stride(point)
         for _ in range(TRIES):
             length /= FACTOR
             if length * point.steepness <= ROUNDING * abs(point.cost):
@@ -76,6 +66,19 @@ class Probes:
             if beyond is not None and is_lower(beyond, point):
                 return length
         return None
+
+    def _step_out(self, point: Point, way: Vector, length: float) -> float | None:
+        """Of ever longer steps, the length of that which ends lowest, if any lowers the cost."""
+        found, last = None, point
+        for _ in range(TRIES):
+            beyond = self._visit(point, length * way)
+            if beyond is None or is_lower(last, beyond) or np.array_equal(beyond.z, last.z):
+                break
+            found, last = length, beyond
+            if _slope(beyond, point, beyond) >= 0:
+                break
+            length *= FACTOR
+        return found if is_lower(last, point) else None
 
     def _short_steps(self, point: Point) -> list[float]:
         """For each input, in units of its scale. One that has come to zero is as large as a

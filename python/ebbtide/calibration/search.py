@@ -144,7 +144,7 @@ class Search:
         elif self._failure:
             self.end = False, f"{STUCK}, and the model fails nearby: {self._failure}"
         else:
-            self.end = False, f"{STUCK}, though the gradient is not small: there may be a kink here"
+            self.end = False, f"{STUCK}: there may be a kink here, or the `scale` may be far out"
 
     def _iterates(self, optimiser: Optimiser, best: Point) -> Iterator[Point]:
         # L-BFGS-B's first step is the gradient if all variables have two bounds, and otherwise has

@@ -5,6 +5,7 @@ written, so those are put through the same decoder as the values, and compared w
 """
 
 import datetime
+import re
 import sys
 import warnings
 from collections.abc import Iterable, Mapping
@@ -38,7 +39,10 @@ def decoded(variable: Any) -> Any:
     coding = variable.encoding | coding
     stored = np.dtype(coding.get("dtype", variable.dtype)).newbyteorder("=")
     limits = attrs.pop("valid_min", -np.inf), attrs.pop("valid_max", np.inf)
-    missing = _outside(values, attrs.pop("valid_range", limits), stored, coding)
+    limits = attrs.pop("valid_range", limits)
+    missing = _outside(
+        values, _in_words(limits, coding) if isinstance(limits, str) else limits, stored, coding
+    )
     for mark in _marks(stored, coding):
         missing |= values == _unpacked(_as_stored(mark, stored, coding), coding)
     fill = _unclear_fill(values, stored, coding)
@@ -91,7 +95,7 @@ def _coding(variable: Any) -> dict[str, Any]:
             coding[key] = np.float64(np.ravel(coding[key]).item())
     if "_Unsigned" in coding:
         coding["_Unsigned"] = str(coding["_Unsigned"]).lower()
-    elif dtype == np.int8 and "valid_range" in attrs:
+    elif dtype == np.int8 and np.size(attrs.get("valid_range")) == 2:
         low, high = attrs["valid_range"]  # NetCDF's older way to say that bytes are unsigned
         coding |= {"_Unsigned": "true"} if low >= 0 and 127 < high <= 255 else {}
     return coding
@@ -137,6 +141,17 @@ def _marks(stored: np.dtype[Any], coding: Mapping[str, Any]) -> list[Any]:
         default = netCDF4.default_fillvals.get(stored.str[1:])
         marks += [default] if default and not has_own else []
     return marks
+
+
+def _in_words(text: str, coding: Mapping[str, Any]) -> list[float]:
+    """A range such as `0 to 11000`. Text has no type to say whether it is of packed numbers."""
+    number = r"([-+]?(?:\d+\.?\d*|\.\d+)(?:[eE][-+]?\d+)?)f?"
+    found = re.fullmatch(
+        rf"[\[(]?\s*{number}(?:\s*(?:to|,|;)\s*|\s+|\s*-\s*){number}\s*[])]?", text.strip()
+    )
+    if not found or coding.get("scale_factor", 1) != 1 or coding.get("add_offset", 0) != 0:
+        raise ValueError(f"its `valid_range` is the text `{text}`: make it two stored numbers")
+    return [float(end) for end in found.groups()]
 
 
 def _outside(values: NDArray[Any], limits: Any, stored: np.dtype[Any], coding: Any) -> Any:
