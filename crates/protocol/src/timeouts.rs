@@ -31,6 +31,10 @@ pub const QUORUM_PATIENCE: Duration = secs(5);
 pub const REJOIN_GRACE: Duration = secs(3);
 /// Between a starting controller's surveys of the others. It delays a new cluster's first leader.
 pub const SURVEY_INTERVAL: Duration = ms(100);
+/// Between the calls that tell a first controller, which may have been wiped, that its cluster exists.
+pub const GREETING_INTERVAL: Duration = ms(500);
+/// How long a first controller listens for such a call before it founds a cluster.
+pub const FOUNDING_GRACE: Duration = secs(2);
 /// For each node in a survey. The answer needs no disk.
 pub const SURVEY_PATIENCE: Duration = secs(1);
 /// How long a Raft log may stay unreadable before it counts as damaged. A lone controller's queue
@@ -280,6 +284,8 @@ pub const PAGE_PATIENCE: Duration = secs(1);
 pub const START_PATIENCE: Duration = mins(1);
 /// Between a node's looks at its folder, for storage that has come back or a lock that is free.
 pub const FOLDER_POLL: Duration = ms(200);
+/// For the controller of a shared folder to take a call, before another node takes its place.
+pub const TENANT_PATIENCE: Duration = secs(3);
 /// Before a node that has failed starts again. A disk that is full may not stay so.
 pub const RESTART_PAUSE: Duration = secs(2);
 /// Nodes that are told to leave together need each other's disks and votes until the last
