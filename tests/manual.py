@@ -18,11 +18,14 @@ def blocks(text, language):
     return found
 
 
+def skip(reason):
+    """CI has all that the tests need, so there a skip would hide a test."""
+    assert "EBBTIDE_SKIP_NOTHING" not in os.environ, reason
+    pytest.skip(reason)
+
+
 def program(name):
-    if found := shutil.which(name):
-        return found
-    assert "EBBTIDE_SKIP_NOTHING" not in os.environ, f"{name} is not on the PATH"
-    pytest.skip(f"{name} is not on the PATH")
+    return shutil.which(name) or skip(f"{name} is not on the PATH")
 
 
 def shell(script, folder):

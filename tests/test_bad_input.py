@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 from cases import coastal, endless
 from harness import EXECUTABLE, MODELS, PATIENCE_S, ebbtide, words
+from manual import skip
 
 
 @pytest.mark.parametrize("name", ["depth", "mask", "tide", "observed_salt", "gauge_x"])
@@ -125,7 +126,7 @@ def on_a_small_disk(folder, *arguments, **options):
     mount = 'mount -t tmpfs -o size=64k tmpfs "$0"'
     folder.mkdir()
     if subprocess.run([*private, mount, folder], capture_output=True).returncode:
-        pytest.skip("this user may not mount a private file system")
+        skip("this user may not mount a private file system")
     script = mount + '; "$@"; status=$?; find "$0" -name "*.npz" -o -name ".tmp*"; exit $status'
     line = [*private, script, folder, *words(EXECUTABLE, *arguments, **options)]
     return subprocess.run(line, capture_output=True, text=True, timeout=PATIENCE_S)

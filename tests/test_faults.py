@@ -27,6 +27,7 @@ from harness import (
     start,
     workers,
 )
+from manual import skip
 
 KILL_OR_PAUSE = pytest.mark.parametrize("number", [SIGKILL, SIGSTOP], ids=["kill", "pause"])
 
@@ -415,7 +416,7 @@ def test_a_full_disk_refuses_new_work_and_loses_nothing(desk):
     line = ["unshare", "-rm", "sh", "-c", script, EXECUTABLE, small, first, second, desk.out]
     done = subprocess.run(line, capture_output=True, text=True, timeout=PATIENCE_S)
     if done.returncode == 77 or done.stderr.startswith("unshare:"):
-        pytest.skip("this system lets no user mount a small disk")
+        skip("this system lets no user mount a small disk")
     saved, status, again, later = map(json.loads, done.stdout.splitlines())
     assert (status, "the disk is full" in done.stderr) == (2, True)
     assert not list(desk.folder.glob("*.refused.npz"))
@@ -435,7 +436,7 @@ def test_a_disk_that_fills_under_the_compiler_is_called_full(empty_desk):
     line = ["unshare", "-rm", "sh", "-c", script, *words]
     done = subprocess.run(line, capture_output=True, text=True, timeout=PATIENCE_S)
     if done.returncode == 77 or done.stderr.startswith("unshare:"):
-        pytest.skip("this system lets no user mount a small disk")
+        skip("this system lets no user mount a small disk")
     assert (done.returncode, "the disk is full" in done.stderr) == (2, True), done.stderr
 
 

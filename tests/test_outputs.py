@@ -3,7 +3,6 @@ replaces, and `down` ends only its own machine's nodes. A new cluster's folder i
 
 import fcntl
 import re
-import shutil
 import subprocess
 import sys
 
@@ -11,6 +10,7 @@ import numpy as np
 import pytest
 import xarray as xr
 from harness import EXECUTABLE, ask, ebbtide
+from manual import program
 
 import ebbtide as eb
 
@@ -113,10 +113,9 @@ def test_down_leaves_alone_a_process_id_from_another_machine(tmp_path):
     assert "another machine" in done.stderr
 
 
-@pytest.mark.skipif(not shutil.which("strace"), reason="only strace can see a sync")
 def test_a_new_folder_and_its_cluster_file_are_synced(tmp_path):
     folder, log = tmp_path / "new" / "cluster", tmp_path / "calls"
-    watch = ["strace", "-y", "-o", log, "-e", "trace=fsync,/^rename"]
+    watch = [program("strace"), "-y", "-o", log, "-e", "trace=fsync,/^rename"]
     try:
         subprocess.run([*watch, EXECUTABLE, "up", "--nodes", "1", "--dir", folder], check=True)
     finally:
