@@ -169,9 +169,7 @@ impl store::Peers for Calls {
     }
 
     fn draining(&self) -> BTreeSet<String> {
-        let drained =
-            |node: Arc<Node>| node.known.borrow().roster.notices.drained.keys().cloned().collect();
-        self.node.upgrade().map_or_else(BTreeSet::new, drained)
+        self.node.upgrade().map_or_else(BTreeSet::new, |node| node.draining())
     }
 
     async fn ask(&self, address: &str, request: store::Request) -> store::Result<store::Reply> {

@@ -6,6 +6,7 @@ use ebbtide_controller::ledger::Stamp;
 use ebbtide_protocol::Result;
 use ebbtide_protocol::timeouts::UPKEEP_INTERVAL;
 use ebbtide_store::{Fate, Group, Upkeep};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use tokio::time::{Instant, sleep_until};
 
@@ -23,12 +24,9 @@ impl Node {
             self.store_status.lock().unwrap().is_full = is_full;
             let unsure = upkeep.unsure();
             let rest = (UPKEEP_INTERVAL * self.slack()).max(REST_A_LISTING * start.elapsed());
-            // A drain is not over until what came before it has been listed.
-            let mut listed_under = None;
             if let Ok(unsure) = unsure
                 && let Ok((fates, as_of)) = self.fates(unsure, heard).await
             {
-                listed_under = Some(members_stamp);
                 match upkeep.tend(&fates).await {
                     Ok(()) => heard = as_of,
                     Err(error) => tracing::warn!(event = "upkeep_failed", reason = %error),
@@ -42,16 +40,29 @@ impl Node {
                     upkeep.nodes_changed(stamp);
                 }
                 let tell = |upkeep: &Upkeep| {
-                    let placed = listed_under.map_or(0, |stamp| upkeep.placed_as_of().min(stamp));
+                    let drained = upkeep.drained_as_of().unwrap_or(0);
                     let (backlog, mut status) =
                         (upkeep.backlog(), self.store_status.lock().unwrap());
-                    (status.tidy_stamp, status.backlog) = (placed.max(status.tidy_stamp), backlog);
+                    (status.tidy_stamp, status.backlog) = (drained, backlog);
                 };
                 if !upkeep.repair(tell).await {
                     sleep_until(end).await;
                 }
             }
         }
+    }
+
+    /// The nodes that are to hold nothing. If the operator has drained them all, the controllers
+    /// go on holding the store, as they go on voting.
+    pub(super) fn draining(&self) -> BTreeSet<String> {
+        let known = self.known.borrow();
+        let mut drained = BTreeSet::from_iter(known.roster.notices.drained.keys().cloned());
+        if self.shared_disk {
+            drained.clear();
+        } else if known.roster.members.iter().all(|member| drained.contains(&member.address)) {
+            drained.retain(|address| !known.view.voters.values().any(|voter| voter == address));
+        }
+        drained
     }
 
     /// Deletes what is dead, as a node does before it stops.

@@ -21,6 +21,8 @@ const CHUNKS_IN_A_BATCH: usize = 64;
 const REQUESTS_AT_ONCE: usize = 16;
 /// A chunk that is out of place may have copies on this many of the next nodes.
 const FORMER_HOLDERS: usize = 3;
+/// So many outlive the loss of any one machine.
+pub(crate) const SAFE_COPIES: usize = 2;
 
 /// What one node has yet to do.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -87,6 +89,10 @@ impl Repair {
     pub fn nodes_changed(&mut self, version: u64) {
         self.version = version.max(self.version + 1);
         self.shunned.lock().unwrap().clear();
+    }
+
+    pub fn version(&self) -> u64 {
+        self.version
     }
 
     pub fn keep(&mut self, group: Group, copies: usize) {
@@ -186,6 +192,11 @@ impl Repair {
     /// Asks the nodes that should have the groups' chunks, and gives those that any lacks.
     async fn count(&mut self, groups: Vec<Group>) -> Vec<Want> {
         let (mut listed, mut chunks) = (Vec::new(), Vec::new());
+        // A draining node may be switched off at any moment, so it never counts as a copy.
+        let draining = self.store.peers.draining();
+        let staying = self.store.peers.nodes().into_keys().filter(|node| !draining.contains(node));
+        // It waits for machines that are down, rather than leave a chunk with one copy or none.
+        let least = if self.shelf.is_closed() { staying.count().clamp(1, SAFE_COPIES) } else { 0 };
         for group in groups {
             let version = self.version;
             let (ids, standing) = (self.shelf.chunks(group), self.standing(group));
@@ -196,27 +207,30 @@ impl Repair {
             };
             let wanted = standing.wanted;
             listed.push(group);
-            chunks.extend(ids.into_iter().map(|id| {
-                let nodes = blocking(|| self.store.ranked(id));
-                (id, wanted.min(nodes.len()), nodes)
+            chunks.extend(ids.into_iter().filter(|&id| !self.shelf.is_rotten(id)).map(|id| {
+                let mut nodes = blocking(|| self.store.ranked(id));
+                nodes.retain(|node| !draining.contains(node));
+                (id, wanted.min(nodes.len().max(least)), nodes)
             }));
         }
         let mut listings = Listings::new();
-        let usual = chunks.iter().map(|(id, wanted, nodes)| (id.group, &nodes[..*wanted]));
+        let usual = chunks.iter().map(|(id, wanted, nodes)| (id.group, part(nodes, 0, *wanted)));
         self.list(usual.collect(), &mut listings).await;
         let has = |listings: &Listings, node: &String, id: &ChunkId| {
             *node == self.store.me || listings.get(node).is_some_and(|held| held.contains(id))
         };
-        chunks
-            .retain(|(id, wanted, nodes)| !nodes[..*wanted].iter().all(|n| has(&listings, n, id)));
+        chunks.retain(|(id, wanted, nodes)| {
+            nodes.get(..*wanted).is_none_or(|usual| !usual.iter().all(|n| has(&listings, n, id)))
+        });
 
         // Only now, so that a large cluster in which nothing is amiss calls none but neighbours.
-        let next = chunks.iter().map(|(id, wanted, nodes)| {
-            (id.group, &nodes[*wanted..nodes.len().min(wanted + FORMER_HOLDERS)])
-        });
+        let next = chunks
+            .iter()
+            .map(|(id, wanted, nodes)| (id.group, part(nodes, *wanted, FORMER_HOLDERS)));
         self.list(next.collect(), &mut listings).await;
         let want = |(id, wanted, mut nodes): (ChunkId, usize, Vec<String>)| {
             let copies = nodes.iter().filter(|node| has(&listings, node, &id)).count();
+            let copies = copies.max(1);
             // The next node stands in for one that fails.
             nodes.retain(|node| !self.is_shunned(node));
             let in_place = nodes.iter().take(wanted).filter(|node| has(&listings, node, &id));
@@ -284,4 +298,9 @@ impl Repair {
     fn standing(&mut self, group: Group) -> &mut Standing {
         self.groups.get_mut(&group).expect("no group is forgotten during a turn")
     }
+}
+
+/// As many of the `count` nodes from `first` on as there are.
+fn part(nodes: &[String], first: usize, count: usize) -> &[String] {
+    &nodes[first.min(nodes.len())..(first + count).min(nodes.len())]
 }

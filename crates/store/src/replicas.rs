@@ -25,7 +25,7 @@ const LIKELY_HOLDERS: usize = 16;
 pub trait Peers: Send + Sync {
     /// All the nodes, and whether each is thought to be up. Each has a disk of its own.
     fn nodes(&self) -> BTreeMap<String, bool>;
-    /// Those whose chunks should go to others. They are still read from.
+    /// Those whose chunks should go to others. They are still read from, but never written to.
     fn draining(&self) -> BTreeSet<String> {
         BTreeSet::new()
     }
@@ -273,7 +273,9 @@ impl Store {
     ) -> Result<()> {
         let hash = hash.unwrap_or_else(|| Hash::of(&payload));
         let request = Request::Put(id, id.seal(payload, hash));
-        let (made, error) = self.gather(self.ranked(id), request, copies).await;
+        let (mut takers, draining) = (self.ranked(id), self.peers.draining());
+        takers.retain(|node| !draining.contains(node));
+        let (made, error) = self.gather(takers, request, copies).await;
         if made.len() >= copies.required {
             return Ok(());
         }

@@ -6,12 +6,15 @@ use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, RwLock};
 use std::time::Duration;
 use tokio::time::Instant;
 
 /// Left free, so that a full store does not stop the node's other, small writes.
 pub const RESERVE_BYTES: u64 = 16 << 20;
+const READS_OF_A_WRONG_CHUNK: usize = 2;
+/// Begins the name of a file that is still being written.
+const STAGING_PREFIX: &str = ".tmp";
 /// A chunk that cannot be read is waited for this long, and then counts as missing.
 const UNREADABLE_PATIENCE: Duration = Duration::from_secs(10);
 
@@ -40,9 +43,17 @@ pub struct Shelf {
     place: String,
     /// Chunks that were found damaged, for repair to fetch again.
     damaged: Mutex<BTreeSet<ChunkId>>,
-    /// Since when each has failed to be read. Others are not told that the shelf has these.
-    unreadable: Mutex<BTreeMap<ChunkId, Instant>>,
+    /// Those whose last read went wrong. Others are not told that the shelf has these.
+    flawed: Mutex<BTreeMap<ChunkId, Flaw>>,
+    /// Whether it refuses new chunks, as when it is drained. Writers hold the lock.
+    is_closed: RwLock<bool>,
     pub tally: Tally,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Flaw {
+    UnreadableSince(Instant),
+    WrongChecksum,
 }
 
 /// What a shelf has done since it was opened.
@@ -55,8 +66,8 @@ pub struct Tally {
 
 impl Shelf {
     pub fn new(disk: Arc<dyn Disk>, place: String) -> Self {
-        let (damaged, unreadable, tally) = Default::default();
-        Self { disk, place, damaged, unreadable, tally }
+        let (damaged, flawed, is_closed, tally) = Default::default();
+        Self { disk, place, damaged, flawed, is_closed, tally }
     }
 
     /// What another node sends may have been damaged on its way.
@@ -70,14 +81,14 @@ impl Shelf {
     pub fn serve(&self, request: Request) -> Result<Reply> {
         let found = |id, sealed: Option<Sealed>| sealed.map(|sealed| Reply::Chunk(id, sealed));
         let reply = match request {
-            Request::Put(id, sealed) => self.put(id, &sealed).map(|()| Some(Reply::Whole))?,
+            Request::Put(id, sealed) => self.take(id, &sealed).map(|()| Some(Reply::Whole))?,
             Request::Get(id) => found(id, self.get(id)?),
             Request::Check(id) => self.get(id)?.map(|_| Reply::Whole),
             Request::List(groups) => {
                 let chunks = groups.into_iter().map(|group| self.chunks(group));
                 let mut chunks = chunks.collect::<Result<Vec<_>>>()?.concat();
-                let unreadable = self.unreadable.lock().unwrap();
-                chunks.retain(|id| !unreadable.contains_key(id));
+                let flawed = self.flawed.lock().unwrap();
+                chunks.retain(|id| !flawed.contains_key(id));
                 Some(Reply::Listing(chunks))
             }
             Request::Find(name) => {
@@ -93,6 +104,28 @@ impl Shelf {
         self.with_disk(|disk| disk.free_bytes()).is_ok_and(|free| free < RESERVE_BYTES)
     }
 
+    /// Once it is closed, a listing shows all that it will ever have. Tells whether that changed.
+    pub(crate) fn set_closed(&self, is_closed: bool) -> bool {
+        let changes = self.is_closed() != is_closed;
+        if changes {
+            blocking(|| *self.is_closed.write().unwrap() = is_closed);
+        }
+        changes
+    }
+
+    pub(crate) fn is_closed(&self) -> bool {
+        *self.is_closed.read().unwrap()
+    }
+
+    fn take(&self, id: ChunkId, sealed: &Sealed) -> Result<()> {
+        blocking(|| match &self.is_closed.read().unwrap() {
+            is_closed if **is_closed => {
+                Err(Error::Unavailable(format!("{} is drained", self.place)))
+            }
+            _ => self.put(id, sealed),
+        })
+    }
+
     pub(crate) fn put(&self, id: ChunkId, sealed: &Sealed) -> Result<()> {
         self.with_disk(|disk| {
             if disk.free_bytes()? < RESERVE_BYTES + sealed.payload.len() as u64 {
@@ -100,46 +133,57 @@ impl Shelf {
             }
             self.tally.written_bytes.fetch_add(sealed.payload.len() as u64, Relaxed);
             disk.write(&id.path(), &sealed.stored())?;
-            self.unreadable.lock().unwrap().remove(&id);
+            self.flawed.lock().unwrap().remove(&id);
             Ok(())
         })
     }
 
-    /// A damaged chunk is never returned. One that cannot be read stays until a whole copy replaces
-    /// it, since it may be the last, and its disk may recover.
+    /// A damaged chunk is never returned. It stays until a whole copy replaces it, since it may be
+    /// the last, and the fault may be the read's and not the file's.
     pub(crate) fn get(&self, id: ChunkId) -> Result<Option<Sealed>> {
         self.with_disk(|disk| {
-            let file = match ebbtide_persist::read(|| disk.read(&id.path())) {
-                Err(error) if Verdict::of(&error) == Verdict::Damaged => {
-                    let mut unreadable = self.unreadable.lock().unwrap();
-                    let since = unreadable.entry(id).or_insert_with(|| {
-                        self.found_damaged(id, &error);
-                        Instant::now()
-                    });
-                    return if since.elapsed() < UNREADABLE_PATIENCE {
-                        Err(error)
-                    } else {
-                        Ok(None)
-                    };
+            for _ in 0..READS_OF_A_WRONG_CHUNK {
+                let file = match ebbtide_persist::read(|| disk.read(&id.path())) {
+                    Err(error) if Verdict::of(&error) == Verdict::Damaged => {
+                        let flaw = Flaw::UnreadableSince(Instant::now());
+                        return match self.found_flawed(id, flaw, &error) {
+                            Flaw::UnreadableSince(since)
+                                if since.elapsed() < UNREADABLE_PATIENCE =>
+                            {
+                                Err(error)
+                            }
+                            _ => Ok(None),
+                        };
+                    }
+                    read => read?,
+                };
+                let Some(file) = file else { return Ok(None) };
+                self.tally.read_bytes.fetch_add(file.len() as u64, Relaxed);
+                let whole = Sealed::from_stored(file).filter(|sealed| id.verify(sealed).is_some());
+                if whole.is_some() {
+                    self.flawed.lock().unwrap().remove(&id);
+                    return Ok(whole);
                 }
-                read => read?,
-            };
-            self.unreadable.lock().unwrap().remove(&id);
-            let Some(file) = file else { return Ok(None) };
-            self.tally.read_bytes.fetch_add(file.len() as u64, Relaxed);
-            let whole = Sealed::from_stored(file).filter(|sealed| id.verify(sealed).is_some());
-            if whole.is_none() {
-                self.found_damaged(id, &"its checksum is wrong");
-                disk.remove(&id.path())?;
             }
-            Ok(whole)
+            self.found_flawed(id, Flaw::WrongChecksum, &"its checksum is wrong");
+            Ok(None)
         })
     }
 
-    fn found_damaged(&self, id: ChunkId, reason: &dyn std::fmt::Display) {
-        self.tally.damaged_chunks.fetch_add(1, Relaxed);
-        tracing::warn!(event = "chunk_damaged", chunk = id.path(), %reason);
+    /// Gives the flaw that was found first.
+    fn found_flawed(&self, id: ChunkId, flaw: Flaw, reason: &dyn std::fmt::Display) -> Flaw {
         self.note_damaged(id);
+        *self.flawed.lock().unwrap().entry(id).or_insert_with(|| {
+            self.tally.damaged_chunks.fetch_add(1, Relaxed);
+            tracing::warn!(event = "chunk_damaged", chunk = id.path(), %reason);
+            flaw
+        })
+    }
+
+    /// Whether its checksum was wrong when it was last read, and still is.
+    pub(crate) fn is_rotten(&self, id: ChunkId) -> bool {
+        let was = self.flawed.lock().unwrap().get(&id) == Some(&Flaw::WrongChecksum);
+        was && matches!(self.get(id), Ok(None))
     }
 
     pub fn groups(&self) -> Result<Vec<Group>> {
@@ -154,12 +198,29 @@ impl Shelf {
 
     pub(crate) fn remove(&self, group: Group) -> Result<()> {
         self.damaged.lock().unwrap().retain(|id| id.group != group);
-        self.unreadable.lock().unwrap().retain(|id, _| id.group != group);
-        self.with_disk(|disk| disk.remove(&group.folder()))
+        self.flawed.lock().unwrap().retain(|id, _| id.group != group);
+        self.with_disk(|disk| {
+            // A folder of somebody else's may have a name like a group's.
+            let is_ours = |name: &String| {
+                ChunkId::from_file(group, name).is_some() || name.starts_with(STAGING_PREFIX)
+            };
+            match disk.list(&group.folder())?.iter().all(is_ours) {
+                true => disk.remove(&group.folder()),
+                false => self
+                    .chunks(group)
+                    .into_iter()
+                    .flatten()
+                    .try_for_each(|id| disk.remove(&id.path())),
+            }
+        })
     }
 
     pub(crate) fn note_damaged(&self, id: ChunkId) {
         self.damaged.lock().unwrap().insert(id);
+    }
+
+    pub(crate) fn forget_damaged(&self, id: ChunkId) {
+        self.damaged.lock().unwrap().remove(&id);
     }
 
     pub(crate) fn take_damaged(&self) -> BTreeSet<ChunkId> {

@@ -1,6 +1,6 @@
 //! Keeping one node's shelf in order: clean-up, scrubbing and repair.
 
-use crate::repair::Repair;
+use crate::repair::{Repair, SAFE_COPIES};
 use crate::{Backlog, ChunkId, Error, Group, Result, Shelf, Store};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
@@ -38,6 +38,9 @@ pub struct Upkeep {
     /// The groups that have yet to be read in this scrub, and when it began.
     unscrubbed: Vec<Group>,
     scrubbed: Instant,
+    /// The versions of the nodes under which this one began to drain, and last took in its fates.
+    draining_since: Option<u64>,
+    tended: u64,
 }
 
 impl Upkeep {
@@ -49,12 +52,24 @@ impl Upkeep {
             lasting: BTreeSet::new(),
             unscrubbed: Vec::new(),
             scrubbed: Instant::now(),
+            draining_since: None,
+            tended: 0,
         }
     }
 
     /// To be called with a greater `version` when a node has come, gone, restarted or been drained.
     pub fn nodes_changed(&mut self, version: u64) {
         self.repair.nodes_changed(version);
+        let is_draining = self.store.peers.draining().contains(&self.store.me);
+        if self.shelf.set_closed(is_draining) {
+            self.draining_since = is_draining.then(|| self.repair.version());
+        }
+    }
+
+    /// If this node is draining and others have all its chunks, the version as of which they do.
+    pub fn drained_as_of(&self) -> Option<u64> {
+        let placed = self.placed_as_of().min(self.tended);
+        self.draining_since.and_then(|since| (placed >= since).then_some(placed))
     }
 
     /// The version of the nodes since which every chunk here has been seen in all its places.
@@ -78,6 +93,8 @@ impl Upkeep {
     pub async fn tend(&mut self, fates: &[(Group, Fate)]) -> Result<()> {
         for &(group, fate) in fates {
             match fate {
+                // It may be a result a moment from now, when this machine has been switched off.
+                Fate::Open if self.shelf.is_closed() => self.repair.keep(group, SAFE_COPIES),
                 Fate::Open => {}
                 Fate::Kept { copies } => self.repair.keep(group, copies),
                 Fate::Lasting { copies } => {
@@ -90,11 +107,14 @@ impl Upkeep {
                 }
             }
         }
+        self.tended = self.repair.version();
         self.shelf.clean(fates)?;
         self.scrub()?;
         for id in self.shelf.take_damaged() {
-            if !matches!(self.fetch_again(id).await, Ok(()) | Err(Error::Lost(_))) {
-                self.shelf.note_damaged(id);
+            match self.fetch_again(id).await {
+                // The search has read this copy too. A holder that returns will send its own.
+                Ok(()) | Err(Error::Lost(_)) => self.shelf.forget_damaged(id),
+                Err(_) => self.shelf.note_damaged(id),
             }
         }
         Ok(())

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 const GROUP: Group = Group { lease: 7, serial: 1 };
 const THREE: Copies = Copies { required: 3, wanted: 3 };
+const ONE: Copies = Copies { required: 1, wanted: 1 };
 const KEPT: &[(Group, Fate)] = &[(GROUP, Fate::Kept { copies: 3 })];
 
 struct Nodes {
@@ -20,6 +21,9 @@ struct Nodes {
     paused: Mutex<Option<usize>>,
     /// How long each request takes.
     delay: Mutex<Duration>,
+    draining: Mutex<BTreeSet<usize>>,
+    /// Whether the network flips a bit of each chunk that is sent, and of each that is fetched.
+    garbles: Mutex<(bool, bool)>,
 }
 
 #[async_trait]
@@ -29,6 +33,10 @@ impl Peers for Nodes {
         (0..self.shelves.len()).map(|n| (n.to_string(), !down.contains(&n))).collect()
     }
 
+    fn draining(&self) -> BTreeSet<String> {
+        self.draining.lock().unwrap().iter().map(usize::to_string).collect()
+    }
+
     async fn ask(&self, node: &str, request: Request) -> Result<Reply> {
         let node = node.parse().unwrap();
         if *self.paused.lock().unwrap() == Some(node) {
@@ -36,8 +44,22 @@ impl Peers for Nodes {
         }
         let delay = *self.delay.lock().unwrap();
         tokio::time::sleep(delay).await;
-        self.shelves[node].serve_peer(request)
+        let (sent, fetched) = *self.garbles.lock().unwrap();
+        let request = match request {
+            Request::Put(id, sealed) if sent => Request::Put(id, garbled(&sealed)),
+            other => other,
+        };
+        Ok(match self.shelves[node].serve_peer(request)? {
+            Reply::Chunk(id, sealed) if fetched => Reply::Chunk(id, garbled(&sealed)),
+            other => other,
+        })
     }
+}
+
+fn garbled(sealed: &Sealed) -> Sealed {
+    let mut bytes = postcard::to_stdvec(sealed).unwrap();
+    *bytes.last_mut().unwrap() ^= 1;
+    postcard::from_bytes(&bytes).unwrap()
 }
 
 impl Nodes {
@@ -45,8 +67,8 @@ impl Nodes {
         let root = tempfile::tempdir().unwrap();
         let disk = |n: usize| Arc::new(FileDisk::open(&root.path().join(n.to_string())).unwrap());
         let shelves = (0..count).map(|n| Arc::new(Shelf::new(disk(n), n.to_string()))).collect();
-        let (down, paused, delay) = Default::default();
-        Arc::new(Self { root, shelves, down, paused, delay })
+        let (down, paused, delay, draining, garbles) = Default::default();
+        Arc::new(Self { root, shelves, down, paused, delay, draining, garbles })
     }
 
     fn store(self: &Arc<Self>, node: usize) -> Store {
@@ -229,4 +251,91 @@ async fn some_chunks_are_read_without_the_rest() {
     store.read_chunks(blob, &[0, 2], &mut keep).await.unwrap();
     assert!(matches!(store.read_chunks(blob, &[1], &mut keep).await, Err(Error::Lost(_))));
     assert!(found == [(0, whole.slice(..CHUNK_BYTES)), (2, whole.slice(2 * CHUNK_BYTES..))].into());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_chunk_that_reads_wrong_is_kept_but_not_counted() {
+    let nodes = Nodes::new(1);
+    let (store, mut upkeep) = (nodes.store(0), nodes.upkeep(0));
+    let blob = store.put(GROUP, content(30), ONE).await.unwrap();
+    let file = &nodes.files(0)[0];
+    let whole = std::fs::read(file).unwrap();
+    std::fs::write(file, "what a bad cable gives").unwrap();
+    assert!(matches!(store.get(blob).await, Err(Error::Lost(_))));
+    upkeep.tend(KEPT).await.unwrap();
+    assert!(file.exists() && store.unheld(&[blob]).await.contains_key(&GROUP));
+    std::fs::write(file, whole).unwrap();
+    assert!(store.unheld(&[blob]).await.is_empty());
+    assert_eq!(store.get(blob).await.unwrap(), content(30));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_chunk_that_is_damaged_on_its_way_is_neither_stored_nor_used() {
+    let nodes = Nodes::new(1);
+    let store = nodes.store(0);
+    *nodes.garbles.lock().unwrap() = (true, false);
+    assert!(matches!(store.put(GROUP, content(30), ONE).await, Err(Error::Unavailable(_))));
+    assert!(nodes.files(0).is_empty());
+    *nodes.garbles.lock().unwrap() = (false, true);
+    let blob = store.put(GROUP, content(30), ONE).await.unwrap();
+    let read = store.read_chunks::<Error>(blob, &[0], |_, _| panic!("it was handed over")).await;
+    assert!(matches!(read, Err(Error::Unavailable(_))));
+}
+
+/// Memory may go wrong between the hashing of a blob and the sealing of its chunks.
+#[tokio::test(start_paused = true)]
+async fn a_blob_whose_chunks_are_well_sealed_must_still_have_its_hash() {
+    for len in [30, CHUNK_BYTES + 30] {
+        let nodes = Nodes::new(1);
+        let blob = nodes.store(0).put(GROUP, content(len), ONE).await.unwrap();
+        let (file, payload) = (nodes.files(0).pop().unwrap(), [9; 30]);
+        let path = file.strip_prefix(nodes.root.path().join("0")).unwrap().to_str().unwrap();
+        let key = blake3::hash(path.as_bytes());
+        let seal = blake3::keyed_hash(key.as_bytes(), blake3::hash(&payload).as_bytes());
+        std::fs::write(&file, [&b"ebbchnk3"[..], seal.as_bytes(), &payload].concat()).unwrap();
+        assert_eq!(nodes.store(0).copies(blob.chunks(), 1).await, 1, "the seal is right");
+        assert!(matches!(nodes.store(0).get(blob).await, Err(Error::Lost(_))));
+    }
+}
+
+#[test]
+fn a_folder_that_is_only_named_like_a_group_keeps_its_files() {
+    let nodes = Nodes::new(1);
+    let folder = nodes.root.path().join("0/2024-10");
+    std::fs::create_dir(&folder).unwrap();
+    std::fs::write(folder.join("tides.csv"), "1.5").unwrap();
+    nodes.shelves[0].clean(&[(Group { lease: 0x2024, serial: 0x10 }, Fate::Dead)]).unwrap();
+    assert_eq!(nodes.files(0), [folder.join("tides.csv")]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_drain_ends_only_once_two_nodes_that_stay_have_everything() {
+    for fate in [Fate::Open, Fate::Lasting { copies: 3 }] {
+        let nodes = Nodes::new(5);
+        *nodes.down.lock().unwrap() = [3, 4].into();
+        nodes.store(0).put(GROUP, content(30), THREE).await.unwrap();
+        *nodes.draining.lock().unwrap() = [0, 1, 2].into();
+        let mut upkeep = nodes.upkeep(0);
+        for (version, down) in [(10, &[3, 4][..]), (11, &[4]), (12, &[])] {
+            *nodes.down.lock().unwrap() = down.iter().copied().collect();
+            upkeep.nodes_changed(version);
+            assert_eq!(upkeep.drained_as_of(), None);
+            upkeep.tend(&[(GROUP, fate)]).await.unwrap();
+            while upkeep.repair(|_| {}).await {}
+            assert_eq!(upkeep.drained_as_of().is_some(), down.is_empty());
+        }
+        assert_eq!([3, 4].map(|node| nodes.files(node).len()), [1, 1]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_draining_node_is_given_nothing_even_by_a_writer_that_has_not_heard() {
+    let nodes = Nodes::new(2);
+    *nodes.draining.lock().unwrap() = [1].into();
+    let two = Copies { required: 2, wanted: 3 };
+    assert!(nodes.store(0).put(GROUP, content(30), two).await.is_err());
+    nodes.upkeep(1).nodes_changed(10);
+    nodes.draining.lock().unwrap().clear();
+    assert!(nodes.store(0).put(GROUP, content(30), two).await.is_err());
+    assert!(nodes.files(1).is_empty());
 }
