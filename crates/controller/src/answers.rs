@@ -201,7 +201,12 @@ impl Controller {
             LeaderRequest::As(..) => return Err(Error::rejected("a request has one bearer")),
             LeaderRequest::Prospect(user, spec) => {
                 let id = self.ledger.borrow().id_for(&user, &spec);
-                wire::encode(&self.with_job(id, |ledger, _| ledger.prospect(id)).await?)
+                match self.with_job(id, |_, _| ()).await {
+                    Ok(()) | Err(Error::Lost(_)) => {
+                        wire::encode(&self.ledger.borrow().prospect(id))
+                    }
+                    Err(error) => return Err(error),
+                }
             }
             LeaderRequest::AnyDetached => {
                 let detached = |job: &Job| job.is_live() && job.spec.detached;
@@ -241,11 +246,14 @@ impl Controller {
                 }
                 let soft_state = self.soft_state.lock().unwrap();
                 let successors = soft_state.voters(&ledger, &voters, self.voters);
+                // The controllers then keep the store, and are not said to be free to go.
+                let are_all_drained = ledger.members.values().all(|m| ledger.is_drained(m));
                 let drain = |member: &Member| {
                     let &since = ledger.notices.drained.get(&member.address)?;
                     let is_relieved = self.voters == 1 || successors == voters;
-                    let is_tidy =
-                        member.down_since.is_some() || soft_state.is_tidy(member.boot, since);
+                    let is_tidy = member.down_since.is_some()
+                        || soft_state.is_tidy(member.boot, since)
+                        || (are_all_drained && voters.contains(&member.id));
                     let is_done = is_relieved && is_tidy && !busy.contains_key(&member.boot);
                     Some(if is_done { Drain::Drained } else { Drain::Draining })
                 };
@@ -293,17 +301,7 @@ impl Controller {
     async fn carry_out(&self, by: Option<Bearer>, mut command: Command) -> Result<Applied> {
         match &mut command {
             Command::Submit { user, spec, searched, .. } => {
-                loop {
-                    let id = self.ledger.borrow().id_for(user, spec);
-                    let found = self.with_job(id, |ledger, page| (ledger.result_of(id), page));
-                    let (result, page) = found.await?;
-                    *searched = page.map(|page| (id, page));
-                    let Some(result) = result else { break };
-                    let Some(Error::Lost(_)) = self.look_for(id, result).await else { break };
-                    // Another job takes its place, the same for all who ask. The old one is left
-                    // as it is, since its holders may still come back.
-                    spec.fresh = Some(result.group.lease);
-                }
+                *searched = self.search_for(user, spec).await?;
             }
             Command::Report(
                 ..,

@@ -3,14 +3,14 @@
 //! A loss is only what the leader has seen. Nothing is deleted for it, so a result whose holders
 //! return after all is saved again.
 
-use super::ledger::{Ledger, Member};
+use super::ledger::{Ledger, Member, Stamp};
 use super::{Controller, Raft};
 use ebbtide_protocol::timeouts::{
     AUDIT_INTERVAL, RESULT_AWAITED, SEARCH_INTERVAL, SEARCH_PATIENCE,
 };
 use ebbtide_protocol::{Error, JobId, scaling};
 use ebbtide_store::{self as store, Blob};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::convert::Infallible;
 use std::time::Duration;
 use tokio::time::{Instant, sleep, timeout};
@@ -18,6 +18,8 @@ use tokio::time::{Instant, sleep, timeout};
 const RESULTS_AT_ONCE: usize = 256;
 /// The leader has other work, so it rests this many times as long as it has searched.
 const REST_A_SEARCH: u32 = 4;
+/// However large the archive, a round goes on with it for only about so long.
+const ARCHIVE_TURN: Duration = Duration::from_secs(5);
 
 /// The results of which some part was on no machine that is up, when it was last looked for.
 #[derive(Default)]
@@ -76,6 +78,8 @@ impl Controller {
 
     pub(super) async fn audit(&self, raft: &Raft) -> Infallible {
         let (mut audited, mut last) = (None, Instant::now());
+        // The pages that have yet to be gone through. Changes do not send this back to the start.
+        let mut pages = VecDeque::new();
         loop {
             sleep(SEARCH_INTERVAL).await;
             if !raft.is_leader() || self.confirm_lead().await.is_err() {
@@ -86,34 +90,60 @@ impl Controller {
                     (self.ledger.borrow(), self.soft_state.lock().unwrap());
                 let state = Some((soft_state.term, ledger.members_stamp));
                 let is_due = audited != state || last.elapsed() > AUDIT_INTERVAL;
-                if is_due {
-                    (audited, last) = (state, Instant::now());
-                }
                 let missing = &mut soft_state.losses.0;
                 missing.retain(|&job, missing| is_saved(&ledger, job, missing.result));
-                let due =
-                    ledger.saved.iter().filter(|(job, _)| is_due || missing.contains_key(job));
-                due.map(|(&job, receipt)| (job, receipt.result)).collect()
+                let mut due = BTreeMap::from_iter(missing.iter().map(|(&job, m)| (job, m.result)));
+                if is_due {
+                    (audited, last) = (state, Instant::now());
+                    due.extend(ledger.saved.iter().map(|(&job, receipt)| (job, receipt.result)));
+                    let new = ledger.results.pages.keys().filter(|number| !pages.contains(*number));
+                    pages.extend(Vec::from_iter(new));
+                }
+                due.into_iter().collect()
             };
-            for batch in results.chunks(RESULTS_AT_ONCE) {
-                let start = Instant::now();
-                self.search(batch).await;
-                sleep(SEARCH_INTERVAL.min(REST_A_SEARCH * start.elapsed())).await;
+            self.search_slowly(&results).await;
+            let start = Instant::now();
+            for _ in 0..pages.len() {
+                let Some(number) = pages.pop_front_if(|_| start.elapsed() < ARCHIVE_TURN) else {
+                    break;
+                };
+                let page = self.ledger.borrow().results.pages.get(&number).copied();
+                let Some(page) = page else { continue };
+                match self.read_page(page).await {
+                    Ok(receipts) => {
+                        let results = receipts.iter().map(|(&job, receipt)| (job, receipt.result));
+                        self.search_slowly(&Vec::from_iter(results)).await;
+                    }
+                    Err(_) => pages.push_back(number),
+                }
             }
         }
+    }
+
+    async fn search_slowly(&self, results: &[(JobId, Blob)]) {
+        for batch in results.chunks(RESULTS_AT_ONCE) {
+            let start = Instant::now();
+            self.search(batch).await;
+            sleep(SEARCH_INTERVAL.min(REST_A_SEARCH * start.elapsed())).await;
+        }
+    }
+
+    /// Whether the nodes that were up in that roster are all that can still have anything.
+    pub(super) fn has_asked_all(&self, ledger: &Ledger, roster_stamp: Stamp) -> bool {
+        let now = self.time(ledger).stamp.max(ledger.stamp);
+        let is_awaited = |member: &Member| {
+            let absence = member.down_since.map(|since| Duration::from_micros(now - since));
+            absence.is_some_and(|absence| absence < RESULT_AWAITED) && !ledger.is_drained(member)
+        };
+        self.node.has_shared_disk()
+            || (roster_stamp == ledger.members_stamp && !ledger.members.values().any(is_awaited))
     }
 
     async fn search(&self, results: &[(JobId, Blob)]) {
         let blobs = Vec::from_iter(results.iter().map(|&(_, result)| result));
         let Some((roster_stamp, unheld)) = self.node.unheld(&blobs).await else { return };
         let ledger = self.ledger.borrow();
-        let now = self.time(&ledger).stamp.max(ledger.stamp);
-        let is_awaited = |member: &Member| {
-            let absence = member.down_since.map(|since| Duration::from_micros(now - since));
-            absence.is_some_and(|absence| absence < RESULT_AWAITED) && !ledger.is_drained(member)
-        };
-        let asked_all = self.node.has_shared_disk()
-            || (roster_stamp == ledger.members_stamp && !ledger.members.values().any(is_awaited));
+        let asked_all = self.has_asked_all(&ledger, roster_stamp);
         let losses = &mut self.soft_state.lock().unwrap().losses;
         for &(job, result) in results.iter().filter(|(job, r)| is_saved(&ledger, *job, *r)) {
             match unheld.get(&result.group) {
@@ -133,5 +163,7 @@ pub(super) fn is_timing_an_absence(ledger: &Ledger) -> bool {
 }
 
 fn is_saved(ledger: &Ledger, job: JobId, result: Blob) -> bool {
-    ledger.saved.get(&job).is_some_and(|receipt| receipt.result == result)
+    let is_filed = ledger.page_for(job).is_some();
+    ledger.result_of(job) == Some(result)
+        || (is_filed && !ledger.results.buried.contains_key(&result.group.lease))
 }

@@ -121,7 +121,9 @@ impl Controller {
         let now = self.time(&ledger).stamp;
         let soft_state = self.soft_state.lock().unwrap();
         let (detector, (lost, away)) = (&soft_state.detector, soft_state.losses.counts());
-        let states = [("lost", lost as f64), ("away", away as f64)];
+        // A page that cannot be read hides its results, and so counts as one.
+        let pages = soft_state.searches.counts(&ledger);
+        let states = [("lost", (lost + pages.0) as f64), ("away", (away + pages.1) as f64)];
         readings.levels("results_missing", "Saved results that no machine that is up has", &states);
         let silence = ledger.up().map(|member| detector.of(member.boot)).max().unwrap_or(0);
         readings.level(

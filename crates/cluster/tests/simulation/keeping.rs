@@ -14,13 +14,16 @@ use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::sleep;
 
-pub const SCENES: [(&str, fn()); 6] = [
+pub const SCENES: [(&str, fn()); 9] = [
     ("churn", repair_and_draining_end_while_the_roster_keeps_changing),
     ("clock", a_clock_that_jumps_and_returns_deletes_nothing),
     ("rot", a_result_with_no_sound_copy_is_reported_and_computed_again),
     ("absence", a_result_is_lost_only_once_its_holders_stay_away),
     ("succession", a_new_leader_does_not_wait_for_holders_all_over_again),
     ("unasked", a_loss_is_found_with_nobody_asking),
+    ("full drain", a_drain_waits_for_room_on_the_machines_that_stay),
+    ("pages away", filed_results_come_back_with_their_disks),
+    ("filed loss", the_loss_of_a_filed_result_is_counted),
 ];
 
 const DAY_S: u64 = 24 * 3600;
@@ -212,6 +215,94 @@ fn a_loss_is_found_with_nobody_asking() {
     assert!(matches!(jobs[0].stage, Stage::Failed(Error::Lost(_))), "{:?}", jobs[0].stage);
 }
 
+fn a_drain_waits_for_room_on_the_machines_that_stay() {
+    let (mut storm, mut user) = started(6, 3);
+    user.machines.truncate(3);
+    let works = [(); 6].map(|()| Arc::new(work(Plan::Wait, STEPS)));
+    let jobs = works.each_ref().map(|work| save(&mut storm, &user, work).job);
+    storm.pass(Duration::from_secs(5));
+    let mut taken = Vec::new();
+    for disk in &user.disks[..3] {
+        taken.extend(disk.state().contents.files.extract_if(.., |path, _| is_result(path)));
+        disk.state().has_reserve = true;
+    }
+    (0..3).for_each(|machine| storm.hold(Fault::FullDisk(machine)));
+    for machine in 3..6 {
+        user.disks[machine].state().contents.files.extend(taken.clone());
+        operate(&mut storm, &user, Change::Drain { address: address(machine), undo: false });
+    }
+    let drained = |storm: &mut Storm| {
+        machines(storm, &user).iter().filter(|m| m.drain == Some(Drain::Drained)).count()
+    };
+    storm.pass(Duration::from_secs(30));
+    assert_eq!(drained(&mut storm), 0);
+    storm.relent();
+    storm.pass(Duration::from_secs(30));
+    assert_eq!(drained(&mut storm), 3);
+    (3..6).for_each(|machine| storm.hold(Fault::Crash(machine)));
+    jobs.into_iter().zip(&works).for_each(|(job, work)| fetch(&mut storm, &user, job, work));
+}
+
+/// The machine boots once without its disk, which has the only copy of a page.
+fn filed_results_come_back_with_their_disks() {
+    let (mut storm, mut user) = started(4, 3);
+    user.machines.truncate(3);
+    let first = Arc::new(work(Plan::Wait, STEPS).reusable());
+    let job = save_and_file(&mut storm, &user, &first);
+    let same_page = || {
+        let mut work = work(Plan::Wait, STEPS);
+        let id = |nonce: &u64| JobId::from(stored::name_of(&(work.spec.identity(), *nonce)));
+        work.spec.fresh = (0..).find(|nonce| id(nonce).page() == job.page());
+        Arc::new(work)
+    };
+    let (second, third) = (same_page(), same_page());
+    operate(&mut storm, &user, Change::List(10));
+    let other = save(&mut storm, &user, &second).job;
+    strand(&mut storm, &user, 3, |path| path.contains('/'));
+    let mut disk = std::mem::take(&mut user.disks[3].state().contents);
+    storm.relent();
+    storm.pass(Duration::from_secs(10));
+
+    operate(&mut storm, &user, Change::List(0));
+    let new = save(&mut storm, &user, &third).job;
+    fetch(&mut storm, &user, new, &third);
+    storm.pass(Duration::from_secs(20));
+    assert!(matches!(status(&mut storm, &user, job), Err(Error::Lost(_))));
+
+    storm.world.cut_power(3);
+    disk.files.retain(|path, _| path.contains('/'));
+    user.disks[3].state().contents.files.extend(disk.files);
+    storm.pass(Duration::from_secs(20));
+    fetch(&mut storm, &user, job, &first);
+    fetch(&mut storm, &user, other, &second);
+}
+
+fn the_loss_of_a_filed_result_is_counted() {
+    let (mut storm, mut user) = started(4, 3);
+    user.machines.truncate(3);
+    save_and_file(&mut storm, &user, &Arc::new(work(Plan::Wait, STEPS)));
+    strand_results(&mut storm, &user, 3);
+    user.disks[3].state().contents = Default::default();
+    storm.relent();
+    storm.pass(Duration::from_secs(30));
+    let leader = machines(&mut storm, &user).into_iter().find(|machine| machine.leader).unwrap();
+    user.machines = vec![machine_at(&leader.address)];
+    let metrics = ask(&mut storm, &user, async |node: Arc<Node>| Ok(node.metrics().await)).unwrap();
+    assert!(metrics.contains("results_missing{state=\"lost\"} 1"), "{metrics}");
+}
+
+fn save_and_file(storm: &mut Storm, user: &User, work: &Arc<Work>) -> JobId {
+    let job = save(storm, user, work).job;
+    operate(storm, user, Change::List(0));
+    storm.pass(Duration::from_secs(10));
+    assert!(ask(storm, user, async |node: Arc<Node>| node.jobs("user").await).unwrap().is_empty());
+    job
+}
+
+pub fn operate(storm: &mut Storm, user: &User, change: Change) {
+    storm.complete("the operator's change", User { name: "admin", ..user.clone() }.change(change));
+}
+
 fn assert_is_lost(storm: &mut Storm, user: &User, job: JobId) {
     let copies = async move |node: Arc<Node>| node.copies_of_result("user", job).await;
     let copies = ask(storm, user, copies);
@@ -224,11 +315,15 @@ fn assert_is_lost(storm: &mut Storm, user: &User, job: JobId) {
 
 /// Leaves the only copies of the results on one machine, which then stays down.
 fn strand_results(storm: &mut Storm, user: &User, machine: usize) {
+    strand(storm, user, machine, is_result);
+}
+
+fn strand(storm: &mut Storm, user: &User, machine: usize, is_meant: fn(&str) -> bool) {
     storm.pass(Duration::from_secs(5));
     storm.hold(Fault::Crash(machine));
     let mut taken = Vec::new();
     for disk in &user.disks {
-        taken.extend(disk.state().contents.files.extract_if(.., |path, _| is_result(path)));
+        taken.extend(disk.state().contents.files.extract_if(.., |path, _| is_meant(path)));
     }
     user.disks[machine].state().contents.files.extend(taken);
 }

@@ -106,7 +106,7 @@ impl Ledger {
     }
 
     /// If the ledger holds too much: of the older half, the part that is for one page.
-    pub fn filing(&self) -> Option<Filing> {
+    pub fn filing_except(&self, is_unread: impl Fn(Blob) -> bool) -> Option<Filing> {
         if !self.is_overfull() {
             return None;
         }
@@ -116,6 +116,7 @@ impl Ledger {
         let is_dated = |receipt: &Receipt| receipt.owners.values().all(|c| c.kept_from.is_some());
         old.retain(|(.., receipt)| receipt.is_some_and(is_dated));
         old.extend(self.results.erased.iter().map(|(&id, &when)| (id, when, None)));
+        old.retain(|(id, ..)| self.results.pages.get(&id.page()).is_none_or(|&p| !is_unread(p)));
         old.sort_by_key(|(id, ..)| id.page());
         let most = old.chunk_by(|a, b| a.0.page() == b.0.page()).max_by_key(|part| part.len())?;
         let entries = most.iter().map(|&(id, stamp, receipt)| (id, stamp, receipt.cloned()));

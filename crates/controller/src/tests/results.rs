@@ -26,7 +26,7 @@ impl Shelved {
     }
 
     fn filing(&mut self) -> Option<Command> {
-        let filing = self.lab.ledger.filing()?;
+        let filing = self.lab.ledger.filing_except(|_| false)?;
         let (page, filed) = (filing.page, filing.stamps());
         let old = self.lab.ledger.results.pages.get(&page).copied();
         let receipts = filing.onto(old.map_or_else(Page::new, |old| self.pages[&old.hash].clone()));
