@@ -47,8 +47,31 @@ Numeric flags are never guessed: 0 is good at NOAA, 1 is good in QARTOD, and GES
 sense. Even a column that is all 1 needs `good`.
 
 The layouts were checked against public files and readers of each format, and NOAA's flags against its
-own description. The meanings of the Water Survey of Canada's grades, and the USGS parameter codes other
-than 00065 and 63160, are from memory. A code that is not listed is refused.
+own description. The Water Survey of Canada's own page gives its symbols A, B, D and E, and R is in
+readers of its archive. Its page on the real-time files calls the grades "future use", so those come
+from a reader's copy of its disclaimer: -2 unusable, -1 and 0 unstated, 10 ice, 20 estimated, 30 partial
+day, 40 dry, 50 revised. The USGS's parameter codes and their units agree with two public copies of its
+list, but for 70386, which was not found and was taken out. Such a series is salinity if its file
+describes it so. Copies of its status codes added `Pmp`, `Tst` and `Zfl`. A code that is not listed is refused.
+
+### Turning the search round
+
+| Option | Why not, or why |
+|---|---|
+| Add each phrase that is found | Every look found a dozen more. |
+| Refuse any note with a word that is not known | Every title has the name of a place. |
+| Strike out what is understood, and judge what is left | Chosen. |
+
+A heading's brackets, and the value of a key such as `Time zone`, are about one thing, so every word
+there must be known. In prose, only a zone's own clause is held to that. Other prose is judged by
+words that show its subject, such as `offset` or `mean`, so that part is still a list, and mostly English.
+What is left becomes a doubt, which names the option that settles it. A weak doubt, such as `Beijing
+time`, yields to a clear statement elsewhere in the table.
+
+Of 57 further invented notes that bear on the readings, the first version passed over 12, and of 63
+harmless ones it refused 14. Most of both were then mended. Notes that call a record filtered, predicted
+or filled in are still passed over, since no reading can be picked out by them. Three real records read
+to the same bits as before, and a table of 300,000 rows took 15.4 s against 15.2 s, in one run each.
 
 Eight small tables, seven in agencies' layouts, were saved again in 383 ways. Two were misread, both
 through full-width brackets in a heading, and are now read rightly. An agency's file whose columns have been reordered is refused.

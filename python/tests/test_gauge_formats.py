@@ -78,6 +78,7 @@ Discharge / Débit (cms),Grade,Symbol / Symbole,QA/QC
 08XX001,2021-05-31T16:30:00-08:00,9.9,-2,,1,3.5,,,1
 08XX001,2021-05-31T17:00:00-08:00,3.048,,,1,,,,1
 """
+GRADED = WATER_SURVEY.replace("9.9,-2", "9.9,20").replace("3.048,", "3.048,50")
 PIER = {"station": "Pier", "lat": 50.0, "lon": -1.0}
 TIMES = [pd.Timestamp("2021-06-01 00:00Z"), pd.Timestamp("2021-06-01 01:00Z")]
 FORMATS = {
@@ -90,6 +91,8 @@ FORMATS = {
     "usgs, named": (USGS, {"columns": {"1_00065": "eta"}, "units": "ft"}, {"station": "01000001"}),
     "noaa": (NOAA, {"units": "ft", "zone": "UTC"}, {"station": "table"}),
     "noaa's page": (NOAA_PAGE, {}, {"station": "table"}),
+    "usgs, under test": (USGS.replace("Eqp", "Tst"), {}, {"station": "01000001"}),
+    "water survey, graded": (GRADED, {}, {"station": "08XX001"}),
     "water survey": (WATER_SURVEY, {}, {"station": "08XX001"}),
 }
 

@@ -72,6 +72,12 @@ Column 1: time, column 2: level
 Offset: 0.0
 Station ID: 8729108
 Observed and predicted tides
+Data provided by the hydrographic office in UTC
+Time span: July 2024
+Last modified time: 2024-07-01
+Pier 39, levels above chart datum
+Not to be used for navigation
+Bad Doberan gauge
 Mean high water springs: 4.3 m""".splitlines()
 
 
@@ -144,6 +150,8 @@ def test_an_ordinary_table_is_read(read, content):
         (table("(UTC+01:00) Amsterdam, Berlin, Bern"), "Europe/Berlin", 10),
         (table("Zeit: UTC+1 mit Sommerzeit"), "Europe/Berlin", 10),
         (table("Times are UTC less five hours"), "-05:00", 17),
+        (table(time="time (logger)"), "+01:00", 11),
+        (table("Station time"), "+01:00", 11),
         (table("Beijing time"), "+08:00", 4),
         (table("The logger's clock follows DST"), "Europe/Oslo", 10),
         (column("gmt_diff", 2, 2), "+02:00", 10),
@@ -243,6 +251,8 @@ def test_a_longitude_has_the_sign_that_its_heading_gives(read, heading, cell):
         ("time (days since 0001-01-01),level\n1,1\n", {}, "a later date"),
         ("time (days since 2024-01-01),level\n182.5,1\n", NEW_YORK, "on the clock"),
         ("time (s since 1970-01-01),level\n1704110400,1\n", NEW_YORK, "on the clock"),
+        (column("end_time", "13:00", "14:00"), {}, "give `mean_over`"),
+        (column("parameter", "level", "temperature"), {}, "seems to say"),
         (table("Hourly means"), {}, "give `mean_over`"),
         (table(level="level (hourly mean)"), {}, "give `mean_over`"),
         ("# Monthly mean sea level\ndate,level\n2024-07-01,1\n", {}, "give `mean_over`"),

@@ -164,3 +164,39 @@ def test_a_map_whose_y_and_x_are_not_its_axes(forward):
     inputs = eb.with_gauges(sea, pd.DataFrame({"y": 1.2, "x": 1, "time (s)": [10], "eta": 0.0}))
     model = scored(lambda error, level: error("eta", level))
     assert forward(model, inputs, interpret=True).misfit == 10
+
+
+@pytest.mark.parametrize("first", ["2024-03-29", "2024-10-25"])
+@pytest.mark.parametrize("ranks", [1, 2])
+def test_a_local_day_has_its_own_hours(gradient, first, ranks):
+    def model(comm, inputs):
+        grid = eb.Grid(comm, inputs["mask"].shape)
+        readings, rate = eb.Readings(grid, inputs, dt=3600, steps=130), grid.read(inputs["level"])
+
+        def step(sums, n):
+            sums = readings.add_up(n, sums, rate * (n + 1))
+            readings.when_due(n, lambda error: eb.add_misfit(error("eta", sums=sums)))
+            return sums
+
+        eb.time_loop(step, readings.no_sums(), 130)
+
+    days = pd.date_range(first, periods=6, tz="Europe/Oslo")
+    hours = ((days - days[0]) / pd.Timedelta("1h")).to_numpy()
+    table = pd.DataFrame({"y": 1, "x": 3, "date": days[:5].strftime("%Y-%m-%d"), "eta": 0.0})
+    read = eb.read_gauges(table, zone="Europe/Oslo")
+    assert_allclose(read["mean_over"] / pd.Timedelta("1h"), np.diff(hours))
+    inputs = eb.with_gauges(SEA, read, start=days[0])
+    result = gradient(model, inputs, wrt="level", ranks=ranks, interpret=True)
+    assert_allclose(result.gradient["level"][1, 3], (hours[:-1] + 1 + hours[1:]).sum() / 2)
+
+
+def test_within_is_in_metres_on_any_grid():
+    axis = np.arange(5.0)
+    mask = {"mask": (("y", "x"), np.ones((5, 1)) * (axis < 2))}
+    sea = xr.Dataset(mask, {name: (name, axis, {"units": "km"}) for name in "yx"})
+    table = pd.DataFrame({"y": 2, "x": 4, "time (s)": [1], "eta": 0.0})
+    with pytest.raises(eb.InputError, match="3000 m away"):
+        eb.with_gauges(sea, table, within=200)
+    assert eb.with_gauges(sea, table, within=3000)["gauge_moved"].item() == 3000
+    with pytest.raises(eb.InputError, match="cell is at y 2, x 1"):
+        eb.with_gauges(xr.Dataset(mask), table, within=200)

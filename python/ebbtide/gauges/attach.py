@@ -43,6 +43,8 @@ def with_gauges(
     import pandas
     import xarray
 
+    from ebbtide.gauges.records import nominal
+
     dataset, readings = Dataset(inputs), read_gauges(table, **options)
     which, names = pandas.factorize(readings["station"])
     gauges = readings.drop_duplicates("station")
@@ -65,15 +67,18 @@ def with_gauges(
         {
             **{name: ("gauge", z) for name, z in zip(columns.values(), (y, x), strict=True)},
             "gauge_number": ("gauge", np.arange(len(names))),
-            "gauge_moved": ("gauge", placed.moved, {"units": "m"} if geographic else {}),
+            "gauge_moved": ("gauge", placed.moved, {"units": "m"}),
             "reading_gauge": ("reading", which),
             "reading_time": ("reading", *_seconds(readings["time"], start, options.get("zone"))),
         },
         {"gauge": np.array(names, str)},
     )
     if "mean_over" in gauges:
-        seconds = gauges["mean_over"].dt.total_seconds().to_numpy()
+        seconds = nominal(gauges["mean_over"]).dt.total_seconds().to_numpy()
         new["gauge_mean_over"] = "gauge", seconds, {"units": "s"}
+        own = readings["mean_over"].dt.total_seconds().to_numpy()
+        if (own != seconds[which]).any():
+            new["reading_mean_over"] = "reading", own, {"units": "s"}
     for name in readings.columns.difference(KEYS):
         quantity = name.removesuffix(SIGMA)
         units = {"units": "m"} if quantity == "eta" else {}
@@ -116,7 +121,7 @@ def _old_readings(dataset: Dataset, new: Any, mask: str) -> set[str]:
             return False
         return shape(name)[more_axes:] == shape(listing) or bool({*axes(name)} & {*axes(listing)})
 
-    old = {*new.variables, "gauge_y", "gauge_x", "gauge_mean_over"}
+    old = {*new.variables, "gauge_y", "gauge_x", "gauge_mean_over", "reading_mean_over"}
     old |= {name for pair in POSITIONS.values() for name in pair.values()}
     old |= {"observe_every"} if "gauge_y" in dataset.names else set()
     old |= {name for name in dataset.names if {"gauge", "reading"} & {*axes(name)}}

@@ -6,6 +6,7 @@ from typing import NamedTuple, NoReturn
 
 from ebbtide.errors import InputError
 from ebbtide.gauges.words import (
+    ANY_LENGTH,
     DOUBTFUL,
     FILLER,
     LENGTHS,
@@ -48,8 +49,9 @@ CADENCE = (
 TIME = r"times?|timestamps?|clocks?|zeit|zeiten|tijd|tijden|tid|heures?|horas?"
 SHIFTED = (
     r"ahead|behind|fast|slow|late|early|drift\w*|shift\w*|offset|lag\w*|wrong|plus|minus|add"
-    r"|subtract|not|except|unless|solar"
+    r"|subtract|not|except|unless|solar|meridian"
 )
+OWN_CLOCK = r"(station|site|logger|sensor|gauge|clock|port|harbou?r) time$"
 MEAN = r"means?|averages?|averaged|avg|\w*mittel(wert\w*)?|gemiddeld\w*|moyennes?"
 EXTREME = r"max|min|maxim(um|a)|minim(um|a)|highest|lowest|peaks?"
 PERIOD = r"hourly|daily|weekly|monthly|annual|yearly|minutes?|mins?|hours?|h|days?|months?"
@@ -91,12 +93,14 @@ def read_zones(text: str, *, is_label: bool = False) -> tuple[list[str], list[Do
             return not re.fullmatch(r"\s*[-+] ?[\d:.]+ ?(h\w*)?\s*", clause)
         if not is_label:
             before, _, after = clause.partition(ZONE_MARK)
+            before = "" if re.search(r"\bin\s*$", before) else before
             clause = re.sub(r"(?<![\w])[A-Z\u00c0-\u00de][^\W\d]+|\d{3,}", " ", before) + after
         return all(word in FILLER or word in LENGTHS for word in words(without_names(clause)))
 
     is_shifted = any(
-        says(SHIFTED, clause) and (ZONE_MARK in clause or says(TIME, clause))
+        says(f"{SHIFTED}|until|or" if ZONE_MARK in clause else SHIFTED, clause)
         for clause in clauses(rest)
+        if ZONE_MARK in clause or says(TIME, clause)
     )
     if zones and not clear:  # `zone` must be given in any case, and is held to these.
         return zones, [Doubt(text, "zone")] * (is_shifted or says(SUMMER, rest))
@@ -107,13 +111,13 @@ def read_zones(text: str, *, is_label: bool = False) -> tuple[list[str], list[Do
     if clear:
         return (zones, []) if all(map(is_whole, clauses(rest))) else ([], [Doubt(text, "zone")])
     # `Beijing time` and `times are as in Oslo` name a zone that is not known here.
-    links = r"(?:(?:are|is|in|as|given|recorded|to|refers?|en) )*"
-    for clause in clauses(rest):
-        spelt = " ".join(words(clause))
-        beside = re.findall(rf"([^\W\d]+) (?:{TIME})\b", spelt)
-        beside += re.findall(rf"\b(?:{TIME}) {links}([^\W\d]+)", spelt)
+    links = r"(?:are|is|in|as|given|recorded|set|to|refers?|en) "
+    for clause in clauses(re.sub(r"[^:=]*[:=][\sZ\d]*$", "", rest)):
+        spelt = " ".join(words(re.sub("[:=]", " is ", clause)))
+        beside = re.findall(rf"([^\W\d]+) (?:{TIME})(?:$| {links})", spelt)
+        beside += re.findall(rf"\b(?:{TIME}) (?:{links})+([^\W\d]+)", spelt)
         beside += re.findall(r"\b\w*(?:normal|winter|vinter|orts)(?:zeit|tijd|tid)\b", spelt)
-        if any(word not in FILLER for word in beside):
+        if says(OWN_CLOCK, spelt) or any(word not in FILLER for word in beside):
             return [], [Doubt(text, "zone", is_weak=True)]
     return [], []
 
@@ -125,7 +129,7 @@ def read_unit(label: str, *, is_name: bool = False) -> tuple[list[str], bool]:
         return [], False
     text = without_names(re.sub(SERIAL, " ", label))
     text = re.sub(r"\bmean (sea|tide|(lower |higher )?(low|high) water)\b", "", text)
-    if re.search(r"(?<![a-z])(c?m|mm|ft)( ?/ ?[a-z]|\^?[23]\b| s-1| per )", text):
+    if re.search(r"(?<![a-z])(c?m|mm|ft)( ?/ ?[a-z]|\^?[23]\b| s-1| per |[- ]in$)", text):
         return [], False
     all_words = words(text)
     counted = {i + 1 for i, word in enumerate(all_words) if word[0].isdigit()}
@@ -136,7 +140,7 @@ def read_unit(label: str, *, is_name: bool = False) -> tuple[list[str], bool]:
         return units, not says(like, others) and others.split()[-1:] != ["m"]
     # Whatever follows such a word names a datum.
     text = re.sub(r"\b(above|over|uber|u|rel|relative|ref|wrt|re)\b[^\d,;]*", " ", text)
-    known = rf"{MEAN}|{EXTREME}|{PERIOD}|positive|up|upwards?|us|survey|international|a?m?sl|s|l"
+    known = rf"{MEAN}|{EXTREME}|{PERIOD}|decimal|positive|up|upwards?|us|survey|international|a?m?sl|s|l"
     rest = [word for word in words(text) if word not in FILLER and word not in units]
     return units, all(re.fullmatch(known, word) for word in rest)
 
@@ -171,7 +175,7 @@ def doubts_of_note(line: str) -> list[Doubt]:
     if says(rf"{falling}|{by}", line) or (says(DOWN, line) and not says(r"depths?|velocity", line)):
         cannot_obey(line)
     if says(r"lon|longitudes?", line) and says(
-        r"positive (to the |is )?west\w*|west\w* (is |are )?positive|(are|in) degrees west"
+        r"positive (to the |is )?west\w*|west\w* (is |are )?positive|(is|are|in) degrees west"
         r"|east\w* (is |are )?negative",
         re.sub(r"(?i)east\w*\W+positive|negative\W+west", "", line),
     ):
@@ -181,7 +185,10 @@ def doubts_of_note(line: str) -> list[Doubt]:
     timeless = without_names(re.sub(MOMENT, " ", line))
     zero = r"datum|zero|offset|corrections?|bias|add|added|subtract\w*|\w*nullpunkt|raised|lowered"
     is_of_times = says(rf"{TIME}|utc|gmt|zone|hours?|minutes?", line)
-    has_number = re.search(r"(?<![\w.])(?!0+([.,]0+)?(?![\d.,]))\d", timeless)
+    amount = r"(?<![\w.])(?!0+([.,]0+)?(?![\d.,]))\d+"
+    has_number = re.search(
+        rf"{amount}([.,]\d| ?{ANY_LENGTH}\b)|({zero})( \(\w+\))?\W+(is |of )?{amount}", timeless
+    )
     if (says(zero, timeless) and has_number and not is_of_times) or says(
         r"(datum|zero|reference) (\w+ ){0,2}(changed?|shift\w*|reset)|new (datum|zero)", line
     ):
@@ -191,9 +198,11 @@ def doubts_of_note(line: str) -> list[Doubt]:
     # A legend and a null value are read elsewhere, and what was taken out does no harm.
     harmless = (
         r"removed|excluded|omitted|deleted|left out|blank|empty|nan|flag\w*|qc|marked|set to|may"
-        r"|written|replaced|coded|given as|no|without|columns?"
+        r"|written|replaced|coded|given as|no|without|columns?|not included|navigation"
     )
-    for clause in clauses(re.sub(r"(?i)missing|(standard )?errors?", " ", line)):
+    # `Bad` also begins the names of German towns.
+    others = r"(?i:missing|errors?)|\bBad (?!Data|Values|Readings)[A-Z]\w+"
+    for clause in clauses(re.sub(others, " ", line)):
         is_legend = re.search(r"=|^\W*\w{1,2}\s*[-:]\s|[\s:]-?9\d*9\b", clause)
         is_title = says("predicted|forecast|simulated|synthetic", clause)
         if says(DOUBTFUL, clause) and not (says(harmless, clause) or is_legend or is_title):

@@ -14,6 +14,7 @@ from ebbtide.gauges.statements import Statements
 from ebbtide.gauges.words import BAD, DOUBTFUL, GOOD, LENGTHS, says
 from ebbtide.gauges.zones import is_utc
 
+OUT_OF_USE = r"(gauge|sensor|well) (\w+ )?(dry|removed|off)|dried|iced?|approx\w*|maintenance|test"
 #: What programs write for an empty cell.
 EMPTY = r"|nan?|<na>"
 #: What people write for one. A legend or `good` may give these a meaning.
@@ -63,7 +64,7 @@ def _meaning(heading: Heading, code: str, legend: Mapping[str, bool]) -> bool | 
 
 def may_bear(remark: str) -> bool:
     """Whether a remark doubts its reading, or says what would count in a note."""
-    if says(DOUBTFUL, remark) or re.search(r"\?|^[*!]+$", remark):
+    if says(f"{DOUBTFUL}|{OUT_OF_USE}", remark) or re.search(r"\?|^[*!]+$", remark):
         return True
     try:
         stated = Statements().read([remark])

@@ -114,7 +114,7 @@ def _water_survey(table: Block, level: int) -> Block:
     headings[level] = headings[level]._replace(role="eta")
     for at, old in enumerate(table.headings[level + 1 : level + 3], level + 1):
         if old.name.startswith(("grade", "symbol")):
-            headings[at] = _flag(old, r"-1|R", r"-2|D|E")
+            headings[at] = _flag(old, r"-1|0|50|R", r"-2|20|40|D|E")
     return replace(table, headings=headings)
 
 

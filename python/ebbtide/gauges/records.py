@@ -69,15 +69,16 @@ def joined(tables: list[Tidied], stations: Stations | None, options: TableOption
         rows = _with_sigmas(rows, listed)
 
     if "mean_over" in rows:
-        spans = rows["mean_over"].groupby(rows["station"])
+        spans = nominal(rows["mean_over"]).groupby(rows["station"])
         for station in spans.nunique().loc[lambda kinds: kinds > 1].index:
             raise InputError(f"gauge `{station}` has means beside other readings: name them apart")
-        places = places.join(spans.first(), how="outer")
     quantities = [name for name in rows if name not in KEYS]
     groups = rows.groupby(["station", "time"])[quantities]
     low, high = groups.min(), groups.max()
     for station, time in low.index[(low < high).any(axis=1)]:
         raise InputError(f"gauge `{station}` has two different readings for {time}")
+    if "mean_over" in rows:
+        low["mean_over"] = rows.groupby(["station", "time"])["mean_over"].first()
     readings = low.reset_index().join(places, on="station")
     order = pd.Index(rows["station"].unique()).get_indexer(readings["station"])
     readings = readings.iloc[np.argsort(order, kind="stable")].reset_index(drop=True)
@@ -95,6 +96,12 @@ def joined(tables: list[Tidied], stations: Stations | None, options: TableOption
     if units := sorted({table.map_unit for table in [*tables, stations] if table} - {""}):
         readings.attrs["map_units"] = units
     return readings
+
+
+def nominal(spans: "pd.Series") -> "pd.Series":
+    """A day is one day, though it have 23 or 25 hours as the clocks change."""
+    days = spans.dt.round("D")
+    return spans.mask((days > pd.Timedelta(0)) & ((spans - days).abs() <= pd.Timedelta("1h")), days)
 
 
 def _for_each(by_name: pd.DataFrame, names: "pd.Series") -> pd.DataFrame:
@@ -152,6 +159,8 @@ def _by_position(rows: pd.DataFrame, places: pd.DataFrame) -> "pd.Series":
     firsts = firsts.join(places, on="station", how="inner")
     if places.empty or firsts.empty:
         return rows["station"]
+    if "mean_over" in firsts:
+        firsts["mean_over"] = nominal(firsts["mean_over"])
     if "lon" in firsts:
         firsts["lon"] = (firsts["lon"] % 360).round(9)
     alike = firsts.groupby(list(firsts.filter([*PLACES, "mean_over"])))["station"]

@@ -1,6 +1,7 @@
 """The times of a table's rows, from its columns and from what it states of them."""
 
 import re
+from datetime import tzinfo
 from functools import reduce
 from itertools import takewhile
 from typing import Any
@@ -23,8 +24,10 @@ from ebbtide.gauges.times import (
     parse_times,
 )
 from ebbtide.gauges.unread import check_finer
-from ebbtide.gauges.words import FILLER, PATTERN, orders_in, says, words
-from ebbtide.gauges.zones import clear_zone, is_utc, one_zone
+from ebbtide.gauges.words import PATTERN, orders_in, says, words, zones_in
+from ebbtide.gauges.zones import STANDARD, abbreviations, clear_zone, is_utc, one_zone
+
+OF_NO_ZONE = r"date|time|and|ts|start|begin|iso|format"
 
 
 def times_of(
@@ -60,6 +63,10 @@ def times_of(
     are_days = not unit and are_dates(stamps)
     are_days |= is_serial(unit) and (columns.numbers(stamps, decimal) % 1 == 0).all()
     span = _span(columns, rows, stamps, are_days, options.get("mean_over"))
+    if span is not None and not own and not is_elapsed:
+        span = _on_the_clock(times["time"], span, _place(stated, zone))
+    elif span is not None and stamps.dtype.kind == "M":
+        span = _on_the_clock(times["time"], span, stamps.dt.tz)
     zones = [stated] if stated else own
     is_local = not all(map(is_utc, zones)) if zones else None
     return times if span is None else times.assign(mean_over=span), is_local
@@ -85,10 +92,13 @@ def _stated_zone(
         found, unclear = read_zones(f"time {name} ({label})", is_label=True)
         unclear = [x for x in unclear if not x.is_weak]
         rest = re.sub(PATTERN, "", label).strip(") (")
-        if not found and not unclear and not FILLER.issuperset(words(rest)):
+        if not found and not unclear and not all(says(OF_NO_ZONE, x) for x in words(rest)):
             found = [rest]  # What is left of its brackets can only be a zone.
         zones += found
         doubts += [doubt._replace(text=heading.text) for doubt in unclear]
+    for heading, _ in columns.known.values():
+        if heading.role in ("eta", "salt") and says("utc|gmt", heading.text):
+            zones += zones_in(heading.text)
     if "zone" in columns:
         _check_column(columns["zone"], zones)
     stated = one_zone(zones + columns.stated.zones)
@@ -148,6 +158,25 @@ def _span(
     for doubt in columns.stated.doubts_of("mean_over", is_stated=are_days):
         doubt.refuse()
     return durations("1 day") if are_days else None
+
+
+def _place(stated: str, given: str | None) -> tzinfo | None:
+    """The zone whose clocks the times follow. `PST` is one offset, whatever place explains it."""
+    if stated == STANDARD or stated in abbreviations():
+        return None
+    return clear_zone(stated or "?") or clear_zone(given or "UTC")
+
+
+def _on_the_clock(times: "pd.Series", span: Any, place: tzinfo | None) -> Any:
+    """Whole days from midnight end at midnight, though the clocks change in between."""
+    if place is None or place.utcoffset(None) is not None:
+        return span
+    spans = pd.Series(span, times.index)
+    local = times.dt.tz_convert(place).dt.tz_localize(None)
+    are_days = (local == local.dt.normalize()) & (spans == spans.dt.round("D"))
+    is_first = [True] * len(times)
+    ends = (local + spans).dt.tz_localize(place, ambiguous=is_first, nonexistent="shift_forward")
+    return spans.mask(are_days & (spans > pd.Timedelta(0)), ends - times)
 
 
 def _order(columns: Columns, headings: list[Heading], day_first: bool | None) -> str:

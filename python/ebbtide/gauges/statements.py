@@ -7,6 +7,7 @@ from dataclasses import dataclass, field
 from ebbtide.errors import InputError
 from ebbtide.gauges.doubts import Doubt, cannot_obey, doubts_of_note, read_unit, read_zones
 from ebbtide.gauges.words import (
+    ANY_LENGTH,
     BAD,
     FILLER,
     GOOD,
@@ -26,7 +27,7 @@ from ebbtide.gauges.zones import clear_zone
 ABOUT_LEVELS = r"level|height|stage|tide|elevation|\b(eta|ssh|data|values|readings|units?)\b"
 ABOUT_OTHERS = r"[:=]\s*-?\d|accura|resolution|precision|sensor|offset|bench|rain|wave|error"
 NUMBER = r"(?<![\w.])[-+]?\d+(?:\.\d+)?(?:e[-+]?\d+)?"
-NULL = r"(?:missing|null|no ?data|fill|\bnan\b|\bgaps?\b|invalid|absent|dummy|fehl\w+)"
+NULL = r"(?:missing|null|no ?data|no (?:measurement|reading|value|observation)|fill|\bnan\b|\bgaps?\b|invalid|absent|dummy|fehl\w+)"
 LINKS = (
     r"value|data|reading|level|code|flag|marker|indicator|is|are|a|by|with|to|set|given|written"
     r"|\w+ed"
@@ -125,13 +126,13 @@ class Statements:
         units = [unit for unit in lengths_in(line) if LENGTHS[unit] < 1000]
         text = without_names(line)
         if re.search(
-            r"(scal(e|ing)( factor)?\s*[:=]|scal\w+ factor|multiplier)\W*(?!1(\.0*)?$)\d"
+            r"(scal(e|ing)( factor)?\s*[:=]|(scal\w+|conversion) factor|multiplier)\W*(?!1(\.0*)?$)\d"
             r"|add offset\W*[\d.]*[1-9]",
             text,
         ):
             cannot_obey(line)
         is_of_levels = re.search(ABOUT_LEVELS, text) and not re.search(ABOUT_OTHERS, text)
-        if re.search(SCALE, spaced(line)):
+        if re.search(SCALE, spaced(line)) and (value or is_of_levels or says(ANY_LENGTH, line)):
             self.doubts.append(Doubt(line, "units", is_weak=not (value or is_of_levels)))
         elif value:
             self.units += units or [value]
@@ -146,7 +147,7 @@ class Statements:
             )
             is_unknown = any(word not in FILLER and word not in LENGTHS for word in named)
             foreign = " ".join(word for word in re.findall(r"\w+", text) if word not in LENGTHS)
-            if is_unknown or says(rf"(in|en|i) ({OTHER_UNITS})", foreign):
+            if is_unknown or "(in)" in text or says(rf"(in|en|i) ({OTHER_UNITS})", foreign):
                 self.doubts.append(Doubt(line, "units", is_weak=True))
 
     def read_nulls(self, line: str) -> None:

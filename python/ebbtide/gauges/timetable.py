@@ -11,17 +11,16 @@ from ebbtide.files.units import SECONDS
 from ebbtide.gauges.attach import POSITIONS
 from ebbtide.gauges.places import Chart
 
-# Days that begin at local midnight shift by an hour when the clocks change.
+# A mean may reach so far into the next one, since loggers stamp a little early or late.
 SLACK = 0.05
 
 
 class Timetable(NamedTuple):
     shaped_by: list[str]
-    #: For each gauge: its cell, and in steps, where one of its means begins and how long each is.
+    #: For each gauge: its cell, and whether its readings are means over several steps.
     rows: list[int]
     columns: list[int]
-    phase: NDArray[Any]
-    period: NDArray[Any]
+    has_means: NDArray[Any]
     #: For each reading within the run, in the run's order: its place among all the readings, its
     #: gauge, its last step, its number of steps, and its turn among its gauge's in that step.
     reading: NDArray[Any]
@@ -29,11 +28,6 @@ class Timetable(NamedTuple):
     step: NDArray[Any]
     length: NDArray[Any]
     turn: NDArray[Any]
-
-
-def window(n: Any, phase: Any, period: Any) -> Any:
-    """Which of a gauge's means the middle of step `n` falls in."""
-    return np.floor((n + 0.5 - phase) / period)
 
 
 def timetable(dataset: Dataset, mask: str, dt: float, steps: int) -> Timetable:
@@ -46,7 +40,9 @@ def timetable(dataset: Dataset, mask: str, dt: float, steps: int) -> Timetable:
     of_gauges = [*POSITIONS[geographic].values(), "gauge_number"]
     of_gauges += ["gauge_mean_over"] if "gauge_mean_over" in dataset.names else []
     y, x, numbers, *spans = _lists(dataset, *of_gauges)
-    times, whose = _lists(dataset, "reading_time", "reading_gauge")
+    of_readings = ["reading_time", "reading_gauge"]
+    of_readings += ["reading_mean_over"] if spans and "reading_mean_over" in dataset.names else []
+    times, whose, *own_spans = _lists(dataset, *of_readings)
     label = dataset.label("reading_time")
     if label and label.units and SECONDS.get(label.units) != 1:
         raise InputError(f"`reading_time` must be in seconds from the start, not in {label.units}")
@@ -60,10 +56,11 @@ def timetable(dataset: Dataset, mask: str, dt: float, steps: int) -> Timetable:
     is_kept = numbers[gauge] == whose
     span = spans[0] / dt if spans else np.zeros(len(numbers))
     first = np.floor(times / dt + span[gauge] / 2 + 0.5) - 1
-    last, phase, period = first.copy(), np.zeros_like(span), np.maximum(span, 1)
+    last, lengths = first.copy(), own_spans[0] / dt if own_spans else span[gauge]
     for one in np.flatnonzero(span > 1):
-        own = is_kept & (gauge == one)
-        phase[one], first[own], last[own] = _means(names[one], times[own] / dt, span[one], steps)
+        own = np.flatnonzero(is_kept & (gauge == one))
+        own = own[np.argsort(times[own])]
+        first[own], last[own] = _means(names[one], times[own] / dt, lengths[own], steps)
 
     reading = np.flatnonzero(is_kept & (first >= 0) & (first <= last) & (last < steps))
     if not reading.size:
@@ -77,11 +74,10 @@ def timetable(dataset: Dataset, mask: str, dt: float, steps: int) -> Timetable:
     order = np.arange(reading.size)
     is_new = np.append(True, (np.diff(last[reading]) != 0) | (np.diff(whose[reading]) != 0))
     return Timetable(
-        [mask, *chart.names, *of_gauges, "reading_time", "reading_gauge"],
+        [mask, *chart.names, *of_gauges, *of_readings],
         placed.rows.tolist(),
         placed.columns.tolist(),
-        phase,
-        period,
+        span > 1,
         reading,
         gauge[reading],
         last[reading].astype(int),
@@ -90,16 +86,12 @@ def timetable(dataset: Dataset, mask: str, dt: float, steps: int) -> Timetable:
     )
 
 
-def _means(name: str, begins: NDArray[Any], period: float, steps: int) -> tuple[Any, Any, Any]:
-    """A gauge's phase, and the first and last step of each mean. A mean that is not all within the
-    run gets a step outside it."""
-    phase = min(begins.tolist(), key=lambda begin: (abs(begin), begin), default=0.0)
-    number = np.round((begins - phase) / period)
-    is_near = (begins > -period) & (begins < steps)
-    if (is_near & (np.abs((begins - phase) / period - number) > SLACK)).any():
-        raise InputError(f"the means of gauge `{name}` must begin whole numbers of means apart")
-    windows = window(np.arange(-1, steps + 1), phase, period)
-    return phase, np.searchsorted(windows, number) - 1, np.searchsorted(windows, number + 1) - 2
+def _means(name: str, begins: NDArray[Any], lengths: NDArray[Any], steps: int) -> tuple[Any, Any]:
+    """The first and the last step of each mean, which has the steps whose middles fall in it."""
+    ends, following = begins + lengths, np.append(begins[1:], np.inf)
+    if ((ends > 0) & (begins < steps) & (ends - following > SLACK * lengths)).any():
+        raise InputError(f"the means of gauge `{name}` overlap: each must end before the next")
+    return np.ceil(begins - 0.5), np.ceil(np.minimum(ends, following) - 0.5) - 1
 
 
 def _lists(dataset: Dataset, *names: str) -> list[NDArray[Any]]:

@@ -15,9 +15,12 @@ from ebbtide.gauges.words import BAD, DOUBTFUL, LENGTHS, plain, says, words, zon
 OF_WORTH = (
     r"ok|keep|drop|omit|skip|exclude[ds]?|validity|validat\w+|verified|approv\w+|reliab\w+|errors?"
     r"|err|outliers?|spikes?|interp\w*|filled|masked|fault\w*|alarm|qualit\w+|kwaliteit\w*|kvalitet"
-    r"|calidad|gute|pruf\w*|symbol"
+    r"|calidad|gute|pruf\w*|symbol|confidence|deleted|^code$"
 )
 OF_LEVELS = r"offsets?|corrections?|adjustment|bias|shift|scale|multiplier|datum|zero|\w*nullpunkt"
+OF_LEVELS += r"|ref(erence)? (level|height)"
+OF_MEANS = r"^(end (time|date)|(time|date) (end|to)|duration|statistic|averaging \w+)$"
+OF_WEATHER = r"wind\w*|waves?|crossing|rain\w*|precip\w*|temp\w*|battery|weather|dir|direction"
 OF_ZONES = r"utc|gmt|tz|dst|daylight saving\w*|summer ?time|time ?zone|zeitzone|time offset"
 #: What would be the next part of times that end in each.
 OF_CLOCKS = {
@@ -50,6 +53,8 @@ def check_unread(
             + (f"name it `{role}` with `columns`" if role != "other" else "apply it")
             + ", or name it `ignore`"
         )
+    if says(OF_MEANS, heading.name):
+        return [Doubt(heading.text, "mean_over")]
     return [Doubt(heading.text, "zone", is_weak=True)] * says(OF_ZONES, heading.text)
 
 
@@ -58,10 +63,13 @@ def _seeming_role(heading: Heading, cells: list[str], has_gaps: bool, follows: s
         return all(re.fullmatch(pattern, cell, re.IGNORECASE) for cell in cells)
 
     name = " ".join(words(heading.name))
+    if says(OF_WEATHER, name) and follows not in ("lat", "lon"):
+        return ""
+    if says(r"^(parameter|variable|quantity)( \w+)?$", name) and len(cells) > 1:
+        return "other"
     is_switch = all_are(YES_OR_NO) or all_are(r"[01](\.0)?")
     if all(cell.lower() in LENGTHS for cell in cells) and cells != ["M"]:
-        # That of another quantity is named after it.
-        return "" if says("rain|wave|depth|precip\\w*", name) else "units"
+        return "" if says("depth", name) else "units"
     if all(re.fullmatch(r"[-+]\d\d?:\d\d", x) or zones_in(x) == [x] for x in cells):
         return "zone"
     if all_are("[ap]\\.?m\\.?") or re.search(rf"(?i){NULL}.?value|scale.?factor", heading.text):
@@ -80,7 +88,7 @@ def _seeming_role(heading: Heading, cells: list[str], has_gaps: bool, follows: s
         return "sigma" if says(r"^(error|err)$|level|eta|wl", name) else ""
     if (
         any(says(DOUBTFUL, cell) or re.fullmatch(r"[*?!]+", cell) for cell in cells)
-        or (says(OF_WORTH, name) and not is_measured)
+        or (says(OF_WORTH, name) and not is_measured and (name != "code" or len(cells) > 1))
         or (says(f"{BAD}|{DOUBTFUL}", name) and (is_switch or is_coded))
         or (all_are(YES_OR_NO) and len(cells) > 1)
         or (is_coded and has_gaps)

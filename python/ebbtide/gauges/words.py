@@ -78,6 +78,7 @@ NO_SUMMER = (
 )
 #: Such as `yyyy-mm-dd`, or a part of it.
 PATTERN = r"(?i)\b(?:[ymdhs]{2,}|iso ?8601|[ymd]*ddthh[ms]*|24 ?h(?:ours?|r)?)(?:\b|(?=z))[-/.:, ]*"
+PATTERN += r"|%[ymdhs][-/.:t ]*"
 
 
 def plain(text: object) -> str:

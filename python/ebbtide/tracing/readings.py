@@ -9,7 +9,7 @@ import numpy as np
 from ebbtide.errors import InputError
 from ebbtide.files import Dataset
 from ebbtide.gauges.attach import SIGMAS
-from ebbtide.gauges.timetable import Timetable, timetable, window
+from ebbtide.gauges.timetable import Timetable, timetable
 from ebbtide.tracing.array import Array, asarray, zeros
 from ebbtide.tracing.control import check, for_loop, when
 from ebbtide.tracing.grid import Gauges, Grid
@@ -31,7 +31,7 @@ class Readings:
         dataset, run = TRACING.get(), (mask, float(dt), steps)
         known = TIMETABLES.setdefault(dataset, {})
         table = known[run] = known.get(run) or timetable(dataset, *run)
-        for name in (*table.shaped_by, "gauge_mean_over"):
+        for name in (*table.shaped_by, "gauge_mean_over", "reading_mean_over"):
             np.asarray(inputs.get(name))  # Its values, or its absence, shape the program.
         #: The gauges, to sample or record a field at.
         self.gauges = Gauges(grid._grid.gauges(table.rows, table.columns))
@@ -48,8 +48,8 @@ class Readings:
             ):
                 raise InputError(f"`{SIGMAS}{name}` must have one value for each reading")
         #: Whether any reading is a mean over several steps, which needs `add_up`.
-        self.has_means = bool((table.period > 1).any())
-        self._windows = table.phase[self.gauges.own], table.period[self.gauges.own]
+        self.has_means = bool(table.has_means.any())
+        self._adds_up = table.has_means[self.gauges.own]
 
         # Every rank takes the same turns, so that no misfit can depend on who has which gauge.
         due, starts = np.unique(table.step, return_index=True)
@@ -59,6 +59,8 @@ class Readings:
             return
         own = np.flatnonzero(np.isin(table.gauge, self.gauges.own))
         place = np.searchsorted(self.gauges.own, table.gauge[own])
+        begins = self._key(table.step[own] - table.length[own] + 1, 0, place)
+        self._begins = np.append(np.sort(begins), self._key(steps, 0, 0))
         keys = self._key(table.step[own], table.turn[own], place)
         own, keys = own[np.argsort(keys)], np.sort(keys)
         # A last key that nothing matches ends every search, on a rank with no readings too.
@@ -83,7 +85,11 @@ class Readings:
         state, and add to it in every step."""
         if not self._count:
             return sums
-        goes_on = window(n, *self._windows) == window(n - 1, *self._windows)
+        goes_on: Any = self._adds_up
+        if goes_on.any():
+            begins, keys = asarray(self._begins), self._key(n, 0, np.arange(self._count))
+            at: Any = np.minimum(np.searchsorted(begins, keys), len(begins) - 1)
+            goes_on = (begins[at] != keys) & goes_on
         return np.where(goes_on, sums, 0.0) + self.gauges.sample(field)
 
     def when_due(self, n: Array, compare: Callable[["Errors"], object]) -> None:
