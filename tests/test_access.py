@@ -219,3 +219,28 @@ def test_the_words_of_a_failure_are_cut(grant):
     note = lou.run(lou.specify(np.arange(8.0), failing))["note"]
     assert (note.startswith("from here"), "to there" in note) == (True, True)
     assert len(note.encode()) < 17 << 10
+
+
+def movie(comm, inputs):
+    """Records 256 times its input."""
+
+    def step(u, n):
+        eb.record("frames", u)
+        return 0.999 * u
+
+    eb.add_misfit(eb.time_loop(step, inputs["x"] * 1.0, steps=256))
+
+
+@pytest.mark.parametrize("follow", ["false", "true"], ids=["screened", "planned by its lead"])
+def test_a_quota_counts_the_rows_that_a_job_will_record(cluster, grant, follow):
+    user = grant(name := f"mo-{follow}")
+    ask("limit", name, storage="3MiB", cluster=cluster)
+    first, second = (user.specify(np.full(1024, x + len(follow)), movie) for x in (0.1, 0.2))
+    assert user.run(first)["stage"] == "Saved"
+    code, answer = user.ask("POST", f"/v1/jobs?follow={follow}", second)
+    if follow == "true":
+        refusal = ebbtide("wait", answer["job"], cluster=user.file)
+        assert (refusal.returncode, "storage quota" in refusal.stderr) == (2, True)
+    else:
+        assert (code, "storage quota" in answer["message"]) == (422, True)
+    assert 2 * MIB < ask("users", cluster=user.file)["users"][name]["result_bytes"] < 3 * MIB

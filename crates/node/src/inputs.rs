@@ -9,7 +9,7 @@ use super::worker_group::Task;
 use crate::ScratchFile;
 use bytes::Bytes;
 use ebbtide_protocol::timeouts::INPUTS_KEPT;
-use ebbtide_protocol::{At, Result, wire};
+use ebbtide_protocol::{At, Error, Result, wire};
 use ebbtide_store::{Blob, CHUNK_BYTES, Hash, blocking};
 use ebbtide_worker::{Portion, paginate, place_of};
 use futures::future::try_join_all;
@@ -104,7 +104,15 @@ impl Node {
         let copy = self.hold_copy(&delivery, ending)?;
         let Delivery { blob, chunks, enclosed, .. } = delivery;
         let place = format!("scratch space of node {}", self.me.address);
-        let add = |index, chunk: Bytes| copy.add(index, &chunk).at(&place);
+        let add = |index: u64, chunk: Bytes| {
+            // An earlier release took jobs without checking this, and the file would hide a gap.
+            if chunk.len() as u64 != (blob.len - index * CHUNK_BYTES as u64).min(CHUNK_BYTES as u64)
+            {
+                let why = format!("upload {} does not have {} bytes", blob.hash, blob.len);
+                return Err(Error::Rejected(why));
+            }
+            copy.add(index, &chunk).at(&place)
+        };
         let lacking: Vec<_> = chunks.difference(&copy.held.lock().unwrap()).copied().collect();
         match enclosed {
             Some(bytes) => add(0, bytes)?,

@@ -120,6 +120,7 @@ impl Lead {
                 .spec
                 .check_shaping(&ready.compiled.shaped_by)
                 .map_err(EpochError::Fatal)?;
+            self.charge_for(ready.compiled.result_bytes).await;
             futures::join!(self.start(&ready, &resume), self.give_back_memory(&ready.planned)).0?;
             let mut seat_statuses = self.seat_statuses.subscribe();
             tokio::select! {
@@ -140,6 +141,13 @@ impl Lead {
         };
         let result = self.save(result).await?;
         Ok(Report::Saved { result, steps: ready.planned.steps, misfit, spent: self.spent() })
+    }
+
+    /// Has the owners' quotas count the rows that the job will record, before it runs.
+    async fn charge_for(&self, result_bytes: u64) {
+        if result_bytes > self.allocation.spec.result_bytes() {
+            self.report(Report::Sized(result_bytes)).await;
+        }
     }
 
     async fn give_back_memory(&self, planned: &Planned) {

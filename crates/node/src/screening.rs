@@ -25,7 +25,7 @@ const PASSES_KEPT: usize = 1000;
 pub struct Screening {
     turns: Semaphore,
     /// A calibration or an ensemble asks about the same again and again.
-    passed: Mutex<VecDeque<Hash>>,
+    passed: Mutex<VecDeque<(Hash, u64)>>,
 }
 
 impl Default for Screening {
@@ -36,26 +36,27 @@ impl Default for Screening {
 
 impl Node {
     /// Refuses a job that the whole cluster would. In any doubt the job passes, and its lead decides.
+    /// Gives the least size of its result, or 0 if that is left to the lead too.
     pub(super) async fn screen(
         &self,
         user: &str,
         spec: &Spec,
         program: Blob,
         is_followed: bool,
-    ) -> Result<()> {
+    ) -> Result<u64> {
         let ask = LeaderRequest::Prospect(user.into(), Box::new(spec.clone()));
         let prospect: Option<Prospect> = self.ask_leader(ask).await?;
         // A client that follows a job which starts at once hears as soon from its lead.
         let Some(Prospect { machines: mut seats, has_checkpoints, .. }) =
             prospect.filter(|prospect| prospect.may_wait || !is_followed)
         else {
-            return Ok(());
+            return Ok(0);
         };
         let ranks = spec.ranks as usize;
         let wanted = spec.layout.machines.map(|machines| machines.min(ranks));
         seats.truncate(wanted.unwrap_or(ranks));
         // The job waits a little for machines that have yet to join.
-        let Some(&largest) = seats.first() else { return Ok(()) };
+        let Some(&largest) = seats.first() else { return Ok(0) };
         seats.resize(wanted.unwrap_or(seats.len()), largest);
         let all: u64 = seats.iter().map(|seat| seat.memory_bytes).sum();
         let options = Options {
@@ -66,36 +67,39 @@ impl Node {
         };
         let terms = Hash::of(&wire::encode(&(spec.program, ranks, &options, &seats)));
         let Screening { turns, passed } = &self.screening;
-        let has_passed = || passed.lock().unwrap().contains(&terms);
-        if has_passed() {
-            return Ok(());
+        let passed_as = || passed.lock().unwrap().iter().find(|pass| pass.0 == terms).map(|p| p.1);
+        if let Some(result_bytes) = passed_as() {
+            return Ok(result_bytes);
         }
+        let mut result_bytes = 0;
         let verdict = async {
             let _turn = turns.acquire().await;
-            if !has_passed() {
-                let plan = async {
-                    let (job, keeping) = Entries { node: self, spec, program }.compiled().await?;
-                    let order = Order::Screen(job.summary, Room { options, seats });
-                    let mut worker = WorkerProcess::start(&*self.host, order)?;
-                    // The job's lead will then find it in the store.
-                    let (answer, _) = futures::join!(worker.answer(), OptionFuture::from(keeping));
-                    answer
-                };
-                if let Err(EpochError::Fatal(
-                    refusal @ (Error::Refused(_) | Error::Job(Refused(_))),
-                )) = plan.await
-                {
-                    return Some(refusal);
-                }
+            if let Some(known) = passed_as() {
+                result_bytes = known;
+                return None;
             }
-            None
+            let plan = async {
+                let (job, keeping) = Entries { node: self, spec, program }.compiled().await?;
+                result_bytes = job.result_bytes;
+                let order = Order::Screen(job.summary, Room { options, seats });
+                let mut worker = WorkerProcess::start(&*self.host, order)?;
+                // The job's lead will then find it in the store.
+                let (answer, _) = futures::join!(worker.answer(), OptionFuture::from(keeping));
+                answer
+            };
+            match plan.await {
+                Err(EpochError::Fatal(refusal @ (Error::Refused(_) | Error::Job(Refused(_))))) => {
+                    Some(refusal)
+                }
+                _ => None,
+            }
         };
         if let Ok(Some(refusal)) = timeout(SCREENING_PATIENCE, verdict).await {
             return Err(refusal);
         }
         let mut passed = passed.lock().unwrap();
         passed.truncate(PASSES_KEPT - 1);
-        passed.push_front(terms);
-        Ok(())
+        passed.push_front((terms, result_bytes));
+        Ok(result_bytes)
     }
 }

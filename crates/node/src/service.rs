@@ -35,10 +35,10 @@ impl Node {
     /// It `is_followed` if the client will wait for it.
     pub async fn submit(&self, user: &str, spec: Spec, is_followed: bool) -> Result<Status> {
         let numerics = ebbtide_runtime::NUMERICS_VERSION;
-        let spec = Spec { numerics, planned_bytes: 0, ..spec };
+        let mut spec = Spec { numerics, planned_bytes: 0, ..spec };
         spec.check()?;
         let blobs = self.uploads_of(user, &spec).await?;
-        self.screen(user, &spec, blobs[blobs.len() - 1], is_followed).await?;
+        spec.planned_bytes = self.screen(user, &spec, blobs[blobs.len() - 1], is_followed).await?;
         let command =
             Command::Submit { user: user.into(), spec: Box::new(spec), blobs, searched: None };
         let status = match self.ask_leader(LeaderRequest::Commit(command)).await? {

@@ -28,6 +28,7 @@ pub fn compile(Compilation { program, ranks, goal, fuses }: Compilation) -> Resu
         kernel_lines: job.kernel_lines(),
         notes: program.notes.clone(),
         shaped_by: program.shaped_by.clone(),
+        result_bytes: job.summary.result.least_bytes,
     };
     // The process is about to be killed, and freeing half a million values takes time.
     std::mem::forget((program, job));

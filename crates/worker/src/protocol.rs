@@ -117,6 +117,8 @@ pub struct Compiled {
     pub kernel_lines: BTreeMap<u32, Lines>,
     pub notes: ebbtide_ir::Notes,
     pub shaped_by: BTreeMap<Arc<str>, [u8; 32]>,
+    /// The least that its result takes.
+    pub result_bytes: u64,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
