@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use ebbtide_node::Node;
 use ebbtide_protocol::credentials::{Credentials, NODE_PROTOCOL};
-use ebbtide_protocol::timeouts::{ACCEPT_RETRY, HANDSHAKE_PATIENCE, IDLE_LIMIT};
+use ebbtide_protocol::timeouts::{ACCEPT_RETRY, HANDSHAKE_PATIENCE, IDLE_LIMIT, TRANSFER_PATIENCE};
 use ebbtide_protocol::tls::{Connection, dial, tuned};
 use ebbtide_protocol::wire::{read_frame, write_frame};
 use ebbtide_protocol::{At, Result, http};
@@ -110,6 +110,9 @@ async fn answer(
     let mut stream = timeout(HANDSHAKE_PATIENCE, tls.accept(tuned(stream)?)).await??;
     let session = stream.get_ref().1;
     if session.alpn_protocol() != Some(NODE_PROTOCOL) {
+        // A client that takes no more of an answer would keep its turn, and its memory, for ever.
+        let patience = TRANSFER_PATIENCE.as_millis() as u32;
+        rustix::net::sockopt::set_tcp_user_timeout(stream.get_ref().0.get_ref(), patience)?;
         return http::serve(stream, routes).await;
     }
     if session.peer_certificates().is_none() {

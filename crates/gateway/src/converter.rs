@@ -4,73 +4,91 @@
 //! the node. That process has no keys and calls nobody. It has the client's code, so a job from a form
 //! is checked like any other and gets the same id, and a result is the same file.
 
+use super::transfers::Turns;
 use bytes::Bytes;
 use ebbtide_node::{ScratchFile, Unnamed};
+use ebbtide_protocol::timeouts::PREPARING_PATIENCE as CONVERSION_PATIENCE;
 use ebbtide_protocol::{At, Error, Result, Spec, Upload};
 use serde::de::DeserializeOwned;
 use std::ffi::OsString;
-use std::path::PathBuf;
 use std::process::Stdio;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::process::{Child, ChildStdout, Command};
-use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
+use tokio::time::timeout;
 
 /// Each holds a whole job or result, in the memory that the node has not given to jobs.
 const AT_ONCE: usize = 2;
 
 pub struct Converter {
-    pub scratch: PathBuf,
     turns: Semaphore,
+    /// A user has one at a time, and so cannot hold up the others.
+    own_turns: Turns,
 }
 
 /// A converting process. It answers with a line of JSON, which a job's uploads follow.
 pub struct Conversion<'a> {
     process: Child,
     output: BufReader<ChildStdout>,
-    _turn: SemaphorePermit<'a>,
+    _turns: (OwnedSemaphorePermit, SemaphorePermit<'a>),
+}
+
+impl Default for Converter {
+    fn default() -> Self {
+        Self { turns: Semaphore::new(AT_ONCE), own_turns: Turns::new(1) }
+    }
 }
 
 impl Converter {
-    pub fn new(scratch: PathBuf) -> Self {
-        Self { scratch, turns: Semaphore::new(AT_ONCE) }
-    }
-
-    pub fn file(&self) -> Result<Unnamed> {
-        Unnamed::new_in(&self.scratch)
-    }
-
     /// The job's distinct uploads then come in the order of their hashes.
     pub async fn job(
         &self,
+        user: &str,
         [program, inputs]: &[Unnamed; 2],
         options: Vec<OsString>,
     ) -> Result<(Spec, Conversion<'_>)> {
         let words = [vec!["job".into(), program.path().into(), inputs.path().into()], options];
-        let mut conversion = self.start(words.concat()).await?;
-        Ok((conversion.answer().await?, conversion))
+        let mut conversion = self.start(user, words.concat()).await?;
+        Ok((in_time(conversion.answer()).await?, conversion))
     }
 
     /// The result is not read before its turn has come.
-    pub async fn npz(&self, stored: impl Future<Output = Result<Bytes>>) -> Result<Unnamed> {
-        // A node whose disk is full still serves it.
-        let file = Unnamed::in_memory()?;
-        let mut conversion = self.start(vec!["result".into(), file.path().into()]).await?;
+    pub async fn npz(
+        &self,
+        user: &str,
+        stored: impl Future<Output = Result<Bytes>>,
+        into: &Unnamed,
+    ) -> Result<()> {
+        let mut conversion = self.start(user, vec!["result".into(), into.path().into()]).await?;
         let stored = stored.await?;
-        // If it stops reading, it has failed, and its answer says why.
-        _ = conversion.process.stdin.take().expect("it is piped").write_all(&stored).await;
-        drop(stored);
-        conversion.answer().await.map(|()| file)
+        in_time(async {
+            // If it stops reading, it has failed, and its answer says why.
+            _ = conversion.process.stdin.take().expect("it is piped").write_all(&stored).await;
+            drop(stored);
+            conversion.answer().await
+        })
+        .await
     }
 
-    async fn start(&self, words: Vec<OsString>) -> Result<Conversion<'_>> {
-        let _turn = self.turns.acquire().await.expect("it is never closed");
+    async fn start(&self, user: &str, words: Vec<OsString>) -> Result<Conversion<'_>> {
+        let own = self.own_turns.of(user).acquire_owned().await.expect("it is never closed");
+        let _turns = (own, self.turns.acquire().await.expect("it is never closed"));
         let mut command = Command::new("/proc/self/exe");
         command.arg("convert").args(words).kill_on_drop(true);
         command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
         let mut process = command.spawn().at("cannot start a converter")?;
         let output = BufReader::new(process.stdout.take().expect("it is piped"));
-        Ok(Conversion { process, output, _turn })
+        Ok(Conversion { process, output, _turns })
     }
+}
+
+async fn in_time<T>(conversion: impl Future<Output = Result<T>>) -> Result<T> {
+    timeout(CONVERSION_PATIENCE, conversion).await.unwrap_or_else(|_| {
+        Err(Error::Refused(format!(
+            "the node could not convert the files in {} s; use the `ebbtide` command",
+            CONVERSION_PATIENCE.as_secs()
+        )))
+    })
 }
 
 impl Conversion<'_> {

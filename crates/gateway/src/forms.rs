@@ -1,70 +1,110 @@
 //! Jobs that come as a form: two files, and the options of `ebbtide submit`.
 
+use super::transfers::{Transfers, receive};
 use super::{By, Converter, Served};
-use axum::extract::Multipart;
-use axum::extract::multipart::{Field, MultipartError, MultipartRejection};
-use axum::http::{HeaderMap, header};
+use axum::body::{Body, HttpBody};
+use axum::extract::multipart::{Field, MultipartError};
+use axum::extract::{FromRequest, Multipart, Request};
 use axum::{Extension, Json};
-use ebbtide_node::Unnamed;
+use ebbtide_node::{Node, Unnamed};
 use ebbtide_protocol::timeouts::REFUSED_FORM_READ;
 use ebbtide_protocol::{At, Error, Names, Result, Status, limits};
 use ebbtide_store::blocking;
+use futures::StreamExt;
 use std::collections::BTreeMap;
 use std::ffi::OsString;
 use std::io::Write;
+use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use tokio::time::timeout;
 
 const MOST_OPTIONS: u64 = 64;
 const OPTION_BYTES: u64 = 16 << 10;
+/// The parser holds all that it has read until it finds the start of a field.
+const UNPARSED_BYTES: u64 = 16 << 20;
+
+/// Where a form's files go.
+struct Spool<'a> {
+    folder: &'a Path,
+    /// What the parser has read, and not given out as a part of a file.
+    unparsed: Arc<AtomicU64>,
+}
 
 pub async fn submit(
     node: Served,
     Extension(user): By,
     Extension(converter): Extension<Arc<Converter>>,
-    headers: HeaderMap,
-    form: Result<Multipart, MultipartRejection>,
+    Extension(transfers): Extension<Arc<Transfers>>,
+    request: Request,
 ) -> Result<Json<Status>> {
+    let length = request.body().size_hint().lower();
+    let spool = Spool { folder: &transfers.scratch, unparsed: Arc::default() };
+    let unparsed = spool.unparsed.clone();
+    let guarded = request.map(|body| {
+        Body::from_stream(receive(body).map(move |piece| {
+            let held = unparsed.fetch_add(piece.as_ref().map_or(0, |p| p.len() as u64), Relaxed);
+            limits::check("bytes outside a form's files", held, UNPARSED_BYTES).and(piece)
+        }))
+    });
+    let form = Multipart::from_request(guarded, &()).await;
     let mut form =
         form.map_err(|_| Error::Rejected("the body must be multipart/form-data".into()))?;
-    let read = read(&mut form, &headers, &converter).await;
+    let read = async {
+        limits::check("bytes in a request", length, limits::BLOB_BYTES)?;
+        let _turn = transfers.turn(&user.0, UNPARSED_BYTES).await;
+        read(&mut form, &spool).await
+    };
+    let read = read.await;
     if read.is_err() {
         // Closing on a client that is still sending would reset the connection, and lose the answer.
         _ = timeout(REFUSED_FORM_READ, async {
-            while let Ok(Some(_)) = form.next_field().await {}
+            while let Ok(Some(mut field)) = form.next_field().await {
+                while let Ok(Some(_)) = field.chunk().await {
+                    spool.unparsed.store(0, Relaxed);
+                }
+            }
         })
         .await;
     }
     let (files, options) = read?;
-    let (spec, mut conversion) = converter.job(&files, options).await?;
+    match take(&node, &user.0, &converter, files, options).await {
+        // An upload's holders have died since. The form has all that it takes to try again.
+        Err(Error::Lost(why)) => Err(Error::Unavailable(why)),
+        answer => answer.map(Json),
+    }
+}
+
+async fn take(
+    node: &Node,
+    user: &str,
+    converter: &Converter,
+    files: [Unnamed; 2],
+    options: Vec<OsString>,
+) -> Result<Status> {
+    let (spec, mut conversion) = converter.job(user, &files, options).await?;
     let uploads = BTreeMap::from_iter(spec.uploads().map(|upload| (upload.hash, upload)));
-    let missing = node.reserve(&user.0, uploads.values().copied().collect()).await?;
+    let missing = node.reserve(user, uploads.values().copied().collect()).await?;
     for upload in uploads.into_values() {
         let bytes = conversion.next(upload).await?;
         if missing.contains(&upload) {
-            node.upload(&user.0, upload.hash, bytes).await?;
+            node.upload(user, upload.hash, bytes).await?;
         }
     }
     drop((conversion, files));
-    node.submit(&user.0, spec, false).await.map(Json)
+    node.submit(user, spec, false).await
 }
 
 /// The program and the inputs, and the options.
-async fn read(
-    form: &mut Multipart,
-    headers: &HeaderMap,
-    converter: &Converter,
-) -> Result<([Unnamed; 2], Vec<OsString>)> {
-    let length = headers.get(header::CONTENT_LENGTH).and_then(|n| n.to_str().ok()?.parse().ok());
-    limits::check("bytes in a request", length.unwrap_or(0), limits::BLOB_BYTES)?;
+async fn read(form: &mut Multipart, spool: &Spool<'_>) -> Result<([Unnamed; 2], Vec<OsString>)> {
     let (mut program, mut inputs, mut file_name) = (None, None, None);
     let mut options = Vec::<OsString>::new();
     while let Some(field) = form.next_field().await.map_err(unreadable)? {
         match field.name() {
-            Some("program") => program = Some(spool(field, converter).await?),
+            Some("program") => program = Some(spool.keep(field).await?),
             Some("inputs") => {
                 file_name = Names::fitted(None, field.file_name()).inputs;
-                inputs = Some(spool(field, converter).await?);
+                inputs = Some(spool.keep(field).await?);
             }
             _ => options.push(option(field).await?.into()),
         }
@@ -80,20 +120,24 @@ async fn read(
     }
 }
 
-/// Only the store can say that there is no room for a job. Another node may have room for its form.
-async fn spool(field: Field<'_>, converter: &Converter) -> Result<Unnamed> {
-    write(field, converter).await.map_err(|error| match error {
-        Error::Full(why) => Error::Unavailable(format!("{why}; send the form to another node")),
-        other => other,
-    })
-}
-
-async fn write(mut field: Field<'_>, converter: &Converter) -> Result<Unnamed> {
-    let file = converter.file()?;
-    while let Some(chunk) = field.chunk().await.map_err(unreadable)? {
-        blocking(|| (&file.0).write_all(&chunk)).at(converter.scratch.display())?;
+impl Spool<'_> {
+    /// Only the store can say that there is no room for a job. Another node may have room for its form.
+    async fn keep(&self, field: Field<'_>) -> Result<Unnamed> {
+        self.write(field).await.map_err(|error| match error {
+            Error::Full(why) => Error::Unavailable(format!("{why}; send the form to another node")),
+            other => other,
+        })
     }
-    Ok(file)
+
+    async fn write(&self, mut field: Field<'_>) -> Result<Unnamed> {
+        let file = Unnamed::new_in(self.folder)?;
+        while let Some(chunk) = field.chunk().await.map_err(unreadable)? {
+            blocking(|| (&file.0).write_all(&chunk)).at(self.folder.display())?;
+            let less = |held: u64| Some(held.saturating_sub(chunk.len() as u64));
+            _ = self.unparsed.fetch_update(Relaxed, Relaxed, less);
+        }
+        Ok(file)
+    }
 }
 
 /// A field with no value is a flag.

@@ -6,28 +6,30 @@ mod map;
 mod monitoring;
 mod page;
 mod results;
+mod transfers;
+mod uploads;
 
 pub use monitoring::REQUESTS;
 
-use axum::body::{Body, HttpBody};
-use axum::extract::{DefaultBodyLimit, Path, Query, Request, State};
+use axum::body::HttpBody;
+use axum::extract::{DefaultBodyLimit, FromRequest, Path, Query, Request, State};
 use axum::http::{HeaderMap, StatusCode, header};
 use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post, put};
 use axum::{Extension, Json, Router};
-use bytes::Bytes;
 use converter::Converter;
 use ebbtide_node::Node;
 use ebbtide_protocol::credentials::Credentials;
 use ebbtide_protocol::http::HEADERS;
 use ebbtide_protocol::{Change, Error, JobId, Result, Spec, Status, Upload, limits};
-use ebbtide_store::Hash;
+use futures::TryStreamExt;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
+use transfers::Transfers;
 
 #[derive(Clone)]
 struct User(String);
@@ -60,7 +62,7 @@ pub fn routes(node: Arc<Node>, credentials: Credentials, scratch: PathBuf) -> Ro
     Router::new()
         .route("/v1/submit", post(forms::submit).layer(large))
         .route("/v1/uploads", post(reserve))
-        .route("/v1/uploads/{hash}", put(upload))
+        .route("/v1/uploads/{hash}", put(uploads::put))
         .route("/v1/jobs", get(jobs).post(submit))
         .route("/v1/jobs/{job}", get(status).delete(cancel))
         .route("/v1/jobs/{job}/copies", get(copies))
@@ -71,7 +73,8 @@ pub fn routes(node: Arc<Node>, credentials: Credentials, scratch: PathBuf) -> Ro
         .merge(results::routes())
         .merge(page::routes())
         .merge(monitoring::routes())
-        .layer(Extension(Arc::new(Converter::new(scratch))))
+        .layer(Extension(Arc::new(Converter::default())))
+        .layer(Extension(Arc::new(Transfers::new(scratch))))
         .layer(middleware::from_fn_with_state((Arc::new(credentials), node.clone()), admit))
         .layer(middleware::map_response(finish))
         .layer(middleware::from_fn(monitoring::observe))
@@ -113,37 +116,45 @@ async fn finish(response: Response) -> Response {
     (status, head.extensions, HEADERS, Error::Rejected(why)).into_response()
 }
 
-async fn read(body: Body, limit: u64) -> Result<Bytes> {
-    limits::check("bytes in a request", body.size_hint().lower(), limit)?;
-    let bytes = axum::body::to_bytes(body, limit as usize).await;
-    bytes.map_err(|error| Error::Rejected(format!("cannot read the request: {error}")))
+/// A request's body, whatever its stated type.
+struct Parsed<T>(T);
+
+impl<T: DeserializeOwned, S: Sync> FromRequest<S> for Parsed<T> {
+    type Rejection = Error;
+
+    async fn from_request(request: Request, _: &S) -> Result<Self> {
+        let check = |bytes| limits::check("bytes in a request", bytes, limits::REQUEST_BYTES);
+        let (head, body) = request.into_parts();
+        let size = body.size_hint();
+        check(size.lower())?;
+        let user = head.extensions.get::<User>().expect("it has been admitted");
+        let transfers = head.extensions.get::<Arc<Transfers>>().expect("every route has them");
+        let _turn = transfers.turn(&user.0, size.upper().unwrap_or(limits::REQUEST_BYTES)).await;
+        let (mut pieces, mut text) = (transfers::receive(body), Vec::new());
+        while let Some(piece) = pieces.try_next().await? {
+            check((text.len() + piece.len()) as u64)?;
+            text.extend(piece);
+        }
+        let parsed = serde_json::from_slice(&text).map(Self);
+        parsed.map_err(|error| Error::Rejected(format!("cannot parse the request: {error}")))
+    }
 }
 
-async fn parse<T: DeserializeOwned>(body: Body) -> Result<T> {
-    let parsed = serde_json::from_slice(&read(body, limits::REQUEST_BYTES).await?);
-    parsed.map_err(|error| Error::Rejected(format!("cannot parse the request: {error}")))
-}
-
-async fn reserve(node: Served, Extension(user): By, body: Body) -> Result<Json<Vec<Upload>>> {
-    node.reserve(&user.0, parse(body).await?).await.map(Json)
-}
-
-async fn upload(
+async fn reserve(
     node: Served,
     Extension(user): By,
-    Path(hash): Path<Hash>,
-    body: Body,
-) -> Result<Json<()>> {
-    node.upload(&user.0, hash, read(body, limits::BLOB_BYTES).await?).await.map(Json)
+    Parsed(uploads): Parsed<Vec<Upload>>,
+) -> Result<Json<Vec<Upload>>> {
+    node.reserve(&user.0, uploads).await.map(Json)
 }
 
 async fn submit(
     node: Served,
     Extension(user): By,
     Query(Following { follow }): Query<Following>,
-    body: Body,
+    Parsed(spec): Parsed<Spec>,
 ) -> Result<Json<Status>> {
-    node.submit(&user.0, parse::<Spec>(body).await?, follow).await.map(Json)
+    node.submit(&user.0, spec, follow).await.map(Json)
 }
 
 async fn jobs(node: Served, Extension(user): By) -> Result<Json<Vec<Status>>> {
@@ -180,9 +191,9 @@ async fn change(
     node: Served,
     Extension(user): By,
     Query(Numbered { request }): Query<Numbered>,
-    body: Body,
+    Parsed(change): Parsed<Change>,
 ) -> Result<Json<()>> {
-    node.change(&user.0, parse::<Change>(body).await?.as_asked(), Some(request)).await.map(Json)
+    node.change(&user.0, change.as_asked(), Some(request)).await.map(Json)
 }
 
 async fn revoked(node: Served, Extension(by): By, Path(user): Path<String>) -> Result<Json<u64>> {

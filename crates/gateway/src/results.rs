@@ -1,8 +1,7 @@
 //! Saved results, in the forms that other programs can read.
 
-use super::{By, Converter, Served};
+use super::{By, Converter, Served, Transfers};
 use crate::map::Map;
-use axum::body::Body;
 use axum::extract::{Path, Query};
 use axum::http::header::{CONTENT_LENGTH, CONTENT_TYPE};
 use axum::response::{IntoResponse, Response};
@@ -12,6 +11,7 @@ use ebbtide_node::Node;
 use ebbtide_protocol::http::CHECKSUM_HEADER;
 use ebbtide_protocol::{At, Error, JobId, Result, Saved, stored};
 use ebbtide_store::blocking;
+use futures::{FutureExt, StreamExt};
 use serde::Deserialize;
 use serde_json::json;
 use std::sync::Arc;
@@ -37,26 +37,43 @@ pub fn routes() -> Router<Arc<Node>> {
         .route("/v1/jobs/{job}/maps", get(maps))
 }
 
-async fn stored(node: Served, Extension(user): By, Path(job): Path<JobId>) -> Result<Response> {
-    let (blob, chunks) = node.result_in_chunks(&user.0, job).await?;
+async fn stored(
+    node: Served,
+    Extension(user): By,
+    Extension(transfers): Extension<Arc<Transfers>>,
+    Path(job): Path<JobId>,
+) -> Result<Response> {
+    let blob = node.result_blob(&user.0, job).await?;
+    let (blob, turn) = match transfers.turn(&user.0, blob.len).now_or_never() {
+        Some(turn) => (blob, turn),
+        None => {
+            let turn = transfers.turn(&user.0, blob.len).await;
+            // The user may have lost the right to it meanwhile.
+            (node.result_blob(&user.0, job).await?, turn)
+        }
+    };
+    let chunks = node.result_in_chunks(&user.0, job, blob, turn.is_in_memory).await?;
     let checksum = [(CHECKSUM_HEADER, blob.hash.to_string())];
     let kind = [(CONTENT_TYPE, "application/octet-stream")];
-    Ok((checksum, kind, [(CONTENT_LENGTH, blob.len)], Body::from_stream(chunks)).into_response())
+    Ok((checksum, kind, [(CONTENT_LENGTH, blob.len)], turn.send(chunks)).into_response())
 }
 
 async fn archive(
     node: Served,
     Extension(user): By,
     Extension(converter): Extension<Arc<Converter>>,
+    Extension(transfers): Extension<Arc<Transfers>>,
     Path(job): Path<JobId>,
 ) -> Result<Response> {
     // A job that has no result waits for no turn.
-    node.result_blob(&user.0, job).await?;
-    let file = converter.npz(async { Ok(node.result(&user.0, job).await?.1) }).await?;
+    let blob = node.result_blob(&user.0, job).await?;
+    let (file, turn) = transfers.file(&user.0, blob.len).await?;
+    converter.npz(&user.0, async { Ok(node.result(&user.0, job).await?.1) }, &file).await?;
     let length = file.0.metadata().at("a result's file")?.len();
     let bytes = ReaderStream::with_capacity(tokio::fs::File::from(file.0), 1 << 20);
     let kind = [(CONTENT_TYPE, "application/zip")];
-    Ok((kind, [(CONTENT_LENGTH, length)], Body::from_stream(bytes)).into_response())
+    let body = turn.send(bytes.map(|read| read.at("a result's file")));
+    Ok((kind, [(CONTENT_LENGTH, length)], body).into_response())
 }
 
 async fn maps(

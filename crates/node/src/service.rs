@@ -88,26 +88,31 @@ impl Node {
             let why = "is too large for a node to convert or draw; save it with `ebbtide result`";
             return Err(Error::Refused(format!("the result of job {job} {why}")));
         }
+        Ok((blob.hash, self.read_result(user, job, blob).await?))
+    }
+
+    async fn read_result(&self, user: &str, job: JobId, blob: Blob) -> Result<Bytes> {
         match self.read_kept(blob, &format!("the saved result of job {job}")).await {
-            Ok(bytes) => Ok((blob.hash, bytes)),
+            Ok(bytes) => Ok(bytes),
             Err(error) => Err(self.why_unread(user, job, error).await),
         }
     }
 
-    /// A result of any size, chunk by chunk. One that is too large to hold is read twice, so that a
-    /// loss is told before the first byte is sent.
+    /// The job's result, which is `blob`, chunk by chunk. Unless the caller has memory to hold it in,
+    /// it is read twice, so that a loss is told before the first byte is sent.
     pub async fn result_in_chunks(
         &self,
         user: &str,
         job: JobId,
-    ) -> Result<(Blob, BoxStream<'static, Result<Bytes>>)> {
-        let blob = self.result_blob(user, job).await?;
-        if blob.len <= limits::BLOB_BYTES {
-            return Ok((blob, stream::iter([Ok(self.result(user, job).await?.1)]).boxed()));
+        blob: Blob,
+        may_hold: bool,
+    ) -> Result<BoxStream<'static, Result<Bytes>>> {
+        if may_hold {
+            return Ok(stream::iter([Ok(self.read_result(user, job, blob).await?)]).boxed());
         }
         let chunks = || self.store.stream(blob).map_err(Error::from);
         match chunks().try_for_each(|_| std::future::ready(Ok(()))).await {
-            Ok(()) => Ok((blob, chunks().boxed())),
+            Ok(()) => Ok(chunks().boxed()),
             Err(error) => Err(self.why_unread(user, job, error).await),
         }
     }
@@ -135,7 +140,7 @@ impl Node {
             return Ok(copies);
         }
         // Reading searches further than counting does, and a label can be made again.
-        _ = self.result_in_chunks(user, job).await?;
+        _ = self.result_in_chunks(user, job, blob, false).await?;
         self.store.label(blob, job.label(), self.copies(DURABLE_COPIES)).await?;
         Ok(count().await.max(1))
     }

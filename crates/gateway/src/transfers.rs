@@ -1,0 +1,129 @@
+//! What bodies on their way may take of a node, however many there are and however slowly they move.
+//!
+//! Each user has a few turns, so that nobody waits for another's slow link. All share one budget of
+//! memory. A body that finds no room in it goes a chunk at a time, from the store or by way of the disk.
+
+use axum::body::Body;
+use bytes::Bytes;
+use ebbtide_node::Unnamed;
+use ebbtide_protocol::timeouts::TRANSFER_PATIENCE;
+use ebbtide_protocol::{At, Error, Result};
+use ebbtide_store::RESERVE_BYTES;
+use futures::stream::{self, Stream, StreamExt, TryStreamExt};
+use rustix::fs::fstatvfs;
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::sync::{Arc, Mutex, Weak};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::timeout;
+
+const TURNS_OF_A_USER: usize = 8;
+const MEMORY_BYTES: u32 = 256 << 20;
+/// Bodies outside that budget. Each has up to eight of the store's chunks in memory.
+const STREAMS: usize = 24;
+/// A connection's own buffers take as much, so a body of this size needs no turn.
+const PIECE_BYTES: usize = 64 << 10;
+
+/// As many turns for each user who is asking.
+pub struct Turns {
+    each: usize,
+    users: Mutex<BTreeMap<String, Weak<Semaphore>>>,
+}
+
+pub struct Transfers {
+    pub scratch: PathBuf,
+    turns: Turns,
+    memory: Arc<Semaphore>,
+    streams: Arc<Semaphore>,
+}
+
+/// Leave to move one body, for as long as it is kept.
+pub struct Turn {
+    /// Whether the whole body may be held.
+    pub is_in_memory: bool,
+    permits: Vec<OwnedSemaphorePermit>,
+}
+
+impl Turns {
+    pub fn new(each: usize) -> Self {
+        Self { each, users: Mutex::default() }
+    }
+
+    pub fn of(&self, user: &str) -> Arc<Semaphore> {
+        let mut users = self.users.lock().unwrap();
+        users.retain(|_, turns| turns.strong_count() > 0);
+        let turns = users.get(user).and_then(Weak::upgrade);
+        let turns = turns.unwrap_or_else(|| Arc::new(Semaphore::new(self.each)));
+        users.insert(user.into(), Arc::downgrade(&turns));
+        turns
+    }
+}
+
+impl Transfers {
+    pub fn new(scratch: PathBuf) -> Self {
+        let [memory, streams] = [MEMORY_BYTES as usize, STREAMS].map(Semaphore::new).map(Arc::new);
+        Self { scratch, turns: Turns::new(TURNS_OF_A_USER), memory, streams }
+    }
+
+    pub async fn turn(&self, user: &str, bytes: u64) -> Turn {
+        if bytes <= PIECE_BYTES as u64 {
+            return Turn { is_in_memory: true, permits: Vec::new() };
+        }
+        let own = wait_for(self.turns.of(user), 1).await;
+        let whole = |bytes| self.memory.clone().try_acquire_many_owned(bytes).ok();
+        match u32::try_from(bytes).ok().and_then(whole) {
+            Some(memory) => Turn { is_in_memory: true, permits: vec![own, memory] },
+            None => {
+                let stream = wait_for(self.streams.clone(), 1).await;
+                Turn { is_in_memory: false, permits: vec![own, stream] }
+            }
+        }
+    }
+
+    /// An empty file for a body of this size. If the disk has little room, it waits for memory, and
+    /// one that is larger than the budget has that to itself.
+    pub async fn file(&self, user: &str, bytes: u64) -> Result<(Unnamed, Turn)> {
+        let mut turn = self.turn(user, bytes).await;
+        if !turn.is_in_memory {
+            // The store may need as much again.
+            let has_room = |file: &Unnamed| {
+                let free = fstatvfs(&file.0).map_or(0, |s| s.f_bavail.saturating_mul(s.f_frsize));
+                free >= RESERVE_BYTES + 4 * bytes
+            };
+            if let Some(file) = Unnamed::new_in(&self.scratch).ok().filter(has_room) {
+                return Ok((file, turn));
+            }
+            let bytes = bytes.min(MEMORY_BYTES.into()) as u32;
+            turn.permits.push(wait_for(self.memory.clone(), bytes).await);
+        }
+        Ok((Unnamed::in_memory()?, turn))
+    }
+}
+
+impl Turn {
+    /// An answer that keeps the turn until its last piece. The pieces are copies, so that those in a
+    /// connection's buffer hold on to nothing larger.
+    pub fn send(self, chunks: impl Stream<Item = Result<Bytes>> + Send + 'static) -> Body {
+        let split = |chunk: Bytes| {
+            stream::iter((0..chunk.len()).step_by(PIECE_BYTES)).map(move |start| {
+                let end = chunk.len().min(start + PIECE_BYTES);
+                Ok::<_, Error>(Bytes::copy_from_slice(&chunk[start..end]))
+            })
+        };
+        Body::from_stream(chunks.map_ok(split).try_flatten().inspect(move |_| _ = &self.permits))
+    }
+}
+
+async fn wait_for(semaphore: Arc<Semaphore>, count: u32) -> OwnedSemaphorePermit {
+    semaphore.acquire_many_owned(count).await.expect("it is never closed")
+}
+
+/// A request's body, which fails if its sender stalls.
+pub fn receive(body: Body) -> impl Stream<Item = Result<Bytes>> + Send + Unpin {
+    let pieces = stream::try_unfold(body.into_data_stream(), async |mut rest| {
+        let piece = timeout(TRANSFER_PATIENCE, rest.try_next()).await.at("the request's body")?;
+        let piece = piece.map_err(|why| Error::Rejected(format!("cannot read the request: {why}")));
+        Ok(piece?.map(|piece| (piece, rest)))
+    });
+    pieces.boxed()
+}

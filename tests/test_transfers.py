@@ -1,0 +1,118 @@
+"""Transfers that are slow or stalled take little of a node, and hold up no other user."""
+
+import contextlib
+import io
+import itertools
+import os
+from http.client import HTTPResponse, IncompleteRead
+from pathlib import Path
+
+import numpy as np
+import pytest
+from blake3 import blake3
+from callers import Caller, answer_on, name_of
+from harness import ask, ebbtide, nodes
+
+MIB = 1 << 20
+X = np.arange(8.0 * MIB)
+
+
+@pytest.fixture(scope="module")
+def lone(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("lone")
+    try:
+        ask("up", nodes=1, dir=folder)
+        yield folder
+    finally:
+        ebbtide("down", dir=folder)
+
+
+@pytest.fixture
+def grant(lone, tmp_path):
+    return lambda user: Caller.granted(user, lone, tmp_path / f"{user}.json")
+
+
+@pytest.fixture
+def links():
+    with contextlib.ExitStack() as stack:
+        yield stack.enter_context
+
+
+def memory(folder):
+    """What the node holds, with its files in memory."""
+    (node,) = nodes(folder)
+    held = node.memory_info().rss
+    for file in Path(f"/proc/{node.pid}/fd").iterdir():
+        with contextlib.suppress(OSError):
+            held += file.stat().st_size if os.readlink(file).startswith("/memfd:") else 0
+    return held
+
+
+def head_on(link):
+    response = HTTPResponse(link)
+    response.begin()
+    return response
+
+
+@pytest.mark.parametrize("route", ["result", "result.npz"])
+def test_readers_who_do_not_keep_up(lone, grant, links, route):
+    slow, other = grant(f"slow-{route}"), grant(f"other-{route}")
+    (job,) = {user.run(user.specify(X))["job"] for user in (slow, other)}
+    path, before = f"/v1/jobs/{job}/{route}", memory(lone)
+    heads = [links(head_on(links(slow.begin("GET", path, 0)))) for _ in range(8)]
+    waiting = [links(slow.begin("GET", path, 0)) for _ in range(4)]
+    assert memory(lone) - before < 480 * MIB
+
+    # Some of them are served from memory and some are not, and all get the same.
+    code, whole = other.ask("GET", path)
+    assert code == 200
+    for head in itertools.chain(heads, map(head_on, waiting)):
+        body = head.read()
+        if route == "result":
+            assert blake3(body).hexdigest() == head.headers["ebbtide-checksum"]
+            assert blake3(body).digest() == blake3(whole).digest()
+        else:
+            assert np.array_equal(np.load(io.BytesIO(body))["gradient_x"], 2 * X)
+
+
+@pytest.mark.parametrize("is_reserved", [True, False])
+def test_uploads_that_stop_short(lone, grant, links, is_reserved):
+    user, content = grant(f"sender-{is_reserved}"), (X + is_reserved + 1).tobytes() * 2
+    if is_reserved:
+        user.reserve(name_of(content))
+    path, before = f"/v1/uploads/{name_of(content)['hash']}", memory(lone)
+    sending = [links(user.begin("PUT", path, len(content))) for _ in range(8)]
+    for link in sending:
+        link.sendall(memoryview(content)[:-1])
+    assert memory(lone) - before < 640 * MIB
+    for link in sending:
+        link.sendall(content[-1:])
+        assert answer_on(link)[0] == (200 if is_reserved else 410)
+    if is_reserved:
+        spec = user.specify(np.frombuffer(content))
+        assert user.run(spec)["misfit"] == pytest.approx(2 * np.sum((X + 2) ** 2), rel=1e-12)
+
+
+def test_a_form_with_no_fields_is_not_held(lone, grant, links):
+    user, before = grant("former"), memory(lone)
+    kind = "Content-Type: multipart/form-data; boundary=never"
+    link = links(user.begin("POST", "/v1/submit", 1024 * MIB, kind))
+    with pytest.raises(OSError):
+        for _ in range(1000):
+            link.sendall(bytes(MIB))
+    assert memory(lone) - before < 128 * MIB
+
+
+def test_a_stalled_transfer_is_given_up(grant, links):
+    user = grant("sleeper")
+    path = f"/v1/jobs/{user.run(user.specify(X))['job']}/result"
+    readers = [links(head_on(links(user.begin("GET", path, 0)))) for _ in range(8)]
+    sender = links(user.begin("POST", "/v1/changes", 100))
+    next_in_turn = links(user.begin("GET", path, 0))
+    for link in (sender, next_in_turn):
+        link.settimeout(300)
+    assert answer_on(sender)[0] == 503
+    assert head_on(next_in_turn).status == 200
+    with pytest.raises((OSError, IncompleteRead)):
+        for reader in readers:
+            reader.read()
