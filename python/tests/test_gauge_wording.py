@@ -253,6 +253,7 @@ def test_a_longitude_has_the_sign_that_its_heading_gives(read, heading, cell):
         ("time (s since 1970-01-01),level\n1704110400,1\n", NEW_YORK, "on the clock"),
         (column("end_time", "13:00", "14:00"), {}, "give `mean_over`"),
         (column("parameter", "level", "temperature"), {}, "seems to say"),
+        (table("Timestamps mark the end of each 10 minute period"), {}, "each mean begins"),
         (table("Hourly means"), {}, "give `mean_over`"),
         (table(level="level (hourly mean)"), {}, "give `mean_over`"),
         ("# Monthly mean sea level\ndate,level\n2024-07-01,1\n", {}, "give `mean_over`"),

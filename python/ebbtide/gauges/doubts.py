@@ -140,7 +140,8 @@ def read_unit(label: str, *, is_name: bool = False) -> tuple[list[str], bool]:
         return units, not says(like, others) and others.split()[-1:] != ["m"]
     # Whatever follows such a word names a datum.
     text = re.sub(r"\b(above|over|uber|u|rel|relative|ref|wrt|re)\b[^\d,;]*", " ", text)
-    known = rf"{MEAN}|{EXTREME}|{PERIOD}|decimal|positive|up|upwards?|us|survey|international|a?m?sl|s|l"
+    known = rf"{MEAN}|{EXTREME}|{PERIOD}|decimal|positive|up|upwards?"
+    known += r"|us|survey|international|a?m?sl|s|l"
     rest = [word for word in words(text) if word not in FILLER and word not in units]
     return units, all(re.fullmatch(known, word) for word in rest)
 
@@ -156,7 +157,7 @@ def doubts_of_means(text: str, *, is_label: bool = False) -> list[Doubt]:
     are_means = says(
         MEAN if is_label else rf"{of_period}|are ({MEAN})|averaged|\w+mittel\w*", spelt
     )
-    stamped = rf"({ELSEWHEN}) (of )?(the |each )?(\w+ )?(hour|interval|period|mean|average)"
+    stamped = rf"({ELSEWHEN}) (of )?(the |each )?(\w+ ){{0,2}}(hour|interval|period|mean|average)"
     if says(stamped, spelt) and (is_label or are_means or says(rf"{TIME}|stamped", spelt)):
         return [Doubt(text, "stamp")]
     if says(r"hour ending", spelt) or (are_means and says(ELSEWHEN, spelt)):

@@ -27,7 +27,8 @@ from ebbtide.gauges.zones import clear_zone
 ABOUT_LEVELS = r"level|height|stage|tide|elevation|\b(eta|ssh|data|values|readings|units?)\b"
 ABOUT_OTHERS = r"[:=]\s*-?\d|accura|resolution|precision|sensor|offset|bench|rain|wave|error"
 NUMBER = r"(?<![\w.])[-+]?\d+(?:\.\d+)?(?:e[-+]?\d+)?"
-NULL = r"(?:missing|null|no ?data|no (?:measurement|reading|value|observation)|fill|\bnan\b|\bgaps?\b|invalid|absent|dummy|fehl\w+)"
+NULL = r"(?:missing|null|no ?data|no (?:measurement|reading|value|observation)|fill"
+NULL += r"|\bnan\b|\bgaps?\b|invalid|absent|dummy|fehl\w+)"
 LINKS = (
     r"value|data|reading|level|code|flag|marker|indicator|is|are|a|by|with|to|set|given|written"
     r"|\w+ed"
@@ -126,7 +127,8 @@ class Statements:
         units = [unit for unit in lengths_in(line) if LENGTHS[unit] < 1000]
         text = without_names(line)
         if re.search(
-            r"(scal(e|ing)( factor)?\s*[:=]|(scal\w+|conversion) factor|multiplier)\W*(?!1(\.0*)?$)\d"
+            r"(scal(e|ing)( factor)?\s*[:=]|(scal\w+|conversion) factor|multiplier)"
+            r"\W*(?!1(\.0*)?$)\d"
             r"|add offset\W*[\d.]*[1-9]",
             text,
         ):
