@@ -22,7 +22,7 @@ def check_gradient(
     """Tests the gradient against finite differences over a sweep of steps, and against one rank.
 
     The report prints its tables, and has `verdict`, `passed`, `inputs` and `one_rank`. It takes
-    about twenty plain runs for each input. Arguments are those of `gradient`.
+    twenty or more plain runs for each input. Arguments are those of `gradient`.
     """
     parsed, dataset = parse(options, inputs), Dataset(inputs)
     job = problem(model, dataset, ranks, parsed.wrt)

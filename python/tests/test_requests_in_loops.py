@@ -131,6 +131,20 @@ def polled(requests, x):
     return requests
 
 
+def awaited(requests, x):
+    requests[1].wait()
+    return requests
+
+
+def awaited_in_one_branch(requests, x):
+    eb.when(x[0] > 0, requests[0].wait, lambda: 0 * x)
+    return requests
+
+
+def awaited_in_each_step(requests, x):
+    return eb.time_loop(lambda left, n: awaited(left, x), requests, 2)
+
+
 def one_of_them(requests, x):
     eb.waitany(requests)
     return requests
@@ -171,6 +185,9 @@ def polled_in_nested_loops(requests, x):
     "complete",
     [
         polled,
+        awaited,
+        awaited_in_one_branch,
+        awaited_in_each_step,
         one_of_them,
         some_of_them,
         polled_by_a_loops_test,
@@ -233,3 +250,38 @@ def test_a_receive_from_no_rank_completes_once(forward, way, is_traced):
         eb.record("counts", state[0])
 
     assert forward(model, {"i": 1}, interpret=True).outputs["counts"].values.tolist() == [1, 1]
+
+
+def test_waitany_passes_over_what_was_awaited(forward):
+    def model(comm, inputs):
+        requests = [comm.isend(1.0, 0), comm.irecv((), eb.PROC_NULL), comm.irecv((), 0)]
+        eb.waitall(requests[:2])
+        eb.record("order", np.stack([eb.waitany(requests)[0] for _ in range(2)]))
+
+    assert forward(model, {}, interpret=True).outputs["order"].values.tolist() == [2, -1]
+
+
+def test_a_loop_may_wait_once_for_a_request_that_it_does_not_carry(forward):
+    def model(comm, inputs):
+        once, twice = posted(comm, inputs)
+
+        def step(total, n):
+            return total + eb.when(n == 1, once.wait, lambda: 0 * total)
+
+        eb.add_misfit(eb.time_loop(step, twice.wait(), 3))
+
+    assert forward(model, {"x": np.ones(3)}, interpret=True).misfit == 9
+
+
+def test_a_grids_own_loop_carries_a_request_that_it_polls(forward):
+    def model(comm, inputs):
+        grid = eb.Grid(comm, (4, 4), exchange_every=1)
+
+        def step(state, n):
+            return polled(state[0], None), 2 * grid.exchange(state[1])
+
+        start = posted(comm, inputs), eb.ones(grid.padded_shape)
+        requests, field = grid.time_loop(step, start, 2)
+        eb.add_misfit(sum(eb.waitall(requests)).sum() + field.sum())
+
+    assert forward(model, {"x": np.ones(3)}, interpret=True).misfit == 9 + 4 * 16

@@ -107,6 +107,13 @@ def test_it_means_what_it_means_in_python(gradient, case, loop):
     np.testing.assert_allclose(found.gradient["x"].values, case(plain_loop, 1.0), rtol=1e-14)
 
 
+def test_a_grids_own_loop_follows_it_too(forward):
+    def model(comm, inputs):
+        eb.add_misfit(read_after_two_loops(eb.Grid(comm, (4, 4)).time_loop, 1.0))
+
+    assert forward(model, {}, interpret=True).misfit == read_after_two_loops(plain_loop, 1.0)
+
+
 def test_a_loops_test_sees_the_state_by_its_other_name(forward):
     def model(comm, inputs):
         lake = Lake(1.0)

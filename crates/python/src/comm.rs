@@ -139,11 +139,12 @@ pub struct Request(pub model::Request);
 
 #[pymethods]
 impl Request {
+    /// This and `test` also give the request as it is afterwards.
     fn wait(&self, py: Python) -> Answer {
-        traced(py, || self.0.wait())
+        let mut request = self.0.clone();
+        traced(py, || (request.complete(), request))
     }
 
-    /// Also gives the request as it is afterwards.
     fn test(&self, py: Python) -> Answer {
         let mut request = self.0.clone();
         traced(py, || (request.test(), request))

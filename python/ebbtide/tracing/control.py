@@ -20,7 +20,7 @@ from ebbtide.tracing.array import Array, as_shape, asarray, refuse
 from ebbtide.tracing.in_place import LoopState, Writes, undoing_writes, write
 from ebbtide.tracing.nest import leaves, outline, rebuild, strays
 from ebbtide.tracing.reach import Reach
-from ebbtide.tracing.request import Completions
+from ebbtide.tracing.request import Completions, body_of_its_own
 from ebbtide.tracing.side_effects import call_branch, call_for_all_turns
 
 State = TypeVar("State")
@@ -165,7 +165,8 @@ def custom_gradient(reverse: Callable[..., Any]) -> Callable[[Callable[..., Any]
                 found = call_branch("this reverse rule", lambda: reverse(*given), reverse)
                 return like(arguments, found, "the reverse rule")
 
-            flat = _native.custom(leaves(arguments), forward, back)
+            with body_of_its_own():
+                flat = _native.custom(leaves(arguments), forward, back)
             return rebuild(result, flat)
 
         return with_rule

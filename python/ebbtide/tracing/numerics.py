@@ -6,6 +6,7 @@ from typing import Any
 from ebbtide import _native
 from ebbtide.tracing.array import Array
 from ebbtide.tracing.comm import Comm
+from ebbtide.tracing.request import body_of_its_own
 from ebbtide.tracing.side_effects import call_branch, call_for_all_turns
 
 Mapping = Callable[[Array], Any]
@@ -51,7 +52,11 @@ def linear_solve(apply: Mapping, b: Any, solve: Mapping, solve_transposed: Mappi
     """
 
     def checked(function: Mapping) -> Mapping:
-        return lambda x: call_branch("this function of a solve", lambda: function(x), function)
+        @body_of_its_own()
+        def call(x: Array) -> Any:
+            return call_branch("this function of a solve", lambda: function(x), function)
+
+        return call
 
     return _native.linear_solve(b, tuple(map(checked, (apply, solve, solve_transposed))))
 

@@ -12,6 +12,17 @@ from ebbtide.tracing.array import Array, refuse
 SERIALS = itertools.count()
 #: Each request that the branch being traced has tried to complete, as it was before.
 TOUCHED: ContextVar[dict["Request", Any] | None] = ContextVar("touched requests", default=None)
+#: Requests with a lower serial are from outside the body being traced, which does not carry them.
+FIRST_OWN: ContextVar[int] = ContextVar("the first request of this body", default=0)
+
+
+@contextmanager
+def body_of_its_own() -> Iterator[None]:
+    token = FIRST_OWN.set(next(SERIALS))
+    try:
+        yield
+    finally:
+        FIRST_OWN.reset(token)
 
 
 class Status:
@@ -42,8 +53,12 @@ class Request:
         self._request = request
 
     def wait(self, status: Status | None = None) -> Array:
-        """What was received. For a send or a barrier, that is an empty array."""
-        return deliver(self._request.wait(), status)
+        """What was received, now or by an earlier call. For a send or a barrier, that is an empty
+        array."""
+        answer, after = self._request.wait()
+        if self._serial >= FIRST_OWN.get():
+            self._become(after._request)
+        return deliver(answer, status)
 
     def test(self, status: Status | None = None) -> tuple[Array, Array]:
         """Whether the request is complete, and what this call received, or else zeros.

@@ -15,6 +15,7 @@ from ebbtide import _native
 from ebbtide.tracing.array import refuse
 from ebbtide.tracing.contents import OWN_PACKAGES, package_of
 from ebbtide.tracing.reach import Change, Kind, Reach
+from ebbtide.tracing.request import body_of_its_own
 
 # A library that is left unread may draw from these.
 GENERATORS = {"random.random": random.random, "np.random.rand": np.random.rand}
@@ -58,7 +59,8 @@ def call_for_all_turns(
         return result
 
     name = " ".join(getattr(function, "__qualname__", "") for function in functions)
-    result = _native.same_each_time(f"{role} {name}", given, first, again)
+    with body_of_its_own():
+        result = _native.same_each_time(f"{role} {name}", given, first, again)
     for change in changes:
         _refuse_branch("this loop may take no turn, so like a branch its body", change)
     return result

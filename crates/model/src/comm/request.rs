@@ -84,8 +84,7 @@ pub struct Request {
     parts: Vec<(Traced, Pending)>,
     /// Makes a collective's result from the data of its parts.
     combine: Option<Combine>,
-    /// Only a request that [`test`](Self::test), [`waitany`] or [`waitsome`] may have completed has
-    /// one, so that no other makes a loop's state larger.
+    /// Only a request that may be complete has one, so that no other makes a loop's state larger.
     buffer: Option<Buffer>,
 }
 
@@ -186,11 +185,21 @@ impl Request {
     /// completed it already.
     #[track_caller]
     pub fn wait(&self) -> Received {
+        self.clone().complete()
+    }
+
+    /// As [`wait`](Self::wait), and the request remembers it: [`waitany`] and [`waitsome`] then pass
+    /// over it, and another `wait` gives the same.
+    #[track_caller]
+    pub fn complete(&mut self) -> Received {
         let mut results = Vec::new();
-        for (handle, pending) in &self.parts {
-            results.push(pending.complete(*handle));
+        for (handle, pending) in &mut self.parts {
+            results.push(pending.complete(std::mem::replace(handle, NOBODY.into())));
         }
-        self.combined(&self.or_buffered(results))
+        let parts = self.or_buffered(results);
+        let result = self.combined(&parts);
+        self.buffer = Some(Buffer { is_complete: true.into(), parts });
+        result
     }
 
     #[track_caller]

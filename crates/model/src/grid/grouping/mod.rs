@@ -68,13 +68,13 @@ impl Grid {
     /// the step begins by exchanging also leaves the loop exchanged.
     #[track_caller]
     pub fn time_loop<S: State>(&self, steps: u64, initial: S, step: impl Fn(S, Traced) -> S) -> S {
-        let given = std::cell::OnceCell::new();
+        let given = std::cell::Cell::new(Vec::new());
         let last = crate::time_loop(steps, initial, |state, n| {
-            given.get_or_init(|| flatten(&state));
+            given.set(flatten(&state));
             step(state, n)
         });
         let mut arrays = flatten(&last);
-        for (array, &param) in arrays.iter_mut().zip(given.get().expect("the step was traced")) {
+        for (array, param) in arrays.iter_mut().zip(given.take()) {
             let is_renewed = self.exchange_every.is_some() && steps > 0 && self.has_sent(param);
             if is_renewed && self.is_padded(param) {
                 *array = self.exchange(&[*array])[0];
