@@ -34,7 +34,7 @@ fn main() -> ExitCode {
     };
     match dispatch(command) {
         Ok(()) => ExitCode::SUCCESS,
-        Err(Error::Refused(why)) => {
+        Err(why @ Error::Refused(_)) => {
             eprintln!("refused: {why}");
             REFUSED.into()
         }
