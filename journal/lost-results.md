@@ -25,7 +25,3 @@ missing for that long. Five minutes is a guess at a reboot, and was not measured
 
 A status lists the holders' folders, and reads nothing. A submission that would reuse a result reads one
 copy, since only that shows damage. A job that is saved while its client waits is not looked for.
-
-## What is left
-
-Results that have been filed are looked for only when someone asks, so the metric does not count them.

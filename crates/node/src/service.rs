@@ -13,9 +13,14 @@ use std::time::Duration;
 use tokio::time::timeout;
 
 impl Node {
+    /// A page holds receipts that have been safe until now, so the controllers get copies too. Its
+    /// usual holders may be machines that have come up without their disks.
     pub(crate) async fn keep(&self, blob: Blob, bytes: Bytes) -> Result<()> {
         self.ready().await?;
-        self.store.put(blob.group, bytes, self.copies(DURABLE_COPIES)).await?;
+        self.store.put(blob.group, bytes.clone(), self.copies(DURABLE_COPIES)).await?;
+        if !self.shared_disk {
+            self.store.copy_to(&self.record().controllers, blob, bytes).await;
+        }
         Ok(())
     }
 

@@ -63,14 +63,38 @@ pub struct Group {
     pub serial: u64,
 }
 
+/// The serials of logs.
+const LOGS: std::ops::Range<u64> = 1 << 63..u64::MAX;
+
 impl Group {
+    /// A group that is [appended](crate::Store::append) to, with the number of its first piece.
+    pub fn log(lease: u64, first_piece: u64) -> Self {
+        Self { lease, serial: LOGS.start + first_piece }
+    }
+
+    pub fn is_log(self) -> bool {
+        LOGS.contains(&self.serial)
+    }
+
+    pub(crate) fn first_piece(self) -> u64 {
+        self.serial - LOGS.start
+    }
+
     pub(crate) fn folder(self) -> String {
-        format!("{:x}-{:x}", self.lease, self.serial)
+        match self.is_log() {
+            true => format!("log.{:x}.{:x}", self.lease, self.first_piece()),
+            false => format!("{:x}-{:x}", self.lease, self.serial),
+        }
     }
 
     pub(crate) fn from_folder(name: &str) -> Option<Self> {
-        let (lease, serial) = name.split_once('-')?;
         let number = |text| u64::from_str_radix(text, 16).ok();
+        if let Some(name) = name.strip_prefix("log.") {
+            let (lease, first) = name.split_once('.')?;
+            let serial = LOGS.start.checked_add(number(first)?)?;
+            return Some(Self { lease: number(lease)?, serial }).filter(|group| group.is_log());
+        }
+        let (lease, serial) = name.split_once('-')?;
         Some(Self { lease: number(lease)?, serial: number(serial)? })
     }
 }

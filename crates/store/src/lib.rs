@@ -6,6 +6,7 @@
 
 mod blob;
 mod disk;
+mod logs;
 mod ranking;
 mod repair;
 mod replicas;
@@ -14,6 +15,7 @@ mod upkeep;
 
 pub use blob::{Blob, CHUNK_BYTES, ChunkId, Group, Hash, Home, Sealed};
 pub use disk::{Disk, FileDisk, blocking};
+pub use logs::Logs;
 pub use repair::Backlog;
 pub use replicas::{Copies, Peers, Store};
 pub use shelf::{RESERVE_BYTES, Reply, Request, Shelf};

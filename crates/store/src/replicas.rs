@@ -18,9 +18,6 @@ const CHUNKS_AT_ONCE: usize = 8;
 /// After this long without an answer, one more node is asked as well.
 const PATIENCE: Duration = Duration::from_secs(1);
 
-/// A copy further down a chunk's ranking than this is not counted, though a reader would find it.
-const LIKELY_HOLDERS: usize = 16;
-
 #[async_trait]
 pub trait Peers: Send + Sync {
     /// All the nodes, and whether each is thought to be up. Each has a disk of its own.
@@ -102,6 +99,17 @@ impl Store {
         writes.try_collect().await
     }
 
+    /// Gives these nodes a copy besides the usual ones, if they take it within a moment.
+    pub async fn copy_to(&self, nodes: &[String], blob: Blob, bytes: Bytes) {
+        let all = Copies { required: nodes.len(), wanted: nodes.len() };
+        for id in blob.chunks() {
+            let start = id.index as usize * CHUNK_BYTES;
+            let payload = bytes.slice(start..bytes.len().min(start + CHUNK_BYTES));
+            let request = Request::Put(id, id.seal(payload.clone(), Hash::of(&payload)));
+            _ = timeout(PATIENCE, self.gather(nodes.to_vec(), request, all)).await;
+        }
+    }
+
     pub async fn get(&self, blob: Blob) -> Result<Bytes> {
         self.get_joined(&[blob]).await
     }
@@ -174,8 +182,7 @@ impl Store {
     pub async fn copies(&self, chunks: impl Iterator<Item = ChunkId>, enough: usize) -> usize {
         let counts = chunks.map(|id| async move {
             let copies = Copies { required: enough, wanted: enough };
-            let likely = self.ranked(id).into_iter().take(LIKELY_HOLDERS).collect();
-            self.gather(likely, Request::Check(id), copies).await.0.len()
+            self.gather(self.ranked(id), Request::Check(id), copies).await.0.len()
         });
         let mut counts = stream::iter(counts.collect::<Vec<_>>()).buffer_unordered(CHUNKS_AT_ONCE);
         let mut least = enough;
@@ -264,7 +271,7 @@ impl Store {
         ranked
     }
 
-    async fn put_chunk(
+    pub(crate) async fn put_chunk(
         &self,
         id: ChunkId,
         payload: Bytes,
@@ -297,7 +304,7 @@ impl Store {
         self.fetch(nodes, Request::Get(id), id.name).await
     }
 
-    async fn fetch(
+    pub(crate) async fn fetch(
         &self,
         nodes: Vec<String>,
         request: Request,

@@ -27,6 +27,8 @@ pub enum Request {
     List(Vec<Group>),
     /// Looks in every group for the first chunk with this name.
     Find(Hash),
+    /// Lists the pieces of all its logs.
+    Logs,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -90,6 +92,10 @@ impl Shelf {
                 let flawed = self.flawed.lock().unwrap();
                 chunks.retain(|id| !flawed.contains_key(id));
                 Some(Reply::Listing(chunks))
+            }
+            Request::Logs => {
+                let logs = self.groups()?.into_iter().filter(|group| group.is_log());
+                Some(self.serve(Request::List(logs.collect()))?)
             }
             Request::Find(name) => {
                 let ids = self.groups()?.into_iter().map(|group| ChunkId::label(group, name));

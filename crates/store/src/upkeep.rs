@@ -3,7 +3,7 @@
 use crate::repair::{Repair, SAFE_COPIES};
 use crate::{Backlog, ChunkId, Error, Group, Result, Shelf, Store};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::Instant;
@@ -35,6 +35,8 @@ pub struct Upkeep {
     repair: Repair,
     /// The groups whose fates need not be asked for again.
     lasting: BTreeSet<Group>,
+    /// The last piece of each log, when its copies were last counted.
+    log_ends: BTreeMap<Group, Option<u64>>,
     /// The groups that have yet to be read in this scrub, and when it began.
     unscrubbed: Vec<Group>,
     scrubbed: Instant,
@@ -50,6 +52,7 @@ impl Upkeep {
             shelf,
             store,
             lasting: BTreeSet::new(),
+            log_ends: BTreeMap::new(),
             unscrubbed: Vec::new(),
             scrubbed: Instant::now(),
             draining_since: None,
@@ -96,6 +99,14 @@ impl Upkeep {
                 // It may be a result a moment from now, when this machine has been switched off.
                 Fate::Open if self.shelf.is_closed() => self.repair.keep(group, SAFE_COPIES),
                 Fate::Open => {}
+                Fate::Kept { copies } if group.is_log() => {
+                    self.repair.keep(group, copies);
+                    // One piece that a holder has missed makes all its later ones useless.
+                    let end = self.shelf.end_of(group).ok();
+                    if self.log_ends.insert(group, end) != Some(end) {
+                        self.repair.count_again(group);
+                    }
+                }
                 Fate::Kept { copies } => self.repair.keep(group, copies),
                 Fate::Lasting { copies } => {
                     self.repair.keep(group, copies);
@@ -104,6 +115,7 @@ impl Upkeep {
                 Fate::Dead => {
                     self.repair.forget(group);
                     self.lasting.remove(&group);
+                    self.log_ends.remove(&group);
                 }
             }
         }

@@ -339,3 +339,32 @@ async fn a_draining_node_is_given_nothing_even_by_a_writer_that_has_not_heard() 
     assert!(nodes.store(0).put(GROUP, content(30), two).await.is_err());
     assert!(nodes.files(1).is_empty());
 }
+
+#[tokio::test(start_paused = true)]
+async fn copies_are_counted_however_many_nodes_could_not_take_them() {
+    let nodes = Nodes::new(30);
+    *nodes.down.lock().unwrap() = (3..30).collect();
+    let mut blobs = Vec::new();
+    for len in 0..8 {
+        blobs.push(nodes.store(0).put(GROUP, content(len), THREE).await.unwrap());
+    }
+    nodes.down.lock().unwrap().clear();
+    assert_eq!(nodes.store(0).copies(blobs.iter().flat_map(|blob| blob.chunks()), 3).await, 3);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_log_is_found_with_no_name_and_a_piece_that_one_holder_missed_is_sent_again() {
+    let (nodes, log) = (Nodes::new(3), Group::log(7, 10));
+    let (mut upkeep, fates) = (nodes.upkeep(0), [(log, Fate::Kept { copies: 3 })]);
+    for (number, missed) in [(10, None), (12, Some(2)), (15, None)] {
+        *nodes.down.lock().unwrap() = missed.into_iter().collect();
+        let two = Copies { required: 2, wanted: 3 };
+        nodes.store(0).append(log, number, content(number as usize), two).await.unwrap();
+        nodes.down.lock().unwrap().clear();
+        upkeep.tend(&fates).await.unwrap();
+        upkeep.repair(|_| {}).await;
+    }
+    let logs = nodes.store(2).find_logs(vec!["2".into()], Duration::from_secs(1)).await;
+    assert_eq!(Vec::from_iter(logs.ends()), [(log, 15)]);
+    assert_eq!(nodes.store(2).read_log(&logs, log).await, [10, 12, 15].map(|len| Ok(content(len))));
+}

@@ -2,6 +2,7 @@
 //! and from a loss that nobody is told of.
 
 use crate::chance;
+use crate::disk::Contents;
 use crate::faults::{Fault, RESULT_FOLDER_END, Storm};
 use crate::users::{Plan, STEPS, User, Work, work};
 use crate::world::{address, machine_at, now, tell};
@@ -14,7 +15,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::sleep;
 
-pub const SCENES: [(&str, fn()); 9] = [
+pub const SCENES: [(&str, fn()); 10] = [
     ("churn", repair_and_draining_end_while_the_roster_keeps_changing),
     ("clock", a_clock_that_jumps_and_returns_deletes_nothing),
     ("rot", a_result_with_no_sound_copy_is_reported_and_computed_again),
@@ -23,6 +24,7 @@ pub const SCENES: [(&str, fn()); 9] = [
     ("unasked", a_loss_is_found_with_nobody_asking),
     ("full drain", a_drain_waits_for_room_on_the_machines_that_stay),
     ("pages away", filed_results_come_back_with_their_disks),
+    ("refiled", a_page_that_is_rewritten_meanwhile_outlives_the_stand_in_disks),
     ("filed loss", the_loss_of_a_filed_result_is_counted),
 ];
 
@@ -249,13 +251,7 @@ fn filed_results_come_back_with_their_disks() {
     user.machines.truncate(3);
     let first = Arc::new(work(Plan::Wait, STEPS).reusable());
     let job = save_and_file(&mut storm, &user, &first);
-    let same_page = || {
-        let mut work = work(Plan::Wait, STEPS);
-        let id = |nonce: &u64| JobId::from(stored::name_of(&(work.spec.identity(), *nonce)));
-        work.spec.fresh = (0..).find(|nonce| id(nonce).page() == job.page());
-        Arc::new(work)
-    };
-    let (second, third) = (same_page(), same_page());
+    let (second, third) = (on_the_page_of(job), on_the_page_of(job));
     operate(&mut storm, &user, Change::List(10));
     let other = save(&mut storm, &user, &second).job;
     strand(&mut storm, &user, 3, |path| path.contains('/'));
@@ -275,6 +271,33 @@ fn filed_results_come_back_with_their_disks() {
     storm.pass(Duration::from_secs(20));
     fetch(&mut storm, &user, job, &first);
     fetch(&mut storm, &user, other, &second);
+}
+
+/// All machines but the controller boot once with other disks, which are then thrown away.
+fn a_page_that_is_rewritten_meanwhile_outlives_the_stand_in_disks() {
+    let (mut storm, user) = started(8, 1);
+    let first = Arc::new(work(Plan::Wait, STEPS));
+    let job = save_and_file(&mut storm, &user, &first);
+    let boot_with = |storm: &mut Storm, disks: &[Contents]| {
+        for (machine, contents) in (1..).zip(disks) {
+            storm.world.cut_power(machine);
+            user.disks[machine].state().contents = contents.clone();
+            user.disks[machine].state().contents.lose_power();
+        }
+        storm.pass(Duration::from_secs(20));
+    };
+    let own = Vec::from_iter(user.disks[1..].iter().map(|disk| disk.state().contents.clone()));
+    boot_with(&mut storm, &own);
+    save_and_file(&mut storm, &user, &on_the_page_of(job));
+    boot_with(&mut storm, &own);
+    fetch(&mut storm, &user, job, &first);
+}
+
+fn on_the_page_of(job: JobId) -> Arc<Work> {
+    let mut work = work(Plan::Wait, STEPS);
+    let id = |nonce: &u64| JobId::from(stored::name_of(&(work.spec.identity(), *nonce)));
+    work.spec.fresh = (0..).find(|nonce| id(nonce).page() == job.page());
+    Arc::new(work)
 }
 
 fn the_loss_of_a_filed_result_is_counted() {

@@ -1,0 +1,18 @@
+# A drain ended while the machine had the only copies
+
+**Seen.** `drain` said that three machines could be switched off, and 0 of 5 results were left. New results
+were also saved onto drained machines.
+
+**Who found it.** The review of 282d52d that listed the known bugs.
+
+**Cause.** Repair counted a copy on another draining node, and asked only for as many copies as there were nodes up.
+
+**Fix.** A draining node never counts as a copy, and its shelf refuses new chunks. It is drained once two nodes
+that stay have everything, or all that stay if those are fewer. It waits for nodes that are down or full.
+
+**What went wrong.** Writers skipped drained nodes but still counted them when they chose how many copies to
+require, so draining one machine of two stopped the other. The tester of clusters found that.
+
+**Test.** `a_drain_ends_only_once_two_nodes_that_stay_have_everything`, and the scene `full drain`.
+
+**Cost.** A drain does not end while the machines that stay are down or full.
