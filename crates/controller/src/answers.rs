@@ -226,7 +226,8 @@ impl Controller {
             }
             LeaderRequest::Jobs { user } => {
                 let ledger = self.ledger.borrow();
-                let saved = ledger.saved.iter().filter(|(_, r)| ledger.may_see(&user, &r.owners));
+                let sees = |owners| ledger.may_see(&user, owners);
+                let saved = ledger.saved.iter().filter(|(_, r)| sees(&r.owners) || sees(&r.former));
                 let mut saved: Vec<_> = saved.map(|(id, r)| (r.result.group.lease, id)).collect();
                 saved.sort();
                 let mut jobs = saved.split_off(saved.len().saturating_sub(SAVED_LISTED));
@@ -397,9 +398,10 @@ impl Controller {
         if !ledger.jobs.contains_key(&job) && !ledger.saved.contains_key(&job) {
             return Ok(None);
         }
-        match self.status(ledger, user, job)?.stage {
+        let status = self.status(ledger, user, job)?;
+        match status.stage {
             // A result that was lost may have come back, which reading it will show.
-            Stage::Saved | Stage::Failed(Error::Lost(_)) if ledger.saved.contains_key(&job) => {
+            Stage::Saved | Stage::Failed(Error::Lost(_)) if status.misfit.is_some() => {
                 Ok(ledger.result_of(job))
             }
             Stage::Failed(error) if !error.is_transient() => Err(error),

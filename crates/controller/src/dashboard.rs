@@ -4,7 +4,7 @@
 use super::Controller;
 use super::clock::Time;
 use super::ledger::{Claim, Job, Ledger, Owners, Stamp, State};
-use super::status::{known, left_to_others};
+use super::status::{former_claim, known, left_to_others};
 use super::telemetry::{longest_wait_s, queued, seconds};
 use ebbtide_protocol::{Error, JobId, Result, Status};
 use serde::{Deserialize, Serialize};
@@ -56,6 +56,8 @@ struct Entry<'a> {
     id: JobId,
     category: Category,
     owners: &'a Owners,
+    /// Those who had left a job that is saved.
+    former: Option<&'a Owners>,
     submitted: Stamp,
     ended: Option<Stamp>,
     misfit: Option<f64>,
@@ -115,16 +117,24 @@ impl Controller {
     }
 }
 
-impl Entry<'_> {
-    /// As it stands for the owner of this claim.
-    fn under(self, claim: &Claim) -> Self {
-        self.cancelled_at(claim.withdrawal())
+impl<'a> Entry<'a> {
+    /// As it stands in a series, which may have asked for it long after it was saved.
+    fn within(self, series: &str, claim: &'a Claim) -> Self {
+        let entry = self.under(Some(claim));
+        let submitted = claim.entry_into(series).unwrap_or(entry.submitted);
+        Self { submitted, ended: entry.ended.map(|ended| ended.max(submitted)), ..entry }
     }
 
-    fn cancelled_at(self, ended: Option<Stamp>) -> Self {
-        match ended {
-            Some(_) => Self { category: Category::Failed, ended, failure: None, ..self },
-            None => self,
+    /// As it stands for the owner of this claim.
+    fn under(self, claim: Option<&'a Claim>) -> Self {
+        let Some(claim) = claim.filter(|claim| claim.is_withdrawn) else { return self };
+        Self {
+            category: Category::Failed,
+            submitted: claim.asked(),
+            ended: claim.withdrawal(),
+            misfit: None,
+            failure: claim.failure.as_ref(),
+            ..self
         }
     }
 
@@ -218,7 +228,7 @@ impl<'a> Viewer<'a> {
         for entry in &entries {
             for (owner, claim) in self.claims(entry) {
                 for name in claim.all_series() {
-                    all.entry((owner, name)).or_default().push(entry.under(claim));
+                    all.entry((owner, name)).or_default().push(entry.within(name, claim));
                 }
             }
         }
@@ -229,6 +239,7 @@ impl<'a> Viewer<'a> {
         let page = all.iter().skip(filter.skip).take(PAGE).map(|((owner, name), jobs)| {
             let saved = || jobs.iter().filter(|job| job.misfit.is_some());
             let last = jobs.iter().max_by_key(|job| job.submitted);
+            let conclusion = self.ledger.conclusion(owner, name, latest(jobs));
             json!({
                 "owner": owner,
                 "name": name,
@@ -236,6 +247,8 @@ impl<'a> Viewer<'a> {
                 "unfinished": jobs.iter().filter(|job| job.ended.is_none()).count(),
                 "failure": last.and_then(|job| job.failure).map(Error::to_string),
                 "cancelled": last.is_some_and(Entry::is_cancelled),
+                "finished": conclusion.is_some_and(|end| end.refusal.is_none()),
+                "refusal": conclusion.and_then(|end| end.refusal.as_ref()),
                 "first_misfit": saved().min_by_key(|job| job.submitted).and_then(|job| job.misfit),
                 "least_misfit": saved().filter_map(|job| job.misfit).reduce(f64::min),
                 "latest": self.ledger.calendar.seconds(latest(jobs)),
@@ -247,11 +260,14 @@ impl<'a> Viewer<'a> {
     fn curve(&self, Series { owner, name }: &Series) -> Value {
         let mut jobs = Vec::from_iter(self.entries().filter_map(|entry| {
             let (_, claim) = self.claims(&entry).find(|(by, _)| *by == owner)?;
-            claim.all_series().any(|its| its == name).then(|| entry.under(claim))
+            claim.all_series().any(|its| its == name).then(|| entry.within(name, claim))
         }));
         jobs.sort_by_key(|job| job.submitted);
         let latest = jobs[jobs.len().saturating_sub(CURVE_POINTS)..].iter();
+        let last = jobs.last().map_or(0, |job| job.submitted);
         Value::from_iter(latest.map(|job| {
+            let conclusion =
+                self.ledger.conclusion(owner, name, last).filter(|_| job.submitted == last);
             let date = |stamp| self.ledger.calendar.seconds(stamp);
             let (submitted, ended) = (date(job.submitted), job.ended.map(date));
             json!({
@@ -261,6 +277,8 @@ impl<'a> Viewer<'a> {
                 "misfit": job.misfit,
                 "failure": job.failure.map(Error::to_string),
                 "cancelled": job.is_cancelled(),
+                "finished": conclusion.is_some_and(|end| end.refusal.is_none()),
+                "refusal": conclusion.and_then(|end| end.refusal.as_ref()),
             })
         }))
     }
@@ -276,23 +294,29 @@ impl<'a> Viewer<'a> {
                 }
             };
             let ended = (category == Category::Failed).then_some(job.changed);
-            Entry { id, category, owners, submitted: job.submitted, ended, misfit: None, failure }
-                .cancelled_at(left_to_others(ledger, user, job))
+            let (submitted, former, misfit) = (job.submitted, None, None);
+            Entry { id, category, owners, former, submitted, ended, misfit, failure }
+                .under(left_to_others(ledger, user, job))
         });
-        let saved = ledger.saved.iter().map(|(&id, receipt)| Entry {
-            id,
-            category: Category::Saved,
-            owners: &receipt.owners,
-            submitted: receipt.submitted,
-            ended: Some(receipt.ended),
-            misfit: Some(receipt.misfit),
-            failure: None,
+        let saved = ledger.saved.iter().map(move |(&id, receipt)| {
+            Entry {
+                id,
+                category: Category::Saved,
+                owners: &receipt.owners,
+                former: Some(&receipt.former),
+                submitted: receipt.submitted,
+                ended: Some(receipt.ended),
+                misfit: Some(receipt.misfit),
+                failure: None,
+            }
+            .under(former_claim(ledger, user, receipt))
         });
-        unsaved.chain(saved).filter(move |entry| ledger.may_see(user, entry.owners))
+        unsaved.chain(saved).filter(|entry| self.claims(entry).next().is_some())
     }
 
     fn claims(&self, entry: &Entry<'a>) -> impl Iterator<Item = (&'a String, &'a Claim)> {
-        known(self.ledger, self.user, entry.owners)
+        let all = [entry.owners].into_iter().chain(entry.former);
+        all.flat_map(|owners| known(self.ledger, self.user, owners))
     }
 }
 

@@ -8,6 +8,9 @@ use ebbtide_runtime::Progress;
 impl Controller {
     pub(super) fn status(&self, ledger: &Ledger, user: &str, id: JobId) -> Result<Status> {
         match (ledger.saved.get(&id), ledger.jobs.get(&id)) {
+            (Some(receipt), _) if let Some(claim) = former_claim(ledger, user, receipt) => {
+                Ok(of_ended_claim(ledger, user, id, &receipt.former, claim, receipt.ranks))
+            }
             (Some(receipt), _) if ledger.may_see(user, &receipt.owners) => {
                 Ok(self.of_saved(ledger, user, id, receipt))
             }
@@ -47,15 +50,13 @@ impl Controller {
     }
 
     fn of_unsaved(&self, ledger: &Ledger, user: &str, id: JobId, job: &Job) -> Status {
-        let until = |ended: Option<Stamp>| {
-            let started = job.started.filter(|&started| ended.is_none_or(|ended| started <= ended));
-            let times =
-                times(ledger, job.submitted.min(ended.unwrap_or(Stamp::MAX)), started, ended);
-            bare(ledger, user, id, &job.owners, job.spec.ranks, times)
-        };
-        if let left @ Some(_) = left_to_others(ledger, user, job) {
-            return until(left);
+        if let Some(claim) = left_to_others(ledger, user, job) {
+            return of_ended_claim(ledger, user, id, &job.owners, claim, job.spec.ranks);
         }
+        let ended = (!job.is_live()).then_some(job.changed);
+        let times = times(ledger, job.submitted, job.started, ended);
+        let mut owners = job.owners.clone();
+        owners.retain(|_, claim| !has_left(job, claim));
         let soft_state = self.soft_state.lock().unwrap();
         let heard = job.epoch().and_then(|epoch| soft_state.epoch_status.get(&epoch.id));
         let seats = job.epoch().map_or(&[][..], |epoch| &epoch.seats);
@@ -87,20 +88,51 @@ impl Controller {
             note,
             cores: job.epoch().map_or(0, Epoch::cores_used),
             express: job.epoch().is_some_and(Epoch::is_express),
-            ..until((!job.is_live()).then_some(job.changed))
+            ..bare(ledger, user, id, &owners, job.spec.ranks, times)
         }
     }
 }
 
-/// When the user, or all whose jobs the user sees, cancelled one that went on for others. For this
-/// user it ended then, and nothing that it has done since is shown.
-pub(super) fn left_to_others(ledger: &Ledger, user: &str, job: &Job) -> Option<Stamp> {
-    let left = match job.owners.get(user) {
-        Some(own) => own.withdrawal(),
-        None => known(ledger, user, &job.owners)
-            .try_fold(0, |latest, (_, claim)| Some(claim.withdrawal()?.max(latest))),
-    };
-    left.filter(|&left| job.is_live() || left != job.changed)
+/// Whether the job ended for this claim's user, and went on for others.
+fn has_left(job: &Job, claim: &Claim) -> bool {
+    claim.withdrawal().is_some_and(|left| job.is_live() || left != job.changed)
+}
+
+/// The claim of the user, or the last of all whose jobs the user sees, if the job went on without
+/// it. For this user it ended then, and nothing that it has done since is shown.
+pub(super) fn left_to_others<'a>(ledger: &Ledger, user: &str, job: &'a Job) -> Option<&'a Claim> {
+    last_claim(ledger, user, &job.owners).filter(|claim| has_left(job, claim))
+}
+
+/// The same for a job that has been saved since.
+pub(super) fn former_claim<'a>(
+    ledger: &Ledger,
+    user: &str,
+    receipt: &'a Receipt,
+) -> Option<&'a Claim> {
+    last_claim(ledger, user, &receipt.former).filter(|_| !ledger.may_see(user, &receipt.owners))
+}
+
+fn last_claim<'a>(ledger: &Ledger, user: &str, owners: &'a Owners) -> Option<&'a Claim> {
+    let seen = known(ledger, user, owners).map(|(_, claim)| claim);
+    owners.get(user).or(seen.max_by_key(|claim| claim.withdrawal().unwrap_or(Stamp::MAX)))
+}
+
+fn of_ended_claim(
+    ledger: &Ledger,
+    user: &str,
+    id: JobId,
+    owners: &Owners,
+    claim: &Claim,
+    ranks: u32,
+) -> Status {
+    let started = claim.started.map(|started| started.max(claim.asked()));
+    let times = times(ledger, claim.asked(), started, claim.withdrawal());
+    Status {
+        stage: Stage::Failed(claim.failure.clone().unwrap_or(Error::CANCELLED)),
+        note: claim.failure.as_ref().map(Error::to_string),
+        ..bare(ledger, user, id, owners, ranks, times)
+    }
 }
 
 /// Sharing a run with a stranger tells neither their name nor what they call it.

@@ -11,9 +11,12 @@ const REMARK = "The model's own misfit, without priors. A grey point was no bett
 const misfit = (value) => (value == null ? "–" : real(value, 6));
 
 /** A line search may survive a job's failure, so only the last job's ends a calibration. */
-function state(isUnfinished, { failure, cancelled } = {}) {
+function state(isUnfinished, { failure, cancelled, finished, refusal } = {}) {
   if (isUnfinished) return tag("forward", "running");
-  return failure ? tag("failed") : cancelled && tag("cancelled");
+  if (finished) return tag("saved", "finished");
+  if (refusal) return tag("failed", "refused");
+  if (failure) return tag("failed");
+  return cancelled ? tag("cancelled") : tag("other", "idle");
 }
 
 export function calibrations(refresh) {
@@ -26,7 +29,7 @@ export function calibrations(refresh) {
         series,
         ["Name", ".prose", ({ owner, name }) => seriesLink(owner, name)],
         ["User", ".text", ({ owner }) => owner],
-        ["State", "", (series) => h("span", { title: series.failure }, state(series.unfinished > 0, series))],
+        ["State", "", (series) => h("span", { title: series.refusal ?? series.failure }, state(series.unfinished > 0, series))],
         ["Gradients", ".number", ({ saved }) => count(saved)],
         ["First misfit", ".number.wide", ({ first_misfit }) => misfit(first_misfit)],
         ["Least misfit", ".number", ({ least_misfit }) => misfit(least_misfit)],
@@ -47,7 +50,8 @@ export function calibration({ owner, name }) {
       const best = saved.reduce((a, b) => (b.misfit < a.misfit ? b : a), saved[0]);
       const current = jobs.findLast((job) => job.ended == null);
       const [last, failed] = [jobs.at(-1), jobs.filter((job) => job.failure)];
-      const failure = !current && last?.failure && h("p.failure", "Its last job, ", jobLink(last.job), ", failed: ", last.failure);
+      const refusal = !current && last?.refusal && h("p.failure", "Its next job was refused: ", last.refusal);
+      const failure = !current && !last?.finished && last?.failure && h("p.failure", "Its last job, ", jobLink(last.job), ", failed: ", last.failure);
       const facts = figures(
         ["User", owner],
         ["Gradients", count(saved.length)],
@@ -60,7 +64,7 @@ export function calibration({ owner, name }) {
       // A card's padding and borders take the rest.
       const width = body.clientWidth - 34;
       const title = h("div.row.title", h("h1", name), state(current, last));
-      show(body, title, h("section.card", facts, failure), best && card("Misfit", curve(saved, width), h("p.faint", REMARK)));
+      show(body, title, h("section.card", facts, refusal || failure), best && card("Misfit", curve(saved, width), h("p.faint", REMARK)));
       maps.of(best?.job, "The gradient at the least misfit");
     },
   };

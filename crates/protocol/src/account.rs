@@ -101,9 +101,19 @@ pub enum Change {
         user: Option<String>,
         age_s: u64,
     },
+    /// The asker's calibration has finished, or a refusal has stopped it. Its jobs cannot show that.
+    Conclude {
+        series: String,
+        refusal: Option<String>,
+    },
 }
 
 impl Change {
+    pub fn conclude(series: String, mut refusal: Option<String>) -> Self {
+        refusal.iter_mut().for_each(|words| crate::error::abridge(words, limits::REFUSAL_BYTES));
+        Self::Conclude { series, refusal }
+    }
+
     /// As it is meant when it comes from outside. A date alone would miss the tokens that have none.
     pub fn as_asked(self) -> Self {
         match self {
@@ -135,6 +145,11 @@ impl Change {
             }
             Self::Drain { address, .. } => {
                 limits::check("bytes in an address", address.len() as u64, limits::ADDRESS_BYTES)
+            }
+            Self::Conclude { series, refusal } => {
+                limits::check("bytes in a series' name", series.len() as u64, limits::NAME_BYTES)?;
+                let bytes = refusal.as_ref().map_or(0, |words| words.len() as u64);
+                limits::check("bytes in a refusal", bytes, limits::REFUSAL_BYTES as u64)
             }
             Self::Remove { .. } | Self::RemoveOlder { user: None, .. } => Ok(()),
         }

@@ -29,6 +29,8 @@ pub const SPEC_BYTES: u64 = 160 << 10;
 pub const SPEC_BYTES_OF_A_USER: u64 = 32 << 20;
 /// The controllers cut the words of a failure to this, and those of an interruption to an eighth.
 pub const MESSAGE_BYTES: usize = 16 << 10;
+/// Of the refusal that stopped a calibration.
+pub const REFUSAL_BYTES: usize = 400;
 pub const THREADS: u64 = 4096;
 
 /// The other end would hang up on a larger one, which looks like a crash and would be tried again.

@@ -24,6 +24,11 @@ impl Objective {
         self.0.set_series(series);
     }
 
+    /// Tells the cluster how the series has ended. Only its page shows that, so a failure is no error.
+    fn conclude(&self, py: Python, client: &Client, series: String, refusal: Option<String>) {
+        _ = py.detach(|| client.0.change(&ebbtide::Change::conclude(series, refusal)));
+    }
+
     fn fingerprint(&self) -> String {
         self.0.fingerprint()
     }

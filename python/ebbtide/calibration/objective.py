@@ -1,8 +1,8 @@
 """A model as a function of some of its inputs, which any optimiser can call."""
 
 import threading
-from collections.abc import Mapping
-from contextlib import ExitStack
+from collections.abc import Iterator, Mapping
+from contextlib import ExitStack, contextmanager
 from typing import TYPE_CHECKING, Any, Unpack
 
 import numpy as np
@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 
 from ebbtide import _native
 from ebbtide.calibration.settings import Setting, for_each, spread
-from ebbtide.errors import InputError
+from ebbtide.errors import InputError, Refused
 from ebbtide.files import Dataset, Source
 from ebbtide.program import Model, TracedModel, traced
 from ebbtide.results import Result, as_gradient
@@ -104,6 +104,17 @@ class Objective(Summarised):
             f"{'wrt':<{LABEL_WIDTH}}{name} {list(free.shape)}, {np.count_nonzero(free)} values free"
             for name, free in self.free.items()
         )
+
+    @contextmanager
+    def _series(self, name: str) -> Iterator[None]:
+        """Groups the gradients under a name, and tells the cluster how they end."""
+        self._native.set_series(name)
+        try:
+            yield
+        except Refused as refusal:
+            self._native.conclude(self._cluster._client, name, str(refusal))
+            raise
+        self._native.conclude(self._cluster._client, name, None)
 
     def _move_to(self, values: Any) -> None:
         for name, field in self._unpack(values).items():

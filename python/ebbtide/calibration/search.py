@@ -6,7 +6,7 @@ import math
 import pickle
 import sys
 from collections.abc import Callable, Iterator
-from contextlib import closing
+from contextlib import ExitStack, closing
 from itertools import chain
 from pathlib import Path
 from typing import Unpack
@@ -74,6 +74,7 @@ def calibrate(
     with (
         closing(Optimiser()) as optimiser,
         Objective(model, inputs, ranks, mask, cluster, dir, progress, options) as objective,
+        ExitStack() as stack,
     ):
         controls = Controls(
             objective._dataset,
@@ -90,7 +91,7 @@ def calibrate(
         shelf = default_shelf(dir) if logbook is None else Path(logbook)
         book = Logbook(shelf, identity, options.get("fresh", False))
         series = options.get("series") or book.folder.name
-        objective._native.set_series(series)
+        stack.enter_context(objective._series(series))
         search = Search(Terrain(objective, controls, book, stats, options), tolerance)
 
         history: list[Iteration] = []

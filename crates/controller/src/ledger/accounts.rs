@@ -17,6 +17,18 @@ pub struct Account {
     pub result_bytes: u64,
     /// It has given up the results that it last asked for before this.
     pub cleared: Stamp,
+    /// How its latest calibrations have ended, by their series.
+    #[serde(default)]
+    conclusions: BTreeMap<String, Conclusion>,
+}
+
+const CONCLUSIONS_KEPT: usize = 500;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Conclusion {
+    pub at: Stamp,
+    /// What stopped it, if it did not finish.
+    pub refusal: Option<String>,
 }
 
 /// The operator's decisions that every node must know of.
@@ -43,6 +55,11 @@ impl Ledger {
 
     pub fn may_see(&self, user: &str, owners: &Owners) -> bool {
         owners.keys().any(|owner| self.allows(owner, user, Access::Read))
+    }
+
+    /// A series has none if its `latest` job came after that.
+    pub fn conclusion(&self, user: &str, series: &str, latest: Stamp) -> Option<&Conclusion> {
+        self.accounts.get(user)?.conclusions.get(series).filter(|end| end.at > latest)
     }
 
     pub fn is_drained(&self, member: &Member) -> bool {
@@ -97,7 +114,7 @@ impl Ledger {
 
     pub(super) fn change(&mut self, asker: &str, change: Change) -> Result<()> {
         let is_own = match &change {
-            Change::Share { .. } | Change::Remove { .. } => true,
+            Change::Share { .. } | Change::Remove { .. } | Change::Conclude { .. } => true,
             Change::RemoveOlder { user, .. } => user.as_ref().is_none_or(|user| user == asker),
             _ => false,
         };
@@ -140,6 +157,14 @@ impl Ledger {
             }
             Change::Share { with, access: None } => _ = self.account(asker).guests.remove(&with),
             Change::Remove { job, saved_by } => self.remove(asker, job, saved_by)?,
+            Change::Conclude { series, refusal } => {
+                let all = &mut self.account(asker).conclusions;
+                all.insert(series, Conclusion { at: now, refusal });
+                if all.len() > CONCLUSIONS_KEPT {
+                    let oldest = all.values().map(|conclusion| conclusion.at).min();
+                    all.retain(|_, conclusion| Some(conclusion.at) != oldest);
+                }
+            }
             Change::RemoveOlder { user, age_s } => {
                 let cleared = &mut self.account(user.as_deref().unwrap_or(asker)).cleared;
                 *cleared = now.saturating_sub(age_s.saturating_mul(1_000_000)).max(*cleared);

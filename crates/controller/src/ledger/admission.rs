@@ -295,6 +295,19 @@ impl Ledger {
         Ok(())
     }
 
+    /// A job that has failed runs again only for whoever asks again. For the others its end is final.
+    pub(super) fn end_other_claims(&mut self, user: &str, spec: &Spec) {
+        let id = self.id_for(user, spec);
+        if let Some(job) = self.jobs.get_mut(&id)
+            && let State::Failed(error) = &job.state
+        {
+            let failure = Some(error).filter(|&error| *error != Error::CANCELLED);
+            for (_, claim) in job.owners.iter_mut().filter(|(owner, _)| *owner != user) {
+                claim.end(job.started, job.changed, failure.cloned());
+            }
+        }
+    }
+
     /// Those with no checkpoint go first, since nothing is lost with them but a message.
     fn forget_stopped(&mut self) {
         let stopped = || self.jobs.iter().filter(|(_, job)| !job.is_live());
@@ -316,8 +329,8 @@ impl Receipt {
 impl Job {
     pub(super) fn withdraw(&mut self, now: Stamp, is_leaving: impl Fn(&String, &Claim) -> bool) {
         for (owner, claim) in &mut self.owners {
-            if is_leaving(owner, claim) && !claim.is_withdrawn {
-                (claim.is_withdrawn, claim.withdrawn_at) = (true, Some(now));
+            if is_leaving(owner, claim) {
+                claim.end(self.started, now, None);
             }
         }
         if self.claimants().next().is_none() {

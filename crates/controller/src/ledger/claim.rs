@@ -1,7 +1,7 @@
 //! Who has asked for a job, and in which series.
 
 use super::Stamp;
-use ebbtide_protocol::Names;
+use ebbtide_protocol::{Error, Names};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -20,9 +20,16 @@ pub struct Claim {
     /// Those before that, oldest first. Calibrations from one start share their first gradient.
     #[serde(default)]
     earlier_series: Vec<String>,
-    /// The user has cancelled the job, which may go on for others.
+    /// When it was submitted in each of them, and in the latest.
+    #[serde(default)]
+    entered: BTreeMap<String, Stamp>,
+    /// The job has ended for this user, and may go on for others.
     pub is_withdrawn: bool,
     pub(super) withdrawn_at: Option<Stamp>,
+    /// When it had started, if it had by then.
+    pub started: Option<Stamp>,
+    /// Why it ended, unless the user cancelled it.
+    pub failure: Option<Error>,
     #[serde(default)]
     pub names: Names,
     /// When the user last submitted it, or it was saved.
@@ -37,10 +44,13 @@ impl Claim {
     pub(super) fn new(series: Option<String>, names: Names, now: Stamp) -> Self {
         let (earlier_series, withdrawn_at) = (Vec::new(), None);
         Self {
+            entered: series.iter().map(|name| (name.clone(), now)).collect(),
             series,
             earlier_series,
             is_withdrawn: false,
             withdrawn_at,
+            started: None,
+            failure: None,
             names,
             asked: now,
             kept_from: None,
@@ -54,10 +64,43 @@ impl Claim {
         let mut others =
             Vec::from_iter(others.filter(|&s| self.series.as_ref() != Some(s)).cloned());
         self.earlier_series = others.split_off(others.len().saturating_sub(EARLIER_SERIES));
+        let entered = former.iter().flat_map(|former| &former.entered);
+        let earlier = entered.filter(|(name, _)| self.earlier_series.contains(name));
+        self.entered.extend(earlier.map(|(name, &when)| (name.clone(), when)));
         self
     }
 
-    /// When the user cancelled the job. The first release did not note that.
+    /// As it stands once the job is saved. Retention counts from then.
+    pub(super) fn fulfilled(&self, now: Stamp) -> Self {
+        Self { asked: now, token: None, ..self.clone() }
+    }
+
+    /// A series that asks again for a saved job keeps it in its first place.
+    pub(super) fn after_saved(self, former: Option<&Self>) -> Self {
+        let mut claim = self.after(former);
+        for (name, when) in &mut claim.entered {
+            *when = former.and_then(|former| former.entry_into(name)).unwrap_or(*when);
+        }
+        claim
+    }
+
+    pub(super) fn end(&mut self, started: Option<Stamp>, at: Stamp, failure: Option<Error>) {
+        if !self.is_withdrawn {
+            (self.is_withdrawn, self.withdrawn_at) = (true, Some(at));
+            (self.started, self.failure) = (started, failure);
+        }
+    }
+
+    /// Releases did not note this.
+    pub fn entry_into(&self, series: &str) -> Option<Stamp> {
+        self.entered.get(series).copied()
+    }
+
+    pub fn asked(&self) -> Stamp {
+        self.asked
+    }
+
+    /// When the job ended for the user. The first release did not note that.
     pub fn withdrawal(&self) -> Option<Stamp> {
         self.is_withdrawn.then(|| self.withdrawn_at.unwrap_or(self.asked))
     }

@@ -1,7 +1,7 @@
 //! Giving a job machines, and taking in what its lead reports from them.
 
 use super::job::keep_last;
-use super::{Boot, Checkpoint, Claim, Job, Ledger, Receipt, Report, Stamp, State};
+use super::{Boot, Checkpoint, Job, Ledger, Receipt, Report, Stamp, State};
 use crate::telemetry::seconds;
 use ebbtide_protocol::{Capacity, Error, JobId, Result};
 use ebbtide_runtime::Progress;
@@ -144,13 +144,12 @@ impl Ledger {
                     (last.ended, last.spent) = (Some(seconds(0, now)), Some(spent));
                 }
                 let wanted = job.owners.iter().filter(|(_, claim)| !claim.is_withdrawn);
-                let owners = wanted.map(|(user, claim)| {
-                    let anew = Claim::new(claim.series.clone(), claim.names.clone(), now);
-                    (user.clone(), anew.after(Some(claim)))
-                });
-                let withdrawn = job.owners.iter().filter(|(_, claim)| claim.is_withdrawn);
+                let owners = wanted.map(|(user, claim)| (user.clone(), claim.fulfilled(now)));
+                let mut former = job.owners.clone();
+                former.retain(|_, claim| claim.is_withdrawn);
                 let receipt = Receipt {
-                    withdrawn: withdrawn.map(|(user, _)| user.clone()).collect(),
+                    withdrawn: Default::default(),
+                    former,
                     identity: job.identity,
                     touched: now,
                     attempts,

@@ -23,7 +23,10 @@ pub struct Receipt {
     /// When it last changed, or came from the archive.
     pub(super) touched: Stamp,
     pub owners: Owners,
-    /// Those who cancelled the job while it went on for others.
+    /// Those for whom the job had ended, while it went on for others.
+    #[serde(default)]
+    pub former: Owners,
+    /// The same from a release, which noted only their names.
     pub withdrawn: BTreeSet<String>,
     pub result: Blob,
     pub misfit: f64,
@@ -159,7 +162,10 @@ impl Ledger {
         }
         let receipt = self.saved.get_mut(&id).expect("it was just read");
         receipt.withdrawn.remove(&user);
-        let claim = claim.after(receipt.owners.get(&user));
+        let claim = match receipt.former.remove(&user) {
+            Some(former) => claim.after(Some(&former)),
+            None => claim.after_saved(receipt.owners.get(&user)),
+        };
         receipt.owners.insert(user, claim);
         receipt.touched = self.stamp;
         Ok(())
