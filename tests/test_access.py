@@ -1,6 +1,7 @@
 """A user gets nothing by a name, a checksum, a false length or a token that is void."""
 
 import json
+import shutil
 import subprocess
 import time
 
@@ -244,3 +245,26 @@ def test_a_quota_counts_the_rows_that_a_job_will_record(cluster, grant, follow):
     else:
         assert (code, "storage quota" in answer["message"]) == (422, True)
     assert 2 * MIB < ask("users", cluster=user.file)["users"][name]["result_bytes"] < 3 * MIB
+
+
+def test_a_revocation_holds_after_a_backup_is_put_back(tmp_path):
+    folder, backup = tmp_path / "cluster", tmp_path / "backup"
+    try:
+        ask("up", nodes=1, dir=folder)
+        ask("users", cluster=folder)
+        ebbtide("down", dir=folder)
+        shutil.copytree(folder, backup, ignore=shutil.ignore_patterns("*.sock"))
+        ask("up", nodes=1, dir=folder)
+        time.sleep(10)  # The stamps that the backup never reached.
+        ask("revoke", "bob", cluster=folder)
+        token = Caller.granted("bob", folder, tmp_path / "bob.json").keys["token"]
+        ebbtide("down", dir=folder)
+        shutil.rmtree(folder)
+        backup.rename(folder)
+        ask("up", nodes=1, dir=folder)
+        ask("revoke", "bob", cluster=folder)
+        bob = Caller(folder / "cluster.json")
+        bob.keys["token"] = token
+        assert not bob.is_admitted()
+    finally:
+        ebbtide("down", dir=folder)

@@ -2,7 +2,7 @@
 
 import numpy as np
 import pytest
-from callers import Caller, squares
+from callers import Caller
 from harness import eventually
 
 import ebbtide as eb
@@ -89,10 +89,9 @@ def test_a_cancellation_stands_once_another_run_is_saved(grant, operator, held):
 
 def test_a_curve_has_the_order_and_times_of_its_own_series(grant):
     eve = grant("eve")
-    specs = [eve.specify(np.full(1, x), squares) for x in (7.0, 6.0, 5.0)]
-    before = eve.run(specs[2])["times"]["ended"]
-    for spec in [*specs, specs[0]]:
-        eve.run(spec | {"series": "falling"})
+    before = eve.run(eve.specify(np.full(1, 5.0)))["times"]["ended"]
+    for x in 7.0, 6.0, 5.0, 7.0:
+        eve.run(eve.specify(np.full(1, x)) | {"series": "falling"})
     curve = get(eve, "series/jobs?owner=eve&name=falling")
     assert [point["misfit"] for point in curve] == [49, 36, 25]
     assert all(before < point["submitted"] <= point["ended"] for point in curve)

@@ -83,6 +83,7 @@ def test_every_route_and_field_is_in_the_manual(ada):
     sources = (DOCS.parent / "crates/gateway/src").glob("*.rs")
     routes = re.findall(r'route\(\s*"(.+?)"', "".join(file.read_text() for file in sources))
     routes = {route.replace("{job}", "ID").replace("{hash}", "HASH") for route in routes}
+    routes = {route.replace("{user}", "USER") for route in routes}
     assert set(re.findall(r"`(?:GET|POST|PUT|DELETE) (/[^`?]+)", MANUAL)) == routes
 
     job = ada.get("/v1/submit", *form(series="spring", fresh=""))["job"]
@@ -133,7 +134,7 @@ def test_the_manuals_changes_are_taken(ada, cluster):
     ask("wait", job, cluster=ada.file)
     address = ada.get("/v1/machines")[0]["address"]
     changes = re.findall(r"^\| `(\{.*\})` \|", MANUAL, re.MULTILINE)
-    assert len(changes) == 7
+    assert len(changes) == 8
     for change in changes:
         change = change.replace("ID", job).replace("ADDRESS", address)
         change = change.replace('"undo": false', '"undo": true')

@@ -14,6 +14,7 @@ from ebbtide import _native
 from ebbtide.calibration.command import calibrate
 from ebbtide.errors import Error, Refused
 from ebbtide.files import Dataset, spare, write_whole
+from ebbtide.files.sparing import LOOKING
 from ebbtide.results import fetched
 from ebbtide.run import problem
 
@@ -63,7 +64,7 @@ def guard_outputs(outputs: list[str]) -> None:
     def watch(event: str, arguments: tuple[Any, ...]) -> None:
         if event == "open" and isinstance(arguments[0], str | bytes | os.PathLike):
             path = os.fsdecode(arguments[0])
-            if os.path.isfile(path):
+            if os.path.isfile(path) and not LOOKING.is_set():
                 for out in existing:
                     spare(path, out)
 

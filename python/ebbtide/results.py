@@ -57,7 +57,9 @@ class Result(Summarised):
 
     def save(self, path: str | os.PathLike[str]) -> None:
         """Writes an `.npz`, NetCDF or Zarr file whole. On failure, nothing is left or lost."""
-        save_result(self.to_dataset(), path, self._inputs)
+        # A result that was fetched by its id knows only the names of its inputs.
+        names = self._inputs.names or self._outcome.inputs
+        save_result(self.to_dataset(), path, self._inputs._replace(names=names))
 
     def _as_output(self, name: str, values: NDArray[Any]) -> "xarray.DataArray":
         notes = self._outcome.notes
@@ -113,4 +115,20 @@ def as_dataset(arrays: "dict[str, xarray.DataArray]", attrs: dict[str, Any]) -> 
         named = [None if dim == f"dim_{i}" else dim for i, dim in enumerate(array.dims)]
         axes = _native.name_axes(name, named, list(arrays))
         arrays[name] = array.rename({a: b for a, b in zip(array.dims, axes, strict=True) if a != b})
+    # An axis that has a coordinate keeps its name.
+    sizes: dict[Any, int] = {}
+    coords: dict[Any, Any] = {}
+    for name in sorted(arrays, key=lambda name: -sum(c.ndim for c in arrays[name].coords.values())):
+        array = arrays[name]
+        others = [dim for dim, size in array.sizes.items() if sizes.setdefault(dim, size) != size]
+        arrays[name] = _alike(array.rename({dim: f"{name}_{dim}" for dim in others}), coords)
     return xarray.Dataset(arrays, attrs=attrs).drop_encoding()
+
+
+def _alike(array: "xarray.DataArray", known: dict[Any, Any]) -> "xarray.DataArray":
+    """The arrays of a dict may run in different directions, and those of a dataset may not."""
+    for key in [key for key, c in array.coords.items() if c.ndim == 1]:
+        first = known.setdefault(key, array[key].variable)
+        if not first.equals(array[key].variable) and first.equals(array[key].variable[::-1]):
+            array = array.isel({first.dims[0]: slice(None, None, -1)})
+    return array

@@ -162,3 +162,23 @@ def test_a_cell_that_has_not_moved_is_not_hidden_by_a_stiff_one(calibrate):
     truth = np.array([3e-9, 3e3])
     best = calibrate(sources, {"x": np.zeros(2), "response": 1 / truth, "observed": np.ones(2)})
     assert best.converged == np.allclose(best.fields["x"], truth, rtol=1e-3, atol=0)
+
+
+def parabola(comm, inputs):
+    c, t = inputs["x"][...], np.linspace(0, 1000, 30)
+    eb.add_misfit(0.5 * (c[0] - 5 + (c[1] - 0.03) * t + (c[2] - 1e-4) * t * t) ** 2)
+
+
+def tied(comm, inputs):
+    c = inputs["x"][...]
+    eb.add_misfit(0.5 * (c - 5) ** 2)
+    eb.add_misfit(0.5 * (1000 * (c[1:] - c[:-1])) ** 2)
+
+
+@pytest.mark.parametrize(
+    ("model", "start"), [(parabola, [9.3, 0.051, 6e-5]), (tied, [13, 15, 12, 19, 17, 3, 18, 3.6])]
+)
+def test_the_floor_of_a_narrow_valley_is_followed(calibrate, model, start):
+    best = calibrate(model, {"x": np.array(start)}, iterations=200)
+    assert best.converged, best.reason
+    assert_allclose(best.fields["x"][0], 5, rtol=0.02)

@@ -318,3 +318,52 @@ def test_dates_alone_are_daily_means_in_a_workbook_and_a_data_frame(tmp_path):
         assert eb.read_gauges(each)["mean_over"].tolist() == [pd.Timedelta(days=1)] * 2
     with pytest.raises(eb.InputError, match="all at midnight"):
         eb.read_gauges(frame.rename(columns={"date": "time"}))
+
+
+ONE, TWO = "2024-07-01 12:00,1\n2024-07-01 13:00,2\n", "2024-07-01 14:00,3\n2024-07-01 15:00,4\n"
+
+
+@pytest.mark.parametrize(
+    ("content", "options", "cause"),
+    [
+        *[(column(x, "A", "B"), {}, "several gauges") for x in ("Station Nr", "stn", "logger")],
+        (column("Site,Gauge", "Harbour,A", "Harbour,B"), {}, "several gauges"),
+        (f"time,level\nPier\n{ONE}Weir\n{TWO}", {}, "`Weir` between its rows"),
+        (f"# Pier\ntime,level\n{ONE}# Weir\ntime,level\n{TWO}", {}, "`Weir` between its rows"),
+        (f"time,level\n{ONE}# from here on, times in UTC+1\n{TWO}", {}, "between its rows"),
+        (table(level="Stage (ft)"), {"units": "ft"}, "name one `eta`"),
+        (table(level="Height"), {"datum": 1}, "name one `eta`"),
+        (column("parameter", *["Gage height (ft)"] * 2), {}, "speaks of `ft`"),
+        (column("lat_deg,lat_min,lon", *["50,30,4"] * 2), {}, "`lat_min` seems to say"),
+        (column("type", "observation", "prediction"), {}, "`type` seems to say"),
+        (column("reference", "MSL", "LAT"), {}, "name it `datum`"),
+        ("# uncertainty in mm\ntime (s),level (m),sigma\n60,1,3\n", {}, "sigma \\(mm\\)"),
+        ("# seconds since 2024-07-01 12:00\ntime (s),level\n60,1\n", {}, "the run's start"),
+        (column("temp", "12", "12") + "2024-07-01 14:00,1", {}, "too few cells"),
+        ("time,level\n25/07/68 01:00,1\n", {"day_first": True}, "either century"),
+    ],
+)
+def test_what_would_merge_or_change_readings_is_refused(read, content, options, cause):
+    with pytest.raises(eb.InputError, match=cause):
+        read(content, **options)
+
+
+@pytest.mark.parametrize(
+    "content",
+    [
+        f"# Pier, July 2024\ntime,level\n{ONE}# Pier, August 2024\ntime,level\n{TWO}",
+        f"time,level\n{ONE}# The battery was changed\n{TWO}",
+        f"time,level,comment\n{ONE}{TWO[:-1]},calm\n",
+        f"time,level\n{ONE}2024-07-01 13:30\n{TWO}",
+    ],
+)
+def test_harmless_breaks_are_read(read, content):
+    assert read(content)["eta"].tolist() == [1, 2, 3, 4]
+
+
+@pytest.mark.parametrize(
+    "content",
+    ["time (yy-MMM-dd),level\n24-Jul-01 12:00,1\n", "year,month,day,hour,level\n24,7,1,12,1\n"],
+)
+def test_a_short_year_is_where_the_headings_put_it(read, content):
+    assert read(content, day_first=False)["time"].tolist() == [NOON]

@@ -8,6 +8,7 @@ from numpy.testing import assert_array_equal
 import ebbtide as eb
 from ebbtide.calibration.settings import spread
 from ebbtide.files import Dataset
+from ebbtide.results import as_dataset
 
 LAT, LON = np.array([50.0, 51.0, 52.0, 53.0]), np.arange(4.0)
 PLACES = xr.DataArray(LAT[:, None] + LON / 10, {"lat": LAT, "lon": LON}, ("lat", "lon"))
@@ -116,3 +117,40 @@ def test_one_grid_reads_maps_of_one_place():
     for lon in LON + 40, LON * 3:
         with pytest.raises(eb.InputError, match="not those of `k` along `lon`"):
             trace(lon)
+
+
+def test_a_slice_hides_no_axis():
+    falling = PLACES.isel(lat=BACK)
+    assert_array_equal(Dataset({"edge": falling.sel(lat=50), "k": falling})["k"], PLACES)
+
+
+@pytest.mark.parametrize("labels", [["Pier", "Weir", "Quay"], [5.0, 10.0, 20.0]])
+def test_a_coordinate_that_is_no_index_pairs_arrays_too(labels):
+    first = xr.DataArray([1.0, 2.0, 3.0], {"label": ("n", labels)}, "n")
+    assert_array_equal(Dataset({"a": first, "b": first[::-1]})["b"], first)
+    with pytest.raises(eb.InputError, match="coordinate `label`"):
+        Dataset({"a": first, "b": first[[0, 2, 1]]})
+
+
+def test_an_array_keeps_its_direction_in_any_place_of_a_dict():
+    falling = PLACES.isel(lat=BACK)
+    inputs = Dataset({"first": PLACES, "k": falling})
+    for setting in falling.values, falling, PLACES, "first", "k":
+        assert_array_equal(spread("mask", setting, "k", inputs), PLACES)
+    assert_array_equal(inputs.labelled("k", inputs["k"]), falling)
+    both = as_dataset({name: inputs.labelled(name, inputs[name]) for name in ("k", "first")}, {})
+    assert_array_equal(both["first"], falling)
+    with pytest.raises(eb.InputError, match="no named axes"):
+        Dataset({"first": PLACES, "k": falling, "plain": falling.values})
+
+
+def test_a_named_setting_follows_the_coordinates_among_plain_inputs():
+    inputs = Dataset({"k": PLACES.values, "lat": LAT})
+    assert_array_equal(spread("mask", PLACES.isel(lat=BACK), "k", inputs), PLACES)
+
+
+def test_times_out_of_order_are_refused():
+    rain = xr.Dataset({"rain": ("time", [1.0, 10, 2])}, {"time": np.array([1, 10, 2], "M8[D]")})
+    with pytest.raises(eb.InputError, match="sortby"):
+        Dataset(rain)["rain"]
+    assert_array_equal(Dataset(rain.isel(time=[0, 0, 2, 1]))["rain"], [1, 1, 2, 10])

@@ -133,3 +133,41 @@ def test_a_store_that_is_replaced_always_has_its_name(tmp_path):
         save_arrays(2 * sea(), path)
         assert struct.unpack_from("iI", events.read(4096))[1] & moved_to
     assert Dataset(path)["depth"].max() == 2 and [*tmp_path.iterdir()] == [path]
+
+
+def test_inputs_on_the_gauges_axis_are_not_dropped(pier):
+    weighted = sea(weight=xr.DataArray([2.0], {"gauge": ["Pier"]}))
+    assert eb.with_gauges(weighted, pier)["weight"].values.tolist() == [2]
+    with pytest.raises(eb.InputError, match="`discharge` has an axis `gauge`"):
+        eb.with_gauges(sea(discharge=("gauge", [1.0])), pier)
+
+
+def test_gauges_are_added_beside_a_variable_that_cannot_be_read(pier, tmp_path):
+    sea(odd=(*MAP, {"valid_min": "0.f"})).to_netcdf(tmp_path / "sea.nc")
+    assert "odd" in eb.with_gauges(tmp_path / "sea.nc", pier)
+
+
+def test_a_result_that_was_fetched_by_its_id_spares_its_inputs(cluster, tmp_path):
+    np.savez(case := tmp_path / "case.npz", depth=np.arange(4.0))
+    job = eb.submit(squares, case, wrt="depth", cluster=cluster)
+    with pytest.raises(eb.InputError, match="the input `depth`"):
+        eb.Job(job.id, cluster=cluster).result(False).save(case)
+
+
+@pytest.mark.parametrize("name", ["project.nc", "project.zarr"])
+def test_a_file_with_groups_is_not_replaced(gradient, tmp_path, name):
+    how = {"zarr_format": 2} if "zarr" in name else {}
+    (sea().to_zarr if how else sea().to_netcdf)(tmp_path / name, group="grid", **how)
+    with pytest.raises(eb.InputError, match="groups"):
+        gradient(squares, sea(), wrt="depth").save(tmp_path / name)
+
+
+def test_an_output_may_have_other_times_than_the_inputs(gradient):
+    def model(comm, inputs):
+        eb.label_output("eta", dims=("time",))
+        eb.record("eta", inputs["wind"][...][np.array([0, 0, 1])])
+        eb.add_misfit(inputs["wind"][...])
+
+    inputs = xr.Dataset({"wind": ("time", [1.0, 2.0])}, {"time": [0.0, 60.0]})
+    saved = gradient(model, inputs, wrt="wind").to_dataset()
+    assert (saved["eta"].dims, saved["gradient_wind"].dims) == (("eta_time",), ("time",))

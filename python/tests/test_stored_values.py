@@ -273,3 +273,18 @@ def test_a_valid_range_in_words(tmp_path, text):
     assert_array_equal(Dataset(path)["v"], [NAN, 4, NAN])
     with pytest.raises(eb.InputError, match="is the text"):
         Dataset(write(path, [4], "i2", valid_range=text, **PACKED))["v"]
+
+
+def test_a_range_is_not_applied_to_values_that_were_changed_in_place(tmp_path):
+    limits = {"valid_range": np.int16([0, 100])}
+    dataset = xr.load_dataset(write(tmp_path / "v.nc", [0, 80, 200], "i2", **PACKED | limits))
+    assert_array_equal(Dataset(dataset)["v"], [10, 50, NAN])
+    dataset["v"] -= 5
+    with pytest.raises(eb.InputError, match="that its file does not have"):
+        Dataset(dataset)["v"]
+
+
+def test_attributes_in_single_precision_beside_doubles(tmp_path):
+    single = {"missing_value": np.float32(999.9), "valid_min": np.float32(0.1)}
+    path = write(tmp_path / "v.nc", [0.1, 999.9, 0.09], "f8", **single)
+    assert_array_equal(Dataset(path)["v"], [0.1, NAN, NAN])

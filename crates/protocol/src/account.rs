@@ -79,8 +79,8 @@ pub enum Change {
         user: String,
         until: u64,
     },
-    /// Voids all the tokens that were granted so far. `until`, in microseconds since 1970, spares
-    /// those that bear a later date.
+    /// Voids all the tokens that were granted so far. It is logged with no `until`: a date would
+    /// miss the tokens that bear none.
     Void {
         user: String,
         until: Option<u64>,
@@ -114,12 +114,11 @@ impl Change {
         Self::Conclude { series, refusal }
     }
 
-    /// As it is meant when it comes from outside. A date alone would miss the tokens that have none.
+    /// As it is meant when it comes from outside.
     pub fn as_asked(self) -> Self {
         match self {
-            Self::Revoke { user, until } => Self::Void { user, until: Some(until) }.as_asked(),
-            Self::Void { user, until } if user == NAMESAKE => {
-                Self::Void { user: ADMIN.into(), until }
+            Self::Revoke { user, .. } | Self::Void { user, .. } => {
+                Self::Void { user: if user == NAMESAKE { ADMIN.into() } else { user }, until: None }
             }
             other => other,
         }

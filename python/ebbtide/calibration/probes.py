@@ -13,6 +13,9 @@ ROUNDING = 1e-12
 CLIMB = 10
 # Steps of unknown length are tried this factor apart, and at most so many of them.
 FACTOR, TRIES = 100, 20
+# A valley is sought with at most so many probes, until they explain all but this part of the
+# gradient. It matters if it leads further than this part of an input's size.
+VALLEY_PROBES, UNEXPLAINED, FAR = 12, 1e-8, 0.01
 
 
 def is_lower(point: Point, other: Point) -> bool:
@@ -34,10 +37,10 @@ class Probes:
         controls = self._controls
         moves = zip(controls.each, controls.split(downhill), short, strict=True)
         length = min(far / abs(c.change(z)).max() for c, z, far in moves if z.any())
-        beyond = self._visit(point, length * downhill)
-        if beyond is None:
+        first = self._visit(point, length * downhill)
+        if first is None:
             return False
-        fall, climb = -_slope(point, point, beyond), _slope(beyond, point, beyond)
+        fall, climb = -_slope(point, point, first), _slope(first, point, first)
         if not climb > CLIMB * fall:
             return False
         # The stiffest variables decide that direction. Others may still be far from their least,
@@ -50,7 +53,39 @@ class Probes:
         if step.size == 1 or (beyond := self._visit(point, step)) is None:
             return True
         lags = abs(beyond.gradient - point.gradient) < abs(point.unblocked) / 2
-        return self._step_out(point, step * lags, 1.0) is None
+        if self._step_out(point, step * lags, 1.0) is not None:
+            return False
+        return not self._is_in_a_valley(point, abs(step), first)
+
+    def _is_in_a_valley(self, point: Point, short: Vector, first: Point) -> bool:
+        """Every probe that is not along a narrow valley climbs its side. Together they give the
+        curvature in the space that they span, and so Newton's step in it, as Lanczos's method
+        does. Variables are in units of their `short` step."""
+        is_free = (point.unblocked != 0) | (point.gradient == 0)
+        gradient = residual = short * point.unblocked / point.steepness
+        ways, changes = np.empty((0, short.size)), np.empty((0, short.size))
+        for _ in range(min(VALLEY_PROBES, int(is_free.sum()))):
+            way = -residual
+            for _ in range(2) if len(ways) else ():
+                way = way - np.linalg.lstsq(ways.T, way)[0] @ ways
+            if not abs(way).max() > UNEXPLAINED * abs(gradient).max():
+                break
+            beyond = self._visit(point, short * way / abs(way).max()) if len(ways) else first
+            if beyond is None:
+                break
+            moved = np.divide(beyond.z - point.z, short, out=np.zeros_like(short), where=short > 0)
+            change = short * is_free * (beyond.gradient - point.gradient) / point.steepness
+            if not np.isfinite(change).all():
+                break
+            ways, changes = np.vstack([ways, moved]), np.vstack([changes, change])
+            weights = np.linalg.lstsq(ways @ changes.T, -ways @ gradient)[0]
+            newton, residual = weights @ ways, gradient + weights @ changes
+            far = max(FAR / self._part, 1.0)
+            if abs(newton).max() > far:
+                there = self._visit(point, short * newton * far / abs(newton).max())
+                if there is not None and is_lower(there, point):
+                    return True
+        return False
 
     def step_down(self, point: Point) -> float | None:
         """The length of a step downhill that lowers the cost, if there is one. The scale may be

@@ -54,6 +54,8 @@ class Label(NamedTuple):
     #: The axes in the model's order, and those of them that it sees from their other end.
     order: tuple[str, ...]
     flipped: tuple[str, ...]
+    #: The axes along which the user has it the other way round from `coords`, as one in a dict may.
+    turned: tuple[str, ...] = ()
 
     @property
     def model_shape(self) -> tuple[int, ...]:
@@ -70,7 +72,7 @@ class Label(NamedTuple):
         return self.dims.index(x) < self.dims.index(y), y in self.flipped, x in self.flipped
 
     def arrange(self, stored: NDArray[Any]) -> NDArray[Any]:
-        """From the user's layout to the model's."""
+        """From the layout of `coords` to the model's."""
         turned = stored.transpose([self.dims.index(dim) for dim in self.order])
         return np.flip(turned, tuple(map(self.order.index, self.flipped)))
 
@@ -79,7 +81,8 @@ class Label(NamedTuple):
         import xarray
 
         values = np.flip(values, tuple(map(self.order.index, self.flipped)))
-        return xarray.DataArray(values, self.coords, self.order).transpose(*self.dims)
+        array = xarray.DataArray(values, self.coords, self.order).transpose(*self.dims)
+        return array.isel({dim: slice(None, None, -1) for dim in self.turned})
 
 
 def label_among(
@@ -304,6 +307,11 @@ class Axes:
             raise InputError(
                 f"the coordinate `{name}` neither rises nor falls throughout, so cells that are "
                 f"stored side by side are not neighbours: use `dataset.sortby({name!r})`"
+            )
+        if self._roles[dim] == "time" and not descends and not (values[1:] >= values[:-1]).all():
+            raise InputError(
+                f"the times of `{dim}` are out of order, or some are missing: use "
+                f"`dataset.sortby({dim!r})`"
             )
         return descends
 

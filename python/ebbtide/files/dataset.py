@@ -12,8 +12,9 @@ from numpy.typing import NDArray
 
 from ebbtide.errors import InputError
 from ebbtide.files.axes import Axes, Label, is_geographic
-from ebbtide.files.grids import is_shifted, measure, within_a_cell
-from ebbtide.files.reading import gathered, is_npz, open_arrays, variables_of
+from ebbtide.files.grids import is_shifted, measure, same_cells, within_a_cell
+from ebbtide.files.ranges import check_range
+from ebbtide.files.reading import Turns, gathered, is_npz, open_arrays, variables_of
 from ebbtide.files.units import seconds_in, split_origin
 from ebbtide.files.values import (
     as_date,
@@ -56,7 +57,8 @@ class Dataset:
         self.source, self.let_go = (
             (source, lambda: None) if isinstance(source, Mapping) else open_arrays(Path(source))
         )
-        self.variables = variables_of(self.source)
+        self._turns: Turns = {}
+        self.variables = variables_of(self.source, self._turns)
         self.names = list(self.variables)
         # Listing the values of an `.npz` would load them all, and none has named axes.
         self._labelled = {
@@ -101,7 +103,8 @@ class Dataset:
             units = x.attrs.get("units")
             if x.dtype.kind in "mMO" and self._read(name, holds_times):
                 units = self._read(name, self._numbers).attrs["units"]
-            self._labels[name] = Label(x.dims, x.shape, coords, units, *layout)
+            turned = self._turns.get(name, ())
+            self._labels[name] = Label(x.dims, x.shape, coords, units, *layout, turned)
         return self._labels.get(name)
 
     def labels(self) -> dict[str, Label]:
@@ -112,10 +115,10 @@ class Dataset:
         return {name: self._labels[name] for name in self._labelled if name in self._labels}
 
     def outline(self) -> Outline:
-        holders = [self.source, *self._labelled.values()]
-        sources = {getattr(x, "encoding", {}).get("source") for x in holders}
         names = [name for name in self.names if name not in self._coords]
-        return Outline(self.labels(), self.path, names, {x for x in sources if isinstance(x, str)})
+        return Outline(
+            self.labels(), self.path, names, _sources(self.source, *self._labelled.values())
+        )
 
     def labelled(self, name: str, values: NDArray[Any]) -> "xarray.DataArray":
         """Values in the model's layout, with the layout, coordinates and units of an input."""
@@ -131,23 +134,37 @@ class Dataset:
         """An array that goes with an input, such as its bounds, in the model's layout. Named axes
         are matched with the input's. A plain array is laid out as the input is stored."""
         if hasattr(given, "coords"):
-            given = given.copy(data=decoded(given.variable).values)
+            numbers = decoded(given.variable)
+            check_range(given, numbers, _sources(given))
+            given = given.copy(data=numbers.values)
         elif is_masked(given):
             given = np.ma.filled(given.astype(float), np.nan)
         label = self.label(name)
         if label is None or not np.ndim(given):
-            return np.asarray(given)
+            return np.asarray(self._along_plain_coordinates(given))
         if hasattr(given, "coords"):
             given = self._on_axes_of(name, label, given)
         if hasattr(given, "coords") and {*given.dims} <= {*label.dims}:
-            like = label.restore(np.broadcast_to(0.0, label.model_shape))
+            like = label._replace(turned=()).restore(np.broadcast_to(0.0, label.model_shape))
             given = gathered({name: like, "given": given})["given"]
-            given = given.set_dims(dict(zip(label.dims, label.shape, strict=True))).values
-        elif hasattr(given, "coords"):
+            sizes = dict(zip(label.dims, label.shape, strict=True))
+            return label.arrange(np.broadcast_to(given.set_dims(sizes).values, label.shape))
+        if hasattr(given, "coords"):
             is_placed = any(c.ndim for c in given.coords.values()) and label.coords
             if is_placed or label.is_rearranged or {*given.dims} & {*label.dims}:
                 raise InputError(f"the axes {given.dims} are not those of `{name}`, {label.dims}")
-        return label.arrange(np.broadcast_to(given, label.shape))
+        turned = tuple(map(label.dims.index, label.turned))
+        return label.arrange(np.flip(np.broadcast_to(given, label.shape), turned))
+
+    def _along_plain_coordinates(self, given: Any) -> Any:
+        """Inputs that name no axes may still have the coordinates of a named array among them."""
+        for dim in [dim for dim in getattr(given, "indexes", ()) if dim in self.names]:
+            ours = self._read(dim, np.asarray)
+            if ours.shape == given[dim].shape and not same_cells(given[dim].values, ours):
+                given = given.isel({dim: slice(None, None, -1)})
+                if not same_cells(given[dim].values, ours):
+                    raise InputError(f"its coordinate `{dim}` is not the input `{dim}`")
+        return given
 
     def _on_axes_of(self, name: str, label: Label, given: Any) -> Any:
         """An array's time, y and x under the names that an input has for them."""
@@ -199,8 +216,13 @@ class Dataset:
 
     def _numbers(self, given: Any) -> Any:
         array = given if hasattr(given, "dims") else np.asanyarray(given)
+        if not holds_times(array) and hasattr(array, "dims"):
+            numbers = decoded(array)
+            if self.path is None:
+                check_range(array, numbers, _sources(array) or _sources(self.source))
+            return numbers
         if not holds_times(array):
-            return decoded(array) if hasattr(array, "dims") else array
+            return array
         if not hasattr(array, "dims"):
             import xarray
 
@@ -335,6 +357,12 @@ class Dataset:
                     f"the input `{name}` has no named axes, so it cannot be matched with "
                     f"`{other}`, which is stored transposed or flipped: make it a DataArray"
                 )
+
+
+def _sources(*holders: Any) -> set[str]:
+    """The files that xarray says they were read from."""
+    sources = {getattr(x, "encoding", {}).get("source") for x in holders}
+    return {x for x in sources if isinstance(x, str)}
 
 
 def _coordinate(variable: Any) -> Any:

@@ -15,6 +15,7 @@ from ebbtide.files.values import AS_NUMBERS, LONE_ZEROS, UNCLEAR_FILL
 FORMATS = {".npz": "npz", ".nc": "netcdf4", ".nc4": "netcdf4", ".zarr": "zarr"}
 # Values are decoded when they are read, in the same way as those of a dataset in memory.
 AS_STORED: Any = {"mask_and_scale": False, **AS_NUMBERS}
+Turns = dict[str, tuple[str, ...]]
 
 
 def format_of(path: Path) -> str:
@@ -113,24 +114,27 @@ def is_npz(source: Any) -> bool:
     return isinstance(source, np.lib.npyio.NpzFile)
 
 
-def variables_of(source: Mapping[Any, Any]) -> Mapping[str, Any]:
+def variables_of(source: Mapping[Any, Any], turns: Turns | None = None) -> Mapping[str, Any]:
     """All the inputs by name. Coordinates are inputs too."""
     if is_npz(source):
         return source
     if not hasattr(source, "variables") and any(hasattr(x, "coords") for x in source.values()):
-        return gathered(source)
+        return gathered(source, turns)
     return {str(name): x for name, x in getattr(source, "variables", source).items()}
 
 
-def gathered(arrays: Mapping[Any, Any]) -> dict[str, Any]:
-    """The arrays of a dict each have their own coordinates, which must be the same cells."""
+def gathered(arrays: Mapping[Any, Any], turns: Turns | None = None) -> dict[str, Any]:
+    """The arrays of a dict each have their own coordinates, which must be the same cells. All are
+    given the direction of the first, and `turns` gets the axes that this has turned round."""
     found = {str(name): x for name, x in arrays.items()}
     first: dict[str, tuple[str, Any]] = {}
     origins: dict[str, str] = {}
     places: dict[Any, tuple[str, Any]] = {}
-    for name, x in found.items():
-        x = _on_known_places(name, x, places) if hasattr(x, "coords") else x
-        for dim in getattr(x, "indexes", ()) if hasattr(x, "coords") else ():
+    for name, given in found.items():
+        if not hasattr(given, "coords"):
+            continue
+        x, turned = _on_known_places(name, given, places)
+        for dim in x.indexes:
             other, expected = first.setdefault(dim, (name, x[dim].values))
             units = str(x[dim].attrs.get("units"))
             if " since " in units and origins.setdefault(dim, units) != units:
@@ -139,18 +143,19 @@ def gathered(arrays: Mapping[Any, Any]) -> dict[str, Any]:
                     "them with their times decoded"
                 )
             if not same_cells(x[dim].values, expected):
-                x = x.isel({dim: slice(None, None, -1)})
+                x, turned = x.isel({dim: slice(None, None, -1)}), turned ^ {dim}
             if not same_cells(x[dim].values, expected):
                 raise InputError(
                     f"the inputs `{name}` and `{other}` differ in their coordinate `{dim}`: put "
                     f"them on one grid, as `{name}.interp_like({other})` does, or rename the axis"
                 )
+        _check_plain_arrays(arrays, name, {x.sizes[dim] for dim in turned})
         found[name] = x
-    coords = {
-        key: c.variable
-        for x in reversed(found.values())
-        for key, c in getattr(x, "coords", {}).items()
-    }
+        if turns is not None:
+            turns[name] = tuple(turned)
+    every = [each for x in found.values() for each in getattr(x, "coords", {}).items()]
+    # The first counts, but a slice's lone value must not hide the axis that it was cut from.
+    coords = {key: c.variable for key, c in sorted(every[::-1], key=lambda each: each[1].ndim > 0)}
     variables = {name: x.variable if hasattr(x, "coords") else x for name, x in found.items()}
     for key, (other, values) in first.items():
         if key in variables and same_cells(np.asarray(variables[key]), values):
@@ -160,23 +165,46 @@ def gathered(arrays: Mapping[Any, Any]) -> dict[str, Any]:
     return variables | {key: c for key, c in coords.items() if key not in variables}
 
 
-def _on_known_places(name: str, x: Any, known: dict[Any, tuple[str, Any]]) -> Any:
-    """Latitudes and longitudes need not be an axis's own coordinate. Those that are first seen here
-    become `known`."""
-    for key in [key for key in x.coords if key not in x.indexes]:
+def _check_plain_arrays(arrays: Mapping[Any, Any], turned: str, sizes: set[int]) -> None:
+    """A plain array could go with the one that was turned round, or with the others."""
+    for name, x in arrays.items():
+        if sizes and not hasattr(x, "dims") and sizes & {*np.shape(x)}:
+            raise InputError(
+                f"the input `{name}` has no named axes, so it cannot be matched with "
+                f"`{turned}`, which is stored flipped: make it a DataArray"
+            )
+
+
+def _on_known_places(name: str, x: Any, known: dict[Any, tuple[str, Any]]) -> tuple[Any, set[Any]]:
+    """What places an axis's cells need not be its own coordinate. Those that are first seen here
+    become `known`. Also gives the axes that had to be turned round."""
+    turned: set[Any] = set()
+    for key in [key for key in x.coords if key not in x.indexes and x[key].ndim]:
         role = next((role for role in "yx" if is_geographic(role, key, x[key])), None)
-        if role is None or not x[key].ndim or x[key].dtype.kind not in "fiu":
-            continue
+        role = role if x[key].dtype.kind in "fiu" else None
         other, theirs = known.setdefault((key, *sorted(x[key].sizes.items())), (name, x[key]))
+        if role is None and {*theirs.dims} <= x.indexes.keys() & theirs.indexes.keys():
+            continue
         turns = [{}, {theirs.dims[0]: slice(None, None, -1)}][: 2 if theirs.ndim == 1 else 1]
-        for turn in turns:
+        for turn in turns[: 1 if theirs.dims[0] in turned else 2]:
             ours = x[key].isel(turn).transpose(*theirs.dims)
-            if within_a_cell(ours.values, theirs.values, wraps=role == "x"):
-                x = x.isel(turn)
+            if _are_alike(ours, theirs, role):
+                x, turned = x.isel(turn), turned | turn.keys()
                 break
         else:
             raise InputError(
                 f"the inputs `{name}` and `{other}` differ in their coordinate `{key}`: put them "
                 "on one grid, or rename the axes"
             )
-    return x
+    return x, turned
+
+
+def _are_alike(ours: Any, theirs: Any, role: str | None) -> bool:
+    """Only the points of a map may be staggered. A list of places has no spacing to go by."""
+    if ours.variable.equals(theirs.variable):
+        return True
+    steps = np.diff(theirs.values) if role and theirs.ndim == 1 else np.zeros(0)
+    steps = (steps + 180) % 360 - 180
+    if role and ((steps > 0).all() or (steps < 0).all()):
+        return within_a_cell(ours.values, theirs.values, wraps=role == "x")
+    return same_cells(ours.values.ravel(), theirs.values.ravel())

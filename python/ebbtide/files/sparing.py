@@ -1,14 +1,18 @@
 """No output takes the place of a file of inputs."""
 
 import os
+import threading
 from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
 from ebbtide.errors import InputError
 from ebbtide.files.dataset import Outline
-from ebbtide.files.reading import open_arrays
+from ebbtide.files.reading import format_of, open_arrays
 from ebbtide.files.writing import save_arrays
+
+#: Set while a file is opened only to see what replacing it would lose. Zarr reads in other threads.
+LOOKING = threading.Event()
 
 
 def spare(source: str | None, out: str | os.PathLike[str]) -> None:
@@ -21,7 +25,16 @@ def save_result(result: Any, out: str | os.PathLike[str], inputs: Outline) -> No
     """Arrays in memory may not say which file they came from, so a file that is in the way is also
     judged by what it holds. Every result has a `misfit`."""
     spare(inputs.path, out)
-    held = _names_in(Path(out))
+    LOOKING.set()
+    try:
+        has_groups, held = _has_groups(Path(out)), _names_in(Path(out))
+    finally:
+        LOOKING.clear()
+    if has_groups:
+        raise InputError(
+            f"cannot write {out}: it would overwrite a file with groups, which no result has. "
+            "Choose another name"
+        )
     is_source = any(_overlap(source, out) for source in inputs.sources)
     lost = held & {*inputs.names}
     if "misfit" in held:
@@ -37,6 +50,22 @@ def save_result(result: Any, out: str | os.PathLike[str], inputs: Outline) -> No
 def _overlap(source: str, out: str | os.PathLike[str]) -> bool:
     read, written = Path(source).resolve(), Path(out).resolve()
     return read.exists() and (read.is_relative_to(written) or written.is_relative_to(read))
+
+
+def _has_groups(path: Path) -> bool:
+    kind = format_of(path)
+    if kind == "npz" or not path.exists():
+        return False
+    with suppress(OSError, ValueError):
+        if kind == "zarr":
+            import zarr
+
+            return any(zarr.open_group(path, mode="r", use_consolidated=False).group_keys())
+        import netCDF4
+
+        with netCDF4.Dataset(path) as file:
+            return bool(file.groups)
+    return False
 
 
 def _names_in(path: Path) -> set[str]:

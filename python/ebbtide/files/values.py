@@ -128,6 +128,7 @@ def _marks(stored: np.dtype[Any], coding: Mapping[str, Any]) -> list[Any]:
     import pandas
 
     stated = [x for key in FILLS for x in np.ravel(coding.get(key, [])).tolist()]
+    stated += [_as_written(x) for key in FILLS for x in np.ravel(coding.get(key, []))]
     marks = [x for x in pandas.to_numeric(stated, errors="coerce").tolist() if np.isfinite(x)]
     if stored.kind != "f":
         marks = [
@@ -141,6 +142,11 @@ def _marks(stored: np.dtype[Any], coding: Mapping[str, Any]) -> list[Any]:
         default = netCDF4.default_fillvals.get(stored.str[1:])
         marks += [default] if default and not has_own else []
     return marks
+
+
+def _as_written(number: Any) -> Any:
+    """`0.1f` beside doubles may stand for their 0.1, which is another number."""
+    return float(str(number)) if isinstance(number, np.float32) else np.asarray(number).item()
 
 
 def _in_words(text: str, coding: Mapping[str, Any]) -> list[float]:
@@ -164,6 +170,8 @@ def _outside(values: NDArray[Any], limits: Any, stored: np.dtype[Any], coding: A
         number = limit.item() if limit.dtype.kind in "iu" else float(limit.item())
         if not np.isfinite(number):
             continue
+        if limit.dtype == np.float32:
+            number = side * max(side * number, side * _as_written(limit[0]))
         is_packed_type |= limit.dtype.kind in "iu" and limit.itemsize < 8
         if isinstance(number, float) and stored.kind != "f":
             edges[side] = np.float64(number + side * abs(step) / 2)

@@ -1,6 +1,7 @@
 """A table of readings, as inputs of a model."""
 
 from collections.abc import Iterable
+from contextlib import suppress
 from typing import TYPE_CHECKING, Any, Unpack
 
 import numpy as np
@@ -124,7 +125,6 @@ def _old_readings(dataset: Dataset, new: Any, mask: str) -> set[str]:
     old = {*new.variables, "gauge_y", "gauge_x", "gauge_mean_over", "reading_mean_over"}
     old |= {name for pair in POSITIONS.values() for name in pair.values()}
     old |= {"observe_every"} if "gauge_y" in dataset.names else set()
-    old |= {name for name in dataset.names if {"gauge", "reading"} & {*axes(name)}}
     for name in (name for name in dataset.names if name.startswith(QUANTITIES)):
         is_record = goes_with(name, "gauge_y", 1)
         if goes_with(name, "reading_time", 0) or (is_record and not is_map(name)):
@@ -133,7 +133,22 @@ def _old_readings(dataset: Dataset, new: Any, mask: str) -> set[str]:
             raise InputError(f"the readings would replace the map `{name}`: rename or drop it")
         elif name not in old and shape(name) == new["reading_time"].shape:
             raise InputError(f"the input `{name}` would pass for readings: rename or drop it")
+    gauges = dataset.variables.get("gauge")
+    is_same = gauges is not None and dataset.texts("gauge") == new["gauge"].values.tolist()
+    for name in sorted({*dataset.names} - old):
+        for axis in {"reading", *([] if is_same else ["gauge"])} & {*axes(name)}:
+            raise InputError(
+                f"the input `{name}` has an axis `{axis}` that is not that of these readings: "
+                "rename the axis, or drop the input"
+            )
     return old
+
+
+def _plain(variable: Any) -> Any:
+    """One that cannot be decoded stays as it is stored, and matters only if a model reads it."""
+    with suppress(ValueError):
+        return decoded(variable)
+    return variable
 
 
 def _merged(dataset: Dataset, new: Any, old: set[str]) -> Any:
@@ -145,7 +160,7 @@ def _merged(dataset: Dataset, new: Any, old: set[str]) -> Any:
     kept = source.drop_vars([name for name in dataset.names if name in old])
     if dataset.path:
         # What is returned may be saved in another format, or over this very file.
-        plain = {name: decoded(x).load() for name, x in kept.variables.items()}
+        plain = {name: _plain(x).load() for name, x in kept.variables.items()}
         for name, x in kept.variables.items():
             if "coordinates" in x.encoding:
                 plain[name].encoding["coordinates"] = x.encoding["coordinates"]

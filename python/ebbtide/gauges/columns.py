@@ -16,7 +16,7 @@ from ebbtide.gauges.positions import degrees
 from ebbtide.gauges.sheet import NUMBER, read_sheet, refuse
 from ebbtide.gauges.statements import Statements
 from ebbtide.gauges.table import PLACES, Table, TableOptions
-from ebbtide.gauges.unread import check_unread, distinct
+from ebbtide.gauges.unread import check_one_station, check_unread, distinct, lengths_stated
 from ebbtide.gauges.words import LENGTHS, says, words
 
 Column: TypeAlias = "tuple[Heading, pd.Series]"
@@ -131,6 +131,13 @@ class Columns:
             if heading.role is None and heading not in read:
                 follows = self.headings[at - 1].role if at else None
                 self.stated.doubts += check_unread(heading, self._cells[at], self.known, follows)
+                self.stated.other_units += lengths_stated(heading, self._cells[at])
+
+    def check_stations(self, stations: "pd.Series", read: list[Heading]) -> None:
+        for at, heading in enumerate(self.headings):
+            is_chosen = "station" in self and self.known["station"][0].is_chosen
+            if heading.role in (None, "station") and heading not in read and not is_chosen:
+                check_one_station(heading, self._cells[at], stations)
 
     def subject_of(self, companion: Heading) -> Heading | None:
         """The column that a flag or a standard error names. Of several with one heading, each is

@@ -7,6 +7,7 @@ from dataclasses import dataclass
 import pandas as pd
 
 from ebbtide.errors import InputError
+from ebbtide.gauges.breaks import check_breaks
 from ebbtide.gauges.headings import Heading, slug
 from ebbtide.gauges.sheet import DATE, NUMBER, Sheet, refuse
 from ebbtide.gauges.statements import Statements
@@ -44,6 +45,7 @@ def any_layout(sheet: Sheet, columns: Mapping[str, str] | Sequence[str]) -> Bloc
     lines = [between.join(filter(None, row)) for row in titles.to_numpy().tolist()]
     # NOOS has its longitude first, and names its quantity in place of a unit.
     stated = Statements().read(x for x in notes + lines if not re.match(NOOS_UNIT, x))
+    check_breaks(sheet, rows)
     for position in filter(None, (re.fullmatch(NOOS_POSITION, note) for note in notes)):
         stated.state("lon", position[1])
         stated.state("lat", position[2])

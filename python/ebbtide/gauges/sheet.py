@@ -36,6 +36,10 @@ class Sheet(NamedTuple):
     cells: pd.DataFrame
     notes: list[str]
     separator: str | None
+    #: The line of each note that is on the table's own sheet.
+    note_lines: list[int]
+    #: How many cells each line of text has, empty ones too. Spaces cannot tell.
+    widths: dict[int, int]
 
 
 def read_sheet(path: Path) -> Sheet:
@@ -63,7 +67,7 @@ def _from_workbook(content: bytes) -> Sheet:
     kept, noted = _sort_out(marked, {k: row for k, row in rows.items() if k not in marked})
     others = [cells for name, cells in sheets.items() if name != tables[0]]
     notes = [*(marked[line] for line in noted), *(row for x in others for row in x.to_numpy())]
-    return Sheet(_cells(kept), [" ".join(row).strip("# ") for row in notes], None)
+    return Sheet(_cells(kept), [" ".join(row).strip("# ") for row in notes], None, noted, {})
 
 
 def _shown(sheet: Any) -> pd.DataFrame:
@@ -94,7 +98,9 @@ def _from_text(content: bytes) -> Sheet:
     separator = _separator(unmarked if len(unmarked) > 1 else [*marked.values(), *unmarked])
     split = {at: _rows([line], separator)[1] for at, line in marked.items()}
     rows, noted = _sort_out(split, _rows(lines, separator))
-    return Sheet(_cells(rows), [marked[at].strip('"#,; \t\n') for at in noted], separator)
+    notes = [marked[at].strip('"#,; \t\n') for at in noted]
+    widths = {line: len(row) for line, row in rows.items() if separator != " "}
+    return Sheet(_cells(rows), notes, separator, noted, widths)
 
 
 def _rows(lines: list[str], separator: str) -> Rows:

@@ -42,6 +42,11 @@ def times_of(
     stamps = stamps.rename(" ".join(h.text for h in headings))
     own = [] if unit else own_zones(stamps)
     is_elapsed = stamps.dtype.kind == "m" or (unit and not re.search(r" since \d", unit))
+    for line in columns.stated.origins if is_elapsed and "since" not in unit else ():
+        raise InputError(
+            f"it says `{line}`, but its times would count from the run's start: name them `time (s "
+            "since 2024-03-31 06:00)`, say, or `time (s since start)`, with `columns`"
+        )
     stated = _stated_zone(columns, headings, unit, zone, has_none=bool(own or is_elapsed))
     if columns.is_unlabelled and not (stated or zone or any(own)):
         raise InputError(
@@ -180,6 +185,8 @@ def _on_the_clock(times: "pd.Series", span: Any, place: tzinfo | None) -> Any:
 
 
 def _order(columns: Columns, headings: list[Heading], day_first: bool | None) -> str:
+    if {"year", "month", "day"} <= columns.known.keys():
+        return "ymd"
     orders = {order for h in headings for order in orders_in(h.text)} or {*columns.stated.orders}
     if day_first is not None and orders != {"ymd"}:
         orders.add("dmy" if day_first else "mdy")
@@ -197,7 +204,7 @@ def _stamps(columns: Columns, rows: "pd.Series") -> "tuple[pd.Series, set[str]]"
 
     def text(role: str) -> "pd.Series":
         whole = columns[role][rows].astype(str).str.replace(r"\.0$| 00:00:00$", "", regex=True)
-        return whole.str.zfill(2) if role in ("minute", "second") else whole
+        return whole.str.zfill(2) if role in ("year", "day", "minute", "second") else whole
 
     def joined(roles: list[str], separator: str) -> "pd.Series":
         return reduce(lambda a, b: (a + separator + b).rename(a.name), map(text, roles))

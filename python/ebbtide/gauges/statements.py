@@ -33,6 +33,10 @@ LINKS = (
     r"value|data|reading|level|code|flag|marker|indicator|is|are|a|by|with|to|set|given|written"
     r"|\w+ed"
 )
+ORIGIN = (
+    r"(?i)(\b(s|secs?|seconds|mins?|minutes|h|hours|days)\W+(since|after|from)|\b(epoch|origin|t0"
+    r"|t ?= ?0|time zero|(reference|start|base)[ _](time|date))\b).*\d"
+)
 KEYS = {
     "zone": r"(time ?|zeit|tijd|tids)zone( \w+)?|tz|fuseau horaire|(utc|gmt|time) offset"
     r"|time (reference|system|basis|datum)",
@@ -56,6 +60,10 @@ class Statements:
     #: Units that are said to be the levels', and those of something that may or may not be.
     units: list[str] = field(default_factory=list)
     other_units: list[str] = field(default_factory=list)
+    #: Those that may be the standard errors', each with its line.
+    sigma_units: list[tuple[str, str]] = field(default_factory=list)
+    #: The lines that say from when a time counts.
+    origins: list[str] = field(default_factory=list)
     #: The numbers that stand for a gap, and those that may, each with its line.
     nulls: list[float] = field(default_factory=list)
     maybe_nulls: dict[float, str] = field(default_factory=dict)
@@ -97,6 +105,10 @@ class Statements:
             self._read_zones(line, value if key == "zone" else "")
             self._read_units(line, value if key == "unit" else "")
             self.doubts += doubts_of_note(line)
+        if says(r"uncertaint\w+|sigma|errors?|std|deviations?", line):
+            self.sigma_units += [(unit, line) for unit in lengths_in(line)]
+        if re.search(ORIGIN, line):
+            self.origins.append(line)
         self.orders += orders_in(line)
         self.read_nulls(line)
 

@@ -4,6 +4,8 @@ import os
 from collections.abc import Iterable, Mapping, Sequence
 from typing import TYPE_CHECKING, Any, TypeAlias, TypedDict, Unpack
 
+from ebbtide.errors import InputError
+
 if TYPE_CHECKING:
     import pandas
 
@@ -59,4 +61,12 @@ def read_gauges(
     tables: Any = [table] if is_table(table) else table
     stations = read_stations(options)
     parts = [part for each in tables for part in tidied(each, stations, options)]
-    return joined(parts, stations, options)
+    readings = joined(parts, stations, options)
+    others = [x for x in readings if x not in (*KEYS, "salt") and not str(x).endswith(SIGMA)]
+    for option in ("units", "datum") if others and "eta" not in readings else ():
+        if options.get(option) is not None:
+            raise InputError(
+                f"`{option}` is about levels, and no column is known to hold them: name one `eta`, "
+                f"as `columns={{{others[0]!r}: 'eta'}}` does"
+            )
+    return readings

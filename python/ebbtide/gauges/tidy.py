@@ -33,7 +33,7 @@ from ebbtide.gauges.values import (
     unit_of_levels,
     unit_of_sigma,
 )
-from ebbtide.gauges.words import says
+from ebbtide.gauges.words import LENGTHS, says
 
 NOT_QUANTITIES = {*KEYS, *TIME_ROLES, "zone", "units", "datum"}
 #: Columns that are named like standard errors or flags, but are a density or an agency's codes.
@@ -120,7 +120,7 @@ def _tidied(
             sigma = without_marks(cells, sigma.where(values.notna()), part["station"], ())
             sigma = _positive(cells, sigma)
             if factor is not None:
-                sigma = in_metres(sigma, unit_of_sigma(heading) or factor)
+                sigma = in_metres(sigma, _unit_of_sigma(heading, columns, factor))
             elif series.quantity == "salt":
                 check_salinity(heading)
             part[series.quantity + SIGMA] = sigma
@@ -130,6 +130,8 @@ def _tidied(
     if not is_read.any():
         return None
     first = next(iter(parts.values()))
+    read = [series.heading for series in all_series]
+    columns.check_stations(first["station"], read + [h for h, _ in columns.known.values()])
     times, is_local = times_of(columns, is_read, first["station"], options)
     _check_doubts(columns, stations, options)
     rows = pd.concat([part[is_read].join(times) for part in parts.values()])
@@ -196,6 +198,17 @@ def _companions(series: Series, among: list[Series], columns: Columns, role: str
         if subject in (None, series.heading):
             found.append((heading, cells))
     return found
+
+
+def _unit_of_sigma(heading: Heading, columns: Columns, of_levels: Any) -> Any:
+    own = unit_of_sigma(heading)
+    for unit, line in [] if own else columns.stated.sigma_units:
+        if (pd.Series(of_levels).dropna() != LENGTHS[unit]).any():
+            raise InputError(
+                f"it says `{line}`, which may be the unit of `{heading.text}`: name that column "
+                f"`sigma ({unit})`, say, with `columns`"
+            )
+    return own or of_levels
 
 
 def _positive(cells: "pd.Series", sigma: "pd.Series") -> "pd.Series":

@@ -203,6 +203,10 @@ def _assemble(column: "pd.Series", parts: pd.DataFrame, order: str) -> "pd.Serie
         """Only a date that is all short numbers has an order to choose."""
         written = dict(zip(order, (counts[x] for x in ("first", "next", "year")), strict=True))
         given = {x: counts[x].mask(is_numeric, written[x[0]]) for x in ("year", "month", "day")}
+        if order == "ymd":  # `24-Jul-01` was taken apart as if its day came first.
+            is_turned = is_short & ~is_numeric
+            given["year"] = given["year"].mask(is_turned, counts["day"])
+            given["day"] = given["day"].mask(is_turned, counts["year"])
         year = given["year"]
         given["year"] = year.mask(is_short, 1969 + (year - 69) % 100)
         dates = pd.to_datetime(pd.DataFrame(given).fillna(0), errors="coerce")
@@ -225,7 +229,7 @@ def _assemble(column: "pd.Series", parts: pd.DataFrame, order: str) -> "pd.Serie
             why += ", or put `(yy-mm-dd)` in the heading" if "ymd" in readings else ""
             refuse(column, other != times, why)
     years = times.dt.year[is_short]
-    if years.max() - years.min() > 50:
+    if years.max() - years.min() > 50 or years.max() > pd.Timestamp.now().year + 1:
         refuse(
             column, times.dt.year == years.max(), "may be in either century: write its year whole"
         )

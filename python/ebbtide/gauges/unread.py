@@ -10,7 +10,17 @@ from ebbtide.gauges.doubts import Doubt
 from ebbtide.gauges.headings import Heading
 from ebbtide.gauges.sheet import NUMBER, is_gap
 from ebbtide.gauges.statements import NULL
-from ebbtide.gauges.words import BAD, DOUBTFUL, LENGTHS, plain, says, words, zones_in
+from ebbtide.gauges.words import (
+    BAD,
+    DATUMS,
+    DOUBTFUL,
+    LENGTHS,
+    lengths_in,
+    plain,
+    says,
+    words,
+    zones_in,
+)
 
 OF_WORTH = (
     r"ok|keep|drop|omit|skip|exclude[ds]?|validity|validat\w+|verified|approv\w+|reliab\w+|errors?"
@@ -28,6 +38,11 @@ OF_CLOCKS = {
     "hour": r"minut\w*|mins?|mn|mi|^mm$",
     "minute": r"^(seconds?|secs?|ss|sekund\w*)$",
 }
+OF_STATIONS = (
+    r"stations?|stn|sta|sites?|gauges?|gages?|loc|location|place|port|harbou?r|logger|sensor|device"
+    r"|instrument|serial|buoy|platform|mooring|well|id|name|pegel\w*|messstelle\w*|locatie\w*|estacion"
+)
+OF_MODELS = r"predict\w*|pred|forecasts?|hindcasts?|modell?ed|model|astronomical|harmonic"
 YES_OR_NO = r"true|false|yes|no|y|n|t|f|ja|nein|oui|non"
 
 
@@ -58,6 +73,28 @@ def check_unread(
     return [Doubt(heading.text, "zone", is_weak=True)] * says(OF_ZONES, heading.text)
 
 
+def check_one_station(heading: Heading, cells: "pd.Series", stations: "pd.Series") -> None:
+    """That a column does not tell apart several gauges among the rows of one station."""
+    names = cells[~is_gap(cells)].astype(str)
+    measures = rf"{OF_WEATHER}|{OF_WORTH}|status|state|type|depth|level|height|volt\w*|pressure"
+    if not says(OF_STATIONS, heading.name) or heading.unit or says(measures, heading.name):
+        return
+    is_measured = names.str.fullmatch(r"[-+]?\d*[.,]\d*[1-9]\d*").any()
+    counts_rows = names.is_unique and names.str.contains(r"\d").all()
+    if not is_measured and not counts_rows and (names.groupby(stations).nunique() > 1).any():
+        raise InputError(
+            f"the column `{heading.text}` seems to tell several gauges apart: name it `station`, "
+            "or `ignore`, with `columns`"
+        )
+
+
+def lengths_stated(heading: Heading, cells: "pd.Series") -> list[str]:
+    """Those in a column of words, such as `Gage height (ft)`."""
+    found = [[] if NUMBER.match(cell) else lengths_in(cell) for cell in distinct(cells)]
+    is_other = says(f"{OF_WEATHER}|depth", heading.name)
+    return [unit for each in found for unit in each] if all(found) and not is_other else []
+
+
 def _seeming_role(heading: Heading, cells: list[str], has_gaps: bool, follows: str | None) -> str:
     def all_are(pattern: str) -> bool:
         return all(re.fullmatch(pattern, cell, re.IGNORECASE) for cell in cells)
@@ -78,6 +115,13 @@ def _seeming_role(heading: Heading, cells: list[str], has_gaps: bool, follows: s
         follows in ("lat", "lon") or says(r"hemi\w*|lat\w*|lon\w*|n ?s|e ?w", name)
     ):
         return "other"
+    is_of_place = follows in ("lat", "lon") or says(r"lat\w*|lon\w*", name)
+    if is_of_place and says(r"min|mins|minutes?|sec|secs|seconds?", name):
+        return "other"
+    if len({cell.upper() for cell in cells if re.fullmatch(rf"(?i)({DATUMS}) ?\d*", cell)}) > 1:
+        return "datum"
+    if len({says(OF_MODELS, cell) for cell in cells}) > 1:
+        return "flag"
     if says(OF_ZONES, heading.text):
         return ""
     if says(OF_LEVELS, heading.text) and not says(r"above|to|rel\w*", heading.text):

@@ -119,7 +119,7 @@ def lengths_in(text: str) -> list[str]:
 
 
 def orders_in(text: str) -> list[str]:
-    found = re.findall(r"\b(dd|mm|y{2,4})\W(dd|mm)\W(dd|mm|y{2,4})\b", text.lower())
+    found = re.findall(r"\b(dd|mm|y{2,4})\W(dd|mmm?|mon)\W(dd|mm|y{2,4})\b", text.lower())
     return ["".join(part[0] for part in parts) for parts in found]
 
 

@@ -27,14 +27,12 @@ impl Ledger {
     }
 
     /// A grant takes the number after its user's revocation, so any rise voids all grants so far.
-    /// The stamp keeps it rising even for a cluster that has lost all its revocations.
-    pub(super) fn void(&mut self, user: String, date: Option<u64>) {
+    /// The date keeps it rising even for a cluster that has lost its revocations, or that has been
+    /// put back from a backup, as its stamps have.
+    pub(super) fn void(&mut self, user: String) {
+        let least = PAST_ALL_DATES.saturating_add(self.calendar.date(self.stamp).max(self.stamp));
         let until = self.notices.revoked.entry(user).or_default();
-        // The same date again is a repeated request.
-        if date != Some(*until) {
-            let least = date.unwrap_or(PAST_ALL_DATES.saturating_add(self.stamp));
-            (*until, self.members_stamp) = (least.max(until.saturating_add(1)), self.stamp);
-        }
+        (*until, self.members_stamp) = (least.max(until.saturating_add(1)), self.stamp);
     }
 
     /// Takes a revocation back from a node, which a ledger before this one had made. Whatever jobs

@@ -48,6 +48,12 @@ pub fn read<'a>(
     arrays.into_iter().filter_map(Result::transpose).collect()
 }
 
+pub fn names(path: &Path) -> io::Result<Vec<String>> {
+    let archive = ZipArchive::new(BufReader::new(File::open(path)?))?;
+    let names = archive.file_names().collect::<std::result::Result<Vec<_>, _>>()?;
+    Ok(names.iter().map(|name| name.strip_suffix(".npy").unwrap_or(name).into()).collect())
+}
+
 /// The parser's time doubles with each bracket in a header, so it gets only one that is plain.
 fn open_array(mut entry: impl Read) -> io::Result<NpyFile<impl Read>> {
     let mut start = vec![0; 12];
@@ -83,10 +89,7 @@ pub fn check_looks(path: &Path, notes: &Notes) -> Result<()> {
                     _ => "int64".into(),
                 },
             },
-            None if question == "the inputs' names" => {
-                let names = archive.file_names().collect::<std::result::Result<Vec<_>, _>>()?;
-                names.iter().map(|name| name.strip_suffix(".npy").unwrap_or(name)).collect()
-            }
+            None if question == "the inputs' names" => names(path)?.into(),
             None => Value::Null, // An archive has no units, axes or coordinates.
         })
     };

@@ -1,7 +1,7 @@
 //! What a command leaves behind: its file, and its answer on standard output.
 
 use crate::python;
-use ebbtide::files::{Reservation, is_zarr_store};
+use ebbtide::files::{Reservation, is_zarr_store, npz};
 use ebbtide::{Error, Outcome, Result, printable};
 use serde_json::Value;
 use std::fmt::Display;
@@ -31,6 +31,20 @@ fn last_written(path: &Path) -> Option<SystemTime> {
     let parts = path.read_dir().into_iter().flatten().flatten();
     let own = path.metadata().and_then(|found| found.modified()).ok();
     parts.map(|part| last_written(&part.path())).fold(own, Option::max)
+}
+
+/// An archive in the way is judged by what it holds. Every result has a `misfit`.
+fn spare_inputs(path: &Path, outcome: &Outcome) -> Result<()> {
+    let held = npz::names(path).unwrap_or_default();
+    match held.iter().find(|name| outcome.origin.inputs.contains_key(name.as_str())) {
+        Some(input) if !held.iter().any(|name| name == "misfit") => Err(Error::Input(format!(
+            "cannot write {}: it would overwrite a file that holds the input `{input}`. The result \
+             is saved: `ebbtide result {}` fetches it under another name",
+            path.display(),
+            outcome.job
+        ))),
+        _ => Ok(()),
+    }
 }
 
 /// A result's file, known to be writable before the job runs.
@@ -68,7 +82,10 @@ impl<'a> Destination<'a> {
         // An `.npz` of inputs has no coordinates to pass on, so no Python is needed.
         let is_plain = |inputs| has_suffix(inputs, "npz") && has_suffix(self.path, "npz");
         match self.inputs.filter(|&inputs| !is_plain(inputs)) {
-            None => outcome.save_npz(self.path, self.inputs),
+            None => {
+                spare_inputs(self.path, outcome)?;
+                outcome.save_npz(self.path, self.inputs)
+            }
             // Another case may have the same values, and differ only in its coordinates.
             Some(inputs) if last_written(inputs) != self.inputs_written => {
                 Err(Error::Input(format!(

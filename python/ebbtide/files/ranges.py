@@ -1,0 +1,43 @@
+"""A valid range belongs to the numbers of a file, and xarray keeps it when they are changed."""
+
+from collections.abc import Iterable
+from contextlib import suppress
+from typing import Any
+
+import numpy as np
+
+from ebbtide.files.values import AS_NUMBERS, FILLS, PACKING
+
+LIMITS = "valid_range", "valid_min", "valid_max"
+
+
+def check_range(given: Any, decoded: Any, sources: Iterable[str]) -> None:
+    """For a variable that xarray has read: the values that its range has made NaN must be its
+    file's own."""
+    limits = {key: given.attrs[key] for key in LIMITS if key in given.attrs}
+    if not limits or "dtype" not in given.encoding or decoded.dtype.kind != "f":
+        return
+    values = given.values
+    dropped = np.unique(values[np.isnan(decoded.values) & (values == values)])
+    is_raw = any(key in given.attrs for key in (*PACKING, *FILLS))
+    if dropped.size and not any(_holds(source, limits, dropped, is_raw) for source in sources):
+        raise ValueError(
+            f"it has values outside its valid range, such as {dropped[0]}, that its file does not "
+            "have. If it was changed, delete `valid_range`, `valid_min` and `valid_max` from its "
+            "attributes. If they are missing values, make them NaN"
+        )
+
+
+def _holds(source: str, limits: dict[str, Any], values: Any, is_raw: bool) -> bool:
+    import xarray
+
+    with (
+        suppress(OSError, ValueError),
+        xarray.open_dataset(source, mask_and_scale=not is_raw, **AS_NUMBERS) as file,
+    ):
+        return any(
+            all(np.array_equal(x.attrs.get(key, ()), limit) for key, limit in limits.items())
+            and np.isin(values, x.values).all()
+            for x in file.variables.values()
+        )
+    return False

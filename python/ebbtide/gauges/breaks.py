@@ -1,0 +1,79 @@
+"""Lines that break the run of a table's rows, and leave the rows around them in doubt."""
+
+import re
+
+import pandas as pd
+
+from ebbtide.errors import InputError
+from ebbtide.gauges.headings import TIME_ROLES, Heading
+from ebbtide.gauges.sheet import NUMBER, Sheet, is_gap
+from ebbtide.gauges.statements import Statements
+
+APART = "keep the parts in files of their own, and give a list of them"
+
+
+def check_breaks(sheet: Sheet, rows: pd.DataFrame) -> None:
+    """`rows` are the lines under the headings, without those that repeat them."""
+    has_digits = rows.apply(lambda cells: cells.str.match(NUMBER.pattern))
+    data = rows.index[has_digits.any(axis=1)]
+    if len(data) > 1:
+        _check_names(sheet, rows, data)
+        _check_notes(sheet, rows, data)
+        _check_widths(sheet, data)
+
+
+def _check_names(sheet: Sheet, rows: pd.DataFrame, data: "pd.Index") -> None:
+    """A word in place of a time may name the station of the rows below it."""
+    if Heading.of(rows.columns[0]).role not in TIME_ROLES:
+        return
+    first = rows.iloc[:, 0].loc[data[0] : data[-1]].drop(data)
+    is_lone = (rows.loc[first.index] != "").sum(axis=1) == 1
+    for line, text in first[is_lone & ~is_gap(first) & first.str.contains(r"\w")].items():
+        _refuse_if_news(sheet, data, line, text, is_a_name=len(text.split()) < 4)
+
+
+def _check_notes(sheet: Sheet, rows: pd.DataFrame, data: "pd.Index") -> None:
+    """Files that were joined repeat their headings, under notes of their own."""
+    repeated = sheet.cells.loc[data[0] : data[-1]].index.difference(rows.index)
+    for line, text in zip(sheet.note_lines, sheet.notes, strict=False):
+        if data[0] < line < data[-1]:
+            heads_a_part = ((repeated > line) & (repeated < data[data > line][0])).any()
+            _refuse_if_news(sheet, data, line, text, is_a_name=heads_a_part)
+
+
+def _refuse_if_news(
+    sheet: Sheet, data: "pd.Index", line: object, text: str, *, is_a_name: bool
+) -> None:
+    above = [x for at, x in zip(sheet.note_lines, sheet.notes, strict=False) if at < data[0]]
+    above += [" ".join(row).strip() for row in sheet.cells.loc[: data[0] - 1].to_numpy()]
+    if _undated(text) in map(_undated, above):
+        return
+    before, own = Statements().read(above), Statements().read([text])
+    is_news = {*own.zones} - {*before.zones} or {*own.units} - {*before.units}
+    if is_a_name or is_news or own.constants.items() - before.constants.items():
+        raise InputError(
+            f"line {line} says `{text}` between its rows, which may hold only from there on: "
+            f"take it out, or {APART}"
+        )
+
+
+def _undated(text: str) -> str:
+    months = r"\b(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*"
+    moments = rf"\d+[-/.]\d+[-/.]\d+t?|\d\d?:[\d:]+|\b(19|20)\d\d\b|{months}"
+    return " ".join(re.findall(r"[-+]?\w+", re.sub(moments, " ", text.lower())))
+
+
+def _check_widths(sheet: Sheet, data: "pd.Index") -> None:
+    """A row that lacks the cell of a number was cut off, or its numbers are in the wrong columns.
+    One that has only a time is a gap, and a comment may be left out."""
+    cells, widths = sheet.cells.loc[data], pd.Series(sheet.widths, data, float)
+    is_number = cells.apply(lambda column: column.str.fullmatch(r"[-+]?[\d.,]+([eE][-+]?\d+)?"))
+    usual = is_number.columns[is_number.mean() >= 0.5]
+    if usual.empty:
+        return
+    for line in data[widths <= usual[-1]]:
+        if is_number.loc[line].get(widths[line] - 1, False):
+            raise InputError(
+                f"line {line} has too few cells, so it was cut off or it is unclear which is "
+                "missing: complete it, or take it out"
+            )
