@@ -120,7 +120,7 @@ def test_no_clock_decides_which_files_are_void(cluster, grant, operator, ahead, 
 
 def test_a_revocation_with_a_date_voids_what_was_granted_before_it(cluster, grant, operator, ahead):
     now = time.time_ns() // 1000
-    for until in (now, now + 10**12, now, None, now):
+    for until in (now, now + 10**12, now, None, now, 1 << 63, 1 << 63):
         file = ahead(grant, "di")
         assert file.is_admitted()
         change = {"Revoke" if until else "Void": {"user": "di", "until": until}}
