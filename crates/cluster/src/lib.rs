@@ -3,17 +3,20 @@
 //! Every machine runs a [`Node`], behind an HTTP gateway. A few of them are also controllers, whose
 //! leader gives each job an epoch on some machines. This crate puts those parts together.
 
+mod keepsake;
 mod local;
 mod logs;
 mod network;
 mod processes;
 mod storage;
+mod tenure;
 
 pub use ebbtide_worker::run_worker;
 pub use local::{LocalNode, down, up};
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use ebbtide_controller::Log;
 use ebbtide_gateway::routes;
 use ebbtide_node::{Host, Node, ScratchFile, Setup, Unnamed, WorkerLink};
 use ebbtide_protocol::credentials::{Credentials, FILE_NAME, port_of};
@@ -22,7 +25,9 @@ use ebbtide_protocol::timeouts::{
     CLEANING_PATIENCE, FOLDER_POLL, LOG_PATIENCE, RESTART_PAUSE, SHUTDOWN_PATIENCE,
 };
 use ebbtide_protocol::{At, Capacity, Error, Result, random};
+use ebbtide_store::blocking;
 use ebbtide_worker::Settings;
+use keepsake::KeepsakeFile;
 use std::cell::Cell;
 use std::fs::File;
 use std::io;
@@ -30,10 +35,12 @@ use std::net::{IpAddr, Ipv4Addr, TcpListener};
 use std::num::NonZeroUsize;
 use std::ops::RangeInclusive;
 use std::os::fd::AsFd;
+use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 use storage::Storage;
+use tenure::Tenure;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::{sleep, timeout};
 
@@ -109,6 +116,19 @@ struct Process<'a> {
     has_lived: Cell<bool>,
 }
 
+/// What the node has that keeps the folder's log.
+struct Hold {
+    lock: File,
+    /// In a shared folder.
+    tenure: Option<Arc<Tenure>>,
+}
+
+impl Hold {
+    fn is_over(&self) -> bool {
+        self.tenure.as_ref().is_some_and(|tenure| tenure.is_over())
+    }
+}
+
 /// Why one life of a node has ended.
 enum End {
     Stop,
@@ -149,8 +169,9 @@ impl<'a> Process<'a> {
     fn run(&self) -> Result<()> {
         let mut lock = None;
         loop {
+            lock.take_if(|hold: &mut Hold| hold.is_over());
             if lock.is_none() {
-                lock = self.folder.take()?;
+                lock = self.hold(self.folder.take()?)?;
             }
             if self.options.cluster.is_none() {
                 self.folder.check_maker(FILE_NAME)?;
@@ -200,18 +221,32 @@ impl<'a> Process<'a> {
         }
     }
 
-    async fn live(&self, credentials: Credentials, lock: &mut Option<File>) -> Result<End> {
+    fn hold(&self, lock: Option<File>) -> Result<Option<Hold>> {
+        let Some(lock) = lock else { return Ok(None) };
+        if self.options.cluster.is_some() {
+            return Ok(Some(Hold { lock, tenure: None }));
+        }
+        Storage(&self.folder).mark_unenrolled()?;
+        let tenure = Tenure::take(&self.folder, &self.address)?;
+        Ok(tenure.map(|tenure| Hold { lock, tenure: Some(tenure.into()) }))
+    }
+
+    async fn live(&self, credentials: Credentials, lock: &mut Option<Hold>) -> Result<End> {
         let mut terminate = signal(SignalKind::terminate()).at("SIGTERM")?;
         let mut interrupt = signal(SignalKind::interrupt()).at("SIGINT")?;
         let node = tokio::select! {
-            node = self.await_storage(&credentials, lock.is_some()) => node?,
+            node = self.await_storage(&credentials, lock.as_ref()) => node?,
             _ = terminate.recv() => return Ok(End::Stop),
             _ = interrupt.recv() => return Ok(End::Stop),
         };
+        let Some(node) = node else { return Ok(End::Succession) };
         self.has_lived.set(true);
         let listener = self.listener.try_clone().at(&self.address)?;
         let routes = routes(node.clone(), credentials.clone(), self.folder.part("scratch")?);
         tokio::spawn(network::accept(listener, &credentials, node.clone(), routes)?);
+        if let Some(file) = self.keepsake(&credentials) {
+            tokio::spawn(file.keep(node.clone()));
+        }
         tracing::info!(event = "node_listening", address = self.address, version = VERSION);
         let roles = async {
             if self.options.managed {
@@ -220,8 +255,10 @@ impl<'a> Process<'a> {
             }
             match lock {
                 None => self.await_succession(&credentials, lock).await,
-                Some(_) if self.options.embedded => self.outlive_clients(&node).await,
-                Some(_) => std::future::pending().await,
+                Some(hold) => tokio::select! {
+                    end = self.outlive_clients(&node), if self.options.embedded => end,
+                    end = self.keep_hold(hold) => Ok(end),
+                },
             }
         };
         let signalled = async {
@@ -240,12 +277,18 @@ impl<'a> Process<'a> {
     }
 
     /// Waits for as long as the trouble may pass, unless a command is waiting to hear of it.
-    async fn await_storage(&self, credentials: &Credentials, has_log: bool) -> Result<Arc<Node>> {
+    /// Gives `None` if another node takes the folder over meanwhile.
+    async fn await_storage(
+        &self,
+        credentials: &Credentials,
+        hold: Option<&Hold>,
+    ) -> Result<Option<Arc<Node>>> {
         let is_awaited = self.options.embedded || (self.options.managed && !self.has_lived.get());
         let (start, mut told) = (Instant::now(), None);
         loop {
             let waited = start.elapsed();
-            match self.assemble(credentials, has_log, waited) {
+            match self.assemble(credentials, hold, waited) {
+                Err(_) if hold.is_some_and(Hold::is_over) => return Ok(None),
                 Err(error @ Error::Full(_)) if is_awaited => return Err(error),
                 Err(error) if is_awaited && waited >= LOG_PATIENCE => return Err(error),
                 Err(error @ (Error::Unavailable(_) | Error::Full(_))) => {
@@ -253,7 +296,7 @@ impl<'a> Process<'a> {
                         tracing::error!(event = "awaiting_storage", reason = %error);
                     }
                 }
-                settled => return settled,
+                settled => return settled.map(Some),
             }
             sleep(FOLDER_POLL).await;
         }
@@ -262,7 +305,7 @@ impl<'a> Process<'a> {
     fn assemble(
         &self,
         credentials: &Credentials,
-        has_log: bool,
+        hold: Option<&Hold>,
         waited: Duration,
     ) -> Result<Arc<Node>> {
         if self.options.cluster.is_some() {
@@ -294,14 +337,45 @@ impl<'a> Process<'a> {
             disk,
             shared_disk: options.cluster.is_none(),
             place: format!("{} on {}", self.folder, self.address),
-            log: has_log.then(|| Storage(&self.folder).open_log(waited)).transpose()?,
+            log: hold.map(|hold| self.open_log(hold, waited)).transpose()?,
+            keepsake: self.keepsake(credentials).map_or(Ok(None), |file| file.read())?,
+            knows_all: options.managed,
         })
     }
 
-    async fn await_succession(&self, old: &Credentials, lock: &mut Option<File>) -> Result<End> {
+    fn open_log(&self, hold: &Hold, waited: Duration) -> Result<Log> {
+        let tenure = hold.tenure.clone();
+        let fence = move || tenure.as_ref().map_or(Ok(()), |tenure| tenure.check());
+        fence().at(&self.folder)?;
+        Ok(Storage(&self.folder).open_log(waited)?.fenced(fence))
+    }
+
+    /// Returns if another node has taken the folder over. A lock that is deleted is made again.
+    async fn keep_hold(&self, hold: &mut Hold) -> End {
+        while !hold.is_over() {
+            sleep(FOLDER_POLL).await;
+            if !hold.lock.metadata().is_ok_and(|lock| lock.nlink() > 0)
+                && let Ok(Some(lock)) = self.folder.try_take()
+            {
+                hold.lock = lock;
+            }
+        }
+        End::Succession
+    }
+
+    /// Only a first controller can found a ledger.
+    fn keepsake(&self, credentials: &Credentials) -> Option<KeepsakeFile> {
+        let file = self.options.cluster.as_ref()?;
+        credentials
+            .addresses
+            .contains(&self.address)
+            .then(|| KeepsakeFile::beside(file, credentials))
+    }
+
+    async fn await_succession(&self, old: &Credentials, lock: &mut Option<Hold>) -> Result<End> {
         while lock.is_none() && Credentials::read(self.folder.path()).is_ok_and(|now| now == *old) {
             sleep(FOLDER_POLL).await;
-            *lock = self.folder.try_take()?;
+            *lock = blocking(|| self.hold(self.folder.try_take()?))?;
         }
         Ok(End::Succession)
     }

@@ -51,8 +51,8 @@ impl Storage<'_> {
         durable::write(&self.0.path().join(ENROLMENT), &sealed).needed_at(self.0)
     }
 
-    /// Tells the folder's other nodes, and its clients, where its controller now is.
-    pub fn publish(&self, address: &str) -> Result<Credentials> {
+    /// Refuses the folder of a node that was given a cluster's file.
+    pub fn mark_unenrolled(&self) -> Result<()> {
         let (enrolment, has) = (self.enrolment()?, |name| self.0.path().join(name).exists());
         let is_enrolled = enrolment.map_or(has(ENROLMENT) && !has(FILE_NAME), |e| e != UNENROLLED);
         let has_controllers = Credentials::read(self.0.path()).is_ok_and(|c| c.addresses.len() > 1);
@@ -60,9 +60,11 @@ impl Storage<'_> {
             let reason = format!("{} belongs to a cluster; reach that with --cluster", self.0);
             return Err(Error::Rejected(reason));
         }
-        if enrolment.is_none() {
-            self.write_enrolment(UNENROLLED)?;
-        }
+        enrolment.map_or_else(|| self.write_enrolment(UNENROLLED), |_| Ok(()))
+    }
+
+    /// Tells the folder's other nodes, and its clients, where its controller now is.
+    pub fn publish(&self, address: &str) -> Result<Credentials> {
         // New keys void every user's file, so only damage or absence calls for them.
         let disk = self.disk()?;
         let file = ebbtide_persist::read(|| disk.read(FILE_NAME));

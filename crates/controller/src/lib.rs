@@ -31,10 +31,10 @@ mod tests;
 pub use answers::{Allocation, Beat, EpochStatus, LeaderRequest, Role, StoreStatus, View};
 pub use dashboard::{DashboardQuery, Filter};
 pub use environment::{Environment, Probe, Request};
-pub use log::{Log, LogFile};
+pub use log::{LedgerId, Log, LogFile, RELEASED_LEDGER};
 pub use placement::{PROCESS_BYTES, overhead_bytes};
 pub use queue::MoveReason;
-pub use raft::Message;
+pub use raft::{LogId, Message};
 pub use rejoin::{ClusterRecord, RaftStatus, Survey};
 pub use roster::Roster;
 
@@ -46,7 +46,7 @@ use ebbtide_protocol::{Error, Result};
 use ledger::{Applied, Command, Ledger, NodeId, Stamp};
 use openraft::storage::RaftLogStorage;
 use openraft::{BasicNode, ReadPolicy};
-use raft::{LogId, Proposal, Raft};
+use raft::{Proposal, Raft};
 use schedule::SoftState;
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, OnceLock};
@@ -98,15 +98,23 @@ impl Controller {
         }
     }
 
-    /// Returns only when the log can no longer be written.
-    pub async fn run(&self, founder: bool, record: impl Fn() -> ClusterRecord) -> Error {
+    /// Returns only when the log can no longer be written. It makes the first log if `founders` gives
+    /// its voters.
+    pub async fn run(
+        &self,
+        founders: impl Future<Output = Option<BTreeMap<NodeId, String>>>,
+        record: impl Fn() -> ClusterRecord,
+    ) -> Error {
         let raft = match self.start(&record).await {
             Ok(raft) => raft,
             Err(error) => return error,
         };
         let work = async {
-            if founder {
-                self.found(raft, &record).await;
+            if let Some(founders) = founders.await {
+                let voters =
+                    founders.into_iter().map(|(id, address)| (id, BasicNode::new(address)));
+                // It fails only if a leader has reached this node first, or the log cannot be written.
+                _ = raft.initialize(BTreeMap::from_iter(voters)).await;
             }
             self.catch_up(raft, &record).await;
             futures::join!(
@@ -142,34 +150,6 @@ impl Controller {
         }
         let raft = raft::start(self.log.clone(), self.ledger.clone(), self.node.clone()).await?;
         Ok(self.raft.get_or_init(|| raft))
-    }
-
-    /// Makes the first log, unless there has ever been one.
-    async fn found(&self, raft: &Raft, record: impl Fn() -> ClusterRecord) {
-        let mut awaited = String::new();
-        while self.log.last().is_none() {
-            let founders = match self.voters {
-                1 => Some([(self.log.id(), self.node.address().to_owned())].into()),
-                _ => {
-                    let survey = Survey::take(&*self.node, record(), 1).await;
-                    let silent = survey.silent().join(", ");
-                    if silent != awaited && !silent.is_empty() {
-                        tracing::info!(event = "awaiting_controllers", silent);
-                        awaited = silent;
-                    }
-                    survey.founders()
-                }
-            };
-            let Some(founders) = founders else {
-                sleep(SURVEY_INTERVAL).await;
-                continue;
-            };
-            let voters: BTreeMap<_, _> =
-                founders.into_iter().map(|(id, address)| (id, BasicNode::new(address))).collect();
-            // It fails only if a leader has reached this node first, or the log cannot be written.
-            _ = raft.initialize(voters).await;
-            return;
-        }
     }
 
     async fn catch_up(&self, raft: &Raft, record: impl Fn() -> ClusterRecord) {

@@ -6,6 +6,7 @@ use ebbtide_persist::{Verdict, unknown};
 use ebbtide_protocol::stored::{self, Stored, unseal};
 use ebbtide_protocol::timeouts::{LOG_PATIENCE, WRITES_REMEMBERED};
 use ebbtide_store::blocking;
+use openraft::EntryPayload;
 use openraft::storage::{IOFlushed, LogState, RaftLogReader, RaftLogStorage};
 use redb::{Database, ReadableTable, StorageBackend, Table, TableDefinition};
 use serde::{Deserialize, Serialize};
@@ -28,6 +29,11 @@ const WRITES_TIMED: usize = 9;
 
 type Records<'a> = Table<'a, u64, &'static [u8]>;
 
+/// Drawn when a ledger is founded.
+pub type LedgerId = u64;
+/// That of every ledger which was founded before they had ids.
+pub const RELEASED_LEDGER: LedgerId = 0;
+
 /// Where a log is kept.
 pub trait LogFile {
     /// Makes an empty file if there is none.
@@ -35,10 +41,16 @@ pub trait LogFile {
     fn put_aside(&self) -> io::Result<()>;
 }
 
+/// Fails once the log may have passed to another node.
+type Fence = Arc<dyn Fn() -> io::Result<()> + Send + Sync>;
+
 #[derive(Clone)]
 pub struct Log {
     database: Arc<Database>,
+    fence: Fence,
     memory: Arc<Mutex<Memory>>,
+    /// Held while the head is changed.
+    heading: Arc<Mutex<()>>,
     /// Whether it was made just now, so that its node can have promised nothing.
     pub(crate) is_new: bool,
 }
@@ -56,6 +68,15 @@ pub struct Head {
     id: NodeId,
     vote: Option<Vote>,
     purged: Option<LogId>,
+    ledger: Option<LedgerId>,
+    /// Where the node was when it had this id.
+    address: Option<String>,
+}
+
+impl Head {
+    fn new(id: NodeId) -> Self {
+        Self { id, vote: None, purged: None, ledger: None, address: None }
+    }
 }
 
 impl Log {
@@ -89,7 +110,7 @@ impl Log {
         // Without this, and without two-phase commits, redb hides damage to the newest entry.
         builder.set_check_integrity_on_open(true).set_cache_size(16 << 20);
         let database = builder.create_with_backend(backend).map_err(from_redb)?;
-        let head = Head { id: new_id, vote: None, purged: None };
+        let head = Head::new(new_id);
         let mut memory =
             Memory { head, entries: BTreeMap::new(), image: None, writes: VecDeque::new() };
         let mut is_new = true;
@@ -104,7 +125,103 @@ impl Log {
             }
             insert(records, HEAD, &memory.head)
         })?;
-        Ok(Self { database: Arc::new(database), memory: Arc::new(Mutex::new(memory)), is_new })
+        let (database, memory) = (Arc::new(database), Arc::new(Mutex::new(memory)));
+        Ok(Self { database, fence: Arc::new(|| Ok(())), memory, heading: Arc::default(), is_new })
+    }
+
+    /// No write is begun, or counts as done, unless `fence` shows the log to be still this node's.
+    pub fn fenced(self, fence: impl Fn() -> io::Result<()> + Send + Sync + 'static) -> Self {
+        Self { fence: Arc::new(fence), ..self }
+    }
+
+    fn commit(
+        &self,
+        change: impl FnOnce(&mut Records) -> Result<(), redb::Error>,
+    ) -> io::Result<()> {
+        blocking(|| {
+            (self.fence)()?;
+            commit(&self.database, change)?;
+            (self.fence)()
+        })
+    }
+
+    /// The ledger whose entries it holds, if it holds any.
+    pub fn ledger(&self) -> Option<LedgerId> {
+        self.last().map(|_| self.bond().unwrap_or(RELEASED_LEDGER))
+    }
+
+    /// The ledger that it was last bound to.
+    pub fn bond(&self) -> Option<LedgerId> {
+        self.memory().head.ledger
+    }
+
+    /// Says whose entries it is about to get. Once it has any, that is settled.
+    pub fn bind(&self, ledger: LedgerId) -> io::Result<()> {
+        if self.last().is_some() || self.bond() == Some(ledger) {
+            return Ok(());
+        }
+        self.change_head(|head| head.ledger = Some(ledger), |_| Ok(()))
+    }
+
+    /// Where the other controllers call this one. Older logs say so only in their list of voters.
+    pub fn address(&self) -> Option<String> {
+        let Memory { head, entries, image, .. } = &*self.memory();
+        let logged = entries.values().rev().filter_map(|entry| match &entry.payload {
+            EntryPayload::Membership(group) => Some(group),
+            _ => None,
+        });
+        let mut groups = logged.chain(image.as_ref().map(Image::membership));
+        head.address
+            .clone()
+            .or_else(|| groups.find_map(|g| Some(g.get_node(&head.id)?.addr.clone())))
+    }
+
+    pub fn set_address(&self, address: &str) -> io::Result<()> {
+        if self.memory().head.address.as_deref() == Some(address) {
+            return Ok(());
+        }
+        self.change_head(|head| head.address = Some(address.into()), |_| Ok(()))
+    }
+
+    /// Empties the log, for a node that is to be a new one. No controller may be running on it.
+    pub fn renew(&self, id: NodeId, address: &str) -> io::Result<()> {
+        let renew = |head: &mut Head| {
+            *head = Head { ledger: head.ledger, address: Some(address.into()), ..Head::new(id) }
+        };
+        self.change_head(renew, |records| Ok(records.retain(|_, _| false)?))?;
+        let mut memory = self.memory();
+        (memory.entries, memory.image) = Default::default();
+        Ok(())
+    }
+
+    /// Whether this log's history is known not to include that entry.
+    pub fn lacks(&self, entry: LogId) -> bool {
+        let last = self.last();
+        let memory = self.memory();
+        match memory.entries.get(&entry.index) {
+            Some(ours) => ours.log_id != entry,
+            None if last.is_none_or(|last| last.index < entry.index) => true,
+            None => memory.image.as_ref().is_some_and(|image| image.lacks(entry)),
+        }
+    }
+
+    /// Makes both changes, or neither.
+    fn change_head(
+        &self,
+        change: impl FnOnce(&mut Head),
+        also: impl FnOnce(&mut Records) -> Result<(), redb::Error>,
+    ) -> io::Result<()> {
+        blocking(|| {
+            let _turn = self.heading.lock().unwrap();
+            let mut head = self.memory().head.clone();
+            change(&mut head);
+            self.commit(|records| {
+                also(records)?;
+                insert(records, HEAD, &head)
+            })?;
+            self.memory().head = head;
+            Ok(())
+        })
     }
 
     pub fn id(&self) -> NodeId {
@@ -135,7 +252,7 @@ impl Log {
     }
 
     pub(super) fn save_image(&self, image: Image) -> io::Result<()> {
-        commit(&self.database, |records| {
+        self.commit(|records| {
             // A snapshot that was built slowly must not replace one that was installed meanwhile.
             let mut memory = self.memory();
             let stale = memory.image.as_ref().is_some_and(|old| old.applied() > image.applied());
@@ -174,10 +291,7 @@ impl RaftLogStorage<Types> for Log {
     }
 
     async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
-        let head = Head { vote: Some(*vote), ..self.memory().head };
-        commit(&self.database, |records| insert(records, HEAD, &head))?;
-        self.memory().head = head;
-        Ok(())
+        self.change_head(|head| head.vote = Some(*vote), |_| Ok(()))
     }
 
     async fn append<I>(&mut self, entries: I, callback: IOFlushed<Types>) -> io::Result<()>
@@ -186,7 +300,7 @@ impl RaftLogStorage<Types> for Log {
     {
         let entries: Vec<_> = entries.into_iter().map(|e| (e.log_id.index, e)).collect();
         let began = Instant::now();
-        commit(&self.database, |records| {
+        self.commit(|records| {
             entries.iter().try_for_each(|(index, entry)| insert(records, *index, entry))
         })?;
         let mut memory = self.memory();
@@ -200,20 +314,17 @@ impl RaftLogStorage<Types> for Log {
 
     async fn truncate_after(&mut self, last: Option<LogId>) -> io::Result<()> {
         let first = last.map_or(0, |last| last.index + 1);
-        commit(&self.database, |records| Ok(records.retain_in(first..IMAGE, |_, _| false)?))?;
+        self.commit(|records| Ok(records.retain_in(first..IMAGE, |_, _| false)?))?;
         self.memory().entries.split_off(&first);
         Ok(())
     }
 
     async fn purge(&mut self, last: LogId) -> io::Result<()> {
-        let head = Head { purged: Some(last), ..self.memory().head };
-        commit(&self.database, |records| {
-            records.retain_in(..=last.index, |_, _| false)?;
-            insert(records, HEAD, &head)
-        })?;
+        let drop_entries =
+            |records: &mut Records| Ok(records.retain_in(..=last.index, |_, _| false)?);
+        self.change_head(|head| head.purged = Some(last), drop_entries)?;
         let mut memory = self.memory();
         memory.entries = memory.entries.split_off(&(last.index + 1));
-        memory.head = head;
         Ok(())
     }
 }
@@ -270,3 +381,6 @@ fn from_redb(error: impl Into<redb::Error>) -> io::Error {
 fn damaged(why: impl std::fmt::Display) -> io::Error {
     ebbtide_persist::damaged(format!("the controller's log is damaged: {why}"))
 }
+
+#[cfg(test)]
+pub(crate) mod tests;

@@ -32,7 +32,10 @@ pub type Raft = openraft::Raft<Types, Machine>;
 pub type Entry = EntryOf<Types>;
 pub type LogId = LogIdOf<Types>;
 pub type Vote = VoteOf<Types>;
-type Snapshot = SnapshotOf<Types, Bytes>;
+type Membership = openraft::Membership<NodeId, BasicNode>;
+type Snapshot = SnapshotOf<Types, Image>;
+
+const TERMS_KEPT: usize = 256;
 
 /// A later release applies the logged ones again, and must come to the same ledger. So a command
 /// keeps its meaning for good, and whatever it takes from its build is written in it.
@@ -70,7 +73,7 @@ pub async fn start(
         max_in_snapshot_log_to_keep: 100,
         ..Config::default()
     };
-    let mut machine = Machine { log: log.clone(), ledger, meta: Default::default() };
+    let mut machine = Machine::new(log.clone(), ledger);
     if let Some(image) = log.image() {
         machine.restore(&image)?;
     }
@@ -83,9 +86,22 @@ pub async fn start(
 pub struct Image {
     meta: SnapshotMetaOf<Types>,
     ledger: Bytes,
+    /// The first entry of each of the latest terms.
+    #[serde(default)]
+    terms: Vec<LogId>,
 }
 
 impl Image {
+    pub fn membership(&self) -> &Membership {
+        self.meta.last_membership.membership()
+    }
+
+    /// Whether the history that it stands for is known not to include an entry of its time.
+    pub fn lacks(&self, entry: LogId) -> bool {
+        let term = self.terms.iter().rfind(|first| first.index <= entry.index);
+        term.is_some_and(|first| first.leader_id != entry.leader_id)
+    }
+
     pub fn applied(&self) -> Option<LogId> {
         self.meta.last_log_id
     }
@@ -93,7 +109,7 @@ impl Image {
 
 impl From<Image> for Snapshot {
     fn from(image: Image) -> Self {
-        Self { meta: image.meta, snapshot: image.ledger }
+        Self { meta: image.meta.clone(), snapshot: image }
     }
 }
 
@@ -101,18 +117,23 @@ pub struct Machine {
     log: Log,
     ledger: watch::Sender<Ledger>,
     meta: SnapshotMetaOf<Types>,
+    terms: Vec<LogId>,
 }
 
 impl Machine {
+    pub fn new(log: Log, ledger: watch::Sender<Ledger>) -> Self {
+        Self { log, ledger, meta: Default::default(), terms: Vec::new() }
+    }
+
     fn restore(&mut self, image: &Image) -> Result<()> {
         self.ledger.send_replace(stored::decode(&image.ledger)?);
-        self.meta = image.meta.clone();
+        (self.meta, self.terms) = (image.meta.clone(), image.terms.clone());
         Ok(())
     }
 }
 
 impl RaftStateMachine<Types> for Machine {
-    type SnapshotData = Bytes;
+    type SnapshotData = Image;
     type SnapshotBuilder = Builder;
 
     async fn applied_state(&mut self) -> io::Result<(Option<LogId>, StoredMembershipOf<Types>)> {
@@ -124,7 +145,11 @@ impl RaftStateMachine<Types> for Machine {
         S: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + Send,
     {
         while let Some((entry, responder)) = entries.try_next().await? {
-            self.meta.last_log_id = Some(entry.log_id);
+            let before = self.meta.last_log_id.replace(entry.log_id);
+            if before.is_none_or(|before| before.leader_id != entry.log_id.leader_id) {
+                self.terms.push(entry.log_id);
+                self.terms.drain(..self.terms.len().saturating_sub(TERMS_KEPT));
+            }
             let mut applied = Ok(Applied::Done);
             match entry.payload {
                 EntryPayload::Blank => {}
@@ -149,15 +174,16 @@ impl RaftStateMachine<Types> for Machine {
 
     async fn get_snapshot_builder(&mut self) -> Builder {
         let ledger = stored::encode(&*self.ledger.borrow());
-        Builder { log: self.log.clone(), image: Image { meta: self.meta.clone(), ledger } }
+        let image = Image { meta: self.meta.clone(), ledger, terms: self.terms.clone() };
+        Builder { log: self.log.clone(), image }
     }
 
     async fn install_snapshot(
         &mut self,
         meta: &SnapshotMetaOf<Types>,
-        ledger: Bytes,
+        image: Image,
     ) -> io::Result<()> {
-        let image = Image { meta: meta.clone(), ledger };
+        let image = Image { meta: meta.clone(), ..image };
         self.restore(&image).map_err(io::Error::other)?;
         self.log.save_image(image)
     }
@@ -173,7 +199,7 @@ pub struct Builder {
 }
 
 impl RaftSnapshotBuilder<Types> for Builder {
-    type SnapshotData = Bytes;
+    type SnapshotData = Image;
 
     async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
         self.log.save_image(self.image.clone())?;
@@ -263,7 +289,7 @@ impl Link {
 }
 
 impl RaftNetworkV2<Types> for Link {
-    type SnapshotData = Bytes;
+    type SnapshotData = Image;
 
     async fn append_entries(
         &mut self,
@@ -304,7 +330,6 @@ impl RaftNetworkV2<Types> for Link {
         _cancel: impl Future<Output = ReplicationClosed> + Send + 'static,
         option: RPCOption,
     ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
-        let image = Image { meta: snapshot.meta, ledger: snapshot.snapshot };
-        Ok(self.send(Message::Install(vote, image), option).await?)
+        Ok(self.send(Message::Install(vote, snapshot.snapshot), option).await?)
     }
 }

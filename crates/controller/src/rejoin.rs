@@ -6,6 +6,7 @@
 //! highest vote, and helps to elect nobody, itself included, whose log falls short.
 
 use super::ledger::NodeId;
+use super::log::LedgerId;
 use super::raft::{LogId, Vote};
 use super::{Environment, Request};
 use ebbtide_protocol::timeouts::SURVEY_PATIENCE;
@@ -26,6 +27,17 @@ pub struct ClusterRecord {
 }
 
 impl ClusterRecord {
+    /// How many controllers the cluster is to have. A file whose addresses have been edited, as a
+    /// client's may be, makes no cluster of several into one that has a lone controller.
+    pub fn voters(&self, founders: usize) -> usize {
+        match (self.controllers.len(), founders) {
+            (1, _) => 1,
+            (_, 3 | 5) => founders,
+            (..=4, _) => 3,
+            _ => 5,
+        }
+    }
+
     /// With only as many members as a survey asks, drawn so that not all nodes ask the same.
     pub fn abridged(&self, draw: u64) -> Self {
         let (head, tail) = self.members.split_at(draw as usize % self.members.len().max(1));
@@ -38,6 +50,7 @@ impl ClusterRecord {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RaftStatus {
     pub id: NodeId,
+    pub ledger: Option<LedgerId>,
     pub vote: Option<Vote>,
     pub last_entry: Option<LogId>,
     pub record: ClusterRecord,
@@ -46,6 +59,8 @@ pub struct RaftStatus {
 /// The statuses of the nodes that answered, by address.
 pub struct Survey {
     pub controllers: Vec<String>,
+    /// The other nodes that were asked.
+    witnesses: Vec<String>,
     heard: BTreeMap<String, RaftStatus>,
 }
 
@@ -53,20 +68,20 @@ impl Survey {
     pub async fn take(node: &dyn Environment, mut record: ClusterRecord, slack: u32) -> Self {
         loop {
             let others = record.members.iter().filter(|m| !record.controllers.contains(m));
-            let asks =
-                record.controllers.iter().chain(others.take(WITNESSES)).map(|address| async {
-                    let status = node
-                        .call::<RaftStatus>(address, Request::RaftStatus, SURVEY_PATIENCE * slack)
-                        .await;
-                    Some((address.clone(), status.ok()?))
-                });
+            let witnesses = Vec::from_iter(others.take(WITNESSES).cloned());
+            let asks = record.controllers.iter().chain(&witnesses).map(|address| async {
+                let status = node
+                    .call::<RaftStatus>(address, Request::RaftStatus, SURVEY_PATIENCE * slack)
+                    .await;
+                Some((address.clone(), status.ok()?))
+            });
             let asks: Vec<_> = asks.collect();
             let heard: BTreeMap<_, _> =
                 futures::future::join_all(asks).await.into_iter().flatten().collect();
             let newest = heard.values().map(|t| &t.record).max_by_key(|m| m.committed);
             match newest.filter(|newest| newest.committed > record.committed) {
                 Some(newest) if newest.controllers != record.controllers => record = newest.clone(),
-                _ => return Self { controllers: record.controllers, heard },
+                _ => return Self { controllers: record.controllers, witnesses, heard },
             }
         }
     }
@@ -80,9 +95,13 @@ impl Survey {
         self.of_controllers().count() == self.controllers.len()
     }
 
-    /// The controllers that did not answer.
+    pub fn members_heard(&self) -> Vec<String> {
+        self.heard.keys().cloned().collect()
+    }
+
+    /// The nodes that did not answer.
     pub fn silent(&self) -> Vec<String> {
-        let addresses = self.controllers.iter();
+        let addresses = self.controllers.iter().chain(&self.witnesses);
         addresses.filter(|&address| !self.heard.contains_key(address)).cloned().collect()
     }
 
@@ -104,10 +123,26 @@ impl Survey {
         Some(Vote::new(term + u64::from(node == me), node))
     }
 
-    /// The controllers' ids, if they have all answered and nobody has ever seen a log.
+    /// A lone controller, if it may found a ledger in place of one that it has lost. Half of the
+    /// other nodes will do once it `has_waited`, provided that they remember that ledger.
+    pub fn successor(&self, me: &str, has_waited: bool) -> Option<BTreeMap<NodeId, String>> {
+        let others = self.witnesses.iter().filter_map(|address| self.heard.get(address));
+        let remembering = others.filter(|status| status.ledger.is_some()).count();
+        let has_enough =
+            self.silent().is_empty() || (has_waited && 2 * remembering >= self.witnesses.len());
+        let is_lost =
+            self.controllers == [me] && self.heard.values().all(|s| s.last_entry.is_none());
+        let id = self.heard.get(me)?.id;
+        (has_enough && is_lost).then(|| [(id, me.into())].into())
+    }
+
+    /// The controllers' ids, if every node has answered and none has ever been part of a ledger.
     pub fn founders(&self) -> Option<BTreeMap<NodeId, String>> {
         let ids = self.of_controllers().map(|status| status.id);
-        (self.heard_all() && self.floor().is_none())
+        (self.silent().is_empty() && self.heard.values().all(|status| status.ledger.is_none()))
             .then(|| ids.zip(self.controllers.iter().cloned()).collect())
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -1,6 +1,7 @@
 //! Requests between nodes.
 
 use super::Node;
+use super::identity::{Letter, Reply, are_strangers};
 use super::worker_group::Task;
 use crate::Host;
 use async_trait::async_trait;
@@ -24,6 +25,9 @@ pub enum Request {
     RaftStatus,
     /// Any node answers it.
     Ping,
+    Greet(super::founding::Greeting),
+    /// Gives the revocations that the node knows of.
+    Revoked,
     /// Gives whether a controller leads, as soon as it does, or after a while.
     UntilLeading,
     Fitness(Vec<String>),
@@ -80,14 +84,18 @@ impl Calls {
         request: Request,
     ) -> futures::future::BoxFuture<'a, Result<Bytes>> {
         Box::pin(async move {
-            if address == self.address
-                && let Some(node) = self.node.upgrade()
-            {
-                return node.handle(request).await;
-            }
-            let reply = self.host.call(address, wire::encode(&request)).await;
-            wire::decode(&reply.at(format_args!("node {address}"))?)?
+            let node = self.node()?;
+            let post = |letter| self.post(&node, letter);
+            node.exchange(address, request, post).await
         })
+    }
+
+    async fn post(&self, node: &Node, letter: Letter) -> Result<Reply> {
+        if letter.to == self.address {
+            return Ok(node.answer(letter).await);
+        }
+        let reply = self.host.call(&letter.to, wire::encode(&letter)).await;
+        wire::decode(&reply.at(format_args!("node {}", letter.to))?)?
     }
 }
 
@@ -131,9 +139,15 @@ impl Environment for Calls {
         request: controller::Request,
         patience: Duration,
     ) -> Probe {
-        let request = Request::from(request);
-        let reply = tokio::time::timeout(patience, self.host.call(address, wire::encode(&request)));
+        let Ok(node) = self.node() else { return Probe::Unanswered };
+        let letter = node.letter(address, request.into());
+        let is_stranger = |reply: &[u8]| match wire::decode::<Result<Reply>>(reply) {
+            Ok(Ok(reply)) => are_strangers(reply.ledger, letter.ledger),
+            _ => false,
+        };
+        let reply = tokio::time::timeout(patience, self.host.call(address, wire::encode(&letter)));
         match reply.await {
+            Ok(Ok(reply)) if is_stranger(&reply) => Probe::Refused,
             Ok(Ok(_)) => Probe::Answered,
             Ok(Err(error)) if error.kind() == ErrorKind::ConnectionRefused => Probe::Refused,
             _ => Probe::Unanswered,

@@ -68,8 +68,9 @@ impl Node {
     /// Ends the epochs that are over before it begins the new ones, whose memory they hold.
     fn obey(self: &Arc<Self>, mut view: View) {
         self.known.send_modify(|known| {
-            // A lone controller that has lost its disk starts afresh, perhaps with a slow clock.
-            if view.stamp < known.view.stamp && self.founders.len() > 1 {
+            // A ledger that is new, or has gone back, may have lower stamps than the node has heard.
+            if view.stamp < known.view.stamp && known.record.committed.is_some() && self.voters > 1
+            {
                 return;
             }
             if let Some(delta) = view.roster.take() {
@@ -78,10 +79,13 @@ impl Node {
                 known.record.members = addresses.collect();
             }
             known.record.committed = view.committed;
-            if self.founders.len() > 1 {
-                let addresses: BTreeSet<_> = view.voters.values().cloned().collect();
-                known.record.controllers = addresses.into_iter().collect();
-            }
+            // A lone controller may move, which its own log does not note.
+            let address = |(id, logged): (&_, &String)| {
+                let member = known.roster.members.iter().find(|member| member.id == *id);
+                member.filter(|_| view.voters.len() == 1).map_or(logged, |m| &m.address).clone()
+            };
+            let addresses: BTreeSet<_> = view.voters.iter().map(address).collect();
+            known.record.controllers = addresses.into_iter().collect();
             for (_, worker_group) in
                 known.worker_groups.extract_if(.., |id, _| !view.roles.contains_key(id))
             {
@@ -181,7 +185,7 @@ impl Node {
     }
 
     async fn find_leader(&self, slack: u32) -> Result<String> {
-        let record = self.record();
+        let record = self.acquainted_record();
         let mut usual: BTreeSet<_> =
             record.controllers.iter().chain(&self.founders).cloned().collect();
         // A controller may be elected before any heartbeat has told of it.
@@ -196,7 +200,7 @@ impl Node {
         let heard = self.known.borrow().heard;
         let is_recent =
             heard.is_some_and(|heard| heard.elapsed() < ELECTION_PATIENCE * (slack - 1));
-        if self.founders.len() == 1 || is_recent {
+        if (self.voters == 1 && record.committed.is_some()) || self.shared_disk || is_recent {
             return self.first_to_lead(usual, slack).await;
         }
         let searches: [futures::future::BoxFuture<_>; 2] =

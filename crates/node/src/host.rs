@@ -96,4 +96,9 @@ pub struct Setup {
     pub place: String,
     /// Without a log of its own, a node cannot become a controller.
     pub log: Option<Log>,
+    /// What the node last gave out, if that has been kept.
+    pub keepsake: Option<crate::Keepsake>,
+    /// Whether the cluster is known to have no nodes but those in the keepsake, so that a founder
+    /// need not wait to be greeted.
+    pub knows_all: bool,
 }

@@ -14,8 +14,10 @@ mod checkpoints;
 mod compiled;
 mod compilers;
 mod epoch_error;
+mod founding;
 mod heartbeat;
 mod host;
+mod identity;
 mod inputs;
 mod lead;
 mod merging;
@@ -34,6 +36,7 @@ mod worker_group;
 mod worker_process;
 
 pub use calls::Request;
+pub use founding::Keepsake;
 pub use host::{Host, ScratchFile, Setup, Unnamed, WorkerLink};
 pub use tree::FAN_OUT;
 pub use uploads::check_room;
@@ -42,11 +45,11 @@ use bytes::Bytes;
 use calls::Calls;
 use ebbtide_controller::ledger::{Member, Stamp};
 use ebbtide_controller::metrics::METRICS;
-use ebbtide_controller::{ClusterRecord, Controller, RaftStatus, Roster, StoreStatus, View};
+use ebbtide_controller::{ClusterRecord, Controller, Log, RaftStatus, Roster, StoreStatus, View};
 use ebbtide_protocol::timeouts::RECORD_INTERVAL;
 use ebbtide_protocol::{At, Error, Result, scaling, stored, wire};
 use ebbtide_store::{Copies, Disk, Shelf, Store};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex};
 use tokio::sync::watch;
 use tokio::time::sleep;
@@ -57,12 +60,24 @@ const RECORD_FILE: &str = "memento";
 ebbtide_protocol::stored_roots! {
     "manifest": checkpoints::Manifest,
     "list of revoked users": revocations::Revoked,
+    "allegiance": identity::Allegiance,
+    "keepsake": Keepsake,
 }
 
 pub struct Node {
     host: Arc<dyn Host>,
     me: Member,
     founders: Vec<String>,
+    /// How many controllers the cluster keeps.
+    voters: usize,
+    identity: identity::Identity,
+    /// The nodes of its cluster that a node with no record of its own has learnt of.
+    acquaintances: Mutex<BTreeSet<String>>,
+    knows_all: bool,
+    /// A log that was written at another address.
+    displaced_log: Option<Log>,
+    /// Why the node cannot go on.
+    failure: watch::Sender<Option<Error>>,
     calls: Calls,
     disk: Arc<dyn Disk>,
     shared_disk: bool,
@@ -96,7 +111,18 @@ struct Known {
 impl Node {
     /// Its disk has been [claimed](stored::claim).
     pub fn new(setup: Setup) -> Result<Arc<Self>> {
-        let Setup { host, address, capacity, founders, disk, shared_disk, place, log } = setup;
+        let Setup {
+            host,
+            address,
+            capacity,
+            founders,
+            disk,
+            shared_disk,
+            place,
+            log,
+            keepsake,
+            knows_all,
+        } = setup;
         let kept = stored::unless_damaged(stored::read(&*disk, RECORD_FILE)).needed_at(&place)?;
         let record = kept.unwrap_or_else(|| ClusterRecord {
             controllers: founders.clone(),
@@ -104,7 +130,19 @@ impl Node {
         });
         let is_alone = founders == [&*address] && log.as_ref().is_some_and(|l| l.last().is_none());
         let revocations = revocations::Revocations::read(&*disk, &place, is_alone)?;
-        let boot = host.random();
+        let Keepsake { members: acquaintances, revoked } = keepsake.unwrap_or_default();
+        revocations.add(revoked, None)?;
+        let (boot, voters) = (host.random(), record.voters(founders.len()));
+        let identity =
+            identity::Identity::read(&*disk, &place, log.as_ref(), &record, voters == 1)?;
+        let may_move = voters == 1 && founders == [&*address];
+        let (log, displaced_log) = match log {
+            Some(log) if shared_disk => (Some(log), None),
+            Some(log) if identity::settle(&log, &address, boot, may_move).needed_at(&place)? => {
+                (Some(log), None)
+            }
+            displaced => (None, displaced),
+        };
         let id = log.as_ref().map_or(boot, |log| log.id());
         Ok(Arc::new_cyclic(|node| {
             let calls = Calls {
@@ -114,8 +152,7 @@ impl Node {
                 shared_disk,
             };
             Self {
-                controller: log
-                    .map(|log| Controller::new(log, Arc::new(calls.clone()), founders.len())),
+                controller: log.map(|log| Controller::new(log, Arc::new(calls.clone()), voters)),
                 store: Store::new(Arc::new(calls.clone()), address.clone()),
                 shelf: Arc::new(Shelf::new(disk.clone(), place)),
                 me: Member { id, boot, address, capacity, down_since: None },
@@ -131,6 +168,12 @@ impl Node {
                 revocations,
                 host,
                 founders,
+                voters,
+                identity,
+                acquaintances: acquaintances.into(),
+                knows_all,
+                displaced_log,
+                failure: watch::Sender::default(),
                 calls,
                 disk,
                 shared_disk,
@@ -141,9 +184,13 @@ impl Node {
     /// Returns only if the node cannot go on.
     pub async fn run(self: &Arc<Self>) -> Error {
         let control = async {
-            let Some(controller) = &self.controller else { return std::future::pending().await };
-            let founder = self.founders.first() == Some(&self.me.address);
-            controller.run(founder, || self.record()).await
+            match (&self.controller, &self.displaced_log) {
+                (Some(controller), _) => {
+                    controller.run(self.founders(&controller.log), || self.record()).await
+                }
+                (None, Some(log)) => self.start_anew(log).await,
+                (None, None) => std::future::pending().await,
+            }
         };
         // Tasks of their own, so that a slow disk holds up no heartbeat.
         let mut chores = tokio::task::JoinSet::new();
@@ -153,20 +200,24 @@ impl Node {
         chores.spawn(self.clone().keep_revocations());
         if !self.shared_disk {
             chores.spawn(self.clone().remember());
+            chores.spawn(self.clone().greet_founders());
         }
-        if !self.shared_disk || self.controller.is_some() {
+        if self.keeps_disk() {
             chores.spawn(self.clone().keep_shelf());
         }
+        let mut failure = self.failure.subscribe();
         tokio::select! {
             biased;
             error = control => error,
+            Ok(error) = failure.wait_for(Option::is_some) => error.clone().expect("it was awaited"),
             Some(Err(panic)) = chores.join_next() => Error::unavailable(panic),
         }
     }
 
     /// Answers another node.
     pub async fn serve(&self, request: Bytes) -> Bytes {
-        let reply = wire::encode(&async { self.handle(wire::decode(&request)?).await }.await);
+        let reply = async { Ok::<_, Error>(self.answer(wire::decode(&request)?).await) };
+        let reply = wire::encode(&reply.await);
         METRICS.bytes_served.with_label_values(&["in"]).inc_by(request.len() as u64);
         METRICS.bytes_served.with_label_values(&["out"]).inc_by(reply.len() as u64);
         reply
@@ -180,10 +231,17 @@ impl Node {
             Request::Raft(to, message) => controller()?.receive(to, message).await,
             Request::Leader(ask) => self.answer_as_leader(controller()?, ask).await,
             Request::RaftStatus => {
-                let log = &controller()?.log;
-                let (vote, last_entry, record) = (log.vote(), log.last(), self.record());
-                Ok(wire::encode(&RaftStatus { id: log.id(), vote, last_entry, record }))
+                let log = self.controller.as_ref().map(|controller| &controller.log);
+                Ok(wire::encode(&RaftStatus {
+                    id: self.me.id,
+                    ledger: self.ledger(),
+                    vote: log.and_then(Log::vote),
+                    last_entry: log.and_then(Log::last),
+                    record: self.record(),
+                }))
             }
+            Request::Greet(greeting) => Ok(wire::encode(&self.hear_greeting(greeting))),
+            Request::Revoked => Ok(wire::encode(&self.revocations.all())),
             Request::Ping => Ok(wire::encode(&())),
             Request::UntilLeading => Ok(wire::encode(&controller()?.until_leading().await?)),
             Request::Fitness(nodes) => Ok(wire::encode(&controller()?.fitness(&nodes).await)),
@@ -192,6 +250,11 @@ impl Node {
             Request::Shelf(request) => Ok(wire::encode(&self.shelf.serve_peer(request))),
             Request::WorkerGroup { epoch, turn, task } => self.work(epoch, turn, task).await,
         }
+    }
+
+    /// A shared disk has one writer.
+    fn keeps_disk(&self) -> bool {
+        !self.shared_disk || self.controller.is_some()
     }
 
     fn record(&self) -> ClusterRecord {
@@ -221,13 +284,18 @@ impl Node {
     }
 
     fn shelves_up(&self) -> usize {
-        self.shelves().into_values().filter(|&up| up).count()
+        let draining = self.draining();
+        self.shelves().into_iter().filter(|(node, up)| *up && !draining.contains(node)).count()
     }
 
     /// From three nodes on, two copies come before any promise, however many nodes are down.
+    /// Drained nodes take none, so draining all but one leaves one copy.
     fn copies(&self, wanted: usize) -> Copies {
         let (nodes, up) = (self.size(), self.shelves_up());
-        let required = if !self.shared_disk && nodes >= 3 { 2 } else { up.min(2) };
+        let draining = self.draining();
+        let drained = self.shelves().into_keys().filter(|node| draining.contains(node)).count();
+        let is_large = !self.shared_disk && nodes >= 3;
+        let required = if is_large { nodes.saturating_sub(drained) } else { up }.clamp(1, 2);
         Copies { required, wanted }
     }
 
@@ -248,8 +316,13 @@ impl Node {
             sleep(RECORD_INTERVAL * self.slack()).await;
             let record = whole();
             let write = || self.disk.write(RECORD_FILE, &[&stored::seal(&record)]);
-            if record != kept && ebbtide_store::blocking(write).is_ok() {
+            // A record with no allegiance beside it would pass for an earlier release's.
+            if record != kept && self.write_allegiance() && ebbtide_store::blocking(write).is_ok() {
                 kept = record;
+            }
+            if kept.voters(self.founders.len()) != self.voters {
+                let why = "its cluster has another number of controllers than its file names";
+                self.failure.send_replace(Some(Error::unavailable(why)));
             }
         }
     }

@@ -43,8 +43,12 @@ impl Revocations {
         self.known.lock().unwrap().get(user).copied()
     }
 
+    pub fn all(&self) -> Revoked {
+        self.known.lock().unwrap().clone()
+    }
+
     /// Returns once the disk, if one is given, has these too.
-    fn add(&self, news: Revoked, disk: Option<&dyn Disk>) -> Result<()> {
+    pub fn add(&self, news: Revoked, disk: Option<&dyn Disk>) -> Result<()> {
         for (user, until) in news {
             let mut known = self.known.lock().unwrap();
             known.entry(user).and_modify(|old| *old = until.max(*old)).or_insert(until);
@@ -65,9 +69,7 @@ impl Revocations {
 impl Node {
     /// The leader does this before it says that a revocation is done.
     pub(super) fn keep_revoked(&self, revoked: Revoked) -> Result<()> {
-        // A shared disk has one writer.
-        let is_ours = !self.shared_disk || self.controller.is_some();
-        self.revocations.add(revoked, is_ours.then_some(&*self.disk))
+        self.revocations.add(revoked, self.keeps_disk().then_some(&*self.disk))
     }
 
     /// Copies the ledger's revocations, and gives it back any that it has lost.

@@ -71,6 +71,9 @@ impl Node {
     }
 
     async fn fates(&self, groups: Vec<Group>, heard: Stamp) -> Result<(Vec<(Group, Fate)>, Stamp)> {
-        self.ask_leader(LeaderRequest::Fates(groups, heard)).await
+        let (mut fates, as_of): (Vec<_>, _) =
+            self.ask_leader(LeaderRequest::Fates(groups, heard)).await?;
+        self.spare_inherited(&mut fates);
+        Ok((fates, as_of))
     }
 }

@@ -12,6 +12,7 @@ mod crowds;
 mod disk;
 mod faults;
 mod keeping;
+mod operators;
 mod scenes;
 mod speeds;
 mod storage;
@@ -65,6 +66,7 @@ fn one_seed() {
             .chain(storage::SCENES)
             .chain(upgrade::SCENES)
             .chain(keeping::SCENES)
+            .chain(operators::SCENES)
             .chain(speeds::SCENES)
             .chain([(TENANTS, tenants::simulate as fn()), (STORM, faults::simulate)])
             .filter(|(name, _)| *name == scene);
@@ -89,6 +91,13 @@ fn results_go_only_as_their_owners_and_the_retention_say() {
 fn what_was_saved_is_kept_or_its_loss_is_told() {
     for (scene, _) in keeping::SCENES {
         assert_all_pass(scene, seeds(if scene == "churn" { "0..2" } else { "0..12" }));
+    }
+}
+
+#[test]
+fn a_cluster_keeps_its_identity_whatever_operators_do_to_its_machines() {
+    for (scene, _) in operators::SCENES {
+        assert_all_pass(scene, seeds("0..6"));
     }
 }
 

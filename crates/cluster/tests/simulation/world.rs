@@ -6,7 +6,7 @@ use crate::worker::{self, Workers};
 use async_trait::async_trait;
 use bytes::Bytes;
 use ebbtide_controller::Log;
-use ebbtide_node::{Host, Node, ScratchFile, Setup, WorkerLink};
+use ebbtide_node::{Host, Keepsake, Node, ScratchFile, Setup, WorkerLink};
 use ebbtide_protocol::{Capacity, Vectors, stored};
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
@@ -190,6 +190,8 @@ pub struct Machine {
     pub disk: Disk,
     pub paused: bool,
     process: Option<Process>,
+    /// Most scenes do without, as a machine does that has been installed afresh.
+    keepsake: Option<Keepsake>,
     /// When it first failed to open its disk.
     waiting_since: Option<Duration>,
 }
@@ -206,6 +208,8 @@ pub struct World {
     pub network: Network,
     pub machines: Vec<Machine>,
     pub controllers: usize,
+    /// The addresses in the nodes' file.
+    pub founders: Vec<String>,
     /// Where the users live, out of harm's way.
     pub outside: Runtime,
 }
@@ -220,7 +224,8 @@ impl World {
         network.shared().doors = vec![None; machines];
         network.shared().clock_errors_s = vec![0; machines];
         let machines = std::iter::repeat_with(Machine::default).take(machines).collect();
-        Self { network, machines, controllers, outside: runtime() }
+        let founders = (0..controllers).map(address).collect();
+        Self { network, machines, controllers, founders, outside: runtime() }
     }
 
     pub fn is_running(&self, machine: usize) -> bool {
@@ -245,11 +250,13 @@ impl World {
             }),
             address: address(machine),
             capacity: CAPACITY,
-            founders: (0..self.controllers).map(address).collect(),
+            founders: self.founders.clone(),
             disk: Arc::new(disk),
             shared_disk: false,
             place: format!("machine {machine}"),
             log: Some(log),
+            keepsake: self.machines[machine].keepsake.clone(),
+            knows_all: false,
         });
         let Ok(node) = node else { return };
         self.machines[machine].waiting_since = None;
@@ -263,6 +270,11 @@ impl World {
         });
         let life = runtime.spawn(async move { tell(liver.run().await) });
         self.machines[machine].process = Some(Process { runtime, seen: now(), node, life });
+    }
+
+    pub fn leave_keepsake(&mut self, machine: usize) {
+        let Machine { process, keepsake, .. } = &mut self.machines[machine];
+        *keepsake = process.as_ref().and_then(|process| process.node.keepsake());
     }
 
     pub fn cut_power(&mut self, machine: usize) {

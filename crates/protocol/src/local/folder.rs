@@ -141,10 +141,7 @@ impl Folder {
     /// The process of this machine that holds the folder. On a shared file system the holder may
     /// be elsewhere, and here its id is a stranger's.
     pub fn owner(&self) -> Option<Pid> {
-        let identity = |path: PathBuf| path.metadata().ok().map(|file| (file.dev(), file.ino()));
-        let (pid, lock) = (self.holder_id()?, identity(self.0.join(NODE_LOCK))?);
-        let mut open = fs::read_dir(format!("/proc/{pid}/fd")).ok()?.flatten();
-        open.any(|file| identity(file.path()) == Some(lock)).then_some(pid)
+        self.holder_id().filter(|&pid| has_open(pid, &self.0.join(NODE_LOCK)))
     }
 
     /// What the holder's own machine calls it.
@@ -175,6 +172,13 @@ impl Folder {
         let path = self.0.join(name);
         open_private(&path).at(path.display())
     }
+}
+
+/// Whether that process of this machine has this very file open.
+pub fn has_open(pid: Pid, path: &Path) -> bool {
+    let identity = |path: &Path| path.metadata().ok().map(|file| (file.dev(), file.ino()));
+    let mut open = fs::read_dir(format!("/proc/{pid}/fd")).into_iter().flatten().flatten();
+    identity(path).is_some_and(|wanted| open.any(|file| identity(&file.path()) == Some(wanted)))
 }
 
 fn open_private(path: &Path) -> io::Result<File> {

@@ -1,0 +1,148 @@
+//! Which one of a shared folder's nodes is its controller.
+//!
+//! A lock does not settle that: some file systems grant it on every machine, and its file can be
+//! deleted. So its holder also makes the next of a series of numbered files, which only one can do,
+//! and only when the maker of the last is gone. One that is wrongly taken for gone finds its file
+//! removed before it acknowledges another write.
+
+use ebbtide_protocol::credentials::{Credentials, NODE_PROTOCOL, server_name};
+use ebbtide_protocol::local::{Folder, has_open};
+use ebbtide_protocol::timeouts::TENANT_PATIENCE;
+use ebbtide_protocol::{At, Result};
+use rustix::process::Pid;
+use serde::{Deserialize, Serialize};
+use std::fs::{self, File};
+use std::io::{self, ErrorKind};
+use std::net::{TcpStream, ToSocketAddrs};
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use tempfile::NamedTempFile;
+use tokio_rustls::rustls::ClientConnection;
+
+const PREFIX: &str = "node.tenure.";
+
+/// What a numbered file says of its maker.
+#[derive(Serialize, Deserialize)]
+struct Tenant {
+    /// The same wherever `pid` means the same process.
+    machine: String,
+    pid: i32,
+    address: String,
+    /// The file's own, which a copy of the folder does not have.
+    inode: u64,
+}
+
+#[derive(Debug)]
+pub struct Tenure {
+    path: PathBuf,
+    /// Shows others on this machine that its maker lives.
+    _open: File,
+}
+
+impl Tenure {
+    /// Gives `None` while another node has it.
+    pub fn take(folder: &Folder, address: &str) -> Result<Option<Self>> {
+        let path = |number: u64| folder.path().join(format!("{PREFIX}{number}"));
+        let last = numbers(folder)?.into_iter().max();
+        let tenant = last.and_then(|last| Tenant::read(&path(last)));
+        let is_here = |tenant: &Tenant| Some(&tenant.machine) == machine().as_ref();
+        let lives = |tenant: &Tenant| match Pid::from_raw(tenant.pid).zip(last) {
+            Some((pid, last)) if is_here(tenant) => has_open(pid, &path(last)),
+            _ => tenant.address != address && answers(folder, &tenant.address),
+        };
+        if tenant.as_ref().is_some_and(lives) {
+            return Ok(None);
+        }
+        let number = last.map_or(0, |last| last + 1);
+        let tenure = match Self::make(folder, path(number), address) {
+            Err(error) if error.kind() == ErrorKind::AlreadyExists => return Ok(None),
+            made => made.at(folder)?,
+        };
+        // While this node looked, another may have had this number, and been followed by a third.
+        let all = numbers(folder)?;
+        if all.iter().any(|&other| other > number) {
+            return Ok(None);
+        }
+        for older in all.into_iter().filter(|&other| other < number) {
+            match fs::remove_file(path(older)) {
+                Err(error) if error.kind() == ErrorKind::NotFound => {}
+                removed => removed.at(folder)?,
+            }
+        }
+        if tenant.is_some_and(|tenant| !is_here(&tenant)) {
+            // Opening the log tells of whatever is wrong with it, or with the disk.
+            _ = replace_by_a_copy(folder);
+        }
+        Ok(Some(tenure))
+    }
+
+    fn make(folder: &Folder, path: PathBuf, address: &str) -> io::Result<Self> {
+        let mut file = NamedTempFile::new_in(folder.path())?;
+        let tenant = Tenant {
+            machine: machine().unwrap_or_default(),
+            pid: rustix::process::getpid().as_raw_pid(),
+            address: address.into(),
+            inode: file.as_file().metadata()?.ino(),
+        };
+        serde_json::to_writer(&mut file, &tenant)?;
+        file.as_file().sync_data()?;
+        Ok(Self { _open: file.persist_noclobber(&path)?, path })
+    }
+
+    /// Opens the file, since a network file system may answer a mere look from its cache.
+    pub fn check(&self) -> io::Result<()> {
+        File::open(&self.path).map(drop)
+    }
+
+    pub fn is_over(&self) -> bool {
+        let kinds = [ErrorKind::NotFound, ErrorKind::StaleNetworkFileHandle];
+        self.check().is_err_and(|error| kinds.contains(&error.kind()))
+    }
+}
+
+impl Tenant {
+    fn read(path: &Path) -> Option<Self> {
+        let tenant: Self = serde_json::from_slice(&fs::read(path).ok()?).ok()?;
+        (tenant.inode == path.metadata().ok()?.ino()).then_some(tenant)
+    }
+}
+
+fn numbers(folder: &Folder) -> Result<Vec<u64>> {
+    let entries = fs::read_dir(folder.path()).and_then(Iterator::collect::<io::Result<Vec<_>>>);
+    let number =
+        |entry: fs::DirEntry| entry.file_name().to_str()?.strip_prefix(PREFIX)?.parse().ok();
+    Ok(entries.at(folder)?.into_iter().filter_map(number).collect())
+}
+
+fn machine() -> Option<String> {
+    let boot = fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?;
+    Some(format!("{} {}", boot.trim(), fs::read_link("/proc/self/ns/pid").ok()?.display()))
+}
+
+/// Whether one of the folder's nodes listens there. One that is paused, or is starting, takes the
+/// call and says nothing.
+fn answers(folder: &Folder, address: &str) -> bool {
+    let mut places = address.to_socket_addrs().into_iter().flatten();
+    let connect = |place| TcpStream::connect_timeout(&place, TENANT_PATIENCE).ok();
+    let Some(mut stream) = places.find_map(connect) else { return false };
+    let Ok(tls) = Credentials::read(folder.path()).and_then(|c| c.node_tls(&[NODE_PROTOCOL]))
+    else {
+        return true;
+    };
+    let mut shake_hands = || {
+        stream.set_read_timeout(Some(TENANT_PATIENCE))?;
+        let mut call =
+            ClientConnection::new(tls.clone(), server_name()).map_err(io::Error::other)?;
+        call.complete_io(&mut stream)
+    };
+    shake_hands().err().is_none_or(|error| error.kind() == ErrorKind::WouldBlock)
+}
+
+/// Whatever a controller on another machine has yet to write then goes to a file that nobody reads.
+fn replace_by_a_copy(folder: &Folder) -> io::Result<()> {
+    let mut copy = NamedTempFile::new_in(folder.path())?;
+    io::copy(&mut File::open(folder.raft_log())?, copy.as_file_mut())?;
+    copy.as_file().sync_data()?;
+    copy.persist(folder.raft_log())?;
+    Ok(())
+}

@@ -1,0 +1,262 @@
+//! What operators do to machines: reinstalling, cloning, restoring, and starting without a disk.
+
+use crate::chance;
+use crate::disk::Contents;
+use crate::faults::{Fault, RESULT_FOLDER_END, Storm};
+use crate::storage::until;
+use crate::users::{Plan, STEPS, User, work};
+use crate::world::{address, machine_at};
+use ebbtide_node::Node;
+use ebbtide_protocol::credentials::Bearer;
+use ebbtide_protocol::{Change, Drain, JobId, Machine, Stage};
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+pub const SCENES: [(&str, fn()); 8] = [
+    ("reinstalled", reinstalled_founders_join_the_cluster),
+    ("reinstalled apart", a_second_ledger_is_not_followed),
+    ("edited", a_file_that_names_one_node_founds_nothing),
+    ("moved", a_controller_at_a_new_address_is_replaced),
+    ("cloned", a_clone_is_another_machine),
+    ("diskless", a_start_without_the_disk_costs_no_checkpoint),
+    ("restored", a_ledger_that_went_back_deletes_nothing),
+    ("revoked and wiped", a_wiped_controller_lets_no_revoked_user_in),
+];
+
+const SETTLING: Duration = Duration::from_secs(30);
+
+fn reinstalled_founders_join_the_cluster() {
+    let (mut lab, result) = Lab::with_founders_gone();
+    lab.storm.relent();
+    lab.storm.pass(SETTLING);
+    lab.assert_is_one_cluster(6, result);
+}
+
+fn a_second_ledger_is_not_followed() {
+    let (mut lab, result) = Lab::with_founders_gone();
+    let job = lab.checkpointed();
+    lab.storm.relent();
+    (0..3).for_each(|a| (3..6).for_each(|b| lab.storm.hold(Fault::Cut(a, b))));
+    lab.storm.pass(Duration::from_secs(10));
+    // Those that have lost their leader look for one among the founders.
+    (3..6).for_each(|machine| lab.storm.world.cut_power(machine));
+    lab.storm.relent();
+    lab.storm.pass(SETTLING);
+    lab.assert_resumes(job);
+    lab.fetch(result);
+}
+
+fn a_file_that_names_one_node_founds_nothing() {
+    let mut lab = Lab::new(4, 3);
+    let result = lab.save();
+    (0..4).for_each(|machine| lab.storm.world.cut_power(machine));
+    lab.storm.world.founders = vec![address(3)];
+    if chance::one_in(2) {
+        lab.storm.hold(Fault::Crash(3));
+        lab.storm.pass(SETTLING);
+        lab.wipe(3);
+        lab.storm.relent();
+    }
+    lab.storm.pass(SETTLING);
+    lab.assert_is_one_cluster(4, result);
+}
+
+fn a_controller_at_a_new_address_is_replaced() {
+    let mut lab = Lab::without_the_last(4, 3);
+    let (result, moved) = (lab.save(), chance::below(3));
+    lab.storm.relent();
+    lab.storm.hold(Fault::Crash(moved));
+    lab.copy(moved, 3);
+    lab.storm.pass(SETTLING + SETTLING);
+    lab.storm.hold(Fault::Crash((moved + 1) % 3));
+    lab.user.machines = vec![(moved + 2) % 3, 3];
+    lab.save();
+    lab.fetch(result);
+}
+
+fn a_clone_is_another_machine() {
+    let mut lab = Lab::without_the_last(5, [1, 3][chance::below(2)]);
+    let result = lab.save();
+    lab.copy(chance::below(4), 4);
+    lab.storm.relent();
+    lab.storm.pass(SETTLING);
+    lab.assert_is_one_cluster(5, result);
+    let job = lab.checkpointed();
+    let recoveries = until(&mut lab.storm, &lab.user, job, |_| true).recoveries;
+    lab.storm.pass(Duration::from_secs(5));
+    assert_eq!(until(&mut lab.storm, &lab.user, job, |_| true).recoveries, recoveries);
+}
+
+fn a_start_without_the_disk_costs_no_checkpoint() {
+    let mut lab = Lab::new(3, 1);
+    let (result, job) = (lab.save(), lab.checkpointed());
+    lab.storm.world.cut_power(0);
+    let (disk, inputs) = (lab.user.disks[0].state().contents.clone(), lab.inputs());
+    lab.wipe(0);
+    lab.storm.world.network.shared().clock_errors_s[0] = [0, -86_400][chance::below(2)];
+    lab.storm.pass(SETTLING);
+    lab.save();
+    assert!(lab.inputs().is_superset(&inputs), "the new ledger has had inputs deleted");
+    lab.storm.world.cut_power(0);
+    lab.user.disks[0].state().contents = disk;
+    lab.assert_resumes(job);
+    lab.fetch(result);
+}
+
+fn a_ledger_that_went_back_deletes_nothing() {
+    let mut lab = Lab::new(3, 1);
+    let backup = lab.user.disks[0].state().contents.clone();
+    lab.checkpointed();
+    let inputs = lab.inputs();
+    // They come back when the entries that they have heard of are long purged, or at once.
+    let is_long = chance::one_in(2);
+    (1..3).filter(|_| is_long).for_each(|machine| lab.storm.hold(Fault::Crash(machine)));
+    lab.storm.world.cut_power(0);
+    lab.user.disks[0].state().contents = backup;
+    for turn in (1..500).filter(|_| is_long) {
+        let drain = Change::Drain { address: address(2), undo: turn % 2 == 1 };
+        lab.user.machines = vec![0];
+        lab.change(drain);
+    }
+    lab.storm.relent();
+    lab.storm.pass(SETTLING + SETTLING);
+    assert!(lab.inputs().is_superset(&inputs), "the old ledger has had inputs deleted");
+}
+
+fn a_wiped_controller_lets_no_revoked_user_in() {
+    let mut lab = Lab::new(3, 1);
+    lab.change(Change::Revoke { user: "eve".into(), until: 10 });
+    lab.storm.pass(Duration::from_secs(5));
+    if chance::one_in(2) {
+        lab.storm.world.leave_keepsake(0);
+        (1..3).for_each(|machine| lab.storm.hold(Fault::Crash(machine)));
+    }
+    lab.wipe(0);
+    let user = User { machines: vec![0], ..lab.user.clone() };
+    let eve = Bearer { user: "eve".into(), granted: Some(10) };
+    let ask = async move |node: Arc<Node>| node.has_revoked(&eve).await;
+    let answer = lab.storm.world.outside.spawn(async move { user.ask(ask).await });
+    lab.storm.pass(SETTLING);
+    lab.storm.relent();
+    assert_eq!(lab.storm.complete("an answer", answer).unwrap(), Ok(true));
+}
+
+struct Lab {
+    storm: Storm,
+    user: User,
+}
+
+/// A saved job, and the checksum that it must have.
+type Promise = (JobId, String);
+
+impl Lab {
+    fn new(machines: usize, controllers: usize) -> Self {
+        let (mut storm, user) = Storm::new(machines, controllers, None);
+        storm.pass(Duration::from_secs(15));
+        Self { storm, user }
+    }
+
+    fn without_the_last(machines: usize, controllers: usize) -> Self {
+        let (mut storm, mut user) = Storm::new(machines, controllers, None);
+        storm.hold(Fault::Crash(user.machines.pop().unwrap()));
+        storm.pass(Duration::from_secs(15));
+        Self { storm, user }
+    }
+
+    /// The first three of six machines have been drained, switched off and wiped.
+    fn with_founders_gone() -> (Self, Promise) {
+        let mut lab = Self::new(6, 3);
+        let result = lab.save();
+        (0..3).for_each(|at| lab.change(Change::Drain { address: address(at), undo: false }));
+        let is_done = |m: &&Machine| m.drain == Some(Drain::Drained) && !m.controller;
+        while lab.machines().iter().filter(is_done).count() < 3 {}
+        for machine in 0..3 {
+            lab.storm.hold(Fault::Crash(machine));
+            lab.wipe(machine);
+        }
+        lab.user.machines = vec![3, 4, 5];
+        lab.storm.pass(chance::millis(0..20_000));
+        (lab, result)
+    }
+
+    fn wipe(&mut self, machine: usize) {
+        self.storm.world.cut_power(machine);
+        self.user.disks[machine].state().contents = Contents::default();
+    }
+
+    fn copy(&mut self, from: usize, to: usize) {
+        let mut contents = self.user.disks[from].state().contents.clone();
+        contents.lose_power();
+        self.user.disks[to].state().contents = contents;
+    }
+
+    fn change(&mut self, change: Change) {
+        self.storm.complete("a change", User { name: "admin", ..self.user.clone() }.change(change));
+    }
+
+    fn machines(&mut self) -> Vec<Machine> {
+        let user = self.user.clone();
+        let ask = async move { user.ask(async |node: Arc<Node>| node.machines().await).await };
+        self.storm.complete("the machines", ask).unwrap()
+    }
+
+    fn submit(&mut self, steps: u64) -> Promise {
+        let (user, work) = (self.user.clone(), work(Plan::Wait, steps));
+        let checksum = work.expected.clone().unwrap();
+        let hashes = work.spec.uploads().map(|upload| upload.hash.to_string());
+        user.excuses.uploads.lock().unwrap().extend(hashes);
+        (self.storm.complete("a submission", async move { user.submit(&work).await }), checksum)
+    }
+
+    fn save(&mut self) -> Promise {
+        let promise = self.submit(STEPS);
+        until(&mut self.storm, &self.user, promise.0, |status| status.stage == Stage::Saved);
+        self.storm.pass(Duration::from_secs(5));
+        promise
+    }
+
+    fn checkpointed(&mut self) -> JobId {
+        let job = self.submit(100 * STEPS).0;
+        until(&mut self.storm, &self.user, job, |status| status.checkpoint.is_some());
+        job
+    }
+
+    fn fetch(&mut self, (job, checksum): Promise) {
+        let user = self.user.clone();
+        self.storm.complete("a result", async move { user.result("user", job, &checksum).await });
+    }
+
+    /// The files of the uploads, on all machines but the first.
+    fn inputs(&self) -> BTreeSet<String> {
+        let files = |disk: &crate::disk::Disk| disk.state().contents.files.clone().into_keys();
+        let files = self.user.disks[1..].iter().flat_map(files);
+        let is_upload = |path: &String| {
+            let uploads = self.user.excuses.uploads.lock().unwrap();
+            !path.contains(RESULT_FOLDER_END) && uploads.iter().any(|hash| path.contains(hash))
+        };
+        let inputs = BTreeSet::from_iter(files.filter(is_upload));
+        assert!(!inputs.is_empty(), "every input has been deleted");
+        inputs
+    }
+
+    fn assert_resumes(&mut self, job: JobId) {
+        self.storm.pass(Duration::from_secs(10));
+        let runs = |status: &ebbtide_protocol::Status| status.stage == Stage::Running;
+        let status = until(&mut self.storm, &self.user, job, runs);
+        assert!(status.resumed_from.is_some(), "P4: it goes on from a checkpoint");
+    }
+
+    /// Every machine lists all as up, with as many controllers as ever, and serves the result.
+    fn assert_is_one_cluster(&mut self, size: usize, result: Promise) {
+        for machine in 0..size {
+            self.user.machines = vec![machine];
+            let machines = self.machines();
+            let up = machines.iter().filter(|m| m.up).map(|m| machine_at(&m.address));
+            assert_eq!(BTreeSet::from_iter(up), (0..size).collect(), "at machine {machine}");
+            assert_eq!(machines.iter().filter(|m| m.controller).count(), self.user.controllers);
+            self.fetch(result.clone());
+        }
+        self.user.machines = (0..size).collect();
+    }
+}

@@ -1,0 +1,122 @@
+use super::*;
+use crate::ledger::Command;
+use crate::raft::{Machine, Proposal};
+use openraft::StorageError;
+use openraft::storage::RaftLogStorageExt;
+use openraft::testing::log::{StoreBuilder, Suite};
+use redb::BackendError;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+#[derive(Clone, Debug, Default)]
+pub struct File(Arc<Mutex<Vec<u8>>>);
+
+impl File {
+    pub fn log(&self, id: NodeId) -> Log {
+        Log::open(self, id, Duration::ZERO).unwrap()
+    }
+
+    /// As a node that is killed now leaves it.
+    pub fn copy(&self) -> Self {
+        Self(Arc::new(self.0.lock().unwrap().clone().into()))
+    }
+}
+
+impl LogFile for File {
+    fn open(&self) -> io::Result<impl StorageBackend> {
+        Ok(self.clone())
+    }
+
+    fn put_aside(&self) -> io::Result<()> {
+        self.0.lock().unwrap().clear();
+        Ok(())
+    }
+}
+
+impl StorageBackend for File {
+    fn len(&self) -> Result<u64, BackendError> {
+        Ok(self.0.lock().unwrap().len() as u64)
+    }
+
+    fn read(&self, offset: u64, out: &mut [u8]) -> Result<(), BackendError> {
+        out.copy_from_slice(&self.0.lock().unwrap()[offset as usize..][..out.len()]);
+        Ok(())
+    }
+
+    fn set_len(&self, len: u64) -> Result<(), BackendError> {
+        self.0.lock().unwrap().resize(len as usize, 0);
+        Ok(())
+    }
+
+    fn sync_data(&self) -> Result<(), BackendError> {
+        Ok(())
+    }
+
+    fn write(&self, offset: u64, data: &[u8]) -> Result<(), BackendError> {
+        self.0.lock().unwrap()[offset as usize..][..data.len()].copy_from_slice(data);
+        Ok(())
+    }
+}
+
+impl StoreBuilder<Types, Log, Machine> for File {
+    async fn build(&self) -> Result<((), Log, Machine), StorageError<Types>> {
+        let log = Self::default().log(0);
+        Ok(((), log.clone(), Machine::new(log, Default::default())))
+    }
+}
+
+pub fn log_id(term: u64, index: u64) -> LogId {
+    openraft::testing::log_id::<Types>(term, 2, index)
+}
+
+pub fn entry(term: u64, index: u64) -> Entry {
+    let proposal = Proposal { stamp: index, command: Command::Down(index), by: None };
+    Entry { log_id: log_id(term, index), payload: EntryPayload::Normal(proposal) }
+}
+
+#[tokio::test]
+async fn the_log_and_the_ledger_keep_openrafts_contract() {
+    Suite::test_all(File::default()).await.unwrap();
+}
+
+/// A node that kept its id with a shorter log would break the promises that it has made.
+#[tokio::test]
+async fn damage_to_the_newest_entry_does_not_pass_for_a_write_that_was_cut_short() {
+    let file = File::default();
+    let mut log = file.log(1);
+    for index in 0..4 {
+        log.blocking_append([entry(1, index)]).await.unwrap();
+    }
+    assert_eq!(file.copy().log(2).last(), Some(log_id(1, 3)));
+
+    let (damaged, newest) = (file.copy(), stored::seal(&entry(1, 3)));
+    let at = damaged.0.lock().unwrap().windows(newest.len()).position(|bytes| bytes == newest);
+    damaged.0.lock().unwrap()[at.unwrap()] ^= 1;
+    let reopened = damaged.log(2);
+    assert_eq!((reopened.id(), reopened.last()), (2, None));
+}
+
+#[tokio::test]
+async fn a_write_does_not_count_if_the_log_has_changed_hands_meanwhile() {
+    let is_over = AtomicBool::new(false);
+    let fence = move || match is_over.swap(true, Relaxed) {
+        false => Ok(()),
+        true => Err(io::ErrorKind::NotFound.into()),
+    };
+    let file = File::default();
+    let mut log = file.log(1).fenced(fence);
+    assert!(log.save_vote(&Vote::new(1, 1)).await.is_err());
+    let before = file.copy();
+    assert!(log.save_vote(&Vote::new(2, 1)).await.is_err());
+    assert!(*file.0.lock().unwrap() == *before.0.lock().unwrap());
+}
+
+#[tokio::test]
+async fn a_log_with_entries_keeps_its_ledger() {
+    let file = File::default();
+    let mut log = file.log(1);
+    log.bind(7).unwrap();
+    assert_eq!(log.ledger(), None);
+    log.blocking_append([entry(1, 0)]).await.unwrap();
+    log.bind(8).unwrap();
+    assert_eq!(file.copy().log(2).ledger(), Some(7));
+}

@@ -1,0 +1,112 @@
+use super::*;
+use crate::ledger::Stamp;
+use crate::log::tests::{File, entry, log_id};
+use crate::{Controller, Message, Probe};
+use async_trait::async_trait;
+use bytes::Bytes;
+use ebbtide_protocol::timeouts::REJOIN_GRACE;
+use ebbtide_protocol::{Error, Result, wire};
+use ebbtide_store::{self as store, Blob, Group};
+use openraft::raft::VoteRequest;
+use openraft::storage::RaftLogStorageExt;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::time::sleep;
+
+const ME: NodeId = 1;
+
+/// The nodes that answer a survey. The controllers are `a`, which is this one, `b` and `c`.
+struct Others(BTreeMap<&'static str, RaftStatus>);
+
+fn record() -> ClusterRecord {
+    let addresses = |all: &str| all.chars().map(String::from).collect();
+    ClusterRecord { committed: None, controllers: addresses("abc"), members: addresses("abcd") }
+}
+
+fn status(last: Option<u64>, heard: Option<u64>) -> RaftStatus {
+    let record = ClusterRecord { committed: heard.map(|index| log_id(1, index)), ..record() };
+    let last_entry = last.map(|index| log_id(1, index));
+    RaftStatus { id: 0, ledger: Some(7), vote: Some(Vote::new(4, ME)), last_entry, record }
+}
+
+#[async_trait]
+impl Environment for Others {
+    fn address(&self) -> &str {
+        "a"
+    }
+
+    fn wall_clock(&self) -> Duration {
+        Duration::ZERO
+    }
+
+    fn has_shared_disk(&self) -> bool {
+        false
+    }
+
+    async fn request(&self, address: &str, _: Request, _: Duration) -> Result<Bytes> {
+        self.0.get(address).map(wire::encode).ok_or_else(Error::no_leader)
+    }
+
+    async fn probe(&self, _: &str, _: Request, _: Duration) -> Probe {
+        Probe::Unanswered
+    }
+
+    async fn keep(&self, _: Blob, _: Bytes) -> Result<()> {
+        Err(Error::no_leader())
+    }
+
+    async fn read_kept(&self, _: Blob, _: &str) -> Result<Bytes> {
+        Err(Error::no_leader())
+    }
+
+    async fn unheld(&self, _: &[Blob]) -> Option<(Stamp, BTreeMap<Group, store::Error>)> {
+        None
+    }
+}
+
+/// Comes back with a log that ends at entry 2.
+async fn restarted(
+    others: impl IntoIterator<Item = (&'static str, RaftStatus)>,
+) -> Arc<Controller> {
+    let file = File::default();
+    file.log(ME).blocking_append((0..3).map(|index| entry(1, index))).await.unwrap();
+    let others = Others(others.into_iter().chain([("a", status(Some(2), None))]).collect());
+    let controller = Arc::new(Controller::new(file.copy().log(0), Arc::new(others), 3));
+    let running = controller.clone();
+    tokio::spawn(async move { running.run(async { None }, record).await });
+    sleep(REJOIN_GRACE / 2).await;
+    controller
+}
+
+async fn hears_a_candidate(controller: &Controller, last: u64) -> bool {
+    let request = VoteRequest::new(Vote::new(9, 3), Some(log_id(1, last)));
+    controller.receive(ME, Message::Vote(request)).await.is_ok()
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_old_disk_helps_to_elect_no_log_that_is_shorter_than_another_controllers() {
+    let controller = restarted([("b", status(Some(8), None)), ("c", status(Some(2), None))]).await;
+    assert_eq!(controller.log.vote(), Some(Vote::new(5, ME)), "it may have led in term 4");
+    assert!(!hears_a_candidate(&controller, 7).await);
+    assert!(hears_a_candidate(&controller, 8).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn nor_one_that_lacks_what_any_node_has_heard_to_be_committed() {
+    let controller = restarted([("c", status(Some(2), None)), ("d", status(None, Some(8)))]).await;
+    sleep(REJOIN_GRACE).await;
+    assert!(!hears_a_candidate(&controller, 7).await);
+    assert!(hears_a_candidate(&controller, 8).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn it_waits_a_while_for_a_silent_controller_and_for_good_without_a_majority() {
+    let controller = restarted([("c", status(Some(2), None))]).await;
+    assert!(!hears_a_candidate(&controller, 2).await);
+    sleep(REJOIN_GRACE).await;
+    assert!(hears_a_candidate(&controller, 2).await);
+
+    let controller = restarted([]).await;
+    sleep(100 * REJOIN_GRACE).await;
+    assert!(!hears_a_candidate(&controller, 2).await);
+}

@@ -1,0 +1,256 @@
+//! Which ledger this node belongs to, and whose word it takes for deleting what.
+//!
+//! A cluster's key does not tell one ledger from another, since wiped controllers could found a
+//! second with it. So every request and reply names its sender's ledger, and a node deals with no
+//! other. Only a lone controller, whose log has no other copy, is followed to a new ledger.
+
+use super::{Node, Request};
+use bytes::Bytes;
+use ebbtide_controller::ledger::{NodeId, RESULT_SERIAL};
+use ebbtide_controller::{ClusterRecord, LedgerId, Log, LogId, RELEASED_LEDGER};
+use ebbtide_persist::Verdict;
+use ebbtide_protocol::{At, Error, Result, stored};
+use ebbtide_store::{Disk, Fate, Group, blocking};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Mutex;
+
+const FILE: &str = "allegiance";
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Allegiance {
+    ledger: Option<LedgerId>,
+    /// The groups that the ledger may never have heard of, each with the one that has, if any. That
+    /// it does not list them is no reason to delete them.
+    inherited: BTreeMap<Group, Option<LedgerId>>,
+}
+
+pub struct Identity {
+    allegiance: Mutex<Allegiance>,
+    /// Held while the file is written.
+    written: Mutex<Allegiance>,
+    /// The other ledger that was last complained of.
+    stranger: Mutex<Option<LedgerId>>,
+}
+
+/// A request, as it travels.
+#[derive(Serialize, Deserialize)]
+pub struct Letter {
+    pub ledger: Option<LedgerId>,
+    /// The newest entry that its sender has heard to be committed.
+    pub committed: Option<LogId>,
+    pub to: String,
+    pub request: Request,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Reply {
+    pub ledger: Option<LedgerId>,
+    /// Whether it comes from a leader whose log lacks the letter's entry, as on an old disk.
+    pub has_forgotten: bool,
+    pub answer: Result<Bytes>,
+}
+
+impl Identity {
+    pub fn read(
+        disk: &dyn Disk,
+        place: &str,
+        log: Option<&Log>,
+        record: &ClusterRecord,
+        is_lone: bool,
+    ) -> Result<Self> {
+        let (written, ledger) = match stored::read::<Allegiance, _>(disk, FILE) {
+            Ok(Some(kept)) => (kept.clone(), kept.ledger),
+            Ok(None) if record.committed.is_none() => Default::default(),
+            Ok(None) => (Allegiance::default(), log.and_then(Log::bond).or(Some(RELEASED_LEDGER))),
+            Err(error) if Verdict::of(&error) == Verdict::Damaged => {
+                (Allegiance::default(), log.and_then(Log::bond))
+            }
+            Err(error) => return Err(error).needed_at(place),
+        };
+        let logged = log.and_then(Log::ledger);
+        if !is_lone && are_strangers(ledger, logged) {
+            return Err(Error::Rejected(format!(
+                "{place}: its raft.redb and its store belong to two different clusters"
+            )));
+        }
+        let allegiance = Allegiance { ledger: ledger.or(logged), ..written.clone() };
+        Ok(Self { allegiance: allegiance.into(), written: written.into(), stranger: None.into() })
+    }
+}
+
+/// Ties a log's id to one address, so that no two machines share an id and the controllers call
+/// the right one. Tells whether the log is this node's. If not, it may still be needed at its old
+/// address, so it is kept until the cluster has shown that it does without.
+pub fn settle(log: &Log, address: &str, new_id: NodeId, may_move: bool) -> io::Result<bool> {
+    match log.address() {
+        Some(old) if old == address => {}
+        _ if may_move => {}
+        _ if log.last().is_none() => log.renew(new_id, address)?,
+        Some(old) => {
+            tracing::warn!(event = "address_changed", from = old);
+            return Ok(false);
+        }
+        None => {}
+    }
+    log.set_address(address).map(|()| true)
+}
+
+pub fn are_strangers(one: Option<LedgerId>, other: Option<LedgerId>) -> bool {
+    one.zip(other).is_some_and(|(one, other)| one != other)
+}
+
+impl Node {
+    /// `None` until the node has been part of a cluster.
+    pub fn ledger(&self) -> Option<LedgerId> {
+        self.logged_ledger().or_else(|| self.identity.allegiance.lock().unwrap().ledger)
+    }
+
+    fn logged_ledger(&self) -> Option<LedgerId> {
+        self.controller.as_ref()?.log.ledger()
+    }
+
+    /// Gives a node that has moved, or is a clone, a log of its own once a leader has taken it in.
+    pub(super) async fn start_anew(&self, log: &Log) -> Error {
+        self.joined().await;
+        match log.renew(self.me.id, &self.me.address) {
+            Ok(()) => Error::unavailable("it has a new address, and so a new log"),
+            Err(error) => Error::unavailable(error),
+        }
+    }
+
+    pub(super) fn letter(&self, to: &str, request: Request) -> Letter {
+        let committed = self.known.borrow().record.committed;
+        Letter { ledger: self.ledger(), committed, to: to.into(), request }
+    }
+
+    pub(super) async fn answer(&self, letter: Letter) -> Reply {
+        let (committed, is_for_leader) =
+            (letter.committed, matches!(letter.request, Request::Leader(_)));
+        let answer = match self.admit(&letter) {
+            Ok(()) => self.handle(letter.request).await,
+            Err(refusal) => Err(refusal),
+        };
+        let leader = self.controller.as_ref().filter(|_| is_for_leader && answer.is_ok());
+        let has_forgotten = leader.zip(committed).is_some_and(|(c, entry)| c.log.lacks(entry));
+        Reply { ledger: self.ledger(), has_forgotten, answer }
+    }
+
+    fn admit(&self, Letter { ledger, to, request, .. }: &Letter) -> Result<()> {
+        if are_strangers(*ledger, self.ledger()) {
+            if let Request::Greet(greeting) = request {
+                self.yield_to(greeting);
+            }
+            return Err(Error::unavailable("that node belongs to another cluster"));
+        }
+        match (request, ledger, &self.controller) {
+            // A disk that is reached under two addresses must not count as two copies.
+            (Request::Shelf(_), ..) if *to != self.me.address => {
+                Err(Error::Unavailable(format!("node {to} is now {}", self.me.address)))
+            }
+            (Request::Shelf(_) | Request::WorkerGroup { .. }, &Some(ledger), _) => {
+                self.adopt(ledger)
+            }
+            (Request::Raft(id, _), &Some(ledger), Some(controller)) if *id == self.me.id => {
+                controller.log.bind(ledger).at("the controller's log")
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Sends a request by `post`, and takes the reply unless it comes from another cluster.
+    pub(super) async fn exchange<F: Future<Output = Result<Reply>>>(
+        &self,
+        from: &str,
+        request: Request,
+        post: impl FnOnce(Letter) -> F,
+    ) -> Result<Bytes> {
+        let is_from_leader = matches!(request, Request::Leader(_));
+        let letter = self.letter(from, request);
+        let committed = letter.committed;
+        let reply = post(letter).await?;
+        let Some(theirs) = reply.ledger else { return reply.answer };
+        if are_strangers(reply.ledger, self.ledger()) {
+            if self.voters == 1 && self.founders == [from] && self.logged_ledger().is_none() {
+                self.adopt(theirs)?;
+            } else if self.identity.stranger.lock().unwrap().replace(theirs) != Some(theirs) {
+                tracing::error!(event = "another_cluster_answers", address = from);
+            }
+            return Err(Error::Unavailable(format!("node {from} belongs to another cluster")));
+        }
+        if is_from_leader && reply.answer.is_ok() {
+            self.adopt(theirs)?;
+        }
+        if reply.has_forgotten && self.known.borrow().record.committed == committed {
+            tracing::warn!(event = "ledger_went_back");
+            self.inherit(|_| None)?;
+            self.known.send_modify(|known| known.record.committed = None);
+        }
+        reply.answer
+    }
+
+    pub(super) fn adopt(&self, ledger: LedgerId) -> Result<()> {
+        let former = self.identity.allegiance.lock().unwrap().ledger;
+        if former == Some(ledger) {
+            return Ok(());
+        }
+        if former.is_some() {
+            tracing::warn!(event = "following_a_new_ledger");
+            self.known.send_modify(|known| known.record.committed = None);
+        }
+        self.inherit(|allegiance| allegiance.ledger.replace(ledger))
+    }
+
+    /// Marks all that is on the shelf as known to the ledger that `change` gives. A result needs no
+    /// mark, since it goes only when it has been removed.
+    fn inherit(&self, change: impl FnOnce(&mut Allegiance) -> Option<LedgerId>) -> Result<()> {
+        let groups = if self.keeps_disk() { self.shelf.groups()? } else { Vec::new() };
+        {
+            let mut allegiance = self.identity.allegiance.lock().unwrap();
+            let owner = change(&mut allegiance);
+            for group in groups.into_iter().filter(|group| group.serial != RESULT_SERIAL) {
+                let known_to = allegiance.inherited.entry(group).or_insert(owner);
+                *known_to = known_to.filter(|_| owner.is_some());
+            }
+        }
+        self.write_allegiance();
+        Ok(())
+    }
+
+    /// Spares what the ledger calls dead only because it has never known it.
+    pub(super) fn spare_inherited(&self, fates: &mut [(Group, Fate)]) {
+        let mut allegiance = self.identity.allegiance.lock().unwrap();
+        let Allegiance { ledger, inherited } = &mut *allegiance;
+        for (group, fate) in fates {
+            match (inherited.get(group), *fate) {
+                (None, _) | (_, Fate::Open) => {}
+                (Some(owner), Fate::Dead) if owner != ledger => *fate = Fate::Open,
+                _ => _ = inherited.remove(group),
+            }
+        }
+        drop(allegiance);
+        self.write_allegiance();
+    }
+
+    /// A full disk must not keep a node out, so a failure waits for the next call. A node that
+    /// restarts before then meets the change again, and inherits again. Tells whether it is written.
+    pub(super) fn write_allegiance(&self) -> bool {
+        if !self.keeps_disk() {
+            return false;
+        }
+        blocking(|| {
+            let mut written = self.identity.written.lock().unwrap();
+            let now = self.identity.allegiance.lock().unwrap().clone();
+            // The log's head is a second copy of the id, once no founding can be under way.
+            let ledger = now.ledger.filter(|_| self.known.borrow().heard.is_some());
+            if let Some((controller, ledger)) = self.controller.as_ref().zip(ledger) {
+                _ = controller.log.bind(ledger);
+            }
+            if *written != now && self.disk.write(FILE, &[&stored::seal(&now)]).is_ok() {
+                written.clone_from(&now);
+            }
+            *written == now
+        })
+    }
+}

@@ -1,0 +1,146 @@
+"""Real nodes that are wiped, moved or given one folder. The simulation has more such cases."""
+
+import json
+import random
+import shutil
+import socket
+import subprocess
+from contextlib import ExitStack, suppress
+from pathlib import Path
+
+import numpy as np
+import pytest
+from harness import EXECUTABLE, MODELS, ask, ebbtide, eventually, words
+
+
+def free_address():
+    """Below the ports that the system hands out, so that it is still free after a restart."""
+    while True:
+        with suppress(OSError), socket.socket() as probe:
+            probe.bind(("127.0.0.1", port := random.randrange(10_000, 32_000)))
+            return f"127.0.0.1:{port}"
+
+
+@pytest.fixture
+def node(tmp_path, monkeypatch):
+    """Starts a node, which writes its events to `NAME.log`."""
+    monkeypatch.chdir(tmp_path)
+    with ExitStack() as stack:
+
+        def start(name, address, **options):
+            line = words(EXECUTABLE, "node", address=address, threads=1, **{"dir": name} | options)
+            with open(f"{name}.log", "w") as log:
+                process = stack.enter_context(subprocess.Popen(line, stderr=log))
+            stack.callback(process.kill)
+            return process
+
+        yield start
+
+
+def kill(*nodes):
+    for each in nodes:
+        each.kill()
+        each.wait()
+
+
+def await_event(name, event):
+    eventually(lambda: event in Path(f"{name}.log").read_text(), event)
+
+
+def await_up(cluster, count):
+    def machines():
+        done = ebbtide("machines", cluster=cluster, json=True)
+        listed = json.loads(done.stdout)["machines"] if done.returncode == 0 else []
+        return listed if sum(machine["up"] for machine in listed) == count else None
+
+    return eventually(machines, f"{count} machines")
+
+
+def leader(cluster, count):
+    return next(each["address"] for each in await_up(cluster, count) if each["leader"])
+
+
+def save(number, cluster):
+    np.savez("inputs.npz", x=np.arange(4.0) + number)
+    options = {"ranks": 2, "wrt": "x", "interpret": True, "out": "out.npz", "cluster": cluster}
+    return ask("gradient", f"{MODELS}:ring", "inputs.npz", **options)["job"]
+
+
+@pytest.mark.parametrize("size", [1, 3])
+def test_a_wiped_controller_lets_no_revoked_user_in(node, size):
+    addresses, admin = [free_address() for _ in range(size)], {"cluster": "cluster.json"}
+    assert ebbtide("init", "cluster.json", controllers=addresses[0]).returncode == 0
+    nodes = [node(f"node{i}", address, **admin) for i, address in enumerate(addresses)]
+    await_up("cluster.json", size)
+    assert ebbtide("grant", "mallory", out="mallory.json", **admin).returncode == 0
+    ask("revoke", "mallory", **admin)
+    keepsake = Path("cluster.json.keepsake")
+    eventually(lambda: keepsake.exists() and b"mallory" in keepsake.read_bytes(), "the keepsake")
+    kill(*nodes)
+    shutil.rmtree("node0")
+
+    node("node0", addresses[0], **admin)
+    if size > 1:
+        await_event("node0", "awaiting_former_members")
+        assert ebbtide("status", cluster="mallory.json").returncode != 0
+        node("node1", addresses[1], **admin)
+    await_up("cluster.json", min(size, 2))
+    assert "revoked" in ebbtide("status", cluster="mallory.json").stderr
+
+
+def test_a_cluster_that_is_wiped_whole_is_founded_again(node):
+    addresses = [free_address() for _ in range(4)]
+    assert ebbtide("init", "cluster.json", controllers=",".join(addresses[:3])).returncode == 0
+    for life in ("first", "second"):
+        nodes = [node(f"{life}{i}", at, cluster="cluster.json") for i, at in enumerate(addresses)]
+        await_up("cluster.json", 4)
+        eventually(Path("cluster.json.keepsake").exists, "the keepsake")
+        kill(*nodes)
+
+
+@pytest.mark.parametrize("is_elsewhere", [False, True])
+def test_a_shared_folder_has_one_controller_though_a_second_node_gets_the_lock(node, is_elsewhere):
+    address = free_address()
+    first = node("first", address, dir="shared")
+    await_up("shared", 1)
+    jobs = [save(0, "shared")]
+    if is_elsewhere:
+        [tenure] = Path("shared").glob("node.tenure.*")
+        tenure.write_text(json.dumps(json.loads(tenure.read_text()) | {"machine": "another"}))
+    # The first node keeps its lock, on a file that no other node opens.
+    Path("shared/node.lock").rename("shared/old.lock")
+    second = node("second", free_address(), dir="shared")
+    assert leader("shared", 2) == address
+    jobs.append(save(1, "shared"))
+
+    kill(first)
+    assert leader("shared", 1) != address
+    assert [ask("status", job, cluster="shared")["stage"] for job in jobs] == ["saved"] * 2
+    assert second.poll() is None
+    assert not Path("shared/raft.damaged").exists()
+
+
+def test_a_controller_that_is_taken_for_gone_steps_down(node):
+    address = free_address()
+    node("first", free_address(), dir="shared")
+    await_up("shared", 1)
+    job = save(0, "shared")
+    [tenure] = Path("shared").glob("node.tenure.*")
+    with socket.socket() as deaf:
+        deaf.bind(("127.0.0.1", 0))
+        unreached = {"machine": "another", "address": f"127.0.0.1:{deaf.getsockname()[1]}"}
+        tenure.write_text(json.dumps(json.loads(tenure.read_text()) | unreached))
+        Path("shared/node.lock").rename("shared/old.lock")
+        node("second", address, dir="shared")
+        await_event("second", "node_listening")
+    assert leader("shared", 2) == address
+    assert ask("status", job, cluster="shared")["stage"] == "saved"
+
+
+def test_a_lock_that_is_deleted_is_made_again(node):
+    only = node("only", free_address(), dir="shared")
+    await_up("shared", 1)
+    lock = Path("shared/node.lock")
+    lock.unlink()
+    eventually(lambda: lock.exists() and lock.read_text().strip() == str(only.pid), "the lock")
+    assert ask("status", dir="shared")["jobs"] == []
