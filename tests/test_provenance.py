@@ -71,6 +71,7 @@ def test_python_and_the_commands_save_the_same(desk, model, suffix):
             "model": "sø.py:square",
             "program_checksum": blake3(program.read_bytes()).hexdigest(),
             "ranks": 2,
+            "rank_check": "proved to be that of one rank",
             "inputs": str(inputs),
             "input_checksums": f"depth: {blake3(DEPTH.tobytes()).hexdigest()}",
             "job": job,

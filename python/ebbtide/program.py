@@ -5,6 +5,7 @@ import inspect
 import os
 import sys
 import types
+import warnings
 from collections.abc import Callable, Iterable
 from contextvars import copy_context
 from pathlib import Path
@@ -33,6 +34,8 @@ class TracedModel(Summarised):
         self._program = program
         self.name: str = program.notes.get("model", "unnamed")
         self.ranks: int = program.ranks
+        #: Whether its answer is proved to be that of one rank, or is compared, or neither.
+        self.rank_check: str = program.rank_check
         #: The shapes of the inputs that ranks read while they run.
         self.inputs: dict[str, tuple[int, ...]] = {
             name: tuple(shape) for name, shape in program.inputs
@@ -59,6 +62,7 @@ class TracedModel(Summarised):
         rows = {
             "model": self.name,
             "ranks": self.ranks,
+            "rank check": self.rank_check if self.ranks > 1 else "",
             "inputs": read,
             "shaped by": ", ".join(name for name in self.shaped_by if name in self.inputs),
             "without": ", ".join(name for name in self.shaped_by if name not in self.inputs),
@@ -70,13 +74,17 @@ class TracedModel(Summarised):
 Model = Callable[[Comm, Inputs], Any] | TracedModel | str | os.PathLike[str]
 
 
-def trace(model: Model, inputs: Source, *, ranks: int | None = None) -> TracedModel:
+def trace(
+    model: Model, inputs: Source, *, ranks: int | None = None, compare: bool = True
+) -> TracedModel:
     """Traces a model once for each rank, so that many jobs can share the work.
 
     `model` is a function, `"coastal"`, `"file.py:function"`, `"package.module:function"`, or the
-    path of a saved program.
+    path of a saved program. A model that is not proved to give the answer of one rank is compared
+    with a run on fewer ranks in every job. `compare=False` saves that run, and its results say so.
     """
-    return traced(model, Dataset(inputs), ranks, wrt=())
+    program = traced(model, Dataset(inputs), ranks, wrt=())
+    return program if compare else TracedModel(program._program.uncompared())
 
 
 def load(path: str | os.PathLike[str]) -> TracedModel:
@@ -129,7 +137,9 @@ def traced(model: Model, dataset: Dataset, ranks: int | None, wrt: Iterable[str]
     watched.widen(wrt)
     program = copy_context().run(trace_ranks, large)
     if large.has_changed():
-        return copy_context().run(trace_ranks, LargeArrays(trusts_earlier_ranks=False))
+        program = copy_context().run(trace_ranks, LargeArrays(trusts_earlier_ranks=False))
+    if program.rank_check.startswith("not compared with fewer ranks"):
+        warnings.warn(f"`{program.name}` is {program.rank_check}", stacklevel=3)
     return program
 
 

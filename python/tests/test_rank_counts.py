@@ -1,5 +1,7 @@
 """A misfit is that of one rank, or is refused with its line."""
 
+import re
+
 import numpy as np
 import pytest
 
@@ -65,7 +67,7 @@ WRONG = [
     "own.sum() * own.sum()",
     "own.prod()",
     "np.var(own)",
-    "own - own.mean()",
+    "(own - own.mean()) ** 2",
     "np.diff(own) ** 2",
     "np.roll(own, 1) * own",
     "np.cumsum(own)",
@@ -98,11 +100,11 @@ WRONG = [
     "comm.scan(own.sum())",
     "np.concatenate([own, p]) ** 2",
     "np.append(own, k)",
-    "np.maximum(own.sum(), k)",
+    "np.maximum(own.sum(), 5 * k)",
     "gauges.sample(f).sum() ** 2",
     "np.tanh(gauges.sample(f).sum() + k)",
     "own * own.sum()",
-    "np.where(own.max() > 1.45, own, 0)",
+    "np.where(own.max() > 1.4, own, 0)",
     "own[np.argmax(own)]",
     "eb.shift(f, 0, 1) * f",
     "np.pad(own, 1) + k",
@@ -151,4 +153,6 @@ def test_a_right_term_is_that_of_one_rank(forward, term):
 def test_a_term_that_changes_with_the_rank_count_is_refused(forward, term):
     with pytest.raises(eb.Error, match=r"(test_rank_counts\.py|<string>):\d+") as refusal:
         forward(adding(term), INPUTS, ranks=5, interpret=True)
-    assert "own=True" in str(refusal.value)
+    assert re.search(
+        "changes with the rank count|not zero on land|takes in land", str(refusal.value)
+    )

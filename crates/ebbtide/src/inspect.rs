@@ -27,13 +27,14 @@ pub struct Inspection {
 }
 
 /// Peers may depend on data, so this runs the gradient, on the threads of this process.
+/// It leaves out any run that the job is compared with.
 pub fn inspect(problem: &Problem, options: &Options, rank: u32) -> Result<Inspection> {
     check_rank(problem, rank)?;
     let goal = options.gradient_goal();
     problem.check(&goal)?;
     let inputs = problem.read_inputs()?.into_iter();
     let inputs = inputs.map(|(name, input)| (name.into(), input.clone().into())).collect();
-    let job = prepare(&problem.program, &options.planning(goal))?;
+    let job = prepare(&problem.program.uncompared(), &options.planning(goal))?;
     let unfused = compile_classes(&problem.program, &job.plan.wrt, false)
         .map_err(|error| Error::Input(error.to_string()))?;
     let layout = options.layout(false);

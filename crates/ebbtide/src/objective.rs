@@ -22,10 +22,11 @@ impl Objective {
         problem.check(&options.gradient_goal())?;
         let hash =
             |rank: RankProgram| Upload::of(&stored::naming(&(&rank.tables.types, &rank.main)));
-        let instructions = (0..problem.program.ranks.len())
-            .into_par_iter()
-            .map(|rank| hash(problem.program.rank(rank)))
-            .collect();
+        let program = problem.program.as_ref();
+        let ranks = (0..program.ranks.len()).into_par_iter().map(|rank| program.rank(rank));
+        // A gradient that was not compared must not stand in for one that is to be.
+        let reference = program.reference.as_ref().map_or(&[][..], |x| &x.ranks);
+        let instructions = ranks.chain(reference.par_iter().cloned()).map(hash).collect();
         Ok(Self { problem, options, memo: Memo::default(), instructions })
     }
 

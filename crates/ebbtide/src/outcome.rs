@@ -77,6 +77,11 @@ impl Outcome {
         }
     }
 
+    /// What shows that the misfit and the gradient are those of the serial run, if anything does.
+    pub fn rank_check(&self) -> &str {
+        ebbtide_ir::rank_check(&self.origin.notes, self.origin.ranks as usize)
+    }
+
     /// All but the arrays.
     pub fn to_json(&self) -> serde_json::Value {
         let stats = &self.stats;
@@ -94,6 +99,7 @@ impl Outcome {
             "steps": stats.steps,
             "offline_steps": stats.offline_steps,
             "kinks": self.kinks,
+            "rank_check": self.rank_check(),
             "reused": stats.reused,
         })
     }
@@ -107,6 +113,7 @@ impl Outcome {
             "model": origin.model(),
             "program_checksum": origin.program,
             "ranks": origin.ranks,
+            "rank_check": self.rank_check(),
             "input_checksums": Vec::from_iter(hashes).join("\n"),
             "job": self.job,
             "checksum": self.checksum,
@@ -162,6 +169,9 @@ impl fmt::Display for Outcome {
         let plural = if ranks == 1 { "" } else { "s" };
         let model = crate::printable_line(self.origin.model());
         writeln!(f, "model       {model}, on {ranks} rank{plural}")?;
+        if ranks > 1 {
+            writeln!(f, "rank check  {}", crate::printable_line(self.rank_check()))?;
+        }
         writeln!(f, "misfit      {:?}", self.misfit)?;
         for (name, gradient) in &self.gradient {
             let norm = crate::check::norm(gradient.elements.iter().copied());

@@ -36,10 +36,11 @@ pub struct ClassedProgram {
     pub classes: Vec<RankProgram>,
     #[serde(rename = "members", default, deserialize_with = "one_for_a_rank")]
     pub ranks: Vec<Member>,
+    pub reference: Option<Reference>,
 }
 
 /// Stops at the limit, since a few deflated bytes can list millions.
-fn one_for_a_rank<'de, D: Deserializer<'de>, T: Deserialize<'de>>(
+pub(crate) fn one_for_a_rank<'de, D: Deserializer<'de>, T: Deserialize<'de>>(
     from: D,
 ) -> Result<Vec<T>, D::Error> {
     struct Bounded<T>(Vec<T>);
@@ -79,10 +80,11 @@ pub struct Member {
 impl ClassedProgram {
     /// Gives every rank a class of its own, which is its program as it was written.
     pub fn apart(program: Program) -> Self {
-        let Program { notes, inputs, shaped_by, default_wrt, coasts, ranks: classes } = program;
+        let Program { notes, inputs, shaped_by, default_wrt, coasts, ranks: classes, reference } =
+            program;
         let member = |class| Member { class, ..Member::default() };
         let ranks = (0..classes.len() as u32).map(member).collect();
-        Self { notes, inputs, shaped_by, default_wrt, coasts, classes, ranks }
+        Self { notes, inputs, shaped_by, default_wrt, coasts, classes, ranks, reference }
     }
 
     /// A rank's program, as it was traced.

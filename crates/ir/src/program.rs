@@ -1,6 +1,6 @@
 //! Programs in static single assignment form.
 
-use crate::{Context, Op, Type};
+use crate::{Context, Op, Reference, Type};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -101,4 +101,6 @@ pub struct Program {
     /// back. It changes no result, but tells a calibration which cells to leave alone.
     pub coasts: BTreeMap<Arc<[usize]>, Arc<[usize]>>,
     pub ranks: Vec<RankProgram>,
+    /// With one, a job gives a result only if the two agree.
+    pub reference: Option<Reference>,
 }

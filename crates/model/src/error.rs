@@ -18,6 +18,17 @@ pub enum Error {
     /// What the model gave to [`raise`].
     #[error(transparent)]
     Foreign(Cause),
+    /// What was given to [`Error::interrupt`]. Tracing gives it back as `Foreign`.
+    #[error(transparent)]
+    Interrupted(Cause),
+}
+
+impl Error {
+    /// Ends all tracing for a cause that is not the model's, such as Ctrl-C. After [`raise`], a job
+    /// goes on if only its trace on fewer ranks has failed.
+    pub fn interrupt(cause: impl Into<Cause>) -> ! {
+        throw(Self::Interrupted(cause.into()))
+    }
 }
 
 /// Ends the trace with an error of the model's own.

@@ -15,7 +15,7 @@ pub const ABSENT: [u8; 32] = [0; 32];
 pub trait Dataset: Send + Sync {
     fn names(&self) -> Vec<String>;
     fn ty(&self, name: &str) -> Option<Type>;
-    /// Asked of the inputs that shape the program, and of all if a trial runs its first steps.
+    /// Asked of the inputs that shape the program.
     fn values(&self, name: &str) -> Result<Arc<[f64]>, Cause>;
 }
 

@@ -172,7 +172,7 @@ impl ConjugateGradient {
                     (step + length * direction, residual, turned, next, error, done + 1)
                 },
             );
-            (step, mark(error, Mark::Iterates), done)
+            (step, error, done)
         };
         let (x, _, error, allowed, _) = while_loop(
             STARTS,
@@ -193,7 +193,6 @@ impl ConjugateGradient {
                 (x, residual, error, select(left.le(target), allowed, 0.0), done)
             },
         );
-        mark(error, Mark::Iterates);
         let is_near = error.le(SLACK * allowed) & error.le(most_excused);
         let failure = format!(
             "conjugate gradients did not converge to {:e} in {} iterations; \

@@ -135,6 +135,12 @@ impl Gauges {
         traced(py, || self.0.sample(field.get()))
     }
 
+    fn each(&self, py: Python, function: &str, args: Vec<Operand>, result: Operand) -> Answer {
+        traced(py, || {
+            self.0.each(function, &Vec::from_iter(args.iter().map(Operand::get)), result.get())
+        })
+    }
+
     fn collect(&self, py: Python, samples: Operand) -> Answer {
         traced(py, || self.0.collect_samples(samples.get()))
     }

@@ -66,6 +66,15 @@ impl Program {
         texts(&self.0.notes)
     }
 
+    #[getter]
+    fn rank_check(&self) -> &str {
+        ebbtide::ir::rank_check(&self.0.notes, self.ranks())
+    }
+
+    fn uncompared(&self) -> Self {
+        Self(Arc::new(self.0.uncompared()))
+    }
+
     fn text(&self, rank: usize) -> PyResult<String> {
         let absent = || InputError::new_err(format!("there is no rank {rank} of {}", self.ranks()));
         (rank < self.ranks()).then(|| self.0.rank(rank).to_string()).ok_or_else(absent)

@@ -6,6 +6,7 @@ use crate::operand::{self, Operand, Plain, Subscript};
 use crate::run::Program;
 use crate::site::{Answer, attempt, or_raise, traced};
 use ebbtide_model::{self as model, Cause, DType, Pick, Type};
+use pyo3::exceptions::{PyException, PyMemoryError};
 use pyo3::prelude::*;
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -47,11 +48,20 @@ pub fn trace(
     let names = dataset.getattr("names")?.extract()?;
     let dataset = Arc::new(Dataset { arrays: dataset.unbind(), names });
     let program = model::trace_serially(ranks, dataset, |comm| {
-        or_raise(model.call1((Comm(comm.clone()),)));
+        let py = model.py();
+        match model.call1((Comm(comm.clone()),)) {
+            Err(e)
+                if e.is_instance_of::<PyMemoryError>(py)
+                    || !e.is_instance_of::<PyException>(py) =>
+            {
+                model::Error::interrupt(e)
+            }
+            outcome => drop(or_raise(outcome)),
+        }
     });
     let mut program = program.map_err(from_trace)?;
     let notes: BTreeMap<String, String> = notes.extract()?;
-    program.notes = notes.into_iter().map(|(name, text)| (name.into(), text.into())).collect();
+    program.notes.extend(notes.into_iter().map(|(name, text)| (name.into(), text.into())));
     Ok(Program(Arc::new(program.into())))
 }
 

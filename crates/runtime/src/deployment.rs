@@ -146,13 +146,15 @@ pub fn blocks_to_deliver(
         reads
     };
     let classes: Vec<_> = program.classes.par_iter().map(only_reads).collect();
-    let of_rank = |member: &Member| {
+    let of_rank = |(rank, member): (usize, &Member)| {
         let mut reads = classes[member.class as usize].clone();
         member.bind(&mut reads.main);
+        let reference = program.reference.as_ref().and_then(|reference| reference.ranks.get(rank));
+        reads.main.insts.extend(reference.into_iter().flat_map(|x| only_reads(x).main.insts));
         let inputs = program.inputs.iter().filter(|(_, ty)| ty.elements() <= most);
         inputs.map(|(name, ty)| (name.clone(), blocks_read(&reads, name, &ty.shape, len))).collect()
     };
-    program.ranks.par_iter().map(of_rank).collect()
+    program.ranks.par_iter().enumerate().map(of_rank).collect()
 }
 
 #[cfg(test)]

@@ -6,6 +6,7 @@
 
 mod checkpoint;
 mod code;
+mod comparison;
 mod deployment;
 mod error;
 mod inputs;
@@ -20,6 +21,7 @@ mod scheduler;
 mod worker;
 
 pub use checkpoint::*;
+pub use comparison::{Compared, RANK_TOLERANCE};
 pub use deployment::*;
 pub use ebbtide_schedule::{Refusal, Size};
 pub use error::*;

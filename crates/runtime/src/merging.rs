@@ -4,9 +4,10 @@
 //! depend on which ranks share a machine. Instead a share is cut into parcels, whose ids put them in
 //! that order wherever they come from. Whoever merges them holds only the result and a few parcels.
 
+use crate::comparison::{Comparison, norm};
 use crate::rank::{Contribution, Entry};
 use crate::{Error, ModelFailure, Outcome, Plan, Share, Tensor};
-use ebbtide_ir::{ExactSum, Rank, add_selected, write_selected};
+use ebbtide_ir::{ExactSum, Rank, Reference, add_selected, write_selected};
 use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -72,6 +73,7 @@ fn pack(entries: Vec<Entry>, id: impl Fn(u32) -> ParcelId) -> Vec<Parcel> {
 
 pub struct Merger {
     outcome: Outcome,
+    comparison: Option<Comparison>,
     /// By rank, without their entries.
     ranks: Vec<Contribution>,
     /// Those of each output, in order.
@@ -104,12 +106,12 @@ impl Merger {
             return Err(Error::Machine("the workers' shares do not hold every rank once".into()));
         }
 
-        let mut misfit = ExactSum::default();
+        let mut misfits = <[ExactSum; 2]>::default();
         for contribution in &ranks {
-            misfit.merge(&contribution.misfit);
+            misfits.iter_mut().zip(&contribution.misfits).for_each(|(sum, part)| sum.merge(part));
             outcome.kinks += contribution.kinks;
         }
-        outcome.misfit = misfit.round();
+        outcome.misfit = misfits[0].round();
         if !outcome.misfit.is_finite() {
             return Err(overflow("the misfit"));
         }
@@ -124,6 +126,10 @@ impl Merger {
         for name in &plan.wrt {
             outcome.gradients.insert(name.clone(), filled(plan.inputs[name].shape.to_vec(), 0.0)?);
         }
+        let comparison = plan.compared.clone().map(|plan| {
+            let (gradients, parts) = (outcome.gradients.clone(), BTreeMap::new());
+            Comparison { plan, misfit: misfits[1].round(), gradients, parts }
+        });
         let (mut rows, mut shapes) = (BTreeMap::new(), BTreeMap::new());
         for (name, output) in &plan.outputs {
             let own = Vec::from_iter(written.remove(name).unwrap_or_default());
@@ -133,7 +139,7 @@ impl Merger {
             rows.insert(name.clone(), own);
             shapes.insert(name.clone(), output.shape.to_vec());
         }
-        Ok(Self { outcome, ranks, rows, shapes, due })
+        Ok(Self { outcome, comparison, ranks, rows, shapes, due })
     }
 
     pub fn is_complete(&self) -> bool {
@@ -150,9 +156,18 @@ impl Merger {
             let target = &self.ranks[rank.0 as usize].targets[target];
             let (name, picks) = (&target.name, &target.selection);
             if target.is_gradient {
-                let Some(Tensor { shape, elements }) = self.outcome.gradients.get_mut(name) else {
-                    continue;
+                let gradient = match (&mut self.comparison, Reference::original(name)) {
+                    (Some(comparison), input) if *input != **name => {
+                        comparison.gradients.get_mut(input)
+                    }
+                    (comparison, _) => {
+                        if let Some(Comparison { parts, .. }) = comparison {
+                            *parts.entry(name.clone()).or_default() += norm(part.iter().copied());
+                        }
+                        self.outcome.gradients.get_mut(name)
+                    }
                 };
+                let Some(Tensor { shape, elements }) = gradient else { continue };
                 let shape = &shape[usize::from(row.is_some())..];
                 let start = row.unwrap_or(0) as usize * shape.iter().product::<usize>();
                 add_selected(&mut elements[start..], shape, picks, &part);
@@ -172,6 +187,9 @@ impl Merger {
             if !gradient.elements.iter().all(|x| x.is_finite()) {
                 return Err(overflow(&format!("the gradient for `{name}`")));
             }
+        }
+        if let Some(comparison) = &self.comparison {
+            comparison.conclude(&mut self.outcome, self.ranks.len())?;
         }
         let outputs = self.outcome.outputs.values_mut().flat_map(|output| &mut output.elements);
         outputs.filter(|x| x.is_nan()).for_each(|x| *x = f64::NAN);

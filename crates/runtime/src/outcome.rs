@@ -26,6 +26,10 @@ pub struct Outcome {
     /// The points at which a derivative was a convention.
     pub kinks: u64,
     pub statistics: Statistics,
+    /// What the comparison with the job's reference showed, if that is less than its program's
+    /// note promises. A saved result has it in place of that note.
+    #[serde(skip)]
+    pub rank_check: Option<String>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

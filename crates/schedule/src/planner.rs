@@ -61,6 +61,9 @@ pub struct Refusal {
     /// Whether a loop's steps are grouped, which takes more memory than running them as written.
     #[serde(default)]
     pub is_grouped: bool,
+    /// Whether the sizes include a run on fewer ranks, with which the job is compared.
+    #[serde(default)]
+    pub is_compared: bool,
 }
 
 impl fmt::Display for Refusal {
@@ -91,6 +94,13 @@ impl fmt::Display for Refusal {
             write!(
                 f,
                 ". Steps that share an exchange need more: try `exchange_every=1` on the grid"
+            )?;
+        }
+        if self.is_compared {
+            write!(
+                f,
+                ". That includes the run on fewer ranks with which the job is compared, which a \
+                 model that was traced with `compare=False` leaves out"
             )?;
         }
         Ok(())
@@ -187,6 +197,7 @@ pub fn plan(
         max_recompute: limits.max_recompute,
         recompute: found.map(|plan| recompute(&fullest(&plan))),
         is_grouped: phases.iter().any(|phase| phase.stride > 1),
+        is_compared: false,
     })
 }
 

@@ -30,8 +30,12 @@ impl Merge {
     }
 
     pub fn finish(self) -> Result<Saved> {
-        let Merging { job, origin, machines, recoveries, earlier, mut profile, .. } = self.order;
+        let Merging { job, mut origin, machines, recoveries, earlier, mut profile, .. } =
+            self.order;
         let mut outcome = self.merger.finish()?;
+        if let Some(note) = outcome.rank_check.take() {
+            origin.notes.insert(ebbtide_ir::RANK_CHECK.into(), note.into());
+        }
         outcome.statistics.forward_s += earlier.forward_s;
         outcome.statistics.reverse_s += earlier.reverse_s;
         profile.iter_mut().for_each(|profile| profile.merged = ebbtide_runtime::wall_clock());

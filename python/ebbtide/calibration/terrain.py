@@ -10,13 +10,15 @@ from ebbtide.calibration.controls import Controls
 from ebbtide.calibration.logbook import Entry, Logbook
 from ebbtide.calibration.objective import Objective, Vector
 from ebbtide.calibration.result import Stats
-from ebbtide.errors import Refused, RunError
+from ebbtide.errors import Error, Refused, RunError
 from ebbtide.run import Options
 
 #: The options that decide how much room a job's plan has.
 BUDGET = "memory", "disk", "max_recompute", "machines", "ranks_per_process", "checkpoint_interval"
 #: How a job ends whose messages outgrew its memory.
 LACK_OF_MEMORY = "give the job more memory"
+#: How one ends whose answer is not that of fewer ranks.
+OTHER_ANSWER = "changes with the rank count"
 
 
 class Point(NamedTuple):
@@ -76,6 +78,9 @@ class Terrain:
             except RunError as error:
                 if not stats.gradients:
                     raise
+                if OTHER_ANSWER in str(error):
+                    # To step round it would end at a point that depends on the rank count.
+                    raise Error(str(error)) from error
                 if LACK_OF_MEMORY in str(error):
                     # To step round it would make the answer depend on the memory.
                     raise Refused(f"{error}. Calibrating again goes on from here") from error

@@ -67,7 +67,7 @@ def coastal(comm: eb.Comm, inputs: eb.Inputs) -> None:
         if keeps_series:
             gauges.record("gauge_eta", gauges.sample(level))
             gauges.record("gauge_salt", gauges.sample(surface) + OCEAN_SALT)
-        volume = comm.sum(level) * sea.dx**2
+        volume = grid.sum(level) * sea.dx**2
         eb.check(np.isfinite(volume), "the water's volume is not finite: try a smaller `dt`")
         eb.record("volume", volume)
         return State(eta, u, v, salt), sums

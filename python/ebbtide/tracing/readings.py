@@ -50,6 +50,7 @@ class Readings:
         #: Whether any reading is a mean over several steps, which needs `add_up`.
         self.has_means = bool(table.has_means.any())
         self._adds_up = table.has_means[self.gauges.own]
+        self._run = run if isinstance(inputs, Inputs) else None
 
         # Every rank takes the same turns, so that no misfit can depend on who has which gauge.
         due, starts = np.unique(table.step, return_index=True)
@@ -76,21 +77,26 @@ class Readings:
     def _key(self, step: Any, turn: Any, place: Any) -> Any:
         return (step * self._most_turns + turn) * self._count + place
 
+    def _each(self, what: str, result: Any, *args: Any) -> Any:
+        """Vouches, for the proof that a job is the serial run, that `result` at each gauge depends
+        on `args` and on that gauge's readings, and not on which other gauges this rank has."""
+        if self._run is None:
+            return result
+        return self.gauges._gauges.each(f"{what} {self._run}", list(args), asarray(result))
+
     def no_sums(self) -> Array:
         """What `add_up` starts from."""
-        return zeros(len(self.gauges.own))
+        return self._each("no sums", zeros(self._count))
 
     def add_up(self, n: Array, sums: Any, field: Any) -> Any:
         """At each of this rank's gauges, a field's sum since the present mean began. Keep it in the
         state, and add to it in every step."""
-        if not self._count:
-            return sums
         goes_on: Any = self._adds_up
         if goes_on.any():
             begins, keys = asarray(self._begins), self._key(n, 0, np.arange(self._count))
             at: Any = np.minimum(np.searchsorted(begins, keys), len(begins) - 1)
             goes_on = (begins[at] != keys) & goes_on
-        return np.where(goes_on, sums, 0.0) + self.gauges.sample(field)
+        return np.where(self._each("goes on", goes_on, n), sums, 0.0) + self.gauges.sample(field)
 
     def when_due(self, n: Array, compare: Callable[["Errors"], object]) -> None:
         """Calls `compare(error)` on the ranks that have gauges, if there are readings for the end
@@ -100,7 +106,7 @@ class Readings:
         at: Any = np.minimum(np.searchsorted(self._due, n), len(self._due) - 1)
 
         def take(turn: Any) -> None:
-            compare(Errors(self, self._key(n, turn, np.arange(self._count))))
+            compare(Errors(self, n, turn))
 
         def branch() -> None:
             if self._most_turns == 1:
@@ -118,10 +124,19 @@ class Errors:
     """Compares fields with the readings of one time. The last axis of all that it gives is that of
     `readings.gauges.own`, whichever gauges have a reading."""
 
-    def __init__(self, readings: Readings, keys: Array) -> None:
-        self._readings = readings
+    def __init__(self, readings: Readings, n: Array, turn: Any) -> None:
+        self._readings, self._time = readings, (n, turn)
+        keys = readings._key(n, turn, np.arange(readings._count))
         self._at: Any = np.minimum(np.searchsorted(readings._keys, keys), len(readings._keys) - 1)
-        self._is_due = readings._keys[self._at] == keys
+        self._is_due = readings._each("due", readings._keys[self._at] == keys, n, turn)
+
+    def _due(self, what: str, of_readings: Any) -> Any:
+        """At each gauge, its reading's entry in a list, or 1 if it has no reading."""
+        found = np.where(self._is_due, of_readings[self._at], 1.0)
+        return self._readings._each(what, found, *self._time)
+
+    def _observed(self, name: str) -> Any:
+        return self._due(f"observed_{name}", self._readings._observed[name])
 
     def __call__(self, name: str, field: Any = None, *, sums: Any = None) -> Any:
         """At each gauge, the field's value less the reading's, or 0 where there is none. Means
@@ -134,15 +149,15 @@ class Errors:
             )
         modelled = readings.gauges.sample(field) if sums is None else sums
         if readings._length is not None:
-            modelled = modelled / readings._length[self._at]
-        return np.where(self.present(name), modelled - readings._observed[name][self._at], 0.0)
+            modelled = modelled / self._due("length", readings._length)
+        return np.where(self.present(name), modelled - self._observed(name), 0.0)
 
     def present(self, name: str) -> Any:
         """Whether each gauge has a reading."""
         if name not in self._readings.names:
             known = ", ".join(self._readings.names)
             raise InputError(f"the gauges have no `{name}`, only {known}")
-        return self._is_due & ~np.isnan(self._readings._observed[name][self._at])
+        return self._is_due & ~np.isnan(self._observed(name))
 
     def sigma(self, name: str, default: float | None = None) -> Any:
         """Each reading's standard error, or `default` for one that has none. It is positive where
@@ -155,7 +170,7 @@ class Errors:
                     "of the `stations`, a column `sigma`"
                 )
             return default
-        sigma: Any = self._readings._sigmas[name][self._at]
+        sigma = self._due(SIGMAS + name, self._readings._sigmas[name])
         if default is not None:
             sigma = np.where(np.isnan(sigma), default, sigma)
         sigma = np.where(present, sigma, 1.0)

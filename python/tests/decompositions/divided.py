@@ -52,9 +52,9 @@ def assert_one_misfit(forward, model, counts=(1, 4, 6), inputs=INPUTS):
     assert others == pytest.approx([first] * len(others), rel=1e-12)
 
 
-def assert_refused(model, ranks=4, inputs=INPUTS, saying=""):
-    line = r"(test_\w+|divided)\.py:\d+"
-    with pytest.raises(eb.Error, match=f"{line}.*{saying}.*own=True") as refusal:
-        eb.trace(model, inputs, ranks=ranks)
-    # That is said by a trial that is held only because the model is small.
-    assert "this line adds to it" not in str(refusal.value)
+def assert_refused(run, model, ranks=4, inputs=INPUTS, saying="", **options):
+    """The job gives no result, and names a line. One that was compared offers no way out."""
+    with pytest.raises(eb.Error, match=rf"(test_\w+|divided)\.py:\d+.*{saying}") as refusal:
+        run(model, inputs, ranks=ranks, interpret=True, **options)
+    was_compared = "changes with the rank count: it " in str(refusal.value)
+    assert was_compared != ("own=True" in str(refusal.value))

@@ -47,6 +47,32 @@ def test_gathers_to_two_roots_from_one_line_both_count(forward):
     assert forward(model, {"members": np.arange(1.0, 5)}, ranks=4, interpret=True).misfit == 30
 
 
+def test_the_rows_of_a_traced_root_count(forward):
+    def model(comm, inputs):
+        def step(x, n):
+            eb.add_misfit(comm.gatherv(x, [len(x)] * comm.size, root=n % comm.size))
+            return x
+
+        eb.time_loop(step, inputs["x"][share(comm)], 4)
+
+    assert forward(model, {"x": np.ones(24)}, ranks=4, interpret=True).misfit == 4 * 24
+
+
+@pytest.mark.parametrize("choose", [np.where, lambda *x: eb.when(x[0], lambda: x[1], lambda: x[2])])
+def test_a_running_total_may_have_many_surveys(forward, choose):
+    def model(comm, inputs):
+        own = inputs["x"][share(comm)]
+
+        def step(score, n):
+            for day in range(40):
+                score = choose(n == day, score + np.sum(day * own), score)
+            return score
+
+        eb.add_misfit(eb.time_loop(step, 0.0, 50))
+
+    assert forward(model, {"x": np.ones(24)}, ranks=4, interpret=True).misfit == 24 * sum(range(40))
+
+
 def test_a_shared_value_may_be_used_in_two_ways(gradient):
     def model(comm, inputs):
         prior, own = inputs["prior"][...], inputs["x"][share(comm)]

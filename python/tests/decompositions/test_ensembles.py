@@ -29,9 +29,13 @@ def a_prior_in_a_members_total(comm, inputs):
     )
 
 
-@WRONG.append
-def half_an_ensemble(comm, inputs):
-    eb.add_misfit(inputs["e8"][comm.rank] ** 2)
+def test_half_an_ensemble_is_taken_as_written_and_says_so(forward):
+    def model(comm, inputs):
+        eb.add_misfit(inputs["e8"][comm.rank] ** 2)
+
+    with pytest.warns(UserWarning, match="not compared"):
+        result = forward(model, INPUTS, ranks=4)
+    assert result.misfit == pytest.approx(np.sum(INPUTS["e8"][:4] ** 2))
 
 
 def test_members_may_share_a_start_and_a_prior(forward):
@@ -54,5 +58,5 @@ def test_members_may_keep_totals_and_one_may_add_a_prior(forward):
 
 
 @pytest.mark.parametrize("model", WRONG)
-def test_a_wrong_model_is_refused_with_a_way_out(model):
-    assert_refused(model)
+def test_a_wrong_model_is_refused_with_a_line(forward, model):
+    assert_refused(forward, model)

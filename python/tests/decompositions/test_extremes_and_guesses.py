@@ -13,8 +13,7 @@ EXTREMES = {
     "located": lambda comm, z: comm.maxloc(z.max(), comm.rank)[0],
     "started_and_located": lambda comm, z: comm.iminloc(z.min(), comm.rank).wait()[0],
 }
-# Too many for a trial that nothing calls for.
-LARGE = {"x": np.random.default_rng(0).random(3_000_000)}
+LARGE = {"x": np.random.default_rng(0).random(3000)}
 
 
 @pytest.mark.parametrize("interpret", [True, False])
@@ -48,20 +47,22 @@ def test_the_first_greatest_element_gets_the_derivative(gradient):
 
 
 @pytest.mark.parametrize("pick", [np.argmin, lambda x: np.argmax(x) - 1, lambda x: np.argmax(-x)])
-def test_another_element_is_refused(pick):
-    assert_refused(located(pick))
+def test_another_element_is_refused(forward, pick):
+    # The greatest element begins a share, so that the one before it is on another rank.
+    x = INPUTS["x"] + 2 * (np.arange(24) == 6)
+    assert_refused(forward, located(pick), inputs={"x": x})
 
 
-def test_an_index_within_a_share_is_refused():
+def test_an_index_within_a_share_is_refused(forward):
     assert np.argmax(LARGE["x"]) >= len(LARGE["x"]) // 4
-    assert_refused(located(is_global=False), inputs=LARGE)
+    assert_refused(forward, located(is_global=False), inputs=LARGE)
 
 
-def test_an_extreme_of_shares_element_by_element_is_refused():
+def test_an_extreme_of_shares_element_by_element_is_refused(forward):
     def model(comm, inputs):
         eb.add_misfit(comm.allreduce(inputs["x"][share(comm, len(inputs["x"]))], eb.MAX))
 
-    assert_refused(model, inputs=LARGE)
+    assert_refused(forward, model, inputs=LARGE)
 
 
 def test_whether_any_rank_has_an_element(forward):
@@ -70,7 +71,7 @@ def test_whether_any_rank_has_an_element(forward):
         eb.add_misfit(x * comm.allreduce(1.0 * np.any(x > 0.9), op))
 
     assert_one_misfit(forward, model)
-    assert_refused(lambda comm, inputs: model(comm, inputs, eb.MIN))
+    assert_refused(forward, lambda comm, inputs: model(comm, inputs, eb.MIN))
 
 
 def periodic(keeps_mean):

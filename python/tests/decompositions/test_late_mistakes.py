@@ -1,13 +1,13 @@
-"""Mistakes that the first steps do not show, in jobs that are too long for a trial to run."""
+"""Mistakes that the first steps do not show, and that only the whole of a run does."""
 
 import numpy as np
 import pytest
-from divided import assert_refused, share
+from divided import assert_one_misfit, assert_refused, share
 
 import ebbtide as eb
 
-CELLS, SIDE, STEPS = 120_000, 240, 100_000
-STORM = 1.0 * (abs(np.arange(STEPS) - 70_000) < 5)
+CELLS, SIDE, STEPS = 1200, 24, 1000
+STORM = 1.0 * (abs(np.arange(STEPS) - 700) < 5)
 MODELS = []
 
 
@@ -20,7 +20,7 @@ def make_inputs():
         "f": rng.random((SIDE, SIDE)) + 0.5,
         "nodes": rng.random(SIDE * SIDE) + 0.5,
         "triangles": np.concatenate([np.stack([a, b, c], 1), np.stack([b, d, c], 1)]),
-        "speed": np.full(CELLS, 0.9),
+        "speed": np.linspace(0.8, 0.9, CELLS),
         "rain": STORM,
         "showers": STORM.astype(int),
     }
@@ -62,7 +62,7 @@ MODELS += [
     pytest.param(inflow(lambda inputs, n: inputs["rain"][n]), id="inflow_from_an_input"),
     pytest.param(inflow(lambda inputs, n: inputs["showers"][n]), id="inflow_of_integers"),
     pytest.param(inflow(lambda inputs, n: eb.asarray(STORM)[n]), id="inflow_from_a_list"),
-    pytest.param(inflow(lambda inputs, n: np.exp(-((n - 7e4) ** 2))), id="inflow_by_formula"),
+    pytest.param(inflow(lambda inputs, n: np.exp(-((n - 700) ** 2))), id="inflow_by_formula"),
 ]
 
 
@@ -77,7 +77,7 @@ def rain_by_the_size_of_a_share(comm, inputs, right):
 @MODELS.append
 def a_choice_of_the_size_of_a_share(comm, inputs, right):
     def step(t, n):
-        return t + mixing(comm, t) + np.where(n == 70_000, 1 / (CELLS if right else len(t)), 0)
+        return t + mixing(comm, t) + np.where(n == 700, 1 / (CELLS if right else len(t)), 0)
 
     rod(comm, inputs, step)
 
@@ -101,9 +101,7 @@ def levels_that_stop_exchanging(comm, inputs, right):
 
     def step(t, n):
         now = t[n % 2]
-        p = np.where(
-            n == 70_000, grid.exchange(now) if right else np.pad(now, 1), grid.exchange(now)
-        )
+        p = np.where(n == 700, grid.exchange(now) if right else np.pad(now, 1), grid.exchange(now))
         return t.at[(n + 1) % 2].set(now + 0.1 * laplacian(grid, p))
 
     rod(comm, inputs, step, np.stack(2 * [grid.read(inputs["f"])]))
@@ -121,13 +119,13 @@ def a_tide_that_turns(comm, inputs, right):
 
 @MODELS.append
 def mixing_that_is_switched_on(comm, inputs, right):
-    rod(comm, inputs, lambda t, n: 0.999 * t + (n == 70_000) * mixing(comm, t, right))
+    rod(comm, inputs, lambda t, n: 0.999 * t + (n == 700) * mixing(comm, t, right))
 
 
 @MODELS.append
 def a_limiter(comm, inputs, right):
     def step(t, n):
-        t = t + mixing(comm, t) + 1e-4
+        t = t + mixing(comm, t) + 1e-2
         return np.where(t > 4, t + mixing(comm, t, right), t)
 
     rod(comm, inputs, step)
@@ -136,7 +134,7 @@ def a_limiter(comm, inputs, right):
 @MODELS.append
 def a_weir_that_overflows(comm, inputs, right):
     def step(t, n):
-        t = t + mixing(comm, t) + 1e-4
+        t = t + mixing(comm, t) + 1e-2
         return t.at[0].add(-0.1 * (t[0] > 4)) if comm.rank == 0 or not right else t
 
     rod(comm, inputs, step)
@@ -145,14 +143,14 @@ def a_weir_that_overflows(comm, inputs, right):
 @MODELS.append
 def a_limiter_after_the_loop(comm, inputs, right):
     start = inputs["x"][share(comm, CELLS)]
-    t = eb.time_loop(lambda t, n: t + mixing(comm, t) + 1e-4, start, STEPS)
+    t = eb.time_loop(lambda t, n: t + mixing(comm, t) + 1e-2, start, STEPS)
     eb.add_misfit(np.where(t > 4, t + mixing(comm, t, right), t) ** 2)
 
 
 @MODELS.append
 def a_branch_on_a_global_value(comm, inputs, right):
     def step(t, n):
-        t = t + mixing(comm, t) + 1e-4
+        t = t + mixing(comm, t) + 1e-2
         is_high = comm.allreduce(t.max(), eb.MAX) > 4
         return eb.when(is_high, lambda: t + mixing(comm, t, right), lambda: t)
 
@@ -161,7 +159,7 @@ def a_branch_on_a_global_value(comm, inputs, right):
 
 def pulse(comm, inputs, right, speed):
     x = np.arange(CELLS)[share(comm, CELLS)]
-    start = eb.asarray(np.exp(-(((x - 400) / 20) ** 2)))
+    start = eb.asarray(np.exp(-(((x - 100) / 20) ** 2)))
     rod(comm, inputs, lambda t, n: t - speed * (t - padded(comm, t, right)[:-2]), start)
 
 
@@ -176,23 +174,19 @@ def inputs():
 
 
 @pytest.mark.parametrize("model", MODELS)
-def test_only_the_wrong_model_is_refused(model, inputs):
-    eb.trace(lambda comm, inputs: model(comm, inputs, True), inputs, ranks=4)
-    assert_refused(lambda comm, inputs: model(comm, inputs, False), inputs=inputs)
+def test_only_the_wrong_model_is_refused(forward, model, inputs):
+    forward(lambda comm, inputs: model(comm, inputs, True), inputs, ranks=4, interpret=True)
+    assert_refused(forward, lambda comm, inputs: model(comm, inputs, False), inputs=inputs)
 
 
-def test_a_field_that_stays_flat_at_the_borders_shows_nothing(inputs):
-    assert_refused(lambda c, given: pulse(c, given, False, 0.9), inputs=inputs, saying="too flat")
-
-
-def test_all_steps_clear_a_model_that_shaking_upsets(inputs):
+def test_a_mistake_that_never_acts_is_no_reason_to_refuse(forward, inputs):
     def model(comm, inputs):
         def step(t, n):
             return t + np.where(t > 4, mixing(comm, t, False), mixing(comm, t))
 
         rod(comm, inputs, step, steps=70)
 
-    eb.trace(model, inputs, ranks=4)
+    assert_one_misfit(forward, model, inputs=inputs)
 
 
 def halo_without_derivative(comm, inputs, right):
@@ -222,8 +216,8 @@ def rule_with_a_norm(comm, inputs, right):
 
 
 @pytest.mark.parametrize("model", [halo_without_derivative, rule_that_exchanges, rule_with_a_norm])
-def test_a_gradient_that_changes_with_the_rank_count_is_refused(model, inputs):
-    eb.trace(lambda comm, inputs: model(comm, inputs, True), inputs, ranks=4)
-    assert_refused(
-        lambda c, given: model(c, given, False), inputs=inputs, saying="the gradient for"
-    )
+def test_a_gradient_that_changes_with_the_rank_count_is_refused(gradient, model, inputs):
+    wrt = "f" if model is rule_that_exchanges else "x"
+    gradient(lambda c, given: model(c, given, True), inputs, wrt=wrt, ranks=4, interpret=True)
+    with pytest.raises(eb.RunError, match=f"the gradient for `{wrt}` changes with the rank count"):
+        gradient(lambda c, given: model(c, given, False), inputs, wrt=wrt, ranks=4, interpret=True)

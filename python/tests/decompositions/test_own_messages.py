@@ -119,13 +119,13 @@ def an_idle_leader(comm, inputs):
             eb.add_misfit((inputs["x"][4 * t : 4 * t + 4].mean() - 1) ** 2)
 
 
-def test_two_ranks_may_not_both_send_a_prior():
+def test_two_ranks_may_not_both_send_a_prior(forward):
     def model(comm, inputs):
         if parts := gathered(comm, inputs["x"][share(comm)].sum() + inputs["k"]):
             eb.add_misfit(sum(parts) ** 2)
 
     with pytest.raises(eb.Error, match="a shared value in it"):
-        eb.trace(model, INPUTS, ranks=2)
+        forward(model, INPUTS, ranks=2, interpret=True)
 
 
 @pytest.mark.parametrize("model", RIGHT)
@@ -134,8 +134,8 @@ def test_a_right_model_has_one_misfit(forward, model):
 
 
 @pytest.mark.parametrize("model", WRONG)
-def test_a_wrong_model_is_refused_with_a_way_out(model):
-    assert_refused(model)
+def test_a_wrong_model_is_refused_with_a_line(forward, model):
+    assert_refused(forward, model)
 
 
 @pytest.mark.parametrize("model", ON_SEVERAL)

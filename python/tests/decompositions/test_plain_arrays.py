@@ -97,11 +97,11 @@ def test_a_right_model_has_one_misfit(forward, model):
 
 
 @pytest.mark.parametrize("model", WRONG)
-def test_a_wrong_model_is_refused_with_a_way_out(model):
-    assert_refused(model)
+def test_a_wrong_model_is_refused_with_a_line(forward, model):
+    assert_refused(forward, model)
 
 
 @pytest.mark.parametrize("ranks", [6, 9, 144])
 @pytest.mark.parametrize("name", ["the_wrong_piece", "local_coordinates"])
-def test_thin_tiles_hide_no_wrong_piece(name, ranks):
-    assert_refused(next(model for model in WRONG if model.__name__ == name), ranks)
+def test_thin_tiles_hide_no_wrong_piece(forward, name, ranks):
+    assert_refused(forward, next(model for model in WRONG if model.__name__ == name), ranks)

@@ -287,8 +287,8 @@ ON_THIN_TILES = {
 
 @pytest.mark.parametrize("ranks", [6, 9, 144])
 @pytest.mark.parametrize("model", [x for x in WRONG if x.__name__ in ON_THIN_TILES])
-def test_thin_tiles_hide_no_mistake_on_a_grid(model, ranks):
-    assert_refused(model, ranks)
+def test_thin_tiles_hide_no_mistake_on_a_grid(forward, model, ranks):
+    assert_refused(forward, model, ranks)
 
 
 @pytest.mark.parametrize("add", [False, True])
@@ -309,8 +309,7 @@ def test_an_edge_may_be_a_whole_tile(forward, add):
 
     alone, thin = (forward(on_edges(False), INPUTS, ranks=n, interpret=True) for n in (1, 36))
     assert thin.misfit == pytest.approx(alone.misfit, rel=1e-12)
-    with pytest.raises(eb.Error, match="fewer ranks"):
-        eb.trace(on_edges(True), INPUTS, ranks=36)
+    assert_refused(forward, on_edges(True), 36)
 
 
 def exchanging_when(test, width, steps, otherwise=lambda grid, p: p):
@@ -337,8 +336,8 @@ def exchanging_when(test, width, steps, otherwise=lambda grid, p: p):
         exchanging_when(lambda n, k: k > 1, 1, 5, lambda grid, p: np.pad(grid.interior(p), 1)),
     ],
 )
-def test_an_exchange_that_may_come_too_late_is_refused(model):
-    assert_refused(model, saying="inside `when`")
+def test_an_exchange_that_may_come_too_late_is_refused(forward, model):
+    assert_refused(forward, model, saying="inside `when`")
 
 
 @pytest.mark.parametrize(
@@ -382,5 +381,5 @@ def test_a_right_model_has_one_misfit(forward, model):
 
 
 @pytest.mark.parametrize("model", WRONG)
-def test_a_wrong_model_is_refused_with_a_way_out(model):
-    assert_refused(model)
+def test_a_wrong_model_is_refused_with_a_line(forward, model):
+    assert_refused(forward, model)

@@ -6,14 +6,12 @@ mod sweep;
 pub use sweep::{Step, Sweep};
 
 use crate::{Client, Error, Options, Outcome, Problem, Result, Tensor, Watch};
+use ebbtide_runtime::RANK_TOLERANCE;
 use input::Found;
 use serde::Serialize;
 use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::Arc;
-
-/// Sums in another order, and iterative solvers, differ by less than this between rank counts.
-const RANK_TOLERANCE: f64 = 1e-8;
 
 /// From the best news to the worst.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
@@ -57,13 +55,16 @@ impl Client {
         options: &Options,
         watch: Watch,
     ) -> Result<Check> {
+        // A comparison would fail each run that depends on the rank count, and leave no verdict.
+        let (compared, program) = (problem, Arc::new(problem.program.uncompared()));
+        let problem = &Problem { program, inputs: problem.inputs.clone() };
         let outcome = self.gradient(problem, options, watch)?;
         let mut inputs = BTreeMap::new();
         for (name, gradient) in &outcome.gradient {
             let (start, mut moved) = (&problem.inputs[name], problem.clone());
             let mut run = |elements: Vec<f64>, wants_gradient: bool| {
                 let shape = start.shape.clone();
-                moved.inputs.insert(name.clone(), Tensor { shape, elements: elements.into() });
+                moved.inputs.insert(name.clone(), Tensor { shape, elements });
                 let outcome = match wants_gradient {
                     true => self.gradient(&moved, options, watch),
                     false => self.forward(&moved, options, watch),
@@ -92,6 +93,9 @@ impl Client {
                 Err(error) => return Err(error),
             },
         };
+        if matches!(one_rank, OneRank::Skipped(_)) && compared.program.reference.is_some() {
+            self.gradient(compared, options, watch)?;
+        }
         let ranks = match one_rank {
             OneRank::Difference(difference) if difference > RANK_TOLERANCE => {
                 Verdict::DependsOnRanks

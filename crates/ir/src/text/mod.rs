@@ -30,10 +30,16 @@ impl Display for Program {
         for (shape, coasts) in &self.coasts {
             writeln!(f, "coasts {shape:?}: {coasts:?}")?;
         }
-        self.ranks.iter().enumerate().try_for_each(|(index, rank)| {
-            write!(f, "\nrank {index} ")?;
-            rank.fmt(f)
-        })
+        let print = |f: &mut Formatter, ranks: &[RankProgram]| {
+            ranks.iter().enumerate().try_for_each(|(index, rank)| {
+                write!(f, "\nrank {index} ")?;
+                rank.fmt(f)
+            })
+        };
+        print(f, &self.ranks)?;
+        let Some(Reference { ranks, advice }) = &self.reference else { return Ok(()) };
+        writeln!(f, "\nreference {advice:?}")?;
+        print(f, ranks)
     }
 }
 
@@ -114,20 +120,26 @@ impl std::str::FromStr for Program {
                     let shape = Syntax::parse(from)?;
                     program.coasts.insert(shape, from.after(":")?);
                 }
+                "reference" if program.reference.is_none() => {
+                    let advice = Syntax::parse(from)?;
+                    program.reference = Some(Reference { ranks: Vec::new(), advice });
+                }
                 "rank" => {
-                    from.expect(&program.ranks.len().to_string())?;
+                    let reference = program.reference.as_mut();
+                    let ranks = reference.map_or(&mut program.ranks, |x| &mut x.ranks);
+                    from.expect(&ranks.len().to_string())?;
                     let mut bounds = std::collections::BTreeMap::new();
                     while from.take("bound") {
                         bounds.insert(Syntax::parse(from)?, from.after(":")?);
                     }
                     let main = Block::parse(from)?;
                     let tables = Tables { bounds, ..from.take_tables() };
-                    program.ranks.push(RankProgram { main, tables });
+                    ranks.push(RankProgram { main, tables });
                 }
                 _ => {
-                    return Err(
-                        from.expected("`note`, `input`, `shaped_by`, `wrt`, `coasts` or `rank`")
-                    );
+                    return Err(from.expected(
+                        "`note`, `input`, `shaped_by`, `wrt`, `coasts`, `reference` or `rank`",
+                    ));
                 }
             }
         }

@@ -24,7 +24,7 @@ impl ClassedProgram {
         let apart: Vec<_> = self.classes.par_iter().map(|c| keeps_peers_apart(&c.main)).collect();
         let is_sound = |rank: &Member| !rank.has_peers() || apart[rank.class as usize];
         require!(self.ranks.iter().all(is_sound), Malformed, "a class computes with its peers");
-        Ok(())
+        self.job().verify_reference(self.reference.as_ref())
     }
 
     /// Checks what a pass made of one of this program's ranks, by the rules for a rank alone.

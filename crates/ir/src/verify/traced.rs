@@ -14,7 +14,8 @@ impl Program {
     /// Reports the first fault of the lowest rank that has one.
     pub fn verify(&self) -> Result<(), VerifyError> {
         let job = Job { inputs: &self.inputs, ranks: self.ranks.len() };
-        job.verify(&Vec::from_iter(self.ranks.iter().enumerate()))
+        job.verify(&Vec::from_iter(self.ranks.iter().enumerate()))?;
+        job.verify_reference(self.reference.as_ref())
     }
 }
 
@@ -26,6 +27,12 @@ pub(super) struct Job<'a> {
 }
 
 impl<'a> Job<'a> {
+    pub fn verify_reference(self, reference: Option<&'a Reference>) -> Result<(), VerifyError> {
+        let Some(Reference { ranks, .. }) = reference else { return Ok(()) };
+        require!(ranks.len() < self.ranks, Malformed, "a reference must have fewer ranks");
+        Self { ranks: ranks.len(), ..self }.verify(&Vec::from_iter(ranks.iter().enumerate()))
+    }
+
     /// Checks some of the ranks, of which the first is rank 0.
     pub fn verify(self, some: &[(usize, &'a RankProgram)]) -> Result<(), VerifyError> {
         let ranks = self.ranks;

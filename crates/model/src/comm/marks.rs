@@ -7,6 +7,11 @@ use crate::{Traced, constant};
 use ebbtide_ir::{DType, Group, Op, Reduction};
 
 impl Comm {
+    /// Whether both are one communicator, on whichever of its ranks.
+    pub(crate) fn is_same(&self, other: &Self) -> bool {
+        self.id == other.id
+    }
+
     /// Notes what this rank gives to this collective call, and how the ranks' are combined. To
     /// gather or to broadcast counts as to sum.
     #[track_caller]

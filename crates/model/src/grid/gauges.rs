@@ -3,8 +3,9 @@
 use super::{Grid, Point};
 use crate::array::whole;
 use crate::error::{ensure, fail};
+use crate::trace::{Claim, How, Mark, Share, emit_as, hash};
 use crate::{Traced, constant, for_loop, record_part, trace};
-use ebbtide_ir::{ANY, DType, Pick, Reduction, Type};
+use ebbtide_ir::{ANY, DType, Op, Pick, Reduction, Type};
 use std::sync::Arc;
 
 /// Places on a grid, each sampled by the rank that has its cell.
@@ -17,6 +18,8 @@ pub struct Gauges {
     stencils: Option<Vec<Stencil>>,
     /// For each rank, its gauges.
     owned: Arc<Vec<Vec<usize>>>,
+    /// Stands for the cells and the stencils.
+    places: u64,
 }
 
 /// A bilinear blend of the points around a gauge that are in water.
@@ -123,7 +126,9 @@ impl Grid {
             }
             owned
         });
-        Gauges { grid: self.clone(), cells, stencils, owned }
+        let blends = stencils.iter().flatten().map(|x| (x.points, x.fractions.map(f64::to_bits)));
+        let places = hash((&cells, Vec::from_iter(blends)));
+        Gauges { grid: self.clone(), cells, stencils, owned, places }
     }
 
     #[track_caller]
@@ -159,6 +164,34 @@ impl Gauges {
     /// gauges exchange a field that is not padded, so then every rank must call this.
     #[track_caller]
     pub fn sample(&self, field: Traced) -> Traced {
+        let reach = usize::from(self.stencils.is_some() && self.grid.is_padded(field));
+        self.claim(How::Sampled { reach }, &[field], self.interpolate(field))
+    }
+
+    /// For libraries that keep tables of the rank's gauges. It vouches that `result` holds, for each
+    /// of those, a value that depends only on which gauge it is, on `function`, and on `args` there.
+    #[doc(hidden)]
+    #[track_caller]
+    pub fn each(&self, function: &str, args: &[Traced], result: Traced) -> Traced {
+        self.layers(result);
+        let copy = emit_as(Op::Reshape, &[result], &result.ty());
+        self.claim(How::ByGauge { function: hash(function) }, args, copy)
+    }
+
+    #[track_caller]
+    fn claim(&self, how: How, args: &[Traced], made: Traced) -> Traced {
+        let (result, args) = trace::with(|recorder| {
+            (recorder.value(made), args.iter().map(|&arg| recorder.value(arg)).collect())
+        });
+        let (grid, share) = (self.grid.clone(), Share { own: self.own().len(), all: self.count() });
+        let (places, own) = (self.places, hash(self.own()));
+        let claim = Claim { result, args, how, grid, places, own, share };
+        trace::mark(constant(DType::Bool, &[0], &[0.0]), Mark::Claims(claim.into()));
+        made
+    }
+
+    #[track_caller]
+    fn interpolate(&self, field: Traced) -> Traced {
         let padded = self.grid.is_padded(field);
         // Where steps are grouped, the rest of the halo would have to be computed for this.
         let near = |field: Traced, margin: usize| match padded {
@@ -231,7 +264,8 @@ impl Gauges {
             let message = call.recv(&room(most), source, 0);
             all.scatter(places.gather(message.source, 0), 0, message.data, false)
         });
-        Some(call.replicated(all.narrow(0, 0..spare).moveaxis(0, -1), Reduction::Sum))
+        let all = call.replicated(all.narrow(0, 0..spare).moveaxis(0, -1), Reduction::Sum);
+        Some(self.claim(How::Collected, &[samples], all))
     }
 
     /// Writes this rank's samples to an output that has all the gauges.

@@ -2,7 +2,8 @@
 
 use super::{Grid, Layout, Tile};
 use crate::Traced;
-use crate::trace::{self, Axis, Field, Label, Made, Mark, Role};
+use crate::trace::{self, Axis, Field, Label, Made, Mark, Recorder, Role};
+use std::sync::Arc;
 
 /// The axes of a tile with `width` cells round it.
 pub(super) fn axes(tile: &Tile, shape: [usize; 2], periodic: [bool; 2], width: usize) -> [Axis; 2] {
@@ -30,6 +31,33 @@ impl Layout {
 }
 
 impl Grid {
+    /// The first grid that gave a rank a field.
+    pub(crate) fn first_of(recorder: &Recorder) -> Option<&Self> {
+        recorder.origins.iter().min_by_key(|(value, _)| **value).map(|(_, (grid, _))| grid)
+    }
+
+    /// Whether both have the same tiles and communicator, on whichever ranks.
+    pub(crate) fn is_same(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.layout, &other.layout) && self.comm.is_same(&other.comm)
+    }
+
+    /// Whether they differ only in how they are divided.
+    pub(crate) fn is_like(&self, other: &Self) -> bool {
+        (self.shape, self.periodic, self.width, &self.layout.wet)
+            == (other.shape, other.periodic, other.width, &other.layout.wet)
+    }
+
+    pub(crate) fn has_inland(&self) -> bool {
+        self.layout.has_inland
+    }
+
+    /// Whether a constant of the tile's shape marks its wet cells.
+    pub(crate) fn is_mask(&self, numbers: &[f64]) -> bool {
+        let Tile { y, x } = self.tile();
+        let wet = y.flat_map(|y| x.clone().map(move |x| f64::from(self.is_wet(y, x))));
+        wet.zip(numbers.iter().cycle()).all(|(wet, &number)| wet == number)
+    }
+
     #[track_caller]
     pub(super) fn marked(&self, field: Traced, made: Made) -> Traced {
         let axes = self.axes[usize::from(self.is_padded(field))].to_vec();

@@ -11,7 +11,7 @@ mod marks;
 mod tiling;
 
 pub use gauges::Gauges;
-pub(crate) use grouping::{Origins, group_steps};
+pub(crate) use grouping::{Origin, Origins, group_steps};
 pub use tiling::Tile;
 
 use crate::array::whole;
@@ -19,7 +19,6 @@ use crate::error::ensure;
 use crate::trace::{Axis, Made, Moment};
 use crate::{Comm, Input, Located, Traced, arange, constant, record_part, select, trace};
 use ebbtide_ir::{DType, MAX_ELEMENTS, MAX_STRIDE, Pick, Reduction, ShapeText};
-use grouping::Origin;
 use halo::{Cells, Halo};
 use std::sync::Arc;
 

@@ -1,21 +1,25 @@
 //! Tracing a model once for each rank, into a program.
 
 mod agreement;
+mod coverage;
 mod custom;
+mod proof;
 mod recorder;
 mod retrace;
 mod sources;
+mod standing;
 mod terms;
 
 pub(crate) use agreement::Calls;
 pub(crate) use custom::check_closures;
+pub(crate) use proof::{Claim, How, Share};
 pub use recorder::attempt;
 pub(crate) use recorder::{
     Recorder, block, continue_block, emit, emit_all, emit_as, emit_effect, keeping_site, mark, with,
 };
 pub use retrace::{Moment, same_each_time, tentatively};
 pub(crate) use sources::{Source, Sources};
-pub(crate) use terms::{Axis, Field, Hashes, Label, Made, Mark, Role};
+pub(crate) use terms::{Axis, Field, Hashes, Label, Made, Mark, Role, hash};
 
 use crate::error::{Error, fail};
 use crate::input::Usage;
@@ -52,8 +56,15 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
-/// Traces `model` for every rank, on all cores. It is also traced as a job of one rank, whose
-/// misfit the ranks' terms must add up to.
+/// A model's traces on one rank count.
+struct Trace {
+    program: Program,
+    marks: Vec<Marks>,
+    recorders: Vec<Recorder>,
+}
+
+/// Traces `model` for every rank, on all cores. It is also traced on fewer ranks, whose answer the
+/// job's is then proved to be, or is compared with as it runs.
 pub fn trace(
     ranks: usize,
     dataset: Arc<dyn Dataset>,
@@ -93,6 +104,7 @@ fn trace_rank(
     model: impl FnOnce(&Comm),
 ) -> Result<Recorder, Error> {
     match Recorder::record(job.clone(), [rank, ranks], || model(&Comm::world(rank, ranks))) {
+        (_, Err(error @ Error::Interrupted(_))) => Err(error),
         (recorder, Err(error)) if !recorder.stalled => Err(error),
         (recorder, _) => Ok(recorder),
     }
@@ -107,13 +119,27 @@ fn trace_job(ranks: usize, dataset: Arc<dyn Dataset>, round: &mut Round) -> Resu
     }
     let (usage, memos, notices, retraced) = Default::default();
     let job = Arc::new(SharedState { dataset, usage, memos, notices, retraced });
-    let (mut program, marks, recorders) = trace_in_rounds(&job, ranks, round)?;
-    let hashes = terms::settle(&mut program, &marks, &*job.dataset, &mut |ranks| {
+    trace_with_reference(&job, ranks, round).map_err(|error| match error {
+        Error::Interrupted(cause) => Error::Foreign(cause),
+        error => error,
+    })
+}
+
+fn trace_with_reference(
+    job: &Arc<SharedState>,
+    ranks: usize,
+    round: &mut Round,
+) -> Result<Program, Error> {
+    let mut trace = trace_in_rounds(job, ranks, round)?;
+    let hashes = standing::establish(&mut trace, &mut |ranks| {
         lock(&job.notices).clear();
-        // A model need not have been written for so few ranks, and may then fail in any way.
-        let serial = catch_unwind(AssertUnwindSafe(|| trace_in_rounds(&job, ranks, round)));
-        serial.ok()?.ok().map(|(program, marks, _)| (program, marks))
+        match catch_unwind(AssertUnwindSafe(|| trace_in_rounds(job, ranks, round))) {
+            Ok(Err(error @ Error::Interrupted(_))) => Err(error),
+            Ok(outcome) => Ok(outcome.map_err(|error| error.to_string())),
+            Err(_) => Ok(Err("it panicked".into())),
+        }
     })?;
+    let Trace { mut program, recorders, .. } = trace;
     crate::grid::group_steps(&mut program.ranks, recorders, &hashes)?;
     Ok(program)
 }
@@ -123,7 +149,7 @@ fn trace_in_rounds(
     job: &Arc<SharedState>,
     ranks: usize,
     round: &mut Round,
-) -> Result<(Program, Vec<Marks>, Vec<Recorder>), Error> {
+) -> Result<Trace, Error> {
     let (mut traces, mut stalled) = (Vec::new(), Vec::<Recorder>::new());
     let mut pending: Vec<_> = (0..ranks).collect();
     while !pending.is_empty() {
@@ -150,7 +176,7 @@ fn trace_in_rounds(
         program.ranks.push(rank.map_err(|error| Error::Job(error.to_string()))?);
         marks.push(std::mem::take(&mut trace.marks));
     }
-    Ok((program, marks, traces))
+    Ok(Trace { program, marks, recorders: traces })
 }
 
 /// Computes a value once for the whole job. `key` must cover all that it depends on.

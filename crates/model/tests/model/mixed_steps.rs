@@ -176,5 +176,5 @@ fn any_mix_of_steps_gives_the_misfit_of_one_rank_or_is_refused() {
             counts.note(&run, file!(), plan.mistake.is_none(), found.err());
         }
     }
-    counts.assert_few_right_ones_are_refused();
+    counts.assert_both_kinds_were_tried();
 }

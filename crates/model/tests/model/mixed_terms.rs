@@ -272,10 +272,7 @@ fn try_model(seed: u64, data: &Arrays, counts: &mut Counts) {
                     program()
                 );
             }
-            Err(message) => assert!(
-                message.contains(file!()) && message.contains("add_own_misfit"),
-                "seed {seed}: {message}"
-            ),
+            Err(message) => assert!(message.contains(file!()), "seed {seed}: {message}"),
         }
         if ranks > 1 {
             counts.note(&format!("seed {seed} on {ranks} ranks"), file!(), is_right, answer.err());
@@ -299,23 +296,16 @@ impl Counts {
     pub fn note(&mut self, run: &str, file: &str, is_right: bool, refusal: Option<String>) {
         self.0[usize::from(is_right)][usize::from(refusal.is_some())] += 1;
         let Some(message) = refusal else { return };
-        assert!(message.contains(file) && message.contains("add_own_misfit"), "{run}: {message}");
-        // That is said by a trial that is held only because the model is small.
-        assert!(!message.contains("this line adds to it"), "{run}: {message}");
-        if is_right {
-            println!("{run} is right, but: {message}");
-        }
+        assert!(message.contains(file), "{run}: {message}");
+        assert!(!is_right, "{run} is right, but: {message}");
     }
 
-    pub fn assert_few_right_ones_are_refused(&self) {
+    pub fn assert_both_kinds_were_tried(&self) {
         let [[harmless, caught], [accepted, refused]] = self.0;
         println!(
             "right: {accepted} accepted, {refused} refused; suspect: {harmless} accepted, {caught} refused"
         );
-        assert!(
-            refused * 20 < accepted && caught > harmless,
-            "{refused} of {accepted}, {caught} of {harmless}"
-        );
+        assert!(accepted > 0 && caught > harmless, "{accepted}, {caught} of {harmless}");
     }
 }
 
@@ -326,5 +316,5 @@ fn any_mix_of_terms_gives_the_answer_of_one_rank_or_is_refused() {
     let data = data.with("k", &[2], [0.7, 1.3]).with("wet", &[SIDE; 2], wet);
     let mut counts = Counts::default();
     seeds(160).for_each(|seed| try_model(seed, &data, &mut counts));
-    counts.assert_few_right_ones_are_refused();
+    counts.assert_both_kinds_were_tried();
 }

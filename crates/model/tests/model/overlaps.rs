@@ -63,14 +63,15 @@ fn a_term_that_two_teams_add_counts_once_or_is_refused() {
 }
 
 #[test]
-fn teams_must_say_whose_total_they_add() {
+fn a_teams_total_must_count_once() {
     let total = |world: &Comm| {
         let team = world.split(Some(world.rank() as i64 % 2), 0).unwrap();
         (team.rank(), team.sum(own_share(world)))
     };
     let data = x(&[4], &[1.0, 2.0, 3.0, 4.0]);
+    assert_result(&gradient(2, &data, |world| add_misfit(total(world).1)), 10.0, &[1.0; 4]);
+    assert_fails(4, &data, &["one team's share"], |world| add_misfit(total(world).1));
     for ranks in [2, 4] {
-        assert_fails(ranks, &data, &["one team's share"], |world| add_misfit(total(world).1));
         let outcome = gradient(ranks, &data, |world| {
             if let (0, total) = total(world) {
                 add_own_misfit(total);

@@ -105,7 +105,7 @@ fn weights_that_add_up_to_those_of_one_rank_count_for_each_rank() {
 #[test]
 fn a_shared_value_among_a_ranks_own_is_refused() {
     let refused = |term: fn(Traced, Traced) -> Traced| {
-        let words = ["replicated.rs", "by itself", "add_own_misfit"];
+        let words = ["replicated.rs", "by itself", "changes with the rank count"];
         assert_fails(3, &x(&[6], &numbers(6)), &words, |comm| {
             add_misfit(term(own_share(comm), first().exp()));
         });

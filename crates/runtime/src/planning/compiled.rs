@@ -3,11 +3,11 @@
 use super::account::{self, Account};
 use super::cost::StepCosts;
 use super::{Goal, Graph, Output, ResultSize, backlog, gathers, windows};
-use crate::Error;
 use crate::code::Sizes;
+use crate::{Compared, Error};
 use ebbtide_comm::{Gather, MOST_STEPS};
 use ebbtide_compiler::{CompiledClasses, compile_classes};
-use ebbtide_ir::{ClassedProgram, Member, Op, Sweeps, Type};
+use ebbtide_ir::{ClassedProgram, Member, Op, Reference, Sweeps, Type};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -25,6 +25,7 @@ pub struct CompiledJob {
 pub struct Summary {
     pub wrt: Vec<Arc<str>>,
     pub result: ResultSize,
+    pub(super) compared: Option<Compared>,
     pub(super) inputs: BTreeMap<Arc<str>, Type>,
     pub(super) outputs: BTreeMap<Arc<str>, Output>,
     pub(super) phases: Vec<PhaseSummary>,
@@ -54,8 +55,12 @@ impl CompiledJob {
     pub fn new(program: &ClassedProgram, goal: &Goal, fuses: bool) -> Result<Self, Error> {
         program.verify().map_err(Error::invalid)?;
         let wrt = wrt(program, goal)?;
-        let compiled = compile_classes(program, &wrt, fuses).map_err(Error::invalid)?;
-        let result = ResultSize::new(program, &compiled, &wrt);
+        let (inputs, compared) = (program.inputs.clone(), compared(program));
+        let aliases = wrt.iter().filter(|_| compared.is_some()).map(|name| Reference::alias(name));
+        let both = Vec::from_iter(wrt.iter().cloned().chain(aliases));
+        let program = &*program.joined();
+        let compiled = compile_classes(program, &both, fuses).map_err(Error::invalid)?;
+        let result = ResultSize::new(program, &compiled, &both);
         let CompiledClasses { classes, ranks: members, source } = compiled;
         let phases = phases(program, &classes)?;
 
@@ -70,7 +75,8 @@ impl CompiledJob {
         let summary = Summary {
             wrt,
             result,
-            inputs: program.inputs.clone(),
+            compared,
+            inputs,
             outputs: outputs(program),
             phases,
             sums_lag: windows::sums_lag(&classes),
@@ -88,6 +94,13 @@ impl CompiledJob {
 
 pub(super) fn hash(value: &impl Serialize) -> [u8; 32] {
     blake3::hash(&postcard::to_stdvec(value).expect("memory can be written")).into()
+}
+
+fn compared(program: &ClassedProgram) -> Option<Compared> {
+    let Reference { ranks, advice } = program.reference.as_ref()?;
+    let is_loop = |inst: &&ebbtide_ir::Inst| matches!(inst.op, Op::TimeLoop { .. });
+    let own_phases = 2 * program.classes[0].main.insts.iter().filter(is_loop).count() + 1;
+    Some(Compared { ranks: ranks.len() as u32, own_phases, advice: advice.clone() })
 }
 
 fn phases(program: &ClassedProgram, classes: &[Sweeps]) -> Result<Vec<PhaseSummary>, Error> {

@@ -53,6 +53,7 @@ impl Forecast {
     pub fn new(program: &impl AsClasses, options: &Options) -> Option<Self> {
         let program = &*program.as_classes();
         program.verify().ok()?;
+        let program = &*program.joined();
         let is_gradient = options.goal != Goal::Forward;
         let (work, sweeps) =
             if is_gradient { (GRADIENT_WORK, GRADIENT_SWEEPS) } else { (1.0, 1.0) };

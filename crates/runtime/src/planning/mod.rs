@@ -175,7 +175,8 @@ impl Summary {
             schedules(&outlines, &needs, options, machine_bytes, disk(windows))
                 .map(|schedules| (schedules, needs))
         };
-        let plain = planned(narrow, false)?;
+        let is_compared = self.compared.is_some();
+        let plain = planned(narrow, false).map_err(|refusal| Refusal { is_compared, ..refusal })?;
         let may_keep =
             options.networked && options.disk_bytes != Some(0) && repeats(&plain.0) > 0.0;
         let keeping = may_keep.then(|| planned(narrow, true).ok()).flatten();

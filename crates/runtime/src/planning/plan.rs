@@ -2,9 +2,9 @@
 
 use super::cost::{DISK_BYTE, StepCosts};
 use super::{Graph, Options, ResultSize, Summary, Windows};
-use crate::{Boundary, Error, Inputs, Progress};
+use crate::{Boundary, Compared, Error, Inputs, Progress};
 use ebbtide_comm::{Pass, Step};
-use ebbtide_ir::{ShapeText, Type};
+use ebbtide_ir::{RankCount, ShapeText, Type};
 use ebbtide_schedule::{Schedule, Size};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -40,6 +40,8 @@ pub struct Plan {
     pub total_bytes: u64,
     pub result: ResultSize,
     pub phases: Vec<PhasePlan>,
+    /// If the job also runs its reference, whose steps and memory all the figures then include.
+    pub compared: Option<Compared>,
     pub windows: Windows,
     /// Whether no step of a loop waits for a sum in the first pass.
     pub sums_lag: bool,
@@ -119,6 +121,7 @@ impl Plan {
             rank_bytes,
             total_bytes: bytes().sum(),
             result: summary.result.clone(),
+            compared: summary.compared.clone(),
             windows,
             sums_lag: summary.sums_lag,
             keeps_payloads,
@@ -165,6 +168,11 @@ impl Plan {
         let loops = self.phases.iter().filter(|phase| phase.is_loop && phase.schedule.steps > 0);
         let steps = loops.map(|phase| phase.offset..phase.offset + phase.steps);
         steps.reduce(|first, last| first.start..last.end).unwrap_or_default()
+    }
+
+    /// Whether a step, as numbered over the whole run, is the reference's.
+    pub(crate) fn is_reference(&self, step: u64) -> bool {
+        self.compared.as_ref().is_some_and(|x| step >= self.phases[x.own_phases].offset)
     }
 
     /// Boundaries of one stage have the same [`Part::Fixed`](crate::Part::Fixed).
@@ -219,6 +227,10 @@ impl fmt::Display for Plan {
             [self.rank_bytes, self.budget_bytes, self.total_bytes].map(Size);
         writeln!(f, "ranks       {ranks}")?;
         writeln!(f, "steps       {steps}")?;
+        if let Some(compared) = &self.compared {
+            let count = RankCount(compared.ranks as usize);
+            writeln!(f, "compared    with a run on {count}, which these figures include")?;
+        }
         writeln!(f, "memory      {fullest} of {budget} on the fullest rank, {total} in all")?;
         let ResultSize { least_bytes, most_bytes, saving_bytes, .. } = self.result;
         write!(f, "result      {}, saved in {} of memory", Size(least_bytes), Size(saving_bytes))?;

@@ -3,7 +3,7 @@
 use super::occasions::{Guard, Occasions};
 use crate::Error;
 use ebbtide_compiler::CompiledClasses;
-use ebbtide_ir::{ClassedProgram, Inst, Op, Pick, RankProgram, Sweeps};
+use ebbtide_ir::{ClassedProgram, Inst, Op, Pick, RankProgram, Reference, Sweeps};
 use ebbtide_schedule::Size;
 use rayon::prelude::*;
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -66,13 +66,17 @@ impl ResultSize {
         let guards = writes.iter().map(|write| &write.guards);
         let occasions = Occasions::count(guards.chain(rows.values().map(|(_, guards)| guards)));
 
+        let called = |what: &str, name: &str| match Reference::original(name) {
+            original if original == name => format!("the {what} `{name}`"),
+            original => format!("the compared run's {what} `{original}`"),
+        };
         let gradient = |name: &Arc<str>| {
             let bytes = 8.0 * program.inputs[name].elements() as f64;
-            (format!("the gradient for `{name}`"), [bytes; 2])
+            (called("gradient for", name), [bytes; 2])
         };
         let mut arrays: BTreeMap<String, [f64; 2]> = wrt.iter().map(gradient).collect();
         for ((output, (phase, _)), (elements, guards)) in &rows {
-            let bytes = arrays.entry(format!("the output `{output}`")).or_default();
+            let bytes = arrays.entry(called("output", output)).or_default();
             let ([least, most], row) = (occasions.of(guards), 8.0 * elements);
             // Outside the loops an output is one row, written or not.
             let is_loop = phase % 2 == 1;

@@ -23,7 +23,8 @@ pub struct Entry {
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Ledger {
-    pub misfit: ExactSum,
+    /// The job's own, and its reference's.
+    pub misfits: [ExactSum; 2],
     pub kinks: u64,
     writes: u64,
     open: Vec<Option<Entry>>,

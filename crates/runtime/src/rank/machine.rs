@@ -8,7 +8,9 @@ use crate::code::{Code, Instruction, Kind, Message, Operand, Target};
 use crate::origin::Symptom;
 use crate::{Boundary, ModelFailure};
 use ebbtide_comm::{Endpoint, Pass, Step};
-use ebbtide_ir::{Array, BlockError, Fused, Inst, Pick, PreparedBlock, Rank, Site, Tables};
+use ebbtide_ir::{
+    Array, BlockError, Fused, Inst, Pick, PreparedBlock, Rank, Reference, Site, Tables,
+};
 use ebbtide_kernels::Verdict;
 use smallvec::SmallVec;
 use std::cell::RefCell;
@@ -233,13 +235,15 @@ impl Machine {
                 Kind::Write(target) => self.write(*target, args, site)?,
                 Kind::AddMisfit => {
                     self.require_finite(args[0], "the misfit", site)?;
-                    self.ledger.misfit.add_slice(&self.slots[args[0]]);
+                    let run = usize::from(self.around.plan.is_reference(self.step.number));
+                    self.ledger.misfits[run].add_slice(&self.slots[args[0]]);
                 }
                 Kind::Check(message) => {
                     if slots[args[0]].contains(&0.0) {
                         return Poll::Ready(Err(self.failure(message, site)));
                     }
                 }
+                Kind::CountKinks if self.around.plan.is_reference(self.step.number) => {}
                 Kind::CountKinks => {
                     self.ledger.kinks +=
                         slots[args[0]].iter().filter(|&&x| x != 0.0).count() as u64;
@@ -296,6 +300,7 @@ impl Machine {
         record: Option<Operand>,
         site: Site,
     ) -> Result<Array, Stop> {
+        let name = Reference::original(name);
         let (record, mut part) = (self.record(name, record, site)?, Array::scratch(len));
         self.around.inputs[name]
             .read(record, picks, part.make_mut())
@@ -322,8 +327,11 @@ impl Machine {
     fn write(&mut self, target: usize, args: &[Operand], site: Site) -> Result<(), Stop> {
         let Target { ref name, is_gradient, .. } = self.targets[target];
         let row = if is_gradient {
-            self.require_finite(args[0], format_args!("the gradient for `{name}`"), site)?;
-            self.record(name, args.get(1).copied(), site)?
+            // The reference is reversed first, but the job's own failure says more.
+            if !self.around.plan.is_reference(self.step.number) {
+                self.require_finite(args[0], format_args!("the gradient for `{name}`"), site)?;
+            }
+            self.record(Reference::original(name), args.get(1).copied(), site)?
         } else {
             self.step.in_loop.map(|_| self.step.number << u8::BITS | u64::from(site.later))
         };

@@ -76,7 +76,8 @@ impl Machine {
         let args: Vec<&Array> = args.iter().map(|&arg| &self.slots[arg]).collect();
         // What is there from the first step, in the arguments too, is most likely land.
         let is_land = !is_new && args.iter().any(|arg| count(std::slice::from_ref(arg)) > 0);
-        if is_land || self.watch.looks >= MOST_LOOKS {
+        let is_reference = self.around.plan.is_reference(self.step.number);
+        if is_land || is_reference && self.moment().is_reverse() || self.watch.looks >= MOST_LOOKS {
             return;
         }
         self.watch.looks += 1;
@@ -102,6 +103,7 @@ impl Machine {
         let whose = if self.moment().is_reverse() { "the derivative" } else { "the model" };
         match &inst.op {
             Op::Read { input, selection } => {
+                let input = ebbtide_ir::Reference::original(input);
                 let near = unravel(cell, &self.tables[out].shape);
                 let far = selection.iter().zip(near).map(|(pick, position)| pick.index(position));
                 let index = args.iter().map(|record| record[0] as usize).chain(far).collect();

@@ -445,7 +445,7 @@ impl Rules for Placing<'_> {
         let field = match mark {
             Mark::Own
             | Mark::ExactRule
-            | Mark::Iterates
+            | Mark::Claims(_)
             | Mark::Finds { .. }
             | Mark::Gives { .. } => return cells,
             Mark::Result { .. } => {

@@ -233,8 +233,7 @@ impl Sorting<'_> {
         is_suspect && !self.comparison.has(survey.shape_in(inst))
     }
 
-    /// Whether a rank's own data picks one level for all its cells. A trial would miss that if the
-    /// ranks happened to pick alike.
+    /// Whether a rank's own data picks one level for all its cells.
     fn picks_for_all_cells(&self, inst: &Inst) -> bool {
         let (survey, index) = (self.survey, inst.args[1]);
         survey.tables[index].shape.is_empty()
@@ -338,7 +337,7 @@ impl Rules for Sorting<'_> {
     fn marked(&self, out: Value, mark: &Mark, kind: Kind, kinds: &Facts<Kind>) -> Kind {
         match *mark {
             Mark::Own => Own,
-            Mark::ExactRule | Mark::Iterates | Mark::Finds { .. } | Mark::Gives { .. } => kind,
+            Mark::ExactRule | Mark::Claims(_) | Mark::Finds { .. } | Mark::Gives { .. } => kind,
             Mark::Field(ref field) => match field.made {
                 Made::From(x) => self.settle(out, kinds[x].or(Cells)),
                 Made::Directly | Made::WithoutLand => self.settle(out, kind.or(Cells)),

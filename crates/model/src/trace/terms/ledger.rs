@@ -34,9 +34,11 @@ pub(super) struct Verdict<'a> {
     pub copies: Vec<Entry<'a>>,
     /// The parts that must be zero on land, and whether in their halos too.
     pub checks: Vec<(Entry<'a>, bool)>,
+    /// The first part that could not be settled. It is left as it was written.
+    pub objection: Option<Error>,
 }
 
-pub(super) const OR_OWN: &str = "If every rank's should count as it is, write `add_misfit(x, own=True)`, or in Rust `add_own_misfit(x)`";
+pub(in crate::trace) const OR_OWN: &str = "If every rank's should count as it is, write `add_misfit(x, own=True)`, or in Rust `add_own_misfit(x)`";
 
 pub(super) fn mixed(survey: &Survey, term: &Term, site: Site) -> Error {
     let problem = format!(
@@ -54,7 +56,7 @@ pub(super) fn refusal(survey: &Survey, term: &Term, problem: &str) -> Error {
         "this term"
     };
     Error::Job(format!(
-        "{}: {what} may change with the rank count: {problem}. {OR_OWN}",
+        "{}: {what} may change with the rank count: {problem}",
         survey.text(term.site)
     ))
 }
@@ -165,7 +167,7 @@ impl<'a> Verdict<'a> {
         entries: Vec<Entry<'a>>,
         comparison: &Comparison,
         subtotals: &FxHashSet<Type>,
-    ) -> Result<Self, Error> {
+    ) -> Self {
         let (mut verdict, has_serial) = (Self::default(), !comparison.serial.is_empty());
         let is_ensemble = comparison.is_ensemble();
         let is_own = |entry: &Entry| entry.rank.is_some() && (!has_serial || entry.is_own());
@@ -181,7 +183,7 @@ impl<'a> Verdict<'a> {
         if joined.clone().any(|x| x.rank == last)
             && let Some(entry) = joined.find(|x| x.rank != last)
         {
-            return Err(entry.refusal(SHARED));
+            verdict.object(entry.refusal(SHARED));
         }
         let is_serial_own = |entry: &Entry| entry.rank.is_none() && entry.kind().is_own();
         let entries = Vec::from_iter(entries.into_iter().filter(|entry| !is_serial_own(entry)));
@@ -191,20 +193,16 @@ impl<'a> Verdict<'a> {
             count_once_in_serial(&mut group);
             let is_matched = group[0].rank.is_some() && group[group.len() - 1].rank.is_none();
             if is_own(&group[0]) {
-                verdict.own(&group, &factors)?;
+                verdict.own(&group, &factors);
             } else if is_ensemble && group[0].kind() == Kind::Whole && group[0].rank.is_some() {
                 // A mean over the members is rightly not that of one rank.
                 let ranks = &group[..group.partition_point(|entry| entry.rank.is_some())];
                 if are_alike(ranks) {
-                    if is_matched {
-                        verdict.whole(&group)?
-                    } else {
-                        verdict.own(ranks, &factors)?
-                    }
+                    if is_matched { verdict.whole(&group) } else { verdict.own(ranks, &factors) }
                 }
                 continue;
             } else if is_matched && !group.iter().any(Entry::is_in_slots) {
-                verdict.whole(&group)?;
+                verdict.whole(&group);
                 verdict.checks.extend(group.iter().map(|&entry| (entry, false)));
                 continue;
             }
@@ -212,7 +210,7 @@ impl<'a> Verdict<'a> {
         }
         rest.sort_by_key(|entry| (entry.rank.is_none(), entry.rank));
         for entry in rest.iter().filter(|entry| entry.rank.is_some() && !is_own(entry)) {
-            entry.check_kind()?;
+            entry.check_kind().unwrap_or_else(|objection| verdict.object(objection));
             if entry.is_in_slots() && (factors.is_empty() || factors.contains(&entry.factor())) {
                 unmatched.insert(entry.line());
             }
@@ -222,31 +220,35 @@ impl<'a> Verdict<'a> {
         for entry in others.into_iter().filter(|entry| entry.rank.is_some()) {
             let is_said = matches!(entry.survey.marks.get(&entry.part.value), Some(Mark::Own));
             if entry.kind() == Kind::Whole && !is_own(&entry) {
-                return Err(entry.refusal(UNEVEN));
+                verdict.object(entry.refusal(UNEVEN));
+                continue;
             }
             verdict.checks.extend((!is_said).then(|| (entry, entry.cells().is_padded())));
         }
         // A model may add on one line what it adds on another with one rank.
         let open = Vec::from_iter(lines.into_iter().filter(|line| !verdict.covers(line)).flatten());
         if !open.is_empty() && !verdict.covers(&open) {
-            return Err(open[0].refusal(UNEVEN));
+            verdict.object(open[0].refusal(UNEVEN));
         }
         verdict.checks.retain(|(entry, _)| entry.rank.is_some() && !entry.is_without_land());
         let is_sum = |entry: &Entry| entry.term.combined == Reduction::Sum;
-        match verdict
-            .checks
-            .iter()
-            .find(|(x, halo)| !is_sum(x) && x.cells().counted(*halo).is_some())
-        {
-            Some((entry, _)) => Err(entry.refusal(
+        let takes_land =
+            |(x, halo): &mut (Entry, bool)| !is_sum(x) && x.cells().counted(*halo).is_some();
+        let unmasked = Vec::from_iter(verdict.checks.extract_if(.., takes_land));
+        if let Some((entry, _)) = unmasked.first() {
+            verdict.object(entry.refusal(
                 "it takes in land or a halo. Use `grid.max` or `grid.min`, or take `interior`",
-            )),
-            None => Ok(verdict),
+            ));
         }
+        verdict
+    }
+
+    fn object(&mut self, objection: Error) {
+        self.objection.get_or_insert(objection);
     }
 
     /// Settles a part that one rank adds too: the ranks share it out, or it is left to the first.
-    fn whole(&mut self, group: &[Entry<'a>]) -> Result<(), Error> {
+    fn whole(&mut self, group: &[Entry<'a>]) {
         let weights = weights(group);
         let (serial, first) = (weights[&None], weights[&group[0].rank]);
         let is_serial = |weight: f64| (weight - serial).abs() <= 1e-12 * serial.abs();
@@ -256,11 +258,11 @@ impl<'a> Verdict<'a> {
         let is_total = group[0].survey.recipes[group[0].part.value]
             .is_some_and(|x| x.basis == Basis::Collectives);
         if weights.values().all(|&weight| is_serial(weight)) {
-            if is_extreme { Ok(()) } else { self.leave_to_first(group) }
-        } else if is_serial(total) && !(is_total && is_serial(first * (weights.len() - 1) as f64)) {
-            Ok(())
-        } else {
-            Err(group[0].refusal(
+            if !is_extreme {
+                self.leave_to_first(group);
+            }
+        } else if !is_serial(total) || (is_total && is_serial(first * (weights.len() - 1) as f64)) {
+            self.object(group[0].refusal(
                 "the ranks add one value with weights that are not those of one rank, as in `total / comm.size`. \
                  If it should count once, add it by itself, or on one rank only",
             ))
@@ -268,27 +270,25 @@ impl<'a> Verdict<'a> {
     }
 
     /// Settles a part that several ranks may add alike, but that one rank does not have.
-    fn own(&mut self, group: &[Entry<'a>], factors: &FxHashSet<u64>) -> Result<(), Error> {
+    fn own(&mut self, group: &[Entry<'a>], factors: &FxHashSet<u64>) {
         let Entry { survey, part, .. } = group[0];
         let is_total = survey.recipes[part.value].is_some_and(|x| x.basis == Basis::Collectives);
         let is_bare = part.weight == 1.0 || factors.contains(&group[0].factor());
         match () {
-            _ if !are_alike(group) || matches!(group[0].term.combined, Reduction::Min | Reduction::Max) => Ok(()),
+            _ if !are_alike(group) || matches!(group[0].term.combined, Reduction::Min | Reduction::Max) => {}
             _ if is_total && is_bare => self.leave_to_first(group),
-            _ => Err(group[0].refusal(
+            _ => self.object(group[0].refusal(
                 "several ranks add it alike, and one rank does not, or the model cannot be traced on one rank. If it should count once, add it on one rank only",
             )),
         }
     }
 
-    fn leave_to_first(&mut self, group: &[Entry<'a>]) -> Result<(), Error> {
-        for entry in group.iter().filter(|entry| entry.rank > group[0].rank) {
-            if entry.part.is_carried || entry.term.call.is_some() {
-                return Err(entry.refusal(SHARED));
-            }
-            self.copies.push(*entry);
+    fn leave_to_first(&mut self, group: &[Entry<'a>]) {
+        let copies = group.iter().filter(|entry| entry.rank > group[0].rank);
+        match copies.clone().find(|entry| entry.part.is_carried || entry.term.call.is_some()) {
+            Some(entry) => self.object(entry.refusal(SHARED)),
+            None => self.copies.extend(copies),
         }
-        Ok(())
     }
 
     /// Whether the ranks have each cell as often as one rank has, if need be without their halos.

@@ -1,6 +1,7 @@
 //! What the library knows of one rank's values beyond their instructions.
 
 use super::axis::Axis;
+use crate::trace::Claim;
 use ebbtide_ir::{Context, Rank, Reduction, Site, Value};
 use rustc_hash::FxHashMap;
 use std::sync::Arc;
@@ -12,8 +13,8 @@ pub(crate) enum Mark {
     Own,
     /// Stands in a custom rule of the library's, which gives the true derivative.
     ExactRule,
-    /// A result of a loop of conjugate gradients, which a trial may cut short.
-    Iterates,
+    /// Stands after an array whose form the library vouches for.
+    Claims(Box<Claim>),
     /// A field of a grid or a mesh.
     Field(Field),
     /// Stands where the rank gives a value to a collective.

@@ -1,18 +1,15 @@
-//! Makes the misfit that of a job of one rank, or refuses the model.
+//! Makes a term that several ranks add alike count once, and looks for the line of a mistake.
 //!
-//! The model is traced as a job of one rank too. Each value gets a `recipe`, its `cells` and then a
-//! `kind`. Each term, and all that is given to a collective that a term depends on, is taken apart
-//! into `parts`. The `ledger` sets the ranks' parts against those of one rank, and `edit` takes out
-//! the copies and puts in the checks that this calls for. What no sum shows is compared by
-//! `reach`, for stencils, by `plain`, for plain arrays, and by `messages`. Whatever is still in
-//! `doubt` is decided by a `trial`, which runs both jobs for a few steps.
+//! Each value gets a `recipe`, its `cells` and then a `kind`. Each term, and all that is given to a
+//! collective that a term depends on, is taken apart into `parts`. The `ledger` sets the ranks' parts
+//! against those of a job of fewer ranks, and `edit` takes out the copies and puts in the checks that
+//! this calls for. What no sum shows is compared by `reach`, for stencils, by `plain`, for plain
+//! arrays, and by `messages`. None of this is a proof either way: see `standing` for what is.
 
 mod axis;
 mod cells;
-mod doubt;
 mod edit;
 mod flow;
-mod formula;
 mod kind;
 mod ledger;
 mod marks;
@@ -23,16 +20,17 @@ mod reach;
 mod recipe;
 mod survey;
 mod tally;
-mod trial;
 mod turns;
 
 pub(crate) use axis::{Axis, Label, Role};
+pub(super) use ledger::OR_OWN;
 pub(crate) use marks::{Field, Made, Mark, Marks};
+pub(crate) use recipe::hash;
 
+use super::Trace;
 use super::custom::check_linear;
 use super::sources::Source;
-use crate::{Dataset, Error};
-use doubt::Doubt;
+use crate::Error;
 use ebbtide_ir::*;
 use edit::Edits;
 use flow::Facts;
@@ -44,9 +42,9 @@ use recipe::{Recipe, name_calls};
 use rustc_hash::{FxHashMap, FxHashSet};
 use std::collections::BTreeMap;
 use survey::{Comparison, Survey};
-use trial::{Shake, Solvers, Trial};
 
 /// By rank, a hash of each value that is the same on two ranks only if the value is.
+#[derive(Default)]
 pub(crate) struct Hashes(Vec<Facts<Option<Recipe>>>);
 
 impl Hashes {
@@ -56,30 +54,34 @@ impl Hashes {
     }
 }
 
-/// The most ranks that are tried for a model that cannot be traced on fewer.
-const FEW: usize = 4;
+#[derive(Default)]
+pub(super) struct Findings {
+    pub edits: JobEdits,
+    pub hashes: Hashes,
+    /// The first thing that looks like a mistake, with its line. A right model may have one.
+    pub objection: Option<String>,
+    /// Whether the ranks are members of an ensemble, of which the job of fewer ranks lacks some.
+    pub has_members: bool,
+}
 
-/// `trace_on` traces the model again on so many ranks, if it can.
-pub(super) fn settle(
-    program: &mut Program,
-    marks: &[Marks],
-    dataset: &dyn Dataset,
-    trace_on: &mut dyn FnMut(usize) -> Option<(Program, Vec<Marks>)>,
-) -> Result<Hashes, Error> {
-    let has_land = |mark: &Mark| matches!(mark, Mark::Field(Field { wet: Some(_), .. }));
-    let is_alone = program.ranks.len() == 1;
-    if is_alone && !marks[0].values().any(has_land) {
-        return Ok(Hashes(Vec::new()));
+#[derive(Default)]
+pub(super) struct JobEdits(Vec<Edits>);
+
+impl JobEdits {
+    pub fn apply(self, program: &mut Program) {
+        program.ranks.par_iter_mut().zip(self.0).for_each(|(rank, edits)| edits.apply(rank));
     }
-    // A model whose single rank only hands out work has no misfit to compare with.
-    let fewer = if is_alone || !program.ranks.iter().any(adds_terms) {
-        None
-    } else {
-        let counts = 1..=FEW.min(program.ranks.len() - 1);
-        counts.filter_map(trace_on).find(|(program, _)| program.ranks.iter().any(adds_terms))
-    };
+}
+
+/// `fewer` is the same model on fewer ranks.
+pub(super) fn examine(job: &Trace, fewer: Option<&Trace>) -> Result<Findings, Error> {
+    let (Trace { program, marks, .. }, fewer) = (job, fewer.map(|x| (&x.program, &x.marks)));
+    let has_land = |mark: &Mark| matches!(mark, Mark::Field(Field { wet: Some(_), .. }));
+    if program.ranks.len() == 1 && !marks[0].values().any(has_land) {
+        return Ok(Findings::default());
+    }
     let mut traces = Vec::from_iter(program.ranks.iter().zip(marks));
-    traces.extend(fewer.iter().flat_map(|(program, marks)| program.ranks.iter().zip(marks)));
+    traces.extend(fewer.iter().flat_map(|(program, marks)| program.ranks.iter().zip(*marks)));
 
     // A change in one part of a loop's state reaches any other within as many turns as there are parts.
     let (teamed, turns) =
@@ -98,39 +100,13 @@ pub(super) fn settle(
         flow::solve(&Sorting { survey, comparison: &comparison, misplaced }, rank, marks, 2 * turns)
     };
     let kinds: Vec<_> = surveys.par_iter().zip(&traces).map(sort).collect();
-    let (edits, doubt) = decide(&surveys, &kinds, ranks.len(), &comparison)?;
-    let is_ensemble = comparison.is_ensemble();
-    let own = surveys.iter().flat_map(Survey::own_lines).collect();
-    let traded = ranks.iter().flat_map(Survey::traded).collect();
-    let carried = serial.iter().zip(&kinds[ranks.len()..]).enumerate().filter(|_| doubt.is_some());
-    let fields =
-        carried.flat_map(|(rank, (survey, kinds))| survey.carried(rank, kinds, &traded)).collect();
-    let shakes = doubt.as_ref().map_or(Vec::new(), |_| Shake::plan(&surveys, &kinds));
-    let solvers = traces.iter().map(|(_, marks)| Solvers::new(marks)).collect();
-    let alters_derivative =
-        surveys.par_iter().any(|x| x.insts().into_iter().any(|inst| x.alters_derivative(inst)));
+    let mut objections = Vec::new();
+    let edits = JobEdits(decide(&surveys, &kinds, ranks.len(), &comparison, &mut objections));
+    let has_members = fewer.is_some() && comparison.is_ensemble();
     drop(comparison);
     let recipes = surveys.into_par_iter().take(program.ranks.len()).map(|survey| survey.recipes);
-    let hashes = Hashes(recipes.collect());
-    program.ranks.par_iter_mut().zip(edits).for_each(|(rank, edits)| edits.apply(rank));
-    if let Some((mut serial, marks)) = fewer.filter(|_| !is_ensemble) {
-        // What several ranks of that job add alike must count once in it too.
-        if serial.ranks.len() > 1 {
-            settle(&mut serial, &marks, dataset, &mut |_| None)?;
-        }
-        Trial {
-            job: program,
-            serial: &serial,
-            fields,
-            shakes,
-            solvers,
-            alters_derivative,
-            own,
-            doubt,
-        }
-        .hold(dataset)?;
-    }
-    Ok(hashes)
+    let (hashes, objection) = (Hashes(recipes.collect()), objections.first().map(Error::to_string));
+    Ok(Findings { edits, hashes, objection, has_members })
 }
 
 /// The first `ranks` surveys are the job's, and any others are that of one rank.
@@ -139,10 +115,12 @@ fn decide(
     kinds: &[Facts<Kind>],
     ranks: usize,
     comparison: &Comparison,
-) -> Result<(Vec<Edits>, Option<Doubt>), Error> {
+    objections: &mut Vec<Error>,
+) -> Vec<Edits> {
     let (terms, records): (Vec<_>, Vec<_>) = surveys.par_iter().map(Survey::terms).unzip();
     let (calls, needed) = what_counts(&surveys[..ranks], &terms);
-    let subtotals = messages::check(&surveys[..ranks], kinds, &needed, comparison)?;
+    let subtotals = messages::check(&surveys[..ranks], kinds, &needed, comparison);
+    let subtotals = subtotals.map_err(|objection| objections.push(objection)).unwrap_or_default();
     let mut totals = BTreeMap::<_, Vec<_>>::new();
     for (rank, ((survey, kinds), terms)) in surveys.iter().zip(kinds).zip(&terms).enumerate() {
         let (rank, (added, given)) = (
@@ -154,7 +132,8 @@ fn decide(
             if name.is_none_or(|name| calls.contains(&name)) {
                 let parts = match survey.parts(term, kinds) {
                     Err(site) if rank.is_some() && ranks > 1 => {
-                        return Err(ledger::mixed(survey, term, site));
+                        objections.push(ledger::mixed(survey, term, site));
+                        continue;
                     }
                     parts => parts.unwrap_or_default(),
                 };
@@ -166,7 +145,8 @@ fn decide(
     }
     let mut edits = Vec::from_iter((0..ranks).map(|_| Edits::default()));
     for entries in totals.into_values() {
-        let Verdict { copies, checks } = Verdict::reach(entries, comparison, &subtotals)?;
+        let Verdict { copies, checks, objection } = Verdict::reach(entries, comparison, &subtotals);
+        objections.extend(objection);
         copies.into_iter().for_each(|entry| edits[entry.rank.unwrap_or(0)].leave_out(entry));
         checks
             .into_iter()
@@ -179,21 +159,12 @@ fn decide(
     let is_on_all =
         |line: &&str| ranks > 1 && (1..ranks).all(|rank| positions(rank).contains(line));
     if let Some(line) = positions(0).into_iter().find(is_on_all) {
-        return Err(Error::Job(format!(
+        objections.push(Error::Job(format!(
             "{line}: the misfit depends on this index, which counts from the start of each rank's share. \
-             Add the place of that start. {}",
-            ledger::OR_OWN
+             Add the place of that start"
         )));
     }
-    let unmatched = reach::check(&surveys[..ranks], comparison.serial, &needed)?;
-    let of_serial = comparison
-        .serial
-        .iter()
-        .flat_map(|x| x.insts().into_iter().flat_map(|inst| x.formulas(inst)));
-    let formulas = FxHashSet::from_iter(of_serial);
-    let doubts = surveys.par_iter().zip(kinds).zip(&needed);
-    let doubt =
-        doubts.find_map_first(|((survey, kinds), needed)| survey.doubt(kinds, needed, &formulas));
+    objections.extend(reach::check(&surveys[..ranks], comparison.serial, &needed).err());
     // Every rank would otherwise send a row for each step of a global sum that all record.
     let mut firsts = FxHashMap::default();
     for (rank, edits) in edits.iter_mut().enumerate() {
@@ -206,8 +177,7 @@ fn decide(
             }
         }
     }
-    let steps = comparison.serial.first().and_then(|serial| surveys[0].other_steps(serial));
-    Ok((edits, steps.or(unmatched).or(doubt)))
+    edits
 }
 
 /// What the misfit depends on, through collectives too: their names, and each rank's values.
@@ -268,12 +238,6 @@ fn teamed<'a>(traces: &[(&'a RankProgram, &Marks)]) -> FxHashSet<&'a str> {
         }
     }
     teamed
-}
-
-fn adds_terms(rank: &RankProgram) -> bool {
-    let mut found = false;
-    rank.main.visit(&mut |inst| found |= matches!(inst.op, Op::AddMisfit));
-    found
 }
 
 /// The most arrays that any loop carries.

@@ -11,6 +11,10 @@ use ebbtide_ir::*;
 use rustc_hash::FxHashSet;
 use std::collections::BTreeMap;
 
+/// How many parts of a term are followed, for each value of its rank. Every choice on the way to a
+/// running total doubles them.
+const PATIENCE: usize = 16;
+
 /// A term of the misfit, or what is given to a collective.
 #[derive(Clone)]
 pub(super) struct Term {
@@ -213,12 +217,16 @@ impl Survey<'_> {
         Some((inst, self.summands(inst, kinds).filter(|_| is_sum)?))
     }
 
-    /// The parts of a term that are not zero, or the place where a loop makes that impossible.
+    /// The parts of a term that are not zero, or the place where a loop or too many choices make that
+    /// impossible.
     pub fn parts(&self, term: &Term, kinds: &Facts<Kind>) -> Result<Vec<Part>, Site> {
         let mut parts = Vec::new();
         let whole = Part { value: term.value, weight: 1.0, scale: 0, is_carried: false };
         match term.combined {
-            Reduction::Sum => self.expand(whole, kinds, &mut Vec::new(), &mut parts)?,
+            Reduction::Sum => {
+                let mut patience = PATIENCE * self.tables.types.len();
+                self.expand(whole, kinds, &mut Vec::new(), &mut parts, &mut patience)?
+            }
             kind => self.candidates(whole, kind, kinds, &mut parts),
         }
         parts.retain(|part| {
@@ -236,11 +244,15 @@ impl Survey<'_> {
         kinds: &Facts<Kind>,
         entered: &mut Vec<Part>,
         parts: &mut Vec<Part>,
+        patience: &mut usize,
     ) -> Result<(), Site> {
         // A value is numbered after its arguments, so its weight is whole when its turn comes.
         let mut open = BTreeMap::from([((sum.value, sum.scale), sum.weight)]);
         while let Some(((value, scale), weight)) = open.pop_last() {
             let part = Part { value, weight, scale, ..sum };
+            if let Source::Inst(inst) | Source::OneOf(inst, _) = self.sources[value] {
+                *patience = patience.checked_sub(1).ok_or(inst.site)?;
+            }
             if let Some((_, summands)) = self.sum(value, kinds) {
                 for (arg, factor, by) in summands {
                     *open.entry((arg, scaled(scale, by))).or_default() += weight * factor;
@@ -265,6 +277,7 @@ impl Survey<'_> {
                         kinds,
                         entered,
                         parts,
+                        patience,
                     )?;
                 }
                 entered.pop();
@@ -303,7 +316,7 @@ impl Survey<'_> {
     }
 
     /// The lines of `minloc` or `maxloc` whose index is `needed`, and is given as a position within
-    /// the rank's share. A trial would miss that whenever the first rank wins.
+    /// the rank's share.
     pub fn local_positions(&self, kinds: &Facts<Kind>, needed: &FxHashSet<Value>) -> Vec<Site> {
         let is_position = |x: Value| {
             let unmoved =

@@ -6,8 +6,6 @@
 
 use super::axis::{Axis, Label, Role};
 use super::cells::Cells;
-use super::doubt::Doubt;
-use super::ledger::OR_OWN;
 use super::recipe::hash;
 use super::survey::Survey;
 use super::{Field, Made, Mark};
@@ -114,33 +112,30 @@ fn spans(surveys: &[Survey], stops: &[Stops], is_irregular: bool) -> Spans {
     spans
 }
 
-const IRREGULAR: &str = "An exchange inside `when` is relied on only if a test such as `n % 2 == 0` decides it, \
-    so move it out of any other. ";
+const IRREGULAR: &str = ". An exchange inside `when` is relied on only if a test such as `n % 2 == 0` decides it, \
+    so move it out of any other";
 
-const THIN: &str = "Some tiles are under three cells wide, where a right boundary can look wrong, so try fewer ranks. ";
+const THIN: &str = ". Some tiles are under three cells wide, where a right boundary can look wrong, so try fewer ranks";
 
-/// `needed` has each rank's values that the misfit depends on. Gives a doubt if some of them have
-/// nothing to be compared with.
+/// `needed` has each rank's values that the misfit depends on.
 pub(super) fn check(
     ranks: &[Survey],
     serial: &[Survey],
     needed: &[FxHashSet<Value>],
-) -> Result<Option<Doubt>, Error> {
+) -> Result<(), Error> {
     let [ours, theirs] =
         [ranks, serial].map(|job| job.par_iter().map(Survey::stops).collect::<Vec<_>>());
     let lines =
         |job: &[Stops]| FxHashSet::from_iter(job.iter().flat_map(|x| &x.exchanges).copied());
-    let doubt = |cause, is_open: &dyn Fn(&Stop) -> bool| {
+    let first_line = |keys: &FxHashSet<u64>| {
         ranks.iter().zip(&ours).zip(needed).find_map(|((survey, stops), needed)| {
-            let stop = stops.all.iter().find(|x| needed.contains(&x.value) && is_open(x))?;
-            Some(Doubt { line: survey.text(stop.site).into(), cause })
+            let stop =
+                stops.all.iter().find(|x| needed.contains(&x.value) && keys.contains(&x.key))?;
+            Some(survey.text(stop.site))
         })
     };
     if lines(&ours) != lines(&theirs) {
-        return Ok(doubt(
-            "carries or exchanges a field that one rank exchanges elsewhere",
-            &|_| true,
-        ));
+        return Ok(());
     }
     let is_irregular = ours.iter().chain(&theirs).any(|stops| stops.is_irregular);
     let (found, wanted) = (spans(ranks, &ours, is_irregular), spans(serial, &theirs, is_irregular));
@@ -161,13 +156,7 @@ pub(super) fn check(
         ours.iter().flat_map(|stops| &stops.all).flat_map(|stop| stop.places).any(is_thin)
     };
     // A write to all of a thin tile need not be one to its edge.
-    let edge = doubt(
-        "carries a field that is written at the edge of tiles too thin to tell, which fewer ranks avoid",
-        &|stop| patched.contains(&stop.key),
-    );
-    let wrong =
-        doubt("", &|stop| unlike.contains(&stop.key)).or(edge.clone().filter(|_| !is_thin()));
-    if let Some(Doubt { line, .. }) = wrong {
+    if let Some(line) = first_line(&unlike).or(first_line(&patched).filter(|_| !is_thin())) {
         let hint = match () {
             _ if is_irregular => IRREGULAR,
             _ if is_thin() => THIN,
@@ -176,11 +165,8 @@ pub(super) fn check(
         return Err(Error::Job(format!(
             "{line}: the misfit may change with the rank count: a field that is carried or exchanged here is not made from \
              the neighbours that it has on one rank. Look for a forgotten exchange, too narrow a halo, or a boundary \
-             condition that every rank applies to its own edge. {hint}{OR_OWN}"
+             condition that every rank applies to its own edge{hint}"
         )));
     }
-    let keys = FxHashSet::from_iter(theirs.iter().flat_map(|x| &x.all).map(|stop| stop.key));
-    let is_new =
-        |stop: &Stop| !keys.contains(&stop.key) && stop.places.iter().any(|x| x.has(Role::Owned));
-    Ok(edge.or(doubt("carries or exchanges a field that one rank makes elsewhere", &is_new)))
+    Ok(())
 }

@@ -23,7 +23,7 @@ pub(super) enum Basis {
     Collectives,
 }
 
-pub(super) fn hash(source: impl Hash) -> u64 {
+pub(crate) fn hash(source: impl Hash) -> u64 {
     let mut mixer = Mixer(0);
     source.hash(&mut mixer);
     mixer.0
@@ -162,7 +162,7 @@ impl Rules for Recipes<'_> {
             Mark::Own => None,
             Mark::Field(_)
             | Mark::ExactRule
-            | Mark::Iterates
+            | Mark::Claims(_)
             | Mark::Finds { .. }
             | Mark::Gives { .. } => fact,
             Mark::Result { team, site, .. } => {

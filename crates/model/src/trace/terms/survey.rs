@@ -3,7 +3,7 @@
 use super::cells::{Cells, Placing};
 use super::flow::{Facts, solve};
 use super::plain::Originals;
-use super::recipe::{Basis, Recipe, Recipes, hash};
+use super::recipe::{Recipe, Recipes, hash};
 use super::{Mark, Marks};
 use crate::trace::sources::{Source, Sources};
 use ebbtide_ir::*;
@@ -51,11 +51,6 @@ impl<'a> Survey<'a> {
 
     pub fn size(&self, value: Value) -> usize {
         self.tables[value].elements()
-    }
-
-    /// Whether it depends on no input and no message.
-    pub fn is_plain(&self, value: Value) -> bool {
-        self.recipes[value].is_some_and(|recipe| recipe.basis == Basis::Constants)
     }
 
     /// Whether a window or a slice leaves nothing out.
@@ -143,15 +138,6 @@ impl<'a> Survey<'a> {
         let mut insts = Vec::new();
         self.main.visit(&mut |inst| insts.push(inst));
         insts
-    }
-
-    /// The lines whose terms are said to be the rank's own.
-    pub fn own_lines(&self) -> impl Iterator<Item = Arc<str>> {
-        let said = self.marks.iter().filter(|(_, mark)| matches!(mark, Mark::Own));
-        said.filter_map(|(&value, _)| match self.sources[value] {
-            Source::Inst(inst) => Some(self.text(inst.site).into()),
-            _ => None,
-        })
     }
 
     /// The line that makes a value.

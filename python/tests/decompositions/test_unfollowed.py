@@ -1,4 +1,4 @@
-"""Models whose cells cannot be followed through the trace, so that a trial run must decide them."""
+"""Models whose cells cannot be followed through the trace, so only the comparison finds them."""
 
 import numpy as np
 import pytest
@@ -6,8 +6,6 @@ from divided import assert_one_misfit, assert_refused
 
 import ebbtide as eb
 
-REFUSAL = r"test_trials\.py:\d+.*own=True"
-# A trial of the larger costs too much to be held without a doubt.
 SMALL, LARGE = 12, 720
 MODELS = []
 
@@ -148,7 +146,7 @@ def a_second_field_to_trade(comm, inputs, right):
 def an_exchange_before_collecting(comm, inputs, right):
     grid, a = on_grid(comm, inputs)
     size = inputs["a"].shape[1]
-    gauges = grid.gauges([1, size // 2 - 1, size // 2], [size // 2 - 1, 1, size // 2 - 1])
+    gauges = grid.gauges(np.ones(size // 2, int), np.arange(0, size, 2))
 
     def step(f, n):
         return f + 0.1 * (grid.at(grid.exchange(f), x=1) if right else eb.shift(f, 0, 1))
@@ -216,8 +214,8 @@ def test_the_right_model_has_one_misfit(forward, model):
 
 @pytest.mark.parametrize("size", [SMALL, LARGE])
 @pytest.mark.parametrize("model", MODELS)
-def test_the_wrong_model_is_refused(model, size):
-    assert_refused(given(model, False), inputs=make_inputs(size))
+def test_the_wrong_model_is_refused(forward, model, size):
+    assert_refused(forward, given(model, False), inputs=make_inputs(size))
 
 
 def diffusing(left, steps=4, due=None, own=False):
@@ -232,62 +230,32 @@ def diffusing(left, steps=4, due=None, own=False):
     return model
 
 
-@pytest.mark.parametrize("x", [np.zeros(24), np.ones(24)])
-def test_a_start_at_rest_hides_nothing(x):
-    eb.trace(diffusing(-1), {"x": x}, ranks=4)
-    with pytest.raises(eb.Error, match=REFUSAL):
-        eb.trace(diffusing(0), {"x": x}, ranks=4)
+@pytest.mark.parametrize("x", [np.zeros(24), np.full(24, 2.0)])
+def test_a_start_at_rest_hides_no_wrong_gradient(gradient, x):
+    def model(comm, inputs, left):
+        def step(x, n):
+            return x + 0.1 * np.diff(traded(comm, x, left), 2)
+
+        eb.add_misfit(
+            (eb.time_loop(step, rows(comm, inputs["x"]), 4) - rows(comm, inputs["y"])) ** 2
+        )
+
+    inputs = {"x": x, "y": np.arange(24.0) ** 2}
+    gradient(given(model, -1), inputs, wrt="x", ranks=4, interpret=True)
+    assert_refused(gradient, given(model, 0), inputs=inputs, wrt="x")
 
 
-def test_a_late_term_is_waited_for():
-    eb.trace(diffusing(-1, 10**6, due=500), make_inputs(SMALL), ranks=4)
-    with pytest.raises(eb.Error, match=REFUSAL):
-        eb.trace(diffusing(0, 10**6, due=500), make_inputs(SMALL), ranks=4)
+def test_a_late_term_is_waited_for(forward):
+    forward(diffusing(-1, 1000, due=50), make_inputs(SMALL), ranks=4, interpret=True)
+    assert_refused(forward, diffusing(0, 1000, due=50), inputs=make_inputs(SMALL))
 
 
-def gauged(right, due=None, wrong_from=0):
-    """Too large to run for long, with a gauge that is far from the edge of any tile."""
-
-    def model(comm, inputs):
-        grid, a = on_grid(comm, inputs)
-        gauges = grid.gauges([LARGE // 4], [LARGE // 4])
-
-        def step(t, n):
-            def east():
-                return grid.at(grid.exchange(t[n % 2]), x=1)
-
-            def wrong():
-                return eb.shift(t[n % 2], 0, 1)
-
-            new = east() if right else eb.when(n < wrong_from, east, wrong)
-            t = t.at[(n + 1) % 2].set(0.5 * (t[n % 2] + new))
-            eb.when(n == (due or 5), lambda: eb.add_misfit(gauges.sample(t) ** 2))
-            return t
-
-        eb.time_loop(step, a[:2], 10**5)
-
-    return model
+def test_terms_that_are_each_ranks_own_are_not_compared(forward):
+    result = forward(diffusing(0, own=True), make_inputs(SMALL), ranks=4, interpret=True)
+    assert result.provenance["rank_check"].startswith("not compared")
 
 
-def test_a_large_model_jumps_to_a_late_term():
-    eb.trace(gauged(True, due=99_000), make_inputs(LARGE), ranks=4)
-
-
-def test_a_mistake_is_found_before_it_reaches_a_gauge():
-    with pytest.raises(eb.Error, match=r"fields of .* differ.*own=True"):
-        eb.trace(gauged(False), make_inputs(LARGE), ranks=4)
-
-
-def test_a_mistake_in_a_late_branch_is_refused():
-    with pytest.raises(eb.Error, match=r"first taken in step 50000.*own=True"):
-        eb.trace(gauged(False, wrong_from=50_000), make_inputs(LARGE), ranks=4)
-
-
-def test_the_way_out_needs_no_trial():
-    eb.trace(diffusing(0, own=True), make_inputs(SMALL), ranks=4)
-
-
-def test_shares_of_one_element_hide_no_mean_or_length():
+def test_shares_of_one_element_hide_no_mean_or_length(forward):
     def mean(comm, inputs):
         comm.send(rows(comm, inputs["x"]).mean(), 0)
         if comm.rank == 0:
@@ -298,8 +266,7 @@ def test_shares_of_one_element_hide_no_mean_or_length():
         eb.add_misfit(eb.time_loop(lambda x, n: x + traded(comm, x)[2:] / len(x), x, 4) ** 2)
 
     for model in (mean, length):
-        with pytest.raises(eb.Error, match=REFUSAL):
-            eb.trace(model, make_inputs(SMALL), ranks=24)
+        assert_refused(forward, model, 24, make_inputs(SMALL))
 
 
 def test_rounding_is_no_difference_where_terms_cancel(forward):

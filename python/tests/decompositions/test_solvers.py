@@ -1,9 +1,4 @@
-"""Mistakes round conjugate gradients, on a mesh so large that a trial cuts the solver short."""
-
-import os
-import subprocess
-import sys
-from pathlib import Path
+"""Mistakes round conjugate gradients, on a mesh."""
 
 import numpy as np
 import pytest
@@ -11,7 +6,7 @@ from divided import assert_refused
 
 import ebbtide as eb
 
-SIDE, STEPS = 72, 8
+SIDE, STEPS = 16, 8
 NODES = SIDE * SIDE
 
 
@@ -21,7 +16,6 @@ def make_inputs():
     return {
         "triangles": np.concatenate([np.stack([a, b, c], 1), np.stack([b, d, c], 1)]),
         "storage": 0.05 + 0.01 * np.random.default_rng(0).random(NODES),
-        # Both are far from the edge of any rank's share.
         "well": 1.0 * (np.arange(NODES) == k[3, 3]),
         "gauge": 1.0 * (np.arange(NODES) == k[4, 5]),
     }
@@ -77,11 +71,11 @@ def aquifer(mistake=None, plain_storage=False):
 
 
 @pytest.mark.parametrize("plain_storage", [False, True])
-def test_a_right_model_is_accepted(plain_storage):
-    eb.trace(aquifer(None, plain_storage), INPUTS, ranks=4)
+def test_a_right_model_is_accepted(gradient, plain_storage):
+    result = gradient(aquifer(None, plain_storage), INPUTS, wrt="well", ranks=4, interpret=True)
+    assert result.provenance["rank_check"] == "compared with a run on 1 rank"
 
 
-# With a plain number for the storage, nothing stirs the nodes that the well has not reached.
 @pytest.mark.parametrize("plain_storage", [False, True])
 @pytest.mark.parametrize(
     "mistake",
@@ -93,8 +87,8 @@ def test_a_right_model_is_accepted(plain_storage):
         "a level that only the true solution reaches",
     ],
 )
-def test_a_mistake_is_refused(mistake, plain_storage):
-    assert_refused(aquifer(mistake, plain_storage), inputs=INPUTS)
+def test_a_mistake_is_refused(forward, mistake, plain_storage):
+    assert_refused(forward, aquifer(mistake, plain_storage), inputs=INPUTS)
 
 
 def test_a_sum_of_ghosts_fails_the_job(forward):
@@ -108,11 +102,3 @@ def test_a_system_that_every_rank_holds_is_refused_as_that():
 
     with pytest.raises(eb.Error, match="conjugate gradients the same system"):
         eb.trace(model, INPUTS, ranks=4)
-
-
-def test_a_long_trial_needs_no_compiler():
-    script = "from test_solver_trials import *; eb.trace(aquifer(None, True), INPUTS, ranks=4)"
-    without = os.environ | {"RUSTC": "no-such-compiler"}
-    subprocess.run(
-        [sys.executable, "-c", script], cwd=Path(__file__).parent, env=without, check=True
-    )

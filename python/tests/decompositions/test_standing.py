@@ -1,0 +1,305 @@
+"""A job is proved to be the serial run, or compared with it, or says that it is neither."""
+
+import numpy as np
+import pandas as pd
+import pytest
+from divided import INPUTS, WET, assert_refused, diffused, laplacian, on_grid, score_after, share
+
+import ebbtide as eb
+from ebbtide.models.coastal_inputs import Case, make_inputs
+
+PROVED, COMPARED = "proved to be that of one rank", "compared with a run on 1 rank"
+
+
+def standing(model, inputs=INPUTS, ranks=4):
+    return eb.trace(model, inputs, ranks=ranks).rank_check
+
+
+def along_a_rod(comm, t, k, swaps_ends=False):
+    left = comm.rank - 1 if comm.rank else eb.PROC_NULL
+    right = comm.rank + 1 if comm.rank < comm.size - 1 else eb.PROC_NULL
+    first, last = (t[-1:], t[:1]) if swaps_ends else (t[:1], t[-1:])
+    p = np.concatenate([comm.sendrecv(last, right, left), t, comm.sendrecv(first, left, right)])
+    return t + k * np.diff(p, 2)
+
+
+def rod(swaps_ends=False, steps=6):
+    def model(comm, inputs):
+        x, k = inputs["x"][share(comm, len(inputs["x"]))], inputs["k"]
+        eb.add_misfit(eb.time_loop(lambda t, n: along_a_rod(comm, t, k, swaps_ends), x, steps) ** 2)
+
+    return model
+
+
+STEPS = {
+    "stencil": lambda comm, grid, f: diffused(grid, f),
+    "slices": lambda comm, grid, f: f + grid.exchange(f)[2:, 1:-1],
+    "global_sum": lambda comm, grid, f: f / comm.sum(f**2),
+    "sum_of_subtotals": lambda comm, grid, f: f - comm.allreduce(f.sum() / 144),
+    "branch": lambda comm, grid, f: eb.when(grid.sum(f) > 70, lambda: 0.9 * f, lambda: f),
+    "inner_loop": lambda comm, grid, f: eb.for_loop(lambda f, _: diffused(grid, f), f, 3),
+    "layers": lambda comm, grid, f: np.cumsum(np.stack([f, f**2]), axis=0).max(axis=0),
+}
+MISTAKES = {
+    "no_exchange": lambda comm, grid, f: f + eb.shift(f, 0, 1) + eb.shift(f, 1, 0),
+    "worn_halo": lambda comm, grid, f: grid.interior(laplacian(laplacian(grid.exchange(f)))),
+    "wall_on_every_tile": lambda comm, grid, f: grid.at(grid.exchange(f).at[0].set(1.0), y=-1),
+    "source_on_every_tile": lambda comm, grid, f: f + np.zeros_like(f).at[0, 0].set(1.0),
+    "local_rows": lambda comm, grid, f: f * np.arange(f.shape[0])[:, None],
+    "local_sum": lambda comm, grid, f: f / f.sum(),
+    "size_of_the_tile": lambda comm, grid, f: f / f.size,
+    "one_rank_differs": lambda comm, grid, f: diffused(grid, 2 * f if comm.rank == 3 else f),
+    "one_rank_gives_more": lambda comm, grid, f: f / comm.sum(f * (1 + (comm.rank == 3))),
+    "sum_of_halos": lambda comm, grid, f: f / comm.sum(grid.exchange(f)),
+    "own_branch": lambda comm, grid, f: eb.when(f.sum() > 30, lambda: 0.9 * f, lambda: f),
+    "own_turns": lambda comm, grid, f: eb.for_loop(lambda f, _: 0.9 * f, f, comm.size),
+    "mirrored": lambda comm, grid, f: f + f[::-1],
+}
+
+
+def stepping(step):
+    def model(comm, inputs):
+        grid, f = on_grid(comm, inputs)
+        score_after(grid, lambda f: step(comm, grid, f), f)
+
+    return model
+
+
+@pytest.mark.parametrize("ranks", [4, 7, 12])
+@pytest.mark.parametrize("step", STEPS)
+def test_what_the_grid_divides_is_proved(gradient, step, ranks):
+    model = stepping(STEPS[step])
+    one, many = (gradient(model, INPUTS, wrt="f", ranks=n, interpret=True) for n in (1, ranks))
+    assert many.provenance["rank_check"] == PROVED
+    np.testing.assert_allclose(many.gradient["f"], one.gradient["f"], rtol=1e-9, atol=1e-14)
+
+
+@pytest.mark.parametrize("mistake", MISTAKES)
+def test_a_mistake_is_not_proved_and_gets_no_result(forward, mistake):
+    assert standing(stepping(MISTAKES[mistake])) == COMPARED
+    assert standing(stepping(MISTAKES[mistake]), ranks=144) == COMPARED
+    with pytest.raises(eb.RunError, match=r"changes with the rank count|not zero .* in a halo"):
+        forward(stepping(MISTAKES[mistake]), INPUTS, ranks=4, interpret=True)
+
+
+def test_a_halo_that_wears_out_in_later_steps_is_not_proved():
+    def model(comm, inputs):
+        grid, f = on_grid(comm, inputs, halo=3)
+        score_after(grid, lambda p: p + 0.1 * laplacian(p), grid.exchange(f))
+
+    assert standing(model) == COMPARED
+
+
+def test_a_sum_that_takes_in_land_is_not_proved():
+    def model(comm, inputs, masks):
+        grid, f = on_grid(comm, inputs, wet=WET)
+        eb.add_misfit(grid.sum(f) if masks else comm.sum(f))
+
+    assert standing(lambda comm, inputs: model(comm, inputs, True)) == PROVED
+    assert standing(lambda comm, inputs: model(comm, inputs, False)) == COMPARED
+
+
+def test_gauges_that_a_rank_leaves_out_are_not_proved():
+    def model(comm, inputs, adders):
+        grid, f = on_grid(comm, inputs)
+        samples = grid.gauges([1, 10], [1, 10]).sample(f)
+        if comm.rank < adders:
+            eb.add_misfit(samples**2)
+
+    assert standing(lambda comm, inputs: model(comm, inputs, 4)) == PROVED
+    assert standing(lambda comm, inputs: model(comm, inputs, 3)) == COMPARED
+
+
+@pytest.mark.parametrize("ranks", [2, 12, 64])
+def test_the_coastal_model_is_proved(ranks):
+    inputs = make_inputs(Case(nx=32, ny=32, nz=3, steps=40, gauges=5))
+    assert standing("coastal", inputs, ranks) == PROVED
+
+
+@pytest.mark.parametrize("mean_over", [0, "200s"])
+@pytest.mark.parametrize("ranks", [2, 12])
+def test_the_coastal_model_is_proved_with_a_table_of_gauges(ranks, mean_over):
+    made = make_inputs(Case(nx=32, ny=32, nz=3, steps=40, gauges=5))
+    maps = {name: x for name, x in made.items() if not name.startswith(("gauge", "observe"))}
+    places = {"y": np.repeat(made["gauge_y"], 3), "x": np.repeat(made["gauge_x"], 3)}
+    readings = {
+        "time (s)": np.tile([600, 800, 1400], 5),
+        "eta": 0.1,
+        "salt": 30.0,
+        "sigma_eta": 0.1,
+    }
+    inputs = eb.with_gauges(maps, pd.DataFrame(places | readings), mean_over=mean_over)
+    assert standing("coastal", inputs, ranks) == PROVED
+
+
+def test_a_compared_job_gives_its_own_answer(gradient):
+    def model(comm, inputs):
+        x = eb.time_loop(lambda x, n: 2 * x, inputs["x"][share(comm)], 3)
+        eb.record("ranks", comm.size)
+        eb.record("total", comm.sum(x))
+        eb.add_misfit(np.sqrt(x))
+
+    inputs = {"x": np.arange(24.0) + 1}
+    result = gradient(model, inputs, wrt="x", ranks=4)
+    note = f"{COMPARED}, which has other numbers for the output `ranks`"
+    assert result.provenance["rank_check"] == note and note in str(result)
+    assert list(result.outputs) == ["ranks", "total"]
+    assert result.misfit == pytest.approx(np.sqrt(8 * inputs["x"]).sum(), rel=1e-14)
+    np.testing.assert_allclose(result.gradient["x"], np.sqrt(2 / inputs["x"]), rtol=1e-14)
+    assert (list(result.gradient), result.outputs["ranks"]) == (["x"], 4)
+
+
+def test_a_proof_names_the_outputs_that_it_does_not_cover():
+    def model(comm, inputs):
+        grid, f = on_grid(comm, inputs, wet=WET)
+        gauges = grid.gauges([1, 10], [1, 10])
+        grid.record("field", f)
+        gauges.record("samples", gauges.sample(f))
+        eb.record("total", grid.sum(f))
+        eb.record("mean", f.mean())
+        if comm.rank == 0:
+            grid.record("corner", f)
+        eb.add_misfit(grid.sum(f))
+
+    assert standing(model) == f"{PROVED}, but for the outputs `corner`, `mean`"
+
+
+def test_the_comparison_may_be_turned_off(gradient):
+    result = gradient(eb.trace(rod(True), INPUTS, ranks=4, compare=False), INPUTS, wrt="x")
+    assert result.provenance["rank_check"] == "not compared, since the comparison was turned off"
+
+
+def test_a_budget_covers_the_comparison(gradient):
+    inputs = {"x": np.ones(1 << 19), "k": 0.1}
+    alone = eb.trace(rod(), inputs, ranks=16, compare=False)
+    gradient(alone, inputs, wrt="k", memory="16MiB", interpret=True)
+    with pytest.raises(eb.Refused, match="with which the job is compared"):
+        gradient(rod(), inputs, wrt="k", ranks=16, memory="16MiB", interpret=True)
+
+
+def test_both_runs_may_stop_early(gradient):
+    def model(comm, inputs):
+        x = inputs["x"][share(comm)]
+        eb.add_misfit(eb.time_loop(lambda x, n: 2 * x, x, 1000, until=lambda x: comm.sum(x) > 200))
+
+    result = gradient(model, {"x": np.ones(24)}, wrt="x", ranks=4)
+    assert (result.misfit, result.provenance["rank_check"]) == (16 * 24, COMPARED)
+
+
+def test_a_saved_program_is_compared_on_the_inputs_of_each_job(gradient, cluster, tmp_path):
+    eb.trace(rod(swaps_ends=True), INPUTS, ranks=4).save(tmp_path / "rod.ebb")
+    gradient(tmp_path / "rod.ebb", INPUTS | {"k": 0.0}, wrt="x")
+    with pytest.raises(eb.RunError, match=r"the misfit changes .* on 4 ranks and .* on 1 rank"):
+        gradient(tmp_path / "rod.ebb", INPUTS, wrt="x")
+    with pytest.raises(eb.RunError, match=r"the gradient for `k` .* between 4 ranks and 1 rank"):
+        gradient(tmp_path / "rod.ebb", INPUTS | {"k": 0.0}, wrt="k")
+    with pytest.raises(eb.RunError, match="changes with the rank count"):
+        eb.submit(tmp_path / "rod.ebb", INPUTS, wrt="x", cluster=cluster).result()
+
+
+def test_a_calibration_does_not_step_round_a_difference(cluster, tmp_path):
+    def model(comm, inputs):
+        x, k = inputs["x"][share(comm)], inputs["k"][()]
+        eb.add_misfit((k + 1) ** 2)
+        eb.add_misfit(np.where(k < 0, 0.01 * along_a_rod(comm, x, k, swaps_ends=True) ** 2, 0.0))
+
+    options = {"cluster": cluster, "logbook": tmp_path, "progress": False, "interpret": True}
+    with pytest.raises(eb.Error, match="changes with the rank count"):
+        eb.calibrate(model, INPUTS, wrt="k", ranks=4, **options)
+
+
+def test_a_large_job_is_compared_with_other_cuts(gradient):
+    inputs = {"x": np.random.default_rng(0).random(1_100_000), "k": 0.1}
+    result = gradient(rod(steps=2), inputs, wrt="k", ranks=8, interpret=True)
+    assert result.provenance["rank_check"] == "compared with a run on 5 ranks"
+    assert_refused(gradient, rod(swaps_ends=True, steps=2), 8, inputs, wrt="x")
+
+
+def test_a_count_that_drops_cells_is_no_reference():
+    def model(comm, inputs):
+        cells = len(inputs["x"]) // comm.size
+        eb.add_misfit(inputs["x"][comm.rank * cells : (comm.rank + 1) * cells] ** 2)
+
+    assert standing(model, {"x": np.ones(1 << 21)}, 8) == "compared with a run on 4 ranks"
+
+
+def test_a_perfect_fit_is_not_refused_for_its_rounding(gradient):
+    def model(comm, inputs):
+        total = comm.allreduce(inputs["x"][share(comm)].sum())
+        eb.add_misfit((total - inputs["observed"]) ** 2)
+
+    x = np.array([1.0] + 23 * [2.0**-53])
+    result = gradient(model, {"x": x, "observed": 1.0}, wrt="x", ranks=4, interpret=True)
+    assert 0 < result.misfit < 1e-28
+    assert result.provenance["rank_check"].startswith("undecided")
+
+
+def served(comm, inputs):
+    if comm.rank == 0:
+        for worker in range(1, comm.size):
+            comm.send(inputs["k"], worker)
+        score = inputs["k"] ** 2
+    else:
+        workers = comm.size - 1
+        own = inputs["x"][24 * (comm.rank - 1) // workers : 24 * comm.rank // workers]
+        score = np.sum(own * comm.recv((), 0))
+    if (total := comm.reduce(score, eb.SUM, root=0)) is not None:
+        eb.add_misfit(total)
+
+
+def test_a_server_alone_is_no_reference(forward):
+    with pytest.warns(UserWarning, match="not compared with fewer ranks"):
+        two = forward(served, INPUTS, ranks=2)
+    five = forward(served, INPUTS, ranks=5)
+    assert five.provenance["rank_check"] == "compared with a run on 2 ranks"
+    wanted = INPUTS["k"] * (INPUTS["k"] + INPUTS["x"].sum())
+    assert [two.misfit, five.misfit] == pytest.approx([wanted] * 2, rel=1e-14)
+
+
+def test_a_partition_for_one_rank_count_has_no_reference(forward):
+    def model(comm, inputs):
+        mine = np.flatnonzero(np.asarray(inputs["owner"]) == comm.rank)
+        eb.add_misfit(inputs["x"][mine] * comm.sum(inputs["x"][mine]))
+
+    with pytest.warns(UserWarning, match="only a part of the model"):
+        result = forward(model, INPUTS | {"owner": np.arange(24) % 4}, ranks=4)
+    assert result.misfit == pytest.approx(INPUTS["x"].sum() ** 2, rel=1e-14)
+    assert result.provenance["rank_check"].startswith("not compared")
+
+
+def test_members_with_teams_are_compared_with_a_rank_for_each(forward):
+    def model(comm, inputs):
+        member = comm.rank // max(comm.size // 2, 1)
+        team = comm.split(member, comm.rank)
+        start = inputs["starts"][member, share(team)]
+        eb.add_misfit(eb.time_loop(lambda t, n: along_a_rod(team, t, 0.1, True), start, 3) ** 2)
+
+    with pytest.raises(eb.RunError, match=r"on 8 ranks and .* on 2 ranks"):
+        forward(model, {"starts": np.random.default_rng(0).random((2, 24))}, ranks=8)
+
+
+def failing_alone(error):
+    def model(comm, inputs):
+        if comm.size == 1:
+            raise error
+        rod(swaps_ends=True)(comm, inputs)
+
+    return model
+
+
+@pytest.mark.parametrize("error", [KeyboardInterrupt, MemoryError, SystemExit])
+def test_an_interruption_does_not_drop_the_comparison(error):
+    with pytest.raises(error):
+        eb.trace(failing_alone(error), INPUTS, ranks=2)
+
+
+def test_a_model_that_fails_on_fewer_ranks_says_so():
+    with pytest.warns(UserWarning, match="not compared .* needs two"):
+        eb.trace(failing_alone(ValueError("needs two")), INPUTS, ranks=2)
+
+
+def test_tracing_runs_nothing():
+    def model(comm, inputs):
+        eb.add_misfit(eb.for_loop(lambda x, _: np.sin(x), inputs["x"][share(comm)], 2**30))
+
+    assert standing(model) == COMPARED
