@@ -1,4 +1,5 @@
 import pytest
+from by_hand import starter
 from harness import Desk, ask, ebbtide
 
 
@@ -22,6 +23,14 @@ def shared_desk(tmp_path_factory, store):
 def empty_desk(tmp_path, tmp_path_factory):
     """With a store of its own."""
     return Desk(tmp_path, tmp_path_factory.mktemp("store"))
+
+
+@pytest.fixture
+def node(tmp_path, monkeypatch):
+    """Starts nodes by hand, in the working folder."""
+    monkeypatch.chdir(tmp_path)
+    with starter() as start:
+        yield start
 
 
 @pytest.fixture(scope="module")

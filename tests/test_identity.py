@@ -1,69 +1,15 @@
 """Real nodes that are wiped, moved or given one folder. The simulation has more such cases."""
 
 import json
-import random
 import shutil
+import signal
 import socket
-import subprocess
-from contextlib import ExitStack, suppress
+import time
 from pathlib import Path
 
-import numpy as np
 import pytest
-from harness import EXECUTABLE, MODELS, ask, ebbtide, eventually, words
-
-
-def free_address():
-    """Below the ports that the system hands out, so that it is still free after a restart."""
-    while True:
-        with suppress(OSError), socket.socket() as probe:
-            probe.bind(("127.0.0.1", port := random.randrange(10_000, 32_000)))
-            return f"127.0.0.1:{port}"
-
-
-@pytest.fixture
-def node(tmp_path, monkeypatch):
-    """Starts a node, which writes its events to `NAME.log`."""
-    monkeypatch.chdir(tmp_path)
-    with ExitStack() as stack:
-
-        def start(name, address, **options):
-            line = words(EXECUTABLE, "node", address=address, threads=1, **{"dir": name} | options)
-            with open(f"{name}.log", "w") as log:
-                process = stack.enter_context(subprocess.Popen(line, stderr=log))
-            stack.callback(process.kill)
-            return process
-
-        yield start
-
-
-def kill(*nodes):
-    for each in nodes:
-        each.kill()
-        each.wait()
-
-
-def await_event(name, event):
-    eventually(lambda: event in Path(f"{name}.log").read_text(), event)
-
-
-def await_up(cluster, count):
-    def machines():
-        done = ebbtide("machines", cluster=cluster, json=True)
-        listed = json.loads(done.stdout)["machines"] if done.returncode == 0 else []
-        return listed if sum(machine["up"] for machine in listed) == count else None
-
-    return eventually(machines, f"{count} machines")
-
-
-def leader(cluster, count):
-    return next(each["address"] for each in await_up(cluster, count) if each["leader"])
-
-
-def save(number, cluster):
-    np.savez("inputs.npz", x=np.arange(4.0) + number)
-    options = {"ranks": 2, "wrt": "x", "interpret": True, "out": "out.npz", "cluster": cluster}
-    return ask("gradient", f"{MODELS}:ring", "inputs.npz", **options)["job"]
+from by_hand import await_event, await_up, free_address, kill, leader, save
+from harness import ask, ebbtide, eventually
 
 
 @pytest.mark.parametrize("size", [1, 3])
@@ -144,3 +90,16 @@ def test_a_lock_that_is_deleted_is_made_again(node):
     lock.unlink()
     eventually(lambda: lock.exists() and lock.read_text().strip() == str(only.pid), "the lock")
     assert ask("status", dir="shared")["jobs"] == []
+
+
+def test_a_node_that_is_between_two_controllers_stops_on_a_signal(node):
+    first = node("first", free_address(), dir="shared")
+    await_up("shared", 1)
+    second = node("second", free_address(), dir="shared")
+    await_up("shared", 2)
+    first.send_signal(signal.SIGSTOP)
+    # With no word of a controller, the second ends its present life, and waits for the next.
+    Path("shared/cluster.json").unlink()
+    time.sleep(2)
+    second.terminate()
+    assert second.wait(20) == 0

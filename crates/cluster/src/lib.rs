@@ -3,11 +3,13 @@
 //! Every machine runs a [`Node`], behind an HTTP gateway. A few of them are also controllers, whose
 //! leader gives each job an epoch on some machines. This crate puts those parts together.
 
+mod ballast;
 mod keepsake;
 mod local;
 mod logs;
 mod network;
 mod processes;
+mod signals;
 mod storage;
 mod tenure;
 
@@ -15,6 +17,7 @@ pub use ebbtide_worker::run_worker;
 pub use local::{LocalNode, down, up};
 
 use async_trait::async_trait;
+use ballast::{Ballast, Ballasted};
 use bytes::Bytes;
 use ebbtide_controller::Log;
 use ebbtide_gateway::routes;
@@ -41,8 +44,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 use storage::Storage;
 use tenure::Tenure;
-use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::{sleep, timeout};
+use tokio_util::sync::CancellationToken;
 
 const VERSION: &str = env!("CARGO_PKG_VERSION");
 const DEFAULT_PORT: u16 = 7400;
@@ -114,6 +117,12 @@ struct Process<'a> {
     address: String,
     /// Whether it has had a life, so that whoever started it no longer waits to hear.
     has_lived: Cell<bool>,
+    /// Whether its last life ended in a failure, most likely the log's.
+    has_failed: Cell<bool>,
+    /// Whether it does without its log in this life, since that has no room.
+    lacks_room: Cell<bool>,
+    ballast: Arc<Ballast>,
+    stop: CancellationToken,
 }
 
 /// What the node has that keeps the folder's log.
@@ -132,7 +141,8 @@ impl Hold {
 /// Why one life of a node has ended.
 enum End {
     Stop,
-    /// Another node, or this one, has become the controller of the shared folder.
+    /// Another node, or this one, has become the controller of the shared folder, or the log has
+    /// room again.
     Succession,
     Failed(Error),
 }
@@ -141,6 +151,7 @@ impl<'a> Process<'a> {
     fn new(options: &'a NodeOptions) -> Result<Self> {
         rustix::process::umask(rustix::fs::Mode::RWXG | rustix::fs::Mode::RWXO);
         processes::raise_file_limit();
+        let stop = signals::stop_token()?;
         let address = options.address.clone().unwrap_or_else(|| {
             let port = if options.cluster.is_some() { DEFAULT_PORT } else { 0 };
             format!("{}:{port}", rustix::system::uname().nodename().to_string_lossy())
@@ -163,15 +174,27 @@ impl<'a> Process<'a> {
         rustix::net::listen(&listener, i32::MAX).map_err(io::Error::from).at(&address)?;
         let address = format!("{host}:{}", listener.local_addr().at(&address)?.port());
         let folder = Folder::for_node(&options.dir, options.cluster.is_none())?;
-        Ok(Self { options, folder, listener, address, has_lived: Cell::new(false) })
+        let ballast = Ballast::of(&folder).into();
+        let (has_lived, has_failed, lacks_room) = Default::default();
+        Ok(Self {
+            options,
+            folder,
+            listener,
+            address,
+            has_lived,
+            has_failed,
+            lacks_room,
+            ballast,
+            stop,
+        })
     }
 
     fn run(&self) -> Result<()> {
         let mut lock = None;
-        loop {
+        while !self.stop.is_cancelled() {
             lock.take_if(|hold: &mut Hold| hold.is_over());
             if lock.is_none() {
-                lock = self.hold(self.folder.take()?)?;
+                lock = self.ballast.lend(|| self.hold(self.folder.take()?))?;
             }
             if self.options.cluster.is_none() {
                 self.folder.check_maker(FILE_NAME)?;
@@ -181,7 +204,9 @@ impl<'a> Process<'a> {
                 (Some(_), None) => {
                     return Err(Error::Rejected(format!("another node is using {}", self.folder)));
                 }
-                (None, Some(_)) => Storage(&self.folder).publish(&self.address)?,
+                (None, Some(_)) => {
+                    self.ballast.lend(|| Storage(&self.folder).publish(&self.address))?
+                }
                 (None, None) if self.options.embedded => return Ok(()),
                 (None, None) => match Credentials::read(self.folder.path()) {
                     Ok(credentials) => credentials,
@@ -198,17 +223,15 @@ impl<'a> Process<'a> {
                 .build();
             let runtime = runtime.at("cannot start threads")?;
             let end = runtime.block_on(self.live(credentials, &mut lock));
+            let end = if self.stop.is_cancelled() { Ok(End::Stop) } else { end };
+            self.has_failed.set(matches!(end, Ok(End::Failed(_))));
             if let Ok(End::Stop) = end {
                 // A task that returns from the disk now finds the timers gone, which harms nothing.
                 std::panic::set_hook(Box::new(|_| {}));
             }
             runtime.shutdown_timeout(SHUTDOWN_PATIENCE);
             match end? {
-                End::Stop => {
-                    // The folder is taken until the last thread has ended.
-                    std::mem::forget(lock);
-                    return Ok(());
-                }
+                End::Stop => break,
                 End::Succession => {}
                 // What it has stored cannot be read, and would not be next time either.
                 End::Failed(error @ Error::Rejected(_)) => return Err(error),
@@ -219,6 +242,9 @@ impl<'a> Process<'a> {
                 }
             }
         }
+        // The folder is taken until the last thread has ended.
+        std::mem::forget(lock);
+        Ok(())
     }
 
     fn hold(&self, lock: Option<File>) -> Result<Option<Hold>> {
@@ -232,12 +258,9 @@ impl<'a> Process<'a> {
     }
 
     async fn live(&self, credentials: Credentials, lock: &mut Option<Hold>) -> Result<End> {
-        let mut terminate = signal(SignalKind::terminate()).at("SIGTERM")?;
-        let mut interrupt = signal(SignalKind::interrupt()).at("SIGINT")?;
         let node = tokio::select! {
             node = self.await_storage(&credentials, lock.as_ref()) => node?,
-            _ = terminate.recv() => return Ok(End::Stop),
-            _ = interrupt.recv() => return Ok(End::Stop),
+            () = self.stop.cancelled() => return Ok(End::Stop),
         };
         let Some(node) = node else { return Ok(End::Succession) };
         self.has_lived.set(true);
@@ -248,6 +271,10 @@ impl<'a> Process<'a> {
             tokio::spawn(file.keep(node.clone()));
         }
         tracing::info!(event = "node_listening", address = self.address, version = VERSION);
+        let mut refilling = tokio::task::JoinSet::new();
+        if lock.is_some() {
+            refilling.spawn(self.ballast.clone().keep_whole(self.lacks_room.get()));
+        }
         let roles = async {
             if self.options.managed {
                 node.joined().await;
@@ -262,16 +289,14 @@ impl<'a> Process<'a> {
             }
         };
         let signalled = async {
-            tokio::select! {
-                _ = terminate.recv() => {}
-                _ = interrupt.recv() => {}
-            }
+            self.stop.cancelled().await;
             tracing::info!(event = "node_stopping");
             node.leave().await;
         };
         tokio::select! {
             error = node.run() => Ok(End::Failed(error)),
             end = roles => end,
+            Some(_) = refilling.join_next() => Ok(End::Succession),
             () = signalled => Ok(End::Stop),
         }
     }
@@ -283,11 +308,11 @@ impl<'a> Process<'a> {
         credentials: &Credentials,
         hold: Option<&Hold>,
     ) -> Result<Option<Arc<Node>>> {
-        let is_awaited = self.options.embedded || (self.options.managed && !self.has_lived.get());
+        let is_awaited = self.is_awaited();
         let (start, mut told) = (Instant::now(), None);
         loop {
             let waited = start.elapsed();
-            match self.assemble(credentials, hold, waited) {
+            match self.ballast.lend(|| self.assemble(credentials, hold, waited)) {
                 Err(_) if hold.is_some_and(Hold::is_over) => return Ok(None),
                 Err(error @ Error::Full(_)) if is_awaited => return Err(error),
                 Err(error) if is_awaited && waited >= LOG_PATIENCE => return Err(error),
@@ -302,6 +327,10 @@ impl<'a> Process<'a> {
         }
     }
 
+    fn is_awaited(&self) -> bool {
+        self.options.embedded || (self.options.managed && !self.has_lived.get())
+    }
+
     fn assemble(
         &self,
         credentials: &Credentials,
@@ -311,7 +340,7 @@ impl<'a> Process<'a> {
         if self.options.cluster.is_some() {
             Storage(&self.folder).enrol(credentials)?;
         }
-        let disk = Arc::new(Storage(&self.folder).open_store()?);
+        let disk = Arc::new(Ballasted(Storage(&self.folder).open_store()?, self.ballast.clone()));
         let (options, machine) = (self.options, machine());
         let settings = Settings {
             credentials: credentials.clone(),
@@ -337,17 +366,29 @@ impl<'a> Process<'a> {
             disk,
             shared_disk: options.cluster.is_none(),
             place: format!("{} on {}", self.folder, self.address),
-            log: hold.map(|hold| self.open_log(hold, waited)).transpose()?,
+            log: hold.map_or(Ok(None), |hold| self.open_log(hold, waited))?,
             keepsake: self.keepsake(credentials).map_or(Ok(None), |file| file.read())?,
             knows_all: options.managed,
         })
     }
 
-    fn open_log(&self, hold: &Hold, waited: Duration) -> Result<Log> {
+    /// A node with a disk of its own still serves its chunks if its log has no room.
+    fn open_log(&self, hold: &Hold, waited: Duration) -> Result<Option<Log>> {
         let tenure = hold.tenure.clone();
         let fence = move || tenure.as_ref().map_or(Ok(()), |tenure| tenure.check());
         fence().at(&self.folder)?;
-        Ok(Storage(&self.folder).open_log(waited)?.fenced(fence))
+        let may_do_without = self.options.cluster.is_some() && !self.is_awaited();
+        let mut log = match Storage(&self.folder).open_log(&self.ballast, waited) {
+            Err(Error::Full(_)) if may_do_without => None,
+            Ok(_) if may_do_without && self.has_failed.get() && self.ballast.is_spent() => None,
+            log => Some(log?.fenced(fence)),
+        };
+        match &mut log {
+            Some(log) => log.has_failed = self.has_failed.get(),
+            None => tracing::error!(event = "no_room_for_the_log"),
+        }
+        self.lacks_room.set(log.is_none());
+        Ok(log)
     }
 
     /// Returns if another node has taken the folder over. A lock that is deleted is made again.

@@ -1,5 +1,6 @@
 //! What a node keeps in its folder: its cluster's name and keys, its store and its Raft log.
 
+use super::ballast::{Ballast, Ballasted};
 use ebbtide_controller::{Log, LogFile};
 use ebbtide_protocol::credentials::{Credentials, FILE_NAME};
 use ebbtide_protocol::local::{ENROLMENT, Folder, durable};
@@ -8,6 +9,7 @@ use ebbtide_protocol::{At, Error, Result, random, stored};
 use ebbtide_store::{Disk, FileDisk, Hash};
 use std::fs::{self, File};
 use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
 /// In place of a cluster's name, in a folder that holds its own keys.
@@ -86,8 +88,9 @@ impl Storage<'_> {
         Ok(disk)
     }
 
-    pub fn open_log(&self, waited: Duration) -> Result<Log> {
-        Log::open(self, random(), waited).needed_at(self.0.raft_log().display())
+    pub fn open_log(&self, ballast: &Arc<Ballast>, waited: Duration) -> Result<Log> {
+        let file = Ballasted(self.0, ballast.clone());
+        Log::open(&file, random(), waited).needed_at(self.0.raft_log().display())
     }
 
     fn disk(&self) -> Result<FileDisk> {
@@ -95,11 +98,11 @@ impl Storage<'_> {
     }
 }
 
-impl LogFile for Storage<'_> {
+impl LogFile for Ballasted<&Folder> {
     fn open(&self) -> io::Result<impl redb::StorageBackend> {
         let file = self.0.open_raft_log()?;
         File::open(self.0.path())?.sync_all()?;
-        Ok(redb::backends::FileBackend::new(file))
+        Ok(Ballasted(redb::backends::FileBackend::new(file), self.1.clone()))
     }
 
     fn put_aside(&self) -> io::Result<()> {

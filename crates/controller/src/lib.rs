@@ -41,7 +41,9 @@ pub use roster::Roster;
 use crate::metrics::METRICS;
 use bytes::Bytes;
 use ebbtide_protocol::credentials::Bearer;
-use ebbtide_protocol::timeouts::{QUORUM_PATIENCE, REJOIN_GRACE, SURVEY_INTERVAL};
+use ebbtide_protocol::timeouts::{
+    ELECTION_PATIENCE, QUORUM_PATIENCE, REJOIN_GRACE, SURVEY_INTERVAL,
+};
 use ebbtide_protocol::{Error, Result};
 use ledger::{Applied, Command, Ledger, NodeId, Stamp};
 use openraft::storage::RaftLogStorage;
@@ -159,6 +161,10 @@ impl Controller {
             let floor = survey(&*self.node, &record).await.floor();
             let mut old = self.floor.lock().unwrap();
             *old = floor.min(*old);
+        }
+        if self.log.has_failed && self.voters > 1 {
+            // Its log is likely the longest, so it could win every election and fail after each.
+            sleep(ELECTION_PATIENCE).await;
         }
         raft.runtime_config().elect(true);
         if !raft.is_leader() && raft.voter_ids().eq([self.log.id()]) {

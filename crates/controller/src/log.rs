@@ -53,6 +53,8 @@ pub struct Log {
     heading: Arc<Mutex<()>>,
     /// Whether it was made just now, so that its node can have promised nothing.
     pub(crate) is_new: bool,
+    /// Whether its node has just been stopped by a failure, which may well come again.
+    pub has_failed: bool,
 }
 
 struct Memory {
@@ -126,7 +128,14 @@ impl Log {
             insert(records, HEAD, &memory.head)
         })?;
         let (database, memory) = (Arc::new(database), Arc::new(Mutex::new(memory)));
-        Ok(Self { database, fence: Arc::new(|| Ok(())), memory, heading: Arc::default(), is_new })
+        Ok(Self {
+            database,
+            fence: Arc::new(|| Ok(())),
+            memory,
+            heading: Arc::default(),
+            is_new,
+            has_failed: false,
+        })
     }
 
     /// No write is begun, or counts as done, unless `fence` shows the log to be still this node's.

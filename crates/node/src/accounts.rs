@@ -85,7 +85,9 @@ impl Node {
         if let Some(user) = revoked
             && let Some(until) = controller.revoked_until(&user)
         {
-            self.keep_revoked([(user, until)].into())?;
+            // Other controllers have it in their logs, and the file is tried again later.
+            let kept = self.keep_revoked([(user, until)].into());
+            kept.or_else(|error| if self.voters > 1 { Ok(()) } else { Err(error) })?;
         }
         Ok(answer)
     }

@@ -43,6 +43,8 @@ pub enum LogTrouble {
     Locked,
     SyncsFail,
     ReadsFail,
+    /// There is room for an entry, but not for a snapshot.
+    LongWritesFail,
 }
 
 fn eio() -> io::Error {
@@ -200,6 +202,9 @@ impl StorageBackend for Disk {
 
     /// Filling a hole in the file needs room too.
     fn write(&self, offset: u64, data: &[u8]) -> Result<(), BackendError> {
+        if self.state().log_trouble == Some(LogTrouble::LongWritesFail) && data.len() > 8192 {
+            return Err(io::Error::from(ErrorKind::StorageFull).into());
+        }
         let grows = chance::one_in(20) && !self.state().has_reserve;
         let contents = &mut self.writable(grows)?.contents;
         contents.log[offset as usize..][..data.len()].copy_from_slice(data);

@@ -1,19 +1,19 @@
 //! What operators do to machines: reinstalling, cloning, restoring, and starting without a disk.
 
 use crate::chance;
-use crate::disk::Contents;
+use crate::disk::{Contents, LogTrouble};
 use crate::faults::{Fault, RESULT_FOLDER_END, Storm};
 use crate::storage::until;
 use crate::users::{Plan, STEPS, User, work};
-use crate::world::{address, machine_at};
+use crate::world::{address, machine_at, now};
 use ebbtide_node::Node;
 use ebbtide_protocol::credentials::Bearer;
-use ebbtide_protocol::{Change, Drain, JobId, Machine, Stage};
+use ebbtide_protocol::{Allowance, Change, Drain, JobId, Machine, Stage};
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub const SCENES: [(&str, fn()); 8] = [
+pub const SCENES: [(&str, fn()); 9] = [
     ("reinstalled", reinstalled_founders_join_the_cluster),
     ("reinstalled apart", a_second_ledger_is_not_followed),
     ("edited", a_file_that_names_one_node_founds_nothing),
@@ -22,6 +22,7 @@ pub const SCENES: [(&str, fn()); 8] = [
     ("diskless", a_start_without_the_disk_costs_no_checkpoint),
     ("restored", a_ledger_that_went_back_deletes_nothing),
     ("revoked and wiped", a_wiped_controller_lets_no_revoked_user_in),
+    ("failing leader", a_leader_with_no_room_for_a_snapshot_stops_nothing),
 ];
 
 const SETTLING: Duration = Duration::from_secs(30);
@@ -140,6 +141,27 @@ fn a_wiped_controller_lets_no_revoked_user_in() {
     lab.storm.pass(SETTLING);
     lab.storm.relent();
     assert_eq!(lab.storm.complete("an answer", answer).unwrap(), Ok(true));
+}
+
+fn a_leader_with_no_room_for_a_snapshot_stops_nothing() {
+    let mut lab = Lab::new(5, 3);
+    let (mut number, mut longest) = (0, Duration::ZERO);
+    lab.user.machines = vec![3, 4];
+    for _ in 0..3 {
+        let leader = machine_at(&lab.machines().iter().find(|m| m.leader).unwrap().address);
+        lab.user.disks[leader].state().log_trouble = Some(LogTrouble::LongWritesFail);
+        for _ in 0..250 {
+            number += 1;
+            let allowance = Allowance { weight: Some(2), ..Allowance::default() };
+            let (user, start) = (Some(format!("{number:x<60}")), now());
+            lab.change(Change::Allow { user, allowance, reset: false });
+            longest = longest.max(now() - start);
+        }
+        lab.user.disks[leader].state().log_trouble = None;
+        lab.storm.pass(SETTLING);
+    }
+    assert!(longest > Duration::from_secs(1), "no leader has failed");
+    assert!(longest <= Duration::from_secs(6), "no request was taken for {longest:?}");
 }
 
 struct Lab {

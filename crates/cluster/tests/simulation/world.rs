@@ -189,6 +189,9 @@ impl Host for Surroundings {
 pub struct Machine {
     pub disk: Disk,
     pub paused: bool,
+    /// As when that has no room.
+    pub lacks_log: bool,
+    has_failed: bool,
     process: Option<Process>,
     /// Most scenes do without, as a machine does that has been installed afresh.
     keepsake: Option<Keepsake>,
@@ -240,7 +243,8 @@ impl World {
         let Machine { disk, waiting_since, .. } = &mut self.machines[machine];
         let (disk, waited) = (disk.clone(), now() - *waiting_since.get_or_insert(now()));
         let open = || stored::claim(&disk).and_then(|()| Log::open(&disk, chance::any(), waited));
-        let Ok(log) = quietly(open) else { return };
+        let Ok(mut log) = quietly(open) else { return };
+        log.has_failed = std::mem::take(&mut self.machines[machine].has_failed);
         let runtime = runtime();
         let node = Node::new(Setup {
             host: Arc::new(Surroundings {
@@ -254,7 +258,7 @@ impl World {
             disk: Arc::new(disk),
             shared_disk: false,
             place: format!("machine {machine}"),
-            log: Some(log),
+            log: (!self.machines[machine].lacks_log).then_some(log),
             keepsake: self.machines[machine].keepsake.clone(),
             knows_all: false,
         });
@@ -313,6 +317,8 @@ impl World {
                 sleep(TICK).await;
             });
             if process.life.is_finished() {
+                self.machines[machine].has_failed =
+                    process.runtime.block_on(&mut process.life).is_ok();
                 self.cut_power(machine);
             }
         }

@@ -19,6 +19,8 @@ const EVENTS: &str = "node.log";
 const MESSAGES: &str = "node.stderr";
 /// Names the cluster that the folder's data belongs to. A node writes it before all else.
 pub const ENROLMENT: &str = "enrolment";
+/// Takes up room that the node may need later.
+pub const BALLAST: &str = "node.ballast";
 /// What a node believes, overwrites and cleans, beside its log and its cluster's file.
 const PARTS: [&str; 4] = [ENROLMENT, "store", "scratch", "kernels"];
 
@@ -56,7 +58,10 @@ impl Folder {
                  --dir a new folder{hint}"
             )));
         }
-        parts.into_iter().chain([RAFT_LOG]).try_for_each(|name| folder.check_maker(name))?;
+        parts
+            .into_iter()
+            .chain([RAFT_LOG, BALLAST])
+            .try_for_each(|name| folder.check_maker(name))?;
         Ok(folder)
     }
 

@@ -5,6 +5,6 @@ mod folder;
 mod launch;
 mod presence;
 
-pub use folder::{ENROLMENT, Folder, has_open};
+pub use folder::{BALLAST, ENROLMENT, Folder, has_open};
 pub use launch::{Starting, announce, start_node};
 pub use presence::Presence;

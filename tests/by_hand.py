@@ -1,0 +1,63 @@
+"""Nodes that a test starts one by one, in its own folder."""
+
+import json
+import random
+import socket
+import subprocess
+from contextlib import ExitStack, contextmanager, suppress
+from pathlib import Path
+
+import numpy as np
+from harness import EXECUTABLE, MODELS, ask, ebbtide, eventually, words
+
+
+def free_address():
+    """Below the ports that the system hands out, so that it is still free after a restart."""
+    while True:
+        with suppress(OSError), socket.socket() as probe:
+            probe.bind(("127.0.0.1", port := random.randrange(10_000, 32_000)))
+            return f"127.0.0.1:{port}"
+
+
+@contextmanager
+def starter():
+    """Gives a way to start a node, which writes its events to `NAME.log`."""
+    with ExitStack() as stack:
+
+        def start(name, address, under=(), **options):
+            line = words(EXECUTABLE, "node", address=address, threads=1, **{"dir": name} | options)
+            with open(f"{name}.log", "w") as log:
+                process = stack.enter_context(subprocess.Popen([*under, *line], stderr=log))
+            stack.callback(process.kill)
+            return process
+
+        yield start
+
+
+def kill(*nodes):
+    for each in nodes:
+        each.kill()
+        each.wait()
+
+
+def await_event(name, event):
+    eventually(lambda: event in Path(f"{name}.log").read_text(), event)
+
+
+def await_up(cluster, count):
+    def machines():
+        done = ebbtide("machines", cluster=cluster, json=True)
+        listed = json.loads(done.stdout)["machines"] if done.returncode == 0 else []
+        return listed if sum(machine["up"] for machine in listed) == count else None
+
+    return eventually(machines, f"{count} machines")
+
+
+def leader(cluster, count):
+    return next(each["address"] for each in await_up(cluster, count) if each["leader"])
+
+
+def save(number, cluster):
+    np.savez("inputs.npz", x=np.arange(4.0) + number)
+    options = {"ranks": 2, "wrt": "x", "interpret": True, "out": "out.npz", "cluster": cluster}
+    return ask("gradient", f"{MODELS}:ring", "inputs.npz", **options)["job"]
