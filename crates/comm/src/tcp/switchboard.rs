@@ -24,8 +24,8 @@ const LISTENER: Token = Token(1);
 /// blame its peers.
 const TICK: Duration = Duration::from_millis(100);
 const PINGS_A_STALL: u32 = 5;
-/// First packets to a quiet machine can take seconds, and all workers shake hands at once.
-const STALLS_TO_CONNECT: u32 = 4;
+/// A worker may not have begun yet when it is called, and all workers shake hands at once.
+const STALLS_TO_GREET: u32 = 4;
 
 /// A version, a job, an epoch, the greeter and the greeted.
 const GREETING_BYTES: usize = 4 + 32 + 8 + 4 + 4;
@@ -262,13 +262,14 @@ impl Switchboard {
         let mut silent = Vec::new();
         for (token, call) in &mut self.calls {
             call.silent_ticks += 1;
-            let mut limit = stall * STALLS_TO_CONNECT;
+            let mut limit = stall;
             if let Stage::Open(peer) = call.stage {
-                limit = stall;
                 if is_ping_due {
                     lock(&self.shared.link(peer).queue).extend(PING);
                     self.shared.link(peer).write();
                 }
+            } else if call.wire.is_connected() {
+                limit *= STALLS_TO_GREET;
             }
             if call.silent_ticks > limit {
                 silent.push((*token, TICK * limit));

@@ -29,6 +29,11 @@ impl Wire {
         Ok(Self { socket, state: Mutex::new(State { tls, taken: Vec::new(), encrypted: 0 }) })
     }
 
+    /// Whether the other machine has taken the call, which it does however busy its worker is.
+    pub fn is_connected(&self) -> bool {
+        self.socket.peer_addr().is_ok()
+    }
+
     /// Whether the other end has shown a certificate that this end accepts.
     pub fn is_authenticated(&self) -> bool {
         lock(&self.state).tls.peer_certificates().is_some()

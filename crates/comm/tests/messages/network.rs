@@ -229,6 +229,20 @@ fn a_silent_link_is_a_fault() {
 }
 
 #[test]
+fn a_link_that_is_cut_before_its_first_message_is_given_no_more_time() {
+    // Once a port's backlog is full, calls to it vanish.
+    let port = TcpListener::bind("127.0.0.1:0").unwrap();
+    let void = port.local_addr().unwrap();
+    let call = || TcpStream::connect_timeout(&void, Duration::from_millis(500)).ok();
+    let _backlog = Vec::from_iter(std::iter::from_fn(call));
+    let mut sockets = sockets(2);
+    for config in &mut sockets {
+        (config.stall, config.peers) = (Duration::from_secs(1), vec![void; 2]);
+    }
+    assert_eq!(fault(sockets, || panic!("messages got through")), "nothing came for 1s");
+}
+
+#[test]
 fn a_worker_of_another_job_epoch_or_cluster_is_refused() {
     let changes: [fn(&mut tcp::Config); 3] = [
         |config| config.job[31] ^= 1,
