@@ -2,7 +2,7 @@
 //   skew    its seconds are added to the wall clock
 //   full    writes under $DISK give ENOSPC
 //   nosync  syncs of the Raft log give EIO
-//   vmstat  stands for /proc/vmstat, which counts the kills for lack of memory
+//   vmstat  stands for /proc/vmstat, which counts the kills for lack of memory where no control group does
 //   slow    syncs take 0.2 s under the path that it holds
 // Reading a file that has the sticky bit gives EIO, as a bad sector does.
 #define _GNU_SOURCE
@@ -53,6 +53,7 @@ int open64(const char *name, int flags, ...) {
   int mode = va_arg(rest, int);
   va_end(rest);
   char path[512];
+  if (name && (strstr(name, "/memory.events") || strstr(name, "/memory.oom_control"))) return fail(ENOENT);
   if (name && !strcmp(name, "/proc/vmstat") && !access(fault(path, "vmstat"), F_OK)) name = path;
   return syscall(SYS_openat, AT_FDCWD, name, flags, mode);
 }

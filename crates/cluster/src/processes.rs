@@ -2,15 +2,16 @@
 
 use bytes::Bytes;
 use ebbtide_node::WorkerLink;
-use ebbtide_protocol::timeouts::KILLS_REMEMBERED;
+use ebbtide_protocol::timeouts::{KILLS_REMEMBERED, PULSE_INTERVAL};
 use ebbtide_protocol::wire::{self, read_frame, write_frame};
 use ebbtide_protocol::{Error, limits};
 use ebbtide_store::blocking;
 use ebbtide_worker::{Event, Order, Settings};
-use rustix::process::{Pid, Resource, Signal};
+use rustix::process::{Pid, Resource, Signal, WaitId, WaitIdOptions};
 use std::io;
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
+use std::path::Path;
 use std::process::Stdio;
 use tokio::process::{Child, Command};
 use tokio::sync::{mpsc, oneshot};
@@ -24,6 +25,23 @@ pub struct Launcher {
 
 /// Dropping it kills the process, and any compiler that it has started.
 struct Worker(Child);
+
+impl Worker {
+    /// Once its socket has closed: whether it ended as a kill for lack of memory ends a process.
+    async fn was_killed(&mut self) -> bool {
+        let Some(pid) = self.0.id().and_then(|pid| Pid::from_raw(pid as i32)) else { return false };
+        // It is not reaped, so that its group can still be killed.
+        let options = WaitIdOptions::EXITED | WaitIdOptions::NOWAIT | WaitIdOptions::NOHANG;
+        for _ in 0..KILLS_REMEMBERED.div_duration_f32(PULSE_INTERVAL / 20) as u32 {
+            match rustix::process::waitid(WaitId::Pid(pid), options) {
+                Ok(None) => tokio::time::sleep(PULSE_INTERVAL / 20).await,
+                Ok(Some(end)) => return end.terminating_signal() == Some(Signal::KILL.as_raw()),
+                Err(_) => break,
+            }
+        }
+        false
+    }
+}
 
 impl Drop for Worker {
     fn drop(&mut self) {
@@ -59,7 +77,10 @@ impl Launcher {
         let settings = self.settings.clone();
         tokio::spawn(async move {
             match spawned.await {
-                Ok(Ok(_worker)) => relay(socket, settings, to_send, received, memory_kills).await,
+                Ok(Ok(mut worker)) => {
+                    let kills = || memory_kills(Path::new("/"));
+                    relay(socket, settings, to_send, received, kills, worker.was_killed()).await
+                }
                 Ok(Err(error)) => {
                     let error = Error::Unavailable(format!("cannot start a worker: {error}"));
                     _ = received.send(Event::Failed(error)).await;
@@ -86,6 +107,7 @@ async fn relay(
     mut orders: mpsc::UnboundedReceiver<Order>,
     events: mpsc::Sender<Event>,
     memory_kills: impl Fn() -> Option<u64>,
+    was_killed: impl Future<Output = bool>,
 ) {
     let (mut from, mut to) = socket.into_split();
     let send = async {
@@ -121,15 +143,24 @@ async fn relay(
         () = receive => {}
         () = watch => {}
     }
-    if kills[0].zip(memory_kills()).is_some_and(|(before, now)| now > before) {
+    if kills[0].zip(memory_kills()).is_some_and(|(before, now)| now > before) && was_killed.await {
         _ = events.send(Event::OutOfMemory).await;
     }
 }
 
-/// How many processes the system has killed for lack of memory, at a control group's limit too.
-fn memory_kills() -> Option<u64> {
-    let counts = std::fs::read_to_string("/proc/vmstat").ok()?;
-    counts.lines().find_map(|line| line.strip_prefix("oom_kill ")?.parse().ok())
+/// How many processes of this node's control group the system has killed for lack of memory, or
+/// failing that, how many of the whole machine.
+fn memory_kills(root: &Path) -> Option<u64> {
+    let read = |file: &str| std::fs::read_to_string(root.join(file)).ok();
+    let groups = read("proc/self/cgroup").unwrap_or_default();
+    let counter = |line: &str| match line.split_once(':')?.1.split_once(':')? {
+        ("", group) => Some(format!("sys/fs/cgroup{group}/memory.events")),
+        ("memory", group) => Some(format!("sys/fs/cgroup/memory{group}/memory.oom_control")),
+        _ => None,
+    };
+    groups.lines().filter_map(counter).chain(["proc/vmstat".into()]).find_map(|file| {
+        read(&file)?.lines().find_map(|line| line.strip_prefix("oom_kill ")?.parse().ok())
+    })
 }
 
 /// A node has a socket for each of its workers, and a worker one for each of its peers.
@@ -145,18 +176,38 @@ mod tests {
     use std::cell::Cell;
 
     /// Whether a worker's death is put down to memory, if the count of kills goes from 7 to this.
-    async fn is_out_of_memory(after: Option<u64>) -> bool {
+    async fn is_out_of_memory(after: Option<u64>, script: &str) -> bool {
+        let mut worker = Worker(Command::new("sh").args(["-c", script]).spawn().unwrap());
         let (ours, _) = tokio::net::UnixStream::pair().unwrap();
         let ((_orders, to_send), (received, mut events)) =
             (mpsc::unbounded_channel(), mpsc::channel(1));
         let count = Cell::new(Some(7));
-        relay(ours, Bytes::new(), to_send, received, || count.replace(after)).await;
+        relay(ours, Bytes::new(), to_send, received, || count.replace(after), worker.was_killed())
+            .await;
         matches!(events.recv().await, Some(Event::OutOfMemory))
     }
 
     #[tokio::test]
     async fn only_a_death_after_a_kill_is_put_down_to_memory() {
-        assert!(is_out_of_memory(Some(8)).await);
-        assert!(!is_out_of_memory(Some(7)).await && !is_out_of_memory(None).await);
+        const KILLED: &str = "kill -KILL $$";
+        assert!(is_out_of_memory(Some(8), KILLED).await);
+        assert!(!is_out_of_memory(Some(7), KILLED).await && !is_out_of_memory(None, KILLED).await);
+        assert!(!is_out_of_memory(Some(8), "kill -HUP $$").await, "the kill was another's");
+    }
+
+    #[test]
+    fn kills_in_other_control_groups_are_not_counted() {
+        let root = tempfile::tempdir().unwrap();
+        let after_writing = |file: &str, text: &str| {
+            let file = root.path().join(file);
+            std::fs::create_dir_all(file.parent().unwrap()).unwrap();
+            std::fs::write(file, text).unwrap();
+            memory_kills(root.path())
+        };
+        after_writing("proc/self/cgroup", "4:memory:/old\n1:cpu:/\n0::/new\n");
+        assert_eq!(after_writing("proc/vmstat", "pgfault 1\noom_kill 9\n"), Some(9));
+        assert_eq!(after_writing("sys/fs/cgroup/new/memory.events", "oom_kill 2\n"), Some(2));
+        let old = "oom_kill_disable 0\noom_kill 3\n";
+        assert_eq!(after_writing("sys/fs/cgroup/memory/old/memory.oom_control", old), Some(3));
     }
 }

@@ -20,5 +20,34 @@ pub fn spare_memory() -> u64 {
     let groups = [system.process(me).and_then(|me| me.cgroup_limits()), system.cgroup_limits()];
     // Cached files count against a group too, but give way.
     let allowed = groups.into_iter().flatten().map(|it| it.total_memory.saturating_sub(it.rss));
-    allowed.fold(system.available_memory(), u64::min) / 5 * 4
+    let mine = std::fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
+    let unthrottled = unthrottled(Path::new("/sys/fs/cgroup"), &mine);
+    allowed.chain(unthrottled).fold(system.available_memory(), u64::min) / 5 * 4
+}
+
+/// What is left below `memory.high`, beyond which the system all but stops a group's processes.
+fn unthrottled(root: &Path, groups: &str) -> Option<u64> {
+    let own = Path::new(groups.lines().find_map(|line| line.strip_prefix("0::/"))?);
+    let left = |group: &Path| {
+        let read = |file| std::fs::read_to_string(root.join(group).join(file)).ok();
+        let high: u64 = read("memory.high")?.trim().parse().ok()?;
+        let stat = read("memory.stat")?;
+        let held = stat.lines().find_map(|line| line.strip_prefix("anon ")?.parse().ok())?;
+        Some(high.saturating_sub(held))
+    };
+    own.ancestors().filter_map(left).min()
+}
+
+#[test]
+fn the_tightest_soft_limit_of_a_group_and_those_above_it_counts() {
+    let root = tempfile::tempdir().unwrap();
+    for (group, high, held) in [("", "900", 300), ("slice", "500", 100), ("slice/node", "max", 7)] {
+        let folder = root.path().join(group);
+        std::fs::create_dir_all(&folder).unwrap();
+        std::fs::write(folder.join("memory.high"), format!("{high}\n")).unwrap();
+        std::fs::write(folder.join("memory.stat"), format!("anon {held}\nfile 50\n")).unwrap();
+    }
+    assert_eq!(unthrottled(root.path(), "0::/slice/node\n"), Some(400));
+    assert_eq!(unthrottled(root.path(), "0::/\n"), Some(600));
+    assert_eq!(unthrottled(root.path(), "4:memory:/slice\n"), None);
 }

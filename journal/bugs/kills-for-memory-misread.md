@@ -1,0 +1,16 @@
+# Another process's kill for memory was taken for a worker's, and `memory.high` was ignored
+
+**How it showed.** Both were read from the code. Three deaths of a worker, each within seconds of any kill for memory on its machine, would fail a job as
+out of memory. And a node under a soft limit offered memory that the system would throttle it for using.
+
+**Found by** the review of 282d52d that listed the known bugs.
+
+**Cause.** The count of kills was the whole machine's, and how the worker had ended was not looked at. The library that reads control groups knows only hard limits.
+
+**Fix.** The worker must have ended by SIGKILL, and the count is that of the node's own control group where there is one. A node offers no more than
+`memory.high` leaves, in its group or any above it. A SIGKILL from elsewhere, within seconds of a kill for memory in the same group, still looks the same.
+
+**Tests.** Those in `crates/cluster/src/processes.rs` and `crates/runtime/src/planning/machine.rs`, on made-up files. No real group with a soft limit was tried.
+The imitated machine of `tests/history` now hides the groups' counts, so that its own is read.
+
+**Cost.** None.
