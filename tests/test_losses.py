@@ -1,6 +1,7 @@
 """A result that has no copy left is said to be lost, wherever it is asked for."""
 
 import shutil
+from functools import partial
 
 import pytest
 from cases import coastal
@@ -24,6 +25,22 @@ def saved(desk):
         cluster.down()
 
 
+def without_copies(cluster, ask):
+    """What `ask` gives while no disk has a copy of a result.
+
+    Two holders may both repair a chunk, and the slower one's copy may land after all have been
+    removed. None goes by itself, so if there is none after the answer, there was none before it.
+    """
+
+    def attempt():
+        for folder in cluster.copies(RESULTS):
+            shutil.rmtree(folder, ignore_errors=True)
+        answer = ask()
+        return not cluster.copies(RESULTS) and [answer]
+
+    return eventually(attempt, "the copies to be gone")[0]
+
+
 def put_out_of_reach(cluster, job):
     """Gives the address of the machine that is down."""
     spare = next(m["address"] for m in cluster.machines() if not m["controller"])
@@ -31,13 +48,9 @@ def put_out_of_reach(cluster, job):
     eventually(lambda: not all(m["up"] for m in cluster.machines()), "the death to be noticed")
     eventually(lambda: cluster.ask("verify", job)["copies"] == 3, "repair")
 
-    def remove_copies():
-        for folder in cluster.copies(RESULTS):
-            shutil.rmtree(folder, ignore_errors=True)
-        return cluster.ask("status", job)["note"]
-
     # The machine that is down may have a copy, until the operator gives it up.
-    assert "no machine that answers" in eventually(remove_copies, "the copies to be gone")
+    status = partial(without_copies, cluster, lambda: cluster.ask("status", job))
+    assert "no machine that answers" in eventually(lambda: status()["note"], "a note")
     return spare
 
 
@@ -47,7 +60,8 @@ def test_a_lost_result_is_reported_and_computed_again(saved):
     spare = put_out_of_reach(cluster, job)
     assert cluster.ask("status", job)["stage"] == "saved"
     for form in ("result", "result.npz"):
-        status, answer = request(cluster.folder, "GET", f"/v1/jobs/{job}/{form}")
+        fetch = partial(request, cluster.folder, "GET", f"/v1/jobs/{job}/{form}")
+        status, answer = without_copies(cluster, fetch)
         assert (status, "no machine that answers" in answer) == (503, True)
     cluster.ask("drain", spare)
     eventually(lambda: cluster.ask("status", job)["stage"] == "lost", "the loss")
@@ -87,5 +101,6 @@ def test_waiting_for_absent_holders_holds_up_nobody_else(saved, desk):
     part = b'--cut\r\nContent-Disposition: form-data; name="%s"\r\n\r\n%s\r\n'
     form = part % (b"program", program.read_bytes()) + part % (b"inputs", inputs.read_bytes())
     kind = {"Content-Type": "multipart/form-data; boundary=cut"}
-    status, answer = request(cluster.folder, "POST", "/v1/submit", form + b"--cut--\r\n", **kind)
+    submit = partial(request, cluster.folder, "POST", "/v1/submit", form + b"--cut--\r\n", **kind)
+    status, answer = without_copies(cluster, submit)
     assert (status, "no machine that answers" in answer) == (503, True), answer
