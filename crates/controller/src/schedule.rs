@@ -12,9 +12,9 @@ use super::{Beat, Controller, EpochStatus, StoreStatus, with_quorum};
 use crate::metrics::METRICS;
 use ebbtide_protocol::timeouts::{
     ABSENCE_NOTED, CHECKPOINT_AWAITED, DOUBTFUL, DOWN, EXPIRY_INTERVAL, GATHERING,
-    LEARNER_PATIENCE, LONGEST_BACKOFF, MACHINES_AWAITED, SHUNNED, TICK, Ticks, UNATTENDED,
+    LEARNER_PATIENCE, LONGEST_BACKOFF, MACHINES_AWAITED, RESUMED, SHUNNED, TICK, Ticks, UNATTENDED,
 };
-use ebbtide_protocol::{Error, JobId};
+use ebbtide_protocol::{Error, JobId, Stage};
 use ebbtide_store::Backlog;
 use openraft::async_runtime::WatchReceiver;
 use openraft::{BasicNode, ChangeMembers};
@@ -39,6 +39,8 @@ pub struct SoftState {
     queued: BTreeMap<(JobId, Stamp), Ticks>,
     /// When each job that waits for holders is to do without them.
     deadlines: BTreeMap<JobId, Ticks>,
+    /// Since when the ranks of each epoch have been running.
+    running: BTreeMap<Stamp, Ticks>,
     /// Since when each job has shunned this many machines and links.
     shunning: BTreeMap<(JobId, usize), Ticks>,
     disks: Disks,
@@ -108,8 +110,15 @@ impl SoftState {
         self.attended.retain(|_, seen| now - *seen < UNATTENDED);
         self.queued
             .retain(|(id, stamp), _| ledger.jobs.get(id).is_some_and(|j| j.changed == *stamp));
-        self.deadlines
-            .retain(|id, _| ledger.jobs.get(id).is_some_and(|job| !job.setbacks.is_empty()));
+        self.running.retain(|id, _| epochs.contains(id));
+        for (&id, _) in self.epoch_status.iter().filter(|(_, it)| it.stage != Stage::Starting) {
+            self.running.entry(id).or_insert(now);
+        }
+        let is_held_up = |job: &Job| {
+            let since = job.epoch().and_then(|epoch| self.running.get(&epoch.id));
+            !job.setbacks.is_empty() && since.is_none_or(|since| now - since < RESUMED)
+        };
+        self.deadlines.retain(|id, _| ledger.jobs.get(id).is_some_and(is_held_up));
         self.shunning
             .retain(|(id, n), _| ledger.jobs.get(id).is_some_and(|j| j.blames.len() == *n));
         self.disks.forget_the_past(now, ledger);

@@ -110,6 +110,8 @@ pub const UNATTENDED: Ticks = ticks(secs(5));
 pub const MACHINES_AWAITED: Ticks = ticks(secs(10));
 /// A job waits for the holders of its checkpoint for as long as it has run, within these bounds.
 pub const CHECKPOINT_AWAITED: (Ticks, Ticks) = (ticks(mins(2)), ticks(mins(30)));
+/// A job that has run for so long has read its checkpoint, and waits afresh for the next absence.
+pub const RESUMED: Ticks = ticks(secs(2));
 /// How long a job shuns a machine or a link. Each time that it has gone back doubles this.
 pub const SHUNNED: Ticks = ticks(mins(1));
 /// Between the attempts of a job that keeps being interrupted.
@@ -127,6 +129,9 @@ pub const SETTLED: Ticks = ticks(secs(20));
 pub const OVERDUE: Ticks = ticks(secs(30));
 /// A job that has run for less makes way for no other user, since each move costs it some seconds.
 pub const UNDISTURBED: Ticks = ticks(mins(2));
+/// A job that is to make way, and ends no step in this time, does so without a checkpoint. Each time
+/// that it has done so doubles this, so that it gets through in the end.
+pub const STEP_AWAITED: Duration = secs(20);
 /// A saved job's seats are kept for the next of its line for a tenth of its time, within these bounds.
 pub const SEATS_KEPT: (Ticks, Ticks) = (ticks(secs(1)), ticks(secs(30)));
 /// A job is small if one core is foreseen to do it in this time.

@@ -296,6 +296,23 @@ fn no_fault_costs_a_job_its_turn() {
 }
 
 #[test]
+fn each_absence_of_a_checkpoints_holders_is_awaited_afresh() {
+    let mut lab = Lab::new(3, 4);
+    let id = lab.submit("ada", job(4, 1), 1e6);
+    for _ in 0..2 {
+        lab.pass(200);
+        let waits = std::iter::repeat_with(|| {
+            lab.interrupt(id, Cause::HoldersAway { as_of: None });
+            while lab.ledger.jobs[&id].epoch().is_none() {
+                lab.pass(1);
+            }
+            !lab.ledger.jobs[&id].epoch().unwrap().impatient
+        });
+        assert!(waits.take(3).all(|waits| waits));
+    }
+}
+
+#[test]
 fn jobs_wait_for_full_disks_and_then_have_every_machine_again() {
     let mut lab = Lab::new(3, 4);
     let id = lab.submit("ada", job(64, 8), 1e6);

@@ -3,7 +3,7 @@
 use super::{member, spec};
 use crate::ledger::*;
 use crate::schedule::SoftState;
-use crate::{Beat, MoveReason, StoreStatus};
+use crate::{Beat, EpochStatus, MoveReason, StoreStatus};
 use ebbtide_protocol::*;
 use ebbtide_store::{Blob, Group, Hash};
 use std::collections::BTreeMap;
@@ -162,6 +162,9 @@ impl Lab {
     }
 
     fn decide(&mut self) {
+        let (progress, steps, note, spent, busiest_s) = Default::default();
+        let running =
+            EpochStatus { stage: Stage::Running, progress, steps, note, spent, busiest_s };
         for member in self.ledger.up() {
             self.soft_state.hear(&Beat {
                 member: member.clone(),
@@ -169,7 +172,7 @@ impl Lab {
                 roster_stamp: 0,
                 store_status: StoreStatus { is_full: self.are_disks_full, ..Default::default() },
                 wall_clock: Duration::ZERO,
-                epochs: Default::default(),
+                epochs: self.ledger.epochs().map(|it| (it.id, Some(running.clone()))).collect(),
                 round_trip: None,
                 speed: 1.0,
                 hold: Duration::ZERO,
