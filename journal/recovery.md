@@ -142,3 +142,17 @@ It replaces `FileDisk`, so it cannot see a missing sync there.
 
 A seed repeats only because each runs in a process of its own, with `getrandom` replaced: Tokio's `watch`
 channels and openraft's timeouts draw their own random numbers.
+
+## Checkpoints among repeats
+
+A resumed reverse sweep may have far to repeat before it reverses a step, and [could stall there](bugs/stalls-in-repeats.md).
+
+| Option | Verdict |
+|---|---|
+| Never shed the forward checkpoints | Full disks need the room, and faults may still come sooner than a thirtieth of the sweep. |
+| Run the first pass again, for its checkpoints | The job would go back from its last checkpoint, as users see it. |
+| A whole checkpoint among repeats | An endpoint would have to resume with both repeated messages and cotangents in flight, which nothing else needs. |
+| **Chosen:** a state that is only loaded | It is written as the disk level's states are, and read as the first pass's are. |
+
+Such a checkpoint takes the turn of one that would save reversed steps. So there are boundaries only where an epoch makes a state for the first time, and the
+lead waits for the end of the repeats if that is within a sixteenth of the job. It does not wait if the last epoch gained nothing.

@@ -166,8 +166,8 @@ pub struct Allocation {
     pub is_shrunk: bool,
     /// How often the job has shunned a machine or a link.
     pub blames: usize,
-    /// How often it has found a disk full since its last checkpoint.
-    pub full_disks: usize,
+    /// What has interrupted it since it last gained ground.
+    pub causes: Vec<Cause>,
 }
 
 impl Controller {
@@ -442,6 +442,6 @@ fn allocation(ledger: &Ledger, id: JobId, job: &Job, epoch: &Epoch) -> Role {
         // What it shuns now it will have again, so a lack of memory here is not final.
         is_shrunk: epoch.is_shrunk || !job.blames.is_empty(),
         blames: job.blames.len(),
-        full_disks: job.setbacks.iter().filter(|x| matches!(x.cause, Cause::Full(_))).count(),
+        causes: job.setbacks.iter().map(|setback| setback.cause).collect(),
     }))
 }

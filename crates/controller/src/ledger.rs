@@ -6,6 +6,7 @@
 mod accounts;
 mod admission;
 mod calendar;
+mod checkpoints;
 mod claim;
 mod command;
 mod epochs;

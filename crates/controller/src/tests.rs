@@ -215,6 +215,33 @@ fn a_long_sweep_keeps_a_few_checkpoints_that_are_spread_over_it() {
 }
 
 #[test]
+fn states_that_repeats_make_are_kept_most_densely_where_the_reversal_goes_next() {
+    let mut ledger = Ledger::default();
+    let job = ledger.queue(spec(1));
+    let (epoch, mut serial) = (ledger.start(job), 1);
+    let mut take = |ledger: &mut Ledger, boundary| {
+        serial += 1;
+        let Report::Checkpoint(mut new, spent) = checkpoint(epoch, serial) else { unreachable!() };
+        new.reached.boundary = boundary;
+        ledger.apply(0, Command::Report(job, epoch, Report::Checkpoint(new, spent))).unwrap();
+    };
+    let kept = |ledger: &Ledger| {
+        Vec::from_iter(ledger.jobs[&job].checkpoints.iter().map(|c| c.reached.boundary))
+    };
+    let reversed = Boundary::reverse(1000);
+    take(&mut ledger, reversed);
+    (1..=990).for_each(|state| take(&mut ledger, reversed.repeating(state)));
+    assert_eq!(kept(&ledger).pop(), Some(reversed), "the job goes on from it");
+    let states = Vec::from_iter(kept(&ledger).iter().filter_map(|at| at.state()));
+    assert_eq!((states.len(), states[30]), (31, 990));
+    assert!(states.windows(2).all(|two| 2 * (two[1] - two[0]) < 1000 - two[0]), "{states:?}");
+
+    let setback = Setback { reason: String::new(), cause: Cause::LostCheckpoint(reversed) };
+    ledger.apply(0, Command::Report(job, epoch, Report::Interrupted(setback))).unwrap();
+    assert_eq!(kept(&ledger), [], "no epoch can begin with the others");
+}
+
+#[test]
 fn a_fresh_job_attaches_only_to_its_own_settings() {
     let mut ledger = Ledger::default();
     let fresh = |nonce, threads| Spec {

@@ -29,9 +29,8 @@ impl Durable {
     /// Forgets checkpoints that some rank did not finish, and some others as if they were damaged.
     fn recover(&mut self, ranks: usize, rng: &mut Rng) -> Option<Resume> {
         self.0.retain(|_, shares| shares.len() == ranks && rng.u8(..4) > 0);
-        let mut boundaries = self.0.keys().copied();
-        let from = boundaries.next_back()?;
-        let earlier = boundaries.filter(|boundary| !boundary.is_reverse()).collect();
+        let from = self.0.keys().copied().rfind(|boundary| !boundary.is_repeat())?;
+        let earlier = self.0.keys().copied().filter(|&boundary| boundary != from).collect();
         Some(Resume { from, earlier, source: Arc::new(self.clone()) })
     }
 }

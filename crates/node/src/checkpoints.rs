@@ -7,6 +7,7 @@ use super::preparation::PreparedJob;
 use super::stragglers::Move;
 use super::worker_group::{BLOBS_AT_ONCE, Task, WorkerGroup};
 use bytes::Bytes;
+use ebbtide_controller::Allocation;
 use ebbtide_controller::ledger::{Cause, Checkpoint, Report};
 use ebbtide_protocol::timeouts::{CHECKPOINT_SETTLING, RESTART};
 use ebbtide_protocol::{Error, Reached, Result, Spent, scaling, stored};
@@ -16,9 +17,10 @@ use ebbtide_worker::{Event, Need, Order};
 use futures::future::{join_all, try_join_all};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::pin::pin;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, Mutex, OnceLock, Weak};
+use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
@@ -26,6 +28,9 @@ use tokio::time::Instant;
 /// Across machines a checkpoint fills the links, and slows the ranks. So the job rests this
 /// many times as long as most machines took to store the last, which costs it about 2%.
 const REST_ACROSS_MACHINES: u32 = 16;
+
+/// One in so many of a job's steps. The checkpoints that the first pass leaves are about that close.
+const NEAR: u64 = 16;
 
 /// The pieces of one part, by rank.
 type Pieces = BTreeMap<u32, Vec<Blob>>;
@@ -52,7 +57,7 @@ pub struct Capture {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Captured {
-    /// From the first piece to the last copy.
+    /// For how long pieces were being stored. The wait for ranks that lag is no part of that.
     took: Duration,
     written: Manifest,
     /// By worker.
@@ -123,7 +128,7 @@ impl Lead {
             {
                 return EpochError::setback(Cause::Redealt, why);
             }
-            let spoilt = match self.checkpoint(number, &mut fixed).await {
+            let spoilt = match self.checkpoint(number, &mut fixed, ending.is_some()).await {
                 Ok(taken) => taken.map(|latest| took = [took[1], latest]).err(),
                 Err(failure) => return failure,
             };
@@ -149,9 +154,14 @@ impl Lead {
         &self,
         number: u64,
         fixed: &mut Option<Fixed>,
+        is_last: bool,
     ) -> Result<Result<Duration>, EpochError> {
+        let from = latest(self.ask_all(|_| Task::Propose).await?);
         let capture = Capture {
-            from: latest(self.ask_all(|_| Task::Propose).await?),
+            from: from.map(|from| match is_last || self.are_repeats_ending(from, number) {
+                true => from.next_resumable(),
+                false => from,
+            }),
             stored_stage: fixed.as_ref().map(|fixed| fixed.stage),
             fixed: self.group(2 * number - 1),
             moving: self.group(2 * number),
@@ -165,6 +175,16 @@ impl Lead {
             self.commit(capture, spent, captured, fixed).await.map(|()| took)
         }
         .await)
+    }
+
+    /// A checkpoint among repeats saves none of the steps that have been reversed, so their end is
+    /// awaited if it is near. But it may have been too far for an epoch that gained nothing.
+    fn are_repeats_ending(&self, at: Boundary, number: u64) -> bool {
+        let Allocation { resume, causes, .. } = &self.allocation;
+        let states = resume.iter().filter_map(|checkpoint| checkpoint.reached.boundary.state());
+        let left = at.state().map_or(0, |state| at.step().saturating_sub(state));
+        let is_stuck = causes.len() as u64 > number;
+        !is_stuck && left <= states.fold(at.step(), u64::max) / NEAR
     }
 
     async fn commit(
@@ -227,7 +247,7 @@ impl WorkerGroup {
             let (took, written) = Default::default();
             return Ok(Ok(Captured { took, written, reached: vec![None] }));
         }
-        let (copies, began) = (node.checkpoint_copies(), OnceLock::new());
+        let copies = node.checkpoint_copies();
         let (room, writes) = (Arc::new(Semaphore::new(BLOBS_AT_ONCE)), Mutex::new(Vec::new()));
         let reached = try_join_all(handles.iter_mut().map(|handle| async {
             loop {
@@ -236,27 +256,38 @@ impl WorkerGroup {
                     Event::Captured(reached) => return Ok(reached),
                     _ => return Err(EpochError::out_of_turn()),
                 };
-                began.get_or_init(Instant::now);
                 let (store, turn) = (node.store.clone(), room.clone().acquire_owned().await);
                 let group = if part == Part::Fixed { fixed } else { moving };
                 writes.lock().unwrap().push(tokio::spawn(async move {
-                    let _turn = turn;
-                    (rank, part, store.put_here(group, piece, copies).await)
+                    let (_turn, began) = (turn, Instant::now());
+                    let blob = store.put_here(group, piece, copies).await;
+                    (rank, part, blob, began..Instant::now())
                 }));
             }
         }));
         let (reached, mut written) = (reached.await?, Manifest::default());
         let writes = try_join_all(writes.into_inner().unwrap()).await;
-        let listed =
-            writes.map_err(Error::unavailable)?.into_iter().try_for_each(|(rank, part, blob)| {
-                let pieces =
-                    if part == Part::Fixed { &mut written.fixed } else { &mut written.moving };
-                pieces.entry(rank).or_default().push(blob?);
-                Ok(())
-            });
-        let took = began.get().map(Instant::elapsed).unwrap_or_default();
+        let writes = writes.map_err(Error::unavailable)?;
+        let took = covered(writes.iter().map(|(.., span)| span.clone()).collect());
+        let listed = writes.into_iter().try_for_each(|(rank, part, blob, _)| {
+            let pieces = if part == Part::Fixed { &mut written.fixed } else { &mut written.moving };
+            pieces.entry(rank).or_default().push(blob?);
+            Ok(())
+        });
         Ok(listed.map(|()| Captured { took, written, reached }))
     }
+}
+
+/// The time that lies within any of the spans.
+fn covered(mut spans: Vec<Range<Instant>>) -> Duration {
+    spans.sort_by_key(|span| span.start);
+    let mut counted = None;
+    let rest = |Range { start, end }: Range<Instant>| {
+        let start = counted.map_or(start, |counted| start.max(counted));
+        counted = counted.max(Some(end));
+        end.saturating_duration_since(start)
+    };
+    spans.into_iter().map(rest).sum()
 }
 
 /// The boundary that suits all proposals.
@@ -299,4 +330,12 @@ impl Stored {
         let read = node.store.get_joined(pieces).await;
         read.map_err(|error| membership.on_checkpoint(need.boundary, error.into(), self.impatient))
     }
+}
+
+#[test]
+fn only_the_time_in_which_pieces_are_stored_counts() {
+    let start = Instant::now();
+    let spans = [(20, 21), (0, 3), (1, 2), (2, 4)]
+        .map(|(from, to)| start + Duration::from_secs(from)..start + Duration::from_secs(to));
+    assert_eq!(covered(spans.into()), Duration::from_secs(5));
 }

@@ -127,6 +127,7 @@ impl Lead {
                 biased;
                 _ = seat_statuses.wait_for(|all| all.iter().all(|seat_status| seat_status.done)) => {}
                 failure = self.keep_checkpoints(&ready) => return Err(failure),
+                failure = self.find_endless_step() => return Err(failure),
                 failure = self.prime_standby(&ready) => return Err(failure),
             }
             self.tell(|status| status.stage = Stage::Saving);
@@ -186,7 +187,7 @@ impl Lead {
                 placement: placement.clone(),
                 peers: peers.clone(),
                 delays: spec.layout.delays,
-                resume: resume.keys().copied().collect(),
+                resume: self.allocation.resume.iter().map(|it| it.reached.boundary).collect(),
             };
             (vectors, config)
         });
@@ -366,7 +367,8 @@ impl Lead {
     fn has_other_disks(&self) -> bool {
         // The ledger remembers only so many setbacks, so a large cluster cannot be tried to its end.
         const MOST_TRIED: usize = 48;
-        self.allocation.full_disks + 1 < self.node.shelves_up().min(MOST_TRIED)
+        let full = self.allocation.causes.iter().filter(|cause| matches!(cause, Cause::Full(_)));
+        full.count() + 1 < self.node.shelves_up().min(MOST_TRIED)
     }
 
     pub fn spans_machines(&self) -> bool {

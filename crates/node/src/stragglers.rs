@@ -6,7 +6,8 @@ use super::preparation::PreparedJob;
 use super::worker_group::{SeatStatus, slowest};
 use ebbtide_controller::MoveReason;
 use ebbtide_controller::ledger::Cause;
-use ebbtide_protocol::timeouts::STRAGGLER_WINDOW;
+use ebbtide_protocol::timeouts::{STEP_AWAITED, STRAGGLER_WINDOW};
+use std::time::Duration;
 
 /// How often in a window the lead looks whether another job waits for its machines.
 const GLANCES: u32 = 25;
@@ -64,6 +65,38 @@ impl Lead {
             Cause::Departure,
             format_args!("node {address} was stopped"),
         ))
+    }
+
+    /// Returns only if the job must make way, and its ranks come to no boundary for a checkpoint.
+    pub async fn find_endless_step(&self) -> EpochError {
+        let steps = |seat_status: &SeatStatus| {
+            let at = seat_status.progress.unwrap_or_default();
+            at.forward_steps + at.recomputed_steps + at.reversed_steps
+        };
+        let moves = self.allocation.causes.iter().filter(|&&cause| cause == Cause::Moved).count();
+        let (glance, patience) = (STRAGGLER_WINDOW / GLANCES, STEP_AWAITED * (1 << moves.min(16)));
+        let (mut done, mut waited) = (0, Duration::ZERO);
+        loop {
+            tokio::time::sleep(glance).await;
+            let before =
+                std::mem::replace(&mut done, self.seat_statuses.borrow().iter().map(steps).sum());
+            let (cause, why) = match *self.worker_group.move_reason.lock().unwrap() {
+                Some(MoveReason::Share) if done == before => {
+                    (Cause::Moved, "making way for other jobs")
+                }
+                Some(MoveReason::Drain) if done == before => {
+                    (Cause::Departure, "leaving a drained machine")
+                }
+                _ => {
+                    waited = Duration::ZERO;
+                    continue;
+                }
+            };
+            waited += glance;
+            if waited >= patience {
+                return EpochError::setback(cause, format_args!("{why}, in the middle of a step"));
+            }
+        }
     }
 
     /// Returns only if it finds a straggler, or the leader asks it to move.

@@ -6,6 +6,10 @@
 //! [`take`](Checkpoints::take)s them to be written. A checkpoint that has every rank can be resumed
 //! from, on any placement and under any budget.
 
+mod boundary;
+
+pub use boundary::Boundary;
+
 use crate::CheckpointTimes;
 use crate::rank::Saved;
 use crate::scheduler::Scheduler;
@@ -27,32 +31,6 @@ const OVERHEAD: f64 = 0.02;
 /// does. So it rests this many times as long as it worked.
 const REST: u32 = 10;
 const LEAST_INTERVAL: Duration = Duration::from_secs(2);
-
-/// A moment between two steps that all ranks pass, whatever the schedule. Later ones are greater.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Boundary(pub u64);
-
-impl Boundary {
-    const END: u64 = 2 * ebbtide_comm::MOST_STEPS;
-
-    /// Before the first pass runs this step, numbered over the whole run.
-    pub(crate) fn forward(step: u64) -> Self {
-        Self(step)
-    }
-
-    /// Before this step is reversed, and before anything is recomputed for it.
-    pub(crate) fn reverse(step: u64) -> Self {
-        Self(Self::END - step)
-    }
-
-    pub fn is_reverse(self) -> bool {
-        self.0 > Self::END / 2
-    }
-
-    pub(crate) fn step(self) -> u64 {
-        if self.is_reverse() { Self::END - self.0 } else { self.0 }
-    }
-}
 
 /// A rank's checkpoint is stored in two parts, so that the first need not be written every time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -102,8 +80,8 @@ pub trait CheckpointSource: Send + Sync {
 #[derive(Clone)]
 pub struct Resume {
     pub from: Boundary,
-    /// Older checkpoints of the first pass. The reverse pass reads them as it comes to them,
-    /// instead of recomputing from the start.
+    /// Other checkpoints. The reverse pass reads those that hold a [state](Boundary::state) as it
+    /// comes to them, instead of recomputing from the start.
     pub earlier: Vec<Boundary>,
     pub source: Arc<dyn CheckpointSource>,
 }
@@ -112,7 +90,7 @@ pub struct Resume {
 pub struct Checkpoints {
     scheduler: Arc<Scheduler>,
     disk: Arc<dyn Disk>,
-    /// For each rank, one more than the last boundary that it reached.
+    /// For each rank, one more than the place of the last boundary that it reached.
     reached: Vec<Reached>,
     /// Whether ranks must look at the round before they pass a boundary.
     is_open: AtomicBool,
@@ -187,7 +165,8 @@ impl Checkpoints {
         }
         // A rank notes its boundary and then reads the flag, so it is seen here or it sees this.
         self.is_open.store(true, SeqCst);
-        let earliest = Boundary(self.reached.iter().map(|reached| reached.0.load(SeqCst)).max()?);
+        let places = self.reached.iter().map(|reached| reached.0.load(SeqCst));
+        let earliest = Boundary::at_place(places.max()?);
         (round.order, round.started) = (Order::HoldAt(earliest), Instant::now());
         Some(earliest)
     }
@@ -223,7 +202,7 @@ impl Checkpoints {
         boundary: Boundary,
         saved: Option<Boundary>,
     ) -> Poll<bool> {
-        self.reached[task].0.store(boundary.0 + 1, SeqCst);
+        self.reached[task].0.store(boundary.place() + 1, SeqCst);
         if !self.is_open.load(SeqCst) {
             return Poll::Ready(false);
         }

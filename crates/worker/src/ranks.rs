@@ -58,8 +58,7 @@ pub fn set_up_ranks(assignment: Assignment, resources: Resources) -> Result<(Wor
         ranks.profile(worker);
     }
     if let Some((&from, earlier)) = config.resume.split_last() {
-        let earlier = earlier.iter().copied().filter(|boundary| !boundary.is_reverse()).collect();
-        ranks.resume(Resume { from, earlier, source: checkpoints });
+        ranks.resume(Resume { from, earlier: earlier.into(), source: checkpoints });
     }
     let saver = Saver::new(ranks.checkpoints(), plan, count);
     Ok((ranks, saver))

@@ -8,7 +8,7 @@ use crate::world::{now, tell};
 use ebbtide_model::{Arrays, Index, add_misfit, input, time_loop, trace};
 use ebbtide_protocol::timeouts::SPEED_KEPT;
 use ebbtide_protocol::{Stage, Status};
-use ebbtide_runtime::{Goal, Options};
+use ebbtide_runtime::{Goal, Options, Progress};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -204,6 +204,9 @@ impl Lab {
             }
             assert!(now() < start + Duration::from_secs(3000), "P4: the job does not end");
             repeats = status.progress.recomputed_steps;
+            let steps = |at: Progress| at.forward_steps + at.reversed_steps;
+            let (done, kept) = (steps(status.progress), status.checkpoint.map_or(0, steps));
+            tell(format_args!("{done} steps are done, {kept} kept and {repeats} repeated"));
             meddle(self, &status);
         };
         assert_eq!(status.stage, Stage::Saved);

@@ -1,16 +1,11 @@
 //! An unfinished job: its attempts, its checkpoints, and what has interrupted it.
 
-use super::{Boot, Epoch, Owners, Seat, Stamp};
+use super::{Boot, Epoch, Owners, Seat, Stamp, checkpoints};
 use crate::telemetry::seconds;
 use ebbtide_protocol::{Attempt, Error, Reached, Spec};
 use ebbtide_runtime::Boundary;
 use ebbtide_store::{Blob, Group, Hash};
 use serde::{Deserialize, Serialize};
-
-/// The newest, and one to fall back to.
-const LATEST_KEPT: usize = 2;
-/// Older ones of the first pass, from which a resumed reverse pass recomputes.
-const ANCHORS_KEPT: usize = 30;
 
 /// Bounds each of a job's lists of past events.
 const REMEMBERED: usize = 64;
@@ -33,7 +28,7 @@ pub struct Job {
     pub epochs: u32,
     /// The latest of them, since it was last submitted afresh.
     pub attempts: Vec<Attempt>,
-    /// Oldest first.
+    /// In the order of a job's steps. It goes on from the last.
     pub checkpoints: Vec<Checkpoint>,
     /// What has interrupted it since its last checkpoint.
     pub setbacks: Vec<Setback>,
@@ -122,21 +117,9 @@ impl Job {
     }
 
     pub(super) fn keep(&mut self, checkpoint: Checkpoint) {
-        let (kept, count) = (&mut self.checkpoints, |c: &Checkpoint| c.reached.boundary);
-        if kept.last().is_none_or(|last| count(last) < count(&checkpoint)) {
+        if checkpoints::keep(&mut self.checkpoints, checkpoint) {
             self.setbacks.clear();
         }
-        kept.retain(|older| count(older) < count(&checkpoint));
-        kept.push(checkpoint);
-        let latest = kept.split_off(kept.len().saturating_sub(LATEST_KEPT));
-        kept.retain(|older| !count(older).is_reverse());
-        if kept.len() > ANCHORS_KEPT {
-            // The one that leaves the least gap.
-            let step = |i: Option<usize>| i.map_or(0, |i| count(&kept[i]).0);
-            let gap = |&i: &usize| step(Some(i + 1)) - step(i.checked_sub(1));
-            kept.remove((0..kept.len() - 1).min_by_key(gap).unwrap_or(0));
-        }
-        kept.extend(latest);
     }
 
     /// Gives the machines that remain their old seats, and so the ranks whose payloads they have kept.
@@ -187,7 +170,7 @@ impl Job {
         match setback.cause {
             Cause::Blame { by, on } => self.blames.push((by, on)),
             Cause::Full(boot) | Cause::OutOfMemory(Some(boot)) => self.blames.push((boot, boot)),
-            Cause::LostCheckpoint(at) => self.checkpoints.retain(|c| c.reached.boundary != at),
+            Cause::LostCheckpoint(at) => checkpoints::lose(&mut self.checkpoints, at),
             Cause::Upgrade => self.checkpoints.clear(),
             _ => {}
         }

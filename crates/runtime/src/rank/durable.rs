@@ -38,19 +38,29 @@ impl Timeline {
         values: Option<&[Array]>,
         adjoint: &[Array],
     ) -> Result<(), Stop> {
-        let asked = poll_fn(|_| {
-            self.machine.heed_halt()?;
-            self.machine
-                .around
-                .checkpoints
-                .ask(self.task, boundary, self.durable.last)
-                .map(Ok::<_, Stop>)
-        });
-        if !asked.await? {
-            return Ok(());
+        if self.is_wanted(boundary).await? {
+            // No checkpoint is complete past an unfinished check.
+            self.catch_up(phase, 0).await?;
+            self.save(boundary, values, adjoint)?;
         }
-        // No checkpoint is complete past an unfinished check.
-        self.catch_up(phase, 0).await?;
+        Ok(())
+    }
+
+    /// Comes to a boundary, and tells whether it must be saved.
+    pub async fn is_wanted(&mut self, boundary: Boundary) -> Result<bool, Stop> {
+        poll_fn(|_| {
+            self.machine.heed_halt()?;
+            self.machine.around.checkpoints.ask(self.task, boundary, self.durable.last).map(Ok)
+        })
+        .await
+    }
+
+    pub fn save(
+        &mut self,
+        boundary: Boundary,
+        values: Option<&[Array]>,
+        adjoint: &[Array],
+    ) -> Result<(), Stop> {
         let mut record = Vec::new();
         self.machine.link.with(|endpoint| endpoint.save_record(&mut record))?;
         let phase = |trail: &Trail| SavedPhase {
@@ -122,16 +132,20 @@ impl Timeline {
 
     /// The states of a phase that earlier epochs stored, in order.
     pub fn loadable(&self, plan: &PhasePlan) -> Vec<u64> {
-        let resume = self.machine.around.resume.get();
-        let stored = resume.iter().flat_map(|resume| resume.earlier.iter().chain([&resume.from]));
-        let steps =
-            stored.filter(|boundary| !boundary.is_reverse()).map(|boundary| boundary.step());
+        let steps = self.stored().filter_map(Boundary::state);
         let mut states: Vec<u64> = steps.filter_map(|step| step.checked_sub(plan.offset)).collect();
         states.sort_unstable();
         states
     }
 
-    pub fn load(&self, boundary: Boundary) -> Result<Snapshot, Stop> {
+    fn stored(&self) -> impl Iterator<Item = Boundary> {
+        let resume = self.machine.around.resume.get().into_iter();
+        resume.flat_map(|resume| resume.earlier.iter().copied().chain([resume.from]))
+    }
+
+    /// Reads a state that is [`loadable`](Self::loadable), numbered over the whole run.
+    pub fn load(&self, state: u64) -> Result<Snapshot, Stop> {
+        let boundary = self.stored().find(|at| at.state() == Some(state)).expect("it is stored");
         let load = || {
             let bytes = self.fetch(boundary, Part::Moving)?;
             let (Moving { values, crossing, .. }, _) =

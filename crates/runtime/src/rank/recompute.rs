@@ -4,6 +4,9 @@
 //! run *early*, while a reversed step's cotangents travel, and take the room of the states that have
 //! been reversed. What runs when depends only on the plan and on which steps are kept, so it is the
 //! same on all ranks.
+//!
+//! An epoch that resumes lacks the earlier ones' snapshots, and may have far to go to its first
+//! reversed step. So checkpoints can be taken at the states that it makes for the first time.
 
 use super::Stop;
 use super::timeline::Timeline;
@@ -13,6 +16,7 @@ use ebbtide_comm::{Endpoint, Pass};
 use ebbtide_ir::Array;
 use ebbtide_schedule::Action;
 use std::collections::VecDeque;
+use std::ops::Range;
 
 /// The most steps to repeat during one that is reversed. Only the first may use the network.
 const EARLY_STEPS: usize = 2;
@@ -30,24 +34,51 @@ pub struct Recomputation<'a> {
     advanced: Option<Vec<Array>>,
     /// Whether the endpoint stands at the state on top of the stack.
     is_at_top: bool,
+    /// The latest run of steps that this epoch has taken for the first time. It has taken none before.
+    new_steps: Range<u64>,
+    /// For so many more repeats the ranks stay online, so that a checkpoint becomes complete.
+    online_steps: u32,
 }
 
 impl<'a> Recomputation<'a> {
-    pub fn new(code: &'a ReverseCode, plan: &'a PhasePlan, states: usize) -> Self {
-        let (ready, action, advanced) = Default::default();
-        Self { code, plan, states, ready, action, advanced, is_at_top: false }
+    pub fn new(
+        code: &'a ReverseCode,
+        plan: &'a PhasePlan,
+        states: usize,
+        resumed_from: Option<Boundary>,
+    ) -> Self {
+        let (ready, action, advanced, is_at_top, online_steps) = Default::default();
+        let first = resumed_from
+            .map_or(0, |from| from.state().map_or(u64::MAX, |n| n.saturating_sub(plan.offset)));
+        let new_steps = first..u64::MAX;
+        Self { code, plan, states, ready, action, advanced, is_at_top, new_steps, online_steps }
+    }
+
+    /// Notes that a step is repeated, and tells whether this epoch has not taken it before.
+    fn is_new(&mut self, step: u64) -> bool {
+        if step < self.new_steps.start {
+            self.new_steps = step..step;
+        }
+        let is_new = step == self.new_steps.end;
+        self.new_steps.end += u64::from(is_new);
+        is_new
     }
 }
 
 impl Timeline {
-    /// Gives the state before the step that is reversed next.
-    pub async fn recover(&mut self, work: &mut Recomputation<'_>) -> Result<Vec<Array>, Stop> {
+    /// Gives the state before step `n`, which is the next that the schedule gives up.
+    pub async fn recover(
+        &mut self,
+        work: &mut Recomputation<'_>,
+        n: u64,
+    ) -> Result<Vec<Array>, Stop> {
+        let after = Boundary::reverse(work.plan.offset + n);
         loop {
             if let Some(state) = work.ready.pop_front() {
                 return Ok(state);
             }
             match self.next_action(work) {
-                Some(action) => self.act(work, action).await?,
+                Some(action) => self.act(work, action, Some(after)).await?,
                 None => assert!(!work.ready.is_empty(), "a step is left"),
             }
         }
@@ -69,7 +100,7 @@ impl Timeline {
         for nth in 0..EARLY_STEPS {
             let Some(action) = self.early_action(work, nth) else { break };
             self.machine.around.scheduler.give_way(self.task).await;
-            self.act(work, action).await?;
+            self.act(work, action, None).await?;
         }
         self.begin(step).await?;
         self.machine.finish(code, &mut sent?, values).await
@@ -102,15 +133,20 @@ impl Timeline {
         }
     }
 
-    /// Does an action, or one step of it.
-    async fn act(&mut self, work: &mut Recomputation<'_>, action: Action) -> Result<(), Stop> {
+    /// Does an action, or one step of it. Unless that is early, it comes `after` a boundary.
+    async fn act(
+        &mut self,
+        work: &mut Recomputation<'_>,
+        action: Action,
+        after: Option<Boundary>,
+    ) -> Result<(), Stop> {
         let plan = work.plan;
         work.action = None;
         let (from, to, rest) = match action {
             Action::Advance { from, to } => (from, to, Action::Advance { from: from + 1, to }),
             Action::Shelve { from, to } => (from, to, Action::Shelve { from: from + 1, to }),
             Action::Load(n) => {
-                let snapshot = self.load(Boundary::forward(plan.offset + n))?;
+                let snapshot = self.load(plan.offset + n)?;
                 self.trail().snapshots.push(snapshot);
                 return Ok(());
             }
@@ -118,7 +154,8 @@ impl Timeline {
             Action::Reverse(_) => unreachable!("it makes no state"),
         };
         let shelves = matches!(action, Action::Shelve { .. });
-        self.machine.link.0.stay_online(shelves);
+        self.machine.link.0.stay_online(shelves || work.online_steps > 0);
+        work.online_steps = work.online_steps.saturating_sub(1);
         let top = self.trails.last().and_then(|trail| trail.snapshots.last());
         let top = top.expect("an advance starts from a snapshot");
         if !std::mem::replace(&mut work.is_at_top, true) {
@@ -130,6 +167,13 @@ impl Timeline {
         self.end(plan, None).await?;
         if shelves {
             self.shelve(plan, from + 1, &values).map_err(super::shelf::fault)?;
+        }
+        if work.is_new(from)
+            && let Some(boundary) = after.map(|after| after.repeating(plan.offset + from + 1))
+            && self.is_wanted(boundary).await?
+        {
+            self.save(boundary, Some(&values), &[])?;
+            work.online_steps = self.machine.around.plan.windows.reverse + 2;
         }
         if from + 1 < to {
             values.truncate(work.states);

@@ -174,18 +174,20 @@ impl Timeline {
         let repeats = cursor.repeats().map(move |steps| offset + steps.start..offset + steps.end);
         self.machine.link.with(|endpoint| endpoint.foresee(|| Box::new(repeats)));
 
-        let (mut values, mut recomputation) = (Vec::new(), Recomputation::new(code, plan, states));
+        let from = self.machine.around.resume.get().map(|resume| resume.from);
+        let (mut values, mut recomputation) =
+            (Vec::new(), Recomputation::new(code, plan, states, from));
         // Only the state that ends the phase cannot be recomputed.
         let end = last.is_some().then_some(steps);
         let mut next = match last {
             Some(last) => last,
-            None => self.recover(&mut recomputation).await?,
+            None => self.recover(&mut recomputation, steps).await?,
         };
         self.check_witness(steps, &next)?;
         for n in (0..steps).rev() {
             let saved = (end == Some(n + 1)).then_some(&next[..]);
             self.pass(Boundary::reverse(plan.offset + n), phase, saved, &adjoint).await?;
-            let state = self.recover(&mut recomputation).await?;
+            let state = self.recover(&mut recomputation, n).await?;
             self.begin(plan.step(n, Pass::Reverse)).await?;
             values.extend_from_slice(&state[..states]);
             values.append(&mut next);

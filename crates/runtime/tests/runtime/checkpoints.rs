@@ -43,7 +43,12 @@ impl Shelf {
         workers.iter().for_each(|worker| worker.decide(latest));
     }
 
+    /// Those that an epoch can begin with.
     fn complete(&self) -> Vec<Boundary> {
+        self.all().into_iter().filter(|boundary| !boundary.is_repeat()).collect()
+    }
+
+    fn all(&self) -> Vec<Boundary> {
         let moving = self.moving.lock().unwrap();
         moving
             .iter()
@@ -227,6 +232,40 @@ fn a_reversal_that_resumes_at_a_state_of_the_disk_level_does_not_look_for_it() {
         let resume = Resume { earlier: Vec::new(), ..shelf.resume(from) };
         let outcome = case.run_in_turns(&job, &on(&volumes()), Some(resume), |_| ()).unwrap();
         assert_eq!(bits(&outcome), expected, "from {from:?}");
+    }
+}
+
+/// With kept payloads, which let repeats do without the network, and with a disk level.
+#[test]
+fn a_resumed_reversal_saves_the_states_that_it_makes_again() {
+    for case in [heat(6, [9, 8], 120), relay(5, 200)] {
+        let expected = bits(&case.outcome().unwrap());
+        for job in [case.with_snapshots(5), case.keeping(4), case.shelving(3, 100)] {
+            let (shelf, kept) = (Shelf::new(&job.plan), volumes());
+            let tend = |workers: &[Worker]| {
+                if workers.len() == kept.len() {
+                    shelf.tend(&workers.iter().map(Worker::checkpoints).collect::<Vec<_>>());
+                }
+            };
+            case.run_in_turns(&job, &on(&kept), None, tend).unwrap();
+            assert_eq!(shelf.all(), shelf.complete(), "an unbroken run has no need of them");
+            let reversed = Vec::from_iter(shelf.all().into_iter().filter(|at| at.is_reverse()));
+            let from = reversed[reversed.len() / 4];
+            let bare = Resume { earlier: Vec::new(), ..shelf.resume(from) };
+            let bare = case.run_in_turns(&job, &on(&kept), Some(bare), tend).unwrap();
+            let earlier = Vec::from_iter(shelf.all().into_iter().filter(|at| at.is_repeat()));
+            let mut states = Vec::from_iter(earlier.iter().filter_map(|at| at.state()));
+            states.extend([0, from.step()]);
+            states.sort();
+            assert!(states.windows(2).all(|two| two[1] - two[0] < from.step() / 2), "{states:?}");
+
+            for volumes in [kept.clone(), volumes()] {
+                let helped = Resume { earlier: earlier.clone(), ..shelf.resume(from) };
+                let helped = case.run_in_turns(&job, &on(&volumes), Some(helped), |_| ()).unwrap();
+                assert_eq!([bits(&bare), bits(&helped)], [expected.clone(), expected.clone()]);
+                assert!(helped.statistics.recomputed_steps < bare.statistics.recomputed_steps);
+            }
+        }
     }
 }
 
