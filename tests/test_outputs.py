@@ -124,3 +124,13 @@ def test_a_new_folder_and_its_cluster_file_are_synced(tmp_path):
     synced = re.compile(r"fsync\(\d+<(.*)>\)").findall
     assert {str(tmp_path), str(folder.parent)} <= {*synced(before)}
     assert synced(after)[0] == str(folder)
+
+
+def test_a_fetched_result_spares_its_inputs_and_names_no_others(folder, store):
+    job = eb.submit("model.py:model", "in.npz", wrt="h", dir=store)
+    job.wait(progress=False)
+    np.savez("other.npz", h=np.zeros(2))
+    assert "would overwrite" in ebbtide("result", job.id, out="in.npz", dir=store).stderr
+    done = ebbtide("result", job.id, inputs="other.npz", out="r.npz", dir=store)
+    assert "`h` differs" in done.stderr
+    assert ebbtide("result", job.id, inputs="in.npz", out="r.npz", dir=store).returncode == 0

@@ -13,6 +13,7 @@ from scipy.optimize import minimize
 
 import ebbtide as eb
 from ebbtide.calibration.controls import Controls
+from ebbtide.calibration.logbook import Entry, Logbook
 from ebbtide.calibration.smoothing import Smoother
 from ebbtide.files import Dataset
 
@@ -364,3 +365,15 @@ def test_land_for_one_grid_may_be_free_for_another():
         for masks in ([WET, other], [other, WET]):
             traced = eb.trace(model, {"masks": np.array(masks)}, ranks=2)
             assert (traced.wet(SHAPE) == (WET | (other > 0))).all()
+
+
+def test_no_flipped_bit_in_a_logbook_is_believed(tmp_path):
+    book, entry = Logbook(tmp_path, "0", False), Entry(1.0, np.arange(3000.0), "{}")
+    book.keep("a", entry)
+    whole = (path := book.folder / "a.npz").read_bytes()
+    header = whole.index(b"gradient.npy")
+    for at in range(header, header + 160):
+        for bit in range(8):
+            path.write_bytes(whole[:at] + bytes([whole[at] ^ 1 << bit]) + whole[at + 1 :])
+            found = book.find("a")
+            assert found is None or np.array_equal(found.gradient, entry.gradient)

@@ -56,7 +56,10 @@ def test_the_gauges_start_with_the_tide(calendar):
     table = pd.DataFrame({"time": times, "level (m)": np.cos(np.arange(len(times)) / 24)})
     place = {"position": (lat[row], lon[column]), "zone": "Europe/Amsterdam"}
     for start in "2024-07-01T00:00Z", "2024-07-01T02:00":
-        eb.trace("coastal", eb.with_gauges(sea, table, start=start, **place))
+        program = eb.trace("coastal", eb.with_gauges(sea, table, start=start, **place))
+    later = table.assign(time=times + pd.Timedelta(days=31))
+    with pytest.raises(eb.InputError, match="time after 2024-08-01"):
+        eb.trace(program, eb.with_gauges(sea, later, start="2024-08-01T00:00Z", **place))
     with pytest.raises(eb.InputError, match="`tide` begins at 2024-07-01 00:00"):
         eb.trace("coastal", eb.with_gauges(sea, table, start="2024-07-01T00:00", **place))
 

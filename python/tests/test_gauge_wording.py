@@ -367,3 +367,23 @@ def test_harmless_breaks_are_read(read, content):
 )
 def test_a_short_year_is_where_the_headings_put_it(read, content):
     assert read(content, day_first=False)["time"].tolist() == [NOON]
+
+
+def test_a_time_may_have_its_date_beside_it():
+    day, parts = NOON.date(), {"year": 2024, "month": 7, "day": 1}
+    since_midnight = {"date": day, "time": pd.Timedelta(hours=12)}
+    for columns in {"time": NOON, "date": day}, {"time": NOON, **parts}, since_midnight:
+        assert eb.read_gauges(pd.DataFrame([columns | {"level": 1}]))["time"].tolist() == [NOON]
+    with pytest.raises(eb.InputError, match="row's date"):
+        eb.read_gauges(pd.DataFrame([parts | {"time": NOON, "day": 2, "level": 1}]))
+
+
+def test_monthly_values_are_no_daily_means(read):
+    with pytest.raises(eb.InputError, match="a month or a year apart"):
+        read("date,level\n2024-01-01,1\n2024-02-01,2\n2024-03-01,3\n")
+
+
+def test_a_sheets_name_may_state_the_unit(tmp_path):
+    rows = pd.DataFrame({"time": ["2024-07-01 12:00", "2024-07-01 13:00"], "level": [10, 20]})
+    rows.to_excel(tmp_path / "pier.xlsx", sheet_name="Levels in cm", index=False)
+    assert eb.read_gauges(tmp_path / "pier.xlsx")["eta"].tolist() == [0.1, 0.2]

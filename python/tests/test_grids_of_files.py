@@ -154,3 +154,19 @@ def test_times_out_of_order_are_refused():
     with pytest.raises(eb.InputError, match="sortby"):
         Dataset(rain)["rain"]
     assert_array_equal(Dataset(rain.isel(time=[0, 0, 2, 1]))["rain"], [1, 1, 2, 10])
+
+
+def test_a_traced_model_compares_the_places_of_its_maps(forward):
+    def product(comm, inputs):
+        grid = eb.Grid(comm, PLACES.shape)
+        eb.add_misfit(grid.read(inputs["a"]) * grid.read(inputs["b"]))
+
+    program = eb.trace(product, {"a": PLACES, "b": RENAMED})
+    far = RENAMED.assign_coords(latitude=LAT - 40)
+    assert forward(program, {"a": far, "b": far}).misfit == pytest.approx((PLACES**2).sum())
+    with pytest.raises(eb.InputError, match="one grid"):
+        forward(program, {"a": PLACES, "b": far})
+
+
+def test_a_datasets_data_vars_keep_their_coordinates():
+    assert_array_equal(Dataset(xr.Dataset({"k": PLACES.isel(lat=BACK)}).data_vars)["k"], PLACES)

@@ -1,6 +1,8 @@
 """However a file stores its numbers, a model sees their values, and NaN where there are none."""
 
 import os
+import subprocess
+import sys
 
 import netCDF4
 import numpy as np
@@ -288,3 +290,20 @@ def test_attributes_in_single_precision_beside_doubles(tmp_path):
     single = {"missing_value": np.float32(999.9), "valid_min": np.float32(0.1)}
     path = write(tmp_path / "v.nc", [0.1, 999.9, 0.09], "f8", **single)
     assert_array_equal(Dataset(path)["v"], [0.1, NAN, NAN])
+
+
+def test_masked_records_in_a_list_keep_their_masks():
+    records = [[np.ma.masked_values([1.0, -9999.0], -9999.0)], [np.ones(2)]]
+    assert_array_equal(Dataset({"v": records})["v"], [[[1, NAN]], [[1, 1]]])
+
+
+def test_threads_may_read_netcdf_files(tmp_path):
+    for n in range(8):
+        write(tmp_path / f"{n}.nc", [n] * 50, "f8")
+    script = """
+from concurrent.futures import ThreadPoolExecutor
+from ebbtide.files import Dataset
+found = ThreadPoolExecutor(4).map(lambda n: Dataset(f"{n % 8}.nc")["v"][0], range(400))
+assert list(found) == [n % 8 for n in range(400)]
+"""
+    subprocess.run([sys.executable, "-c", script], cwd=tmp_path, check=True)

@@ -10,7 +10,6 @@ import time
 from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
-from zipfile import BadZipFile
 
 import numpy as np
 
@@ -50,12 +49,14 @@ class Logbook:
 
     def find(self, fingerprint: str) -> Entry | None:
         """An entry that fails its archive's checksums counts as missing."""
+        # Damage can raise nearly anything.
         with (
-            suppress(OSError, BadZipFile, ValueError, KeyError, EOFError, NotImplementedError),
+            suppress(Exception),
             self._path(fingerprint).open("rb") as file,
             np.load(file) as saved,
         ):
-            if saved["version"] == VERSION:
+            # NumPy reads only as much as a header asks for, which tests no checksum.
+            if saved.zip.testzip() is None and saved["version"] == VERSION:
                 texts = str(saved["provenance"]), str(saved["failure"])
                 return Entry(float(saved["misfit"]), saved["gradient"], *texts)
         return None

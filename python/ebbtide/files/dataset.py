@@ -14,9 +14,10 @@ from ebbtide.errors import InputError
 from ebbtide.files.axes import Axes, Label, is_geographic
 from ebbtide.files.grids import is_shifted, measure, same_cells, within_a_cell
 from ebbtide.files.ranges import check_range
-from ebbtide.files.reading import Turns, gathered, is_npz, open_arrays, variables_of
+from ebbtide.files.reading import Turns, gathered, is_npz, one_at_a_time, open_arrays, variables_of
 from ebbtide.files.units import seconds_in, split_origin
 from ebbtide.files.values import (
+    as_array,
     as_date,
     counted,
     date_units,
@@ -50,6 +51,7 @@ class Dataset:
     """Named arrays of numbers, in the layout that a model sees. Each is loaded when first asked
     for, and only once."""
 
+    @one_at_a_time()
     def __init__(self, source: Source) -> None:
         #: The arrays' file. A dataset in memory names none: it may have changed since it was read.
         self.path = None if isinstance(source, Mapping) else str(Path(source).absolute())
@@ -92,6 +94,7 @@ class Dataset:
         array = self[name]
         return array.dtype.name, array.shape, np.asarray(array, np.float64).ravel()
 
+    @one_at_a_time()
     def label(self, name: str) -> Label | None:
         """The label of an input that has named axes. It outlives the file."""
         if name in self._labelled and name not in self._labels:
@@ -206,6 +209,7 @@ class Dataset:
             if key in declared or (x.ndim and any(is_geographic(role, key, x) for role in "yx"))
         }
 
+    @one_at_a_time()
     def _read(self, name: str, read: Callable[[Any], Any]) -> Any:
         try:
             return read(self.variables[name])
@@ -215,7 +219,7 @@ class Dataset:
             self.let_go()
 
     def _numbers(self, given: Any) -> Any:
-        array = given if hasattr(given, "dims") else np.asanyarray(given)
+        array = given if hasattr(given, "dims") else as_array(given)
         if not holds_times(array) and hasattr(array, "dims"):
             numbers = decoded(array)
             if self.path is None:
@@ -334,6 +338,7 @@ class Dataset:
                 )
             read[sides] = name
 
+    @one_at_a_time()
     def _compare_cells(self, name: str, other: str, differ: Callable[..., bool]) -> None:
         sides = [self.axes.of_map(self._labelled[each].dims) or () for each in (name, other)]
         for role, *pair in zip("yx", *sides, strict=False):

@@ -1,7 +1,9 @@
 """Opening users' files, and finding the arrays in them."""
 
 import re
-from collections.abc import Callable, Mapping
+import threading
+from collections.abc import Callable, Iterator, Mapping
+from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
 
@@ -16,6 +18,14 @@ FORMATS = {".npz": "npz", ".nc": "netcdf4", ".nc4": "netcdf4", ".zarr": "zarr"}
 # Values are decoded when they are read, in the same way as those of a dataset in memory.
 AS_STORED: Any = {"mask_and_scale": False, **AS_NUMBERS}
 Turns = dict[str, tuple[str, ...]]
+_FILES = threading.RLock()
+
+
+@contextmanager
+def one_at_a_time() -> Iterator[None]:
+    """The NetCDF library crashes if two threads are in it, even with different files."""
+    with _FILES:
+        yield
 
 
 def format_of(path: Path) -> str:
@@ -24,6 +34,7 @@ def format_of(path: Path) -> str:
     return FORMATS[path.suffix.lower()]
 
 
+@one_at_a_time()
 def open_arrays(path: Path) -> tuple[Mapping[Any, Any], Callable[[], None]]:
     """A file's arrays, unread, and a function that lets go of it until one of them is read. A
     NetCDF file cannot be written again while it is open."""
@@ -118,7 +129,8 @@ def variables_of(source: Mapping[Any, Any], turns: Turns | None = None) -> Mappi
     """All the inputs by name. Coordinates are inputs too."""
     if is_npz(source):
         return source
-    if not hasattr(source, "variables") and any(hasattr(x, "coords") for x in source.values()):
+    # A dataset's `data_vars` have `variables` too, but without their coordinates.
+    if not hasattr(source, "coords") and any(hasattr(x, "coords") for x in source.values()):
         return gathered(source, turns)
     return {str(name): x for name, x in getattr(source, "variables", source).items()}
 

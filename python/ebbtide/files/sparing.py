@@ -8,7 +8,7 @@ from typing import Any
 
 from ebbtide.errors import InputError
 from ebbtide.files.dataset import Outline
-from ebbtide.files.reading import format_of, open_arrays
+from ebbtide.files.reading import format_of, one_at_a_time, open_arrays
 from ebbtide.files.writing import save_arrays
 
 #: Set while a file is opened only to see what replacing it would lose. Zarr reads in other threads.
@@ -21,6 +21,7 @@ def spare(source: str | None, out: str | os.PathLike[str]) -> None:
         raise InputError(f"cannot write {out}: it would overwrite {source}")
 
 
+@one_at_a_time()
 def save_result(result: Any, out: str | os.PathLike[str], inputs: Outline) -> None:
     """Arrays in memory may not say which file they came from, so a file that is in the way is also
     judged by what it holds. Every result has a `misfit`."""

@@ -258,3 +258,12 @@ def as_date(moment: Any, calendar: str | None = None) -> Any:
 def is_masked(values: Any) -> bool:
     """`np.ma` is slow to import, and nothing has a mask until it has been."""
     return "numpy.ma" in sys.modules and np.ma.is_masked(values)
+
+
+def as_array(given: Any) -> NDArray[Any]:
+    """NumPy would drop the masks of the arrays in a list."""
+    if "numpy.ma" in sys.modules and isinstance(given, list | tuple):
+        parts = [as_array(x) if isinstance(x, list | tuple) else x for x in given]
+        if any(map(np.ma.is_masked, parts)):
+            return np.ma.stack(parts)
+    return np.asanyarray(given)

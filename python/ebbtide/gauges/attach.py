@@ -8,6 +8,7 @@ import numpy as np
 
 from ebbtide.errors import InputError
 from ebbtide.files import Dataset, Source, decoded
+from ebbtide.files.reading import one_at_a_time
 from ebbtide.gauges.places import Chart
 from ebbtide.gauges.table import KEYS, SIGMA, Table, TableOptions, read_gauges
 
@@ -151,6 +152,7 @@ def _plain(variable: Any) -> Any:
     return variable
 
 
+@one_at_a_time()
 def _merged(dataset: Dataset, new: Any, old: set[str]) -> Any:
     import xarray
 

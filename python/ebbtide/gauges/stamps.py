@@ -68,6 +68,8 @@ def times_of(
     are_days = not unit and are_dates(stamps)
     are_days |= is_serial(unit) and (columns.numbers(stamps, decimal) % 1 == 0).all()
     span = _span(columns, rows, stamps, are_days, options.get("mean_over"))
+    if are_days and options.get("mean_over") is None and "mean_over" not in columns:
+        _check_not_monthly(times["time"], stations)
     if span is not None and not own and not is_elapsed:
         span = _on_the_clock(times["time"], span, _place(stated, zone))
     elif span is not None and stamps.dtype.kind == "M":
@@ -220,7 +222,7 @@ def _stamps(columns: Columns, rows: "pd.Series") -> "tuple[pd.Series, set[str]]"
         raise InputError(f"it needs a date, or a year, month and day: {listed(columns.texts)}")
     clock = []
     if "time" in columns:
-        pieces.append(columns["time"][rows])
+        pieces = _with_time(pieces, columns["time"][rows])
     elif "hour" in columns:
         clock = list(takewhile(columns.__contains__, ["hour", "minute", "second"]))
         pieces.append(joined(clock, ":"))
@@ -231,3 +233,28 @@ def _stamps(columns: Columns, rows: "pd.Series") -> "tuple[pd.Series, set[str]]"
         pieces.append(zones.replace("0", "Z"))
     whole = reduce(lambda a, b: (a.astype(str) + " " + b.astype(str)).rename(a.name), pieces)
     return whole, {*clock}
+
+
+def _with_time(dates: "list[pd.Series]", times: "pd.Series") -> "list[pd.Series]":
+    """A time may be the time since midnight, or may have its date already."""
+    if dates and times.dtype.kind == "m":
+        if (is_odd := (times < pd.Timedelta(0)) | (times >= pd.Timedelta(days=1))).any():
+            refuse(times, is_odd, "is no time of day")
+        return [*dates, (pd.Timestamp(0) + times).dt.strftime("%H:%M:%S.%f")]
+    is_whole = times.astype(str).str.match(r"\d{4}-\d\d-\d\d")
+    if not dates or not is_whole.all():
+        return [*dates, times]
+    days = pd.to_datetime(dates[0].astype(str), format="%Y-%m-%d", errors="coerce")
+    if (differs := days.dt.strftime("%Y-%m-%d") != times.astype(str).str[:10]).any():
+        refuse(times, differs, "is not on its row's date: name that `ignore` with `columns`")
+    return [times]
+
+
+def _check_not_monthly(times: "pd.Series", stations: "pd.Series") -> None:
+    """Dates that are all a month or a year apart are more likely to stand for those."""
+    gaps = times.sort_values().groupby(stations).diff().dropna().dt.round("D").dt.days
+    if len(gaps) > 1 and (gaps.between(28, 31).all() or gaps.between(365, 366).all()):
+        raise InputError(
+            "its dates are a month or a year apart, so they may not be daily means: give "
+            "`mean_over`, or a column of that name"
+        )

@@ -118,7 +118,7 @@ def check_clocks(inputs: eb.Inputs, dt: float) -> None:
         require(-1.5 * dt < lead < most + dt / 2, fault)
 
     if "reading_time" in inputs:
-        stated = getattr(dataset.variables["reading_time"], "attrs", {}).get("long_name")
+        stated = dataset.look("meaning", "reading_time")
         if start := re.fullmatch(r"time after (\d.*)", str(stated)):
             remedy = "give the gauges the tide's first date as `start`, with a `Z` if it is in UTC"
             require_lead(start[1], 0, "the gauges' `start` is", remedy)

@@ -8,6 +8,7 @@ import hashlib
 import json
 from collections.abc import Callable, Iterable
 from typing import Any
+from weakref import WeakKeyDictionary
 
 import numpy as np
 
@@ -24,7 +25,10 @@ QUESTIONS: dict[str, tuple[str, Callable[..., Any]]] = {
     "axes": ("the axes of", lambda dataset, name: getattr(dataset.label(name), "order", None)),
     "label": ("the coordinates of", lambda dataset, name: dataset.label(name)),
     "along": ("the first coordinate of", lambda dataset, name: dataset.along(name)),
+    "meaning": ("the long name of", lambda dataset, name: _long_name(dataset.variables[name])),
+    "one_grid": ("the places of", lambda dataset, *names: _require_one_grid(dataset, names)),
 }
+AND = "` and `"
 
 
 class WatchedDataset(Dataset):
@@ -34,6 +38,7 @@ class WatchedDataset(Dataset):
         self._dataset, self._notes = dataset, notes
         self._floats: set[str] = set()
         self._answers: dict[tuple[str, ...], Any] = {}
+        self._maps_read: WeakKeyDictionary[object, str] = WeakKeyDictionary()
 
     def __getattr__(self, name: str) -> Any:
         return getattr(self._dataset, name)
@@ -46,7 +51,7 @@ class WatchedDataset(Dataset):
             wording, ask = QUESTIONS[question]
             answer = self._answers[question, *name] = ask(self._dataset, *name)
             if question != "type" or name[0] not in self._floats:
-                quoted = (f"`{each}`" for each in name)
+                quoted = [f"`{AND.join(name)}`"] if name else []
                 self._notes[PREFIX + " ".join([wording, *quoted])] = _as_text(answer)
         return self._answers[question, *name]
 
@@ -64,6 +69,11 @@ class WatchedDataset(Dataset):
     def along(self, name: str) -> Any:
         return self.look("along", name)
 
+    def require_one_grid(self, grid: object, name: str) -> None:
+        self._dataset.require_one_grid(grid, name)
+        if (first := self._maps_read.setdefault(grid, name)) != name:
+            self.look("one_grid", first, name)
+
     def flipped_axis(self) -> Any:
         return self.look("flipped_axis")
 
@@ -77,12 +87,28 @@ def check_looks(notes: dict[str, str], dataset: Dataset) -> None:
         wording, *name = key.removesuffix("`").split(" `", 1)
         if wording not in askers:
             raise InputError("this program was saved by a later Ebbtide; trace the model again")
+        name = name[0].split(AND) if name and name[0] not in dataset.names else name
         is_there = {*name} <= {*dataset.names}
         if (now := _as_text(askers[wording](dataset, *name) if is_there else None)) != then:
             raise InputError(
                 f"{key.removeprefix(PREFIX)} shaped this program as {then}, and not as {now}; "
                 "trace the model again"
             )
+
+
+class _AnyGrid:
+    pass
+
+
+def _long_name(variable: Any) -> Any:
+    return getattr(variable, "attrs", {}).get("long_name")
+
+
+def _require_one_grid(dataset: Dataset, names: Iterable[str]) -> None:
+    """Maps may move together, so there is no answer to compare: it refuses those that are apart."""
+    grid = _AnyGrid()
+    for name in names:
+        dataset.require_one_grid(grid, name)
 
 
 def _as_text(answer: Any) -> str:

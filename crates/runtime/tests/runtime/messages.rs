@@ -96,7 +96,7 @@ fn waitany_and_waitsome() {
             let mut requests = trade(comm, x);
             let x = mix(x, waitany(&mut requests).1.data);
             let x = waitsome(&mut requests).1.iter().fold(x, |x, mail| mix(x, mail.data));
-            waitall(&requests).iter().fold(x, |x, mail| x + mail.data)
+            waitall(&requests).iter().fold(x, |x, mail| mix(x, mail.data))
         })
     });
 }

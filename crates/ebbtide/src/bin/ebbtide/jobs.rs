@@ -2,8 +2,9 @@
 
 use crate::arguments::{Asking, JobArgs};
 use crate::clusters::{connect, repair};
-use crate::output::{Destination, print, print_outcome};
+use crate::output::{Destination, has_suffix, print, print_outcome};
 use crate::run;
+use ebbtide::files::npz;
 use ebbtide::{JobId, Progress, Result, printable_line};
 use serde_json::json;
 use std::array;
@@ -38,8 +39,28 @@ pub fn wait(id: JobId, asking: &Asking) -> Result<()> {
 pub fn result(id: JobId, out: &Path, inputs: Option<&Path>, asking: &Asking) -> Result<()> {
     let destination = Destination::new(out, inputs)?;
     let outcome = connect(asking)?.result(id)?;
+    if let Some(inputs) = inputs.filter(|inputs| has_suffix(inputs, "npz")) {
+        check_inputs(inputs, &outcome)?;
+    }
     destination.save(&outcome)?;
     print_outcome(asking.json, &outcome)
+}
+
+/// Python does the same for the other formats.
+fn check_inputs(path: &Path, outcome: &ebbtide::Outcome) -> Result<()> {
+    let origin = &outcome.origin;
+    let held = npz::read(path, origin.inputs.keys().map(|name| &**name), |_, _| Ok(()))?;
+    let other = held.iter().find(|(name, array)| !origin.was_given(name, &array.elements));
+    let fault = match (other, origin.inputs.keys().next()) {
+        (Some((name, _)), _) => format!("`{name}` differs"),
+        (None, Some(name)) if held.is_empty() => format!("`{name}` is absent"),
+        _ => return Ok(()),
+    };
+    Err(ebbtide::Error::Input(format!(
+        "{} does not hold this job's inputs: {fault}. The result is still on the cluster: fetch it \
+         with the job's own inputs, or with none",
+        path.display()
+    )))
 }
 
 pub fn cancel(id: JobId, asking: &Asking) -> Result<()> {
