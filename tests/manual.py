@@ -20,6 +20,9 @@ def blocks(text, language):
 
 def skip(reason):
     """CI has all that the tests need, so there a skip would hide a test."""
+    # The variable gains a run in which no test hides behind a missing tool; that was not measured.
+    # It is off so that a machine without a browser can test the rest. CI turns it on. It has no
+    # journal entry.
     assert "EBBTIDE_SKIP_NOTHING" not in os.environ, reason
     pytest.skip(reason)
 

@@ -33,6 +33,9 @@ pub struct Options {
     /// The least time between durable checkpoints [default: by what they cost]
     #[arg(long, value_name = "SECONDS")]
     pub checkpoint_interval: Option<u64>,
+    // Gains a run that can be timed; no other gain was measured. Off, since a saved result has the
+    // same bits and needs no run. Turn it on to time a job or try other settings. See
+    // journal/baseline.md.
     /// Compute again, even if a result is saved
     #[arg(long)]
     pub fresh: bool,
@@ -42,12 +45,19 @@ pub struct Options {
     /// What lists of jobs call the inputs [default: their file's name]
     #[arg(long, value_name = "NAME")]
     pub inputs_name: Option<String>,
+    // Gains a start with no compiler and no wait for one, which was not measured. Off, since a
+    // small diffusion's gradient took 55 to 57 ms with it, and 6.3 to 10.3 ms without. Turn it on
+    // for a tiny job, where Rust is not installed, or to test a kernel's bits. See
+    // journal/tracing.md.
     /// Run the plain interpreter in place of compiled kernels
     #[arg(long, conflicts_with = "vectors")]
     pub interpret: bool,
     /// The widest vector instructions to use [default: the widest at hand]
     #[arg(long, value_name = "WIDTH")]
     pub vectors: Option<Vectors>,
+    // Gains evidence that timing changes no bit: it exposed a planted matching bug in 102 of 300
+    // random programs. Off, since it only slows a job, by an amount that was not measured. Turn it
+    // on to test a model with wildcard receives. See journal/random-programs.md.
     /// Delay messages at random, to show that no bit changes
     #[arg(long, value_name = "SEED")]
     pub delays: Option<u64>,

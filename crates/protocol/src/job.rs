@@ -129,6 +129,10 @@ pub struct Layout {
     pub delays: Option<u64>,
     /// The least time between durable checkpoints. With `None`, their cost alone decides.
     pub checkpoint_interval_s: Option<u64>,
+    // Gains each rank's timeline. Off, since the timeline makes a result larger, and the job is
+    // computed even if it is saved. Its cost in time was below the noise: sweeps of 0.19 to 0.26 s,
+    // against 0.17 to 0.25 s. `ebbtide profile` turns it on, to find why a job is slow. See
+    // journal/profile.md.
     /// Notes where the time goes, in the result.
     #[serde(default)]
     pub profile: bool,

@@ -16,10 +16,18 @@ pub struct Local {
     pub threads: Option<usize>,
     /// Simulated workers, between which messages travel as bytes. Zero means one.
     pub workers: usize,
+    // Gains coverage of the real links; what that finds was not measured. Off, since simulated
+    // links need no ports. Turn it on in tests of the transport. See journal/random-programs.md.
     /// Joins those workers by real sockets on the loopback interface.
     pub sockets: bool,
+    // Gains other orders of arrival: it exposed a planted matching bug in 102 of 300 random
+    // programs. Off, since it only slows a run. Turn it on in tests that timing changes no bit. See
+    // journal/random-programs.md.
     /// Delays messages at random, from this seed.
     pub delays: Option<u64>,
+    // Gains a test that the reverse pass follows the record: 21,572 of 99,999 random programs took
+    // another course with it. Off, since answers then depend on timing. Turn it on only in tests.
+    // See journal/random-programs.md.
     /// For tests of the record: open receives take whatever comes first, so that runs differ.
     pub arrival_order: bool,
     /// With `None`, the widest that the processor has.

@@ -10,6 +10,8 @@ use std::io::Write;
 use std::path::Path;
 use tracer::Tracer;
 
+// Gains a schema that nobody writes by hand; the gain was not measured. Off, so that a stored type
+// cannot change unnoticed. Turn it on once after changing one. See journal/stored-formats.md.
 /// With this set, an audit adds a version to a schema whose types have changed.
 const RECORD: &str = "EBBTIDE_RECORD_FORMATS";
 /// Satisfies the types that parse their text.

@@ -62,6 +62,8 @@ pub enum Command {
     Gauges(crate::gauges::Gauges),
     /// Compute a gradient of the coastal model, and draw its maps
     Demo {
+        // Gains the main job in place of a small one. Off, since that takes minutes on 32 cores,
+        // and up to 64 GiB. Turn it on to measure a machine. See journal/baseline.md.
         /// Run 512 ranks for 20,000 steps on 1024 x 1024 x 16 cells, in up to 64 GiB
         #[arg(long)]
         full: bool,
