@@ -1,6 +1,7 @@
 """A body that changes its state in place gives what it gives in a plain `for` loop."""
 
 import dataclasses
+from collections import namedtuple
 
 import numpy as np
 import pytest
@@ -186,3 +187,102 @@ def test_a_body_may_keep_its_present_state_as_scratch(forward):
         eb.add_misfit(eb.time_loop(step, 1.0, 4))
 
     assert forward(model, {}, interpret=True).misfit == 7
+
+
+@dataclasses.dataclass
+class Part:
+    x: object
+
+
+def coupled(loop, a, between=lambda state: state):
+    ice = Part(a)
+
+    def ocean_only(state, n):
+        state["ocean"].x = state["ocean"].x * 0.5
+        return state
+
+    def both(state, n):
+        state["ice"].x = state["ice"].x * 2
+        state["ocean"].x = state["ocean"].x + ice.x
+        return state
+
+    return loop(both, between(loop(ocean_only, {"ocean": Part(a), "ice": ice}, 2)), 3)["ocean"].x
+
+
+def staged(loop, a):
+    water = Part(a)
+
+    def step(state, n):
+        part, total = state
+        old, part.x = part.x, 2 * part.x
+        total, part.x = total + water.x, old
+        return part, total
+
+    return loop(step, (water, a), 2)[1]
+
+
+@pytest.mark.parametrize("case", [coupled, staged])
+def test_a_part_that_ends_a_step_unchanged_keeps_its_names(gradient, case):
+    def model(comm, inputs):
+        eb.add_misfit(case(eb.time_loop, inputs["x"] * 1))
+
+    found = gradient(model, {"x": 1.0}, wrt="x", interpret=True)
+    assert found.misfit == found.gradient["x"] == case(plain_loop, 1.0)
+
+
+def picked(a):
+    def step(state, n):
+        buffer = eb.when(n % 2 == 0, lambda: state[0], lambda: state[1])
+        buffer.x = buffer.x * 2
+        return state
+
+    eb.time_loop(step, [Part(a), Part(a)], 3)
+
+
+def ruled(a):
+    @eb.custom_gradient(lambda arguments, result, cotangent: (cotangent,))
+    def double(part):
+        part.x = 2 * part.x
+        return part
+
+    eb.time_loop(lambda part, n: (double(part), part)[1], Part(a), 3)
+
+
+@pytest.mark.parametrize(
+    "case", [picked, ruled, lambda a: coupled(eb.time_loop, a, eb.stop_gradient)]
+)
+def test_a_change_to_a_copy_is_not_dropped(case):
+    with pytest.raises(eb.TraceError, match="does not follow"):
+        eb.trace(lambda comm, inputs: case(inputs["x"] * 1) and None, {"x": 1.0})
+
+
+def test_a_copy_may_be_changed_in_place_of_its_original(forward):
+    def step(part, n):
+        part = eb.when(n == 1, lambda: Part(10 * part.x), lambda: part)
+        part.x = part.x + 1
+        return part
+
+    def model(comm, inputs):
+        eb.add_misfit(eb.time_loop(step, Part(1.0), 3).x)
+
+    assert forward(model, {}, interpret=True).misfit == 22
+
+
+class OtherPart(Part):
+    pass
+
+
+@pytest.mark.parametrize(
+    "pair",
+    [(Part(1.0), OtherPart(1.0)), [namedtuple("P", names)(1, 2) for names in ("u v", "v u")]],
+)
+def test_a_state_cannot_change_its_class(pair):
+    def branching(comm, inputs):
+        eb.when(inputs["x"] > 0, lambda: pair[0], lambda: pair[1])
+
+    def looping(comm, inputs):
+        eb.time_loop(lambda state, n: pair[1], pair[0], 2)
+
+    for model in branching, looping:
+        with pytest.raises(eb.TraceError, match="must return a"):
+            eb.trace(model, {"x": 1.0})

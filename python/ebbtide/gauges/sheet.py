@@ -16,7 +16,6 @@ from bs4 import UnicodeDammit
 from openpyxl.styles.numbers import is_datetime
 
 from ebbtide.errors import InputError
-from ebbtide.gauges.words import lengths_in, zones_in
 
 FAILED_FORMULA = r"#N/A|#DIV/0!|#[A-Z]+[!?]"
 GAPS = rf"|-+|\.|\?|\*+|nan|nat|n/?a|n\.a\.|null|none|missing|{FAILED_FORMULA}"
@@ -32,7 +31,7 @@ Rows = dict[Any, list[str]]
 
 class Sheet(NamedTuple):
     """Cells as text, indexed by their line. `notes` holds the lines that begin with `#`, and a
-    workbook's other sheets."""
+    workbook's other sheets and its own sheet's name."""
 
     cells: pd.DataFrame
     notes: list[str]
@@ -68,7 +67,7 @@ def _from_workbook(content: bytes) -> Sheet:
     kept, noted = _sort_out(marked, {k: row for k, row in rows.items() if k not in marked})
     others = [cells for name, cells in sheets.items() if name != tables[0]]
     notes = [*(marked[line] for line in noted), *(row for x in others for row in x.to_numpy())]
-    notes += [[tables[0]]] if lengths_in(tables[0]) or zones_in(tables[0]) else []
+    notes.append([tables[0]])
     return Sheet(_cells(kept), [" ".join(row).strip("# ") for row in notes], None, noted, {})
 
 

@@ -17,8 +17,8 @@ import numpy as np
 
 from ebbtide import _native
 from ebbtide.tracing.array import Array, as_shape, asarray, refuse
-from ebbtide.tracing.in_place import LoopState, Writes, undoing_writes, write
-from ebbtide.tracing.nest import leaves, outline, rebuild, strays
+from ebbtide.tracing.in_place import LoopState, Writes, stand_in, undoing_writes, write
+from ebbtide.tracing.nest import leaves, other_class, outline, rebuild, strays
 from ebbtide.tracing.reach import Reach
 from ebbtide.tracing.request import Completions, body_of_its_own
 from ebbtide.tracing.side_effects import call_branch, call_for_all_turns
@@ -115,11 +115,12 @@ def when(
     """
     first, completions = None, Completions()
     written: list[Writes] = []
+    returned: list[Any] = []
 
     def trace_branch(side: int, branch: Callable[[], Any]) -> Any:
         with completions.branch(side), undoing_writes() as undone:
             written.append(undone)
-            result = branch()
+            returned.append(result := branch())
             return rebuild(result, leaves(result))
 
     def trace_then() -> Any:
@@ -135,12 +136,13 @@ def when(
     completions.merge(requests)
     for undone in written:  # These arrays exist only in their branch, so a later use is refused.
         write(undone)
-    return rebuild(first, flat)
+    return stand_in("`when`", rebuild(first, flat), *returned)
 
 
 def stop_gradient(state: State) -> State:
     """The same values, through which no derivative flows."""
-    return rebuild(state, [_native.unary("stop_gradient", leaf) for leaf in leaves(state)])
+    stopped = [_native.unary("stop_gradient", leaf) for leaf in leaves(state)]
+    return stand_in("`stop_gradient`", rebuild(state, stopped), state)
 
 
 def custom_gradient(reverse: Callable[..., Any]) -> Callable[[Callable[..., Any]], Any]:
@@ -157,7 +159,9 @@ def custom_gradient(reverse: Callable[..., Any]) -> Callable[[Callable[..., Any]
 
             def forward(flat: Any) -> Any:
                 nonlocal result
-                result = function(*rebuild(arguments, flat))
+                result = function(
+                    *stand_in("`custom_gradient`", rebuild(arguments, flat), arguments)
+                )
                 return leaves(result)
 
             def back(x: Any, y: Any, cotangent: Any) -> Any:
@@ -225,6 +229,11 @@ def label_output(name: str, *, units: str | None = None, dims: Sequence[str] | N
 def like(expected: Any, given: Any, what: str) -> list[Any]:
     if outline(given) != outline(expected):
         refuse(f"{what} must return the structure {outline(expected)}, not {outline(given)}")
+    if classes := other_class(expected, given):
+        refuse(
+            f"{what} must return a `{classes[0]}`, not a `{classes[1]}`: only their arrays can "
+            "differ while the job runs"
+        )
     before, after = strays(expected), strays(given)
     if (before or after) and (change := Reach(before).change(after)):
         refuse(f"{what} changes `{change.name}`, which is not carried: make it a dataclass's field")

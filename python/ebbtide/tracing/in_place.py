@@ -2,7 +2,8 @@
 
 A body is first handed a copy of the state's lists, dicts and dataclasses. If it changes one, the
 original must follow, since the model may know it by another name, such as `self`. So the original
-gets the loop's results, and a body that can reach it is traced again and handed the original.
+gets the loop's results, and a body that can reach it is traced again and handed the original. One
+that the body hands on unchanged stays the original too.
 """
 
 from collections.abc import Callable, Iterator, Sequence
@@ -14,10 +15,14 @@ from ebbtide import _native
 from ebbtide.tracing.array import refuse
 from ebbtide.tracing.nest import Entries, containers, entries, fill, leaves, rebuild
 from ebbtide.tracing.reach import Reach
+from ebbtide.tracing.request import Request
 
 Writes = list[tuple[Any, Entries]]
 #: The model's containers that loops have written to, each with what it held before.
 OVERWRITTEN: ContextVar[Writes] = ContextVar("overwritten containers")
+#: Copies that plain Python would not have made: what made each, the copy with what it held then,
+#: and its original.
+STAND_INS: ContextVar[list[tuple[str, Any, Entries, Any]]] = ContextVar("copied containers")
 
 
 @contextmanager
@@ -25,11 +30,12 @@ def undoing_writes() -> Iterator[Writes]:
     """Takes back what loops write meanwhile, and then lists it."""
     earlier: Writes = []
     undone: Writes = []
-    token = OVERWRITTEN.set(earlier)
+    token, outer = OVERWRITTEN.set(earlier), STAND_INS.set(STAND_INS.get([]))
     try:
         yield undone
     finally:
         OVERWRITTEN.reset(token)
+        STAND_INS.reset(outer)
         undone += [(container, entries(container)) for container, _ in earlier]
         for container, held in reversed(earlier):
             fill(container, held)
@@ -39,6 +45,15 @@ def write(writes: Writes) -> None:
     for container, held in writes:
         OVERWRITTEN.get().append((container, entries(container)))
         fill(container, held)
+
+
+def stand_in(maker: str, copy: Any, *originals: Any) -> Any:
+    """Notes that a change to this nest will not reach those that it was copied from."""
+    copies = containers(copy)
+    for path, original in (each for nest in originals for each in containers(nest).items()):
+        if path in copies:
+            STAND_INS.get([]).append((maker, copies[path], entries(copies[path]), original))
+    return copy
 
 
 def _changes(before: Entries, container: Any) -> set[Any]:
@@ -56,6 +71,8 @@ class LoopState:
         self._originals = containers(start)
         #: The originals that every turn changes and hands on.
         self._followed: list[Any] = []
+        #: Those that it hands on as they were.
+        self._kept: list[Any] = []
         #: Those that it changes and leaves behind, with arrays whose later use is refused.
         self._spoiled: Writes = []
         self._hands_originals = False
@@ -64,9 +81,10 @@ class LoopState:
     def handed(self, flat: Sequence[Any]) -> Iterator[Any]:
         """The state around these leaves, for one call."""
         originals = self._followed if self._hands_originals else []
+        kept = self._kept if self._hands_originals else []
         earlier = [(original, entries(original)) for original in originals]
         try:
-            yield rebuild(self.start, flat, originals)
+            yield rebuild(self.start, flat, originals, kept)
         finally:
             for original, held in earlier:
                 fill(original, held)
@@ -86,7 +104,9 @@ class LoopState:
         """What `finish` makes of the next state."""
         with self.handed(flat) as state:
             if self._hands_originals or not self._originals:
-                return finish(body(state))
+                new = body(state)
+                self._check_stand_ins(new)
+                return finish(new)
             copies = containers(state)
             given = {path: entries(copy) for path, copy in copies.items()}
             held = {path: entries(original) for path, original in self._originals.items()}
@@ -96,11 +116,31 @@ class LoopState:
                 path: _changes(given[path], copies[path]) | _changes(held[path], original)
                 for path, original in self._originals.items()
             }
-            if any(changes.values()):
-                self._sort(changes, copies, given, containers(new))
-                for path in filter(changes.get, changes):
-                    fill(self._originals[path], held[path])
+            self._sort(changes, copies, given, containers(new))
+            for path in filter(changes.get, changes):
+                fill(self._originals[path], held[path])
+            self._check_stand_ins(new)
             return result
+
+    def _reach(self) -> Reach:
+        return Reach({f"<{i}>": function for i, function in enumerate(self._functions)})
+
+    def _check_stand_ins(self, new: Any) -> None:
+        changed = [
+            (maker, original)
+            for maker, copy, held, original in STAND_INS.get([])
+            if _changes(held, copy) or any(copy is followed for followed in self._followed)
+        ]
+        if not changed:
+            return
+        returned, reach = {*map(id, containers(new).values())}, self._reach()
+        for maker, original in changed:
+            if id(original) in returned or original in reach:
+                refuse(
+                    f"a `{type(original).__name__}` that {maker} has copied is changed in place, "
+                    "while this loop's body can still reach the original, which does not follow. "
+                    "Build a new one in place of the change"
+                )
 
     def _sort(self, changes: Any, copies: Any, given: Any, returned: Any) -> None:
         def stays(path: Any) -> bool:
@@ -115,6 +155,13 @@ class LoopState:
                     "twice. Give each place a copy of its own"
                 )
         self._followed = [self._originals[path] for path in changed if stays(path)]
+        # The loop gives what has become of a request, so its container is a new one.
+        self._kept = [
+            original
+            for path, original in self._originals.items()
+            if stays(path) and not changes[path]
+            if not any(isinstance(leaf, Request) for leaf in leaves(original))
+        ]
         lost = {path: changes[path] for path in changed if not stays(path)}
         if lost:  # What moves to another place in the state may be changed in a later turn.
             handed_on = {*map(id, returned.values())}
@@ -133,16 +180,16 @@ class LoopState:
 
         def with_copies() -> bool:
             result.extend(body())
-            if not (self._followed or self._spoiled):
+            if not (self._followed or self._spoiled or self._kept):
                 return True
-            reach = Reach({f"<{i}>": function for i, function in enumerate(self._functions)})
+            reach = self._reach()
             if any(original in reach for original, _ in self._spoiled):
                 refuse(
                     "this loop's body changes a part of its state in place, can reach that part by "
                     "another name, and returns something else in its stead. Return the very "
                     "list, dict or dataclass that it changed, or leave it unchanged"
                 )
-            self._hands_originals = any(original in reach for original in self._followed)
+            self._hands_originals = any(x in reach for x in [*self._followed, *self._kept])
             return not self._hands_originals
 
         return result if _native.tentatively(with_copies) else body()
@@ -150,6 +197,6 @@ class LoopState:
     def end(self, flat: Sequence[Any]) -> Any:
         """The last state."""
         write([(original, entries(original)) for original in self._followed])
-        last = rebuild(self.start, flat, self._followed)
+        last = rebuild(self.start, flat, self._followed, self._kept)
         write([(original, entries(original) | spoiled) for original, spoiled in self._spoiled])
         return last

@@ -2,7 +2,7 @@
 
 import copy
 import dataclasses
-from collections.abc import Collection, Iterable, Iterator
+from collections.abc import Iterable, Iterator, Mapping
 from functools import cached_property
 from typing import Any
 
@@ -89,16 +89,21 @@ def containers(nest: Any, path: tuple[Any, ...] = ()) -> dict[tuple[Any, ...], A
     return found
 
 
-def rebuild(like: Any, new_leaves: Iterable[Any], in_place: Iterable[Any] = ()) -> Any:
+def rebuild(
+    like: Any, new_leaves: Iterable[Any], in_place: Iterable[Any] = (), kept: Iterable[Any] = ()
+) -> Any:
     """A nest with the structure of `like`, around other leaves. The containers `in_place` are
-    changed, and the others are copied."""
-    return _rebuild(like, iter(new_leaves), {*map(id, in_place)})
+    changed, those that are `kept` stay with their own leaves, and the others are copied."""
+    is_changed = {id(x): True for x in in_place} | {id(x): False for x in kept}
+    return _rebuild(like, iter(new_leaves), is_changed)
 
 
-def _rebuild(like: Any, supply: Iterator[Any], in_place: Collection[int]) -> Any:
+def _rebuild(like: Any, supply: Iterator[Any], in_place: Mapping[int, bool]) -> Any:
     if _is_dataclass(like) or id(like) in in_place:
         rebuilt = like if id(like) in in_place else copy.copy(like)
         parts = _rebuild([*like] if isinstance(like, list) else entries(like), supply, in_place)
+        if not in_place.get(id(like), True):
+            return like
         fill(rebuilt, entries(parts))
         return rebuilt
     if isinstance(like, dict):
@@ -119,3 +124,19 @@ def outline(nest: Any) -> str:
     if isinstance(nest, tuple | list):
         return "(" + ", ".join(map(outline, nest)) + ")"
     return "None" if nest is None else "x"
+
+
+def other_class(expected: Any, given: Any) -> tuple[str, str] | None:
+    """Of two nests with one outline, the first dataclasses or named tuples that are not of one
+    class. A function that defines a class makes a new one at each call, so names are compared."""
+    if not (isinstance(expected, tuple | list | dict) or _is_dataclass(expected)):
+        return None
+    if all(_is_dataclass(x) or hasattr(x, "_fields") for x in (expected, given)):
+        ours, theirs = (
+            type(x).__qualname__ + str(getattr(x, "_fields", "")) for x in (expected, given)
+        )
+        if ours != theirs:
+            return ours, theirs
+    branches = entries(given)
+    found = (other_class(branch, branches[key]) for key, branch in entries(expected).items())
+    return next(filter(None, found), None)
