@@ -179,6 +179,9 @@ impl Author {
                 next[index] = self.mix(next[index], x)?;
             }
         }
+        if self.has_meetings && self.own.u8(..3) == 0 {
+            next[0] = self.cut_solve(next[0])?;
+        }
         Ok(next)
     }
 }

@@ -7,6 +7,7 @@
 mod arrays;
 mod control;
 mod halos;
+mod meetings;
 mod messages;
 mod sums;
 
@@ -43,7 +44,8 @@ pub fn generate(seed: u64) -> Case {
         let own = if alike { own.clone() } else { rng.fork() };
         let author =
             Author { shared: shared.clone(), own, rank, ranks, extents, ..Author::default() };
-        let author = Author { has_halos: seed.is_multiple_of(2), ..author };
+        let (has_halos, has_meetings) = (seed.is_multiple_of(2), seed % 3 == 1);
+        let author = Author { has_halos, has_meetings, ..author };
         author.main().unwrap_or_else(|error| panic!("seed {seed} is ill typed: {error}"))
     };
     let mut program = Program { ranks: (0..ranks).map(write).collect(), ..Program::default() };
@@ -92,6 +94,7 @@ struct Author {
     in_repeat: bool,
     names: u64,
     has_halos: bool,
+    has_meetings: bool,
 }
 
 impl Author {
@@ -128,6 +131,7 @@ impl Author {
                 13 if !self.in_repeat => self.record()?,
                 14 => self.pick_then(Self::misfit)?,
                 15 | 16 if may_nest => self.tangled_sums()?,
+                17 if self.has_meetings && !self.in_repeat => self.overwritten_sum()?,
                 _ => self.arithmetic(12)?,
             }
             self.arithmetic(2)?;

@@ -130,7 +130,7 @@ impl Process<'_> {
                 let unwritten = || vec![(usize::MAX, f64::NAN); shape.iter().product()];
                 let row = rows.entry(self.clock).or_insert_with(unwritten);
                 for (i, x) in selected(shape, selection).into_iter().zip(args[0].1) {
-                    if self.rank < row[i].0 {
+                    if self.rank <= row[i].0 {
                         row[i] = (self.rank, x.value);
                     }
                 }
@@ -167,12 +167,15 @@ impl Process<'_> {
             }
             // The generated rules are elementwise, so a cotangent of ones gives their slopes.
             Op::Custom { forward, reverse } => {
-                let x = &state[0];
-                let y = self.block(forward, vec![constant(x)]).await.remove(0);
-                let given = vec![constant(x), y.clone(), vec![1.0.into(); y.len()]];
-                let slopes = self.block(reverse, given).await.remove(0);
+                let mut given = Vec::from_iter(state.iter().map(constant));
+                let y = self.block(forward, given.clone()).await.remove(0);
+                given.extend([y.clone(), vec![1.0.into(); y.len()]]);
+                let slopes = self.block(reverse, given).await;
                 let tape = &mut self.world.borrow_mut().tape;
-                let link = |i: usize| tape.push(y[i].value, [(x[i], slopes[i].value)]);
+                let link = |i: usize| {
+                    let partials = state.iter().zip(&slopes).map(|(x, by)| (x[i], by[i].value));
+                    tape.push(y[i].value, partials)
+                };
                 vec![(0..y.len()).map(link).collect()]
             }
             op => unreachable!("`{}` is not generated", op.name()),
