@@ -6,13 +6,21 @@ use std::fmt;
 use std::ptr::NonNull;
 use std::sync::atomic::{AtomicUsize, Ordering, fence};
 
-/// Readable elements on either side of every array, so that a vector load may overhang its ends.
-/// They hold arbitrary bits and may belong to another array, so they must never be written.
+/// The elements that a vector load may overhang an array by, at either end.
 pub const SLACK: usize = 16;
+/// A longer array has its slack in its own block, where no thread writes while the array lives.
+/// Beside a shorter one, slack would be too large a part of the memory.
+const MOST_WITHOUT_SLACK: usize = 256;
+
+/// The bytes of slack at each end of an array.
+#[inline]
+fn slack_bytes(len: usize) -> usize {
+    if len > MOST_WITHOUT_SLACK { SLACK * size_of::<f64>() } else { 0 }
+}
 
 /// Cloning shares the elements; writing copies them first unless this is the only holder.
 ///
-/// The elements start on a cache line, and the line before them is a header. An empty array has
+/// The elements start on a cache line, and the block's first line is a header. An empty array has
 /// no block.
 pub struct Array {
     first: NonNull<f64>,
@@ -43,13 +51,24 @@ impl Array {
         if len == 0 {
             return Self::default();
         }
-        let bytes = Self::footprint(len.max(room));
+        Self::in_block(len, Self::footprint(len.max(room)))
+    }
+
+    /// `bytes` is at least the footprint of `len` elements, of which there are some.
+    #[inline]
+    fn in_block(len: usize, bytes: usize) -> Self {
         let block = pool::take(bytes);
-        // SAFETY: the block is ours, aligned, and a line longer than the elements.
+        // SAFETY: the block is ours, aligned, and has room for the header, slack and elements.
         unsafe {
             block.cast().write(Header { holders: AtomicUsize::new(1), bytes });
-            Self { first: block.add(LINE).cast(), len }
+            Self { first: block.add(LINE + slack_bytes(len)).cast(), len }
         }
+    }
+
+    /// The start of the block, if there is one.
+    #[inline]
+    fn block(&self) -> *mut u8 {
+        self.first.as_ptr().cast::<u8>().wrapping_sub(LINE + slack_bytes(self.len))
     }
 
     /// Unlike `make_mut`, this does not read the header, which waits for a block that is cold.
@@ -75,7 +94,8 @@ impl Array {
     #[inline]
     pub fn footprint(len: usize) -> usize {
         assert!(len <= isize::MAX as usize / 64, "an array of {len} elements cannot exist");
-        if len == 0 { 0 } else { pool::block_size(LINE + len * size_of::<f64>()) }
+        let bytes = LINE + len * size_of::<f64>() + 2 * slack_bytes(len);
+        if len == 0 { 0 } else { pool::block_size(bytes) }
     }
 
     /// The bytes that this array takes.
@@ -98,16 +118,16 @@ impl Array {
         unsafe { std::slice::from_raw_parts_mut(self.first.as_ptr(), self.len) }
     }
 
-    /// The first element, through a pointer that may also read the slack.
+    /// The first element, through a pointer that may also read the slack, if the array has any.
     #[inline]
-    pub fn as_padded_ptr(&self) -> *const f64 {
-        self.first.as_ptr()
+    pub fn as_padded_ptr(&self) -> Option<*const f64> {
+        (slack_bytes(self.len) > 0).then_some(self.first.as_ptr())
     }
 
     /// Asks for the header and the first elements.
     #[inline]
     pub fn prefetch(&self) {
-        prefetch(self.as_ptr().wrapping_byte_sub(LINE));
+        prefetch(self.block());
         prefetch(self.as_ptr());
     }
 
@@ -127,8 +147,7 @@ impl Array {
 
     #[inline(never)]
     fn unshare(&mut self) {
-        let room = (self.block_bytes() - LINE) / size_of::<f64>();
-        let mut copy = Self::roomy_scratch(self.len, room);
+        let mut copy = Self::in_block(self.len, self.block_bytes());
         copy.make_mut().copy_from_slice(self);
         *self = copy;
     }
@@ -136,7 +155,7 @@ impl Array {
     #[inline]
     fn header(&self) -> Option<&Header> {
         // SAFETY: the header was written there, and the block lives as long as any holder.
-        (self.len > 0).then(|| unsafe { self.first.byte_sub(LINE).cast().as_ref() })
+        (self.len > 0).then(|| unsafe { &*self.block().cast() })
     }
 }
 
@@ -153,11 +172,7 @@ const _: () = assert!(cfg!(target_endian = "little"), "stored arrays are little-
 impl Default for Array {
     #[inline]
     fn default() -> Self {
-        #[repr(align(64))]
-        struct Slack([f64; 2 * SLACK]);
-        static AROUND_NOTHING: Slack = Slack([0.0; 2 * SLACK]);
-        // SAFETY: the middle of the static is in bounds.
-        Self { first: unsafe { NonNull::from(&AROUND_NOTHING.0).cast().add(SLACK) }, len: 0 }
+        Self { first: NonNull::dangling(), len: 0 }
     }
 }
 
@@ -179,7 +194,7 @@ impl Drop for Array {
         if holders.load(Ordering::Relaxed) == 1 || holders.fetch_sub(1, Ordering::Release) == 1 {
             fence(Ordering::Acquire);
             // SAFETY: the block came from `pool::take` with this size, and nothing holds it now.
-            unsafe { pool::give(self.first.byte_sub(LINE).cast(), bytes) }
+            unsafe { pool::give(NonNull::new_unchecked(self.block()), bytes) }
         }
     }
 }
@@ -230,5 +245,21 @@ impl<'de> Deserialize<'de> for Array {
         }
 
         deserializer.deserialize_bytes(Elements)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn slack_lies_in_the_arrays_own_block_and_clear_of_its_header() {
+        for len in MOST_WITHOUT_SLACK + 1..5000 {
+            let array = Array::scratch(len);
+            let (first, block) = (array.as_padded_ptr().unwrap(), array.block().addr());
+            assert!(first.wrapping_sub(SLACK).addr() >= block + size_of::<Header>());
+            assert!(first.wrapping_add(len + SLACK).addr() <= block + array.block_bytes());
+        }
+        assert_eq!(Array::scratch(MOST_WITHOUT_SLACK).as_padded_ptr(), None);
     }
 }

@@ -10,7 +10,6 @@
 //! Fresh pages for large blocks come from a mapping that belongs to the thread. Threads that met in
 //! one huge page would each clear a page for it, and all but one would be thrown away.
 
-use crate::SLACK;
 use crate::array::prefetch;
 use rustc_hash::{FxBuildHasher, FxHashMap};
 use std::cell::{Cell, RefCell};
@@ -76,7 +75,7 @@ thread_local! {
     static CACHES: RefCell<[Cache; 2]> = const { RefCell::new([Cache::new(), Cache::new()]) };
 }
 
-/// An initialised block that starts on a line, with readable slack on either side.
+/// An initialised block that starts on a line.
 pub(crate) fn take(bytes: usize) -> NonNull<u8> {
     METER.set(METER.get().plus(bytes as isize));
     let address = with_cache(bytes, |cache| cache.take(bytes));
@@ -319,15 +318,14 @@ impl Heap {
     }
 }
 
-/// Maps `bytes` for good, with slack around them.
+/// Maps `bytes` for good.
 fn map(bytes: usize) -> Range<usize> {
-    const MARGIN: usize = SLACK * size_of::<f64>();
-    let mut mapping = memmap2::MmapMut::map_anon(bytes + 2 * MARGIN)
+    let mut mapping = memmap2::MmapMut::map_anon(bytes)
         .unwrap_or_else(|error| panic!("cannot get {bytes} bytes of memory: {error}"));
     // Huge pages only save time, so a system without them is no error.
     #[cfg(target_os = "linux")]
     let _ = mapping.advise(memmap2::Advice::HugePage);
-    let start = mapping.as_mut_ptr().expose_provenance() + MARGIN;
+    let start = mapping.as_mut_ptr().expose_provenance();
     std::mem::forget(mapping);
     start..start + bytes
 }

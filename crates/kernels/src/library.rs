@@ -2,8 +2,9 @@
 
 use crate::emit::WIDEST;
 use crate::{Binary, Error, Isa, Verdict};
-use ebbtide_ir::{Array, Fused};
+use ebbtide_ir::{Array, Fused, SLACK};
 use smallvec::SmallVec;
+use std::cell::Cell;
 use std::io::Write;
 use std::path::Path;
 
@@ -61,7 +62,8 @@ impl Library {
     ) -> Verdict {
         let lengths = args.iter().map(|arg| arg.len()).chain(outs.iter().map(|out| out.len()));
         assert!(lengths.eq(call.lengths.iter().copied()) && scratch.len() >= call.scratch);
-        let inputs = args.iter().map(|arg| arg.as_padded_ptr().cast_mut());
+        let mut copies = COPIES.take();
+        let inputs = with_slack(args, &mut copies);
         let arrays: SmallVec<[_; 64]> =
             inputs.chain(outs.iter_mut().map(|out| out.make_mut().as_mut_ptr())).collect();
         let scratch = scratch.as_mut_ptr();
@@ -73,12 +75,35 @@ impl Library {
 
         let [quick, guarded] = self.entries[call.kernel as usize];
         let verdict = quick.filter(|_| !*careful).map(perform);
-        match (verdict, guarded) {
+        let verdict = match (verdict, guarded) {
             (None | Some(Verdict::NotFinite), Some(guarded)) => {
                 *careful = true;
                 perform(guarded)
             }
             _ => verdict.expect("a kernel with no guarded form is never careful"),
-        }
+        };
+        COPIES.set(copies);
+        verdict
     }
+}
+
+thread_local! {
+    static COPIES: Cell<Vec<f64>> = const { Cell::new(Vec::new()) };
+}
+
+/// Where each argument starts. Those without slack of their own are copied to where they have some.
+fn with_slack<'a>(args: &'a [&Array], copies: &'a mut Vec<f64>) -> impl Iterator<Item = *mut f64> {
+    copies.clear();
+    copies.extend([0.0; SLACK]);
+    let short = args.iter().filter(|arg| arg.as_padded_ptr().is_none());
+    short.for_each(|arg| copies.extend_from_slice(arg));
+    copies.extend([0.0; SLACK]);
+    let mut next = copies.as_ptr().wrapping_add(SLACK);
+    args.iter().map(move |arg| {
+        let copy = || {
+            let after = next.wrapping_add(arg.len());
+            std::mem::replace(&mut next, after)
+        };
+        arg.as_padded_ptr().unwrap_or_else(copy).cast_mut()
+    })
 }
