@@ -3,9 +3,8 @@
 
 use super::Tile;
 use crate::array::whole;
-use crate::trace::emit_effect;
 use crate::{Comm, Traced, full};
-use ebbtide_ir::{Op, Span, Type};
+use ebbtide_ir::{Span, Type};
 
 /// From `[start, end]` along y, and the same along x.
 pub(super) type Cells = [[isize; 2]; 2];
@@ -125,14 +124,6 @@ impl Halo {
             field
         };
         fields.into_iter().enumerate().map(fill).collect()
-    }
-}
-
-/// Promises that a field which was exchanged holds, in these cells, what this rank computed there.
-#[track_caller]
-pub(super) fn assume_equal(computed: Traced, exchanged: Traced, cells: Cells) {
-    if let Some(cells) = strip(cells, cells) {
-        emit_effect(Op::AssumeEqual(region(computed, cells).into()), &[computed, exchanged]);
     }
 }
 

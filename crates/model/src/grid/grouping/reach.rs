@@ -1,6 +1,6 @@
 //! Boxes of cells, measured from a rank's tile so that they are the same on all ranks.
 
-use crate::grid::halo::{Cells, overlap};
+use crate::grid::halo::Cells;
 use ebbtide_ir::{Inst, Op, Span, Tables, Value};
 
 /// A move along y and x.
@@ -16,10 +16,6 @@ impl Reach {
     pub fn hull(self, other: Self) -> Self {
         let hull = |[a, b]: [isize; 2], [c, d]: [isize; 2]| [a.min(c), b.max(d)];
         Self([0, 1].map(|axis| hull(self.0[axis], other.0[axis])))
-    }
-
-    pub fn overlap(self, other: Self) -> Self {
-        Self(overlap(self.0, other.0))
     }
 
     pub fn contains(self, other: Self) -> bool {

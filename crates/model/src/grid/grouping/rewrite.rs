@@ -8,7 +8,6 @@ use super::period::{Plan, Turns};
 use super::reach::{Geometry, Reach, Shift};
 use super::stencil::{Arg, Kind, Loop, Node};
 use crate::array::whole;
-use crate::grid::halo::assume_equal;
 use crate::trace::{self, emit, emit_as};
 use crate::{Grid, Traced, constant, control, full, select};
 use ebbtide_ir::{Block, Inst, Op, Site, Span, Type, Value};
@@ -46,7 +45,7 @@ pub(super) fn time_loop(inst: Inst, found: &Loop, plan: &Plan, grid: &Grid) {
                 state = writer.step(body, state, later, wanted);
             }
             use_site(inst.site);
-            writer.end_turn(&mut state, steps);
+            writer.end_turn(&mut state, steps.len() as u8);
             [vec![true.into()], state].concat()
         });
         taken += count * steps.len() as u64;
@@ -266,8 +265,7 @@ impl Writer<'_> {
 
     /// Exchanges the state. The arithmetic goes first, so that it makes one kernel, and then the
     /// exchange, so that it travels during the sums, gauges and branches.
-    fn end_turn(&mut self, state: &mut [Traced], wanted: &[Vec<Option<Reach>>]) {
-        let steps = wanted.len() as u8;
+    fn end_turn(&mut self, state: &mut [Traced], steps: u8) {
         let tile = self.wide.halo.tile_cells();
         let slots = self.plan.state.iter();
         let slots =
@@ -282,15 +280,7 @@ impl Writer<'_> {
         work.into_iter().chain(rest.drain(..last.map_or(0, |last| last + 1))).for_each(append);
         let received = self.wide.exchange_cells(&sent, None);
         rest.into_iter().for_each(append);
-        for ((&slot, &cells), field) in slots.into_iter().zip(received) {
-            // The adjoint can then read from the next state what it would have to compute again.
-            let next = self.found.slots[&slot].next;
-            if let Some(computed) = wanted[wanted.len() - 1][next]
-                && self.found.nodes[next].kind == Kind::Exchange
-                && !Reach::TILE.contains(computed)
-            {
-                assume_equal(state[slot], field, computed.overlap(cells).cells(tile));
-            }
+        for ((&slot, _), field) in slots.into_iter().zip(received) {
             state[slot] = field;
         }
     }
