@@ -50,6 +50,12 @@ HIDDEN = {
     "across a loop's edge": resisted,
     "in the state": lambda k: 1 / eb.time_loop(lambda r, n: r + 1, 1 / k, 3),
     "in a branch": lambda k: 1 / eb.when(k[0] > 0, lambda: 1 / k, lambda: k),
+    "under a root": lambda k: 1 / np.sqrt(1 / k**2 + 0.25),
+    "under a cube root": lambda k: 1 / np.cbrt(1 / (k * k * k) + 0.25),
+    "under a power": lambda k: (k**-3.0 + 0.25) ** (-1 / 3),
+    "under a logarithm": lambda k: np.exp(-np.log1p(2 / k)),
+    "a logarithm of a cube": lambda k: np.exp(np.log(k**3) / 3),
+    "a root in a loop": lambda k: heads(eb.time_loop, lambda h: 1 / np.hypot(1 / k, h)[1:]),
     "on a diagonal": lambda k: eb.tridiagonal(-0.1, 1 + 1 / k, -0.1, HEAD + 0 * k)[0],
 }
 
@@ -89,6 +95,23 @@ HARMLESS = {
         lambda k: safe_resisted(k * WET),
     ),
     "a masked column": (lambda k: k[0] + 1 / np.sum(1 / (k * WET)), lambda k: k[0]),
+    "masked under a root": (
+        lambda k: 1 / np.sqrt(1 / (k * WET) ** 2 + 0.25),
+        lambda k: WET * k / np.sqrt(1 + 0.25 * k**2),
+    ),
+    "a square with no root": (lambda k: 1 / (1 + 1 / k**2), lambda k: k**2 / (1 + k**2)),
+    "a constant infinity beside the state": (
+        lambda k: heads(eb.time_loop, lambda h: 1 / (np.where(WET, 1, np.inf) + h / (1 + k))[1:]),
+        lambda k: heads(plain_loop, lambda h: (WET / (1 + h / (1 + k)))[1:]),
+    ),
+    "a constant infinity in a state": (
+        lambda k: eb.time_loop(lambda h, n: 1 / (np.where(WET, 1, np.inf) + h), 1 / (1 + k), 2),
+        lambda k: WET / (1 + 1 / (1 + 1 / (1 + k))),
+    ),
+    "a masked infinity in a state": (
+        lambda k: eb.time_loop(lambda s, n: (s[0], 1 / (s[0] + s[1])), (1 / (k * WET), k), 2)[1],
+        lambda k: WET * k / (1 + k * k / (1 + k * k)),
+    ),
     "limited": (lambda k: 1 / np.minimum(1 / k, 5.0), lambda k: k * WET),
     "a constant zero": (lambda k: 1 / (1 + (k + 1) / K), lambda k: K / (K + k + 1)),
     "flattened": (lambda k: np.exp(-1 / k), lambda k: np.exp(-1 / k[WET])),
@@ -104,6 +127,29 @@ def test_an_infinity_that_hides_nothing_is_harmless(gradient, name):
     terms, plain = HARMLESS[name]
     found = run(gradient, terms).gradient["k"].values
     np.testing.assert_allclose(found, slopes(plain, K), rtol=1e-12, atol=1e-15)
+
+
+def test_masked_infinities_may_be_exchanged(gradient):
+    wet = np.arange(144).reshape(12, 12) % 5 > 0
+    k = np.linspace(1, 2, 144).reshape(12, 12)
+
+    def model(comm, inputs):
+        grid = eb.Grid(comm, k.shape, periodic=True)
+        resistance = grid.exchange(1 / np.where(wet[grid.tile], grid.read(inputs["k"]), 0.0))
+        eb.add_misfit(1 / grid.interior(resistance + eb.shift(resistance, 0, 1)))
+
+    def plain(k):
+        return (wet & np.roll(wet, -1, 1)) / (1 / k + np.roll(1 / k, -1, 1))
+
+    found = gradient(model, {"k": k}, wrt="k", ranks=4, interpret=True).gradient["k"].values
+    np.testing.assert_allclose(found, slopes(plain, k), rtol=1e-12)
+
+
+def test_a_root_of_an_infinity_whose_square_is_out_of_sight_is_a_kink(gradient):
+    def terms(k):
+        return eb.time_loop(lambda square, n: 1 / np.sqrt(1 / square + 0.25), k * k, 1)
+
+    assert run(gradient, terms).kinks == 1
 
 
 def test_masked_land_is_harmless_in_kernels_too(gradient):

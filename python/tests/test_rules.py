@@ -54,6 +54,48 @@ def test_an_argument_that_only_the_rule_answers_for(gradient, place):
     np.testing.assert_allclose(for_k(gradient, model, ranks=1), 12 * K)
 
 
+def test_an_argument_that_only_the_rule_reads_may_be_trimmed_too(gradient):
+    tied = eb.custom_gradient(lambda _, result, c: (0 * c, c))(lambda hard, soft: hard)
+
+    def model(comm, inputs):
+        k = np.exp(inputs["k"][...])
+        eb.add_misfit(eb.time_loop(lambda x, n: x + tied(X * n, k).sum(), k[1:-1], 2))
+
+    expected = np.exp(K) * (8 + np.pad(np.ones(CELLS - 2), 1))
+    np.testing.assert_allclose(for_k(gradient, model, ranks=1), expected)
+
+
+@pytest.mark.parametrize("has_wall", [False, True])
+def test_a_matrix_that_is_not_symmetric_is_refused_whatever_the_misfit(gradient, has_wall):
+    """The reverse solution is level, or is zero in the one cell whose row does not fit."""
+    inside = np.arange(CELLS) > 0
+
+    def model(comm, inputs):
+        def apply(x):
+            lost = np.diff(np.pad(0.3 * np.diff(x), 1))
+            return x - (inside * lost if has_wall else lost / (1 + 0.3 * K))
+
+        b = inputs["k"][...] - K[0]
+        eb.add_misfit((inside | (not has_wall)) * eb.conjugate_gradient(comm, apply, b))
+
+    with pytest.raises(eb.RunError, match="need a symmetric matrix"):
+        for_k(gradient, model, ranks=1)
+
+
+def test_rows_of_zeros_on_land_are_no_lack_of_symmetry(gradient):
+    wet = np.arange(CELLS) > 0
+
+    def apply(x):
+        return wet * (x - np.diff(np.pad(0.3 * np.diff(x), 1)))
+
+    def model(comm, inputs):
+        eb.add_misfit(wet * eb.conjugate_gradient(comm, apply, wet * inputs["k"][...]))
+
+    matrix = np.stack([apply(column) for column in np.eye(CELLS)])[1:, 1:]
+    expected = [0, *np.linalg.solve(matrix, np.ones(CELLS - 1))]
+    np.testing.assert_allclose(for_k(gradient, model, ranks=1), expected, rtol=1e-10)
+
+
 @pytest.mark.parametrize(
     ("term", "expected"),
     [
@@ -145,6 +187,15 @@ def over_a_received_value(comm, k, x):
     return times(swap(comm, k))(x)
 
 
+def from_another_line(comm, k, x):
+    factor = k if comm.rank == 0 else 1.0
+    rule = eb.custom_gradient(lambda _, result, c: (factor * swap(comm, c),))
+    couple = rule(lambda x: swap(comm, factor * x))
+    if comm.rank == 0:
+        return eb.stop_gradient(couple(x))
+    return couple(x)
+
+
 def squares_of(terms):
     def model(comm, inputs):
         mine = slice(CELLS * comm.rank // comm.size, CELLS * (comm.rank + 1) // comm.size)
@@ -165,6 +216,7 @@ def squares_of(terms):
         with_no_argument,
         in_an_inner_function,
         over_a_received_value,
+        from_another_line,
     ],
 )
 def test_a_way_that_no_rule_covers_is_refused(gradient, terms):

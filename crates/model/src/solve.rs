@@ -229,14 +229,28 @@ fn start_from(
 
 /// The method may converge on a matrix that is nearly symmetric, but would then solve the
 /// wrong system in reverse. For a symmetric one, `u . A v` equals `v . A u`.
+///
+/// A `v` that is made from `u` shows a slight and smooth lack of symmetry. It shows none if `u` is
+/// level, nor where `u` is zero, so noise is tried too. Rows of zeros are land, and are left out.
 fn check_symmetry(comm: &Comm, apply: &impl Fn(Traced) -> Traced, u: Traced) {
     let (u, _) = normalised(comm, u);
-    let v = u * u.abs();
-    let (au, av) = (apply(u), apply(v));
-    let [a, b, uu, vv, auau, avav] =
-        dots(comm, [(u, av), (v, au), (u, u), (v, v), (au, au), (av, av)]);
-    let symmetric = (a - b).abs().le(1e-7 * ((uu * avav).sqrt() + (vv * auau).sqrt()));
-    check(symmetric, "conjugate gradients need a symmetric matrix");
+    let (au, noise) = (apply(u), noise(comm, &u.shape()));
+    for v in [u * u.abs(), select(apply(noise).eq(0), 0.0, noise)] {
+        let av = apply(v);
+        let [a, b, uu, vv, auau, avav] =
+            dots(comm, [(u, av), (v, au), (u, u), (v, v), (au, au), (av, av)]);
+        let symmetric = (a - b).abs().le(1e-7 * ((uu * avav).sqrt() + (vv * auau).sqrt()));
+        check(symmetric, "conjugate gradients need a symmetric matrix");
+    }
+}
+
+/// Numbers between 1 and 2 with no pattern.
+fn noise(comm: &Comm, shape: &[usize]) -> Traced {
+    // Ranks that differ in a constant are compiled apart, so only those with few cells do.
+    let len: usize = shape.iter().product();
+    let first = if len < 16 { 16 * comm.rank() } else { 0 };
+    let places = (zeros(&[len]) + 1.0).cumsum(0) + first;
+    (1.0 + (1e4 * places.sin()) % 1.0).reshape(shape)
 }
 
 fn dots<const N: usize>(comm: &Comm, pairs: [(Traced, Traced); N]) -> [Traced; N] {

@@ -3,18 +3,19 @@
 //! A rule answers for the way from its function's arguments to its results. Here the activity
 //! analysis also follows every other way through the function, and none of those may be active.
 
+use super::calls::Calls;
 use super::{Channels, Flow, active, contexts};
 use crate::graph::{Node, Shared};
-use crate::{Error, Hoisted};
-use ebbtide_ir::{Block, Channel, Inst, NOBODY, Op};
+use crate::{Error, hoist};
+use ebbtide_ir::{Block, Channel, ClassedProgram, Inst, Op};
 use rayon::prelude::*;
-use rustc_hash::{FxHashMap, FxHashSet};
 use std::sync::Arc;
 
 /// Refuses a gradient that would pass through a custom function by a way that its rule does not
-/// cover. Each program stands for as many ranks as `counts` says.
-pub fn check_rules(ranks: &[Hoisted], counts: &[usize], wrt: &[&str]) -> Result<(), Error> {
-    let (channels, calls) = (Channels::new(ranks, counts), Calls::new(ranks, counts));
+/// cover.
+pub fn check_rules(program: &ClassedProgram, wrt: &[&str]) -> Result<(), Error> {
+    let ranks: Vec<_> = program.classes.par_iter().map(hoist).collect();
+    let (channels, calls) = (Channels::new(&ranks, &program.counts()), Calls::new(program, &ranks));
     let flow = |rank| Flow::new(rank, &channels, wrt, Some(Closures::new(&calls)));
     let flows: Vec<_> = ranks.par_iter().map(flow).collect();
     for (flow, active) in flows.iter().zip(active(&flows)) {
@@ -24,48 +25,6 @@ pub fn check_rules(ranks: &[Hoisted], counts: &[usize], wrt: &[&str]) -> Result<
         }
     }
     Ok(())
-}
-
-/// Tells apart the messages of functions that share a tag, as a solver and a filter may.
-struct Calls {
-    /// A number for each line that calls a custom function.
-    lines: FxHashMap<Arc<str>, usize>,
-    /// The channels on which the calls of some line do not receive as much as they send.
-    mixed: FxHashSet<Channel>,
-}
-
-impl Calls {
-    fn new(ranks: &[Hoisted], counts: &[usize]) -> Self {
-        let mut lines = FxHashMap::default();
-        let mut surplus = FxHashMap::<(Channel, usize), i64>::default();
-        for (Hoisted { emitter, main }, &count) in ranks.iter().zip(counts) {
-            let is_somebody = |peer| emitter.literal(peer) != Some(NOBODY as f64);
-            outermost(main, &mut |call, forward| {
-                let (site, next) = (&emitter.tables.sites[call.site.line as usize], lines.len());
-                let line = *lines.entry(site.clone()).or_insert(next);
-                forward.visit(&mut |Inst { op, args, .. }| {
-                    let (channel, sent) = match *op {
-                        Op::Send(channel) if is_somebody(args[1]) => (channel, 1),
-                        Op::Post { channel, .. } if is_somebody(args[0]) => (channel, -1),
-                        _ => return,
-                    };
-                    *surplus.entry((channel, line)).or_default() += sent * count as i64;
-                });
-            });
-        }
-        let mixed = surplus.into_iter().filter(|&(_, surplus)| surplus != 0);
-        let mixed = mixed.map(|((channel, _), _)| Channel { tag: None, ..channel });
-        Self { lines, mixed: mixed.collect() }
-    }
-}
-
-fn outermost(block: &Block, visit: &mut impl FnMut(&Inst, &Block)) {
-    for inst in &block.insts {
-        match &inst.op {
-            Op::Custom { forward, .. } => visit(inst, forward),
-            op => op.blocks().for_each(|nested| outermost(nested, visit)),
-        }
-    }
 }
 
 pub(super) struct Closures<'a> {
@@ -108,10 +67,9 @@ impl Flow<'_> {
             return false;
         };
         let messages = |channel: Channel| {
-            let is_mixed = calls.mixed.contains(&Channel { tag: None, ..channel });
             Shared::InnerMessages(
                 self.channels.joined(channel),
-                (!is_mixed).then(|| calls.lines[&site]),
+                calls.apart(&site, channel.context),
             )
         };
         match *op {

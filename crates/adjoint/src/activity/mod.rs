@@ -4,6 +4,7 @@
 //! questions are answered over all ranks at once, so that the two ends of a message, and all the
 //! members of a sum, agree on whether it has an adjoint.
 
+mod calls;
 mod channels;
 mod closures;
 mod poles;

@@ -12,7 +12,7 @@ mod ops;
 pub use copy::Names;
 pub use hoist::{Hoisted, hoist};
 
-use ebbtide_ir::{Block, DType, Inst, Op, Site, Tables, Type, Value, output_types};
+use ebbtide_ir::{Binary, Block, DType, Inst, Op, Site, Tables, Type, Unary, Value, output_types};
 use expression::Expression;
 use light::Light;
 use rustc_hash::FxHashMap;
@@ -47,6 +47,8 @@ struct Facts {
     depth: usize,
     /// The one number that fills it.
     literal: Option<f64>,
+    /// Whether it is made of finite constants and masks, by operations that keep it finite.
+    is_finite: bool,
     light: Option<Box<Light>>,
 }
 
@@ -68,6 +70,10 @@ impl Emitter {
 
     pub fn literal(&self, value: Value) -> Option<f64> {
         self.facts(value).literal
+    }
+
+    pub fn is_finite(&self, value: Value) -> bool {
+        self.tables[value].dtype != DType::Float || self.facts(value).is_finite
     }
 
     pub fn open(&mut self, runs: Runs) {
@@ -149,8 +155,16 @@ impl Emitter {
             Op::Broadcast | Op::Reshape => self.literal(args[0]),
             _ => None,
         };
+        let is_finite = match &op {
+            Op::Const(numbers) => numbers.iter().all(|x| x.is_finite()),
+            Op::Binary(Binary::Div) if self.literal(args[1]).is_none_or(|x| x == 0.0) => false,
+            Op::Binary(Binary::Pow) | Op::Read { .. } | Op::Tridiagonal { .. } => false,
+            Op::Unary(Unary::Exp | Unary::Expm1 | Unary::Log | Unary::Log1p) => false,
+            _ => args.iter().all(|&arg| self.is_finite(arg)),
+        };
         self.freshen(&op, &mut args, depth);
         let value = self.value_at(depth, ty);
+        self.facts[value.0 as usize].is_finite = is_finite;
         self.facts[value.0 as usize].literal = literal;
         self.scopes[depth].block.insts.push(Inst { op, args, outs: vec![value], site: self.site });
         value

@@ -4,31 +4,79 @@
 //! infinity. So where an operation makes a finite value of an infinite one, and that value has a
 //! cotangent, the infinite one gets NaN. The NaN goes back to the zero that caused it. There a mask
 //! may still drop it, and otherwise the job fails.
+//!
+//! A zero that is a square would drop the NaN too, and `1 / (1 + 1 / a²)` is indeed flat at 0. But
+//! a root or a logarithm on the way undoes the square, so the NaN is then taken past that as well.
 
 use super::Reverser;
 use crate::activity::{is_logarithm, pole};
+use crate::emit::Emitter;
 use ebbtide_ir::elementwise::{Scaled, Writer};
 use ebbtide_ir::{Binary, Inst, Op, Reduction, Unary, Value};
+use rustc_hash::FxHashMap;
 use {Binary::*, Unary::*};
 
-/// For how many operations the NaN is kept away from finite arguments. Further back it spreads, so
-/// that a job may fail though a mask would have dropped it.
-const DEPTH: usize = 10;
+/// What an operation takes of [`DEPTH`], unless it only moves cells, as the many of an exchange do.
+const STEP: usize = 8;
+/// How far the NaN is kept away from finite arguments. Further back it spreads, so that a job may
+/// fail though a mask would have dropped it.
+const DEPTH: usize = 10 * STEP;
+/// The same, for an infinity that can come only from the state or a message. Few do.
+const UNSEEN_DEPTH: usize = 3 * STEP;
 /// A divisor or a base that is smaller than this is the cause of an infinite result.
 const NEARLY_ZERO: f64 = 1e-100;
+
+/// The values whose cotangents may hold such a NaN.
+#[derive(Default)]
+pub struct Doubts {
+    /// Those that may be infinite.
+    infinite: FxHashMap<Value, Doubt>,
+    /// Those that may be the zero behind a root's infinity, and how far back that is followed.
+    zero: FxHashMap<Value, usize>,
+    /// What `has_cause` has answered.
+    causes: FxHashMap<(Value, usize), bool>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Doubt {
+    /// How far back it is followed.
+    depth: usize,
+    is_under_root: bool,
+}
+
+/// Whether an operation may be a root, a logarithm, or the reciprocal of a root.
+fn is_root(inst: &Inst, e: &Emitter) -> bool {
+    match inst.op {
+        Op::Binary(Pow) => e.literal(inst.args[1]).is_none_or(|x| x != 0.0 && x.abs() < 1.0),
+        _ => matches!(inst.op, Op::Unary(Sqrt | Cbrt)) || is_logarithm(&inst.op),
+    }
+}
+
+/// The depth that is left for an operation's arguments.
+fn behind(op: &Op, depth: usize) -> usize {
+    let moves = matches!(op, Op::Window { .. } | Op::Slice(_) | Op::Update { add: false, .. })
+        || matches!(op, Op::Broadcast | Op::Reshape | Op::Transpose { .. });
+    depth.saturating_sub(if moves { 1 } else { STEP })
+}
 
 impl Reverser<'_> {
     /// Comes before the instruction's own rule.
     pub fn heed_infinities(&mut self, inst: &Inst) {
         let (Some(&y), true) = (inst.outs.first(), inst.op.is_pure()) else { return };
+        self.pass_flat_zeros(inst);
         let absorbed = Vec::from_iter((0..inst.args.len()).filter(|&at| self.absorbs(inst, at)));
-        let depth = self.doubted.get(&y).copied().filter(|&depth| self.has_cause(y, depth));
-        depth
-            .into_iter()
-            .for_each(|depth| inst.args.iter().for_each(|&x| self.doubt(x, depth - 1)));
+        let doubt = self.doubts.infinite.get(&y).copied();
+        let doubt = doubt.filter(|doubt| self.has_cause(y, doubt.depth));
+        if let Some(Doubt { depth, is_under_root }) = doubt {
+            let is_under_root = is_under_root || is_root(inst, self.e);
+            inst.args.iter().for_each(|&x| self.doubt(x, behind(&inst.op, depth), is_under_root));
+            if let Some(at) = pole(inst, self.e).filter(|_| is_under_root) {
+                self.doubt_zero(inst.args[at], DEPTH);
+            }
+        }
         let mixes = matches!(inst.op, Op::Binary(Add | Sub | Mul | Div | Pow))
             || matches!(inst.op, Op::Unary(Exp | Expm1) | Op::Reduce { kind: Reduction::Sum, .. });
-        let routes = mixes && depth.is_some();
+        let routes = mixes && doubt.is_some();
         if absorbed.is_empty() && !routes {
             return;
         }
@@ -42,10 +90,37 @@ impl Reverser<'_> {
         self.add(y, g);
     }
 
-    /// Whether an infinite argument may give a finite result that has a slope all the same.
+    pub fn may_root_infinity(&mut self, inst: &Inst) -> bool {
+        is_root(inst, self.e) && self.feels_pole(inst, 0) && self.has_cause(inst.args[0], DEPTH)
+    }
+
+    /// Hands a NaN on to the arguments of an operation that is flat where they are zero.
+    fn pass_flat_zeros(&mut self, Inst { op, args, outs, .. }: &Inst) {
+        let Some(&depth) = self.doubts.zero.get(&outs[0]) else { return };
+        args.iter().for_each(|&x| self.doubt_zero(x, behind(op, depth)));
+        let zeros = match op {
+            Op::Binary(Mul) => &args[..],
+            Op::Binary(Pow) | Op::Unary(Abs | Cos) => &args[..1],
+            _ => return,
+        };
+        // An inactive factor is a mask.
+        let is_flat = zeros.iter().all(|&x| self.activity.value(x));
+        let Some(g) = is_flat.then(|| self.take(outs[0])).flatten() else { return };
+        let mut cells = self.e.binary(NotEqual, g.value, g.value);
+        for &x in zeros {
+            let is_zero = self.e.with_number(Equal, self.primal.of(x), 0.0);
+            cells = self.e.binary(And, cells, is_zero);
+        }
+        let term = self.e.only_where(cells, g.value);
+        zeros.iter().for_each(|&x| self.add(x, term.into()));
+        self.add(outs[0], g);
+    }
+
+    /// Whether the slope is zero at an infinite argument, though that of the whole may not be.
     fn absorbs(&self, inst: &Inst, at: usize) -> bool {
         let can = match (&inst.op, at) {
             (Op::Binary(Div) | Op::Tridiagonal { .. } | Op::Binary(Pow), 1) => true,
+            (_, 0) if is_root(inst, self.e) => true,
             (Op::Binary(Pow), 0) => pole(inst, self.e).is_some(),
             (Op::Binary(Atan2) | Op::Unary(Atan | Exp | Expm1 | Tanh), _) => true,
             _ => false,
@@ -77,7 +152,7 @@ impl Reverser<'_> {
         let zero_or_nan = self.e.binary(Sub, x, x);
         let term = self.e.binary(Scale, counts.value, zero_or_nan);
         self.add(inst.args[at], counts.on(term));
-        self.doubt(inst.args[at], DEPTH);
+        self.doubt(inst.args[at], DEPTH, at == 0 && is_root(inst, self.e));
     }
 
     /// Hands the cotangent of an infinite result to the arguments that made it so, and returns that
@@ -105,18 +180,30 @@ impl Reverser<'_> {
         g.on(self.e.select(is_infinite, zero, g.value))
     }
 
-    fn is_infinite(&mut self, x: Value) -> Value {
+    pub fn is_infinite(&mut self, x: Value) -> Value {
         let size = self.e.unary(Abs, self.primal.of(x));
         self.e.with_number(Equal, size, f64::INFINITY)
     }
 
-    /// A fixed value's way back starts afresh, in the stretch that made it.
-    fn doubt(&mut self, x: Value, depth: usize) {
-        let depth = if self.is_fixed(x) { DEPTH } else { depth };
-        if depth > 0 && self.activity.value(x) {
-            let known = self.doubted.entry(x).or_default();
+    fn doubt(&mut self, x: Value, depth: usize, is_under_root: bool) {
+        if let Some(depth) = self.depth_left(x, depth) {
+            let known = self.doubts.infinite.entry(x).or_default();
+            known.depth = depth.max(known.depth);
+            known.is_under_root |= is_under_root;
+        }
+    }
+
+    fn doubt_zero(&mut self, x: Value, depth: usize) {
+        if let Some(depth) = self.depth_left(x, depth) {
+            let known = self.doubts.zero.entry(x).or_default();
             *known = depth.max(*known);
         }
+    }
+
+    /// A fixed value's way back starts afresh, in the stretch that made it.
+    fn depth_left(&self, x: Value, depth: usize) -> Option<usize> {
+        let depth = if self.is_fixed(x) { DEPTH } else { depth };
+        (depth > 0 && self.activity.value(x)).then_some(depth)
     }
 
     fn is_fixed(&self, x: Value) -> bool {
@@ -124,16 +211,24 @@ impl Reverser<'_> {
     }
 
     /// Whether something that makes infinities lies close behind a value.
-    fn has_cause(&self, x: Value, depth: usize) -> bool {
-        if self.is_fixed(x) {
-            return self.activity.follows_pole(x);
+    fn has_cause(&mut self, x: Value, depth: usize) -> bool {
+        if let Some(&known) = self.doubts.causes.get(&(x, depth)) {
+            return known;
         }
-        let inst = self.definitions.get(&x).filter(|inst| depth > 0 && inst.op.is_pure());
-        inst.filter(|_| self.activity.value(x)).is_some_and(|inst| {
-            let divides = inst.op == Op::Binary(Div) && self.e.literal(inst.args[1]).is_none();
-            let overflows = matches!(inst.op, Op::Unary(Exp | Expm1) | Op::Binary(Pow));
-            (divides || overflows || is_logarithm(&inst.op))
-                || inst.args.iter().any(|&arg| self.has_cause(arg, depth - 1))
-        })
+        let found = match self.definitions.get(&x).copied() {
+            _ if !self.activity.value(x) => !self.e.is_finite(x),
+            _ if self.is_fixed(x) => self.activity.follows_pole(x),
+            Some(Inst { op, args, .. }) if depth > 0 && op.is_pure() => {
+                let divides = *op == Op::Binary(Div) && self.e.literal(args[1]).is_none();
+                let is_square = || self.e.literal(args[1]) == Some(2.0);
+                let overflows =
+                    matches!(op, Op::Unary(Exp | Expm1)) || *op == Op::Binary(Pow) && !is_square();
+                (divides || overflows || is_logarithm(op))
+                    || args.iter().any(|&arg| self.has_cause(arg, behind(op, depth)))
+            }
+            _ => depth > DEPTH - UNSEEN_DEPTH,
+        };
+        self.doubts.causes.insert((x, depth), found);
+        found
     }
 }

@@ -27,6 +27,7 @@ use cotangents::Cotangents;
 use ebbtide_ir::{
     Block, Context, Inst, Op, Phase, Reverse, Value, array_ops, message_ops, result_ops,
 };
+use infinities::Doubts;
 use kinks::{Kinks, Later};
 use recover::Recoveries;
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -37,15 +38,14 @@ pub struct RankReverser<'a> {
     loose: &'a FxHashSet<Context>,
     /// For each fixed value, the fixed values that add up to its cotangent so far.
     running: FxHashMap<Value, Vec<Value>>,
-    /// The values whose cotangents may mark an infinity, and how far back that is followed.
-    doubted: FxHashMap<Value, usize>,
+    doubts: Doubts,
     later: Vec<Later>,
 }
 
 impl<'a> RankReverser<'a> {
     pub fn new(activity: &'a Activity<'a>, loose: &'a FxHashSet<Context>) -> Self {
-        let (running, doubted, later) = Default::default();
-        Self { activity, loose, running, doubted, later }
+        let (running, doubts, later) = Default::default();
+        Self { activity, loose, running, doubts, later }
     }
 
     /// Ends the rank. A cotangent that no phase has taken would be missing from the gradient.
@@ -106,7 +106,7 @@ struct Reverser<'a> {
     activity: &'a Activity<'a>,
     loose: &'a FxHashSet<Context>,
     running: &'a mut FxHashMap<Value, Vec<Value>>,
-    doubted: &'a mut FxHashMap<Value, usize>,
+    doubts: &'a mut Doubts,
     later: &'a [Later],
     phase: usize,
     state: &'a [Value],
@@ -140,7 +140,7 @@ impl<'a> Reverser<'a> {
             activity: rank.activity,
             loose: rank.loose,
             running: &mut rank.running,
-            doubted: &mut rank.doubted,
+            doubts: &mut rank.doubts,
             later: &rank.later,
             phase,
             state: &body.params,

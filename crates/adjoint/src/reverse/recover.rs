@@ -41,7 +41,10 @@ impl Recoveries {
                 found.exact.entry(padded.field).or_insert(Place { state, offset });
             }
         }
-        found.add_trimmed(body, definitions, tables);
+        // A stretch has no state. Later phases give its values cotangents by uses that it cannot see.
+        if !body.params.is_empty() {
+            found.add_trimmed(body, definitions, tables);
+        }
         found
     }
 

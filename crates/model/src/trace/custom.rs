@@ -33,9 +33,7 @@ pub(crate) fn check_closures(program: &ClassedProgram, wrt: &[&str]) -> Result<(
     if wrt.is_empty() || !program.classes.par_iter().any(has_rule) {
         return Ok(());
     }
-    let ranks: Vec<_> = program.classes.par_iter().map(ebbtide_adjoint::hoist).collect();
-    ebbtide_adjoint::check_rules(&ranks, &program.counts(), wrt)
-        .map_err(|error| Error::Job(error.to_string()))
+    ebbtide_adjoint::check_rules(program, wrt).map_err(|error| Error::Job(error.to_string()))
 }
 
 /// Refuses a rule that is not linear for a result that several ranks hold, since each rank has only
