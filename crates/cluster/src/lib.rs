@@ -74,9 +74,15 @@ pub struct NodeOptions {
     /// The memory to give to jobs [default: four fifths of what is free]
     #[arg(long, value_name = "SIZE")]
     pub memory: Option<bytesize::ByteSize>,
+    // Gains a port that nobody can take during the start, and the reason for a failed one; neither
+    // was measured. Off, since a node that is started by hand has no parent to give it a listener.
+    // `up` and the embedded cluster turn it on. It has no journal entry.
     /// Takes its listener from standard input, and says on standard output how its start went
     #[arg(long, hide = true)]
     pub managed: bool,
+    // Gains a cluster that needs no operator; the gain was not measured. Off, since a real node
+    // must outlive its clients. A client that is given no cluster turns it on. See journal/outside-
+    // the-sweeps.md.
     /// Stops with the last of its clients
     #[arg(long, hide = true)]
     pub embedded: bool,

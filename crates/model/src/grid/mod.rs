@@ -28,6 +28,10 @@ pub struct GridOptions<'a> {
     pub halo: usize,
     /// Whether y and x wrap round.
     pub periodic: [bool; 2],
+    // Gains tiles that shrink to their water: by a count of vectors, the Salish Sea has 44% of the
+    // work of its flooded grid on 512 ranks. Off, since only the model knows that its water does
+    // not depend on inland cells. Turn it on for a grid with much land. See journal/tiles-on-a-
+    // coast.md.
     /// Marks the cells that matter. Land further than `halo` from them may then belong to no rank.
     /// So that the tiling does not show, an exchanged field holds zero there, and all land is left
     /// out of sums and extremes, and is NaN in records.

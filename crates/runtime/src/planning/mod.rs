@@ -66,6 +66,9 @@ pub struct Options {
     pub max_recompute: f64,
     /// Whether pure stretches become compiled kernels. The bits are the same either way.
     pub compiled: bool,
+    // Gains fewer repeated steps; that gain was not measured by itself. Off, since on one machine
+    // fresh memory is priced at 1.5 ns a byte, and can cost more than a repeat. A job's lead turns
+    // it on for several machines. See journal/schedules.md.
     /// Whether messages will cross a network. A repeated step then costs far more than its
     /// arithmetic, so the plan uses all the memory that it may.
     pub networked: bool,
