@@ -124,11 +124,12 @@ class Storm:
             for address in self.addresses:
                 step(address)
 
-    def rage(self, rounds, record):
+    def rage(self, rounds, most, record):
         hurts = [self.power, self.stop, self.pause, self.empty_disk, self.old_disk, self.drain]
         plan = [(hurt, role) for hurt in hurts for role in ("leader", "used_cores")]
         plan.append((self.blackout, "leader"))
-        for hurt, role in [step for _ in range(rounds) for step in self.dice.sample(plan, 13)]:
+        steps = [step for _ in range(rounds) for step in self.dice.sample(plan, 13)]
+        for hurt, role in steps[:most]:
             time.sleep(CALM_S)
             kind = "destroy" if hurt in (self.empty_disk, self.old_disk) else hurt.__name__
             address, start = self.choose(role), time.time()
@@ -161,6 +162,7 @@ def main():
     parser.add_argument("folder", type=Path, help="a new one, for the nodes and the record")
     parser.add_argument("--seed", type=int, default=0, help="orders the faults and the requests")
     parser.add_argument("--rounds", type=int, default=1, help="each takes about five minutes")
+    parser.add_argument("--faults", type=int, help="stops after so many")
     given = parser.parse_args()
     folder, seed = given.folder.absolute(), given.seed
     if folder.exists():
@@ -178,7 +180,7 @@ def main():
         with ThreadPoolExecutor() as beside, faults.open("w") as record:
             clients = [beside.submit(load.run, seed), beside.submit(storm.tenants.run, seed)]
             try:
-                storm.rage(given.rounds, record)
+                storm.rage(given.rounds, given.faults, record)
             finally:
                 load.stop()
                 storm.tenants.stopping.set()

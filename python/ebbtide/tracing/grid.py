@@ -48,6 +48,7 @@ class Grid:
         if wet is not None:
             wet = native_input(wet) if isinstance(wet, Input) else (np.asarray(wet) > 0).ravel()
         wraps = (periodic, periodic) if isinstance(periodic, bool) else periodic
+        self._renews = exchange_every is not None
         self._grid = _native.Grid(comm._comm, self.shape, halo, wraps, wet, exchange_every)
         #: This rank's rows and columns, as slices of a global field.
         self.tile = self.tile_of(comm.rank)
@@ -97,7 +98,8 @@ class Grid:
         def body(flat: Any, n: Array) -> Any:
             return trace_step(loop, step, None, [*flat, n], steps)[:-1]
 
-        return loop.end(self._grid.time_loop(count_of(steps, "steps"), leaves(state), body))
+        last = self._grid.time_loop(count_of(steps, "steps"), leaves(state), body)
+        return loop.end(last, renews=self._renews)
 
     def at(self, padded: Any, *, y: int = 0, x: int = 0) -> Array:
         """For each cell of the tile, a padded field's value `y` rows and `x` columns on."""

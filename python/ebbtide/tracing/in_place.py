@@ -194,8 +194,10 @@ class LoopState:
 
         return result if _native.tentatively(with_copies) else body()
 
-    def end(self, flat: Sequence[Any]) -> Any:
-        """The last state."""
+    def end(self, flat: Sequence[Any], *, renews: bool = False) -> Any:
+        """The last state. A loop that `renews` halos changes even what its body has kept."""
+        if renews:
+            self._followed, self._kept = self._followed + self._kept, []
         write([(original, entries(original)) for original in self._followed])
         last = rebuild(self.start, flat, self._followed, self._kept)
         write([(original, entries(original) | spoiled) for original, spoiled in self._spoiled])
