@@ -128,3 +128,16 @@ def counter(comm, inputs):
 
     eb.default_wrt("x")
     eb.time_loop(step, inputs["x"][comm.rank], steps=int(inputs["steps"]))
+
+
+def rod_by_hand(comm, inputs):
+    """Trades its own halos. With a `leak`, every rank loses heat at its end in the first step."""
+
+    def step(t, n):
+        east, west = (comm.rank + 1) % comm.size, (comm.rank - 1) % comm.size
+        t = t + 1e-4 * (np.concatenate([comm.sendrecv(t[-1:], east, west), t[:-1]]) - np.sin(t))
+        t = t.at[0].multiply(1 - inputs["leak"] * (n == 0))
+        eb.add_misfit(np.where(n == 1, t**2, 0.0))
+        return 0.9999 * t
+
+    eb.add_misfit(eb.time_loop(step, share(comm, inputs["x"]), int(inputs["steps"])) ** 2)

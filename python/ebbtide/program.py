@@ -84,6 +84,9 @@ def trace(
     with a run on fewer ranks in every job. `compare=False` saves that run, and its results say so.
     """
     program = traced(model, Dataset(inputs), ranks, wrt=())
+    # `compare=False` saves the time and memory that journal/proved-or-compared.md lists. It is not
+    # the default because a mistake may act only on some inputs. It suits timing a job, and a model
+    # whose answer is known to depend on the ranks by more than the comparison allows.
     return program if compare else TracedModel(program._program.uncompared())
 
 

@@ -2,6 +2,7 @@
 
 import json
 import os
+import warnings
 from functools import cached_property
 from types import SimpleNamespace
 from typing import TYPE_CHECKING, Any
@@ -33,6 +34,10 @@ class Result(Summarised):
         self.stats = SimpleNamespace(**json.loads(outcome.stats))
         #: The model, inputs and version that made it.
         self.provenance: dict[str, Any] = json.loads(outcome.provenance(inputs.path))
+        #: Whether it is proved to be the answer of one rank, or was compared, or neither.
+        self.rank_check: str = self.provenance["rank_check"]
+        if self.rank_check.startswith("not compared, since a check failed"):
+            warnings.warn(f"this result is {self.rank_check}", stacklevel=4)
 
     def __repr__(self) -> str:
         return str(self._outcome)

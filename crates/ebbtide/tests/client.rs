@@ -35,7 +35,7 @@ fn patiently(_: &Progress) -> ControlFlow<()> {
 fn computes_and_checks_a_gradient() {
     let ((client, _dir), problem) = (embedded(), decay(4, 20).unwrap());
     let outcome = client.gradient(&problem, &options(), &mut patiently).unwrap();
-    assert_eq!((outcome.stats.steps, outcome.stats.reused), (2 * 20, false));
+    assert_eq!((outcome.stats.steps, outcome.stats.reused), (20, false));
     assert!((outcome.misfit * 20.1 - 1.0).abs() < 1e-13);
     for slope in &outcome.gradient["start"].elements {
         assert!((slope * 201.0 * 201.0 - 1.0).abs() < 1e-11);

@@ -7,16 +7,19 @@ use crate::trace::{self, Mark, emit_as, emit_effect};
 use ebbtide_ir::{Op, Pick, check_output_name};
 
 /// Adds every element to the job's misfit. The ranks' terms add up to what one rank would add, or
-/// the model is refused. So a global sum or a prior that all ranks add counts once.
+/// the job fails. So a global sum or a prior that all ranks add counts once.
 #[track_caller]
 pub fn add_misfit(x: impl Into<Traced>) {
     emit_effect(Op::AddMisfit, &[x.into()]);
 }
 
 /// Adds a term as it is, though other ranks hold the same numbers or it changes with their count.
+/// The job is then not compared with one rank.
 #[track_caller]
 pub fn add_own_misfit(x: impl Into<Traced>) {
     let x = x.into();
+    // This is not the default because nothing then shows the answer to be right. It is for a term
+    // with no counterpart on one rank. It saves the comparison: see journal/proved-or-compared.md.
     add_misfit(trace::mark(emit_as(Op::Reshape, &[x], &x.ty()), Mark::Own));
 }
 

@@ -1,7 +1,7 @@
 //! Holds a job's answer against that of its reference, which is the same model on fewer ranks.
 
 use crate::{ModelFailure, Outcome, Tensor};
-use ebbtide_ir::{Rank, RankCount, Reference, outputs_text};
+use ebbtide_ir::{ExactSum, Rank, RankCount, Reference, outputs_text};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -23,10 +23,27 @@ pub struct Compared {
     pub(crate) advice: Arc<str>,
 }
 
+/// What a rank has of the reference's run, beside its gradients and outputs.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Tally {
+    pub misfit: ExactSum,
+    pub steps: u64,
+    /// The first. It ends nothing, since a right model may lack the room to run on fewer ranks.
+    pub failed_check: Option<ModelFailure>,
+}
+
+impl Tally {
+    pub fn merge(&mut self, other: &Self) {
+        self.misfit.merge(&other.misfit);
+        self.steps = self.steps.max(other.steps);
+        self.failed_check = self.failed_check.take().or_else(|| other.failed_check.clone());
+    }
+}
+
 /// The reference's answer, as it is merged.
 pub(crate) struct Comparison {
     pub plan: Compared,
-    pub misfit: f64,
+    pub tally: Tally,
     pub gradients: BTreeMap<Arc<str>, Tensor>,
     /// By input, the sum of the norms of the ranks' parts of the job's gradient, which may cancel.
     pub parts: BTreeMap<Arc<str>, f64>,
@@ -44,7 +61,12 @@ impl Comparison {
         };
         let others = Vec::from_iter(job.outputs.keys().filter(differs).cloned());
         let count = RankCount(self.plan.ranks as usize);
-        job.rank_check = match self.judge(job, ranks)? {
+        let verdict = self.judge(job, ranks);
+        if let (Err(_), Some(failure)) = (&verdict, &self.tally.failed_check) {
+            job.rank_check = Some(format!("not compared, since a check failed: {failure}"));
+            return Ok(());
+        }
+        job.rank_check = match verdict? {
             Some(why) => Some(format!("undecided: {why}")),
             None if others.is_empty() => None,
             None => Some(format!(
@@ -73,7 +95,7 @@ impl Comparison {
             Err(ModelFailure { message, rank: Rank(0), step: None, site: None })
         };
 
-        let (found, wanted) = (job.misfit, self.misfit);
+        let (found, wanted) = (job.misfit, self.tally.misfit.round());
         let misfit = found.abs().max(wanted.abs());
         // A misfit of squares is rounded as its residuals are, which are about its root.
         let rounding = RESIDUE + ROUNDING * misfit.sqrt();

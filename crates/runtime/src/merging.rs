@@ -4,7 +4,7 @@
 //! depend on which ranks share a machine. Instead a share is cut into parcels, whose ids put them in
 //! that order wherever they come from. Whoever merges them holds only the result and a few parcels.
 
-use crate::comparison::{Comparison, norm};
+use crate::comparison::{Comparison, Tally, norm};
 use crate::rank::{Contribution, Entry};
 use crate::{Error, ModelFailure, Outcome, Plan, Share, Tensor};
 use ebbtide_ir::{ExactSum, Rank, Reference, add_selected, write_selected};
@@ -106,12 +106,14 @@ impl Merger {
             return Err(Error::Machine("the workers' shares do not hold every rank once".into()));
         }
 
-        let mut misfits = <[ExactSum; 2]>::default();
+        let (mut misfit, mut reference) = (ExactSum::default(), Tally::default());
         for contribution in &ranks {
-            misfits.iter_mut().zip(&contribution.misfits).for_each(|(sum, part)| sum.merge(part));
+            misfit.merge(&contribution.misfit);
+            reference.merge(&contribution.reference);
             outcome.kinks += contribution.kinks;
         }
-        outcome.misfit = misfits[0].round();
+        outcome.misfit = misfit.round();
+        outcome.statistics.steps = outcome.statistics.steps.saturating_sub(reference.steps);
         if !outcome.misfit.is_finite() {
             return Err(overflow("the misfit"));
         }
@@ -128,7 +130,7 @@ impl Merger {
         }
         let comparison = plan.compared.clone().map(|plan| {
             let (gradients, parts) = (outcome.gradients.clone(), BTreeMap::new());
-            Comparison { plan, misfit: misfits[1].round(), gradients, parts }
+            Comparison { plan, tally: reference, gradients, parts }
         });
         let (mut rows, mut shapes) = (BTreeMap::new(), BTreeMap::new());
         for (name, output) in &plan.outputs {

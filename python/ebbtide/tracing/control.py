@@ -180,11 +180,14 @@ def custom_gradient(reverse: Callable[..., Any]) -> Callable[[Callable[..., Any]
 
 def add_misfit(x: Any, *, own: bool = False) -> None:
     """Adds every element to the job's misfit, exactly. The ranks' terms add up to what one rank
-    would add, or the model is refused. So a global sum or a prior that all ranks add counts once.
+    would add, or the job fails. So a global sum or a prior that all ranks add counts once.
 
     With `own`, `x` counts as it is, though other ranks hold the same numbers or it changes with
-    their count.
+    their count. The job is then not compared with one rank.
     """
+    # `own` allows a term that has no counterpart on one rank, such as an ensemble member's. It is
+    # off because nothing then shows the answer to be right. Turn it on only for such a term. What
+    # it saves is the comparison: see journal/proved-or-compared.md.
     _native.add_misfit(x, own)
 
 

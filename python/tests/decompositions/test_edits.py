@@ -109,6 +109,8 @@ def test_water_beside_land_keeps_its_derivative(gradient, slope, level, ranks):
 
 
 EXTREMES = {
+    "of_two": lambda comm, x: comm.allreduce(np.maximum(x.max(), (x / 2).max()), eb.MAX),
+    "stacked": lambda comm, x: comm.allreduce(np.stack([(3 - x).max(), x.max()]), eb.MAX)[1],
     "max": lambda comm, x: comm.allreduce(x.max(), eb.MAX),
     "min": lambda comm, x: -comm.allreduce((-x).min(), eb.MIN),
     "of_a_function": lambda comm, x: 4 / comm.allreduce(4 / x.max(), eb.MIN),
@@ -125,6 +127,15 @@ def test_tied_elements_share_equally_on_any_ranks(gradient, extreme, ranks):
     is_tied = np.random.default_rng(0).random((6, 6)) < 0.3
     result = gradient(model, {"x": 1.0 + is_tied}, wrt="x", ranks=ranks, interpret=True)
     np.testing.assert_allclose(result.gradient["x"], is_tied / is_tied.sum(), rtol=1e-14)
+
+
+@pytest.mark.xfail(strict=True, raises=eb.RunError, reason="a wait cannot share out a derivative")
+def test_tied_elements_share_equally_without_blocking(gradient):
+    def model(comm, inputs):
+        eb.add_misfit(comm.iallreduce(inputs["x"][share(comm)].max(), eb.MAX).wait())
+
+    result = gradient(model, {"x": np.ones(24)}, wrt="x", ranks=2, interpret=True)
+    np.testing.assert_allclose(result.gradient["x"], 1 / 24)
 
 
 def test_a_rank_may_have_no_gauges_to_weigh(forward):

@@ -177,13 +177,26 @@ def test_a_budget_covers_the_comparison(gradient):
         gradient(rod(), inputs, wrt="k", ranks=16, memory="16MiB", interpret=True)
 
 
+def test_a_model_may_lack_the_room_to_run_on_one_rank(gradient):
+    def model(comm, inputs):
+        x = inputs["x"][...]
+        is_mine = np.floor(x * comm.size) == comm.rank
+        eb.check(is_mine.sum() <= 12, "too many drifters on one rank")
+        eb.add_misfit(np.where(is_mine & (np.cumsum(is_mine) <= 12), x**2, 0.0))
+
+    with pytest.warns(UserWarning, match="not compared"):
+        result = gradient(model, INPUTS, wrt="x", ranks=4, interpret=True)
+    np.testing.assert_allclose(result.gradient["x"], 2 * INPUTS["x"])
+    assert result.rank_check.startswith("not compared") and "too many" in result.rank_check
+
+
 def test_both_runs_may_stop_early(gradient):
     def model(comm, inputs):
         x = inputs["x"][share(comm)]
         eb.add_misfit(eb.time_loop(lambda x, n: 2 * x, x, 1000, until=lambda x: comm.sum(x) > 200))
 
     result = gradient(model, {"x": np.ones(24)}, wrt="x", ranks=4)
-    assert (result.misfit, result.provenance["rank_check"]) == (16 * 24, COMPARED)
+    assert (result.misfit, result.rank_check, result.stats.steps) == (16 * 24, COMPARED, 4)
 
 
 def test_a_saved_program_is_compared_on_the_inputs_of_each_job(gradient, cluster, tmp_path):

@@ -4,22 +4,20 @@
 //! however `x` is divided, each rank's share must be in proportion to its count of them.
 
 use super::Comm;
-use crate::trace::{self, Mark};
-use crate::{Traced, constant, custom, index, select, stack};
-use ebbtide_ir::{DType, Op, Reduction};
-use rustc_hash::FxHashSet;
+use crate::trace::{self, Mark, emit_as};
+use crate::{Traced, constant, custom, index, select, stack, zeros};
+use ebbtide_ir::DType::{self, Float};
+use ebbtide_ir::{Binary, Op, Reduction, Type, Value};
+use rustc_hash::{FxHashMap, FxHashSet};
 
 impl Comm {
     /// Gives `find(x)`, which is the least or the greatest of the ranks' `x`.
     #[track_caller]
     pub(super) fn sharing_ties(&self, x: Traced, find: impl FnOnce(Traced) -> Traced) -> Traced {
-        let source = own_extreme(x);
+        let (own, links) = (x, from_extremes(x));
         custom(x, find, |x, found, cotangent| {
             trace::mark(constant(DType::Bool, &[0], &[0.0]), Mark::ExactRule);
-            let count = source.map_or(1.into(), |(among, axis, extreme)| {
-                among.eq(extreme).sum_along(axis as isize).reshape(&x.shape())
-            });
-            let count = select(x.eq(found), count, 0).cast(DType::Float);
+            let count = select(x.eq(found), count_ties(own, &links), 0).cast(Float);
             let totals = self.add_up(stack(&[cotangent, count], 0));
             let [cotangent, all] = [0, 1].map(|row| totals.get(index![row]));
             select(count.gt(0), cotangent * (count / all), 0.0)
@@ -27,27 +25,53 @@ impl Comm {
     }
 }
 
-/// If `x` is a function of one extreme of the rank's, element by element: the array that it was
-/// taken from, the axis, and the extreme.
+/// An operation, its arguments and its result.
+type Link = (Op, Vec<Traced>, Traced);
+
+/// What leads to `x` from the rank's own extremes, element by element, in the program's order.
 #[track_caller]
-fn own_extreme(x: Traced) -> Option<(Traced, usize, Traced)> {
-    let (mut open, size, mut found) = (FxHashSet::from_iter([x.value()?]), x.size(), Vec::new());
+fn from_extremes(x: Traced) -> Vec<Link> {
+    let (mut open, size, mut links) = (FxHashSet::from_iter(x.value()), x.size(), Vec::new());
     trace::with(|recorder| {
         let blocks = recorder.builder.open_blocks();
         for inst in blocks.iter().flat_map(|insts| insts.iter()).rev() {
-            let Some(&out) = inst.outs.first().filter(|&out| open.remove(out)) else { continue };
-            match inst.op {
-                _ if recorder.builder.type_of(out).elements() != size => {}
-                Op::Reduce { kind: Reduction::Min | Reduction::Max, axis } => {
-                    found.push((recorder.handle(inst.args[0]), axis, recorder.handle(out)));
-                }
-                Op::Unary(_) | Op::Binary(_) | Op::Reshape => open.extend(&inst.args),
-                _ => {}
-            }
             if open.is_empty() {
                 break;
             }
+            let Some(&out) = inst.outs.first().filter(|&out| open.remove(out)) else { continue };
+            match inst.op {
+                _ if recorder.builder.type_of(out).elements() > size => continue,
+                Op::Reduce { kind: Reduction::Min | Reduction::Max, .. } => {}
+                Op::Unary(_) | Op::Binary(_) => open.extend(&inst.args),
+                Op::Reshape | Op::Window { .. } | Op::Update { .. } => open.extend(&inst.args),
+                _ => continue,
+            }
+            let args = inst.args.iter().map(|&arg| recorder.handle(arg)).collect();
+            links.push((inst.op.clone(), args, recorder.handle(out)));
         }
     });
-    found.pop().filter(|_| found.is_empty())
+    links.reverse();
+    links
+}
+
+/// For each element of `x`, how many of the rank's elements it stands for.
+#[track_caller]
+fn count_ties(x: Traced, links: &[Link]) -> Traced {
+    let mut counts = FxHashMap::<Option<Value>, Traced>::default();
+    for (op, args, out) in links {
+        let count = |arg: &Traced| counts.get(&arg.value()).copied();
+        let of_args = args.iter().map(|arg| count(arg).unwrap_or_else(|| zeros(&arg.shape())));
+        let found = match op {
+            &Op::Reduce { axis, .. } => args[0].eq(*out).sum_along(axis as isize),
+            _ if args.iter().all(|arg| count(arg).is_none()) => continue,
+            Op::Binary(Binary::Min | Binary::Max) => {
+                let chosen = of_args.zip(args).map(|(count, arg)| select(arg.eq(*out), count, 0));
+                chosen.fold(zeros(&out.shape()), |sum, count| sum + count)
+            }
+            Op::Unary(_) | Op::Binary(_) => of_args.fold(zeros(&out.shape()), |a, b| a + b),
+            _ => emit_as(op.clone(), &Vec::from_iter(of_args), &Type::new(Float, &out.shape())),
+        };
+        counts.insert(out.value(), found.cast(Float).reshape(&out.shape()));
+    }
+    counts.get(&x.value()).map_or(1.into(), |&count| select(count.gt(0), count, 1))
 }

@@ -23,8 +23,8 @@ pub struct Entry {
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Ledger {
-    /// The job's own, and its reference's.
-    pub misfits: [ExactSum; 2],
+    pub misfit: ExactSum,
+    pub reference: crate::comparison::Tally,
     pub kinks: u64,
     writes: u64,
     open: Vec<Option<Entry>>,

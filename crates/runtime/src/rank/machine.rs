@@ -235,12 +235,20 @@ impl Machine {
                 Kind::Write(target) => self.write(*target, args, site)?,
                 Kind::AddMisfit => {
                     self.require_finite(args[0], "the misfit", site)?;
-                    let run = usize::from(self.around.plan.is_reference(self.step.number));
-                    self.ledger.misfits[run].add_slice(&self.slots[args[0]]);
+                    let misfit = match self.around.plan.is_reference(self.step.number) {
+                        true => &mut self.ledger.reference.misfit,
+                        false => &mut self.ledger.misfit,
+                    };
+                    misfit.add_slice(&self.slots[args[0]]);
                 }
                 Kind::Check(message) => {
                     if slots[args[0]].contains(&0.0) {
-                        return Poll::Ready(Err(self.failure(message, site)));
+                        if !self.around.plan.is_reference(self.step.number) {
+                            return Poll::Ready(Err(self.failure(message, site)));
+                        } else if self.ledger.reference.failed_check.is_none() {
+                            let failure = self.place(message.to_string(), site);
+                            self.ledger.reference.failed_check = Some(failure);
+                        }
                     }
                 }
                 Kind::CountKinks if self.around.plan.is_reference(self.step.number) => {}

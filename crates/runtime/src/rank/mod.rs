@@ -74,8 +74,8 @@ impl Counters {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Contribution {
     pub rank: Rank,
-    /// The job's own, and its reference's.
-    pub misfits: [ExactSum; 2],
+    pub misfit: ExactSum,
+    pub(crate) reference: crate::comparison::Tally,
     pub kinks: u64,
     pub targets: Vec<Target>,
     /// In the order of their last writes.
@@ -170,8 +170,9 @@ pub async fn run(
     // Rows that come back from disk belong to the job's result.
     match ended.and_then(|()| Ok(unmetered(|| machine.ledger.entries(&*around.disk))?)) {
         Ok(entries) => {
-            let Machine { rank, ledger: Ledger { misfits, kinks, .. }, targets, .. } = machine;
-            contribution = Some(Contribution { rank, misfits, kinks, targets, entries });
+            let Machine { rank, ledger: Ledger { misfit, reference, kinks, .. }, targets, .. } =
+                machine;
+            contribution = Some(Contribution { rank, misfit, reference, kinks, targets, entries });
         }
         Err(Stop::Halted) => {}
         Err(Stop::Fault(error)) => around.scheduler.halt(*error),

@@ -249,6 +249,9 @@ impl Timeline {
         if let Step { in_loop: Some(_), pass, .. } = self.machine.step {
             let count = &self.counters().steps[pass as usize];
             count.store(count.load(Relaxed) + plan.stride, Relaxed);
+            if pass == Pass::First && self.machine.around.plan.is_reference(plan.offset) {
+                self.machine.ledger.reference.steps += plan.stride;
+            }
             if self.machine.link.0.is_offline() {
                 self.counters().offline_steps.fetch_add(plan.stride, Relaxed);
             }
