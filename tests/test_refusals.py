@@ -1,9 +1,11 @@
 """What cannot run is refused before it runs or waits, through every interface."""
 
 import re
+import resource
 
 import numpy as np
 import pytest
+from by_hand import await_up
 from cases import FRUGAL, coastal, endless
 from harness import MODELS, ask, ebbtide, eventually, finish, start
 
@@ -81,3 +83,19 @@ def test_a_possible_job_queues_and_a_saved_one_needs_no_budget(busy):
     waiting.cancel()
     saved = eb.gradient("coastal", coastal(seed=40), ranks=2, memory="10KiB", cluster=busy)
     assert saved.stats.reused
+
+
+def test_a_job_that_could_not_be_planned_once_is_refused_the_next_time(node):
+    process = node("desk", "127.0.0.1:0", memory="1GiB")
+    await_up("desk", 1)
+    hog = eb.submit("coastal", endless(), ranks=1, cluster="desk", **FRUGAL)
+    eventually(lambda: hog.status().forward_steps, "the job to run")
+    options = {"ranks": 2, "memory": "10KiB", "cluster": "desk"}
+
+    # A worker that inherits so small a stack dies as it starts.
+    usual = resource.prlimit(process.pid, resource.RLIMIT_STACK)
+    resource.prlimit(process.pid, resource.RLIMIT_STACK, (4096, usual[1]))
+    eb.submit("coastal", coastal(seed=1), **options).cancel()
+    resource.prlimit(process.pid, resource.RLIMIT_STACK, usual)
+    with pytest.raises(eb.Refused, match="is too small"):
+        eb.submit("coastal", coastal(seed=2), **options)

@@ -11,7 +11,7 @@ use ebbtide_protocol::{Error, Result, Spec, wire};
 use ebbtide_runtime::Error::Refused;
 use ebbtide_runtime::Options;
 use ebbtide_store::{Blob, Hash};
-use ebbtide_worker::{Order, Room};
+use ebbtide_worker::{Event, Order, Room};
 use futures::future::OptionFuture;
 use std::collections::VecDeque;
 use std::sync::Mutex;
@@ -24,7 +24,7 @@ const PASSES_KEPT: usize = 1000;
 
 pub struct Screening {
     turns: Semaphore,
-    /// A calibration or an ensemble asks about the same again and again.
+    /// A calibration or an ensemble asks about the same again and again. A doubt is not kept.
     passed: Mutex<VecDeque<(Hash, u64)>>,
 }
 
@@ -76,30 +76,26 @@ impl Node {
             let _turn = turns.acquire().await;
             if let Some(known) = passed_as() {
                 result_bytes = known;
-                return None;
+                return Ok(());
             }
-            let plan = async {
-                let (job, keeping) = Entries { node: self, spec, program }.compiled().await?;
-                result_bytes = job.result_bytes;
-                let order = Order::Screen(job.summary, Room { options, seats });
-                let mut worker = WorkerProcess::start(&*self.host, order)?;
-                // The job's lead will then find it in the store.
-                let (answer, _) = futures::join!(worker.answer(), OptionFuture::from(keeping));
-                answer
-            };
-            match plan.await {
-                Err(EpochError::Fatal(refusal @ (Error::Refused(_) | Error::Job(Refused(_))))) => {
-                    Some(refusal)
-                }
-                _ => None,
+            let (job, keeping) = Entries { node: self, spec, program }.compiled().await?;
+            result_bytes = job.result_bytes;
+            let order = Order::Screen(job.summary, Room { options, seats });
+            let mut worker = WorkerProcess::start(&*self.host, order)?;
+            // The job's lead will then find it in the store.
+            let (answer, _) = futures::join!(worker.answer(), OptionFuture::from(keeping));
+            if let Event::Screened = answer? {
+                let mut passed = passed.lock().unwrap();
+                passed.truncate(PASSES_KEPT - 1);
+                passed.push_front((terms, result_bytes));
             }
+            Ok(())
         };
-        if let Ok(Some(refusal)) = timeout(SCREENING_PATIENCE, verdict).await {
-            return Err(refusal);
+        match timeout(SCREENING_PATIENCE, verdict).await {
+            Ok(Err(EpochError::Fatal(refusal @ (Error::Refused(_) | Error::Job(Refused(_)))))) => {
+                Err(refusal)
+            }
+            _ => Ok(result_bytes),
         }
-        let mut passed = passed.lock().unwrap();
-        passed.truncate(PASSES_KEPT - 1);
-        passed.push_front((terms, result_bytes));
-        Ok(result_bytes)
     }
 }

@@ -57,6 +57,8 @@ pub trait Transport: Send + Sync {
     fn flush_ripe(&self) {
         self.flush();
     }
+    /// Holds up a sending rank's thread while too much is unsent, unless the exchange has halted.
+    fn await_room(&self) {}
     /// Whether bytes reach the worker so cheaply that packing them would only cost time.
     fn is_near(&self, _to: Worker) -> bool {
         false
@@ -250,6 +252,8 @@ impl Exchange {
         }
         let Message { header, payload, .. } = message;
         self.queue(worker, &Frame::Message { destination, header }, &payload);
+        drop(payload);
+        self.transport.iter().for_each(|transport| transport.await_room());
         true
     }
 
@@ -286,6 +290,10 @@ impl Exchange {
 
     pub(crate) fn flush_now(&self) {
         self.transport.iter().for_each(|transport| transport.flush());
+    }
+
+    pub(crate) fn has_halted(&self) -> bool {
+        self.halted.load(SeqCst)
     }
 
     fn halt(&self, halt: Halt) {

@@ -6,6 +6,9 @@
 //!
 //! A packet can cost as much as several kilobytes, so ranks that send at about the same time share
 //! one write.
+//!
+//! Queues hold copies, which no rank is charged for. So a sender waits while they are too long.
+//! That cannot deadlock, since the other end reads whatever its ranks are doing.
 
 mod switchboard;
 mod wire;
@@ -14,7 +17,7 @@ use crate::{Exchange, Transport, Worker, lock};
 use rustls::pki_types::ServerName;
 use std::io;
 use std::net::{SocketAddr, TcpListener};
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 use std::sync::{Arc, Mutex, OnceLock, Weak};
 use std::time::{Duration, Instant};
 use switchboard::Switchboard;
@@ -23,6 +26,8 @@ use wire::Wire;
 /// A queue is ripe once it is this old, or this long.
 const LINGER: Duration = Duration::from_micros(100);
 const RIPE_BYTES: usize = 48 << 10;
+/// What a worker's queues may hold together, beside one message for each thread.
+const UNSENT_BYTES: usize = 8 << 20;
 
 pub struct Config {
     /// A connection from any other job or epoch is refused.
@@ -51,6 +56,8 @@ struct Shared {
     unwritten: Mutex<Vec<(Worker, Instant)>>,
     /// Spares idle threads that lock.
     has_unwritten: AtomicBool,
+    /// What was unsent when it was last counted, and all that has been queued since.
+    most_unsent: AtomicUsize,
     to_dial: Mutex<Vec<Worker>>,
     exchange: OnceLock<Weak<Exchange>>,
     waker: mio::Waker,
@@ -76,6 +83,7 @@ impl Network {
             links: config.peers.iter().map(link).collect(),
             unwritten: Mutex::default(),
             has_unwritten: AtomicBool::new(false),
+            most_unsent: AtomicUsize::new(0),
             to_dial: Mutex::default(),
             exchange: OnceLock::new(),
             waker: mio::Waker::new(poll.registry(), switchboard::WAKER)?,
@@ -104,6 +112,7 @@ impl Transport for Network {
         let mut queue = lock(&self.0.link(to).queue);
         let before = queue.len();
         write(&mut queue);
+        self.0.most_unsent.fetch_add(queue.len() - before, SeqCst);
         let is_long = queue.len() >= RIPE_BYTES;
         if before == 0 || (is_long && before < RIPE_BYTES) {
             let ripe = Instant::now() + if is_long { Duration::ZERO } else { LINGER };
@@ -120,6 +129,19 @@ impl Transport for Network {
 
     fn flush_ripe(&self) {
         self.0.write(|ripe| ripe <= Instant::now());
+    }
+
+    fn await_room(&self) {
+        let Shared { links, most_unsent, exchange, .. } = &*self.0;
+        let is_running = || exchange.get().and_then(Weak::upgrade).is_some_and(|e| !e.has_halted());
+        while most_unsent.load(SeqCst) > UNSENT_BYTES && is_running() {
+            self.flush();
+            let unsent = links.iter().map(Link::unsent_bytes).sum();
+            most_unsent.store(unsent, SeqCst);
+            if unsent > UNSENT_BYTES {
+                std::thread::sleep(2 * LINGER);
+            }
+        }
     }
 
     fn is_near(&self, to: Worker) -> bool {
@@ -159,6 +181,11 @@ impl Shared {
 }
 
 impl Link {
+    fn unsent_bytes(&self) -> usize {
+        let queued = lock(&self.queue).len();
+        queued + self.wire.get().map_or(0, |wire| wire.taken_bytes())
+    }
+
     /// Writes as much as the socket takes. Returns whether there is a connection.
     fn write(&self) -> bool {
         // A broken socket also fails its next read, which is where it gets reported.

@@ -4,7 +4,7 @@
 //! frames flow. If two workers call each other at once, the lower leaves the higher's call
 //! unanswered, and the higher hangs up when it answers the lower's.
 
-use super::wire::{BATCH_BYTES, Wire};
+use super::wire::{BATCH_BYTES, Wire, empty};
 use super::{Config, Shared};
 use crate::frame::{PING, PROTOCOL_VERSION};
 use crate::{Exchange, Fault, Worker, lock};
@@ -250,7 +250,7 @@ impl Switchboard {
             let taken = exchange.upgrade().map_or(all, |alive| alive.receive(peer, &call.received));
             call.received.drain(..taken);
             if taken == all {
-                call.received.shrink_to(2 * BATCH_BYTES);
+                empty(&mut call.received);
             }
         }
     }

@@ -6,7 +6,7 @@ use std::io::{self, ErrorKind, Read, Write};
 use std::os::fd::AsRawFd;
 use std::sync::Mutex;
 
-/// How much is encrypted ahead of the socket, and how large an idle buffer may stay.
+/// How much is encrypted ahead of the socket. An idle buffer may stay twice as large.
 pub(super) const BATCH_BYTES: usize = 256 << 10;
 
 pub(super) struct Wire {
@@ -39,6 +39,11 @@ impl Wire {
         lock(&self.state).tls.peer_certificates().is_some()
     }
 
+    /// What it holds of the queue's bytes, which go only when all are written.
+    pub fn taken_bytes(&self) -> usize {
+        lock(&self.state).taken.len()
+    }
+
     /// Empties `queue` into the socket, until that would block.
     pub fn write(&self, queue: &Mutex<Vec<u8>>) -> io::Result<()> {
         let State { tls, taken, encrypted } = &mut *lock(&self.state);
@@ -52,8 +57,7 @@ impl Wire {
             }
             if *encrypted == taken.len() {
                 *encrypted = 0;
-                taken.clear();
-                taken.shrink_to(BATCH_BYTES);
+                empty(taken);
                 std::mem::swap(taken, &mut lock(queue));
             }
             match tls.writer().write(&taken[*encrypted..])? {
@@ -82,6 +86,14 @@ impl Wire {
             tls.reader().read_exact(&mut plain[start..])?;
         }
         Ok(count)
+    }
+}
+
+/// A large buffer is freed whole. Shrinking it would leave a hole that is just too small for the next.
+pub(super) fn empty(buffer: &mut Vec<u8>) {
+    buffer.clear();
+    if buffer.capacity() > 2 * BATCH_BYTES {
+        *buffer = Vec::new();
     }
 }
 

@@ -258,3 +258,25 @@ fn a_worker_of_another_job_epoch_or_cluster_is_refused() {
         fault(sockets, || panic!("messages got through"));
     }
 }
+
+#[test]
+fn a_sender_waits_for_a_worker_that_reads_nothing_until_the_link_has_failed() {
+    const MIB: usize = 1 << 20;
+    let (mut sockets, deaf) = (sockets(2), TcpListener::bind("127.0.0.1:0").unwrap());
+    (sockets[0].peers[1], sockets[0].stall) =
+        (deaf.local_addr().unwrap(), Duration::from_millis(500));
+    let network = Network::new(sockets.swap_remove(0)).unwrap();
+    let alarm = Arc::new(Alarm { ranks: Vec::new(), halt: Mutex::default() });
+    let exchange = Exchange::new(apart(2), alarm.clone(), Some(network.clone()));
+    network.start(&exchange);
+    let (mut rank, sent) = (Rank::new(&exchange, 0), std::cell::Cell::new(0));
+    let flood = first_pass(&mut rank, async |rank| {
+        while sent.get() < 64 && alarm.halt.lock().unwrap().is_none() {
+            rank.send(1, 0, &vec![1.0; MIB / 8]).await;
+            sent.update(|sent| sent + 1);
+        }
+    });
+    _ = std::pin::pin!(flood).poll(&mut Context::from_waker(Waker::noop()));
+    assert_eq!(sent.get(), 8);
+    assert!(matches!(*alarm.halt.lock().unwrap(), Some(Halt::Fault(Fault::Link { .. }))));
+}

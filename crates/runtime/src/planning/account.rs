@@ -22,6 +22,8 @@ const ENVELOPE_BYTES: f64 = 192.0;
 const LIVE_COPIES: f64 = 2.0;
 /// How many steps' payloads a rank may also have as a link packed them, to keep.
 const PACKED_STEPS: f64 = 2.0;
+/// A link copies a message whole. So much of that copy is among the buffers of its worker.
+const BUFFERED_BYTES: f64 = (1 << 20) as f64;
 
 /// Sizes are kept as floats, so that an absurd program saturates and is refused.
 #[derive(Serialize, Deserialize)]
@@ -30,6 +32,8 @@ pub struct Account {
     constant: f64,
     /// The most that comes in during one step of a loop, and during all the other phases together.
     incoming: [f64; 2],
+    /// The same for one step whose messages all stay until it has ended, as they do to be kept.
+    whole_step: f64,
     backlog: Backlog,
     /// The most that a step leaves open in sums for its lagging block.
     lagging_sums: f64,
@@ -56,8 +60,9 @@ impl Account {
             values.iter().map(|&value| sizes.bytes(tables, value) as f64).sum::<f64>()
         };
         let mut account = Self {
-            constant: lasting(sweeps, &code, sizes),
+            constant: lasting(sweeps, &code, sizes) + link_copies(sweeps, sizes),
             incoming: [0.0; 2],
+            whole_step: 0.0,
             backlog,
             lagging_sums: 0.0,
             phases: Vec::new(),
@@ -101,22 +106,27 @@ impl Account {
                 own.reverse = fixed(&lowered.pass) + working;
                 account.constant += kept;
                 checkpoint = checkpoint.max(fixed(&lowered.pass) + state + adjoint);
-                blocks.extend([&reverse.start, &reverse.step]);
+                blocks.extend([&reverse.again, &reverse.start, &reverse.step]);
                 events = events
                     .max(worst(&phase.first, false, &|inst| f64::from(inst.op.communicates())));
             }
             let full = |inst: &Inst| arriving(inst, tables, sizes);
-            let arriving = |block| bounded.arriving(block, ENVELOPE_BYTES, &full);
+            let arriving = |block| bounded.arriving(block, true, ENVELOPE_BYTES, &full);
             let incoming = blocks.into_iter().map(arriving).fold(0.0, f64::max);
             match is_loop {
-                true => account.incoming[0] = account.incoming[0].max(incoming),
+                true => {
+                    let whole = bounded.arriving(&phase.first, false, ENVELOPE_BYTES, &full);
+                    account.incoming[0] = account.incoming[0].max(incoming);
+                    account.whole_step = account.whole_step.max(whole).max(incoming);
+                }
                 false => account.incoming[1] += incoming,
             }
             account.phases.push(own);
         }
         account.constant += checkpoint;
         if events > 0.0 {
-            account.constant += RECORD_BYTES as f64 + events * EVENT_BYTES as f64;
+            // A durable checkpoint holds the chapter that was being written.
+            account.constant += 1.5 * RECORD_BYTES as f64 + events * EVENT_BYTES as f64;
         }
         account
     }
@@ -146,27 +156,28 @@ impl Account {
 
     /// What it takes to keep payloads on disk.
     pub fn keeping_bytes(&self, windows: Windows) -> f64 {
-        Keeping::rank_bytes(windows.reverse, self.step_bytes())
+        Keeping::rank_bytes(windows.reverse, self.whole_step)
     }
 
     pub fn needs(&self, windows: Windows, keeps_payloads: bool) -> Vec<Need> {
         let (Backlog { forward, reverse }, [each, once]) = (self.backlog(windows), self.incoming);
-        let [lag, mut first, mut back] =
-            [windows.lag, windows.first, windows.reverse].map(f64::from);
+        let [lag, first, back] = [windows.lag, windows.first, windows.reverse].map(f64::from);
+        let mut in_flight = [first * each, back * each];
         let backlog = self.lasting_copies() * forward + LIVE_COPIES * reverse;
         let mut always = self.constant + once + backlog;
         if keeps_payloads {
             // A turn under way then also holds what it will keep, or in reverse the messages of a
             // step that is repeated early.
-            (first, back) = (2.0 * first + PACKED_STEPS, 2.0 * back);
+            in_flight[0] += (first + PACKED_STEPS) * self.whole_step;
+            in_flight[1] += back * self.whole_step;
             always += self.keeping_bytes(windows);
         }
         // Far above any machine, and low enough that sums over ranks and phases cannot overflow.
         let whole = |bytes: f64| bytes.min((1u64 << 60) as f64) as u64;
         let need = |phase: &PhaseAccount| Need {
-            first: whole(always + first * each + phase.first + lag * phase.deferred),
+            first: whole(always + in_flight[0] + phase.first + lag * phase.deferred),
             reverse: if phase.reverse > 0.0 {
-                whole(always + back * each + phase.reverse)
+                whole(always + in_flight[1] + phase.reverse)
             } else {
                 0
             },
@@ -226,6 +237,25 @@ fn lasting(sweeps: &Sweeps, code: &RankCode, sizes: &Sizes) -> f64 {
     }
     // A page of closed rows, the same as bytes, and a checkpoint's older page.
     total + longest_row.map_or(0.0, |row| 3.0 * LOG_BYTES as f64 + 2.0 * row)
+}
+
+/// What links hold of the longest message that the rank sends, and of the longest that it receives.
+fn link_copies(sweeps: &Sweeps, sizes: &Sizes) -> f64 {
+    let mut longest = [0, 0];
+    for phase in &sweeps.phases {
+        let reverse = phase.reverse.iter().flat_map(|reverse| [&reverse.start, &reverse.step]);
+        for block in reverse.chain([&phase.first]) {
+            block.visit(&mut |inst| {
+                let (way, payload) = match inst.op {
+                    Op::Send(_) | Op::SendAdjoint => (0, inst.args[0]),
+                    Op::Wait(_) | Op::ReceiveAdjoint => (1, inst.outs[0]),
+                    _ => return,
+                };
+                longest[way] = sizes.bytes(&sweeps.tables, payload).max(longest[way]);
+            });
+        }
+    }
+    longest.iter().map(|&bytes| (bytes as f64 - BUFFERED_BYTES).max(0.0)).sum()
 }
 
 /// What an instruction takes out of the rank's mail.

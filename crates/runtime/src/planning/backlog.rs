@@ -3,8 +3,11 @@
 //! Tags and conditions may depend on data, so this is an estimate. The run holds each rank to it,
 //! and to whatever the budget leaves besides.
 
+mod lateness;
+
 use super::account::worst;
 use super::bounds::payload_bytes;
+use super::occasions::Transfer;
 use crate::code::Sizes;
 use ebbtide_comm::Reserve;
 use ebbtide_ir::{Block, ClassedProgram, Context, DType, Inst, Op, RankProgram, Tables, Value};
@@ -49,8 +52,17 @@ pub fn backlogs(program: &ClassedProgram, sizes: &Sizes) -> Vec<Backlog> {
     let mut highest = Piles::default();
     piles.iter().for_each(|piles| merge(&mut highest, piles, f64::max));
 
-    let backlog = |(rank, piles): (&Survey, &Piles)| {
-        let forward = piles.values().map(|pile| pile.bytes).sum();
+    let mut foreseen = vec![<[Piles; 2]>::default(); ranks.len()];
+    let lateness = lateness::foresee(program, |class, send| ranks[class].sent_bytes(send));
+    for (member, lateness) in program.ranks.iter().zip(lateness) {
+        for (way, piles) in foreseen[member.class as usize].iter_mut().enumerate() {
+            merge(piles, &lateness.iter().map(|(&at, both)| (at, both[way])).collect(), f64::max);
+        }
+    }
+
+    let total = |piles: &Piles| piles.values().map(|pile| pile.bytes).sum::<f64>();
+    let backlog = |((rank, piles), [mut late, mut early]): ((&Survey, &Piles), [Piles; 2])| {
+        merge(&mut late, piles, f64::max);
         // What is received late is answered early, and the answer waits where the message began.
         let (mut answers, mut summed) = (Piles::default(), FxHashSet::default());
         let mut reverse = 0.0;
@@ -67,13 +79,14 @@ pub fn backlogs(program: &ClassedProgram, sizes: &Sizes) -> Vec<Backlog> {
         });
         for (context, answers) in answers {
             let of_one_step = rank.bounded_bytes(context, answers, rank.longest_stride());
-            reverse += answers.bytes.min(of_one_step.max(highest[&context].bytes));
+            let bytes = &mut early.entry(context).or_default().bytes;
+            *bytes = bytes.max(answers.bytes.min(of_one_step.max(highest[&context].bytes)));
         }
-        let [forward, reverse] =
-            [forward, reverse].map(|b| if b > 0.0 { b + SPARE_BYTES } else { b });
+        let [forward, reverse] = [total(&late), reverse + total(&early)]
+            .map(|b| if b > 0.0 { b + SPARE_BYTES } else { b });
         Backlog { forward, reverse }
     };
-    ranks.iter().zip(&piles).map(backlog).collect()
+    ranks.iter().zip(&piles).zip(foreseen).map(backlog).collect()
 }
 
 fn merge(into: &mut Piles, piles: &Piles, combine: fn(f64, f64) -> f64) {
@@ -133,6 +146,14 @@ impl<'a> Survey<'a> {
 
     fn message_bytes(&self, payload: Value) -> f64 {
         Reserve::message_bytes(self.sizes.room(self.tables[payload].elements())) as f64
+    }
+
+    fn sent_bytes(&self, &Transfer { inst, count, .. }: &Transfer) -> f64 {
+        let Op::Send(channel) = inst.op else { return 0.0 };
+        let bound = self.tables.bounds.get(&channel.context).map(|&elements| elements as usize);
+        let limits = bound.into_iter().chain(count.map(|count| count as usize));
+        let elements = limits.fold(self.tables[inst.args[0]].elements(), usize::min);
+        Reserve::message_bytes(self.sizes.room(elements)) as f64
     }
 
     /// What is left of a pile by the model's bound, if it is all from so many of the model's steps.

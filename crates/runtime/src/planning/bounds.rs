@@ -35,20 +35,26 @@ impl<'a> Bounded<'a> {
     }
 
     /// The most that a block takes out of the mail, if each instruction takes up to `full` bytes, of
-    /// which `envelope` are not its payload's.
-    pub fn arriving(&self, block: &Block, envelope: f64, full: &impl Fn(&Inst) -> f64) -> f64 {
+    /// which `envelope` are not its payload's. See [`worst`] for `at_once`.
+    pub fn arriving(
+        &self,
+        block: &Block,
+        at_once: bool,
+        envelope: f64,
+        full: &impl Fn(&Inst) -> f64,
+    ) -> f64 {
         let mut allowances = FxHashSet::default();
         block.visit(&mut |inst| allowances.extend(self.allowance(inst)));
         let unbounded = |inst: &Inst| if self.allowance(inst).is_some() { 0.0 } else { full(inst) };
-        let mut bytes = worst(block, true, &unbounded);
+        let mut bytes = worst(block, at_once, &unbounded);
         // Whole numbers, so their order does not matter.
         for allowance @ (context, ..) in allowances {
             let share = |inst: &Inst| f64::from(self.allowance(inst) == Some(allowance));
-            let count = worst(block, true, &share);
+            let count = worst(block, at_once, &share);
             let most = count * envelope + payload_bytes(count, self.sweeps.tables.bounds[&context]);
-            bytes += worst(block, true, &|inst| share(inst) * full(inst)).min(most);
+            bytes += worst(block, at_once, &|inst| share(inst) * full(inst)).min(most);
         }
-        bytes.min(worst(block, true, full))
+        bytes.min(worst(block, at_once, full))
     }
 
     /// Its context, its step within the stride, and whether it is a cotangent's.

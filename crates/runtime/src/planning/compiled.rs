@@ -2,7 +2,7 @@
 
 use super::account::{self, Account};
 use super::cost::StepCosts;
-use super::{Goal, Graph, Output, ResultSize, backlog, gathers, windows};
+use super::{Goal, Graph, Output, ResultSize, backlog, gathers, limits, windows};
 use crate::code::Sizes;
 use crate::{Compared, Error};
 use ebbtide_comm::{Gather, MOST_STEPS};
@@ -54,6 +54,7 @@ impl CompiledJob {
     /// `fuses` is [`Options::compiled`](super::Options::compiled).
     pub fn new(program: &ClassedProgram, goal: &Goal, fuses: bool) -> Result<Self, Error> {
         program.verify().map_err(Error::invalid)?;
+        program.classes.iter().try_for_each(limits::check)?;
         let wrt = wrt(program, goal)?;
         let (inputs, compared) = (program.inputs.clone(), compared(program));
         let aliases = wrt.iter().filter(|_| compared.is_some()).map(|name| Reference::alias(name));

@@ -9,6 +9,7 @@ mod cost;
 mod forecast;
 mod gathers;
 mod graph;
+mod limits;
 mod machine;
 mod occasions;
 pub(crate) mod partition;

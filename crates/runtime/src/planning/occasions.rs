@@ -8,26 +8,45 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 /// The most steps that are tried, for all of a job's guards together. Later ones count as unknown.
-const TRIED_STEPS: u64 = 1 << 26;
+pub const TRIED_STEPS: u64 = 1 << 26;
 /// How many are tried at once, as the elements of one array.
 const BATCH: usize = 4096;
 /// A longer chain of arithmetic counts as unknown, which bounds the recursion.
 const DEEPEST: u32 = 64;
+/// A peer that takes more conditions to select counts as unknown.
+const MOST_CHOICES: usize = 8;
+/// An inner loop that may take more turns counts as one that data ends.
+const TRIED_TURNS: u64 = 1 << 16;
 
 /// The conditions under which an instruction runs in a step of its phase.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Guard {
-    steps: u64,
-    stride: u32,
-    /// Each with the value that it must have.
-    conditions: Vec<(Formula, bool)>,
+    pub steps: u64,
+    pub stride: u32,
+    pub conditions: Conditions,
+    /// How often it runs in a step in which they hold: at least, and at most.
+    pub turns: [u64; 2],
     /// Whether data has a say too, in a branch, an inner loop or the end of the time loop.
     is_uncertain: bool,
 }
 
+/// Each with the value that it must have.
+pub type Conditions = Vec<(Formula, bool)>;
+
+/// A send or a wait, in those steps in which it has one peer.
+pub struct Transfer<'a> {
+    pub phase: usize,
+    pub inst: &'a Inst,
+    pub guard: Guard,
+    /// As the class has it, if it is known.
+    pub peer: Option<f64>,
+    /// Of a send's elements, if it is known.
+    pub count: Option<f64>,
+}
+
 /// A function of the step's number. Ranks that trace the same one give equal formulas.
 #[derive(Clone)]
-struct Formula(Arc<Term>);
+pub struct Formula(Arc<Term>);
 
 struct Term {
     fingerprint: [u8; 32],
@@ -89,6 +108,51 @@ impl Formula {
         known.insert(*fingerprint, values.clone());
         Some(values)
     }
+
+    fn constant(&self) -> Option<f64> {
+        let values = || self.values(&Array::scalar(0.0), &mut Values::default());
+        self.0.is_constant.then(values)?.map(|values| values[0])
+    }
+
+    /// The constants that it selects from, each with the guard under which it does.
+    fn choices(&self, guard: Guard) -> Vec<(Guard, Option<f64>)> {
+        match (&self.0.op, &self.0.args[..]) {
+            (Op::Select, [condition, a, b]) if guard.conditions.len() < MOST_CHOICES => {
+                let branch = |(formula, value): (&Self, bool)| {
+                    let mut inner = guard.clone();
+                    inner.conditions.push((condition.clone(), value));
+                    formula.choices(inner)
+                };
+                [(a, true), (b, false)].into_iter().flat_map(branch).collect()
+            }
+            _ => vec![(guard, self.constant())],
+        }
+    }
+}
+
+/// Some steps in a row.
+pub struct Batch {
+    numbers: Array,
+    known: Values,
+}
+
+impl Batch {
+    pub fn len(&self) -> usize {
+        self.numbers.len()
+    }
+
+    /// For each step, whether the conditions must hold, and whether they may.
+    pub fn holds(&mut self, conditions: &[(Formula, bool)]) -> Vec<[bool; 2]> {
+        let mut all = vec![[true; 2]; self.len()];
+        for (formula, wanted) in conditions {
+            let values = formula.values(&self.numbers, &mut self.known);
+            for (i, [must, may]) in all.iter_mut().enumerate() {
+                let holds = values.as_ref().map(|values| (values[i] != 0.0) == *wanted);
+                (*must, *may) = (*must && holds == Some(true), *may && holds != Some(false));
+            }
+        }
+        all
+    }
 }
 
 struct Walk<'a, F> {
@@ -100,31 +164,39 @@ struct Walk<'a, F> {
 
 impl<'a, F: Fn(&Inst) -> bool> Walk<'a, F> {
     fn inst(&mut self, inst: &'a Inst, phase: usize, guard: &Guard) {
-        let uncertain = || Guard { is_uncertain: true, ..guard.clone() };
         match &inst.op {
             Op::When { then, otherwise } => {
                 for (block, value) in [(then, true), (otherwise, false)] {
                     let mut inner = guard.clone();
                     match self.formulas.get(&inst.args[0]) {
                         Some(formula) => inner.conditions.push((formula.clone(), value)),
-                        None => inner.is_uncertain = true,
+                        None => (inner.is_uncertain, inner.turns[0]) = (true, 0),
                     }
                     self.block(block, phase, &inner);
                 }
             }
-            Op::Repeat { body, .. } => self.block(body, phase, &uncertain()),
-            Op::Custom { forward, .. } => self.block(forward, phase, guard),
-            Op::Const(_) | Op::Step | Op::Unary(_) | Op::Binary(_) | Op::Select => {
-                let formula = self.formula(inst);
-                self.formulas.extend(formula.map(|formula| (inst.outs[0], formula)));
+            &Op::Repeat { most, ref body } => {
+                let own = self.turns(inst.args[0], most, body).map_or([0, most], |n| [n; 2]);
+                let turns = [0, 1].map(|i| guard.turns[i].saturating_mul(own[i]));
+                self.block(body, phase, &Guard { turns, is_uncertain: true, ..guard.clone() });
             }
+            Op::Custom { forward, .. } => self.block(forward, phase, guard),
             _ if (self.is_wanted)(inst) => self.found.push((phase, inst, guard.clone())),
-            _ => {}
+            _ => self.learn(inst),
         }
     }
 
     fn block(&mut self, block: &'a Block, phase: usize, guard: &Guard) {
         block.insts.iter().for_each(|inst| self.inst(inst, phase, guard));
+    }
+}
+
+impl<'a, F> Walk<'a, F> {
+    fn learn(&mut self, inst: &Inst) {
+        if let Op::Const(_) | Op::Step | Op::Unary(_) | Op::Binary(_) | Op::Select = inst.op {
+            let formula = self.formula(inst);
+            self.formulas.extend(formula.map(|formula| (inst.outs[0], formula)));
+        }
     }
 
     fn formula(&self, inst: &Inst) -> Option<Formula> {
@@ -141,21 +213,82 @@ impl<'a, F: Fn(&Inst) -> bool> Walk<'a, F> {
     }
 
     fn is_always_true(&self, value: Value) -> bool {
-        let Some(formula) = self.formulas.get(&value).filter(|f| f.0.is_constant) else {
-            return false;
-        };
-        formula.values(&Array::scalar(0.0), &mut Values::default()).is_some_and(|x| x[0] != 0.0)
+        self.constant(value).is_some_and(|x| x != 0.0)
+    }
+
+    fn constant(&self, value: Value) -> Option<f64> {
+        self.formulas.get(&value)?.constant()
+    }
+
+    /// Those of an inner loop whose test reads nothing but its index.
+    fn turns(&self, begins: Value, most: u64, body: &'a Block) -> Option<u64> {
+        if !self.is_always_true(begins) || most > TRIED_TURNS {
+            return None;
+        }
+        let outer = body.captures().into_iter().filter(|&value| self.constant(value).is_some());
+        let formulas = outer.map(|value| (value, self.formulas[&value].clone())).collect();
+        let mut inner = Walk { tables: self.tables, is_wanted: (), formulas, found: Vec::new() };
+        // The index stands in for the step's number, which is then unknown.
+        let (op, outs) = (Op::Step, vec![body.params[0]]);
+        inner.learn(&Inst { op, args: Vec::new(), outs, site: Default::default() });
+        body.insts.iter().filter(|inst| inst.op != Op::Step).for_each(|inst| inner.learn(inst));
+        let ends = [(inner.formulas.get(&body.results[0])?.clone(), false)];
+        let mut each = Guard::batches(most, 1).flat_map(|mut batch| batch.holds(&ends));
+        each.position(|[must, _]| must).map(|last| last as u64 + 1)
     }
 }
 
 impl Guard {
     /// The wanted instructions, each with its phase. Stretches and time loops take turns as phases.
     pub fn of_each(
-        RankProgram { main, tables }: &RankProgram,
+        rank: &RankProgram,
         is_wanted: impl Fn(&Inst) -> bool,
     ) -> Vec<(usize, &Inst, Self)> {
+        Self::walk(rank, is_wanted).found
+    }
+
+    pub fn of_transfers(rank: &RankProgram) -> Vec<Transfer<'_>> {
+        let is_wanted =
+            |inst: &Inst| matches!(inst.op, Op::Send(_) | Op::Post { .. } | Op::Wait(_));
+        let (walk, mut transfers) = (Self::walk(rank, is_wanted), Vec::new());
+        let mut sources = FxHashMap::default();
+        for &(phase, inst, ref guard) in &walk.found {
+            let (peer, count) = match inst.op {
+                Op::Send(_) => (Some(inst.args[1]), walk.constant(inst.args[3])),
+                // A wait in a later phase would read the source's formula at other steps.
+                Op::Wait(_) => (sources.get(&(phase, inst.args[0])).copied(), None),
+                _ => {
+                    sources.insert((phase, inst.outs[0]), inst.args[0]);
+                    continue;
+                }
+            };
+            let choices = match peer.and_then(|peer| walk.formulas.get(&peer)) {
+                Some(formula) => formula.choices(guard.clone()),
+                None => vec![(guard.clone(), None)],
+            };
+            let transfer = |(guard, peer)| Transfer { phase, inst, guard, peer, count };
+            transfers.extend(choices.into_iter().map(transfer));
+        }
+        transfers
+    }
+
+    /// The first `steps` of a loop.
+    pub fn batches(steps: u64, stride: u64) -> impl Iterator<Item = Batch> {
+        (0..steps).step_by(BATCH).map(move |first| {
+            let mut numbers = Array::filled(BATCH.min((steps - first) as usize), 0.0);
+            let each = numbers.make_mut().iter_mut().zip(first..);
+            each.for_each(|(number, n)| *number = (n * stride) as f64);
+            Batch { numbers, known: Values::default() }
+        })
+    }
+
+    fn walk<F: Fn(&Inst) -> bool>(
+        RankProgram { main, tables }: &RankProgram,
+        is_wanted: F,
+    ) -> Walk<'_, F> {
         let mut walk = Walk { tables, is_wanted, formulas: Default::default(), found: Vec::new() };
-        let once = Self { steps: 1, stride: 1, conditions: Vec::new(), is_uncertain: false };
+        let (conditions, turns) = (Vec::new(), [1; 2]);
+        let once = Self { steps: 1, stride: 1, conditions, turns, is_uncertain: false };
         let mut phase = 0;
         for inst in &main.insts {
             let &Op::TimeLoop { steps, stride, ref body } = &inst.op else {
@@ -168,7 +301,7 @@ impl Guard {
             walk.found[before..].iter_mut().for_each(|(.., guard)| guard.is_uncertain |= may_stop);
             phase += 2;
         }
-        walk.found
+        walk
     }
 }
 
@@ -199,24 +332,12 @@ fn count(guards: &BTreeSet<Guard>, tried: u64) -> [f64; 2] {
     }
     let tried = tried.min(steps);
     let mut counts = [0, steps - tried];
-    for first in (0..tried).step_by(BATCH) {
-        let len = BATCH.min((tried - first) as usize);
-        let mut numbers = Array::filled(len, 0.0);
-        let each = numbers.make_mut().iter_mut().zip(first..);
-        each.for_each(|(number, n)| *number = (n * u64::from(stride)) as f64);
-        let (mut known, mut any) = (Values::default(), vec![[false; 2]; len]);
+    for mut batch in Guard::batches(tried, stride.into()) {
+        let mut any = vec![[false; 2]; batch.len()];
         for guard in guards {
-            let mut all = vec![[!guard.is_uncertain, true]; len];
-            for (formula, wanted) in &guard.conditions {
-                let values = formula.values(&numbers, &mut known);
-                for (i, [must, may]) in all.iter_mut().enumerate() {
-                    let holds = values.as_ref().map(|values| (values[i] != 0.0) == *wanted);
-                    (*must, *may) = (*must && holds == Some(true), *may && holds != Some(false));
-                }
+            for (any, [must, may]) in any.iter_mut().zip(batch.holds(&guard.conditions)) {
+                *any = [any[0] | (must && !guard.is_uncertain), any[1] | may];
             }
-            any.iter_mut()
-                .zip(all)
-                .for_each(|(any, all)| *any = [any[0] | all[0], any[1] | all[1]]);
         }
         for (kind, count) in counts.iter_mut().enumerate() {
             *count += any.iter().filter(|holds| holds[kind]).count() as u64;

@@ -28,14 +28,16 @@ fn case(model: impl Fn(&Comm, Traced) -> Traced + Sync) -> Case {
     })
 }
 
-/// Only the conditions, and so only a run, can tell how late it receives.
-fn late_by_its_conditions() -> Case {
-    case(|comm, x| {
-        time_loop(STEPS, x, |x, n| {
-            send(comm, x, n.lt(STEPS - LATE as u64));
-            mix(x, post(comm, n.ge(LATE)))
-        })
+fn delay_line(comm: &Comm, x: Traced, late: Traced) -> Traced {
+    time_loop(STEPS, x, |x, n| {
+        send(comm, x, (n + late).lt(STEPS));
+        mix(x, post(comm, n.ge(late)))
     })
+}
+
+/// Only an input, and so only a run, can tell how late it receives.
+fn late_by_its_data() -> Case {
+    case(|comm, x| delay_line(comm, x, select(x.gt(0.0), LATE, 0)))
 }
 
 /// The budget has no room beyond the plan, and the snapshots' messages show in the peak.
@@ -100,8 +102,64 @@ fn a_sender_has_room_for_the_cotangents_that_come_early() {
 }
 
 #[test]
+fn a_delay_that_the_steps_number_decides_is_planned_for() {
+    assert_planned(case(|comm, x| delay_line(comm, x, LATE.into())));
+}
+
+#[test]
+fn a_line_that_is_filled_before_the_loop_is_planned_for() {
+    let run = |comm: &Comm, x| {
+        time_loop(STEPS, x, |x, n| {
+            when(n.lt(STEPS - LATE as u64), || send(comm, x, true), || ());
+            mix(x, post(comm, true))
+        })
+    };
+    assert_planned(case(|comm, x| {
+        (0..LATE).for_each(|_| send(comm, x, true));
+        run(comm, x)
+    }));
+    assert_planned(case(|comm, x| {
+        for_loop(LATE as u64, (), |(), _| send(comm, x, true));
+        run(comm, x)
+    }));
+}
+
+#[test]
+fn a_tag_that_a_later_loop_receives_is_planned_for() {
+    assert_planned(case(|comm, x| {
+        let (other, ty) = (1 - comm.rank(), zeros(&[LEN]).ty());
+        let trade = |x: Traced| {
+            comm.send(x, other, 0);
+            x + comm.recv(&x.ty(), other, 0).data
+        };
+        let x = time_loop(LATE as u64, x, |x, _| {
+            comm.send(full(&[LEN], x), other, 1);
+            trade(x).sin()
+        });
+        let x = time_loop(STEPS, x, |x, _| trade(x).sin());
+        time_loop(LATE as u64, x, |x, _| mix(trade(x), comm.irecv(&ty, other, 1)))
+    }));
+}
+
+#[test]
+fn messages_that_never_pile_up_are_not_planned_for() {
+    let bytes = |is_due: fn(Traced, Traced) -> [Traced; 2]| {
+        let case = case(|comm, x| {
+            time_loop(STEPS, x, |x, n| {
+                let [sends, receives] = is_due(x, n);
+                when(sends, || send(comm, x, true), || ());
+                when(receives, || mix(x, post(comm, true)), || x.sin())
+            })
+        });
+        case.with_snapshots(1).plan.rank_bytes
+    };
+    assert!(bytes(|_, n| [(n % 3).eq(0), (n % 3).lt(1)]) < PILE_BYTES);
+    assert!(bytes(|x, n| [n.ge(0), x.lt(1e9)]) < PILE_BYTES);
+}
+
+#[test]
 fn a_backlog_that_cannot_be_foreseen_grows_into_the_budget_and_no_further() {
-    let case = late_by_its_conditions();
+    let case = late_by_its_data();
     let roomy = case.outcome().unwrap();
 
     let ample = 100 * PILE_BYTES;

@@ -153,3 +153,21 @@ fn a_watcher_sees_progress_and_can_cancel() {
     };
     assert_eq!(worker.run(watch).err(), Some(Error::Cancelled));
 }
+
+#[test]
+fn a_sum_or_a_message_past_its_limit_is_refused_by_the_plan() {
+    let planned = |model: fn(&Comm, Traced)| {
+        let case = Case::new(2, &[("x", &[], &[1.0])], |comm| {
+            model(comm, input("x").read());
+            add_own_misfit(input("x").read());
+        });
+        case.prepare(None).map(drop)
+    };
+    assert_eq!(planned(|comm, x| _ = comm.sums(full(&[1 << 20], x), 1)), Ok(()));
+    let sum = planned(|comm, x| _ = comm.sums(full(&[(1 << 20) + 1], x), 1));
+    let message = planned(|comm, x| comm.send(full(&[(1 << 27) + 1], x), 0, 0));
+    for (refusal, words) in [(sum, "1048576 totals"), (message, "134217728 elements")] {
+        let Err(Error::Invalid(why)) = refusal else { panic!("{refusal:?}") };
+        assert!(why.contains(words) && why.contains(file!()), "{why}");
+    }
+}

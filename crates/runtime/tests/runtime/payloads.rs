@@ -235,3 +235,26 @@ fn a_flipped_bit_is_a_fault_of_the_machine_or_does_no_harm() {
     }
     assert!(caught > 0);
 }
+
+#[test]
+fn a_plan_that_keeps_payloads_has_room_for_every_turn_of_a_solver() {
+    const TURNS: u64 = 200;
+    const LEN: usize = 4096;
+    let case = Case::new(2, &[("x", &[2], &[0.3, 0.8])], |comm| {
+        let (x, other) = (input("x").read_part(index![comm.rank()]), 1 - comm.rank());
+        let turn = |(y, _): (Traced, Traced), _| {
+            comm.send(y, other, 0);
+            let next = 0.9 * comm.recv(&y.ty(), other, 0).data;
+            (next, comm.sum(next))
+        };
+        let end = time_loop(100_000, full(&[LEN], x), |x, _| {
+            let first = (x.stop_gradient(), Traced::from(1.0));
+            (x + while_loop(TURNS, first, |(_, left), _| left.gt(1e-6), turn).0).sin()
+        });
+        add_own_misfit(end);
+    });
+    let step_bytes = TURNS * 8 * LEN as u64;
+    let plan = |rank_bytes| case.prepare(Some(rank_bytes)).unwrap().plan;
+    assert!(!plan(step_bytes).keeps_payloads);
+    assert!(plan(100 * step_bytes).keeps_payloads);
+}
