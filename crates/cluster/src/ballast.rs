@@ -115,7 +115,7 @@ fn allot(file: &File, at: u64) -> io::Result<()> {
 }
 
 /// A log's file or a store's disk, whose needs come before the ballast.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Ballasted<T>(pub T, pub Arc<Ballast>);
 
 impl Disk for Ballasted<FileDisk> {

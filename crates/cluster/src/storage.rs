@@ -89,7 +89,7 @@ impl Storage<'_> {
     }
 
     pub fn open_log(&self, ballast: &Arc<Ballast>, waited: Duration) -> Result<Log> {
-        let file = Ballasted(self.0, ballast.clone());
+        let file = Ballasted(self.0.clone(), ballast.clone());
         Log::open(&file, random(), waited).needed_at(self.0.raft_log().display())
     }
 
@@ -98,7 +98,7 @@ impl Storage<'_> {
     }
 }
 
-impl LogFile for Ballasted<&Folder> {
+impl LogFile for Ballasted<Folder> {
     fn open(&self) -> io::Result<impl redb::StorageBackend> {
         let file = self.0.open_raft_log()?;
         File::open(self.0.path())?.sync_all()?;

@@ -35,7 +35,7 @@ pub type LedgerId = u64;
 pub const RELEASED_LEDGER: LedgerId = 0;
 
 /// Where a log is kept.
-pub trait LogFile {
+pub trait LogFile: Clone + Send + Sync + 'static {
     /// Makes an empty file if there is none.
     fn open(&self) -> io::Result<impl StorageBackend>;
     fn put_aside(&self) -> io::Result<()>;
@@ -44,9 +44,13 @@ pub trait LogFile {
 /// Fails once the log may have passed to another node.
 type Fence = Arc<dyn Fn() -> io::Result<()> + Send + Sync>;
 
+type Reopen = Arc<dyn Fn(&Fence) -> io::Result<Database> + Send + Sync>;
+
 #[derive(Clone)]
 pub struct Log {
-    database: Arc<Database>,
+    /// One that has failed a write takes no other, until it is opened again.
+    database: Arc<Mutex<Option<Database>>>,
+    reopen: Reopen,
     fence: Fence,
     memory: Arc<Mutex<Memory>>,
     /// Held while the head is changed.
@@ -61,6 +65,8 @@ struct Memory {
     head: Head,
     entries: BTreeMap<u64, Entry>,
     image: Option<Image>,
+    /// Whether the disk has only an older snapshot, and so needs all its entries.
+    is_image_unsaved: bool,
     /// When each of the latest appends began, and how long it took.
     writes: VecDeque<(Instant, Duration)>,
 }
@@ -85,7 +91,7 @@ impl Log {
     /// A log that is shown to be damaged is put aside, and an empty one takes `new_id`. Any other
     /// error leaves the file as it is. The caller has been trying for as long as it has `waited`.
     pub fn open(file: &impl LogFile, new_id: NodeId, waited: Duration) -> io::Result<Self> {
-        let error = match Self::check_and_load(file.open()?, new_id) {
+        let error = match Self::check_and_load(file, new_id) {
             Ok(log) => return Ok(log),
             Err(error) if Verdict::of(&error) == Verdict::Wait && waited >= LOG_PATIENCE => {
                 // Redb does not tell a failed read from a failed write. A locked file is in use.
@@ -99,22 +105,30 @@ impl Log {
         }
         tracing::error!(event = "raft_log_put_aside", reason = %error);
         file.put_aside()?;
-        Self::check_and_load(file.open()?, new_id)
+        Self::check_and_load(file, new_id)
     }
 
-    fn check_and_load(backend: impl StorageBackend, new_id: NodeId) -> io::Result<Self> {
-        let open = AssertUnwindSafe(|| Self::load(backend, new_id));
+    fn check_and_load(file: &impl LogFile, new_id: NodeId) -> io::Result<Self> {
+        let open = AssertUnwindSafe(|| Self::load(file.clone(), new_id));
         catch_unwind(open).unwrap_or_else(|_| Err(damaged("it cannot be parsed")))
     }
 
-    fn load(backend: impl StorageBackend, new_id: NodeId) -> io::Result<Self> {
-        let mut builder = Database::builder();
-        // Without this, and without two-phase commits, redb hides damage to the newest entry.
-        builder.set_check_integrity_on_open(true).set_cache_size(16 << 20);
-        let database = builder.create_with_backend(backend).map_err(from_redb)?;
+    fn load(file: impl LogFile, new_id: NodeId) -> io::Result<Self> {
+        let database = database(file.open()?)?;
+        let reopen = Arc::new(move |fence: &Fence| {
+            // In this order, since the file may be a successor's by now.
+            let backend = file.open()?;
+            fence()?;
+            self::database(backend)
+        });
         let head = Head::new(new_id);
-        let mut memory =
-            Memory { head, entries: BTreeMap::new(), image: None, writes: VecDeque::new() };
+        let mut memory = Memory {
+            head,
+            entries: BTreeMap::new(),
+            image: None,
+            is_image_unsaved: false,
+            writes: VecDeque::new(),
+        };
         let mut is_new = true;
         commit(&database, |records| {
             for record in records.iter()? {
@@ -127,9 +141,10 @@ impl Log {
             }
             insert(records, HEAD, &memory.head)
         })?;
-        let (database, memory) = (Arc::new(database), Arc::new(Mutex::new(memory)));
+        let (database, memory) = (Arc::new(Some(database).into()), Arc::new(memory.into()));
         Ok(Self {
             database,
+            reopen,
             fence: Arc::new(|| Ok(())),
             memory,
             heading: Arc::default(),
@@ -149,7 +164,14 @@ impl Log {
     ) -> io::Result<()> {
         blocking(|| {
             (self.fence)()?;
-            commit(&self.database, change)?;
+            let mut slot = self.database.lock().unwrap();
+            let database = slot.as_ref().ok_or_else(|| from_redb(redb::Error::DatabaseClosed))?;
+            let done = commit(database, change);
+            if done.as_ref().is_err_and(ebbtide_persist::is_full) {
+                *slot = None;
+                *slot = Some((self.reopen)(&self.fence)?);
+            }
+            done?;
             (self.fence)()
         })
     }
@@ -260,13 +282,27 @@ impl Log {
         self.memory().image.clone()
     }
 
+    /// For a snapshot that the entries can stand in for. If it finds no room, they all stay.
+    pub(super) fn offer_image(&self, image: Image) -> io::Result<()> {
+        match self.save_image(image) {
+            Err(error) if ebbtide_persist::is_full(&error) => {
+                tracing::warn!(event = "no_room_for_a_snapshot");
+                self.memory().is_image_unsaved = true;
+                Ok(())
+            }
+            saved => saved,
+        }
+    }
+
     pub(super) fn save_image(&self, image: Image) -> io::Result<()> {
         self.commit(|records| {
             // A snapshot that was built slowly must not replace one that was installed meanwhile.
             let mut memory = self.memory();
             let stale = memory.image.as_ref().is_some_and(|old| old.applied() > image.applied());
             if stale { Ok(()) } else { insert(records, IMAGE, &*memory.image.insert(image)) }
-        })
+        })?;
+        self.memory().is_image_unsaved = false;
+        Ok(())
     }
 
     fn memory(&self) -> MutexGuard<'_, Memory> {
@@ -329,6 +365,9 @@ impl RaftLogStorage<Types> for Log {
     }
 
     async fn purge(&mut self, last: LogId) -> io::Result<()> {
+        if self.memory().is_image_unsaved {
+            return Ok(());
+        }
         let drop_entries =
             |records: &mut Records| Ok(records.retain_in(..=last.index, |_, _| false)?);
         self.change_head(|head| head.purged = Some(last), drop_entries)?;
@@ -336,6 +375,13 @@ impl RaftLogStorage<Types> for Log {
         memory.entries = memory.entries.split_off(&(last.index + 1));
         Ok(())
     }
+}
+
+fn database(backend: impl StorageBackend) -> io::Result<Database> {
+    let mut builder = Database::builder();
+    // Without this, and without two-phase commits, redb hides damage to the newest entry.
+    builder.set_check_integrity_on_open(true).set_cache_size(16 << 20);
+    builder.create_with_backend(backend).map_err(from_redb)
 }
 
 fn commit(

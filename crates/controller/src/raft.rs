@@ -202,7 +202,7 @@ impl RaftSnapshotBuilder<Types> for Builder {
     type SnapshotData = Image;
 
     async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
-        self.log.save_image(self.image.clone())?;
+        self.log.offer_image(self.image.clone())?;
         Ok(self.image.clone().into())
     }
 }

@@ -13,7 +13,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub const SCENES: [(&str, fn()); 9] = [
+pub const SCENES: [(&str, fn()); 10] = [
     ("reinstalled", reinstalled_founders_join_the_cluster),
     ("reinstalled apart", a_second_ledger_is_not_followed),
     ("edited", a_file_that_names_one_node_founds_nothing),
@@ -22,7 +22,8 @@ pub const SCENES: [(&str, fn()); 9] = [
     ("diskless", a_start_without_the_disk_costs_no_checkpoint),
     ("restored", a_ledger_that_went_back_deletes_nothing),
     ("revoked and wiped", a_wiped_controller_lets_no_revoked_user_in),
-    ("failing leader", a_leader_with_no_room_for_a_snapshot_stops_nothing),
+    ("no snapshots", a_lack_of_room_for_snapshots_stops_nothing_and_loses_nothing),
+    ("failing leader", a_leader_whose_log_has_failed_lets_another_lead),
 ];
 
 const SETTLING: Duration = Duration::from_secs(30);
@@ -143,25 +144,37 @@ fn a_wiped_controller_lets_no_revoked_user_in() {
     assert_eq!(lab.storm.complete("an answer", answer).unwrap(), Ok(true));
 }
 
-fn a_leader_with_no_room_for_a_snapshot_stops_nothing() {
-    let mut lab = Lab::new(5, 3);
-    let (mut number, mut longest) = (0, Duration::ZERO);
-    lab.user.machines = vec![3, 4];
-    for _ in 0..3 {
-        let leader = machine_at(&lab.machines().iter().find(|m| m.leader).unwrap().address);
-        lab.user.disks[leader].state().log_trouble = Some(LogTrouble::LongWritesFail);
-        for _ in 0..250 {
-            number += 1;
-            let allowance = Allowance { weight: Some(2), ..Allowance::default() };
-            let (user, start) = (Some(format!("{number:x<60}")), now());
-            lab.change(Change::Allow { user, allowance, reset: false });
-            longest = longest.max(now() - start);
-        }
-        lab.user.disks[leader].state().log_trouble = None;
-        lab.storm.pass(SETTLING);
+fn a_lack_of_room_for_snapshots_stops_nothing_and_loses_nothing() {
+    let mut lab = Lab::new(3, [1, 3][chance::below(2)]);
+    let (result, leader) = (lab.save(), lab.leader());
+    lab.user.disks[leader].state().log_trouble = Some(LogTrouble::LongWritesFail);
+    for number in 0..650 {
+        let allowance = Allowance { weight: Some(2), ..Allowance::default() };
+        let (user, start) = (Some(format!("{number:x<60}")), now());
+        lab.change(Change::Allow { user, allowance, reset: false });
+        assert!(now() - start <= Duration::from_secs(1), "change {number} was kept waiting");
     }
-    assert!(longest > Duration::from_secs(1), "no leader has failed");
-    assert!(longest <= Duration::from_secs(6), "no request was taken for {longest:?}");
+    (0..3).for_each(|machine| lab.storm.world.cut_power(machine));
+    lab.user.disks[leader].state().log_trouble = None;
+    lab.storm.pass(SETTLING);
+    lab.assert_is_one_cluster(3, result);
+    let user = lab.user.clone();
+    let ask = async move { user.ask(async |node: Arc<Node>| node.users("admin").await).await };
+    assert!(lab.storm.complete("the users", ask).unwrap().users.len() >= 650);
+}
+
+fn a_leader_whose_log_has_failed_lets_another_lead() {
+    let mut lab = Lab::new(3, 3);
+    for _ in 0..5 {
+        let failing = lab.leader();
+        lab.user.disks[failing].state().log_trouble = Some(LogTrouble::SyncsFail);
+        let drain = Change::Drain { address: address(0), undo: true };
+        lab.storm.world.outside.spawn(User { name: "admin", ..lab.user.clone() }.change(drain));
+        lab.storm.pass_until("a failure", |storm| !storm.world.is_running(failing));
+        lab.user.disks[failing].state().log_trouble = None;
+        lab.storm.pass(Duration::from_secs(15));
+        assert_ne!(lab.leader(), failing);
+    }
 }
 
 struct Lab {
@@ -221,6 +234,10 @@ impl Lab {
         let user = self.user.clone();
         let ask = async move { user.ask(async |node: Arc<Node>| node.machines().await).await };
         self.storm.complete("the machines", ask).unwrap()
+    }
+
+    fn leader(&mut self) -> usize {
+        machine_at(&self.machines().iter().find(|machine| machine.leader).unwrap().address)
     }
 
     fn submit(&mut self, steps: u64) -> Promise {

@@ -24,6 +24,7 @@ pub const BALLAST: &str = "node.ballast";
 /// What a node believes, overwrites and cleans, beside its log and its cluster's file.
 const PARTS: [&str; 4] = [ENROLMENT, "store", "scratch", "kernels"];
 
+#[derive(Clone)]
 pub struct Folder(PathBuf);
 
 impl std::fmt::Display for Folder {
