@@ -7,9 +7,10 @@ import socket
 import time
 from pathlib import Path
 
+import numpy as np
 import pytest
 from by_hand import await_event, await_up, free_address, kill, leader, save
-from harness import ask, ebbtide, eventually
+from harness import MODELS, ask, ebbtide, eventually
 
 
 @pytest.mark.parametrize("size", [1, 3])
@@ -103,3 +104,22 @@ def test_a_node_that_is_between_two_controllers_stops_on_a_signal(node):
     time.sleep(2)
     second.terminate()
     assert second.wait(20) == 0
+
+
+def test_an_embedded_node_hands_its_folder_and_its_job_to_a_node_that_comes(node):
+    np.savez("inputs.npz", x=np.arange(4.0), steps=10**9)
+    options = {"ranks": 2, "wrt": "x", "interpret": True, "memory": "8MiB", "dir": "shared"}
+    job = ask("submit", f"{MODELS}:laggard", "inputs.npz", **options)["job"]
+    try:
+        node("allocated", address := free_address(), dir="shared")
+
+        def has_moved():
+            done = ebbtide("status", job, cluster="shared", json=True)
+            return done.returncode == 0 and json.loads(done.stdout)["nodes"] == [address]
+
+        eventually(has_moved, "the job to move")
+        assert leader("shared", 1) == address
+        start = time.monotonic()
+    finally:
+        ask("cancel", job, dir="shared")
+    assert time.monotonic() - start < 60, "the command has waited for the node to end"

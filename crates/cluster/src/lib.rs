@@ -11,6 +11,7 @@ mod network;
 mod processes;
 mod signals;
 mod storage;
+mod succession;
 mod tenure;
 
 pub use ebbtide_worker::run_worker;
@@ -23,28 +24,23 @@ use ebbtide_controller::Log;
 use ebbtide_gateway::routes;
 use ebbtide_node::{Host, Node, ScratchFile, Setup, Unnamed, WorkerLink};
 use ebbtide_protocol::credentials::{Credentials, FILE_NAME, port_of};
-use ebbtide_protocol::local::{Folder, Presence, announce};
-use ebbtide_protocol::timeouts::{
-    CLEANING_PATIENCE, FOLDER_POLL, LOG_PATIENCE, RESTART_PAUSE, SHUTDOWN_PATIENCE,
-};
+use ebbtide_protocol::local::{Folder, announce};
+use ebbtide_protocol::timeouts::{FOLDER_POLL, LOG_PATIENCE, RESTART_PAUSE, SHUTDOWN_PATIENCE};
 use ebbtide_protocol::{At, Capacity, Error, Result, random};
-use ebbtide_store::blocking;
 use ebbtide_worker::Settings;
 use keepsake::KeepsakeFile;
 use std::cell::Cell;
-use std::fs::File;
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, TcpListener};
 use std::num::NonZeroUsize;
 use std::ops::RangeInclusive;
 use std::os::fd::AsFd;
-use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 use storage::Storage;
-use tenure::Tenure;
-use tokio::time::{sleep, timeout};
+use succession::Hold;
+use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
 const VERSION: &str = env!("CARGO_PKG_VERSION");
@@ -129,19 +125,6 @@ struct Process<'a> {
     lacks_room: Cell<bool>,
     ballast: Arc<Ballast>,
     stop: CancellationToken,
-}
-
-/// What the node has that keeps the folder's log.
-struct Hold {
-    lock: File,
-    /// In a shared folder.
-    tenure: Option<Arc<Tenure>>,
-}
-
-impl Hold {
-    fn is_over(&self) -> bool {
-        self.tenure.as_ref().is_some_and(|tenure| tenure.is_over())
-    }
 }
 
 /// Why one life of a node has ended.
@@ -251,16 +234,6 @@ impl<'a> Process<'a> {
         // The folder is taken until the last thread has ended.
         std::mem::forget(lock);
         Ok(())
-    }
-
-    fn hold(&self, lock: Option<File>) -> Result<Option<Hold>> {
-        let Some(lock) = lock else { return Ok(None) };
-        if self.options.cluster.is_some() {
-            return Ok(Some(Hold { lock, tenure: None }));
-        }
-        Storage(&self.folder).mark_unenrolled()?;
-        let tenure = Tenure::take(&self.folder, &self.address)?;
-        Ok(tenure.map(|tenure| Hold { lock, tenure: Some(tenure.into()) }))
     }
 
     async fn live(&self, credentials: Credentials, lock: &mut Option<Hold>) -> Result<End> {
@@ -397,19 +370,6 @@ impl<'a> Process<'a> {
         Ok(log)
     }
 
-    /// Returns if another node has taken the folder over. A lock that is deleted is made again.
-    async fn keep_hold(&self, hold: &mut Hold) -> End {
-        while !hold.is_over() {
-            sleep(FOLDER_POLL).await;
-            if !hold.lock.metadata().is_ok_and(|lock| lock.nlink() > 0)
-                && let Ok(Some(lock)) = self.folder.try_take()
-            {
-                hold.lock = lock;
-            }
-        }
-        End::Succession
-    }
-
     /// Only a first controller can found a ledger.
     fn keepsake(&self, credentials: &Credentials) -> Option<KeepsakeFile> {
         let file = self.options.cluster.as_ref()?;
@@ -417,31 +377,6 @@ impl<'a> Process<'a> {
             .addresses
             .contains(&self.address)
             .then(|| KeepsakeFile::beside(file, credentials))
-    }
-
-    async fn await_succession(&self, old: &Credentials, lock: &mut Option<Hold>) -> Result<End> {
-        while lock.is_none() && Credentials::read(self.folder.path()).is_ok_and(|now| now == *old) {
-            sleep(FOLDER_POLL).await;
-            *lock = blocking(|| self.hold(self.folder.try_take()?))?;
-        }
-        Ok(End::Succession)
-    }
-
-    async fn outlive_clients(&self, node: &Node) -> Result<End> {
-        loop {
-            let (clients, (locked, alone)) =
-                (Presence(self.folder.clients()?), tokio::sync::oneshot::channel());
-            std::thread::spawn(move || locked.send(clients.until_deserted()));
-            let alone = alone.await.map_err(Error::unavailable)?.at(&self.folder)?;
-            if node.has_detached_jobs().await != Ok(true) {
-                _ = timeout(CLEANING_PATIENCE, node.clean()).await;
-                // Keeps new clients waiting until this process is gone.
-                std::mem::forget(alone);
-                return Ok(End::Stop);
-            }
-            alone.stay();
-            sleep(FOLDER_POLL).await;
-        }
     }
 }
 
