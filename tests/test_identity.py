@@ -10,7 +10,8 @@ from pathlib import Path
 import numpy as np
 import pytest
 from by_hand import await_event, await_up, free_address, kill, leader, save
-from harness import MODELS, ask, ebbtide, eventually
+from cases import FRUGAL, endless
+from harness import ask, ebbtide, eventually
 
 
 @pytest.mark.parametrize("size", [1, 3])
@@ -107,9 +108,9 @@ def test_a_node_that_is_between_two_controllers_stops_on_a_signal(node):
 
 
 def test_an_embedded_node_hands_its_folder_and_its_job_to_a_node_that_comes(node):
-    np.savez("inputs.npz", x=np.arange(4.0), steps=10**9)
-    options = {"ranks": 2, "wrt": "x", "interpret": True, "memory": "8MiB", "dir": "shared"}
-    job = ask("submit", f"{MODELS}:laggard", "inputs.npz", **options)["job"]
+    np.savez("inputs.npz", **endless())
+    options = FRUGAL | {"ranks": 2, "interpret": True, "dir": "shared"}
+    job = ask("submit", "coastal", "inputs.npz", **options)["job"]
     try:
         node("allocated", address := free_address(), dir="shared")
 
