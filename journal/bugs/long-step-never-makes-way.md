@@ -10,3 +10,6 @@
 last checkpoint doubles the 20 s, or other users' jobs could keep it from ever ending its step.
 
 **Test.** The simulation's scene `long step`. **Cost.** Such a job loses the work since its last checkpoint.
+
+**A wrong guess.** The first script used a cluster of one core. There no job makes way, with steps or without, since that would only swap who has more.
+On two cores the other user's job is now saved after 39 s, and before it still waited after 77.

@@ -96,6 +96,15 @@ pub struct StoreStatus {
     pub tidy_stamp: Stamp,
     pub backlog: Backlog,
     pub is_full: bool,
+    pub scratch: Scratch,
+}
+
+/// The disk that a node's workers use.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Scratch {
+    /// Whether it gives errors, or hangs.
+    pub is_failing: bool,
+    pub free_bytes: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -149,6 +158,13 @@ pub enum Role {
     Lead(Box<Allocation>),
 }
 
+impl Allocation {
+    /// How often that has interrupted the job since it last gained ground.
+    pub fn count(&self, cause: Cause) -> usize {
+        self.causes.iter().filter(|&&earlier| earlier == cause).count()
+    }
+}
+
 /// All that the lead of an epoch needs to know.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Allocation {
@@ -166,6 +182,8 @@ pub struct Allocation {
     pub is_shrunk: bool,
     /// How often the job has shunned a machine or a link.
     pub blames: usize,
+    /// The most that any machine's disk has free.
+    pub disk_bytes: u64,
     /// What has interrupted it since it last gained ground.
     pub causes: Vec<Cause>,
 }
@@ -203,7 +221,9 @@ impl Controller {
                 let id = self.ledger.borrow().id_for(&user, &spec);
                 match self.with_job(id, |_, _| ()).await {
                     Ok(()) | Err(Error::Lost(_)) => {
-                        wire::encode(&self.ledger.borrow().prospect(id))
+                        let ledger = self.ledger.borrow();
+                        let disk_bytes = self.soft_state.lock().unwrap().roomiest_disk(&ledger);
+                        wire::encode(&ledger.prospect(id, self.node.has_shared_disk(), disk_bytes))
                     }
                     Err(error) => return Err(error),
                 }
@@ -365,7 +385,9 @@ impl Controller {
         let roles = ledger.jobs.iter().filter_map(|(&id, job)| {
             let epoch = job.epoch().filter(seated)?;
             let role = match epoch.seats[0].boot == boot {
-                true if !beat.epochs.contains_key(&epoch.id) => allocation(&ledger, id, job, epoch),
+                true if !beat.epochs.contains_key(&epoch.id) => {
+                    allocation(&ledger, id, job, epoch, soft_state.roomiest_disk(&ledger))
+                }
                 true if epoch.seats.iter().any(is_drained) => Role::Move(MoveReason::Drain),
                 true => {
                     soft_state.queue.moves.get(&epoch.id).copied().map_or(Role::Follow, Role::Move)
@@ -428,7 +450,7 @@ fn settled_voters(raft: &Raft) -> BTreeSet<NodeId> {
     configs.cloned().reduce(|all, config| &all & &config).unwrap_or_default()
 }
 
-fn allocation(ledger: &Ledger, id: JobId, job: &Job, epoch: &Epoch) -> Role {
+fn allocation(ledger: &Ledger, id: JobId, job: &Job, epoch: &Epoch, disk_bytes: u64) -> Role {
     let blob = |upload| ledger.pinned(upload).expect("a live job's uploads stay pinned");
     Role::Lead(Box::new(Allocation {
         job: id,
@@ -442,6 +464,7 @@ fn allocation(ledger: &Ledger, id: JobId, job: &Job, epoch: &Epoch) -> Role {
         // What it shuns now it will have again, so a lack of memory here is not final.
         is_shrunk: epoch.is_shrunk || !job.blames.is_empty(),
         blames: job.blames.len(),
+        disk_bytes,
         causes: job.setbacks.iter().map(|setback| setback.cause).collect(),
     }))
 }

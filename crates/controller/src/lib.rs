@@ -28,7 +28,7 @@ mod telemetry;
 #[cfg(test)]
 mod tests;
 
-pub use answers::{Allocation, Beat, EpochStatus, LeaderRequest, Role, StoreStatus, View};
+pub use answers::{Allocation, Beat, EpochStatus, LeaderRequest, Role, Scratch, StoreStatus, View};
 pub use dashboard::{DashboardQuery, Filter};
 pub use environment::{Environment, Probe, Request};
 pub use log::{LedgerId, Log, LogFile, RELEASED_LEDGER};

@@ -3,7 +3,9 @@
 use super::disks::{Disks, Verdict};
 use super::experience::{Conditions, Experience};
 use super::failure_detector::FailureDetector;
-use super::ledger::{Boot, Cause, Command, Job, Ledger, Member, NodeId, Report, Stamp, State};
+use super::ledger::{
+    Boot, Cause, Command, Job, Ledger, Member, NodeId, Report, Setback, Stamp, State,
+};
 use super::losses::is_timing_an_absence;
 use super::placement::{Offer, Placing, take, usual_round_trip};
 use super::queue::{Queue, is_small};
@@ -74,7 +76,7 @@ impl SoftState {
         self.leaving.extend(beat.leaving.then_some(beat.member.boot));
         self.epoch_status
             .extend(beat.epochs.iter().filter_map(|(&id, way)| Some((id, way.clone()?))));
-        !was_fit
+        !was_fit && !self.is_sick(beat.member.boot)
     }
 
     /// Tells whether nobody was waiting for the job before.
@@ -97,9 +99,34 @@ impl SoftState {
         store_status.map(|store_status| store_status.backlog).unwrap_or_default()
     }
 
+    pub fn roomiest_disk(&self, ledger: &Ledger) -> u64 {
+        let heard = ledger.members.values().filter_map(|m| self.store_status.get(&m.boot));
+        heard.map(|status| status.scratch.free_bytes).max().unwrap_or(0)
+    }
+
+    /// Whether its node answers, but its disk does not work.
+    fn is_sick(&self, boot: Boot) -> bool {
+        self.store_status.get(&boot).is_some_and(|status| status.scratch.is_failing)
+    }
+
+    /// Takes a job off a sick machine, unless it has nowhere to go.
+    fn rescue(&self, ledger: &Ledger) -> Option<Command> {
+        let (&id, epoch, seat) = ledger.jobs.iter().find_map(|(id, job)| {
+            let epoch = job.epoch()?;
+            Some((id, epoch, epoch.seats.iter().find(|seat| self.is_sick(seat.boot))?))
+        })?;
+        let reason = format!("the disk of node {} does not work", seat.address);
+        let setback = Setback { reason, cause: Cause::Departure };
+        let report = Command::Report(id, epoch.id, Report::Interrupted(setback));
+        (!self.offers(ledger).is_empty()).then_some(report)
+    }
+
     fn is_fit(&self, boot: Boot) -> bool {
         let is_doubted = self.detector.of(boot) >= DOUBTFUL || self.detector.is_missed(boot);
-        self.detector.has_heard(boot) && !is_doubted && !self.is_leaving(boot)
+        self.detector.has_heard(boot)
+            && !is_doubted
+            && !self.is_leaving(boot)
+            && !self.is_sick(boot)
     }
 
     fn forget_the_past(&mut self, ledger: &Ledger) {
@@ -152,7 +179,8 @@ impl SoftState {
         self.learn(ledger);
         self.forget_the_past(ledger);
         let down = self.detector.take_down(ledger, &self.leaving);
-        if let Some(command) = down.or_else(|| self.pardon(ledger)) {
+        if let Some(command) = down.or_else(|| self.rescue(ledger)).or_else(|| self.pardon(ledger))
+        {
             return vec![command];
         }
         let wanted = |id, job: &Job| job.spec.detached || self.attended.contains_key(id);
@@ -208,12 +236,13 @@ impl SoftState {
         let offers = self.offers(ledger);
         self.settled_for.take_if(|up| *up != offers.len());
         let are_all_full = self.disks.are_all_full(&offers);
+        let has_sick = ledger.up().any(|member| self.is_sick(member.boot));
         let (mut ready, mut impatient) = (Vec::new(), BTreeSet::new());
         for &(id, job) in queue {
             let waited = self.detector.now
                 - *self.queued.entry((id, job.changed)).or_insert(self.detector.now);
             let cause = job.setbacks.last().map(|setback| setback.cause);
-            if let Some(Cause::HoldersAway { .. }) = cause {
+            if let Some(Cause::HoldersAway { .. } | Cause::CutOff(_)) = cause {
                 let run = (job.changed - job.submitted) / TICK.as_micros() as u64;
                 let patience = run.clamp(CHECKPOINT_AWAITED.0, CHECKPOINT_AWAITED.1);
                 self.deadlines.entry(id).or_insert(self.detector.now + patience);
@@ -246,7 +275,11 @@ impl SoftState {
                 }
                 self.settled_for = Some(offers.len());
             }
-            self.waits.insert(id, "waiting for cores or memory to come free".into());
+            let wait = match has_sick && offers.is_empty() {
+                true => "waiting for a machine whose disk works",
+                false => "waiting for cores or memory to come free",
+            };
+            self.waits.insert(id, wait.into());
             ready.push((id, job));
         }
         // A new leader has yet to hear from the nodes, and would squeeze jobs onto the first. That
@@ -266,7 +299,7 @@ impl SoftState {
             job,
             seats,
             impatient: impatient.contains(&job),
-            is_shrunk,
+            is_shrunk: is_shrunk || has_sick,
         };
         self.queue.choose(self.detector.now, ledger, ready, offers).into_iter().map(begin).collect()
     }

@@ -242,6 +242,16 @@ fn states_that_repeats_make_are_kept_most_densely_where_the_reversal_goes_next()
 }
 
 #[test]
+fn a_shared_folders_earlier_nodes_are_no_prospect() {
+    let mut ledger = Ledger::default();
+    (1..=3).for_each(|boot| _ = ledger.apply(0, Command::Join(member(boot, 1, 1))).unwrap());
+    ledger.apply(0, Command::Down(1)).unwrap();
+    let job = ledger.queue(spec(1));
+    let machines = |is_shared| ledger.prospect(job, is_shared, 0).unwrap().machines.len();
+    assert_eq!([false, true].map(machines), [3, 2]);
+}
+
+#[test]
 fn a_fresh_job_attaches_only_to_its_own_settings() {
     let mut ledger = Ledger::default();
     let fresh = |nonce, threads| Spec {

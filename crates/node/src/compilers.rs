@@ -23,7 +23,7 @@ impl Node {
         let here = self.build_here(source.clone(), vectors).await;
         let Err(EpochError::Fatal(Error::Rejected(why))) = &here else { return here };
         if self.has_compiler() {
-            return here;
+            return here.map_err(EpochError::doubted);
         }
         let away = |reason| EpochError::setback(Cause::HoldersAway { as_of: None }, reason);
         let other = match self.node_with_compiler().await {

@@ -3,9 +3,11 @@
 use super::Node;
 use ebbtide_controller::ledger::{Cause, Setback, Stamp};
 use ebbtide_protocol::Error;
+use ebbtide_protocol::timeouts::LINK_STALL;
 use ebbtide_runtime::Boundary;
 use serde::{Deserialize, Serialize};
 use std::fmt::Display;
+use tokio::time::Instant;
 
 /// Why an epoch cannot go on.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -23,6 +25,14 @@ pub enum EpochError {
 impl EpochError {
     pub fn setback(cause: Cause, reason: impl Display) -> Self {
         Self::Setback(Setback { reason: reason.to_string(), cause })
+    }
+
+    /// For work that no mistake of a user's can fail, but a machine's can.
+    pub fn doubted(self) -> Self {
+        match self {
+            Self::Fatal(Error::Rejected(reason)) => Self::setback(Cause::Unexplained(None), reason),
+            other => other,
+        }
     }
 
     pub fn out_of_turn() -> Self {
@@ -44,34 +54,42 @@ pub struct MembershipSnapshot<'a> {
     node: &'a Node,
     roster_stamp: Stamp,
     some_are_down: bool,
+    began: Instant,
 }
 
 impl Node {
     pub(super) fn membership(&self) -> MembershipSnapshot<'_> {
         let roster_stamp = self.known.borrow().roster.stamp;
-        MembershipSnapshot { node: self, roster_stamp, some_are_down: self.some_are_down() }
+        let (some_are_down, began) = (self.some_are_down(), Instant::now());
+        MembershipSnapshot { node: self, roster_stamp, some_are_down, began }
     }
 }
 
 impl MembershipSnapshot<'_> {
     /// Whether every node was up throughout, so that what none of them had is gone.
     pub fn is_complete(&self) -> bool {
-        !self.some_are_down && self.node.known.borrow().roster.stamp == self.roster_stamp
+        !self.some_are_down && self.is_current()
+    }
+
+    fn is_current(&self) -> bool {
+        self.node.known.borrow().roster.stamp == self.roster_stamp
     }
 
     /// Gives `None` if the data will not come back.
     fn holders_away(&self, what: &str, error: &Error) -> Option<EpochError> {
-        let (as_of, why) = match error {
+        let (cause, why) = match error {
             Error::Lost(_) if !self.is_complete() => {
-                (Some(self.roster_stamp), "waiting for nodes that are down")
+                let as_of = Some(self.roster_stamp);
+                (Cause::HoldersAway { as_of }, "waiting for nodes that are down")
             }
-            Error::Unavailable(why) => (None, &**why),
+            // By now the leader would have given up on holders that it did not hear either.
+            Error::Unavailable(why) if self.is_current() && self.began.elapsed() > LINK_STALL => {
+                (Cause::CutOff(self.node.me.boot), &**why)
+            }
+            Error::Unavailable(why) => (Cause::HoldersAway { as_of: None }, &**why),
             _ => return None,
         };
-        Some(EpochError::setback(
-            Cause::HoldersAway { as_of },
-            format_args!("cannot read {what}: {why}"),
-        ))
+        Some(EpochError::setback(cause, format_args!("cannot read {what}: {why}")))
     }
 
     /// An `impatient` job has stopped hoping that the holders will come back.

@@ -34,13 +34,18 @@ impl Node {
                     .worker_groups
                     .values()
                     .any(|worker_group| worker_group.epoch_status().is_some());
+                let store_status = *self.store_status.lock().unwrap();
                 Beat {
                     member: self.me.clone(),
                     leaving: *self.leaving.borrow(),
                     roster_stamp: known.roster.stamp,
                     store_status: match self.shared_disk {
-                        true => StoreStatus { tidy_stamp: u64::MAX, ..StoreStatus::default() },
-                        false => *self.store_status.lock().unwrap(),
+                        true => StoreStatus {
+                            tidy_stamp: u64::MAX,
+                            scratch: store_status.scratch,
+                            ..StoreStatus::default()
+                        },
+                        false => store_status,
                     },
                     epochs: epochs.collect(),
                     wall_clock: self.host.wall_clock(),

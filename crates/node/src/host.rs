@@ -37,6 +37,14 @@ pub trait Host: Send + Sync {
         true
     }
     fn scratch_file(&self) -> Result<Box<dyn ScratchFile>>;
+    /// Writes where workers do, and gives the bytes that are free there. It may block for ever.
+    async fn probe_scratch(&self) -> Result<u64> {
+        ebbtide_store::blocking(|| {
+            let file = self.scratch_file()?;
+            file.write_at(0, &[0]).at("the scratch space")?;
+            Ok(ebbtide_runtime::free_disk(&file.path()))
+        })
+    }
     /// An empty file that a worker writes too.
     fn cache_file(&self) -> Result<Box<dyn ScratchFile>> {
         self.scratch_file()

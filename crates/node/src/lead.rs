@@ -30,6 +30,9 @@ use std::time::Duration;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
+/// With the pauses between them, so many attempts outlast the leader's patience with a dead node.
+const REFUSALS_DOUBTED: usize = 6;
+
 pub struct Lead {
     pub node: Arc<Node>,
     pub worker_group: Arc<WorkerGroup>,
@@ -88,7 +91,7 @@ impl Lead {
         tracing::info!(event = "epoch_began", %job, epoch, machines = self.allocation.seats.len());
         let bug = || Error::Rejected("internal error: see the log of the job's first node".into());
         let attempt = AssertUnwindSafe(self.attempt()).catch_unwind().await;
-        let attempt = attempt.unwrap_or_else(|_| Err(EpochError::Fatal(bug())));
+        let attempt = attempt.unwrap_or_else(|_| Err(EpochError::Fatal(bug()).doubted()));
         // What no seat has been blamed for by now is this node's own.
         let mut report = match attempt.map_err(|failure| self.blame(0, failure)) {
             Ok(saved) => saved,
@@ -114,7 +117,7 @@ impl Lead {
     async fn attempt(&self) -> Result<Report, EpochError> {
         let compute = async {
             let (ready, resume, speeds) =
-                futures::try_join!(self.prepare(), self.manifests(), self.recall_speeds())?;
+                futures::try_join!(self.prepare_in_time(), self.manifests(), self.recall_speeds())?;
             let ready = self.deal_at_start(ready, &speeds).await?;
             self.allocation
                 .spec
@@ -300,7 +303,8 @@ impl Lead {
     }
 
     /// Waits for as long as it takes for enough nodes to be up, and for a while for room on their disks.
-    async fn save(&self, result: Bytes) -> Result<Blob> {
+    async fn save(&self, result: Bytes) -> Result<Blob, EpochError> {
+        let mut reachable_since = Instant::now();
         let (store, mut pause, mut full_since) = (&self.node.store, Backoff::default(), None);
         loop {
             let copies = self.node.copies(DURABLE_COPIES);
@@ -310,7 +314,15 @@ impl Lead {
                 Ok(blob)
             };
             match write.await {
-                Err(Error::Unavailable(why)) => self.tell(|status| status.note = Some(why)),
+                Err(Error::Unavailable(why)) => {
+                    if self.node.shelves_up() <= copies.required {
+                        reachable_since = Instant::now();
+                    } else if reachable_since.elapsed() > SAVING_PATIENCE {
+                        let reason = format!("cannot save the result: {why}");
+                        return Err(EpochError::setback(Cause::CutOff(self.node.me.boot), reason));
+                    }
+                    self.tell(|status| status.note = Some(why))
+                }
                 Err(full @ Error::Full(_))
                     if full_since.is_none_or(|at: Instant| at.elapsed() < SAVING_PATIENCE) =>
                 {
@@ -321,7 +333,7 @@ impl Lead {
                     }
                     sleep(SHEDDING).await;
                 }
-                saved => return saved,
+                saved => return Ok(saved?),
             }
             pause.wait().await;
         }
@@ -346,7 +358,7 @@ impl Lead {
                 let on = &self.allocation.seats[other.unwrap_or(seat)];
                 let blame = Cause::Blame { by: by.boot, on: on.boot };
                 let reason = format!("from {} to {}: {reason}", by.address, on.address);
-                EpochError::setback(if by == on { Cause::Crash } else { blame }, reason)
+                EpochError::setback(if by == on { Cause::CrashOn(by.boot) } else { blame }, reason)
             }
             // Only a job that has nothing to lose, and a client at hand to be told, does not wait.
             EpochError::Fatal(Error::Full(reason))
@@ -355,6 +367,18 @@ impl Lead {
                     || self.has_checkpoint.load(Relaxed) =>
             {
                 EpochError::setback(Cause::Full(by.boot), reason)
+            }
+            EpochError::Setback(Setback { cause: Cause::Crash, reason }) => {
+                EpochError::setback(Cause::CrashOn(by.boot), reason)
+            }
+            EpochError::Setback(Setback { cause: Cause::Unexplained(None), reason }) => {
+                EpochError::setback(Cause::Unexplained(Some(by.boot)), reason)
+            }
+            EpochError::Setback(Setback {
+                cause: cause @ Cause::HoldersAway { as_of: None },
+                reason,
+            }) if self.allocation.count(cause) >= REFUSALS_DOUBTED => {
+                EpochError::setback(Cause::CutOff(by.boot), reason)
             }
             EpochError::Setback(Setback { cause: Cause::OutOfMemory(None), reason }) => {
                 let reason = format!("on node {}, {reason}", by.address);

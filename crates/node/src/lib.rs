@@ -15,6 +15,7 @@ mod compiled;
 mod compilers;
 mod epoch_error;
 mod founding;
+mod health;
 mod heartbeat;
 mod host;
 mod identity;
@@ -195,6 +196,7 @@ impl Node {
         // Tasks of their own, so that a slow disk holds up no heartbeat.
         let mut chores = tokio::task::JoinSet::new();
         chores.spawn(self.clone().beat());
+        chores.spawn(self.clone().watch_disk());
         chores.spawn(self.clone().watch_neighbours());
         chores.spawn(self.clone().watch_controllers());
         chores.spawn(self.clone().keep_revocations());
@@ -304,9 +306,15 @@ impl Node {
         !self.shared_disk && self.known.borrow().roster.members.iter().any(down)
     }
 
+    /// One that has started again was down too, though the leader may never have said so.
     async fn until_down(&self, address: &str) {
-        let is_down = |member: &Member| member.down_since.is_some() && member.address == address;
-        _ = self.known.subscribe().wait_for(|known| known.roster.members.iter().any(is_down)).await;
+        let standing = |known: &Known| {
+            let member = known.roster.members.iter().find(|member| member.address == address);
+            member.map(|member| (member.boot, member.down_since.is_some()))
+        };
+        let first = standing(&self.known.borrow());
+        let has_gone = |(boot, is_down)| is_down || first.is_some_and(|first| first.0 != boot);
+        _ = self.known.subscribe().wait_for(|known| standing(known).is_some_and(has_gone)).await;
     }
 
     async fn remember(self: Arc<Self>) {

@@ -9,8 +9,10 @@ use super::worker_process::WorkerProcess;
 use bytes::Bytes;
 use ebbtide_controller::ledger::{Cause, Seat};
 use ebbtide_controller::{Allocation, overhead_bytes};
-use ebbtide_protocol::timeouts::STANDBY_AFTER;
+use ebbtide_protocol::timeouts::{PREPARING_PATIENCE, STANDBY_AFTER};
 use ebbtide_protocol::{Capacity, Error, Laps, Vectors, wire};
+use ebbtide_runtime::Error::Refused;
+use ebbtide_runtime::Options;
 use ebbtide_store::Hash;
 use ebbtide_worker::{Compiled, Deal, Event, Order, Planned, Planning, Portion, Room};
 use futures::future::{FutureExt, try_join_all};
@@ -76,7 +78,18 @@ impl Lead {
         (seats.iter().map(|seat| for_ranks(seat.share)).collect(), own_bytes)
     }
 
-    pub async fn prepare(&self) -> Result<PreparedJob, EpochError> {
+    /// A compiler that hangs still sends its worker's pulses. Each setback doubles the time, so that
+    /// no job is too large for it.
+    pub async fn prepare_in_time(&self) -> Result<PreparedJob, EpochError> {
+        let patience = PREPARING_PATIENCE * (1 << self.allocation.causes.len().min(16));
+        tokio::time::timeout(patience, self.prepare()).await.unwrap_or_else(|_| {
+            let Seat { boot, address, .. } = &self.allocation.seats[0];
+            let reason = format!("node {address} did not get the job ready in {patience:?}");
+            Err(EpochError::setback(Cause::Blame { by: *boot, on: *boot }, reason))
+        })
+    }
+
+    async fn prepare(&self) -> Result<PreparedJob, EpochError> {
         let mut laps = Laps::default();
         let mut lap = |stage: &str| {
             laps.0.push((stage.into(), self.node.host.wall_clock().as_secs_f64()));
@@ -118,9 +131,20 @@ impl Lead {
         options.machine_bytes =
             Some(options.machine_bytes.unwrap_or(u64::MAX).min(own_bytes * ranks));
 
-        let (summary, room) = (job.summary.clone(), Room { options, seats });
-        let order = Order::Plan(Planning { summary, room, layout, earlier });
-        match WorkerProcess::start(&*self.node.host, order)?.answer().await {
+        let plan = async |options| {
+            let (summary, room) = (job.summary.clone(), Room { options, seats: seats.clone() });
+            let (layout, earlier) = (layout.clone(), earlier.clone());
+            let order = Order::Plan(Planning { summary, room, layout, earlier });
+            WorkerProcess::start(&*self.node.host, order)?.answer().await
+        };
+        // A job that was accepted waits for room, and any other may have the roomiest disks.
+        let hoped = match spec.planned_bytes {
+            0 => self.allocation.disk_bytes.saturating_mul(seats.len() as u64),
+            _ => u64::MAX,
+        };
+        let with_room = Options { free_disk_bytes: Some(hoped), ..options.clone() };
+        let is_disk_measured = options.free_disk_bytes.is_none();
+        match plan(options).await {
             Ok(Event::Planned(planned)) => Ok(planned),
             Ok(_) => Err(EpochError::out_of_turn()),
             Err(EpochError::Fatal(refusal))
@@ -129,6 +153,16 @@ impl Lead {
             {
                 let reason = format!("waiting for more memory: {refusal}");
                 Err(EpochError::setback(Cause::Shortage { least_bytes }, reason))
+            }
+            Err(EpochError::Fatal(Error::Job(Refused(refusal)))) if is_disk_measured => {
+                match plan(with_room).await {
+                    Ok(_) => Err(EpochError::Fatal(Error::Full(format!(
+                        "the disk of node {} has too little room for the job's snapshots",
+                        self.node.me.address
+                    )))),
+                    Err(EpochError::Fatal(_)) => Err(Error::Job(Refused(refusal)).into()),
+                    Err(setback) => Err(setback),
+                }
             }
             Err(failure) => Err(failure),
         }
@@ -191,18 +225,18 @@ impl Lead {
             member.is_some_and(|member| seat.share.memory_bytes < member.capacity.memory_bytes)
         };
         let some_are_down = known.roster.members.iter().any(|member| member.down_since.is_some());
-        self.allocation.is_shrunk
-            || self.allocation.seats.iter().any(is_shared)
-            || (self.allocation.recoveries > 0 && some_are_down)
+        let Allocation { is_shrunk, seats, recoveries, resume, causes, .. } = &self.allocation;
+        // A shared folder's nodes never come back, so only a job that has had them hopes for their like.
+        let is_displaced = causes.iter().any(|cause| !matches!(cause, Cause::Shortage { .. }));
+        let hopes = !self.node.shared_disk || !resume.is_empty() || is_displaced;
+        *is_shrunk || seats.iter().any(is_shared) || (*recoveries > 0 && some_are_down && hopes)
     }
 }
 
 /// The memory that the job needs, or 0 if that is not known, if it was refused for want of it.
 fn memory_lacked(error: &Error) -> Option<u64> {
     match error {
-        Error::Job(ebbtide_runtime::Error::Refused(refusal)) => {
-            refusal.of_machines.then_some(refusal.least_bytes)
-        }
+        Error::Job(Refused(refusal)) => refusal.of_machines.then_some(refusal.least_bytes),
         other => matches!(other, Error::Refused(_)).then_some(0),
     }
 }

@@ -47,7 +47,7 @@ impl Node {
         let ask = LeaderRequest::Prospect(user.into(), Box::new(spec.clone()));
         let prospect: Option<Prospect> = self.ask_leader(ask).await?;
         // A client that follows a job which starts at once hears as soon from its lead.
-        let Some(Prospect { machines: mut seats, has_checkpoints, .. }) =
+        let Some(Prospect { machines: mut seats, has_checkpoints, disk_bytes, .. }) =
             prospect.filter(|prospect| prospect.may_wait || !is_followed)
         else {
             return Ok(0);
@@ -59,7 +59,7 @@ impl Node {
         let Some(&largest) = seats.first() else { return Ok(0) };
         seats.resize(wanted.unwrap_or(seats.len()), largest);
         let all: u64 = seats.iter().map(|seat| seat.memory_bytes).sum();
-        let options = Options {
+        let mut options = Options {
             machine_bytes: Some(spec.options.machine_bytes.unwrap_or(all).min(all)),
             free_disk_bytes: has_checkpoints.then_some(u64::MAX).or(spec.options.free_disk_bytes),
             networked: seats.len() > 1,
@@ -80,6 +80,9 @@ impl Node {
             }
             let (job, keeping) = Entries { node: self, spec, program }.compiled().await?;
             result_bytes = job.result_bytes;
+            // The leader's figures are some seconds old.
+            let roomiest = self.probe_disk().await.unwrap_or(0).max(disk_bytes);
+            options.free_disk_bytes.get_or_insert(roomiest.saturating_mul(seats.len() as u64));
             let order = Order::Screen(job.summary, Room { options, seats });
             let mut worker = WorkerProcess::start(&*self.host, order)?;
             // The job's lead will then find it in the store.

@@ -73,7 +73,7 @@ impl Lead {
             let at = seat_status.progress.unwrap_or_default();
             at.forward_steps + at.recomputed_steps + at.reversed_steps
         };
-        let moves = self.allocation.causes.iter().filter(|&&cause| cause == Cause::Moved).count();
+        let moves = self.allocation.count(Cause::Moved);
         let (glance, patience) = (STRAGGLER_WINDOW / GLANCES, STEP_AWAITED * (1 << moves.min(16)));
         let (mut done, mut waited) = (0, Duration::ZERO);
         loop {

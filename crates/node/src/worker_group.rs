@@ -385,7 +385,7 @@ async fn follow(
     state.send_modify(|state| {
         // A broken link is often only the echo of a worker's death.
         if matches!(state.failure, None | Some(EpochError::Link { .. })) {
-            state.failure = Some(failure);
+            state.failure = Some(failure.doubted());
         }
     });
     // Ending the worker now would break its other links, and so spread the blame.

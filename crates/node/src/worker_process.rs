@@ -31,6 +31,9 @@ impl WorkerProcess {
                 Ok(Some(Event::BadCheckpoint(at, reason))) => {
                     return Err(EpochError::setback(Cause::LostCheckpoint(at), reason));
                 }
+                Ok(Some(Event::Panicked(reason))) => {
+                    return Err(EpochError::setback(Cause::Unexplained(None), reason));
+                }
                 Ok(Some(Event::OutOfMemory)) => {
                     let reason = "the system killed a worker for lack of memory";
                     return Err(EpochError::setback(Cause::OutOfMemory(None), reason));

@@ -87,6 +87,11 @@ pub const REPLACED: Ticks = ticks(secs(15));
 /// Once a node has been given up on too soon, all get the full time for this long.
 pub const WARY: Ticks = ticks(mins(10));
 
+/// Between a node's trial writes to its disk. Two errors on end make it count as failing,
+pub const DISK_PROBE_INTERVAL: Duration = secs(2);
+/// and so does a write that takes this long, though it waits for no sync.
+pub const DISK_PATIENCE: Duration = secs(15);
+
 // A leader that steps aside.
 
 /// For a controller's call to a node that the leader does not hear, which may need a handshake.

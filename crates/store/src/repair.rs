@@ -4,13 +4,16 @@
 //! ago, and it copies the chunks that have the fewest. A change of the nodes makes every count stale
 //! but forgets none, so however often they change, both go on from where they were.
 
-use crate::{ChunkId, Error, Group, Hash, Reply, Request, Result, Shelf, Store, blocking};
+use crate::{
+    CHUNK_BYTES, ChunkId, Error, Group, Hash, Reply, Request, Result, Shelf, Store, blocking,
+};
 use futures::stream::{self, StreamExt};
 use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
+use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
 /// No more is begun after this long in one turn.
@@ -19,6 +22,8 @@ const GROUPS_COUNTED_AT_ONCE: usize = 256;
 /// The copies are counted again after this many, since the other holders are at work too.
 const CHUNKS_IN_A_BATCH: usize = 64;
 const REQUESTS_AT_ONCE: usize = 16;
+/// Of the chunks that are being sent. Small ones wait for round trips, so a whole batch goes together.
+const BYTES_AT_ONCE: usize = REQUESTS_AT_ONCE * CHUNK_BYTES;
 /// A chunk that is out of place may have copies on this many of the next nodes.
 const FORMER_HOLDERS: usize = 3;
 /// So many outlive the loss of any one machine.
@@ -166,8 +171,9 @@ impl Repair {
     async fn copy(&mut self, groups: Vec<Group>) -> bool {
         let mut wants = self.count(groups.clone()).await;
         wants.sort_by_key(|want| want.copies);
-        let sends: Vec<_> = wants.iter_mut().map(|want| self.send(want)).collect();
-        let sent: Vec<_> = stream::iter(sends).buffer_unordered(REQUESTS_AT_ONCE).collect().await;
+        let room = Semaphore::new(BYTES_AT_ONCE);
+        let sends: Vec<_> = wants.iter_mut().map(|want| self.send(want, &room)).collect();
+        let sent: Vec<_> = stream::iter(sends).buffer_unordered(CHUNKS_IN_A_BATCH).collect().await;
         // A group that could not be listed has no wants, and yet is not in place.
         let touched = BTreeSet::from_iter(wants.iter().map(|want| want.id.group));
         for group in groups {
@@ -178,8 +184,10 @@ impl Repair {
         sent.contains(&true)
     }
 
-    async fn send(&self, want: &mut Want) -> bool {
+    async fn send(&self, want: &mut Want, room: &Semaphore) -> bool {
+        let mut held = room.acquire_many(CHUNK_BYTES as u32).await.expect("it is never closed");
         let Ok(Some(sealed)) = self.shelf.get(want.id) else { return false };
+        drop(held.split(CHUNK_BYTES.saturating_sub(sealed.payload.len())));
         for node in &want.takers {
             if self.ask(node, Request::Put(want.id, sealed.clone())).await.is_ok() {
                 (want.copies, want.lacking) = (want.copies + 1, want.lacking - 1);

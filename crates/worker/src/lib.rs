@@ -74,8 +74,7 @@ pub fn run_worker() -> ! {
     });
     let reporter = link.clone();
     std::panic::set_hook(Box::new(move |panic| {
-        // A bug would only strike again, so it is not retried.
-        reporter.send(&Event::Failed(Error::Rejected(format!("internal error: {panic}"))));
+        reporter.send(&Event::Panicked(format!("internal error: {panic}")));
         loop {
             std::thread::park();
         }

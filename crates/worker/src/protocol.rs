@@ -76,6 +76,8 @@ pub enum Event {
     BadCheckpoint(Boundary, String),
     /// The worker has found its machine at fault, and its disk may be the cause.
     Faulty(Error),
+    /// A bug, or a machine that has run out of something, such as threads.
+    Panicked(String),
     /// The system has killed the worker. Whoever started it says this on its behalf.
     OutOfMemory,
 }

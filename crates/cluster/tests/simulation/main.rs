@@ -14,6 +14,7 @@ mod faults;
 mod keeping;
 mod operators;
 mod scenes;
+mod setbacks;
 mod speeds;
 mod storage;
 mod tenants;
@@ -68,6 +69,7 @@ fn one_seed() {
             .chain(keeping::SCENES)
             .chain(operators::SCENES)
             .chain(speeds::SCENES)
+            .chain(setbacks::SCENES)
             .chain([(TENANTS, tenants::simulate as fn()), (STORM, faults::simulate)])
             .filter(|(name, _)| *name == scene);
         let [(_, play)] = Vec::from_iter(named)[..] else { panic!("no one scene is `{scene}`") };
@@ -111,6 +113,13 @@ fn seeds(default: &str) -> Range<u64> {
 fn faults_cost_no_more_than_they_must() {
     for (scene, _) in scenes::SCENES {
         assert_all_pass(scene, 0..if scene == scenes::CROWD { 2 } else { 12 });
+    }
+}
+
+#[test]
+fn no_fault_of_a_machine_holds_a_job_or_fails_it() {
+    for (scene, _) in setbacks::SCENES {
+        assert_all_pass(scene, seeds(if scene == setbacks::SHEDDING { "0..1" } else { "0..4" }));
     }
 }
 

@@ -345,7 +345,7 @@ pub struct Scene {
 
 impl Scene {
     /// Starts some time after the job's first checkpoint.
-    fn new(machines: usize, controllers: usize) -> Self {
+    pub fn new(machines: usize, controllers: usize) -> Self {
         let (mut storm, user) = Storm::new(machines, controllers, None);
         storm.pass(Duration::from_secs(10));
         let job = storm.complete("a submission", user.clone().submit_long_job());

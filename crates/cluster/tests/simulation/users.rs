@@ -19,7 +19,7 @@ use tokio::time::{sleep, timeout};
 const RANKS: usize = 6;
 pub const STEPS: u64 = 24;
 pub const HOLD: Duration = Duration::from_millis(400);
-const CRAMPED_BYTES: u64 = 1000 << 10;
+pub const CRAMPED_BYTES: u64 = 1000 << 10;
 
 thread_local!(pub static IS_CRAMPED: Cell<bool> = const { Cell::new(false) });
 

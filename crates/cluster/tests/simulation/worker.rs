@@ -7,11 +7,11 @@ use ebbtide_comm::testing::MemoryVolume;
 use ebbtide_comm::{self as comm, Fault, Transport};
 use ebbtide_ir::Rank;
 use ebbtide_node::{ScratchFile, WorkerLink};
-use ebbtide_protocol::Result;
+use ebbtide_protocol::{Error, Result};
 use ebbtide_runtime::{Boundary, CheckpointSource, Input, Part, Progress};
 use ebbtide_worker::{
-    self as worker, Assignment, Event, InputFile, Merge, Merging, Need, Order, Portion, Pulse,
-    Resources,
+    self as worker, Assignment, Event, InputFile, Merge, Merging, Need, Order, Planning, Portion,
+    Pulse, Resources, Room,
 };
 use std::collections::{BTreeMap, HashMap};
 use std::io::{self, Write};
@@ -40,11 +40,38 @@ pub struct Workers {
     pub is_scratch_full: bool,
     /// The machines on which the system kills every worker that has ranks.
     pub starved: Vec<usize>,
+    pub ailments: BTreeMap<usize, Ailment>,
     /// By machine. With none, work takes no time, and ranks wait only for their turns.
     pub speeds: Vec<f64>,
     ports: u16,
     pub files: Vec<Vec<u8>>,
     pub caches: Vec<Arc<MemoryVolume>>,
+}
+
+/// What is wrong with a machine whose node answers.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Ailment {
+    DeadDisk,
+    HungDisk,
+    WorkersDie,
+    WorkersPanic,
+    /// It has room for the store, but none for snapshots.
+    CrampedDisk,
+}
+
+const FREE_BYTES: u64 = 1 << 40;
+
+/// Gives what it has free.
+pub async fn use_disk(network: &Network, machine: usize) -> Result<u64> {
+    loop {
+        let ailment = network.shared().workers.ailments.get(&machine).copied();
+        match ailment {
+            Some(Ailment::HungDisk) => sleep(TURN).await,
+            Some(Ailment::DeadDisk) => return Err(Error::unavailable("Input/output error")),
+            Some(Ailment::CrampedDisk) => return Ok(0),
+            _ => return Ok(FREE_BYTES),
+        }
+    }
 }
 
 pub struct Presence {
@@ -201,6 +228,11 @@ fn noted<T: serde::Serialize>(network: &Network, compiled: T) -> T {
 }
 
 async fn live(network: Network, machine: usize, mut line: Line) -> Option<()> {
+    let is_cramped = network.shared().workers.ailments.get(&machine) == Some(&Ailment::CrampedDisk);
+    let with_disk = |mut room: Room| {
+        room.options.free_disk_bytes.get_or_insert(if is_cramped { 0 } else { FREE_BYTES });
+        room
+    };
     let answer: Result<Event> = match line.orders.recv().await? {
         Order::Compile(order) => {
             network.shared().workers.preparations += 1;
@@ -208,9 +240,11 @@ async fn live(network: Network, machine: usize, mut line: Line) -> Option<()> {
         }
         Order::Build(source, isa) => worker::build(&source, isa, Path::new(""))
             .map(|code| Event::Built(noted(&network, code))),
-        Order::Plan(order) => worker::plan(order).map(Event::Planned),
+        Order::Plan(order) => {
+            worker::plan(Planning { room: with_disk(order.room), ..order }).map(Event::Planned)
+        }
         Order::Deal(order) => worker::deal(order).map(Event::Dealt),
-        Order::Screen(job, room) => worker::screen(&job, room).map(|()| Event::Screened),
+        Order::Screen(job, room) => worker::screen(&job, with_disk(room)).map(|()| Event::Screened),
         Order::Merge(order) => return merge(order, line).await,
         Order::Listen(_) => return run(network, machine, line).await,
         order => panic!("a worker's first order was {order:?}"),
@@ -286,6 +320,21 @@ async fn run(network: Network, machine: usize, mut line: Line) -> Option<()> {
         }
         if network.shared().workers.starved.contains(&machine) {
             return line.events.send(Event::OutOfMemory).await.ok();
+        }
+        let ailment = network.shared().workers.ailments.get(&machine).copied();
+        let last_words = match ailment {
+            None | Some(Ailment::CrampedDisk) => None,
+            Some(Ailment::WorkersDie) => return None,
+            Some(Ailment::WorkersPanic) => Some(Event::Panicked("no threads are left".into())),
+            Some(Ailment::DeadDisk) => use_disk(&network, machine).await.err().map(Event::Failed),
+            // Its ranks are stuck, and its other threads are not.
+            Some(Ailment::HungDisk) => {
+                line.events.send(Event::Pulse(pulse)).await.ok()?;
+                continue;
+            }
+        };
+        if let Some(event) = last_words {
+            return line.events.send(event).await.ok();
         }
         cache.iter().chain(&snapshots).for_each(|volume| trouble(volume));
         for peer in &mut peers {

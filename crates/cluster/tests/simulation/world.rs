@@ -171,6 +171,10 @@ impl Host for Surroundings {
         Ok(worker::scratch_file(&self.network))
     }
 
+    async fn probe_scratch(&self) -> ebbtide_protocol::Result<u64> {
+        worker::use_disk(&self.network, self.machine).await
+    }
+
     fn cache_file(&self) -> ebbtide_protocol::Result<Box<dyn ScratchFile>> {
         Ok(worker::cache_file(&self.network))
     }

@@ -1,6 +1,6 @@
 //! Taking in jobs, or refusing them, and letting a job's owners go.
 
-use super::{Claim, Job, Ledger, Owners, Receipt, Seat, Stamp, State};
+use super::{Claim, Job, Ledger, Member, Owners, Receipt, Seat, Stamp, State};
 use ebbtide_protocol::stored::name_of;
 use ebbtide_protocol::{Access, Capacity, Error, JobId, Result, Spec, Upload, limits};
 use ebbtide_runtime::Size;
@@ -37,27 +37,33 @@ pub struct Predecessor {
 /// What a submission that is yet to be planned can hope for.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Prospect {
-    /// Every member, up or down, the one with most memory first.
+    /// Every member that is up or may come back, the one with most memory first.
     pub machines: Vec<Capacity>,
     /// Whether other jobs are unfinished, or machines are away, so that it may have to wait.
     pub may_wait: bool,
     pub has_checkpoints: bool,
+    /// The most that any machine's disk has free.
+    pub disk_bytes: u64,
 }
 
 impl Ledger {
     /// Gives `None` if the job is saved or running, so that a submission's settings do not matter.
-    pub fn prospect(&self, id: JobId) -> Option<Prospect> {
+    pub fn prospect(&self, id: JobId, has_shared_disk: bool, disk_bytes: u64) -> Option<Prospect> {
         let job = self.jobs.get(&id);
         if self.saved.contains_key(&id) || job.is_some_and(|job| job.epoch().is_some()) {
             return None;
         }
-        let mut machines: Vec<_> = self.members.values().map(|member| member.capacity).collect();
+        let has_checkpoints = job.is_some_and(|job| !job.checkpoints.is_empty());
+        // The nodes of a shared folder's earlier allocations will not come back.
+        let counts = |m: &&Member| m.down_since.is_none() || !has_shared_disk || has_checkpoints;
+        let mut machines = Vec::from_iter(self.members.values().filter(counts).map(|m| m.capacity));
         machines.sort_by_key(|machine| std::cmp::Reverse(machine.memory_bytes));
         let are_all_fit = self.up().filter(|m| !self.is_drained(m)).count() == machines.len();
         Some(Prospect {
             machines,
             may_wait: !are_all_fit || self.jobs.values().any(Job::is_live),
-            has_checkpoints: job.is_some_and(|job| !job.checkpoints.is_empty()),
+            has_checkpoints,
+            disk_bytes,
         })
     }
 

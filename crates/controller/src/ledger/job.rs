@@ -68,7 +68,7 @@ pub struct Setback {
 pub enum Cause {
     /// A node went away, or asked to.
     Departure,
-    /// A worker died or hung, and its node did not.
+    /// A worker died or hung, and its node did not. The lead makes it a [`Self::CrashOn`].
     Crash,
     /// One node cannot reach another, or is held up by it. A node may blame itself.
     Blame { by: Boot, on: Boot },
@@ -89,6 +89,14 @@ pub enum Cause {
     Moved,
     /// Its ranks are to follow its machines' speeds. It has not given up its turn.
     Redealt,
+    /// A worker of this node died or hung, or met with an error that may pass.
+    #[strum(serialize = "crash")]
+    CrashOn(Boot),
+    /// The holders of its inputs or checkpoint are up, and this node cannot get them to answer.
+    CutOff(Boot),
+    /// An error that is no model's and no refusal. Only trying again elsewhere can tell a bug from a
+    /// fault of the machine, which is this one if that is known.
+    Unexplained(Option<Boot>),
 }
 
 impl Job {
@@ -167,20 +175,30 @@ impl Job {
         const MOST_CRASHES: usize = 20;
         /// Each such kill has starved its whole machine, and may have hit other processes first.
         const MOST_KILLS: usize = 3;
+        /// An error that has come so often, each time on another machine if there is one, is a bug.
+        const MOST_UNEXPLAINED: usize = 3;
         match setback.cause {
+            // One crash may be chance, and the machine still has the job's inputs and payloads.
+            Cause::CrashOn(boot) if self.setbacks.iter().any(|it| it.cause == setback.cause) => {
+                self.blames.push((boot, boot))
+            }
+            Cause::CutOff(boot) | Cause::Unexplained(Some(boot)) => self.blames.push((boot, boot)),
             Cause::Blame { by, on } => self.blames.push((by, on)),
             Cause::Full(boot) | Cause::OutOfMemory(Some(boot)) => self.blames.push((boot, boot)),
             Cause::LostCheckpoint(at) => checkpoints::lose(&mut self.checkpoints, at),
             Cause::Upgrade => self.checkpoints.clear(),
             _ => {}
         }
-        let crashes = self.setbacks.iter().filter(|earlier| earlier.cause == Cause::Crash).count();
-        let is_kill = |setback: &&Setback| matches!(setback.cause, Cause::OutOfMemory(_));
-        let kills = self.setbacks.iter().filter(is_kill).count();
-        let state = if setback.cause == Cause::Crash && crashes + 1 >= MOST_CRASHES {
+        let is_last = |most: usize, is_alike: fn(Cause) -> bool| {
+            let earlier = self.setbacks.iter().filter(|earlier| is_alike(earlier.cause)).count();
+            is_alike(setback.cause) && earlier + 1 >= most
+        };
+        let state = if is_last(MOST_UNEXPLAINED, |it| matches!(it, Cause::Unexplained(_))) {
+            State::Failed(Error::Rejected(setback.reason.clone()))
+        } else if is_last(MOST_CRASHES, |it| matches!(it, Cause::Crash | Cause::CrashOn(_))) {
             let reason = format!("gave up after {MOST_CRASHES} attempts: {}", setback.reason);
             State::Failed(Error::Unavailable(reason))
-        } else if is_kill(&&setback) && kills + 1 >= MOST_KILLS {
+        } else if is_last(MOST_KILLS, |it| matches!(it, Cause::OutOfMemory(_))) {
             State::Failed(Error::Refused(format!(
                 "gave up after {MOST_KILLS} attempts: {}; free some, or give the job a smaller \
                  `--memory`",

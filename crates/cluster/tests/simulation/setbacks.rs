@@ -1,0 +1,200 @@
+//! Faults that last, or keep coming, on machines whose nodes still answer.
+
+use crate::chance;
+use crate::faults::{Fault, Storm};
+use crate::keeping::operate;
+use crate::scenes::{Scene, runs_on};
+use crate::storage::until;
+use crate::users::{CRAMPED_BYTES, IS_CRAMPED, Plan, STEPS, User, Work, work};
+use crate::worker::Ailment;
+use crate::world::{address, machine_at, now};
+use ebbtide_protocol::{Change, JobId, Stage, Status};
+use ebbtide_runtime::Progress;
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+/// Too costly for many seeds.
+pub const SHEDDING: &str = "shedding";
+
+pub const SCENES: [(&str, fn()); 11] = [
+    ("dead disk", || a_sick_machine_is_left(Ailment::DeadDisk)),
+    ("hung disk", || a_sick_machine_is_left(Ailment::HungDisk)),
+    ("dying workers", || a_sick_machine_is_left(Ailment::WorkersDie)),
+    ("failing workers", || a_sick_machine_is_left(Ailment::WorkersPanic)),
+    ("all sick", a_job_waits_while_no_disk_works),
+    ("bug", an_error_that_every_machine_gives_ends_the_job),
+    ("cut off", a_machine_that_cannot_reach_the_store_is_left),
+    ("cramped disk", a_disk_with_no_room_for_snapshots_refuses_and_fails_nothing),
+    ("long step", a_step_that_does_not_end_makes_way),
+    ("steady faults", a_reversal_gains_ground_though_its_older_checkpoints_are_gone),
+    (SHEDDING, a_large_cluster_sheds_checkpoints_when_no_disk_has_room),
+];
+
+fn steps(at: Option<Progress>) -> u64 {
+    at.map_or(0, |at| at.forward_steps + at.reversed_steps)
+}
+
+fn has_gained(status: &Status, recoveries: u32) -> bool {
+    let is_further = steps(status.checkpoint) > steps(status.resumed_from);
+    status.recoveries > recoveries && status.resumed_from.is_some() && is_further
+}
+
+fn submit(storm: &mut Storm, user: &User, work: Work) -> (JobId, String) {
+    let (user, checksum) = (user.clone(), work.expected.clone().unwrap());
+    (storm.complete("a submission", async move { user.submit(&work).await }), checksum)
+}
+
+fn assert_is_saved(storm: &mut Storm, user: &User, (job, checksum): (JobId, String)) {
+    until(storm, user, job, |status| status.stage == Stage::Saved);
+    let user = user.clone();
+    storm.complete("a result", async move { user.result("user", job, &checksum).await });
+}
+
+fn a_sick_machine_is_left(ailment: Ailment) {
+    let mut scene = Scene::new(5, 3);
+    let (sick, start) = (machine_at(&scene.status().nodes[chance::below(3)]), now());
+    scene.user.network.shared().workers.ailments.insert(sick, ailment);
+    let moved = scene.until("a checkpoint elsewhere", |status| has_gained(status, 0));
+    assert!(runs_on(&moved, 3) && !moved.nodes.contains(&address(sick)));
+    assert!(now() - start < Duration::from_secs(30), "it took {:?}", now() - start);
+    let new = submit(&mut scene.storm, &scene.user, work(Plan::Wait, STEPS));
+    assert_is_saved(&mut scene.storm, &scene.user, new);
+}
+
+fn a_job_waits_while_no_disk_works() {
+    let mut scene = Scene::new(3, 3);
+    let ailments = (0..3).map(|machine| (machine, Ailment::DeadDisk));
+    scene.user.network.shared().workers.ailments.extend(ailments);
+    scene.storm.pass(Duration::from_secs(120));
+    let waiting = scene.status();
+    assert_eq!(waiting.stage, Stage::Queued);
+    scene.user.network.shared().workers.ailments.clear();
+    scene.until("a checkpoint", move |status| has_gained(status, waiting.recoveries));
+}
+
+fn an_error_that_every_machine_gives_ends_the_job() {
+    let mut scene = Scene::new(5, 3);
+    let ailments = (0..5).map(|machine| (machine, Ailment::WorkersPanic));
+    scene.user.network.shared().workers.ailments.extend(ailments);
+    let ended = until(&mut scene.storm, &scene.user, scene.job, |status| status.stage.is_final());
+    let Stage::Failed(error) = ended.stage else { panic!("it was saved") };
+    assert_eq!((&*error.to_string(), ended.recoveries), ("no threads are left", 2));
+}
+
+/// There are enough jobs for every machine, and enough machines that most inputs are on no controller.
+fn a_machine_that_cannot_reach_the_store_is_left() {
+    const MACHINES: usize = 20;
+    let (mut storm, mut user) = Storm::new(MACHINES, 3, None);
+    user.machines.truncate(3);
+    storm.pass(Duration::from_secs(10));
+    let plain = || 3..MACHINES;
+    let cuts = plain().step_by(4).flat_map(|lonely| plain().map(move |other| (lonely, other)));
+    cuts.filter(|(a, b)| a != b).for_each(|(a, b)| storm.hold(Fault::Cut(a, b)));
+    let jobs = Vec::from_iter((0..MACHINES).map(|_| {
+        let mut work = work(Plan::Wait, 4 * STEPS);
+        work.spec.layout.machines = Some(1);
+        submit(&mut storm, &user, work)
+    }));
+    jobs.into_iter().for_each(|job| assert_is_saved(&mut storm, &user, job));
+}
+
+fn a_disk_with_no_room_for_snapshots_refuses_and_fails_nothing() {
+    IS_CRAMPED.set(true);
+    let (mut storm, user) = Storm::new(3, 3, None);
+    storm.pass(Duration::from_secs(10));
+    let cramp = |machines: &[usize]| {
+        let ailments = machines.iter().map(|&machine| (machine, Ailment::CrampedDisk));
+        user.network.shared().workers.ailments = ailments.collect();
+    };
+    let needy = || {
+        let mut works = std::iter::repeat_with(|| work(Plan::Wait, STEPS));
+        let mut work =
+            works.find(|work| work.spec.options.rank_bytes != Some(CRAMPED_BYTES)).unwrap();
+        work.spec.options.free_disk_bytes = None;
+        work
+    };
+    for machine in 0..3 {
+        cramp(&[machine]);
+        storm.pass(Duration::from_secs(5));
+        // With two, the second is planned by the node that takes it in.
+        let asker = User { machines: vec![machine], ..user.clone() };
+        let jobs = [(); 2].map(|()| submit(&mut storm, &asker, needy()));
+        jobs.into_iter().for_each(|job| assert_is_saved(&mut storm, &user, job));
+    }
+
+    let drain = |storm: &mut Storm, undo| {
+        (0..3).for_each(|m| operate(storm, &user, Change::Drain { address: address(m), undo }));
+    };
+    drain(&mut storm, false);
+    let accepted = submit(&mut storm, &user, needy());
+    cramp(&[0, 1, 2]);
+    storm.pass(Duration::from_secs(5));
+    drain(&mut storm, true);
+    until(&mut storm, &user, accepted.0, |status| status.recoveries > 3);
+    cramp(&[]);
+    assert_is_saved(&mut storm, &user, accepted);
+}
+
+fn a_step_that_does_not_end_makes_way() {
+    let (mut storm, user) = Storm::new(1, 1, None);
+    storm.pass(Duration::from_secs(10));
+    let mut long = work(Plan::Wait, 100 * STEPS);
+    long.spec.layout.threads = None;
+    let (long, _) = submit(&mut storm, &user, long);
+    until(&mut storm, &user, long, |status| status.checkpoint.is_some());
+    // The step that is under way then takes years.
+    user.network.shared().workers.speeds = vec![1e-9];
+    storm.pass(Duration::from_secs(2));
+    user.network.shared().workers.speeds.clear();
+    let (light, start) = (User { name: "light", ..user.clone() }, now());
+    let (short, _) = submit(&mut storm, &light, work(Plan::Wait, STEPS));
+    until(&mut storm, &light, short, |status| status.stage == Stage::Saved);
+    assert!(now() - start < Duration::from_secs(75), "it took {:?}", now() - start);
+    until(&mut storm, &user, long, |status| has_gained(status, 0));
+}
+
+/// Repeating the steps from the first takes several times as long as any epoch lasts.
+fn a_reversal_gains_ground_though_its_older_checkpoints_are_gone() {
+    let (mut storm, user) = Storm::new(3, 3, None);
+    storm.pass(Duration::from_secs(10));
+    let job = submit(&mut storm, &user, work(Plan::Wait, 30 * STEPS));
+    until(&mut storm, &user, job.0, |status| steps(status.checkpoint) > 30 * STEPS);
+    user.disks.iter().for_each(|disk| disk.state().has_reserve = true);
+    (0..3).for_each(|machine| storm.hold(Fault::FullDisk(machine)));
+    storm.pass(Duration::from_secs(6));
+    storm.relent();
+    let end = now() + Duration::from_secs(900);
+    while !until(&mut storm, &user, job.0, |_| true).stage.is_final() {
+        assert!(now() < end, "P4: the job does not end");
+        storm.begin(Fault::KillWorker);
+        storm.pass(Duration::from_secs(8));
+    }
+    assert_is_saved(&mut storm, &user, job);
+}
+
+/// It has more machines than the ledger remembers setbacks, so a job cannot try them all.
+fn a_large_cluster_sheds_checkpoints_when_no_disk_has_room() {
+    let (mut storm, user) = Storm::new(70, 3, None);
+    storm.pass(Duration::from_secs(15));
+    let (job, _) = submit(&mut storm, &user, work(Plan::Record, 20 * STEPS));
+    let before = until(&mut storm, &user, job, |status| steps(status.checkpoint) >= 100);
+    user.network.shared().workers.is_scratch_full = true;
+    storm.begin(Fault::KillWorker);
+    // A group's folder ends in its serial. That of a checkpoint's moving parts is even, and not 0.
+    let checkpoints = || {
+        let files = |disk: &crate::disk::Disk| disk.state().contents.files.clone().into_keys();
+        let is_moving = |folder: &String| {
+            let serial = folder.rsplit_once('-').map(|(_, n)| u64::from_str_radix(n, 16).unwrap());
+            serial.is_some_and(|serial| serial > 0 && serial % 2 == 0)
+        };
+        let folders = user.disks.iter().flat_map(files);
+        let folders = folders.filter_map(|path| Some(path.split_once('/')?.0.to_owned()));
+        BTreeSet::from_iter(folders.filter(is_moving)).len()
+    };
+    storm.pass(Duration::from_secs(60));
+    assert!(checkpoints() > 2, "none goes while other disks are yet to be tried");
+    storm.pass_until("the shedding", |_| checkpoints() == 1);
+    user.network.shared().workers.is_scratch_full = false;
+    let after = until(&mut storm, &user, job, move |status| has_gained(status, before.recoveries));
+    assert!(steps(after.resumed_from) >= steps(before.checkpoint));
+}
