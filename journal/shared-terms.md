@@ -1,5 +1,7 @@
 # Shared terms, and state outside the trace
 
+The trials below were replaced by [a proof or a comparison](proved-or-compared.md), which catches the last section's model.
+
 ## The problem
 
 The misfit is the sum of what all ranks add, and it should be what one rank adds. The first rule

@@ -2,6 +2,8 @@
 
 **How it showed.** Ctrl-C or a lack of memory during the trace on one rank turned a refusal into a wrong gradient. So did any ensemble, and any model that fails on one rank.
 
+**Found by** the review of 282d52d that listed the known bugs.
+
 **Cause.** Every exception there was taken to mean that the model needs more ranks.
 
 **Fix.** Only an `Exception` that is no `MemoryError` means that. Counts up to four are tried for one that does the whole model. If there is none, Python warns and the result says so.

@@ -2,6 +2,8 @@
 
 **How it showed.** The misfit was 0 for 30.
 
+**Found by** the review of 282d52d that listed the known bugs.
+
 **Cause.** The result was marked as the same on all ranks, though all but the root get zeros. The copies that were then left out were the real rows.
 
 **Fix.** It is no longer marked. The job is compared as it runs.

@@ -2,6 +2,8 @@
 
 **How it showed.** Weighing empty samples by a plain profile panicked.
 
+**Found by** the review of 282d52d that listed the known bugs.
+
 **Cause.** The check of plain arrays took the last label of an empty axis.
 
 **Fix.** An empty piece agrees with any whole.

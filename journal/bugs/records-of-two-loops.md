@@ -2,6 +2,8 @@
 
 **How it showed.** A probe that moved to another rank between two loops of one length lost the second loop's rows.
 
+**Found by** the review of 282d52d that listed the known bugs.
+
 **Cause.** A record was dropped if a lower rank wrote the same part as often, in whichever loop.
 
 **Fix.** It is dropped only if that rank writes it in the same loop, under conditions that no message and no loop's state goes into.

@@ -2,6 +2,8 @@
 
 **How it showed.** Halos by hand with a spin-up, a partition from a file, and a server rank were all refused.
 
+**Found by** the review of 282d52d that listed the known bugs.
+
 **Cause.** A trial that could not decide refused, and a trace on one rank was taken for the whole model even when it was only a part.
 
 **Fix.** Where a job can be compared, what looks wrong only supplies the line for a failed comparison. A trace that leaves inputs unread or messages unanswered is no reference.

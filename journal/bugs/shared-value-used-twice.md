@@ -2,6 +2,8 @@
 
 **How it showed.** `(own.sum() + prior) * weight + prior / comm.size` gave 9 for 12.
 
+**Found by** the review of 282d52d that listed the known bugs.
+
 **Cause.** Copies were left out by value, though only one of the value's uses was a copy.
 
 **Fix.** They are left out by value and scale, which is how the ledger already told them apart.

@@ -141,7 +141,7 @@ def traced(model: Model, dataset: Dataset, ranks: int | None, wrt: Iterable[str]
     program = copy_context().run(trace_ranks, large)
     if large.has_changed():
         program = copy_context().run(trace_ranks, LargeArrays(trusts_earlier_ranks=False))
-    if program.rank_check.startswith("not compared with fewer ranks"):
+    if program.rank_check.startswith("not compared with"):
         warnings.warn(f"`{program.name}` is {program.rank_check}", stacklevel=3)
     return program
 

@@ -36,7 +36,7 @@ class Result(Summarised):
         self.provenance: dict[str, Any] = json.loads(outcome.provenance(inputs.path))
         #: Whether it is proved to be the answer of one rank, or was compared, or neither.
         self.rank_check: str = self.provenance["rank_check"]
-        if self.rank_check.startswith("not compared, since a check failed"):
+        if self.rank_check.startswith(("not compared, since a check failed", "undecided")):
             warnings.warn(f"this result is {self.rank_check}", stacklevel=4)
 
     def __repr__(self) -> str:

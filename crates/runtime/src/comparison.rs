@@ -13,6 +13,10 @@ pub const RANK_TOLERANCE: f64 = 1e-8;
 const ROUNDING: f64 = 1e-12;
 /// What is left of a misfit whose terms cancel, if they are of ordinary size.
 const RESIDUE: f64 = 1e-14;
+/// A run's rounding may act as a change of its inputs by this part of them.
+const INPUT_ROUNDING: f64 = 1e-10;
+/// A misfit that a change of its inputs by this part could undo is a close fit, in any units.
+const CLOSE_FIT: f64 = 1e-4;
 
 /// The part of a plan that is the reference's.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -21,6 +25,8 @@ pub struct Compared {
     /// The phases that are the job's own. All later ones are the reference's.
     pub own_phases: usize,
     pub(crate) advice: Arc<str>,
+    /// What a result says if the two agree.
+    pub(crate) note: Arc<str>,
 }
 
 /// What a rank has of the reference's run, beside its gradients and outputs.
@@ -28,14 +34,22 @@ pub struct Compared {
 pub struct Tally {
     pub misfit: ExactSum,
     pub steps: u64,
+    /// The greatest magnitude in each input that has a gradient.
+    pub input_sizes: BTreeMap<Arc<str>, f64>,
     /// The first. It ends nothing, since a right model may lack the room to run on fewer ranks.
     pub failed_check: Option<ModelFailure>,
 }
 
 impl Tally {
+    pub fn note_input(&mut self, name: &Arc<str>, elements: &[f64]) {
+        let size = self.input_sizes.entry(name.clone()).or_default();
+        *size = elements.iter().filter(|x| x.is_finite()).fold(*size, |most, x| most.max(x.abs()));
+    }
+
     pub fn merge(&mut self, other: &Self) {
         self.misfit.merge(&other.misfit);
         self.steps = self.steps.max(other.steps);
+        other.input_sizes.iter().for_each(|(name, &size)| self.note_input(name, &[size]));
         self.failed_check = self.failed_check.take().or_else(|| other.failed_check.clone());
     }
 }
@@ -60,7 +74,6 @@ impl Comparison {
             !theirs.get(&Reference::alias(name)).is_some_and(|x| agree(&job.outputs[*name], x))
         };
         let others = Vec::from_iter(job.outputs.keys().filter(differs).cloned());
-        let count = RankCount(self.plan.ranks as usize);
         let verdict = self.judge(job, ranks);
         if let (Err(_), Some(failure)) = (&verdict, &self.tally.failed_check) {
             job.rank_check = Some(format!("not compared, since a check failed: {failure}"));
@@ -70,7 +83,8 @@ impl Comparison {
             Some(why) => Some(format!("undecided: {why}")),
             None if others.is_empty() => None,
             None => Some(format!(
-                "compared with a run on {count}, which has other numbers for {}",
+                "{}, which has other numbers for {}",
+                self.plan.note,
                 outputs_text(&others)
             )),
         };
@@ -97,18 +111,28 @@ impl Comparison {
 
         let (found, wanted) = (job.misfit, self.tally.misfit.round());
         let misfit = found.abs().max(wanted.abs());
-        // A misfit of squares is rounded as its residuals are, which are about its root.
-        let rounding = RESIDUE + ROUNDING * misfit.sqrt();
+        let input_size = |name: &Arc<str>| self.tally.input_sizes.get(name).map_or(0.0, |&x| x);
+        let both = job.gradients.iter().chain(&self.gradients);
+        let leverages = both.map(|(name, x)| input_size(name) * norm(x.elements.iter().copied()));
+        let leverage = leverages.filter(|x| x.is_finite()).fold(0.0, f64::max);
+        // A misfit of squares is rounded as its residuals are, which are about its root. That takes
+        // fields to be of ordinary size, so it excuses nothing that the gradient shows to be a poor fit.
+        let may_fit = f64::from(leverage == 0.0 || misfit <= CLOSE_FIT * leverage);
+        let rounding = INPUT_ROUNDING * leverage + may_fit * (RESIDUE + ROUNDING * misfit.sqrt());
         let how = format!("it is {found:?} on {ours} and {wanted:?} on {theirs}");
         weigh("the misfit", how, [(found - wanted).abs(), misfit, rounding])?;
-        let noise = if found == wanted { 0.0 } else { 10.0 * ROUNDING / misfit.sqrt() };
+        let noise = if found == wanted {
+            0.0
+        } else {
+            INPUT_ROUNDING * leverage / misfit + may_fit * 10.0 * ROUNDING / misfit.sqrt()
+        };
 
         for (name, wanted) in &self.gradients {
             let (found, wanted) = (&job.gradients[name].elements, &wanted.elements);
             let gap = norm(found.iter().zip(wanted).map(|(a, b)| a - b));
             let size = norm(found.iter().copied()).max(norm(wanted.iter().copied()));
             let parts = self.parts.get(name).copied().unwrap_or(0.0);
-            let rounding = ROUNDING * (parts + misfit) + noise * size;
+            let rounding = ROUNDING * (parts + misfit / input_size(name).max(1.0)) + noise * size;
             let how =
                 format!("it differs by {:.1e} of its norm between {ours} and {theirs}", gap / size);
             weigh(&format!("the gradient for `{name}`"), how, [gap, size, rounding])?;

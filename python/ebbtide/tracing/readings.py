@@ -50,6 +50,7 @@ class Readings:
         #: Whether any reading is a mean over several steps, which needs `add_up`.
         self.has_means = bool(table.has_means.any())
         self._adds_up = table.has_means[self.gauges.own]
+        self._steps = steps
         self._run = run if isinstance(inputs, Inputs) else None
 
         # Every rank takes the same turns, so that no misfit can depend on who has which gauge.
@@ -95,7 +96,9 @@ class Readings:
         if goes_on.any():
             begins, keys = asarray(self._begins), self._key(n, 0, np.arange(self._count))
             at: Any = np.minimum(np.searchsorted(begins, keys), len(begins) - 1)
-            goes_on = (begins[at] != keys) & goes_on
+            # Any other number could make the key of another gauge, or the one that ends the list.
+            is_step = (n == np.floor(n)) & (n < self._steps)
+            goes_on = ~((begins[at] == keys) & is_step) & goes_on
         return np.where(self._each("goes on", goes_on, n), sums, 0.0) + self.gauges.sample(field)
 
     def when_due(self, n: Array, compare: Callable[["Errors"], object]) -> None:

@@ -3,7 +3,17 @@
 import numpy as np
 import pandas as pd
 import pytest
-from divided import INPUTS, WET, assert_refused, diffused, laplacian, on_grid, score_after, share
+from divided import (
+    INPUTS,
+    WET,
+    assert_one_misfit,
+    assert_refused,
+    diffused,
+    laplacian,
+    on_grid,
+    score_after,
+    share,
+)
 
 import ebbtide as eb
 from ebbtide.models.coastal_inputs import Case, make_inputs
@@ -221,19 +231,92 @@ def test_a_calibration_does_not_step_round_a_difference(cluster, tmp_path):
         eb.calibrate(model, INPUTS, wrt="k", ranks=4, **options)
 
 
-def test_a_large_job_is_compared_with_other_cuts(gradient):
-    inputs = {"x": np.random.default_rng(0).random(1_100_000), "k": 0.1}
-    result = gradient(rod(steps=2), inputs, wrt="k", ranks=8, interpret=True)
-    assert result.provenance["rank_check"] == "compared with a run on 5 ranks"
-    assert_refused(gradient, rod(swaps_ends=True, steps=2), 8, inputs, wrt="x")
+def long_rod(swaps_ends):
+    """It could run for very long, but stops after a step."""
+
+    def model(comm, inputs):
+        def step(t, n):
+            return along_a_rod(comm, t, inputs["k"], swaps_ends)
+
+        x = inputs["x"][share(comm, len(inputs["x"]))]
+        eb.add_misfit(eb.time_loop(step, x, 10**6, until=lambda t: comm.sum(t) > 0) ** 2)
+
+    return model
+
+
+def test_a_job_that_is_too_large_for_one_rank_has_other_cuts_and_says_so(forward):
+    inputs = {"x": np.random.default_rng(0).random(100_000), "k": 0.1}
+    with pytest.warns(UserWarning, match="not compared with one rank"):
+        result = forward(long_rod(False), inputs, ranks=8, interpret=True)
+        assert_refused(forward, long_rod(True), 8, inputs)
+    assert result.rank_check.endswith("but with a run on 5 ranks")
+
+
+def test_a_mistake_that_all_counts_above_one_share_is_found(forward):
+    def model(comm, inputs):
+        x = inputs["x"][share(comm, len(inputs["x"]))]
+        ends = (x[-1:], x[:1]) if comm.size == 1 else (0 * x[:1], 0 * x[:1])
+        eb.add_misfit(along_a_rod(comm, x, 0.1) ** 2)
+        comm.send(ends[0], comm.rank)
+        eb.add_misfit(comm.recv((1,), comm.rank))
+
+    assert_refused(forward, model, 8, {"x": np.ones(1_100_000)})
+
+
+@pytest.mark.parametrize(("unit", "k", "other"), [(1e-12, 1.0, 0.0), (1.0, 1e5, 1e7)])
+def test_units_hide_no_wrong_gradient(gradient, unit, k, other):
+    def model(comm, inputs):
+        x = inputs["x"][share(comm)]
+        eb.add_misfit(along_a_rod(comm, x, inputs["k"] / k, swaps_ends=True) ** 2)
+        eb.add_misfit(other + 0 * x)
+
+    assert_refused(gradient, model, inputs={"x": unit * INPUTS["x"], "k": 0.1 * k}, wrt="k")
+
+
+@pytest.mark.parametrize("number", [lambda n: n + 1, lambda n: n / 2], ids=["late", "half"])
+def test_sums_at_gauges_are_those_of_one_rank_for_any_step_number(forward, number):
+    def model(comm, inputs):
+        grid, f = on_grid(comm, inputs)
+        readings = eb.Readings(grid, inputs, dt=100, steps=4)
+        sums = eb.time_loop(lambda x, n: readings.add_up(number(n), x, f), readings.no_sums(), 4)
+        eb.add_misfit(sums**2)
+
+    table = {"y": [1, 2, 3, 9, 10], "x": [1, 3, 8, 2, 10], "time (s)": 200, "eta": 0.1}
+    maps = {"mask": np.ones((12, 12)), "f": INPUTS["f"]}
+    inputs = eb.with_gauges(maps, pd.DataFrame(table), mean_over="200s")
+    assert_one_misfit(forward, model, inputs=inputs)
+
+
+def dealt_by_a_partition(comm, inputs):
+    eb.add_misfit((inputs["x"] ** 2)[np.flatnonzero(np.arange(24) // 6 == comm.rank)])
+
+
+def reduced_only_in_parallel(comm, inputs):
+    total = (inputs["x"][share(comm)] ** 2).sum()
+    eb.add_misfit(comm.allreduce(total) if comm.size > 1 else total)
+
+
+@pytest.mark.xfail(strict=True, raises=eb.RunError, reason="it cannot be told from a mistake")
+@pytest.mark.parametrize("model", [dealt_by_a_partition, reduced_only_in_parallel])
+def test_a_model_that_is_written_otherwise_for_one_rank_runs(forward, model):
+    result = forward(model, INPUTS, ranks=4, interpret=True)
+    assert result.misfit == pytest.approx(np.sum(INPUTS["x"] ** 2))
+
+
+@pytest.mark.xfail(strict=True, raises=eb.Refused, reason="the reference is chosen while tracing")
+def test_a_budget_that_is_too_small_for_one_rank_gets_other_cuts(gradient):
+    inputs = {"x": np.ones(1 << 19), "k": 0.1}
+    gradient(rod(), inputs, wrt="k", ranks=16, memory="16MiB", interpret=True)
 
 
 def test_a_count_that_drops_cells_is_no_reference():
     def model(comm, inputs):
         cells = len(inputs["x"]) // comm.size
-        eb.add_misfit(inputs["x"][comm.rank * cells : (comm.rank + 1) * cells] ** 2)
+        x = inputs["x"][comm.rank * cells : (comm.rank + 1) * cells]
+        eb.add_misfit(eb.time_loop(lambda x, n: np.sin(x), x, 10**6))
 
-    assert standing(model, {"x": np.ones(1 << 21)}, 8) == "compared with a run on 4 ranks"
+    with pytest.warns(UserWarning, match="but with a run on 4 ranks"):
+        standing(model, {"x": np.ones(1 << 17)}, 8)
 
 
 def test_a_perfect_fit_is_not_refused_for_its_rounding(gradient):
@@ -242,7 +325,8 @@ def test_a_perfect_fit_is_not_refused_for_its_rounding(gradient):
         eb.add_misfit((total - inputs["observed"]) ** 2)
 
     x = np.array([1.0] + 23 * [2.0**-53])
-    result = gradient(model, {"x": x, "observed": 1.0}, wrt="x", ranks=4, interpret=True)
+    with pytest.warns(UserWarning, match="undecided"):
+        result = gradient(model, {"x": x, "observed": 1.0}, wrt="x", ranks=4, interpret=True)
     assert 0 < result.misfit < 1e-28
     assert result.provenance["rank_check"].startswith("undecided")
 
@@ -316,3 +400,25 @@ def test_tracing_runs_nothing():
         eb.add_misfit(eb.for_loop(lambda x, _: np.sin(x), inputs["x"][share(comm)], 2**30))
 
     assert standing(model) == COMPARED
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="one rank would take too long")
+@pytest.mark.filterwarnings("ignore:.*not compared")
+def test_a_mistake_that_all_counts_share_is_found_in_a_very_large_job(forward):
+    def model(comm, inputs):
+        long_rod(False)(comm, inputs)
+        if comm.rank == 0:
+            comm.send(inputs["k"] * (comm.size == 1), 0)
+            eb.add_misfit(comm.recv((), 0))
+
+    assert_refused(forward, model, 8, {"x": np.ones(100_000), "k": 0.1})
+
+
+@pytest.mark.xfail(strict=True, raises=eb.RunError, reason="it cannot be told from a mistake")
+def test_rounding_that_grows_is_no_mistake(forward):
+    def model(comm, inputs):
+        x = inputs["x"][share(comm)]
+        mean = comm.allreduce(np.cumsum(x)[-1])
+        eb.add_misfit(eb.time_loop(lambda y, n: 4 * y * (1 - y), mean - 1 + 0.3, 200))
+
+    forward(model, {"x": np.array([1.0] + 23 * [2.0**-53])}, ranks=4, interpret=True)

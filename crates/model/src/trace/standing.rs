@@ -11,9 +11,9 @@ use ebbtide_ir::*;
 /// is compared with its fewest, whatever its size.
 const FEW: usize = 4;
 /// A larger job is too, if that takes no more operations on one element than this...
-const SMALL_WORK: f64 = (1u64 << 34) as f64;
+const SMALL_WORK: f64 = (1u64 << 36) as f64;
 /// ...and no instruction or loop has more elements.
-const SMALL_STATE: usize = 1 << 20;
+const SMALL_STATE: usize = 1 << 24;
 /// What an inner loop is counted for, unless it is limited to fewer.
 const LIKELY_TURNS: u64 = 100;
 
@@ -68,7 +68,12 @@ pub(super) fn establish(job: &mut Trace, retrace: &mut Retrace) -> Result<Hashes
                 let is_large = ranks > FEW && objection.is_none() && !is_small(&fewest.program);
                 let other = if is_large { other_cuts(ranks, &fewest, retrace)? } else { None };
                 let advice = objection.unwrap_or_else(|| format!("{line}: {ADVICE}"));
-                attach(&mut job.program, other.unwrap_or(fewest).program, advice)
+                // It finds most mistakes, but not one that all counts above one share.
+                let how = if other.is_some() { TOO_LARGE } else { "compared with" };
+                let reference = other.unwrap_or(fewest).program;
+                let note = format!("{how} a run on {}", RankCount(reference.ranks.len()));
+                attach(&mut job.program, reference, format!("{advice}. {OTHER_MODEL}"));
+                note
             }
         }
         _ if let Some(objection) = objection => return Err(refusal(objection)),
@@ -85,6 +90,9 @@ pub(super) fn establish(job: &mut Trace, retrace: &mut Retrace) -> Result<Hashes
 }
 
 const PROVED: &str = "proved to be that of one rank";
+const TOO_LARGE: &str = "not compared with one rank, for which it is too large, but with";
+const OTHER_MODEL: &str = "Only if fewer ranks run another model, as with a partition that was made for \
+    one rank count, trace it with `compare=False`";
 const ADVICE: &str = "among what leads to the misfit, look for a forgotten or wrong exchange, a boundary condition \
     that every rank applies to its own edge, a number that depends on the rank or on the size of its share, or a \
     custom rule that treats an edge or a share in a way of its own";
@@ -93,13 +101,11 @@ fn refusal(objection: String) -> Error {
     Error::Job(format!("{objection}. {OR_OWN}"))
 }
 
-fn attach(job: &mut Program, reference: Program, advice: String) -> String {
+fn attach(job: &mut Program, reference: Program, advice: String) {
     // It was traced later, so it lists all that either has used.
     let Program { inputs, shaped_by, ranks, .. } = reference;
-    let note = format!("compared with a run on {}", RankCount(ranks.len()));
     (job.inputs, job.shaped_by) = (inputs, shaped_by);
     job.reference = Some(Reference { ranks, advice: advice.into() });
-    note
 }
 
 /// The model on about half the ranks, which need about twice the time and memory. A count that

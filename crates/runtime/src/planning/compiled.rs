@@ -101,7 +101,8 @@ fn compared(program: &ClassedProgram) -> Option<Compared> {
     let Reference { ranks, advice } = program.reference.as_ref()?;
     let is_loop = |inst: &&ebbtide_ir::Inst| matches!(inst.op, Op::TimeLoop { .. });
     let own_phases = 2 * program.classes[0].main.insts.iter().filter(is_loop).count() + 1;
-    Some(Compared { ranks: ranks.len() as u32, own_phases, advice: advice.clone() })
+    let note = ebbtide_ir::rank_check(&program.notes, program.ranks.len()).into();
+    Some(Compared { ranks: ranks.len() as u32, own_phases, advice: advice.clone(), note })
 }
 
 fn phases(program: &ClassedProgram, classes: &[Sweeps]) -> Result<Vec<PhaseSummary>, Error> {

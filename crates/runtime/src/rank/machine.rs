@@ -230,6 +230,14 @@ impl Machine {
                 }
                 Kind::Read { input, selection, len, watched } => {
                     let part = self.read(input, selection, *len, args.first().copied(), site)?;
+                    let plan = &self.around.plan;
+                    if self.step.pass == Pass::First
+                        && plan.is_reference(self.step.number)
+                        && let Some(name) =
+                            plan.wrt.iter().find(|name| ***name == *Reference::original(input))
+                    {
+                        self.ledger.reference.note_input(name, &part);
+                    }
                     self.put_watched(*watched, args, outs, part);
                 }
                 Kind::Write(target) => self.write(*target, args, site)?,

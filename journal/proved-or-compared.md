@@ -1,0 +1,71 @@
+# Proved, compared, or neither
+
+A job's gradient must be that of one rank. Two earlier designs tried to decide that while tracing, by rules and by a trial of a few steps
+([shared-terms.md](shared-terms.md)). They passed ten everyday mistakes at 512 x 512, missed mistakes that begin late or on other inputs,
+and refused right models that they could not decide.
+
+## Options
+
+| Option | Against it |
+|---|---|
+| More rules, and more shaking | Each round had found new patterns. A trial cannot vouch for the inputs that a calibration reaches. |
+| Refuse all that is not proved | It refuses every mesh, solver and halo by hand. |
+| Compare every job | The main job would need days on one rank. |
+| Compare misfits only | In a prototype that missed 6 of 30 wrong gradients. |
+| A second job, which the client compares | Each interface needs its own logic, and `submit` has no client at its end. |
+| **Prove a short list, and run the rest twice in one job** | It costs a second run for whatever is not on the list. |
+
+## How it works
+
+- `model/src/trace/proof` gives each value a hash of its formula over whole fields, and says which part of it the rank holds. A job is
+  proved if its terms have the formulas of one rank's, and cover them once. What has no rule has no formula, so a gap costs time and not a wrong answer.
+  The library vouches for its reads, exchanges and gauges.
+- `model/src/trace/standing.rs` chooses the reference, which is stored in the program. The older rules remain for counting a shared term once,
+  and for the line in a failure's message. Their edits are made before the proof, and are under the comparison.
+- `ir/src/reference.rs` appends the reference to the first ranks' programs, with its own names for inputs, outputs and messages. Planning, checkpoints and
+  recovery see one program with more loops. The merge is the only place that makes a result, and `runtime/src/comparison.rs` judges there.
+
+## What it costs
+
+`bench/comparison.py`, with four threads, on a machine of 32 cores whose load was over 100, so the times are rough. Each is the median of three gradients in
+seconds, with the worst. Memory is MiB on the fullest rank. The gradients' bits were the same with and without the comparison. The run was stopped before
+the other cases. The large groundwater case on 16 ranks was compared with 9 ranks, under a lower limit than today's. All others were compared with one.
+
+| Example | Size | Ranks | Alone | Compared | Ratio | Memory alone | Memory compared |
+|---|---|---|---|---|---|---|---|
+| drifters | small | 4 | 0.457 (0.565) | 0.597 (0.682) | 1.3 | 3.6 | 3.6 |
+| drifters | small | 16 | 1.090 (1.218) | 1.153 (1.202) | 1.1 | 1.2 | 1.2 |
+| drifters | large | 4 | 5.817 (5.819) | 8.796 (9.147) | 1.5 | 129.9 | 146.2 |
+| drifters | large | 16 | 5.694 (6.961) | 9.509 (10.009) | 1.7 | 123.1 | 148.2 |
+| groundwater | small | 4 | 1.832 (1.904) | 2.227 (2.252) | 1.2 | 0.6 | 2.4 |
+| groundwater | small | 16 | 5.100 (6.058) | 5.194 (5.757) | 1.0 | 0.4 | 2.1 |
+| groundwater | large | 4 | 4.551 (4.624) | 10.364 (10.657) | 2.3 | 11.1 | 53.1 |
+| groundwater | large | 16 | 4.296 (4.855) | 9.643 (10.308) | 2.2 | 2.9 | 6.9 |
+| flood | small | 4 | 0.663 (0.687) | 1.013 (1.042) | 1.5 | 4.9 | 10.6 |
+| flood | small | 16 | 1.262 (1.579) | 1.783 (1.920) | 1.4 | 1.4 | 8.5 |
+| flood | large | 4 | 7.758 (8.525) | 17.696 (19.255) | 2.3 | 152.6 | 610.5 |
+
+With a core for each of N ranks the ratio can approach N + 1, which was not measured.
+
+The coastal model is proved, and runs once. So that its output `volume` is proved too, it now sums over the water alone. Each rank's mask is then a
+constant, and the program of 512 ranks on 1024 x 1024 x 16 grew from 1.9 to 3.0 MB. Tracing took 2.0 and 2.1 s, and planning 7.1 and 6.4 s, in one run each.
+
+## What failed
+
+- **Another count is not the serial run.** At first a job with an array of over a million elements was "compared" with about half its ranks. A tester
+  got wrong gradients through: a lost halo that blocks a plume at every cut, and a wrong branch for `comm.size > 1`. The limits are now 16 times as many
+  elements and 4 times as many operations, and above them the result says that it was not compared with one rank. More jobs are therefore refused under a tight budget.
+- **Rounding has no absolute size.** Fixed allowances let a tracer in picomolar units pass as undecided, and failed a twin experiment in kelvin.
+  The allowance now comes from the gradient times the size of its input, which is how far a rounding of the inputs moves the misfit.
+- **A check in the reference failed right models** that have room for only so many particles on a rank. It is now noted, and the run goes on.
+- **The reference's reverse pass comes first,** so an infinite gradient was reported on its rank 0. It is now left to the job's own pass.
+
+## What is open
+
+Each of these fails or refuses a right model, and none gives a wrong answer.
+
+- The reference is chosen while tracing, when the budget is not known. A program could carry two references, and the planner choose.
+- A part of a model can pass for the whole: a server that reads all the inputs, a whole field cut by a partition, two components on one grid.
+- A total that is shared only by `if comm.size > 1: allreduce`, or by `allgather`, is not known to be shared, and counts on every rank.
+- A solver with inexact sums and a loose tolerance can differ by more than 1e-8.
+- Ties between ranks in `iallreduce`, in `scan`, in an extreme of extremes or in a running maximum have a derivative that depends on the division.
