@@ -3,13 +3,14 @@
 import json
 import shutil
 import subprocess
+import threading
 import time
 
 import numpy as np
 import pytest
 from blake3 import blake3
 from callers import Caller, answer_on, name_of
-from harness import ask, ebbtide
+from harness import ask, ebbtide, nodes
 
 import ebbtide as eb
 
@@ -268,3 +269,30 @@ def test_a_revocation_holds_after_a_backup_is_put_back(tmp_path):
         assert not bob.is_admitted()
     finally:
         ebbtide("down", dir=folder)
+
+
+@pytest.fixture
+def revoked_over_http(tmp_path):
+    folder = tmp_path / "cluster"
+    try:
+        ask("up", nodes=1, dir=folder)
+        operator = Caller(folder / "cluster.json")
+        assert operator.ask("POST", "/v1/changes", {"Void": {"user": "bob"}})[0] == 200
+        yield folder
+    finally:
+        ebbtide("down", dir=folder)
+
+
+def test_a_grant_waits_for_a_silent_cluster(revoked_over_http, tmp_path):
+    (node,) = nodes(revoked_over_http)
+    node.suspend()
+    threading.Timer(3, node.resume).start()
+    assert Caller.granted("bob", revoked_over_http, tmp_path / "bob.json").is_admitted()
+
+
+@pytest.mark.xfail(strict=True, reason="a grant cannot learn of a revocation from a stopped cluster")
+def test_a_grant_works_though_the_cluster_that_revoked_is_down(revoked_over_http, tmp_path):
+    ebbtide("down", dir=revoked_over_http)
+    bob = Caller.granted("bob", revoked_over_http, tmp_path / "bob.json")
+    ask("up", nodes=1, dir=revoked_over_http)
+    assert bob.is_admitted()

@@ -5,11 +5,13 @@
 //! a file works all the same, `revoke` leaves a note of the number beside the nodes' file.
 
 use super::Client;
-use ebbtide_protocol::credentials::{self, FILE_NAME, PAST_ALL_DATES};
+use ebbtide_protocol::credentials::{self, Credentials, FILE_NAME, PAST_ALL_DATES};
 use ebbtide_protocol::local::durable;
 use ebbtide_protocol::timeouts::{CLIENT_PATIENCE, GRANT_PATIENCE};
 use ebbtide_protocol::{Change, Error, Result};
 use std::collections::BTreeMap;
+use std::io::ErrorKind;
+use std::net::{TcpStream, ToSocketAddrs};
 use std::num::NonZeroU64;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, UNIX_EPOCH};
@@ -19,7 +21,9 @@ use std::time::{Duration, UNIX_EPOCH};
 pub fn grant(cluster: &Path, user: &str, file: &Path) -> Result<bool> {
     let mut has_asked = false;
     credentials::grant(cluster, user, file, || {
-        let until = match Client::connect(cluster)?.revoked_until(user, GRANT_PATIENCE) {
+        let is_down = Credentials::read(cluster)?.addresses.iter().all(|node| is_closed(node));
+        let patience = if is_down { GRANT_PATIENCE } else { CLIENT_PATIENCE };
+        let until = match Client::connect(cluster)?.revoked_until(user, patience) {
             Err(error) if error.is_transient() => {
                 let now = UNIX_EPOCH.elapsed().unwrap_or_default().as_micros();
                 let date = now.min((PAST_ALL_DATES - 2).into()) as u64;
@@ -31,6 +35,14 @@ pub fn grant(cluster: &Path, user: &str, file: &Path) -> Result<bool> {
         number.ok_or_else(|| Error::Rejected(format!("{user} has been revoked for good")))
     })?;
     Ok(has_asked)
+}
+
+/// A node that is only silent or between leaders may answer soon.
+fn is_closed(address: &str) -> bool {
+    address.to_socket_addrs().into_iter().flatten().all(|address| {
+        let dialled = TcpStream::connect_timeout(&address, GRANT_PATIENCE);
+        dialled.is_err_and(|error| error.kind() == ErrorKind::ConnectionRefused)
+    })
 }
 
 impl Client {
