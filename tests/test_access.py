@@ -290,9 +290,18 @@ def test_a_grant_waits_for_a_silent_cluster(revoked_over_http, tmp_path):
     assert Caller.granted("bob", revoked_over_http, tmp_path / "bob.json").is_admitted()
 
 
-@pytest.mark.xfail(strict=True, reason="a grant cannot learn of a revocation from a stopped cluster")
+@pytest.mark.xfail(
+    strict=True, reason="a grant cannot learn of a revocation from a stopped cluster"
+)
 def test_a_grant_works_though_the_cluster_that_revoked_is_down(revoked_over_http, tmp_path):
     ebbtide("down", dir=revoked_over_http)
     bob = Caller.granted("bob", revoked_over_http, tmp_path / "bob.json")
     ask("up", nodes=1, dir=revoked_over_http)
     assert bob.is_admitted()
+
+
+def test_a_refused_jobs_uploads_make_way(cluster, grant):
+    ask("limit", "una", storage="10MB", cluster=cluster)
+    una = grant("una")
+    assert una.submit(una.specify(np.arange(9e6 / 8)))[0] == 422
+    assert una.run(una.specify(np.ones(10**6 // 8)))["misfit"] == 10**6 // 8

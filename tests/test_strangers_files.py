@@ -81,8 +81,9 @@ def test_an_array_of_another_shape_is_not_unpacked(desk, program):
 
 def test_a_program_that_lists_millions_of_ranks(desk, program):
     def swell(plain):
-        assert plain.endswith(b"\x01" + bytes(5))
-        return plain[:-6] + b"\x80\x80\x80\x08" + bytes(5 << 24)
+        before, one_rank, after = plain.rpartition(b"\x01" + bytes(5))
+        assert one_rank and len(after) < 4
+        return before + b"\x80\x80\x80\x08" + bytes(5 << 24) + after
 
     swollen = edited(program, desk.folder / "swollen.ebb", swell)
     message = refusal_in_little_memory(desk, swollen, desk.save({"x": np.arange(8)}))

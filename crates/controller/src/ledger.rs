@@ -84,6 +84,7 @@ impl Ledger {
             Command::Down(boot) => self.take_down(|m| m.boot == boot, "stopped answering"),
             Command::Reserve(user, uploads) => self.reserve(&user, &uploads)?,
             Command::Sent(user, blob) => self.note_sent(&user, blob)?,
+            Command::Abandon(user, uploads) => self.abandon(&user, &uploads),
             Command::Pin(user, uploads) => self.reserve_for_anyone(&user, &uploads)?,
             Command::PinPage(page) => self.pin(uploads::NOBODY, &[page]),
             Command::Submit { user, spec, blobs, searched } => {

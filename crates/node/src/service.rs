@@ -39,9 +39,18 @@ impl Node {
     /// Once this returns, the job and its inputs are as safe as a result, or its result can be read.
     /// It `is_followed` if the client will wait for it.
     pub async fn submit(&self, user: &str, spec: Spec, is_followed: bool) -> Result<Status> {
+        spec.check()?;
+        let abandon = Command::Abandon(user.into(), spec.uploads().collect());
+        let answer = self.offer(user, spec, is_followed).await;
+        if let Err(Error::Refused(_) | Error::Job(_)) = answer {
+            _ = self.ask_leader::<Applied>(LeaderRequest::Commit(abandon)).await;
+        }
+        answer
+    }
+
+    async fn offer(&self, user: &str, spec: Spec, is_followed: bool) -> Result<Status> {
         let numerics = ebbtide_runtime::NUMERICS_VERSION;
         let mut spec = Spec { numerics, planned_bytes: 0, ..spec };
-        spec.check()?;
         let blobs = self.uploads_of(user, &spec).await?;
         spec.planned_bytes = self.screen(user, &spec, blobs[blobs.len() - 1], is_followed).await?;
         let command =

@@ -16,6 +16,8 @@ pub enum Command {
     Reserve(String, Vec<Upload>),
     /// This user has sent bytes of this hash and length, and they are stored.
     Sent(String, Blob),
+    /// The user's job with these uploads was refused.
+    Abandon(String, Vec<Upload>),
     /// What the first two releases logged for `Reserve`. It gives nobody the use of an upload.
     Pin(String, Vec<Upload>),
     /// Keeps a page of the archive for a while.

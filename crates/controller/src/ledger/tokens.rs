@@ -15,6 +15,7 @@ impl Ledger {
         self.check_token(by)?;
         if let Command::Submit { user, spec, .. } = &command {
             self.make_room_for(user, spec)?;
+            self.make_way(user, &Vec::from_iter(spec.uploads()), spec.result_bytes());
             self.end_other_claims(user, spec);
         }
         let applied = self.apply(proposed, command)?;

@@ -34,6 +34,9 @@ pub struct Hold {
     is_sent: bool,
     /// Whether a job of the user's has used it. From then on, the jobs are charged for it.
     pub is_used: bool,
+    /// Its job was refused. It stays in case that comes again, unless the user needs its room.
+    #[serde(default)]
+    is_abandoned: bool,
     pub asked: Stamp,
 }
 
@@ -78,14 +81,39 @@ impl Ledger {
                 _ => new.push(upload),
             }
         }
+        self.make_way(user, uploads, 0);
         self.check_loose(user, new)?;
         self.pin(NOBODY, uploads);
         for (hash, len) in lengths {
             let pin = self.pins.get_mut(&hash).expect("it was just pinned");
             let hold = pin.holds.entry(user.into()).or_default();
-            (hold.len, hold.asked) = (hold.len.max(len), self.stamp);
+            (hold.len, hold.asked, hold.is_abandoned) = (hold.len.max(len), self.stamp, false);
         }
         Ok(())
+    }
+
+    pub(super) fn abandon(&mut self, user: &str, uploads: &[Upload]) {
+        for upload in uploads {
+            if let Some(hold) = self.pins.get_mut(&upload.hash).and_then(|p| p.holds.get_mut(user))
+            {
+                hold.is_abandoned = true;
+            }
+        }
+    }
+
+    /// Drops what the user has abandoned, if the quota has no room for it beside a new job.
+    pub(super) fn make_way(&mut self, user: &str, wanted: &[Upload], result_bytes: u64) {
+        if self.check_storage(user, wanted.iter().copied(), result_bytes).is_ok() {
+            return;
+        }
+        self.pins.retain(|hash, pin| {
+            let goes = pin.holds.get(user).is_some_and(|hold| hold.is_abandoned && !hold.is_used)
+                && !wanted.iter().any(|upload| upload.hash == *hash);
+            if goes {
+                pin.holds.remove(user);
+            }
+            !(goes && pin.holds.is_empty() && pin.loose.is_some())
+        });
     }
 
     pub(super) fn reserve_for_anyone(&mut self, user: &str, uploads: &[Upload]) -> Result<()> {

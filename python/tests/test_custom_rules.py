@@ -220,7 +220,9 @@ def squares_of(terms):
     ],
 )
 def test_a_way_that_no_rule_covers_is_refused(gradient, terms):
-    with pytest.raises(eb.Error, match=r"test_rules.py:\d+: this function has a custom rule, but"):
+    with pytest.raises(
+        eb.Error, match=r"test_custom_rules.py:\d+: this function has a custom rule, but"
+    ):
         for_k(gradient, squares_of(terms), ranks=RANKS)
 
 
