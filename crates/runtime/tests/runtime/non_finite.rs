@@ -6,10 +6,14 @@ use ebbtide_model::*;
 const SHAPE: [usize; 2] = [8, 24];
 
 /// Diffusion between a first row of land, which holds NaNs, and the rest.
-fn with_land(p: &[f64], change: impl Fn(Traced, Traced, Traced) -> Traced + Sync) -> Case {
+fn with_land(
+    options: GridOptions,
+    p: &[f64],
+    change: impl Fn(Traced, Traced, Traced) -> Traced + Sync,
+) -> Case {
     let land = [&[f64::NAN; 24][..], &[1.0; 7 * 24]].concat();
     Case::new(3, &[("p", &SHAPE, p), ("start", &SHAPE, &land)], |comm| {
-        let grid = Grid::new(comm, SHAPE, models::ungrouped());
+        let grid = Grid::new(comm, SHAPE, options);
         let (p, wet) = (grid.read(&input("p")), grid.indices()[0].gt(0));
         let end = time_loop(60, grid.read(&input("start")), |t, n| {
             let padded = grid.exchange(&[t])[0];
@@ -40,20 +44,29 @@ fn failure(case: Case) -> (ModelFailure, Option<u32>) {
 
 #[test]
 fn nans_that_stay_on_land_are_no_error() {
-    let case = with_land(&everywhere(0.9, 0.9), |t, p, _| (t * p).sqrt());
-    let outcome = case.outcome().unwrap();
-    assert_eq!(outcome.gradients["p"].elements[..24], [0.0; 24]);
-    assert_eq!(bits(&case.compiled().outcome().unwrap()), bits(&outcome));
+    for options in [GridOptions::default(), models::grouped()] {
+        let case = with_land(options, &everywhere(0.9, 0.9), |t, p, _| (t * p).sqrt());
+        let outcome = case.outcome().unwrap();
+        assert_eq!(outcome.gradients["p"].elements[..24], [0.0; 24]);
+        assert_eq!(bits(&case.compiled().outcome().unwrap()), bits(&outcome));
+    }
+}
+
+/// A model whose logarithm gives NaN in one cell from step 18 on, and the line of that.
+fn late_nan(options: GridOptions) -> (Case, u32) {
+    let case = with_land(options, &everywhere(100.0, 17.5), |t, p, n| {
+        let masked = select(p.gt(200.0), (-p - n).sqrt(), 0.0);
+        let source = (p - n).log();
+        t + 0.001 * source + masked
+    });
+    (case, line!() - 3)
 }
 
 #[test]
 fn a_nan_is_traced_past_land_and_other_ranks_to_its_cell() {
-    let (failure, line) = failure(with_land(&everywhere(100.0, 17.5), |t, p, n| {
-        let masked = select(p.gt(200.0), (-p - n).sqrt(), 0.0);
-        let source = (p - n).log();
-        t + 0.001 * source + masked
-    }));
-    assert_eq!((failure.rank.0, failure.step, line), (2, Some(18), Some(line!() - 3)));
+    let (case, source) = late_nan(GridOptions::default());
+    let (failure, line) = failure(case);
+    assert_eq!((failure.rank.0, failure.step, line), (2, Some(18), Some(source)));
     assert!(
         failure.message.starts_with("the misfit is not finite: a term is NaN (rank 1, at"),
         "{failure}"
@@ -64,6 +77,26 @@ fn a_nan_is_traced_past_land_and_other_ranks_to_its_cell() {
             .ends_with("`log` in the model gave NaN in cell (2, 6) of an array of shape (5, 10)"),
         "{failure}"
     );
+}
+
+#[test]
+fn a_nan_in_a_group_of_steps_is_traced_to_its_line_and_step() {
+    for is_compiled in [false, true] {
+        let (case, source) = late_nan(models::grouped());
+        let failure = if is_compiled { case.compiled() } else { case }.failure(&Local::default());
+        assert_eq!((failure.rank.0, failure.step), (2, Some(18)));
+        assert_eq!(failure.site.as_deref(), Some(&*format!("{}:{source}", file!())));
+        assert!(failure.message.contains("`log` in the model gave NaN"), "{failure}");
+        let cell = "in cell (8, 7) of an array of shape (14, 14)";
+        assert!(!is_compiled || failure.message.ends_with(cell), "{failure}");
+    }
+}
+
+/// A known issue: it names a cell beyond the grid's edge, which has been NaN from the start.
+#[test]
+#[should_panic(expected = "in cell (0, 0)")]
+fn the_interpreter_names_the_same_cell_of_a_group_as_kernels_do() {
+    failure(late_nan(models::grouped()).0);
 }
 
 #[test]
