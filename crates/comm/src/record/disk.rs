@@ -11,6 +11,10 @@ use std::sync::{Mutex, OnceLock};
 pub trait Disk: Send + Sync {
     /// Stores the bytes, and returns where.
     fn append(&self, bytes: &[u8]) -> io::Result<u64>;
+    /// The same, given the place of as many bytes that are needed no longer.
+    fn replace(&self, _offset: u64, bytes: &[u8]) -> io::Result<u64> {
+        self.append(bytes)
+    }
     fn read(&self, offset: u64, bytes: &mut [u8]) -> io::Result<()>;
 }
 
@@ -41,8 +45,11 @@ impl Disk for FileDisk {
             *end += bytes.len() as u64;
             *end - bytes.len() as u64
         };
-        self.file()?.write_all_at(bytes, offset)?;
-        Ok(offset)
+        self.replace(offset, bytes)
+    }
+
+    fn replace(&self, offset: u64, bytes: &[u8]) -> io::Result<u64> {
+        self.file()?.write_all_at(bytes, offset).map(|()| offset)
     }
 
     fn read(&self, offset: u64, bytes: &mut [u8]) -> io::Result<()> {

@@ -4,7 +4,7 @@ use super::Windows;
 use super::backlog::Backlog;
 use super::bounds::Bounded;
 use crate::code::{Pass, RankCode, Sizes};
-use crate::rank::{LOG_BYTES, SNAPSHOT_BYTES};
+use crate::rank::{LOG_BYTES, PAGE_ELEMENTS, SNAPSHOT_BYTES};
 use ebbtide_comm::{EVENT_BYTES, Keeping, Reserve};
 use ebbtide_ir::{Array, Block, Group, Inst, Op, Sweeps, Tables, Value};
 use ebbtide_schedule::{Need, Schedule};
@@ -223,7 +223,11 @@ fn lasting(sweeps: &Sweeps, code: &RankCode, sizes: &Sizes) -> f64 {
                 let mut count = |inst: &Inst| {
                     total += INSTRUCTION_BYTES;
                     if let Op::AddGradient { .. } | Op::Record { .. } = inst.op {
-                        let row = sizes.bytes(&sweeps.tables, inst.args[0]) as f64;
+                        // A record's gradient is added to a page of its table.
+                        let page = if inst.args.len() > 1 { PAGE_ELEMENTS } else { 0 };
+                        let row = sizes.bytes(&sweeps.tables, inst.args[0]);
+                        let row = row.max(Array::footprint(page) as u64) as f64;
+                        let is_once = is_once && page == 0;
                         total += if is_once { row } else { 2.0 * row };
                         if !is_once {
                             longest_row = Some(row.max(longest_row.unwrap_or(0.0)));

@@ -1,11 +1,14 @@
 //! What a rank has added to the misfit, the gradients and the outputs.
 //!
-//! Each target has one open row. A write to another row closes it, and closed rows go to disk, so
-//! that neither a long output nor the gradient of streamed forcing grows in memory.
+//! Each target has one open row. A write to another row of an output closes it, and closed rows go
+//! to disk, so that a long output does not grow in memory. Nor does the gradient of streamed
+//! forcing, which has a [`Table`].
 
+use super::table::Table;
 use ebbtide_comm::Disk;
 use ebbtide_ir::{Array, ExactSum};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 use std::io;
 
 /// Closed rows go to disk when they take this much.
@@ -17,7 +20,7 @@ pub struct Entry {
     /// A gradient's record, or a number that orders an output's steps over the whole run.
     pub row: Option<u64>,
     pub elements: Array,
-    /// The number of its last write, among all the rank's.
+    /// The number of its last write, among all the rank's. Zero for a record's gradient.
     order: u64,
 }
 
@@ -28,6 +31,7 @@ pub struct Ledger {
     pub kinks: u64,
     writes: u64,
     open: Vec<Option<Entry>>,
+    tables: BTreeMap<usize, Table>,
     closed: Vec<Entry>,
     closed_bytes: usize,
     /// The newest page on disk. Each page starts with the one before it.
@@ -58,6 +62,13 @@ impl Ledger {
         adds: bool,
         disk: &dyn Disk,
     ) -> io::Result<()> {
+        if let Some(record) = row.filter(|_| adds) {
+            if !elements.is_empty() {
+                let table = self.tables.entry(target).or_insert_with(|| Table::new(elements.len()));
+                self.newly_spilled += table.add(record, &elements, disk)?;
+            }
+            return Ok(());
+        }
         match self.open[target].take() {
             Some(old) if old.row != row => self.close(old, disk)?,
             Some(Entry { elements: mut sums, .. }) if adds => {
@@ -71,7 +82,12 @@ impl Ledger {
         Ok(())
     }
 
+    /// It also takes back what [`Self::spilled`] gave.
     pub fn close(&mut self, entry: Entry, disk: &dyn Disk) -> io::Result<()> {
+        if let Some((table, page)) = self.tables.get_mut(&entry.target).zip(entry.row) {
+            self.newly_spilled += table.store(page, &entry.elements, disk)?;
+            return Ok(());
+        }
         self.closed_bytes += size_of::<Entry>() + Array::footprint(entry.elements.len());
         self.closed.push(entry);
         if self.closed_bytes >= LOG_BYTES {
@@ -86,8 +102,22 @@ impl Ledger {
         Ok(())
     }
 
-    /// Reads back the rows that are on disk, a page at a time.
+    /// Reads back all that is on disk, a page at a time. A table's page has its number for a row.
     pub fn spilled(
+        &self,
+        disk: &dyn Disk,
+        mut visit: impl FnMut(Entry) -> io::Result<()>,
+    ) -> io::Result<()> {
+        for (&target, table) in &self.tables {
+            for page in table.stored(disk) {
+                let (number, elements) = page?;
+                visit(Entry { target, row: Some(number), elements, order: 0 })?;
+            }
+        }
+        self.logged(disk, visit)
+    }
+
+    fn logged(
         &self,
         disk: &dyn Disk,
         mut visit: impl FnMut(Entry) -> io::Result<()>,
@@ -95,10 +125,7 @@ impl Ledger {
         let mut next = self.spilled;
         while let Some(Page { offset, len, checksum }) = next {
             let mut bytes = vec![0; len];
-            disk.read(offset, &mut bytes)?;
-            if blake3::hash(&bytes) != checksum {
-                return Err(io::Error::other("the disk gave back other bytes than were written"));
-            }
+            read_checked(disk, offset, &mut bytes, checksum.into())?;
             let entries: Vec<Entry>;
             (next, entries) = postcard::from_bytes(&bytes).map_err(io::Error::other)?;
             entries.into_iter().try_for_each(&mut visit)?;
@@ -109,13 +136,29 @@ impl Ledger {
     pub fn entries(&self, disk: &dyn Disk) -> io::Result<Vec<Entry>> {
         let mut entries: Vec<Entry> =
             self.open.iter().flatten().chain(&self.closed).cloned().collect();
-        self.spilled(disk, |entry| {
+        self.logged(disk, |entry| {
             entries.push(entry);
             Ok(())
         })?;
-        entries.sort_by_key(|entry| entry.order);
+        for (&target, table) in &self.tables {
+            table.rows(disk, |record, elements| {
+                entries.push(Entry { target, row: Some(record), elements, order: 0 });
+            })?;
+        }
+        entries.sort_by_key(|entry| (entry.order, entry.target, entry.row));
         Ok(entries)
     }
+}
+
+pub(super) fn read_checked(
+    disk: &dyn Disk,
+    offset: u64,
+    bytes: &mut [u8],
+    checksum: blake3::Hash,
+) -> io::Result<()> {
+    disk.read(offset, bytes)?;
+    let wrong = || io::Error::other("the disk gave back other bytes than were written");
+    (blake3::hash(bytes) == checksum).then_some(()).ok_or_else(wrong)
 }
 
 #[cfg(test)]
@@ -133,9 +176,45 @@ mod tests {
             Ok((all.len() - bytes.len()) as u64)
         }
 
+        fn replace(&self, offset: u64, bytes: &[u8]) -> io::Result<u64> {
+            self.0.lock().unwrap()[offset as usize..][..bytes.len()].copy_from_slice(bytes);
+            Ok(offset)
+        }
+
         fn read(&self, offset: u64, bytes: &mut [u8]) -> io::Result<()> {
             bytes.copy_from_slice(&self.0.lock().unwrap()[offset as usize..][..bytes.len()]);
             Ok(())
+        }
+    }
+
+    #[test]
+    fn records_that_come_round_take_no_more_room_and_spoil_no_checkpoint() {
+        for len in [1, 200, 1000] {
+            let (mut ledger, disk) = (Ledger::new(1), MemoryDisk::default());
+            let records = [0, 1, 700, 5000, 5001];
+            let go_round = |ledger: &mut Ledger, disk: &MemoryDisk| {
+                for record in records {
+                    ledger.write((0, Some(record)), Array::filled(len, 1.0), true, disk).unwrap();
+                }
+            };
+            for round in 0..100 {
+                let saved = ledger.clone();
+                go_round(&mut ledger, &disk);
+                go_round(&mut ledger, &disk);
+
+                let bytes = postcard::to_stdvec(&saved).unwrap();
+                let mut resumed: Ledger = postcard::from_bytes(&bytes).unwrap();
+                let other = MemoryDisk::default();
+                saved.spilled(&disk, |entry| resumed.close(entry, &other)).unwrap();
+                go_round(&mut resumed, &other);
+                let entries = resumed.entries(&other).unwrap();
+                let sums = entries.iter().map(|entry| (entry.row, entry.elements[len - 1]));
+                assert!(sums.eq(records.map(|record| (Some(record), f64::from(2 * round + 1)))));
+            }
+            let most = 2 * records.len() * 8 * len.max(super::super::PAGE_ELEMENTS);
+            assert!(disk.0.lock().unwrap().len() <= most && ledger.newly_spilled <= most as u64);
+            disk.0.lock().unwrap().iter_mut().step_by(997).for_each(|byte| *byte ^= 1);
+            assert!(ledger.entries(&disk).is_err());
         }
     }
 

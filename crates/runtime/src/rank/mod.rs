@@ -9,12 +9,14 @@ mod machine;
 mod recompute;
 mod saved;
 mod shelf;
+mod table;
 mod timeline;
 mod watch;
 
 pub use ledger::{Entry, LOG_BYTES};
 pub use saved::Saved;
 pub use shelf::Shelf;
+pub use table::PAGE_ELEMENTS;
 pub use timeline::SNAPSHOT_BYTES;
 
 use crate::code::{RankCode, Target};
