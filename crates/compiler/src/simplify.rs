@@ -5,7 +5,9 @@
 //!
 //! `x + 0` stays, since it turns -0 into +0. So do `x * 0` and `x - x`, which may be NaN.
 
-use ebbtide_ir::{Binary, Block, Inst, Op, Span, Sweeps, Tables, Unary, Value, impure_ops};
+use ebbtide_ir::{
+    Binary, Block, Inst, Op, Span, Sweeps, Tables, Unary, Value, impure_ops, stack_ops,
+};
 use rustc_hash::FxHashMap;
 
 pub fn simplify(Sweeps { tables, phases }: &mut Sweeps) {
@@ -87,7 +89,8 @@ impl Simplifier<'_> {
             Op::Slice(region) => first_if(region.iter().all(|span| span.step == 1)),
             Op::Const(_) | Op::Unary(_) | Op::Binary(_) | Op::Update { .. } => None,
             Op::Gather { .. } | Op::Scatter { .. } | Op::Reduce { .. } | Op::Cumsum { .. } => None,
-            Op::Tridiagonal { .. } | Op::StopGradient | Op::Fused(_) | impure_ops!() => None,
+            Op::Tridiagonal { .. } | Op::StopGradient | Op::Fused(_) => None,
+            stack_ops!() | impure_ops!() => None,
         }
     }
 

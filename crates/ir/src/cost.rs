@@ -1,7 +1,7 @@
 //! The one table of what arithmetic costs, in additions for each element. The planner, the cutting
 //! of kernels and their scheduling all read it. Each adds its own prices for memory.
 
-use crate::{Op, impure_ops};
+use crate::{Op, impure_ops, stack_ops};
 
 pub const SIMPLE: usize = 1;
 pub const DIVISION: usize = 12;
@@ -24,7 +24,7 @@ impl Op {
             Self::Tridiagonal { .. } => SOLVE,
             Self::Const(_) | Self::Broadcast | Self::Reshape | Self::Transpose { .. } => 0,
             Self::Slice(_) | Self::Update { .. } | Self::Scatter { .. } => 0,
-            Self::StopGradient | Self::Fused(_) | impure_ops!() => 0,
+            Self::StopGradient | Self::Fused(_) | stack_ops!() | impure_ops!() => 0,
         }
     }
 }

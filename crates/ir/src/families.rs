@@ -21,6 +21,15 @@ macro_rules! array_ops {
             | $crate::Op::Cumsum { .. }
             | $crate::Op::Tridiagonal { .. }
             | $crate::Op::StopGradient
+            | $crate::stack_ops!()
+    };
+}
+
+/// The array operations that make and read stacks. Only differentiation writes them.
+#[macro_export]
+macro_rules! stack_ops {
+    () => {
+        $crate::Op::EmptyStack | $crate::Op::Push | $crate::Op::Row
     };
 }
 

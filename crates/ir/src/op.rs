@@ -133,9 +133,18 @@ pub enum Op {
     /// `(x...) -> y...`: pure instructions that one compiled kernel performs.
     Fused(Arc<Fused>),
 
-    /// `(x, y) -> ()`: a promise, which is not checked, that two arrays of one type hold the same
-    /// bits in this region. A reverse step that has `y` in its next state need not compute `x`.
+    /// `(x, y) -> ()`: does nothing. Saved programs may hold it, as a promise that two arrays are
+    /// equal in a region.
     AssumeEqual(Region),
+
+    /// `() -> stack`: a stack with no rows, for what the turns of an inner loop leave for its
+    /// reverse. Its type has one element more than all the rows that it may get. Its array is only
+    /// as long as its rows need, so no other operations than these may compute with it.
+    EmptyStack,
+    /// `(stack, index, row) -> stack`: adds the row, at the next index. A row may be a stack.
+    Push,
+    /// `(stack, index) -> row`.
+    Row,
 }
 
 impl Op {

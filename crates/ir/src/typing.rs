@@ -15,7 +15,8 @@ pub type Types = SmallVec<[Type; 1]>;
 /// The types of an instruction's outputs.
 ///
 /// Some operations are told their first output's type, in `stated`: `Const`, `Cast`, `Broadcast`,
-/// `Reshape`, `Window`, `Read`, `Wait`, `FinishSum` and `ReceiveAdjoint`. The others ignore it.
+/// `Reshape`, `Window`, `Read`, `Wait`, `FinishSum`, `ReceiveAdjoint`, `EmptyStack` and `Row`. The
+/// others ignore it.
 pub fn output_types(
     op: &Op,
     args: &[Value],
@@ -99,6 +100,11 @@ pub fn output_types(
             rhs.with_dtype(Float)
         }
         (Op::StopGradient, [x]) => (*x).clone(),
+        (Op::EmptyStack, []) => stated()?.clone(),
+        (Op::Push, [stack, index, _]) => {
+            integers(&[*index], &["a turn"]).map(|()| (*stack).clone())?
+        }
+        (Op::Row, [_, index]) => integers(&[*index], &["a turn"]).and_then(|()| stated())?.clone(),
 
         (Op::Read { selection, .. }, record @ ([] | [_])) => {
             integers(record, &["a record number"])?;
@@ -192,7 +198,8 @@ pub fn output_types(
         (Op::Const(_) | Op::Unary(_) | Op::Binary(_) | Op::Select | Op::Broadcast, _)
         | (Op::Reshape | Op::Transpose { .. } | Op::Window { .. } | Op::Slice(_), _)
         | (Op::Update { .. } | Op::Gather { .. } | Op::Scatter { .. } | Op::Reduce { .. }, _)
-        | (Op::Cumsum { .. } | Op::Tridiagonal { .. } | Op::StopGradient | impure_ops!(), _) => {
+        | (Op::Cumsum { .. } | Op::Tridiagonal { .. } | Op::StopGradient, _)
+        | (stack_ops!() | impure_ops!(), _) => {
             return malformed(op, "other arguments");
         }
     };

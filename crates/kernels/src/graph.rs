@@ -187,6 +187,7 @@ impl Graph {
             | Op::Gather { .. }
             | Op::Scatter { .. }
             | Op::Fused(_)
+            | ebbtide_ir::stack_ops!()
             | impure_ops!()) => unreachable!("{other:?} is not fusable"),
         }
     }

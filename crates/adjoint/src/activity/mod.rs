@@ -19,7 +19,7 @@ use crate::graph::{Graph, Node, Shared};
 use closures::Closures;
 use ebbtide_ir::{
     Block, Context, DType, Inst, Op, Tables, Unary, Value, array_ops, control_ops, impure_ops,
-    result_ops,
+    result_ops, stack_ops,
 };
 use poles::Pole;
 use rayon::prelude::*;
@@ -250,7 +250,7 @@ fn differentiable(inst: &Inst, tables: &Tables) -> &'static [usize] {
         Op::Select => &[1, 2],
         Op::Scatter { .. } => &[0, 2],
         Op::Tridiagonal { .. } => &[0, 1, 2, 3],
-        Op::Const(_) | Op::StopGradient | Op::Fused(_) | impure_ops!() => &[],
+        Op::Const(_) | Op::StopGradient | Op::Fused(_) | stack_ops!() | impure_ops!() => &[],
     }
 }
 

@@ -1,6 +1,6 @@
 //! Instructions that may be shared and moved.
 
-use ebbtide_ir::{DType, Op, Type, Unary, Value, control_ops, message_ops, result_ops};
+use ebbtide_ir::{DType, Op, Type, Unary, Value, control_ops, message_ops, result_ops, stack_ops};
 use std::hash::{Hash, Hasher};
 
 /// An instruction with one output and no effects.
@@ -15,7 +15,7 @@ impl Expression {
     /// Whether an index or an integer might be out of range.
     pub fn can_fail(&self) -> bool {
         match self.op {
-            Op::Gather { .. } | Op::Scatter { .. } => true,
+            Op::Gather { .. } | Op::Scatter { .. } | stack_ops!() => true,
             Op::Read { .. } => !self.args.is_empty(),
             Op::Unary(Unary::Cast) => self.ty.dtype != DType::Float,
             Op::Const(_) | Op::Step => false,

@@ -68,7 +68,8 @@ impl<'a> Reverser<'a> {
         let turn = self.e.binary(Binary::Sub, turns, done);
         let mut results = vec![self.e.binary(Binary::Less, done, turns)];
         self.lazily(|this| {
-            let states = this.unstack(&this.histories.all(state), turn);
+            let types = state.iter().map(|&value| this.e.tables[value].clone()).collect();
+            let states = this.unstack(&this.histories.all(state), types, turn);
             this.primal.bind(&body.params, &[vec![turn], states].concat());
         });
         results.extend(self.at_turn(body, turn, |this| this.turn(body, &carried)));

@@ -66,6 +66,10 @@ fn add_samples(
     }
 }
 
+fn stack_type(most: u64, row: &Type) -> Type {
+    Type::new(DType::Float, &[1 + most as usize * row.elements()])
+}
+
 impl Reverser<'_> {
     /// Whether an instruction's outputs are kept, rather than computed again.
     pub fn is_kept(&self, inst: &Inst) -> bool {
@@ -81,18 +85,30 @@ impl Reverser<'_> {
     /// The values of a block that can be kept. A loop's index stands for its count of turns.
     pub fn kept_in(&self, block: &Block) -> Vec<Value> {
         let mut kept = Vec::new();
+        self.visit_kept(block, &mut Vec::new(), &mut |value, _| kept.push(value));
+        kept
+    }
+
+    /// Each comes with the greatest counts of the loops that stack it, the outermost first.
+    fn visit_kept(
+        &self,
+        block: &Block,
+        loops: &mut Vec<u64>,
+        visit: &mut impl FnMut(Value, &[u64]),
+    ) {
         for inst in &block.insts {
             match &inst.op {
-                _ if self.is_kept(inst) => kept.extend(&inst.outs),
-                Op::When { .. } => kept.extend(inst.op.blocks().flat_map(|b| self.kept_in(b))),
-                Op::Repeat { body, .. } if self.activity.inst(inst, self.phase) => {
-                    kept.push(body.params[0]);
-                    kept.extend(self.kept_in(body));
+                _ if self.is_kept(inst) => inst.outs.iter().for_each(|&out| visit(out, loops)),
+                Op::When { .. } => inst.op.blocks().for_each(|b| self.visit_kept(b, loops, visit)),
+                Op::Repeat { most, body } if self.activity.inst(inst, self.phase) => {
+                    visit(body.params[0], loops);
+                    loops.push(*most);
+                    self.visit_kept(body, loops, visit);
+                    loops.pop();
                 }
                 _ => {}
             }
         }
-        kept
     }
 
     /// A copy of the step, and its values that hold everything in `kept_in`.
@@ -126,7 +142,11 @@ impl Reverser<'_> {
                 }
             };
             self.e.site = inst.site;
+            let results = &op.blocks().next().expect("it is a branch or a loop").results;
+            let are_stacks = Vec::from_iter(results.iter().rev().map(|x| self.stacks.contains(x)));
             let outs = self.e.push(op, args, None);
+            let stacks = outs.iter().rev().zip(are_stacks).filter(|&(_, is_stack)| is_stack);
+            self.stacks.extend(stacks.map(|(out, _)| out));
             names.bind(&inst.outs, &outs);
             kept.extend(&outs[inst.outs.len()..]);
         }
@@ -140,12 +160,21 @@ impl Reverser<'_> {
             let kept = self.keeping(branch, names);
             (self.e.close(names.all(&branch.results)), kept)
         });
-        let mut zeros = |values: &[Value]| {
-            Vec::from_iter(values.iter().map(|&like| self.e.full(self.e.tables[like].clone(), 0.0)))
-        };
+        let mut zeros = |values: &[Value]| Vec::from_iter(values.iter().map(|&x| self.blank(x)));
         then.results.extend([if_so.clone(), zeros(&if_not)].concat());
         otherwise.results.extend([zeros(&if_so), if_not].concat());
         Op::When { then: then.into(), otherwise: otherwise.into() }
+    }
+
+    fn blank(&mut self, like: Value) -> Value {
+        let ty = self.e.tables[like].clone();
+        if self.stacks.contains(&like) { self.empty_stack(&ty) } else { self.e.full(ty, 0.0) }
+    }
+
+    fn empty_stack(&mut self, ty: &Type) -> Value {
+        let stack = self.e.push(Op::EmptyStack, Vec::new(), Some(ty))[0];
+        self.stacks.insert(stack);
+        stack
     }
 
     /// Closes an inner loop's body, adding to its state a stack for each of `values`.
@@ -159,19 +188,32 @@ impl Reverser<'_> {
     ) -> Op {
         let mut types = Vec::new();
         for &value in values {
-            let Type { dtype, shape } = &self.e.tables[value];
-            let ty = Type::new(*dtype, &[&[most as usize], &shape[..]].concat());
+            let ty = stack_type(most, &self.e.tables[value]);
             let stack = self.e.param(ty.clone());
-            results.push(self.e.apply(Op::Scatter { axis: 0, add: false }, &[stack, index, value]));
+            let stack = self.e.apply(Op::Push, &[stack, index, value]);
+            self.stacks.insert(stack);
+            results.push(stack);
             types.push(ty);
         }
         let body = self.e.close(results).into();
-        args.extend(types.into_iter().map(|ty| self.e.full(ty, 0.0)));
+        args.extend(types.iter().map(|ty| self.empty_stack(ty)));
         Op::Repeat { most, body }
     }
 
-    pub fn unstack(&mut self, stacks: &[Value], turn: Value) -> Vec<Value> {
-        stacks.iter().map(|&stack| self.e.apply(Op::Gather { axis: 0 }, &[stack, turn])).collect()
+    /// What one turn has left in each stack, as a value of the given type.
+    pub fn unstack(&mut self, stacks: &[Value], types: Vec<Type>, turn: Value) -> Vec<Value> {
+        let row = |(&stack, ty)| self.e.expression(Op::Row, vec![stack, turn], ty);
+        stacks.iter().zip(types).map(row).collect()
+    }
+
+    /// The types of [`Self::kept_in`], for one run of the block.
+    fn kept_types(&self, block: &Block) -> Vec<Type> {
+        let mut types = Vec::new();
+        self.visit_kept(block, &mut Vec::new(), &mut |value, loops| {
+            let ty = self.e.tables[value].clone();
+            types.push(loops.iter().rfold(ty, |row, &most| stack_type(most, &row)));
+        });
+        types
     }
 
     /// Does some work with the kept values of a loop's body narrowed to one turn.
@@ -182,9 +224,9 @@ impl Reverser<'_> {
         work: impl FnOnce(&mut Self) -> T,
     ) -> T {
         let values = self.kept_in(body);
-        let stacks = self.kept.all(&values);
+        let (stacks, types) = (self.kept.all(&values), self.kept_types(body));
         self.lazily(|this| {
-            let rows = this.unstack(&stacks, turn);
+            let rows = this.unstack(&stacks, types, turn);
             this.kept.bind(&values, &rows);
         });
         let result = work(self);

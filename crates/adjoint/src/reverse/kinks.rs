@@ -5,7 +5,9 @@
 
 use super::Reverser;
 use ebbtide_ir::elementwise::Writer;
-use ebbtide_ir::{Binary, Block, DType, Inst, Op, Phase, Reduction, Unary, Value, impure_ops};
+use ebbtide_ir::{
+    Binary, Block, DType, Inst, Op, Phase, Reduction, Unary, Value, impure_ops, stack_ops,
+};
 use rustc_hash::FxHashMap;
 use {Binary::*, Unary::*};
 
@@ -105,7 +107,8 @@ fn singular_args(op: &Op) -> &'static [usize] {
         Op::Const(_) | Op::Select | Op::Broadcast | Op::Reshape | Op::Transpose { .. } => &[],
         Op::Window { .. } | Op::Slice(_) | Op::Update { .. } | Op::Gather { .. } => &[],
         Op::Scatter { .. } | Op::Reduce { .. } | Op::Cumsum { .. } => &[],
-        Op::Tridiagonal { .. } | Op::StopGradient | Op::Fused(_) | impure_ops!() => &[],
+        Op::Tridiagonal { .. } | Op::StopGradient | Op::Fused(_) => &[],
+        stack_ops!() | impure_ops!() => &[],
     }
 }
 

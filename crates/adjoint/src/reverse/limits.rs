@@ -3,7 +3,7 @@
 use crate::Error;
 use crate::Hoisted;
 use crate::activity::Activity;
-use ebbtide_ir::{Block, MAX_AXES, MAX_ELEMENTS, Op, Tables, Value};
+use ebbtide_ir::{Block, MAX_ELEMENTS, Op, Tables, Value};
 
 pub fn check_limits(rank: &Hoisted, activity: &Activity) -> Result<(), Error> {
     let tables = &rank.emitter.tables;
@@ -50,8 +50,6 @@ impl Place<'_> {
 
     /// Whether a copy of a value for each turn fits in one array.
     fn can_stack(&self, value: Value) -> bool {
-        let shape = &self.tables[value].shape;
-        let elements: f64 = shape.iter().map(|&extent| extent.max(1) as f64).product();
-        shape.len() + self.loops <= MAX_AXES && elements * self.turns <= MAX_ELEMENTS as f64
+        (self.tables[value].elements() + self.loops) as f64 * self.turns <= MAX_ELEMENTS as f64
     }
 }

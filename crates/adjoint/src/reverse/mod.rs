@@ -118,6 +118,8 @@ struct Reverser<'a> {
     kept: Names,
     /// What it calls the history of each state of an inner loop.
     histories: Names,
+    /// The stacks that have been written so far.
+    stacks: FxHashSet<Value>,
     recoveries: Recoveries,
     /// The values that replay has defined.
     replayed: FxHashSet<Value>,
@@ -148,6 +150,7 @@ impl<'a> Reverser<'a> {
             primal: Names::default(),
             kept: Names::default(),
             histories: Names::default(),
+            stacks: FxHashSet::default(),
             recoveries: Recoveries::default(),
             replayed: FxHashSet::default(),
             cotangents: Cotangents::default(),

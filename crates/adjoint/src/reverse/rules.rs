@@ -4,7 +4,9 @@ use super::Reverser;
 use super::cotangents::Patch;
 use super::recover::{is_padding, opposite};
 use ebbtide_ir::elementwise::{Scaled, Writer};
-use ebbtide_ir::{Binary, DType, Inst, Op, Reduction, Region, Type, Unary, Value, impure_ops};
+use ebbtide_ir::{
+    Binary, DType, Inst, Op, Reduction, Region, Type, Unary, Value, impure_ops, stack_ops,
+};
 use {Binary::*, Unary::*};
 
 impl Reverser<'_> {
@@ -69,7 +71,7 @@ impl Reverser<'_> {
                 g.on(self.e.apply(Op::Cumsum { axis, reverse: !reverse }, &[g.value]))
             }
             Op::Tridiagonal { axis, .. } => return self.tridiagonal(args, axis, y, g),
-            Op::Const(_) | Op::StopGradient | Op::Fused(_) | impure_ops!() => {
+            Op::Const(_) | Op::StopGradient | Op::Fused(_) | stack_ops!() | impure_ops!() => {
                 unreachable!("`{}` is never active", op.name())
             }
         };

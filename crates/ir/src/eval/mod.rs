@@ -6,6 +6,7 @@ mod assembly;
 mod block;
 pub(crate) mod loops;
 mod scalars;
+mod stack;
 mod strided;
 mod strip;
 mod transfer;
@@ -74,6 +75,10 @@ enum Work {
         reverse: bool,
     },
     Tridiagonal(Box<Systems>),
+    Push {
+        most: usize,
+    },
+    Row,
 }
 
 impl Prepared {
@@ -130,6 +135,12 @@ impl Prepared {
                 let args = std::array::from_fn(|arg| &tables[inst.args[arg]]);
                 Work::Tridiagonal(Systems::new(args, axis, scaled).into())
             }
+            Op::EmptyStack => Work::Constant(Array::default()),
+            Op::Push => {
+                let room = out.elements().saturating_sub(1);
+                Work::Push { most: room.checked_div(tables[inst.args[2]].elements()).unwrap_or(0) }
+            }
+            Op::Row => Work::Row,
             op @ (Op::Fused(_) | impure_ops!()) => {
                 panic!("`{}` is not a single pure operation", op.name())
             }
@@ -153,6 +164,11 @@ impl Prepared {
     /// Whether the output is made from the first argument, which is copied only if something else
     /// holds it too.
     pub fn takes_first(&self) -> bool {
+        self.is_in_place() || matches!(self.work, Work::Push { .. })
+    }
+
+    /// Whether it then needs no other memory. A stack may have to grow.
+    pub fn is_in_place(&self) -> bool {
         matches!(
             self.work,
             Work::Keep | Work::Update { .. } | Work::Scatter { .. } | Work::Assemble(_)
@@ -164,6 +180,10 @@ impl Prepared {
     pub fn eval(&self, base: Array, args: &[&Array]) -> Result<Array, EvalError> {
         let mut out = match &self.work {
             Work::Constant(array) => return Ok(array.clone()),
+            // Rows with no elements need no room.
+            Work::Push { most: 0 } => return Ok(base),
+            &Work::Push { most } => return stack::push(base, most, args[1][0], args[2]),
+            Work::Row => return stack::row(args[0], args[1][0]),
             _ if self.takes_first() => base,
             _ => Array::scratch(self.len),
         };
@@ -201,7 +221,7 @@ impl Prepared {
         let sticky = |x: f64| if x.abs() <= MAX_INT { x } else { f64::NAN };
         let whole = self.checked.is_some();
         match &self.work {
-            Work::Constant(_) | Work::Keep => {}
+            Work::Constant(_) | Work::Keep | Work::Push { .. } | Work::Row => {}
             Work::Fill(x) => out.fill(*x),
             Work::Unary(f) => (f.definition().value)(out, args[0]),
             Work::Binary(f, nest) => {

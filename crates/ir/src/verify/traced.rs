@@ -143,6 +143,7 @@ impl<'a> Rules<'a> for Traced<'a> {
             | Op::SendAdjoint
             | Op::ReceiveAdjoint
             | Op::ReverseSums { .. }
+            | stack_ops!()
             | Op::Fused(_) => return refuse("cannot be in a traced program"),
             Op::Binary(Binary::Scale) | Op::Tridiagonal { scaled: true, .. } if !in_rule() => {
                 return refuse("is only for custom rules");
@@ -195,6 +196,7 @@ impl<'a> Rules<'a> for Traced<'a> {
             }
             Op::Step | Op::AddMisfit | Op::Check { .. } | Op::Wait(_) | Op::Choose { .. } => {}
             Op::AssumeEqual(_) => {}
+            #[allow(unreachable_patterns, reason = "the family holds the stacks too")]
             Op::When { .. } | Op::Repeat { .. } | Op::Custom { .. } | array_ops!() => {}
         }
         Ok(())

@@ -2,7 +2,7 @@
 
 use super::fusable::{Role, role};
 use crate::frame::extents;
-use ebbtide_ir::{Inst, Op, Reduction, Tables, Value, impure_ops};
+use ebbtide_ir::{Inst, Op, Reduction, Tables, Value, impure_ops, stack_ops};
 
 /// For an instruction that cutting has left alone. `None` if it does no work on arrays.
 pub fn why_unfused(inst: &Inst, tables: &Tables) -> Option<&'static str> {
@@ -14,6 +14,7 @@ pub fn why_unfused(inst: &Inst, tables: &Tables) -> Option<&'static str> {
         Op::Const(_) | Op::Reshape | Op::StopGradient | Op::Fused(_) | impure_ops!() => {
             return None;
         }
+        stack_ops!() => return None,
         _ if !any(|shape| shape.iter().product::<usize>() > 1) => return None,
         Op::Gather { .. } if tables[inst.outs[0]].elements() == 1 => return None,
         Op::Transpose { .. } => "it changes the order of axes, or needs the model's own order",

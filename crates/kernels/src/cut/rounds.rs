@@ -184,7 +184,7 @@ impl Cutter<'_> {
 
 pub fn may_overwrite(inst: &Inst, value: Value) -> bool {
     match inst.op {
-        Op::Update { .. } | Op::Scatter { .. } => inst.args[0] == value,
+        Op::Update { .. } | Op::Scatter { .. } | Op::Push => inst.args[0] == value,
         _ => inst.op.blocks().next().is_some(),
     }
 }

@@ -352,7 +352,7 @@ impl Lowering<'_> {
         self.note_peak(match &kind {
             // The instructions that `Scalars` stands in for have been counted.
             Kind::Move | Kind::Scalars { .. } => 0,
-            Kind::Pure { prepared, .. } if prepared.takes_first() && first_dies => 0,
+            Kind::Pure { prepared, .. } if prepared.is_in_place() && first_dies => 0,
             Kind::Copies { blank: None, .. } if first_dies => 0,
             Kind::Kernel { call, .. } => made + Array::footprint(call.scratch) as u64,
             _ => made,

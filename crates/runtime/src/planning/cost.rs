@@ -86,9 +86,9 @@ fn time(block: &Block, tables: &Tables, operation: f64) -> f64 {
     let mut total = 0.0;
     visit_expected(block, 1.0, &mut |inst, times| {
         let touched = match inst.op {
-            Op::Const(_) | Op::Reshape => return,
-            Op::Update { .. } | Op::Scatter { .. } => 2.0 * elements(&inst.args[1..]),
-            Op::Slice(_) | Op::Gather { .. } => 2.0 * elements(&inst.outs),
+            Op::Const(_) | Op::Reshape | Op::EmptyStack => return,
+            Op::Update { .. } | Op::Scatter { .. } | Op::Push => 2.0 * elements(&inst.args[1..]),
+            Op::Slice(_) | Op::Gather { .. } | Op::Row => 2.0 * elements(&inst.outs),
             _ => elements(&inst.args) + elements(&inst.outs),
         };
         let fixed = if inst.op.communicates() { MESSAGE } else { INSTRUCTION };

@@ -7,6 +7,7 @@ mod classes;
 mod failures;
 mod forecast;
 mod gathers;
+mod inner_loops;
 mod inputs;
 mod messages;
 mod models;

@@ -403,7 +403,7 @@ impl Rules for Placing<'_> {
                     ..Cells::default()
                 };
             }
-            op @ (control_ops!() | result_ops!() | Op::Fused(_)) => {
+            op @ (control_ops!() | result_ops!() | stack_ops!() | Op::Fused(_)) => {
                 unreachable!("`{}` makes no traced value by itself", op.name())
             }
         }

@@ -314,7 +314,7 @@ impl Rules for Sorting<'_> {
                 })
             }
             message_ops!() => return if self.comparison.is_ensemble() { Own } else { Received },
-            op @ (control_ops!() | result_ops!() | Op::Fused(_)) => {
+            op @ (control_ops!() | result_ops!() | stack_ops!() | Op::Fused(_)) => {
                 unreachable!("`{}` makes no traced value by itself", op.name())
             }
         };
