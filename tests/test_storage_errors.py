@@ -68,7 +68,7 @@ def test_a_lone_controller_that_loses_its_log_remembers_revocations(lone):
     with up("lone"):
         assert Path("lone/node0/raft.damaged").exists()
         assert "revoked" in ebbtide("status", cluster="eve.json").stderr
-        assert ask("status", cluster="ada.json")["jobs"] == []
+        assert [job["job"] for job in ask("status", cluster="ada.json")["jobs"]] == [lone["job"]]
 
 
 def test_a_lone_controller_that_loses_its_revocations_too_does_not_start(lone):

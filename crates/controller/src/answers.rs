@@ -38,6 +38,10 @@ pub enum LeaderRequest {
     Commit(Command),
     /// Gives their fates and those of the results removed since the stamp, with the next stamp to ask with.
     Fates(Vec<Group>, Stamp),
+    /// Gives the fates of the transcripts that this node has, each of which ends at its stamp.
+    Transcripts(String, Vec<(Group, Stamp)>),
+    /// Gives whether a result that was found by its label has been removed.
+    IsRemoved(JobId, Blob),
     /// Gives the user's [`Reservation`](super::ledger::Reservation)s, if all these have one.
     Pinned(String, Vec<Hash>),
     /// Gives the number up to which the user's tokens are void.
@@ -195,6 +199,9 @@ impl Controller {
             LeaderRequest::As(bearer, ask) => (Some(bearer), *ask),
             ask => (None, ask),
         };
+        if !matches!(ask, LeaderRequest::Ping | LeaderRequest::Beat(_) | LeaderRequest::Missed(_)) {
+            self.until_open().await?;
+        }
         by.iter().try_for_each(|bearer| self.ledger.borrow().check_token(bearer))?;
         METRICS.asks.with_label_values(&[<&str>::from(&ask)]).inc();
         Ok(match ask {
@@ -209,6 +216,12 @@ impl Controller {
                 let ledger = self.ledger.borrow();
                 groups.extend(ledger.buried_since(since));
                 wire::encode(&(ledger.fates(&groups), ledger.stamp))
+            }
+            LeaderRequest::Transcripts(node, held) => {
+                wire::encode(&self.judge_transcripts(&node, &held))
+            }
+            LeaderRequest::IsRemoved(job, result) => {
+                wire::encode(&self.ledger.borrow().has_removed(job, result))
             }
             LeaderRequest::Pinned(user, hashes) => {
                 let ledger = self.ledger.borrow();
@@ -242,9 +255,12 @@ impl Controller {
                     self.hold(hold, |ledger| !ledger.jobs.get(&job).is_some_and(Job::is_live))
                         .await;
                 }
-                wire::encode(&status().await??)
+                let status = status().await??;
+                self.result_transcribed(job).await?;
+                wire::encode(&status)
             }
             LeaderRequest::Jobs { user } => {
+                _ = self.all_transcribed().await;
                 let ledger = self.ledger.borrow();
                 let sees = |owners| ledger.may_see(&user, owners);
                 let saved = ledger.saved.iter().filter(|(_, r)| sees(&r.owners) || sees(&r.former));
@@ -291,9 +307,12 @@ impl Controller {
                 };
                 wire::encode(&ledger.members.values().map(machine).collect::<Vec<_>>())
             }
-            LeaderRequest::Result { user, job } => wire::encode(
-                &self.with_job(job, |ledger, _| self.result(ledger, &user, job)).await??,
-            ),
+            LeaderRequest::Result { user, job } => {
+                let result =
+                    self.with_job(job, |ledger, _| self.result(ledger, &user, job)).await??;
+                self.result_transcribed(job).await?;
+                wire::encode(&result)
+            }
             LeaderRequest::DashboardQuery { user, query } => {
                 wire::encode(&self.query(&user, query).await?.to_string())
             }
@@ -335,9 +354,14 @@ impl Controller {
             }
             _ => {}
         }
+        let is_decision = matches!(command, Command::Change(..) | Command::Cancel(..));
         let applied = self.commit_for(by, command).await?;
         if let Applied::Submitted(job) = applied {
             self.attend(job);
+            self.all_transcribed().await?;
+        } else if is_decision {
+            // These must work with too few nodes up to hold the copies.
+            _ = self.all_transcribed().await;
         }
         Ok(applied)
     }

@@ -40,6 +40,11 @@ impl Clock {
     fn read(&mut self, ledger: &Ledger, me: NodeId, wall_clock: Duration) -> Time {
         // A new ledger starts at the date, which is past every stamp of one that was lost.
         let first = if ledger.stamp == 0 { wall_clock.as_micros() as Stamp } else { ledger.stamp };
+        // One that has taken in another goes on from the later of the two.
+        let reached = self.start.map(|(start, at)| start + at.elapsed().as_micros() as Stamp);
+        if reached.is_some_and(|reached| ledger.stamp > reached + TOLERANCE_US) {
+            (self.start, self.offset) = (None, None);
+        }
         let (start, started) = *self.start.get_or_insert((first, Instant::now()));
         let stamp = start + started.elapsed().as_micros() as Stamp;
 

@@ -32,6 +32,7 @@ pub trait Environment: Send + Sync {
     fn address(&self) -> &str;
     /// The time since 1970.
     fn wall_clock(&self) -> Duration;
+    fn random(&self) -> u64;
     /// Whether all the nodes see the same disk.
     fn has_shared_disk(&self) -> bool;
     async fn request(&self, address: &str, request: Request, patience: Duration) -> Result<Bytes>;
@@ -39,6 +40,11 @@ pub trait Environment: Send + Sync {
     async fn probe(&self, address: &str, request: Request, patience: Duration) -> Probe;
     /// Stores a blob as safely as a result.
     async fn keep(&self, blob: Blob, bytes: Bytes) -> Result<()>;
+    /// The same for a piece of a log.
+    async fn keep_log(&self, log: Group, number: u64, piece: Bytes) -> Result<()>;
+    fn store(&self) -> store::Store;
+    /// Every node with a disk that this one has ever been told of since it started.
+    fn everyone(&self) -> Vec<String>;
     /// It is lost only if every node has been asked.
     async fn read_kept(&self, blob: Blob, what: &str) -> Result<Bytes>;
     /// Which of these no node that is up has whole, and the stamp of the roster that was asked.

@@ -11,8 +11,10 @@ mod claim;
 mod command;
 mod epochs;
 mod fates;
+mod history;
 mod job;
 mod members;
+mod merger;
 mod results;
 mod tokens;
 mod uploads;
@@ -23,8 +25,10 @@ pub use claim::{Claim, Owners};
 pub use command::{Applied, Command, Report};
 pub use epochs::{Epoch, Seat};
 pub use fates::{DURABLE_COPIES, RESULT_SERIAL};
+pub use history::{Era, Moment};
 pub use job::{Cause, Checkpoint, Job, Setback, State};
 pub use members::Member;
+pub use merger::{Merged, Merger, Shelved};
 pub use results::{Filing, Page, Receipt};
 pub use uploads::Reservation;
 
@@ -73,6 +77,8 @@ pub struct Ledger {
     allowance: Allowance,
     #[serde(default)]
     pub calendar: calendar::Calendar,
+    #[serde(default)]
+    pub history: history::History,
 }
 
 impl Ledger {
@@ -114,6 +120,8 @@ impl Ledger {
             }
             Command::Expire(lived) => self.expire(lived),
             Command::Date(offset) => self.calendar.set(now, offset),
+            Command::Mark => {}
+            Command::TakeIn(merged) => self.take_in(*merged)?,
         }
         Ok(Applied::Done)
     }

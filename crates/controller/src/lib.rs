@@ -22,11 +22,13 @@ mod raft;
 mod rejoin;
 mod roster;
 mod schedule;
+mod scribe;
 mod shares;
 mod status;
 mod telemetry;
 #[cfg(test)]
 mod tests;
+mod transcript;
 
 pub use answers::{Allocation, Beat, EpochStatus, LeaderRequest, Role, Scratch, StoreStatus, View};
 pub use dashboard::{DashboardQuery, Filter};
@@ -37,6 +39,7 @@ pub use queue::MoveReason;
 pub use raft::{LogId, Message};
 pub use rejoin::{ClusterRecord, RaftStatus, Survey};
 pub use roster::Roster;
+pub use transcript::Testament;
 
 use crate::metrics::METRICS;
 use bytes::Bytes;
@@ -62,6 +65,7 @@ ebbtide_protocol::stored_roots! {
     "ledger": Ledger,
     "page of the archive": ledger::Page,
     "memento": ClusterRecord,
+    "piece of a transcript": transcript::Piece,
 }
 
 pub struct Controller {
@@ -74,6 +78,7 @@ pub struct Controller {
     floor: Mutex<Option<LogId>>,
     ledger: watch::Sender<Ledger>,
     soft_state: Mutex<SoftState>,
+    scribe: watch::Sender<scribe::Scribe>,
     rosters: Mutex<roster::Rosters>,
     /// Wakes the scheduler when the soft state changes in a way that could start a job.
     news: Notify,
@@ -93,6 +98,7 @@ impl Controller {
             floor: Mutex::default(),
             ledger: watch::Sender::default(),
             soft_state: Mutex::default(),
+            scribe: watch::Sender::default(),
             rosters: Mutex::default(),
             news: Notify::new(),
             misses: Notify::new(),
@@ -125,6 +131,7 @@ impl Controller {
                 self.step_aside_if_unfit(raft),
                 self.replace_voters(raft),
                 self.keep_archive(raft),
+                self.keep_transcripts(raft),
                 self.audit(raft)
             )
         };
@@ -199,6 +206,8 @@ impl Controller {
         if soft_state.term != term {
             tracing::info!(event = "leading");
             *soft_state = SoftState::new(term);
+            self.scribe
+                .send_replace(scribe::Scribe::new(self.node.random().max(1), self.voters == 1));
         }
         Ok(())
     }
@@ -222,7 +231,9 @@ impl Controller {
     async fn propose(&self, stamp: Stamp, command: Command, by: Option<Bearer>) -> Result<Applied> {
         let _timer = METRICS.committing.with_label_values(&[<&str>::from(&command)]).start_timer();
         let news = telemetry::is_news(&command, &self.ledger.borrow()).then(|| command.clone());
-        let written = with_quorum(self.raft()?.client_write(Proposal { stamp, command, by }));
+        let era = Some(self.scribe.borrow().era).filter(|&era| era > 0);
+        let era = Some(era.ok_or_else(Error::no_leader)?);
+        let written = with_quorum(self.raft()?.client_write(Proposal { stamp, command, by, era }));
         let applied = written.await?.data?;
         news.inspect(|command| telemetry::note(command, &applied, &self.ledger.borrow()));
         Ok(applied)

@@ -1,7 +1,7 @@
 //! A node's Raft log, vote and snapshot, kept in redb and mirrored in memory.
 
 use super::ledger::NodeId;
-use super::raft::{Entry, Image, LogId, Types, Vote};
+use super::raft::{Entry, Image, LogId, Proposal, Types, Vote};
 use ebbtide_persist::{Verdict, unknown};
 use ebbtide_protocol::stored::{self, Stored, unseal};
 use ebbtide_protocol::timeouts::{LOG_PATIENCE, WRITES_REMEMBERED};
@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, VecDeque};
 use std::fmt::Debug;
 use std::io;
-use std::ops::RangeBounds;
+use std::ops::{RangeBounds, RangeInclusive};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
@@ -234,6 +234,17 @@ impl Log {
             None if last.is_none_or(|last| last.index < entry.index) => true,
             None => memory.image.as_ref().is_some_and(|image| image.lacks(entry)),
         }
+    }
+
+    /// Those of these entries, by index, unless some have been purged.
+    pub(super) fn proposals(&self, indices: RangeInclusive<u64>) -> Option<Vec<(u64, Proposal)>> {
+        let (memory, mut proposals) = (self.memory(), Vec::new());
+        for index in indices {
+            if let EntryPayload::Normal(proposal) = &memory.entries.get(&index)?.payload {
+                proposals.push((index, proposal.clone()));
+            }
+        }
+        Some(proposals)
     }
 
     /// Makes both changes, or neither.

@@ -1,6 +1,6 @@
 //! What openraft needs: the ledger as its state machine, and our nodes as its network.
 
-use super::ledger::{Applied, Command, Ledger, NodeId, Stamp};
+use super::ledger::{Applied, Command, Era, Ledger, NodeId, Stamp};
 use super::log::Log;
 use super::{Environment, Request};
 use bytes::Bytes;
@@ -46,6 +46,19 @@ pub struct Proposal {
     pub command: Command,
     /// Whose request it is, if it came from outside.
     pub by: Option<Bearer>,
+    /// The first two releases had none.
+    pub era: Option<Era>,
+}
+
+impl Proposal {
+    /// As the log's entry of this index.
+    pub fn apply(self, index: u64, ledger: &mut Ledger) -> Result<Applied> {
+        let Self { stamp, command, by, era } = self;
+        ledger.in_era((era, index), command, |ledger, command| match by {
+            Some(bearer) => ledger.apply_for(&bearer, stamp, command),
+            None => ledger.apply(stamp, command),
+        })
+    }
 }
 
 impl fmt::Display for Proposal {
@@ -153,13 +166,9 @@ impl RaftStateMachine<Types> for Machine {
             let mut applied = Ok(Applied::Done);
             match entry.payload {
                 EntryPayload::Blank => {}
-                EntryPayload::Normal(Proposal { stamp, command, by }) => {
-                    self.ledger.send_modify(|ledger| {
-                        applied = match by {
-                            Some(bearer) => ledger.apply_for(&bearer, stamp, command),
-                            None => ledger.apply(stamp, command),
-                        }
-                    });
+                EntryPayload::Normal(proposal) => {
+                    let index = entry.log_id.index;
+                    self.ledger.send_modify(|ledger| applied = proposal.apply(index, ledger));
                 }
                 EntryPayload::Membership(voters) => {
                     self.meta.last_membership = StoredMembership::new(Some(entry.log_id), voters);

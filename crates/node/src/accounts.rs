@@ -9,11 +9,15 @@ use ebbtide_protocol::{Change, Error, Result, Users};
 
 tokio::task_local!(static BEARER: Bearer);
 
-/// Names the token of the request that this task serves, if it serves one.
+/// The token of the request that this task serves, if it serves one.
+pub(super) fn bearer() -> Option<Bearer> {
+    BEARER.try_with(Bearer::clone).ok()
+}
+
 pub(super) fn signed(ask: LeaderRequest) -> LeaderRequest {
-    match BEARER.try_with(Bearer::clone) {
-        Ok(bearer) => LeaderRequest::As(bearer, Box::new(ask)),
-        Err(_) => ask,
+    match bearer() {
+        Some(bearer) => LeaderRequest::As(bearer, Box::new(ask)),
+        None => ask,
     }
 }
 
@@ -56,7 +60,9 @@ impl Node {
         if bearer.granted.is_none() {
             return Ok(false);
         }
-        self.ready().await?;
+        if !self.is_abandoned() {
+            self.ready().await?;
+        }
         let told = self.known.borrow().roster.notices.revoked.get(&bearer.user).copied();
         Ok(bearer.check(told.max(self.revocations.until(&bearer.user))).is_err())
     }

@@ -7,7 +7,7 @@ use crate::Host;
 use async_trait::async_trait;
 use bytes::Bytes;
 use ebbtide_controller as controller;
-use ebbtide_controller::ledger::{NodeId, Stamp};
+use ebbtide_controller::ledger::{DURABLE_COPIES, NodeId, Stamp};
 use ebbtide_controller::{Environment, LeaderRequest, Message, Probe};
 use ebbtide_protocol::timeouts::SHELF_PATIENCE;
 use ebbtide_protocol::{At, Error, Result, Vectors, wire};
@@ -120,6 +120,10 @@ impl Environment for Calls {
         self.host.wall_clock()
     }
 
+    fn random(&self) -> u64 {
+        self.host.random()
+    }
+
     fn has_shared_disk(&self) -> bool {
         self.shared_disk
     }
@@ -156,6 +160,20 @@ impl Environment for Calls {
 
     async fn keep(&self, blob: Blob, bytes: Bytes) -> Result<()> {
         self.node()?.keep(blob, bytes).await
+    }
+
+    async fn keep_log(&self, log: Group, number: u64, piece: Bytes) -> Result<()> {
+        let node = self.node()?;
+        node.ready().await?;
+        Ok(node.store.append(log, number, piece, node.copies(DURABLE_COPIES)).await?)
+    }
+
+    fn store(&self) -> store::Store {
+        store::Store::new(Arc::new(self.clone()), self.address.clone())
+    }
+
+    fn everyone(&self) -> Vec<String> {
+        self.node.upgrade().map_or_else(Vec::new, |node| node.everyone())
     }
 
     async fn read_kept(&self, blob: Blob, what: &str) -> Result<Bytes> {

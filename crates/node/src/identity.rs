@@ -202,14 +202,14 @@ impl Node {
         self.inherit(|allegiance| allegiance.ledger.replace(ledger))
     }
 
-    /// Marks all that is on the shelf as known to the ledger that `change` gives. A result needs no
-    /// mark, since it goes only when it has been removed.
+    /// Marks all that is on the shelf as known to the ledger that `change` gives. A result or a
+    /// transcript needs no mark, since no ledger calls one dead that it has not known.
     fn inherit(&self, change: impl FnOnce(&mut Allegiance) -> Option<LedgerId>) -> Result<()> {
         let groups = if self.keeps_disk() { self.shelf.groups()? } else { Vec::new() };
         {
             let mut allegiance = self.identity.allegiance.lock().unwrap();
             let owner = change(&mut allegiance);
-            for group in groups.into_iter().filter(|group| group.serial != RESULT_SERIAL) {
+            for group in groups.into_iter().filter(|g| g.serial != RESULT_SERIAL && !g.is_log()) {
                 let known_to = allegiance.inherited.entry(group).or_insert(owner);
                 *known_to = known_to.filter(|_| owner.is_some());
             }

@@ -20,6 +20,7 @@ mod heartbeat;
 mod host;
 mod identity;
 mod inputs;
+mod last_resort;
 mod lead;
 mod merging;
 mod neighbours;
@@ -89,6 +90,7 @@ pub struct Node {
     leader: watch::Sender<Option<String>>,
     known: watch::Sender<Known>,
     leaving: watch::Sender<bool>,
+    vigil: Mutex<last_resort::Vigil>,
     store_status: Mutex<StoreStatus>,
     deals: preparation::Deals,
     screening: screening::Screening,
@@ -131,7 +133,8 @@ impl Node {
         });
         let is_alone = founders == [&*address] && log.as_ref().is_some_and(|l| l.last().is_none());
         let revocations = revocations::Revocations::read(&*disk, &place, is_alone)?;
-        let Keepsake { members: acquaintances, revoked } = keepsake.unwrap_or_default();
+        let Keepsake { members: mut acquaintances, revoked } = keepsake.unwrap_or_default();
+        acquaintances.extend(record.members.iter().cloned());
         revocations.add(revoked, None)?;
         let (boot, voters) = (host.random(), record.voters(founders.len()));
         let identity =
@@ -160,6 +163,7 @@ impl Node {
                 known: watch::Sender::new(Known { record, ..Known::default() }),
                 leader: watch::Sender::default(),
                 leaving: watch::Sender::new(false),
+                vigil: Mutex::default(),
                 store_status: Mutex::default(),
                 deals: Default::default(),
                 screening: Default::default(),
@@ -202,6 +206,7 @@ impl Node {
         chores.spawn(self.clone().keep_revocations());
         if !self.shared_disk {
             chores.spawn(self.clone().remember());
+            chores.spawn(self.clone().keep_vigil());
             chores.spawn(self.clone().greet_founders());
         }
         if self.keeps_disk() {
@@ -283,6 +288,15 @@ impl Node {
         };
         nodes.insert(self.me.address.clone(), true);
         nodes
+    }
+
+    /// Those too that a new ledger has yet to hear of.
+    fn everyone(&self) -> Vec<String> {
+        let mut nodes = BTreeSet::from_iter(self.shelves().into_keys());
+        if !self.shared_disk {
+            nodes.extend(self.acquaintances.lock().unwrap().iter().cloned());
+        }
+        Vec::from_iter(nodes)
     }
 
     fn shelves_up(&self) -> usize {

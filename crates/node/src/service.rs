@@ -8,7 +8,9 @@ use ebbtide_protocol::credentials::ADMIN;
 use ebbtide_protocol::timeouts::{JOIN_PATIENCE, STATUS_HOLD};
 use ebbtide_protocol::{Error, JobId, Machine, Result, Spec, Stage, Status, limits};
 use ebbtide_store::{Blob, Hash};
+use futures::future::{FusedFuture, FutureExt};
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
+use std::pin::pin;
 use std::time::Duration;
 use tokio::time::timeout;
 
@@ -169,19 +171,31 @@ impl Node {
         self.ask_leader(LeaderRequest::DashboardQuery { user: user.into(), query }).await
     }
 
-    /// A result outlives the controllers that knew of it. They alone know whose it is, so without
-    /// them only the administrator may have it.
+    /// A result outlives the controllers that knew of it.
     pub async fn result_blob(&self, user: &str, job: JobId) -> Result<Blob> {
-        let error = match self.ask_leader(LeaderRequest::Result { user: user.into(), job }).await {
-            Ok(Some(blob)) => return self.ready().await.map(|()| blob),
-            Ok(None) => Error::no_job(job),
-            Err(error) if error.is_transient() => error,
-            Err(error) => return Err(error),
+        let mut last_resort = pin!(self.last_resort(user, job).fuse());
+        let answer = tokio::select! {
+            biased;
+            answer = self.ask_leader(LeaderRequest::Result { user: user.into(), job }) => answer,
+            Some(blob) = &mut last_resort => return Ok(blob),
         };
-        if user != ADMIN {
-            return Err(error);
+        match answer {
+            Ok(Some(blob)) => self.ready().await.map(|()| blob),
+            Ok(None) if user == ADMIN => self.labelled(job).await?.ok_or(Error::no_job(job)),
+            Err(lost @ Error::Lost(_)) if user == ADMIN => self.labelled(job).await?.ok_or(lost),
+            Ok(None) => Err(Error::no_job(job)),
+            Err(error) if error.is_transient() && !last_resort.is_terminated() => {
+                last_resort.await.ok_or(error)
+            }
+            Err(error) => Err(error),
         }
-        self.store.find(job.label()).await.or(Err(error))
+    }
+
+    /// A result whose receipt is lost, so that nobody knows whose it is.
+    async fn labelled(&self, job: JobId) -> Result<Option<Blob>> {
+        let Ok(blob) = self.store.find(job.label()).await else { return Ok(None) };
+        let is_removed: bool = self.ask_leader(LeaderRequest::IsRemoved(job, blob)).await?;
+        Ok((!is_removed).then_some(blob))
     }
 
     pub(crate) async fn ready(&self) -> Result<()> {

@@ -71,9 +71,23 @@ impl Node {
     }
 
     async fn fates(&self, groups: Vec<Group>, heard: Stamp) -> Result<(Vec<(Group, Fate)>, Stamp)> {
-        let (mut fates, as_of): (Vec<_>, _) =
-            self.ask_leader(LeaderRequest::Fates(groups, heard)).await?;
+        let (logs, groups): (Vec<_>, _) = groups.into_iter().partition(|group| group.is_log());
+        let of_groups = self.ask_leader(LeaderRequest::Fates(groups, heard));
+        let ((mut fates, as_of), mut of_logs): ((Vec<_>, _), _) =
+            futures::try_join!(of_groups, self.fates_of_transcripts(logs))?;
         self.spare_inherited(&mut fates);
+        fates.append(&mut of_logs);
         Ok((fates, as_of))
+    }
+
+    /// This is also how a ledger hears of a transcript that it does not know.
+    async fn fates_of_transcripts(&self, logs: Vec<Group>) -> Result<Vec<(Group, Fate)>> {
+        let held = logs.into_iter().filter_map(|log| Some((log, self.shelf.end_of(log).ok()?)));
+        match Vec::from_iter(held) {
+            none if none.is_empty() => Ok(Vec::new()),
+            held => {
+                self.ask_leader(LeaderRequest::Transcripts(self.me.address.clone(), held)).await
+            }
+        }
     }
 }

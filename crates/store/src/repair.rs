@@ -194,6 +194,10 @@ impl Repair {
                 return true;
             }
         }
+        // A drain does not wait for a third copy that no node will take. Its holders go on trying.
+        if self.shelf.is_closed() && want.copies >= SAFE_COPIES {
+            want.lacking = 0;
+        }
         false
     }
 

@@ -368,3 +368,20 @@ async fn a_log_is_found_with_no_name_and_a_piece_that_one_holder_missed_is_sent_
     assert_eq!(Vec::from_iter(logs.ends()), [(log, 15)]);
     assert_eq!(nodes.store(2).read_log(&logs, log).await, [10, 12, 15].map(|len| Ok(content(len))));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_drain_ends_though_the_third_node_that_stays_takes_nothing() {
+    let nodes = Nodes::new(4);
+    *nodes.down.lock().unwrap() = [1, 2, 3].into();
+    nodes.store(0).put(GROUP, content(30), ONE).await.unwrap();
+    nodes.down.lock().unwrap().clear();
+    // A file in the place of the group's folder fails every write.
+    std::fs::write(nodes.root.path().join("3/7-1"), "").unwrap();
+    *nodes.draining.lock().unwrap() = [0].into();
+    let mut upkeep = nodes.upkeep(0);
+    upkeep.nodes_changed(10);
+    upkeep.tend(KEPT).await.unwrap();
+    while upkeep.repair(|_| {}).await {}
+    assert_eq!(upkeep.drained_as_of(), Some(10));
+    assert_eq!([1, 2].map(|node| nodes.files(node).len()), [1, 1]);
+}

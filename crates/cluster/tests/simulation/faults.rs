@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-const STORM: Duration = Duration::from_secs(50);
+pub const STORM: Duration = Duration::from_secs(50);
 const CALM: Duration = Duration::from_secs(180);
 const LABEL_BYTES: usize = 128;
 pub const RESULT_FOLDER_END: &str = "-ffffffffffffffff/";
@@ -45,6 +45,8 @@ pub struct Storm {
     excuses: Arc<Excuses>,
     /// `None` where the promises do not cover the loss of a disk.
     victim: Option<usize>,
+    /// Whether a log may go back in the midst of other faults, and so be forgotten for a while.
+    pub is_reckless: bool,
     backups: Vec<Contents>,
     /// Each with the time at which it ends.
     active: Vec<(Fault, Duration)>,
@@ -82,7 +84,14 @@ pub fn simulate() {
             folders
                 .extend(disk.state().contents.files.keys().filter(|p| names(p)).map(|p| folder(p)));
         }
+        // One transcript of the ledger stays too.
+        let mut paths =
+            user.disks.iter().flat_map(|d| d.state().contents.files.clone().into_keys());
+        let transcript = paths.find(|path| path.starts_with("log.")).map(|path| folder(&path));
         let is_kept = |path: &str, len: usize| {
+            if transcript == Some(folder(path)) {
+                return true;
+            }
             let is_label = len <= LABEL_BYTES && folders.contains(&folder(path));
             names(path) || is_label || path.contains(RESULT_FOLDER_END) || !path.contains('/')
         };
@@ -119,7 +128,8 @@ impl Storm {
             controllers,
             excuses: excuses.clone(),
         };
-        (Self { world, excuses, victim, backups: Vec::new(), active: Vec::new() }, user)
+        let (backups, active) = Default::default();
+        (Self { world, excuses, victim, is_reckless: false, backups, active }, user)
     }
 
     pub fn rage(&mut self, end: Duration, at_once: usize) {
@@ -207,9 +217,9 @@ impl Storm {
         if let Loss::FlipInStore = loss {
             return disk.state().contents.damage_file(|_| true);
         }
-        // A log that has silently gone back is made good by the other controllers, so that is
-        // promised only if they are there. Damage to the newest commit can have that effect too.
-        let silent = !matches!(loss, Loss::Wipe);
+        // A log that has silently gone back is made good at once only if the other controllers are
+        // there. Damage to the newest commit can have that effect too.
+        let silent = !matches!(loss, Loss::Wipe) && !self.is_reckless;
         if silent {
             self.pass_until("the faults end", |storm| storm.active.is_empty());
             self.pass(Duration::from_secs(1));

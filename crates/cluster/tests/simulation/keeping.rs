@@ -264,6 +264,10 @@ fn filed_results_come_back_with_their_disks() {
     fetch(&mut storm, &user, new, &third);
     storm.pass(Duration::from_secs(20));
     assert!(matches!(status(&mut storm, &user, job), Err(Error::Lost(_))));
+    let (result, checksum) = (disk.files.clone(), first.expected.clone().unwrap());
+    user.disks[0].state().contents.files.extend(result.into_iter().filter(|f| is_result(&f.0)));
+    let operator = user.clone();
+    storm.complete("the operator's", async move { operator.result("admin", job, &checksum).await });
 
     storm.world.cut_power(3);
     disk.files.retain(|path, _| path.contains('/'));
@@ -293,7 +297,18 @@ fn a_page_that_is_rewritten_meanwhile_outlives_the_stand_in_disks() {
     fetch(&mut storm, &user, job, &first);
 }
 
-fn on_the_page_of(job: JobId) -> Arc<Work> {
+pub fn a_result_on_a_lost_page_leaves_its_owners_quota() {
+    let (mut storm, user) = started(1, 1);
+    save_and_file(&mut storm, &user, &Arc::new(work(Plan::Wait, STEPS)));
+    user.disks[0].state().contents.files.retain(|path, _| !path.contains('-'));
+    let removal = Change::RemoveOlder { user: None, age_s: 0 };
+    storm.complete("a removal", user.clone().change(removal));
+    storm.pass(Duration::from_secs(30));
+    let users = ask(&mut storm, &user, async |node: Arc<Node>| node.users("user").await).unwrap();
+    assert_eq!(users.users["user"].results, 0, "it is still charged");
+}
+
+pub fn on_the_page_of(job: JobId) -> Arc<Work> {
     let mut work = work(Plan::Wait, STEPS);
     let id = |nonce: &u64| JobId::from(stored::name_of(&(work.spec.identity(), *nonce)));
     work.spec.fresh = (0..).find(|nonce| id(nonce).page() == job.page());
@@ -351,17 +366,17 @@ fn strand(storm: &mut Storm, user: &User, machine: usize, is_meant: fn(&str) -> 
     user.disks[machine].state().contents.files.extend(taken);
 }
 
-fn is_result(path: &str) -> bool {
+pub fn is_result(path: &str) -> bool {
     path.contains(RESULT_FOLDER_END)
 }
 
-fn started(machines: usize, controllers: usize) -> (Storm, User) {
+pub fn started(machines: usize, controllers: usize) -> (Storm, User) {
     let (mut storm, user) = Storm::new(machines, controllers, None);
     storm.pass(Duration::from_secs(10));
     (storm, user)
 }
 
-fn ask<T: Send + 'static, F: Future<Output = Result<T>> + Send + 'static>(
+pub fn ask<T: Send + 'static, F: Future<Output = Result<T>> + Send + 'static>(
     storm: &mut Storm,
     user: &User,
     request: impl FnOnce(Arc<Node>) -> F + Clone + Send + 'static,
@@ -374,11 +389,11 @@ fn machines(storm: &mut Storm, user: &User) -> Vec<Machine> {
     ask(storm, user, async |node: Arc<Node>| node.machines().await).unwrap()
 }
 
-fn status(storm: &mut Storm, user: &User, job: JobId) -> Result<Status> {
+pub fn status(storm: &mut Storm, user: &User, job: JobId) -> Result<Status> {
     ask(storm, user, async move |node: Arc<Node>| node.status("user", job, Duration::ZERO).await)
 }
 
-fn save(storm: &mut Storm, user: &User, work: &Arc<Work>) -> Status {
+pub fn save(storm: &mut Storm, user: &User, work: &Arc<Work>) -> Status {
     let (user, work) = (user.clone(), work.clone());
     storm.complete("a saved job", async move {
         let job = user.submit(&work).await;

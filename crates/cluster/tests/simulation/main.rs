@@ -13,6 +13,8 @@ mod disk;
 mod faults;
 mod keeping;
 mod operators;
+mod outliving;
+mod reckless;
 mod scenes;
 mod setbacks;
 mod speeds;
@@ -30,6 +32,8 @@ use std::process::{Command, Output};
 const SEED: &str = "EBBTIDE_SEED";
 const SCENE: &str = "EBBTIDE_SCENE";
 const STORM: &str = "storm";
+const LOST_PAGE: &str = "lost page";
+const RECKLESS: &str = "reckless";
 const TENANTS: &str = "tenants";
 /// From this seed on, jobs have so little memory that they keep payloads or snapshots on disk.
 const CRAMPED: u64 = 1_000_000;
@@ -68,6 +72,9 @@ fn one_seed() {
             .chain(upgrade::SCENES)
             .chain(keeping::SCENES)
             .chain(operators::SCENES)
+            .chain(outliving::SCENES)
+            .chain([(LOST_PAGE, keeping::a_result_on_a_lost_page_leaves_its_owners_quota as fn())])
+            .chain([(RECKLESS, reckless::simulate as fn())])
             .chain(speeds::SCENES)
             .chain(setbacks::SCENES)
             .chain([(TENANTS, tenants::simulate as fn()), (STORM, faults::simulate)])
@@ -101,6 +108,24 @@ fn a_cluster_keeps_its_identity_whatever_operators_do_to_its_machines() {
     for (scene, _) in operators::SCENES {
         assert_all_pass(scene, seeds("0..6"));
     }
+}
+
+#[test]
+fn users_keep_what_they_had_when_the_ledger_is_lost() {
+    for (scene, _) in outliving::SCENES {
+        assert_all_pass(scene, seeds("0..16"));
+    }
+}
+
+#[test]
+fn no_loss_lasts_when_a_controllers_disk_goes_in_a_storm() {
+    assert_all_pass(RECKLESS, seeds("0..60"));
+}
+
+#[test]
+#[should_panic = "it is still charged"]
+fn a_result_on_a_lost_page_can_be_removed() {
+    assert_all_pass(LOST_PAGE, 0..1);
 }
 
 fn seeds(default: &str) -> Range<u64> {

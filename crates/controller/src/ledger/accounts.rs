@@ -10,8 +10,8 @@ use std::collections::BTreeMap;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Account {
-    allowance: Allowance,
-    guests: BTreeMap<String, Access>,
+    pub(super) allowance: Allowance,
+    pub(super) guests: BTreeMap<String, Access>,
     /// Those in the archive too. Each owner of a result is charged all of it.
     pub results: u64,
     pub result_bytes: u64,

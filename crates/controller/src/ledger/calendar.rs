@@ -24,6 +24,15 @@ impl Calendar {
         std::time::Duration::from_micros(self.date(stamp)).as_secs_f64()
     }
 
+    /// With the dates of another, as far as its `end`.
+    pub(super) fn after(&self, earlier: &Self, end: Stamp) -> Self {
+        let later = self.0.iter().filter(|&&(from, _)| from > end + 1).copied();
+        let mut joined = earlier.clone();
+        let own = [(end + 1, self.offset(end + 1))].into_iter().chain(later);
+        own.for_each(|(from, offset)| joined.set(from, offset));
+        joined
+    }
+
     pub(super) fn set(&mut self, now: Stamp, offset: i64) {
         if self.offset(now) != offset {
             self.0.push((now, offset));

@@ -1,6 +1,6 @@
 //! Who has asked for a job, and in which series.
 
-use super::Stamp;
+use super::{Era, Moment, Stamp};
 use ebbtide_protocol::{Error, Names};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -34,6 +34,8 @@ pub struct Claim {
     pub names: Names,
     /// When the user last submitted it, or it was saved.
     pub(super) asked: Stamp,
+    #[serde(default)]
+    pub(super) era: Era,
     /// The same by the time that retention counts, which is known at the next expiry.
     pub(super) kept_from: Option<Duration>,
     /// The number of the token with which an unfinished job was submitted.
@@ -53,6 +55,7 @@ impl Claim {
             failure: None,
             names,
             asked: now,
+            era: Era::default(),
             kept_from: None,
             token: None,
         }
@@ -103,6 +106,10 @@ impl Claim {
     /// When the job ended for the user. The first release did not note that.
     pub fn withdrawal(&self) -> Option<Stamp> {
         self.is_withdrawn.then(|| self.withdrawn_at.unwrap_or(self.asked))
+    }
+
+    pub(super) fn moment(&self) -> Moment {
+        Moment { era: self.era, stamp: self.asked }
     }
 
     pub fn all_series(&self) -> impl Iterator<Item = &String> {

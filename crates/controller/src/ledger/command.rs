@@ -58,6 +58,10 @@ pub enum Command {
     Expire(Duration),
     /// From now on, the date is this many microseconds ahead of the stamp.
     Date(i64),
+    /// Changes nothing, but gives a new era a moment at which its transcript can begin.
+    Mark,
+    /// Takes in what another ledger of this cluster knew.
+    TakeIn(Box<super::Merged>),
 }
 
 impl Command {

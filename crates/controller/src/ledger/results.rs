@@ -53,7 +53,7 @@ pub struct Results {
     pub(super) by_identity: BTreeMap<Hash, JobId>,
     pub pages: BTreeMap<u8, Blob>,
     /// When each was removed, for as long as its page may still have it.
-    erased: BTreeMap<JobId, Stamp>,
+    pub(super) erased: BTreeMap<JobId, Stamp>,
     /// When the result of each epoch was removed, by stamp and by `lived`, until all must have heard.
     pub buried: BTreeMap<Stamp, (Stamp, Duration)>,
     /// How long leaders have been at work. Retention goes by this, which no wrong clock can hurry.
@@ -143,12 +143,27 @@ impl Ledger {
         buried.map(|(&lease, _)| Group { lease, serial: RESULT_SERIAL })
     }
 
-    pub(super) fn save(&mut self, id: JobId, receipt: Receipt) {
+    /// Whether a copy that a node still has must not be served.
+    pub fn has_removed(&self, job: JobId, result: Blob) -> bool {
+        self.results.erased.contains_key(&job)
+            || self.results.buried.contains_key(&result.group.lease)
+    }
+
+    /// Has the nodes delete what this epoch saved.
+    pub(super) fn bury(&mut self, epoch: Stamp) {
+        self.results.buried.insert(epoch, (self.stamp, self.results.lived));
+    }
+
+    pub(super) fn count(&mut self, receipt: &Receipt) {
         for user in receipt.owners.keys() {
             self.allocation(user, receipt.result);
         }
         self.results.count += 1;
         self.results.bytes += receipt.result.len;
+    }
+
+    pub(super) fn save(&mut self, id: JobId, receipt: Receipt) {
+        self.count(&receipt);
         self.results.erased.remove(&id);
         self.results.by_identity.insert(receipt.identity, id);
         self.saved.insert(id, receipt);
@@ -258,18 +273,19 @@ impl Ledger {
         let (leaving, result) = (Vec::from_iter(leaving.map(|(u, _)| u.clone())), receipt.result);
         for user in leaving {
             let account = self.account(&user);
-            account.results -= 1;
-            account.result_bytes -= result.len;
+            // A merger cannot count the receipts on a page that was lost at the time.
+            account.results = account.results.saturating_sub(1);
+            account.result_bytes = account.result_bytes.saturating_sub(result.len);
             let receipt = self.saved.get_mut(&id).expect("it has had an owner until now");
             receipt.owners.remove(&user);
             receipt.touched = self.stamp;
         }
         if self.saved[&id].owners.is_empty() {
             self.unlist(id);
-            self.results.count -= 1;
-            self.results.bytes -= result.len;
+            self.results.count = self.results.count.saturating_sub(1);
+            self.results.bytes = self.results.bytes.saturating_sub(result.len);
             self.results.erased.insert(id, self.stamp);
-            self.results.buried.insert(result.group.lease, (self.stamp, self.results.lived));
+            self.bury(result.group.lease);
         }
     }
 

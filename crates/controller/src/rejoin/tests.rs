@@ -55,6 +55,22 @@ impl Environment for Others {
         Err(Error::no_leader())
     }
 
+    async fn keep_log(&self, _: Group, _: u64, _: Bytes) -> Result<()> {
+        Err(Error::no_leader())
+    }
+
+    fn store(&self) -> store::Store {
+        unreachable!("only a leader reads the store")
+    }
+
+    fn everyone(&self) -> Vec<String> {
+        record().members
+    }
+
+    fn random(&self) -> u64 {
+        1
+    }
+
     async fn read_kept(&self, _: Blob, _: &str) -> Result<Bytes> {
         Err(Error::no_leader())
     }

@@ -1,0 +1,284 @@
+//! Stories in which the ledger is lost, goes back, or cannot be asked, and users keep what they had.
+
+use crate::chance;
+use crate::disk::Contents;
+use crate::faults::{Fault, Storm};
+use crate::keeping::{ask, is_result, on_the_page_of, operate, save, started, status};
+use crate::storage::until;
+use crate::users::{Plan, STEPS, User, Work, work};
+use ebbtide_node::Node;
+use ebbtide_protocol::credentials::Bearer;
+use ebbtide_protocol::*;
+use std::sync::Arc;
+use std::time::Duration;
+
+pub const SCENES: [(&str, fn()); 6] = [
+    ("lone loss", a_lone_controller_gets_back_all_that_it_has_lost),
+    ("late witness", an_old_disk_is_made_good_when_the_witness_returns),
+    ("two lives", what_was_done_before_and_after_a_loss_both_stand),
+    ("survivor", the_last_node_serves_owners_and_no_others),
+    ("cut off", a_node_that_is_cut_off_does_not_stand_in_at_once),
+    ("orphan", the_result_of_an_epoch_that_died_goes_too),
+];
+
+const SETTLING: Duration = Duration::from_secs(30);
+
+fn a_lone_controller_gets_back_all_that_it_has_lost() {
+    let machines = [1, 3, 6][chance::below(3)];
+    let mut lab = Lab::new(machines, 1);
+    let early = lab.save();
+    let backup = lab.disk(0);
+    if chance::one_in(2) {
+        lab.operate(Change::List(0));
+    }
+    let (kept, removed) = (lab.save(), lab.save());
+    lab.remove(removed.0);
+    lab.remove(early.0);
+    lab.limit("user", 7);
+    lab.change(Change::Share { with: "guest".into(), access: Some(Access::Read) });
+    let job = lab.storm.complete("a submission", lab.user.clone().submit_long_job());
+    until(&mut lab.storm, &lab.user, job, |status| status.checkpoint.is_some());
+    lab.storm.pass(Duration::from_secs(1));
+
+    let mut contents = lab.disk(0);
+    match chance::below(if machines == 1 { 2 } else { 4 }) {
+        0 => contents = Contents::default().with_files(contents.files),
+        1 => contents = backup.with_files(contents.files),
+        2 => contents = backup,
+        _ => contents = Contents::default(),
+    }
+    lab.boot_with(0, contents);
+    // With no pause, since no user may be told that there is no such job meanwhile.
+    lab.assert_has("user", &kept);
+    let resumed = until(&mut lab.storm, &lab.user, job, |status| status.stage == Stage::Running);
+    assert!(resumed.resumed_from.is_some(), "P4: it goes on from a checkpoint");
+    lab.assert_has("guest", &kept);
+    lab.assert_lacks("stranger", kept.0);
+    [early.0, removed.0].into_iter().for_each(|job| lab.assert_lacks("admin", job));
+    let usage = lab.usage("user");
+    assert_eq!((usage.terms.jobs, usage.results), (7, 1));
+}
+
+fn an_old_disk_is_made_good_when_the_witness_returns() {
+    let mut lab = Lab::new(3, 3);
+    let first = chance::below(3);
+    let [witness, restored, behind] = [0, 1, 2].map(|n| (first + n) % 3);
+    let removed = lab.save();
+    lab.storm.pass(Duration::from_secs(2));
+    let backup = lab.disk(restored);
+    lab.storm.hold(Fault::Crash(behind));
+    lab.user.machines = vec![witness, restored];
+    let kept = lab.save();
+    lab.remove(removed.0);
+    let job = lab.storm.complete("a submission", lab.user.clone().submit_long_job());
+
+    lab.storm.relent();
+    match chance::one_in(2) {
+        true => lab.storm.hold(Fault::Crash(witness)),
+        false => lab.storm.hold(Fault::Isolate(witness)),
+    }
+    lab.boot_with(restored, backup);
+    lab.user.machines = vec![restored, behind];
+    lab.storm.pass(Duration::from_secs(10));
+    let meanwhile = chance::one_in(2).then(|| lab.save());
+    lab.storm.relent();
+    lab.storm.pass(SETTLING);
+    // The witness's own ledger must have come to be the same, or it would show when it leads.
+    for down in [None, Some(restored), Some(behind)] {
+        down.into_iter().for_each(|machine| lab.storm.hold(Fault::Crash(machine)));
+        lab.user.machines = vec![witness];
+        [&kept].into_iter().chain(&meanwhile).for_each(|result| lab.assert_has("user", result));
+        lab.assert_lacks("user", removed.0);
+        assert!(!status(&mut lab.storm, &lab.user, job).unwrap().stage.is_final());
+        lab.storm.relent();
+        lab.storm.pass(Duration::from_secs(10));
+    }
+}
+
+/// The only node that knows of the first life is away throughout the second.
+fn what_was_done_before_and_after_a_loss_both_stand() {
+    let mut lab = Lab::new(3, 1);
+    if chance::one_in(2) {
+        lab.operate(Change::List(0));
+    }
+    let old = lab.save();
+    let same_page = chance::one_in(2);
+    let save = |lab: &mut Lab| {
+        let work = if same_page { on_the_page_of(old.0) } else { work(Plan::Wait, STEPS).into() };
+        let saved = (save(&mut lab.storm, &lab.user, &work).job, work);
+        lab.storm.pass(Duration::from_secs(5));
+        saved
+    };
+    let [goes_first, goes_second] = [(); 2].map(|()| save(&mut lab));
+    lab.limit("user", 5);
+    let backups = [lab.disk(0), lab.disk(1)];
+
+    let of_first = save(&mut lab);
+    lab.remove(goes_first.0);
+    lab.limit("user", 7);
+    lab.storm.pass(Duration::from_secs(5));
+    lab.storm.hold(Fault::Crash(2));
+    backups.into_iter().enumerate().for_each(|(machine, disk)| lab.boot_with(machine, disk));
+    lab.user.machines = vec![0, 1];
+
+    let of_second = save(&mut lab);
+    lab.remove(goes_second.0);
+    lab.limit("other", 9);
+    lab.storm.relent();
+    lab.storm.pass(SETTLING);
+    for _ in 0..2 {
+        [&old, &of_first, &of_second].into_iter().for_each(|kept| lab.assert_has("user", kept));
+        [goes_first.0, goes_second.0].into_iter().for_each(|job| lab.assert_lacks("admin", job));
+        let (own, other) = (lab.usage("user"), lab.usage("other"));
+        assert_eq!((own.results, own.terms.jobs, other.terms.jobs), (3, 7, 9));
+        assert_eq!(lab.results_on_disks(), 3);
+        lab.boot_with(0, Contents::default());
+    }
+}
+
+fn the_last_node_serves_owners_and_no_others() {
+    let mut lab = Lab::new(3, [1, 3][chance::below(2)]);
+    if chance::one_in(2) {
+        lab.operate(Change::List(0));
+    }
+    lab.change(Change::Share { with: "eve".into(), access: Some(Access::Read) });
+    let (kept, removed) = (lab.save(), lab.save());
+    lab.storm.pass(Duration::from_secs(10));
+    let is_seen = chance::one_in(2);
+    lab.storm.world.network.shared().only_processes_die = is_seen;
+    lab.remove(removed.0);
+    lab.operate(Change::Revoke { user: "eve".into(), until: 10 });
+    (0..2).for_each(|machine| lab.storm.hold(Fault::Crash(machine)));
+    if !is_seen {
+        lab.storm.world.cut_power(2);
+        lab.storm.pass(timeouts::RESULT_AWAITED);
+    }
+    lab.storm.pass(Duration::from_secs(5));
+    assert!(lab.is_served(2, "user", kept.0));
+    for (user, job) in [("user", removed.0), ("admin", removed.0), ("eve", kept.0), ("bob", kept.0)]
+    {
+        assert!(!lab.is_served(2, user, job), "{user} got {job}");
+    }
+}
+
+fn a_node_that_is_cut_off_does_not_stand_in_at_once() {
+    let mut lab = Lab::new(3, 3);
+    let (kept, removed) = (lab.save(), lab.save());
+    lab.storm.pass(Duration::from_secs(5));
+    lab.storm.hold(Fault::Isolate(2));
+    lab.user.machines = vec![0, 1];
+    lab.storm.pass(Duration::from_secs(5));
+    lab.remove(removed.0);
+    assert!(!lab.is_served(2, "user", removed.0));
+    lab.operate(Change::Revoke { user: "user".into(), until: 10 });
+    // Closed ports prove nothing to a node that has been away.
+    lab.storm.world.network.shared().only_processes_die = true;
+    lab.storm.relent();
+    (0..2).for_each(|machine| lab.storm.hold(Fault::Crash(machine)));
+    lab.storm.pass(Duration::from_secs(10));
+    assert!(!lab.is_served(2, "user", kept.0));
+}
+
+fn the_result_of_an_epoch_that_died_goes_too() {
+    let mut lab = Lab::new(1, 1);
+    let (user, work) = (lab.user.clone(), work(Plan::Wait, STEPS));
+    let job = lab.storm.complete("a submission", async move { user.submit(&work).await });
+    let mut before = lab.disk(0);
+    while lab.results_on_disks() == 0 {
+        before = lab.disk(0);
+        lab.storm.pass(crate::world::TICK);
+    }
+    before.files.extend(lab.disk(0).files.into_iter().filter(|(path, _)| is_result(path)));
+    lab.boot_with(0, before);
+    let saved = until(&mut lab.storm, &lab.user, job, |status| status.stage == Stage::Saved);
+    assert_eq!(saved.recoveries, 1);
+    lab.remove(job);
+    lab.assert_lacks("admin", job);
+    lab.storm.pass(Duration::from_secs(5));
+    assert_eq!(lab.results_on_disks(), 0);
+}
+
+impl Contents {
+    fn with_files(mut self, files: std::collections::BTreeMap<String, bytes::Bytes>) -> Self {
+        self.files = files;
+        self
+    }
+}
+
+struct Lab {
+    storm: Storm,
+    user: User,
+}
+
+type Kept = (JobId, Arc<Work>);
+
+impl Lab {
+    fn new(machines: usize, controllers: usize) -> Self {
+        let (storm, user) = started(machines, controllers);
+        Self { storm, user }
+    }
+
+    fn disk(&self, machine: usize) -> Contents {
+        self.user.disks[machine].state().contents.clone()
+    }
+
+    fn boot_with(&mut self, machine: usize, mut contents: Contents) {
+        self.storm.world.cut_power(machine);
+        contents.lose_power();
+        self.user.disks[machine].state().contents = contents;
+    }
+
+    fn results_on_disks(&self) -> usize {
+        let files = (0..self.user.disks.len()).flat_map(|machine| self.disk(machine).files);
+        let results = files.filter(|(path, _)| is_result(path));
+        let folders = results.map(|(path, _)| path.split('/').next().map(String::from));
+        std::collections::BTreeSet::from_iter(folders).len()
+    }
+
+    fn save(&mut self) -> Kept {
+        let work = Arc::new(work(Plan::Wait, STEPS));
+        (save(&mut self.storm, &self.user, &work).job, work)
+    }
+
+    fn change(&mut self, change: Change) {
+        self.storm.complete("a change", self.user.clone().change(change));
+    }
+
+    fn operate(&mut self, change: Change) {
+        operate(&mut self.storm, &self.user, change);
+    }
+
+    fn remove(&mut self, job: JobId) {
+        self.change(Change::Remove { job, saved_by: None });
+    }
+
+    fn limit(&mut self, user: &str, jobs: u64) {
+        let allowance = Allowance { jobs: Some(jobs), ..Allowance::default() };
+        self.operate(Change::Allow { user: Some(user.into()), allowance, reset: false });
+    }
+
+    fn usage(&mut self, user: &'static str) -> Usage {
+        let users = async move |node: Arc<Node>| node.users(user).await;
+        ask(&mut self.storm, &self.user, users).unwrap().users[user].clone()
+    }
+
+    fn assert_has(&mut self, name: &'static str, (job, work): &Kept) {
+        let (user, job, checksum) = (self.user.clone(), *job, work.expected.clone().unwrap());
+        self.storm.complete("a result", async move { user.result(name, job, &checksum).await });
+    }
+
+    fn assert_lacks(&mut self, name: &'static str, job: JobId) {
+        let result = async move |node: Arc<Node>| node.result(name, job).await.map(drop);
+        assert_eq!(ask(&mut self.storm, &self.user, result), Err(Error::no_job(job)));
+    }
+
+    /// Asks one machine once, with a token.
+    fn is_served(&mut self, machine: usize, name: &'static str, job: JobId) -> bool {
+        let bearer = Bearer { user: name.into(), granted: (name != "admin").then_some(10) };
+        let fetch =
+            async move |node: Arc<Node>| node.serve_as(bearer, node.result(name, job)).await;
+        let network = self.user.network.clone();
+        let visit = async move { network.visit(None, machine, fetch).await };
+        matches!(self.storm.complete("an answer", visit).unwrap(), Ok(Ok(_)))
+    }
+}

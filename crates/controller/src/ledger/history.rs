@@ -1,0 +1,177 @@
+//! What a ledger has lived through, by which it tells what it has dropped from what it never knew.
+//!
+//! A ledger that is lost, or goes back with an old disk, uses stamps a second time. So each leader
+//! draws an *era*, and a change is named by its era and its stamp.
+
+use super::{Applied, Command, Ledger, Report, Stamp};
+use ebbtide_protocol::{Change, JobId, Result};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+
+pub type Era = u64;
+/// That of all which the first two releases did.
+const RELEASED: Era = 0;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Moment {
+    pub era: Era,
+    pub stamp: Stamp,
+}
+
+/// What is changed as a whole. A result is not: each claim on it has a moment of its own.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Subject {
+    Job(JobId),
+    /// A user's, or everyone's.
+    Allowance(Option<String>),
+    Guests(String),
+    Listed,
+    Drains,
+    Page(u8),
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct History {
+    era: Era,
+    /// The log's last entry that has been applied.
+    pub index: u64,
+    /// The last entry that a transcript must have, and its index.
+    pub noted: (Moment, u64),
+    /// The last that another ledger would be the worse for lacking.
+    pub(super) changed: Moment,
+    /// The last stamp that was noted in each era.
+    pub(super) eras: BTreeMap<Era, Stamp>,
+    pub(super) subjects: BTreeMap<Subject, Moment>,
+    /// The epochs of unfinished jobs. Each may have stored a result, and died before it could tell.
+    pub(super) epochs: BTreeMap<JobId, Vec<Stamp>>,
+}
+
+/// What a command means for the history, if it is accepted.
+enum Bearing {
+    None,
+    Mark,
+    Change(Option<Subject>),
+    Submission,
+    Begin(JobId),
+    Save(JobId, Stamp),
+    Expiry,
+}
+
+impl Bearing {
+    fn of(command: &Command) -> Self {
+        match command {
+            Command::Mark => Self::Mark,
+            Command::Submit { .. } => Self::Submission,
+            &Command::Begin { job, .. } => Self::Begin(job),
+            &Command::Report(job, epoch, Report::Saved { .. }) => Self::Save(job, epoch),
+            Command::Expire(_) => Self::Expiry,
+            &Command::Cancel(_, job, _) => Self::Change(Some(Subject::Job(job))),
+            &Command::File { page, .. } => Self::Change(Some(Subject::Page(page))),
+            Command::Change(user, change, _) => Self::Change(match change {
+                Change::Allow { user, .. } => Some(Subject::Allowance(user.clone())),
+                Change::Share { .. } => Some(Subject::Guests(user.clone())),
+                Change::List(_) => Some(Subject::Listed),
+                Change::Drain { .. } => Some(Subject::Drains),
+                _ => None,
+            }),
+            Command::Report(.., Report::Checkpoint(..) | Report::Failed(_))
+            | Command::Stop(..)
+            | Command::Recall(..)
+            | Command::TakeIn(_) => Self::Change(None),
+            _ => Self::None,
+        }
+    }
+}
+
+impl Ledger {
+    pub fn knows(&self, Moment { era, stamp }: Moment) -> bool {
+        stamp <= self.end_of(era)
+    }
+
+    pub(super) fn end_of(&self, era: Era) -> Stamp {
+        match self.history.eras.get(&era) {
+            None if era == RELEASED => self.stamp,
+            end => end.copied().unwrap_or(0),
+        }
+    }
+
+    /// When it was last changed, or a moment after that.
+    pub(super) fn moment_of(&self, subject: &Subject) -> Moment {
+        let released = Moment { era: RELEASED, stamp: self.end_of(RELEASED) };
+        self.history.subjects.get(subject).copied().unwrap_or(released)
+    }
+
+    pub(super) fn last_change(&self) -> Moment {
+        match self.history.era {
+            RELEASED => Moment { era: RELEASED, stamp: self.stamp },
+            _ => self.history.changed,
+        }
+    }
+
+    /// Whether a transcript that ends at this stamp is behind.
+    pub fn is_noted_after(&self, stamp: Stamp) -> bool {
+        self.history.noted.0.stamp.max(self.last_change().stamp) > stamp
+    }
+
+    /// Has `apply` carry out the command of a log's entry, and notes what it did.
+    pub fn in_era(
+        &mut self,
+        (era, index): (Option<Era>, u64),
+        command: Command,
+        apply: impl FnOnce(&mut Self, Command) -> Result<Applied>,
+    ) -> Result<Applied> {
+        let Some(era) = era else { return apply(self, command) };
+        self.history.changed = self.last_change();
+        self.history.eras.entry(RELEASED).or_insert(self.stamp);
+        (self.history.era, self.history.index) = (era, index);
+        let bearing = Bearing::of(&command);
+        let applied = apply(self, command)?;
+        let now = Moment { era, stamp: self.stamp };
+        match (bearing, &applied) {
+            (Bearing::Mark, _) => self.note(now),
+            (Bearing::Change(subject), _) => self.note_change(now, subject),
+            (Bearing::Submission, &Applied::Submitted(job)) => self.note_claims(now, job),
+            (Bearing::Begin(job), _) => self.history.epochs.entry(job).or_default().push(now.stamp),
+            (Bearing::Save(job, epoch), _) => {
+                let epochs = self.history.epochs.remove(&job).into_iter().flatten();
+                epochs.filter(|&other| other != epoch).for_each(|other| self.bury(other));
+                self.history.subjects.remove(&Subject::Job(job));
+                self.note_claims(now, job);
+            }
+            (Bearing::Expiry, _) => self.note_expiry(now),
+            _ => {}
+        }
+        Ok(applied)
+    }
+
+    fn note(&mut self, now: Moment) {
+        self.history.eras.insert(now.era, now.stamp);
+        self.history.noted = (now, self.history.index);
+    }
+
+    fn note_change(&mut self, now: Moment, subject: Option<Subject>) {
+        self.note(now);
+        self.history.changed = now;
+        self.history.subjects.extend(subject.map(|subject| (subject, now)));
+    }
+
+    fn note_claims(&mut self, now: Moment, id: JobId) {
+        self.note_change(now, self.jobs.contains_key(&id).then_some(Subject::Job(id)));
+        let of_job = self.jobs.get_mut(&id).map(|job| &mut job.owners);
+        let of_result = self.saved.get_mut(&id).map(|receipt| &mut receipt.owners);
+        let claims = of_job.into_iter().chain(of_result).flat_map(|owners| owners.values_mut());
+        claims.filter(|claim| claim.asked == now.stamp).for_each(|claim| claim.era = now.era);
+    }
+
+    fn note_expiry(&mut self, now: Moment) {
+        let touched = self.saved.values().map(|receipt| &receipt.touched);
+        if touched.chain(self.results.erased.values()).any(|&stamp| stamp == now.stamp) {
+            self.note_change(now, None);
+        }
+        let History { subjects, epochs, .. } = &mut self.history;
+        let is_forgotten = |job: &JobId| !self.jobs.contains_key(job);
+        subjects.retain(|subject, _| !matches!(subject, Subject::Job(job) if is_forgotten(job)));
+        let orphans = epochs.extract_if(.., |job, _| is_forgotten(job)).flat_map(|(_, all)| all);
+        Vec::from_iter(orphans).into_iter().for_each(|epoch| self.bury(epoch));
+    }
+}

@@ -1,0 +1,278 @@
+//! The leader's writing of its own transcript, and its taking in of those that it does not know.
+
+use super::ledger::{Command, Era, Ledger, Merger, Moment, Page, Shelved, Stamp};
+use super::transcript::{Piece, newest_first, replay};
+use super::{Controller, Raft};
+use bytes::Bytes;
+use ebbtide_protocol::timeouts::{
+    ARCHIVE_INTERVAL, QUORUM_PATIENCE, REJOIN_GRACE, RESULT_AWAITED, SEARCH_INTERVAL,
+    SEARCH_PATIENCE, SURVEY_INTERVAL, SURVEY_PATIENCE,
+};
+use ebbtide_protocol::{Error, JobId, Result, stored};
+use ebbtide_store::{Fate, Group, Logs, blocking};
+use std::collections::BTreeSet;
+use std::convert::Infallible;
+use tokio::time::{Instant, sleep, timeout};
+
+/// After so many, a new transcript is begun.
+const ENTRIES_OF_A_TRANSCRIPT: u64 = 200;
+
+/// Lasts for one term.
+#[derive(Default)]
+pub struct Scribe {
+    pub era: Era,
+    /// Whether users must wait, because the ledger may be about to learn what it has lost.
+    is_closed: bool,
+    /// The transcript that has been written in this term.
+    current: Option<Group>,
+    /// The store has all that was noted up to this stamp.
+    written: Stamp,
+    /// Why the last attempt to write failed, if it did.
+    failure: Option<Error>,
+    /// The nodes that have told of transcripts which the ledger does not know, and those.
+    strays: BTreeSet<(String, Group, Stamp)>,
+}
+
+impl Scribe {
+    /// No other log vouches for a lone controller's, so it first looks at what the store has.
+    pub fn new(era: Era, is_lone: bool) -> Self {
+        Self { era, is_closed: is_lone, ..Self::default() }
+    }
+}
+
+/// A piece that is to be written, and the index of the entry that it ends with.
+struct Draft {
+    group: Group,
+    stamp: Stamp,
+    bytes: Bytes,
+    first: u64,
+    last: u64,
+}
+
+impl Controller {
+    pub(super) async fn keep_transcripts(&self, raft: &Raft) -> Infallible {
+        let (mut scribe, mut era) = (self.scribe.subscribe(), 0);
+        _ = scribe.wait_for(|scribe| scribe.era != era).await;
+        loop {
+            era = self.scribe.borrow().era;
+            let term = async {
+                if self.scribe.borrow().is_closed {
+                    self.consult_the_store(raft).await;
+                }
+                futures::join!(self.transcribe(raft, era), self.take_in_strays(raft))
+            };
+            tokio::select! {
+                biased;
+                _ = async { scribe.wait_for(|scribe| scribe.era != era).await.map(drop) } => {}
+                (never, _) = term => match never {},
+            }
+        }
+    }
+
+    /// Returns once users may be answered.
+    pub(super) async fn until_open(&self) -> Result<()> {
+        let mut scribe = self.scribe.subscribe();
+        let open = timeout(QUORUM_PATIENCE, scribe.wait_for(|scribe| !scribe.is_closed)).await;
+        open.map(drop)
+            .map_err(|_| Error::unavailable("the controllers are recovering their ledger"))
+    }
+
+    /// Returns once the store has the ledger as of a stamp, so that what is then told outlives the
+    /// log. Neither full disks nor machines that stay away may keep users from their results.
+    async fn transcribed(&self, stamp: Stamp) -> Result<()> {
+        let age = self.time(&self.ledger.borrow()).stamp.saturating_sub(stamp);
+        if u128::from(age) > RESULT_AWAITED.as_micros() {
+            return Ok(());
+        }
+        let mut scribe = self.scribe.subscribe();
+        let settled = scribe.wait_for(|scribe| scribe.written >= stamp || scribe.failure.is_some());
+        _ = timeout(SEARCH_PATIENCE, settled).await;
+        match &*self.scribe.borrow() {
+            scribe if scribe.written >= stamp => Ok(()),
+            Scribe { failure: Some(Error::Full(_)), .. } => Ok(()),
+            Scribe { failure, .. } => Err(Error::Unavailable(format!(
+                "the ledger is yet to be copied to the store{}",
+                failure.as_ref().map_or(String::new(), |why| format!(": {why}"))
+            ))),
+        }
+    }
+
+    /// The same, of all that has been noted.
+    pub(super) async fn all_transcribed(&self) -> Result<()> {
+        let noted = self.ledger.borrow().history.noted.0;
+        self.transcribed(noted.stamp).await
+    }
+
+    /// The same, of the job's result if it has one.
+    pub(super) async fn result_transcribed(&self, job: JobId) -> Result<()> {
+        let saved = self.ledger.borrow().saved.get(&job).map(|receipt| receipt.ended);
+        self.transcribed(saved.unwrap_or(0)).await
+    }
+
+    /// What is to become of a node's transcripts, each of which comes with its last stamp. One goes
+    /// only when the ledger knows all of it, and the store has a later one.
+    pub(super) fn judge_transcripts(
+        &self,
+        node: &str,
+        held: &[(Group, Stamp)],
+    ) -> Vec<(Group, Fate)> {
+        let judge = |&(group, stamp): &(Group, Stamp)| {
+            let is_known = self.ledger.borrow().knows(Moment { era: group.lease, stamp });
+            if !is_known {
+                self.scribe.send_if_modified(|s| s.strays.insert((node.into(), group, stamp)));
+            }
+            let is_older = |current: Group| group.lease != current.lease || group < current;
+            match is_known && self.scribe.borrow().current.is_some_and(is_older) {
+                true => (group, Fate::Dead),
+                false => (group, Fate::Kept { copies: super::ledger::DURABLE_COPIES }),
+            }
+        };
+        held.iter().map(judge).collect()
+    }
+
+    async fn transcribe(&self, raft: &Raft, era: Era) -> Infallible {
+        let (mut ledger, mut last) = (self.ledger.subscribe(), None);
+        loop {
+            let written = self.scribe.borrow().written;
+            _ = ledger.wait_for(|ledger| ledger.is_noted_after(written)).await;
+            let draft = self.persist(raft, || self.draft(era, last.as_ref())).await;
+            let Draft { group, stamp, bytes, .. } = &draft;
+            self.persist(raft, || self.node.keep_log(*group, *stamp, bytes.clone())).await;
+            self.scribe.send_if_modified(|scribe| {
+                if scribe.era == era {
+                    (scribe.current, scribe.written, scribe.failure) = (Some(*group), *stamp, None);
+                }
+                scribe.era == era
+            });
+            last = Some(Draft { bytes: Bytes::new(), ..draft });
+        }
+    }
+
+    async fn persist<T, F>(&self, raft: &Raft, attempt: impl Fn() -> F) -> T
+    where
+        F: Future<Output = Result<T>>,
+    {
+        loop {
+            if raft.is_leader() {
+                match attempt().await {
+                    Ok(done) => return done,
+                    Err(error) => self.scribe.send_modify(|scribe| scribe.failure = Some(error)),
+                }
+            }
+            sleep(ARCHIVE_INTERVAL).await;
+        }
+    }
+
+    /// The piece after `last`, or the first of a new transcript.
+    async fn draft(&self, era: Era, last: Option<&Draft>) -> Result<Draft> {
+        // So that each transcript is known to end later than all before it.
+        if self.ledger.borrow().history.noted.0.era != era {
+            self.commit(Command::Mark).await?;
+        }
+        let ledger = self.ledger.borrow();
+        let (Moment { era: noted_in, stamp }, index) = ledger.history.noted;
+        if noted_in != era {
+            return Err(Error::no_leader());
+        }
+        let sequel = last.filter(|last| index < last.first + ENTRIES_OF_A_TRANSCRIPT);
+        let sequel =
+            sequel.and_then(|last| Some((last, self.log.proposals(last.last + 1..=index)?)));
+        let (group, first, piece) = match sequel {
+            Some((last, entries)) => {
+                (last.group, last.first, Piece::Entries { first: last.last + 1, entries })
+            }
+            None => (Group::log(era, stamp), index, Piece::Ledger(ledger.clone().into())),
+        };
+        drop(ledger);
+        Ok(Draft { group, stamp, bytes: blocking(|| stored::encode(&piece)), first, last: index })
+    }
+
+    async fn consult_the_store(&self, raft: &Raft) {
+        let (start, store) = (Instant::now(), self.node.store());
+        let logs = loop {
+            let logs = store.find_logs(self.node.everyone(), SURVEY_PATIENCE).await;
+            if logs.is_complete() || start.elapsed() > REJOIN_GRACE {
+                break logs;
+            }
+            sleep(SURVEY_INTERVAL).await;
+        };
+        // What fails now is tried again when a node tells of it.
+        _ = self.take_in_all(raft, &logs).await;
+        let (noted, found) = (self.ledger.borrow().history.noted.0, newest_first(&logs));
+        let is_written = found.iter().any(|&(_, end)| end == noted);
+        // The others go only once this term has written one.
+        if found.len() > 1 {
+            _ = self.commit(Command::Mark).await;
+        }
+        self.scribe.send_modify(|scribe| {
+            (scribe.is_closed, scribe.written) = (false, if is_written { noted.stamp } else { 0 });
+        });
+    }
+
+    async fn take_in_strays(&self, raft: &Raft) -> Infallible {
+        let (mut scribe, mut tried) = (self.scribe.subscribe(), 0);
+        loop {
+            _ = scribe.wait_for(|scribe| scribe.strays.len() > tried).await;
+            let strays = self.scribe.borrow().strays.clone();
+            let nodes = BTreeSet::from_iter(strays.iter().map(|(node, ..)| node.clone()));
+            let logs = self.node.store().find_logs(Vec::from_iter(nodes), SEARCH_PATIENCE).await;
+            let taken = self.take_in_all(raft, &logs).await;
+            self.scribe.send_modify(|scribe| scribe.is_closed = false);
+            let is_known = |&(_, group, stamp): &(String, Group, Stamp)| {
+                self.ledger.borrow().knows(Moment { era: group.lease, stamp })
+            };
+            match strays.iter().all(is_known) || (logs.is_complete() && taken.is_ok()) {
+                true => tried = strays.len(),
+                false => sleep(SEARCH_INTERVAL).await,
+            }
+        }
+    }
+
+    /// Fails if another attempt may do better.
+    async fn take_in_all(&self, raft: &Raft, logs: &Logs) -> Result<()> {
+        let mut outcome = Ok(());
+        for (group, end) in newest_first(logs) {
+            if !raft.is_leader() || self.ledger.borrow().knows(end) {
+                continue;
+            }
+            let taken = async {
+                let theirs = replay(&self.node.store(), logs, group).await?;
+                if self.ledger.borrow().knows(theirs.history.noted.0) {
+                    return Ok(());
+                }
+                self.scribe.send_modify(|scribe| scribe.is_closed = true);
+                self.take_in(&theirs).await
+            };
+            if let Err(error) = taken.await {
+                tracing::warn!(event = "upkeep_failed", reason = %error);
+                outcome = outcome.and(if error.is_transient() { Err(error) } else { Ok(()) });
+            }
+        }
+        outcome
+    }
+
+    async fn take_in(&self, theirs: &Ledger) -> Result<()> {
+        let ours = self.ledger.borrow().clone();
+        let mut merger = blocking(|| Merger::new(&ours, theirs));
+        for (number, [own, other]) in merger.pages() {
+            let own_page = self.read_shelved(own).await?;
+            let other_page =
+                if other == own { own_page.clone() } else { self.read_shelved(other).await? };
+            blocking(|| merger.merge_page(number, [own_page, other_page]));
+        }
+        self.commit(Command::TakeIn(merger.finish().into())).await?;
+        tracing::warn!(event = "ledger_recovered", results = self.ledger.borrow().results.count);
+        Ok(())
+    }
+
+    async fn read_shelved(&self, shelved: Shelved) -> Result<Option<Page>> {
+        match shelved {
+            Shelved::Nothing => Ok(Some(Page::new())),
+            Shelved::Superseded => Ok(None),
+            Shelved::Page(page) => match self.read_page(page).await {
+                Err(Error::Lost(_)) => Ok(None),
+                read => read.map(Some),
+            },
+        }
+    }
+}

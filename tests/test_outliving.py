@@ -1,0 +1,56 @@
+"""Owners keep their results on real nodes that have lost their ledger, or their leader."""
+
+import shutil
+from pathlib import Path
+
+import numpy as np
+import pytest
+from faults import Cluster
+from harness import MODELS, ask, ebbtide, eventually
+
+
+@pytest.fixture(autouse=True)
+def scratch(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    yield
+    for folder in ("cluster", "embedded"):
+        ebbtide("down", dir=folder)
+
+
+def gradient(number, **where):
+    np.savez("inputs.npz", x=np.arange(4.0) + number)
+    options = {"ranks": 2, "wrt": "x", "interpret": True, "out": "out.npz"}
+    return ask("gradient", f"{MODELS}:ring", "inputs.npz", **options, **where)
+
+
+def is_served(saved, **where):
+    return ebbtide("result", saved["job"], out="again.npz", **where).returncode == 0
+
+
+def test_the_embedded_cluster_lists_its_results_after_its_log_is_damaged():
+    kept, removed = (gradient(number, dir="embedded") for number in range(2))
+    ask("remove", removed["job"], dir="embedded")
+    ebbtide("down", dir="embedded")
+    Path("embedded/raft.redb").write_bytes(b"no log" * 1000)
+    assert [job["job"] for job in ask("status", dir="embedded")["jobs"]] == [kept["job"]]
+    assert gradient(0, dir="embedded")["reused"]
+    assert not is_served(removed, dir="embedded")
+
+
+def test_the_last_of_three_nodes_serves_owners_alone(tmp_path):
+    cluster = Cluster(tmp_path / "cluster", 3)
+    for user in ("ada", "bob"):
+        assert ebbtide("grant", user, cluster="cluster", out=f"{user}.json").returncode == 0
+    kept, removed = (gradient(number, cluster="ada.json") for number in range(2))
+    for saved in (kept, removed):
+        eventually(lambda job=saved["job"]: cluster.ask("verify", job)["copies"] == 3, "copies")
+    ask("remove", removed["job"], cluster="ada.json")
+    *lost, _ = cluster.nodes.values()
+    for node in lost:
+        node.kill()
+    for node in lost:
+        shutil.rmtree(node.dir)
+    again = ask("result", kept["job"], out="again.npz", cluster="ada.json")
+    assert again["checksum"] == kept["checksum"]
+    assert not is_served(kept, cluster="bob.json")
+    assert not is_served(removed, cluster="ada.json")
