@@ -58,6 +58,7 @@ constant, and the program of 512 ranks on 1024 x 1024 x 16 grew from 1.9 to 3.0 
 - **Rounding has no absolute size.** Fixed allowances let a tracer in picomolar units pass as undecided, and failed a twin experiment in kelvin.
   The allowance now comes from the gradient times the size of its input, which is how far a rounding of the inputs moves the misfit.
 - **A check in the reference failed right models** that have room for only so many particles on a rank. It is now noted, and the run goes on.
+  Excusing every check was wrong: a random model hid its mistake behind the library's check for land. Only the model's own are excused.
 - **The reference's reverse pass comes first,** so an infinite gradient was reported on its rank 0. It is now left to the job's own pass.
 
 ## What is open

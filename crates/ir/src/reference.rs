@@ -12,6 +12,7 @@ use std::sync::Arc;
 /// Among a program's notes, that which says whether its answer was proved or compared.
 pub const RANK_CHECK: &str = "rank_check";
 /// Begins the reference's names for inputs and outputs, so that it gets results of its own.
+/// It also begins the message of a check that may fail in the reference and not end the job.
 const ALIAS: char = '\0';
 /// Keeps the reference's messages apart from the job's.
 const APART: u64 = 0x7265_6665_7265_6e63;

@@ -26,6 +26,13 @@ pub fn add_own_misfit(x: impl Into<Traced>) {
 /// Fails the job, naming the step, rank and line, unless every element is true.
 #[track_caller]
 pub fn check(condition: impl Into<Traced>, message: &str) {
+    trace::with(|recorder| recorder.checks.insert(message.into()));
+    insist(condition, message);
+}
+
+/// A check of the library's. Unlike the model's own, it fails a job in its reference too.
+#[track_caller]
+pub(crate) fn insist(condition: impl Into<Traced>, message: &str) {
     emit_effect(Op::Check { message: message.into() }, &[condition.into()]);
 }
 

@@ -2,7 +2,7 @@
 
 use crate::error::ensure;
 use crate::trace::{Mark, keeping_site, mark};
-use crate::{Comm, Traced, check, custom, index, select, stack, while_loop, zeros};
+use crate::{Comm, Traced, custom, index, insist, select, stack, while_loop, zeros};
 use ebbtide_ir::DType;
 
 /// The `x` for which `apply(x)` equals `b`. `apply` is linear in `x`, and derivatives reach all
@@ -199,7 +199,7 @@ impl ConjugateGradient {
              is the matrix symmetric, positive definite and finite?{hint}",
             self.tolerance, self.most
         );
-        check(error.le(target) | error.le(allowed) | is_near, &failure);
+        insist(error.le(target) | error.le(allowed) | is_near, &failure);
         x * size
     }
 }
@@ -240,7 +240,7 @@ fn check_symmetry(comm: &Comm, apply: &impl Fn(Traced) -> Traced, u: Traced) {
         let [a, b, uu, vv, auau, avav] =
             dots(comm, [(u, av), (v, au), (u, u), (v, v), (au, au), (av, av)]);
         let symmetric = (a - b).abs().le(1e-7 * ((uu * avav).sqrt() + (vv * auau).sqrt()));
-        check(symmetric, "conjugate gradients need a symmetric matrix");
+        insist(symmetric, "conjugate gradients need a symmetric matrix");
     }
 }
 

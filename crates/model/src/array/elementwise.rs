@@ -3,7 +3,7 @@
 use super::Handle;
 use crate::error::fail;
 use crate::trace::{emit, emit_as};
-use crate::{Traced, check, constant};
+use crate::{Traced, constant, insist};
 use ebbtide_ir::{Binary, DType, Op, Type, Unary};
 use std::f64::consts::{E, LN_2, LN_10};
 
@@ -97,7 +97,7 @@ impl Traced {
             match exponent.known() {
                 Some(n) if n < 0.0 => fail!(Bounds, "{NEGATIVE}"),
                 Some(_) => {}
-                None => check(exponent.ge(0), NEGATIVE),
+                None => insist(exponent.ge(0), NEGATIVE),
             }
         }
         match exponent.known() {

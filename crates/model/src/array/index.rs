@@ -3,7 +3,7 @@
 use super::resized;
 use crate::error::{ensure, fail};
 use crate::trace::emit;
-use crate::{Traced, check, constant, full, select};
+use crate::{Traced, constant, full, insist, select};
 use ebbtide_ir::{Binary, DType, Op, Pick, ShapeText, Span};
 use std::collections::BTreeSet;
 use std::ops::{Range, RangeFrom, RangeFull, RangeTo};
@@ -198,7 +198,7 @@ impl Lookup {
             let (indices, extent) = (from_start(indices, shape[axis]), shape[axis]);
             if arrays.len() > 1 && known_positions(indices, extent).is_none() {
                 let message = format!("an index is out of bounds for an axis of size {extent}");
-                check(indices.ge(0) & indices.lt(extent), &message);
+                insist(indices.ge(0) & indices.lt(extent), &message);
             }
             merged = Some(merged.map_or(indices, |outer: Traced| outer * extent + indices));
         }
@@ -402,7 +402,7 @@ impl Traced {
         let Some(positions) = lookup.positions() else {
             let ones = full(&[indices.size()], 1);
             let visits = full(&[shape[axis]], 0).scatter(indices, 0, ones, true);
-            check(visits.le(1), "traced indices may repeat only in `set` and `add`");
+            insist(visits.le(1), "traced indices may repeat only in `set` and `add`");
             return self.scatter(
                 indices,
                 axis,

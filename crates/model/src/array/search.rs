@@ -1,7 +1,7 @@
 //! Sorting, searching and interpolation.
 
 use crate::error::ensure;
-use crate::{Traced, arange, check, full, select, trace};
+use crate::{Traced, arange, full, insist, select, trace};
 use ebbtide_ir::{DType, ShapeText};
 
 /// Which side of its equals a value is placed on.
@@ -26,9 +26,9 @@ pub fn interpolate_in_time(
 ) -> Traced {
     let (time, count) = (time.into(), times.length());
     ensure!(count > 1 && time.shape().is_empty(), Shape, "expected several times, and one to find");
-    check(times.diff(0).gt(0), "the times of a series must ascend");
+    insist(times.diff(0).gt(0), "the times of a series must ascend");
     let covered = time.ge(times.take(0, 0)) & time.le(times.take(-1, 0));
-    check(covered, "the time is outside those of the series");
+    insist(covered, "the time is outside those of the series");
     let record = times.interval(time);
     let (low, high) = (times.gather(record, 0), times.gather(record + 1, 0));
     let weight = (time - low) / (high - low);
@@ -80,7 +80,7 @@ impl Traced {
         if count == 1 {
             return first.broadcast_to(&self.shape());
         }
-        check(knots.diff(0).ge(0), "the knots of an interpolation must ascend");
+        insist(knots.diff(0).ge(0), "the knots of an interpolation must ascend");
         let start = knots.interval(self);
         let (low, high) = (knots.gather(start, 0), knots.gather(start + 1, 0));
         let (before, after) = (values.gather(start, 0), values.gather(start + 1, 0));
@@ -127,7 +127,7 @@ impl Traced {
         let fits = given.len() > 1 && shape.ends_with(&given);
         ensure!(fits, Shape, "`wet` has shape {}, but the field has {wanted}", ShapeText(&given));
         let weight = wet.cast(DType::Float).between(y, x);
-        check(weight.gt(0), "a position to interpolate at has only land around it");
+        insist(weight.gt(0), "a position to interpolate at has only land around it");
         select(wet, self, 0.0).between(y, x) / weight
     }
 
@@ -137,7 +137,7 @@ impl Traced {
         let (ny, nx) = (shape[self.axis(-2)], shape[self.axis(-1)]);
         let split = |position: Traced, extent: usize| {
             let inside = position.ge(0) & position.le(extent as f64 - 1.0);
-            check(inside, "a position to interpolate at is outside the array");
+            insist(inside, "a position to interpolate at is outside the array");
             let cell = position.cast(DType::Int).minimum(extent.saturating_sub(2));
             (cell, position - cell, usize::from(extent > 1))
         };

@@ -6,7 +6,7 @@ use super::{Comm, Request, is_nobody};
 use crate::array::resized;
 use crate::error::ensure;
 use crate::trace::{self, emit};
-use crate::{Traced, check, concatenate, constant, index, select, stack, zeros};
+use crate::{Traced, concatenate, constant, index, insist, select, stack, zeros};
 use ebbtide_ir::{DType, MAX_INT, NOBODY, Op, Reduction, ShapeText, Type};
 use std::ops::Range;
 
@@ -332,7 +332,7 @@ impl Comm {
                 self.collective(format!("{call} with root {root}"))
             }
             None => {
-                check(exists, &format!("the root {problem}"));
+                insist(exists, &format!("the root {problem}"));
                 self.collective(format!("{call} with a traced root"))
             }
         }

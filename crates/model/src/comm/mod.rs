@@ -11,7 +11,7 @@ pub use request::{Received, Request, waitall, waitany, waitsome};
 
 use crate::error::ensure;
 use crate::trace::{self, Calls, emit, emit_all};
-use crate::{Traced, check, constant};
+use crate::{Traced, constant, insist};
 use ebbtide_ir::{ANY, Channel, Context, DType, Group, NOBODY, Op, Rank, Type};
 use request::Pending;
 use std::sync::Arc;
@@ -289,7 +289,7 @@ impl Comm {
             }
             (None, Group::Only(members)) => {
                 let message = format!("there is no such rank in a communicator of {size}");
-                check(peer.ge(NOBODY) & peer.lt(size), &message);
+                insist(peer.ge(NOBODY) & peer.lt(size), &message);
                 translate(members.iter().map(|member| member.0.into()), peer)
             }
         }

@@ -3,7 +3,7 @@
 use super::{Comm, is_nobody};
 use crate::error::ensure;
 use crate::trace::{emit, emit_all, emit_as};
-use crate::{Traced, check, constant, select, stack, zeros};
+use crate::{Traced, constant, insist, select, stack, zeros};
 use ebbtide_ir::{Channel, Context, DType, MAX_INT, NOBODY, Op, Type};
 use std::fmt;
 use std::sync::Arc;
@@ -67,7 +67,7 @@ impl Pending {
                 if totals.dtype == DType::Int {
                     // The engine rounds the exact sum to a float, whatever its type.
                     let fits = sums.le(MAX_INT as i64) & sums.ge(-MAX_INT as i64);
-                    check(fits, "a sum of integers over the ranks is not below 2^53");
+                    insist(fits, "a sum of integers over the ranks is not below 2^53");
                 }
                 Received::only(sums)
             }

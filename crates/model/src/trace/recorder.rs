@@ -25,6 +25,8 @@ pub(crate) struct Recorder {
     pub calls: BTreeMap<Context, Calls>,
     pub marks: Marks,
     pub origins: Origins,
+    /// The messages of the model's own checks.
+    pub checks: rustc_hash::FxHashSet<Arc<str>>,
     /// The shapes of the fields of grids that have land.
     pub coasts: Vec<[usize; 2]>,
     /// How many of the open blocks may run several times within a step.
@@ -54,6 +56,7 @@ impl Recorder {
             calls: BTreeMap::new(),
             marks: Marks::default(),
             origins: Origins::default(),
+            checks: Default::default(),
             coasts: Vec::new(),
             repeating: 0,
             stalled: false,

@@ -3,7 +3,7 @@
 
 use super::coverage::Coverage;
 use super::terms::{self, Findings, Hashes, Mark, OR_OWN};
-use super::{Trace, proof};
+use super::{Recorder, Trace, proof};
 use crate::Error;
 use ebbtide_ir::*;
 
@@ -70,8 +70,8 @@ pub(super) fn establish(job: &mut Trace, retrace: &mut Retrace) -> Result<Hashes
                 let advice = objection.unwrap_or_else(|| format!("{line}: {ADVICE}"));
                 // It finds most mistakes, but not one that all counts above one share.
                 let how = if other.is_some() { TOO_LARGE } else { "compared with" };
-                let reference = other.unwrap_or(fewest).program;
-                let note = format!("{how} a run on {}", RankCount(reference.ranks.len()));
+                let reference = other.unwrap_or(fewest);
+                let note = format!("{how} a run on {}", RankCount(reference.recorders.len()));
                 attach(&mut job.program, reference, format!("{advice}. {OTHER_MODEL}"));
                 note
             }
@@ -101,11 +101,26 @@ fn refusal(objection: String) -> Error {
     Error::Job(format!("{objection}. {OR_OWN}"))
 }
 
-fn attach(job: &mut Program, reference: Program, advice: String) {
+fn attach(job: &mut Program, reference: Trace, advice: String) {
     // It was traced later, so it lists all that either has used.
-    let Program { inputs, shaped_by, ranks, .. } = reference;
+    let Program { inputs, shaped_by, mut ranks, .. } = reference.program;
+    for (rank, recorder) in ranks.iter_mut().zip(&reference.recorders) {
+        excuse_checks(&mut rank.main, recorder);
+    }
     (job.inputs, job.shaped_by) = (inputs, shaped_by);
     job.reference = Some(Reference { ranks, advice: advice.into() });
+}
+
+/// A right model's own checks may fail on fewer ranks, for lack of room.
+fn excuse_checks(block: &mut Block, recorder: &Recorder) {
+    for inst in &mut block.insts {
+        inst.op.blocks_mut().for_each(|nested| excuse_checks(nested, recorder));
+        if let Op::Check { message } = &mut inst.op
+            && recorder.checks.contains(message)
+        {
+            *message = Reference::alias(message);
+        }
+    }
 }
 
 /// The model on about half the ranks, which need about twice the time and memory. A count that

@@ -251,10 +251,11 @@ impl Machine {
                 }
                 Kind::Check(message) => {
                     if slots[args[0]].contains(&0.0) {
-                        if !self.around.plan.is_reference(self.step.number) {
+                        let said = Reference::original(message);
+                        if *said == **message || !self.around.plan.is_reference(self.step.number) {
                             return Poll::Ready(Err(self.failure(message, site)));
                         } else if self.ledger.reference.failed_check.is_none() {
-                            let failure = self.place(message.to_string(), site);
+                            let failure = self.place(said.into(), site);
                             self.ledger.reference.failed_check = Some(failure);
                         }
                     }
