@@ -340,6 +340,7 @@ ONE, TWO = "2024-07-01 12:00,1\n2024-07-01 13:00,2\n", "2024-07-01 14:00,3\n2024
         ("# uncertainty in mm\ntime (s),level (m),sigma\n60,1,3\n", {}, "sigma \\(mm\\)"),
         ("# seconds since 2024-07-01 12:00\ntime (s),level\n60,1\n", {}, "the run's start"),
         (column("temp", "12", "12") + "2024-07-01 14:00,1", {}, "too few cells"),
+        (column("battery", "12", "12") + "2024-07-01 14:00,11.9\n", {}, "too few cells"),
         ("time,level\n25/07/68 01:00,1\n", {"day_first": True}, "either century"),
     ],
 )
@@ -387,3 +388,20 @@ def test_a_sheets_name_may_state_the_unit(tmp_path):
     rows = pd.DataFrame({"time": ["2024-07-01 12:00", "2024-07-01 13:00"], "level": [10, 20]})
     rows.to_excel(tmp_path / "pier.xlsx", sheet_name="Levels in cm", index=False)
     assert eb.read_gauges(tmp_path / "pier.xlsx")["eta"].tolist() == [0.1, 0.2]
+
+
+@pytest.mark.parametrize(
+    "content",
+    [
+        *[column(name, "A", "B") for name in ("observer name", "tide name", "batch id")],
+        "# Tidal epoch 1983-2001\ntime (s),level\n60,1\n120,2\n",
+        "time,level,temp\n2024-07-01 12:00,1\n2024-07-01 13:00,2,15\n",
+    ],
+)
+def test_what_bears_on_no_reading_is_let_pass(read, content):
+    assert read(content)["eta"].tolist() == [1, 2]
+
+
+def test_a_pattern_in_a_note_does_not_turn_a_date_with_a_name(read):
+    content = "# Retrieved (yyyy-mm-dd): 2024-08-01\ntime,level\n01-Jul-24 12:00,1\n"
+    assert read(content)["time"].tolist() == [NOON]

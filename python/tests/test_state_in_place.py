@@ -286,3 +286,37 @@ def test_a_state_cannot_change_its_class(pair):
     for model in branching, looping:
         with pytest.raises(eb.TraceError, match="must return a"):
             eb.trace(model, {"x": 1.0})
+
+
+def twice(loop, a):
+    start = Part(a)
+    return loop(lambda state, n: (Part(3 * state[0].x), state[1]), (start, start), 2)[0].x
+
+
+def with_a_table(loop, a):
+    forcing = {"tide": np.arange(3.0), "dt": 0.5}
+
+    def step(state, n):
+        return state[0] * (1 + forcing["dt"] * state[1]["tide"][n]), state[1]
+
+    u, after = loop(step, (a, forcing), 3)
+    return loop(lambda u, n: u * (1 + after["tide"][n]), u, 3)
+
+
+def spun_up(loop, a):
+    pond = Pond(a)
+
+    def step(state, n):
+        state["algae"] = state["algae"] * len(pond.fields)
+        return state
+
+    stop = dict if loop is plain_loop else eb.stop_gradient
+    return loop(step, stop(loop(step, pond.fields, 2)), 3)["algae"]
+
+
+@pytest.mark.parametrize("case", [twice, with_a_table, spun_up])
+def test_unchanged_parts_and_unused_originals_do_no_harm(forward, case):
+    def model(comm, inputs):
+        eb.add_misfit(case(eb.time_loop, inputs["x"] * 1))
+
+    assert forward(model, {"x": 1.0}, interpret=True).misfit == case(plain_loop, 1.0)

@@ -307,3 +307,10 @@ found = ThreadPoolExecutor(4).map(lambda n: Dataset(f"{n % 8}.nc")["v"][0], rang
 assert list(found) == [n % 8 for n in range(400)]
 """
     subprocess.run([sys.executable, "-c", script], cwd=tmp_path, check=True)
+
+
+def test_customary_marks_need_no_file(tmp_path):
+    path = write(tmp_path / "v.nc", [1, -999], "f8", valid_range=[0.0, 50.0])
+    dataset = xr.load_dataset(path)
+    path.unlink()
+    assert_array_equal(Dataset(dataset)["v"], [1, NAN])

@@ -6,19 +6,21 @@ from typing import Any
 
 import numpy as np
 
+from ebbtide.files.reading import is_a_mark
 from ebbtide.files.values import AS_NUMBERS, FILLS, PACKING
 
 LIMITS = "valid_range", "valid_min", "valid_max"
 
 
 def check_range(given: Any, decoded: Any, sources: Iterable[str]) -> None:
-    """For a variable that xarray has read: the values that its range has made NaN must be its
-    file's own."""
+    """For a variable that xarray has read: the values that its range has made NaN must be
+    customary marks, or its file's own."""
     limits = {key: given.attrs[key] for key in LIMITS if key in given.attrs}
     if not limits or "dtype" not in given.encoding or decoded.dtype.kind != "f":
         return
     values = given.values
     dropped = np.unique(values[np.isnan(decoded.values) & (values == values)])
+    dropped = dropped[[not is_a_mark(x, dropped.dtype) for x in dropped]]
     is_raw = any(key in given.attrs for key in (*PACKING, *FILLS))
     if dropped.size and not any(_holds(source, limits, dropped, is_raw) for source in sources):
         raise ValueError(

@@ -102,7 +102,7 @@ def _open_zarr(path: Path) -> Any:
             continue
         is_packed = not variable.attrs.keys().isdisjoint(["scale_factor", "add_offset"])
         is_older = array.metadata.zarr_format == 2
-        if fill != 0 and (is_older or _is_a_mark(fill, variable.dtype)):
+        if fill != 0 and (is_older or is_a_mark(fill, variable.dtype)):
             variable.attrs["_FillValue"] = fill
         elif "missing_value" in variable.attrs:
             continue
@@ -113,7 +113,7 @@ def _open_zarr(path: Path) -> Any:
     return dataset
 
 
-def _is_a_mark(fill: Any, dtype: np.dtype[Any]) -> bool:
+def is_a_mark(fill: Any, dtype: np.dtype[Any]) -> bool:
     """Whether it is one of the numbers that are customary for no value."""
     if not abs(fill) < 1e9 or re.fullmatch(r"-?9{2,}\.(0|9+)|-9\.9+", str(fill + 0.0)):
         return True

@@ -64,15 +64,21 @@ def _undated(text: str) -> str:
 
 
 def _check_widths(sheet: Sheet, data: "pd.Index") -> None:
-    """A row that lacks the cell of a number was cut off, or its numbers are in the wrong columns.
-    One that has only a time is a gap, and a comment may be left out."""
+    """A row may leave out its last cells. But the file may have been cut off in it, or its last
+    number may be like those of the next column, and unlike those of its own."""
     cells, widths = sheet.cells.loc[data], pd.Series(sheet.widths, data, float)
-    is_number = cells.apply(lambda column: column.str.fullmatch(r"[-+]?[\d.,]+([eE][-+]?\d+)?"))
-    usual = is_number.columns[is_number.mean() >= 0.5]
-    if usual.empty:
+    is_short = widths <= cells.columns[-1]
+    if not is_short.any() or is_short.all():
         return
-    for line in data[widths <= usual[-1]]:
-        if is_number.loc[line].get(widths[line] - 1, False):
+    values = cells.apply(lambda x: pd.to_numeric(x.str.replace(",", "."), errors="coerce"))
+    low, high = values[~is_short].min(), values[~is_short].max()
+    usual = values.columns[values[~is_short].notna().mean() >= 0.5]
+    for line in data[is_short]:
+        at = int(widths[line]) - 1
+        if at not in usual or at == usual[-1] or pd.isna(last := values.loc[line, at]):
+            continue
+        own, next_one = (max(low[x] - last, last - high[x], 0) for x in (at, usual[usual > at][0]))
+        if line == sheet.open_line or own > next_one + (high[at] - low[at]):
             raise InputError(
                 f"line {line} has too few cells, so it was cut off or it is unclear which is "
                 "missing: complete it, or take it out"

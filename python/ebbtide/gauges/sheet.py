@@ -40,6 +40,8 @@ class Sheet(NamedTuple):
     note_lines: list[int]
     #: How many cells each line of text has, empty ones too. Spaces cannot tell.
     widths: dict[int, int]
+    #: The last line, if it has no end.
+    open_line: int | None = None
 
 
 def read_sheet(path: Path) -> Sheet:
@@ -101,7 +103,9 @@ def _from_text(content: bytes) -> Sheet:
     rows, noted = _sort_out(split, _rows(lines, separator))
     notes = [marked[at].strip('"#,; \t\n') for at in noted]
     widths = {line: len(row) for line, row in rows.items() if separator != " "}
-    return Sheet(_cells(rows), notes, separator, noted, widths)
+    cells = _cells(rows)
+    open_line = None if lines[-1].endswith("\n") else len(lines)
+    return Sheet(cells, notes, separator, noted, widths, open_line)
 
 
 def _rows(lines: list[str], separator: str) -> Rows:

@@ -190,7 +190,7 @@ def _order(columns: Columns, headings: list[Heading], day_first: bool | None) ->
     if {"year", "month", "day"} <= columns.known.keys():
         return "ymd"
     orders = {order for h in headings for order in orders_in(h.text)} or {*columns.stated.orders}
-    if day_first is not None and orders != {"ymd"}:
+    if day_first is not None and {order.lower() for order in orders} != {"ymd"}:
         orders.add("dmy" if day_first else "mdy")
     if len(orders) > 1:
         raise InputError(

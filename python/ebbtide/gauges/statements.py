@@ -35,7 +35,8 @@ LINKS = (
 )
 ORIGIN = (
     r"(?i)(\b(s|secs?|seconds|mins?|minutes|h|hours|days)\W+(since|after|from)|\b(epoch|origin|t0"
-    r"|t ?= ?0|time zero|(reference|start|base)[ _](time|date))\b).*\d"
+    r"|t ?= ?0|time zero|(reference|start|base)[ _](time|date))\b)"
+    r".*(\d[-/.]\w+[-/.]\d|\d:\d\d|\d\d? [a-z]{3,9} \d{4}|\d{8})"
 )
 KEYS = {
     "zone": r"(time ?|zeit|tijd|tids)zone( \w+)?|tz|fuseau horaire|(utc|gmt|time) offset"

@@ -131,7 +131,8 @@ def _tidied(
         return None
     first = next(iter(parts.values()))
     read = [series.heading for series in all_series]
-    columns.check_stations(first["station"], read + [h for h, _ in columns.known.values()])
+    if not options.get("station"):
+        columns.check_stations(first["station"], read + [h for h, _ in columns.known.values()])
     times, is_local = times_of(columns, is_read, first["station"], options)
     _check_doubts(columns, stations, options)
     rows = pd.concat([part[is_read].join(times) for part in parts.values()])

@@ -27,6 +27,8 @@ DATES = [
     r"(?P<day>\d\d?)[-. ]+(?P<month>[A-Z]{3})[A-Z]*[-., ]+(?P<year>\d{4}|\d\d)" + CLOCK,
     r"(?P<month>[A-Z]{3})[A-Z]*[. ]+(?P<day>\d\d?)[, ]+(?P<year>\d{4})" + CLOCK,
 ]
+#: The order of a date such as `24-Jul-01`, whose month has a name.
+YEAR_BEFORE_NAME = "yMd"
 #: In seconds, about the most that pandas can count.
 LONGEST = 290 * 365.25 * 86400
 PARTS = ["year", "month", "day", "first", "next", "hour", "minute", "second", "half", "zone"]
@@ -201,9 +203,11 @@ def _assemble(column: "pd.Series", parts: pd.DataFrame, order: str) -> "pd.Serie
 
     def read(order: str) -> "pd.Series":
         """Only a date that is all short numbers has an order to choose."""
-        written = dict(zip(order, (counts[x] for x in ("first", "next", "year")), strict=True))
+        written = dict(
+            zip(order.lower(), (counts[x] for x in ("first", "next", "year")), strict=True)
+        )
         given = {x: counts[x].mask(is_numeric, written[x[0]]) for x in ("year", "month", "day")}
-        if order == "ymd":  # `24-Jul-01` was taken apart as if its day came first.
+        if order == YEAR_BEFORE_NAME:  # It was taken apart as if its day came first.
             is_turned = is_short & ~is_numeric
             given["year"] = given["year"].mask(is_turned, counts["day"])
             given["day"] = given["day"].mask(is_turned, counts["year"])

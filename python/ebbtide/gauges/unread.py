@@ -40,7 +40,7 @@ OF_CLOCKS = {
 }
 OF_STATIONS = (
     r"stations?|stn|sta|sites?|gauges?|gages?|loc|location|place|port|harbou?r|logger|sensor|device"
-    r"|instrument|serial|buoy|platform|mooring|well|id|name|pegel\w*|messstelle\w*|locatie\w*|estacion"
+    r"|instrument|serial|buoy|platform|mooring|well|id|pegel\w*|messstelle\w*|locatie\w*|estacion"
 )
 OF_MODELS = r"predict\w*|pred|forecasts?|hindcasts?|modell?ed|model|astronomical|harmonic"
 YES_OR_NO = r"true|false|yes|no|y|n|t|f|ja|nein|oui|non"
@@ -77,6 +77,7 @@ def check_one_station(heading: Heading, cells: "pd.Series", stations: "pd.Series
     """That a column does not tell apart several gauges among the rows of one station."""
     names = cells[~is_gap(cells)].astype(str)
     measures = rf"{OF_WEATHER}|{OF_WORTH}|status|state|type|depth|level|height|volt\w*|pressure"
+    measures += "|batch|file|run|job|cruise|sample|record|event|user|observer|operator"
     if not says(OF_STATIONS, heading.name) or heading.unit or says(measures, heading.name):
         return
     is_measured = names.str.fullmatch(r"[-+]?\d*[.,]\d*[1-9]\d*").any()

@@ -4,6 +4,7 @@ import re
 import unicodedata
 
 from ebbtide.files.units import METRES
+from ebbtide.gauges.times import YEAR_BEFORE_NAME
 from ebbtide.gauges.zones import CLOCK, STANDARD, abbreviations, clear_zone
 
 LENGTHS = METRES | {"dm": 0.1, "inch": 0.0254, "inches": 0.0254}
@@ -119,8 +120,9 @@ def lengths_in(text: str) -> list[str]:
 
 
 def orders_in(text: str) -> list[str]:
-    found = re.findall(r"\b(dd|mm|y{2,4})\W(dd|mmm?|mon)\W(dd|mm|y{2,4})\b", text.lower())
-    return ["".join(part[0] for part in parts) for parts in found]
+    found = re.findall(r"\b(dd|mm|y{2,4})\W(dd|mm)\W(dd|mm|y{2,4})\b", text.lower())
+    named = [YEAR_BEFORE_NAME] * bool(re.search(r"\byy\W(mmm|mon)\Wdd\b", text.lower()))
+    return ["".join(part[0] for part in parts) for parts in found] + named
 
 
 def zones_in(text: str) -> list[str]:

@@ -9,13 +9,12 @@ that the body hands on unchanged stays the original too.
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 from contextvars import ContextVar
-from typing import Any
+from typing import Any, NoReturn
 
 from ebbtide import _native
-from ebbtide.tracing.array import refuse
+from ebbtide.tracing.array import Array, refuse
 from ebbtide.tracing.nest import Entries, containers, entries, fill, leaves, rebuild
 from ebbtide.tracing.reach import Reach
-from ebbtide.tracing.request import Request
 
 Writes = list[tuple[Any, Entries]]
 #: The model's containers that loops have written to, each with what it held before.
@@ -56,6 +55,32 @@ def stand_in(maker: str, copy: Any, *originals: Any) -> Any:
     return copy
 
 
+class Stale:
+    """Hides a value whose copy has been changed, so that only a real use of it is refused."""
+
+    def __init__(self, maker: str, original: Any) -> None:
+        self._what = f"a `{type(original).__name__}` that {maker} has copied"
+
+    def refuse(self, *_: Any, **__: Any) -> NoReturn:
+        refuse(
+            f"{self._what} is changed in place, and this loop's body uses the original, which does "
+            "not follow. Build a new one in place of the change"
+        )
+
+    def __getattr__(self, name: str) -> NoReturn:
+        if name.startswith("_"):
+            raise AttributeError(name)
+        self.refuse()
+
+    __array__ = __getitem__ = __bool__ = __float__ = __index__ = __neg__ = __abs__ = refuse
+    __add__ = __sub__ = __mul__ = __truediv__ = __pow__ = __lt__ = __gt__ = refuse
+    __radd__ = __rsub__ = __rmul__ = __rtruediv__ = __le__ = __ge__ = refuse
+
+
+def _is_remade(leaf: Any) -> bool:
+    return not isinstance(leaf, Array | float)
+
+
 def _changes(before: Entries, container: Any) -> set[Any]:
     now = entries(container)
     return {key for key in before.keys() & now.keys() if before[key] is not now[key]} | (
@@ -75,6 +100,12 @@ class LoopState:
         self._kept: list[Any] = []
         #: Those that it changes and leaves behind, with arrays whose later use is refused.
         self._spoiled: Writes = []
+        #: The places of those that it hands on as they were, but that the loop must copy.
+        self._copied: set[Any] = set()
+        #: By the id of an original, the keys that the body changes.
+        self._changed: dict[int, set[Any]] = {}
+        #: Containers in the body's reach whose copies have changed, with what hides their values.
+        self._stale: dict[int, tuple[Any, Entries]] = {}
         self._hands_originals = False
 
     @contextmanager
@@ -82,8 +113,11 @@ class LoopState:
         """The state around these leaves, for one call."""
         originals = self._followed if self._hands_originals else []
         kept = self._kept if self._hands_originals else []
-        earlier = [(original, entries(original)) for original in originals]
+        stale = [*self._stale.values()] if self._hands_originals else []
+        earlier = [(x, entries(x)) for x in [*originals, *(original for original, _ in stale)]]
         try:
+            for original, hidden in stale:
+                fill(original, {key: hidden.get(key, x) for key, x in entries(original).items()})
             yield rebuild(self.start, flat, originals, kept)
         finally:
             for original, held in earlier:
@@ -102,10 +136,11 @@ class LoopState:
         self, flat: Sequence[Any], body: Callable[[Any], Any], finish: Callable[[Any], list[Any]]
     ) -> list[Any]:
         """What `finish` makes of the next state."""
+        older = len(STAND_INS.get([]))
         with self.handed(flat) as state:
             if self._hands_originals or not self._originals:
                 new = body(state)
-                self._check_stand_ins(new)
+                self._check_stand_ins(new, older)
                 return finish(new)
             copies = containers(state)
             given = {path: entries(copy) for path, copy in copies.items()}
@@ -119,28 +154,29 @@ class LoopState:
             self._sort(changes, copies, given, containers(new))
             for path in filter(changes.get, changes):
                 fill(self._originals[path], held[path])
-            self._check_stand_ins(new)
+            self._check_stand_ins(new, older)
             return result
 
     def _reach(self) -> Reach:
         return Reach({f"<{i}>": function for i, function in enumerate(self._functions)})
 
-    def _check_stand_ins(self, new: Any) -> None:
+    def _check_stand_ins(self, new: Any, older: int) -> None:
+        """The first so many are `older` than this call of the body."""
         changed = [
-            (maker, original)
-            for maker, copy, held, original in STAND_INS.get([])
-            if _changes(held, copy) or any(copy is followed for followed in self._followed)
+            (at < older, maker, original, keys)
+            for at, (maker, copy, held, original) in enumerate(STAND_INS.get([]))
+            if (keys := _changes(held, copy) | self._changed.get(id(copy), set()))
         ]
         if not changed:
             return
         returned, reach = {*map(id, containers(new).values())}, self._reach()
-        for maker, original in changed:
-            if id(original) in returned or original in reach:
-                refuse(
-                    f"a `{type(original).__name__}` that {maker} has copied is changed in place, "
-                    "while this loop's body can still reach the original, which does not follow. "
-                    "Build a new one in place of the change"
-                )
+        own = {*map(id, self._originals.values())}
+        for is_older, maker, original, keys in changed:
+            stale = Stale(maker, original)
+            if not is_older and (id(original) in returned or original in reach):
+                stale.refuse()
+            if is_older and id(original) not in own and original in reach:
+                self._stale[id(original)] = original, dict.fromkeys(keys, stale)
 
     def _sort(self, changes: Any, copies: Any, given: Any, returned: Any) -> None:
         def stays(path: Any) -> bool:
@@ -155,13 +191,16 @@ class LoopState:
                     "twice. Give each place a copy of its own"
                 )
         self._followed = [self._originals[path] for path in changed if stays(path)]
-        # The loop gives what has become of a request, so its container is a new one.
-        self._kept = [
-            original
+        self._changed = {id(self._originals[path]): changes[path] for path in changed}
+        same = {path for path in changes if stays(path) and not changes[path]}
+        # The loop completes requests, and traces tables and flags, so their containers are new ones.
+        others = {
+            id(original)
             for path, original in self._originals.items()
-            if stays(path) and not changes[path]
-            if not any(isinstance(leaf, Request) for leaf in leaves(original))
-        ]
+            if path not in same or any(map(_is_remade, leaves(original)))
+        }
+        self._kept = [x for x in self._originals.values() if id(x) not in others]
+        self._copied = {path for path in same if id(self._originals[path]) in others}
         lost = {path: changes[path] for path in changed if not stays(path)}
         if lost:  # What moves to another place in the state may be changed in a later turn.
             handed_on = {*map(id, returned.values())}
@@ -174,13 +213,13 @@ class LoopState:
 
     def trace(self, body: Callable[[], list[Any]]) -> list[Any]:
         """Traces a body, which calls `advance`, in the way that its changes need."""
-        if self._hands_originals or not self._originals:
+        if self._hands_originals or not (self._originals or STAND_INS.get([])):
             return body()
         result: list[Any] = []
 
         def with_copies() -> bool:
             result.extend(body())
-            if not (self._followed or self._spoiled or self._kept):
+            if not (self._followed or self._spoiled or self._kept or self._stale):
                 return True
             reach = self._reach()
             if any(original in reach for original, _ in self._spoiled):
@@ -190,6 +229,7 @@ class LoopState:
                     "list, dict or dataclass that it changed, or leave it unchanged"
                 )
             self._hands_originals = any(x in reach for x in [*self._followed, *self._kept])
+            self._hands_originals |= bool(self._stale)
             return not self._hands_originals
 
         return result if _native.tentatively(with_copies) else body()
@@ -201,4 +241,8 @@ class LoopState:
         write([(original, entries(original)) for original in self._followed])
         last = rebuild(self.start, flat, self._followed, self._kept)
         write([(original, entries(original) | spoiled) for original, spoiled in self._spoiled])
+        copies = containers(last)
+        for path in self._copied:
+            copy = copies[path]
+            STAND_INS.get([]).append(("a loop", copy, entries(copy), self._originals[path]))
         return last
