@@ -6,7 +6,7 @@
 
 **Cause.** Short rows were padded.
 
-**Fix.** A row that ends in a number, and lacks the cell of another, is refused. A cut within the
+**Fix.** Such a row is refused if the file ends in it, or if its number is like the next column's. A cut within the
 last column cannot be seen.
 
 **Test.** `python/tests/test_gauge_wording.py`.

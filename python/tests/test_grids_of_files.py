@@ -170,3 +170,9 @@ def test_a_traced_model_compares_the_places_of_its_maps(forward):
 
 def test_a_datasets_data_vars_keep_their_coordinates():
     assert_array_equal(Dataset(xr.Dataset({"k": PLACES.isel(lat=BACK)}).data_vars)["k"], PLACES)
+
+
+def test_an_array_with_no_coordinates_between_two_directions_is_refused():
+    bare = xr.DataArray(PLACES.values, dims=PLACES.dims)
+    with pytest.raises(eb.InputError, match="`bare` has no coordinates"):
+        Dataset({"a": PLACES, "b": PLACES.isel(lat=BACK), "bare": bare})

@@ -1,5 +1,6 @@
 """A body that changes its state in place gives what it gives in a plain `for` loop."""
 
+import contextlib
 import dataclasses
 from collections import namedtuple
 
@@ -320,3 +321,36 @@ def test_unchanged_parts_and_unused_originals_do_no_harm(forward, case):
         eb.add_misfit(case(eb.time_loop, inputs["x"] * 1))
 
     assert forward(model, {"x": 1.0}, interpret=True).misfit == case(plain_loop, 1.0)
+
+
+def test_a_flag_in_an_unchanged_part_is_traced(forward):
+    def model(comm, inputs):
+        _, after = eb.time_loop(lambda s, n: (s[0] + 1, s[1]), (0.0, {"is_dry": True}), 2)
+        eb.add_misfit(np.where(~after["is_dry"], 1.0, 2.0))
+
+    assert forward(model, {}, interpret=True).misfit == 2
+
+
+def test_a_part_that_both_branches_pass_on_keeps_its_names(forward):
+    def branching(state):
+        ocean = state["ocean"]
+        return eb.when(ocean.x > 0, lambda: state | {"ocean": Part(ocean.x)}, lambda: state)
+
+    def model(comm, inputs):
+        eb.add_misfit(coupled(eb.time_loop, inputs["x"] * 1, branching))
+
+    assert forward(model, {"x": 1.0}, interpret=True).misfit == coupled(plain_loop, 1.0)
+
+
+@pytest.mark.xfail(strict=True, reason="a local name for the original of a copy is not seen")
+def test_a_change_to_a_local_object_that_when_has_picked(forward):
+    def step(state, n):
+        x, y = Part(state[0]), Part(state[1])
+        eb.when(n == 0, lambda: x, lambda: y).x = 5.0
+        return x.x, y.x
+
+    def model(comm, inputs):
+        eb.add_misfit(sum(eb.time_loop(step, (1.0, 1.0), 2)))
+
+    with contextlib.suppress(eb.TraceError):
+        assert forward(model, {}, interpret=True).misfit == 10

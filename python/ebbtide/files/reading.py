@@ -161,7 +161,7 @@ def gathered(arrays: Mapping[Any, Any], turns: Turns | None = None) -> dict[str,
                     f"the inputs `{name}` and `{other}` differ in their coordinate `{dim}`: put "
                     f"them on one grid, as `{name}.interp_like({other})` does, or rename the axis"
                 )
-        _check_plain_arrays(arrays, name, {x.sizes[dim] for dim in turned})
+        _check_unplaced(arrays, name, {dim: x.sizes[dim] for dim in turned})
         found[name] = x
         if turns is not None:
             turns[name] = tuple(turned)
@@ -177,14 +177,20 @@ def gathered(arrays: Mapping[Any, Any], turns: Turns | None = None) -> dict[str,
     return variables | {key: c for key, c in coords.items() if key not in variables}
 
 
-def _check_plain_arrays(arrays: Mapping[Any, Any], turned: str, sizes: set[int]) -> None:
-    """A plain array could go with the one that was turned round, or with the others."""
-    for name, x in arrays.items():
-        if sizes and not hasattr(x, "dims") and sizes & {*np.shape(x)}:
-            raise InputError(
-                f"the input `{name}` has no named axes, so it cannot be matched with "
-                f"`{turned}`, which is stored flipped: make it a DataArray"
-            )
+def _check_unplaced(arrays: Mapping[Any, Any], turned: str, sizes: dict[Any, int]) -> None:
+    """One with no coordinates could go with the array that was turned round, or with the others."""
+    for name, x in arrays.items() if sizes else ():
+        placed = {dim for c in getattr(x, "coords", {}).values() for dim in c.dims}
+        if hasattr(x, "dims") and sizes.keys() & {*x.dims} - placed:
+            lack, remedy = "no coordinates", "give it some"
+        elif not hasattr(x, "dims") and {*sizes.values()} & {*np.shape(x)}:
+            lack, remedy = "no named axes", "make it a DataArray"
+        else:
+            continue
+        raise InputError(
+            f"the input `{name}` has {lack}, so it cannot be matched with `{turned}`, which is "
+            f"stored flipped: {remedy}"
+        )
 
 
 def _on_known_places(name: str, x: Any, known: dict[Any, tuple[str, Any]]) -> tuple[Any, set[Any]]:

@@ -17,7 +17,14 @@ import numpy as np
 
 from ebbtide import _native
 from ebbtide.tracing.array import Array, as_shape, asarray, refuse
-from ebbtide.tracing.in_place import LoopState, Writes, stand_in, undoing_writes, write
+from ebbtide.tracing.in_place import (
+    LoopState,
+    Writes,
+    passed_through,
+    stand_in,
+    undoing_writes,
+    write,
+)
 from ebbtide.tracing.nest import leaves, other_class, outline, rebuild, strays
 from ebbtide.tracing.reach import Reach
 from ebbtide.tracing.request import Completions, body_of_its_own
@@ -136,7 +143,8 @@ def when(
     completions.merge(requests)
     for undone in written:  # These arrays exist only in their branch, so a later use is refused.
         write(undone)
-    return stand_in("`when`", rebuild(first, flat), *returned)
+    kept = passed_through(returned, [container for undone in written for container, _ in undone])
+    return stand_in("`when`", rebuild(returned[0] if kept else first, flat, kept=kept), *returned)
 
 
 def stop_gradient(state: State) -> State:

@@ -50,9 +50,20 @@ def stand_in(maker: str, copy: Any, *originals: Any) -> Any:
     """Notes that a change to this nest will not reach those that it was copied from."""
     copies = containers(copy)
     for path, original in (each for nest in originals for each in containers(nest).items()):
-        if path in copies:
+        if copies.get(path, original) is not original:
             STAND_INS.get([]).append((maker, copies[path], entries(copies[path]), original))
     return copy
+
+
+def passed_through(results: list[Any], written: list[Any]) -> list[Any]:
+    """The containers that all the branches of a `when` return as they were, in the same places."""
+    first, *others = map(containers, results)
+    lost = {*map(id, written)} | {
+        id(x)
+        for path, x in first.items()
+        if any(other.get(path) is not x for other in others) or any(map(_is_remade, leaves(x)))
+    }
+    return [x for x in first.values() if lost.isdisjoint(map(id, containers(x).values()))]
 
 
 class Stale:
@@ -193,7 +204,7 @@ class LoopState:
         self._followed = [self._originals[path] for path in changed if stays(path)]
         self._changed = {id(self._originals[path]): changes[path] for path in changed}
         same = {path for path in changes if stays(path) and not changes[path]}
-        # The loop completes requests, and traces tables and flags, so their containers are new ones.
+        # The loop completes requests, and traces tables and flags, so it remakes their containers.
         others = {
             id(original)
             for path, original in self._originals.items()
