@@ -55,7 +55,7 @@ Minors gain about 5% forward at every width, and nothing sure in reverse. But th
 they overflow or underflow in a long column, and the operation must solve any system. Scaling takes a
 second division a layer unless the diagonal is the same in all of them.
 
-## The last state: kept, for a small gain
+## The last state: taken out again
 
 A group's last step reads velocities in a halo that it computed itself, and that the exchange then
 delivers. [An earlier trial](fewer-exchanges.md#what-failed) promised that the two agree "in every cell
@@ -76,9 +76,9 @@ that the kinks and the errors stay the same. No bit changes.
 
 So it gains about 3% with AVX2, and with AVX-512 nothing, or less. The kernel reads two more layered
 arrays, which probably costs what the arithmetic saved. They also lower its work for each element
-copied, which decides whether it runs in strips. An idle machine should settle whether it stays:
-without the call of `add_assumed`, promises are ignored. It takes no memory, and raised the formats of
-programs and problems to 8.
+copied, which decides whether it runs in strips. It raised the formats of programs and problems
+to 8. It was later deleted, since a gradient then rested on a promise that another crate made and nothing
+checked. Saved programs that hold the promise still open, and it is ignored.
 
 ## The estimate of the reverse pass: not changed
 

@@ -63,4 +63,4 @@ An idle 32-core EPYC with AVX2 ran the main grid for 1,000 steps, before (`8937f
 **Reading the last velocities from the next state** (`dba0271`), in place of solving for them again,
 needs a promise in the IR that a halo holds what was computed. It removed 87 of the adjoint's 707
 operations and read two more arrays: 526 cycles against 537, then 437 and 441 against 434.
-A [second try](adjoint-arithmetic.md#the-last-state-kept-for-a-small-gain) is in the product.
+A [second try](adjoint-arithmetic.md#the-last-state-taken-out-again) was in one release.

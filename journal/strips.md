@@ -81,8 +81,8 @@ An 8-core Zen 5 ran nothing else, but shared its host. Single runs lay between a
 | Each step's stages take 4 or 8 rows at a turn | 1.04, 1.00 | 1.04, 1.17 | no |
 
 The guess behind the last two was that a turn touches more rows than the second cache holds, so that several rows at a turn would
-reuse them. But the rings grow, and that cost more. The variants of the first of those rows also gave wrong bits, for a reason that we did not
-look for. The rest are against frames of 64:
+reuse them. But the rings grow, and that cost more. The variants of the first of those rows also gave wrong bits, for
+[a reason of their own](bugs/wrong-bits-in-a-trial-of-strips.md). The rest are against frames of 64:
 
 | Change | Forward | Adjoint | Kept |
 |---|---|---|---|

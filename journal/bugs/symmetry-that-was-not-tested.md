@@ -1,0 +1,17 @@
+# Conjugate gradients passed a matrix that was not symmetric
+
+**How it showed.** Diffusion on cells of unequal volume gave a wrong gradient if the misfit was a plain total. With identity rows on an edge, the boundary values
+got a gradient of 0. **Found by** a tester who read the guard.
+
+**Cause.** Symmetry was tested on the reverse solution and a vector made from it. That cannot fail if the solution is level, and sees no row where it is zero.
+
+**Fix.** It is tested on noise too. Rows that read no other unknown are tested apart. If only they fail, the reverse solution is right in all the others, and is NaN in those. So the job fails
+only if the gradient needs them.
+
+**What failed.** The first version failed the job for those rows too. Another tester showed that this refused the usual implicit free surface, whose gradient had been right.
+
+**Not done.** One more step would give the true gradient in those rows, but a rule has no transpose of the matrix to take it with.
+
+**Tests.** The three on symmetry in `python/tests/test_custom_rules.py`.
+
+**Cost.** A reverse solve applies the matrix six times beside its iterations, where it did twice.
