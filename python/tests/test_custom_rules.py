@@ -78,8 +78,31 @@ def test_a_matrix_that_is_not_symmetric_is_refused_whatever_the_misfit(gradient,
         b = inputs["k"][...] - K[0]
         eb.add_misfit((inside | (not has_wall)) * eb.conjugate_gradient(comm, apply, b))
 
-    with pytest.raises(eb.RunError, match="need a symmetric matrix"):
+    why = "gradient for `k` is not finite" if has_wall else "need a symmetric matrix"
+    with pytest.raises(eb.RunError, match=why):
         for_k(gradient, model, ranks=1)
+
+
+def test_a_wall_whose_value_has_no_derivative_need_not_be_symmetric(gradient):
+    inside = np.arange(CELLS) > 0
+
+    def run(loop, solve, k):
+        def apply(x):
+            return x - inside * np.diff(np.pad(k[1:] * np.diff(x), 1))
+
+        return inside * loop(lambda x, n: solve(apply, x), inside * k, 3) ** 2
+
+    def model(comm, inputs):
+        def solve(apply, b):
+            return eb.conjugate_gradient(comm, apply, b)
+
+        eb.add_misfit(run(eb.time_loop, solve, inputs["k"][...]))
+
+    def plain_solve(apply, b):
+        return np.linalg.solve(np.stack([apply(column) for column in np.eye(CELLS)], 1), b)
+
+    expected = slopes(lambda k: run(plain_loop, plain_solve, k), K)
+    np.testing.assert_allclose(for_k(gradient, model, ranks=1), expected, rtol=1e-9, atol=1e-14)
 
 
 def test_rows_of_zeros_on_land_are_no_lack_of_symmetry(gradient):

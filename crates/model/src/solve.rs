@@ -123,9 +123,8 @@ impl ConjugateGradient {
             None => "",
         };
         let solve_transposed = |cotangent| {
-            let solution = solve(cotangent, None, hint);
+            let solution = transposed(comm, &apply, cotangent, |b| solve(b, None, hint));
             mark(zeros(&[0]), Mark::ExactRule);
-            check_symmetry(comm, &apply, solution);
             solution
         };
         let start = guess.map_or_else(|| zeros(&[0]), |guess| guess.cast(DType::Float));
@@ -227,21 +226,40 @@ fn start_from(
     (part(guess), b - part(image), scale)
 }
 
-/// The method may converge on a matrix that is nearly symmetric, but would then solve the
-/// wrong system in reverse. For a symmetric one, `u . A v` equals `v . A u`.
+/// Solves for the transpose of a matrix, by a solver for the matrix itself. The method may converge
+/// on a matrix that is not symmetric, so that is checked: `u . A v` must equal `v . A u`.
 ///
-/// A `v` that is made from `u` shows a slight and smooth lack of symmetry. It shows none if `u` is
-/// level, nor where `u` is zero, so noise is tried too. Rows of zeros are land, and are left out.
-fn check_symmetry(comm: &Comm, apply: &impl Fn(Traced) -> Traced, u: Traced) {
-    let (u, _) = normalised(comm, u);
-    let (au, noise) = (apply(u), noise(comm, &u.shape()));
-    for v in [u * u.abs(), select(apply(noise).eq(0), 0.0, noise)] {
+/// A *lone* row, as on land or a closed edge, reads no other unknown. Others may read its unknown
+/// all the same, which spoils the solution in that row alone. It is then NaN there, so that the job
+/// fails only if the gradient needs it.
+fn transposed(
+    comm: &Comm,
+    apply: &impl Fn(Traced) -> Traced,
+    b: Traced,
+    solve: impl FnOnce(Traced) -> Traced,
+) -> Traced {
+    let noise = noise(comm, &b.shape());
+    let (image, row_sums) = (apply(noise), apply(zeros(&b.shape()) + 1.0));
+    let is_lone = (image - row_sums * noise).abs().le(1e-13 * image.abs());
+    let was_spoilt = is_lone & !b.eq(b);
+    let solution = solve(select(was_spoilt, 0.0, b));
+
+    let (u, _) = normalised(comm, solution);
+    let au = apply(u);
+    let agrees = |v: Traced| {
         let av = apply(v);
         let [a, b, uu, vv, auau, avav] =
             dots(comm, [(u, av), (v, au), (u, u), (v, v), (au, au), (av, av)]);
-        let symmetric = (a - b).abs().le(1e-7 * ((uu * avav).sqrt() + (vv * auau).sqrt()));
-        insist(symmetric, "conjugate gradients need a symmetric matrix");
-    }
+        (a - b).abs().le(1e-7 * ((uu * avav).sqrt() + (vv * auau).sqrt()))
+    };
+    // The first shows a slight and smooth lack of symmetry, but none if `u` is level.
+    let is_symmetric = agrees(u * u.abs()) & agrees(select(is_lone, 0.0, noise));
+    insist(is_symmetric, "conjugate gradients need a symmetric matrix");
+    // A row of zeros has no equation, and so no derivative.
+    let is_fixed = is_lone & !image.eq(0);
+    let is_spoilt = was_spoilt | is_fixed & !agrees(select(is_fixed, noise, 0.0));
+    // A division is what the error's message traces a NaN back to.
+    select(is_spoilt, 0.0, solution) / select(is_spoilt, 0.0, 1.0)
 }
 
 /// Numbers between 1 and 2 with no pattern.
