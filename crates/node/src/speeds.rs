@@ -15,7 +15,8 @@ use std::time::Duration;
 use tokio::time::Instant;
 
 /// A step that is under way has been worked on and is not yet counted, so a reading needs several.
-const LEAST_STEPS: u64 = 16;
+/// Two machines' errors together are then less than the difference for which a job moves.
+const LEAST_STEPS: u64 = 12;
 const READINGS_KEPT: usize = 2 * SPEEDS_WATCHED.1.div_duration_f64(SPEED_INTERVAL) as usize;
 
 /// How fast this node's cores were in its last job on several machines.
