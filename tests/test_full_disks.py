@@ -98,3 +98,14 @@ def test_a_node_whose_log_has_no_room_stays_up_and_takes_it_back_later(node):
         return [machine for machine in await_up("cluster.json", 3) if machine["controller"]]
 
     eventually(lambda: len(voters()) == 3, "its vote")
+
+
+def test_a_full_disk_lets_no_job_in_that_cannot_fit(node, desk):
+    disks = on_small_disks(node, 3)
+    job = "submit", f"{MODELS}:ring", desk.save({"x": [1.0, 2.0]})
+    options = {"ranks": 2, "wrt": "x", "interpret": True, "cluster": "cluster.json"}
+    ask("wait", ask(*job, **options)["job"], cluster="cluster.json")
+    for disk in disks:
+        fill(disk)
+    refused = ebbtide(*job, fresh=True, memory="1KiB", **options)
+    assert (refused.returncode, "is too small" in refused.stderr) == (2, True), refused.stderr

@@ -19,7 +19,7 @@ MODEL = "import ebbtide as eb\ndef square(comm, inputs): eb.add_misfit(inputs['x
 def test_the_store_syncs_what_it_writes(tmp_path):
     (tmp_path / "model.py").write_text(MODEL)
     np.savez(tmp_path / "inputs.npz", x=np.ones(3))
-    watch = "strace -ff -y -o calls -e trace=fsync,fdatasync,/^rename"
+    watch = "strace -ff -y -o calls -e signal=none -e trace=fsync,fdatasync,/^rename"
     job = "gradient model.py:square inputs.npz --ranks 1 --wrt x --interpret --dir jobs --out g.npz"
     line = [*watch.split(), EXECUTABLE, *job.split()]
     subprocess.run(line, cwd=tmp_path, check=True, timeout=PATIENCE_S)

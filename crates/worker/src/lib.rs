@@ -108,17 +108,21 @@ fn obey(settings: &Settings, link: &Arc<NodeLink>, orders: mpsc::Receiver<Order>
         room
     };
     // A job that needs snapshots on disk may fit once there is room for them again.
-    let unless_full = |error| match error {
-        Error::Job(ebbtide_runtime::Error::Refused(_))
-            if free_disk(&settings.scratch) < ebbtide_store::RESERVE_BYTES =>
-        {
+    let unless_full = |error, summary: &[u8], mut room: Room| {
+        room.options.free_disk_bytes = Some(u64::MAX);
+        let is_full = matches!(error, Error::Job(ebbtide_runtime::Error::Refused(_)))
+            && free_disk(&settings.scratch) < ebbtide_store::RESERVE_BYTES
+            && screen(summary, room).is_ok();
+        if is_full {
             ebbtide_store::Error::Full(settings.scratch.display().to_string()).into()
+        } else {
+            error
         }
-        other => other,
     };
     match orders.recv().map_err(Error::unavailable)? {
         Order::Screen(summary, room) => {
-            screen(&summary, with_disks(room)).map_err(unless_full)?;
+            screen(&summary, with_disks(room.clone()))
+                .map_err(|it| unless_full(it, &summary, room))?;
             link.send(&Event::Screened);
         }
         Order::Compile(compilation) => link.send(&Event::Compiled(compile(compilation)?)),
@@ -128,8 +132,9 @@ fn obey(settings: &Settings, link: &Arc<NodeLink>, orders: mpsc::Receiver<Order>
             link.send(&Event::Built(build(&source, vectors, &settings.kernels)?));
         }
         Order::Plan(planning) => {
-            let planning = Planning { room: with_disks(planning.room), ..planning };
-            link.send(&Event::Planned(plan(planning).map_err(unless_full)?));
+            let (summary, room) = (planning.summary.clone(), planning.room.clone());
+            let planned = plan(Planning { room: with_disks(planning.room), ..planning });
+            link.send(&Event::Planned(planned.map_err(|it| unless_full(it, &summary, room))?));
         }
         Order::Deal(dealing) => link.send(&Event::Dealt(deal(dealing)?)),
         Order::Listen(index) => {

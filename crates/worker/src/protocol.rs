@@ -123,7 +123,7 @@ pub struct Compiled {
     pub result_bytes: u64,
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Room {
     pub options: Options,
     /// What the ranks may use of each machine.
