@@ -20,9 +20,10 @@ use tokio::time::Instant;
 const TURN: Duration = Duration::from_secs(1);
 const GROUPS_COUNTED_AT_ONCE: usize = 256;
 /// The copies are counted again after this many, since the other holders are at work too.
-const CHUNKS_IN_A_BATCH: usize = 64;
+const CHUNKS_IN_A_BATCH: usize = 96;
 const REQUESTS_AT_ONCE: usize = 16;
-/// Of the chunks that are being sent. Small ones wait for round trips, so a whole batch goes together.
+/// Small chunks wait only for round trips, so more of them are sent together than of large ones.
+const CHUNKS_AT_ONCE: usize = 32;
 const BYTES_AT_ONCE: usize = REQUESTS_AT_ONCE * CHUNK_BYTES;
 /// A chunk that is out of place may have copies on this many of the next nodes.
 const FORMER_HOLDERS: usize = 3;
@@ -173,7 +174,7 @@ impl Repair {
         wants.sort_by_key(|want| want.copies);
         let room = Semaphore::new(BYTES_AT_ONCE);
         let sends: Vec<_> = wants.iter_mut().map(|want| self.send(want, &room)).collect();
-        let sent: Vec<_> = stream::iter(sends).buffer_unordered(CHUNKS_IN_A_BATCH).collect().await;
+        let sent: Vec<_> = stream::iter(sends).buffer_unordered(CHUNKS_AT_ONCE).collect().await;
         // A group that could not be listed has no wants, and yet is not in place.
         let touched = BTreeSet::from_iter(wants.iter().map(|want| want.id.group));
         for group in groups {
