@@ -9,4 +9,6 @@ And it sent 16 chunks at a time, however small, so most of its time went on roun
 
 **Fix.** A call also ends when its node is heard to have started again. Repair bounds the bytes that are in flight, as before, and not the chunks.
 
-**Test.** `churn`. Before, four seeds took 27 to 62 s for a stage, and one of them did not finish its first. Now ten take 15 to 40 s. **Cost.** None was seen.
+**Test.** `churn`. Before, four seeds took 27 to 62 s for a stage, and one did not finish its first. Ending the call alone gave 29 to 52 s on six.
+
+**Cost.** None was seen. Sending a whole batch at once gave 15 to 40 s, but failed the test of the store that keeps a turn short, so 32 go together.
