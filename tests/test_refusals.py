@@ -95,7 +95,7 @@ def test_a_job_that_could_not_be_planned_once_is_refused_the_next_time(node):
     # A worker that inherits so small a stack dies as it starts.
     usual = resource.prlimit(process.pid, resource.RLIMIT_STACK)
     resource.prlimit(process.pid, resource.RLIMIT_STACK, (4096, usual[1]))
-    eb.submit("coastal", coastal(seed=1), **options).cancel()
+    eb.submit("coastal", coastal(), **options).cancel()
     resource.prlimit(process.pid, resource.RLIMIT_STACK, usual)
     with pytest.raises(eb.Refused, match="is too small"):
-        eb.submit("coastal", coastal(seed=2), **options)
+        eb.submit("coastal", coastal(), **options)

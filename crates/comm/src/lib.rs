@@ -10,6 +10,7 @@ mod endpoint;
 mod error;
 mod exchange;
 mod frame;
+pub mod items;
 mod kept;
 mod message;
 mod record;
@@ -18,13 +19,13 @@ pub mod tcp;
 pub mod testing;
 mod volume;
 
-pub use compression::packed::Packed;
+pub use compression::packed;
 pub use endpoint::{Endpoint, Expected, Found, Gather, Open, Outgoing, Received, Reserve, Step};
 pub use error::*;
 pub use exchange::{Config, Exchange, Host, Transport, Worker};
 pub use kept::{Keeper, Keeping, Repeats};
 pub use message::{MOST_ELEMENTS, MOST_STEPS, MOST_TOTALS, Pass, Ticket};
-pub use record::{Disk, EVENT_BYTES, FileDisk, RecordLimits};
+pub use record::{Disk, EVENT_BYTES, FileDisk, RecordLimits, SavedRecord};
 pub use volume::{Allotment, Volume};
 
 /// Locks a mutex. One that is poisoned means that the worker is already going down.

@@ -10,8 +10,10 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 /// With less than this free, the store may be refusing work, and a volume gives up all it holds.
 const SCARCE_BYTES: u64 = 256 << 20;
-/// No volume grows into the last of a disk.
+/// No plan counts on the last of a disk, and no payloads grow into it.
 const SPARED_BYTES: u64 = 2 * SCARCE_BYTES;
+/// Snapshots stop only here, so that no job's payloads can take the room that a plan counted on.
+const LAST_BYTES: u64 = SCARCE_BYTES + (64 << 20);
 
 /// A file that is never synced.
 pub trait Volume: std::fmt::Debug + Send + Sync {
@@ -46,6 +48,15 @@ impl Allotment {
             is_used: (held_bytes > 0).into(),
             has_given_way: false.into(),
         }
+    }
+
+    /// For snapshots, without which a job repeats more steps than it may. They take no more than
+    /// payloads would, or than those leave, but do not stop because others have taken space.
+    pub fn for_snapshots(volume: Arc<dyn Volume>, most_bytes: Option<u64>) -> Self {
+        let usual = Self::new(volume, most_bytes, 0);
+        let left = usual.volume.free_bytes().min(SPARED_BYTES).saturating_sub(LAST_BYTES);
+        let most_bytes = usual.most_bytes.max(left.min(most_bytes.unwrap_or(u64::MAX)));
+        Self { most_bytes, spared_bytes: LAST_BYTES, ..usual }
     }
 
     /// How much of a disk's free space may be taken, with or without a limit from the user.

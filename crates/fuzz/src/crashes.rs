@@ -12,8 +12,15 @@ use std::time::Duration;
 struct Durable(BTreeMap<Boundary, BTreeMap<Rank, [Vec<u8>; 2]>>);
 
 impl CheckpointSource for Durable {
-    fn read(&self, boundary: Boundary, rank: Rank, part: Part) -> std::io::Result<Vec<u8>> {
-        Ok(self.0[&boundary][&rank][usize::from(part == Part::Moving)].clone())
+    fn read(
+        &self,
+        boundary: Boundary,
+        rank: Rank,
+        part: Part,
+        piece: u32,
+    ) -> std::io::Result<Vec<u8>> {
+        let whole = &self.0[&boundary][&rank][usize::from(part == Part::Moving)];
+        Ok(whole.chunks(999).nth(piece as usize).unwrap_or_default().to_vec())
     }
 }
 

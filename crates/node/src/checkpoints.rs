@@ -325,9 +325,10 @@ impl Stored {
         let manifest = self.manifests.get(&need.boundary).ok_or_else(EpochError::out_of_turn)?;
         let manifest = manifest.as_ref().map_err(EpochError::clone)?;
         let pieces = if need.part == Part::Fixed { &manifest.fixed } else { &manifest.moving };
-        let pieces = pieces.get(&need.rank).map_or(&[][..], Vec::as_slice);
+        let piece = pieces.get(&need.rank).and_then(|pieces| pieces.get(need.piece as usize));
+        let Some(&piece) = piece else { return Ok(Bytes::new()) };
         let (membership, _turn) = (node.membership(), self.room.acquire().await);
-        let read = node.store.get_joined(pieces).await;
+        let read = node.store.get(piece).await;
         read.map_err(|error| membership.on_checkpoint(need.boundary, error.into(), self.impatient))
     }
 }

@@ -72,8 +72,9 @@ impl Drop for Checkpoint {
 
 /// Where a new epoch's ranks find what an earlier one wrote. It is read from their own threads.
 pub trait CheckpointSource: Send + Sync {
+    /// A part comes in pieces of any size, numbered from 0, and ends with an empty one.
     /// Only an error that shows [damage](ebbtide_persist::Verdict) condemns the checkpoint.
-    fn read(&self, boundary: Boundary, rank: Rank, part: Part) -> io::Result<Vec<u8>>;
+    fn read(&self, boundary: Boundary, rank: Rank, part: Part, piece: u32) -> io::Result<Vec<u8>>;
 }
 
 /// All of a job's workers must be given the same boundaries.

@@ -101,7 +101,8 @@ impl Worker {
         let scheduler = Arc::new(Scheduler::new(seats(&pieces, threads), threads));
         let disk_bytes = plan.disk_bytes.map(|each| each.saturating_mul(pieces.len() as u64));
         let snapshots = snapshots.filter(|_| plan.disk_snapshots > 0);
-        let shelves = snapshots.map(|volume| Arc::new(Allotment::new(volume, disk_bytes, 0)));
+        let shelves =
+            snapshots.map(|volume| Arc::new(Allotment::for_snapshots(volume, disk_bytes)));
         let keeper = (plan.keeps_payloads && placement.iter().any(|other| *other != worker))
             .then(|| Keeper::new(keeping(plan, &pieces, payloads, disk_bytes), scheduler.clone()));
         let stored = pieces.iter().map(|piece| plan.stored_bytes(&piece.snapshot_bytes));

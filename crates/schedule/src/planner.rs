@@ -134,7 +134,9 @@ pub fn plan(
     };
     let within = |rank_bytes, machine_bytes| sharing(rank_bytes, machine_bytes).cheapest();
 
-    let steps = phases.iter().map(|phase| (phase.steps * phase.stride) as f64).sum::<f64>();
+    // What comes between loops is a phase of one step, but no step of the run.
+    let steps = phases.iter().map(|phase| phase.steps * phase.stride).filter(|&steps| steps > 1);
+    let steps = steps.sum::<u64>() as f64;
     let recompute = |plan: &[Schedule]| {
         let repeats =
             plan.iter().zip(phases).map(|(s, phase)| s.repeats() as f64 * phase.stride as f64);

@@ -110,26 +110,18 @@ impl Store {
         }
     }
 
+    /// A lone chunk is not copied.
     pub async fn get(&self, blob: Blob) -> Result<Bytes> {
-        self.get_joined(&[blob]).await
-    }
-
-    /// The blobs' bytes, one after another. A lone chunk is not copied.
-    pub async fn get_joined(&self, blobs: &[Blob]) -> Result<Bytes> {
-        let (len, mut whole) =
-            (blobs.iter().map(|blob| blob.len as usize).sum::<usize>(), Vec::new());
-        let mut lone = None;
-        for &blob in blobs {
-            let append = |payload: Bytes| {
-                if payload.len() == len {
-                    lone = Some(payload);
-                } else {
-                    whole.reserve_exact(len - whole.len());
-                    whole.extend_from_slice(&payload);
-                }
-            };
-            self.read(blob, append).await?;
-        }
+        let (len, mut whole, mut lone) = (blob.len as usize, Vec::new(), None);
+        let append = |payload: Bytes| {
+            if payload.len() == len {
+                lone = Some(payload);
+            } else {
+                whole.reserve_exact(len - whole.len());
+                whole.extend_from_slice(&payload);
+            }
+        };
+        self.read(blob, append).await?;
         Ok(lone.unwrap_or(whole.into()))
     }
 

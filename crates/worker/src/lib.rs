@@ -178,8 +178,9 @@ impl Event {
 
 impl CheckpointSource for NodeLink {
     /// If the node cannot supply it, the node ends this process.
-    fn read(&self, boundary: Boundary, rank: Rank, part: Part) -> io::Result<Vec<u8>> {
-        let (need, (supply, supplied)) = (Need { boundary, rank: rank.0, part }, mpsc::channel());
+    fn read(&self, boundary: Boundary, rank: Rank, part: Part, piece: u32) -> io::Result<Vec<u8>> {
+        let (need, (supply, supplied)) =
+            (Need { boundary, rank: rank.0, part, piece }, mpsc::channel());
         self.needy.lock().unwrap().insert(need, supply);
         self.send(&Event::Need(need));
         supplied.recv().map(Vec::from).map_err(io::Error::other)

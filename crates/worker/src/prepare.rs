@@ -41,8 +41,8 @@ pub fn build(source: &[u8], vectors: Vectors, cache: &Path) -> Result<Bytes> {
 }
 
 fn planned(summary: &Summary, options: &Options, seats: &[Capacity]) -> Result<PlannedJob> {
-    let job = summary.plan(options)?;
-    job.plan.result.check_memory(seats[0].memory_bytes)?;
+    let mut job = summary.plan(options)?;
+    job.plan.result.keep_within(seats[0].memory_bytes)?;
     Ok(job)
 }
 
@@ -80,7 +80,7 @@ pub fn plan(planning: Planning) -> Result<Planned> {
     Ok(Planned {
         plan: wire::encode(&job.plan),
         steps: job.plan.steps,
-        saving_bytes: job.plan.result.saving_bytes,
+        saving_bytes: job.plan.result.held_bytes,
         rank_bytes: job.plan.rank_bytes,
         workers,
         follows_speeds,

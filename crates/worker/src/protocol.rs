@@ -91,12 +91,13 @@ pub struct Pulse {
     pub frozen_s: f64,
 }
 
-/// A rank's part of a stored checkpoint.
+/// A piece of a rank's part of a stored checkpoint. Those after its last are empty.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Need {
     pub boundary: Boundary,
     pub rank: u32,
     pub part: Part,
+    pub piece: u32,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

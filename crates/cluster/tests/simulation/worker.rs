@@ -179,8 +179,8 @@ impl Transport for Port {
 struct Fetched(HashMap<Need, Bytes>);
 
 impl CheckpointSource for Fetched {
-    fn read(&self, boundary: Boundary, rank: Rank, part: Part) -> io::Result<Vec<u8>> {
-        Ok(self.0[&Need { boundary, rank: rank.0, part }].to_vec())
+    fn read(&self, boundary: Boundary, rank: Rank, part: Part, piece: u32) -> io::Result<Vec<u8>> {
+        Ok(self.0[&Need { boundary, rank: rank.0, part, piece }].to_vec())
     }
 }
 
@@ -401,14 +401,24 @@ impl Line {
             .chain(resume.last().map(|at| (at, Part::Fixed)))
         {
             for &rank in assignment.portion.pieces.keys() {
-                self.events.send(Event::Need(Need { boundary, rank, part })).await.ok()?;
+                self.events
+                    .send(Event::Need(Need { boundary, rank, part, piece: 0 }))
+                    .await
+                    .ok()?;
                 needs += 1;
             }
         }
         let mut fetched = HashMap::new();
         while fetched.len() < needs {
             match self.next_order().await? {
-                Order::Supply(need, bytes) => _ = fetched.insert(need, bytes),
+                Order::Supply(need, bytes) => {
+                    if !bytes.is_empty() {
+                        let next = Need { piece: need.piece + 1, ..need };
+                        self.events.send(Event::Need(next)).await.ok()?;
+                        needs += 1;
+                    }
+                    fetched.insert(need, bytes);
+                }
                 Order::Propose => self.events.send(Event::Proposed(None)).await.ok()?,
                 _ => {}
             }

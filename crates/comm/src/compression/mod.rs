@@ -5,7 +5,7 @@
 
 mod bits;
 mod history;
-pub(crate) mod packed;
+pub mod packed;
 mod transcript;
 
 use crate::message::{Header, Kind};

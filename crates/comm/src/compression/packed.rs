@@ -1,21 +1,22 @@
 //! Arrays that are stored for a while, packed as a payload with no past is: by their layers alone.
+//! Only the same build can read them.
 
 use super::bits;
 use super::history::{History, Recipe};
+use crate::items::{put, take, take_bytes};
 use ebbtide_ir::Array;
-use serde::de::Error;
-use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use ebbtide_persist::damaged;
+use serde::{Deserialize, Serialize, Serializer};
+use std::io::{self, Read, Write};
 use std::ops::RangeInclusive;
 
 /// Packing takes four times an array's memory, outside any budget, so a longer one stays plain.
 const PACKED_LENS: RangeInclusive<usize> = super::LEAST_ELEMENTS..=1 << 17;
 
-/// They are serialized in fewer bytes, with no loss. Only the same build can read them.
-pub struct Packed(pub Vec<Array>);
-
 #[derive(Serialize, Deserialize)]
 enum Stored<'a> {
-    Plain(Array),
+    /// Its elements follow. No memory is taken for them unless the length has its complement.
+    Plain { len: usize, complement: usize },
     Packed {
         len: usize,
         recipe: Recipe,
@@ -28,49 +29,44 @@ fn at_once<S: Serializer>(bytes: &[u8], to: S) -> Result<S::Ok, S::Error> {
     to.serialize_bytes(bytes)
 }
 
-/// Packs one array when its turn comes.
-struct Packer<'a>(&'a Array);
+pub fn write(arrays: &[Array], out: &mut dyn Write) -> io::Result<()> {
+    put(&arrays.len(), out)?;
+    arrays.iter().try_for_each(|array| write_one(array, out))
+}
 
-impl Serialize for Packer<'_> {
-    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
-        let (array, len) = (self.0, self.0.len());
-        if !PACKED_LENS.contains(&len) {
-            return Stored::Plain(array.clone()).serialize(to);
+pub fn read(from: &mut dyn Read) -> io::Result<Vec<Array>> {
+    (0..take::<usize>(from)?).map(|_| read_one(from)).collect()
+}
+
+fn write_one(array: &Array, out: &mut dyn Write) -> io::Result<()> {
+    let len = array.len();
+    if !PACKED_LENS.contains(&len) {
+        put(&Stored::Plain { len, complement: !len }, out)?;
+        return out.write_all(array.as_bytes());
+    }
+    let (mut history, mut bytes) = (History::default(), Vec::new());
+    let recipe = history.resized(len).recipe_for(array);
+    let mut words = bytemuck::cast_slice(array).to_vec();
+    history.advance(recipe, &mut words, |word, predicted| {
+        std::mem::replace(word, bits::difference(*word, predicted))
+    });
+    bits::pack(&words, &mut bytes);
+    put(&Stored::Packed { len, recipe, bytes: &bytes }, out)
+}
+
+fn read_one(from: &mut dyn Read) -> io::Result<Array> {
+    let array = match postcard::from_bytes(&take_bytes(from)?).map_err(damaged)? {
+        Stored::Plain { len, complement } if complement == !len => {
+            let mut array = Array::scratch(len);
+            from.read_exact(bytemuck::cast_slice_mut(array.make_mut()))?;
+            Some(array)
         }
-        let (mut history, mut bytes) = (History::default(), Vec::new());
-        let recipe = history.resized(len).recipe_for(array);
-        let mut words = bytemuck::cast_slice(array).to_vec();
-        history.advance(recipe, &mut words, |word, predicted| {
-            std::mem::replace(word, bits::difference(*word, predicted))
-        });
-        bits::pack(&words, &mut bytes);
-        Stored::Packed { len, recipe, bytes: &bytes }.serialize(to)
-    }
-}
-
-impl Serialize for Packed {
-    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
-        to.collect_seq(self.0.iter().map(Packer))
-    }
-}
-
-impl<'de> Deserialize<'de> for Packed {
-    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
-        let arrays = Vec::<Stored>::deserialize(from)?.into_iter().map(Stored::unpack);
-        let arrays = arrays.collect::<Option<_>>();
-        arrays.map(Self).ok_or_else(|| D::Error::custom("an array cannot be unpacked"))
-    }
-}
-
-impl Stored<'_> {
-    fn unpack(self) -> Option<Array> {
-        match self {
-            Self::Plain(array) => Some(array),
-            Self::Packed { len, recipe, bytes } => {
-                PACKED_LENS.contains(&len).then(|| History::default().unpack(len, recipe, bytes))?
-            }
+        Stored::Packed { len, recipe, bytes } if PACKED_LENS.contains(&len) => {
+            History::default().unpack(len, recipe, bytes)
         }
-    }
+        _ => None,
+    };
+    array.ok_or_else(|| damaged("an array cannot be unpacked"))
 }
 
 #[cfg(test)]
@@ -80,9 +76,9 @@ mod tests {
 
     /// Checks every bit, and gives the stored bytes.
     fn store(elements: &[f64]) -> Vec<u8> {
-        let bytes =
-            postcard::to_stdvec(&Packed(vec![elements.into(), Array::scalar(1.0)])).unwrap();
-        let Packed(arrays) = postcard::from_bytes(&bytes).unwrap();
+        let mut bytes = Vec::new();
+        write(&[elements.into(), Array::scalar(1.0)], &mut bytes).unwrap();
+        let arrays = read(&mut &bytes[..]).unwrap();
         assert_eq!(arrays[0].as_bytes(), bytemuck::cast_slice::<_, u8>(elements));
         assert_eq!(*arrays[1], [1.0]);
         bytes
@@ -123,10 +119,10 @@ mod tests {
     fn damage_is_an_error_or_other_numbers_but_no_panic() {
         let bytes = store(&field(6, 20));
         for at in 0..bytes.len() {
-            assert!(postcard::from_bytes::<Packed>(&bytes[..at]).is_err());
+            assert!(read(&mut &bytes[..at]).is_err());
             for byte in [0, 1, 127, 255] {
                 let damaged = [&bytes[..at], &[byte], &bytes[at + 1..]].concat();
-                _ = postcard::from_bytes::<Packed>(&damaged);
+                _ = read(&mut &damaged[..]);
             }
         }
     }

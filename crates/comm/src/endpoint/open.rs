@@ -6,7 +6,7 @@ use super::calls::REVERSED;
 use super::matcher::{Matcher, Receive};
 use crate::exchange::Outcome;
 use crate::message::{Kind, Message};
-use crate::record::SumKind;
+use crate::record::{Record, SavedRecord, SumKind};
 use crate::{Pass, lock};
 use ebbtide_ir::{Array, Site};
 use serde::{Deserialize, Serialize};
@@ -160,19 +160,17 @@ impl Endpoint {
         is_settled
     }
 
-    /// Writes the record of the steps that have ended, for [`resume`](Self::resume).
-    pub fn save_record(&self, out: &mut dyn io::Write) -> io::Result<()> {
-        self.record.as_ref().map_or(Ok(()), |record| record.save(out))
+    /// The record of the steps that have ended, for [`resume`](Self::resume).
+    pub fn save_record(&self) -> SavedRecord {
+        self.record.as_ref().map(Record::save).unwrap_or_default()
     }
 
     /// Puts a new endpoint where the old one was when it captured `open`, in either pass. `record`
     /// may have been saved at any later time.
-    pub fn resume(&mut self, open: &Open, record: &[u8]) -> io::Result<()> {
+    pub fn resume(&mut self, open: &Open, record: &mut dyn io::Read) -> io::Result<()> {
         assert!(self.turn == 0 && !self.in_step);
         let Captured { boundary, recorded, receives, sums, messages, .. } = &*open.0;
-        if let Some(ours) = &mut self.record {
-            ours.load(record, *recorded)?;
-        }
+        Record::load(self.record.as_mut(), record, *recorded)?;
         let mut receives = receives.clone();
         receives.iter_mut().flat_map(|r| &mut r.matched).for_each(|m| m.header.turn = 0);
         (self.boundary, self.sums) = (*boundary, sums.clone());

@@ -10,7 +10,7 @@ mod text;
 
 pub use disk::{Disk, FileDisk};
 
-use crate::Found;
+use crate::{Found, items};
 use ebbtide_ir::{Context, Rank};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -18,8 +18,6 @@ use shelf::{INDEX_BYTES, Shelf};
 use std::io;
 use std::sync::Arc;
 
-/// The version of a saved record's format.
-const VERSION: u8 = 2;
 /// A pattern's entries in its chapter's list and index, with their spare capacity.
 const PATTERN_BYTES: usize = 112;
 
@@ -95,6 +93,20 @@ impl Chapter {
     fn events(&self, step: u64) -> Option<&Arc<[Event]>> {
         let run = self.runs.get(self.runs.partition_point(|run| run.end() <= step))?;
         self.patterns.get(run.pattern as usize).filter(|_| run.first <= step)
+    }
+}
+
+/// A record as it was at one moment. What was on disk stays there until this is written.
+#[derive(Default)]
+pub struct SavedRecord(Option<(Shelf, Chapter)>);
+
+impl SavedRecord {
+    pub fn write(&self, out: &mut dyn io::Write) -> io::Result<()> {
+        if let Some((shelf, latest)) = &self.0 {
+            shelf.chapters().try_for_each(|chapter| items::put(&Some(chapter?), out))?;
+            items::put(&Some(latest), out)?;
+        }
+        items::put(&None::<Chapter>, out)
     }
 }
 
@@ -235,28 +247,33 @@ impl Record {
         self.peek().is_none()
     }
 
-    pub fn save(&self, out: &mut dyn io::Write) -> io::Result<()> {
-        out.write_all(&[VERSION])?;
-        self.chapters().try_for_each(|chapter| out.write_all(&encode(&chapter?)))
+    pub fn save(&self) -> SavedRecord {
+        SavedRecord(Some((self.shelf.clone(), self.latest.clone())))
     }
 
-    /// Fills an empty record with the steps before `end` of a saved one, whatever its limits were.
-    pub fn load(&mut self, saved: &[u8], end: u64) -> io::Result<()> {
-        let [VERSION, rest @ ..] = saved else { return Err(damaged("its version is unknown")) };
-        let mut rest = rest;
-        while !rest.is_empty() {
-            let chapter: Chapter;
-            (chapter, rest) = postcard::take_from_bytes(rest).map_err(damaged)?;
-            for run in &chapter.runs {
-                let events = chapter.patterns.get(run.pattern as usize);
-                let events = events.ok_or_else(|| damaged("it lacks a pattern"))?;
-                for step in run.first..end.min(run.first.saturating_add(run.steps.into())) {
-                    self.noted.extend_from_slice(events);
-                    self.end_step(step)?;
-                }
+    /// Gives an empty record, if the run keeps one, the steps before `end` of a saved one, whatever
+    /// its limits were.
+    pub fn load(mut own: Option<&mut Self>, saved: &mut dyn io::Read, end: u64) -> io::Result<()> {
+        while let Some(chapter) = items::take::<Option<Chapter>>(saved)? {
+            own.iter_mut().try_for_each(|own| own.extend(&chapter, end))?;
+        }
+        if own.is_none_or(|own| own.end() == end) {
+            Ok(())
+        } else {
+            Err(damaged("it ends too soon"))
+        }
+    }
+
+    fn extend(&mut self, chapter: &Chapter, end: u64) -> io::Result<()> {
+        for run in &chapter.runs {
+            let events = chapter.patterns.get(run.pattern as usize);
+            let events = events.ok_or_else(|| damaged("it lacks a pattern"))?;
+            for step in run.first..end.min(run.first.saturating_add(run.steps.into())) {
+                self.noted.extend_from_slice(events);
+                self.end_step(step)?;
             }
         }
-        if self.end() == end { Ok(()) } else { Err(damaged("it ends too soon")) }
+        Ok(())
     }
 
     fn advance(&mut self) -> Option<Event> {

@@ -25,6 +25,7 @@ struct Entry {
     checksum: [u8; 16],
 }
 
+#[derive(Clone)]
 pub(super) struct Shelf {
     disk: Arc<dyn Disk>,
     /// In the order of their steps, and so of falling level.

@@ -37,7 +37,7 @@ fn a_pattern_that_repeats_is_stored_once() {
     let saved = simulation(1, disk.clone()).run(async |rank| {
         talk(rank, 20_000, Pass::First, |number| i64::from(number % 2000 == 0)).await;
         let mut saved = Vec::new();
-        rank.endpoint.save_record(&mut saved).unwrap();
+        rank.endpoint.save_record().write(&mut saved).unwrap();
         saved.len()
     });
     assert!(saved.unwrap()[0] < 200 && disk.0.lock().unwrap().is_empty());
@@ -50,6 +50,19 @@ fn an_irregular_record_goes_to_disk_and_comes_back() {
     simulation(1, disk.clone()).run(async |rank| talk_twice(rank, || ()).await).unwrap();
     assert!(disk.append(&[]).unwrap() > 4096);
     assert_eq!(dir.path().read_dir().unwrap().count(), 0);
+}
+
+#[test]
+fn a_saved_record_stays_on_disk_until_it_is_written() {
+    let disk = Arc::new(MemoryDisk::default());
+    let saved = simulation(1, disk.clone()).run(async |rank| {
+        talk(rank, 500, Pass::First, |number| number as i64).await;
+        rank.endpoint.save_record()
+    });
+    let saved = saved.unwrap().remove(0);
+    saved.write(&mut std::io::sink()).unwrap();
+    disk.0.lock().unwrap()[100] ^= 1;
+    assert!(saved.write(&mut std::io::sink()).is_err());
 }
 
 #[test]

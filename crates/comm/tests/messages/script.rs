@@ -215,7 +215,7 @@ impl Script {
         let (mut state, mut first, mut reversed_to) = (State::default(), 0, steps);
         if let Some(Checkpoint { boundary, is_reversing, saved, record }) = from {
             let open: Open = postcard::from_bytes(&saved.open).unwrap();
-            rank.endpoint.resume(&open, record).unwrap();
+            rank.endpoint.resume(&open, &mut &record[..]).unwrap();
             (state, first) = (saved.state.clone(), *boundary);
             if *is_reversing {
                 (first, reversed_to) = (steps, *boundary);
@@ -262,7 +262,7 @@ impl Script {
         rank.finish().await;
 
         let mut record = Vec::new();
-        rank.endpoint.save_record(&mut record).unwrap();
+        rank.endpoint.save_record().write(&mut record).unwrap();
         let checkpoints = captures.into_iter().map(|(boundary, is_reversing, state, open)| {
             assert!(rank.endpoint.is_complete(&open));
             let saved = Saved { state, open: postcard::to_stdvec(&open).unwrap() };

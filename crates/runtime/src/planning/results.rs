@@ -6,12 +6,12 @@ use ebbtide_compiler::CompiledClasses;
 use ebbtide_ir::{ClassedProgram, Inst, Op, Pick, RankProgram, Reference, Sweeps};
 use ebbtide_schedule::Size;
 use rayon::prelude::*;
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-/// The most that rows which no plan can count may add to a result. No memory is held for them.
+/// The most that rows which no plan can count may add to a result, whatever the memory.
 const RESULT_BYTES: u64 = 2 << 30;
 /// The same for one worker's parts of it, which may overlap.
 const PARTS_BYTES: u64 = 2900 << 20;
@@ -30,8 +30,12 @@ pub struct ResultSize {
     pub most_bytes: u64,
     /// The memory with which one machine merges and saves the least.
     pub saving_bytes: u64,
+    /// The same with the rows that data may ask for, as far as that machine has it.
+    pub held_bytes: u64,
     /// The ranks' parts of the least, together.
     parts_bytes: u64,
+    /// What the most adds to the parts, and to the memory for saving.
+    more: [u64; 2],
     /// What the largest array is, and its bytes.
     largest: Option<(String, u64)>,
 }
@@ -87,20 +91,35 @@ impl ResultSize {
         let largest = arrays.into_iter().map(|(name, [bytes, _])| (name, bytes as u64));
         let largest = largest.max_by_key(|(_, bytes)| *bytes);
 
-        let outputs = writes
-            .iter()
-            .map(|write| (write.ranks * occasions.of(&write.guards)[0], write.elements));
-        let gradients: Vec<_> = compiled.classes.par_iter().map(gradient_parts).collect();
-        let gradients = compiled.ranks.iter().flat_map(|rank| &gradients[rank.class as usize]);
-        let parts = outputs.chain(gradients.map(|&elements| (1.0, elements)));
-        let (count, numbers) = parts.fold((0.0, 0.0), |(count, bytes), (rows, elements)| {
-            (count + rows, bytes + 8.0 * rows * elements)
-        });
-        let parts = numbers + count * ROW_BYTES as f64;
-        let saving = COPIES[0] * parts + COPIES[1] * least + HELD_ROW_BYTES * count;
-        let [least_bytes, most_bytes, saving_bytes, parts_bytes] =
-            [least, most, saving, parts].map(|bytes| bytes as u64);
-        Self { least_bytes, most_bytes, saving_bytes, parts_bytes, largest }
+        let gradients = compiled.classes.par_iter().map(|sweeps| gradient_parts(program, sweeps));
+        let gradients: Vec<_> = gradients.collect();
+        let [[parts, saving], [most_parts, most_saving]] =
+            [(0, least), (1, most)].map(|(i, result)| {
+                let outputs = writes
+                    .iter()
+                    .map(|write| (write.ranks * occasions.of(&write.guards)[i], write.elements));
+                let gradients =
+                    compiled.ranks.iter().flat_map(|rank| &gradients[rank.class as usize]);
+                let parts = outputs.chain(gradients.map(|&(rows, elements)| (rows[i], elements)));
+                let (count, numbers) =
+                    parts.fold((0.0, 0.0), |(count, bytes), (rows, elements)| {
+                        (count + rows, bytes + 8.0 * rows * elements)
+                    });
+                let parts = numbers + count * ROW_BYTES as f64;
+                [parts, COPIES[0] * parts + COPIES[1] * result + HELD_ROW_BYTES * count]
+            });
+        let more = [most_parts - parts, most_saving - saving].map(|bytes| bytes as u64);
+        let capped = COPIES[0] * PARTS_BYTES as f64 + COPIES[1] * RESULT_BYTES as f64;
+        let held = most_saving.min(saving + capped);
+        let [least_bytes, most_bytes, saving_bytes, held_bytes, parts_bytes] =
+            [least, most, saving, held, parts].map(|bytes| bytes as u64);
+        Self { least_bytes, most_bytes, saving_bytes, held_bytes, parts_bytes, more, largest }
+    }
+
+    /// Keeps the result to what a machine with this much memory can save.
+    pub fn keep_within(&mut self, machine_bytes: u64) -> Result<(), Error> {
+        self.held_bytes = self.held_bytes.min(machine_bytes);
+        self.check_memory(machine_bytes)
     }
 
     /// Refuses a result that a machine with this much memory cannot save.
@@ -136,22 +155,32 @@ impl ResultSize {
 
     /// For rows that data asked for, and so no plan could count.
     pub(crate) fn check_result(&self, bytes: u64) -> Result<(), Error> {
-        check("the result has", bytes, self.least_bytes.saturating_add(RESULT_BYTES))
+        let more = self.most_bytes - self.least_bytes;
+        self.check("the result has", bytes, self.least_bytes, more, RESULT_BYTES)
     }
 
     /// The same for one worker's parts.
     pub(crate) fn check_parts(&self, bytes: u64) -> Result<(), Error> {
-        let limit = self.parts_bytes.saturating_add(PARTS_BYTES);
-        check("the ranks' parts of the result have", bytes, limit)
+        let what = "the ranks' parts of the result have";
+        self.check(what, bytes, self.parts_bytes, self.more[0], PARTS_BYTES)
+    }
+
+    /// Of the `more` that data may add to the `least`, it allows the share that memory is held for.
+    fn check(&self, what: &str, bytes: u64, least: u64, more: u64, cap: u64) -> Result<(), Error> {
+        let spare = self.held_bytes.saturating_sub(self.saving_bytes);
+        let share = spare as f64 / self.more[1] as f64;
+        let fits = if share < 1.0 && more > 0 { (share * more as f64) as u64 } else { cap };
+        let limit = least.saturating_add(fits.min(cap));
+        if bytes <= limit {
+            return Ok(());
+        }
+        let memory = format!(", which is all that {} of memory can save", Size(self.held_bytes));
+        let why = if fits < cap { &memory } else { "" };
+        Err(Error::TooLarge(format!("{what} passed {}{why}. {ADVICE}", Size(limit))))
     }
 }
 
 const ADVICE: &str = "Record fewer steps, under `when`, or fewer cells";
-
-fn check(what: &str, bytes: u64, limit: u64) -> Result<(), Error> {
-    let outgrown = || Error::TooLarge(format!("{what} passed {}. {ADVICE}", Size(limit)));
-    if bytes <= limit { Ok(()) } else { Err(outgrown()) }
-}
 
 fn elements(selection: &[Pick]) -> f64 {
     selection.iter().map(|pick| pick.count() as f64).product()
@@ -176,18 +205,22 @@ fn writes((rank, count): (&RankProgram, usize)) -> Vec<Write<'_>> {
     writes.into_values().collect()
 }
 
-/// The elements of each part of an input that the rank adds to. Which records of a streamed input
-/// it comes to is not known, so it is counted for one.
-fn gradient_parts(sweeps: &Sweeps) -> Vec<f64> {
-    let mut parts = FxHashSet::default();
+/// The rows, at least and at most, and their elements, of each part of an input that the rank adds
+/// to. Which records of a streamed input it comes to is not known.
+fn gradient_parts(program: &ClassedProgram, sweeps: &Sweeps) -> Vec<([f64; 2], f64)> {
+    let mut parts = FxHashMap::default();
     for reverse in sweeps.phases.iter().filter_map(|phase| phase.reverse.as_ref()) {
         for block in [&reverse.start, &reverse.step] {
             block.visit(&mut |inst| {
                 if let Op::AddGradient { input, selection } = &inst.op {
-                    parts.insert((input.clone(), selection.clone()));
+                    let records = inst.args.get(1).map_or(1, |_| program.inputs[input].shape[0]);
+                    parts.insert((input.clone(), selection.clone()), records as f64);
                 }
             });
         }
     }
-    parts.iter().map(|(_, selection)| elements(selection)).collect()
+    parts
+        .iter()
+        .map(|((_, selection), &most)| ([1.0, most.max(1.0)], elements(selection)))
+        .collect()
 }

@@ -1,12 +1,12 @@
 //! A rank's side of durable checkpoints: saving a boundary, and going on from one.
 
-use super::Stop;
 use super::link::Crossing;
-use super::saved::{self, Moving, Saved, SavedPhase};
+use super::saved::{Reader, Saved, SavedPhase, Tally};
 use super::timeline::{Snapshot, Timeline, Trail};
+use super::{Stop, Surroundings};
 use crate::code::PhaseCode;
 use crate::{Boundary, Error, Part, PhasePlan};
-use ebbtide_comm::{Endpoint, Open, Packed};
+use ebbtide_comm::{Endpoint, Open, items, packed};
 use ebbtide_ir::Array;
 use ebbtide_persist::{Verdict, damaged};
 use std::future::poll_fn;
@@ -41,7 +41,7 @@ impl Timeline {
         if self.is_wanted(boundary).await? {
             // No checkpoint is complete past an unfinished check.
             self.catch_up(phase, 0).await?;
-            self.save(boundary, values, adjoint)?;
+            self.save(boundary, values, adjoint);
         }
         Ok(())
     }
@@ -55,31 +55,27 @@ impl Timeline {
         .await
     }
 
-    pub fn save(
-        &mut self,
-        boundary: Boundary,
-        values: Option<&[Array]>,
-        adjoint: &[Array],
-    ) -> Result<(), Stop> {
-        let mut record = Vec::new();
-        self.machine.link.with(|endpoint| endpoint.save_record(&mut record))?;
+    pub fn save(&mut self, boundary: Boundary, values: Option<&[Array]>, adjoint: &[Array]) {
         let phase = |trail: &Trail| SavedPhase {
             steps: trail.steps,
             kept: trail.kept.clone(),
             start: trail.snapshots[0].crossing.clone(),
         };
-        let moving = Moving {
-            values: values.map(|values| Packed(values.into())),
-            adjoint: Packed(adjoint.into()),
-            crossing: Crossing(Some(self.machine.link.with(Endpoint::capture))),
+        let tally = Tally {
             phases: self.trails.iter().map(phase).collect(),
             counts: self.counters().steps.each_ref().map(|count| count.load(Relaxed)),
-            record,
             ledger: self.machine.ledger.clone(),
         };
         let Durable { fingerprint, fixed, .. } = self.durable;
-        let saved =
-            Saved { fingerprint, fixed: Packed(self.machine.slots.0[..fixed].into()), moving };
+        let saved = Saved {
+            fingerprint,
+            fixed: self.machine.slots.0[..fixed].into(),
+            values: values.map(Vec::from),
+            crossing: Crossing(Some(self.machine.link.with(Endpoint::capture))),
+            adjoint: adjoint.into(),
+            tally,
+            record: self.machine.link.0.save_record(),
+        };
         self.durable = Durable {
             fingerprint,
             fixed,
@@ -87,14 +83,13 @@ impl Timeline {
             incomplete: Some(saved.into()),
             lent: None,
         };
-        Ok(())
     }
 
     /// Hands a save over once it is complete, and lets go of one that has been written.
     pub fn tend_saves(&mut self) {
         let Self { durable, machine, .. } = self;
         durable.lent.take_if(|saved| Arc::strong_count(saved) == 1);
-        let is_complete = |saved: &mut Box<Saved>| machine.link.is_complete(&saved.moving.crossing);
+        let is_complete = |saved: &mut Box<Saved>| machine.link.is_complete(&saved.crossing);
         if let Some((saved, boundary)) = durable.incomplete.take_if(is_complete).zip(durable.last) {
             let saved = durable.lent.insert(saved.into()).clone();
             machine.around.checkpoints.hand_over(machine.rank, boundary, saved);
@@ -103,29 +98,27 @@ impl Timeline {
 
     /// Puts the rank where it was at a boundary, with every schedule planned afresh.
     pub fn resume(&mut self, from: Boundary, plans: &[PhasePlan]) -> Result<Resumed, Stop> {
+        let around = self.machine.around.clone();
         let mut resume = || {
-            let Packed(fixed) =
-                saved::read(&self.fetch(from, Part::Fixed)?, self.durable.fingerprint)?.0;
+            let fixed = packed::read(&mut self.open(&around, from, Part::Fixed)?)?;
             self.machine.slots.0.iter_mut().zip(fixed).for_each(|(slot, array)| *slot = array);
-            let bytes = self.fetch(from, Part::Moving)?;
-            let (moving, mut rows): (Moving, _) = saved::read(&bytes, self.durable.fingerprint)?;
-            let machine = &mut self.machine;
-            machine.ledger = moving.ledger;
-            rows.try_for_each(|row| machine.ledger.close(row?, &*machine.around.disk))?;
-            let open: &Open = moving.crossing.0.as_ref().ok_or(io::ErrorKind::InvalidData)?;
-            machine.link.with(|endpoint| endpoint.resume(open, &moving.record))?;
-            self.counters()
-                .steps
-                .iter()
-                .zip(moving.counts)
-                .for_each(|(count, n)| count.store(n, Relaxed));
+            let moving = &mut self.open(&around, from, Part::Moving)?;
+            let ((values, crossing), adjoint) = (moving.snapshot()?, packed::read(moving)?);
+            let Tally { phases, counts, ledger } = items::take(moving)?;
+            let open: &Open = crossing.0.as_ref().ok_or(io::ErrorKind::InvalidData)?;
+            self.machine.link.with(|endpoint| endpoint.resume(open, moving))?;
+            self.machine.ledger = ledger;
+            while moving.has_more()? {
+                self.machine.ledger.close(items::take(moving)?, &*around.disk)?;
+            }
+            self.counters().steps.iter().zip(counts).for_each(|(count, n)| count.store(n, Relaxed));
             let trail = |(phase, plan): (SavedPhase, &PhasePlan)| Trail {
                 steps: phase.steps,
                 kept: phase.kept,
                 ..Trail::new(plan, phase.start)
             };
-            self.trails = moving.phases.into_iter().zip(plans).map(trail).collect();
-            Ok((moving.values.map(|values| values.0), moving.adjoint.0))
+            self.trails = phases.into_iter().zip(plans).map(trail).collect();
+            Ok((values, adjoint))
         };
         resume().map_err(|error| failed_to_resume(from, error))
     }
@@ -147,19 +140,21 @@ impl Timeline {
     pub fn load(&self, state: u64) -> Result<Snapshot, Stop> {
         let boundary = self.stored().find(|at| at.state() == Some(state)).expect("it is stored");
         let load = || {
-            let bytes = self.fetch(boundary, Part::Moving)?;
-            let (Moving { values, crossing, .. }, _) =
-                saved::read(&bytes, self.durable.fingerprint)?;
-            let Packed(values) = values.ok_or_else(|| damaged("it has no state"))?;
-            Ok(Snapshot { values, crossing })
+            let (values, crossing) =
+                self.open(&self.machine.around, boundary, Part::Moving)?.snapshot()?;
+            Ok(Snapshot { values: values.ok_or_else(|| damaged("it has no state"))?, crossing })
         };
         load().map_err(|error| failed_to_resume(boundary, error))
     }
 
-    fn fetch(&self, boundary: Boundary, part: Part) -> io::Result<Vec<u8>> {
-        let resume =
-            self.machine.around.resume.get().expect("only a resumed job reads checkpoints");
-        resume.source.read(boundary, self.machine.rank, part)
+    fn open<'a>(
+        &self,
+        around: &'a Surroundings,
+        at: Boundary,
+        part: Part,
+    ) -> io::Result<Reader<'a>> {
+        let resume = around.resume.get().expect("only a resumed job reads checkpoints");
+        Reader::open(&*resume.source, (at, self.machine.rank, part), self.durable.fingerprint)
     }
 }
 

@@ -1,37 +1,38 @@
-//! What a rank holds at a boundary, and its stored form.
+//! What a rank holds at a boundary, and its stored form, which is written and read as a stream.
 //!
-//! Each part starts with the build and its rank's fingerprint. The fixed values or a [`Moving`]
-//! follow, and after that the ledger's rows that were on disk.
+//! Each part starts with the build and its rank's fingerprint. The fixed part then has its arrays.
+//! The moving part has all that a snapshot needs first, so that no more need be read for one. The
+//! adjoint state, a [`Tally`], the record of messages and the ledger's rows on disk follow.
 
-use super::ledger::{Entry, Ledger};
+use super::ledger::Ledger;
 use super::link::Crossing;
-use crate::{BUILD, Part};
-use ebbtide_comm::{Disk, Packed};
-use ebbtide_ir::Array;
+use crate::{BUILD, Boundary, CheckpointSource, Part};
+use ebbtide_comm::items::{put, take};
+use ebbtide_comm::{Disk, SavedRecord, packed};
+use ebbtide_ir::{Array, Rank};
 use ebbtide_persist::damaged;
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use std::io;
+use std::io::{self, BufRead, Cursor, Read};
 
 pub struct Saved {
     /// Of the rank's program: no other may resume from this.
     pub fingerprint: [u8; 32],
-    pub fixed: Packed,
-    pub moving: Moving,
+    pub fixed: Vec<Array>,
+    /// The state, and what the step before it kept. A reversal saves none that it can recompute.
+    pub values: Option<Vec<Array>>,
+    pub crossing: Crossing,
+    pub adjoint: Vec<Array>,
+    pub tally: Tally,
+    pub record: SavedRecord,
 }
 
+/// How far the rank has come, and what it has added up on the way.
 #[derive(Serialize, Deserialize)]
-pub struct Moving {
-    /// The state, and what the step before it kept. A reversal saves none that it can recompute.
-    pub values: Option<Packed>,
-    pub adjoint: Packed,
-    pub crossing: Crossing,
+pub struct Tally {
     /// The phases up to the one that is under way.
     pub phases: Vec<SavedPhase>,
     /// The steps that have been run, recomputed and reversed.
     pub counts: [u64; 3],
-    /// The record of messages, as the endpoint stores it.
-    pub record: Vec<u8>,
     pub ledger: Ledger,
 }
 
@@ -45,50 +46,58 @@ pub struct SavedPhase {
 impl Saved {
     pub fn write(&self, part: Part, disk: &dyn Disk, out: &mut dyn io::Write) -> io::Result<()> {
         put(&(BUILD, self.fingerprint), out)?;
-        match part {
-            Part::Fixed => put(&self.fixed, out),
-            Part::Moving => {
-                put(&self.moving, out)?;
-                self.moving.ledger.spilled(disk, |entry| put(&entry, out))
-            }
+        if part == Part::Fixed {
+            return packed::write(&self.fixed, out);
         }
+        put(&(self.values.is_some(), &self.crossing), out)?;
+        self.values.iter().chain([&self.adjoint]).try_for_each(|each| packed::write(each, out))?;
+        put(&self.tally, out)?;
+        self.record.write(out)?;
+        self.tally.ledger.spilled(disk, |entry| put(&entry, out))
     }
 }
 
-/// Reads a part, and gives the rows that follow it, each decoded when it is asked for.
-pub fn read<T: DeserializeOwned>(
-    mut bytes: &[u8],
-    fingerprint: [u8; 32],
-) -> io::Result<(T, impl Iterator<Item = io::Result<Entry>>)> {
-    if take::<(u64, [u8; 32])>(&mut bytes)? != (BUILD, fingerprint) {
-        return Err(damaged("it was written by another program or another build"));
-    }
-    let part = take(&mut bytes)?;
-    Ok((part, std::iter::from_fn(move || (!bytes.is_empty()).then(|| take(&mut bytes)))))
+/// One stored part, of which it holds one piece.
+pub struct Reader<'a> {
+    source: &'a dyn CheckpointSource,
+    of: (Boundary, Rank, Part),
+    piece: Cursor<Vec<u8>>,
+    next: u32,
 }
 
-fn take<T: DeserializeOwned>(bytes: &mut &[u8]) -> io::Result<T> {
-    let (value, rest) = postcard::take_from_bytes(bytes).map_err(damaged)?;
-    *bytes = rest;
-    Ok(value)
-}
-
-fn put(value: &impl Serialize, out: &mut dyn io::Write) -> io::Result<()> {
-    /// Keeps the writer's own error, which postcard would replace by a vague one.
-    struct Keeping<'a>(&'a mut dyn io::Write, Option<io::Error>);
-
-    impl io::Write for Keeping<'_> {
-        fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-            self.1 = self.0.write_all(bytes).err();
-            if self.1.is_some() { Err(io::ErrorKind::Other.into()) } else { Ok(bytes.len()) }
+impl<'a> Reader<'a> {
+    pub fn open(
+        source: &'a dyn CheckpointSource,
+        of: (Boundary, Rank, Part),
+        fingerprint: [u8; 32],
+    ) -> io::Result<Self> {
+        let mut reader = Self { source, of, piece: Cursor::default(), next: 0 };
+        if take::<(u64, [u8; 32])>(&mut reader)? != (BUILD, fingerprint) {
+            return Err(damaged("it was written by another program or another build"));
         }
-
-        fn flush(&mut self) -> io::Result<()> {
-            Ok(())
-        }
+        Ok(reader)
     }
 
-    let mut out = Keeping(out, None);
-    let written = postcard::to_io(value, &mut out).map(drop);
-    written.map_err(|error| out.1.unwrap_or_else(|| io::Error::other(error)))
+    /// What a moving part starts with.
+    pub fn snapshot(&mut self) -> io::Result<(Option<Vec<Array>>, Crossing)> {
+        let (has_values, crossing): (bool, _) = take(self)?;
+        Ok((has_values.then(|| packed::read(self)).transpose()?, crossing))
+    }
+
+    pub fn has_more(&mut self) -> io::Result<bool> {
+        if self.piece.fill_buf()?.is_empty() {
+            let (boundary, rank, part) = self.of;
+            self.piece = Cursor::default();
+            self.piece = Cursor::new(self.source.read(boundary, rank, part, self.next)?);
+            self.next += 1;
+        }
+        Ok(!self.piece.get_ref().is_empty())
+    }
+}
+
+impl Read for Reader<'_> {
+    fn read(&mut self, bytes: &mut [u8]) -> io::Result<usize> {
+        self.has_more()?;
+        self.piece.read(bytes)
+    }
 }

@@ -65,10 +65,11 @@ impl Shelf {
 }
 
 impl CheckpointSource for Shelf {
-    fn read(&self, boundary: Boundary, rank: Rank, part: Part) -> io::Result<Vec<u8>> {
+    fn read(&self, boundary: Boundary, rank: Rank, part: Part, piece: u32) -> io::Result<Vec<u8>> {
+        let of = |whole: &[u8]| whole.chunks(333).nth(piece as usize).unwrap_or_default().to_vec();
         Ok(match part {
-            Part::Fixed => self.fixed.lock().unwrap()[&(self.plan.stage(boundary), rank)].clone(),
-            Part::Moving => self.moving.lock().unwrap()[&boundary][&rank].clone(),
+            Part::Fixed => of(&self.fixed.lock().unwrap()[&(self.plan.stage(boundary), rank)]),
+            Part::Moving => of(&self.moving.lock().unwrap()[&boundary][&rank]),
         })
     }
 }

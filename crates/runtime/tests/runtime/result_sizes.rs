@@ -88,6 +88,25 @@ fn rows_that_data_decides_are_bounded_and_not_refused() {
 }
 
 #[test]
+fn rows_that_data_decides_stop_at_what_the_machine_can_save() {
+    let run = |last: u64, machine_bytes| {
+        let case = case(1, |_, x| {
+            time_loop_until(10_000, x, |x, n| {
+                record("x", x);
+                (x.sin(), n.ge(last))
+            });
+        });
+        let mut job = case.prepare(None).unwrap();
+        job.plan.result.keep_within(machine_bytes).unwrap();
+        assert_eq!(job.plan.result.held_bytes, machine_bytes);
+        case.run(&job, &Default::default()).map(|outcome| bytes(&outcome))
+    };
+    assert_eq!(run(198, 12 << 20), Ok(200 * 8 * CELLS));
+    let Err(Error::TooLarge(why)) = run(300, 12 << 20) else { panic!("it should not fit") };
+    assert!(why.contains("all that 12MiB of memory can save"), "{why}");
+}
+
+#[test]
 fn a_result_past_the_memory_is_refused_by_the_name_of_its_largest_array() {
     let always = recording(21_000_000, |x, _| {
         record("total", x.sum());

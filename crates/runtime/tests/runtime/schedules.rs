@@ -83,3 +83,13 @@ fn a_single_thread_can_drive_ranks_in_any_order() {
         assert_eq!(bits(&merge(&job.plan, vec![worker.finish().unwrap()]).unwrap()), expected);
     }
 }
+
+#[test]
+fn a_short_run_keeps_to_its_limit_on_repeats() {
+    let mut case = Case::new(1, &[("x", &[], &[1.0])], |_| {
+        let start = ebbtide_model::full(&[10_000], ebbtide_model::input("x").read());
+        ebbtide_model::add_misfit(ebbtide_model::time_loop(10, start, |x, _| x.sin()));
+    });
+    case.options.max_recompute = 1.2;
+    assert!(case.with_snapshots(1).plan.recomputed_steps <= 12);
+}

@@ -90,6 +90,19 @@ fn a_full_disk_costs_only_steps() {
 }
 
 #[test]
+fn snapshots_go_on_where_other_jobs_payloads_have_taken_all_that_they_may() {
+    let case = relay(5, 200);
+    let job = case.shelving(3, 100);
+    for is_taken_first in [true, false] {
+        let volumes = volumes();
+        let take = || volumes[1].free_bytes.store(500 << 20, Relaxed);
+        is_taken_first.then(take);
+        let outcome = case.run_in_turns(&job, &on(&volumes), None, |_| take()).unwrap();
+        assert_eq!(outcome.statistics.recomputed_steps, job.plan.recomputed_steps);
+    }
+}
+
+#[test]
 fn a_flipped_bit_is_a_fault_of_the_machine() {
     let case = relay(5, 100);
     let (job, mut dice) = (case.shelving(3, 100), Dice::new(3, 0));

@@ -1,0 +1,85 @@
+"""P5 as the operating system sees it: workers stay near their budgets, whatever they are doing."""
+
+from contextlib import suppress
+from pathlib import Path
+
+import numpy as np
+import pytest
+from by_hand import await_up
+from harness import eventually, workers
+
+import ebbtide as eb
+
+MIB = 2**20
+# What docs/memory.md leaves outside the budget of a worker with one thread, and the program itself.
+BESIDES = 60 * MIB
+FRUGAL = {"wrt": "x", "max_recompute": float("inf"), "disk": 0, "interpret": True}
+
+
+@pytest.fixture
+def cluster(node, tmp_path):
+    node("desk", "127.0.0.1:0", memory="2GiB", dir=tmp_path / "desk")
+    await_up("desk", 1)
+    return tmp_path / "desk"
+
+
+def peak(cluster):
+    """The most that any worker has had resident, without its files."""
+    most = 0
+    for worker in workers(cluster):
+        with suppress(OSError, KeyError):
+            lines = Path(f"/proc/{worker.pid}/status").read_text().splitlines()
+            kib = {line.split(":")[0]: line.split()[1] for line in lines if line.endswith("kB")}
+            most = max(most, (int(kib["VmHWM"]) - int(kib["RssFile"])) * 1024)
+    assert most
+    return most
+
+
+def saved_steps(job):
+    checkpoint = vars(job.status()).get("checkpoint")
+    return checkpoint["forward_steps"] if checkpoint else 0
+
+
+def resume(job, cluster):
+    saved = saved_steps(job)
+    for worker in workers(cluster):
+        worker.kill()
+    eventually(lambda: job.status().recoveries, "a recovery")
+    eventually(lambda: job.status().forward_steps > saved + 100, "the job to go on")
+
+
+def test_a_resumed_rank_holds_neither_its_rows_nor_a_second_copy_of_its_arrays(cluster):
+    def model(comm, inputs):
+        table = eb.ones(100 * MIB // 8) * inputs["level"]
+
+        def step(x, n):
+            eb.when(n < 800, lambda: eb.record("field", x))
+            return np.sin(x + table[n])
+
+        eb.add_misfit(eb.time_loop(step, inputs["x"][:], 10_000_000) ** 2)
+
+    inputs = {"x": np.linspace(0, 1, 8192), "level": 1.0}
+    job = eb.submit(model, inputs, ranks=1, memory=420 * MIB, cluster=cluster, **FRUGAL)
+    eventually(lambda: saved_steps(job) > 800, "a checkpoint")
+    resume(job, cluster)
+    # It holds the table, and the ones that it was made from.
+    assert peak(cluster) < 200 * MIB + BESIDES
+
+
+def test_a_rank_that_sends_to_many_holds_no_copy_for_each(cluster):
+    def model(comm, inputs):
+        def step(x, n):
+            if comm.rank > 0:
+                return 0.9 * x + 1e-6 * np.sum(np.sin(comm.recv(2**19, 0)[::64] * x))
+            field = inputs["wind"][n % 2]
+            for rank in range(1, comm.size):
+                comm.send(field, rank)
+            return x
+
+        eb.add_misfit(eb.time_loop(step, inputs["x"][comm.rank], 1000) ** 2, own=True)
+
+    inputs = {"x": np.ones(24), "wind": np.ones((2, 2**19))}
+    options = {"ranks": 24, "ranks_per_process": 1, "memory": 32 * MIB, "cluster": cluster}
+    job = eb.submit(model, inputs, **options, **FRUGAL)
+    eventually(lambda: job.status().forward_steps > 10, "some steps")
+    assert peak(cluster) < 32 * MIB + BESIDES
