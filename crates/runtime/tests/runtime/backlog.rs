@@ -157,6 +157,16 @@ fn messages_that_never_pile_up_are_not_planned_for() {
     assert!(bytes(|x, n| [n.ge(0), x.lt(1e9)]) < PILE_BYTES);
 }
 
+/// A known bug: the plan gives snapshots the room that the messages turn out to need.
+#[test]
+#[should_panic(expected = "it was accepted and then failed")]
+fn a_delay_that_data_decides_runs_in_a_budget_that_a_schedule_fits() {
+    let known = case(|comm, x| delay_line(comm, x, LATE.into()));
+    let case = late_by_its_data();
+    let job = case.prepare(Some(known.with_snapshots(6).plan.rank_bytes)).unwrap();
+    case.run(&job, &Local::default()).expect("it was accepted and then failed");
+}
+
 #[test]
 fn a_backlog_that_cannot_be_foreseen_grows_into_the_budget_and_no_further() {
     let case = late_by_its_data();

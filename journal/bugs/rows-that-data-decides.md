@@ -1,0 +1,17 @@
+# Rows that data decides outgrew the machine
+
+**Seen.** A loop with `until` recorded 400 MiB, and held 1,730 MiB on a node that offered 256.
+
+**Found by.** The review of 282d52d that listed the known bugs.
+
+**Cause.** No memory was held for rows that a plan cannot count, and their only limit was a fixed 2 GiB.
+
+**Fix.** The job holds the memory to save the most that it could record, or all that its first machine has for
+it. It stops once its rows pass the share that this memory can save. Refusing by the most would have refused
+loops that are given a generous bound and stop early.
+
+**Test.** `rows_that_data_decides_stop_at_what_the_machine_can_save` in `runtime`.
+
+**Cost.** Such a job, or one with a streamed input's gradient, holds up to 14.5 GiB more of its first machine,
+which other jobs cannot use meanwhile. Each worker is held to the limit alone, so several on one machine can
+pass it together until the merge stops the job.
