@@ -83,3 +83,25 @@ def test_a_rank_that_sends_to_many_holds_no_copy_for_each(cluster):
     job = eb.submit(model, inputs, **options, **FRUGAL)
     eventually(lambda: job.status().forward_steps > 10, "some steps")
     assert peak(cluster) < 32 * MIB + BESIDES
+
+
+@pytest.mark.parametrize("rows", [330, 3000])
+def test_rows_that_data_decides_may_take_the_machine_and_no_more(node, rows):
+    def model(comm, inputs):
+        def step(u, n):
+            eb.record("frames", u)
+            return u + 1
+
+        eb.add_misfit(eb.time_loop(step, inputs["x"][:], 10_000, until=lambda u: u[0] >= rows))
+
+    node("desk", "127.0.0.1:0", memory="256MiB")
+    await_up("desk", 1)
+    options = {"ranks": 1, "memory": "16MiB", "cluster": "desk"}
+    job = eb.submit(model, {"x": np.zeros(2**14)}, **options, **FRUGAL)
+    if rows == 330:
+        # They fit only once the job has the part of the machine that is kept for small jobs.
+        job.wait(progress=False)
+        assert job.status().stage == "saved"
+    else:
+        with pytest.raises(eb.Refused, match="of memory can save"):
+            job.wait(progress=False)

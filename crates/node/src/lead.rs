@@ -93,12 +93,13 @@ impl Lead {
         let attempt = AssertUnwindSafe(self.attempt()).catch_unwind().await;
         let attempt = attempt.unwrap_or_else(|_| Err(EpochError::Fatal(bug()).doubted()));
         // What no seat has been blamed for by now is this node's own.
-        let mut report = match attempt.map_err(|failure| self.blame(0, failure)) {
-            Ok(saved) => saved,
-            Err(EpochError::Fatal(error)) => Report::Failed(error),
-            Err(EpochError::Setback(setback)) => Report::Interrupted(setback),
-            Err(EpochError::Link { .. }) => unreachable!("`ask` blames every link"),
-        };
+        let mut report =
+            match attempt.map_err(|failure| self.blame(0, self.unless_cramped(failure))) {
+                Ok(saved) => saved,
+                Err(EpochError::Fatal(error)) => Report::Failed(error),
+                Err(EpochError::Setback(setback)) => Report::Interrupted(setback),
+                Err(EpochError::Link { .. }) => unreachable!("`ask` blames every link"),
+            };
         report.abridge();
         let reason = match &report {
             Report::Failed(error) => Some(error.to_string()),

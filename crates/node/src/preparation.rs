@@ -212,6 +212,19 @@ impl Lead {
         self.allocation.seats.iter().all(|seat| wholes.get(&seat.boot) == Some(&seat.share.cores))
     }
 
+    /// Rows that have outgrown a part of a machine are given all of it before the job is refused.
+    pub fn unless_cramped(&self, failure: EpochError) -> EpochError {
+        let EpochError::Fatal(Error::Refused(why)) = &failure else { return failure };
+        if !self.is_cramped(0) {
+            return failure;
+        }
+        let known = self.node.known.borrow();
+        let largest = known.roster.members.iter().map(|member| member.capacity.memory_bytes).max();
+        let least_bytes = largest.unwrap_or(0) * self.allocation.seats.len() as u64;
+        let reason = format!("waiting for more memory: {why}");
+        EpochError::setback(Cause::Shortage { least_bytes }, reason)
+    }
+
     /// Whether the job may be given more memory later: when machines return, or other jobs end.
     fn is_cramped(&self, least_bytes: u64) -> bool {
         let known = self.node.known.borrow();
