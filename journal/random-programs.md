@@ -94,3 +94,25 @@ still tests the source that we generate. Every other check was made too. The com
   rule changed no digit.
 - **They missed** two faults in the zeros round a kernel's rings, since these programs seldom have rings. See
   `kernel-scheduling.md`.
+
+## Where shortcuts meet
+
+Close reading found wrong gradients that these programs had missed, so a third of them now hold such meetings. Each fix was then taken
+out again, by itself, and the 300 usual programs were interpreted.
+
+| Fix taken out | Programs that failed |
+|---|---|
+| [A steady argument that only a rule reads](bugs/matrix-of-a-factored-solve.md) | 2 |
+| The same, trimmed in a stretch | 0, but 1 of 5,000 |
+| [A masked solve that is cut](bugs/masked-solve-then-trimmed.md) | 5 |
+| [A constant with a rule](bugs/constant-with-a-rule.md) | 7 |
+| [The last write of a step](bugs/last-write-of-a-step.md) | 6 |
+| [A box within a box](bugs/box-within-a-box.md) | 0 |
+| [A team's barrier](bugs/barrier-is-skipped.md) | 0: the tape accepts any legal choice |
+
+The programs hold no rule that closes over a value or sees a zero's sign, and no slope behind an unmasked infinity. Those, and the last
+two rows, have only their own tests.
+
+The first 5,000 interpreted programs found the second row, and four right models that failed for an infinity. After those were fixed,
+8,000 more passed at `aa7f13c`. With the growing stacks, 300 passed compiled, a third at each vector width that the processor had.
+An interpreted program took 0.3 to 0.4 s of processor time, so a run of 100,000 was not repeated.

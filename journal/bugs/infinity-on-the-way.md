@@ -17,7 +17,8 @@ A mask drops it there, and otherwise the job fails with the line and a way out. 
 
 **What failed.** The first version had two faults. A root or a logarithm of the infinity erased the mark, and so did a square behind it, as in
 `1 / sqrt(1 / a**2 + 1 / b**2)`. That was found by a tester who tried to break the first fix. And right models failed when the infinity was a constant, or had been
-exchanged, since the mark then spread to finite neighbours. That was found by four of 5,000 random programs, and by the same tester.
+exchanged, since the mark then spread to finite neighbours. That was found by four of 5,000 random programs, and by the same tester. The second version took the mark past a square under any root, even one of a value that was finite
+again, as a mixing coefficient is where there is no shear. Another tester found that.
 
 **Limits.** Steering looks ten operations back, and three if the infinity lies in the state. Further back the mark spreads, so a masked model may fail. If the
 square behind a root's infinity lies in the state, the slope is 0 and a kink is counted, as for `sqrt(a * a)`.

@@ -9,6 +9,7 @@ got a gradient of 0. **Found by** a tester who read the guard.
 only if the gradient needs them.
 
 **What failed.** The first version failed the job for those rows too. Another tester showed that this refused the usual implicit free surface, whose gradient had been right.
+The same tester passed the guard with a Laplacian in metres beside identity rows. The noise is now measured by the terms of its sums, and not by norms.
 
 **Not done.** One more step would give the true gradient in those rows, but a rule has no transpose of the matrix to take it with.
 

@@ -65,15 +65,17 @@ def test_an_argument_that_only_the_rule_reads_may_be_trimmed_too(gradient):
     np.testing.assert_allclose(for_k(gradient, model, ranks=1), expected)
 
 
-@pytest.mark.parametrize("has_wall", [False, True])
-def test_a_matrix_that_is_not_symmetric_is_refused_whatever_the_misfit(gradient, has_wall):
+@pytest.mark.parametrize(("has_wall", "unit"), [(False, 1), (True, 1), (True, 1e-8)])
+def test_a_matrix_that_is_not_symmetric_is_refused_whatever_the_misfit(gradient, has_wall, unit):
     """The reverse solution is level, or is zero in the one cell whose row does not fit."""
     inside = np.arange(CELLS) > 0
 
     def model(comm, inputs):
         def apply(x):
             lost = np.diff(np.pad(0.3 * np.diff(x), 1))
-            return x - (inside * lost if has_wall else lost / (1 + 0.3 * K))
+            if has_wall:
+                return np.where(inside, unit * (x - lost), x)
+            return x - lost / (1 + 0.3 * K)
 
         b = inputs["k"][...] - K[0]
         eb.add_misfit((inside | (not has_wall)) * eb.conjugate_gradient(comm, apply, b))

@@ -99,6 +99,10 @@ HARMLESS = {
         lambda k: 1 / np.sqrt(1 / (k * WET) ** 2 + 0.25),
         lambda k: WET * k / np.sqrt(1 + 0.25 * k**2),
     ),
+    "a root of what is finite again": (
+        lambda k: np.sqrt(0.1 + 1 / (1 + 1 / k**2)) + np.log(0.1 + 1 / (1 + 1 / k**2)),
+        lambda k: np.sqrt(0.1 + k**2 / (1 + k**2)) + np.log(0.1 + k**2 / (1 + k**2)),
+    ),
     "a square with no root": (lambda k: 1 / (1 + 1 / k**2), lambda k: k**2 / (1 + k**2)),
     "a constant infinity beside the state": (
         lambda k: heads(eb.time_loop, lambda h: 1 / (np.where(WET, 1, np.inf) + h / (1 + k))[1:]),

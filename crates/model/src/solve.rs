@@ -246,14 +246,19 @@ fn transposed(
 
     let (u, _) = normalised(comm, solution);
     let au = apply(u);
+    // Measured by the terms themselves, since rows may differ in size by their units.
     let agrees = |v: Traced| {
-        let av = apply(v);
-        let [a, b, uu, vv, auau, avav] =
-            dots(comm, [(u, av), (v, au), (u, u), (v, v), (au, au), (av, av)]);
-        (a - b).abs().le(1e-7 * ((uu * avav).sqrt() + (vv * auau).sqrt()))
+        let (av, size) = (apply(v), u.abs());
+        let [a, b, terms, others] = dots(comm, [(u, av), (v, au), (size, av.abs()), (v, au.abs())]);
+        (a - b).abs().le(1e-7 * (terms + others))
     };
-    // The first shows a slight and smooth lack of symmetry, but none if `u` is level.
-    let is_symmetric = agrees(u * u.abs()) & agrees(select(is_lone, 0.0, noise));
+    // This shows a slight and smooth lack of symmetry, but none if `u` is level.
+    let v = u * u.abs();
+    let av = apply(v);
+    let [a, b, uu, vv, auau, avav] =
+        dots(comm, [(u, av), (v, au), (u, u), (v, v), (au, au), (av, av)]);
+    let is_near = (a - b).abs().le(1e-7 * ((uu * avav).sqrt() + (vv * auau).sqrt()));
+    let is_symmetric = is_near & agrees(select(is_lone, 0.0, noise));
     insist(is_symmetric, "conjugate gradients need a symmetric matrix");
     // A row of zeros has no equation, and so no derivative.
     let is_fixed = is_lone & !image.eq(0);

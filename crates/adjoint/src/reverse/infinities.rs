@@ -68,9 +68,13 @@ impl Reverser<'_> {
         let doubt = self.doubts.infinite.get(&y).copied();
         let doubt = doubt.filter(|doubt| self.has_cause(y, doubt.depth));
         if let Some(Doubt { depth, is_under_root }) = doubt {
-            let is_under_root = is_under_root || is_root(inst, self.e);
-            inst.args.iter().for_each(|&x| self.doubt(x, behind(&inst.op, depth), is_under_root));
-            if let Some(at) = pole(inst, self.e).filter(|_| is_under_root) {
+            let is_root = is_root(inst, self.e);
+            for (at, &x) in inst.args.iter().enumerate() {
+                // A root sees no infinity that was made finite before it.
+                let shows = is_root || is_under_root && !absorbed.contains(&at);
+                self.doubt(x, behind(&inst.op, depth), shows);
+            }
+            if let Some(at) = pole(inst, self.e).filter(|_| is_under_root || is_root) {
                 self.doubt_zero(inst.args[at], DEPTH);
             }
         }
@@ -95,9 +99,15 @@ impl Reverser<'_> {
     }
 
     /// Hands a NaN on to the arguments of an operation that is flat where they are zero.
-    fn pass_flat_zeros(&mut self, Inst { op, args, outs, .. }: &Inst) {
+    fn pass_flat_zeros(&mut self, inst: &Inst) {
+        let Inst { op, args, outs, .. } = inst;
         let Some(&depth) = self.doubts.zero.get(&outs[0]) else { return };
-        args.iter().for_each(|&x| self.doubt_zero(x, behind(op, depth)));
+        for (at, &x) in args.iter().enumerate() {
+            // A divisor that is zero does not make a zero.
+            if pole(inst, self.e) != Some(at) || is_root(inst, self.e) {
+                self.doubt_zero(x, behind(op, depth));
+            }
+        }
         let zeros = match op {
             Op::Binary(Mul) => &args[..],
             Op::Binary(Pow) | Op::Unary(Abs | Cos) => &args[..1],
