@@ -25,7 +25,9 @@ def starter():
     with ExitStack() as stack:
 
         def start(name, address, under=(), **options):
-            line = words(EXECUTABLE, "node", address=address, threads=1, **{"dir": name} | options)
+            line = words(
+                EXECUTABLE, "node", address=address, **{"dir": name, "threads": 1} | options
+            )
             with open(f"{name}.log", "w") as log:
                 process = stack.enter_context(subprocess.Popen([*under, *line], stderr=log))
             stack.callback(process.kill)

@@ -124,3 +124,23 @@ def test_an_embedded_node_hands_its_folder_and_its_job_to_a_node_that_comes(node
     finally:
         ask("cancel", job, dir="shared")
     assert time.monotonic() - start < 60, "the command has waited for the node to end"
+
+
+def test_jobs_take_a_checkpoint_before_a_shared_folders_controller_goes(node):
+    controller = node("controller", free_address(), dir="shared")
+    await_up("shared", 1)
+    node("worker", worker := free_address(), dir="shared", threads=2)
+    await_up("shared", 2)
+    np.savez("inputs.npz", **endless())
+    options = FRUGAL | {"ranks": 2, "machines": 1, "interpret": True, "checkpoint_interval": 600}
+    job = ask("submit", "coastal", "inputs.npz", cluster="shared", **options)["job"]
+
+    def status():
+        done = ebbtide("status", job, cluster="shared", json=True)
+        return json.loads(done.stdout) if done.returncode == 0 else {}
+
+    reached = eventually(lambda: status().get("forward_steps"), "progress")
+    assert status()["nodes"] == [worker]
+    controller.terminate()
+    eventually(lambda: status().get("recoveries") and status().get("forward_steps"), "it to go on")
+    assert status()["resumed_from"]["forward_steps"] >= reached

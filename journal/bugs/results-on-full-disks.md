@@ -14,5 +14,7 @@ cover a start.
 
 **Test.** `tests/test_full_disks.py`, on real small file systems.
 
-**Cost.** 2 MiB in each folder, and twice the log's length. A folder whose disk was already full when it was upgraded has no ballast until
+**Cost.** 4 MiB in each folder. A folder whose disk was already full when it was upgraded has no ballast until
 there has been room once.
+
+**What failed.** The ballast first grew with the log, which the test of 200 gradients in a row took for a leak.

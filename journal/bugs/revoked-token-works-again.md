@@ -11,4 +11,7 @@ That page also shows why a machine that has neither the keepsake nor any node to
 
 **Test.** `test_a_wiped_controller_lets_no_revoked_user_in` in `tests/test_identity.py`, and the scene `revoked and wiped`.
 
-**Cost.** A wiped lone controller waits for half of its former members.
+**Cost.** A wiped lone controller waits for half of its former members, or after 20 s for one.
+
+**What failed.** It first waited for half without end, so retired machines kept the cluster down. A tester found that, and the scene
+`wiped among few` shows it. The nodes that answer may have missed a revocation, which the keepsake then has, unless it is lost too.

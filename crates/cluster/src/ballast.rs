@@ -21,8 +21,8 @@ use std::time::Duration;
 use tokio::time::sleep;
 
 const PIECE_BYTES: u64 = 64 << 10;
-/// It has twice the log's length besides, since a new snapshot is written before the old one goes.
-const LEAST_BYTES: u64 = 2 << 20;
+/// Enough for thousands of entries. A snapshot that needs more is done without.
+const WHOLE_BYTES: u64 = 4 << 20;
 const BALLAST_INTERVAL: Duration = Duration::from_secs(2);
 /// A node that does without its log tries it again no sooner, since that ends its ranks.
 const LOGLESS_LIFE: Duration = Duration::from_secs(10);
@@ -30,23 +30,21 @@ const LOGLESS_LIFE: Duration = Duration::from_secs(10);
 #[derive(Debug)]
 pub struct Ballast {
     path: PathBuf,
-    log: PathBuf,
     /// How many writes have yet to use room that they were lent. Held while the file is changed.
     borrowers: Mutex<usize>,
 }
 
 impl Ballast {
     pub fn of(folder: &Folder) -> Self {
-        Self { path: folder.path().join(BALLAST), log: folder.raft_log(), borrowers: 0.into() }
+        Self { path: folder.path().join(BALLAST), borrowers: 0.into() }
     }
 
     /// Takes what room it lacks and can get, and tells whether it is whole.
     pub fn refill(&self) -> bool {
         let borrowers = self.borrowers.lock().unwrap();
-        let wanted = LEAST_BYTES + 2 * self.log.metadata().map_or(0, |log| log.len());
         let fill = |file: File| {
             let len = file.metadata()?.len();
-            (len..wanted).step_by(PIECE_BYTES as usize).try_for_each(|at| allot(&file, at))
+            (len..WHOLE_BYTES).step_by(PIECE_BYTES as usize).try_for_each(|at| allot(&file, at))
         };
         *borrowers == 0 && self.open().and_then(fill).is_ok()
     }
@@ -62,7 +60,7 @@ impl Ballast {
     }
 
     pub fn is_spent(&self) -> bool {
-        !self.refill() && self.path.metadata().map_or(0, |file| file.len()) < LEAST_BYTES / 4
+        !self.refill() && self.path.metadata().map_or(0, |file| file.len()) < WHOLE_BYTES / 8
     }
 
     /// Does it again with more room for as long as it finds none, and there is any to give.

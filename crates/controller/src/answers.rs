@@ -151,6 +151,8 @@ pub struct View {
     pub busy: bool,
     /// Whether any job runs on a node that is leaving.
     pub handing_over: bool,
+    /// Whether a shared folder's controller is leaving, after which every node starts afresh.
+    pub is_ending: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -420,7 +422,11 @@ impl Controller {
             };
             Some((epoch.id, role))
         });
+        let me = ledger.members.get(&self.log.id());
+        let is_ending =
+            self.node.has_shared_disk() && me.is_some_and(|me| soft_state.is_leaving(me.boot));
         Ok(View {
+            is_ending,
             stamp: ledger.stamp,
             committed,
             voters,
@@ -430,7 +436,7 @@ impl Controller {
             handing_over: ledger
                 .epochs()
                 .flat_map(|e| &e.seats)
-                .any(|s| soft_state.is_leaving(s.boot)),
+                .any(|s| is_ending || soft_state.is_leaving(s.boot)),
         })
     }
 

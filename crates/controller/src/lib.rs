@@ -29,6 +29,7 @@ mod telemetry;
 #[cfg(test)]
 mod tests;
 mod transcript;
+mod voters;
 
 pub use answers::{Allocation, Beat, EpochStatus, LeaderRequest, Role, Scratch, StoreStatus, View};
 pub use dashboard::{DashboardQuery, Filter};

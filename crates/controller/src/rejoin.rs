@@ -9,12 +9,15 @@ use super::ledger::NodeId;
 use super::log::LedgerId;
 use super::raft::{LogId, Vote};
 use super::{Environment, Request};
-use ebbtide_protocol::timeouts::SURVEY_PATIENCE;
+use ebbtide_protocol::timeouts::{REJOIN_GRACE, SURVEY_PATIENCE};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 /// How many nodes other than the controllers are asked.
 const WITNESSES: usize = 16;
+/// How long a wiped lone controller waits for half of its former members, before one will do.
+const MEMBERS_AWAITED: Duration = Duration::from_secs(20);
 
 /// What every node, controller or not, keeps on its disk about the cluster.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -123,13 +126,14 @@ impl Survey {
         Some(Vote::new(term + u64::from(node == me), node))
     }
 
-    /// A lone controller, if it may found a ledger in place of one that it has lost. Half of the
-    /// other nodes will do once it `has_waited`, provided that they remember that ledger.
-    pub fn successor(&self, me: &str, has_waited: bool) -> Option<BTreeMap<NodeId, String>> {
+    /// A lone controller, if it may found a ledger in place of one that it has lost. The longer it
+    /// has `waited`, the fewer nodes that remember that ledger will do: the rest may be gone for good.
+    pub fn successor(&self, me: &str, waited: Duration) -> Option<BTreeMap<NodeId, String>> {
         let others = self.witnesses.iter().filter_map(|address| self.heard.get(address));
         let remembering = others.filter(|status| status.ledger.is_some()).count();
-        let has_enough =
-            self.silent().is_empty() || (has_waited && 2 * remembering >= self.witnesses.len());
+        let has_enough = self.silent().is_empty()
+            || (waited >= REJOIN_GRACE && 2 * remembering >= self.witnesses.len())
+            || (waited >= MEMBERS_AWAITED && remembering > 0);
         let is_lost =
             self.controllers == [me] && self.heard.values().all(|s| s.last_entry.is_none());
         let id = self.heard.get(me)?.id;

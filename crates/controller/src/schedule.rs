@@ -1,30 +1,27 @@
-//! The leader's own work: starting epochs, and keeping up the voters.
+//! The leader's own work: starting epochs.
 
 use super::disks::{Disks, Verdict};
 use super::experience::{Conditions, Experience};
 use super::failure_detector::FailureDetector;
-use super::ledger::{
-    Boot, Cause, Command, Job, Ledger, Member, NodeId, Report, Setback, Stamp, State,
-};
+use super::ledger::{Boot, Cause, Command, Job, Ledger, Member, Report, Setback, Stamp, State};
 use super::losses::is_timing_an_absence;
 use super::placement::{Offer, Placing, take, usual_round_trip};
 use super::queue::{Queue, is_small};
 use super::raft::{Raft, Vote};
-use super::{Beat, Controller, EpochStatus, StoreStatus, with_quorum};
+use super::{Beat, Controller, EpochStatus, StoreStatus};
 use crate::metrics::METRICS;
 use ebbtide_protocol::timeouts::{
-    ABSENCE_NOTED, CHECKPOINT_AWAITED, DOUBTFUL, DOWN, EXPIRY_INTERVAL, GATHERING,
-    LEARNER_PATIENCE, LONGEST_BACKOFF, MACHINES_AWAITED, RESUMED, SHUNNED, TICK, Ticks, UNATTENDED,
+    ABSENCE_NOTED, CHECKPOINT_AWAITED, DOUBTFUL, EXPIRY_INTERVAL, GATHERING, LONGEST_BACKOFF,
+    MACHINES_AWAITED, RESUMED, SHUNNED, TICK, Ticks, UNATTENDED,
 };
 use ebbtide_protocol::{Error, JobId, Stage};
 use ebbtide_store::Backlog;
 use openraft::async_runtime::WatchReceiver;
-use openraft::{BasicNode, ChangeMembers};
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::time::Duration;
-use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout};
+use tokio::time::{Instant, MissedTickBehavior, interval};
 
 /// What the leader has heard in this term. The next leader hears it afresh.
 #[derive(Default)]
@@ -45,7 +42,8 @@ pub struct SoftState {
     running: BTreeMap<Stamp, Ticks>,
     /// Since when each job has shunned this many machines and links.
     shunning: BTreeMap<(JobId, usize), Ticks>,
-    disks: Disks,
+    pub disks: Disks,
+    pub pupils: super::voters::Pupils,
     last_expiry: Option<Ticks>,
     /// How many machines were up when a job gave up waiting for more. While that lasts, later jobs
     /// do not wait, or each gradient of a calibration would.
@@ -121,7 +119,7 @@ impl SoftState {
         (!self.offers(ledger).is_empty()).then_some(report)
     }
 
-    fn is_fit(&self, boot: Boot) -> bool {
+    pub fn is_fit(&self, boot: Boot) -> bool {
         let is_doubted = self.detector.of(boot) >= DOUBTFUL || self.detector.is_missed(boot);
         self.detector.has_heard(boot)
             && !is_doubted
@@ -321,25 +319,6 @@ impl SoftState {
         ledger.epochs().for_each(|epoch| take(&mut offers, &epoch.seats));
         offers
     }
-
-    /// The voters that there should be. One that is drained stays only for want of another.
-    pub(super) fn voters(
-        &self,
-        ledger: &Ledger,
-        current: &BTreeSet<NodeId>,
-        count: usize,
-    ) -> BTreeSet<NodeId> {
-        let lost = |id: &NodeId| match ledger.members.get(id) {
-            Some(member) => self.detector.is_gone_for_good(member),
-            None => self.detector.now > DOWN,
-        };
-        let is_drained = |id: &NodeId| ledger.members.get(id).is_some_and(|m| ledger.is_drained(m));
-        let spares = ledger.up().filter(|m| !current.contains(&m.id) && self.is_fit(m.boot));
-        let (lost, sound): (Vec<NodeId>, Vec<NodeId>) = current.iter().partition(|id| lost(id));
-        let mut able: Vec<_> = sound.into_iter().chain(spares.map(|member| member.id)).collect();
-        able.sort_by_key(is_drained);
-        able.into_iter().chain(lost).take(count).collect()
-    }
 }
 
 /// The first setback is retried at once.
@@ -389,46 +368,6 @@ impl Controller {
             // What was refused, or lost with the lead, is decided again.
             futures::future::join_all(commands.into_iter().map(|command| self.commit(command)))
                 .await;
-        }
-    }
-
-    pub(super) async fn replace_voters(&self, raft: &Raft) {
-        if self.voters == 1 {
-            return;
-        }
-        loop {
-            sleep(5 * TICK).await;
-            if !raft.is_leader() || self.confirm_lead().await.is_err() {
-                continue;
-            }
-            let group = raft.metrics().borrow_watched().membership_config.membership().clone();
-            let configs = group.get_joint_config();
-            let current = configs.last().cloned().unwrap_or_default();
-            let (wanted, newcomers) = {
-                let ledger = self.ledger.borrow();
-                let wanted = self.soft_state.lock().unwrap().voters(&ledger, &current, self.voters);
-                let address = |id: &NodeId| (*id, BasicNode::new(&ledger.members[id].address));
-                let newcomers: Vec<_> = wanted.difference(&current).map(address).collect();
-                (wanted, newcomers)
-            };
-            if configs.len() > 1 {
-                // An earlier leader left a change half done.
-                _ = with_quorum(raft.change_membership(current, false)).await;
-            } else if wanted != current {
-                // One at a time, since Raft refuses a change while another is under way.
-                let mut have_learnt = true;
-                for (id, node) in newcomers {
-                    let learnt = timeout(LEARNER_PATIENCE, raft.add_learner(id, node, true)).await;
-                    have_learnt &= matches!(learnt, Ok(Ok(_)));
-                }
-                if have_learnt {
-                    tracing::warn!(event = "replacing_controller");
-                    _ = with_quorum(raft.change_membership(wanted, false)).await;
-                }
-            } else if group.non_write_voter_ids().next().is_some() {
-                let leftovers = ChangeMembers::RemoveNodes(group.non_write_voter_ids().collect());
-                _ = with_quorum(raft.change_membership(leftovers, false)).await;
-            }
         }
     }
 }

@@ -10,8 +10,7 @@ use ebbtide_controller::ledger::NodeId;
 use ebbtide_controller::{ClusterRecord, Log, Survey};
 use ebbtide_protocol::Error;
 use ebbtide_protocol::timeouts::{
-    ELECTION_PATIENCE, FOUNDING_GRACE, GREETING_INTERVAL, REJOIN_GRACE, SURVEY_INTERVAL,
-    SURVEY_PATIENCE,
+    ELECTION_PATIENCE, FOUNDING_GRACE, GREETING_INTERVAL, SURVEY_INTERVAL, SURVEY_PATIENCE,
 };
 use futures::future::{join, join_all};
 use serde::{Deserialize, Serialize};
@@ -130,7 +129,7 @@ impl Node {
             let is_in_time = self.knows_all || start.elapsed() >= FOUNDING_GRACE;
             let survey = Survey::take(&self.calls, record.clone(), 1).await;
             let voters = match self.voters {
-                1 => survey.successor(me, start.elapsed() >= REJOIN_GRACE),
+                1 => survey.successor(me, start.elapsed()),
                 _ => survey.founders(),
             };
             if let Some(voters) = voters

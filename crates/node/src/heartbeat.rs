@@ -72,6 +72,12 @@ impl Node {
 
     /// Ends the epochs that are over before it begins the new ones, whose memory they hold.
     fn obey(self: &Arc<Self>, mut view: View) {
+        if view.is_ending && !*self.leaving.borrow() {
+            self.leaving.send_replace(true);
+        } else if !view.is_ending && self.known.borrow().view.is_ending {
+            // It has come back at its old address, so no succession ends this life.
+            self.failure.send_replace(Some(Error::unavailable("its controller has restarted")));
+        }
         self.known.send_modify(|known| {
             // A ledger that is new, or has gone back, may have lower stamps than the node has heard.
             if view.stamp < known.view.stamp && known.record.committed.is_some() && self.voters > 1
@@ -128,7 +134,9 @@ impl Node {
             let lingered = start.elapsed() > LEAVING_LINGER;
             let forsaken = known.heard.is_none_or(|heard| heard.elapsed() > patience);
             let needed = known.view.busy && (known.view.handing_over || !lingered);
-            forsaken || (known.worker_groups.is_empty() && !needed)
+            // A job may have begun elsewhere since a shared folder's controller last heard.
+            let is_stale = self.shared_disk && self.controller.is_some() && !known.view.is_ending;
+            forsaken || (known.worker_groups.is_empty() && !needed && !is_stale)
         };
         while !free() && start.elapsed() < HANDOVER_LIMIT {
             sleep(LEADING_HOLD).await;

@@ -238,6 +238,10 @@ impl Node {
             Request::Raft(to, message) => controller()?.receive(to, message).await,
             Request::Leader(ask) => self.answer_as_leader(controller()?, ask).await,
             Request::RaftStatus => {
+                if self.known.borrow().record.controllers.contains(&self.me.address) {
+                    // One that does without its log must not pass for one whose log is empty.
+                    controller()?;
+                }
                 let log = self.controller.as_ref().map(|controller| &controller.log);
                 Ok(wire::encode(&RaftStatus {
                     id: self.me.id,

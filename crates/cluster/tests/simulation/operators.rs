@@ -13,7 +13,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub const SCENES: [(&str, fn()); 10] = [
+pub const SCENES: [(&str, fn()); 13] = [
     ("reinstalled", reinstalled_founders_join_the_cluster),
     ("reinstalled apart", a_second_ledger_is_not_followed),
     ("edited", a_file_that_names_one_node_founds_nothing),
@@ -22,6 +22,9 @@ pub const SCENES: [(&str, fn()); 10] = [
     ("diskless", a_start_without_the_disk_costs_no_checkpoint),
     ("restored", a_ledger_that_went_back_deletes_nothing),
     ("revoked and wiped", a_wiped_controller_lets_no_revoked_user_in),
+    ("wiped among few", a_wiped_controller_is_not_held_up_by_retired_machines),
+    ("logless", a_controller_without_its_log_is_not_taken_for_a_blank_one),
+    ("bad spare", a_spare_that_cannot_learn_is_passed_over),
     ("no snapshots", a_lack_of_room_for_snapshots_stops_nothing_and_loses_nothing),
     ("failing leader", a_leader_whose_log_has_failed_lets_another_lead),
 ];
@@ -142,6 +145,41 @@ fn a_wiped_controller_lets_no_revoked_user_in() {
     lab.storm.pass(SETTLING);
     lab.storm.relent();
     assert_eq!(lab.storm.complete("an answer", answer).unwrap(), Ok(true));
+}
+
+fn a_wiped_controller_is_not_held_up_by_retired_machines() {
+    let mut lab = Lab::new(4, 1);
+    (2..4).for_each(|machine| lab.storm.hold(Fault::Crash(machine)));
+    lab.wipe(0);
+    lab.user.machines = vec![0, 1];
+    let start = now();
+    lab.machines();
+    assert!(now() - start < SETTLING);
+    lab.save();
+}
+
+fn a_controller_without_its_log_is_not_taken_for_a_blank_one() {
+    let (mut storm, user) = Storm::new(3, 3, None);
+    storm.world.machines[2].lacks_log = true;
+    let ask = async move { user.ask(async |node: Arc<Node>| node.machines().await).await };
+    let answer = storm.world.outside.spawn(ask);
+    storm.pass(SETTLING);
+    assert!(!answer.is_finished(), "a ledger was founded beside one that may exist");
+    storm.world.machines[2].lacks_log = false;
+    storm.world.cut_power(2);
+    assert!(storm.complete("a leader", answer).unwrap().is_ok());
+}
+
+fn a_spare_that_cannot_learn_is_passed_over() {
+    let (mut lab, bad) = (Lab::new(5, 3), 3 + chance::below(2));
+    lab.storm.world.machines[bad].lacks_log = true;
+    lab.storm.world.cut_power(bad);
+    lab.storm.pass(Duration::from_secs(5));
+    lab.storm.hold(Fault::Crash(0));
+    lab.storm.pass(SETTLING + SETTLING);
+    let controllers = lab.machines().into_iter().filter(|machine| machine.controller);
+    let controllers = BTreeSet::from_iter(controllers.map(|machine| machine_at(&machine.address)));
+    assert_eq!(controllers, [1, 2, 7 - bad].into());
 }
 
 fn a_lack_of_room_for_snapshots_stops_nothing_and_loses_nothing() {
