@@ -36,6 +36,22 @@ def test_a_wiped_controller_lets_no_revoked_user_in(node, size):
     assert "revoked" in ebbtide("status", cluster="mallory.json").stderr
 
 
+@pytest.mark.xfail(strict=True, reason="it cannot tell this from the cluster's first start")
+def test_a_controller_that_is_wiped_with_its_keepsake_while_alone_lets_no_revoked_user_in(node):
+    addresses, admin = [free_address(), free_address()], {"cluster": "cluster.json"}
+    assert ebbtide("init", "cluster.json", controllers=addresses[0]).returncode == 0
+    nodes = [node(f"node{i}", address, **admin) for i, address in enumerate(addresses)]
+    await_up("cluster.json", 2)
+    assert ebbtide("grant", "mallory", out="mallory.json", **admin).returncode == 0
+    ask("revoke", "mallory", **admin)
+    kill(*nodes)
+    shutil.rmtree("node0")
+    Path("cluster.json.keepsake").unlink(missing_ok=True)
+
+    node("node0", addresses[0], **admin)
+    assert ebbtide("status", cluster="mallory.json").returncode != 0
+
+
 def test_a_cluster_that_is_wiped_whole_is_founded_again(node):
     addresses = [free_address() for _ in range(4)]
     assert ebbtide("init", "cluster.json", controllers=",".join(addresses[:3])).returncode == 0
