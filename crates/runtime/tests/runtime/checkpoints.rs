@@ -236,10 +236,11 @@ fn a_reversal_that_resumes_at_a_state_of_the_disk_level_does_not_look_for_it() {
     }
 }
 
-/// With kept payloads, which let repeats do without the network, and with a disk level.
+/// With kept payloads too, which let repeats do without the network. In an earlier loop than the
+/// one that resumes, it is chance which boundaries the checkpoints fall on.
 #[test]
 fn a_resumed_reversal_saves_the_states_that_it_makes_again() {
-    for case in [heat(6, [9, 8], 120), relay(5, 200)] {
+    for (case, has_one_loop) in [(heat(6, [9, 8], 120), false), (relay(5, 200), true)] {
         let expected = bits(&case.outcome().unwrap());
         for job in [case.with_snapshots(5), case.keeping(4), case.shelving(3, 100)] {
             let (shelf, kept) = (Shelf::new(&job.plan), volumes());
@@ -258,13 +259,15 @@ fn a_resumed_reversal_saves_the_states_that_it_makes_again() {
             let mut states = Vec::from_iter(earlier.iter().filter_map(|at| at.state()));
             states.extend([0, from.step()]);
             states.sort();
-            assert!(states.windows(2).all(|two| two[1] - two[0] < from.step() / 2), "{states:?}");
+            let are_dense = states.windows(2).all(|two| two[1] - two[0] < from.step() / 2);
+            assert!(!earlier.is_empty() && (are_dense || !has_one_loop), "{states:?}");
 
             for volumes in [kept.clone(), volumes()] {
                 let helped = Resume { earlier: earlier.clone(), ..shelf.resume(from) };
                 let helped = case.run_in_turns(&job, &on(&volumes), Some(helped), |_| ()).unwrap();
                 assert_eq!([bits(&bare), bits(&helped)], [expected.clone(), expected.clone()]);
-                assert!(helped.statistics.recomputed_steps < bare.statistics.recomputed_steps);
+                let [helped, bare] = [&helped, &bare].map(|run| run.statistics.recomputed_steps);
+                assert!(helped < bare || !has_one_loop);
             }
         }
     }
