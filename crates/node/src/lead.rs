@@ -12,7 +12,7 @@ use super::worker_group::{SeatStatus, Start, Task, WorkerGroup, slowest};
 use super::worker_process::WorkerProcess;
 use bytes::Bytes;
 use ebbtide_controller::ledger::{
-    Applied, Cause, Command, DURABLE_COPIES, RESULT_SERIAL, Report, Seat, Setback,
+    Applied, Cause, Command, DURABLE_COPIES, Member, RESULT_SERIAL, Report, Seat, Setback,
 };
 use ebbtide_controller::{Allocation, EpochStatus, LeaderRequest, PROCESS_BYTES};
 use ebbtide_protocol::timeouts::{SAVING_PATIENCE, SHEDDING};
@@ -373,7 +373,11 @@ impl Lead {
                 EpochError::setback(Cause::CrashOn(by.boot), reason)
             }
             EpochError::Setback(Setback { cause: Cause::Unexplained(None), reason }) => {
-                EpochError::setback(Cause::Unexplained(Some(by.boot)), reason)
+                let cause = match self.awaits_second_opinion(by) {
+                    true => Cause::Blame { by: by.boot, on: by.boot },
+                    false => Cause::Unexplained(Some(by.boot)),
+                };
+                EpochError::setback(cause, reason)
             }
             EpochError::Setback(Setback {
                 cause: cause @ Cause::HoldersAway { as_of: None },
@@ -387,6 +391,20 @@ impl Lead {
             }
             other => other,
         }
+    }
+
+    /// That a machine fails again says nothing of the job, while another is yet to be tried.
+    fn awaits_second_opinion(&self, seat: &Seat) -> bool {
+        // About three minutes' worth, since the other may never come back, or never be chosen.
+        const MOST_ATTEMPTS: usize = 60;
+        let has_failed = |boot| self.allocation.count(Cause::Unexplained(Some(boot))) > 0;
+        let known = self.node.known.borrow();
+        let is_untried = |member: &Member| {
+            !has_failed(member.boot) && (member.down_since.is_none() || !self.node.shared_disk)
+        };
+        has_failed(seat.boot)
+            && self.allocation.causes.len() < MOST_ATTEMPTS
+            && known.roster.members.iter().any(is_untried)
     }
 
     fn has_other_disks(&self) -> bool {

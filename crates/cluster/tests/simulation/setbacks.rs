@@ -16,13 +16,14 @@ use std::time::Duration;
 /// Too costly for many seeds.
 pub const SHEDDING: &str = "shedding";
 
-pub const SCENES: [(&str, fn()); 11] = [
+pub const SCENES: [(&str, fn()); 12] = [
     ("dead disk", || a_sick_machine_is_left(Ailment::DeadDisk)),
     ("hung disk", || a_sick_machine_is_left(Ailment::HungDisk)),
     ("dying workers", || a_sick_machine_is_left(Ailment::WorkersDie)),
     ("failing workers", || a_sick_machine_is_left(Ailment::WorkersPanic)),
     ("all sick", a_job_waits_while_no_disk_works),
     ("bug", an_error_that_every_machine_gives_ends_the_job),
+    ("one opinion", one_machines_errors_fail_no_job_while_another_is_away),
     ("cut off", a_machine_that_cannot_reach_the_store_is_left),
     ("cramped disk", a_disk_with_no_room_for_snapshots_refuses_and_fails_nothing),
     ("long step", a_step_that_does_not_end_makes_way),
@@ -79,6 +80,18 @@ fn an_error_that_every_machine_gives_ends_the_job() {
     let ended = until(&mut scene.storm, &scene.user, scene.job, |status| status.stage.is_final());
     let Stage::Failed(error) = ended.stage else { panic!("it was saved") };
     assert_eq!((&*error.to_string(), ended.recoveries), ("no threads are left", 2));
+}
+
+fn one_machines_errors_fail_no_job_while_another_is_away() {
+    let (mut storm, mut user) = Storm::new(2, 1, None);
+    user.machines.truncate(1);
+    storm.pass(Duration::from_secs(10));
+    storm.hold(Fault::Crash(1));
+    user.network.shared().workers.ailments.insert(0, Ailment::WorkersPanic);
+    let job = submit(&mut storm, &user, work(Plan::Wait, STEPS));
+    storm.pass(Duration::from_secs(60));
+    storm.relent();
+    assert_is_saved(&mut storm, &user, job);
 }
 
 /// There are enough jobs for every machine, and enough machines that most inputs are on no controller.
