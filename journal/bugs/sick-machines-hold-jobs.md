@@ -21,7 +21,7 @@ pass failed the job. And a worker that is stuck on its disk still sends pulses.
 A deadline for each stage was the other way to find a hung disk. But fetching inputs or running a step may rightly take any time, and one byte may not.
 The trial write is not synced, so a disk that is only busy passes.
 
-**Tests.** The simulation's scenes `dead disk`, `hung disk`, `dying workers`, `failing workers`, `all sick`, `bug` and `cut off`. The two long deadlines have none.
+**Tests.** The simulation's scenes `dead disk`, `hung disk`, `dying workers`, `failing workers`, `all sick`, `bug` and `no store`. The two long deadlines have none.
 
 **Cost.** A file is made every 2 s on each node, and less often in a large cluster. A bug is reported after three attempts, and not one. A machine that is cut off from the store
 in silence is left only when its read fails, which takes up to 30 s.

@@ -24,7 +24,7 @@ pub const SCENES: [(&str, fn()); 12] = [
     ("all sick", a_job_waits_while_no_disk_works),
     ("bug", an_error_that_every_machine_gives_ends_the_job),
     ("one opinion", one_machines_errors_fail_no_job_while_another_is_away),
-    ("cut off", a_machine_that_cannot_reach_the_store_is_left),
+    ("no store", a_machine_that_cannot_reach_the_store_is_left),
     ("cramped disk", a_disk_with_no_room_for_snapshots_refuses_and_fails_nothing),
     ("long step", a_step_that_does_not_end_makes_way),
     ("steady faults", a_reversal_gains_ground_though_its_older_checkpoints_are_gone),
