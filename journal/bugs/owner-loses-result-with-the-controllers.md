@@ -10,6 +10,6 @@ had also taken the operator's search by label away for results on a lost page.
 **Fix.** The node reads the ledger's [transcript](../transcripts.md), which also has the removals and revocations. It begins after 6 s at most, beside its
 wait for the leader.
 
-**Test.** The scenes `survivor`, `cut off` and `pages away`.
+**Test.** The scenes `survivor`, `no stand-in` and `pages away`.
 
 **Cost.** A node that has been cut off for five minutes serves results by what it knew then.

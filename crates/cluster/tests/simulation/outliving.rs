@@ -12,12 +12,13 @@ use ebbtide_protocol::*;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub const SCENES: [(&str, fn()); 6] = [
+pub const SCENES: [(&str, fn()); 7] = [
     ("lone loss", a_lone_controller_gets_back_all_that_it_has_lost),
     ("late witness", an_old_disk_is_made_good_when_the_witness_returns),
     ("two lives", what_was_done_before_and_after_a_loss_both_stand),
+    ("claimed anew", a_removal_in_one_life_spares_a_claim_in_the_other),
     ("survivor", the_last_node_serves_owners_and_no_others),
-    ("cut off", a_node_that_is_cut_off_does_not_stand_in_at_once),
+    ("no stand-in", a_node_that_is_cut_off_does_not_stand_in_at_once),
     ("orphan", the_result_of_an_epoch_that_died_goes_too),
 ];
 
@@ -136,6 +137,25 @@ fn what_was_done_before_and_after_a_loss_both_stand() {
     }
 }
 
+fn a_removal_in_one_life_spares_a_claim_in_the_other() {
+    let mut lab = Lab::new(3, 1);
+    let work = Arc::new(work(Plan::Wait, STEPS).reusable());
+    let job = save(&mut lab.storm, &lab.user, &work).job;
+    let claim = |lab: &mut Lab| {
+        save(&mut lab.storm, &User { name: "bob", ..lab.user.clone() }, &work);
+    };
+    lab.live_twice(|lab| lab.remove(job), claim);
+    lab.assert_has("bob", &(job, work));
+    lab.assert_lacks("user", job);
+}
+
+pub fn guests_of_both_lives_stay() {
+    let mut lab = Lab::new(3, 1);
+    let share = |with: &str| Change::Share { with: with.into(), access: Some(Access::Read) };
+    lab.live_twice(|lab| lab.change(share("cy")), |lab| lab.change(share("di")));
+    assert_eq!(lab.usage("user").shared_with.len(), 2, "a guest has gone");
+}
+
 fn the_last_node_serves_owners_and_no_others() {
     let mut lab = Lab::new(3, [1, 3][chance::below(2)]);
     if chance::one_in(2) {
@@ -226,6 +246,20 @@ impl Lab {
         self.storm.world.cut_power(machine);
         contents.lose_power();
         self.user.disks[machine].state().contents = contents;
+    }
+
+    /// Two of three disks go back to before the first, and the third is away during the second.
+    fn live_twice(&mut self, first: impl FnOnce(&mut Self), second: impl FnOnce(&mut Self)) {
+        self.storm.pass(Duration::from_secs(5));
+        let backups = [self.disk(0), self.disk(1)];
+        first(self);
+        self.storm.pass(Duration::from_secs(5));
+        self.storm.hold(Fault::Crash(2));
+        backups.into_iter().enumerate().for_each(|(machine, disk)| self.boot_with(machine, disk));
+        self.user.machines = vec![0, 1];
+        second(self);
+        self.storm.relent();
+        self.storm.pass(SETTLING);
     }
 
     fn results_on_disks(&self) -> usize {

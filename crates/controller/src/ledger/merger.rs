@@ -263,13 +263,16 @@ impl<'a> Merger<'a> {
                 }
             })
         };
-        let (mut first, mut owners) = (None, Owners::new());
+        let (mut first, mut asked_for_again, mut owners) = (None, None, Owners::new());
         for (ledger, word) in sides {
             let Some(receipt) = word.flatten() else { continue };
             for (user, claim) in receipt.owners.iter().filter(|(user, claim)| stands(user, claim)) {
                 // The other ledger's longer life must not age a claim that it has not known.
                 let is_shared = sides.iter().all(|(side, _)| side.knows(claim.moment()));
                 let is_dated = is_shared || ledger.results.lived == self.merged.results.lived;
+                if claim.asked > receipt.ended {
+                    asked_for_again.get_or_insert(receipt);
+                }
                 let mut claim = claim.clone();
                 claim.kept_from = claim.kept_from.filter(|_| is_dated);
                 owners.entry(user.clone()).or_insert(claim);
@@ -278,7 +281,9 @@ impl<'a> Merger<'a> {
                 }
             }
         }
-        let receipt = first?.clone();
+        // One ledger may have removed a result that the other has since given to somebody.
+        let receipt = first.or(asked_for_again)?.clone();
+        self.merged.results.buried.remove(&receipt.result.group.lease);
         let waiting = self.merged.jobs.remove(&id).filter(Job::is_live).map(|job| job.owners);
         for (user, claim) in waiting.into_iter().flatten().filter(|(_, c)| !c.is_withdrawn) {
             owners.entry(user).or_insert(claim);
