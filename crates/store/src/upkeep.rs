@@ -72,7 +72,9 @@ impl Upkeep {
     /// If this node is draining and others have all its chunks, the version as of which they do.
     pub fn drained_as_of(&self) -> Option<u64> {
         let placed = self.placed_as_of().min(self.tended);
-        self.draining_since.and_then(|since| (placed >= since).then_some(placed))
+        // The nodes that it has handed its chunks to may have been drained or lost since.
+        let is_needed = self.backlog().lone_chunks > 0;
+        self.draining_since.and_then(|since| (placed >= since && !is_needed).then_some(placed))
     }
 
     /// The version of the nodes since which every chunk here has been seen in all its places.
