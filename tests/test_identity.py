@@ -52,6 +52,38 @@ def test_a_controller_that_is_wiped_with_its_keepsake_while_alone_lets_no_revoke
     assert ebbtide("status", cluster="mallory.json").returncode != 0
 
 
+def name_controllers(addresses):
+    file = Path("cluster.json")
+    file.write_text(json.dumps(json.loads(file.read_text()) | {"addresses": addresses}))
+
+
+def test_controllers_keep_their_logs_under_other_names_for_the_same_machines(node):
+    addresses, admin = [free_address() for _ in range(3)], {"cluster": "cluster.json"}
+    assert ebbtide("init", "cluster.json", controllers=",".join(addresses)).returncode == 0
+    nodes = [node(f"node{i}", address, **admin) for i, address in enumerate(addresses)]
+    await_up("cluster.json", 3)
+    job = save(0, "cluster.json")
+    kill(*nodes)
+    name_controllers(names := [at.replace("127.0.0.1", "localhost") for at in addresses])
+    for i, name in enumerate(names):
+        node(f"node{i}", name, **admin)
+    await_up("cluster.json", 3)
+    ask("result", job, out="again.npz", **admin)
+
+
+def test_a_lone_controller_is_replaced_by_a_machine_at_another_address(node):
+    (old, other, new), admin = [free_address() for _ in range(3)], {"cluster": "cluster.json"}
+    assert ebbtide("init", "cluster.json", controllers=old).returncode == 0
+    nodes = node("old", old, **admin), node("other", other, **admin)
+    await_up("cluster.json", 2)
+    eventually(Path("other/store/memento").exists, "the other to note its cluster")
+    kill(*nodes)
+    name_controllers([new])
+    node("other", other, **admin)
+    node("new", new, **admin)
+    assert leader("cluster.json", 2) == new
+
+
 def test_a_cluster_that_is_wiped_whole_is_founded_again(node):
     addresses = [free_address() for _ in range(4)]
     assert ebbtide("init", "cluster.json", controllers=",".join(addresses[:3])).returncode == 0

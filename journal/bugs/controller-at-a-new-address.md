@@ -11,3 +11,7 @@
 **Test.** The scene `moved` in the simulation's `operators.rs`.
 
 **Cost.** The old address stays listed as down, like any machine that has gone.
+
+**What failed.** A tester of the store found two cases that this fix broke. Controllers that were restarted under other names for the same
+machines all set their logs aside; now two addresses that resolve alike are one. A lone controller's replacement at another address waited
+for the dead machine without end; now it waits for 20 s. Both have tests in `tests/test_identity.py`.

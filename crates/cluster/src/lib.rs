@@ -363,7 +363,13 @@ impl<'a> Process<'a> {
             log => Some(log?.fenced(fence)),
         };
         match &mut log {
-            Some(log) => log.has_failed = self.has_failed.get(),
+            Some(log) => {
+                log.has_failed = self.has_failed.get();
+                let is_renamed = |old: String| network::are_one_place(&old, &self.address);
+                if self.options.cluster.is_some() && log.address().is_some_and(is_renamed) {
+                    log.set_address(&self.address).needed_at(&self.folder)?;
+                }
+            }
             None => tracing::error!(event = "no_room_for_the_log"),
         }
         self.lacks_room.set(log.is_none());

@@ -123,3 +123,14 @@ async fn answer(
         write_frame(&mut stream, &node.serve(request).await).await?;
     }
 }
+
+/// Whether two addresses differ only in their spelling. Two host names that both stand for a
+/// loopback address prove nothing, since a cloned disk may list its former name so.
+pub fn are_one_place(one: &str, other: &str) -> bool {
+    use std::net::{SocketAddr, ToSocketAddrs};
+    let places = |address: &str| Vec::from_iter(address.to_socket_addrs().into_iter().flatten());
+    let is_literal = [one, other].iter().any(|address| address.parse::<SocketAddr>().is_ok());
+    let is_shared =
+        |at: &SocketAddr| (is_literal || !at.ip().is_loopback()) && places(other).contains(at);
+    one == other || places(one).iter().any(is_shared)
+}

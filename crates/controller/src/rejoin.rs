@@ -128,15 +128,21 @@ impl Survey {
 
     /// A lone controller, if it may found a ledger in place of one that it has lost. The longer it
     /// has `waited`, the fewer nodes that remember that ledger will do: the rest may be gone for good.
-    pub fn successor(&self, me: &str, waited: Duration) -> Option<BTreeMap<NodeId, String>> {
+    pub fn successor(
+        &self,
+        id: NodeId,
+        me: &str,
+        waited: Duration,
+    ) -> Option<BTreeMap<NodeId, String>> {
         let others = self.witnesses.iter().filter_map(|address| self.heard.get(address));
         let remembering = others.filter(|status| status.ledger.is_some()).count();
         let has_enough = self.silent().is_empty()
             || (waited >= REJOIN_GRACE && 2 * remembering >= self.witnesses.len())
             || (waited >= MEMBERS_AWAITED && remembering > 0);
-        let is_lost =
-            self.controllers == [me] && self.heard.values().all(|s| s.last_entry.is_none());
-        let id = self.heard.get(me)?.id;
+        // Its machine may have been replaced by one at another address.
+        let is_vacant = matches!(&self.controllers[..], [only]
+            if only == me || (waited >= MEMBERS_AWAITED && !self.heard.contains_key(only)));
+        let is_lost = is_vacant && self.heard.values().all(|s| s.last_entry.is_none());
         (has_enough && is_lost).then(|| [(id, me.into())].into())
     }
 

@@ -129,7 +129,7 @@ impl Node {
             let is_in_time = self.knows_all || start.elapsed() >= FOUNDING_GRACE;
             let survey = Survey::take(&self.calls, record.clone(), 1).await;
             let voters = match self.voters {
-                1 => survey.successor(me, start.elapsed()),
+                1 => survey.successor(log.id(), me, start.elapsed()),
                 _ => survey.founders(),
             };
             if let Some(voters) = voters
