@@ -71,6 +71,19 @@ def test_controllers_keep_their_logs_under_other_names_for_the_same_machines(nod
     ask("result", job, out="again.npz", **admin)
 
 
+@pytest.mark.xfail(strict=True, reason="only a leader can give a vote to a new address")
+def test_all_controllers_can_move_at_once(node):
+    addresses, admin = [free_address() for _ in range(3)], {"cluster": "cluster.json"}
+    assert ebbtide("init", "cluster.json", controllers=",".join(addresses)).returncode == 0
+    nodes = [node(f"node{i}", address, **admin) for i, address in enumerate(addresses)]
+    await_up("cluster.json", 3)
+    kill(*nodes)
+    name_controllers(addresses := [free_address() for _ in range(3)])
+    for i, address in enumerate(addresses):
+        node(f"node{i}", address, **admin)
+    assert any(ebbtide("machines", **admin).returncode == 0 for _ in range(2))
+
+
 def test_a_lone_controller_is_replaced_by_a_machine_at_another_address(node):
     (old, other, new), admin = [free_address() for _ in range(3)], {"cluster": "cluster.json"}
     assert ebbtide("init", "cluster.json", controllers=old).returncode == 0
