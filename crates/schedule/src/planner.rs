@@ -75,14 +75,12 @@ impl fmt::Display for Refusal {
             }
             false => write!(f, "a memory budget of {given} a rank is too small")?,
         }
-        write!(
-            f,
-            ": the job needs {} to repeat its steps at most {} times, and no schedule fits in \
-             less than {}",
-            Size(self.least_bytes),
-            self.max_recompute,
-            Size(self.least_at_all_bytes),
-        )?;
+        write!(f, ": the job needs {}", Size(self.least_bytes))?;
+        // No limit travels as the greatest finite number, since JSON has no infinity.
+        if self.max_recompute < u64::MAX as f64 {
+            write!(f, " to repeat its steps at most {} times", self.max_recompute)?;
+        }
+        write!(f, ", and no schedule fits in less than {}", Size(self.least_at_all_bytes))?;
         self.recompute.map_or(Ok(()), |times| {
             write!(
                 f,

@@ -177,6 +177,8 @@ fn a_refusal_names_the_least_budgets_that_work() {
     let patient = |bytes| Limits { max_recompute: f64::INFINITY, ..limits(bytes) };
     assert_eq!(plan(&phases, &ranks, patient(700)).unwrap()[0].snapshots, 1);
     assert_eq!(plan(&phases, &ranks, patient(699)).unwrap_err().recompute, None);
+    let unlimited = plan(&phases, &ranks, Limits { max_recompute: f64::MAX, ..limits(699) });
+    assert!(unlimited.unwrap_err().to_string().contains("the job needs 700B, and no schedule"));
 }
 
 #[test]

@@ -53,7 +53,7 @@ pub fn backlogs(program: &ClassedProgram, sizes: &Sizes) -> Vec<Backlog> {
     piles.iter().for_each(|piles| merge(&mut highest, piles, f64::max));
 
     let mut foreseen = vec![<[Piles; 2]>::default(); ranks.len()];
-    let lateness = lateness::foresee(program, |class, send| ranks[class].sent_bytes(send));
+    let lateness = lateness::foresee(program, |class, end| ranks[class].end_bytes(end));
     for (member, lateness) in program.ranks.iter().zip(lateness) {
         for (way, piles) in foreseen[member.class as usize].iter_mut().enumerate() {
             merge(piles, &lateness.iter().map(|(&at, both)| (at, both[way])).collect(), f64::max);
@@ -148,8 +148,9 @@ impl<'a> Survey<'a> {
         Reserve::message_bytes(self.sizes.room(self.tables[payload].elements())) as f64
     }
 
-    fn sent_bytes(&self, &Transfer { inst, count, .. }: &Transfer) -> f64 {
-        let Op::Send(channel) = inst.op else { return 0.0 };
+    /// What a send sends, or what a wait has room for.
+    fn end_bytes(&self, &Transfer { inst, count, .. }: &Transfer) -> f64 {
+        let Op::Send(channel) = inst.op else { return self.message_bytes(inst.outs[0]) };
         let bound = self.tables.bounds.get(&channel.context).map(|&elements| elements as usize);
         let limits = bound.into_iter().chain(count.map(|count| count as usize));
         let elements = limits.fold(self.tables[inst.args[0]].elements(), usize::min);

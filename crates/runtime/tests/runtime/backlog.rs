@@ -157,6 +157,42 @@ fn messages_that_never_pile_up_are_not_planned_for() {
     assert!(bytes(|x, n| [n.ge(0), x.lt(1e9)]) < PILE_BYTES);
 }
 
+#[test]
+fn late_numbers_are_not_priced_as_the_fields_that_share_their_tag() {
+    for fields in [1, STEPS] {
+        let with_tag = |tag: i64| {
+            case(|comm, x| {
+                let other = 1 - comm.rank();
+                let x = time_loop(fields, x, |x, _| {
+                    comm.send(full(&[LEN], x), other, tag);
+                    mix(x, comm.irecv(&zeros(&[LEN]).ty(), other, tag))
+                });
+                let x = time_loop(STEPS, x, |x, _| {
+                    comm.send(x, other, 0);
+                    x.sin()
+                });
+                for_loop(STEPS, x, |x, _| mix(x, comm.irecv(&x.ty(), other, 0)))
+            })
+        };
+        let (shared, budget) = (with_tag(0), with_tag(1).with_snapshots(1).plan.rank_bytes);
+        shared.run(&shared.prepare(Some(budget)).unwrap(), &Local::default()).unwrap();
+    }
+}
+
+#[test]
+fn late_fields_are_not_priced_as_the_numbers_that_share_their_tag() {
+    assert_planned(case(|comm, x| {
+        let other = 1 - comm.rank();
+        time_loop(STEPS, x, |x, n| {
+            let is_due = (n + LATE).lt(STEPS);
+            comm.send(x, select(is_due, other, NOBODY), 0);
+            send(comm, x, is_due);
+            let x = mix(x, comm.irecv(&x.ty(), select(n.ge(LATE), other, NOBODY), 0));
+            mix(x, post(comm, n.ge(LATE)))
+        })
+    }));
+}
+
 /// A known bug: the plan gives snapshots the room that the messages turn out to need.
 #[test]
 #[should_panic(expected = "it was accepted and then failed")]
