@@ -53,6 +53,8 @@ const ROUNDING: f64 = 4.0 * f64::EPSILON;
 const SLACK: f64 = 100.0;
 /// Neither excuses a relative residual above this, which is a sign of a singular matrix.
 const MOST_EXCUSED: f64 = 1e-3;
+/// By how much the small rows of a matrix may miss the tolerance, relative to their own size.
+const MOST_CONTRAST: f64 = 1e6;
 
 /// Conjugate gradients, for a symmetric positive definite matrix whose unknowns are spread over
 /// the ranks. Its sums are exact, so it takes the same iterations for every rank count.
@@ -173,7 +175,7 @@ impl ConjugateGradient {
             );
             (step, error, done)
         };
-        let (x, _, error, allowed, _) = while_loop(
+        let (x, residual, error, allowed, _) = while_loop(
             STARTS,
             (x, residual, Traced::from(f64::INFINITY), target, Traced::from(0)),
             |&(.., error, allowed, done), starts| {
@@ -199,8 +201,28 @@ impl ConjugateGradient {
             self.tolerance, self.most
         );
         insist(error.le(target) | error.le(allowed) | is_near, &failure);
+        check_small_rows(comm, apply, x, residual, MOST_CONTRAST * self.tolerance.max(ROUNDING));
         x * size
     }
+}
+
+/// A few huge rows, such as penalties, make the norm of the right side so large that the others
+/// pass unsolved. So the residual is measured again, with each row divided by its size.
+fn check_small_rows(
+    comm: &Comm,
+    apply: &impl Fn(Traced) -> Traced,
+    x: Traced,
+    residual: Traced,
+    tolerance: f64,
+) {
+    // One vector's image may vanish in a row by chance.
+    let noise = noise(comm, &x.shape());
+    let sizes = apply(noise).abs() + apply(noise * noise).abs();
+    let scaled = select(sizes.gt(0), residual / select(sizes.gt(0), sizes, 1.0), 0.0);
+    let [error, length] = dots(comm, [(scaled, scaled), (x, x)]).map(Traced::sqrt);
+    let failure = "conjugate gradients left some rows unsolved, since others are far larger; \
+         lower the tolerance, or move fixed values to the right side in place of a penalty";
+    insist(error.le(tolerance * length), failure);
 }
 
 /// `x` divided by its size, and that size. A decaying adjoint is soon too small to square.
