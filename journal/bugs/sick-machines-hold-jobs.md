@@ -28,3 +28,6 @@ in silence is left only when its read fails, which takes up to 30 s.
 
 **What failed.** The tester of jobs found that all three tries could go to one faulty machine while the sound one restarted. A machine's further errors now
 do not count while another member is untried, for 60 attempts. The scene `one opinion` has it.
+
+That tester also found that a job which fits no machine waited for a sick one, and was never refused. While one is sick, every submission is now planned as it is
+taken in, as while one is down. The scene `sick refusal` has it.

@@ -237,8 +237,14 @@ impl Controller {
                 match self.with_job(id, |_, _| ()).await {
                     Ok(()) | Err(Error::Lost(_)) => {
                         let ledger = self.ledger.borrow();
-                        let disk_bytes = self.soft_state.lock().unwrap().roomiest_disk(&ledger);
-                        wire::encode(&ledger.prospect(id, self.node.has_shared_disk(), disk_bytes))
+                        let soft_state = self.soft_state.lock().unwrap();
+                        let disk_bytes = soft_state.roomiest_disk(&ledger);
+                        let mut prospect =
+                            ledger.prospect(id, self.node.has_shared_disk(), disk_bytes);
+                        prospect
+                            .iter_mut()
+                            .for_each(|it| it.may_wait |= soft_state.has_sick(&ledger));
+                        wire::encode(&prospect)
                     }
                     Err(error) => return Err(error),
                 }

@@ -102,6 +102,10 @@ impl SoftState {
         heard.map(|status| status.scratch.free_bytes).max().unwrap_or(0)
     }
 
+    pub fn has_sick(&self, ledger: &Ledger) -> bool {
+        ledger.up().any(|member| self.is_sick(member.boot))
+    }
+
     /// Whether its node answers, but its disk does not work.
     fn is_sick(&self, boot: Boot) -> bool {
         self.store_status.get(&boot).is_some_and(|status| status.scratch.is_failing)
@@ -234,7 +238,7 @@ impl SoftState {
         let offers = self.offers(ledger);
         self.settled_for.take_if(|up| *up != offers.len());
         let are_all_full = self.disks.are_all_full(&offers);
-        let has_sick = ledger.up().any(|member| self.is_sick(member.boot));
+        let has_sick = self.has_sick(ledger);
         let (mut ready, mut impatient) = (Vec::new(), BTreeSet::new());
         for &(id, job) in queue {
             let waited = self.detector.now

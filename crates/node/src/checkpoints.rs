@@ -64,7 +64,7 @@ pub struct Captured {
     reached: Vec<Option<Reached>>,
 }
 
-/// The fixed parts of the epoch's last committed checkpoint, which the next may share.
+/// The fixed parts of the epoch's last checkpoint that the job can go on from, which the next may share.
 struct Fixed {
     stage: usize,
     group: Group,
@@ -217,7 +217,10 @@ impl Lead {
             self.node.store.put_here(capture.moving, stored::encode(&manifest), copies).await?;
         self.report(Report::Checkpoint(Checkpoint { manifest: blob, fixed, reached }, spent)).await;
         self.has_checkpoint.store(true, Relaxed);
-        *stored = Some(Fixed { stage: reached.stage, group: fixed, pieces: manifest.fixed });
+        // The ledger may drop any other at once, and its groups are then dead for good.
+        if !reached.boundary.is_repeat() {
+            *stored = Some(Fixed { stage: reached.stage, group: fixed, pieces: manifest.fixed });
+        }
         Ok(())
     }
 }

@@ -8,15 +8,18 @@ use crate::storage::until;
 use crate::users::{CRAMPED_BYTES, IS_CRAMPED, Plan, STEPS, User, Work, work};
 use crate::worker::Ailment;
 use crate::world::{address, machine_at, now};
-use ebbtide_protocol::{Change, JobId, Stage, Status};
-use ebbtide_runtime::Progress;
+use ebbtide_node::Node;
+use ebbtide_protocol::{Change, Error, JobId, Spec, Stage, Status};
+use ebbtide_runtime::Error::Refused;
+use ebbtide_runtime::{Options, Progress};
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 /// Too costly for many seeds.
 pub const SHEDDING: &str = "shedding";
 
-pub const SCENES: [(&str, fn()); 12] = [
+pub const SCENES: [(&str, fn()); 14] = [
     ("dead disk", || a_sick_machine_is_left(Ailment::DeadDisk)),
     ("hung disk", || a_sick_machine_is_left(Ailment::HungDisk)),
     ("dying workers", || a_sick_machine_is_left(Ailment::WorkersDie)),
@@ -28,6 +31,8 @@ pub const SCENES: [(&str, fn()); 12] = [
     ("cramped disk", a_disk_with_no_room_for_snapshots_refuses_and_fails_nothing),
     ("long step", a_step_that_does_not_end_makes_way),
     ("steady faults", a_reversal_gains_ground_though_its_older_checkpoints_are_gone),
+    ("shed repeats", shedding_the_checkpoints_among_repeats_spoils_no_later_one),
+    ("sick refusal", a_job_that_fits_no_machine_is_refused_while_one_is_sick),
     (SHEDDING, a_large_cluster_sheds_checkpoints_when_no_disk_has_room),
 ];
 
@@ -172,10 +177,7 @@ fn a_reversal_gains_ground_though_its_older_checkpoints_are_gone() {
     storm.pass(Duration::from_secs(10));
     let job = submit(&mut storm, &user, work(Plan::Wait, 30 * STEPS));
     until(&mut storm, &user, job.0, |status| steps(status.checkpoint) > 30 * STEPS);
-    user.disks.iter().for_each(|disk| disk.state().has_reserve = true);
-    (0..3).for_each(|machine| storm.hold(Fault::FullDisk(machine)));
-    storm.pass(Duration::from_secs(6));
-    storm.relent();
+    fill_disks_for_a_moment(&mut storm, &user);
     let end = now() + Duration::from_secs(900);
     while !until(&mut storm, &user, job.0, |_| true).stage.is_final() {
         assert!(now() < end, "P4: the job does not end");
@@ -183,6 +185,46 @@ fn a_reversal_gains_ground_though_its_older_checkpoints_are_gone() {
         storm.pass(Duration::from_secs(8));
     }
     assert_is_saved(&mut storm, &user, job);
+}
+
+fn fill_disks_for_a_moment(storm: &mut Storm, user: &User) {
+    user.disks.iter().for_each(|disk| disk.state().has_reserve = true);
+    (0..user.disks.len()).for_each(|machine| storm.hold(Fault::FullDisk(machine)));
+    storm.pass(Duration::from_secs(6));
+    storm.relent();
+}
+
+fn shedding_the_checkpoints_among_repeats_spoils_no_later_one() {
+    let (mut storm, user) = Storm::new(3, 3, None);
+    storm.pass(Duration::from_secs(10));
+    let (job, _) = submit(&mut storm, &user, work(Plan::Wait, 30 * STEPS));
+    until(&mut storm, &user, job, |status| steps(status.checkpoint) > 30 * STEPS);
+    fill_disks_for_a_moment(&mut storm, &user);
+    // The next epoch's first checkpoints are then among repeats.
+    storm.begin(Fault::KillWorker);
+    storm.pass(Duration::from_secs(8));
+    fill_disks_for_a_moment(&mut storm, &user);
+    let before = until(&mut storm, &user, job, |status| has_gained(status, 0));
+    storm.begin(Fault::KillWorker);
+    let after = until(&mut storm, &user, job, move |status| has_gained(status, before.recoveries));
+    assert_eq!(after.recoveries, before.recoveries + 1);
+    assert!(steps(after.resumed_from) >= steps(before.checkpoint));
+}
+
+fn a_job_that_fits_no_machine_is_refused_while_one_is_sick() {
+    let (mut storm, mut user) = Storm::new(3, 3, None);
+    user.machines.truncate(1);
+    user.network.shared().workers.ailments.insert(2, Ailment::DeadDisk);
+    storm.pass(Duration::from_secs(15));
+    let fitting = work(Plan::Wait, STEPS);
+    let options = Options { rank_bytes: Some(1), ..fitting.spec.options.clone() };
+    let unfit = Spec { options, fresh: Some(chance::any()), ..fitting.spec.clone() };
+    let job = submit(&mut storm, &user, fitting);
+    assert_is_saved(&mut storm, &user, job);
+    // Its lead could not tell it from a job that waits for the sick machine's memory.
+    let offer = async move |node: Arc<Node>| node.submit("user", unfit, true).await;
+    let answer = storm.complete("an answer", async move { user.ask(offer).await });
+    assert!(matches!(answer, Err(Error::Job(Refused(_)))), "{answer:?}");
 }
 
 /// It has more machines than the ledger remembers setbacks, so a job cannot try them all.
