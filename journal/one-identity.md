@@ -49,6 +49,8 @@ disk can use a term and an index a second time, and a node that is away until th
 A log's head holds its node's address. An empty log at another address takes a new id at once. One with entries is left alone, and its
 node runs without it until a leader has taken it in, so that renumbering every controller by mistake destroys nothing.
 
+A lone controller takes its log to a new address, but as a ledger with a new id, since it may be [a copy](bugs/copy-removes-the-originals.md).
+
 ## A shared folder
 
 See `cluster/src/tenure.rs`. Testing the file system's locks at the start would need a second machine, and refusing Lustre's

@@ -97,6 +97,34 @@ def test_a_lone_controller_is_replaced_by_a_machine_at_another_address(node):
     assert leader("cluster.json", 2) == new
 
 
+def test_a_copy_of_a_lone_controller_leaves_the_real_cluster_alone(node):
+    addresses, admin = [free_address(), free_address()], {"cluster": "cluster.json"}
+    assert ebbtide("init", "cluster.json", controllers=addresses[0]).returncode == 0
+    nodes = [node(f"node{i}", address, **admin) for i, address in enumerate(addresses)]
+    await_up("cluster.json", 2)
+    job = save(0, "cluster.json")
+    eventually(Path("node0/store/memento").exists, "the controller to note its cluster")
+    kill(*nodes)
+    shutil.copytree("node0", "copy")
+    shutil.copy("cluster.json", real := "real.json")
+    nodes = [node(f"node{i}", address, cluster=real) for i, address in enumerate(addresses)]
+    await_up(real, 2)
+
+    name_controllers([moved := free_address()])
+    node("copy", moved, **admin)
+    await_event("copy", "another_cluster_answers")
+    assert leader("cluster.json", 1) == moved
+    ask("remove", job, **admin)
+    assert leader(real, 2) == addresses[0]
+    ask("result", job, out="again.npz", cluster=real)
+
+    # A node whose file names the new address goes along.
+    kill(*nodes)
+    node("node1", addresses[1], **admin)
+    assert leader("cluster.json", 2) == moved
+    save(1, "cluster.json")
+
+
 def test_a_cluster_that_is_wiped_whole_is_founded_again(node):
     addresses = [free_address() for _ in range(4)]
     assert ebbtide("init", "cluster.json", controllers=",".join(addresses[:3])).returncode == 0

@@ -214,6 +214,13 @@ impl Log {
         self.change_head(|head| head.address = Some(address.into()), |_| Ok(()))
     }
 
+    /// Makes its entries those of another ledger, which no node of the old one takes for its own.
+    pub fn fork(&self, ledger: LedgerId, address: &str) -> io::Result<()> {
+        let fork =
+            |head: &mut Head| (head.ledger, head.address) = (Some(ledger), Some(address.into()));
+        self.change_head(fork, |_| Ok(()))
+    }
+
     /// Empties the log, for a node that is to be a new one. No controller may be running on it.
     pub fn renew(&self, id: NodeId, address: &str) -> io::Result<()> {
         let renew = |head: &mut Head| {

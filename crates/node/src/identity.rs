@@ -86,6 +86,8 @@ impl Identity {
 pub fn settle(log: &Log, address: &str, new_id: NodeId, may_move: bool) -> io::Result<bool> {
     match log.address() {
         Some(old) if old == address => {}
+        // It may be a copy whose original still runs. Only nodes whose files name it will follow.
+        Some(_) if may_move && log.last().is_some() => log.fork(new_id.max(1), address)?,
         _ if may_move => {}
         _ if log.last().is_none() => log.renew(new_id, address)?,
         Some(old) => {
