@@ -7,14 +7,17 @@ It ran in 11 MB at 282d52d, and was now refused for needing 26.85 GiB. No releas
 
 **Cause.** The [count of late messages](late-messages-not-foreseen.md) priced each as the longest of its stream.
 
-**Fix.** `planning/backlog/lateness.rs` counts in layers. For each length, it sets the messages that are at least
-so long against the waits that have room for them, and charges only the bytes above the next shorter length.
+**Fix.** `planning/backlog/lateness.rs` follows the queue in order, each message with its own length, where one
+rank sends and all tags are named. Elsewhere it counts in layers. For each length, it sets the messages that are
+at least so long against the waits that have room for them, and charges the bytes above the next shorter length.
 
-**Rejected.** Pricing by the shortest message would hide a delay line of fields behind one number. Following
-the queue in order would be wrong where a wait names no source or no tag.
+**What failed.** Layers alone missed a delay line of fields that is first filled with short messages, since each
+wait had room for a field. That job was accepted and then stopped. Pricing by the shortest message has the same
+fault, and was not tried.
 
-**Test.** `late_numbers_are_not_priced_as_the_fields_that_share_their_tag` in `runtime/tests/runtime/backlog.rs`,
-and its converse, which guards against pricing by the shortest.
+**Test.** In `runtime/tests/runtime/backlog.rs`: `late_numbers_are_not_priced_as_the_fields_that_share_their_tag`,
+its converse, and `a_line_of_fields_that_is_filled_with_short_messages_is_planned_for`.
 
-**Cost.** A wait with room for a field is taken to receive one, so late fields are counted too low where such
-waits take short messages of the same stream. They then use what the schedule leaves of the budget.
+**Cost.** The planner holds 16 bytes for each change of length among the waiting messages. In a stream with no
+order, a wait with room for a field is taken to receive one, so late fields can be counted too low. They then use
+what the schedule leaves of the budget. A test that is expected to fail shows that this can stop a job.

@@ -56,7 +56,8 @@ pub fn backlogs(program: &ClassedProgram, sizes: &Sizes) -> Vec<Backlog> {
     let lateness = lateness::foresee(program, |class, end| ranks[class].end_bytes(end));
     for (member, lateness) in program.ranks.iter().zip(lateness) {
         for (way, piles) in foreseen[member.class as usize].iter_mut().enumerate() {
-            merge(piles, &lateness.iter().map(|(&at, both)| (at, both[way])).collect(), f64::max);
+            let pile = |both: &[f64; 2]| Pile { bytes: both[way], ..Pile::default() };
+            merge(piles, &lateness.iter().map(|(&at, both)| (at, pile(both))).collect(), f64::max);
         }
     }
 

@@ -159,8 +159,9 @@ fn messages_that_never_pile_up_are_not_planned_for() {
 
 #[test]
 fn late_numbers_are_not_priced_as_the_fields_that_share_their_tag() {
-    for fields in [1, STEPS] {
-        let with_tag = |tag: i64| {
+    // Waiting for any tag makes another program, which may differ by far less than a field.
+    for (fields, last_tag, slack) in [(1, 0, 0), (STEPS, 0, 0), (STEPS, ANY, 1024)] {
+        let with_tags = |tag: i64, last_tag: i64| {
             case(|comm, x| {
                 let other = 1 - comm.rank();
                 let x = time_loop(fields, x, |x, _| {
@@ -171,11 +172,12 @@ fn late_numbers_are_not_priced_as_the_fields_that_share_their_tag() {
                     comm.send(x, other, 0);
                     x.sin()
                 });
-                for_loop(STEPS, x, |x, _| mix(x, comm.irecv(&x.ty(), other, 0)))
+                for_loop(STEPS, x, |x, _| mix(x, comm.irecv(&x.ty(), other, last_tag)))
             })
         };
-        let (shared, budget) = (with_tag(0), with_tag(1).with_snapshots(1).plan.rank_bytes);
-        shared.run(&shared.prepare(Some(budget)).unwrap(), &Local::default()).unwrap();
+        let (shared, budget) =
+            (with_tags(0, last_tag), with_tags(1, 0).with_snapshots(1).plan.rank_bytes);
+        shared.run(&shared.prepare(Some(budget + slack)).unwrap(), &Local::default()).unwrap();
     }
 }
 
@@ -191,6 +193,28 @@ fn late_fields_are_not_priced_as_the_numbers_that_share_their_tag() {
             mix(x, post(comm, n.ge(LATE)))
         })
     }));
+}
+
+fn filled_with_short_messages(tag: i64) -> Case {
+    case(|comm, x| {
+        (0..LATE).for_each(|_| comm.send(zeros(&[1]), 1 - comm.rank(), 0));
+        time_loop(STEPS, x, |x, n| {
+            send(comm, x, n.lt(STEPS - LATE as u64));
+            mix(x, comm.irecv(&zeros(&[LEN]).ty(), 1 - comm.rank(), tag))
+        })
+    })
+}
+
+#[test]
+fn a_line_of_fields_that_is_filled_with_short_messages_is_planned_for() {
+    assert_planned(filled_with_short_messages(0));
+}
+
+/// A known bug: the plan takes each such wait to receive the longest message that it has room for.
+#[test]
+#[should_panic(expected = "bytes of messages from one step to the next")]
+fn such_a_line_is_planned_for_if_its_waits_name_no_tag() {
+    assert_planned(filled_with_short_messages(ANY));
 }
 
 /// A known bug: the plan gives snapshots the room that the messages turn out to need.

@@ -3,15 +3,15 @@
 //! The sends and waits that can meet form a *stream*, and are counted step by step. A send counts
 //! if it must happen, and a wait if it may, so no job is refused for messages that never pile up.
 //!
-//! Messages of several lengths are counted in layers: for each length, those that are at least so
-//! long, against the waits that have room for them.
+//! Messages of several lengths are followed in their order, if they have one. If not, they are
+//! counted in layers: those of at least each length, against the waits that have room for them.
 
-use super::Pile;
 use crate::planning::occasions::{Conditions, Guard, TRIED_STEPS, Transfer};
 use ebbtide_ir::{ANY, ClassedProgram, Context, NOBODY, Op};
 use rayon::prelude::*;
 use rustc_hash::FxHashMap;
-use std::collections::{BTreeMap, BTreeSet};
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 /// A send or a wait of one rank.
 struct End<'a> {
@@ -23,21 +23,28 @@ struct End<'a> {
     bytes: u64,
 }
 
-/// By phase, how many messages a stream gains in each step in which some conditions hold.
-type Gains<'a> = BTreeMap<(usize, [u64; 2]), BTreeMap<&'a Conditions, i64>>;
+impl End<'_> {
+    fn is_send(&self) -> bool {
+        matches!(self.transfer.inst.op, Op::Send(_))
+    }
+}
 
-/// The messages of a stream that are longer than `floor`, and their bytes from there to `ceiling`.
+/// By phase, how many messages of a weight are gained in each step in which some conditions hold.
+/// The heaviest count as a step's first, which leaves the least waiting.
+type Gains<'a> = BTreeMap<(usize, [u64; 2]), BTreeMap<(Reverse<u64>, &'a Conditions), i64>>;
+
+/// A stream, or one of its layers.
 struct Layer<'a> {
     destination: usize,
     context: Context,
     sources: BTreeSet<usize>,
-    floor: u64,
-    ceiling: u64,
+    /// The bytes that a weight of 1 stands for.
+    unit: u64,
     gains: Gains<'a>,
 }
 
-/// What one rank holds in one context: messages, and in reverse the cotangents of those it sent.
-pub(super) type Lateness = FxHashMap<Context, [Pile; 2]>;
+/// The bytes that a rank holds in a context: messages, and in reverse the cotangents of those it sent.
+pub(super) type Lateness = FxHashMap<Context, [f64; 2]>;
 
 /// By rank. `message_bytes` is given the rank's class and a send or a wait.
 pub(super) fn foresee(
@@ -74,13 +81,11 @@ pub(super) fn foresee(
     let peaks: BTreeMap<_, _> = distinct.into_par_iter().map(|g| (g, peak(g, tried))).collect();
 
     let mut ranks = vec![Lateness::default(); program.ranks.len()];
-    for Layer { destination, context, sources, floor, ceiling, gains } in &layers {
-        let count = peaks[gains] as f64;
+    for Layer { destination, context, sources, unit, gains } in &layers {
+        let bytes = peaks[gains] * *unit as f64;
         let holders = sources.iter().map(|source| (source, 1)).chain([(destination, 0)]);
-        for (&rank, way) in holders.filter(|_| count > 0.0) {
-            let pile = &mut ranks[rank].entry(*context).or_default()[way];
-            pile.count += if *floor == 0 { count } else { 0.0 };
-            pile.bytes += count * (ceiling - floor) as f64;
+        for (&rank, way) in holders.filter(|_| bytes > 0.0) {
+            ranks[rank].entry(*context).or_default()[way] += bytes;
         }
     }
     ranks
@@ -96,60 +101,100 @@ fn layers(((destination, context), ends): ((usize, Context), Vec<End>)) -> Vec<L
         let key = (end.source.filter(|_| has_sources), end.tag.filter(|_| has_tags));
         streams.entry(key).or_default().push(end);
     }
+    let grows = |gains: &Gains| gains.values().flat_map(BTreeMap::values).any(|&gain| gain > 0);
     let mut layers = Vec::new();
     for ends in streams.values() {
+        let lengths = BTreeSet::from_iter(ends.iter().map(|end| end.bytes));
+        let (sources, counts) = tally(ends.iter(), |_| 1);
+        if has_tags && sources.len() == 1 && lengths.len() > 1 && grows(&counts) {
+            let room = ends.iter().filter(|end| !end.is_send()).map(|end| end.bytes).max();
+            let weight = |end: &End| room.filter(|_| end.is_send()).unwrap_or(0).min(end.bytes);
+            let (sources, gains) = tally(ends.iter(), weight);
+            layers.push(Layer { destination, context, sources, unit: 1, gains });
+            continue;
+        }
         let mut floor = 0;
-        for ceiling in BTreeSet::from_iter(ends.iter().map(|end| end.bytes)) {
-            let (sources, gains) = tally(ends.iter().filter(|end| end.bytes >= ceiling));
-            if gains.values().flat_map(BTreeMap::values).any(|&gain| gain > 0) {
-                layers.push(Layer { destination, context, sources, floor, ceiling, gains });
+        for length in lengths {
+            let (sources, gains) = tally(ends.iter().filter(|end| end.bytes >= length), |_| 1);
+            if grows(&gains) {
+                layers.push(Layer { destination, context, sources, unit: length - floor, gains });
             }
-            floor = ceiling;
+            floor = length;
         }
     }
     layers
 }
 
-/// The ranks that are sure to send, and what the ends gain together.
-fn tally<'a: 'b, 'b>(ends: impl Iterator<Item = &'b End<'a>>) -> (BTreeSet<usize>, Gains<'a>) {
+/// The ranks that are sure to send, and what the ends gain together. Those of one weight cancel.
+fn tally<'a: 'b, 'b>(
+    ends: impl Iterator<Item = &'b End<'a>>,
+    weight: impl Fn(&End) -> u64,
+) -> (BTreeSet<usize>, Gains<'a>) {
     let (mut sources, mut gains) = (BTreeSet::new(), Gains::new());
-    for &End { transfer: Transfer { phase, inst, guard, .. }, source, .. } in ends {
+    for end @ &End { transfer: Transfer { phase, guard, .. }, source, .. } in ends {
         let [least, most] = guard.turns.map(|turns| turns.min(u32::MAX.into()) as i64);
-        let gain = if let Op::Send(_) = inst.op { least } else { -most };
+        let gain = if end.is_send() { least } else { -most };
         sources.extend(source.filter(|_| gain > 0));
         let gains = gains.entry((*phase, [guard.steps, guard.stride.into()])).or_default();
-        *gains.entry(&guard.conditions).or_default() += gain;
+        *gains.entry((Reverse(weight(end)), &guard.conditions)).or_default() += gain;
     }
     gains.values_mut().for_each(|gains| gains.retain(|_, gain| *gain != 0));
     (sources, gains)
 }
 
-/// The most messages that wait at once, as far as the first `tried` steps of each loop show.
-fn peak(stream: &Gains, tried: u64) -> i64 {
-    let (mut waiting, mut peak) = (0i64, 0);
+/// The most weight that waits at once, as far as the first `tried` steps of each loop show.
+fn peak(stream: &Gains, tried: u64) -> f64 {
+    let mut queue = Queue::default();
     for (&(_, [steps, stride]), gains) in stream {
-        let mut gain = |gain: i64| {
-            waiting = waiting.saturating_add(gain).max(0);
-            peak = peak.max(waiting);
-        };
-        if gains.keys().all(|conditions| conditions.is_empty()) {
-            gain(gains.values().sum::<i64>().saturating_mul(steps as i64));
+        let is_steady = gains.keys().all(|(_, conditions)| conditions.is_empty());
+        if is_steady && gains.values().filter(|&&gain| gain > 0).count() <= 1 {
+            let times = |gain: i64| gain.saturating_mul(steps as i64);
+            queue.step(gains.iter().map(|((weight, _), &gain)| (weight.0, times(gain))));
             continue;
         }
         for mut batch in Guard::batches(steps.min(tried), stride) {
-            let mut sums = vec![0; batch.len()];
-            for (conditions, &gain) in gains {
-                let each = sums.iter_mut().zip(batch.holds(conditions));
-                each.for_each(|(sum, holds)| {
-                    *sum += gain * i64::from(holds[usize::from(gain < 0)])
-                });
+            let holds = Vec::from_iter(gains.keys().map(|(_, conditions)| batch.holds(conditions)));
+            for step in 0..batch.len() {
+                let each = gains.iter().zip(&holds);
+                let due = each.filter(|&((_, &gain), holds)| holds[step][usize::from(gain < 0)]);
+                queue.step(due.map(|(((weight, _), &gain), _)| (weight.0, gain)));
             }
-            sums.into_iter().for_each(&mut gain);
         }
         if steps > tried {
-            waiting = 0;
+            queue = Queue { peak: queue.peak, ..Queue::default() };
         }
     }
     // A message that is never received is a mistake, which the run names and no budget cures.
-    if waiting > 0 { 0 } else { peak }
+    if queue.runs.is_empty() { queue.peak } else { 0.0 }
+}
+
+#[derive(Default)]
+struct Queue {
+    /// Weights, each with how many messages in a row have it, oldest first.
+    runs: VecDeque<(u64, i64)>,
+    weight: f64,
+    peak: f64,
+}
+
+impl Queue {
+    fn step(&mut self, gains: impl Iterator<Item = (u64, i64)>) {
+        let mut waits = 0i64;
+        for (weight, gain) in gains {
+            match self.runs.back_mut() {
+                _ if gain <= 0 => waits = waits.saturating_sub(gain),
+                Some((last, count)) if *last == weight => *count = count.saturating_add(gain),
+                _ => self.runs.push_back((weight, gain)),
+            }
+            self.weight += weight as f64 * gain.max(0) as f64;
+        }
+        while waits > 0
+            && let Some((weight, count)) = self.runs.front_mut()
+        {
+            let taken = waits.min(*count);
+            (waits, *count) = (waits - taken, *count - taken);
+            self.weight -= *weight as f64 * taken as f64;
+            self.runs.pop_front_if(|(_, count)| *count == 0);
+        }
+        self.peak = self.peak.max(self.weight);
+    }
 }
