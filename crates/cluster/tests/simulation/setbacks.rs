@@ -19,6 +19,10 @@ use std::time::Duration;
 /// Too costly for many seeds.
 pub const SHEDDING: &str = "shedding";
 
+/// A bug that is still open.
+pub const SLOW_TO_LEAVE: (&str, fn()) =
+    ("no store soon", a_cut_from_the_store_is_noticed_as_soon_as_any);
+
 pub const SCENES: [(&str, fn()); 14] = [
     ("dead disk", || a_sick_machine_is_left(Ailment::DeadDisk)),
     ("hung disk", || a_sick_machine_is_left(Ailment::HungDisk)),
@@ -99,8 +103,22 @@ fn one_machines_errors_fail_no_job_while_another_is_away() {
     assert_is_saved(&mut storm, &user, job);
 }
 
-/// There are enough jobs for every machine, and enough machines that most inputs are on no controller.
 fn a_machine_that_cannot_reach_the_store_is_left() {
+    let (mut storm, user, jobs) = jobs_on_lonely_machines();
+    jobs.into_iter().for_each(|job| assert_is_saved(&mut storm, &user, job));
+}
+
+fn a_cut_from_the_store_is_noticed_as_soon_as_any() {
+    let (mut storm, user, jobs) = jobs_on_lonely_machines();
+    storm.pass(Duration::from_secs(12));
+    for (job, _) in jobs {
+        let status = until(&mut storm, &user, job, |_| true);
+        assert!(status.stage != Stage::Starting || status.recoveries > 0, "a job is still cut off");
+    }
+}
+
+/// There are enough jobs for every machine, and enough machines that most inputs are on no controller.
+fn jobs_on_lonely_machines() -> (Storm, User, Vec<(JobId, String)>) {
     const MACHINES: usize = 20;
     let (mut storm, mut user) = Storm::new(MACHINES, 3, None);
     user.machines.truncate(3);
@@ -113,7 +131,7 @@ fn a_machine_that_cannot_reach_the_store_is_left() {
         work.spec.layout.machines = Some(1);
         submit(&mut storm, &user, work)
     }));
-    jobs.into_iter().for_each(|job| assert_is_saved(&mut storm, &user, job));
+    (storm, user, jobs)
 }
 
 fn a_disk_with_no_room_for_snapshots_refuses_and_fails_nothing() {
