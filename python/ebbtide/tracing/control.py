@@ -193,9 +193,10 @@ def add_misfit(x: Any, *, own: bool = False) -> None:
     With `own`, `x` counts as it is, though other ranks hold the same numbers or it changes with
     their count. The job is then not compared with one rank.
     """
-    # `own` allows a term that has no counterpart on one rank, such as an ensemble member's. It is
-    # off because nothing then shows the answer to be right. Turn it on only for such a term. What
-    # it saves is the comparison: see journal/proved-or-compared.md.
+    # `own` gains a term that has no counterpart on one rank, and saves the comparison, with which
+    # the examples took 1.0 to 2.3 times as long; its own gain was not measured. Off, since nothing
+    # then shows the answer to be right. Turn it on only for such a term, as an ensemble member's.
+    # See journal/proved-or-compared.md.
     _native.add_misfit(x, own)
 
 
