@@ -54,7 +54,7 @@ constant, and the program of 512 ranks on 1024 x 1024 x 16 grew from 1.9 to 3.0 
 
 - **Another count is not the serial run.** At first a job with an array of over a million elements was "compared" with about half its ranks. A tester
   got wrong gradients through: a lost halo that blocks a plume at every cut, and a wrong branch for `comm.size > 1`. The limits are now 16 times as many
-  elements and 4 times as many operations, and above them the result says that it was not compared with one rank. More jobs are therefore refused under a tight budget.
+  elements and 4 times as many operations, and above them the result says that it was not compared with one rank.
 - **Rounding has no absolute size.** Fixed allowances let a tracer in picomolar units pass as undecided, and failed a twin experiment in kelvin.
   The allowance now comes from the gradient times the size of its input, which is how far a rounding of the inputs moves the misfit.
 - **A check in the reference failed right models** that have room for only so many particles on a rank. It is now noted, and the run goes on.
@@ -63,9 +63,10 @@ constant, and the program of 512 ranks on 1024 x 1024 x 16 grew from 1.9 to 3.0 
 
 ## What is open
 
-Each of these fails or refuses a right model, and none gives a wrong answer.
+Each of these fails or refuses a right model, or leaves it unchecked. None gives a wrong answer as proved or compared.
 
-- The reference is chosen while tracing, when the budget is not known. A program could carry two references, and the planner choose.
+- The reference is chosen while tracing, so a job whose `memory` is too small for it is [not compared at all](bugs/budget-refuses-right-models.md).
+  A job is still refused if it is the machines that lack the room for the reference.
 - A part of a model can pass for the whole: a server that reads all the inputs, a whole field cut by a partition, two components on one grid.
 - A total that is shared only by `if comm.size > 1: allreduce`, or by `allgather`, is not known to be shared, and counts on every rank.
 - A solver with inexact sums and a loose tolerance can differ by more than 1e-8.

@@ -11,6 +11,8 @@ from cases import coastal
 from harness import ask, ebbtide
 from manual import DOCS, blocks, shell
 
+import ebbtide as eb
+
 MANUAL = (DOCS / "http.md").read_text()
 TRACE, EXAMPLE = blocks(MANUAL, "sh")
 API = next(line for line in EXAMPLE.splitlines() if line.startswith("api()"))
@@ -206,6 +208,33 @@ def test_a_posted_job_fails_if_a_shaping_input_has_changed(ada):
     assert client.gradient(program, 2, inputs)
     with pytest.raises(RuntimeError, match="`mask` shaped this program"):
         client.gradient(program, 2, inputs | {"mask": np.ones_like(inputs["mask"])})
+
+
+@pytest.mark.parametrize("path", ["jobs", "jobs?follow=true"])
+def test_a_job_with_no_room_to_compare_is_one_job_however_it_is_sent(ada, path):
+    def model(comm, inputs):
+        x = inputs["x"][comm.rank << 16 : (comm.rank + 8 // comm.size) << 16]
+        eb.add_misfit(eb.time_loop(lambda x, n: np.sin(inputs["k"] * x), x, 4))
+
+    inputs = {"x": np.ones(8 << 16), "k": 0.5}
+    files = (ada.folder / "wide.program", ada.folder / "wide.npz")
+    eb.trace(model, inputs, ranks=8).save(files[0])
+    np.savez(files[1], **inputs)
+    session = runpy.run_path(str(DOCS.parent / "bench/https.py"))["Session"](ada.file)
+    post, tight = session.post, {"rank_bytes": 8 << 20, "goal": {"Gradient": {"wrt": ["k"]}}}
+
+    def post_tight(to, value):
+        if to != "jobs":
+            return post(to, value)
+        return post(path, value | {"options": value["options"] | tight, "fresh": None})
+
+    session.post = post_tight
+    job = session.gradient(files[0].read_bytes(), 8, inputs)
+    fields = {"program": "@wide.program", "inputs": "@wide.npz", "wrt": "k", "memory": "8MiB"}
+    assert ada.get("/v1/submit", *form(**fields))["job"] == job
+    assert ask("submit", *files, wrt="k", memory="8MiB", cluster=ada.file)["job"] == job
+    fetched = ebbtide("result", job, out=ada.folder / "wide-result.npz", cluster=ada.file)
+    assert "warning: this result is not compared, since `memory`" in fetched.stderr
 
 
 def refused_by_the_scheduler(ada):

@@ -85,6 +85,20 @@ def test_a_possible_job_queues_and_a_saved_one_needs_no_budget(busy):
     assert saved.stats.reused
 
 
+@pytest.mark.xfail(strict=True, raises=eb.Refused, reason="only `memory` leaves a comparison out")
+def test_machines_with_no_room_to_compare_run_the_job(node):
+    def model(comm, inputs):
+        x = eb.ones((12 << 20) // comm.size)
+        eb.add_misfit(eb.time_loop(lambda x, n: np.sin(inputs["k"] * x), x, 2))
+
+    for name in "abcd":
+        node("desks", "127.0.0.1:0", memory="512MiB")
+    await_up("desks", 4)
+    eb.gradient(
+        model, {"k": 0.5}, ranks=4, wrt="k", cluster="desks", interpret=True, progress=False
+    )
+
+
 def test_a_job_that_could_not_be_planned_once_is_refused_the_next_time(node):
     process = node("desk", "127.0.0.1:0", memory="1GiB")
     await_up("desk", 1)

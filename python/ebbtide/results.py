@@ -20,6 +20,13 @@ if TYPE_CHECKING:
     import xarray
 
 
+def warn_if_unchecked(what: str, rank_check: str) -> None:
+    """Warns of a comparison that tracing promised, and that the job could not make."""
+    reasons = ("not compared, since a check failed", "not compared, since `memory`", "undecided")
+    if rank_check.startswith(reasons):
+        warnings.warn(f"{what} is {rank_check}", stacklevel=5)
+
+
 class Result(Summarised):
     """A saved result. Printing it gives a summary."""
 
@@ -36,8 +43,7 @@ class Result(Summarised):
         self.provenance: dict[str, Any] = json.loads(outcome.provenance(inputs.path))
         #: Whether it is proved to be the answer of one rank, or was compared, or neither.
         self.rank_check: str = self.provenance["rank_check"]
-        if self.rank_check.startswith(("not compared, since a check failed", "undecided")):
-            warnings.warn(f"this result is {self.rank_check}", stacklevel=4)
+        warn_if_unchecked("this result", self.rank_check)
 
     def __repr__(self) -> str:
         return str(self._outcome)

@@ -60,7 +60,7 @@ pub fn inspect_pass(problem: &Problem, options: &Options, rank: u32, pass: &str)
     })?;
     let goal = options.gradient_goal();
     problem.check(&goal)?;
-    let wrt = prepare(&problem.program, &options.planning(goal))?.plan.wrt;
+    let wrt = prepare(&problem.program.uncompared(), &options.planning(goal))?.plan.wrt;
     let listings = listings(&problem.program, &wrt, Rank(rank))
         .map_err(|error| Error::Input(error.to_string()))?;
     Ok(listings.into_iter().filter(|listing| listing.0 == pass).map(|listing| listing.1).collect())

@@ -7,10 +7,10 @@ use super::worker_process::WorkerProcess;
 use ebbtide_controller::LeaderRequest;
 use ebbtide_controller::ledger::Prospect;
 use ebbtide_protocol::timeouts::SCREENING_PATIENCE;
-use ebbtide_protocol::{Error, Result, Spec, wire};
+use ebbtide_protocol::{Error, Result, Spec, Upload, wire};
 use ebbtide_runtime::Error::Refused;
 use ebbtide_runtime::Options;
-use ebbtide_store::{Blob, Hash};
+use ebbtide_store::{Blob, Hash, blocking};
 use ebbtide_worker::{Event, Order, Room};
 use futures::future::OptionFuture;
 use std::collections::VecDeque;
@@ -35,6 +35,29 @@ impl Default for Screening {
 }
 
 impl Node {
+    /// Leaves out a comparison that the job's budget has no room for. Our own clients, which are
+    /// those that send a forecast, have done so already. In any doubt the job stays as it is.
+    pub(super) async fn fitted(&self, user: &str, spec: Spec) -> Result<Spec> {
+        if spec.options.rank_bytes.is_none() || spec.forecast.is_some() {
+            return Ok(spec);
+        }
+        let blobs = self.uploads_of(user, &spec).await?;
+        let answer = async {
+            let _turn = self.screening.turns.acquire().await;
+            let program = self.store.get(blobs[blobs.len() - 1]).await.ok()?;
+            let order = Order::Fit(program, spec.options.clone());
+            WorkerProcess::start(&*self.host, order).ok()?.answer().await.ok()
+        };
+        let Ok(Some(Event::Fitted(Some(bytes)))) = timeout(SCREENING_PATIENCE, answer).await else {
+            return Ok(spec);
+        };
+        let program = blocking(|| Upload::of(&bytes));
+        if !self.reserve(user, vec![program]).await?.is_empty() {
+            self.upload(user, program.hash, bytes).await?;
+        }
+        Ok(Spec { program, ..spec })
+    }
+
     /// Refuses a job that the whole cluster would. In any doubt the job passes, and its lead decides.
     /// Gives the least size of its result, or 0 if that is left to the lead too.
     pub(super) async fn screen(

@@ -25,6 +25,8 @@ pub enum Order {
     Plan(Planning),
     /// Answered by [`Event::Screened`], unless the job with this summary is refused.
     Screen(Bytes, Room),
+    /// Answered by [`Event::Fitted`], given a program.
+    Fit(Bytes, Options),
     /// Answered by [`Event::Dealt`].
     Deal(Dealing),
     /// Answered by [`Event::Listening`]. The number spreads workers over the allowed ports.
@@ -53,6 +55,8 @@ pub enum Event {
     Built(Bytes),
     Planned(Planned),
     Screened,
+    /// The program to run, unless that is the one that was given.
+    Fitted(Option<Bytes>),
     Dealt(Option<Vec<Portion>>),
     Listening(u16),
     /// The earliest boundary that can still be captured, if any.

@@ -13,7 +13,7 @@ from ebbtide.calibration.settings import Setting, for_each, spread
 from ebbtide.errors import InputError, Refused
 from ebbtide.files import Dataset, Source
 from ebbtide.program import Model, TracedModel, traced
-from ebbtide.results import Result, as_gradient
+from ebbtide.results import Result, as_gradient, warn_if_unchecked
 from ebbtide.run import Cluster, Options, Place, Progress, connected, parse, problem, watcher
 from ebbtide.summaries import LABEL_WIDTH, Summarised
 
@@ -43,6 +43,7 @@ class Objective(Summarised):
         self.wrt: list[str] = list(dict.fromkeys(parsed.wrt or program.default_wrt))
         _check_wrt(self.wrt, program)
         self._native = _native.Objective(problem(program, self._dataset, ranks, ()), parsed)
+        warn_if_unchecked("each gradient", self._native.rank_check())
         if options.get("series") is None:
             self._native.set_series(f"gradients-{self._native.fingerprint()[:16]}")
         masks = for_each("mask", mask, self.wrt)

@@ -179,12 +179,51 @@ def test_the_comparison_may_be_turned_off(gradient):
     assert result.provenance["rank_check"] == "not compared, since the comparison was turned off"
 
 
-def test_a_budget_covers_the_comparison(gradient):
-    inputs = {"x": np.ones(1 << 19), "k": 0.1}
-    alone = eb.trace(rod(), inputs, ranks=16, compare=False)
-    gradient(alone, inputs, wrt="k", memory="16MiB", interpret=True)
+LONG = {"x": np.random.default_rng(0).random(1 << 19), "k": 0.1}
+NO_ROOM = "not compared, since `memory` is too small"
+
+
+def test_a_budget_that_is_too_small_for_one_rank_leaves_the_comparison_out(cluster):
+    program = eb.trace(rod(), LONG, ranks=16)
+    options = {"wrt": "k", "cluster": cluster, "interpret": True}
+    with pytest.warns(UserWarning, match=NO_ROOM):
+        tight = eb.gradient(program, LONG, memory="16MiB", progress=False, **options)
+    assert tight.rank_check.startswith(NO_ROOM) and tight.stats.peak_rank_bytes <= 16 << 20
+
+    roomy = eb.gradient(program, LONG, memory="256MiB", progress=False, **options)
+    assert (roomy.rank_check, roomy.stats.reused) == (COMPARED, False)
+    assert roomy.checksum == tight.checksum
+
+    jobs = [eb.submit(program, LONG, memory=x, **options) for x in ("16MiB", "17MiB", "256MiB")]
+    assert jobs[0].id == jobs[1].id != jobs[2].id
+    with pytest.warns(UserWarning, match=NO_ROOM):
+        assert jobs[0].result().rank_check == tight.rank_check
+    assert "compared" not in str(eb.plan(program, LONG, memory="16MiB", **options))
+
+
+def test_a_forward_run_with_no_room_to_compare_says_so(forward):
+    with pytest.warns(UserWarning, match=NO_ROOM):
+        forward(rod(), LONG, ranks=16, memory="4MiB", interpret=True)
+
+
+def test_a_logbook_tells_gradients_that_had_no_room_to_be_compared(cluster):
+    def fingerprint(memory):
+        options = {"wrt": "k", "ranks": 16, "cluster": cluster, "interpret": True}
+        with eb.value_and_gradient(rod(), LONG, memory=memory, **options) as objective:
+            return objective._native.fingerprint()
+
+    with pytest.warns(UserWarning, match=NO_ROOM):
+        tight = fingerprint("16MiB")
+    assert tight != fingerprint("256MiB")
+
+
+def test_a_model_that_looks_wrong_needs_the_room_to_be_compared(gradient):
+    def model(comm, inputs):
+        rod()(comm, inputs)
+        eb.add_misfit(inputs["x"][share(comm, len(inputs["x"]))].sum() ** 2)
+
     with pytest.raises(eb.Refused, match="with which the job is compared"):
-        gradient(rod(), inputs, wrt="k", ranks=16, memory="16MiB", interpret=True)
+        gradient(model, LONG, wrt="k", ranks=16, memory="16MiB", interpret=True)
 
 
 def test_a_model_may_lack_the_room_to_run_on_one_rank(gradient):
@@ -303,10 +342,18 @@ def test_a_model_that_is_written_otherwise_for_one_rank_runs(forward, model):
     assert result.misfit == pytest.approx(np.sum(INPUTS["x"] ** 2))
 
 
-@pytest.mark.xfail(strict=True, raises=eb.Refused, reason="the reference is chosen while tracing")
-def test_a_budget_that_is_too_small_for_one_rank_gets_other_cuts(gradient):
-    inputs = {"x": np.ones(1 << 19), "k": 0.1}
-    gradient(rod(), inputs, wrt="k", ranks=16, memory="16MiB", interpret=True)
+@pytest.mark.xfail(strict=True, raises=eb.Refused, reason="it cannot be told from a mistake")
+def test_a_right_model_that_looks_wrong_runs_with_no_room_to_compare(forward):
+    def model(comm, inputs):
+        x = inputs["x"][share(comm, len(inputs["x"]))]
+        eb.add_misfit(
+            comm.gatherv(
+                x[:1] * 0, [1] * comm.size, root=np.where(inputs["k"] > 0, 1 % comm.size, 0)
+            )
+        )
+        rod()(comm, inputs)
+
+    forward(model, LONG, ranks=16, memory="4MiB", interpret=True)
 
 
 def test_a_count_that_drops_cells_is_no_reference():

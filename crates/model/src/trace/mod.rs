@@ -19,6 +19,7 @@ pub(crate) use recorder::{
 };
 pub use retrace::{Moment, same_each_time, tentatively};
 pub(crate) use sources::{Source, Sources};
+pub use standing::looks_wrong;
 pub(crate) use terms::{Axis, Field, Hashes, Label, Made, Mark, Role, hash};
 
 use crate::error::{Error, fail};

@@ -97,6 +97,11 @@ const ADVICE: &str = "among what leads to the misfit, look for a forgotten or wr
     that every rank applies to its own edge, a number that depends on the rank or on the size of its share, or a \
     custom rule that treats an edge or a share in a way of its own";
 
+/// Whether tracing found a likely mistake, which only the comparison can clear.
+pub fn looks_wrong(reference: &Reference) -> bool {
+    !reference.advice.contains(ADVICE)
+}
+
 fn refusal(objection: String) -> Error {
     Error::Job(format!("{objection}. {OR_OWN}"))
 }
