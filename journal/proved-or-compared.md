@@ -70,4 +70,4 @@ Each of these fails or refuses a right model, or leaves it unchecked. None gives
 - A part of a model can pass for the whole: a server that reads all the inputs, a whole field cut by a partition, two components on one grid.
 - A total that is shared only by `if comm.size > 1: allreduce`, or by `allgather`, is not known to be shared, and counts on every rank.
 - A solver with inexact sums and a loose tolerance can differ by more than 1e-8.
-- Ties between ranks in `iallreduce`, in `scan`, in an extreme of extremes or in a running maximum have a derivative that depends on the division.
+- Ties between ranks in `scan`, in an extreme of extremes or in a running maximum have a derivative that depends on the division.

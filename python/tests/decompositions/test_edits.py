@@ -112,6 +112,10 @@ EXTREMES = {
     "of_two": lambda comm, x: comm.allreduce(np.maximum(x.max(), (x / 2).max()), eb.MAX),
     "stacked": lambda comm, x: comm.allreduce(np.stack([(3 - x).max(), x.max()]), eb.MAX)[1],
     "max": lambda comm, x: comm.allreduce(x.max(), eb.MAX),
+    "started": lambda comm, x: comm.iallreduce(x.max(), eb.MAX).wait(),
+    "started_min": lambda comm, x: (
+        -comm.iallreduce(np.stack([x.min(), (-x).min()]), eb.MIN).wait()[1]
+    ),
     "min": lambda comm, x: -comm.allreduce((-x).min(), eb.MIN),
     "of_a_function": lambda comm, x: 4 / comm.allreduce(4 / x.max(), eb.MIN),
 }
@@ -129,10 +133,27 @@ def test_tied_elements_share_equally_on_any_ranks(gradient, extreme, ranks):
     np.testing.assert_allclose(result.gradient["x"], is_tied / is_tied.sum(), rtol=1e-14)
 
 
-@pytest.mark.xfail(strict=True, raises=eb.RunError, reason="a wait cannot share out a derivative")
 def test_tied_elements_share_equally_without_blocking(gradient):
     def model(comm, inputs):
-        eb.add_misfit(comm.iallreduce(inputs["x"][share(comm)].max(), eb.MAX).wait())
+        x = inputs["x"][share(comm)]
+        start = comm.iallreduce(-np.inf, eb.MAX)
+
+        def step(request, n):
+            request.wait()
+            return comm.iallreduce(x.max(), eb.MAX)
+
+        eb.add_misfit(eb.time_loop(step, start, 2).wait())
+
+    result = gradient(model, {"x": np.ones(24)}, wrt="x", ranks=5, interpret=True)
+    np.testing.assert_allclose(result.gradient["x"], 1 / 24)
+
+
+@pytest.mark.xfail(strict=True, raises=eb.RunError, reason="a scan gives all to the lowest rank")
+def test_tied_elements_share_equally_in_a_scan(gradient):
+    def model(comm, inputs):
+        most = comm.scan(inputs["x"][share(comm)].max(), eb.MAX)
+        if comm.rank == comm.size - 1:
+            eb.add_misfit(most)
 
     result = gradient(model, {"x": np.ones(24)}, wrt="x", ranks=2, interpret=True)
     np.testing.assert_allclose(result.gradient["x"], 1 / 24)

@@ -120,8 +120,7 @@ impl Comm {
             (Reduction::Max, true) => flip(call.least_keys([flip(x)])[0]),
             _ => call.all_fold([operand(x, kind)], |[a], [b]| [combine(kind, a, b)])[0],
         };
-        let may_tie = kind != Reduction::Product && x.dtype() == DType::Float && self.size > 1;
-        let all = if may_tie { call.sharing_ties(x, find) } else { find(x) };
+        let all = if self.may_tie(x, kind) { call.sharing_ties(x, find) } else { find(x) };
         call.replicated(settled(all, kind), kind)
     }
 

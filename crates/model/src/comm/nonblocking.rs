@@ -2,6 +2,7 @@
 //! its own, so nothing is forwarded: sums use the engine's tree, and the rest go direct.
 
 use super::collective::{combine, identity, least, operand, rows, settled, with_rows};
+use super::ties::{sharing_counted, with_counts};
 use super::{Comm, Request, agree, derive};
 use crate::error::ensure;
 use crate::{Traced, concatenate, index, select, stack, zeros};
@@ -41,8 +42,12 @@ impl Comm {
         }
         let call = self.collective(format!("iallreduce by {kind:?} of {}", x.ty())).carriable();
         call.give(x, kind);
-        let (requests, fold) = (call.trade(x, all.clone(), all), folding(kind, x.ty()));
-        Request::joined(requests, move |data| call.replicated(settled(fold(data), kind), kind))
+        let (may_tie, fold) = (self.may_tie(x, kind), folding(kind, x.ty()));
+        let requests = call.trade(if may_tie { with_counts(x) } else { x }, all.clone(), all);
+        Request::joined(requests, move |data| {
+            let all = if may_tie { sharing_counted(data, &fold) } else { fold(data) };
+            call.replicated(settled(all, kind), kind)
+        })
     }
 
     /// Ranks other than the root get zeros.

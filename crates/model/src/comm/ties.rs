@@ -11,6 +11,11 @@ use ebbtide_ir::{Binary, Op, Reduction, Type, Value};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 impl Comm {
+    /// Whether the reduction is an extreme with a derivative, which several ranks may have.
+    pub(super) fn may_tie(&self, x: Traced, kind: Reduction) -> bool {
+        matches!(kind, Reduction::Min | Reduction::Max) && x.dtype() == Float && self.size > 1
+    }
+
     /// Gives `find(x)`, which is the least or the greatest of the ranks' `x`.
     #[track_caller]
     pub(super) fn sharing_ties(&self, x: Traced, find: impl FnOnce(Traced) -> Traced) -> Traced {
@@ -23,6 +28,30 @@ impl Comm {
             select(count.gt(0), cotangent * (count / all), 0.0)
         })
     }
+}
+
+/// `x` stacked on its counts of ties. A wait may not start a sum, so they travel with it.
+#[track_caller]
+pub(super) fn with_counts(x: Traced) -> Traced {
+    let counts = count_ties(x, &from_extremes(x));
+    stack(&[x, counts.cast(Float).broadcast_to(&x.shape())], 0)
+}
+
+/// Gives the extreme that `find` picks among all the ranks' [`with_counts`].
+pub(super) fn sharing_counted(pairs: &[Traced], find: impl Fn(&[Traced]) -> Traced) -> Traced {
+    let [values, counts] =
+        [0, 1].map(|row| Vec::from_iter(pairs.iter().map(|x| x.get(index![row]))));
+    let found = find(&values);
+    let (fixed, is_finite) = (found.stop_gradient(), found.isfinite());
+    let (values, counts) = (stack(&values, 0), stack(&counts, 0).stop_gradient());
+    let is_tied = values.eq(fixed) & is_finite;
+    let counts = select(is_tied, counts, 0.0);
+    // A request that is not complete gives zeros, and so no counts.
+    let all = counts.sum_along(0);
+    let shares = counts / select(all.gt(0), all, 1.0);
+    // These are zeros, which carry each rank's share of the derivative.
+    let slopes = shares * select(is_tied, values - fixed, 0.0);
+    select(is_finite, fixed + slopes.sum_along(0), found)
 }
 
 /// An operation, its arguments and its result.
