@@ -91,9 +91,9 @@ def test_machines_with_no_room_to_compare_run_the_job(node):
         x = eb.ones((12 << 20) // comm.size)
         eb.add_misfit(eb.time_loop(lambda x, n: np.sin(inputs["k"] * x), x, 2))
 
-    for name in "abcd":
-        node("desks", "127.0.0.1:0", memory="512MiB")
-    await_up("desks", 4)
+    for count, name in enumerate("abcd", 1):
+        node(name, "127.0.0.1:0", memory="512MiB", threads=1, dir="desks")
+        await_up("desks", count)
     eb.gradient(
         model, {"k": 0.5}, ranks=4, wrt="k", cluster="desks", interpret=True, progress=False
     )
