@@ -15,4 +15,4 @@ was not tried, since a saved program cannot be traced again. A program whose tra
 `test_a_job_with_no_room_to_compare_is_one_job_however_it_is_sent` in `tests/test_http.py`.
 
 **Cost.** Such a job is not checked, and says so. A job with a reference and a `memory` is differentiated once more, in the client, and a calibration does that once. That time was not measured.
-At first this used all of the client's 32 threads, whose memory grew by 13 MiB over 400 gradients and failed `test_200_gradients_in_a_row_level_off`. It now takes a thread for each eight ranks.
+At first this used all of the client's 32 threads, whose memory grew by 13 MiB over 400 gradients and failed `test_200_gradients_in_a_row_level_off`. A new thread for each job grew by 11 MiB. It now keeps four threads.

@@ -7,8 +7,13 @@ use bytes::Bytes;
 use ebbtide_ir::{ClassedProgram, RANK_CHECK};
 use ebbtide_protocol::sealed::PROGRAM;
 use ebbtide_runtime::{CompiledJob, Error, Options};
+use rayon::{ThreadPool, ThreadPoolBuilder};
+use std::sync::LazyLock;
 
-const RANKS_A_THREAD: usize = 8;
+/// The allocator keeps memory for each thread that has worked, and a client may live for long.
+static FEW_THREADS: LazyLock<ThreadPool> = LazyLock::new(|| {
+    ThreadPoolBuilder::new().num_threads(4).build().expect("threads can be started")
+});
 
 /// It names no size, so that all such budgets give one program, and so one job.
 pub const NO_ROOM_TO_COMPARE: &str =
@@ -20,10 +25,8 @@ pub fn fitted(program: &ClassedProgram, options: &Options) -> Option<ClassedProg
     if options.rank_bytes.is_none() || ebbtide_model::looks_wrong(program.reference.as_ref()?) {
         return None;
     }
-    // The allocator keeps memory for each thread that has worked, and a client may live for long.
-    let threads = program.ranks.len().div_ceil(RANKS_A_THREAD).min(rayon::current_num_threads());
-    let pool = rayon::ThreadPoolBuilder::new().num_threads(threads).build().ok()?;
-    let job = pool.install(|| CompiledJob::new(program, &options.goal, options.compiled)).ok()?;
+    let job =
+        FEW_THREADS.install(|| CompiledJob::new(program, &options.goal, options.compiled)).ok()?;
     let ample = Some(u64::MAX);
     let anywhere = Options { machine_bytes: ample, free_disk_bytes: ample, ..options.clone() };
     matches!(job.summary.plan(&anywhere), Err(Error::Refused(_))).then(|| {
