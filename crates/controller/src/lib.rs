@@ -16,6 +16,7 @@ pub mod ledger;
 mod log;
 mod losses;
 pub mod metrics;
+mod parting;
 mod placement;
 mod queue;
 mod raft;
@@ -77,6 +78,10 @@ pub struct Controller {
     raft: OnceLock<Raft>,
     /// No vote goes to a log that ends before this.
     floor: Mutex<Option<LogId>>,
+    /// The last whose log was found to have parted from this one.
+    refused_leader: Mutex<Option<raft::Vote>>,
+    /// Tells that such a leader has a majority.
+    outvoted: Notify,
     ledger: watch::Sender<Ledger>,
     soft_state: Mutex<SoftState>,
     scribe: watch::Sender<scribe::Scribe>,
@@ -97,6 +102,8 @@ impl Controller {
             voters,
             raft: OnceLock::new(),
             floor: Mutex::default(),
+            refused_leader: Mutex::default(),
+            outvoted: Notify::new(),
             ledger: watch::Sender::default(),
             soft_state: Mutex::default(),
             scribe: watch::Sender::default(),
@@ -145,18 +152,25 @@ impl Controller {
                     _ => "the controller stopped".into(),
                 })
             }
+            () = self.outvoted.notified() => self.give_up_log(raft).await,
             (never, ..) = work => match never {},
         }
     }
 
     async fn start(&self, record: impl Fn() -> ClusterRecord) -> Result<&Raft> {
+        let mut is_vouched_for = self.log.vote().is_none();
         if self.voters > 1 && !self.log.is_new {
             let survey = survey(&*self.node, record).await;
             *self.floor.lock().unwrap() = survey.floor();
+            is_vouched_for |= survey.heard_most_besides_one();
             let vote = survey.vote_for(self.log.id());
             if let Some(vote) = vote.filter(|&vote| self.log.vote().is_none_or(|own| own < vote)) {
                 self.log.clone().save_vote(&vote).await.map_err(Error::unavailable)?;
             }
+        }
+        if !is_vouched_for {
+            let vote = self.unused_term(self.log.vote());
+            self.log.clone().save_vote(&vote).await.map_err(Error::unavailable)?;
         }
         let raft = raft::start(self.log.clone(), self.ledger.clone(), self.node.clone()).await?;
         Ok(self.raft.get_or_init(|| raft))
@@ -189,6 +203,7 @@ impl Controller {
         {
             return Err(Error::unavailable("the candidate may lack committed entries"));
         }
+        self.check_leader(self.raft()?, &message)?;
         raft::receive(self.raft()?, message).await
     }
 

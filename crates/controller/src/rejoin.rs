@@ -112,6 +112,11 @@ impl Survey {
         2 * self.of_controllers().count() > self.controllers.len()
     }
 
+    /// Whether those that answered would be a majority without the one that asks.
+    pub fn heard_most_besides_one(&self) -> bool {
+        2 * self.of_controllers().count() > self.controllers.len() + 2
+    }
+
     /// The least log that may hold every committed entry.
     pub fn floor(&self) -> Option<LogId> {
         let committed = self.heard.values().map(|status| status.record.committed);

@@ -6,17 +6,21 @@ use crate::faults::{Fault, Storm};
 use crate::keeping::{ask, is_result, on_the_page_of, operate, save, started, status};
 use crate::storage::until;
 use crate::users::{Plan, STEPS, User, Work, work};
+use crate::world::{address, machine_at};
 use ebbtide_node::Node;
 use ebbtide_protocol::credentials::Bearer;
 use ebbtide_protocol::*;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub const SCENES: [(&str, fn()); 7] = [
+pub const SCENES: [(&str, fn()); 10] = [
     ("lone loss", a_lone_controller_gets_back_all_that_it_has_lost),
     ("late witness", an_old_disk_is_made_good_when_the_witness_returns),
     ("two lives", what_was_done_before_and_after_a_loss_both_stand),
     ("claimed anew", a_removal_in_one_life_spares_a_claim_in_the_other),
+    ("second life", a_long_second_life_deletes_nothing_of_the_first),
+    ("parted logs", every_controller_comes_to_the_same_ledger),
+    ("one taker", a_new_leader_serves_results_though_it_cannot_write),
     ("survivor", the_last_node_serves_owners_and_no_others),
     ("no stand-in", a_node_that_is_cut_off_does_not_stand_in_at_once),
     ("orphan", the_result_of_an_epoch_that_died_goes_too),
@@ -147,6 +151,57 @@ fn a_removal_in_one_life_spares_a_claim_in_the_other() {
     lab.live_twice(|lab| lab.remove(job), claim);
     lab.assert_has("bob", &(job, work));
     lab.assert_lacks("user", job);
+}
+
+fn a_long_second_life_deletes_nothing_of_the_first() {
+    let mut lab = Lab::new(3, 1);
+    let backup = lab.disk(0);
+    lab.boot_with(0, backup.clone());
+    lab.operate(Change::List(0));
+    let filed = lab.save();
+    lab.storm.pass(Duration::from_secs(10));
+    (1..3).for_each(|machine| lab.storm.hold(Fault::Crash(machine)));
+    lab.boot_with(0, backup);
+    lab.user.machines = vec![0];
+    (0..80).for_each(|jobs| lab.limit("other", 1 + jobs));
+    lab.storm.relent();
+    lab.storm.pass(SETTLING);
+    lab.assert_has("user", &filed);
+}
+
+fn every_controller_comes_to_the_same_ledger() {
+    let mut lab = Lab::new(3, 3);
+    let first = chance::below(3);
+    let [witness, restored, behind] = [0, 1, 2].map(|n| (first + n) % 3);
+    let backup = lab.disk(restored);
+    let (mut kept, entries) = (Vec::new(), [0, 30, 250]);
+    for (away, other) in [(behind, witness), (witness, behind)] {
+        lab.storm.relent();
+        lab.storm.hold(Fault::Crash(away));
+        lab.storm.world.cut_power(other);
+        lab.boot_with(restored, backup.clone());
+        lab.user.machines = vec![restored, other];
+        kept.push(lab.save());
+        (0..entries[chance::below(3)]).for_each(|jobs| lab.limit("other", 1 + jobs));
+    }
+    for down in [witness, restored, behind, witness] {
+        lab.storm.relent();
+        lab.storm.pass(SETTLING);
+        kept.push(lab.save());
+        lab.storm.hold(Fault::Crash(down));
+        kept.iter().for_each(|result| lab.assert_has("user", result));
+    }
+}
+
+fn a_new_leader_serves_results_though_it_cannot_write() {
+    let mut lab = Lab::new(3, 3);
+    let machines = ask(&mut lab.storm, &lab.user, async |node: Arc<Node>| node.machines().await);
+    let leader = machine_at(&machines.unwrap().iter().find(|m| m.leader).unwrap().address);
+    lab.operate(Change::Drain { address: address((leader + 1) % 3), undo: false });
+    let kept = lab.save();
+    lab.storm.hold(Fault::Crash(leader));
+    lab.storm.pass(Duration::from_secs(15));
+    assert!(lab.is_served((leader + 2) % 3, "user", kept.0));
 }
 
 pub fn guests_of_both_lives_stay() {
