@@ -14,6 +14,8 @@ const GLANCES: u32 = 25;
 /// How many windows on end must give the same verdict. Each machine or link that the job has shunned
 /// doubles it, and each recovery adds one for a move to more machines, which may be flapping.
 const LASTING: u32 = 2;
+/// Or a job that has been through many faults would stay on few machines long after they have ended.
+const RECOVERIES_COUNTED: u32 = 12;
 /// A job that is nearer to its end than this stays where it is.
 const WINDOWS_LEFT: f64 = 6.0;
 /// Doing without one machine costs at most a factor of two.
@@ -107,6 +109,7 @@ impl Lead {
             efforts[portion.seat].threads += portion.threads;
         }
         let (mut verdict, mut windows, mut is_ending) = (Verdict::Stay, 0, true);
+        let mut wishes = 0;
         let reason = || *self.worker_group.move_reason.lock().unwrap();
         loop {
             let before = self.seat_statuses.borrow().clone();
@@ -136,6 +139,8 @@ impl Lead {
                 None => reason().map_or(Verdict::Stay, Verdict::Asked),
             };
             (verdict, windows) = (latest, if latest == verdict { windows + 1 } else { 1 });
+            // Counted apart, or a machine that is a straggler now and then would keep the job small.
+            wishes = if !is_ending && reason() == Some(MoveReason::Grow) { wishes + 1 } else { 0 };
             match verdict {
                 Verdict::Shun(seat) if windows >= LASTING << self.allocation.blames.min(8) => {
                     if let Some((_, slowness)) = straggler
@@ -148,9 +153,7 @@ impl Lead {
                     let cause = Cause::Blame { by: seat.boot, on: seat.boot };
                     return Move::Leave(EpochError::setback(cause, reason));
                 }
-                Verdict::Asked(MoveReason::Grow)
-                    if windows >= LASTING + self.allocation.recoveries =>
-                {
+                _ if wishes >= LASTING + self.allocation.recoveries.min(RECOVERIES_COUNTED) => {
                     return Move::Asked(Cause::Moved, "moving to more machines");
                 }
                 Verdict::Asked(MoveReason::Drain) => {
