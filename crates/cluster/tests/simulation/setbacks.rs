@@ -193,11 +193,7 @@ fn a_step_that_does_not_end_makes_way() {
 fn a_reversal_gains_ground_though_its_older_checkpoints_are_gone() {
     let (mut storm, user) = Storm::new(3, 3, None);
     storm.pass(Duration::from_secs(10));
-    let job = submit(&mut storm, &user, work(Plan::Wait, 30 * STEPS));
-    // The whole first pass, which meets with no fault, is longer than one wait may be.
-    for done in [15 * STEPS, 30 * STEPS] {
-        until(&mut storm, &user, job.0, move |status| steps(status.checkpoint) > done);
-    }
+    let job = long_job_in_reverse(&mut storm, &user);
     fill_disks_for_a_moment(&mut storm, &user);
     let end = now() + Duration::from_secs(900);
     while !until(&mut storm, &user, job.0, |_| true).stage.is_final() {
@@ -206,6 +202,15 @@ fn a_reversal_gains_ground_though_its_older_checkpoints_are_gone() {
         storm.pass(Duration::from_secs(8));
     }
     assert_is_saved(&mut storm, &user, job);
+}
+
+fn long_job_in_reverse(storm: &mut Storm, user: &User) -> (JobId, String) {
+    let job = submit(storm, user, work(Plan::Wait, 30 * STEPS));
+    // The whole first pass, which meets with no fault, is longer than one wait may be.
+    for done in [15 * STEPS, 30 * STEPS] {
+        until(storm, user, job.0, move |status| steps(status.checkpoint) > done);
+    }
+    job
 }
 
 fn fill_disks_for_a_moment(storm: &mut Storm, user: &User) {
@@ -218,8 +223,7 @@ fn fill_disks_for_a_moment(storm: &mut Storm, user: &User) {
 fn shedding_the_checkpoints_among_repeats_spoils_no_later_one() {
     let (mut storm, user) = Storm::new(3, 3, None);
     storm.pass(Duration::from_secs(10));
-    let (job, _) = submit(&mut storm, &user, work(Plan::Wait, 10 * STEPS));
-    until(&mut storm, &user, job, |status| steps(status.checkpoint) > 10 * STEPS);
+    let (job, _) = long_job_in_reverse(&mut storm, &user);
     fill_disks_for_a_moment(&mut storm, &user);
     // The next epoch's first checkpoints are then among repeats.
     storm.begin(Fault::KillWorker);

@@ -240,7 +240,9 @@ fn a_reversal_that_resumes_at_a_state_of_the_disk_level_does_not_look_for_it() {
 /// one that resumes, it is chance which boundaries the checkpoints fall on.
 #[test]
 fn a_resumed_reversal_saves_the_states_that_it_makes_again() {
-    for (case, has_one_loop) in [(heat(6, [9, 8], 120), false), (relay(5, 200), true)] {
+    // A quarter of the way back `heat` is in its short loop, and halfway in its long one.
+    let heat = || heat(6, [9, 8], 120);
+    for (case, part, is_far) in [(heat(), 4, false), (heat(), 2, true), (relay(5, 200), 4, true)] {
         let expected = bits(&case.outcome().unwrap());
         for job in [case.with_snapshots(5), case.keeping(4), case.shelving(3, 100)] {
             let (shelf, kept) = (Shelf::new(&job.plan), volumes());
@@ -252,22 +254,26 @@ fn a_resumed_reversal_saves_the_states_that_it_makes_again() {
             case.run_in_turns(&job, &on(&kept), None, tend).unwrap();
             assert_eq!(shelf.all(), shelf.complete(), "an unbroken run has no need of them");
             let reversed = Vec::from_iter(shelf.all().into_iter().filter(|at| at.is_reverse()));
-            let from = reversed[reversed.len() / 4];
+            let from = reversed[reversed.len() / part];
             let bare = Resume { earlier: Vec::new(), ..shelf.resume(from) };
             let bare = case.run_in_turns(&job, &on(&kept), Some(bare), tend).unwrap();
             let earlier = Vec::from_iter(shelf.all().into_iter().filter(|at| at.is_repeat()));
             let mut states = Vec::from_iter(earlier.iter().filter_map(|at| at.state()));
-            states.extend([0, from.step()]);
+            let offsets = job.plan.phases.iter().map(|phase| phase.offset);
+            let start = offsets.filter(|&offset| offset <= from.step()).max().unwrap();
+            states.retain(|&state| state > start);
+            states.extend([start, from.step()]);
             states.sort();
-            let are_dense = states.windows(2).all(|two| two[1] - two[0] < from.step() / 2);
-            assert!(!earlier.is_empty() && (are_dense || !has_one_loop), "{states:?}");
+            let are_dense =
+                states.windows(2).all(|two| two[1] - two[0] < (from.step() - start) / 2);
+            assert!(!earlier.is_empty() && (are_dense || !is_far), "{states:?}");
 
             for volumes in [kept.clone(), volumes()] {
                 let helped = Resume { earlier: earlier.clone(), ..shelf.resume(from) };
                 let helped = case.run_in_turns(&job, &on(&volumes), Some(helped), |_| ()).unwrap();
                 assert_eq!([bits(&bare), bits(&helped)], [expected.clone(), expected.clone()]);
                 let [helped, bare] = [&helped, &bare].map(|run| run.statistics.recomputed_steps);
-                assert!(helped < bare || !has_one_loop);
+                assert!(helped + u64::from(is_far) <= bare, "{helped} and {bare}");
             }
         }
     }
