@@ -11,6 +11,7 @@ import numpy as np
 import pytest
 from harness import ask, ebbtide, eventually, start
 
+import ebbtide as eb
 from ebbtide.calibration.logbook import Logbook
 
 RELEASES = sorted(path.parent for path in Path(__file__).parent.glob("released/*/facts.json"))
@@ -103,3 +104,10 @@ def test_a_calibration_goes_on_from_its_logbook(facts):
     saved = ask("gradient", "ring.ebb", "short.npz", dir="apart", out="out.npz")
     if saved["job"] == facts["embedded"]["saved"]["job"]:  # The numerics are still the same.
         assert (after["computed"], after["checksum"]) == (0, before["checksum"])
+
+
+def test_pip_would_replace_every_release():
+    def number(name):
+        return tuple(map(int, name.partition("+")[0].split(".")))
+
+    assert RELEASES and all(number(eb.__version__) > number(release.name) for release in RELEASES)

@@ -10,3 +10,5 @@ Judging by age was rejected, because a clock can be wrong and a build can be lon
 **Test.** `test_a_cancelled_build_is_cleared_away` in `tests/test_compiling.py`.
 
 **Cost.** One listing of the cache for each build.
+
+**Found by.** The review of 282d52d that listed the known bugs.

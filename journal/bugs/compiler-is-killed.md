@@ -10,3 +10,5 @@ tried once more before it is believed.
 **Test.** `test_a_job_outlives_its_compiler_or_linker` in `tests/test_compiling.py`.
 
 **Cost.** A build that really cannot succeed takes twice as long to say so. A linker that is killed twice running still fails the job.
+
+**Found by.** The review of 282d52d that listed the known bugs.

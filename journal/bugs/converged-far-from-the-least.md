@@ -23,3 +23,5 @@ since it gained less than rounding. That probe now grows for as long as it runs 
 **Cost.** Mostly one to three gradients for each check,
  and up to 40 for a scan after a stall. A search
 that never stalls has the iterates that it had.
+
+**Found by.** The review of 282d52d that listed the known bugs.

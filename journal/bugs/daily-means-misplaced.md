@@ -10,3 +10,5 @@
   `test_a_local_day_has_its_own_hours`
 - **Cost:** A model with means makes one search of sorted keys in each step, which was not timed.
   Refusing such runs was simpler, but would have refused every year of local daily means.
+
+**Found by.** The review of 282d52d that listed the known bugs.

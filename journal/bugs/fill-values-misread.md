@@ -18,3 +18,5 @@ array that holds a zero. So where neither sign shows, the zeros are values.
 **Test.** `python/tests/test_stored_values.py`.
 
 **Cost.** Some files that held such a number as a value now need a `missing_value`.
+
+**Found by.** The review of 282d52d that listed the known bugs.

@@ -9,3 +9,5 @@
   are read as notes are.
 - **Test:** `test_levels_are_as_the_table_says` and `test_what_is_not_understood_whole_is_refused`
 - **Cost:** More comments and unread columns need `good` or `ignore`.
+
+**Found by.** The review of 282d52d that listed the known bugs.

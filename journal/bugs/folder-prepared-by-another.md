@@ -10,3 +10,5 @@ against a file made on the spot, since some network file systems show one owner 
 **Test.** `test_what_others_have_made_or_may_change_is_not_trusted` in `tests/test_folders.py`.
 
 **Cost.** Root can no longer run a node in a user's folder without `chown`.
+
+**Found by.** The review of 282d52d that listed the known bugs.

@@ -11,3 +11,5 @@ sealed `store/format` shows that a node has been there. `enrolment` is now writt
 **Test.** `tests/test_folders.py`.
 
 **Cost.** None measured. Refusing every folder that is not empty was the simpler rule, but `--dir .` is ordinary.
+
+**Found by.** The review of 282d52d that listed the known bugs.

@@ -10,3 +10,5 @@ cluster forgot its results and limits.
 **Test.** `test_a_folder_with_a_cluster_of_its_own_joins_no_other` in `tests/test_folders.py`.
 
 **Cost.** The operator must delete that folder by hand.
+
+**Found by.** The review of 282d52d that listed the known bugs.

@@ -12,3 +12,5 @@
   told from a reading.
 - **Wrong guess:** The usual step was first measured across the marks' own holes, which made it too
   large to show a leap.
+
+**Found by.** The review of 282d52d that listed the known bugs.

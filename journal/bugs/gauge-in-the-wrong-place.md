@@ -9,3 +9,5 @@
   `test_within_is_in_metres_on_any_grid`
 - **Cost:** On a grid with only rows and columns no gauge is moved. The message gives the nearest wet
   cell.
+
+**Found by.** The review of 282d52d that listed the known bugs.

@@ -12,3 +12,5 @@ the new readings would replace, and a list that would pass for readings, are ref
 `coordinates`.
 
 **Test.** `python/tests/test_saving.py`. **Cost.** None.
+
+**Found by.** The review of 282d52d that listed the known bugs.

@@ -13,3 +13,5 @@ the same one.
 `test_a_failure_is_tried_again_with_another_budget`.
 
 **Cost.** Failures in older logbooks are computed once more.
+
+**Found by.** The review of 282d52d that listed the known bugs.

@@ -14,3 +14,5 @@ and rotated poles give an axis its role.
 **Test.** `python/tests/test_grids_of_files.py`.
 
 **Cost.** None.
+
+**Found by.** The review of 282d52d that listed the known bugs.

@@ -10,3 +10,5 @@ variable had them in the other order.
 **Test.** `test_a_row_is_an_element_however_the_model_sees_the_table`.
 
 **Cost.** None.
+
+**Found by.** The review of 282d52d that listed the known bugs.

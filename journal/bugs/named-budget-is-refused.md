@@ -11,3 +11,5 @@ within the given one, its plan is used.
 **Test.** `python/tests/test_named_budgets.py`. A test of the planner alone, with made-up sizes, passed without the fix and was dropped.
 
 **Cost.** None for a budget that was accepted before.
+
+**Found by.** The review of 282d52d that listed the known bugs.

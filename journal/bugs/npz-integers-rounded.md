@@ -7,3 +7,5 @@
 **Fix.** It refuses what a double cannot hold, in Python's words.
 
 **Test.** `test_integers_are_not_rounded` in `tests/test_strangers_files.py`. The fix cost nothing that was noticed.
+
+**Found by.** The review of 282d52d that listed the known bugs.

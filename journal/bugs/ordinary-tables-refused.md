@@ -7,3 +7,5 @@
   TOA5 is a named format.
 - **Test:** `test_an_ordinary_table_is_read`
 - **Cost:** Nothing.
+
+**Found by.** The review of 282d52d that listed the known bugs.

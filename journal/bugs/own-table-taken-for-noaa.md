@@ -6,3 +6,5 @@
   read as a flag.
 - **Test:** `test_a_table_with_a_sigma_is_not_therefore_noaas`
 - **Cost:** A table with exactly NOAA's first three headings, and no more, must have `Sigma` named.
+
+**Found by.** The review of 282d52d that listed the known bugs.

@@ -15,3 +15,5 @@ give a cell its neighbours' sigma.
 
 **Cost.** With smoothing and a `prior_mean`, the answer has the mean's fine detail and not the
 start's.
+
+**Found by.** The review of 282d52d that listed the known bugs.

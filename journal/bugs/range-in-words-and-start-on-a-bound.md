@@ -9,3 +9,5 @@ bound of 0.001.
 numbers it limits. A start that is the bound in single precision is moved onto it.
 
 **Test.** `test_a_valid_range_in_words`, `test_a_start_that_was_rounded_past_its_bound`. **Cost.** None.
+
+**Found by.** The review of 282d52d that listed the known bugs.

@@ -15,3 +15,5 @@ by its id the values are all that can be compared, since the cluster keeps no co
 
 **Cost.** The inputs are read and hashed once more. The job of a calibration's step no longer takes
 labels from the file that it started from.
+
+**Found by.** The review of 282d52d that listed the known bugs.

@@ -14,3 +14,5 @@ function.
 `test_the_objective_gives_a_gradient_its_own_units`.
 
 **Cost.** None.
+
+**Found by.** The review of 282d52d that listed the known bugs.

@@ -12,3 +12,5 @@ step. If that was a multiple of the disk's period, and began a group, the schedu
 older test reused the volumes of an earlier run, in which the slot was sound.
 
 **Cost.** None was seen. This may be the cause of a job that repeated 28,944 of 4,000 steps in a check under faults, but that run had no recovery at the time.
+
+**Found by.** The review of 282d52d that listed the known bugs.

@@ -7,3 +7,5 @@
   with the rows, and is a note, a row, a row struck out, or refused.
 - **Test:** `test_what_is_not_understood_whole_is_refused`
 - **Cost:** A station whose rows are all struck out with `#` is refused, since that may be its name.
+
+**Found by.** The review of 282d52d that listed the known bugs.

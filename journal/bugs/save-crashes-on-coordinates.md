@@ -8,3 +8,5 @@
 and intervals as text. Whatever else a writer rejects is an `InputError`.
 
 **Test.** `test_any_coordinates_can_be_saved`. **Cost.** A saved file does not name the zone.
+
+**Found by.** The review of 282d52d that listed the known bugs.

@@ -14,3 +14,5 @@ old store waits beside its name as `NAME.replaced-1.zarr`, where nothing deletes
 **Test.** `python/tests/test_saving.py`, `an_exchange_in_steps_never_deletes_the_old_store`.
 
 **Cost.** A file in the way is opened first. One that holds an input's name must be deleted by hand.
+
+**Found by.** The review of 282d52d that listed the known bugs.

@@ -7,3 +7,5 @@
   and so is an origin before the Gregorian calendar.
 - **Test:** `test_a_time_is_read_whole`
 - **Cost:** A count across a change of the clocks needs an offset after its date.
+
+**Found by.** The review of 282d52d that listed the known bugs.

@@ -11,3 +11,5 @@ that cannot be paired is refused. Gaps become NaN.
 **Test.** `python/tests/test_grids_of_files.py`.
 
 **Cost.** None.
+
+**Found by.** The review of 282d52d that listed the known bugs.

@@ -12,3 +12,5 @@ shape is checked, and held to the limit for an input, before a byte is unpacked.
 **Test.** `tests/test_strangers_files.py`.
 
 **Cost.** None was measured. A deflated program that is within every limit can still be about a thousand times its size in memory.
+
+**Found by.** The review of 282d52d that listed the known bugs.

@@ -10,3 +10,5 @@ the manual says.
 **Test.** `test_a_mask_with_land_in_it_lets_no_change_across`.
 
 **Cost.** None.
+
+**Found by.** The review of 282d52d that listed the known bugs.

@@ -10,3 +10,5 @@
 - **Cost:** Some notes that are right about UTC now need `zone`.
 - **Wrong guess:** At first any unknown word beside `time` was a doubt, which refused `Time span: July
   2024`.
+
+**Found by.** The review of 282d52d that listed the known bugs.

@@ -6,3 +6,5 @@
   that is left in its brackets needs `units`.
 - **Test:** `test_a_unit_anywhere_in_a_heading`
 - **Cost:** A heading such as `level (m, radar 2)` needs `units`.
+
+**Found by.** The review of 282d52d that listed the known bugs.

@@ -8,3 +8,5 @@
 branch is matched by the run, as before.
 
 **Test.** `a_sum_ends_with_as_many_totals_as_it_started_with` in `crates/ir/tests/verify.rs`. The fix cost nothing that was noticed.
+
+**Found by.** The review of 282d52d that listed the known bugs.

@@ -13,3 +13,5 @@ prints. Cells of tables are also put on one line. The rule for names moved to th
 **Cost.** A tab in a check's message now shows as `\u0009`.
 
 **A wrong guess.** JSON seemed safe, but it leaves U+009B alone, which some terminals obey. The escapes are therefore JSON's own.
+
+**Found by.** The review of 282d52d that listed the known bugs.

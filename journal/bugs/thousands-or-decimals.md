@@ -9,3 +9,5 @@
 - **Test:** `test_a_position_does_not_decide_the_levels_mark` and
   `test_a_mark_that_may_be_either_is_refused`
 - **Cost:** Those tables need `decimal`.
+
+**Found by.** The review of 282d52d that listed the known bugs.

@@ -11,3 +11,5 @@ calendar. Records by row and column must begin with it too.
 **Test.** `python/tests/test_coastal_clocks.py`.
 
 **Cost.** None. An `.npz` has no dates to check.
+
+**Found by.** The review of 282d52d that listed the known bugs.

@@ -11,3 +11,5 @@ unknown is refused.
 **Test.** `python/tests/test_coastal_clocks.py`.
 
 **Cost.** None.
+
+**Found by.** The review of 282d52d that listed the known bugs.

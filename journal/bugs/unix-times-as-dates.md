@@ -6,3 +6,5 @@
   ten. The message gives the heading for Unix times.
 - **Test:** `test_what_is_not_understood_whole_is_refused`
 - **Cost:** Earlier dates need their separators.
+
+**Found by.** The review of 282d52d that listed the known bugs.

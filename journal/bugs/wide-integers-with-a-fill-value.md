@@ -10,3 +10,5 @@ them floats, are refused.
 **Test.** `test_wide_integers_with_a_fill_value`.
 
 **Cost.** None.
+
+**Found by.** The review of 282d52d that listed the known bugs.

@@ -16,3 +16,5 @@ wrong result, and returned that as `reused`. A logbook replayed it. Commit 993d2
 
 **Cost.** Any upgrade that touches the engine, if only a comment, computes repeated jobs and resumed calibrations again. Old results
 keep their ids. The hash does not cover libraries; the engine's elementary functions are its own.
+
+**Found by.** The review of 282d52d that listed the known bugs.

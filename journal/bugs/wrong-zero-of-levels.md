@@ -8,3 +8,5 @@
   refused if most stations have one level.
 - **Test:** `test_levels_are_as_the_table_says` and `test_what_is_not_understood_whole_is_refused`
 - **Cost:** A note that only gives the height of a chart datum needs `datum` too, which may be 0.
+
+**Found by.** The review of 282d52d that listed the known bugs.
