@@ -305,3 +305,12 @@ def test_a_refused_jobs_uploads_make_way(cluster, grant):
     una = grant("una")
     assert una.submit(una.specify(np.arange(9e6 / 8)))[0] == 422
     assert una.run(una.specify(np.ones(10**6 // 8)))["misfit"] == 10**6 // 8
+
+
+def test_remove_gives_up_an_interrupted_jobs_uploads(cluster, grant):
+    ask("limit", "vic", storage="10MB", cluster=cluster)
+    vic = grant("vic")
+    assert vic.reserve(name_of(bytes(9 * 10**6)))[0] == 200
+    assert vic.reserve(name_of(bytes(2 * 10**6)))[0] == 422
+    assert ebbtide("remove", older_than="0s", cluster=vic.file).returncode == 0
+    assert vic.reserve(name_of(bytes(2 * 10**6)))[0] == 200

@@ -14,3 +14,6 @@ with another budget, but go as soon as the user needs their room.
 **Test.** `test_a_refused_jobs_uploads_make_way`.
 
 **Cost.** One more entry in the log for each refusal.
+
+A second tester met the same after Ctrl-C during an upload. Nobody can report that, so such uploads
+still count for their hour, but `remove --older-than` now gives them up.

@@ -106,8 +106,12 @@ impl Ledger {
         if self.check_storage(user, wanted.iter().copied(), result_bytes).is_ok() {
             return;
         }
+        // Nobody reports a submission that was interrupted, but `remove --older-than` gives it up.
+        let cleared = self.accounts.get(user).map_or(0, |account| account.cleared);
+        let is_given_up =
+            |hold: &Hold| (hold.is_abandoned || hold.asked < cleared) && !hold.is_used;
         self.pins.retain(|hash, pin| {
-            let goes = pin.holds.get(user).is_some_and(|hold| hold.is_abandoned && !hold.is_used)
+            let goes = pin.holds.get(user).is_some_and(is_given_up)
                 && !wanted.iter().any(|upload| upload.hash == *hash);
             if goes {
                 pin.holds.remove(user);
