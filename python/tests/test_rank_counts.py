@@ -1,5 +1,6 @@
 """A misfit is that of one rank, or is refused with its line."""
 
+import contextlib
 import re
 
 import numpy as np
@@ -156,3 +157,14 @@ def test_a_term_that_changes_with_the_rank_count_is_refused(forward, term):
     assert re.search(
         "changes with the rank count|not zero on land|takes in land", str(refusal.value)
     )
+
+
+@pytest.mark.parametrize(
+    "term", ["own - own.mean()", "np.maximum(own.sum(), k)", "np.where(own.max() > 1.45, own, 0)"]
+)
+def test_a_mistake_that_does_not_show_gives_no_wrong_gradient(gradient, term):
+    one = gradient(adding(term), INPUTS, wrt="x", ranks=1, interpret=True)
+    with contextlib.suppress(eb.RunError, eb.TraceError):
+        many = gradient(adding(term), INPUTS, wrt="x", ranks=5, interpret=True)
+        assert many.misfit == pytest.approx(one.misfit, abs=1e-12)
+        np.testing.assert_allclose(many.gradient["x"], one.gradient["x"], atol=1e-12)

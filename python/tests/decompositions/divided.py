@@ -1,5 +1,7 @@
 """What the tests of whole models share. `test_rank_counts.py` has single terms."""
 
+import contextlib
+
 import numpy as np
 import pytest
 
@@ -58,3 +60,12 @@ def assert_refused(run, model, ranks=4, inputs=INPUTS, saying="", **options):
         run(model, inputs, ranks=ranks, interpret=True, **options)
     was_compared = "changes with the rank count: it " in str(refusal.value)
     assert was_compared != ("own=True" in str(refusal.value))
+
+
+def assert_no_wrong_gradient(gradient, model, inputs, wrt, ranks=4):
+    """For a mistake that need not change the answer on these inputs."""
+    one = gradient(model, inputs, wrt=wrt, ranks=1, interpret=True)
+    with contextlib.suppress(eb.RunError, eb.TraceError):
+        many = gradient(model, inputs, wrt=wrt, ranks=ranks, interpret=True)
+        assert many.misfit == pytest.approx(one.misfit, rel=1e-12, abs=1e-13)
+        np.testing.assert_allclose(many.gradient[wrt], one.gradient[wrt], rtol=1e-12, atol=1e-13)

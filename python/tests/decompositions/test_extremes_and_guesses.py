@@ -2,7 +2,15 @@
 
 import numpy as np
 import pytest
-from divided import INPUTS, assert_one_misfit, assert_refused, laplacian, on_grid, share
+from divided import (
+    INPUTS,
+    assert_no_wrong_gradient,
+    assert_one_misfit,
+    assert_refused,
+    laplacian,
+    on_grid,
+    share,
+)
 
 import ebbtide as eb
 
@@ -94,3 +102,8 @@ def test_a_misfit_may_not_depend_on_the_guess(gradient, ranks):
         gradient(periodic(True), INPUTS, wrt="f", ranks=ranks, interpret=True)
     result = gradient(periodic(False), INPUTS, wrt="f", ranks=ranks, interpret=True)
     assert not result.gradient["f"].values.any()
+
+
+@pytest.mark.parametrize("pick", [np.argmin, lambda x: np.argmax(x) - 1, lambda x: np.argmax(-x)])
+def test_another_element_of_any_input_gives_no_wrong_gradient(gradient, pick):
+    assert_no_wrong_gradient(gradient, located(pick), INPUTS, "x")

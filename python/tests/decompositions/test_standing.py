@@ -469,3 +469,27 @@ def test_rounding_that_grows_is_no_mistake(forward):
         eb.add_misfit(eb.time_loop(lambda y, n: 4 * y * (1 - y), mean - 1 + 0.3, 200))
 
     forward(model, {"x": np.array([1.0] + 23 * [2.0**-53])}, ranks=4, interpret=True)
+
+
+def beside_an_own_term(comm, inputs):
+    rod(swaps_ends=True)(comm, inputs)
+    eb.add_misfit(inputs["k"], own=True)
+
+
+def half_an_ensemble(comm, inputs):
+    eb.add_misfit(inputs["e8"][comm.rank] ** 2)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it is not compared")
+@pytest.mark.filterwarnings("ignore:.*not compared")
+@pytest.mark.parametrize(
+    ("model", "inputs", "options"),
+    [
+        (rod(swaps_ends=True), LONG, {"ranks": 16, "memory": "16MiB"}),
+        (beside_an_own_term, INPUTS, {"ranks": 4}),
+        (half_an_ensemble, INPUTS, {"ranks": 4}),
+    ],
+)
+def test_a_mistake_is_found_without_a_reference(forward, model, inputs, options):
+    with pytest.raises(eb.Error):
+        forward(model, inputs, interpret=True, **options)

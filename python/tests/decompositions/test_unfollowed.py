@@ -2,7 +2,7 @@
 
 import numpy as np
 import pytest
-from divided import assert_one_misfit, assert_refused
+from divided import assert_no_wrong_gradient, assert_one_misfit, assert_refused
 
 import ebbtide as eb
 
@@ -277,3 +277,8 @@ def test_rounding_is_no_difference_where_terms_cancel(forward):
             eb.add_misfit(sum(comm.recv((), rank) for rank in range(comm.size)))
 
     assert forward(model, make_inputs(SMALL), ranks=4).misfit == pytest.approx(0, abs=1e-14)
+
+
+@pytest.mark.parametrize("x", [np.zeros(24), np.ones(24)])
+def test_a_state_that_stays_at_rest_gives_no_wrong_gradient(gradient, x):
+    assert_no_wrong_gradient(gradient, diffusing(0), {"x": x}, "x")

@@ -254,6 +254,18 @@ fn a_node_that_is_cut_off_does_not_stand_in_at_once() {
     assert!(!lab.is_served(2, "user", kept.0));
 }
 
+pub fn a_node_that_is_long_cut_off_serves_nothing_that_is_gone() {
+    let mut lab = Lab::new(3, 3);
+    let removed = lab.save();
+    lab.storm.pass(Duration::from_secs(5));
+    lab.storm.hold(Fault::Isolate(2));
+    lab.user.machines = vec![0, 1];
+    lab.storm.pass(Duration::from_secs(5));
+    lab.remove(removed.0);
+    lab.storm.pass(ebbtide_protocol::timeouts::RESULT_AWAITED + SETTLING);
+    assert!(!lab.is_served(2, "user", removed.0), "a removed result is served");
+}
+
 fn the_result_of_an_epoch_that_died_goes_too() {
     let mut lab = Lab::new(1, 1);
     let (user, work) = (lab.user.clone(), work(Plan::Wait, STEPS));
