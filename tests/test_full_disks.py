@@ -105,6 +105,8 @@ def test_a_full_disk_lets_no_job_in_that_cannot_fit(node, desk):
     job = "submit", f"{MODELS}:ring", desk.save({"x": [1.0, 2.0]})
     options = {"ranks": 2, "wrt": "x", "interpret": True, "cluster": "cluster.json"}
     ask("wait", ask(*job, **options)["job"], cluster="cluster.json")
+    # With no room to compare, the job has another program, which must be in the store too.
+    assert "is too small" in ebbtide(*job, fresh=True, memory="1KiB", **options).stderr
     for disk in disks:
         fill(disk)
     refused = ebbtide(*job, fresh=True, memory="1KiB", **options)

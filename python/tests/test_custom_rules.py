@@ -299,3 +299,21 @@ def beside_a_solver_with_the_same_tag(comm, k, x):
 def test_a_rule_that_hides_nothing_is_accepted(gradient, terms, plain):
     found = for_k(gradient, squares_of(terms), ranks=RANKS)
     np.testing.assert_allclose(found, slopes(lambda k: plain(k) ** 2, K), rtol=1e-9)
+
+
+def test_a_film_beside_deep_water_is_solved(forward):
+    noise = np.random.default_rng(0).random((12, 12))
+    depth = np.pad(4000 * (0.5 + noise[1:-1, 1:-1]), 1, constant_values=1e-3)
+    depth[4:6, 4:7] = 1e-3
+
+    def apply(x):
+        ways = [(shift, axis) for shift in (1, -1) for axis in (0, 1)]
+        faces = {way: np.minimum(np.roll(depth, *way), depth) for way in ways}
+        return depth * x + 1.5 * sum(h * (x - np.roll(x, *way)) for way, h in faces.items())
+
+    def model(comm, inputs):
+        eb.add_misfit(eb.conjugate_gradient(comm, apply, depth * noise)[2, 3])
+
+    matrix = np.stack([apply(column.reshape(12, 12)).ravel() for column in np.eye(144)])
+    expected = np.linalg.solve(matrix, (depth * noise).ravel()).reshape(12, 12)[2, 3]
+    assert forward(model, {}, ranks=1, interpret=True).misfit == pytest.approx(expected, rel=1e-8)

@@ -180,3 +180,12 @@ def test_a_root_before_a_loop_is_a_kink_unless_the_loop_discards_it(gradient, st
     result = run(gradient, terms)
     assert result.kinks == kinks
     assert ("kinks" in repr(result)) == bool(kinks)
+
+
+@pytest.mark.xfail(strict=True, raises=eb.RunError, reason="an exponent from data may be a root's")
+def test_mixing_with_no_shear_whose_exponent_is_an_input(gradient):
+    def model(comm, inputs):
+        eb.add_misfit(0.1 / (1 + 0.05 / inputs["shear"] ** 2) ** inputs["n"])
+
+    found = gradient(model, {"shear": 0.0, "n": 2.0}, wrt="shear", interpret=True)
+    assert found.gradient["shear"] == 0

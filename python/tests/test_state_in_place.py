@@ -354,3 +354,50 @@ def test_a_change_to_a_local_object_that_when_has_picked(forward):
 
     with contextlib.suppress(eb.TraceError):
         assert forward(model, {}, interpret=True).misfit == 10
+
+
+def test_a_float_in_an_unchanged_part_is_traced(forward):
+    def model(comm, inputs):
+        _, after = eb.time_loop(lambda s, n: (s[0] + 1, s[1]), (0.0, {"ice": 0.5}), 2)
+        eb.add_misfit(np.where(~(after["ice"] > 0), 1.0, 2.0))
+
+    assert forward(model, {}, interpret=True).misfit == 2
+
+
+def beside_its_start(use):
+    def model(comm, inputs):
+        start = {"h": inputs["x"] * 1}
+
+        def step(state, n):
+            state["h"] = state["h"] + use(start["h"])
+            return state
+
+        eb.add_misfit(eb.time_loop(step, eb.stop_gradient(start), 2)["h"])
+
+    return model
+
+
+def test_a_hidden_original_is_not_unequal_to_everything():
+    with pytest.raises(eb.TraceError, match="does not follow"):
+        eb.trace(beside_its_start(lambda h: np.where(h == 1, 1.0, 0.0)), {"x": 1.0})
+
+
+@pytest.mark.xfail(strict=True, raises=eb.TraceError, reason="it looks like a name left behind")
+def test_a_step_may_read_the_original_of_its_copy_on_purpose(forward):
+    assert forward(beside_its_start(lambda h: h), {"x": 1.0}, interpret=True).misfit == 3
+
+
+def test_both_branches_may_set_a_field_in_place(forward):
+    def step(state, n):
+        old = state["u"]
+
+        def set_to(factor):
+            state["u"] = factor * old
+            return state
+
+        return eb.when(n == 0, lambda: set_to(2), lambda: set_to(3))
+
+    def model(comm, inputs):
+        eb.add_misfit(eb.time_loop(step, {"u": inputs["x"] * 1}, 3)["u"])
+
+    assert forward(model, {"x": 1.0}, interpret=True).misfit == 18

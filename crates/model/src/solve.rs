@@ -55,6 +55,8 @@ const SLACK: f64 = 100.0;
 const MOST_EXCUSED: f64 = 1e-3;
 /// By how much the small rows of a matrix may miss the tolerance, relative to their own size.
 const MOST_CONTRAST: f64 = 1e6;
+/// They may always miss by this, as a film of a millimetre does beside an ocean's depth.
+const SMALL_ROWS_EXCUSED: f64 = 1e-4;
 
 /// Conjugate gradients, for a symmetric positive definite matrix whose unknowns are spread over
 /// the ranks. Its sums are exact, so it takes the same iterations for every rank count.
@@ -201,7 +203,8 @@ impl ConjugateGradient {
             self.tolerance, self.most
         );
         insist(error.le(target) | error.le(allowed) | is_near, &failure);
-        check_small_rows(comm, apply, x, residual, MOST_CONTRAST * self.tolerance.max(ROUNDING));
+        let excused = SMALL_ROWS_EXCUSED.max(MOST_CONTRAST * self.tolerance);
+        check_small_rows(comm, apply, x, residual, excused);
         x * size
     }
 }

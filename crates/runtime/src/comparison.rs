@@ -34,16 +34,20 @@ pub struct Compared {
 pub struct Tally {
     pub misfit: ExactSum,
     pub steps: u64,
-    /// The greatest magnitude in each input that has a gradient.
+    /// A typical magnitude in each input that has a gradient.
     pub input_sizes: BTreeMap<Arc<str>, f64>,
     /// The first. It ends nothing, since a right model may lack the room to run on fewer ranks.
     pub failed_check: Option<ModelFailure>,
 }
 
 impl Tally {
+    /// The lower quartile of a sample, so that huge cells, as for "never", excuse no difference.
     pub fn note_input(&mut self, name: &Arc<str>, elements: &[f64]) {
+        let sample = elements.iter().step_by((elements.len() / 512) | 1).map(|x| x.abs());
+        let mut sample = Vec::from_iter(sample.filter(|x| x.is_normal()));
+        sample.sort_unstable_by(f64::total_cmp);
         let size = self.input_sizes.entry(name.clone()).or_default();
-        *size = elements.iter().filter(|x| x.is_finite()).fold(*size, |most, x| most.max(x.abs()));
+        *size = size.max(sample.get(sample.len() / 4).copied().unwrap_or(0.0));
     }
 
     pub fn merge(&mut self, other: &Self) {

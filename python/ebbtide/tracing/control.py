@@ -123,12 +123,14 @@ def when(
     first, completions = None, Completions()
     written: list[Writes] = []
     returned: list[Any] = []
+    held: list[Any] = []
 
     def trace_branch(side: int, branch: Callable[[], Any]) -> Any:
         with completions.branch(side), undoing_writes() as undone:
             written.append(undone)
             returned.append(result := branch())
-            return rebuild(result, leaves(result))
+            held.append(rebuild(result, leaves(result)))
+            return held[-1]
 
     def trace_then() -> Any:
         nonlocal first
@@ -143,7 +145,9 @@ def when(
     completions.merge(requests)
     for undone in written:  # These arrays exist only in their branch, so a later use is refused.
         write(undone)
-    kept = passed_through(returned, [container for undone in written for container, _ in undone])
+    kept = passed_through(
+        returned, held, [container for undone in written for container, _ in undone]
+    )
     return stand_in("`when`", rebuild(returned[0] if kept else first, flat, kept=kept), *returned)
 
 

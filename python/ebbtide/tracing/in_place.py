@@ -55,13 +55,21 @@ def stand_in(maker: str, copy: Any, *originals: Any) -> Any:
     return copy
 
 
-def passed_through(results: list[Any], written: list[Any]) -> list[Any]:
-    """The containers that all the branches of a `when` return as they were, in the same places."""
+def passed_through(results: list[Any], held: list[Any], written: list[Any]) -> list[Any]:
+    """The containers that all the branches of a `when` return as they were, in the same places.
+    `held` has a copy of each result, from the end of its branch."""
+    copies = [*map(containers, held)]
+
+    def is_rewritten(path: Any) -> bool:
+        return len({tuple(map(id, leaves(each.get(path)))) for each in copies}) > 1
+
     first, *others = map(containers, results)
     lost = {*map(id, written)} | {
         id(x)
         for path, x in first.items()
-        if any(other.get(path) is not x for other in others) or any(map(_is_remade, leaves(x)))
+        if any(other.get(path) is not x for other in others)
+        or is_rewritten(path)
+        or any(map(_is_remade, leaves(x)))
     }
     return [x for x in first.values() if lost.isdisjoint(map(id, containers(x).values()))]
 
@@ -86,10 +94,13 @@ class Stale:
     __array__ = __getitem__ = __bool__ = __float__ = __index__ = __neg__ = __abs__ = refuse
     __add__ = __sub__ = __mul__ = __truediv__ = __pow__ = __lt__ = __gt__ = refuse
     __radd__ = __rsub__ = __rmul__ = __rtruediv__ = __le__ = __ge__ = refuse
+    # Python would answer these by identity, with no error.
+    __eq__ = __ne__ = refuse
+    __hash__ = object.__hash__
 
 
 def _is_remade(leaf: Any) -> bool:
-    return not isinstance(leaf, Array | float)
+    return not isinstance(leaf, Array)
 
 
 def _changes(before: Entries, container: Any) -> set[Any]:
@@ -204,7 +215,7 @@ class LoopState:
         self._followed = [self._originals[path] for path in changed if stays(path)]
         self._changed = {id(self._originals[path]): changes[path] for path in changed}
         same = {path for path in changes if stays(path) and not changes[path]}
-        # The loop completes requests, and traces tables and flags, so it remakes their containers.
+        # The loop completes requests, and traces plain values, so it remakes their containers.
         others = {
             id(original)
             for path, original in self._originals.items()

@@ -493,3 +493,14 @@ def half_an_ensemble(comm, inputs):
 def test_a_mistake_is_found_without_a_reference(forward, model, inputs, options):
     with pytest.raises(eb.Error):
         forward(model, inputs, interpret=True, **options)
+
+
+def test_a_huge_cell_excuses_no_mistake(gradient):
+    def model(comm, inputs):
+        x, tau = inputs["x"][share(comm)], inputs["tau"][share(comm)]
+        last = eb.time_loop(lambda t, n: along_a_rod(comm, t, inputs["k"], True) - t / tau, x, 6)
+        eb.add_misfit(last**2)
+
+    inputs = INPUTS | {"tau": np.r_[1e20, np.linspace(5, 20, 23)]}
+    with pytest.raises(eb.RunError, match="changes with the rank count"):
+        gradient(model, inputs, wrt="tau", ranks=4, interpret=True)

@@ -177,11 +177,10 @@ impl Job {
         const MOST_KILLS: usize = 3;
         /// An error that has come so often, each time on another machine if there is one, is a bug.
         const MOST_UNEXPLAINED: usize = 3;
+        let repeats = self.setbacks.iter().filter(|it| it.cause == setback.cause).count();
         match setback.cause {
-            // One crash may be chance, and the machine still has the job's inputs and payloads.
-            Cause::CrashOn(boot) if self.setbacks.iter().any(|it| it.cause == setback.cause) => {
-                self.blames.push((boot, boot))
-            }
+            // Two crashes may be chance, and the machine still has the job's inputs and payloads.
+            Cause::CrashOn(boot) if repeats >= 2 => self.blames.push((boot, boot)),
             Cause::CutOff(boot) | Cause::Unexplained(Some(boot)) => self.blames.push((boot, boot)),
             Cause::Blame { by, on } => self.blames.push((by, on)),
             Cause::Full(boot) | Cause::OutOfMemory(Some(boot)) => self.blames.push((boot, boot)),
