@@ -14,3 +14,6 @@ mostly huge can still do it, and the result then says undecided.
 
 **Cost.** Near a perfect fit, an input of very mixed sizes gets a smaller allowance, and may fail on
 rounding.
+
+**What failed.** The quartile alone failed a perfect fit whose one large cell was all that mattered.
+The greatest value therefore still decides whether a fit may be close, which excuses only 1e-14.

@@ -34,26 +34,31 @@ pub struct Compared {
 pub struct Tally {
     pub misfit: ExactSum,
     pub steps: u64,
-    /// A typical magnitude in each input that has a gradient.
-    pub input_sizes: BTreeMap<Arc<str>, f64>,
+    /// A typical magnitude in each input that has a gradient, and the greatest.
+    pub input_sizes: BTreeMap<Arc<str>, [f64; 2]>,
     /// The first. It ends nothing, since a right model may lack the room to run on fewer ranks.
     pub failed_check: Option<ModelFailure>,
 }
 
 impl Tally {
-    /// The lower quartile of a sample, so that huge cells, as for "never", excuse no difference.
+    /// Typical is the lower quartile of a sample, so that huge cells, as for "never", excuse little.
     pub fn note_input(&mut self, name: &Arc<str>, elements: &[f64]) {
         let sample = elements.iter().step_by((elements.len() / 512) | 1).map(|x| x.abs());
         let mut sample = Vec::from_iter(sample.filter(|x| x.is_normal()));
         sample.sort_unstable_by(f64::total_cmp);
-        let size = self.input_sizes.entry(name.clone()).or_default();
-        *size = size.max(sample.get(sample.len() / 4).copied().unwrap_or(0.0));
+        let most = elements.iter().filter(|x| x.is_finite()).fold(0.0, |most, x| x.abs().max(most));
+        self.note_sizes(name, [sample.get(sample.len() / 4).copied().unwrap_or(0.0), most]);
+    }
+
+    fn note_sizes(&mut self, name: &Arc<str>, [typical, most]: [f64; 2]) {
+        let sizes = self.input_sizes.entry(name.clone()).or_default();
+        *sizes = [sizes[0].max(typical), sizes[1].max(most)];
     }
 
     pub fn merge(&mut self, other: &Self) {
         self.misfit.merge(&other.misfit);
         self.steps = self.steps.max(other.steps);
-        other.input_sizes.iter().for_each(|(name, &size)| self.note_input(name, &[size]));
+        other.input_sizes.iter().for_each(|(name, &sizes)| self.note_sizes(name, sizes));
         self.failed_check = self.failed_check.take().or_else(|| other.failed_check.clone());
     }
 }
@@ -115,13 +120,15 @@ impl Comparison {
 
         let (found, wanted) = (job.misfit, self.tally.misfit.round());
         let misfit = found.abs().max(wanted.abs());
-        let input_size = |name: &Arc<str>| self.tally.input_sizes.get(name).map_or(0.0, |&x| x);
-        let both = job.gradients.iter().chain(&self.gradients);
-        let leverages = both.map(|(name, x)| input_size(name) * norm(x.elements.iter().copied()));
-        let leverage = leverages.filter(|x| x.is_finite()).fold(0.0, f64::max);
+        let sizes = |name: &Arc<str>| self.tally.input_sizes.get(name).copied().unwrap_or_default();
+        let [leverage, most_leverage] = [0, 1].map(|kind| {
+            let both = job.gradients.iter().chain(&self.gradients);
+            let each = both.map(|(name, x)| sizes(name)[kind] * norm(x.elements.iter().copied()));
+            each.filter(|x| x.is_finite()).fold(0.0, f64::max)
+        });
         // A misfit of squares is rounded as its residuals are, which are about its root. That takes
         // fields to be of ordinary size, so it excuses nothing that the gradient shows to be a poor fit.
-        let may_fit = f64::from(leverage == 0.0 || misfit <= CLOSE_FIT * leverage);
+        let may_fit = f64::from(most_leverage == 0.0 || misfit <= CLOSE_FIT * most_leverage);
         let rounding = INPUT_ROUNDING * leverage + may_fit * (RESIDUE + ROUNDING * misfit.sqrt());
         let how = format!("it is {found:?} on {ours} and {wanted:?} on {theirs}");
         weigh("the misfit", how, [(found - wanted).abs(), misfit, rounding])?;
@@ -136,7 +143,7 @@ impl Comparison {
             let gap = norm(found.iter().zip(wanted).map(|(a, b)| a - b));
             let size = norm(found.iter().copied()).max(norm(wanted.iter().copied()));
             let parts = self.parts.get(name).copied().unwrap_or(0.0);
-            let rounding = ROUNDING * (parts + misfit / input_size(name).max(1.0)) + noise * size;
+            let rounding = ROUNDING * (parts + misfit / sizes(name)[1].max(1.0)) + noise * size;
             let how =
                 format!("it differs by {:.1e} of its norm between {ours} and {theirs}", gap / size);
             weigh(&format!("the gradient for `{name}`"), how, [gap, size, rounding])?;
