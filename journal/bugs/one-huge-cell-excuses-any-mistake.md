@@ -16,4 +16,5 @@ mostly huge can still do it, and the result then says undecided.
 rounding.
 
 **What failed.** The quartile alone failed a perfect fit whose one large cell was all that mattered.
-The greatest value therefore still decides whether a fit may be close, which excuses only 1e-14.
+The greatest value therefore still decides whether a fit may be close, which excuses 1e-14, and
+1e-12 of the misfit's root.
