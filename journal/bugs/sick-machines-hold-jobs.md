@@ -13,7 +13,7 @@ pass failed the job. And a worker that is stuck on its disk still sends pulses.
 | Sign | What follows |
 |---|---|
 | A node's trial write fails twice, or takes 15 s | The leader gives it no work, and takes its jobs off it if another machine is fit. |
-| A third crash on one machine with no ground gained | The job shuns it. The first does not count, since that machine still has the job's inputs and payloads. |
+| A third crash on one machine with no ground gained | The job shuns it. The first two do not count, since that machine still has the job's inputs and payloads. |
 | A read from the store fails after 8 s in which no node went down, or seven times on end | The job shuns the reader. |
 | A panic, or an error of a running worker or a compiler that is no model's and no refusal | The job shuns the machine. The third with no ground gained ends it, as a bug. |
 | Getting ready takes 15 minutes, doubled for each setback, or saving fails for 5 with enough nodes up | The job shuns its lead. |

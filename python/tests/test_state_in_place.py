@@ -401,3 +401,12 @@ def test_both_branches_may_set_a_field_in_place(forward):
         eb.add_misfit(eb.time_loop(step, {"u": inputs["x"] * 1}, 3)["u"])
 
     assert forward(model, {"x": 1.0}, interpret=True).misfit == 18
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it keeps the first state's order")
+def test_a_dict_takes_the_order_that_its_step_gives(forward):
+    def model(comm, inputs):
+        last = eb.time_loop(lambda s, n: {"v": s["v"], "u": s["u"]}, {"u": 1.0, "v": 2.0}, 1)
+        eb.add_misfit(next(iter(last.values())))
+
+    assert forward(model, {}, interpret=True).misfit == 2
