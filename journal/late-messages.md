@@ -20,5 +20,19 @@ Two things came up on the way. A late message's cotangent comes early, so its se
 reverse, even if it receives nothing. And snapshots taken in reverse held those cotangents, which
 only a durable checkpoint needs.
 
-What remains: when the planner fills a budget with snapshots, little is left, and a model that is late
+What remained: when the planner fills a budget with snapshots, little is left, and a model that is late
 by its conditions alone is stopped though fewer snapshots would have fitted it.
+
+## Planning again
+
+That remainder broke the promise that a job fits or is refused first, so the third option was added to the fourth. A rank that outgrows its
+room ends the epoch, and the ledger keeps its bytes. `planning/outgrowth.rs` then chooses the room for the next plan.
+
+| Choice | Outcome, on paper |
+|---|---|
+| Just what was held | A line that fills by a message a step stops again at every step. |
+| Twice that, for that rank | A stop for each doubling and each rank. |
+| The most that any schedule leaves | One stop, but with no limit on repeats the schedule has one snapshot. |
+| For all ranks, twice what was held, and at least an eighth of the most | Chosen. At most four stops before the most is reached. |
+
+If not all ranks can have what one has held, as beside a rank with a large state, only those that have stopped get more, in the sweep in which they did.

@@ -11,4 +11,4 @@
 **Test.** `a_link_that_is_cut_before_its_first_message_is_given_no_more_time` in `comm`.
 
 **Cost.** A network that loses a call's first four packets now costs a recovery. A cut that falls between the taking of a call and the answer to its
-greeting, which are usually milliseconds apart, still takes 32 s.
+greeting, which are usually milliseconds apart, is [another bug](cuts-that-took-thirty-seconds.md).

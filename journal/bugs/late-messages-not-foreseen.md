@@ -13,8 +13,7 @@ happen against the waits that may. It reads conditions on the step's number, pee
 inner loops of a fixed count. The count is a lower bound, so no job is refused for messages that never pile
 up.
 
-**Test.** Four in `runtime/tests/runtime/backlog.rs`. A fifth, which is expected to fail, shows that a delay
-which data decides can still stop a job that another schedule would fit. Planning again after such a stop
-would cure that.
+**Test.** Four in `runtime/tests/runtime/backlog.rs`. A delay that data decides is
+[another bug](lateness-that-data-decides.md).
 
 **Cost.** The greatest backlog is charged to the snapshots of every loop, also those that hold none of it.

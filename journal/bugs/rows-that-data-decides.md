@@ -13,5 +13,8 @@ loops that are given a generous bound and stop early.
 **Test.** `rows_that_data_decides_stop_at_what_the_machine_can_save` in `runtime`.
 
 **Cost.** Such a job, or one with a streamed input's gradient, holds up to 14.5 GiB more of its first machine,
-which other jobs cannot use meanwhile. Each worker is held to the limit alone, so several on one machine can
-pass it together until the merge stops the job.
+which other jobs cannot use meanwhile.
+
+**What failed.** Each worker was held to the limit alone, so several on one machine could pass it together until the merge
+stopped the job. They now share it, by the most that their ranks could record. So with several workers on a machine that cannot save the most,
+a rank that records far more often than its like is stopped sooner. `test_the_workers_of_a_machine_share_its_room_for_rows_that_data_decides` has it.

@@ -24,7 +24,7 @@ The trial write is not synced, so a disk that is only busy passes.
 **Tests.** The simulation's scenes `dead disk`, `hung disk`, `dying workers`, `failing workers`, `all sick`, `bug` and `no store`. The two long deadlines have none.
 
 **Cost.** A file is made every 2 s on each node, and less often in a large cluster. A bug is reported after three attempts, and not one. A machine that is cut off from the store
-in silence is left only when its read fails, which takes up to 30 s.
+in silence was [left late](cuts-that-took-thirty-seconds.md).
 
 **What failed.** The tester of jobs found that all three tries could go to one faulty machine while the sound one restarted. A machine's further errors now
 do not count while another member is untried, for 60 attempts. The scene `one opinion` has it.

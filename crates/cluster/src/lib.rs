@@ -35,7 +35,8 @@ use std::net::{IpAddr, Ipv4Addr, TcpListener};
 use std::num::NonZeroUsize;
 use std::ops::RangeInclusive;
 use std::os::fd::AsFd;
-use std::path::PathBuf;
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 use storage::Storage;
@@ -392,6 +393,15 @@ struct System {
     scratch: PathBuf,
 }
 
+impl System {
+    /// Its files have no names, so it looks unused to whatever clears out empty folders. Its parent
+    /// is not made, since that may be storage which is away.
+    fn scratch(&self) -> &Path {
+        _ = std::fs::DirBuilder::new().mode(0o700).create(&self.scratch);
+        &self.scratch
+    }
+}
+
 #[async_trait]
 impl Host for System {
     async fn call(&self, address: &str, request: Bytes) -> io::Result<Bytes> {
@@ -407,11 +417,11 @@ impl Host for System {
     }
 
     fn has_compiler(&self) -> bool {
-        ebbtide_kernels::Compiler::find(&self.scratch).is_ok()
+        ebbtide_kernels::Compiler::find(self.scratch()).is_ok()
     }
 
     fn scratch_file(&self) -> Result<Box<dyn ScratchFile>> {
-        Ok(Box::new(Unnamed::new_in(&self.scratch)?))
+        Ok(Box::new(Unnamed::new_in(self.scratch())?))
     }
 
     fn wall_clock(&self) -> Duration {

@@ -50,7 +50,7 @@ pub enum Error {
          for {limit}; {sent} sent the oldest. Receive them sooner, or post their receives when they \
          are sent and carry the requests in the state, or give the job more memory", destination.0
     )]
-    Backlog { sent: Place, destination: Rank, bytes: usize, limit: usize },
+    Backlog { sent: Place, destination: Rank, bytes: usize, limit: usize, is_reverse: bool },
     #[error("truncated receive: {at} has room for {room} elements, but {sent} sent {count}")]
     Truncated { at: Place, room: usize, sent: Place, count: usize },
     #[error(

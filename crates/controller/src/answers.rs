@@ -192,6 +192,7 @@ pub struct Allocation {
     pub disk_bytes: u64,
     /// What has interrupted it since it last gained ground.
     pub causes: Vec<Cause>,
+    pub outgrown: Vec<ebbtide_runtime::Outgrowth>,
 }
 
 impl Controller {
@@ -309,7 +310,10 @@ impl Controller {
                     capacity: member.capacity,
                     used_cores: busy.get(&member.boot).map_or(0, |used| used.0),
                     used_bytes: busy.get(&member.boot).map_or(0, |used| used.1),
-                    up: member.down_since.is_none(),
+                    // Those of an earlier allocation would pass for its own, until they are probed.
+                    up: member.down_since.is_none()
+                        && (!self.node.has_shared_disk()
+                            || soft_state.detector.has_heard(member.boot)),
                     controller: voters.contains(&member.id),
                     leader: member.id == self.log.id(),
                 };
@@ -502,5 +506,6 @@ fn allocation(ledger: &Ledger, id: JobId, job: &Job, epoch: &Epoch, disk_bytes: 
         blames: job.blames.len(),
         disk_bytes,
         causes: job.setbacks.iter().map(|setback| setback.cause).collect(),
+        outgrown: job.outgrown.clone(),
     }))
 }

@@ -333,6 +333,7 @@ fn backoff(job: &Job) -> Ticks {
             Cause::Departure
             | Cause::Moved
             | Cause::Redealt
+            | Cause::Outgrown
             | Cause::LostCheckpoint(_)
             | Cause::Upgrade,
         ) => 0,

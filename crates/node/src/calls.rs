@@ -204,6 +204,10 @@ impl store::Peers for Calls {
         self.node.upgrade().map_or_else(BTreeSet::new, |node| node.draining())
     }
 
+    async fn hail(&self, address: &str) -> bool {
+        self.call::<()>(address, Request::Ping, SHELF_PATIENCE).await.is_ok()
+    }
+
     async fn ask(&self, address: &str, request: store::Request) -> store::Result<store::Reply> {
         let stopping = || store::Error::Unavailable("the node is stopping".into());
         let node = self.node.upgrade().ok_or_else(stopping)?;

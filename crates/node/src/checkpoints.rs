@@ -83,7 +83,8 @@ impl Lead {
     pub async fn manifests(&self) -> Result<Manifests, EpochError> {
         let reads = self.allocation.resume.iter().map(|checkpoint| async move {
             let (at, membership) = (checkpoint.reached.boundary, self.node.membership());
-            let read = async { stored::decode(&self.node.store.get(checkpoint.manifest).await?) };
+            let read =
+                async { stored::decode(&self.node.epochs_store().get(checkpoint.manifest).await?) };
             (
                 at,
                 read.await.map_err(|error| {
@@ -331,7 +332,7 @@ impl Stored {
         let piece = pieces.get(&need.rank).and_then(|pieces| pieces.get(need.piece as usize));
         let Some(&piece) = piece else { return Ok(Bytes::new()) };
         let (membership, _turn) = (node.membership(), self.room.acquire().await);
-        let read = node.store.get(piece).await;
+        let read = node.epochs_store().get(piece).await;
         read.map_err(|error| membership.on_checkpoint(need.boundary, error.into(), self.impatient))
     }
 }

@@ -8,6 +8,7 @@ use super::epoch_error::EpochError;
 use super::worker_process::WorkerProcess;
 use bytes::Bytes;
 use ebbtide_controller::ledger::DURABLE_COPIES;
+use ebbtide_protocol::timeouts::COMPILED_SILENCE;
 use ebbtide_protocol::{Spec, Vectors, wire};
 use ebbtide_store::{Blob, Copies, Hash, RESERVE_BYTES, blocking};
 use ebbtide_worker::{Compilation, Compiled, Event, Order};
@@ -33,8 +34,9 @@ impl Entries<'_> {
         }
         let Spec { ranks, options, .. } = self.spec;
         tracing::info!(event = "preparing", program = %self.program.hash);
-        let (program, membership) = (self.node.store.get(self.program), self.node.membership());
-        let program = program.await.map_err(|error| membership.on_input(error.into()))?;
+        let (store, membership) = (self.node.epochs_store(), self.node.membership());
+        let program =
+            store.get(self.program).await.map_err(|error| membership.on_input(error.into()))?;
         let (goal, fuses) = (options.goal.clone(), options.compiled);
         let order = Order::Compile(Compilation { program, ranks: *ranks, goal, fuses });
         let answer = WorkerProcess::start(&*self.node.host, order)?.answer().await?;
@@ -60,7 +62,7 @@ impl Entries<'_> {
 
     async fn pull<T: DeserializeOwned>(&self, vectors: Option<Vectors>) -> Option<T> {
         let blob = self.node.store.peek(self.program.group, self.name(vectors)).await?;
-        let bytes = self.node.store.get(blob).await.ok()?;
+        let bytes = self.node.store.bearing_silence_for(COMPILED_SILENCE).get(blob).await.ok()?;
         blocking(|| wire::decode(&bytes)).ok()
     }
 

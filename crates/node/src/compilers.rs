@@ -4,12 +4,12 @@ use super::epoch_error::EpochError;
 use super::worker_process::WorkerProcess;
 use super::{Node, Request};
 use bytes::Bytes;
-use ebbtide_controller::ledger::Cause;
-use ebbtide_protocol::timeouts::{COMPILER_QUERY_PATIENCE, PREPARING_PATIENCE};
+use ebbtide_protocol::timeouts::{COMPILER_QUERY_PATIENCE, LINK_STALL, PREPARING_PATIENCE};
 use ebbtide_protocol::{Error, Result, Vectors};
-use ebbtide_store::blocking;
+use ebbtide_store::{Watched, blocking};
 use ebbtide_worker::{Event, Order};
 use futures::stream::{self, StreamExt};
+use std::sync::Arc;
 
 const ASKED_AT_ONCE: usize = 32;
 
@@ -25,16 +25,21 @@ impl Node {
         if self.has_compiler() {
             return here.map_err(EpochError::doubted);
         }
-        let away = |reason| EpochError::setback(Cause::HoldersAway { as_of: None }, reason);
+        let membership = self.membership();
+        let away = |reason| EpochError::setback(membership.unanswered(), reason);
         let other = match self.node_with_compiler().await {
             Ok(Some(other)) => other,
             Ok(None) => return here,
             Err(silence) => return Err(away(format!("waiting, since {silence}, and {why}"))),
         };
         tracing::info!(event = "compiler_borrowed", machine = other);
+        let watched = Watched::new(Arc::new(self.calls.clone()));
+        let build =
+            self.calls.call(&other, Request::Build(source.clone(), vectors), PREPARING_PATIENCE);
         let reply = tokio::select! {
             biased;
-            reply = self.calls.call(&other, Request::Build(source.clone(), vectors), PREPARING_PATIENCE) => reply,
+            reply = watched.owed_by(&other, build) => reply,
+            silence = watched.until_silent(LINK_STALL) => Err(silence.into()),
             () = self.until_down(&other) => Err(Error::Unavailable(format!("node {other} is down"))),
         };
         reply.map_err(|error| away(format!("cannot compile: {error}")))?

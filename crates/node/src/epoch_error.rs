@@ -4,7 +4,8 @@ use super::Node;
 use ebbtide_controller::ledger::{Cause, Setback, Stamp};
 use ebbtide_protocol::Error;
 use ebbtide_protocol::timeouts::LINK_STALL;
-use ebbtide_runtime::Boundary;
+use ebbtide_runtime::{Boundary, Outgrowth};
+use ebbtide_store::Store;
 use serde::{Deserialize, Serialize};
 use std::fmt::Display;
 use tokio::time::Instant;
@@ -15,6 +16,7 @@ pub enum EpochError {
     /// Another epoch would fail in the same way.
     Fatal(Error),
     Setback(Setback),
+    Outgrown(Outgrowth),
     /// A link to this worker failed.
     Link {
         peer: u32,
@@ -58,6 +60,11 @@ pub struct MembershipSnapshot<'a> {
 }
 
 impl Node {
+    /// For what an epoch waits for. A machine that is cut off from it is left as soon as any other.
+    pub(super) fn epochs_store(&self) -> Store {
+        self.store.bearing_silence_for(LINK_STALL)
+    }
+
     pub(super) fn membership(&self) -> MembershipSnapshot<'_> {
         let roster_stamp = self.known.borrow().roster.stamp;
         let (some_are_down, began) = (self.some_are_down(), Instant::now());
@@ -75,6 +82,15 @@ impl MembershipSnapshot<'_> {
         self.node.known.borrow().roster.stamp == self.roster_stamp
     }
 
+    /// Why the nodes that were asked have not answered.
+    pub fn unanswered(&self) -> Cause {
+        // By now the leader would have given up on nodes that it did not hear either.
+        match self.is_current() && self.began.elapsed() >= LINK_STALL {
+            true => Cause::CutOff(self.node.me.boot),
+            false => Cause::HoldersAway { as_of: None },
+        }
+    }
+
     /// Gives `None` if the data will not come back.
     fn holders_away(&self, what: &str, error: &Error) -> Option<EpochError> {
         let (cause, why) = match error {
@@ -82,11 +98,7 @@ impl MembershipSnapshot<'_> {
                 let as_of = Some(self.roster_stamp);
                 (Cause::HoldersAway { as_of }, "waiting for nodes that are down")
             }
-            // By now the leader would have given up on holders that it did not hear either.
-            Error::Unavailable(why) if self.is_current() && self.began.elapsed() > LINK_STALL => {
-                (Cause::CutOff(self.node.me.boot), &**why)
-            }
-            Error::Unavailable(why) => (Cause::HoldersAway { as_of: None }, &**why),
+            Error::Unavailable(why) => (self.unanswered(), &**why),
             _ => return None,
         };
         Some(EpochError::setback(cause, format_args!("cannot read {what}: {why}")))

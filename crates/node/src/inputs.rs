@@ -38,6 +38,18 @@ pub struct Delivery {
     enclosed: Option<Bytes>,
 }
 
+pub enum FetchError {
+    Store(Error),
+    /// This machine could not write its copy, which is no fault of the holders.
+    Scratch(Error),
+}
+
+impl From<ebbtide_store::Error> for FetchError {
+    fn from(error: ebbtide_store::Error) -> Self {
+        Self::Store(error.into())
+    }
+}
+
 pub struct InputCopy {
     file: Box<dyn ScratchFile>,
     hash: Hash,
@@ -69,7 +81,7 @@ impl Lead {
         let inputs = &self.allocation.spec.inputs;
         let enclose = blobs[..inputs.len()].iter().map(|&blob| async move {
             let is_small = blob.len <= SMALL_BYTES && portions.len() >= MANY_SEATS;
-            if is_small { self.node.store.get(blob).await.map(Some) } else { Ok(None) }
+            if is_small { self.node.epochs_store().get(blob).await.map(Some) } else { Ok(None) }
         });
         let enclosed = try_join_all(enclose.collect::<Vec<_>>()).await;
         let enclosed = enclosed.map_err(|error| membership.on_input(error.into()))?;
@@ -100,8 +112,8 @@ impl Node {
         &self,
         delivery: Delivery,
         ending: impl Future<Output = Ending> + Send + 'static,
-    ) -> Result<Arc<InputCopy>> {
-        let copy = self.hold_copy(&delivery, ending)?;
+    ) -> Result<Arc<InputCopy>, FetchError> {
+        let copy = self.hold_copy(&delivery, ending).map_err(FetchError::Scratch)?;
         let Delivery { blob, chunks, enclosed, .. } = delivery;
         let place = format!("scratch space of node {}", self.me.address);
         let add = |index: u64, chunk: Bytes| {
@@ -109,14 +121,14 @@ impl Node {
             if chunk.len() as u64 != (blob.len - index * CHUNK_BYTES as u64).min(CHUNK_BYTES as u64)
             {
                 let why = format!("upload {} does not have {} bytes", blob.hash, blob.len);
-                return Err(Error::Rejected(why));
+                return Err(FetchError::Store(Error::Rejected(why)));
             }
-            copy.add(index, &chunk).at(&place)
+            copy.add(index, &chunk).at(&place).map_err(FetchError::Scratch)
         };
         let lacking: Vec<_> = chunks.difference(&copy.held.lock().unwrap()).copied().collect();
         match enclosed {
             Some(bytes) => add(0, bytes)?,
-            None => self.store.read_chunks(blob, &lacking, add).await?,
+            None => self.epochs_store().read_chunks(blob, &lacking, add).await?,
         }
         Ok(copy)
     }

@@ -4,7 +4,7 @@ use super::Node;
 use super::caches::Ending;
 use super::checkpoints::{Capture, Manifests, Stored};
 use super::epoch_error::EpochError;
-use super::inputs::{Delivery, InputCopy};
+use super::inputs::{Delivery, FetchError, InputCopy};
 use super::merging::Shares;
 use super::tree::Branch;
 use super::worker_process::WorkerProcess;
@@ -268,7 +268,12 @@ impl WorkerGroup {
         });
         let fetches = stream::iter(fetches.collect::<Vec<_>>()).buffer_unordered(BLOBS_AT_ONCE);
         let membership = node.membership();
-        fetches.try_collect().await.map_err(|error| membership.on_input(error))
+        fetches.try_collect().await.map_err(|error| match error {
+            FetchError::Scratch(Error::Unavailable(why)) => {
+                EpochError::setback(Cause::Blame { by: node.me.boot, on: node.me.boot }, why)
+            }
+            FetchError::Scratch(error) | FetchError::Store(error) => membership.on_input(error),
+        })
     }
 
     async fn spawn(&self, node: &Node, count: usize) -> Result<Vec<u16>, EpochError> {

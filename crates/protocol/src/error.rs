@@ -2,6 +2,7 @@
 
 use crate::limits;
 use ebbtide_persist::{Verdict, is_full};
+use ebbtide_runtime::{ModelFailure, Outgrowth};
 use serde::{Deserialize, Serialize};
 use std::fmt::Display;
 use std::io;
@@ -73,9 +74,8 @@ impl Error {
                 | Job::Link { cause: words, .. }
                 | Job::Checkpoint { cause: words, .. },
             ) => words,
-            Self::Job(Job::Model(failure)) => {
-                failure.site.iter_mut().for_each(|site| abridge(site, limits::MESSAGE_BYTES / 8));
-                &mut failure.message
+            Self::Job(Job::Model(failure) | Job::Outgrown(Outgrowth { failure, .. })) => {
+                return abridge_failure(failure);
             }
             Self::Job(Job::Refused(_) | Job::Cancelled) => return,
         };
@@ -85,6 +85,11 @@ impl Error {
     pub fn is_transient(&self) -> bool {
         matches!(self, Self::Unavailable(_))
     }
+}
+
+pub fn abridge_failure(ModelFailure { message, site, .. }: &mut ModelFailure) {
+    site.iter_mut().for_each(|site| abridge(site, limits::MESSAGE_BYTES / 8));
+    abridge(message, limits::MESSAGE_BYTES);
 }
 
 /// Keeps both ends of a text that is too long, since a cause is told last.
@@ -107,6 +112,7 @@ impl From<ebbtide_runtime::Error> for Error {
             }
             ebbtide_runtime::Error::TooLarge(why) => Self::Refused(why),
             ebbtide_runtime::Error::Full(why) => Self::Full(why),
+            ebbtide_runtime::Error::Outgrown(outgrowth) => Self::Job(outgrowth.failure.into()),
             own => Self::Job(own),
         }
     }

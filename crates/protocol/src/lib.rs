@@ -20,7 +20,7 @@ pub mod wire;
 
 pub use account::{Access, Allowance, Change, EVERYONE, Terms, Usage, Users};
 pub use ebbtide_store::Backlog;
-pub use error::{At, Error, Result, abridge};
+pub use error::{At, Error, Result, abridge, abridge_failure};
 pub use history::{Attempt, Reached, Spent};
 pub use job::{InputSpec, JobId, Layout, Names, Spec, Stage, Status, Times, Upload, Vectors};
 pub use machine::{Capacity, Drain, Machine};

@@ -217,6 +217,8 @@ pub const KILLS_REMEMBERED: Duration = secs(5);
 
 /// A chunk may queue behind many others, on the link and on the disk.
 pub const SHELF_PATIENCE: Duration = secs(30);
+/// A compiled job whose holders are silent for this long is made again.
+pub const COMPILED_SILENCE: Duration = secs(2);
 /// Between a node's questions about which of its blobs are still wanted.
 pub const UPKEEP_INTERVAL: Duration = secs(2);
 /// Between a node's writes of what it knows of the cluster, while that changes.

@@ -107,6 +107,12 @@ impl Worker {
             .then(|| Keeper::new(keeping(plan, &pieces, payloads, disk_bytes), scheduler.clone()));
         let stored = pieces.iter().map(|piece| plan.stored_bytes(&piece.snapshot_bytes));
         let stored_bytes = stored.sum::<u64>() as usize;
+        let is_near = |other| transport.as_ref().is_some_and(|transport| transport.is_near(other));
+        let mut plan = plan.clone();
+        plan.result.keep_to_worker(|rank| {
+            let other = placement[rank];
+            [other == worker, other == worker || is_near(other)]
+        });
         let config = comm::Config {
             window: plan.windows.first,
             reverse_window: plan.windows.reverse,
@@ -117,7 +123,7 @@ impl Worker {
             worker,
         };
         let exchange = Exchange::new(config, scheduler.clone(), transport);
-        let (plan, inputs) = (plan.clone(), inputs.clone());
+        let inputs = inputs.clone();
         let around = Arc::new(Surroundings {
             plan,
             inputs,
@@ -250,6 +256,7 @@ impl Worker {
         let mut share = Share::default();
         match self.around.scheduler.why_halted().cloned() {
             Some(Error::Model(failure)) => share.failure = Some(failure),
+            Some(outgrown @ Error::Outgrown(_)) => return Err(outgrown),
             // A link may close, or a cancellation come, after the last rank is done.
             _ if self.tasks.iter().all(|task| task.lock().is_complete()) => {}
             why => return Err(why.unwrap_or(Error::Cancelled)),

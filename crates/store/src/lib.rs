@@ -11,6 +11,7 @@ mod ranking;
 mod repair;
 mod replicas;
 mod shelf;
+mod silence;
 mod upkeep;
 
 pub use blob::{Blob, CHUNK_BYTES, ChunkId, Group, Hash, Home, Sealed};
@@ -19,6 +20,7 @@ pub use logs::Logs;
 pub use repair::Backlog;
 pub use replicas::{Copies, Peers, Store};
 pub use shelf::{RESERVE_BYTES, Reply, Request, Shelf};
+pub use silence::Watched;
 pub use upkeep::{Fate, Upkeep};
 
 use serde::{Deserialize, Serialize};

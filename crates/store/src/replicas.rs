@@ -1,6 +1,7 @@
 //! Spreading blobs over the nodes' shelves, and reading them back.
 
 use crate::ranking::{USUAL_HOLDERS, ranked};
+use crate::silence::Watched;
 use crate::{
     Blob, CHUNK_BYTES, ChunkId, Error, Group, Hash, Home, Reply, Request, Result, blocking,
 };
@@ -30,6 +31,10 @@ pub trait Peers: Send + Sync {
     fn slack(&self) -> u32 {
         1
     }
+    /// Whether a node shows that it can be reached, however busy its disk is.
+    async fn hail(&self, _node: &str) -> bool {
+        true
+    }
     /// Reaches a node's [`Shelf`](crate::Shelf). Fails in the end if the node does not answer.
     async fn ask(&self, node: &str, request: Request) -> Result<Reply>;
 }
@@ -49,11 +54,18 @@ pub struct Store {
     pub(crate) peers: Arc<dyn Peers>,
     /// This node, which reads from its own shelf where it can.
     pub(crate) me: String,
+    silence: Option<Duration>,
 }
 
 impl Store {
     pub fn new(peers: Arc<dyn Peers>, me: String) -> Self {
-        Self { peers, me }
+        Self { peers, me, silence: None }
+    }
+
+    /// The same store for a reader that has somewhere else to go. A chunk's read fails once all the
+    /// nodes that it waits for have been silent for so long.
+    pub fn bearing_silence_for(&self, silence: Duration) -> Self {
+        Self { silence: Some(silence), ..self.clone() }
     }
 
     /// Scatters a blob over all the nodes.
@@ -293,7 +305,16 @@ impl Store {
             holders.sort_by_cached_key(|node| Hash::of(format!("{node} {}", self.me).as_bytes()));
         }
         holders.sort_by_key(|node| *node != self.me);
-        self.fetch(nodes, Request::Get(id), id.name).await
+        let Some(silence) = self.silence else {
+            return self.fetch(nodes, Request::Get(id), id.name).await;
+        };
+        let watched = Watched::new(self.peers.clone());
+        let store = Self::new(watched.clone(), self.me.clone());
+        tokio::select! {
+            biased;
+            read = store.fetch(nodes, Request::Get(id), id.name) => read,
+            error = watched.until_silent(silence) => Err(error),
+        }
     }
 
     pub(crate) async fn fetch(

@@ -37,6 +37,10 @@ impl Peers for Nodes {
         self.draining.lock().unwrap().iter().map(usize::to_string).collect()
     }
 
+    async fn hail(&self, node: &str) -> bool {
+        *self.paused.lock().unwrap() != node.parse().ok()
+    }
+
     async fn ask(&self, node: &str, request: Request) -> Result<Reply> {
         let node = node.parse().unwrap();
         if *self.paused.lock().unwrap() == Some(node) {
@@ -384,4 +388,22 @@ async fn a_drain_ends_though_the_third_node_that_stays_takes_nothing() {
     while upkeep.repair(|_| {}).await {}
     assert_eq!(upkeep.drained_as_of(), Some(10));
     assert_eq!([1, 2].map(|node| nodes.files(node).len()), [1, 1]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_read_gives_up_on_silent_holders_and_not_on_slow_ones() {
+    let (nodes, silence) = (Nodes::new(4), Duration::from_secs(8));
+    let bytes = Bytes::from_static(b"an input");
+    let lone = nodes.store(1).put_here(GROUP, bytes.clone(), ONE).await.unwrap();
+    let two = Copies { required: 2, wanted: 2 };
+    let other = nodes.store(1).put_here(GROUP, bytes.slice(1..), two).await.unwrap();
+    let reader = nodes.store(0).bearing_silence_for(silence);
+    *nodes.paused.lock().unwrap() = Some(1);
+
+    let began = tokio::time::Instant::now();
+    assert!(matches!(reader.get(lone).await, Err(Error::Unavailable(_))));
+    assert_eq!(began.elapsed().as_secs(), silence.as_secs());
+
+    *nodes.delay.lock().unwrap() = 3 * silence;
+    assert_eq!(reader.get(other).await.unwrap(), bytes.slice(1..));
 }

@@ -8,7 +8,7 @@ use ebbtide_ir::ClassedProgram;
 use ebbtide_kernels::Source;
 use ebbtide_protocol::sealed::PROGRAM;
 use ebbtide_protocol::{Capacity, Error, Result, Vectors, wire};
-use ebbtide_runtime::{CompiledJob, MachineShare, Options, PlannedJob, Summary};
+use ebbtide_runtime::{CompiledJob, MachineShare, Options, Outgrowth, PlannedJob, Summary};
 use rayon::prelude::*;
 use std::path::Path;
 
@@ -40,8 +40,13 @@ pub fn build(source: &[u8], vectors: Vectors, cache: &Path) -> Result<Bytes> {
     Ok(wire::deflate(&binary.map_err(super::ranks::from_kernels)?))
 }
 
-fn planned(summary: &Summary, options: &Options, seats: &[Capacity]) -> Result<PlannedJob> {
-    let mut job = summary.plan(options)?;
+fn planned(
+    summary: &Summary,
+    options: &Options,
+    seats: &[Capacity],
+    outgrown: &[Outgrowth],
+) -> Result<PlannedJob> {
+    let mut job = summary.plan_after(options, outgrown)?;
     job.plan.result.keep_within(seats[0].memory_bytes)?;
     Ok(job)
 }
@@ -50,19 +55,19 @@ fn planned(summary: &Summary, options: &Options, seats: &[Capacity]) -> Result<P
 pub fn screen(summary: &[u8], Room { mut options, seats }: Room) -> Result<()> {
     let (summary, _): (Summary, Readers) = wire::decode(summary)?;
     let largest = seats[0].memory_bytes;
-    if planned(&summary, &options, &seats)?.plan.rank_bytes <= largest {
+    if planned(&summary, &options, &seats, &[])?.plan.rank_bytes <= largest {
         return Ok(());
     }
     options.rank_bytes = Some(largest);
-    planned(&summary, &options, &seats).map(drop).map_err(|refusal| {
+    planned(&summary, &options, &seats, &[]).map(drop).map_err(|refusal| {
         Error::Refused(format!("no machine has room for one of this job's ranks: {refusal}"))
     })
 }
 
 pub fn plan(planning: Planning) -> Result<Planned> {
-    let Planning { summary, room: Room { options, seats }, layout, earlier } = planning;
+    let Planning { summary, room: Room { options, seats }, layout, earlier, outgrown } = planning;
     let (summary, readers): (Summary, Readers) = wire::decode(&summary)?;
-    let job = planned(&summary, &options, &seats)?;
+    let job = planned(&summary, &options, &seats, &outgrown)?;
     let (ranks, follows_speeds) = match earlier.filter(|deal| fits(deal, &job, &seats)) {
         Some(deal) => (deal.ranks, deal.follows_speeds),
         None => {

@@ -84,7 +84,6 @@ fn one_seed() {
             .chain([(RECKLESS, reckless::simulate as fn())])
             .chain(speeds::SCENES)
             .chain(setbacks::SCENES)
-            .chain([setbacks::SLOW_TO_LEAVE])
             .chain([(TENANTS, tenants::simulate as fn()), (STORM, faults::simulate)])
             .filter(|(name, _)| *name == scene);
         let [(_, play)] = Vec::from_iter(named)[..] else { panic!("no one scene is `{scene}`") };
@@ -166,12 +165,6 @@ fn no_fault_of_a_machine_holds_a_job_or_fails_it() {
     for (scene, _) in setbacks::SCENES {
         assert_all_pass(scene, seeds(if scene == setbacks::SHEDDING { "0..1" } else { "0..4" }));
     }
-}
-
-#[test]
-#[should_panic(expected = "a job is still cut off")]
-fn a_machine_that_cannot_reach_the_store_is_left_within_8_s() {
-    assert_all_pass(setbacks::SLOW_TO_LEAVE.0, 0..4);
 }
 
 #[test]

@@ -5,13 +5,14 @@ use crate::faults::{Fault, Storm};
 use crate::keeping::operate;
 use crate::scenes::{Scene, runs_on};
 use crate::storage::until;
-use crate::users::{CRAMPED_BYTES, IS_CRAMPED, Plan, STEPS, User, Work, work};
+use crate::users::{CRAMPED_BYTES, IS_CRAMPED, Plan, STEPS, User, Work, work, work_of};
 use crate::worker::Ailment;
 use crate::world::{address, machine_at, now};
+use ebbtide_model::*;
 use ebbtide_node::Node;
 use ebbtide_protocol::{Change, Error, JobId, Spec, Stage, Status};
-use ebbtide_runtime::Error::Refused;
-use ebbtide_runtime::{Options, Progress};
+use ebbtide_runtime::Error::{Model, Refused};
+use ebbtide_runtime::{Goal, Options, Progress};
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
@@ -19,19 +20,18 @@ use std::time::Duration;
 /// Too costly for many seeds.
 pub const SHEDDING: &str = "shedding";
 
-/// A bug that is still open.
-pub const SLOW_TO_LEAVE: (&str, fn()) =
-    ("no store soon", a_cut_from_the_store_is_noticed_as_soon_as_any);
-
-pub const SCENES: [(&str, fn()); 14] = [
+pub const SCENES: [(&str, fn()); 17] = [
     ("dead disk", || a_sick_machine_is_left(Ailment::DeadDisk)),
     ("hung disk", || a_sick_machine_is_left(Ailment::HungDisk)),
     ("dying workers", || a_sick_machine_is_left(Ailment::WorkersDie)),
     ("failing workers", || a_sick_machine_is_left(Ailment::WorkersPanic)),
+    ("flaky disk", a_disk_that_takes_no_input_is_left_at_once),
     ("all sick", a_job_waits_while_no_disk_works),
     ("bug", an_error_that_every_machine_gives_ends_the_job),
     ("one opinion", one_machines_errors_fail_no_job_while_another_is_away),
     ("no store", a_machine_that_cannot_reach_the_store_is_left),
+    ("no store soon", a_cut_from_the_store_is_noticed_as_soon_as_any),
+    ("late mail", messages_that_outgrow_a_plan_get_another_through_faults),
     ("cramped disk", a_disk_with_no_room_for_snapshots_refuses_and_fails_nothing),
     ("long step", a_step_that_does_not_end_makes_way),
     ("steady faults", a_reversal_gains_ground_though_its_older_checkpoints_are_gone),
@@ -69,6 +69,17 @@ fn a_sick_machine_is_left(ailment: Ailment) {
     assert!(now() - start < Duration::from_secs(30), "it took {:?}", now() - start);
     let new = submit(&mut scene.storm, &scene.user, work(Plan::Wait, STEPS));
     assert_is_saved(&mut scene.storm, &scene.user, new);
+}
+
+fn a_disk_that_takes_no_input_is_left_at_once() {
+    let (mut storm, user) = Storm::new(3, 3, None);
+    storm.pass(Duration::from_secs(10));
+    for machine in 0..3 {
+        user.network.shared().workers.ailments = [(machine, Ailment::FlakyDisk)].into();
+        let (job, _) = submit(&mut storm, &user, work(Plan::Wait, STEPS));
+        let saved = until(&mut storm, &user, job, |status| status.stage == Stage::Saved);
+        assert!(saved.recoveries <= 1, "it took {} recoveries", saved.recoveries);
+    }
 }
 
 fn a_job_waits_while_no_disk_works() {
@@ -132,6 +143,45 @@ fn jobs_on_lonely_machines() -> (Storm, User, Vec<(JobId, String)>) {
         submit(&mut storm, &user, work)
     }));
     (storm, user, jobs)
+}
+
+/// Its input says how late its messages are received. Each takes 8 kB.
+fn delay_line(late: u64, rank_bytes: u64) -> Work {
+    const STEPS: u64 = 60;
+    let x = vec![0.3, 0.8, late as f64];
+    let program = trace(2, Arc::new(Arrays::default().with("x", &[3], &x[..])), |comm| {
+        let read = |index: usize| input("x").read_part(&[Index::At(index as isize)]);
+        let peer = |is_due: Traced| select(is_due, 1 - comm.rank(), NOBODY);
+        add_misfit(time_loop(STEPS, read(comm.rank()), |x, n| {
+            let field = full(&[1000], x);
+            comm.send(field, peer((n + read(2)).lt(STEPS)), 0);
+            (x + comm.recv(&field.ty(), peer(n.ge(read(2))), 0).data.mean()).sin()
+        }));
+    });
+    let options = Options {
+        goal: Goal::Gradient { wrt: vec!["x".into()] },
+        rank_bytes: Some(rank_bytes),
+        machine_bytes: Some(1 << 30),
+        free_disk_bytes: Some(0),
+        compiled: false,
+        ..Options::default()
+    };
+    work_of(&program.unwrap(), x, options)
+}
+
+fn messages_that_outgrow_a_plan_get_another_through_faults() {
+    let (mut storm, user) = Storm::new(3, 3, None);
+    storm.pass(Duration::from_secs(10));
+    let job = submit(&mut storm, &user, delay_line(20, 4 << 20));
+    until(&mut storm, &user, job.0, |status| status.recoveries > 0 && status.checkpoint.is_some());
+    storm.begin(Fault::KillWorker);
+    assert_is_saved(&mut storm, &user, job);
+
+    let (hopeless, asker) = (delay_line(30, 2 << 20), user.clone());
+    let job = storm.complete("a submission", async move { asker.submit(&hopeless).await });
+    let ended = until(&mut storm, &user, job, |status| status.stage.is_final());
+    let Stage::Failed(Error::Job(Model(failure))) = ended.stage else { panic!("{ended:?}") };
+    assert!(failure.message.contains("sent the oldest") && failure.message.contains("too small"));
 }
 
 fn a_disk_with_no_room_for_snapshots_refuses_and_fails_nothing() {

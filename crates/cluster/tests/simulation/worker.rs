@@ -57,6 +57,8 @@ pub enum Ailment {
     WorkersPanic,
     /// It has room for the store, but none for snapshots.
     CrampedDisk,
+    /// It passes the node's trial, and takes no copy of an input.
+    FlakyDisk,
 }
 
 const FREE_BYTES: u64 = 1 << 40;
@@ -324,7 +326,7 @@ async fn run(network: Network, machine: usize, mut line: Line) -> Option<()> {
         }
         let ailment = network.shared().workers.ailments.get(&machine).copied();
         let last_words = match ailment {
-            None | Some(Ailment::CrampedDisk) => None,
+            None | Some(Ailment::CrampedDisk | Ailment::FlakyDisk) => None,
             Some(Ailment::WorkersDie) => return None,
             Some(Ailment::WorkersPanic) => Some(Event::Panicked("no threads are left".into())),
             Some(Ailment::DeadDisk) => use_disk(&network, machine).await.err().map(Event::Failed),

@@ -168,6 +168,10 @@ impl Host for Surroundings {
         if self.disk.state().full {
             return Err(ebbtide_protocol::Error::Full(format!("machine {} is full", self.machine)));
         }
+        let ailment = self.network.shared().workers.ailments.get(&self.machine).copied();
+        if ailment == Some(worker::Ailment::FlakyDisk) {
+            return Err(ebbtide_protocol::Error::unavailable("Input/output error"));
+        }
         Ok(worker::scratch_file(&self.network))
     }
 

@@ -96,11 +96,12 @@ impl Endpoint {
         let waiting = self.matcher.unreceived().chain(&self.cotangents);
         waiting.filter(|m| m.header.turn <= turn).for_each(|message| crossed.add(message));
         let Reserve { forward, reverse } = self.reserve;
-        let limit = if self.step.pass == Pass::First { forward } else { reverse };
+        let is_reverse = self.step.pass != Pass::First;
+        let limit = if is_reverse { reverse } else { forward };
         match crossed {
             Crossed { bytes, oldest: Some(oldest) } if bytes > limit => {
                 let (sent, destination) = (oldest.origin(), self.rank);
-                self.stop(Error::Backlog { sent, destination, bytes, limit }.into())
+                self.stop(Error::Backlog { sent, destination, bytes, limit, is_reverse }.into())
             }
             _ => Poll::Ready(()),
         }

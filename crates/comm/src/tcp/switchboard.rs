@@ -50,6 +50,8 @@ struct Call {
     greeting: Mutex<Vec<u8>>,
     received: Vec<u8>,
     silent_ticks: u32,
+    /// Whether the kernel watches it, while its greeting is late.
+    is_probed: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -165,8 +167,8 @@ impl Switchboard {
             Interest::READABLE | Interest::WRITABLE,
         )?;
         let (wire, greeting) = (Arc::new(Wire::new(socket, tls)?), Mutex::new(greeting));
-        self.calls
-            .insert(token, Call { wire, stage, greeting, received: Vec::new(), silent_ticks: 0 });
+        let (received, silent_ticks, is_probed) = Default::default();
+        self.calls.insert(token, Call { wire, stage, greeting, received, silent_ticks, is_probed });
         Ok(())
     }
 
@@ -238,7 +240,8 @@ impl Switchboard {
         };
         let call = self.calls.get_mut(&token).expect("the call is being served");
         (call.stage, call.silent_ticks) = (stage, 0);
-        Ok(())
+        // An open link has pings, and may rightly be full while the other worker is held up.
+        if std::mem::take(&mut call.is_probed) { call.wire.probe(None) } else { Ok(()) }
     }
 
     fn hand_over(&mut self, token: Token) {
@@ -270,6 +273,9 @@ impl Switchboard {
                 }
             } else if call.wire.is_connected() {
                 limit *= STALLS_TO_GREET;
+                if matches!(call.stage, Stage::Dialled(_)) && !call.is_probed {
+                    call.is_probed = call.wire.probe(Some(self.config.stall)).is_ok();
+                }
             }
             if call.silent_ticks > limit {
                 silent.push((*token, TICK * limit));

@@ -2,9 +2,11 @@
 
 use crate::lock;
 use mio::net::TcpStream;
+use rustix::net::sockopt;
 use std::io::{self, ErrorKind, Read, Write};
 use std::os::fd::AsRawFd;
 use std::sync::Mutex;
+use std::time::Duration;
 
 /// How much is encrypted ahead of the socket. An idle buffer may stay twice as large.
 pub(super) const BATCH_BYTES: usize = 256 << 10;
@@ -32,6 +34,19 @@ impl Wire {
     /// Whether the other machine has taken the call, which it does however busy its worker is.
     pub fn is_connected(&self) -> bool {
         self.socket.peer_addr().is_ok()
+    }
+
+    /// Has the kernel break the connection once the other machine has been silent for `patience`,
+    /// or with `None` never. That machine answers its probes however busy its worker is.
+    pub fn probe(&self, patience: Option<Duration>) -> io::Result<()> {
+        const INTERVAL: Duration = Duration::from_secs(1);
+        sockopt::set_tcp_keepidle(&self.socket, INTERVAL)?;
+        sockopt::set_tcp_keepintvl(&self.socket, INTERVAL)?;
+        sockopt::set_tcp_user_timeout(
+            &self.socket,
+            patience.map_or(0, |it| it.as_millis() as u32),
+        )?;
+        Ok(sockopt::set_socket_keepalive(&self.socket, patience.is_some())?)
     }
 
     /// Whether the other end has shown a certificate that this end accepts.

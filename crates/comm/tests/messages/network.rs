@@ -11,6 +11,7 @@ use ebbtide_comm::{Config, Exchange, Fault, Halt, Host, Pass, Transport, Worker}
 use ebbtide_ir::{ANY, DType};
 use std::io::{Read, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
+use std::os::fd::AsRawFd;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, Condvar, Mutex};
 use std::task::{Context, Poll, Waker};
@@ -240,6 +241,38 @@ fn a_link_that_is_cut_before_its_first_message_is_given_no_more_time() {
         (config.stall, config.peers) = (Duration::from_secs(1), vec![void; 2]);
     }
     assert_eq!(fault(sockets, || panic!("messages got through")), "nothing came for 1s");
+}
+
+/// Has the kernel drop all that comes for a socket, as if its link were cut.
+fn cut_off(socket: &TcpStream) {
+    let mut drop_all = libc::sock_filter { code: libc::BPF_RET as u16, jt: 0, jf: 0, k: 0 };
+    let filter = libc::sock_fprog { len: 1, filter: &mut drop_all };
+    let (fd, value, len) = (socket.as_raw_fd(), (&raw const filter).cast(), size_of_val(&filter));
+    // SAFETY: the socket is open, and the value is as long as is said.
+    let result = unsafe {
+        libc::setsockopt(fd, libc::SOL_SOCKET, libc::SO_ATTACH_FILTER, value, len as u32)
+    };
+    assert_eq!(result, 0);
+}
+
+#[test]
+fn a_call_that_is_taken_gets_more_time_only_while_the_other_machine_is_heard() {
+    for is_cut in [true, false] {
+        let (port, mut sockets) = (TcpListener::bind("127.0.0.1:0").unwrap(), sockets(2));
+        for config in &mut sockets {
+            config.stall = Duration::from_secs(2);
+            config.peers = vec![port.local_addr().unwrap(); 2];
+        }
+        let (hold, _held) = std::sync::mpsc::channel();
+        std::thread::spawn(move || {
+            for call in port.incoming().map(Result::unwrap) {
+                is_cut.then(|| cut_off(&call));
+                _ = hold.send(call);
+            }
+        });
+        let cause = fault(sockets, || panic!("messages got through"));
+        assert_eq!(cause == "nothing came for 8s", !is_cut, "{cause}");
+    }
 }
 
 #[test]

@@ -1,7 +1,10 @@
 //! The entries of the Raft log.
 
 use super::{Boot, Checkpoint, Member, Page, Seat, Setback, Stamp};
-use ebbtide_protocol::{Change, Error, JobId, Spec, Spent, Upload, abridge, limits};
+use ebbtide_protocol::{
+    Change, Error, JobId, Spec, Spent, Upload, abridge, abridge_failure, limits,
+};
+use ebbtide_runtime::Outgrowth;
 use ebbtide_store::Blob;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
@@ -95,12 +98,15 @@ pub enum Report {
     Interrupted(Setback),
     /// No client waits for the job, and it was not meant to outlive them.
     Unattended,
+    /// The job goes on under a plan with more room for its messages.
+    Outgrown(Outgrowth),
 }
 
 impl Report {
     pub fn abridge(&mut self) {
         match self {
             Self::Failed(error) => error.abridge(),
+            Self::Outgrown(outgrowth) => abridge_failure(&mut outgrowth.failure),
             Self::Interrupted(setback) => abridge(&mut setback.reason, limits::MESSAGE_BYTES / 8),
             _ => {}
         }

@@ -175,6 +175,7 @@ impl Ledger {
             }
             Report::Failed(error) => job.stop(State::Failed(error), now),
             Report::Interrupted(setback) => job.interrupt(setback, now),
+            Report::Outgrown(outgrowth) => job.outgrow(outgrowth, now),
             Report::Unattended => job.stop(State::Queued, now),
         }
         Ok(())

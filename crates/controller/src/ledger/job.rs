@@ -3,7 +3,7 @@
 use super::{Boot, Epoch, Owners, Seat, Stamp, checkpoints};
 use crate::telemetry::seconds;
 use ebbtide_protocol::{Attempt, Error, Reached, Spec};
-use ebbtide_runtime::Boundary;
+use ebbtide_runtime::{Boundary, Outgrowth};
 use ebbtide_store::{Blob, Group, Hash};
 use serde::{Deserialize, Serialize};
 
@@ -38,6 +38,9 @@ pub struct Job {
     pub pardons: u32,
     /// The machines of its latest epoch, or of the job that it follows, by seat.
     pub seated: Vec<Boot>,
+    /// The latest backlogs of the ranks that have outgrown a plan, in the order in which they did.
+    #[serde(default)]
+    pub outgrown: Vec<Outgrowth>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -97,6 +100,8 @@ pub enum Cause {
     /// An error that is no model's and no refusal. Only trying again elsewhere can tell a bug from a
     /// fault of the machine, which is this one if that is known.
     Unexplained(Option<Boot>),
+    /// Its late messages need another plan.
+    Outgrown,
 }
 
 impl Job {
@@ -168,6 +173,16 @@ impl Job {
         let attempt = self.attempts.last_mut().filter(|attempt| attempt.ended.is_none())?;
         attempt.ended = Some(seconds(0, now));
         Some(attempt)
+    }
+
+    pub(super) fn outgrow(&mut self, outgrowth: Outgrowth, now: Stamp) {
+        let key = |it: &Outgrowth| (it.rank, it.is_reverse);
+        self.outgrown.retain(|earlier| key(earlier) != key(&outgrowth));
+        // Only the latest is ever told, and thousands of ranks may have one.
+        self.outgrown.iter_mut().for_each(|earlier| earlier.failure.message.clear());
+        let reason = format!("making more room for the late messages of rank {}", outgrowth.rank);
+        self.outgrown.push(outgrowth);
+        self.interrupt(Setback { reason, cause: Cause::Outgrown }, now);
     }
 
     pub(super) fn interrupt(&mut self, setback: Setback, now: Stamp) {

@@ -3,6 +3,7 @@
 use super::Windows;
 use super::backlog::Backlog;
 use super::bounds::Bounded;
+use super::outgrowth::Allowance;
 use crate::code::{Pass, RankCode, Sizes};
 use crate::rank::{LOG_BYTES, PAGE_ELEMENTS, SNAPSHOT_BYTES};
 use ebbtide_comm::{EVENT_BYTES, Keeping, Reserve};
@@ -22,6 +23,8 @@ const ENVELOPE_BYTES: f64 = 192.0;
 const LIVE_COPIES: f64 = 2.0;
 /// How many steps' payloads a rank may also have as a link packed them, to keep.
 const PACKED_STEPS: f64 = 2.0;
+/// A payload's block may be a fifth longer than the payload.
+const BLOCK_TO_PAYLOAD: f64 = 1.2;
 /// A link copies a message whole. So much of that copy is among the buffers of its worker.
 const BUFFERED_BYTES: f64 = (1 << 20) as f64;
 
@@ -159,8 +162,10 @@ impl Account {
         Keeping::rank_bytes(windows.reverse, self.whole_step)
     }
 
-    pub fn needs(&self, windows: Windows, keeps_payloads: bool) -> Vec<Need> {
-        let (Backlog { forward, reverse }, [each, once]) = (self.backlog(windows), self.incoming);
+    /// `late` is a backlog that the rank must have room for, whatever its program shows.
+    pub fn needs(&self, windows: Windows, keeps_payloads: bool, late: Allowance) -> Vec<Need> {
+        let Backlog { forward, reverse } = self.backlog(windows, late, BLOCK_TO_PAYLOAD);
+        let [each, once] = self.incoming;
         let [lag, first, back] = [windows.lag, windows.first, windows.reverse].map(f64::from);
         let mut in_flight = [first * each, back * each];
         let backlog = self.lasting_copies() * forward + LIVE_COPIES * reverse;
@@ -187,19 +192,27 @@ impl Account {
     }
 
     /// The planned backlog, and as much more as `spare` bytes allow under these schedules.
-    pub fn reserve(&self, windows: Windows, schedules: &[Schedule], spare: u64) -> Reserve {
+    pub fn reserve(
+        &self,
+        windows: Windows,
+        schedules: &[Schedule],
+        late: Allowance,
+        spare: u64,
+    ) -> Reserve {
         let phases = self.phases.iter().zip(schedules).filter(|(phase, _)| phase.snapshot > 0.0);
         let snapshots: f64 = phases.map(|(_, schedule)| schedule.snapshots as f64).sum();
-        // A payload's block may be a fifth longer than the payload.
-        let more = spare as f64 / (1.2 * (snapshots + self.lasting_copies() + LIVE_COPIES));
-        let Backlog { forward, reverse } = self.backlog(windows);
+        let copies = snapshots + self.lasting_copies() + LIVE_COPIES;
+        let more = spare as f64 / (BLOCK_TO_PAYLOAD * copies);
+        let Backlog { forward, reverse } = self.backlog(windows, late, 1.0);
         Reserve { forward: (forward + more) as usize, reverse: (reverse + more) as usize }
     }
 
-    fn backlog(&self, windows: Windows) -> Backlog {
+    fn backlog(&self, windows: Windows, late: Allowance, scale: f64) -> Backlog {
+        let least = late.map(|bytes| scale * bytes as f64);
         let forward = self.backlog.forward + f64::from(windows.lag) * self.lagging_sums;
         let is_reversed = self.phases.iter().any(|phase| phase.reverse > 0.0);
-        Backlog { forward, reverse: if is_reversed { self.backlog.reverse } else { 0.0 } }
+        let reverse = if is_reversed { self.backlog.reverse.max(least[1]) } else { 0.0 };
+        Backlog { forward: forward.max(least[0]), reverse }
     }
 
     /// How many backlogs there are besides the snapshots': each reversed loop keeps its first.

@@ -1,6 +1,6 @@
 //! In how many steps an instruction runs, as far as the step's number alone decides that.
 
-use ebbtide_ir::{Array, Block, Inst, Op, Prepared, RankProgram, Tables, Type, Value};
+use ebbtide_ir::{ANY, Array, Block, Inst, Op, Prepared, RankProgram, Tables, Type, Value};
 use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 use std::cmp::Ordering;
@@ -42,6 +42,8 @@ pub struct Transfer<'a> {
     pub peer: Option<f64>,
     /// Of a send's elements, if it is known.
     pub count: Option<f64>,
+    /// Whether it is a wait for any tag.
+    pub takes_any_tag: bool,
 }
 
 /// A function of the step's number. Ranks that trace the same one give equal formulas.
@@ -251,22 +253,25 @@ impl Guard {
         let is_wanted =
             |inst: &Inst| matches!(inst.op, Op::Send(_) | Op::Post { .. } | Op::Wait(_));
         let (walk, mut transfers) = (Self::walk(rank, is_wanted), Vec::new());
-        let mut sources = FxHashMap::default();
+        let mut posts = FxHashMap::<_, &Inst>::default();
         for &(phase, inst, ref guard) in &walk.found {
-            let (peer, count) = match inst.op {
-                Op::Send(_) => (Some(inst.args[1]), walk.constant(inst.args[3])),
-                // A wait in a later phase would read the source's formula at other steps.
-                Op::Wait(_) => (sources.get(&(phase, inst.args[0])).copied(), None),
+            // A wait in a later phase would read the source's formula at other steps.
+            let post = posts.get(&(phase, inst.args[0])).copied();
+            let (peer, count, tag) = match inst.op {
+                Op::Send(_) => (Some(inst.args[1]), walk.constant(inst.args[3]), None),
+                Op::Wait(_) => (post.map(|it| it.args[0]), None, post.map(|it| it.args[1])),
                 _ => {
-                    sources.insert((phase, inst.outs[0]), inst.args[0]);
+                    posts.insert((phase, inst.outs[0]), inst);
                     continue;
                 }
             };
+            let takes_any_tag = tag.and_then(|tag| walk.constant(tag)) == Some(ANY as f64);
             let choices = match peer.and_then(|peer| walk.formulas.get(&peer)) {
                 Some(formula) => formula.choices(guard.clone()),
                 None => vec![(guard.clone(), None)],
             };
-            let transfer = |(guard, peer)| Transfer { phase, inst, guard, peer, count };
+            let transfer =
+                |(guard, peer)| Transfer { phase, inst, guard, peer, count, takes_any_tag };
             transfers.extend(choices.into_iter().map(transfer));
         }
         transfers

@@ -36,6 +36,11 @@ pub struct ResultSize {
     parts_bytes: u64,
     /// What the most adds to the parts, and to the memory for saving.
     more: [u64; 2],
+    /// By rank, its parts of the least, and what the most adds to them.
+    ranks: Vec<[u64; 2]>,
+    /// How much of each a worker has, among those on its machine. All are 0 until it is known.
+    #[serde(skip)]
+    own: [f64; 2],
     /// What the largest array is, and its bytes.
     largest: Option<(String, u64)>,
 }
@@ -48,8 +53,7 @@ struct Write<'a> {
     moment: (usize, u8),
     row_elements: f64,
     elements: f64,
-    /// How many ranks write the like.
-    ranks: f64,
+    class: usize,
     guards: BTreeSet<Guard>,
 }
 
@@ -60,7 +64,7 @@ impl ResultSize {
         wrt: &[Arc<str>],
     ) -> Self {
         let writes: Vec<Write> =
-            program.classes.par_iter().zip(program.counts()).flat_map_iter(writes).collect();
+            program.classes.par_iter().enumerate().flat_map_iter(writes).collect();
         let mut rows = BTreeMap::<_, (f64, BTreeSet<Guard>)>::new();
         for Write { output, moment, row_elements, guards, .. } in &writes {
             let (elements, all) = rows.entry((*output, *moment)).or_default();
@@ -93,27 +97,44 @@ impl ResultSize {
 
         let gradients = compiled.classes.par_iter().map(|sweeps| gradient_parts(program, sweeps));
         let gradients: Vec<_> = gradients.collect();
+        let mut outputs = vec![Vec::new(); program.classes.len()];
+        for write in &writes {
+            outputs[write.class].push((occasions.of(&write.guards), write.elements));
+        }
+        // A rank's rows and their bytes, at least or at most.
+        let of_rank = |rank: usize, i: usize| {
+            let outputs = outputs[program.ranks[rank].class as usize].iter();
+            let parts = outputs.chain(&gradients[compiled.ranks[rank].class as usize]);
+            let row = |elements: &f64| 8.0 * elements + ROW_BYTES as f64;
+            parts.fold([0.0; 2], |[count, bytes], (rows, elements)| {
+                [count + rows[i], bytes + rows[i] * row(elements)]
+            })
+        };
+        let each = Vec::from_iter((0..program.ranks.len()).map(|r| [0, 1].map(|i| of_rank(r, i))));
         let [[parts, saving], [most_parts, most_saving]] =
             [(0, least), (1, most)].map(|(i, result)| {
-                let outputs = writes
-                    .iter()
-                    .map(|write| (write.ranks * occasions.of(&write.guards)[i], write.elements));
-                let gradients =
-                    compiled.ranks.iter().flat_map(|rank| &gradients[rank.class as usize]);
-                let parts = outputs.chain(gradients.map(|&(rows, elements)| (rows[i], elements)));
-                let (count, numbers) =
-                    parts.fold((0.0, 0.0), |(count, bytes), (rows, elements)| {
-                        (count + rows, bytes + 8.0 * rows * elements)
-                    });
-                let parts = numbers + count * ROW_BYTES as f64;
+                let [count, parts] = [0, 1].map(|j| each.iter().map(|it| it[i][j]).sum::<f64>());
                 [parts, COPIES[0] * parts + COPIES[1] * result + HELD_ROW_BYTES * count]
             });
+        let ranks =
+            each.iter().map(|[[_, least], [_, most]]| [*least as u64, (most - least) as u64]);
+        let ranks = ranks.collect();
         let more = [most_parts - parts, most_saving - saving].map(|bytes| bytes as u64);
         let capped = COPIES[0] * PARTS_BYTES as f64 + COPIES[1] * RESULT_BYTES as f64;
         let held = most_saving.min(saving + capped);
         let [least_bytes, most_bytes, saving_bytes, held_bytes, parts_bytes] =
             [least, most, saving, held, parts].map(|bytes| bytes as u64);
-        Self { least_bytes, most_bytes, saving_bytes, held_bytes, parts_bytes, more, largest }
+        Self {
+            least_bytes,
+            most_bytes,
+            saving_bytes,
+            held_bytes,
+            parts_bytes,
+            more,
+            ranks,
+            own: [0.0; 2],
+            largest,
+        }
     }
 
     /// Keeps the result to what a machine with this much memory can save.
@@ -156,22 +177,43 @@ impl ResultSize {
     /// For rows that data asked for, and so no plan could count.
     pub(crate) fn check_result(&self, bytes: u64) -> Result<(), Error> {
         let more = self.most_bytes - self.least_bytes;
-        self.check("the result has", bytes, self.least_bytes, more, RESULT_BYTES)
+        self.check("the result has", bytes, [self.least_bytes, more], RESULT_BYTES, [1.0; 2])
     }
 
-    /// The same for one worker's parts.
+    /// `place` tells whether a rank is in the worker, and whether it is on the worker's machine.
+    pub(crate) fn keep_to_worker(&mut self, place: impl Fn(usize) -> [bool; 2]) {
+        self.own = [0, 1].map(|i| {
+            let [own, near] = [0, 1].map(|j| {
+                let there = self.ranks.iter().enumerate().filter(|&(rank, _)| place(rank)[j]);
+                there.map(|(_, bytes)| bytes[i] as f64).sum::<f64>()
+            });
+            if near > 0.0 { own / near } else { 1.0 }
+        });
+    }
+
+    /// The same for one worker's parts. The workers of a machine share its memory.
     pub(crate) fn check_parts(&self, bytes: u64) -> Result<(), Error> {
         let what = "the ranks' parts of the result have";
-        self.check(what, bytes, self.parts_bytes, self.more[0], PARTS_BYTES)
+        self.check(what, bytes, [self.parts_bytes, self.more[0]], PARTS_BYTES, self.own)
     }
 
     /// Of the `more` that data may add to the `least`, it allows the share that memory is held for.
-    fn check(&self, what: &str, bytes: u64, least: u64, more: u64, cap: u64) -> Result<(), Error> {
+    fn check(
+        &self,
+        what: &str,
+        bytes: u64,
+        [least, more]: [u64; 2],
+        cap: u64,
+        own: [f64; 2],
+    ) -> Result<(), Error> {
         let spare = self.held_bytes.saturating_sub(self.saving_bytes);
         let share = spare as f64 / self.more[1] as f64;
         let fits = if share < 1.0 && more > 0 { (share * more as f64) as u64 } else { cap };
         let limit = least.saturating_add(fits.min(cap));
-        if bytes <= limit {
+        // With memory for the most, or with no rows that data decides, there is nothing to share.
+        let is_shared = share < 1.0 && own[1] > 0.0;
+        let own_limit = own[0] * least as f64 + own[1] * (limit - least) as f64;
+        if bytes <= if is_shared { own_limit as u64 } else { limit } {
             return Ok(());
         }
         let memory = format!(", which is all that {} of memory can save", Size(self.held_bytes));
@@ -186,7 +228,7 @@ fn elements(selection: &[Pick]) -> f64 {
     selection.iter().map(|pick| pick.count() as f64).product()
 }
 
-fn writes((rank, count): (&RankProgram, usize)) -> Vec<Write<'_>> {
+fn writes((class, rank): (usize, &RankProgram)) -> Vec<Write<'_>> {
     let mut writes = FxHashMap::default();
     let is_record = |inst: &Inst| matches!(inst.op, Op::Record { .. });
     for (phase, inst, guard) in Guard::of_each(rank, is_record) {
@@ -197,7 +239,7 @@ fn writes((rank, count): (&RankProgram, usize)) -> Vec<Write<'_>> {
             moment,
             row_elements: shape.iter().map(|&len| len as f64).product(),
             elements: elements(selection),
-            ranks: count as f64,
+            class,
             guards: BTreeSet::new(),
         });
         write.guards.insert(guard);

@@ -2,7 +2,7 @@
 
 use crate::{Case, bits};
 use ebbtide_model::*;
-use ebbtide_runtime::{Error, Local, PlannedJob};
+use ebbtide_runtime::{Error, Local, Options, Outcome, Plan, with_plan};
 
 const LEN: usize = 10_000;
 /// Further than any window reaches.
@@ -210,42 +210,105 @@ fn a_line_of_fields_that_is_filled_with_short_messages_is_planned_for() {
     assert_planned(filled_with_short_messages(0));
 }
 
-/// A known bug: the plan takes each such wait to receive the longest message that it has room for.
 #[test]
-#[should_panic(expected = "bytes of messages from one step to the next")]
 fn such_a_line_is_planned_for_if_its_waits_name_no_tag() {
     assert_planned(filled_with_short_messages(ANY));
 }
 
-/// A known bug: the plan gives snapshots the room that the messages turn out to need.
 #[test]
-#[should_panic(expected = "it was accepted and then failed")]
+fn such_a_line_is_planned_for_with_several_senders_and_tags() {
+    assert_planned(case(|comm, x| {
+        (0..LATE).for_each(|n| comm.send(zeros(&[1]), 1 - comm.rank(), n % 3));
+        comm.send(zeros(&[1]), comm.rank(), 7);
+        let post = || comm.irecv(&zeros(&[LEN]).ty(), ANY, ANY);
+        let x = time_loop(STEPS, x, |x, n| {
+            send(comm, x, n.lt(STEPS - LATE as u64));
+            mix(x, post())
+        });
+        mix(x, post())
+    }));
+}
+
+/// Gives the last plan too, and how many there were.
+fn within(case: &Case, budget: u64, local: &Local) -> Result<(Outcome, Plan, usize), Error> {
+    let (options, mut plans) = (Options { rank_bytes: Some(budget), ..case.options.clone() }, 0);
+    let (outcome, plan) = with_plan(&case.program, &options, |job| {
+        plans += 1;
+        Ok((case.run(job, local)?, job.plan.clone()))
+    })?;
+    assert_eq!(bits(&outcome), bits(&case.outcome().unwrap()));
+    assert!(outcome.statistics.peak_rank_bytes <= budget && plan.rank_bytes <= budget);
+    Ok((outcome, plan, plans))
+}
+
+#[test]
 fn a_delay_that_data_decides_runs_in_a_budget_that_a_schedule_fits() {
     let known = case(|comm, x| delay_line(comm, x, LATE.into()));
-    let case = late_by_its_data();
-    let job = case.prepare(Some(known.with_snapshots(6).plan.rank_bytes)).unwrap();
-    case.run(&job, &Local::default()).expect("it was accepted and then failed");
+    for snapshots in [3, 6, 30] {
+        let budget = known.with_snapshots(snapshots).plan.rank_bytes;
+        let local = Local { workers: 2, delays: Some(snapshots), ..Local::default() };
+        let (.., plans) = within(&late_by_its_data(), budget, &local).unwrap();
+        assert!(plans <= 5, "{plans}");
+    }
+}
+
+#[test]
+fn a_rank_that_fills_its_budget_does_not_keep_room_from_one_that_is_late() {
+    let lopsided = case(|comm, x| {
+        let late = select(x.gt(0.0), LATE, 0);
+        let len = if comm.rank() == 0 { 40 * LEN } else { 1 };
+        let fixed = (x * arange(len)).sin();
+        let x = time_loop(STEPS, x, |x, n| match comm.rank() {
+            0 => {
+                send(comm, x, (n + late).lt(STEPS));
+                (x * fixed).cos().mean()
+            }
+            _ => mix(x, post(comm, n.ge(late))),
+        });
+        x.sin()
+    });
+    let budget = lopsided.with_snapshots(STEPS).plan.rank_bytes + 4 * PILE_BYTES;
+    within(&lopsided, budget, &Local::default()).unwrap();
+}
+
+#[test]
+fn snapshots_on_disk_have_room_for_a_delay_that_data_decides() {
+    let mut case = case(|comm, x| {
+        let late = select(x.gt(0.0), 4, 0);
+        let step = |u: Traced, n: Traced| {
+            send(comm, u.mean(), (n + late).lt(400));
+            (u + post(comm, n.ge(late)).wait().data.mean()).sin()
+        };
+        time_loop(400, full(&[4 * LEN], x), step).mean()
+    });
+    case.options.free_disk_bytes = Some(1 << 40);
+    case.options.max_recompute = 2.0;
+    let budget = case.with_snapshots(16).plan.rank_bytes;
+    let (outcome, plan, _) = within(&case, budget, &Local::default()).unwrap();
+    assert!(plan.disk_snapshots > 0, "{plan}");
+    assert_eq!(outcome.statistics.recomputed_steps, plan.recomputed_steps);
 }
 
 #[test]
 fn a_backlog_that_cannot_be_foreseen_grows_into_the_budget_and_no_further() {
     let case = late_by_its_data();
-    let roomy = case.outcome().unwrap();
+    let (outcome, _, plans) = within(&case, 100 * PILE_BYTES, &Local::default()).unwrap();
+    assert!(plans == 1 && outcome.statistics.peak_rank_bytes > 30 * PILE_BYTES);
 
-    let ample = 100 * PILE_BYTES;
-    let outcome = case.run(&case.prepare(Some(ample)).unwrap(), &Local::default()).unwrap();
-    assert_eq!(bits(&outcome), bits(&roomy));
-    let held = outcome.statistics.peak_rank_bytes;
-    assert!(held > 30 * PILE_BYTES && held <= ample, "{held}");
-
-    let tight: PlannedJob = case.prepare(Some(10 * PILE_BYTES)).unwrap();
     let failures = [None, Some(1), Some(2)].map(|delays| {
-        match case.run(&tight, &Local { workers: 2, delays, ..Local::default() }) {
+        match within(&case, 4 * PILE_BYTES, &Local { workers: 2, delays, ..Local::default() }) {
             Err(Error::Model(failure)) => failure.message,
             other => panic!("{other:?}"),
         }
     });
     assert!(failures.iter().all(|failure| *failure == failures[0]), "{failures:?}");
-    let words = ["rank 0 holds", file!(), "carry the requests in the state", "more memory"];
+    let words = ["rank 0 holds", file!(), "carry the requests in the state", "no schedule fits"];
     assert!(words.iter().all(|words| failures[0].contains(words)), "{}", failures[0]);
+}
+
+/// A known limit: only a run can tell how late its data makes it.
+#[test]
+#[should_panic(expected = "it was accepted")]
+fn a_delay_that_fits_no_schedule_is_refused_before_it_starts() {
+    assert!(late_by_its_data().prepare(Some(4 * PILE_BYTES)).is_err(), "it was accepted");
 }

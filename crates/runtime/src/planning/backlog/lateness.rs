@@ -18,6 +18,7 @@ struct End<'a> {
     transfer: &'a Transfer<'a>,
     /// `None` for a wait that does not name it.
     source: Option<usize>,
+    takes_any_source: bool,
     tag: Option<u32>,
     /// What it sends, or has room for.
     bytes: u64,
@@ -70,7 +71,8 @@ pub(super) fn foresee(
                 _ => continue,
             };
             let bytes = message_bytes(class, transfer) as u64;
-            let end = End { transfer, source, tag: channel.tag, bytes };
+            let takes_any_source = peer == Some(ANY);
+            let end = End { transfer, source, takes_any_source, tag: channel.tag, bytes };
             inboxes.entry((destination, channel.context)).or_default().push(end);
         }
     }
@@ -106,7 +108,7 @@ fn layers(((destination, context), ends): ((usize, Context), Vec<End>)) -> Vec<L
     for ends in streams.values() {
         let lengths = BTreeSet::from_iter(ends.iter().map(|end| end.bytes));
         let (sources, counts) = tally(ends.iter(), |_| 1);
-        if has_tags && sources.len() == 1 && lengths.len() > 1 && grows(&counts) {
+        if is_ordered(ends, &sources) && lengths.len() > 1 && grows(&counts) {
             let room = ends.iter().filter(|end| !end.is_send()).map(|end| end.bytes).max();
             let weight = |end: &End| room.filter(|_| end.is_send()).unwrap_or(0).min(end.bytes);
             let (sources, gains) = tally(ends.iter(), weight);
@@ -123,6 +125,15 @@ fn layers(((destination, context), ends): ((usize, Context), Vec<End>)) -> Vec<L
         }
     }
     layers
+}
+
+/// Whether no wait can pass over an older message, since each accepts all of them or none.
+fn is_ordered(ends: &[End], sources: &BTreeSet<usize>) -> bool {
+    let waits = || ends.iter().filter(|end| !end.is_send());
+    let tags = BTreeSet::from_iter(ends.iter().filter(|end| end.is_send()).map(|end| end.tag));
+    let has_one_tag = tags.len() == 1 && !tags.contains(&None);
+    (sources.len() == 1 || waits().all(|wait| wait.takes_any_source))
+        && (has_one_tag || waits().all(|wait| wait.transfer.takes_any_tag))
 }
 
 /// The ranks that are sure to send, and what the ends gain together. Those of one weight cancel.

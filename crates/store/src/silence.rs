@@ -1,0 +1,71 @@
+//! Telling a read that is cut off from one that is slow.
+//!
+//! A chunk may rightly take long, behind many others on a link or a disk. So while a read waits, it
+//! hails the nodes that owe it an answer, and gives up only if none of them can be heard.
+
+use crate::{Error, Peers, Reply, Request, Result};
+use async_trait::async_trait;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+use tokio::task::JoinSet;
+use tokio::time::sleep;
+
+/// Silence is counted in these, so that a pause of this node is not put down to the others.
+const TICK: Duration = Duration::from_secs(1);
+
+/// The peers of one read, or of any other long call.
+pub struct Watched {
+    peers: Arc<dyn Peers>,
+    owing: Mutex<BTreeSet<String>>,
+}
+
+impl Watched {
+    pub fn new(peers: Arc<dyn Peers>) -> Arc<Self> {
+        Arc::new(Self { peers, owing: Mutex::default() })
+    }
+
+    pub async fn owed_by<T>(&self, node: &str, reply: impl Future<Output = T>) -> T {
+        self.owing.lock().unwrap().insert(node.into());
+        let reply = reply.await;
+        self.owing.lock().unwrap().remove(node);
+        reply
+    }
+
+    pub async fn until_silent(&self, patience: Duration) -> Error {
+        let patience = patience * self.peers.slack();
+        // A hail stays open until it ends, so that a slow handshake is not begun again.
+        let (mut hails, mut silence) = (BTreeMap::<String, JoinSet<bool>>::new(), Duration::ZERO);
+        while silence < patience {
+            sleep(TICK).await;
+            silence += TICK;
+            let owing = self.owing.lock().unwrap().clone();
+            for node in owing {
+                let hail = hails.entry(node.clone()).or_default();
+                if let Some(Ok(true)) = hail.try_join_next() {
+                    silence = Duration::ZERO;
+                }
+                if hail.is_empty() {
+                    let peers = self.peers.clone();
+                    hail.spawn(async move { peers.hail(&node).await });
+                }
+            }
+        }
+        Error::Unavailable(format!("no node that was asked has been heard for {patience:?}"))
+    }
+}
+
+#[async_trait]
+impl Peers for Watched {
+    fn nodes(&self) -> BTreeMap<String, bool> {
+        self.peers.nodes()
+    }
+
+    fn slack(&self) -> u32 {
+        self.peers.slack()
+    }
+
+    async fn ask(&self, node: &str, request: Request) -> Result<Reply> {
+        self.owed_by(node, self.peers.ask(node, request)).await
+    }
+}
