@@ -11,8 +11,7 @@ loops.
 
 **Fix.** A part that is handed on unchanged stays the original, and a body that can reach it is
 handed that. The other copies are noted, and a loop is refused if one has changed while its body
-returns or can reach the original. A change to such a copy outside any loop, or an original that is
-read only through a local name, is not seen: there they are plain copies, as the manual says.
+returns or can reach the original. That missed other names, which [a later fix](changes-to-a-copy-were-lost.md) sees.
 
 **What failed.** Writing the loop's results into every unchanged part was dropped on paper: in a
 branch that would spoil parts that nothing had changed.

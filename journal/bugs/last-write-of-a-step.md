@@ -6,4 +6,6 @@
 
 **Fix.** A step does not lag if that would put a write off past another to the same row.
 
-**Test.** `test_the_last_write_of_a_step_stays` in `python/tests/test_shortcuts.py`. Only such steps pay, by waiting for their sums.
+**Test.** `test_the_last_write_of_a_step_stays` in `python/tests/test_shortcuts.py`.
+
+**Cost.** Only such steps pay, by waiting for their sums. That was not measured.

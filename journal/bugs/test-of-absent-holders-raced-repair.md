@@ -9,3 +9,5 @@ so 200 means that a copy was read. The test removes all copies as soon as repair
 copy can land after the removal. Then 200 is right.
 
 **Fix.** The test judges only an answer after which no disk has a copy. Copies never go by themselves, so none had one before it either.
+
+**Cost.** None, since only the test changed.

@@ -10,3 +10,5 @@ have copied. With several rows at a turn, that stage ran on into rows that were 
 reader, and no other change, they pass with 2 and with 4.
 
 **It went with the variant.** The product takes one row at a turn. `Tasks::read` panics while compiling if a row would be read before it is written.
+
+**Cost.** None, since the product did not change.

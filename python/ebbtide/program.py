@@ -3,8 +3,6 @@
 import importlib
 import inspect
 import os
-import sys
-import types
 import warnings
 from collections.abc import Callable, Iterable
 from contextvars import copy_context
@@ -16,6 +14,8 @@ import numpy as np
 from ebbtide import _native
 from ebbtide.errors import REFUSALS, InputError, TraceError
 from ebbtide.files import Dataset, Source
+from ebbtide.forks import claim_threads
+from ebbtide.model_files import note_neighbours, run_file
 from ebbtide.summaries import Summarised, labelled_lines
 from ebbtide.tracing.comm import Comm
 from ebbtide.tracing.contents import OWN_PACKAGES, package_of
@@ -24,6 +24,7 @@ from ebbtide.tracing.in_place import undoing_writes
 from ebbtide.tracing.inputs import TRACING, Inputs
 from ebbtide.tracing.looks import WatchedDataset, check_looks
 from ebbtide.tracing.reach import LARGE, LargeArrays
+from ebbtide.tracing.stand_ins import STAND_INS, StandIns, hiding_meanwhile
 
 
 class TracedModel(Summarised):
@@ -92,10 +93,12 @@ def trace(
 
 def load(path: str | os.PathLike[str]) -> TracedModel:
     """Reads a program file."""
+    claim_threads()
     return TracedModel(_native.Program.load(path))
 
 
 def traced(model: Model, dataset: Dataset, ranks: int | None, wrt: Iterable[str]) -> TracedModel:
+    claim_threads()
     found = _find(os.fspath(model)) if isinstance(model, str | os.PathLike) else model
     if isinstance(found, TracedModel):
         if ranks not in (None, found.ranks):
@@ -110,8 +113,10 @@ def traced(model: Model, dataset: Dataset, ranks: int | None, wrt: Iterable[str]
         LARGE.get().next_rank()
         refusals: list[TraceError] = []
         REFUSALS.set(refusals)
+        STAND_INS.set(StandIns())
         try:
-            with undoing_writes():  # Ranks may share the state that their loops start from.
+            # Ranks may share the state that their loops start from.
+            with undoing_writes(), hiding_meanwhile():
                 returned = found(Comm(comm), Inputs(watched))
         except ValueError as error:
             # NumPy puts a vaguer message of its own in front of ours.
@@ -139,6 +144,8 @@ def traced(model: Model, dataset: Dataset, ranks: int | None, wrt: Iterable[str]
     watched, large = WatchedDataset(dataset, notes), LargeArrays(trusts_earlier_ranks=True)
     watched.widen(wrt)
     program = copy_context().run(trace_ranks, large)
+    if found is not model:
+        note_neighbours()
     if large.has_changed():
         program = copy_context().run(trace_ranks, LargeArrays(trusts_earlier_ranks=False))
     if program.rank_check.startswith("not compared with"):
@@ -171,7 +178,7 @@ def _find(name: str) -> Callable[[Comm, Inputs], Any] | TracedModel:
     file, _, function = name.rpartition(":")
     is_module = all(part.isidentifier() for part in file.split(".")) and not os.path.isfile(name)
     if file.endswith(".py") or is_module:
-        module = _run_file(Path(file)) if file.endswith(".py") else _imported(file)
+        module = run_file(Path(file)) if file.endswith(".py") else _imported(file)
         found = getattr(module, function, None)
         if not callable(found):
             raise InputError(f"{file} has no function named `{function}`")
@@ -193,17 +200,3 @@ def _imported(name: str) -> Any:
         raise InputError(
             f"no module `{name}` is installed. A model in a file is given as file.py:function"
         ) from None
-
-
-def _run_file(path: Path) -> Any:
-    """Runs a file afresh, as a module that can import its neighbours."""
-    if not path.is_file():
-        raise InputError(f"{path} does not exist")
-    folder = str(path.resolve().parent)
-    if folder not in sys.path:
-        sys.path.insert(0, folder)
-    module = sys.modules["__model__"] = types.ModuleType("__model__")
-    module.__file__ = str(path)
-    # Cached bytecode is passed over: it can miss an edit made within the same second.
-    exec(compile(path.read_bytes(), path, "exec", dont_inherit=True), vars(module))
-    return module

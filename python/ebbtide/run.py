@@ -9,6 +9,7 @@ from typing import Any, TypedDict, Unpack
 from ebbtide import _native
 from ebbtide.errors import Error, InputError
 from ebbtide.files import Dataset, Source
+from ebbtide.forks import refuse_if_forked
 from ebbtide.installation import find_command
 from ebbtide.program import Model, traced
 from ebbtide.results import Result
@@ -47,6 +48,7 @@ class Cluster:
     def __init__(self, path: Place | None = None, *, dir: Place | None = None) -> None:
         if path is not None and dir is not None:
             raise InputError("`dir` is for the embedded cluster, so it cannot go with `cluster`")
+        self._process = os.getpid()
         self._open_client = (
             _native.Client.embedded(find_command(), dir)
             if path is None
@@ -57,6 +59,7 @@ class Cluster:
     def _client(self) -> Any:
         if self._open_client is None:
             raise Error("this cluster connection is closed")
+        refuse_if_forked(self._process)
         return self._open_client
 
     def close(self) -> None:

@@ -1,6 +1,5 @@
 """A body that changes its state in place gives what it gives in a plain `for` loop."""
 
-import contextlib
 import dataclasses
 from collections import namedtuple
 
@@ -342,8 +341,7 @@ def test_a_part_that_both_branches_pass_on_keeps_its_names(forward):
     assert forward(model, {"x": 1.0}, interpret=True).misfit == coupled(plain_loop, 1.0)
 
 
-@pytest.mark.xfail(strict=True, reason="a local name for the original of a copy is not seen")
-def test_a_change_to_a_local_object_that_when_has_picked(forward):
+def test_a_change_to_a_local_object_that_when_has_picked():
     def step(state, n):
         x, y = Part(state[0]), Part(state[1])
         eb.when(n == 0, lambda: x, lambda: y).x = 5.0
@@ -352,8 +350,8 @@ def test_a_change_to_a_local_object_that_when_has_picked(forward):
     def model(comm, inputs):
         eb.add_misfit(sum(eb.time_loop(step, (1.0, 1.0), 2)))
 
-    with contextlib.suppress(eb.TraceError):
-        assert forward(model, {}, interpret=True).misfit == 10
+    with pytest.raises(eb.TraceError, match="does not follow"):
+        eb.trace(model, {})
 
 
 def test_a_float_in_an_unchanged_part_is_traced(forward):
@@ -403,7 +401,6 @@ def test_both_branches_may_set_a_field_in_place(forward):
     assert forward(model, {"x": 1.0}, interpret=True).misfit == 18
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it keeps the first state's order")
 def test_a_dict_takes_the_order_that_its_step_gives(forward):
     def model(comm, inputs):
         last = eb.time_loop(lambda s, n: {"v": s["v"], "u": s["u"]}, {"u": 1.0, "v": 2.0}, 1)

@@ -30,8 +30,9 @@ import numpy as np
 from ebbtide.tracing.array import Array
 from ebbtide.tracing.inputs import Input, Inputs
 from ebbtide.tracing.looks import WatchedDataset
-from ebbtide.tracing.nest import cached_in
+from ebbtide.tracing.nest import attributes, cached_in, entries
 from ebbtide.tracing.request import Request
+from ebbtide.tracing.stand_ins import Watched
 
 Contents = tuple[Any, dict[Any, Any]]
 OPAQUE = object()  # as a mark
@@ -230,7 +231,7 @@ def _sequence(value: Any) -> Contents:
 
 def _instance(value: Any) -> Contents:
     """An object whose classes are all written in Python, or the part of another that is."""
-    members = dict(getattr(value, "__dict__", ()))
+    members = dict(attributes(value))
     slots, has_caches = _layout(type(value))  # type: ignore[arg-type]
     for slot in slots:
         with contextlib.suppress(AttributeError):
@@ -251,8 +252,8 @@ def _layout(kind: type) -> tuple[list[Any], bool]:
 
 def _with_attributes(read: Callable[[Any], Contents]) -> Callable[[Any], Contents]:
     def both(value: Any) -> Contents:
-        (mark, members), (keys, attributes) = read(value), _instance(value)
-        return mark if mark is OPAQUE else (mark, keys), members | attributes
+        (mark, members), (keys, own) = read(value), _instance(value)
+        return mark if mark is OPAQUE else (mark, keys), members | own
 
     return both
 
@@ -390,6 +391,12 @@ def _reader(kind: type) -> Callable[[Any], Contents]:
     for base in kind.__mro__:
         if reader := BY_NAME.get((package_of(base), base.__name__)):
             return reader
+    if issubclass(kind, Watched) and issubclass(kind, list | dict):
+        return _with_attributes(
+            lambda x: (
+                _mapping(entries(x)) if isinstance(x, dict) else _sequence(entries(x).values())
+            )
+        )
     bases = (*kind.__mro__, *[io.IOBase] * issubclass(kind, io.IOBase))
     known = next((base for base in bases if base in READERS), None)
     if known is not None:

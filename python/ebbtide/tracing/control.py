@@ -17,18 +17,13 @@ import numpy as np
 
 from ebbtide import _native
 from ebbtide.tracing.array import Array, as_shape, asarray, refuse
-from ebbtide.tracing.in_place import (
-    LoopState,
-    Writes,
-    passed_through,
-    stand_in,
-    undoing_writes,
-    write,
-)
-from ebbtide.tracing.nest import leaves, other_class, outline, rebuild, strays
+from ebbtide.tracing.branches import Branches
+from ebbtide.tracing.in_place import LoopState, ask
+from ebbtide.tracing.nest import class_pairs, leaves, outline, rebuild, strays
 from ebbtide.tracing.reach import Reach
-from ebbtide.tracing.request import Completions, body_of_its_own
+from ebbtide.tracing.request import body_of_its_own
 from ebbtide.tracing.side_effects import call_branch, call_for_all_turns
+from ebbtide.tracing.stand_ins import stand_ins, watched
 
 State = TypeVar("State")
 NOTES: ContextVar[dict[str, str]] = ContextVar("what the model being traced says of itself")
@@ -53,22 +48,31 @@ def time_loop(
         *new, stop = trace_step(loop, step, until, [*flat, n], steps)
         return new, stop
 
-    return loop.end(_native.time_loop(count_of(steps, "steps"), leaves(state), body))
+    return loop.end(
+        _native.time_loop(count_of(steps, "steps"), leaves(state), body), has_turned=steps > 0
+    )
 
 
-def trace_step(loop: LoopState, step: Any, until: Any, given: list[Any], steps: int) -> list[Any]:
+def trace_step(
+    loop: LoopState, step: Any, until: Any, given: list[Any], steps: int, *, may_branch: bool = True
+) -> list[Any]:
     """From a state's leaves and the step's number, the next leaves and whether to stop."""
 
     def finish(new: Any) -> list[Any]:
-        return [*like(loop.start, new, "a step"), False if until is None else until(new)]
+        return [*like(loop.start, new, "a step"), False if until is None else ask(until, new)]
 
     def call(given: Sequence[Any]) -> list[Any]:
         *flat, n = given
         return loop.advance(flat, lambda now: step(now, n), finish)
 
-    return loop.trace(
-        lambda: call_for_all_turns("step", call, given, step, until, is_sure=steps > 0)
-    )
+    def trace(given: Sequence[Any]) -> list[Any]:
+        return loop.trace(
+            lambda: call_for_all_turns(
+                "step", call, given, step, until, *loop.surroundings, is_sure=steps > 0
+            )
+        )
+
+    return loop.order.learn(lambda: loop.order.follow(trace, given, may_branch=may_branch))
 
 
 def while_loop(
@@ -95,22 +99,38 @@ def _repeat(go_on: Any, body: Any, state: State, most: int, *, counts: bool) -> 
     def at(turn: Array, function: Any) -> Callable[[State], Any]:
         return (lambda now: function(now, turn)) if counts else function
 
-    def test(flat: Any, turn: Array) -> Any:
-        more, *held = call_for_all_turns(
-            "test", lambda _: loop.look(flat, at(turn, go_on)), (), go_on, is_sure=True
+    def look(given: Sequence[Any]) -> list[Any]:
+        *flat, turn = given
+        return call_for_all_turns(
+            "test",
+            lambda _: loop.look(flat, at(turn, go_on)),
+            (),
+            go_on,
+            *loop.surroundings,
+            is_sure=True,
         )
+
+    def test(flat: Any, turn: Array) -> Any:
+        more, *held = loop.order.follow(look, [*flat, turn])
         return more, held
 
     def call(given: Sequence[Any]) -> list[Any]:
         *flat, turn = given
         return loop.advance(flat, at(turn, body), lambda new: like(state, new, "a loop's body"))
 
-    def advance(flat: Any, turn: Array) -> Any:
+    def trace(given: Sequence[Any]) -> list[Any]:
         return loop.trace(
-            lambda: call_for_all_turns("body", call, [*flat, turn], body, is_sure=is_sure)
+            lambda: call_for_all_turns(
+                "body", call, given, body, *loop.surroundings, is_sure=is_sure
+            )
         )
 
-    return loop.end(_native.while_loop(count_of(most, "turns"), leaves(state), test, advance))
+    def advance(flat: Any, turn: Array) -> Any:
+        return loop.order.follow(trace, [*flat, turn])
+
+    turns = count_of(most, "turns")
+    last = loop.order.learn(lambda: _native.while_loop(turns, leaves(state), test, advance))
+    return loop.end(last, has_turned=most > 0)
 
 
 def when(
@@ -120,41 +140,21 @@ def when(
 
     A branch may communicate, record and add to the misfit.
     """
-    first, completions = None, Completions()
-    written: list[Writes] = []
-    returned: list[Any] = []
-    held: list[Any] = []
-
-    def trace_branch(side: int, branch: Callable[[], Any]) -> Any:
-        with completions.branch(side), undoing_writes() as undone:
-            written.append(undone)
-            returned.append(result := branch())
-            held.append(rebuild(result, leaves(result)))
-            return held[-1]
-
-    def trace_then() -> Any:
-        nonlocal first
-        first = call_branch("this branch", lambda: trace_branch(0, then), then)
-        return leaves(first)
+    branches = Branches()
 
     def trace_otherwise() -> Any:
-        second = call_branch("this branch", lambda: trace_branch(1, otherwise), otherwise)
-        return like(first, second, "`otherwise`"), completions.pairs()
+        second = branches.trace(otherwise)
+        return like(branches.held[0], second, "`otherwise`"), branches.completions.pairs()
 
-    flat, requests = _native.when(condition, trace_then, trace_otherwise)
-    completions.merge(requests)
-    for undone in written:  # These arrays exist only in their branch, so a later use is refused.
-        write(undone)
-    kept = passed_through(
-        returned, held, [container for undone in written for container, _ in undone]
-    )
-    return stand_in("`when`", rebuild(returned[0] if kept else first, flat, kept=kept), *returned)
+    flat, requests = _native.when(condition, lambda: leaves(branches.trace(then)), trace_otherwise)
+    branches.completions.merge(requests)
+    return branches.end(flat)
 
 
 def stop_gradient(state: State) -> State:
     """The same values, through which no derivative flows."""
     stopped = [_native.unary("stop_gradient", leaf) for leaf in leaves(state)]
-    return stand_in("`stop_gradient`", rebuild(state, stopped), state)
+    return stand_ins("`stop_gradient`", rebuild(state, stopped), state)
 
 
 def custom_gradient(reverse: Callable[..., Any]) -> Callable[[Callable[..., Any]], Any]:
@@ -171,9 +171,8 @@ def custom_gradient(reverse: Callable[..., Any]) -> Callable[[Callable[..., Any]
 
             def forward(flat: Any) -> Any:
                 nonlocal result
-                result = function(
-                    *stand_in("`custom_gradient`", rebuild(arguments, flat), arguments)
-                )
+                copies = rebuild(arguments, flat, adopt=watched)
+                result = function(*stand_ins("`custom_gradient`", copies, arguments))
                 return leaves(result)
 
             def back(x: Any, y: Any, cotangent: Any) -> Any:
@@ -183,7 +182,7 @@ def custom_gradient(reverse: Callable[..., Any]) -> Callable[[Callable[..., Any]
 
             with body_of_its_own():
                 flat = _native.custom(leaves(arguments), forward, back)
-            return rebuild(result, flat)
+            return stand_ins("`custom_gradient`", rebuild(result, flat, adopt=watched), result)
 
         return with_rule
 
@@ -245,11 +244,13 @@ def label_output(name: str, *, units: str | None = None, dims: Sequence[str] | N
 def like(expected: Any, given: Any, what: str) -> list[Any]:
     if outline(given) != outline(expected):
         refuse(f"{what} must return the structure {outline(expected)}, not {outline(given)}")
-    if classes := other_class(expected, given):
-        refuse(
-            f"{what} must return a `{classes[0]}`, not a `{classes[1]}`: only their arrays can "
-            "differ while the job runs"
-        )
+    for ours, theirs in class_pairs(expected, given):
+        # A function that defines a class makes a new one at each call, so their contents count.
+        if ours.__qualname__ != theirs.__qualname__ or Reach({"": ours}).change({"": theirs}):
+            refuse(
+                f"{what} must return a `{ours.__qualname__}`, not another class "
+                f"`{theirs.__qualname__}`: only their arrays can differ while the job runs"
+            )
     before, after = strays(expected), strays(given)
     if (before or after) and (change := Reach(before).change(after)):
         refuse(f"{what} changes `{change.name}`, which is not carried: make it a dataclass's field")

@@ -6,22 +6,45 @@ gets the loop's results, and a body that can reach it is traced again and handed
 that the body hands on unchanged stays the original too.
 """
 
+import operator
+from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 from contextvars import ContextVar
-from typing import Any, NoReturn
+from typing import Any
 
 from ebbtide import _native
 from ebbtide.tracing.array import Array, refuse
-from ebbtide.tracing.nest import Entries, containers, entries, fill, leaves, rebuild
+from ebbtide.tracing.caches import Caches
+from ebbtide.tracing.key_order import KeyOrder
+from ebbtide.tracing.nest import (
+    Entries,
+    changed_keys,
+    classes,
+    containers,
+    entries,
+    fill,
+    leaves,
+    rebuild,
+    strays,
+)
 from ebbtide.tracing.reach import Reach
+from ebbtide.tracing.stand_ins import (
+    STAND_INS,
+    Stale,
+    catch_up,
+    handed_on,
+    hide,
+    hide_originals,
+    hiding_meanwhile,
+    lineage,
+    stand_in,
+    watched,
+)
 
 Writes = list[tuple[Any, Entries]]
 #: The model's containers that loops have written to, each with what it held before.
 OVERWRITTEN: ContextVar[Writes] = ContextVar("overwritten containers")
-#: Copies that plain Python would not have made: what made each, the copy with what it held then,
-#: and its original.
-STAND_INS: ContextVar[list[tuple[str, Any, Entries, Any]]] = ContextVar("copied containers")
 
 
 @contextmanager
@@ -29,12 +52,11 @@ def undoing_writes() -> Iterator[Writes]:
     """Takes back what loops write meanwhile, and then lists it."""
     earlier: Writes = []
     undone: Writes = []
-    token, outer = OVERWRITTEN.set(earlier), STAND_INS.set(STAND_INS.get([]))
+    token = OVERWRITTEN.set(earlier)
     try:
         yield undone
     finally:
         OVERWRITTEN.reset(token)
-        STAND_INS.reset(outer)
         undone += [(container, entries(container)) for container, _ in earlier]
         for container, held in reversed(earlier):
             fill(container, held)
@@ -46,88 +68,53 @@ def write(writes: Writes) -> None:
         fill(container, held)
 
 
-def stand_in(maker: str, copy: Any, *originals: Any) -> Any:
-    """Notes that a change to this nest will not reach those that it was copied from."""
-    copies = containers(copy)
-    for path, original in (each for nest in originals for each in containers(nest).items()):
-        if copies.get(path, original) is not original:
-            STAND_INS.get([]).append((maker, copies[path], entries(copies[path]), original))
-    return copy
+def is_remade(leaf: Any) -> bool:
+    return type(leaf) is not Array
 
 
-def passed_through(results: list[Any], held: list[Any], written: list[Any]) -> list[Any]:
-    """The containers that all the branches of a `when` return as they were, in the same places.
-    `held` has a copy of each result, from the end of its branch."""
-    copies = [*map(containers, held)]
-
-    def is_rewritten(path: Any) -> bool:
-        return len({tuple(map(id, leaves(each.get(path)))) for each in copies}) > 1
-
-    first, *others = map(containers, results)
-    lost = {*map(id, written)} | {
-        id(x)
-        for path, x in first.items()
-        if any(other.get(path) is not x for other in others)
-        or is_rewritten(path)
-        or any(map(_is_remade, leaves(x)))
-    }
-    return [x for x in first.values() if lost.isdisjoint(map(id, containers(x).values()))]
+def ask(test: Callable[[Any], Any], state: Any) -> Any:
+    before = [(container, entries(container)) for container in containers(state).values()]
+    answer = test(state)
+    if any(changed_keys(was, container) for container, was in before):
+        refuse("a loop's test may not change the state. Make the change in the body")
+    return answer
 
 
-class Stale:
-    """Hides a value whose copy has been changed, so that only a real use of it is refused."""
-
-    def __init__(self, maker: str, original: Any) -> None:
-        self._what = f"a `{type(original).__name__}` that {maker} has copied"
-
-    def refuse(self, *_: Any, **__: Any) -> NoReturn:
-        refuse(
-            f"{self._what} is changed in place, and this loop's body uses the original, which does "
-            "not follow. Build a new one in place of the change"
-        )
-
-    def __getattr__(self, name: str) -> NoReturn:
-        if name.startswith("_"):
-            raise AttributeError(name)
-        self.refuse()
-
-    __array__ = __getitem__ = __bool__ = __float__ = __index__ = __neg__ = __abs__ = refuse
-    __add__ = __sub__ = __mul__ = __truediv__ = __pow__ = __lt__ = __gt__ = refuse
-    __radd__ = __rsub__ = __rmul__ = __rtruediv__ = __le__ = __ge__ = refuse
-    # Python would answer these by identity, with no error.
-    __eq__ = __ne__ = refuse
-    __hash__ = object.__hash__
-
-
-def _is_remade(leaf: Any) -> bool:
-    return not isinstance(leaf, Array)
-
-
-def _changes(before: Entries, container: Any) -> set[Any]:
-    now = entries(container)
-    return {key for key in before.keys() & now.keys() if before[key] is not now[key]} | (
-        before.keys() ^ now.keys()
-    )
+def _stays(path: Any, returned: Any, *givens: Any) -> bool:
+    return any(returned.get(path) is given[path] for given in givens)
 
 
 class LoopState:
     """The state that a loop starts from, and what its body does to it."""
 
     def __init__(self, start: Any, *functions: Any) -> None:
-        self.start, self._functions = start, functions
-        self._originals = containers(start)
+        for container in containers(start).values():
+            catch_up(container)
+        #: What a function that is handed the state can reach through it, besides its leaves.
+        self.surroundings = (*classes(start), *strays(start).values())
+        self.start, self._functions = start, (*functions, *self.surroundings)
+        self._originals, self.order = containers(start), KeyOrder(start)
+        self._leaves, self._caches = leaves(start), Caches(start)
         #: The originals that every turn changes and hands on.
         self._followed: list[Any] = []
         #: Those that it hands on as they were.
         self._kept: list[Any] = []
         #: Those that it changes and leaves behind, with arrays whose later use is refused.
         self._spoiled: Writes = []
-        #: The places of those that it hands on as they were, but that the loop must copy.
-        self._copied: set[Any] = set()
+        #: The places of all that it hands on as they were, with those that the loop must copy.
+        self._same: set[Any] = set()
         #: By the id of an original, the keys that the body changes.
         self._changed: dict[int, set[Any]] = {}
         #: Containers in the body's reach whose copies have changed, with what hides their values.
         self._stale: dict[int, tuple[Any, Entries]] = {}
+        #: For each container that the last call of the body returned, all that it may be.
+        self._sources: dict[Any, list[Any]] = {}
+        #: What that call hid.
+        self._hidden: list[tuple[Any, Any, Stale]] = []
+        #: The ids of the originals that the body has changed by another name.
+        self._reached: set[int] = set()
+        #: For each leaf, whether the body hands it on untouched.
+        self._is_passed: list[bool] = []
         self._hands_originals = False
 
     @contextmanager
@@ -140,89 +127,107 @@ class LoopState:
         try:
             for original, hidden in stale:
                 fill(original, {key: hidden.get(key, x) for key, x in entries(original).items()})
-            yield rebuild(self.start, flat, originals, kept)
+            with self._caches.given(rebuild(self.start, flat, originals, kept)) as state:
+                yield self.order.arrange(state)
         finally:
             for original, held in earlier:
                 fill(original, held)
 
     def look(self, flat: Sequence[Any], test: Callable[[Any], Any]) -> list[Any]:
         """What a loop's test says, and the state's leaves, whose requests it may have completed."""
-        with self.handed(flat) as state:
-            before = [(container, entries(container)) for container in containers(state).values()]
-            held, answer = leaves(state), test(state)
-            if any(_changes(was, container) for container, was in before):
-                refuse("a loop's test may not change the state. Make the change in the body")
-            return [answer, *held]
+        with self.handed(flat) as state, hiding_meanwhile():
+            held = leaves(state)
+            return [ask(test, state), *held]
 
     def advance(
         self, flat: Sequence[Any], body: Callable[[Any], Any], finish: Callable[[Any], list[Any]]
     ) -> list[Any]:
         """What `finish` makes of the next state."""
-        older = len(STAND_INS.get([]))
+        older = len(STAND_INS.get().all)
+
+        def call(state: Any) -> tuple[dict[Any, Any], list[Any]]:
+            starts = {id(x): self._originals[path] for path, x in containers(state).items()}
+            with hiding_meanwhile() as self._hidden:
+                result = finish(new := body(state))
+            self.order.note(new)
+            self._is_passed = [*map(operator.is_, flat, result)]
+            returned = containers(new)
+            self._sources = {
+                path: [starts.get(id(each), each) for each in lineage(x)]
+                for path, x in returned.items()
+            }
+            return returned, result
+
         with self.handed(flat) as state:
             if self._hands_originals or not self._originals:
-                new = body(state)
-                self._check_stand_ins(new, older)
-                return finish(new)
+                _, result = call(state)
+                self._check_stand_ins(older)
+                return result
             copies = containers(state)
             given = {path: entries(copy) for path, copy in copies.items()}
             held = {path: entries(original) for path, original in self._originals.items()}
-            new = body(state)
-            result = finish(new)
+            returned, result = call(state)
+            by_name = {path: changed_keys(held[path], x) for path, x in self._originals.items()}
+            self._reached = {id(self._originals[path]) for path in by_name if by_name[path]}
             changes = {
-                path: _changes(given[path], copies[path]) | _changes(held[path], original)
-                for path, original in self._originals.items()
+                path: changed_keys(given[path], copy)
+                | by_name[path]
+                | {key for container, key, _ in self._hidden if container is copy}
+                for path, copy in copies.items()
             }
-            self._sort(changes, copies, given, containers(new))
+            self._sort(changes, copies, given, returned)
+            staying = [path for path in copies if _stays(path, returned, copies, self._originals)]
+            self._caches.note(copies, staying, changes, lambda: rebuild(self.start, flat))
             for path in filter(changes.get, changes):
                 fill(self._originals[path], held[path])
-            self._check_stand_ins(new, older)
+            self._check_stand_ins(older)
             return result
 
     def _reach(self) -> Reach:
         return Reach({f"<{i}>": function for i, function in enumerate(self._functions)})
 
-    def _check_stand_ins(self, new: Any, older: int) -> None:
-        """The first so many are `older` than this call of the body."""
+    def _check_stand_ins(self, older: int) -> None:
+        """Looks for a change in one turn that the next would miss. The first so many are `older`
+        than this call of the body."""
         changed = [
             (at < older, maker, original, keys)
-            for at, (maker, copy, held, original) in enumerate(STAND_INS.get([]))
-            if (keys := _changes(held, copy) | self._changed.get(id(copy), set()))
+            for at, (maker, copy, original, held, *_) in enumerate(STAND_INS.get().all)
+            if (keys := changed_keys(held, copy) | self._changed.get(id(copy), set()))
         ]
         if not changed:
             return
-        returned, reach = {*map(id, containers(new).values())}, self._reach()
-        own = {*map(id, self._originals.values())}
+        reach, own = self._reach(), {*map(id, self._originals.values())}
         for is_older, maker, original, keys in changed:
-            stale = Stale(maker, original)
-            if not is_older and (id(original) in returned or original in reach):
+            stale = Stale.of_copy(maker, original)
+            if not is_older and original in reach:
                 stale.refuse()
             if is_older and id(original) not in own and original in reach:
                 self._stale[id(original)] = original, dict.fromkeys(keys, stale)
 
     def _sort(self, changes: Any, copies: Any, given: Any, returned: Any) -> None:
         def stays(path: Any) -> bool:
-            return any(returned.get(path) is x for x in (copies[path], self._originals[path]))
+            return _stays(path, returned, copies, self._originals)
 
         changed = [path for path in changes if changes[path]]
+        starts = {id(copy): id(self._originals[path]) for path, copy in copies.items()}
         for nest in self._originals, returned:
-            places = [*map(id, nest.values())]
-            if any(places.count(id(nest[path])) > 1 for path in changed if path in nest):
+            places = {path: starts.get(id(x), id(x)) for path, x in nest.items()}
+            counts = Counter(places.values())
+            if any(counts[places[path]] > 1 for path in changed if path in nest):
                 refuse(
                     "this loop's body changes a list, dict or dataclass that the state holds "
                     "twice. Give each place a copy of its own"
                 )
         self._followed = [self._originals[path] for path in changed if stays(path)]
         self._changed = {id(self._originals[path]): changes[path] for path in changed}
-        same = {path for path in changes if stays(path) and not changes[path]}
+        self._same = {path for path in changes if stays(path) and not changes[path]}
         # The loop completes requests, and traces plain values, so it remakes their containers.
         others = {
             id(original)
             for path, original in self._originals.items()
-            if path not in same or any(map(_is_remade, leaves(original)))
+            if path not in self._same or any(map(is_remade, leaves(original)))
         }
         self._kept = [x for x in self._originals.values() if id(x) not in others]
-        self._copied = {path for path in same if id(self._originals[path]) in others}
         lost = {path: changes[path] for path in changed if not stays(path)}
         if lost:  # What moves to another place in the state may be changed in a later turn.
             handed_on = {*map(id, returned.values())}
@@ -235,36 +240,71 @@ class LoopState:
 
     def trace(self, body: Callable[[], list[Any]]) -> list[Any]:
         """Traces a body, which calls `advance`, in the way that its changes need."""
-        if self._hands_originals or not (self._originals or STAND_INS.get([])):
+        if self._hands_originals or not (self._originals or STAND_INS.get().all):
             return body()
         result: list[Any] = []
 
         def with_copies() -> bool:
             result.extend(body())
-            if not (self._followed or self._spoiled or self._kept or self._stale):
+            has_caches = self._caches.learn()
+            if not (self._followed or self._spoiled or self._kept or self._stale or has_caches):
                 return True
             reach = self._reach()
-            if any(original in reach for original, _ in self._spoiled):
+            for original, spoiled in self._spoiled:
+                if original in reach:
+                    stale = Stale.of_copy("this loop", original)
+                    self._stale[id(original)] = original, dict.fromkeys(spoiled, stale)
+            if any(id(original) in self._reached for original, _ in self._spoiled):
                 refuse(
-                    "this loop's body changes a part of its state in place, can reach that part by "
+                    "this loop's body changes a part of its state in place, by "
                     "another name, and returns something else in its stead. Return the very "
                     "list, dict or dataclass that it changed, or leave it unchanged"
                 )
             self._hands_originals = any(x in reach for x in [*self._followed, *self._kept])
-            self._hands_originals |= bool(self._stale)
+            self._hands_originals |= bool(self._stale) or has_caches
             return not self._hands_originals
 
         return result if _native.tentatively(with_copies) else body()
 
-    def end(self, flat: Sequence[Any], *, renews: bool = False) -> Any:
+    def _older_sources(self) -> dict[Any, list[Any]]:
+        """For the last state's places, the containers from before the loop that they may be."""
+        own = {*map(id, self._originals.values())}
+        others = [x for found in self._sources.values() for x in found if id(x) not in own]
+        reach = self._reach() if others else ()
+        older = {
+            path: [x for x in found if id(x) in own or x in reach]
+            for path, found in self._sources.items()
+        }
+        return {path: found for path, found in older.items() if found}
+
+    def end(self, flat: Sequence[Any], *, has_turned: bool, renews: bool = False) -> Any:
         """The last state. A loop that `renews` halos changes even what its body has kept."""
         if renews:
             self._followed, self._kept = self._followed + self._kept, []
+        flat = [
+            handed_on(before, after) if is_passed else after
+            for before, after, is_passed in zip(self._leaves, flat, self._is_passed, strict=True)
+        ]
+        sources = self._older_sources()
+        copied = {id(self._originals[path]) for path in sources if path in self._originals}
+
+        def adopt(copy: Any, original: Any) -> Any:
+            return watched(copy, original) if id(original) in copied else copy
+
         write([(original, entries(original)) for original in self._followed])
-        last = rebuild(self.start, flat, self._followed, self._kept)
+        last = rebuild(self.start, flat, self._followed, self._kept, adopt)
+        self.order.arrange(last, is_later=has_turned)
+        self._caches.seed(last)
         write([(original, entries(original) | spoiled) for original, spoiled in self._spoiled])
-        copies = containers(last)
-        for path in self._copied:
-            copy = copies[path]
-            STAND_INS.get([]).append(("a loop", copy, entries(copy), self._originals[path]))
+        for original in self._originals.values():
+            hide_originals(original, self._changed.get(id(original), ()))
+        followed = {*map(id, self._followed)}
+        for container, key, stale in self._hidden:
+            if id(container) not in followed:
+                hide(container, key, stale)
+        for path, copy in containers(last).items():
+            for original in sources.get(path, ()):
+                if original is not copy:
+                    is_sure = path in self._same and len(sources[path]) == 1
+                    stand_in("a loop", copy, original, is_sure=is_sure)
         return last

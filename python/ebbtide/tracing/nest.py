@@ -2,7 +2,9 @@
 
 import copy
 import dataclasses
-from collections.abc import Iterable, Iterator, Mapping
+from collections import OrderedDict, defaultdict
+from collections.abc import Callable, Iterable, Iterator
+from enum import Enum
 from functools import cached_property
 from typing import Any
 
@@ -11,10 +13,17 @@ from ebbtide.tracing.request import snapshot
 
 #: What a list, a dict or a dataclass holds, by position, key or field.
 Entries = dict[Any, Any]
+#: Any of these may take another's place in a state.
+PLAIN = (tuple, list, dict, OrderedDict, defaultdict)
 
 
 def _is_dataclass(nest: Any) -> bool:
-    return hasattr(nest, "__dataclass_fields__")  # Far quicker than `dataclasses.is_dataclass`.
+    return hasattr(type(nest), "__dataclass_fields__")  # Quicker than `dataclasses.is_dataclass`.
+
+
+def _is_fixed(leaf: Any) -> bool:
+    """Code tests these with `is`, which a traced value cannot answer."""
+    return leaf is None or isinstance(leaf, Enum)
 
 
 def _fields(nest: Any) -> Any:
@@ -24,20 +33,27 @@ def _fields(nest: Any) -> Any:
     return nest
 
 
+def attributes(owner: Any) -> dict[str, Any]:
+    return getattr(owner, "__dict__", {})
+
+
 def cached_in(owner: Any) -> list[str]:
     """The attributes that hold the value of a `cached_property`."""
-    kind, names = type(owner), getattr(owner, "__dict__", ())
+    kind, names = type(owner), attributes(owner)
     return [name for name in names if isinstance(getattr(kind, name, None), cached_property)]
 
 
 def strays(nest: Any) -> dict[str, Any]:
-    """The attributes of a nest's dataclasses that are no fields, and so are not carried."""
+    """The attributes of a nest's containers that are no fields, and so are not carried."""
     if type(nest) is Array:
         return {}
     found, branches = {}, _fields(nest)
-    if branches is not nest:
-        known, kind = {*branches, *cached_in(nest)}, type(nest).__name__
-        held = getattr(nest, "__dict__", {}).items()
+    if is_container(nest) and attributes(nest) is not nest:
+        known, kind = (
+            {*(() if branches is nest else branches), *cached_in(nest)},
+            type(nest).__name__,
+        )
+        held = attributes(nest).items()
         found = {f"{kind}.{name}": value for name, value in held if name not in known}
     if isinstance(branches, dict):
         branches = [branches[key] for key in sorted(branches, key=repr)]
@@ -48,7 +64,7 @@ def strays(nest: Any) -> dict[str, Any]:
 
 
 def leaves(nest: Any) -> list[Any]:
-    """The arrays and requests of a nest, in a fixed order. `None` holds nothing."""
+    """The arrays and requests of a nest, in a fixed order."""
     if type(nest) is Array:
         return [nest]
     nest = _fields(nest)
@@ -56,27 +72,52 @@ def leaves(nest: Any) -> list[Any]:
         nest = [nest[key] for key in sorted(nest, key=repr)]
     if isinstance(nest, tuple | list):
         return [leaf for branch in nest for leaf in leaves(branch)]
-    return [] if nest is None else [nest]
+    return [] if _is_fixed(nest) else [nest]
 
 
 def entries(container: Any) -> Entries:
-    branches = _fields(container)
-    return dict(branches if isinstance(branches, dict) else enumerate(branches))
+    """What it really holds, whatever its class makes of a read."""
+    if _is_dataclass(container):
+        names = (field.name for field in dataclasses.fields(container))
+        return {name: object.__getattribute__(container, name) for name in names}
+    if isinstance(container, dict):
+        return {key: dict.__getitem__(container, key) for key in container}
+    return dict(enumerate(list.__iter__(container) if isinstance(container, list) else container))
+
+
+def changed_keys(before: Entries, container: Any) -> set[Any]:
+    now = entries(container)
+    return {key for key in before.keys() & now.keys() if before[key] is not now[key]} | (
+        before.keys() ^ now.keys()
+    )
+
+
+def put(container: Any, key: Any, value: Any) -> None:
+    """Sets one entry, which no class takes for a change by the model."""
+    if _is_dataclass(container):
+        object.__setattr__(container, key, value)  # It may be frozen.
+    elif isinstance(container, list):
+        list.__setitem__(container, key, value)
+    else:
+        _dict_class(container).__setitem__(container, key, value)
+
+
+def _dict_class(container: Any) -> Any:
+    return OrderedDict if isinstance(container, OrderedDict) else dict
 
 
 def fill(container: Any, held: Entries) -> None:
     """Makes a list, a dict or a dataclass hold these."""
-    if _is_dataclass(container):
-        for name in cached_in(container):
-            del vars(container)[name]  # It was worked out from the old leaves.
-        for name, branch in held.items():
-            object.__setattr__(container, name, branch)  # It may be frozen.
-    elif isinstance(container, list):
-        container[:] = held.values()
-    else:
-        container.clear()
-        for key, branch in held.items():
-            container[key] = branch
+    if isinstance(container, list):
+        return list.__setitem__(container, slice(None), held.values())
+    if isinstance(container, dict):
+        _dict_class(container).clear(container)
+    for key, branch in held.items():
+        put(container, key, branch)
+
+
+def is_container(x: Any) -> bool:
+    return isinstance(x, list | dict) or _is_dataclass(x)
 
 
 def containers(nest: Any, path: tuple[Any, ...] = ()) -> dict[tuple[Any, ...], Any]:
@@ -90,29 +131,55 @@ def containers(nest: Any, path: tuple[Any, ...] = ()) -> dict[tuple[Any, ...], A
 
 
 def rebuild(
-    like: Any, new_leaves: Iterable[Any], in_place: Iterable[Any] = (), kept: Iterable[Any] = ()
+    like: Any,
+    new_leaves: Iterable[Any],
+    in_place: Iterable[Any] = (),
+    kept: Iterable[Any] = (),
+    adopt: Callable[[Any, Any], Any] = lambda copy, _: copy,
 ) -> Any:
     """A nest with the structure of `like`, around other leaves. The containers `in_place` are
-    changed, those that are `kept` stay with their own leaves, and the others are copied."""
+    changed, and those that are `kept` stay with their own leaves. The others are copied, and
+    `adopt` gets each copy with its original."""
     is_changed = {id(x): True for x in in_place} | {id(x): False for x in kept}
-    return _rebuild(like, iter(new_leaves), is_changed)
+    supply = iter(new_leaves)
 
-
-def _rebuild(like: Any, supply: Iterator[Any], in_place: Mapping[int, bool]) -> Any:
-    if _is_dataclass(like) or id(like) in in_place:
-        rebuilt = like if id(like) in in_place else copy.copy(like)
-        parts = _rebuild([*like] if isinstance(like, list) else entries(like), supply, in_place)
-        if not in_place.get(id(like), True):
+    def build(like: Any) -> Any:
+        if not (isinstance(like, tuple | list | dict) or _is_dataclass(like)):
+            return like if _is_fixed(like) else snapshot(next(supply))
+        held = entries(like)
+        is_sequence = isinstance(like, tuple | list) and not _is_dataclass(like)
+        parts = held | {
+            key: build(held[key]) for key in sorted(held, key=None if is_sequence else repr)
+        }
+        if id(like) in is_changed:
+            if is_changed[id(like)]:
+                fill(like, parts)
             return like
-        fill(rebuilt, entries(parts))
-        return rebuilt
-    if isinstance(like, dict):
-        branches = {key: _rebuild(like[key], supply, in_place) for key in sorted(like, key=repr)}
-        return {key: branches[key] for key in like}
-    if isinstance(like, tuple | list):
-        make = getattr(like, "_make", type(like))  # a named tuple keeps its names
-        return make([_rebuild(branch, supply, in_place) for branch in like])
-    return None if like is None else snapshot(next(supply))
+        if isinstance(like, tuple):
+            return getattr(like, "_make", type(like))(parts.values())  # It keeps its names.
+        if like.__class__ in (dict, list):
+            return adopt(parts if isinstance(like, dict) else [*parts.values()], like)
+        fill(rebuilt := _copy(like), parts)
+        return adopt(rebuilt, like)
+
+    return build(like)
+
+
+def _copy(container: Any) -> Any:
+    rebuilt = copy.copy(container)
+    if attributes(container) is container:  # A dict whose keys are its attributes
+        rebuilt.__dict__ = rebuilt
+    for name in cached_in(rebuilt):
+        del vars(rebuilt)[name]  # It was worked out from the old leaves.
+    return rebuilt
+
+
+def classes(nest: Any) -> list[type]:
+    """The classes of a nest's parts that may have methods of the model's."""
+    if not (isinstance(nest, tuple) or is_container(nest)):
+        return []
+    own = [] if nest.__class__ in PLAIN else [nest.__class__]
+    return [*dict.fromkeys(own + [x for part in entries(nest).values() for x in classes(part)])]
 
 
 def outline(nest: Any) -> str:
@@ -123,20 +190,17 @@ def outline(nest: Any) -> str:
         return "{" + ", ".join(items) + "}"
     if isinstance(nest, tuple | list):
         return "(" + ", ".join(map(outline, nest)) + ")"
-    return "None" if nest is None else "x"
+    return repr(nest) if _is_fixed(nest) else "x"
 
 
-def other_class(expected: Any, given: Any) -> tuple[str, str] | None:
-    """Of two nests with one outline, the first dataclasses or named tuples that are not of one
-    class. A function that defines a class makes a new one at each call, so names are compared."""
-    if not (isinstance(expected, tuple | list | dict) or _is_dataclass(expected)):
-        return None
-    if all(_is_dataclass(x) or hasattr(x, "_fields") for x in (expected, given)):
-        ours, theirs = (
-            type(x).__qualname__ + str(getattr(x, "_fields", "")) for x in (expected, given)
-        )
-        if ours != theirs:
-            return ours, theirs
-    branches = entries(given)
-    found = (other_class(branch, branches[key]) for key, branch in entries(expected).items())
-    return next(filter(None, found), None)
+def class_pairs(expected: Any, given: Any) -> Iterator[tuple[type, type]]:
+    """Of two nests with one outline, the classes of parts that must match and are not the same."""
+    if isinstance(expected, tuple) or is_container(expected):
+        ours, theirs = kinds = expected.__class__, given.__class__
+        is_own = [kind not in PLAIN for kind in kinds]
+        are_dicts = isinstance(expected, dict) and isinstance(given, dict)
+        if ours is not theirs and (all(is_own) or (any(is_own) and are_dicts)):
+            yield kinds
+        branches = entries(given)
+        for key, branch in entries(expected).items():
+            yield from class_pairs(branch, branches[key])

@@ -130,6 +130,13 @@ class Reach:
     def __contains__(self, value: Any) -> bool:
         return id(value) in self._nodes
 
+    def holders(self) -> Iterator[Any]:
+        """The objects that have a traced array for a member."""
+        nodes = self._nodes.values()
+        return (
+            x for x, (_, members) in nodes if any(isinstance(m, Array) for m in members.values())
+        )
+
     def _walk(self, queue: list[Any]) -> None:
         nodes, readers = self._nodes, self._readers
         for value in queue:
@@ -175,7 +182,7 @@ class Reach:
                     continue
             elif (id(old), id(new)) in seen:
                 continue
-            elif type(old) is Array is type(new):
+            elif isinstance(old, Array) and isinstance(new, Array):
                 if _may_replace(old, new, start):
                     continue
             # An object that was already there can be told from its equal, by `is`.

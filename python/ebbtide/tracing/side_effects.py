@@ -66,16 +66,23 @@ def call_for_all_turns(
     return result
 
 
-def call_branch(what: str, call: Callable[[], Any], function: Any) -> Any:
-    """Makes a call of the model's `function`, which the job may or may not make."""
-    result, change = _watch(call, [function])
+def call_branch(
+    what: str, call: Callable[[], Any], function: Any, first: Callable[[Reach], None] | None = None
+) -> Any:
+    """Makes a call of the model's `function`, which the job may or may not make. `first` is shown
+    what that can reach."""
+    result, change = _watch(call, [function], first=first)
     if change:
         _refuse_branch(what, change)
     return result
 
 
 def _watch(
-    call: Callable[[], Any], functions: Any, also: Mapping[str, Any] = {}, start: Any = None
+    call: Callable[[], Any],
+    functions: Any,
+    also: Mapping[str, Any] = {},
+    start: Any = None,
+    first: Callable[[Reach], None] | None = None,
 ) -> tuple[Any, Change | None]:
     roots = {f"<{i}>": function for i, function in enumerate(functions)} | dict(also)
     OWN_PACKAGES.get().update(map(package_of, functions))
@@ -87,6 +94,8 @@ def _watch(
             f"`{type(value).__name__}` changes. Take what you need from it beforehand, and keep it "
             "out of the function's reach"
         )
+    if first:
+        first(before)
     result = call()
     return result, before.change(roots, start)
 

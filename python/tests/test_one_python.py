@@ -1,0 +1,48 @@
+"""A model's file and the engine's threads, in a Python that is used more than once."""
+
+import subprocess
+import sys
+
+MODEL = """
+import ebbtide as eb
+from params import DRAG
+
+def f(comm, inputs):
+    import late
+    eb.add_misfit(DRAG + late.LIFT)
+"""
+FORKS = """
+import multiprocessing
+import ebbtide as eb
+
+def member():
+    return eb.trace(lambda comm, inputs: eb.add_misfit(comm.sum(1.0)), {}, ranks=2).ranks
+
+member()
+with multiprocessing.get_context("fork").Pool(1) as pool:
+    pool.apply_async(member).get(60)
+"""
+
+
+def test_a_model_gets_its_own_neighbours_as_they_are_now(forward, tmp_path, monkeypatch):
+    monkeypatch.setattr(sys, "path", [*sys.path])
+    monkeypatch.setattr(sys, "dont_write_bytecode", False)
+    for case, drag in ("spring", 2), ("autumn", 3):
+        (tmp_path / case).mkdir()
+        (tmp_path / case / "model.py").write_text(MODEL)
+        (tmp_path / case / "params.py").write_text(f"DRAG = {drag}.0")
+        (tmp_path / case / "late.py").write_text(f"LIFT = {drag}0.0")
+
+    def misfit(case):
+        return forward(f"{tmp_path / case}/model.py:f", {}, interpret=True).misfit
+
+    assert [misfit("spring"), misfit("autumn")] == [22, 33]
+    (tmp_path / "autumn/late.py").write_text("LIFT = 40.0")
+    assert misfit("autumn") == 43
+    sys.modules["params"].DRAG = 5.0
+    assert misfit("autumn") == 45
+
+
+def test_a_forked_process_is_told_why_it_cannot_trace():
+    done = subprocess.run([sys.executable, "-c", FORKS], capture_output=True, text=True)
+    assert "was forked from one that had already used Ebbtide" in done.stderr
