@@ -324,7 +324,7 @@ def play(scene, given):
     lab, start = Lab(given.folder / scene.__name__, PORTS[scene], given.ebbtide), time.time()
     with ExitStack() as lab.exits:
         lab.exits.callback(lab.close)
-        lab.released = given.released
+        lab.released, lab.released_says = given.released, given.released_says
         try:
             scene(lab)
             lab.audit()
@@ -343,6 +343,8 @@ def main():
     command = {"type": lambda name: Path(name).absolute(), "metavar": "COMMAND"}
     parser.add_argument("--ebbtide", default=EXECUTABLE, help="the build to check", **command)
     parser.add_argument("--released", help="the earlier release's `ebbtide`", **command)
+    says = 'how it refuses a newer folder: "newer version" for all but the first release'
+    parser.add_argument("--released-says", default="another cluster", help=says)
     chosen = {"choices": scenes, "default": list(scenes), "metavar": "SCENE"}
     parser.add_argument("--only", nargs="+", help=", ".join(scenes), **chosen)
     given = parser.parse_args()

@@ -65,7 +65,7 @@ def start_in_vain(lab, node, executable, cause):
 
 def no_way_back(lab, node):
     lab.kill(node)
-    start_in_vain(lab, node, lab.released, "another cluster")
+    start_in_vain(lab, node, lab.released, lab.released_says)
     file, version = lab.disk(node) / "store/format", bytes([127])
     known = file.read_bytes()
     file.write_bytes(blake3(version).digest() + version)
