@@ -1,11 +1,13 @@
 """However a file stores its numbers, a model sees their values, and NaN where there are none."""
 
+import json
 import os
 import subprocess
 import sys
 
 import netCDF4
 import numpy as np
+import pandas as pd
 import pytest
 import xarray as xr
 import zarr
@@ -13,6 +15,7 @@ from numpy.testing import assert_array_equal
 
 import ebbtide as eb
 from ebbtide.files import Dataset
+from ebbtide.gauges import command
 
 NAN = np.nan
 
@@ -303,6 +306,7 @@ def test_threads_may_read_netcdf_files(tmp_path):
     script = """
 from concurrent.futures import ThreadPoolExecutor
 from ebbtide.files import Dataset
+from ebbtide.gauges import command
 found = ThreadPoolExecutor(4).map(lambda n: Dataset(f"{n % 8}.nc")["v"][0], range(400))
 assert list(found) == [n % 8 for n in range(400)]
 """
@@ -314,3 +318,65 @@ def test_customary_marks_need_no_file(tmp_path):
     dataset = xr.load_dataset(path)
     path.unlink()
     assert_array_equal(Dataset(dataset)["v"], [1, NAN])
+
+
+@pytest.mark.parametrize("change", [lambda x: x * 100, lambda x: -x, lambda x: x - 1])
+def test_a_range_is_not_applied_to_the_results_of_arithmetic(tmp_path, change):
+    path = write(tmp_path / "v.nc", [0, 0.5, 1, 77], "f8", valid_range=[0.0, 5.0])
+    dataset = xr.load_dataset(path)
+    assert_array_equal(Dataset(dataset.assign(w=dataset.v * 1))["w"], [0, 0.5, 1, NAN])
+    for inputs in dataset.assign(w=change(dataset.v)), {"w": change(dataset.v)}:
+        with pytest.raises(eb.InputError, match="delete `valid_range`"):
+            Dataset(inputs)["w"]
+
+
+def test_an_array_that_was_made_by_hand_may_have_a_mark_outside_its_range():
+    made = xr.DataArray([1, 2, 500.0, -999], attrs={"valid_range": [0.0, 50.0]})
+    assert_array_equal(Dataset({"v": made})["v"], [1, 2, NAN, NAN])
+
+
+@pytest.mark.parametrize("out", ["b.nc", "b.zarr"])
+@pytest.mark.parametrize("packing", [{}, {"dtype": "u2", "scale_factor": 0.5}])
+def test_an_unclear_fill_is_still_refused_after_gauges_are_added(tmp_path, out, packing):
+    data = xr.Dataset({"mask": (("y", "x"), np.ones((2, 2))), "v": ("n", [1, NAN])})
+    data.to_zarr(tmp_path / "a.zarr", zarr_format=2, encoding={"v": {"_FillValue": 0} | packing})
+    table = pd.DataFrame({"y": [0], "x": 0, "time (s)": 60, "eta": 0.1})
+    command.run(tmp_path / "a.zarr", [table], tmp_path / out, [], datum=None)
+    with pytest.raises(eb.InputError, match="whether its zeros are missing"):
+        Dataset(tmp_path / out)["v"]
+    if out == "b.zarr":
+        zarr.open_array(tmp_path / out / "v").attrs["missing_value"] = 0
+        assert_array_equal(Dataset(tmp_path / out)["v"], [1, NAN])
+
+
+def contents(store):
+    """Its files, with the metadata parsed."""
+    files = {str(x.relative_to(store)): x.read_bytes() for x in store.rglob("*") if x.is_file()}
+    return {name: json.loads(x) if ".z" in name else x for name, x in files.items()}
+
+
+def test_zarr_2_stores_a_gap_and_a_zero_alike(tmp_path):
+    """So no reader can tell them apart: see journal/zeros-in-zarr-2.md."""
+    how = {"zarr_format": 2, "consolidated": False, "encoding": {"v": {"_FillValue": 0}}}
+    xr.Dataset({"v": ("n", [-1, NAN, 1])}).to_zarr(tmp_path / "gap.zarr", **how)
+    group = zarr.open_group(tmp_path / "zero.zarr", mode="w", zarr_format=2)
+    group.create_array("v", data=np.array([-1.0, 0, 1]), attributes={"_ARRAY_DIMENSIONS": ["n"]})
+    assert contents(tmp_path / "gap.zarr") == contents(tmp_path / "zero.zarr")
+
+
+def test_zarr_2_stores_a_chunk_of_zeros_as_a_lost_one(tmp_path):
+    for name, values in {"zeros": [0, 0, 1, 2], "lost": [7, 8, 1, 2]}.items():
+        how = {"zarr_format": 2, "encoding": {"v": {"chunks": (2,)}}}
+        xr.Dataset({"v": ("n", values)}).to_zarr(tmp_path / f"{name}.zarr", **how)
+    (tmp_path / "lost.zarr/v/0").unlink()
+    assert contents(tmp_path / "zeros.zarr") == contents(tmp_path / "lost.zarr")
+    assert_array_equal(Dataset(tmp_path / "zeros.zarr")["v"], [0, 0, 1, 2])
+
+
+def test_a_file_with_only_groups_is_refused_with_their_names(tmp_path):
+    data = xr.Dataset({"v": ("n", [1.0])})
+    data.to_netcdf(tmp_path / "a.nc", group="ocean")
+    data.to_zarr(tmp_path / "a.zarr", group="ocean", zarr_format=2)
+    for name in "a.nc", "a.zarr":
+        with pytest.raises(eb.InputError, match="in the groups `ocean`"):
+            Dataset(tmp_path / name)

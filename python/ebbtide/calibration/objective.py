@@ -42,6 +42,7 @@ class Objective(Summarised):
         program = traced(model, self._dataset, ranks, parsed.wrt)
         self.wrt: list[str] = list(dict.fromkeys(parsed.wrt or program.default_wrt))
         _check_wrt(self.wrt, program)
+        self._dataset.detach(self.wrt)
         self._native = _native.Objective(problem(program, self._dataset, ranks, ()), parsed)
         warn_if_unchecked("each gradient", self._native.rank_check())
         if options.get("series") is None:
@@ -60,8 +61,10 @@ class Objective(Summarised):
             unknown = set(values) - set(self.wrt)
             if unknown:
                 raise InputError(f"`{unknown.pop()}` is not in `wrt`: {', '.join(self.wrt)}")
-            given = {name: spread(name, x, name, self._dataset) for name, x in values.items()}
-            misfit, gradient = self(self._pack({n: self._dataset[n] for n in self.wrt} | given))
+            fields = {name: self._whole(name, values) for name in self.wrt}
+            with self._turn:
+                self._set(fields)
+                misfit, gradient = self._evaluate()
             notes, slopes = self._outcome.notes, self._unpack(gradient, elsewhere=0.0)
             return misfit, {
                 name: as_gradient(name, x, self._dataset.label(name), notes)
@@ -118,8 +121,22 @@ class Objective(Summarised):
         self._native.conclude(self._cluster._client, name, None)
 
     def _move_to(self, values: Any) -> None:
-        for name, field in self._unpack(values).items():
+        self._set(self._unpack(values))
+
+    def _set(self, fields: Mapping[str, Vector]) -> None:
+        for name, field in fields.items():
             self._native.set(name, field.ravel())
+
+    def _whole(self, name: str, values: Mapping[str, Any]) -> Vector:
+        """A field counts in all its cells that have numbers, and one number in the free cells."""
+        first = self._dataset[name]
+        if name not in values:
+            return np.array(first, float)
+        given = values[name]
+        field = spread(name, given, name, self._dataset)
+        is_field = isinstance(given, str) or np.ndim(given) > 0
+        counts = self.free[name] | (is_field & np.isfinite(field) & np.isfinite(first))
+        return np.where(counts, field, first)
 
     def _evaluate(self) -> tuple[float, Vector]:
         self._outcome = self._native.evaluate(self._cluster._client, self._watcher)

@@ -11,20 +11,34 @@ import numpy as np
 from numpy.typing import NDArray
 
 from ebbtide.errors import InputError
-from ebbtide.files.axes import Axes, Label, is_geographic
+from ebbtide.files.axes import Axes
 from ebbtide.files.grids import is_shifted, measure, same_cells, within_a_cell
+from ebbtide.files.labels import Label
 from ebbtide.files.ranges import check_range
-from ebbtide.files.reading import Turns, gathered, is_npz, one_at_a_time, open_arrays, variables_of
+from ebbtide.files.reading import (
+    UNORDERED,
+    Turns,
+    gathered,
+    is_npz,
+    one_at_a_time,
+    open_arrays,
+    steadied,
+    variables_of,
+)
+from ebbtide.files.roles import is_geographic, role_of_list, wraps
+from ebbtide.files.series import check_indexes, times_of
 from ebbtide.files.units import seconds_in, split_origin
 from ebbtide.files.values import (
     as_array,
     as_date,
     counted,
+    date_after,
     date_units,
     decoded,
     exceeds_floats,
     holds_times,
     is_masked,
+    unclear_zone,
 )
 
 if TYPE_CHECKING:
@@ -57,8 +71,12 @@ class Dataset:
         self.path = None if isinstance(source, Mapping) else str(Path(source).absolute())
         self.let_go: Callable[[], None]
         self.source, self.let_go = (
-            (source, lambda: None) if isinstance(source, Mapping) else open_arrays(Path(source))
+            (steadied(source), lambda: None)
+            if isinstance(source, Mapping)
+            else open_arrays(Path(source))
         )
+        #: Whether the order of `names` is only a convention.
+        self.is_unordered = UNORDERED in getattr(self.source, "encoding", {})
         self._turns: Turns = {}
         self.variables = variables_of(self.source, self._turns)
         self.names = list(self.variables)
@@ -70,7 +88,13 @@ class Dataset:
         }
         self._date_units = date_units(self._labelled.values())
         self._coords = self._read_coords()
-        self.axes = Axes(self._labelled | self._coords)
+        #: With the variables that may be an axis's coordinate, though nothing declares it.
+        self._placing = self._coords | {
+            name: self._read(name, _coordinate)
+            for name, x in self._labelled.items()
+            if name not in self._coords and role_of_list(name, x)
+        }
+        self.axes = Axes(self._labelled | self._placing, self._coords)
         self._loaded: dict[str, NDArray[Any]] = {}
         self._labels: dict[str, Label] = {}
         #: By their shape and their sides, the first of the maps that have been loaded.
@@ -88,6 +112,10 @@ class Dataset:
         """Only floats have gradients, yet a file may well hold its depths in whole metres."""
         whole = [name for name in names if name in self.names and self[name].dtype == np.int64]
         self._loaded |= {name: _frozen(self[name], np.float64) for name in whole}
+
+    def detach(self, names: Iterable[str]) -> None:
+        """Copies some inputs, so that they stay as they are if the user's arrays are changed."""
+        self._loaded |= {name: _frozen(self[name].copy(), self[name].dtype) for name in names}
 
     def flat(self, name: str) -> tuple[str, tuple[int, ...], NDArray[np.float64]]:
         """The element type, shape and elements, as the native layer takes them."""
@@ -107,7 +135,9 @@ class Dataset:
             if x.dtype.kind in "mMO" and self._read(name, holds_times):
                 units = self._read(name, self._numbers).attrs["units"]
             turned = self._turns.get(name, ())
-            self._labels[name] = Label(x.dims, x.shape, coords, units, *layout, turned)
+            sides = tuple((d, str(self.axes.role(d))) for d in x.dims if self.axes.is_side(d))
+            dims, order, flipped = map(_told_apart, (x.dims, *layout))
+            self._labels[name] = Label(dims, x.shape, coords, units, order, flipped, turned, sides)
         return self._labels.get(name)
 
     def labels(self) -> dict[str, Label]:
@@ -119,9 +149,7 @@ class Dataset:
 
     def outline(self) -> Outline:
         names = [name for name in self.names if name not in self._coords]
-        return Outline(
-            self.labels(), self.path, names, _sources(self.source, *self._labelled.values())
-        )
+        return Outline(self.labels(), self.path, names, self._all_sources())
 
     def labelled(self, name: str, values: NDArray[Any]) -> "xarray.DataArray":
         """Values in the model's layout, with the layout, coordinates and units of an input."""
@@ -138,11 +166,14 @@ class Dataset:
         are matched with the input's. A plain array is laid out as the input is stored."""
         if hasattr(given, "coords"):
             numbers = decoded(given.variable)
-            check_range(given, numbers, _sources(given))
+            check_range(given, numbers, _sources(given) or self._all_sources())
             given = given.copy(data=numbers.values)
         elif is_masked(given):
             given = np.ma.filled(given.astype(float), np.nan)
         label = self.label(name)
+        if not is_npz(self.source):
+            own = self.labelled(name, self[name]) if label else self.variables[name]
+            check_indexes(f"what is given for `{name}`", given, {name: own}, cell_by_cell=True)
         if label is None or not np.ndim(given):
             return np.asarray(self._along_plain_coordinates(given))
         if hasattr(given, "coords"):
@@ -171,7 +202,7 @@ class Dataset:
 
     def _on_axes_of(self, name: str, label: Label, given: Any) -> Any:
         """An array's time, y and x under the names that an input has for them."""
-        axes = Axes(gathered({"given": given}))
+        axes = Axes(gathered({"given": given}), given.coords)
         roles = [self.axes.role(dim) for dim in label.dims]
         for dim in [dim for dim in given.dims if dim not in label.dims]:
             role = axes.role(dim)
@@ -184,9 +215,9 @@ class Dataset:
             side = label.dims[roles.index(role)]
             theirs, ours = axes.places(dim), self.axes.places(side)
             if role != "time" and theirs and ours:
-                wraps = role == "x" and is_geographic("x", ours[0], self.variables[ours[0]])
+                is_round = role == "x" and wraps(ours[0], self._placing.get(ours[0], ours[1]))
                 if len(theirs[1]) != len(ours[1]) or not within_a_cell(
-                    theirs[1], ours[1], wraps=wraps
+                    theirs[1], ours[1], wraps=is_round
                 ):
                     raise InputError(f"`{theirs[0]}` is not the coordinate `{ours[0]}` of `{name}`")
                 if axes.descends(dim) != self.axes.descends(side):
@@ -223,7 +254,7 @@ class Dataset:
         if not holds_times(array) and hasattr(array, "dims"):
             numbers = decoded(array)
             if self.path is None:
-                check_range(array, numbers, _sources(array) or _sources(self.source))
+                check_range(array, numbers, _sources(array) or self._all_sources())
             return numbers
         if not holds_times(array):
             return array
@@ -233,50 +264,71 @@ class Dataset:
             array = xarray.Variable([f"dim_{i}" for i in range(array.ndim)], array)
         return counted(array, self._date_units)
 
+    def _all_sources(self) -> set[str]:
+        return _sources(self.source, *self._labelled.values())
+
     def texts(self, name: str) -> list[Any]:
         """An input that need not hold numbers, such as the names of stations."""
         return self._read(name, lambda x: np.asarray(x).tolist())
 
-    def along(self, name: str) -> tuple[NDArray[Any], bool] | None:
+    def _first_coordinate(self, name: str, *, own: bool = False) -> Any:
+        """That of an input's first axis, in the model's direction. Unless it must be the axis's
+        `own`, it may have another name, or be the index of a series."""
+        label = self.label(name)
+        if not label or not label.order:
+            return None if own or is_npz(self.source) else times_of(self.variables.get(name))
+        dim = label.order[0]
+        key = dim if own else self.axes.times(dim)
+        found = label.coords.get(key, None if key == dim else self._placing.get(key))
+        return found[::-1] if found is not None and dim in label.flipped else found
+
+    def along(self, name: str, *, own: bool = False) -> tuple[NDArray[Any], bool] | None:
         """The coordinate of an input's first axis, as a model sees it, if there is one; and whether
         it is in seconds, as it is if it holds times."""
-        label = self.label(name)
-        coordinate = label.coords.get(label.order[0]) if label and label.order else None
-        if not label or coordinate is None:
+        coordinate = self._first_coordinate(name, own=own)
+        if coordinate is None:
             return None
         if holds_times(coordinate):
             coordinate = counted(coordinate, self._date_units)
         if coordinate.dtype.kind not in "fiu":
             return None
-        values = coordinate.values[:: -1 if label.order[0] in label.flipped else 1].astype(float)
         units = str(coordinate.attrs.get("units", ""))
         seconds = seconds_in(split_origin(units)[0])
         if seconds is None and units.strip().lower() not in COUNTS:
             raise InputError(
                 f"the times of `{name}` are in `{units}`, which is no known unit of time: give "
-                f"`{label.order[0]}` units such as `seconds since 2024-01-01`"
+                f"`{self.axes.times(coordinate.dims[0])}` units such as `seconds since 2024-01-01`"
             )
-        return values * (seconds or 1.0), seconds is not None
+        return coordinate.values.astype(float) * (seconds or 1.0), seconds is not None
 
     def first_date(self, name: str) -> Any:
         """Where the coordinate of `along` begins, as a date of cftime's, if it has dates."""
-        import cftime
-
-        label, found = self.label(name), self.along(name)
-        if not label or not found or not found[0].size:
+        coordinate, found = self._first_coordinate(name), self.along(name)
+        if not found or not found[0].size:
             return None
-        coordinate = label.coords[label.order[0]]
         if holds_times(coordinate):
-            first = np.asarray(coordinate)[-1 if label.order[0] in label.flipped else 0]
-            return None if coordinate.dtype.kind == "m" else as_date(first)
+            return None if coordinate.dtype.kind == "m" else as_date(np.asarray(coordinate)[0])
         origin = split_origin(str(coordinate.attrs.get("units")))[1]
         if origin is None or not origin[:1].isdigit():
             return None
         calendar = str(coordinate.attrs.get("calendar", "standard"))
         return self._read(
-            label.order[0],
-            lambda _: cftime.num2date(found[0][0], f"seconds since {origin}", calendar),
+            self.axes.times(coordinate.dims[0]), lambda _: date_after(origin, found[0][0], calendar)
         )
+
+    def first_zone(self, name: str) -> str:
+        """The zone of `first_date`, if its file names one that is no clear offset from UTC."""
+        given = self.variables.get(self.axes.times(self._first_coordinate(name).dims[0]))
+        stated = getattr(given, "encoding", {}) | getattr(given, "attrs", {})
+        return unclear_zone(split_origin(str(stated.get("units")))[1] or "")
+
+    def other_times(self, name: str) -> Any:
+        """What `along` and `first_date` give, if that is not from the axis's own coordinate."""
+        found = self._first_coordinate(name)
+        is_own = found is None or (
+            self.label(name) and self.axes.times(found.dims[0]) in found.dims
+        )
+        return None if is_own else (self.along(name), str(self.first_date(name)))
 
     def connectivity(self, name: str) -> tuple[int, bool]:
         """What UGRID's attributes say of a table of node numbers: what they count from, and
@@ -295,8 +347,9 @@ class Dataset:
         return start, len(label.order) == 2 and label.order[1] == rows[0]
 
     def flipped_axis(self) -> str | None:
-        """An axis of a map that the model sees from its other end, if there is one."""
-        maps = {self.axes.of_map(x.dims) or () for x in self._labelled.values()}
+        """An axis of a map, or else of a section, that the model sees from its other end."""
+        shapes = {x.dims for x in self._labelled.values() if x.ndim > 1}
+        maps = {*filter(None, map(self.axes.of_map, shapes))} or map(self.axes.of_section, shapes)
         return min((dim for dims in maps for dim in self.axes.flipped(dims)), default=None)
 
     def _load(self, name: str) -> NDArray[Any]:
@@ -314,6 +367,7 @@ class Dataset:
             raise InputError(f"the input `{name}` holds integers beyond 2**53")
         if label is None:
             self._check_unnamed(name, array.shape)
+            self._check_index(name)
         else:
             self._check_cells(name, label)
         return _frozen(label.arrange(array) if label else array, kind)
@@ -343,14 +397,23 @@ class Dataset:
         sides = [self.axes.of_map(self._labelled[each].dims) or () for each in (name, other)]
         for role, *pair in zip("yx", *sides, strict=False):
             ours, theirs = map(self.axes.places, pair)
-            if not ours or not theirs or ours[0] == theirs[0] or len(ours[1]) != len(theirs[1]):
+            if not ours or not theirs or ours[0] == theirs[0]:
                 continue
-            one, another = (measure(role, x[0], self.variables[x[0]]) for x in (ours, theirs))
-            if one == another and differ(ours[1], theirs[1], wraps=(role, one) == ("x", "degrees")):
+            one, another = (
+                measure(role, x[0], self._placing.get(x[0], self.variables[x[0]]))
+                for x in (ours, theirs)
+            )
+            a, b = ours[1][: len(theirs[1])], theirs[1][: len(ours[1])]
+            if one == another and differ(a, b, wraps=(role, one) == ("x", "degrees")):
                 raise InputError(
                     f"the cells of `{name}` along `{ours[0]}` are not those of `{other}` along "
                     f"`{theirs[0]}`: put them on one grid"
                 )
+
+    def _check_index(self, name: str) -> None:
+        if not is_npz(self.source) and hasattr(given := self.variables[name], "axes"):
+            named = {key: x for key, x in self._coords.items() if x.dims == (key,)}
+            check_indexes(f"the input `{name}`", given, {**self.variables, **named})
 
     def _check_unnamed(self, name: str, shape: tuple[int, ...]) -> None:
         """A plain array could be in the layout of its named neighbours, or in the model's."""
@@ -368,6 +431,12 @@ def _sources(*holders: Any) -> set[str]:
     """The files that xarray says they were read from."""
     sources = {getattr(x, "encoding", {}).get("source") for x in holders}
     return {x for x in sources if isinstance(x, str)}
+
+
+def _told_apart(dims: tuple[str, ...]) -> tuple[str, ...]:
+    """A covariance has one axis twice, which xarray cannot work with."""
+    counts = [dims[: at + 1].count(dim) for at, dim in enumerate(dims)]
+    return tuple(dim if n == 1 else f"{dim}_{n}" for dim, n in zip(dims, counts, strict=True))
 
 
 def _coordinate(variable: Any) -> Any:

@@ -5,7 +5,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from ebbtide.files.axes import is_geographic
+from ebbtide.files.roles import is_geographic, may_be_degrees
 from ebbtide.files.units import METRES
 
 
@@ -44,7 +44,8 @@ def is_shifted(a: NDArray[Any], b: NDArray[Any], *, wraps: bool) -> bool:
 
 def measure(role: str, name: str, coordinate: Any) -> str | None:
     """What a coordinate counts in, so far as it says."""
-    if is_geographic(role, name, coordinate) or name.lower().startswith(("lat", "lon")):
+    is_named = is_geographic(role, name, coordinate) or name.lower().startswith(("lat", "lon"))
+    if is_named and may_be_degrees(coordinate):
         return "degrees"
     units = coordinate.attrs.get("units")
     return None if units is None else str(METRES.get(str(units).lower(), units))

@@ -13,14 +13,16 @@ LIMITS = "valid_range", "valid_min", "valid_max"
 
 
 def check_range(given: Any, decoded: Any, sources: Iterable[str]) -> None:
-    """For a variable that xarray has read: the values that its range has made NaN must be
-    customary marks, or its file's own."""
+    """For a variable in memory: the values that its range has made NaN must be marks, or a file's
+    own."""
     limits = {key: given.attrs[key] for key in LIMITS if key in given.attrs}
-    if not limits or "dtype" not in given.encoding or decoded.dtype.kind != "f":
+    if not limits or decoded.dtype.kind != "f":
         return
     values = given.values
     dropped = np.unique(values[np.isnan(decoded.values) & (values == values)])
     dropped = dropped[[not is_a_mark(x, dropped.dtype) for x in dropped]]
+    if "dtype" not in given.encoding and _is_one_mark(dropped, decoded.values):
+        return
     is_raw = any(key in given.attrs for key in (*PACKING, *FILLS))
     if dropped.size and not any(_holds(source, limits, dropped, is_raw) for source in sources):
         raise ValueError(
@@ -28,6 +30,15 @@ def check_range(given: Any, decoded: Any, sources: Iterable[str]) -> None:
             "have. If it was changed, delete `valid_range`, `valid_min` and `valid_max` from its "
             "attributes. If they are missing values, make them NaN"
         )
+
+
+def _is_one_mark(dropped: Any, values: Any) -> bool:
+    """An array that was made by hand has no file, and may have a mark of its own, far from all
+    its values."""
+    kept = values[~np.isnan(values)]
+    if dropped.size != 1 or not kept.size:
+        return False
+    return bool(0 < np.ptp(kept) < abs(kept - dropped[0]).min())
 
 
 def _holds(source: str, limits: dict[str, Any], values: Any, is_raw: bool) -> bool:

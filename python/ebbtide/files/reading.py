@@ -2,21 +2,25 @@
 
 import re
 import threading
-from collections.abc import Callable, Iterator, Mapping
-from contextlib import contextmanager
+from collections.abc import Callable, Container, Iterable, Iterator, Mapping
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Any
 
 import numpy as np
 
 from ebbtide.errors import InputError
-from ebbtide.files.axes import is_geographic
 from ebbtide.files.grids import same_cells, within_a_cell
+from ebbtide.files.roles import is_geographic, may_be_degrees
 from ebbtide.files.values import AS_NUMBERS, LONE_ZEROS, UNCLEAR_FILL
 
 FORMATS = {".npz": "npz", ".nc": "netcdf4", ".nc4": "netcdf4", ".zarr": "zarr"}
 # Values are decoded when they are read, in the same way as those of a dataset in memory.
 AS_STORED: Any = {"mask_and_scale": False, **AS_NUMBERS}
+#: In a dataset's encoding: it is from a Zarr store, which keeps no order of its arrays.
+UNORDERED = "unordered"
+#: In a store's attributes: the order that its arrays had in the inputs that it was made from.
+ORDER = "order_of_inputs"
 Turns = dict[str, tuple[str, ...]]
 _FILES = threading.RLock()
 
@@ -53,11 +57,20 @@ def open_arrays(path: Path) -> tuple[Mapping[Any, Any], Callable[[], None]]:
         try:
             if store.ds.disk_format == "NETCDF3" and not _is_whole(path, store.ds):
                 raise ValueError("it is shorter than its header says. Was it copied whole?")
+            _check_groups(store.ds.variables, store.ds.groups)
             return xarray.open_dataset(store, **AS_STORED), store.close
         finally:
             store.close()
     except Exception as error:
         raise InputError(f"{path} cannot be read: {error}") from error
+
+
+def _check_groups(arrays: Mapping[str, Any], groups: Iterable[str]) -> None:
+    if not arrays and (names := sorted(groups)):
+        raise ValueError(
+            f"all its arrays are in the groups `{'`, `'.join(names)}`, which are not read: give "
+            f"`xarray.open_dataset(path, group={names[0]!r})`, or save that as a file"
+        )
 
 
 def _is_whole(path: Path, file: Any) -> bool:
@@ -89,7 +102,9 @@ def _open_zarr(path: Path) -> Any:
     import zarr
 
     dataset = xarray.open_dataset(path, engine="zarr", consolidated=False, **AS_STORED)
-    arrays = dict(zarr.open_group(path, mode="r", use_consolidated=False).arrays())
+    group = zarr.open_group(path, mode="r", use_consolidated=False)
+    arrays = dict(group.arrays())
+    _check_groups(arrays, group.group_keys())
     # Both are xarray's defaults, and neither is Zarr's.
     fills = [array.metadata.fill_value for array in arrays.values()]
     is_by_xarray = (path / ".zmetadata").exists() or any(x is None or x != x for x in fills)
@@ -110,7 +125,30 @@ def _open_zarr(path: Path) -> Any:
             variable.encoding[LONE_ZEROS] = name not in dataset.dims
         elif is_older or fill not in (0, 1):
             variable.encoding[UNCLEAR_FILL] = fill
+    return _in_order(dataset, arrays)
+
+
+def _in_order(dataset: Any, stored: Container[str]) -> Any:
+    """Zarr lists a store's arrays as its threads find them."""
+    noted = {name: at for at, name in enumerate(np.ravel(dataset.attrs.get(ORDER, [])).tolist())}
+    names = sorted(filter(stored.__contains__, dataset.variables))
+    names.sort(key=lambda name: (noted.get(name, len(noted)), name in dataset.coords))
+    dataset = dataset[names + [name for name in dataset.variables if name not in stored]]
+    dataset.encoding = dataset.encoding | {UNORDERED: True}
     return dataset
+
+
+def steadied(source: Mapping[Any, Any]) -> Mapping[Any, Any]:
+    """A whole store that xarray has opened is in no order either, unless it is consolidated."""
+    path = getattr(source, "encoding", {}).get("source")
+    if isinstance(path, str) and Path(path).is_dir():
+        import zarr
+
+        with suppress(OSError, ValueError):
+            group, held = zarr.open_group(path, mode="r"), getattr(source, "variables", ())
+            if group.metadata.consolidated_metadata is None and {*group} <= {*held}:
+                return _in_order(source, {*group})
+    return source
 
 
 def is_a_mark(fill: Any, dtype: np.dtype[Any]) -> bool:
@@ -222,7 +260,8 @@ def _are_alike(ours: Any, theirs: Any, role: str | None) -> bool:
     if ours.variable.equals(theirs.variable):
         return True
     steps = np.diff(theirs.values) if role and theirs.ndim == 1 else np.zeros(0)
-    steps = (steps + 180) % 360 - 180
+    wraps = role == "x" and may_be_degrees(theirs)
+    steps = (steps + 180) % 360 - 180 if wraps else steps
     if role and ((steps > 0).all() or (steps < 0).all()):
-        return within_a_cell(ours.values, theirs.values, wraps=role == "x")
+        return within_a_cell(ours.values, theirs.values, wraps=wraps)
     return same_cells(ours.values.ravel(), theirs.values.ravel())

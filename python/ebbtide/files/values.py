@@ -18,11 +18,28 @@ PACKING = ("scale_factor", "add_offset", "_Unsigned")
 FILLS = ("_FillValue", "missing_value")
 # Times stay numbers in the file's own units, since a model computes with numbers.
 AS_NUMBERS: Any = {"decode_times": False, "decode_timedelta": False}
-#: In a Zarr array's encoding: a fill value that may or may not mark what is missing.
+#: In a Zarr array's encoding, or in the attributes of a copy: a fill value that may or may not mark
+#: what is missing.
 UNCLEAR_FILL = "unclear_fill"
 #: There too: its zeros are unclear only if they stand apart from all its other values.
 LONE_ZEROS = "lone_zeros"
 UNIX_TIME = "seconds since 1970-01-01", "proleptic_gregorian"
+ORIGIN = (
+    r"(?P<day>\d+-\d\d?-\d\d?)(?:[T_\s]+(?P<clock>\d\d?(?::\d\d?(?::[\d.]+)?)?)(?!\d))?\s*"
+    r"(?:\(?(?:Z|UTC?|GMT)(?![a-z])\)?)?\s*"
+    r"(?:(?P<sign>[-+]|(?<=\s)(?=\d\d?:|0+\b))(?P<hours>\d\d??)(?::?(?P<minutes>\d\d))?(?!\d))?"
+    r"(?:\s*(?:UTC|GMT))?"
+)
+
+
+class UnclearFillError(ValueError):
+    def __init__(self, fill: Any) -> None:
+        self.fill = fill
+        super().__init__(
+            f"its fill value is {fill}, and nothing says whether its "
+            f"{'cells with that value' if fill else 'zeros'} are missing. If they are, give it a "
+            f"`missing_value` of {fill}, and if not, one that is none of its values"
+        )
 
 
 def decoded(variable: Any) -> Any:
@@ -45,16 +62,14 @@ def decoded(variable: Any) -> Any:
     )
     for mark in _marks(stored, coding):
         missing |= values == _unpacked(_as_stored(mark, stored, coding), coding)
-    fill = _unclear_fill(values, stored, coding)
+    fill = attrs.pop(UNCLEAR_FILL, None)
+    if fill is None or coding.get("missing_value") is not None:
+        fill = _unclear_fill(values, stored, coding)
     if (
         fill is not None
         and (~missing & (values == _unpacked(np.array(fill, stored), coding))).any()
     ):
-        raise ValueError(
-            f"its fill value is {fill}, and nothing says whether its "
-            f"{'cells with that value' if fill else 'zeros'} are missing. If they are, give it a "
-            f"`missing_value` of {fill}, and if not, one that is none of its values"
-        )
+        raise UnclearFillError(fill)
     if variable.dtype in ("i8", "u8") and (values.dtype.kind == "f" or missing.any()):
         whole = variable.values[~(missing | np.isnan(values))]
         if "scale_factor" not in coding and whole.size and exceeds_floats(whole):
@@ -253,6 +268,27 @@ def as_date(moment: Any, calendar: str | None = None) -> Any:
     time = moment.hour, moment.minute, moment.second, moment.microsecond
     calendar = calendar or getattr(moment, "calendar", UNIX_TIME[1])
     return cftime.datetime(*day, *time, calendar=calendar)
+
+
+def unclear_zone(origin: str) -> str:
+    """What follows the date, the time and the offset that times count from, such as `CET`."""
+    found = re.match(ORIGIN, origin, re.IGNORECASE)
+    return origin[found.end() :].strip() if found else ""
+
+
+def date_after(origin: str, seconds: float, calendar: str) -> Any:
+    """A date of cftime's, in UTC unless it has an `unclear_zone`. cftime itself passes over a lone
+    hour, and an offset such as `UTC+1`."""
+    import cftime
+
+    found = re.match(ORIGIN, origin, re.IGNORECASE)
+    if not found:
+        raise ValueError(f"its times count from `{origin}`: write that as `2024-01-01 00:00`")
+    sign = -1 if found["sign"] == "-" else 1
+    hours = sign * (int(found["hours"] or 0) + int(found["minutes"] or 0) / 60)
+    clock = [*(found["clock"] or "0").split(":"), "0", "0"]
+    seconds += 3600 * (int(clock[0]) - hours) + 60 * int(clock[1]) + float(clock[2])
+    return cftime.num2date(seconds, f"seconds since {found['day']}", calendar)
 
 
 def is_masked(values: Any) -> bool:

@@ -1,14 +1,14 @@
 """A table of readings, as inputs of a model."""
 
 from collections.abc import Iterable
-from contextlib import suppress
 from typing import TYPE_CHECKING, Any, Unpack
 
 import numpy as np
 
 from ebbtide.errors import InputError
 from ebbtide.files import Dataset, Source, decoded
-from ebbtide.files.reading import one_at_a_time
+from ebbtide.files.reading import UNORDERED, one_at_a_time
+from ebbtide.files.values import UNCLEAR_FILL, UnclearFillError
 from ebbtide.gauges.places import Chart
 from ebbtide.gauges.table import KEYS, SIGMA, Table, TableOptions, read_gauges
 
@@ -147,9 +147,15 @@ def _old_readings(dataset: Dataset, new: Any, mask: str) -> set[str]:
 
 def _plain(variable: Any) -> Any:
     """One that cannot be decoded stays as it is stored, and matters only if a model reads it."""
-    with suppress(ValueError):
+    try:
         return decoded(variable)
-    return variable
+    except UnclearFillError as error:
+        # The doubt came from its file, and must go with it into another.
+        doubtful = variable.copy(deep=False)
+        doubtful.attrs[UNCLEAR_FILL] = error.fill
+        return doubtful
+    except ValueError:
+        return variable
 
 
 @one_at_a_time()
@@ -167,6 +173,8 @@ def _merged(dataset: Dataset, new: Any, old: set[str]) -> Any:
             if "coordinates" in x.encoding:
                 plain[name].encoding["coordinates"] = x.encoding["coordinates"]
         kept = xarray.Dataset(plain, attrs=kept.attrs).set_coords(list(kept.coords))
-        kept.encoding["source"] = dataset.path
+        kept.encoding = {"source": dataset.path} | (
+            {UNORDERED: True} if dataset.is_unordered else {}
+        )
         dataset.let_go()
     return kept.assign(new.data_vars)

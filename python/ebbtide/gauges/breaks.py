@@ -1,6 +1,7 @@
 """Lines that break the run of a table's rows, and leave the rows around them in doubt."""
 
 import re
+from typing import NoReturn
 
 import pandas as pd
 
@@ -75,11 +76,18 @@ def _check_widths(sheet: Sheet, data: "pd.Index") -> None:
     usual = values.columns[values[~is_short].notna().mean() >= 0.5]
     for line in data[is_short]:
         at = int(widths[line]) - 1
+        lacks = (cells.drop(line).loc[:, at + 1 :] != "").all().any()
+        if line == sheet.open_line and lacks and len(data) > 2:
+            _refuse_short(line)
         if at not in usual or at == usual[-1] or pd.isna(last := values.loc[line, at]):
             continue
         own, next_one = (max(low[x] - last, last - high[x], 0) for x in (at, usual[usual > at][0]))
         if line == sheet.open_line or own > next_one + (high[at] - low[at]):
-            raise InputError(
-                f"line {line} has too few cells, so it was cut off or it is unclear which is "
-                "missing: complete it, or take it out"
-            )
+            _refuse_short(line)
+
+
+def _refuse_short(line: object) -> NoReturn:
+    raise InputError(
+        f"line {line} has too few cells, so it was cut off or it is unclear which is missing: "
+        "complete it, or take it out"
+    )

@@ -13,11 +13,12 @@ from ebbtide.gauges.formats import by_headings, named_format
 from ebbtide.gauges.headings import COMPANIONS, TIME_ROLES, Heading, listed, renamed, slug
 from ebbtide.gauges.layout import Block, any_layout, block
 from ebbtide.gauges.positions import degrees
-from ebbtide.gauges.sheet import NUMBER, read_sheet, refuse
+from ebbtide.gauges.sheet import NUMBER, Sheet, from_text, refuse
 from ebbtide.gauges.statements import Statements
 from ebbtide.gauges.table import PLACES, Table, TableOptions
 from ebbtide.gauges.unread import check_one_station, check_unread, distinct, lengths_stated
 from ebbtide.gauges.words import LENGTHS, says, words
+from ebbtide.gauges.workbook import read_workbook
 
 Column: TypeAlias = "tuple[Heading, pd.Series]"
 DATUMS = r"(?<![A-Z])(M[LH]{1,2}W|MSL|MTL|NAVD|NGVD|STND|NAP|A?CD|ODN|LAT)(?![A-Z])"
@@ -36,7 +37,7 @@ def columns_of(
         rows = table.rename_axis([name or "time" for name in table.index.names])
         blocks = [block(rows.reset_index(drop=not is_indexed).rename_axis("row"), Statements())]
     else:
-        sheet = read_sheet(Path(table))
+        sheet = _read_sheet(Path(table))
         blocks, separator = named_format(sheet) or [any_layout(sheet, names)], sheet.separator
     slugs = set(map(slug, stations))
     for each in blocks:
@@ -45,6 +46,14 @@ def columns_of(
             for h in _by_company(each, slugs)
         ]
     return [Columns(by_headings(each, bool(names)), separator, options) for each in blocks]
+
+
+def _read_sheet(path: Path) -> Sheet:
+    try:
+        content = path.read_bytes()
+    except OSError as error:
+        raise InputError(f"it cannot be read: {error.strerror}") from error
+    return read_workbook(content) if path.suffix.lower() == ".xlsx" else from_text(content)
 
 
 def _by_company(table: Block, stations: set[str]) -> list[Heading]:
@@ -81,6 +90,7 @@ class Columns:
             table.is_unlabelled,
             separator,
         )
+        self.is_unheaded = table.is_unheaded
         self.headings = renamed(table.headings, options.get("columns") or {})
         self.texts = [
             old.text or new.text for old, new in zip(table.headings, self.headings, strict=True)

@@ -9,6 +9,7 @@ import pandas as pd
 
 from ebbtide.errors import InputError
 from ebbtide.files import format_of, save_arrays
+from ebbtide.files.reading import ORDER
 from ebbtide.gauges.attach import SIGMAS, with_gauges
 from ebbtide.gauges.table import SIGMA
 
@@ -25,6 +26,8 @@ def run(inputs: str, tables: list[str], out: str, columns: list[str], **options:
     with suppress(TypeError, ValueError):
         options["datum"] = float(options["datum"])
     placed = with_gauges(inputs, tables, columns=renames or columns, **options)
+    if format_of(Path(out)) == "zarr":
+        placed.attrs[ORDER] = list(placed.variables)
     save_arrays(placed, Path(out))
 
     def frame(prefix: str, axis: str = "reading") -> pd.DataFrame:

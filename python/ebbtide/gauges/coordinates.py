@@ -8,7 +8,7 @@ from numpy.typing import NDArray
 
 from ebbtide.errors import InputError
 from ebbtide.files import Dataset
-from ebbtide.files.axes import is_geographic
+from ebbtide.files.roles import is_geographic
 
 # What MOM, NEMO, POP and WRF call the positions of their cells' centres, often with no units.
 CENTRES = {

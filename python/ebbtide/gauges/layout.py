@@ -2,7 +2,7 @@
 
 import re
 from collections.abc import Iterable, Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import pandas as pd
 
@@ -27,6 +27,8 @@ class Block:
     stated: Statements
     #: Whether its format is written in several units and zones, with nothing to show which.
     is_unlabelled: bool = False
+    #: Whether it has no headings, so that they were guessed from its shape.
+    is_unheaded: bool = False
 
 
 def block(rows: pd.DataFrame, stated: Statements) -> Block:
@@ -37,6 +39,8 @@ def block(rows: pd.DataFrame, stated: Statements) -> Block:
 def any_layout(sheet: Sheet, columns: Mapping[str, str] | Sequence[str]) -> Block:
     """A table in no named format. Every line that is not data may state something."""
     rows, titles, notes = _find_rows(sheet, columns)
+    if is_unheaded := isinstance(columns, Mapping) and not any(rows.columns):
+        rows = rows.set_axis(_unheaded(rows), axis=1)
     first, filled = rows.iloc[:, 0], (rows != "").sum(axis=1)
     is_footer = (filled == 1) & first.str.contains(r"^[^\d\s][^:=]*[\s:=]")
     _check_separated(rows[filled < rows.shape[1]].rename_axis("line"))
@@ -49,7 +53,7 @@ def any_layout(sheet: Sheet, columns: Mapping[str, str] | Sequence[str]) -> Bloc
     for position in filter(None, (re.fullmatch(NOOS_POSITION, note) for note in notes)):
         stated.state("lon", position[1])
         stated.state("lat", position[2])
-    return block(rows[~is_footer], stated)
+    return replace(block(rows[~is_footer], stated), is_unheaded=is_unheaded)
 
 
 def _check_separated(rows: pd.DataFrame) -> None:
@@ -99,8 +103,7 @@ def _find_rows(
     is_header = len(noted) == rows.shape[1] and known(noted)
     if is_header:
         return rows.set_axis(noted, axis=1), cells.iloc[:first], sheet.notes[:-1]
-    headings = _unheaded(rows) if isinstance(columns, Mapping) else [""] * rows.shape[1]
-    return rows.set_axis(headings, axis=1), cells.iloc[:first], sheet.notes
+    return rows.set_axis([""] * rows.shape[1], axis=1), cells.iloc[:first], sheet.notes
 
 
 def _numbers(row: list[str]) -> tuple[int, ...]:

@@ -57,6 +57,8 @@ def joined(tables: list[Tidied], stations: Stations | None, options: TableOption
     rows["_is_named"] = np.array([table.is_named for table in tables])[rows["_table"]]
     if options.get("position") is not None and rows["station"][rows["_is_named"]].nunique() > 1:
         raise InputError("there are several stations, so one `position` cannot serve")
+    if options.get("position") is None:
+        rows["station"] = _told_apart(rows)
     places = _places(rows, stations, options)
     listed = None if stations is None else _for_each(stations.rows, rows["station"])
     rows["station"] = _by_position(rows, places)
@@ -150,6 +152,21 @@ def _places(rows: pd.DataFrame, stations: Stations | None, options: TableOptions
     return one_each(
         stated, "positions", "name them apart, or choose one with `position` or `stations`"
     )
+
+
+def _told_apart(rows: pd.DataFrame) -> "pd.Series":
+    """Tables that name no station may have one file name, or none, and be of different places.
+    Those are named by their positions."""
+    names, stated = rows["station"].copy(), distinct_positions(rows[~rows["_is_named"]])
+    for name in stated.index[stated.index.duplicated()].unique():
+        apart = stated.loc[name] - stated.loc[name].iloc[0]
+        if "lon" in apart:
+            apart["lon"] = (apart["lon"] + 180) % 360 - 180
+        if apart.abs().max(axis=None) > ROUNDING:
+            own = rows[(rows["station"] == name) & ~rows["_is_named"]]
+            places = own.groupby("_table")[list(stated)].transform("first").dropna()
+            names[places.index] = places.astype(str).agg(", ".join, axis=1)
+    return names
 
 
 def _by_position(rows: pd.DataFrame, places: pd.DataFrame) -> "pd.Series":

@@ -4,16 +4,12 @@ import csv
 import io
 import re
 from bisect import bisect
-from datetime import datetime, time
 from itertools import zip_longest
-from pathlib import Path
 from typing import Any, NamedTuple, NoReturn
 
 import numpy as np
-import openpyxl
 import pandas as pd
 from bs4 import UnicodeDammit
-from openpyxl.styles.numbers import is_datetime
 
 from ebbtide.errors import InputError
 
@@ -31,7 +27,7 @@ Rows = dict[Any, list[str]]
 
 class Sheet(NamedTuple):
     """Cells as text, indexed by their line. `notes` holds the lines that begin with `#`, and a
-    workbook's other sheets and its own sheet's name."""
+    workbook's comments, its other sheets and its own sheet's name."""
 
     cells: pd.DataFrame
     notes: list[str]
@@ -44,53 +40,16 @@ class Sheet(NamedTuple):
     open_line: int | None = None
 
 
-def read_sheet(path: Path) -> Sheet:
-    try:
-        content = path.read_bytes()
-    except OSError as error:
-        raise InputError(f"it cannot be read: {error.strerror}") from error
-    return _from_workbook(content) if path.suffix.lower() == ".xlsx" else _from_text(content)
-
-
-def _from_workbook(content: bytes) -> Sheet:
-    try:
-        book = openpyxl.load_workbook(io.BytesIO(content), read_only=True, data_only=True)
-        sheets = {sheet.title: _shown(sheet) for sheet in book.worksheets}
-    except Exception as error:
-        raise InputError(f"it cannot be read as a workbook: {error}") from error
-    tables = [name for name, cells in sheets.items() if min(cells.shape) > 1] or list(sheets)[:1]
-    if len(tables) > 1:
-        raise InputError(
-            f"the sheets {', '.join(tables)} each hold a table: save one as CSV, or give "
-            "`pandas.read_excel(path, sheet_name)`"
-        )
-    rows = _tidy(sheets[tables[0]]).T.to_dict("list")
+def from_cells(cells: pd.DataFrame, notes: list[str]) -> Sheet:
+    """`notes` are those that are not among the cells."""
+    rows = _tidy(cells).T.to_dict("list")
     marked = {line: row for line, row in rows.items() if NOTE.match(row[0])}
     kept, noted = _sort_out(marked, {k: row for k, row in rows.items() if k not in marked})
-    others = [cells for name, cells in sheets.items() if name != tables[0]]
-    notes = [*(marked[line] for line in noted), *(row for x in others for row in x.to_numpy())]
-    notes.append([tables[0]])
-    return Sheet(_cells(kept), [" ".join(row).strip("# ") for row in notes], None, noted, {})
+    notes = [*(" ".join(marked[line]) for line in noted), *notes]
+    return Sheet(_cells(kept), [note.strip("# ") for note in notes], None, noted, {})
 
 
-def _shown(sheet: Any) -> pd.DataFrame:
-    """A date has a time of day only if its cell has or shows one."""
-
-    def text(cell: Any) -> str:
-        value = cell.value
-        if isinstance(value, datetime) and value.time() == time():
-            return str(value.date() if is_datetime(cell.number_format.lower()) == "date" else value)
-        if isinstance(value, float) and value.is_integer():
-            return str(int(value))
-        return "" if value is None else str(value)
-
-    sheet.reset_dimensions()
-    cells = pd.DataFrame([list(map(text, row)) for row in sheet.rows]).fillna("")
-    cells = cells.set_axis(cells.index + 1)
-    return cells.loc[(cells != "").any(axis=1), (cells != "").any(axis=0)]
-
-
-def _from_text(content: bytes) -> Sheet:
+def from_text(content: bytes) -> Sheet:
     text = UnicodeDammit(content, user_encodings=["utf-8", "windows-1252"]).unicode_markup or ""
     if "\0" in text:
         raise InputError("it is not text: save it as CSV in UTF-8, or as .xlsx")

@@ -27,6 +27,7 @@ from ebbtide.gauges.unread import check_finer
 from ebbtide.gauges.words import PATTERN, orders_in, says, words, zones_in
 from ebbtide.gauges.zones import STANDARD, abbreviations, clear_zone, is_utc, one_zone
 
+MONTH = 365.25 / 12  # days
 OF_NO_ZONE = r"date|time|and|ts|start|begin|iso|format"
 
 
@@ -251,10 +252,12 @@ def _with_time(dates: "list[pd.Series]", times: "pd.Series") -> "list[pd.Series]
 
 
 def _check_not_monthly(times: "pd.Series", stations: "pd.Series") -> None:
-    """Dates that are all a month or a year apart are more likely to stand for those."""
+    """Dates that are all whole months apart are more likely to stand for months or years."""
     gaps = times.sort_values().groupby(stations).diff().dropna().dt.round("D").dt.days
-    if len(gaps) > 1 and (gaps.between(28, 31).all() or gaps.between(365, 366).all()):
+    gaps = gaps[gaps > 0]
+    months = (gaps / MONTH).round()
+    if len(gaps) > 1 and ((months > 0) & ((gaps - months * MONTH).abs() < 3)).all():
         raise InputError(
-            "its dates are a month or a year apart, so they may not be daily means: give "
-            "`mean_over`, or a column of that name"
+            "its dates are a month or a year apart, or several, so they may not be daily means: "
+            "give `mean_over`, or a column of that name"
         )

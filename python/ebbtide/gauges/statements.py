@@ -75,6 +75,8 @@ class Statements:
     #: The `station`, `lat`, `lon` and `datum` of all its rows.
     constants: dict[str, str] = field(default_factory=dict)
     doubts: list[Doubt] = field(default_factory=list)
+    #: All its lines of words, but for those that name a station or a datum.
+    lines: list[str] = field(default_factory=list)
 
     def doubts_of(self, kind: str, *, is_stated: bool = False) -> list[Doubt]:
         """Those that stand, given whether the table also makes a clear statement."""
@@ -101,6 +103,8 @@ class Statements:
             self.state(key, value if re.fullmatch(r"[-+]?[\d.,]+\s*°?\s*[NSEW]?", value) else "")
         elif key in ("station", "datum"):
             self.state(key, value)
+        else:
+            self.lines.append(line)
 
         if key != "station":
             self._read_zones(line, value if key == "zone" else "")

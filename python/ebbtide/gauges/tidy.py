@@ -20,6 +20,7 @@ from ebbtide.gauges.gaps import (
     without_stated,
 )
 from ebbtide.gauges.headings import TIME_ROLES, Heading, listed, slug
+from ebbtide.gauges.quantities import check_are_levels
 from ebbtide.gauges.records import Stations, Tidied, distinct_positions, one_each
 from ebbtide.gauges.sheet import NUMBER, refuse
 from ebbtide.gauges.stamps import times_of
@@ -83,6 +84,13 @@ def _tidied(
         )
     name = options.get("station") or columns.stated.constants.get("station")
     all_series = _series(columns, stations)
+    if not all_series[0].heading.is_chosen and (all_series[0].station or columns.is_unheaded):
+        remedy = (
+            "give it a column `station`, and one that is headed with their quantity"
+            if all_series[0].station
+            else "name its columns with `columns`, such as time and salt"
+        )
+        check_are_levels([*columns.stated.lines, file_name], remedy)
     columns.check_unread([series.heading for series in all_series])
     columns.stated.doubts += stations.doubts if stations else []
     decimal, missing = options.get("decimal"), options.get("missing")

@@ -7,9 +7,10 @@ from typing import Any
 import numpy as np
 
 import ebbtide as eb
+from ebbtide.files.roles import may_be_degrees
 from ebbtide.files.units import METRES, SECONDS
 from ebbtide.files.values import as_date
-from ebbtide.gauges.coordinates import latitudes_and_longitudes
+from ebbtide.gauges.coordinates import latitudes_and_longitudes, own_coordinates
 from ebbtide.tracing.inputs import TRACING
 
 MOST_LAYERS = 1000
@@ -78,14 +79,21 @@ def check_orientation(inputs: eb.Inputs, maps: list[str]) -> None:
             f"`{name}` has the axes {dims}, and nothing says which runs north: name them y and x",
         )
     names = [found[0] for found in latitudes_and_longitudes(dataset, "mask") if found]
-    if len(names) < 2 or all(inputs[name].dims and inputs[name].ndim == 1 for name in names):
-        return
+    if not (are_degrees := len(names) == 2):
+        names = own_coordinates(dataset, "mask")
+    shape = inputs["mask"].shape
     for axis, (name, way) in enumerate(zip(names, ["north", "east"], strict=True)):
-        degrees = np.asarray(inputs[name])
-        change = np.diff(degrees, axis=max(axis - 2, -degrees.ndim))
+        if name not in dataset.names or (inputs[name].ndim < 2 and inputs[name].dims):
+            continue
+        if inputs[name].shape != (shape[axis],) and inputs[name].shape[-2:] != shape:
+            continue
+        places = np.asarray(inputs[name], float)
+        change = np.diff(places, axis=max(axis - 2, -places.ndim))
         # Coordinates that are filled in over land do not change there.
         is_known = np.abs(change) > 0
-        change = ((change[is_known] if is_known.any() else change) + 180) % 360 - 180
+        change = change[is_known] if is_known.any() else change
+        if are_degrees and may_be_degrees(places):
+            change = (change + 180) % 360 - 180
         require(
             not change.size or np.nanmedian(change) > 0,
             f"`{name}` does not rise along the {'yx'[axis]} axis of `mask`, but the model takes "
@@ -109,7 +117,12 @@ def check_clocks(inputs: eb.Inputs, dt: float) -> None:
     if tide is None:
         return
 
-    def require_lead(date: Any, most: float, what: str, remedy: str) -> None:
+    def require_lead(date: Any, zone: str, most: float, what: str, remedy: str) -> None:
+        require(
+            (own := dataset.first_zone("tide")) == zone,
+            f"some times count from a date in `{own or zone}`, and others do not: write that zone "
+            "in their `units` as an offset, as in `hours since 2024-01-01 00:00 +01:00`",
+        )
         fault = f"`tide` begins at {tide}, but {what} {date}: {remedy}"
         try:
             lead = (as_date(date, tide.calendar) - tide).total_seconds()
@@ -121,12 +134,18 @@ def check_clocks(inputs: eb.Inputs, dt: float) -> None:
         stated = dataset.look("meaning", "reading_time")
         if start := re.fullmatch(r"time after (\d.*)", str(stated)):
             remedy = "give the gauges the tide's first date as `start`, with a `Z` if it is in UTC"
-            require_lead(start[1], 0, "the gauges' `start` is", remedy)
+            require_lead(start[1], "", 0, "the gauges' `start` is", remedy)
         return
     for name in ("observed_eta", "observed_salt"):
         if (first := dataset.along(name) and dataset.first_date(name)) is not None:
             record = dt * int(inputs["observe_every"])
-            require_lead(first, record, f"`{name}` at", "select the same period of both")
+            require_lead(
+                first,
+                dataset.first_zone(name),
+                record,
+                f"`{name}` at",
+                "select the same period of both",
+            )
 
 
 def check_times(inputs: eb.Inputs, name: str, interval: float) -> None:

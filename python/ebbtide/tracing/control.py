@@ -214,6 +214,9 @@ def record(name: str, x: Any, *, shape: Any = None, at: Any = ()) -> None:
     With `shape`, the output is a global array, and `x` is the part `at`: a slice or a list of
     indices for each axis. Where ranks overlap, the lowest wins; what none writes is NaN.
     """
+    x = asarray(x)
+    if len(x.shape if shape is None else as_shape(shape)) == 1:
+        note_no_map(name)
     if shape is None:
         return _native.record(name, x)
     shape, picks = as_shape(shape), at if isinstance(at, tuple) else (at,)
@@ -221,13 +224,18 @@ def record(name: str, x: Any, *, shape: Any = None, at: Any = ()) -> None:
         refuse(f"`at` has {len(picks)} indices, which is too many for shape {shape}")
     picks += (slice(None),) * (len(shape) - len(picks))
     place = [np.arange(n)[pick].ravel().tolist() for n, pick in zip(shape, picks, strict=True)]
-    x, room = asarray(x), tuple(map(len, place))
+    room = tuple(map(len, place))
     if x.size > math.prod(room):
         refuse(
             f"`at` picks {room} elements, too few for shape {x.shape}. It is an index, not an "
             "offset: give a slice or a list for each axis, as in `at=np.s_[first:last, :]`"
         )
     return _native.record_part(name, x, shape, place)
+
+
+def note_no_map(name: str) -> None:
+    """A list for each step may have the shape of a map by chance."""
+    NOTES.get()[f"no map in {name}"] = ""
 
 
 def label_output(name: str, *, units: str | None = None, dims: Sequence[str] | None = None) -> None:

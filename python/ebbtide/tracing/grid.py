@@ -9,7 +9,7 @@ from ebbtide import _native
 from ebbtide.errors import InputError
 from ebbtide.tracing.array import Array, as_shape, refuse
 from ebbtide.tracing.comm import Comm
-from ebbtide.tracing.control import State, count_of, trace_step
+from ebbtide.tracing.control import State, count_of, note_no_map, trace_step
 from ebbtide.tracing.in_place import LoopState
 from ebbtide.tracing.inputs import TRACING, Input, native_input
 from ebbtide.tracing.nest import leaves
@@ -46,7 +46,7 @@ class Grid:
         if wet is not None and np.shape(wet) != self.shape:
             refuse(f"`wet` has shape {np.shape(wet)}, but the grid has {self.shape}")
         if wet is not None:
-            wet = native_input(wet) if isinstance(wet, Input) else (np.asarray(wet) > 0).ravel()
+            wet = self._map(wet) if isinstance(wet, Input) else (np.asarray(wet) > 0).ravel()
         wraps = (periodic, periodic) if isinstance(periodic, bool) else periodic
         self._renews = exchange_every is not None
         self._grid = _native.Grid(comm._comm, self.shape, halo, wraps, wet, exchange_every)
@@ -171,6 +171,7 @@ class Gauges:
 
     def record(self, name: str, samples: Any) -> None:
         """Writes this rank's samples to an output that has all the gauges."""
+        note_no_map(name)
         self._gauges.record(name, samples)
 
 

@@ -14,6 +14,7 @@ import numpy as np
 
 from ebbtide.errors import InputError
 from ebbtide.files import Dataset
+from ebbtide.files.labels import Label
 
 PREFIX = "looked at "
 # By a short name, each question's wording, and how to answer it.
@@ -24,11 +25,14 @@ QUESTIONS: dict[str, tuple[str, Callable[..., Any]]] = {
     "units": ("the units of", lambda dataset, name: getattr(dataset.label(name), "units", None)),
     "axes": ("the axes of", lambda dataset, name: getattr(dataset.label(name), "order", None)),
     "label": ("the coordinates of", lambda dataset, name: dataset.label(name)),
-    "along": ("the first coordinate of", lambda dataset, name: dataset.along(name)),
+    "along": ("the first coordinate of", lambda dataset, name: dataset.along(name, own=True)),
+    "times": ("the times of", lambda dataset, name: dataset.other_times(name)),
     "meaning": ("the long name of", lambda dataset, name: _long_name(dataset.variables[name])),
     "one_grid": ("the places of", lambda dataset, *names: _require_one_grid(dataset, names)),
 }
 AND = "` and `"
+#: So many of a label's fields bear on what a model sees. The rest are for results.
+SEEN = Label._fields.index("flipped") + 1
 
 
 class WatchedDataset(Dataset):
@@ -66,8 +70,10 @@ class WatchedDataset(Dataset):
     def label(self, name: str) -> Any:
         return self.look("label", name)
 
-    def along(self, name: str) -> Any:
-        return self.look("along", name)
+    def along(self, name: str, *, own: bool = False) -> Any:
+        self.look("along", name)
+        self.look("times", name)
+        return self._dataset.along(name, own=own)
 
     def require_one_grid(self, grid: object, name: str) -> None:
         self._dataset.require_one_grid(grid, name)
@@ -88,12 +94,21 @@ def check_looks(notes: dict[str, str], dataset: Dataset) -> None:
         if wording not in askers:
             raise InputError("this program was saved by a later Ebbtide; trace the model again")
         name = name[0].split(AND) if name and name[0] not in dataset.names else name
+        if wording == PREFIX + QUESTIONS["names"][0] and _is_any_order(then, dataset):
+            continue
         is_there = {*name} <= {*dataset.names}
+        if wording == PREFIX + QUESTIONS["label"][0] and (noted := json.loads(then)):
+            then = _as_text(noted[:SEEN])
         if (now := _as_text(askers[wording](dataset, *name) if is_there else None)) != then:
             raise InputError(
                 f"{key.removeprefix(PREFIX)} shaped this program as {then}, and not as {now}; "
                 "trace the model again"
             )
+
+
+def _is_any_order(names: str, dataset: Dataset) -> bool:
+    """One order of a Zarr store's arrays is as good as another."""
+    return dataset.is_unordered and sorted(json.loads(names)) == sorted(dataset.names)
 
 
 class _AnyGrid:
@@ -112,6 +127,7 @@ def _require_one_grid(dataset: Dataset, names: Iterable[str]) -> None:
 
 
 def _as_text(answer: Any) -> str:
+    answer = answer[:SEEN] if isinstance(answer, Label) else answer
     return json.dumps(answer, default=_summary, sort_keys=True, ensure_ascii=False)
 
 

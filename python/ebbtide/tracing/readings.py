@@ -31,6 +31,13 @@ class Readings:
         dataset, run = TRACING.get(), (mask, float(dt), steps)
         known = TIMETABLES.setdefault(dataset, {})
         table = known[run] = known.get(run) or timetable(dataset, *run)
+        # A grid of faces or corners has one row or column more or less than the cells.
+        if (abs(np.subtract(dataset[mask].shape, grid.shape)) > 1).any():
+            raise InputError(
+                f"the gauges are placed on `{mask}`, of shape {dataset[mask].shape}, but the grid "
+                f"has {grid.shape}: give `eb.Readings` and `eb.with_gauges` a `mask` of the grid's"
+            )
+        dataset.require_one_grid(grid, mask)
         for name in (*table.shaped_by, "gauge_mean_over", "reading_mean_over"):
             np.asarray(inputs.get(name))  # Its values, or its absence, shape the program.
         #: The gauges, to sample or record a field at.

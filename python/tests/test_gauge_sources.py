@@ -1,0 +1,165 @@
+"""What workbooks, titles and file names say of the numbers in a table."""
+
+import datetime
+import re
+import zipfile
+
+import openpyxl
+import pandas as pd
+import pytest
+from openpyxl.comments import Comment
+
+import ebbtide as eb
+
+
+@pytest.fixture
+def workbook(tmp_path):
+    def save(heading="level", formats=(), comments=(), cells=()):
+        book = openpyxl.Workbook()
+        sheet = book.active
+        sheet.append(["time", heading, "temperature", "lon", "lat"])
+        for hour in 1, 2, 3:
+            sheet.append([datetime.datetime(2024, 3, 1, hour), 10 + hour, 8.5, 4, 50])
+        for column, number_format in dict(formats).items():
+            for cell in sheet[column][1:]:
+                cell.number_format = number_format
+        for at, text in dict(comments).items():
+            sheet[at].comment = Comment(text, "me")
+        for at, value in dict(cells).items():
+            sheet[at] = value
+        book.save(tmp_path / "a.xlsx")
+        return tmp_path / "a.xlsx"
+
+    return save
+
+
+@pytest.mark.parametrize(
+    "how",
+    [
+        {"formats": {"B": '0.0" cm"', "C": '0.0"°C"'}},
+        {"formats": {"B": r"0.0\ \c\m"}, "heading": "level (cm)"},
+        {"formats": {"B": "#,##0.00_);[Red](#,##0.00)"}, "heading": "level (cm)"},
+        {"comments": {"B1": "Ann:\nUnits: cm", "B3": "Read by Ann", "C2": "bad reading"}},
+        {"cells": {"C2": "=1+1"}, "heading": "level (cm)"},
+    ],
+)
+def test_formats_and_comments_are_obeyed(workbook, how):
+    assert eb.read_gauges(workbook(**how))["eta"].tolist() == [0.11, 0.12, 0.13]
+
+
+def test_formats_may_show_a_zone_or_a_hemisphere(workbook):
+    read = eb.read_gauges(workbook(formats={"A": 'yyyy-mm-dd hh:mm "UTC+1"', "D": '0.0"°W"'}))
+    assert (read["time"][0].hour, read["lon"][0]) == (0, -4)
+
+
+@pytest.mark.parametrize(
+    ("how", "cause"),
+    [
+        ({"formats": {"B": '0" cm"'}, "heading": "level (m)"}, "units"),
+        ({"comments": {"B3": "bad reading"}}, "line 3 has the comment `bad reading`"),
+        ({"cells": {"B4": "=B3+1"}}, "a formula with no value"),
+    ],
+)
+def test_what_a_workbook_leaves_in_doubt_is_refused(workbook, how, cause):
+    with pytest.raises(eb.InputError, match=cause):
+        eb.read_gauges(workbook(**how))
+
+
+@pytest.mark.parametrize(
+    ("stored", "is_stale", "levels"),
+    [
+        ("><f>1</f><v>0</v>", False, [11, 12, 0]),
+        (' t="str"><f>1</f><v></v>', False, [11, 12]),
+        ("><f>1</f><v>0</v>", True, None),
+    ],
+)
+def test_a_formula_has_the_value_that_a_spreadsheet_saved(
+    workbook, tmp_path, stored, is_stale, levels
+):
+    with (
+        zipfile.ZipFile(workbook(cells={"B4": "=1"})) as old,
+        zipfile.ZipFile(tmp_path / "b.xlsx", "w") as new,
+    ):
+        for name in old.namelist():
+            text = re.sub(r"><f>1</f><v ?(/>|></v>)", stored, old.read(name).decode())
+            new.writestr(name, text if is_stale else text.replace('fullCalcOnLoad="1"', ""))
+    if is_stale:
+        with pytest.raises(eb.InputError, match="a formula with no value"):
+            eb.read_gauges(tmp_path / "b.xlsx")
+    else:
+        assert eb.read_gauges(tmp_path / "b.xlsx")["eta"].tolist() == levels
+
+
+STATIONS = pd.DataFrame({"station": ["Pier", "Weir"], "lat": [50, 51], "lon": [1, 2]})
+TABLES = [
+    ("time,Pier,Weir\n2024-01-01 01:00,7.1,5.2\n2024-01-01 02:00,7.3,5.3\n", STATIONS),
+    ("2024-01-01 01:00,7.1\n2024-01-01 02:00,7.3\n", None),
+]
+
+
+@pytest.fixture
+def read(tmp_path):
+    def read(text, name="a.csv", **options):
+        (tmp_path / name).write_text(text)
+        return eb.read_gauges(tmp_path / name, **options)
+
+    return read
+
+
+@pytest.mark.parametrize(("table", "stations"), TABLES)
+@pytest.mark.parametrize(
+    "title",
+    [
+        "Salinity (psu)",
+        "Parameter: Temperature",
+        "Distance to water",
+        "Tide gauge salinity",
+        "Wave height (m)",
+    ],
+)
+def test_another_quantity_is_not_read_as_levels(read, table, stations, title):
+    with pytest.raises(eb.InputError, match="may not be levels"):
+        read(f"# {title}\n{table}", stations=stations)
+    with pytest.raises(eb.InputError, match="may not be levels"):
+        read(table, "salinity_2024.csv", stations=stations)
+
+
+@pytest.mark.parametrize(("table", "stations"), TABLES)
+@pytest.mark.parametrize(
+    "title",
+    [
+        "Water level and temperature",
+        "Pressure sensor",
+        "Corrected for air pressure",
+        "Salinity: 35",
+        "Sea level\n# Temperature is in another file",
+    ],
+)
+def test_levels_may_mention_another_quantity(read, table, stations, title):
+    assert "eta" in read(f"# {title}\n{table}", stations=stations)
+
+
+def test_columns_settle_the_quantity(read):
+    for columns in ["time", "salt"], {"eta": "salt"}:
+        assert "salt" in read(f"# Salinity\n{TABLES[1][0]}", columns=columns)
+
+
+def test_tables_with_no_names_are_told_apart_by_position():
+    def frame(lat, hour):
+        return pd.DataFrame({"lat": [lat], "lon": 1.0, "time (s)": 3600 * hour, "eta": lat / 100})
+
+    read = eb.read_gauges([frame(50.0, 1), frame(51.0, 1), frame(50.0, 2)])
+    assert read.groupby("station")["eta"].agg(list).tolist() == [[0.5, 0.5], [0.51]]
+
+
+def test_a_file_that_breaks_off_before_a_flag_is_refused(read):
+    rows = "time,level,flag\n2024-01-01 01:00,1.25,good\n2024-01-01 02:00,1.35,bad\n"
+    with pytest.raises(eb.InputError, match="line 4 has too few cells"):
+        read(rows + "2024-01-01 03:00,1.2")
+    assert read(rows + "2024-01-01 03:00,1.2\n")["eta"].tolist() == [1.25, 1.2]
+
+
+def test_monthly_dates_with_a_gap_are_not_daily_means(read):
+    with pytest.raises(eb.InputError, match="a month or a year apart"):
+        read("date,level\n2024-01-01,1\n2024-02-01,2\n2024-05-01,3\n")
+    assert len(read("date,level\n2024-01-01,1\n2024-02-01,2\n2024-02-02,3\n")) == 3

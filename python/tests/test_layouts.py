@@ -1,0 +1,264 @@
+"""A model sees one layout, whatever a file calls its coordinates and however few sides it has."""
+
+import json
+
+import numpy as np
+import pandas as pd
+import pytest
+import xarray as xr
+from numpy.testing import assert_array_equal
+
+import ebbtide as eb
+from ebbtide.calibration.settings import spread
+from ebbtide.files import Dataset
+from ebbtide.gauges import command
+from ebbtide.models.coastal_inputs import Case, make_inputs
+from ebbtide.tracing.looks import check_looks
+
+BACK = slice(None, None, -1)
+MAP = np.arange(12.0).reshape(3, 4)
+SEA = xr.Dataset({"h": (("lat", "lon"), MAP)}, {"lat": [50.0, 51, 52], "lon": [1.0, 2, 3, 4]})
+START = pd.Timestamp("2024-01-01")
+NAMES = list("abcdefghijklmnop")
+
+
+def store(path, names=NAMES, **options):
+    xr.Dataset({name: ("cell", [1.0]) for name in names}).to_zarr(path, zarr_format=2, **options)
+    return path
+
+
+def test_a_zarr_store_always_lists_its_arrays_in_one_order(tmp_path):
+    path = store(tmp_path / "a.zarr", NAMES[::-1], consolidated=False)
+    for source in path, xr.open_zarr(path, consolidated=False):
+        assert Dataset(source).names == NAMES
+    assert Dataset(xr.open_zarr(path, consolidated=False)[["b", "a"]]).names == ["b", "a"]
+
+
+def test_a_program_takes_a_store_whatever_order_it_was_traced_in(tmp_path):
+    program = eb.trace(lambda comm, inputs: len(inputs) and None, dict.fromkeys(NAMES[::-1], 1.0))
+    check_looks(program._program.notes, Dataset(store(tmp_path / "a.zarr")))
+    with pytest.raises(eb.InputError, match="the inputs' names"):
+        check_looks(program._program.notes, Dataset(store(tmp_path / "b.zarr", NAMES[1:])))
+
+
+def test_gauges_keep_the_layout_of_a_file_in_a_store(tmp_path):
+    both = {"z": (("tracer", "level"), MAP), "a": (("level", "tracer"), MAP.T)}
+    SEA.rename(h="mask").assign(both).to_netcdf(tmp_path / "a.nc")
+    table = pd.DataFrame({"lat": [51], "lon": 2, "time (s)": 60, "eta": 0.1})
+    command.run(tmp_path / "a.nc", [table], tmp_path / "b.zarr", [], datum=None)
+    assert_array_equal(Dataset(tmp_path / "b.zarr")["a"], MAP)
+
+
+@pytest.mark.parametrize("more", [[], [[]]])
+def test_labels_that_earlier_versions_noted_still_fit(more):
+    noted = json.dumps([["n"], [2], {}, None, ["n"], [], *more])
+    inputs = Dataset({"v": xr.DataArray([1.0, 2], dims="n")})
+    check_looks({"looked at the coordinates of `v`": noted}, inputs)
+
+
+@pytest.mark.parametrize("spacing", [200, 1000, 5000])
+@pytest.mark.parametrize("attrs", [{}, {"units": "m"}, {"units": "degrees_east"}])
+def test_metres_that_are_called_longitudes_do_not_wrap(spacing, attrs):
+    basin = SEA.assign_coords(lon=("lon", spacing * np.arange(4.0), attrs))
+    for stored in basin, basin.isel(lon=BACK):
+        assert_array_equal(Dataset(stored)["h"], MAP)
+        assert_array_equal(Dataset({"h": basin.h, "g": stored.h})["g"], MAP)
+
+
+def test_longitudes_outside_their_valid_range_are_named():
+    sea = SEA.assign_coords(lon=("lon", [179.0, 180, 181, 182], {"valid_max": 180.0}))
+    with pytest.raises(eb.InputError, match=r"`lon` has .* outside its valid range"):
+        Dataset(sea)["h"]
+
+
+@pytest.mark.parametrize(
+    ("dims", "name", "attrs", "is_declared"),
+    [
+        (("ny", "nx"), "y", {}, False),
+        (("row", "col"), "northing", {}, True),
+        (("a", "nx"), "far", {"axis": "Y"}, False),
+        (("a", "nx"), "y", {}, True),
+    ],
+)
+def test_a_side_rises_whatever_its_coordinate_is_called(dims, name, attrs, is_declared):
+    sea = xr.Dataset({"h": (dims, MAP), name: (dims[0], [0.0, 10, 20], attrs)})
+    stored = sea.set_coords([name] * is_declared).isel({dims[0]: BACK}).transpose(*dims[::-1])
+    assert_array_equal(Dataset(stored)["h"], MAP)
+
+
+def test_times_rise_whatever_their_axis_is_called():
+    rows = pd.DataFrame({"time": pd.date_range(START, periods=3, freq="h"), "v": [1.0, 2, 3]})
+    for stored in rows[::-1], rows[::-1].reset_index(drop=True):
+        assert_array_equal(Dataset(stored.to_xarray())["v"], [1, 2, 3])
+    with pytest.raises(eb.InputError, match=r"sortby\('time'\)"):
+        Dataset(rows.iloc[[1, 0, 2]].to_xarray())["v"]
+
+
+DAYS = pd.to_datetime(["2024-01-09", "2024-01-02", "2024-01-01"])
+
+
+@pytest.mark.parametrize(
+    "data",
+    [
+        xr.Dataset({"v": (("n", "k"), MAP), "x": ("n", [3.0, 2, 1])}),
+        xr.Dataset({"v": (("i", "k"), MAP), "x": ("i", [3.0, 2, 1])}),
+        xr.Dataset({"v": (("station", "k"), MAP)}, {"lat": ("station", [3.0, 2, 1])}),
+        xr.Dataset({"v": (("n", "k"), MAP)}, {"x": ("n", [3.0, 2, 1]), "y": ("n", [3.0, 2, 1])}),
+        xr.Dataset({"v": (("n", "k"), MAP)}, {"time": ("n", DAYS), "name": ("n", [*"abc"])}),
+        xr.Dataset({"v": (("obs", "k"), MAP)}, {"time": ("obs", DAYS[[1, 0, 2]])}),
+        xr.Dataset({"v": (("lat", "nv"), MAP)}, {"lat": [1.0, 2, 3]}),
+    ],
+)
+def test_lists_matrices_and_bounds_are_taken_as_they_are(data):
+    assert_array_equal(Dataset(data)["v"], MAP)
+
+
+def test_a_section_and_a_channel_are_laid_out(gradient):
+    def model(comm, inputs):
+        eb.add_misfit(inputs["v"][...] * MAP)
+
+    faces = np.arange(15.0).reshape(3, 5)
+    data = xr.Dataset(
+        {"v": (("depth", "lat"), MAP), "w": (("depth", "lat_v"), faces), "c": ("lat", MAP[0])},
+        {"lat": [50.0, 51, 52, 53]},
+    )
+    stored = data.isel(lat=BACK, lat_v=BACK).transpose("lat", "lat_v", "depth")
+    for name in "vwc":
+        assert_array_equal(Dataset(stored)[name], data[name])
+    assert_array_equal(gradient(model, stored, wrt="v", interpret=True).gradient["v"], stored.v)
+    with pytest.raises(eb.InputError, match="whether the axis `face` goes with it"):
+        Dataset(stored.rename(lat_v="face"))["w"]
+
+
+@pytest.mark.filterwarnings("ignore:Duplicate dimension")
+def test_a_covariance_has_one_axis_twice(gradient):
+    square = MAP[:, :3]
+    data = xr.Dataset({"c": (("lat", "lat"), square[::-1, ::-1])}, {"lat": [3.0, 2, 1]})
+    assert_array_equal(Dataset(data)["c"], square)
+
+    def model(comm, inputs):
+        eb.add_misfit(inputs["c"][...] ** 2 / 2)
+
+    result = gradient(model, data, wrt="c", interpret=True)
+    assert_array_equal(result.to_dataset()["gradient_c"], square[::-1, ::-1])
+
+
+def coast(**coords):
+    made = make_inputs(Case(nx=12, ny=8, nz=1, steps=4, gauges=1))
+    maps = {name: (("ny", "nx"), x) for name, x in made.items() if np.shape(x) == (8, 12)}
+    places = {"y": ("ny", 1e3 * np.arange(8)), "x": ("nx", 1e3 * np.arange(12))}
+    sea = xr.Dataset(maps, places | coords).assign(nz=1, dt=20.0, tide=("obs", made["tide"]))
+    table = pd.DataFrame({"y": [4e3], "x": 2e3, "time": START + pd.Timedelta("40s"), "eta": 0.1})
+    return eb.with_gauges(sea, table, start=START, within=1e5)
+
+
+def seconds(every, origin="2024-01-01"):
+    return {"time": ("obs", every * np.arange(4.0), {"units": f"seconds since {origin}"})}
+
+
+@pytest.mark.parametrize(
+    ("coords", "cause"),
+    [
+        ({"y": (("ny", "nx"), 1e3 * np.indices((8, 12))[0, ::-1])}, "`y` does not rise"),
+        (seconds(3600), "not 20 s apart"),
+        (seconds(20, "2024-06-01"), "`tide` begins at 2024-06-01"),
+        (seconds(20, "2024-01-01 00:00 CET"), "in `CET`"),
+        (seconds(20, "2024-01-01 00:00 UTC+1"), "begins at 2023-12-31 23:00"),
+        (seconds(20, "2024-01-01 6"), "begins at 2024-01-01 06:00"),
+    ],
+)
+def test_the_coastal_model_heeds_coordinates_of_any_name(coords, cause):
+    with pytest.raises(eb.InputError, match=cause):
+        eb.trace("coastal", coast(**coords))
+
+
+def test_a_coastal_program_is_shaped_by_times_of_any_name():
+    program = eb.trace("coastal", coast(**seconds(20, "2024-01-01 01:00 +01:00")))
+    assert "looked at the times of `tide`" in program._program.notes
+    hourly = pd.Series(np.zeros(4), pd.date_range(START, periods=4, freq="h", tz="UTC"))
+    with pytest.raises(eb.InputError, match="not 20 s apart"):
+        eb.trace("coastal", {**coast().data_vars, "tide": hourly})
+
+
+@pytest.mark.parametrize(("cells", "spacing"), [(4, 2), (5, 2), (8, 0.5)])
+def test_a_mask_must_be_on_its_models_grid(cells, spacing):
+    def model(comm, inputs):
+        grid = eb.Grid(comm, inputs["level"].shape)
+        eb.Readings(grid, inputs, dt=60, steps=1)
+        eb.add_misfit(grid.read(inputs["level"]))
+
+    def inputs(cells, spacing):
+        side, other = np.arange(4.0), spacing * np.arange(cells, dtype=float)
+        mask = xr.DataArray(np.ones((4, 4)), {"lat": side, "lon": side})
+        level = xr.DataArray(np.ones((cells, cells)), {"latitude": other, "longitude": other})
+        table = pd.DataFrame({"lat": [2], "lon": 2, "time (s)": 60, "eta": 0.1})
+        return eb.with_gauges(xr.Dataset({"mask": mask, "level": level}), table)
+
+    def masked(comm, inputs):
+        eb.add_misfit(eb.Grid(comm, (4, 4), wet=inputs["mask"]).read(inputs["level"]))
+
+    eb.trace(model, inputs(4, 1))
+    for each in [model, masked] if cells == 4 else [model]:
+        with pytest.raises(eb.InputError, match="`mask`"):
+            eb.trace(each, inputs(cells, spacing))
+
+
+@pytest.mark.parametrize(
+    ("dims", "make"),
+    [
+        (("y",), lambda h: h.sum(1)),
+        (("lat_v", "lon"), lambda h: h[1:] + h[:-1]),
+        (("lat", "lon"), lambda h: h[1:] + h[:-1]),
+        (("y", "x"), lambda h: h[::2, :2]),
+    ],
+)
+def test_outputs_run_the_way_that_their_file_does(forward, dims, make):
+    def model(comm, inputs):
+        eb.label_output("out", dims=dims)
+        eb.record("out", make(inputs["h"][...]))
+
+    for stored in SEA, SEA.isel(lat=BACK):
+        assert_array_equal(
+            forward(model, stored, interpret=True).outputs["out"], make(stored.h.values)
+        )
+
+
+def test_a_list_for_each_step_is_no_map(forward):
+    def model(comm, inputs):
+        grid = eb.Grid(comm, (3, 4), wet=inputs["mask"])
+        gauges = eb.Readings(grid, inputs, dt=60, steps=3).gauges
+
+        def step(level, n):
+            gauges.record("gauges", gauges.sample(level))
+            eb.record("row", level[0])
+            return level + 1
+
+        eb.time_loop(step, eb.zeros(grid.tile_shape), steps=3)
+
+    table = pd.DataFrame({"lat": 51, "lon": [1, 2, 3, 4], "time (s)": 60, "eta": 0.1})
+    inputs = eb.with_gauges(SEA.assign(mask=SEA.h + 1).isel(lat=BACK), table)
+    for output in forward(model, inputs, interpret=True).outputs.values():
+        assert "lat" not in output.dims
+        assert_array_equal(output[:, 0], [0, 1, 2])
+
+
+BIAS = pd.Series([1.0, 2, 3], pd.Index(["Pier", "Quay", "Weir"], name="station"))
+
+
+@pytest.mark.parametrize("other", [BIAS, BIAS.to_xarray(), BIAS.to_frame(), BIAS.to_frame().T])
+@pytest.mark.parametrize("given", [BIAS.iloc[[1, 2, 0]], BIAS.rename({"Weir": "Dock"})])
+def test_series_are_not_paired_against_their_labels(other, given):
+    assert_array_equal(Dataset({"a": other, "b": BIAS})["b"], BIAS)
+    with pytest.raises(eb.InputError, match="other labels"):
+        Dataset({"a": other, "b": given})["b"]
+    with pytest.raises(eb.InputError, match="other labels"):
+        spread("bounds", given, "a", Dataset({"a": other}))
+
+
+def test_series_of_other_things_or_times_may_be_as_long():
+    hours, days = (pd.Series([1.0, 2, 3], pd.date_range(START, periods=3, freq=x)) for x in "hD")
+    inputs = Dataset({"a": BIAS, "b": hours, "c": days, "d": pd.Series([1.0, 2, 3])})
+    for name in "abcd":
+        assert_array_equal(inputs[name], [1, 2, 3])
+    with pytest.raises(eb.InputError, match="times of the input `b` fall"):
+        Dataset({"b": hours[::-1]})["b"]
