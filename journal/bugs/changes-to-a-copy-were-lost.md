@@ -11,22 +11,28 @@ with a rule, through a loop's result, and through copies of copies.
 **Cause.** These calls must return other arrays than they were given, so they copy containers. Only
 a changed copy whose original a loop's closure could reach was noticed.
 
-**Fix.** Such a copy is of a subclass that sees reads and writes. A write hides the original's
-value, and a read looks whether the original has changed. Only a real use is refused, and where the
-copy surely stands for one original the read follows it. Each branch starts from the containers as
-they were, and one that both return is filled in place.
+**Fix.** The copies are noted. If one, or its original, has changed by the end of the trace, the
+model is traced again with copies of a subclass that sees reads and writes. A write hides the
+original's value, and a read looks whether the original has changed. Only a real use is refused. That
+second trace is a check, and must give the same program. A loop that starts from a copy which surely
+stands for one original takes over that one's changes. Each branch starts from the containers as they
+were, and one that both return is filled in place.
 
-**What failed.** On paper: refusing any change to a copy, which refuses a step that accepts or
-rejects a trial state; and watching the arrays in place of the containers, which misses plain
-numbers and cannot tell whether a value was taken out before the change.
+**What failed.** The first version used the subclass in the real trace. A tester of the fix showed
+that `type(s) is S` was then silently false, that a sort by swaps took exponential time to trace, and
+that added keys were still lost. On paper: refusing any change to a copy, which refuses a step that
+accepts or rejects a trial state; and watching the arrays in place of the containers, which misses
+plain numbers and cannot tell whether a value was taken out before the change.
 
 `stop_gradient` is left as it was. A step that reads the original of a stopped copy may mean the
 start or the present state, and two testers wrote the same program with the two meanings. So no
 answer is right for both, and it stays refused.
 
 **Test.** `test_state_aliases.py` compares random models with plain Python. Of 1,000, 282d52d got 190
-wrong and the commit before this fix 68. After it, none of 4,000 was wrong. `test_state_forms.py` has
+wrong and the commit before this fix 68. After it, none of 4,000 was wrong. Those leave out a `when` whose
+branches order their keys differently, which is [still open](state-lost-its-form.md). `test_state_forms.py` has
 the named cases.
 
-**Cost.** Of those 1,000, which change objects far more wildly than a real model, 470 are refused,
+**Cost.** A model that changes such a copy is traced twice. Of 1,000 random ones, which change objects far
+more wildly than a real model, 468 are refused,
 against 249 and 381. Some that were right by the luck of their conditions are among them.

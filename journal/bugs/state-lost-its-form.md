@@ -17,7 +17,7 @@
 could hold them.
 
 **Fix.** Containers are copied with their classes. The state's classes and other attributes count
-among what a body can reach. Enums are part of the structure. Caches that were filled before the loop
+among what a body can reach. An enum that a body hands on stays plain. Caches that were filled before the loop
 are kept, and one that a turn would leave stale is refused. A body that reorders a dict is traced in
 both orders, and the first turn gets a branch of its own if they differ.
 
@@ -25,9 +25,14 @@ A plain number that one branch gives where the other gives an array is still spr
 shape, as in `np.where`. Ordinary models rest on that, and the manual now says so.
 
 **What failed.** Refusing a body that reorders its dict would have refused any model that also goes
-through `items()`.
+through `items()`. A tester of the first version showed that it refused an enum that changes, and
+`sum(d.values())` after a `when` with two orders. Both run again.
+
+**Still open.** If the branches of a `when` order a dict's keys differently, the first branch's order counts.
+Refusing `values()` there was tried: it refused sums, and missed `items()` and any copy. With
+`exchange_every`, a step that goes through a dict and reorders it is refused, since a group of steps
+cannot be in a branch.
 
 **Test.** `python/tests/test_state_forms.py`.
 
-**Cost.** A body that reorders a dict is traced three times or more. An enum can no longer change from
-turn to turn.
+**Cost.** A body that reorders a dict is traced three times or more.

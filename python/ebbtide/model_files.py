@@ -1,105 +1,144 @@
-"""Runs a model's file, with the modules beside it as they are now."""
+"""Runs a model's file, with the modules beside it as they are now.
 
+Python has one table of modules. So each folder's modules are put aside while another folder's
+model runs, and brought back with all that the user has set in them.
+"""
+
+import functools
 import importlib
 import os
 import sys
+import threading
 import types
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 
 from ebbtide.errors import InputError
-from ebbtide.tracing.contents import is_installed
+from ebbtide.tracing.contents import is_installed, usage_of
 
+Modules = dict[str, types.ModuleType]
 NAME = "__model__"
-#: The folders that were put on `sys.path` for a model.
-_added: list[str] = []
-#: What each neighbour's file held when its model was last traced.
-_sources: dict[str, bytes | None] = {}
+TURN = threading.RLock()
+
+
+class _Folders:
+    #: That of the last model, and whether it is on `sys.path` only for that.
+    present: str | None = None
+    is_added = False
+
+    def __init__(self) -> None:
+        self.aside: dict[str, Modules] = {}
+        #: What each neighbour's file held when it was first traced.
+        self.sources: dict[str, bytes] = {}
+
+    def enter(self, folder: str) -> None:
+        if folder != self.present:
+            if self.is_added and self.present in sys.path:
+                sys.path.remove(self.present)
+            for other in {self.present if self.is_added else None, *_rivals(folder)} - {None}:
+                self.aside.setdefault(str(other), {}).update(_take(_neighbours(str(other))))
+            sys.modules.update(self.aside.pop(folder, {}))
+            self.present, self.is_added = folder, folder not in sys.path
+        sys.path[:] = [folder, *(each for each in sys.path if each != folder)]
+        own = _neighbours(folder)
+        if edited := [module for module in own.values() if self._is_edited(_file(module))]:
+            for module in _take(own).values():  # The others may hold what they took from these.
+                self.sources.pop(_file(module), None)
+            for cached in filter(None, (vars(module).get("__cached__") for module in edited)):
+                Path(cached).unlink(missing_ok=True)  # It can miss an edit within the same second.
+        importlib.invalidate_caches()
+
+    def _is_edited(self, file: str) -> bool:
+        return file in self.sources and self.sources[file] != _read(file)
+
+    def note_sources(self) -> None:
+        for module in _neighbours(self.present).values() if self.present else ():
+            self.sources.setdefault(_file(module), _read(_file(module)))
+
+
+FOLDERS = _Folders()
+
+
+@contextmanager
+def one_file_at_a_time() -> Iterator[None]:
+    """Lasts through the trace, since a model may import as it runs."""
+    with TURN:
+        try:
+            yield
+        finally:
+            FOLDERS.note_sources()
 
 
 def run_file(path: Path) -> types.ModuleType:
     """Runs a file afresh, as a module that can import its neighbours."""
     if not path.is_file():
         raise InputError(f"{path} does not exist")
-    folder = str(path.resolve().parent)
-    _forget(_outdated(folder))
-    is_ours = folder in _added or folder not in sys.path
-    sys.path[:] = [folder, *(each for each in sys.path if each not in (*_added, folder))]
-    _added[:] = [folder] if is_ours else []
-    importlib.invalidate_caches()
+    FOLDERS.enter(str(path.resolve().parent))
     module = sys.modules[NAME] = types.ModuleType(NAME)
     module.__file__ = str(path)
-    try:
-        # Cached bytecode is passed over: it can miss an edit made within the same second.
-        exec(compile(path.read_bytes(), path, "exec", dont_inherit=True), vars(module))
-    finally:
-        note_neighbours()
+    # Cached bytecode is passed over: it can miss an edit made within the same second.
+    exec(compile(path.read_bytes(), path, "exec", dont_inherit=True), vars(module))
     return module
 
 
-def note_neighbours() -> None:
-    """Is called after a trace too, since a model may import as it runs."""
-    if file := getattr(sys.modules.get(NAME), "__file__", None):
-        for source in _imported_from(str(Path(file).resolve().parent)).values():
-            if source not in _sources:
-                _sources[source] = _read(source)
+def _file(module: types.ModuleType) -> str:
+    """For a package with no `__init__.py`, its folder."""
+    space = vars(module)
+    return str(
+        space.get("__file__")
+        or next(iter(vars(space.get("__path__", module)).get("_path", ())), "")
+    )
 
 
-def _read(file: str) -> bytes | None:
-    return Path(file).read_bytes() if os.path.isfile(file) else None
+def _read(file: str) -> bytes:
+    return Path(file).read_bytes() if os.path.isfile(file) else b""
 
 
-def _own_modules() -> dict[str, str]:
-    """The files of the modules that the user has written, by name."""
-    files = {
-        name: vars(module).get("__file__")
-        for name, module in [*sys.modules.items()]
-        if type(module) is types.ModuleType and not name.startswith("__")
-    }
-    return {
-        name: file
-        for name, file in files.items()
-        if file
-        and file.endswith(".py")
-        and name.partition(".")[0] not in sys.stdlib_module_names
-        and not is_installed(sys.modules[name])
-    }
+def _take(modules: Modules) -> Modules:
+    return {name: sys.modules.pop(name) for name in modules}
 
 
-def _imported_from(folder: str) -> dict[str, str]:
-    def is_there(name: str, file: str) -> bool:
-        place = os.path.join(folder, name.partition(".")[0])
-        return os.path.realpath(file).startswith((place + ".py", place + os.sep))
-
-    return {name: file for name, file in _own_modules().items() if is_there(name, file)}
-
-
-def _outdated(folder: str) -> dict[str, str]:
-    """Another model's neighbours, and the namesakes of this one's. If one of its own has been
-    edited then all are, since they may hold what they took from it."""
-    own = _imported_from(folder)
-    found = {
-        name: file
-        for other in _added
-        if other != folder
-        for name, file in _imported_from(other).items()
-    }
-    for name, file in _own_modules().items():
-        place = Path(folder, name.partition(".")[0])
-        if name not in own and (
-            place.with_suffix(".py").is_file() or (place / "__init__.py").is_file()
-        ):
-            found[name] = file
-    if any(file in _sources and _sources[file] != _read(file) for file in own.values()):
-        found |= own
+def _homes() -> dict[str, str]:
+    """For each module that the user has written, the folder that it was imported from."""
+    found = {}
+    for name, module in [*sys.modules.items()]:
+        top = name.partition(".")[0]
+        if type(module) is not types.ModuleType or top.startswith("__"):
+            continue
+        if top in sys.stdlib_module_names or is_installed(module):
+            continue
+        file = Path(_file(module))
+        is_package = file.name == "__init__.py"
+        depth = name.count(".") + is_package
+        if file.name and (file.suffix == ".py" or file.is_dir()) and depth < len(file.parents):
+            found[name] = os.path.realpath(file.parents[depth])
     return found
 
 
-def _forget(modules: dict[str, str]) -> None:
-    for name, file in modules.items():
-        cached = getattr(sys.modules.pop(name), "__cached__", None)
-        if (
-            _sources.pop(file, None) != _read(file)
-            and cached
-            and os.access(os.path.dirname(cached), os.W_OK)
-        ):
-            Path(cached).unlink(missing_ok=True)
+def _rivals(folder: str) -> set[str]:
+    """The folders from which namesakes of this one's modules were imported."""
+    return {
+        home
+        for name, home in _homes().items()
+        if home != folder and "." not in name
+        if Path(folder, name + ".py").is_file() or Path(folder, name, "__init__.py").is_file()
+    }
+
+
+def _neighbours(folder: str) -> Modules:
+    """The modules from a folder, and those of the user's others that import any of them."""
+    homes = _homes()
+    found = {name for name in homes if homes[name] == folder}
+    imports = {name: _imports(_read(_file(sys.modules[name]))) for name in homes if found}
+    while more := {name for name in imports if imports[name] & found} - found:
+        found |= more
+    return {name: sys.modules[name] for name in found}
+
+
+@functools.lru_cache(1024)
+def _imports(source: bytes) -> frozenset[str]:
+    try:
+        return frozenset(usage_of(compile(source, "", "exec", dont_inherit=True)).imports)
+    except (SyntaxError, ValueError):
+        return frozenset()

@@ -3,6 +3,7 @@
 import importlib
 import inspect
 import os
+import tempfile
 import warnings
 from collections.abc import Callable, Iterable
 from contextvars import copy_context
@@ -15,7 +16,7 @@ from ebbtide import _native
 from ebbtide.errors import REFUSALS, InputError, TraceError
 from ebbtide.files import Dataset, Source
 from ebbtide.forks import claim_threads
-from ebbtide.model_files import note_neighbours, run_file
+from ebbtide.model_files import one_file_at_a_time, run_file
 from ebbtide.summaries import Summarised, labelled_lines
 from ebbtide.tracing.comm import Comm
 from ebbtide.tracing.contents import OWN_PACKAGES, package_of
@@ -99,7 +100,18 @@ def load(path: str | os.PathLike[str]) -> TracedModel:
 
 def traced(model: Model, dataset: Dataset, ranks: int | None, wrt: Iterable[str]) -> TracedModel:
     claim_threads()
-    found = _find(os.fspath(model)) if isinstance(model, str | os.PathLike) else model
+    if not isinstance(model, str | os.PathLike):
+        return _traced(model, dataset, ranks, wrt)
+    with one_file_at_a_time():
+        return _traced(_find(os.fspath(model)), dataset, ranks, wrt)
+
+
+def _traced(
+    found: Callable[[Comm, Inputs], Any] | TracedModel,
+    dataset: Dataset,
+    ranks: int | None,
+    wrt: Iterable[str],
+) -> TracedModel:
     if isinstance(found, TracedModel):
         if ranks not in (None, found.ranks):
             raise InputError(f"the model was traced for {found.ranks} ranks, not {ranks}")
@@ -113,11 +125,13 @@ def traced(model: Model, dataset: Dataset, ranks: int | None, wrt: Iterable[str]
         LARGE.get().next_rank()
         refusals: list[TraceError] = []
         REFUSALS.set(refusals)
-        STAND_INS.set(StandIns())
+        nonlocal has_parted
+        STAND_INS.set(copies := StandIns(is_careful=is_careful))
         try:
             # Ranks may share the state that their loops start from.
             with undoing_writes(), hiding_meanwhile():
                 returned = found(Comm(comm), Inputs(watched))
+                has_parted = has_parted or copies.have_parted()
         except ValueError as error:
             # NumPy puts a vaguer message of its own in front of ours.
             if isinstance(error.__cause__, TraceError):
@@ -143,14 +157,28 @@ def traced(model: Model, dataset: Dataset, ranks: int | None, wrt: Iterable[str]
     notes = {"model": _name_of(found)}
     watched, large = WatchedDataset(dataset, notes), LargeArrays(trusts_earlier_ranks=True)
     watched.widen(wrt)
+    is_careful = has_parted = False
     program = copy_context().run(trace_ranks, large)
-    if found is not model:
-        note_neighbours()
     if large.has_changed():
         program = copy_context().run(trace_ranks, LargeArrays(trusts_earlier_ranks=False))
+    if has_parted:
+        is_careful = True
+        checked = copy_context().run(trace_ranks, LargeArrays(trusts_earlier_ranks=False))
+        if _bytes(checked) != _bytes(program):
+            raise TraceError(
+                f"`{program.name}` changes a list, dict or dataclass that a loop or a branch has "
+                "copied, and does something else when it is traced again to check that. Build a "
+                "new one in place of the change"
+            )
     if program.rank_check.startswith("not compared with"):
         warnings.warn(f"`{program.name}` is {program.rank_check}", stacklevel=3)
     return program
+
+
+def _bytes(program: TracedModel) -> bytes:
+    with tempfile.TemporaryDirectory() as folder:
+        program.save(file := Path(folder, "program"))
+        return file.read_bytes()
 
 
 def _was_expected(error: TraceError) -> bool:

@@ -2,6 +2,7 @@
 
 import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor
 
 MODEL = """
 import ebbtide as eb
@@ -40,7 +41,9 @@ def test_a_model_gets_its_own_neighbours_as_they_are_now(forward, tmp_path, monk
     (tmp_path / "autumn/late.py").write_text("LIFT = 40.0")
     assert misfit("autumn") == 43
     sys.modules["params"].DRAG = 5.0
-    assert misfit("autumn") == 45
+    assert [misfit("autumn"), misfit("spring"), misfit("autumn")] == [45, 22, 45]
+    with ThreadPoolExecutor(4) as pool:
+        assert [*pool.map(misfit, ["spring", "autumn"] * 4)] == [22, 45] * 4
 
 
 def test_a_forked_process_is_told_why_it_cannot_trace():

@@ -98,7 +98,7 @@ class Writer:
             parts = [f"{new}sx", f"{new}s"]
             if roll < 0.45:
                 say(f"{new} = {new}x = {self.new(names)}")
-            elif roll < 0.75:
+            elif roll < 0.75 and self.first == self.other:  # A `when` has one order of keys.
                 for side in "ab":
                     function(f"{new}{side}()", "pass", names, self.random.choice([0, 0, 0, 1]))
                 say(take(new, f"eb.when({turn} == {self.random.randint(0, 1)}, {new}a, {new}b)"))

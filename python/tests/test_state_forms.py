@@ -157,6 +157,51 @@ def scheme_in_the_state(eb, a):
     return eb.time_loop(step, (a, Scheme.UPWIND), 3)[0]
 
 
+def flag_that_changes(eb, a):
+    def step(state, n):
+        return state[0] * np.where(state[1] == Scheme.UPWIND, 2, 3), Scheme.CENTRED
+
+    return eb.time_loop(step, (a, Scheme.UPWIND), 3)[0]
+
+
+def exact_type(eb, a):
+    def step(s, n):
+        return eb.when(n == 0, lambda: s, lambda: Pair(s.u * a, s.v))
+
+    return (2 if type(last := eb.time_loop(step, Pair(a, a), 2)) is Pair else 3) * last.u
+
+
+def added_after_a_spin_up(eb, a):
+    def step(state, n):
+        return state[0] + state[1]["dt"] * state[1].get("wind", 0.0), state[1]
+
+    forcing = {"dt": 0.5}
+    state = eb.time_loop(step, (a, forcing), 2)
+    forcing["wind"] = a
+    return eb.time_loop(step, state, 2)[0]
+
+
+def key_added_to_a_copy(eb, a):
+    def step(s, n):
+        new = eb.when(n > 0, lambda: {"u": 2 * s["u"]}, lambda: s)
+        new["energy"] = new["u"] ** 2
+        return {"u": new["energy"] - s["u"]}
+
+    return eb.time_loop(step, {"u": a}, 2)["u"]
+
+
+def sorted_by_swaps(eb, a):
+    def step(layers, n):
+        for i in [*range(11)] * 6:
+            x, y = layers[i : i + 2]
+            layers[i : i + 2] = eb.when(
+                n == i % 2, lambda x=x, y=y: (y, x), lambda x=x, y=y: (x, y)
+            )
+        return layers
+
+    return eb.time_loop(step, [{"u": a * i} for i in range(12)], 1)[1]["u"]
+
+
 def law(power):
     @dataclass
     class Law:
@@ -175,11 +220,12 @@ def class_made_at_each_call(eb, a):
 @pytest.mark.parametrize(
     "case",
     [
-        *(switched_on_after_a_spin_up, switched_on_after_a_branch, table_doubled_between_loops),
+        *(switched_on_after_a_spin_up, switched_on_after_a_branch, added_after_a_spin_up),
         *(changed_by(1), changed_by(-1), reached_through_the_state),
         *(cached_before_the_loop, cached_from_what_stays, cached_and_cleared),
         *(counted, by_attribute, of_kind(OrderedDict), of_kind(defaultdict), reordered),
-        *(scheme_in_the_state, class_made_at_each_call),
+        *(scheme_in_the_state, class_made_at_each_call, flag_that_changes, exact_type),
+        *(key_added_to_a_copy, sorted_by_swaps),
     ],
 )
 def test_it_means_what_it_means_in_python(gradient, case):
@@ -198,6 +244,13 @@ class Timed(Pair):
     def step(self, n):
         CLOCK[0] += 1
         return self
+
+
+def appended_after_a_branch(a):
+    sources = [a]
+    picked = eb.when(a > 0, lambda: sources, lambda: [2 * a])
+    sources.append(a)
+    return sum(picked)
 
 
 def halve(state):
@@ -219,12 +272,46 @@ def halve(state):
             lambda a: eb.time_loop(lambda s, n: dict(reversed(s.items())), {1: a, 2: a}, 3),
             "every turn",
         ),
-        (
-            lambda a: eb.when(a > 0, lambda: {1: a, 2: a}, lambda: {2: a, 1: a}).values(),
-            "no one order",
-        ),
+        (lambda a: table_doubled_between_loops(eb, a), "does not follow"),
+        (appended_after_a_branch, "does not follow"),
     ],
 )
 def test_what_one_trace_cannot_follow_is_refused(case, cause):
+    def model(comm, inputs):
+        case(inputs["a"] * 1)
+
     with pytest.raises(eb.TraceError, match=cause):
-        eb.trace(lambda comm, inputs: case(inputs["a"] * 1) and None, {"a": 2.0})
+        eb.trace(model, {"a": 2.0})
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the first branch's order counts")
+def test_a_dict_has_the_order_of_the_branch_that_ran(forward):
+    def model(comm, inputs):
+        picked = eb.when(
+            inputs["a"] < 0, lambda: {"u": 1.0, "v": 2.0}, lambda: {"v": 3.0, "u": 4.0}
+        )
+        eb.add_misfit(next(iter(picked.values())))
+
+    assert forward(model, {"a": 2.0}, interpret=True).misfit == 3
+
+
+def test_a_cache_that_a_step_has_filled_outlives_a_later_change(forward):
+    def model(comm, inputs):
+        tank = eb.time_loop(Tank.fill, Tank(1.0, 2.0), 2)
+        tank.width = 3.0
+        eb.add_misfit(tank.area)
+
+    assert forward(model, {}, interpret=True).misfit == 4
+
+
+@pytest.mark.xfail(strict=True, raises=eb.TraceError, reason="its first turn cannot be a branch")
+def test_a_step_in_groups_may_go_through_a_dict_that_it_reorders():
+    def model(comm, inputs):
+        def step(state, n):
+            padded = {name: grid.exchange(x) for name, x in state.items()}
+            return {"v": padded["u"], "u": padded["v"]}
+
+        grid = eb.Grid(comm, (16, 16), exchange_every=2)
+        grid.time_loop(step, dict.fromkeys("uv", grid.exchange(eb.ones(grid.tile_shape))), 4)
+
+    eb.trace(model, {}, ranks=4)

@@ -12,7 +12,6 @@ import numpy as np
 from ebbtide import _native
 from ebbtide.errors import InputError
 from ebbtide.files.reading import format_of, one_at_a_time, variables_of
-from ebbtide.forks import claim_threads
 
 
 @one_at_a_time()
@@ -28,7 +27,6 @@ def save_arrays(arrays: Mapping[Any, Any], path: Path) -> None:
         variables = [_variable(name, x) for name, x in variables_of(arrays).items()]
         attrs = arrays.attrs if isinstance(arrays, xarray.Dataset) else None
         attributes = None if attrs is None else json.dumps(attrs, default=str)
-        claim_threads()
         return write_whole(path, lambda to: _native.write_npz(to, variables, attributes))
     dataset: Any = arrays
     try:

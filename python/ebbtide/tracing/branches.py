@@ -2,6 +2,7 @@
 in a plain `if`. Each branch starts from them as they were."""
 
 from collections.abc import Callable, Sequence
+from enum import Enum
 from typing import Any
 
 from ebbtide.tracing.in_place import Writes, is_remade, undoing_writes, write
@@ -17,15 +18,8 @@ from ebbtide.tracing.nest import (
 from ebbtide.tracing.reach import Reach
 from ebbtide.tracing.request import Completions
 from ebbtide.tracing.side_effects import call_branch
-from ebbtide.tracing.stand_ins import (
-    WHEN,
-    Stale,
-    handed_on,
-    hide,
-    hiding_meanwhile,
-    stand_ins,
-    watched,
-)
+from ebbtide.tracing.stand_ins import Stale, handed_on, hide, hiding_meanwhile, stand_ins
+from ebbtide.tracing.watched import watched
 
 
 class Branches:
@@ -71,14 +65,16 @@ class Branches:
         for place in self._hidden:
             hide(*place)
         ends = zip(*map(leaves, self.held), flat, strict=True)
-        flat = [handed_on(a, leaf) if a is b else leaf for a, b, leaf in ends]
+        flat = [
+            a if a is b and isinstance(a, Enum) else handed_on(leaf, a, b) for a, b, leaf in ends
+        ]
         same = self._passed_through()
         written = {id(x) for x, _ in self._written}
         changed = [x for x in same if id(x) in written]
         kept = [x for x in same if id(x) not in written]
         like = self._returned[0] if same else self.held[0]
         result = rebuild(like, flat, changed, kept, watched)
-        return stand_ins(WHEN, result, *self._returned, is_sure=True)
+        return stand_ins("`when`", result, *self._returned, is_sure=True)
 
     def _passed_through(self) -> list[Any]:
         """The containers that both branches return, in the same places."""

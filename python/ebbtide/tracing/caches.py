@@ -8,6 +8,8 @@ from collections.abc import Callable, Collection, Iterator
 from contextlib import contextmanager
 from typing import Any
 
+import numpy as np
+
 from ebbtide import _native
 from ebbtide.errors import TraceError
 from ebbtide.tracing.nest import attributes, cached_in, containers, entries, leaves, put
@@ -15,12 +17,12 @@ from ebbtide.tracing.stand_ins import Stale
 
 
 def _cached(part: Any) -> dict[str, Any]:
-    return {name: vars(part)[name] for name in cached_in(part)}
+    return {name: attributes(part)[name] for name in cached_in(part)}
 
 
 def _set(part: Any, values: dict[str, Any]) -> None:
     for name in cached_in(part):
-        del vars(part)[name]
+        del attributes(part)[name]
     attributes(part).update(values)
 
 
@@ -28,6 +30,8 @@ class Caches:
     def __init__(self, start: Any) -> None:
         #: What every turn finds, by the part's place.
         self._values = {path: _cached(part) for path, part in containers(start).items()}
+        #: Those that the body fills from what it leaves unchanged.
+        self._steady: dict[tuple[Any, str], None] = {}
         self._learnt: dict[Any, dict[str, Any]] = {}
 
     def learn(self) -> bool:
@@ -38,6 +42,11 @@ class Caches:
     def seed(self, state: Any) -> None:
         for path, part in containers(state).items():
             _set(part, self._values[path])
+
+    def end(self, last: Any) -> None:
+        self.seed(last)
+        for path, name in self._steady:
+            getattr(containers(last)[path], name)
 
     @contextmanager
     def given(self, state: Any) -> Iterator[Any]:
@@ -59,13 +68,19 @@ class Caches:
             for name, value in _cached(part).items() if path in staying else ():
                 if before.get(name) is value:
                     values[name] = value
-                elif _rests_on(changes, copy(), path, name):
+                elif not _is_plain(value) and _rests_on(changes, copy(), path, name):
                     values[name] = Stale(
                         f"`{type(part).__name__}.{name}` is cached, so it would keep the value of "
                         "an earlier turn. Make it a `property`, or read it once before the loop"
                     )
+                else:
+                    self._steady[path, name] = None
             if values.keys() != before.keys() or any(values[x] is not before[x] for x in values):
                 self._learnt[path] = values
+
+
+def _is_plain(value: Any) -> bool:
+    return all(isinstance(x, int | float | str | np.generic | np.ndarray) for x in leaves(value))
 
 
 def _rests_on(changes: Any, state: Any, place: Any, name: str) -> bool:

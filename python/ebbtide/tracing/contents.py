@@ -32,7 +32,7 @@ from ebbtide.tracing.inputs import Input, Inputs
 from ebbtide.tracing.looks import WatchedDataset
 from ebbtide.tracing.nest import attributes, cached_in, entries
 from ebbtide.tracing.request import Request
-from ebbtide.tracing.stand_ins import Watched
+from ebbtide.tracing.watched import Watched
 
 Contents = tuple[Any, dict[Any, Any]]
 OPAQUE = object()  # as a mark

@@ -11,6 +11,7 @@ from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 from contextvars import ContextVar
+from enum import Enum
 from typing import Any
 
 from ebbtide import _native
@@ -39,8 +40,8 @@ from ebbtide.tracing.stand_ins import (
     hiding_meanwhile,
     lineage,
     stand_in,
-    watched,
 )
+from ebbtide.tracing.watched import watched
 
 Writes = list[tuple[Any, Entries]]
 #: The model's containers that loops have written to, each with what it held before.
@@ -69,7 +70,7 @@ def write(writes: Writes) -> None:
 
 
 def is_remade(leaf: Any) -> bool:
-    return type(leaf) is not Array
+    return not isinstance(leaf, Array)
 
 
 def ask(test: Callable[[Any], Any], state: Any) -> Any:
@@ -115,11 +116,14 @@ class LoopState:
         self._reached: set[int] = set()
         #: For each leaf, whether the body hands it on untouched.
         self._is_passed: list[bool] = []
+        #: The places of the enums that it hands on. Code tests them with `is`, so they stay plain.
+        self._enums: list[int] = []
         self._hands_originals = False
 
     @contextmanager
     def handed(self, flat: Sequence[Any]) -> Iterator[Any]:
         """The state around these leaves, for one call."""
+        flat = self._with_enums(flat)
         originals = self._followed if self._hands_originals else []
         kept = self._kept if self._hands_originals else []
         stale = [*self._stale.values()] if self._hands_originals else []
@@ -132,6 +136,9 @@ class LoopState:
         finally:
             for original, held in earlier:
                 fill(original, held)
+
+    def _with_enums(self, flat: Sequence[Any]) -> list[Any]:
+        return [self._leaves[i] if i in self._enums else leaf for i, leaf in enumerate(flat)]
 
     def look(self, flat: Sequence[Any], test: Callable[[Any], Any]) -> list[Any]:
         """What a loop's test says, and the state's leaves, whose requests it may have completed."""
@@ -150,7 +157,9 @@ class LoopState:
             with hiding_meanwhile() as self._hidden:
                 result = finish(new := body(state))
             self.order.note(new)
-            self._is_passed = [*map(operator.is_, flat, result)]
+            self._is_passed = [*map(operator.is_, self._with_enums(flat), result)]
+            if not all(self._is_passed[i] for i in self._enums):
+                refuse("an enum that a loop's body changes must be tested with `==`, and not `is`")
             returned = containers(new)
             self._sources = {
                 path: [starts.get(id(each), each) for each in lineage(x)]
@@ -240,14 +249,16 @@ class LoopState:
 
     def trace(self, body: Callable[[], list[Any]]) -> list[Any]:
         """Traces a body, which calls `advance`, in the way that its changes need."""
-        if self._hands_originals or not (self._originals or STAND_INS.get().all):
+        enums = [i for i, leaf in enumerate(self._leaves) if isinstance(leaf, Enum)]
+        if self._hands_originals or not (self._originals or enums or STAND_INS.get().all):
             return body()
         result: list[Any] = []
 
         def with_copies() -> bool:
             result.extend(body())
-            has_caches = self._caches.learn()
-            if not (self._followed or self._spoiled or self._kept or self._stale or has_caches):
+            self._enums = [i for i in enums if self._is_passed[i]]
+            has_learnt = self._caches.learn() or bool(self._enums)
+            if not (self._followed or self._spoiled or self._kept or self._stale or has_learnt):
                 return True
             reach = self._reach()
             for original, spoiled in self._spoiled:
@@ -261,7 +272,7 @@ class LoopState:
                     "list, dict or dataclass that it changed, or leave it unchanged"
                 )
             self._hands_originals = any(x in reach for x in [*self._followed, *self._kept])
-            self._hands_originals |= bool(self._stale) or has_caches
+            self._hands_originals |= bool(self._stale) or has_learnt
             return not self._hands_originals
 
         return result if _native.tentatively(with_copies) else body()
@@ -282,7 +293,9 @@ class LoopState:
         if renews:
             self._followed, self._kept = self._followed + self._kept, []
         flat = [
-            handed_on(before, after) if is_passed else after
+            (before if isinstance(before, Enum) else handed_on(after, before))
+            if is_passed
+            else after
             for before, after, is_passed in zip(self._leaves, flat, self._is_passed, strict=True)
         ]
         sources = self._older_sources()
@@ -294,7 +307,7 @@ class LoopState:
         write([(original, entries(original)) for original in self._followed])
         last = rebuild(self.start, flat, self._followed, self._kept, adopt)
         self.order.arrange(last, is_later=has_turned)
-        self._caches.seed(last)
+        self._caches.end(last)
         write([(original, entries(original) | spoiled) for original, spoiled in self._spoiled])
         for original in self._originals.values():
             hide_originals(original, self._changed.get(id(original), ()))

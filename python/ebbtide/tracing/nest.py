@@ -22,8 +22,7 @@ def _is_dataclass(nest: Any) -> bool:
 
 
 def _is_fixed(leaf: Any) -> bool:
-    """Code tests these with `is`, which a traced value cannot answer."""
-    return leaf is None or isinstance(leaf, Enum)
+    return leaf is None or (isinstance(leaf, Enum) and not isinstance(leaf, int | float))
 
 
 def _fields(nest: Any) -> Any:
@@ -34,7 +33,10 @@ def _fields(nest: Any) -> Any:
 
 
 def attributes(owner: Any) -> dict[str, Any]:
-    return getattr(owner, "__dict__", {})
+    """Its `__dict__`, whatever a container's class makes of a read."""
+    if not is_container(owner):
+        return getattr(owner, "__dict__", {})
+    return object.__getattribute__(owner, "__dict__") if type(owner).__dictoffset__ else {}
 
 
 def cached_in(owner: Any) -> list[str]:
@@ -43,18 +45,22 @@ def cached_in(owner: Any) -> list[str]:
     return [name for name in names if isinstance(getattr(kind, name, None), cached_property)]
 
 
+def extras(container: Any) -> dict[str, Any]:
+    """A container's attributes that are neither fields nor caches."""
+    held = attributes(container)
+    if not held or held is container:
+        return {}
+    known = {*(entries(container) if _is_dataclass(container) else ()), *cached_in(container)}
+    return {name: value for name, value in held.items() if name not in known}
+
+
 def strays(nest: Any) -> dict[str, Any]:
     """The attributes of a nest's containers that are no fields, and so are not carried."""
     if type(nest) is Array:
         return {}
     found, branches = {}, _fields(nest)
-    if is_container(nest) and attributes(nest) is not nest:
-        known, kind = (
-            {*(() if branches is nest else branches), *cached_in(nest)},
-            type(nest).__name__,
-        )
-        held = attributes(nest).items()
-        found = {f"{kind}.{name}": value for name, value in held if name not in known}
+    if is_container(nest):
+        found = {f"{type(nest).__name__}.{name}": value for name, value in extras(nest).items()}
     if isinstance(branches, dict):
         branches = [branches[key] for key in sorted(branches, key=repr)]
     for branch in branches if isinstance(branches, tuple | list) else ():
@@ -165,12 +171,27 @@ def rebuild(
     return build(like)
 
 
+def recast(container: Any, kind: Any) -> Any:
+    """A copy of another class."""
+    base: Any = next((each for each in kind.__mro__ if each in PLAIN), object)
+    new = base.__new__(kind)
+    if isinstance(container, defaultdict):
+        new.default_factory = container.default_factory
+    if attributes(container) is container:
+        new.__dict__ = new
+    else:
+        attributes(new).update(attributes(container))
+    fill(new, entries(container))
+    return new
+
+
 def _copy(container: Any) -> Any:
-    rebuilt = copy.copy(container)
+    kind = container.__class__
+    rebuilt = copy.copy(container) if type(container) is kind else recast(container, kind)
     if attributes(container) is container:  # A dict whose keys are its attributes
         rebuilt.__dict__ = rebuilt
     for name in cached_in(rebuilt):
-        del vars(rebuilt)[name]  # It was worked out from the old leaves.
+        del attributes(rebuilt)[name]  # It was worked out from the old leaves.
     return rebuilt
 
 
@@ -193,13 +214,19 @@ def outline(nest: Any) -> str:
     return repr(nest) if _is_fixed(nest) else "x"
 
 
+def _acts_otherwise(kind: type) -> bool:
+    """Whether a subclass of dict gives any of a dict's operations another meaning."""
+    own = {name for base in kind.__mro__[:-1] if base not in PLAIN for name in vars(base)}
+    return not own.isdisjoint({*vars(dict), "__missing__"} - {"__init__", "__repr__", "__doc__"})
+
+
 def class_pairs(expected: Any, given: Any) -> Iterator[tuple[type, type]]:
     """Of two nests with one outline, the classes of parts that must match and are not the same."""
     if isinstance(expected, tuple) or is_container(expected):
         ours, theirs = kinds = expected.__class__, given.__class__
         is_own = [kind not in PLAIN for kind in kinds]
         are_dicts = isinstance(expected, dict) and isinstance(given, dict)
-        if ours is not theirs and (all(is_own) or (any(is_own) and are_dicts)):
+        if ours is not theirs and (all(is_own) or (are_dicts and any(map(_acts_otherwise, kinds)))):
             yield kinds
         branches = entries(given)
         for key, branch in entries(expected).items():

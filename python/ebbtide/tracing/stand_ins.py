@@ -1,37 +1,21 @@
 """Copies that plain Python would not have made.
 
 What `when` returns must hold other arrays than what its branch returned, so it is a copy. In plain
-Python the two would be one object. So a change to either hides the other's value, and only a later
-use of that value is refused.
+Python the two would be one object. If either is ever changed in place, the model is traced a second
+time, with care: a change then hides the other's value, and a later use of that value is refused.
 """
 
-import dataclasses
-import functools
-from collections import OrderedDict, defaultdict
-from collections.abc import Callable, Collection, Iterator
+from collections.abc import Collection, Iterator
 from contextlib import contextmanager
 from contextvars import ContextVar
 from typing import Any, NamedTuple, NoReturn
 
 import numpy as np
 
-from ebbtide.tracing.array import Array, asarray, refuse
-from ebbtide.tracing.nest import Entries, changed_keys, containers, entries, put
+from ebbtide.tracing.array import Array, refuse
+from ebbtide.tracing.nest import Entries, changed_keys, containers, entries, extras, fill, put
 
-WHEN = "`when`"
-#: The methods that change a list or a dict.
-CHANGERS = {"__setitem__", "__delitem__", "__iadd__", "__imul__", "__ior__", "append", "clear"}
-CHANGERS |= {
-    "extend",
-    "insert",
-    "pop",
-    "popitem",
-    "remove",
-    "reverse",
-    "setdefault",
-    "sort",
-    "update",
-}
+ABSENT = object()
 
 
 class Stale:
@@ -66,104 +50,105 @@ class Stale:
     __hash__ = object.__hash__
 
 
-class Table(Array):
-    """A NumPy array that a loop or a branch has handed on, and that may yet be changed in place."""
-
-    __slots__ = ("_bytes", "_copy", "source")
-
-    def __init__(self, source: Any, copy: Array) -> None:
-        self.source, self._bytes, self._copy = source, source.tobytes(), copy
-
-    @property
-    def shape(self) -> tuple[int, ...]:
-        return self._copy.shape
-
-    @property
-    def _handle(self) -> Any:
-        return (
-            self._copy if self.source.tobytes() == self._bytes else asarray(self.source)
-        )._handle
-
-
-def handed_on(before: Any, after: Any) -> Any:
-    """`after` is a traced copy of the leaf `before`."""
-    source = before.source if isinstance(before, Table) else before
-    return Table(source, after) if isinstance(source, np.ndarray) else after
-
-
 class StandIn(NamedTuple):
     maker: str
     copy: Any
     original: Any
-    #: What each held when the copy was made.
+    #: What each held when the copy was made, and the original's other attributes.
     copy_held: Entries
     original_held: Entries
+    extras: dict[str, Any]
     #: Whether the copy stands for this original whatever the job's numbers are.
     is_sure: bool
+
+    def changed_extras(self) -> set[str]:
+        return changed_keys(self.extras, extras(self.original))
 
 
 class StandIns:
     """Those of one rank."""
 
-    def __init__(self) -> None:
+    def __init__(self, *, is_careful: bool) -> None:
+        self.is_careful, self.has_caught_up = is_careful, False
         self.all: list[StandIn] = []
         self.by_copy: dict[int, list[StandIn]] = {}
         #: Each place that has been hidden, with its value.
         self.hidden: list[tuple[Any, Any, Any]] = []
+        #: The NumPy arrays that have been copied, with what they held.
+        self.tables: dict[int, tuple[Any, bytes]] = {}
+
+    def have_parted(self) -> bool:
+        """Whether any copy, or any original, has been changed."""
+        return (
+            self.has_caught_up
+            or any(table.tobytes() != held for table, held in self.tables.values())
+            or any(
+                changed_keys(each.copy_held, each.copy)
+                or changed_keys(each.original_held, each.original)
+                or each.changed_extras()
+                for links in self.by_copy.values()
+                for each in links
+            )
+        )
 
 
 STAND_INS: ContextVar[StandIns] = ContextVar("copied containers")
 
 
-def stand_in(maker: str, copy: Any, original: Any, *, is_sure: bool) -> None:
+def stand_in(maker: str, copy: Any, original: Any, *, is_sure: bool, is_alias: bool = True) -> None:
+    """Unless it `is_alias`, the copy is one in plain Python too."""
     known = STAND_INS.get()
-    new = StandIn(maker, copy, original, entries(copy), entries(original), is_sure)
-    for key, value in new.original_held.items():
-        new.original_held[key] = _read(original, key, value)
-    known.all.append(new)
-    if isinstance(copy, Watched):
+    held = entries(copy), entries(original), extras(original)
+    known.all.append(new := StandIn(maker, copy, original, *held, is_sure))
+    if is_alias:
         known.by_copy.setdefault(id(copy), []).append(new)
 
 
-def stand_ins(maker: str, copy: Any, *originals: Any, is_sure: bool = False) -> Any:
+def stand_ins(
+    maker: str, copy: Any, *originals: Any, is_sure: bool = False, is_alias: bool = True
+) -> Any:
     """Notes each container of a nest that was copied from these."""
     sources = [*map(containers, originals)]
     for path, part in containers(copy).items():
         found = {id(each[path]): each[path] for each in sources if path in each}
         for original in found.values():
             if original is not part:
-                stand_in(maker, part, original, is_sure=is_sure and len(found) == 1)
+                stand_in(
+                    maker, part, original, is_sure=is_sure and len(found) == 1, is_alias=is_alias
+                )
     return copy
 
 
-def _of(copy: Any) -> list[StandIn]:
-    return STAND_INS.get(StandIns()).by_copy.get(id(copy), [])
+def links(container: Any) -> list[StandIn]:
+    """Those that lead from a container to all that it stands in for, the nearest first."""
+    by_copy = known.by_copy if (known := STAND_INS.get(None)) else {}
+    found, seen = [*by_copy.get(id(container), ())], {id(container)}
+    for each in found:
+        if id(each.original) not in seen:
+            seen.add(id(each.original))
+            found += by_copy.get(id(each.original), ())
+    return found
 
 
 def lineage(container: Any) -> list[Any]:
     """A container, and all that it stands in for."""
-    found, queue = {}, [container]
-    for each in queue:
-        if id(each) not in found:
-            found[id(each)] = each
-            queue += (link.original for link in _of(each))
-    return [*found.values()]
+    return [container, *{id(each.original): each.original for each in links(container)}.values()]
 
 
 def hide(container: Any, key: Any, stale: Stale) -> None:
-    if key in (held := entries(container)):
-        STAND_INS.get().hidden.append((container, key, held[key]))
+    held = entries(container)
+    if key in held or isinstance(container, dict):
+        STAND_INS.get().hidden.append((container, key, held.get(key, ABSENT)))
         put(container, key, stale)
 
 
 def hide_originals(copy: Any, keys: Collection[Any]) -> None:
     """Takes note that a container has changed under these keys."""
-    for each in _of(copy):
+    for each in links(copy) if keys else ():
         held = entries(each.original)
-        # If a key has come or gone, even a walk through the original would differ.
-        for key in keys if held.keys() == entries(copy).keys() else held:
+        is_resized = isinstance(copy, list) and len(held) != len(copy)
+        for key in held if is_resized else keys:
             hide(each.original, key, Stale.of_copy(each.maker, each.original, copy))
-        hide_originals(each.original, keys)
 
 
 @contextmanager
@@ -176,99 +161,71 @@ def hiding_meanwhile() -> Iterator[list[tuple[Any, Any, Stale]]]:
     finally:
         while len(hidden) > start:
             container, key, value = hidden.pop()
-            if isinstance(stale := entries(container).get(key), Stale):
+            if isinstance(stale := (held := entries(container)).get(key), Stale):
                 shown.insert(0, (container, key, stale))
-                put(container, key, value)
+                fill(container, {k: x for k, x in (held | {key: value}).items() if x is not ABSENT})
 
 
-def _read(copy: Any, key: Any, value: Any) -> Any:
+def read(copy: Any, key: Any, value: Any) -> Any:
     """The copy's value, unless an original has been changed there since the copy was."""
-    for each in _of(copy):
-        if key in each.original_held:
-            now = _read(each.original, key, entries(each.original).get(key))
-            is_own = now is value or (isinstance(now, Stale) and now._writer is copy)
-            if not is_own and now is not each.original_held[key]:
-                is_leaf = now is not None and not containers(now) and not containers(value)
-                return now if each.is_sure and is_leaf else Stale.of_copy(each.maker, each.original)
+    found = links(copy)
+    own = {id(each.copy) for each in found}
+    for each in found:
+        now, mine = entries(each.original), entries(each.copy)
+        theirs = {
+            key
+            for key in changed_keys(each.original_held, now)
+            if (x := now.get(key, ABSENT)) is not mine.get(key, ABSENT)
+            and not (isinstance(x, Stale) and id(x._writer) in own)
+        }
+        stale = Stale.of_copy(each.maker, each.original)
+        # A `Stale` cannot answer `is None`, nor stand for a key that has come or gone.
+        if key in each.changed_extras() or (key in theirs and now.get(key) is None):
+            stale.refuse()
+        if key in theirs or theirs - (now.keys() & mine.keys()):
+            return stale
     return value
 
 
 def catch_up(copy: Any) -> None:
-    """Takes over the changes to its originals, so that a loop may go on from them."""
-    for key, value in entries(copy).items() if _of(copy) else ():
-        if (now := _read(copy, key, value)) is not value:
-            put(copy, key, now)
-            for each in _of(copy):
-                each.original_held[key] = _read(each.original, key, entries(each.original).get(key))
+    """Takes over the changes to an original that it surely stands for, so that a loop may go on
+    from them."""
+    for each in reversed(links(copy)):
+        now, mine = entries(each.original), entries(each.copy)
+        theirs = changed_keys(each.original_held, now)
+        is_plain = not any(isinstance(now.get(key), Stale) for key in theirs)
+        if each.is_sure and theirs and is_plain and not changed_keys(each.copy_held, mine):
+            fill(each.copy, {key: x if key in theirs else mine[key] for key, x in now.items()})
+            fill(each.copy_held, entries(each.copy))
+            fill(each.original_held, now)
+            STAND_INS.get().has_caught_up = True
 
 
-def _values(copy: Any, seen: Entries) -> Any:
-    if len({tuple(each.original_held) for each in _of(copy) if each.maker == WHEN}) > 1:
-        refuse(
-            "the branches of a `when` gave this dict's keys in different orders, so `values` has "
-            "no one order. Give them the same order, or read it by its keys"
-        )
-    return seen.values()
+class Table(Array):
+    """A traced copy of NumPy arrays that may yet be changed in place."""
+
+    __slots__ = ("_copy", "sources")
+
+    def __init__(self, copy: Array, sources: list[tuple[Any, bytes]]) -> None:
+        self._copy, self.sources = copy, sources
+
+    @property
+    def shape(self) -> tuple[int, ...]:
+        return self._copy.shape
+
+    @property
+    def _handle(self) -> Any:
+        for table, held in self.sources:
+            if table.tobytes() != held:
+                Stale.of_copy("a loop or a branch", table).refuse()
+        return self._copy._handle
 
 
-class Watched:
-    """A copy that notices reads and changes. It passes for the class of its original."""
-
-    __slots__ = ()
-
-
-def _changing(method: Callable[..., Any]) -> Callable[..., Any]:
-    def change(self: Any, *arguments: Any, **options: Any) -> Any:
-        if not _of(self):
-            return method(self, *arguments, **options)
-        before, answer = entries(self), method(self, *arguments, **options)
-        hide_originals(self, changed_keys(before, self))
-        return answer
-
-    return change
-
-
-def _readers(kind: Any) -> dict[str, Callable[..., Any]]:
-    def seen(self: Any) -> Entries:
-        return {key: _read(self, key, value) for key, value in entries(self).items()}
-
-    get = kind.__getattribute__
-    if dataclasses.is_dataclass(kind):
-        return {"__getattribute__": lambda x, name: _read(x, name, get(x, name))}
-    if issubclass(kind, list):
-        return {
-            "__getitem__": lambda x, index: [*seen(x).values()][index],
-            "__iter__": lambda x: (
-                value for i, _ in enumerate(list.__iter__(x)) for value in [x[i]]
-            ),
-        }
-    return {
-        "__getitem__": lambda x, key: _read(x, key, kind.__getitem__(x, key)),
-        "get": lambda x, key, default=None: _read(x, key, kind.get(x, key, default)),
-        "values": lambda x: _values(x, seen(x)),
-        "items": lambda x: seen(x).items(),
-        # With this of its own, Python copies it through `__getitem__`.
-        "__iter__": lambda x: kind.__iter__(x),
-    }
-
-
-@functools.lru_cache(256)
-def _watched_class(kind: Any) -> Any:
-    changers = {"__setattr__"} if dataclasses.is_dataclass(kind) else CHANGERS & {*dir(kind)}
-    members = {name: _changing(getattr(kind, name)) for name in changers} | _readers(kind)
-    names = {name: getattr(kind, name) for name in ("__module__", "__qualname__")}
-    disguise = {"__slots__": (), "__class__": property(lambda _: kind), **names}
-    return type(kind)(kind.__name__, (kind, Watched), members | disguise)
-
-
-def watched(copy: Any, _original: Any) -> Any:
-    """A new list, dict or dataclass, as one that is `Watched`."""
-    kind: Any = type(copy)
-    if isinstance(copy, Watched | tuple):
-        return copy
-    if kind in (list, dict, OrderedDict):
-        return _watched_class(kind)(copy)
-    if kind is defaultdict:
-        return _watched_class(kind)(copy.default_factory, copy)
-    object.__dict__["__class__"].__set__(copy, _watched_class(kind))
-    return copy
+def handed_on(copy: Any, *leaves: Any) -> Any:
+    """Takes a traced `copy` that plain Python would leave as one of these `leaves`."""
+    known = STAND_INS.get()
+    sources = [(x, x.tobytes()) for x in leaves if isinstance(x, np.ndarray)]
+    for source in sources:
+        known.tables.setdefault(id(source[0]), source)
+    sources += [source for x in leaves if isinstance(x, Table) for source in x.sources]
+    return Table(copy, sources) if sources and known.is_careful else copy
