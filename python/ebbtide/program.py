@@ -121,6 +121,8 @@ def _traced(
     if not isinstance(count, int | np.integer) or count < 1:
         raise InputError(f"`ranks` is {ranks!r}, but must be an integer, 1 or more")
 
+    is_careful = has_parted = False
+
     def trace_rank(comm: Any) -> None:
         LARGE.get().next_rank()
         refusals: list[TraceError] = []
@@ -157,7 +159,6 @@ def _traced(
     notes = {"model": _name_of(found)}
     watched, large = WatchedDataset(dataset, notes), LargeArrays(trusts_earlier_ranks=True)
     watched.widen(wrt)
-    is_careful = has_parted = False
     program = copy_context().run(trace_ranks, large)
     if large.has_changed():
         program = copy_context().run(trace_ranks, LargeArrays(trusts_earlier_ranks=False))

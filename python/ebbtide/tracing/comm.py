@@ -41,7 +41,8 @@ def _name(op: Op) -> str:
 
 
 def _source(source: Any) -> Any:
-    if type(source) is int and source == ANY_SOURCE:
+    is_plain = isinstance(source, int | float | np.generic | np.ndarray)
+    if is_plain and not isinstance(source, _Wildcard) and np.any(source == ANY_SOURCE):
         refuse(f"there is no rank {source}. Write `eb.PROC_NULL` for no rank, or `eb.ANY_SOURCE`")
     return source
 

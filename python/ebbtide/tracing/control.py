@@ -23,7 +23,8 @@ from ebbtide.tracing.nest import class_pairs, leaves, outline, rebuild, strays
 from ebbtide.tracing.reach import Reach
 from ebbtide.tracing.request import body_of_its_own
 from ebbtide.tracing.side_effects import call_branch, call_for_all_turns
-from ebbtide.tracing.stand_ins import stand_ins, watched
+from ebbtide.tracing.stand_ins import handed_on, stand_ins
+from ebbtide.tracing.watched import watched
 
 State = TypeVar("State")
 NOTES: ContextVar[dict[str, str]] = ContextVar("what the model being traced says of itself")
@@ -154,7 +155,7 @@ def when(
 def stop_gradient(state: State) -> State:
     """The same values, through which no derivative flows."""
     stopped = [_native.unary("stop_gradient", leaf) for leaf in leaves(state)]
-    return stand_ins("`stop_gradient`", rebuild(state, stopped), state)
+    return stand_ins("`stop_gradient`", rebuild(state, stopped), state, is_alias=False)
 
 
 def custom_gradient(reverse: Callable[..., Any]) -> Callable[[Callable[..., Any]], Any]:
@@ -171,6 +172,7 @@ def custom_gradient(reverse: Callable[..., Any]) -> Callable[[Callable[..., Any]
 
             def forward(flat: Any) -> Any:
                 nonlocal result
+                flat = [*map(handed_on, flat, leaves(arguments))]
                 copies = rebuild(arguments, flat, adopt=watched)
                 result = function(*stand_ins("`custom_gradient`", copies, arguments))
                 return leaves(result)
@@ -182,6 +184,7 @@ def custom_gradient(reverse: Callable[..., Any]) -> Callable[[Callable[..., Any]
 
             with body_of_its_own():
                 flat = _native.custom(leaves(arguments), forward, back)
+            flat = [*map(handed_on, flat, leaves(result))]
             return stand_ins("`custom_gradient`", rebuild(result, flat, adopt=watched), result)
 
         return with_rule
@@ -219,12 +222,21 @@ def record(name: str, x: Any, *, shape: Any = None, at: Any = ()) -> None:
         note_no_map(name)
     if shape is None:
         return _native.record(name, x)
-    shape, picks = as_shape(shape), at if isinstance(at, tuple) else (at,)
+    shape, picks = as_shape(shape), [*at] if isinstance(at, tuple) else [at]
+    gap = next((i for i, pick in enumerate(picks) if pick is ...), len(picks))
+    picks[gap : gap + 1] = []
     if len(picks) > len(shape):
         refuse(f"`at` has {len(picks)} indices, which is too many for shape {shape}")
-    picks += (slice(None),) * (len(shape) - len(picks))
-    place = [np.arange(n)[pick].ravel().tolist() for n, pick in zip(shape, picks, strict=True)]
+    if any(pick is None or pick is ... for pick in picks):
+        refuse("`at` takes a slice, a list or an index for each axis, and `...` once")
+    picks[gap:gap] = [slice(None)] * (len(shape) - len(picks))
+    picked = [np.arange(n)[pick] for n, pick in zip(shape, picks, strict=True)]
+    place = [each.ravel().tolist() for each in picked]
     room = tuple(map(len, place))
+    kept = [axis for axis, each in enumerate(picked) if each.ndim]
+    if x.ndim <= len(kept) < len(room):  # As in NumPy, a single index takes its axis away.
+        extents = dict(zip(kept[::-1], x.shape[::-1], strict=False))
+        x = x.reshape([extents.get(axis, 1) for axis in range(len(room))])
     if x.size > math.prod(room):
         refuse(
             f"`at` picks {room} elements, too few for shape {x.shape}. It is an index, not an "
