@@ -1,8 +1,8 @@
 //! Runs one random program in several ways, and compares the results.
 
-use crate::reference::{self, Answer, Gradients};
-use crate::{Case, Compiled, crashes, generate};
-use ebbtide_ir::{Block, Op};
+use crate::reference::{self, Answer};
+use crate::{Case, Compiled, Trap, crashes, generate};
+use ebbtide_ir::{AsClasses, Block, Op};
 use ebbtide_runtime::{Error, Goal, Inputs, Local, Options, Outcome, PlannedJob, prepare};
 use fastrand::Rng;
 use std::sync::mpsc;
@@ -25,6 +25,8 @@ pub struct Tally {
     pub rematched: u64,
     pub resumed_in_reverse: u64,
     pub with_bundles: u64,
+    /// Those that rightly gave no gradient.
+    pub refused: u64,
     /// In the programs whose compiled run was compared.
     pub kernels: u64,
 }
@@ -39,6 +41,7 @@ impl std::iter::Sum for Tally {
             rematched: a.rematched + b.rematched,
             resumed_in_reverse: a.resumed_in_reverse + b.resumed_in_reverse,
             with_bundles: a.with_bundles + b.with_bundles,
+            refused: a.refused + b.refused,
             kernels: a.kernels + b.kernels,
         })
     }
@@ -56,21 +59,78 @@ pub(crate) fn plain_options() -> Options {
     }
 }
 
-pub fn check(seed: u64, compiled: Option<Compiled>) -> Checked<Tally> {
-    let (case, mut rng) = (generate(seed), Rng::with_seed(!seed));
-    let inputs: Inputs = case.inputs.iter().map(|(k, v)| (k.clone(), v.clone().into())).collect();
-    let plain = plain_options();
-    let calm = Local { threads: Some(1), ..Local::default() };
-    let plan =
-        |options: &Options| prepare(&case.program, options).map_err(|e| format!("plan: {e}"));
-    let run = |what: &str, job: &PlannedJob, local: &Local| {
-        let owned = (local.clone(), job.clone(), inputs.clone());
-        let outcome = unless_hung(move || owned.0.run(&owned.1, &owned.2));
-        let outcome = outcome.map_err(|e| format!("{what}: {e}, with {local:?}"))?;
-        let (held, planned) = (outcome.statistics.peak_rank_bytes, job.plan.rank_bytes);
-        ensure(held <= planned, || format!("{what}: a rank held {held} bytes of {planned}"))?;
-        Checked::Ok(outcome)
+fn calm() -> Local {
+    Local { threads: Some(1), ..Local::default() }
+}
+
+fn inputs(case: &Case) -> Inputs {
+    case.inputs.iter().map(|(name, x)| (name.clone(), x.clone().into())).collect()
+}
+
+fn plan(case: &Case, options: &Options) -> Checked<PlannedJob> {
+    prepare(&case.program, options).map_err(|e| format!("plan: {e}"))
+}
+
+fn run(what: &str, case: &Case, job: &PlannedJob, local: &Local) -> Checked<Outcome> {
+    let owned = (local.clone(), job.clone(), inputs(case));
+    let outcome = unless_hung(move || owned.0.run(&owned.1, &owned.2));
+    let outcome = outcome.map_err(|e| format!("{what}: {e}, with {local:?}"))?;
+    let (held, planned) = (outcome.statistics.peak_rank_bytes, job.plan.rank_bytes);
+    ensure(held <= planned, || format!("{what}: a rank held {held} bytes of {planned}"))?;
+    Ok(outcome)
+}
+
+fn forward_options() -> Options {
+    Options { goal: Goal::Forward, ..plain_options() }
+}
+
+/// The run that all others are held against. `None` if it rightly gives no gradient.
+fn first_run(case: &Case, trap: Option<Trap>) -> Checked<Option<(PlannedJob, Outcome)>> {
+    let wrt = Vec::from_iter(case.program.default_wrt.iter().map(|name| &**name));
+    match ebbtide_adjoint::check_rules(&case.program.as_classes(), &wrt) {
+        Err(ebbtide_adjoint::Error::Closure { .. }) if trap == Some(Trap::Closure) => {
+            return Ok(None);
+        }
+        verdict => verdict.map_err(|e| e.to_string())?,
+    }
+    let job = plan(case, &plain_options())?;
+    let first = match run("interpreted", case, &job, &calm()) {
+        Err(why) if why.contains("is not finite") && trap == Some(Trap::Pole) => return Ok(None),
+        // A square can underflow to zero under a root, whose derivative is then truly infinite.
+        Err(why) if why.contains("is not finite") => {
+            let forward = run("forward", case, &plan(case, &forward_options())?, &calm())?;
+            let gradients = tapes_answer(case, &forward)?.gradients;
+            let mut derivatives = gradients.values().flatten();
+            ensure(derivatives.any(|derivative| !derivative.value.is_finite()), || why)?;
+            return Ok(None);
+        }
+        first => first?,
     };
+    agrees_with_tape(case, &first).map_err(|e| format!("against the tape: {e}"))?;
+    Ok(Some((job, first)))
+}
+
+impl Tally {
+    fn of(first: Option<&Outcome>) -> Self {
+        let Some(first) = first else { return Self { programs: 1, refused: 1, ..Self::default() } };
+        let is_nonzero = first.gradients.values().flat_map(|g| &g.elements).any(|&x| x != 0.0);
+        let has_choices = first.outputs.keys().any(|name| name.starts_with("choice"));
+        let (nonzero_gradients, with_open_choices) = (is_nonzero.into(), has_choices.into());
+        Self { programs: 1, nonzero_gradients, with_open_choices, ..Self::default() }
+    }
+}
+
+/// Only the comparison with the tape, which is what finds a wrong pass of the compiler.
+pub fn check_gradient(seed: u64, trap: Option<Trap>) -> Checked<Tally> {
+    let first = first_run(&generate(seed, trap), trap)?;
+    Ok(Tally::of(first.as_ref().map(|(_, first)| first)))
+}
+
+pub fn check(seed: u64, compiled: Option<Compiled>) -> Checked<Tally> {
+    let (case, mut rng) = (generate(seed, None), Rng::with_seed(!seed));
+    let (inputs, plain, calm) = (inputs(&case), plain_options(), calm());
+    let plan = |options: &Options| plan(&case, options);
+    let run = |what: &str, job: &PlannedJob, local: &Local| run(what, &case, job, local);
     let stormy = |rng: &mut Rng| Local {
         threads: Some(rng.usize(1..=3)),
         workers: rng.usize(1..=4),
@@ -79,19 +139,8 @@ pub fn check(seed: u64, compiled: Option<Compiled>) -> Checked<Tally> {
         ..calm.clone()
     };
 
-    let roomy = plan(&plain)?;
-    let forward = plan(&Options { goal: Goal::Forward, ..plain.clone() })?;
-    let first = match run("interpreted", &roomy, &calm) {
-        // A square can underflow to zero under a root, whose derivative is then truly infinite.
-        Err(why) if why.contains("is not finite") => {
-            let gradients = tapes_gradients(&case, &run("forward", &forward, &calm)?)?;
-            let mut derivatives = gradients.values().flatten();
-            ensure(derivatives.any(|derivative| !derivative.value.is_finite()), || why)?;
-            return Ok(Tally { programs: 1, ..Tally::default() });
-        }
-        first => first?,
-    };
-    agrees_with_tape(&case, &first).map_err(|e| format!("against the tape: {e}"))?;
+    let Some((roomy, first)) = first_run(&case, None)? else { return Ok(Tally::of(None)) };
+    let (tally, forward) = (Tally::of(Some(&first)), plan(&forward_options())?);
     let same = |what: &str, job: &PlannedJob, local: &Local| {
         let outcome = run(what, job, local)?;
         same_bits(&first, &outcome, !job.plan.wrt.is_empty())
@@ -111,9 +160,8 @@ pub fn check(seed: u64, compiled: Option<Compiled>) -> Checked<Tally> {
     ensure(tight.plan.rank_bytes <= budget, || "the plan is over its budget".into())?;
     let recomputed = same("on a tight budget", &tight, &stormy(&mut rng))?;
 
-    let with_open_choices = first.outputs.keys().any(|name| name.starts_with("choice"));
     let mut rematched = false;
-    if with_open_choices {
+    if tally.with_open_choices > 0 {
         let local = Local { arrival_order: true, ..stormy(&mut rng) };
         let other = run("in arrival order", &tight, &local)?;
         agrees_with_tape(&case, &other).map_err(|e| format!("in arrival order: {e}"))?;
@@ -141,16 +189,13 @@ pub fn check(seed: u64, compiled: Option<Compiled>) -> Checked<Tally> {
         .and_then(|(outcome, in_reverse)| same_bits(&first, &outcome, true).map(|()| in_reverse))
         .map_err(|e| format!("through crashes: {e}"))?;
 
-    let is_nonzero = first.gradients.values().flat_map(|g| &g.elements).any(|&x| x != 0.0);
     Ok(Tally {
-        programs: 1,
-        nonzero_gradients: is_nonzero.into(),
-        with_open_choices: with_open_choices.into(),
         rescheduled: (recomputed != first.statistics.recomputed_steps).into(),
         rematched: rematched.into(),
         resumed_in_reverse: resumed_in_reverse.into(),
         with_bundles: with_bundles.into(),
         kernels,
+        ..tally
     })
 }
 
@@ -170,11 +215,12 @@ fn unless_hung<T: Send + 'static>(
     from.recv_timeout(HUNG).map_err(|why| why.to_string())?.map_err(|error| error.to_string())
 }
 
-/// The tape's gradients for a run's own choices, if it has that run's misfit and outputs.
-fn tapes_gradients(case: &Case, outcome: &Outcome) -> Checked<Gradients> {
-    let Answer { misfit, gradients, outputs } =
+/// The tape's answer for a run's own choices, if it has that run's misfit and outputs.
+fn tapes_answer(case: &Case, outcome: &Outcome) -> Checked<Answer> {
+    let answer =
         reference::answer(case, &outcome.outputs).ok_or("the recorded choices are not legal")?;
-    same_numbers("the misfit", &[outcome.misfit], &[misfit])?;
+    let outputs = &answer.outputs;
+    same_numbers("the misfit", &[outcome.misfit], &[answer.misfit])?;
     for (name, found) in &outcome.outputs {
         let unwritten = vec![f64::NAN; found.elements.len()];
         same_numbers(name, &found.elements, outputs.get(name).unwrap_or(&unwritten))?;
@@ -182,11 +228,13 @@ fn tapes_gradients(case: &Case, outcome: &Outcome) -> Checked<Gradients> {
     ensure(outputs.keys().all(|name| outcome.outputs.contains_key(name)), || {
         "a lost output".into()
     })?;
-    Ok(gradients)
+    Ok(answer)
 }
 
 fn agrees_with_tape(case: &Case, outcome: &Outcome) -> Checked<()> {
-    for (name, wanted) in &tapes_gradients(case, outcome)? {
+    let Answer { gradients, has_kinks, .. } = tapes_answer(case, outcome)?;
+    ensure(!has_kinks || outcome.kinks > 0, || "a kink was not counted".into())?;
+    for (name, wanted) in &gradients {
         let found = outcome.gradients.get(name).map_or(&[][..], |found| &found.elements);
         ensure(found.len() == wanted.len(), || format!("no whole gradient for {name}"))?;
         for (index, (found, wanted)) in found.iter().zip(wanted).enumerate() {

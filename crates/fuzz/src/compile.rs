@@ -14,22 +14,28 @@ pub struct Compiled {
     pub isa: Isa,
 }
 
-/// Seeds take the vector widths in rotation, as far as this processor has them.
+/// Seeds take the vector widths in rotation, as far as this processor has them. They do so in threes,
+/// since every third program has meetings.
 fn isa(seed: u64) -> Isa {
-    [Isa::Sse2, Isa::Avx2, Isa::Avx512][(seed % 3) as usize].min(Isa::best())
+    [Isa::Sse2, Isa::Avx2, Isa::Avx512][(seed / 3 % 3) as usize].min(Isa::best())
 }
 
 /// Groups of at most `most` seeds that share a vector width.
 pub fn batches(seeds: Range<u64>, most: usize) -> Vec<Vec<u64>> {
-    let seeds: Vec<u64> = seeds.collect();
-    let thirds = |run: &[u64]| [0, 1, 2].map(|n| run.iter().skip(n).step_by(3).copied().collect());
-    seeds.chunks(3 * most).flat_map(thirds).filter(|batch: &Vec<_>| !batch.is_empty()).collect()
+    let mut seeds: Vec<u64> = seeds.collect();
+    let mut batches = Vec::new();
+    for run in seeds.chunks_mut(9 * most) {
+        run.sort_by_key(|&seed| isa(seed));
+        let alike = run.chunk_by(|&a, &b| isa(a) == isa(b));
+        batches.extend(alike.flat_map(|seeds| seeds.chunks(most)).map(Vec::from));
+    }
+    batches
 }
 
 /// Takes one of the [`batches`].
 pub fn compile(seeds: &[u64]) -> Result<Vec<Compiled>, Box<dyn Error>> {
     let options = Options { compiled: true, ..plain_options() };
-    let jobs = seeds.iter().map(|&seed| prepare(&generate(seed).program, &options));
+    let jobs = seeds.iter().map(|&seed| prepare(&generate(seed, None).program, &options));
     let jobs: Vec<PlannedJob> = jobs.collect::<Result<_, _>>()?;
     let sources: Vec<&Source> = jobs.iter().map(|job| &job.source).collect();
     let (isa, folder) = (isa(seeds[0]), tempfile::tempdir()?);

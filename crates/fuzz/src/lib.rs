@@ -7,6 +7,6 @@ mod crashes;
 mod generate;
 mod reference;
 
-pub use check::{Tally, check};
+pub use check::{Tally, check, check_gradient};
 pub use compile::{Compiled, batches, compile};
-pub use generate::{Case, generate};
+pub use generate::{Case, Trap, generate};

@@ -1,6 +1,6 @@
 //! `EBBTIDE_SEEDS=first..end` runs other programs than the usual ones.
 
-use ebbtide_fuzz::{Tally, batches, check, compile};
+use ebbtide_fuzz::{Compiled, Tally, Trap, batches, check, check_gradient, compile};
 use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Mutex;
@@ -22,7 +22,12 @@ fn attempt<T>(what: String, work: impl FnOnce() -> Result<T, String>) -> Option<
 }
 
 /// Plain threads, since a job blocks its caller and plans on rayon's pool.
-fn check_all(batches: Vec<Vec<u64>>, threads: usize, compiles: bool) -> Tally {
+fn check_all(
+    batches: Vec<Vec<u64>>,
+    threads: usize,
+    compiles: bool,
+    check: impl Fn(u64, Option<Compiled>) -> Result<Tally, String> + Sync,
+) -> Tally {
     let programs = batches.iter().map(Vec::len).sum::<usize>() as u64;
     let (batches, passed) = (Mutex::new(batches.into_iter()), Mutex::new(Vec::new()));
     let next = || batches.lock().unwrap().next();
@@ -48,7 +53,7 @@ fn check_all(batches: Vec<Vec<u64>>, threads: usize, compiles: bool) -> Tally {
 #[test]
 fn interpreted() {
     const USUAL: u64 = 300;
-    let tally = check_all(batches(seeds(0..USUAL), 1), cores().min(8), false);
+    let tally = check_all(batches(seeds(0..USUAL), 1), cores().min(8), false, check);
     if tally.programs < USUAL {
         return; // Too few for the proportions below, as when one seed is looked into.
     }
@@ -56,6 +61,26 @@ fn interpreted() {
     let rarest = tally.with_open_choices.min(tally.rescheduled).min(tally.resumed_in_reverse);
     assert!(tally.with_bundles * 20 >= tally.programs);
     assert!(rarest * 10 >= tally.programs);
+}
+
+fn against_the_tape(seeds: Range<u64>, trap: Option<Trap>) -> Tally {
+    check_all(batches(seeds, 1), cores().min(8), false, |seed, _| check_gradient(seed, trap))
+}
+
+/// It makes only the first check, and so reaches many more programs.
+#[test]
+fn gradients() {
+    let tally = against_the_tape(seeds(1000..2500), None);
+    assert!(tally.programs < 300 || tally.nonzero_gradients * 10 >= tally.programs * 9);
+}
+
+#[test]
+fn a_hidden_slope_is_given_or_refused() {
+    for trap in [Trap::Closure, Trap::Pole] {
+        println!("{trap:?}");
+        let Tally { programs, refused, .. } = against_the_tape(seeds(0..150), Some(trap));
+        assert!(programs < 150 || refused.min(programs - refused) * 20 >= programs);
+    }
 }
 
 /// One of its derivatives has 74,880 terms.
@@ -69,6 +94,6 @@ fn compiled() {
     let seeds = seeds(300..300 + (10 * cores()).clamp(12, 400) as u64);
     // A larger batch would save little more, and `rustc` would need gigabytes.
     let batch = seeds.clone().count().div_ceil(2 * cores()).clamp(1, 6);
-    let tally = check_all(batches(seeds, batch), cores(), true);
+    let tally = check_all(batches(seeds, batch), cores(), true, check);
     assert!(tally.programs < 12 || tally.kernels >= 10 * tally.programs);
 }

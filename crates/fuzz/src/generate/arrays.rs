@@ -8,7 +8,7 @@ impl Author {
         for _ in 0..self.own.usize(..=most) {
             let x = self.pick();
             let y = match self.own.u8(..32) {
-                0..3 if self.has_meetings => self.meeting(x)?,
+                0..5 if self.has_meetings => self.meeting(x)?,
                 0..8 => self.combine(x)?,
                 8..11 => self.function(x)?,
                 11 | 12 => self.choice(x)?,

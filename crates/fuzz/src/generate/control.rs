@@ -12,13 +12,18 @@ impl Author {
         let mut relay = self.start_relay()?;
         self.finish_all()?;
         let (arrays, odd) = (self.state()?, self.odd_state()?);
-        let state = [&[odd], &arrays[..], &relay.requests()].concat();
+        let levels = (self.has_meetings && self.own.bool()).then(|| self.levels()).transpose()?;
+        let mut state = [&[odd], &arrays[..], &relay.requests()].concat();
+        let usual = state.len();
+        state.extend(levels.iter().flat_map(|(_, state)| state));
 
         let body = self.block(&state, |author, given| {
+            let (given, of_levels) = given.split_at(usual);
             let (odd, (arrays, requests)) = (given[0], given[1..].split_at(arrays.len()));
             author.step = Some(author.b.step());
             author.pool.extend(arrays);
             author.use_odd_state(odd)?;
+            let levels = levels.map(|(form, _)| author.next_levels(form, of_levels)).transpose()?;
             author.statements(2)?;
             author.end_relay(&relay, requests)?;
             author.begin_relay(&mut relay)?;
@@ -28,12 +33,13 @@ impl Author {
                 false => author.b.bool(true),
             };
             let first = vec![go_on, author.next_odd_state(odd)?];
-            Ok([first, author.next_state(arrays)?, relay.requests()].concat())
+            let levels = levels.into_iter().flatten().collect();
+            Ok([first, author.next_state(arrays)?, relay.requests(), levels].concat())
         })?;
         self.step = None;
         let last = self.b.time_loop(steps, &state, body)?;
-        let (arrays, requests) = last[1..].split_at(arrays.len());
-        arrays.iter().for_each(|&x| self.keep(x));
+        let (arrays, requests) = last[1..usual].split_at(arrays.len());
+        arrays.iter().chain(last.get(usual)).for_each(|&x| self.keep(x));
         self.use_odd_state(last[0])?;
         self.end_relay(&relay, requests)
     }
@@ -179,8 +185,8 @@ impl Author {
                 next[index] = self.mix(next[index], x)?;
             }
         }
-        if self.has_meetings && self.own.u8(..3) == 0 {
-            next[0] = self.cut_solve(next[0])?;
+        if self.has_meetings && self.own.bool() {
+            next[0] = self.recoverable(next[0])?;
         }
         Ok(next)
     }

@@ -1,21 +1,32 @@
 //! Places where two of the compiler's shortcuts meet, which single operations seldom reach by chance.
 
-use super::Author;
+use super::{Author, Trap};
 use ebbtide_ir::{Binary::*, Unary::*, *};
 
 impl Author {
     pub fn meeting(&mut self, x: Value) -> Built<Value> {
-        match self.own.u8(..4) {
-            0 => self.unread_argument(x),
-            1 => self.constant_with_a_rule(x),
-            2 => self.masked_pole(x),
-            _ => self.box_within_a_box(x),
+        match self.own.u8(..16) {
+            0..6 if self.trap == Some(Trap::Closure) => self.closure(x, true),
+            0..6 if self.trap == Some(Trap::Pole) => self.pole(x, false),
+            0 | 1 => self.unread_argument(x),
+            2 | 3 => self.constant_with_a_rule(x),
+            4 | 5 => self.pole(x, true),
+            6 => self.closure(x, false),
+            7 => self.rule_that_sees_signs(x),
+            8 => self.squared_root(x),
+            9 => self.multiples(x),
+            10 if self.b.depth() < 3 => self.sampled(x),
+            _ => self.rewritten(x),
         }
     }
 
     /// The function hands `x` on, and only its rule knows of the other argument.
-    fn unread_argument(&mut self, x: Value) -> Built<Value> {
+    pub fn unread_argument(&mut self, x: Value) -> Built<Value> {
         let other = self.exactly(&self.shape(x))?;
+        self.unread_argument_of(x, other)
+    }
+
+    fn unread_argument_of(&mut self, x: Value, other: Value) -> Built<Value> {
         let types = vec![self.b.type_of(x).clone(); 4];
         let given = self.b.open(&types[..2]);
         let forward = self.b.close(&given[..1])?;
@@ -39,9 +50,68 @@ impl Author {
         self.b.unary(Atan, y)
     }
 
-    /// A harmonic sum that passes through infinities, whose zeros a mask has put there.
-    fn masked_pole(&mut self, x: Value) -> Built<Value> {
+    /// A rule that would give a wrong slope for a cotangent of -0.
+    fn rule_that_sees_signs(&mut self, x: Value) -> Built<Value> {
+        let types = vec![self.b.type_of(x).clone(); 3];
+        let given = self.b.open(&types[..1]);
+        let forward = self.b.close(&given)?;
+        let cotangent = self.b.open(&types)[2];
+        let angle = self.with(cotangent, Atan2, -1.0)?;
+        let (is_zero, is_below) = (self.with(cotangent, Equal, 0.0)?, self.with(angle, Less, 0.0)?);
+        let is_wrong = self.b.binary(And, is_zero, is_below)?;
+        let slope = self.b.binary(Add, cotangent, is_wrong)?;
+        let reverse = self.b.close(&[slope])?;
+        let y = self.b.custom(&[x], forward, reverse)?[0];
+        let is_positive = self.with(y, Less, 0.0).and_then(|below| self.b.unary(Not, below))?;
+        let opposite = self.b.unary(Neg, y)?;
+        self.b.select(is_positive, opposite, x)
+    }
+
+    /// A function that reads a value which is not its argument, by one of several ways. Unless it
+    /// `hides` that value's slope from its rule, the value has none.
+    fn closure(&mut self, x: Value, hides: bool) -> Built<Value> {
+        let types = vec![self.b.type_of(x).clone(); 3];
+        let mut other = self.exactly(&types[0].shape)?;
+        if !hides {
+            other = self.b.stop_gradient(other)?;
+        }
+        let given = self.b.open(&types[..1])[0];
+        let read = match self.own.u8(..4) {
+            0 => other,
+            1 => self.unread_argument_of(given, other)?,
+            2 => {
+                let state = self.b.open(&[Type::scalar(DType::Int), types[0].clone()]);
+                let (no, next) = (self.b.bool(false), self.b.unary(Cos, state[1])?);
+                let body = self.b.close(&[no, next])?;
+                let go_on = self.b.bool(self.own.bool());
+                self.b.repeat(1, go_on, &[other], body)?[0]
+            }
+            _ => {
+                // Contexts are counted for what ranks share, and this is the rank's own affair.
+                let (context, own) = (Context(1 << 32 | self.own.u64(..1 << 32)), self.rank as i64);
+                let (own, tag) = (self.b.int(own)?, self.b.int(0)?);
+                self.b.send(context, other, own, tag, None)?;
+                let request = self.b.post(context, &types[0], own, tag)?;
+                self.b.wait(&request)?.payload
+            }
+        };
+        let y = self.mix(given, read)?;
+        let forward = self.b.close(&[y])?;
+        let given = self.b.open(&types);
+        let reverse = self.b.close(&given[2..])?;
+        Ok(self.b.custom(&[x], forward, reverse)?[0])
+    }
+
+    /// A harmonic sum that passes through infinities, where a mask or an input has zeros.
+    fn pole(&mut self, x: Value, is_masked: bool) -> Built<Value> {
         let (least, zero, one) = (self.b.float(0.1), self.b.float(0.0), self.b.float(1.0));
+        if !is_masked {
+            let depth = self.read(&self.shape(x)).and_then(|input| self.with(input, Max, 0.0))?;
+            let other = self.positive(x)?;
+            let resistance = self.b.binary(Div, one, depth)?;
+            let both = self.b.binary([Add, Mul][self.own.usize(..2)], resistance, other)?;
+            return self.b.binary(Div, one, both);
+        }
         let is_open = self.b.binary(Less, least, x)?;
         let x = self.b.select(is_open, x, zero)?;
         let other = self.like(&self.shape(x)).and_then(|other| self.positive(other))?;
@@ -52,40 +122,24 @@ impl Author {
         self.b.binary(Div, one, divisor)
     }
 
-    /// Sets an interior inside a ring, sets both inside `x`, and reads the interior back.
-    fn box_within_a_box(&mut self, x: Value) -> Built<Value> {
-        let shape = self.shape(x);
-        let inset = |shape: &[usize], by: usize, like: &[usize]| {
-            let span = |(&n, &whole): (&usize, &usize)| match whole > 4 {
-                true => Span::from(by..n - by),
-                false => Span::from(0..n),
-            };
-            Vec::from_iter(shape.iter().zip(like).map(span))
-        };
-        let (outer, inner) = (inset(&shape, 1, &shape), inset(&shape, 2, &shape));
-        let interior = self.b.slice(x, &inner).and_then(|y| self.b.unary(Sin, y))?;
-        let ring = self.b.slice(x, &outer).and_then(|y| self.b.unary(Cos, y))?;
-        let ring = self.b.update(ring, &inset(&self.shape(ring), 1, &shape), interior, false)?;
-        let x = self.b.update(x, &outer, ring, false)?;
-        let back = self.b.slice(x, &inner)?;
-        self.mix(x, back)
+    /// A root of zeros that is the same in every step, and is squared again by way of `x`.
+    fn squared_root(&mut self, x: Value) -> Built<Value> {
+        let size = self.read(&self.shape(x)).and_then(|input| self.b.unary(Abs, input))?;
+        let root = self.b.unary(Sqrt, size)?;
+        let once = self.b.binary(Mul, root, x)?;
+        self.b.binary(Mul, once, root)
     }
 
-    /// A solve with one more layer than `x`, which is masked and then cut down to be a next state.
-    pub fn cut_solve(&mut self, x: Value) -> Built<Value> {
-        let shape = self.shape(x);
-        let Some((&layers, plane)) = shape.split_first() else { return Ok(x) };
-        let (taller, start) = ([&[layers + 1], plane].concat(), vec![0; shape.len()]);
-        let rhs = self.b.window(x, &start, &taller)?;
-        let band = self.like(&taller).and_then(|band| self.b.unary(Sin, band))?;
-        let diagonal = self.positive(band).and_then(|diagonal| self.with(diagonal, Add, 2.0))?;
-        let mut solved = self.b.tridiagonal([band, diagonal, band], rhs, 0)?;
-        if self.own.u8(..4) > 0 {
-            let is_wet = self.numbers(plane).and_then(|depth| self.with(depth, Less, 0.6))?;
-            let zero = self.b.float(0.0);
-            solved = self.b.select(is_wet, solved, zero)?;
+    /// Single numbers times constants, whose cotangents are handed on term by term.
+    fn multiples(&mut self, x: Value) -> Built<Value> {
+        let number = self.exactly(&[])?;
+        let mut y = x;
+        for _ in 0..self.own.usize(1..4) {
+            let (op, by) = [(Mul, 0.5), (Mul, -0.5), (Mul, 0.0), (Div, -4.0)][self.own.usize(..4)];
+            let multiple = self.with(number, op, by)?;
+            y = self.b.binary([Add, Sub, Mul][self.own.usize(..3)], y, multiple)?;
         }
-        self.b.window(solved, &start, &shape)
+        self.b.unary(Atan, y)
     }
 
     /// Records a sum that nothing else needs, and then perhaps writes over it.

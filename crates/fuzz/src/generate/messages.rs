@@ -264,7 +264,7 @@ impl Author {
         std::mem::take(&mut self.pending).into_iter().try_for_each(|pending| self.finish(pending))
     }
 
-    fn finish(&mut self, pending: Pending) -> Built<()> {
+    pub fn finish(&mut self, pending: Pending) -> Built<()> {
         let x = match pending {
             Pending::Receive { request, holed } => {
                 let received = self.b.wait(&request)?;
@@ -295,7 +295,13 @@ impl Author {
     }
 
     /// Sends some array, or a constant, or as much of either as the data says.
-    fn send(&mut self, context: Context, ty: &Type, destination: Value, tag: Value) -> Built<()> {
+    pub fn send(
+        &mut self,
+        context: Context,
+        ty: &Type,
+        destination: Value,
+        tag: Value,
+    ) -> Built<()> {
         let is_constant = self.own.u8(..10) == 0;
         let x = if is_constant { self.numbers(&ty.shape)? } else { self.exactly(&ty.shape)? };
         let x = if ty.dtype == DType::Int { self.index(x, 3)? } else { x };
@@ -306,7 +312,7 @@ impl Author {
         self.b.send(context, x, destination, tag, count).map(drop)
     }
 
-    fn receive_into(
+    pub fn receive_into(
         &mut self,
         folded: Value,
         context: Context,

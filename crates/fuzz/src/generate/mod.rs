@@ -7,8 +7,11 @@
 mod arrays;
 mod control;
 mod halos;
+mod layouts;
 mod meetings;
 mod messages;
+mod queues;
+mod states;
 mod sums;
 
 use ebbtide_ir::*;
@@ -32,7 +35,16 @@ pub struct Case {
     pub inputs: BTreeMap<Arc<str>, Tensor>,
 }
 
-pub fn generate(seed: u64) -> Case {
+/// A way to hide a slope from the chain rule. The engine must give that slope, or no gradient.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Trap {
+    /// A function with a rule reads a value that is not its argument.
+    Closure,
+    /// A finite value is made of an infinity that no mask explains.
+    Pole,
+}
+
+pub fn generate(seed: u64, trap: Option<Trap>) -> Case {
     let mut rng = Rng::with_seed(seed);
     let ranks = [1, 1, 2, 2, 3, 3, 4, 5, 7][rng.usize(..9)];
     // Ranks with the same arithmetic share kernels, though their extents differ.
@@ -44,8 +56,8 @@ pub fn generate(seed: u64) -> Case {
         let own = if alike { own.clone() } else { rng.fork() };
         let author =
             Author { shared: shared.clone(), own, rank, ranks, extents, ..Author::default() };
-        let (has_halos, has_meetings) = (seed.is_multiple_of(2), seed % 3 == 1);
-        let author = Author { has_halos, has_meetings, ..author };
+        let (has_halos, has_meetings) = (seed.is_multiple_of(2), seed % 3 == 1 || trap.is_some());
+        let author = Author { has_halos, has_meetings, trap, ..author };
         author.main().unwrap_or_else(|error| panic!("seed {seed} is ill typed: {error}"))
     };
     let mut program = Program { ranks: (0..ranks).map(write).collect(), ..Program::default() };
@@ -95,6 +107,7 @@ struct Author {
     names: u64,
     has_halos: bool,
     has_meetings: bool,
+    trap: Option<Trap>,
 }
 
 impl Author {
@@ -132,6 +145,7 @@ impl Author {
                 14 => self.pick_then(Self::misfit)?,
                 15 | 16 if may_nest => self.tangled_sums()?,
                 17 if self.has_meetings && !self.in_repeat => self.overwritten_sum()?,
+                18 if self.has_meetings && !self.in_repeat && self.ranks > 2 => self.queue()?,
                 _ => self.arithmetic(12)?,
             }
             self.arithmetic(2)?;

@@ -101,11 +101,12 @@ fn unary(f: Unary, x: Number, tape: &mut Tape) -> Number {
         Unary::Cast => (v, 1.0),
         Unary::Neg => (-v, -1.0),
         Unary::Abs => (v.abs(), math::sign(v)),
-        Unary::Sign => (math::sign(v), 0.0),
-        Unary::Floor => (v.floor(), 0.0),
-        Unary::Ceil => (v.ceil(), 0.0),
-        Unary::Trunc => (v.trunc(), 0.0),
-        Unary::Round => (v.round_ties_even(), 0.0),
+        Unary::Sign => return math::sign(v).into(),
+        Unary::Floor => return v.floor().into(),
+        Unary::Ceil => return v.ceil().into(),
+        Unary::Trunc => return v.trunc().into(),
+        Unary::Round => return v.round_ties_even().into(),
+        Unary::Sqrt if v == 0.0 => return tape.kink(v, x),
         Unary::Sqrt => (v.sqrt(), 0.5 / v.sqrt()),
         Unary::Cbrt => (math::cbrt(v), v.cbrt() / (3.0 * v)),
         Unary::Exp => (math::exp(v), v.exp()),
@@ -124,18 +125,20 @@ fn unary(f: Unary, x: Number, tape: &mut Tape) -> Number {
 fn binary(f: Binary, x: Number, y: Number, tape: &mut Tape) -> Number {
     let (a, b) = (x.value, y.value);
     let truth = |truth: bool| (f64::from(truth), 0.0, 0.0);
-    let either = |first: bool| match first {
-        _ if a == b => (b, 0.5, 0.5),
-        true => (a, 1.0, 0.0),
-        false => (b, 0.0, 1.0),
-    };
+    // On the tape an infinity stands for its reciprocal, so the slope behind it is not lost.
+    let (is_pole, b_is_pole) = (a.is_infinite() && b.is_finite(), a.is_finite() && b.is_infinite());
     let (value, by_a, by_b) = match f {
+        Binary::Div if b == 0.0 && a.is_normal() => (a / b, 0.0, 1.0 / a),
+        Binary::Div if b_is_pole => (a / b, 0.0, a),
+        Binary::Add if is_pole => (a + b, 1.0, 0.0),
+        Binary::Mul if is_pole && b != 0.0 => (a * b, 1.0 / b, 0.0),
         Binary::Add => (a + b, 1.0, 1.0),
         Binary::Sub => (a - b, 1.0, -1.0),
         Binary::Mul | Binary::Scale => (a * b, b, a),
         Binary::Div => (a / b, 1.0 / b, -a / (b * b)),
-        Binary::Min => either(a < b || a.is_nan()),
-        Binary::Max => either(a > b || a.is_nan()),
+        Binary::Min | Binary::Max if a == b => (b, 0.5, 0.5),
+        Binary::Min => return if a < b || a.is_nan() { x } else { y },
+        Binary::Max => return if a > b || a.is_nan() { x } else { y },
         Binary::Pow => (math::pow(a, b), b * a.powf(b - 1.0), a.powf(b) * a.ln()),
         Binary::Atan2 => (math::atan2(a, b), b / (a * a + b * b), -a / (a * a + b * b)),
         Binary::Mod => (math::modulo(a, b), 1.0, ((math::modulo(a, b) - a) / b).round()),

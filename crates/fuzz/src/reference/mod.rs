@@ -24,6 +24,8 @@ pub type Gradients = Named<Vec<Derivative>>;
 pub struct Answer {
     pub misfit: f64,
     pub gradients: Gradients,
+    /// Whether a convention has decided some slope.
+    pub has_kinks: bool,
     /// Each output's rows, one after another.
     pub outputs: Named<Vec<f64>>,
 }
@@ -64,7 +66,9 @@ impl World {
 pub fn answer(case: &Case, choices: &Named<Tensor>) -> Option<Answer> {
     let mut world = World::default();
     for (name, tensor) in &case.inputs {
-        let numbers = tensor.elements.iter().map(|&x| world.tape.variable(x)).collect();
+        let varies = case.program.default_wrt.contains(name);
+        let number = |&x: &f64| if varies { world.tape.variable(x) } else { x.into() };
+        let numbers = tensor.elements.iter().map(number).collect();
         world.inputs.insert(name.clone(), numbers);
     }
     let shared = RefCell::new(world);
@@ -82,7 +86,7 @@ pub fn answer(case: &Case, choices: &Named<Tensor>) -> Option<Answer> {
     let mut world = shared.take();
     let terms = std::mem::take(&mut world.misfit);
     let misfit = world.sum(&terms);
-    let derivative = world.tape.gradient(misfit);
+    let (derivative, has_kinks) = world.tape.gradient(misfit);
     let gradient = |name: &Arc<str>| {
         (name.clone(), world.inputs[name].iter().map(|&x| derivative(x)).collect())
     };
@@ -92,6 +96,7 @@ pub fn answer(case: &Case, choices: &Named<Tensor>) -> Option<Answer> {
     world.messages.is_empty().then_some(Answer {
         misfit: misfit.value,
         gradients: case.program.default_wrt.iter().map(gradient).collect(),
+        has_kinks,
         outputs: world.outputs.into_iter().map(output).collect(),
     })
 }

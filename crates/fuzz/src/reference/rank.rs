@@ -165,16 +165,17 @@ impl Process<'_> {
                 }
                 state
             }
-            // The generated rules are elementwise, so a cotangent of ones gives their slopes.
+            // The generated rules are elementwise, so a cotangent of ones gives their slopes. What a
+            // function closes over has its true slope.
             Op::Custom { forward, reverse } => {
                 let mut given = Vec::from_iter(state.iter().map(constant));
                 let y = self.block(forward, given.clone()).await.remove(0);
-                given.extend([y.clone(), vec![1.0.into(); y.len()]]);
+                given.extend([constant(&y), vec![1.0.into(); y.len()]]);
                 let slopes = self.block(reverse, given).await;
                 let tape = &mut self.world.borrow_mut().tape;
                 let link = |i: usize| {
                     let partials = state.iter().zip(&slopes).map(|(x, by)| (x[i], by[i].value));
-                    tape.push(y[i].value, partials)
+                    tape.push(y[i].value, partials.chain([(y[i], 1.0)]))
                 };
                 vec![(0..y.len()).map(link).collect()]
             }

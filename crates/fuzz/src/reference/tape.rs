@@ -1,5 +1,7 @@
 //! A scalar tape: every operation on a number is written down with its partial derivatives.
 
+use std::collections::HashSet;
+
 /// A number, and its place on the tape unless it is a constant.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Number {
@@ -25,6 +27,8 @@ pub struct Tape {
     nodes: u32,
     /// `(result, argument, partial derivative)`, in order.
     edges: Vec<(u32, u32, f64)>,
+    /// The results whose slope is infinite.
+    kinks: HashSet<u32>,
 }
 
 impl Tape {
@@ -44,8 +48,16 @@ impl Tape {
         if self.edges.len() == before { value.into() } else { self.variable(value) }
     }
 
-    /// The derivative of `y` by any number. An exact zero times anything is zero.
-    pub fn gradient(&self, y: Number) -> impl Fn(Number) -> Derivative {
+    /// A finite result with an infinite slope.
+    pub fn kink(&mut self, value: f64, argument: Number) -> Number {
+        let result = self.push(value, [(argument, f64::INFINITY)]);
+        self.kinks.extend(result.node);
+        result
+    }
+
+    /// The derivative of `y` by any number. An exact zero times anything is zero, and the truth says
+    /// whether that decided a slope at a kink.
+    pub fn gradient(&self, y: Number) -> (impl Fn(Number) -> Derivative, bool) {
         let mut adjoints = vec![Derivative::default(); self.nodes as usize];
         if let Some(node) = y.node {
             adjoints[node as usize] = Derivative { value: 1.0, scale: 1.0 };
@@ -63,7 +75,24 @@ impl Tape {
             to.scale += times(from.scale, partial.abs());
         }
         adjoints.iter_mut().zip(dropped).for_each(|(adjoint, error)| adjoint.value += error);
-        move |x| x.node.map_or_else(Derivative::default, |node| adjoints[node as usize])
+        // Terms that cancel may leave their rounding behind.
+        let matters = |node: u32| {
+            let Derivative { value, scale } = adjoints[node as usize];
+            value.abs() > 1e-6 * scale
+        };
+        let mut uses = self.edges.iter().filter(|(_, argument, _)| self.kinks.contains(argument));
+        let is_squared = |result: u32| {
+            let first = self.edges.partition_point(|edge| edge.0 < result);
+            matches!(self.edges[first..], [(_, _, 0.0), (second, _, 0.0), ..] if second == result)
+        };
+        let has_kinks =
+            uses.any(|&(result, root, _)| matters(root) || matters(result) && is_squared(result));
+        (
+            move |x: Number| {
+                x.node.map_or_else(Derivative::default, |node| adjoints[node as usize])
+            },
+            has_kinks,
+        )
     }
 }
 
@@ -84,6 +113,6 @@ mod tests {
         let x = tape.variable(1.0);
         let y = tape.push(1.0, [(x, 1.0)]);
         let total = tape.push(1e4, std::iter::repeat_n((y, 0.1), 100_000));
-        assert_eq!(tape.gradient(total)(x).value, 1e4);
+        assert_eq!(tape.gradient(total).0(x).value, 1e4);
     }
 }
