@@ -13,20 +13,24 @@ const MOST_DEFERRED: usize = 1024;
 /// member, and each waits for them before it chooses.
 pub fn sums_after_choices(rank: &Hoisted, job_has_choices: bool) -> Vec<Context> {
     let (main, wild) = (&rank.main, wild_contexts(rank));
+    let chooses = |op: &Op| match op {
+        Op::Wait(channel) => wild.contains(&channel.context),
+        op => matches!(op, Op::Choose { .. } | Op::Probe { .. }),
+    };
     let mut sums = Vec::new();
     for inst in &main.insts {
         let Op::TimeLoop { body, .. } = &inst.op else { continue };
         let mut has_chosen = false;
         body.visit(&mut |inst| match inst.op {
-            Op::Choose { .. } | Op::Probe { .. } => has_chosen = true,
-            Op::Wait(channel) => has_chosen |= wild.contains(&channel.context),
+            // A turn's sums follow the choices of the turn before it.
+            Op::Repeat { .. } => has_chosen |= crate::contains(inst, &chooses),
             Op::StartSum { context, group: Group::Only(_), .. } if job_has_choices => {
                 sums.push(context);
             }
             Op::StartSum { context, .. } | Op::FinishSum { context } if has_chosen => {
                 sums.push(context);
             }
-            _ => {}
+            ref op => has_chosen |= chooses(op),
         });
     }
     sums
@@ -137,7 +141,8 @@ fn sums_that_can_wait(
 }
 
 /// A body may hold several of the model's steps. For each instruction, this gives the first of them
-/// that has used one of its contexts: no choice of a step before that can take its messages.
+/// that has used one of its contexts: no choice of a step before that can take its messages. One rank
+/// can tell this for all, since the steps of a body are copies of one step.
 fn earliest_steps(body: &Block) -> Vec<u8> {
     let mut first_uses = FxHashMap::<Context, u8>::default();
     let earliest = |top: &Inst| {

@@ -2,6 +2,7 @@
 
 mod case;
 mod control;
+mod edges;
 mod messages;
 mod random;
 mod rules;

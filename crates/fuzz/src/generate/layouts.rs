@@ -101,7 +101,9 @@ impl Author {
             versions.push(self.b.update(base, &to, part, self.own.u8(..4) == 0)?);
         }
         let older = versions[self.own.usize(..versions.len())];
-        self.mix(versions[versions.len() - 1], older)
+        // The angle tells the two zeros apart.
+        let angle = self.with(versions[versions.len() - 1], Atan2, -1.0)?;
+        self.mix(angle, older)
     }
 
     /// One position, or all but a few.

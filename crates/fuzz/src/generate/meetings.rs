@@ -5,7 +5,7 @@ use ebbtide_ir::{Binary::*, Unary::*, *};
 
 impl Author {
     pub fn meeting(&mut self, x: Value) -> Built<Value> {
-        match self.own.u8(..16) {
+        match self.own.u8(..19) {
             0..6 if self.trap == Some(Trap::Closure) => self.closure(x, true),
             0..6 if self.trap == Some(Trap::Pole) => self.pole(x, false),
             0 | 1 => self.unread_argument(x),
@@ -16,6 +16,8 @@ impl Author {
             8 => self.squared_root(x),
             9 => self.multiples(x),
             10 if self.b.depth() < 3 => self.sampled(x),
+            11 => self.steady_and_trimmed(x),
+            12 => self.guarded(x),
             _ => self.rewritten(x),
         }
     }
@@ -26,7 +28,7 @@ impl Author {
         self.unread_argument_of(x, other)
     }
 
-    fn unread_argument_of(&mut self, x: Value, other: Value) -> Built<Value> {
+    pub fn unread_argument_of(&mut self, x: Value, other: Value) -> Built<Value> {
         let types = vec![self.b.type_of(x).clone(); 4];
         let given = self.b.open(&types[..2]);
         let forward = self.b.close(&given[..1])?;
@@ -128,6 +130,18 @@ impl Author {
         let root = self.b.unary(Sqrt, size)?;
         let once = self.b.binary(Mul, root, x)?;
         self.b.binary(Mul, once, root)
+    }
+
+    /// A steady index that is out of bounds unless its branch is taken.
+    fn guarded(&mut self, x: Value) -> Built<Value> {
+        let (table, index) = (self.read(&[2])?, self.read(&[]).and_then(|y| self.index(y, 4))?);
+        let is_within = self.with_int(index, Less, 2)?;
+        self.b.open(&[]);
+        let y = self.b.gather(table, 0, index).and_then(|entry| self.mix(x, entry))?;
+        let then = self.b.close(&[y])?;
+        self.b.open(&[]);
+        let otherwise = self.b.close(&[x])?;
+        Ok(self.b.when(is_within, then, otherwise)?[0])
     }
 
     /// Single numbers times constants, whose cotangents are handed on term by term.

@@ -8,6 +8,8 @@ use ebbtide_ir::{Binary::*, Unary::*, *};
 pub struct Levels {
     axis: usize,
     count: usize,
+    /// The field before the loop.
+    first: Value,
 }
 
 impl Author {
@@ -31,7 +33,8 @@ impl Author {
             0 => self.b.unary(Exp, bounded),
             1 => self.b.unary(Sqrt, positive),
             2 => self.b.binary(Div, bounded, positive),
-            3 => self.b.binary(Pow, positive, bounded).and_then(|y| self.b.unary(Tanh, y)),
+            3 if self.own.bool() => self.b.unary(Tanh, bounded),
+            3 => self.positive(bounded).and_then(|base| self.b.binary(Pow, base, bounded)),
             _ => {
                 let half = self.b.float(0.5);
                 self.b.binary(Div, half, positive)
@@ -70,6 +73,17 @@ impl Author {
         self.b.window(wide, &offset, &shape)
     }
 
+    /// A steady array that is only trimmed, though a rule gives all of it a cotangent.
+    pub fn steady_and_trimmed(&mut self, x: Value) -> Built<Value> {
+        let shape = self.shape(x);
+        let wider = Vec::from_iter(shape.iter().map(|extent| extent + 1));
+        let wide = self.read(&wider).and_then(|input| self.told_by_its_output(input))?;
+        let trimmed = self.b.window(wide, &vec![0; shape.len()], &shape)?;
+        let (trimmed, y) = (self.unread_argument_of(trimmed, x)?, self.field(x, &wider)?);
+        let y = self.unread_argument_of(y, wide)?;
+        self.mix(trimmed, y)
+    }
+
     /// A narrower array that is padded, and given strips that may lie over it or over each other.
     fn padded(&mut self, x: Value) -> Built<Value> {
         let shape = self.shape(x);
@@ -102,15 +116,16 @@ impl Author {
     /// Gives the state too: a field with time levels, and a counter.
     pub fn levels(&mut self) -> Built<(Levels, [Value; 2])> {
         let mut shape = Vec::from_iter((0..self.own.usize(1..4)).map(|_| self.own.usize(2..6)));
-        let levels = Levels { axis: self.own.usize(..=shape.len()), count: self.own.usize(2..8) };
-        shape.insert(levels.axis, levels.count);
+        let (axis, count) = (self.own.usize(..=shape.len()), self.own.usize(2..8));
+        shape.insert(axis, count);
         let (offsets, input) = (self.numbers(&shape)?, self.read(&shape)?);
-        Ok((levels, [self.b.binary(Add, offsets, input)?, self.b.int(self.own.i64(0..3))?]))
+        let first = self.b.binary(Add, offsets, input)?;
+        Ok((Levels { axis, count, first }, [first, self.b.int(self.own.i64(0..3))?]))
     }
 
     /// Sets one level from others, by indices that usually go round together.
     pub fn next_levels(&mut self, levels: Levels, state: &[Value]) -> Built<[Value; 2]> {
-        let (Levels { axis, count }, mut field, counter) = (levels, state[0], state[1]);
+        let (Levels { axis, count, first }, mut field, counter) = (levels, state[0], state[1]);
         let pace = self.own.usize(1..3);
         let mut next_counter = self.with_int(counter, Add, pace)?;
         if self.own.bool() {
@@ -142,6 +157,12 @@ impl Author {
             1 => field = self.b.cumsum(field, axis, false).and_then(|y| self.b.unary(Sin, y))?,
             2 => self.keep(field),
             3 => self.b.add_misfit(field)?,
+            6 => field = self.mix(field, first)?,
+            7 => {
+                let mut along = vec![1; self.shape(field).len()];
+                along[axis] = count;
+                field = self.numbers(&along).and_then(|by| self.mix(field, by))?;
+            }
             4 | 5 => field = self.b.unary(Sin, field)?,
             _ => {}
         }

@@ -143,8 +143,9 @@ fn quotient(e: &mut dyn ChainRule, [a, b]: [Value; 2], g: Scaled) -> [Scaled; 2]
         let times_a = e.times(over_b, a);
         return [over_b, e.times_number(times_a, -1.0 / number)];
     }
-    if let Some(number) = e.literal(a).filter(|number| number.is_normal()) {
-        // The quotient is the reciprocal but for a constant, and is usually needed anyway.
+    if let Some(number) = e.literal(a).filter(|number| (1e-50..1e50).contains(&number.abs())) {
+        // The quotient is the reciprocal but for a constant, and is usually needed anyway. It is
+        // squared, so that constant must be far from overflow and underflow.
         let y = e.output();
         let once = e.times(g, y);
         let twice = e.times(once, y);
