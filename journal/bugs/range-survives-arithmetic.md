@@ -10,6 +10,9 @@
 customary marks, are in its file, or are one number that is far from all the rest. Once such an
 array is saved, its file states the range, and that is obeyed.
 
+A saved array with xarray's fill value of NaN is refused too, if as many different values are
+outside as inside. With fewer, it cannot be told from one whose range marks its spikes.
+
 **Test.** `python/tests/test_stored_values.py`.
 
 **Cost.** An array that is made by hand, with several such values, needs NaN in their place.

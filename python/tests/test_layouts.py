@@ -34,9 +34,21 @@ def test_a_zarr_store_always_lists_its_arrays_in_one_order(tmp_path):
     assert Dataset(xr.open_zarr(path, consolidated=False)[["b", "a"]]).names == ["b", "a"]
 
 
+def test_holes_that_a_valid_range_may_have_made_are_named():
+    lat, lon = np.meshgrid([50.0, 51], np.arange(176.0, 183), indexing="ij")
+    dims = "y", "x"
+    coords = {"lat": (dims, lat), "lon": (dims, lon, {"valid_max": 180.0})}
+    sea = xr.Dataset({"mask": (dims, 1 + 0 * lat)}, coords)
+    sea["lon"][:, -2:] = 1e20
+    with pytest.raises(eb.InputError, match="valid range"):
+        eb.with_gauges(sea, pd.DataFrame({"lat": [51], "lon": 182, "time (s)": 60, "eta": 0.1}))
+
+
 def test_a_program_takes_a_store_whatever_order_it_was_traced_in(tmp_path):
     program = eb.trace(lambda comm, inputs: len(inputs) and None, dict.fromkeys(NAMES[::-1], 1.0))
-    check_looks(program._program.notes, Dataset(store(tmp_path / "a.zarr")))
+    for source in (path := store(tmp_path / "a.zarr", NAMES[1:] + NAMES[:1])), xr.open_zarr(path):
+        check_looks(program._program.notes, Dataset(source))
+    assert Dataset(xr.open_zarr(path)[NAMES[::-1]]).names == NAMES[::-1]
     with pytest.raises(eb.InputError, match="the inputs' names"):
         check_looks(program._program.notes, Dataset(store(tmp_path / "b.zarr", NAMES[1:])))
 

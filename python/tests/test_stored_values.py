@@ -330,6 +330,14 @@ def test_a_range_is_not_applied_to_the_results_of_arithmetic(tmp_path, change):
             Dataset(inputs)["w"]
 
 
+def test_nor_is_it_once_they_are_saved(tmp_path):
+    dataset = xr.Dataset({"v": ("n", [0, 0.5, 1, 77, -999], {"valid_range": [0.0, 5.0]})})
+    dataset.assign(w=dataset.v * 100).to_netcdf(tmp_path / "a.nc")
+    assert_array_equal(Dataset(tmp_path / "a.nc")["v"], [0, 0.5, 1, NAN, NAN])
+    with pytest.raises(eb.InputError, match="delete `valid_range`"):
+        Dataset(tmp_path / "a.nc")["w"]
+
+
 def test_an_array_that_was_made_by_hand_may_have_a_mark_outside_its_range():
     made = xr.DataArray([1, 2, 500.0, -999], attrs={"valid_range": [0.0, 50.0]})
     assert_array_equal(Dataset({"v": made})["v"], [1, 2, NAN, NAN])
@@ -371,6 +379,23 @@ def test_zarr_2_stores_a_chunk_of_zeros_as_a_lost_one(tmp_path):
     (tmp_path / "lost.zarr/v/0").unlink()
     assert contents(tmp_path / "zeros.zarr") == contents(tmp_path / "lost.zarr")
     assert_array_equal(Dataset(tmp_path / "zeros.zarr")["v"], [0, 0, 1, 2])
+
+
+@UNDECIDABLE
+def test_a_lost_chunk_of_integers_is_refused(tmp_path):
+    how = {"zarr_format": 2, "encoding": {"v": {"chunks": (2,)}}}
+    xr.Dataset({"v": ("n", [7, 8, 1, 2])}).to_zarr(tmp_path / "a.zarr", **how)
+    (tmp_path / "a.zarr/v/0").unlink()
+    with pytest.raises(eb.InputError):
+        Dataset(tmp_path / "a.zarr")["v"]
+
+
+@pytest.mark.xfail(strict=True, reason="a range that marks spikes is saved as the same bytes")
+def test_a_saved_range_that_arithmetic_has_barely_passed_is_refused(tmp_path):
+    dataset = xr.Dataset({"v": ("n", [0, 1, 2, 3.0], {"valid_range": [0.0, 5.0]})})
+    dataset.assign(v=dataset.v * 2).to_netcdf(tmp_path / "a.nc")
+    with pytest.raises(eb.InputError):
+        Dataset(tmp_path / "a.nc")["v"]
 
 
 def test_a_file_with_only_groups_is_refused_with_their_names(tmp_path):

@@ -6,8 +6,7 @@ from typing import Any
 
 import numpy as np
 
-from ebbtide.files.reading import is_a_mark
-from ebbtide.files.values import AS_NUMBERS, FILLS, PACKING
+from ebbtide.files.values import AS_NUMBERS, FILLS, PACKING, is_a_mark
 
 LIMITS = "valid_range", "valid_min", "valid_max"
 

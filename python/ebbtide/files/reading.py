@@ -1,6 +1,5 @@
 """Opening users' files, and finding the arrays in them."""
 
-import re
 import threading
 from collections.abc import Callable, Container, Iterable, Iterator, Mapping
 from contextlib import contextmanager, suppress
@@ -12,7 +11,7 @@ import numpy as np
 from ebbtide.errors import InputError
 from ebbtide.files.grids import same_cells, within_a_cell
 from ebbtide.files.roles import is_geographic, may_be_degrees
-from ebbtide.files.values import AS_NUMBERS, LONE_ZEROS, UNCLEAR_FILL
+from ebbtide.files.values import AS_NUMBERS, LONE_ZEROS, UNCLEAR_FILL, is_a_mark
 
 FORMATS = {".npz": "npz", ".nc": "netcdf4", ".nc4": "netcdf4", ".zarr": "zarr"}
 # Values are decoded when they are read, in the same way as those of a dataset in memory.
@@ -139,24 +138,20 @@ def _in_order(dataset: Any, stored: Container[str]) -> Any:
 
 
 def steadied(source: Mapping[Any, Any]) -> Mapping[Any, Any]:
-    """A whole store that xarray has opened is in no order either, unless it is consolidated."""
+    """A whole store that xarray has opened has no order of the user's either. If it is
+    consolidated, xarray lists it by name, and any other order was chosen."""
     path = getattr(source, "encoding", {}).get("source")
-    if isinstance(path, str) and Path(path).is_dir():
+    if isinstance(path, str) and Path(path).is_dir() and hasattr(source, "coords"):
         import zarr
 
         with suppress(OSError, ValueError):
-            group, held = zarr.open_group(path, mode="r"), getattr(source, "variables", ())
-            if group.metadata.consolidated_metadata is None and {*group} <= {*held}:
-                return _in_order(source, {*group})
+            group = zarr.open_group(path, mode="r")
+            stored = {*group.array_keys()}
+            listed = [name for name in source if name in stored]
+            is_chosen = group.metadata.consolidated_metadata and listed != sorted(listed)
+            if stored <= {*source, *source.coords} and not is_chosen:
+                return _in_order(source, stored)
     return source
-
-
-def is_a_mark(fill: Any, dtype: np.dtype[Any]) -> bool:
-    """Whether it is one of the numbers that are customary for no value."""
-    if not abs(fill) < 1e9 or re.fullmatch(r"-?9{2,}\.(0|9+)|-9\.9+", str(fill + 0.0)):
-        return True
-    ends = [np.iinfo(dtype).min, np.iinfo(dtype).max, -1] if dtype.kind in "iu" else []
-    return fill in (*ends, -32767, -32768)
 
 
 def is_npz(source: Any) -> bool:

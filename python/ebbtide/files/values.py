@@ -9,6 +9,7 @@ import re
 import sys
 import warnings
 from collections.abc import Iterable, Mapping
+from itertools import islice
 from typing import Any
 
 import numpy as np
@@ -76,6 +77,14 @@ def decoded(variable: Any) -> Any:
             raise ValueError("it holds integers beyond 2**53")
     values = np.where(missing, np.nan, values) if missing.any() else values
     return xarray.Variable(variable.dims, values, attrs)
+
+
+def is_a_mark(fill: Any, dtype: np.dtype[Any]) -> bool:
+    """Whether it is one of the numbers that are customary for no value."""
+    if not abs(fill) < 1e9 or re.fullmatch(r"-?9{2,}\.(0|9+)|-9\.9+", str(fill + 0.0)):
+        return True
+    ends = [np.iinfo(dtype).min, np.iinfo(dtype).max, -1] if dtype.kind in "iu" else []
+    return fill in (*ends, -32767, -32768)
 
 
 def exceeds_floats(integers: NDArray[Any]) -> bool:
@@ -197,12 +206,24 @@ def _outside(values: NDArray[Any], limits: Any, stored: np.dtype[Any], coding: A
         raise ValueError("its valid range ends before it begins")
     outside = (values < edges[-1]) | (values > edges[1])
     is_computed = "dtype" not in coding and not packing and stored.kind == "f"
-    if is_computed and outside.any() and (is_packed_type or (outside | np.isnan(values)).all()):
+    is_stale = (
+        is_computed and outside.any() and (is_packed_type or (outside | np.isnan(values)).all())
+    )
+    # xarray gives NaN as its fill value to an array that it has computed and saved.
+    may_be_computed = not packing and str(coding.get("_FillValue")) == "nan"
+    if is_stale or (may_be_computed and outside.any() and _is_mostly(values, outside)):
         raise ValueError(
             "its valid range seems to be that of the numbers that it was computed from: delete "
             "`valid_range`, `valid_min` and `valid_max` from its attributes"
         )
     return outside
+
+
+def _is_mostly(values: NDArray[Any], outside: Any) -> bool:
+    """Whether as many different values are outside a range as inside, marks apart."""
+    enough = max(np.unique(values[~outside & ~np.isnan(values)]).size, 2)
+    others = (x for x in np.unique(values[outside]) if not is_a_mark(x, values.dtype))
+    return len(list(islice(others, enough))) == enough
 
 
 def holds_times(array: Any) -> bool:

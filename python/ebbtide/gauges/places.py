@@ -94,7 +94,8 @@ class Chart:
             elif unknown[gauge]:
                 faults.append(
                     f"{where} is in no cell that has a position, and some wet cells have none: "
-                    f"fill the holes in `{'` and `'.join(self.names)}`"
+                    f"fill the holes in `{'` and `'.join(self.names)}`, or delete their valid "
+                    "range if that has made them"
                 )
             elif not is_measured:
                 wet = self._text(*(f"{z[*cells[gauge]]:g}" for z in (self.y, self.x)))
