@@ -16,4 +16,9 @@ rejected, since two controllers could then give up their logs together.
 
 **Test.** The scenes `second life` and `parted logs`.
 
-**Cost.** Terms are now large numbers. If the date has gone back between the two lives, the witness may have the higher term, and the ledgers may still part.
+**Cost.** Terms are now large numbers. This fix rested on the date, which [a later one](two-lives-and-a-clock.md) does not.
+
+**The same bug in `late witness`.** That scene lost a result on 2 of 40 seeds before this fix. With both halves of the fix switched off in
+a later build, it lost one on 7 of 120 seeds. With only the new term off it failed on 1, with only the refusal off on 2, and with both on
+it failed on none. In the two stories that were read, the witness had been cut off and not stopped, so it kept what it had applied. It lacked
+the result that was saved meanwhile, and said "no such job" once it came to lead.

@@ -13,6 +13,7 @@ mod epochs;
 mod fates;
 mod history;
 mod job;
+mod leaps;
 mod members;
 mod merger;
 mod results;
@@ -79,6 +80,8 @@ pub struct Ledger {
     pub calendar: calendar::Calendar,
     #[serde(default)]
     pub history: history::History,
+    #[serde(default)]
+    leaps: leaps::Leaps,
 }
 
 impl Ledger {
@@ -128,8 +131,7 @@ impl Ledger {
 
     fn expire(&mut self, lived: Duration) {
         self.age_results(lived);
-        let now = self.stamp;
-        let within = |since: Stamp, time: Duration| u128::from(now - since) < time.as_micros();
+        let within = |since: Stamp, time: Duration| since > self.leaps.before(self.stamp, time);
         self.jobs.retain(|_, job| {
             let wanted = job.epoch().is_some() || (job.is_live() && job.spec.detached);
             wanted || within(job.changed, STOPPED_JOBS_KEPT)

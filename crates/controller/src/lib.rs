@@ -57,6 +57,7 @@ use raft::{Proposal, Raft};
 use schedule::SoftState;
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, OnceLock};
+use std::time::Duration;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -80,8 +81,7 @@ pub struct Controller {
     floor: Mutex<Option<LogId>>,
     /// The last whose log was found to have parted from this one.
     refused_leader: Mutex<Option<raft::Vote>>,
-    /// Tells that such a leader has a majority.
-    outvoted: Notify,
+    remedy: watch::Sender<Option<parting::Remedy>>,
     ledger: watch::Sender<Ledger>,
     soft_state: Mutex<SoftState>,
     scribe: watch::Sender<scribe::Scribe>,
@@ -103,7 +103,7 @@ impl Controller {
             raft: OnceLock::new(),
             floor: Mutex::default(),
             refused_leader: Mutex::default(),
-            outvoted: Notify::new(),
+            remedy: watch::Sender::default(),
             ledger: watch::Sender::default(),
             soft_state: Mutex::default(),
             scribe: watch::Sender::default(),
@@ -152,7 +152,7 @@ impl Controller {
                     _ => "the controller stopped".into(),
                 })
             }
-            () = self.outvoted.notified() => self.give_up_log(raft).await,
+            remedy = self.until_parted() => self.give_up_log(raft, remedy).await,
             (never, ..) = work => match never {},
         }
     }
@@ -161,7 +161,7 @@ impl Controller {
         let mut is_vouched_for = self.log.vote().is_none();
         if self.voters > 1 && !self.log.is_new {
             let survey = survey(&*self.node, record).await;
-            *self.floor.lock().unwrap() = survey.floor();
+            *self.floor.lock().unwrap() = survey.floor(Duration::ZERO);
             is_vouched_for |= survey.heard_most_besides_one();
             let vote = survey.vote_for(self.log.id());
             if let Some(vote) = vote.filter(|&vote| self.log.vote().is_none_or(|own| own < vote)) {
@@ -177,12 +177,20 @@ impl Controller {
     }
 
     async fn catch_up(&self, raft: &Raft, record: impl Fn() -> ClusterRecord) {
+        let (start, mut has_told) = (Instant::now(), false);
         while self.log.last() < *self.floor.lock().unwrap() {
             sleep(10 * SURVEY_INTERVAL).await;
             // The floor may rest on an entry that was never committed, and whose holder has died.
-            let floor = survey(&*self.node, &record).await.floor();
-            let mut old = self.floor.lock().unwrap();
-            *old = floor.min(*old);
+            let survey = survey(&*self.node, &record).await;
+            let mut floor = self.floor.lock().unwrap();
+            *floor = survey.floor(start.elapsed()).min(*floor);
+            let is_held_up = self.log.last() < *floor && survey.floor(Duration::MAX) < *floor;
+            if is_held_up && !std::mem::replace(&mut has_told, true) {
+                tracing::warn!(
+                    event = "awaiting_a_longer_log",
+                    silent = survey.silent().join(", ")
+                );
+            }
         }
         if self.log.has_failed && self.voters > 1 {
             // Its log is likely the longest, so it could win every election and fail after each.
@@ -204,7 +212,7 @@ impl Controller {
             return Err(Error::unavailable("the candidate may lack committed entries"));
         }
         self.check_leader(self.raft()?, &message)?;
-        raft::receive(self.raft()?, message).await
+        raft::receive(self.raft()?, message, |whole| self.offer_log(whole)).await
     }
 
     fn raft(&self) -> Result<&Raft> {

@@ -81,6 +81,15 @@ pub struct Head {
     address: Option<String>,
 }
 
+/// All that a leader's log holds, with the vote under which it held that.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Whole {
+    pub vote: Vote,
+    purged: Option<LogId>,
+    image: Option<Image>,
+    entries: BTreeMap<u64, Entry>,
+}
+
 impl Head {
     fn new(id: NodeId) -> Self {
         Self { id, vote: None, purged: None, ledger: None, address: None }
@@ -229,6 +238,25 @@ impl Log {
         self.change_head(renew, |records| Ok(records.retain(|_, _| false)?))?;
         let mut memory = self.memory();
         (memory.entries, memory.image) = Default::default();
+        Ok(())
+    }
+
+    pub(super) fn whole(&self) -> Option<Whole> {
+        let Memory { head, entries, image, .. } = &*self.memory();
+        let (image, entries) = (image.clone(), entries.clone());
+        Some(Whole { vote: head.vote?, purged: head.purged, image, entries })
+    }
+
+    /// Makes it a copy of a leader's, all at once. No controller may be running on it.
+    pub(super) fn replace(&self, Whole { vote, purged, image, entries }: Whole) -> io::Result<()> {
+        let copy = |records: &mut Records| {
+            records.retain(|_, _| false)?;
+            image.iter().try_for_each(|image| insert(records, IMAGE, image))?;
+            entries.iter().try_for_each(|(&index, entry)| insert(records, index, entry))
+        };
+        self.change_head(|head| (head.vote, head.purged) = (Some(vote), purged), copy)?;
+        let mut memory = self.memory();
+        (memory.entries, memory.image) = (entries, image);
         Ok(())
     }
 

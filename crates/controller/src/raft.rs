@@ -1,7 +1,8 @@
 //! What openraft needs: the ledger as its state machine, and our nodes as its network.
 
 use super::ledger::{Applied, Command, Era, Ledger, NodeId, Stamp};
-use super::log::Log;
+use super::log::{Log, Whole};
+use super::parting::parted;
 use super::{Environment, Request};
 use bytes::Bytes;
 use ebbtide_protocol::credentials::Bearer;
@@ -90,7 +91,8 @@ pub async fn start(
     if let Some(image) = log.image() {
         machine.restore(&image)?;
     }
-    let raft = Raft::new(log.id(), Arc::new(config), Links(environment), log, machine).await;
+    let links = Links(environment, log.clone());
+    let raft = Raft::new(log.id(), Arc::new(config), links, log, machine).await;
     raft.map_err(Error::unavailable)
 }
 
@@ -223,6 +225,8 @@ pub enum Message {
     PreVote(VoteRequest<Types>),
     Install(Vote, Image),
     Transfer(TransferLeaderRequest<Types>),
+    /// For a controller whose log has parted from the leader's.
+    Replace(Whole),
 }
 
 /// An [`AppendResult`] in a form that can travel.
@@ -253,7 +257,7 @@ impl From<Appended> for AppendResult<Types> {
     }
 }
 
-pub async fn receive(raft: &Raft, message: Message) -> Result<Bytes> {
+pub async fn receive(raft: &Raft, message: Message, offer: impl FnOnce(Whole)) -> Result<Bytes> {
     fn reply(result: Result<impl Serialize, impl fmt::Display>) -> Result<Bytes> {
         result.map(|reply| wire::encode(&reply)).map_err(Error::unavailable)
     }
@@ -265,13 +269,18 @@ pub async fn receive(raft: &Raft, message: Message) -> Result<Bytes> {
         Message::Install(vote, image) => {
             reply(raft.install_full_snapshot(vote, image.into()).await)
         }
+        Message::Replace(whole) => {
+            offer(whole);
+            Ok(wire::encode(&()))
+        }
     }
 }
 
-struct Links(Arc<dyn Environment>);
+struct Links(Arc<dyn Environment>, Log);
 
 struct Link {
     environment: Arc<dyn Environment>,
+    log: Log,
     id: NodeId,
     address: String,
 }
@@ -280,7 +289,7 @@ impl RaftNetworkFactory<Types> for Links {
     type Network = Link;
 
     async fn new_client(&mut self, id: NodeId, node: &BasicNode) -> Link {
-        Link { environment: self.0.clone(), id, address: node.addr.clone() }
+        Link { environment: self.0.clone(), log: self.1.clone(), id, address: node.addr.clone() }
     }
 }
 
@@ -293,6 +302,12 @@ impl Link {
         let patience = option.hard_ttl().max(RAFT_REPLY_PATIENCE);
         let reply =
             self.environment.call(&self.address, Request::Raft(self.id, message), patience).await;
+        if reply.as_ref().is_err_and(|error| *error == parted())
+            && let Some(whole) = self.log.whole()
+        {
+            let request = Request::Raft(self.id, Message::Replace(whole));
+            _ = self.environment.request(&self.address, request, SNAPSHOT_PATIENCE).await;
+        }
         reply.map_err(|error| Unreachable::new(&error))
     }
 }

@@ -9,7 +9,7 @@ use super::ledger::NodeId;
 use super::log::LedgerId;
 use super::raft::{LogId, Vote};
 use super::{Environment, Request};
-use ebbtide_protocol::timeouts::{REJOIN_GRACE, SURVEY_PATIENCE};
+use ebbtide_protocol::timeouts::{REJOIN_GRACE, RESULT_AWAITED, SURVEY_PATIENCE};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -117,9 +117,12 @@ impl Survey {
         2 * self.of_controllers().count() > self.controllers.len() + 2
     }
 
-    /// The least log that may hold every committed entry.
-    pub fn floor(&self) -> Option<LogId> {
-        let committed = self.heard.values().map(|status| status.record.committed);
+    /// The least log that may hold every committed entry. What nodes have only heard of counts while
+    /// a silent controller may still bring it. After that it can come only from the transcript.
+    pub fn floor(&self, waited: Duration) -> Option<LogId> {
+        let is_awaited = !self.heard_all() && waited < RESULT_AWAITED;
+        let heard = self.heard.values().filter(|_| is_awaited);
+        let committed = heard.map(|status| status.record.committed);
         self.of_controllers().map(|status| status.last_entry).chain(committed).max()?
     }
 

@@ -2,7 +2,7 @@
 
 use super::ledger::{Command, Era, Ledger, Merger, Moment, Page, Shelved, Stamp};
 use super::transcript::{Piece, newest_first, replay};
-use super::{Controller, Raft};
+use super::{Controller, LogId, Raft};
 use bytes::Bytes;
 use ebbtide_protocol::timeouts::{
     ARCHIVE_INTERVAL, QUORUM_PATIENCE, REJOIN_GRACE, RESULT_AWAITED, SEARCH_INTERVAL,
@@ -31,6 +31,8 @@ pub struct Scribe {
     failure: Option<Error>,
     /// The nodes that have told of transcripts which the ledger does not know, and those.
     strays: BTreeSet<(String, Group, Stamp)>,
+    /// The terms of entries that nodes have heard to be committed, and that the log lacks.
+    forgotten: BTreeSet<u64>,
 }
 
 impl Scribe {
@@ -56,7 +58,7 @@ impl Controller {
         loop {
             era = self.scribe.borrow().era;
             let term = async {
-                if self.scribe.borrow().is_closed {
+                if self.voters == 1 {
                     self.consult_the_store(raft).await;
                 }
                 futures::join!(self.transcribe(raft, era), self.take_in_strays(raft))
@@ -66,6 +68,19 @@ impl Controller {
                 _ = async { scribe.wait_for(|scribe| scribe.era != era).await.map(drop) } => {}
                 (never, _) = term => match never {},
             }
+        }
+    }
+
+    /// A leader that lacks a committed entry keeps users waiting until it has looked for what it
+    /// has forgotten.
+    pub async fn check_memory(&self, committed: LogId) {
+        let lacks = || self.log.lacks(committed);
+        if lacks() && self.confirm_lead().await.is_ok() && lacks() {
+            self.scribe.send_if_modified(|scribe| {
+                let is_news = scribe.forgotten.insert(committed.leader_id.term);
+                scribe.is_closed |= is_news;
+                is_news
+            });
         }
     }
 
@@ -191,7 +206,7 @@ impl Controller {
         Ok(Draft { group, stamp, bytes: blocking(|| stored::encode(&piece)), first, last: index })
     }
 
-    async fn consult_the_store(&self, raft: &Raft) {
+    async fn search_the_store(&self, raft: &Raft) -> Logs {
         let (start, store) = (Instant::now(), self.node.store());
         let logs = loop {
             let logs = store.find_logs(self.node.everyone(), SURVEY_PATIENCE).await;
@@ -202,6 +217,11 @@ impl Controller {
         };
         // What fails now is tried again when a node tells of it.
         _ = self.take_in_all(raft, &logs).await;
+        logs
+    }
+
+    async fn consult_the_store(&self, raft: &Raft) {
+        let logs = self.search_the_store(raft).await;
         let (noted, found) = (self.ledger.borrow().history.noted.0, newest_first(&logs));
         let is_written = found.iter().any(|&(_, end)| end == noted);
         // The others go only once this term has written one.
@@ -214,14 +234,18 @@ impl Controller {
     }
 
     async fn take_in_strays(&self, raft: &Raft) -> Infallible {
-        let (mut scribe, mut tried) = (self.scribe.subscribe(), 0);
+        let (mut scribe, mut tried, mut sought) = (self.scribe.subscribe(), 0, 0);
         loop {
-            _ = scribe.wait_for(|scribe| scribe.strays.len() > tried).await;
+            _ = scribe.wait_for(|s| s.strays.len() > tried || s.forgotten.len() > sought).await;
+            let forgotten = self.scribe.borrow().forgotten.len();
+            if std::mem::replace(&mut sought, forgotten) < forgotten {
+                self.search_the_store(raft).await;
+            }
             let strays = self.scribe.borrow().strays.clone();
             let nodes = BTreeSet::from_iter(strays.iter().map(|(node, ..)| node.clone()));
             let logs = self.node.store().find_logs(Vec::from_iter(nodes), SEARCH_PATIENCE).await;
             let taken = self.take_in_all(raft, &logs).await;
-            self.scribe.send_modify(|scribe| scribe.is_closed = false);
+            self.scribe.send_modify(|scribe| scribe.is_closed = scribe.forgotten.len() > sought);
             let is_known = |&(_, group, stamp): &(String, Group, Stamp)| {
                 self.ledger.borrow().knows(Moment { era: group.lease, stamp })
             };

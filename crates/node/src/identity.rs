@@ -7,7 +7,7 @@
 use super::{Node, Request};
 use bytes::Bytes;
 use ebbtide_controller::ledger::{NodeId, RESULT_SERIAL};
-use ebbtide_controller::{ClusterRecord, LedgerId, Log, LogId, RELEASED_LEDGER};
+use ebbtide_controller::{ClusterRecord, Controller, LedgerId, Log, LogId, RELEASED_LEDGER};
 use ebbtide_persist::Verdict;
 use ebbtide_protocol::{At, Error, Result, stored};
 use ebbtide_store::{Disk, Fate, Group, blocking};
@@ -49,6 +49,8 @@ pub struct Reply {
     pub ledger: Option<LedgerId>,
     /// Whether it comes from a leader whose log lacks the letter's entry, as on an old disk.
     pub has_forgotten: bool,
+    /// If it comes from a leader, that one's term or a later one.
+    pub term: Option<u64>,
     pub answer: Result<Bytes>,
 }
 
@@ -130,13 +132,19 @@ impl Node {
     pub(super) async fn answer(&self, letter: Letter) -> Reply {
         let (committed, is_for_leader) =
             (letter.committed, matches!(letter.request, Request::Leader(_)));
-        let answer = match self.admit(&letter) {
-            Ok(()) => self.handle(letter.request).await,
-            Err(refusal) => Err(refusal),
+        let leader = self.controller.as_ref().filter(|_| is_for_leader);
+        let answer = async {
+            self.admit(&letter)?;
+            if let Some((controller, entry)) = leader.zip(committed) {
+                controller.check_memory(entry).await;
+            }
+            self.handle(letter.request).await
         };
-        let leader = self.controller.as_ref().filter(|_| is_for_leader && answer.is_ok());
+        let answer = answer.await;
+        let leader = leader.filter(|_| answer.is_ok());
         let has_forgotten = leader.zip(committed).is_some_and(|(c, entry)| c.log.lacks(entry));
-        Reply { ledger: self.ledger(), has_forgotten, answer }
+        let term = leader.and_then(Controller::term);
+        Reply { ledger: self.ledger(), has_forgotten, term, answer }
     }
 
     fn admit(&self, Letter { ledger, to, request, .. }: &Letter) -> Result<()> {
@@ -171,6 +179,7 @@ impl Node {
         let is_from_leader = matches!(request, Request::Leader(_));
         let letter = self.letter(from, request);
         let committed = letter.committed;
+        let last = self.controller.as_ref().and_then(|controller| controller.log.last());
         let reply = post(letter).await?;
         let Some(theirs) = reply.ledger else { return reply.answer };
         if are_strangers(reply.ledger, self.ledger()) {
@@ -183,6 +192,9 @@ impl Node {
         }
         if is_from_leader && reply.answer.is_ok() {
             self.adopt(theirs)?;
+        }
+        if let Some((controller, term)) = self.controller.as_ref().zip(reply.term) {
+            controller.hear_of(term, last);
         }
         if reply.has_forgotten && self.known.borrow().record.committed == committed {
             tracing::warn!(event = "ledger_went_back");

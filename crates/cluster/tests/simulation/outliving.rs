@@ -1,5 +1,7 @@
 //! Stories in which the ledger is lost, goes back, or cannot be asked, and users keep what they had.
 
+mod parting;
+
 use crate::chance;
 use crate::disk::Contents;
 use crate::faults::{Fault, Storm};
@@ -13,16 +15,23 @@ use ebbtide_protocol::*;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub const SCENES: [(&str, fn()); 10] = [
+pub const SCENES: [(&str, fn()); 17] = [
     ("lone loss", a_lone_controller_gets_back_all_that_it_has_lost),
     ("late witness", an_old_disk_is_made_good_when_the_witness_returns),
     ("two lives", what_was_done_before_and_after_a_loss_both_stand),
     ("claimed anew", a_removal_in_one_life_spares_a_claim_in_the_other),
     ("second life", a_long_second_life_deletes_nothing_of_the_first),
     ("parted logs", every_controller_comes_to_the_same_ledger),
+    ("set back", parting::the_ledgers_become_one_whoever_restarts_as_the_witness_returns),
+    ("one of each", parting::one_controller_of_each_life_makes_a_majority),
+    ("retired witness", parting::a_witness_that_has_been_replaced_never_leads_with_its_old_log),
+    ("all restored", parting::controllers_that_are_all_restored_elect_a_leader),
+    ("idle ages", a_recovered_ledger_ages_nothing),
+    ("turned out", a_guest_who_was_turned_out_in_either_life_stays_out),
     ("one taker", a_new_leader_serves_results_though_it_cannot_write),
     ("survivor", the_last_node_serves_owners_and_no_others),
     ("no stand-in", a_node_that_is_cut_off_does_not_stand_in_at_once),
+    ("brief cut", a_cut_just_before_the_end_hides_no_removal),
     ("orphan", the_result_of_an_epoch_that_died_goes_too),
 ];
 
@@ -211,6 +220,38 @@ pub fn guests_of_both_lives_stay() {
     assert_eq!(lab.usage("user").shared_with.len(), 2, "a guest has gone");
 }
 
+fn a_guest_who_was_turned_out_in_either_life_stays_out() {
+    let mut lab = Lab::new(3, 1);
+    let share = |lab: &mut Lab, with: &str, access| {
+        lab.change(Change::Share { with: with.into(), access });
+    };
+    ["al", "bo", "cy"].into_iter().for_each(|guest| share(&mut lab, guest, Some(Access::Read)));
+    let first = |lab: &mut Lab| {
+        share(lab, "al", None);
+        share(lab, "di", Some(Access::Read));
+    };
+    lab.live_twice(first, |lab| ["bo", "di"].into_iter().for_each(|guest| share(lab, guest, None)));
+    assert_eq!(Vec::from_iter(lab.usage("user").shared_with.into_keys()), ["cy"]);
+}
+
+/// The date moves on while a cluster is stopped, and a new ledger starts from the date.
+fn a_recovered_ledger_ages_nothing() {
+    let mut lab = Lab::new([1, 3][chance::below(2)], 1);
+    let old = lab.save();
+    lab.storm.pass(Duration::from_secs(100));
+    let new = lab.save();
+    let job = lab.storm.complete("a submission", lab.user.clone().submit_long_job());
+    let cancel = async move |node: Arc<Node>| node.cancel("user", job, None).await;
+    ask(&mut lab.storm, &lab.user, cancel).unwrap();
+    lab.storm.world.network.shared().clock_errors_s.fill(30 * 86_400);
+    lab.boot_with(0, Contents::default().with_files(lab.disk(0).files));
+    lab.change(Change::RemoveOlder { user: None, age_s: 60 });
+    lab.storm.pass(Duration::from_secs(10));
+    lab.assert_has("user", &new);
+    lab.assert_lacks("user", old.0);
+    assert!(status(&mut lab.storm, &lab.user, job).is_ok(), "a stopped job is kept for a week");
+}
+
 fn the_last_node_serves_owners_and_no_others() {
     let mut lab = Lab::new(3, [1, 3][chance::below(2)]);
     if chance::one_in(2) {
@@ -252,6 +293,24 @@ fn a_node_that_is_cut_off_does_not_stand_in_at_once() {
     (0..2).for_each(|machine| lab.storm.hold(Fault::Crash(machine)));
     lab.storm.pass(Duration::from_secs(10));
     assert!(!lab.is_served(2, "user", kept.0));
+}
+
+fn a_cut_just_before_the_end_hides_no_removal() {
+    let mut lab = Lab::new(3, [1, 3][chance::below(2)]);
+    let (kept, removed) = (lab.save(), lab.save());
+    lab.storm.pass(Duration::from_secs(5));
+    lab.storm.world.network.shared().only_processes_die = true;
+    lab.storm.hold(Fault::Isolate(2));
+    lab.user.machines = vec![0, 1];
+    let gone = if chance::one_in(2) { removed.0 } else { kept.0 };
+    match gone == removed.0 {
+        true => lab.remove(gone),
+        false => lab.operate(Change::Revoke { user: "user".into(), until: 10 }),
+    }
+    lab.storm.relent();
+    (0..2).for_each(|machine| lab.storm.hold(Fault::Crash(machine)));
+    lab.storm.pass(Duration::from_secs(10));
+    assert!(!lab.is_served(2, "user", gone), "what was taken away is served");
 }
 
 pub fn a_node_that_is_long_cut_off_serves_nothing_that_is_gone() {

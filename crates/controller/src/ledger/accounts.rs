@@ -7,6 +7,7 @@ use ebbtide_protocol::{
 };
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Account {
@@ -166,8 +167,9 @@ impl Ledger {
                 }
             }
             Change::RemoveOlder { user, age_s } => {
+                let before = self.leaps.before(now, Duration::from_secs(age_s));
                 let cleared = &mut self.account(user.as_deref().unwrap_or(asker)).cleared;
-                *cleared = now.saturating_sub(age_s.saturating_mul(1_000_000)).max(*cleared);
+                *cleared = before.max(*cleared);
                 self.results.rules_stamp = now;
                 self.prune_results();
             }

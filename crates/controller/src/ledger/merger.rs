@@ -52,6 +52,10 @@ impl<'a> Merger<'a> {
         let (base, other) = if is_behind { (theirs, ours) } else { (ours, theirs) };
         let mut merged = base.clone();
         merged.stamp = ours.stamp.max(theirs.stamp);
+        merged.leaps.join(&other.leaps);
+        // Ours has nothing to age if it is behind.
+        let earliest = if is_behind { theirs.stamp } else { ours.stamp.min(theirs.stamp) };
+        merged.leaps.add(earliest, merged.stamp);
         merged.results.lived = ours.results.lived.max(theirs.results.lived);
         merged.calendar = ours.calendar.after(&theirs.calendar, theirs.stamp);
         merged.members = theirs.members.clone();
@@ -326,7 +330,7 @@ impl Ledger {
         new.results.lived = new.results.lived.max(self.results.lived);
         (self.saved, self.results, self.accounts) = (new.saved, new.results, new.accounts);
         (self.notices, self.allowance, self.calendar) = (new.notices, new.allowance, new.calendar);
-        (self.requests, self.done) = (new.requests, new.done);
+        (self.requests, self.done, self.leaps) = (new.requests, new.done, new.leaps);
         let (own, other) = (&mut self.history, new.history);
         (own.eras, own.subjects, own.epochs) = (other.eras, other.subjects, other.epochs);
         Ok(())

@@ -1,0 +1,47 @@
+//! Ages, in a ledger whose stamps have leapt.
+//!
+//! Two ledgers that are merged go on from the later of their stamps, though no time has passed. A new
+//! ledger's stamps start at the date, so the leap can be all the time for which the cluster was stopped.
+
+use super::Stamp;
+use serde::{Deserialize, Serialize};
+use std::time::Duration;
+
+/// The stamps that count towards no age: from where to where, in order and apart.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Leaps(Vec<(Stamp, Stamp)>);
+
+impl Leaps {
+    pub fn add(&mut self, mut from: Stamp, mut to: Stamp) {
+        let (start, end) = (from, to);
+        for met in self.0.extract_if(.., |leap| leap.0 <= end && start <= leap.1) {
+            (from, to) = (from.min(met.0), to.max(met.1));
+        }
+        self.0.insert(self.0.partition_point(|leap| leap.0 < from), (from, to));
+    }
+
+    pub fn join(&mut self, other: &Self) {
+        other.0.iter().for_each(|&(from, to)| self.add(from, to));
+    }
+
+    /// What is older than `age` at `now` has a stamp below this.
+    pub fn before(&self, now: Stamp, age: Duration) -> Stamp {
+        let (mut end, mut left) = (now, age.as_micros().try_into().unwrap_or(Stamp::MAX));
+        for &(from, to) in self.0.iter().rev().filter(|leap| leap.0 < now) {
+            let lived = end.saturating_sub(to);
+            if left <= lived {
+                break;
+            }
+            (end, left) = (from, left - lived);
+        }
+        end.saturating_sub(left)
+    }
+}
+
+#[test]
+fn a_leap_ages_nothing() {
+    let mut leaps = Leaps::default();
+    [(500, 600), (100, 200), (150, 300)].into_iter().for_each(|(from, to)| leaps.add(from, to));
+    let before = |age| leaps.before(610, Duration::from_micros(age));
+    assert_eq!([0, 10, 11, 210, 211, 1000].map(before), [610, 600, 499, 300, 99, 0]);
+}
