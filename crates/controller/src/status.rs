@@ -15,8 +15,7 @@ impl Controller {
                 Ok(self.of_saved(ledger, user, id, receipt))
             }
             (Some(receipt), _) if receipt.withdrawn.contains(user) => {
-                let times =
-                    times(ledger, receipt.submitted, Some(receipt.started), Some(receipt.ended));
+                let times = times_of(ledger, receipt);
                 let status = bare(ledger, user, id, &Owners::new(), receipt.ranks, times);
                 Ok(Status { owners: vec![user.into()], ..status })
             }
@@ -29,7 +28,7 @@ impl Controller {
 
     fn of_saved(&self, ledger: &Ledger, user: &str, id: JobId, receipt: &Receipt) -> Status {
         let loss = self.soft_state.lock().unwrap().losses.of(id, receipt.result);
-        let times = times(ledger, receipt.submitted, Some(receipt.started), Some(receipt.ended));
+        let times = times_of(ledger, receipt);
         Status {
             note: loss.as_ref().map(Error::to_string),
             stage: loss.filter(|e| !e.is_transient()).map_or(Stage::Saved, Stage::Failed),
@@ -179,6 +178,12 @@ fn bare(
         misfit: None,
         reused: false,
     }
+}
+
+fn times_of(ledger: &Ledger, receipt: &Receipt) -> Times {
+    let seconds = |date| std::time::Duration::from_micros(date).as_secs_f64();
+    let [submitted, started, ended] = ledger.dates_of(receipt).map(seconds);
+    Times { submitted, started: Some(started), ended: Some(ended) }
 }
 
 fn times(ledger: &Ledger, submitted: Stamp, started: Option<Stamp>, ended: Option<Stamp>) -> Times {

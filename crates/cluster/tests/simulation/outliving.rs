@@ -15,7 +15,7 @@ use ebbtide_protocol::*;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub const SCENES: [(&str, fn()); 17] = [
+pub const SCENES: [(&str, fn()); 19] = [
     ("lone loss", a_lone_controller_gets_back_all_that_it_has_lost),
     ("late witness", an_old_disk_is_made_good_when_the_witness_returns),
     ("two lives", what_was_done_before_and_after_a_loss_both_stand),
@@ -27,6 +27,8 @@ pub const SCENES: [(&str, fn()); 17] = [
     ("retired witness", parting::a_witness_that_has_been_replaced_never_leads_with_its_old_log),
     ("all restored", parting::controllers_that_are_all_restored_elect_a_leader),
     ("idle ages", a_recovered_ledger_ages_nothing),
+    ("restored ages", a_merger_neither_ages_nor_redates_a_new_result),
+    ("restored job", a_revocation_that_comes_back_spares_earlier_jobs),
     ("turned out", a_guest_who_was_turned_out_in_either_life_stays_out),
     ("one taker", a_new_leader_serves_results_though_it_cannot_write),
     ("survivor", the_last_node_serves_owners_and_no_others),
@@ -250,6 +252,42 @@ fn a_recovered_ledger_ages_nothing() {
     lab.assert_has("user", &new);
     lab.assert_lacks("user", old.0);
     assert!(status(&mut lab.storm, &lab.user, job).is_ok(), "a stopped job is kept for a week");
+}
+
+fn a_merger_neither_ages_nor_redates_a_new_result() {
+    let mut lab = Lab::new(3, 1);
+    let mut new = None;
+    let first = |lab: &mut Lab| {
+        lab.storm.pass(Duration::from_secs(200));
+        lab.save();
+    };
+    lab.live_twice(first, |lab| {
+        let kept = lab.save();
+        new = Some((status(&mut lab.storm, &lab.user, kept.0).unwrap().times, kept));
+    });
+    let (times, kept) = new.unwrap();
+    lab.change(Change::RemoveOlder { user: None, age_s: 100 });
+    lab.assert_has("user", &kept);
+    assert_eq!(status(&mut lab.storm, &lab.user, kept.0).unwrap().times, times);
+}
+
+fn a_revocation_that_comes_back_spares_earlier_jobs() {
+    let mut lab = Lab::new(3, 1);
+    let (user, work) = (lab.user.clone(), work(Plan::Wait, 100 * STEPS));
+    let spec = work.spec.clone();
+    let job = lab.storm.complete("a submission", async move { user.submit(&work).await });
+    let bearer = Bearer { user: "user".into(), granted: Some(10) };
+    let again = move |node: Arc<Node>| {
+        let (bearer, spec) = (bearer.clone(), spec.clone());
+        async move { node.serve_as(bearer, node.submit("user", spec, false)).await? }
+    };
+    assert_eq!(ask(&mut lab.storm, &lab.user, again).unwrap().job, job);
+    let backups = [0, 1, 2].map(|machine| lab.disk(machine));
+    lab.operate(Change::Void { user: "user".into() });
+    lab.storm.world.leave_keepsake(0);
+    backups.into_iter().enumerate().for_each(|(machine, disk)| lab.boot_with(machine, disk));
+    lab.storm.pass(SETTLING);
+    assert!(!status(&mut lab.storm, &lab.user, job).unwrap().stage.is_final());
 }
 
 fn the_last_node_serves_owners_and_no_others() {

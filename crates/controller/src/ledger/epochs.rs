@@ -159,6 +159,7 @@ impl Ledger {
                     submitted: job.submitted,
                     started: job.started.unwrap_or(epoch),
                     ended: now,
+                    dates: None,
                     ranks: job.spec.ranks,
                     cores: current.cores_used(),
                     machines: current.seats.len(),

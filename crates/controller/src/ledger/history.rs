@@ -32,7 +32,7 @@ pub enum Subject {
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct History {
-    era: Era,
+    pub(super) era: Era,
     /// The log's last entry that has been applied.
     pub index: u64,
     /// The last entry that a transcript must have, and its index.

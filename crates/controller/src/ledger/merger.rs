@@ -121,8 +121,9 @@ impl<'a> Merger<'a> {
                 continue;
             };
             let is_listed = sides.iter().any(|side| side.saved.contains_key(&id));
-            let is_as_filed =
-                on_page.is_some_and(|r| r.result == receipt.result && r.owners == receipt.owners);
+            let is_as_filed = on_page.is_some_and(|r| {
+                (r.result, &r.owners, r.dates) == (receipt.result, &receipt.owners, receipt.dates)
+            });
             match is_as_filed && !is_listed {
                 true => self.merged.count(&receipt),
                 false => self.merged.save(id, receipt),
@@ -275,18 +276,20 @@ impl<'a> Merger<'a> {
                 let is_shared = sides.iter().all(|(side, _)| side.knows(claim.moment()));
                 let is_dated = is_shared || ledger.results.lived == self.merged.results.lived;
                 if claim.asked > receipt.ended {
-                    asked_for_again.get_or_insert(receipt);
+                    asked_for_again.get_or_insert((ledger, receipt));
                 }
                 let mut claim = claim.clone();
                 claim.kept_from = claim.kept_from.filter(|_| is_dated);
                 owners.entry(user.clone()).or_insert(claim);
                 if !self.merged.results.buried.contains_key(&receipt.result.group.lease) {
-                    first.get_or_insert(receipt);
+                    first.get_or_insert((ledger, receipt));
                 }
             }
         }
         // One ledger may have removed a result that the other has since given to somebody.
-        let receipt = first.or(asked_for_again)?.clone();
+        let (ledger, receipt) = first.or(asked_for_again)?;
+        let dates = Some(ledger.dates_of(receipt)).filter(|&d| d != self.merged.dates_of(receipt));
+        let receipt = Receipt { dates: dates.or(receipt.dates), ..receipt.clone() };
         self.merged.results.buried.remove(&receipt.result.group.lease);
         let waiting = self.merged.jobs.remove(&id).filter(Job::is_live).map(|job| job.owners);
         for (user, claim) in waiting.into_iter().flatten().filter(|(_, c)| !c.is_withdrawn) {
@@ -316,6 +319,8 @@ impl Ledger {
         }
         let now = self.stamp.max(new.stamp + 1);
         (self.stamp, self.members_stamp) = (now, now);
+        // This may be a new ledger's first command, and so its first stamp.
+        new.leaps.add(new.stamp, now);
         self.jobs.retain(|id, _| new.jobs.contains_key(id));
         self.jobs.extend(new.jobs.into_iter().filter(|(id, _)| taken.contains(id)));
         self.pins.append(&mut new.pins);

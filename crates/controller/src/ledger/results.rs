@@ -33,6 +33,8 @@ pub struct Receipt {
     pub submitted: Stamp,
     pub started: Stamp,
     pub ended: Stamp,
+    /// The dates of those three, if it comes from a ledger whose stamps had other dates.
+    pub(super) dates: Option<[u64; 3]>,
     pub ranks: u32,
     pub cores: usize,
     pub steps: u64,
@@ -102,6 +104,12 @@ impl Ledger {
 
     pub fn result_of(&self, job: JobId) -> Option<Blob> {
         self.saved.get(&job).map(|receipt| receipt.result)
+    }
+
+    /// When it was submitted, started and saved, in microseconds since 1970.
+    pub fn dates_of(&self, receipt: &Receipt) -> [u64; 3] {
+        let stamps = [receipt.submitted, receipt.started, receipt.ended];
+        receipt.dates.unwrap_or(stamps.map(|stamp| self.calendar.date(stamp)))
     }
 
     pub fn is_overfull(&self) -> bool {
@@ -194,7 +202,7 @@ impl Ledger {
         }
         let is_meant = |receipt: &&Receipt| {
             // A time in seconds is rounded.
-            let ended = self.calendar.date(receipt.ended) as f64;
+            let ended = self.dates_of(receipt)[2] as f64;
             let is_in_time = saved_by.is_none_or(|seconds| ended <= 1e6 * seconds + 1.0);
             is_in_time && self.may_see(user, &receipt.owners)
         };

@@ -1,7 +1,7 @@
 //! Revoking tokens, and holding users' commands to that. The order of the log decides whether a
 //! command came before a revocation, however long it was on its way.
 
-use super::{Applied, Command, Ledger, Stamp};
+use super::{Applied, Claim, Command, Ledger, Stamp};
 use ebbtide_protocol::Result;
 use ebbtide_protocol::credentials::{Bearer, PAST_ALL_DATES};
 
@@ -43,9 +43,15 @@ impl Ledger {
         let (is_news, now) = (until > *old, self.stamp);
         (*old, self.members_stamp) = (until.max(*old), now);
         let account = Bearer { user, granted: Some(until) };
+        // A backup also brings back jobs from before the revocation, and those stay.
+        let is_later = |claim: &Claim| {
+            claim.era == self.history.era
+                || self.calendar.date(claim.asked) > until % PAST_ALL_DATES
+        };
         for job in self.jobs.values_mut().filter(|job| is_news && job.is_live()) {
             job.withdraw(now, |owner, claim| {
-                owner == account.account() && claim.token.is_some_and(|token| token <= until)
+                let is_void = claim.token.is_some_and(|token| token <= until);
+                owner == account.account() && is_void && is_later(claim)
             });
         }
     }
