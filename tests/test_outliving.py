@@ -5,6 +5,7 @@ from pathlib import Path
 
 import numpy as np
 import pytest
+from by_hand import await_up, free_address, kill
 from faults import Cluster
 from harness import MODELS, ask, ebbtide, eventually
 
@@ -52,5 +53,26 @@ def test_the_last_of_three_nodes_serves_owners_alone(tmp_path):
         shutil.rmtree(node.dir)
     again = ask("result", kept["job"], out="again.npz", cluster="ada.json")
     assert again["checksum"] == kept["checksum"]
+    assert not is_served(kept, cluster="bob.json")
+    assert not is_served(removed, cluster="ada.json")
+
+
+def test_owners_get_their_results_from_a_restarted_node_on_the_operators_word(node):
+    addresses, admin = [free_address() for _ in range(3)], {"cluster": "cluster.json"}
+    assert ebbtide("init", "cluster.json", controllers=",".join(addresses)).returncode == 0
+    nodes = [node(f"node{i}", address, **admin) for i, address in enumerate(addresses)]
+    await_up("cluster.json", 3)
+    for user in ("ada", "bob"):
+        assert ebbtide("grant", user, out=f"{user}.json", **admin).returncode == 0
+    kept, removed = (gradient(number, cluster="ada.json") for number in range(2))
+    eventually(lambda: ask("verify", kept["job"], **admin)["copies"] == 3, "copies")
+    ask("remove", removed["job"], cluster="ada.json")
+    assert "has a leader" in ebbtide("salvage", **admin).stderr
+    kill(*nodes)
+
+    node("node2", addresses[2], **admin)
+    assert not is_served(kept, cluster="ada.json")
+    assert ask("salvage", **admin)["nodes"] == addresses[2:]
+    assert is_served(kept, cluster="ada.json")
     assert not is_served(kept, cluster="bob.json")
     assert not is_served(removed, cluster="ada.json")

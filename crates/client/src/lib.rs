@@ -115,6 +115,11 @@ impl Client {
         self.runtime.block_on(self.link.send(Method::POST, &path, change, CLIENT_PATIENCE))
     }
 
+    /// Says that most controllers are lost. Gives the nodes that now serve results without them.
+    pub fn salvage(&self) -> Result<Vec<String>> {
+        self.runtime.block_on(self.link.send(Method::POST, "/v1/salvage", &(), CLIENT_PATIENCE))
+    }
+
     /// Returns once the job is saved or has failed.
     pub fn wait(&self, job: JobId, watch: Watch) -> Result<Status> {
         self.follow(self.status(job)?, watch)

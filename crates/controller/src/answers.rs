@@ -1,12 +1,12 @@
 //! What nodes ask of the leader.
 
 use super::ledger::{
-    Applied, Boot, Cause, Checkpoint, Command, Epoch, Job, Ledger, Member, NodeId, Report, Seat,
-    Setback, Stamp,
+    Applied, Boot, Cause, Checkpoint, Command, Epoch, Job, Ledger, Member, Moment, NodeId, Report,
+    Seat, Setback, Stamp,
 };
 use super::raft::LogId;
 use super::roster::RosterDelta;
-use super::{Controller, MoveReason, Raft};
+use super::{Bulletin, Controller, MoveReason, Raft};
 use crate::metrics::METRICS;
 use bytes::Bytes;
 use ebbtide_protocol::credentials::Bearer;
@@ -83,6 +83,7 @@ pub struct Beat {
     /// Whether the node wants to stop, and so to be given no more work.
     pub leaving: bool,
     pub roster_stamp: Stamp,
+    pub bulletin: Bulletin,
     pub store_status: StoreStatus,
     /// The epochs that it takes part in, with the status of those that it leads.
     pub epochs: BTreeMap<Stamp, Option<EpochStatus>>,
@@ -145,6 +146,11 @@ pub struct View {
     pub committed: Option<LogId>,
     /// The controllers, with their addresses.
     pub voters: BTreeMap<NodeId, String>,
+    /// The addresses of the nodes that are about to become controllers.
+    pub learners: Vec<String>,
+    pub bulletin: Bulletin,
+    /// When a result, or somebody's access to one, was last taken away.
+    pub withdrawn: Moment,
     pub roster: Option<RosterDelta>,
     pub roles: BTreeMap<Stamp, Role>,
     /// Whether any job runs, anywhere.
@@ -362,11 +368,13 @@ impl Controller {
             Command::Change(_, Change::Remove { job, .. }, _)
                 if self.with_job(*job, |_, lacking| lacking.is_some()).await? =>
             {
-                return Ok(Applied::Done);
+                // It may be a repeat, of a removal that not all have heard of.
+                return self.tell_all().await.map(|()| Applied::Done);
             }
             _ => {}
         }
         let is_decision = matches!(command, Command::Change(..) | Command::Cancel(..));
+        let is_withdrawal = command.is_withdrawal();
         let applied = self.commit_for(by, command).await?;
         if let Applied::Submitted(job) = applied {
             self.attend(job);
@@ -374,6 +382,9 @@ impl Controller {
         } else if is_decision {
             // These must work with too few nodes up to hold the copies.
             _ = self.all_transcribed().await;
+        }
+        if is_withdrawal {
+            self.tell_all().await?;
         }
         Ok(applied)
     }
@@ -389,6 +400,7 @@ impl Controller {
 
     async fn beat(&self, beat: Beat) -> Result<View> {
         let boot = beat.member.boot;
+        let had = self.grant_lease(&beat.member.address, beat.bulletin);
         if self.soft_state.lock().unwrap().hear(&beat) {
             self.news.notify_one();
         }
@@ -412,8 +424,12 @@ impl Controller {
             biased;
             () = self.hold(beat.hold - calm, any_news) => {}
             () = self.until_missed(boot) => {}
+            () = self.until_bulletin_after(had) => {}
         }
 
+        // First, since it vouches for all that is read after it.
+        let bulletin = self.bulletin();
+        let learners = learners(self.raft()?);
         let (committed, voters) = standing(self.raft()?);
         let ledger = self.ledger.borrow();
         let soft_state = self.soft_state.lock().unwrap();
@@ -440,6 +456,9 @@ impl Controller {
             stamp: ledger.stamp,
             committed,
             voters,
+            learners,
+            bulletin,
+            withdrawn: ledger.history.withdrawn,
             roster: self.rosters.lock().unwrap().since(beat.roster_stamp, &ledger),
             roles: roles.collect(),
             busy: ledger.epochs().next().is_some(),
@@ -479,6 +498,14 @@ fn standing(raft: &Raft) -> (Option<LogId>, BTreeMap<NodeId, String>) {
     let group = metrics.membership_config.membership();
     let voters = group.voter_ids().filter_map(|id| Some((id, group.get_node(&id)?.addr.clone())));
     (metrics.last_applied, voters.collect())
+}
+
+fn learners(raft: &Raft) -> Vec<String> {
+    let group = raft.metrics().borrow_watched().membership_config.clone();
+    let group = group.membership();
+    Vec::from_iter(
+        group.non_write_voter_ids().filter_map(|id| Some(group.get_node(&id)?.addr.clone())),
+    )
 }
 
 /// The voters that are neither coming nor going, and so can be counted on.

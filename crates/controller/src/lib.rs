@@ -12,6 +12,7 @@ mod environment;
 mod experience;
 mod failure_detector;
 mod handover;
+mod leases;
 pub mod ledger;
 mod log;
 mod losses;
@@ -35,6 +36,7 @@ mod voters;
 pub use answers::{Allocation, Beat, EpochStatus, LeaderRequest, Role, Scratch, StoreStatus, View};
 pub use dashboard::{DashboardQuery, Filter};
 pub use environment::{Environment, Probe, Request};
+pub use leases::Bulletin;
 pub use log::{LedgerId, Log, LogFile, RELEASED_LEDGER};
 pub use placement::{PROCESS_BYTES, overhead_bytes};
 pub use queue::MoveReason;
@@ -86,6 +88,11 @@ pub struct Controller {
     soft_state: Mutex<SoftState>,
     scribe: watch::Sender<scribe::Scribe>,
     rosters: Mutex<roster::Rosters>,
+    leases: watch::Sender<leases::Leases>,
+    /// How many it has issued.
+    bulletins: watch::Sender<u64>,
+    /// When it last led, or was called by a leader.
+    last_led: Mutex<Option<Instant>>,
     /// Wakes the scheduler when the soft state changes in a way that could start a job.
     news: Notify,
     /// Wakes the heartbeats that are held, when some node has been missed.
@@ -108,6 +115,9 @@ impl Controller {
             soft_state: Mutex::default(),
             scribe: watch::Sender::default(),
             rosters: Mutex::default(),
+            leases: watch::Sender::default(),
+            bulletins: watch::Sender::default(),
+            last_led: Mutex::default(),
             news: Notify::new(),
             misses: Notify::new(),
             handovers: Mutex::default(),
@@ -212,6 +222,9 @@ impl Controller {
             return Err(Error::unavailable("the candidate may lack committed entries"));
         }
         self.check_leader(self.raft()?, &message)?;
+        if let Message::Append(_) | Message::Install(..) = message {
+            self.note_leader();
+        }
         raft::receive(self.raft()?, message, |whole| self.offer_log(whole)).await
     }
 
@@ -232,7 +245,10 @@ impl Controller {
             *soft_state = SoftState::new(term);
             self.scribe
                 .send_replace(scribe::Scribe::new(self.node.random().max(1), self.voters == 1));
+            self.leases.send_replace(leases::Leases::default());
         }
+        drop(soft_state);
+        self.note_lead(asked);
         Ok(())
     }
 

@@ -1,6 +1,6 @@
 //! The leader's writing of its own transcript, and its taking in of those that it does not know.
 
-use super::ledger::{Command, Era, Ledger, Merger, Moment, Page, Shelved, Stamp};
+use super::ledger::{Command, DURABLE_COPIES, Era, Ledger, Merger, Moment, Page, Shelved, Stamp};
 use super::transcript::{Piece, newest_first, replay};
 use super::{Controller, LogId, Raft};
 use bytes::Bytes;
@@ -9,7 +9,7 @@ use ebbtide_protocol::timeouts::{
     SEARCH_PATIENCE, SURVEY_INTERVAL, SURVEY_PATIENCE,
 };
 use ebbtide_protocol::{Error, JobId, Result, stored};
-use ebbtide_store::{Fate, Group, Logs, blocking};
+use ebbtide_store::{Copies, Fate, Group, Logs, blocking};
 use std::collections::BTreeSet;
 use std::convert::Infallible;
 use tokio::time::{Instant, sleep, timeout};
@@ -143,7 +143,7 @@ impl Controller {
             let is_older = |current: Group| group.lease != current.lease || group < current;
             match is_known && self.scribe.borrow().current.is_some_and(is_older) {
                 true => (group, Fate::Dead),
-                false => (group, Fate::Kept { copies: super::ledger::DURABLE_COPIES }),
+                false => (group, Fate::Kept { copies: DURABLE_COPIES }),
             }
         };
         held.iter().map(judge).collect()
@@ -157,6 +157,13 @@ impl Controller {
             let draft = self.persist(raft, || self.draft(era, last.as_ref())).await;
             let Draft { group, stamp, bytes, .. } = &draft;
             self.persist(raft, || self.node.keep_log(*group, *stamp, bytes.clone())).await;
+            if self.ledger.borrow().history.withdrawn.stamp > written {
+                // No node serves users from a transcript that lacks it, so its last holder is awaited.
+                let (store, all) = (self.node.store(), DURABLE_COPIES);
+                let all = Copies { required: all, wanted: all };
+                _ = timeout(SURVEY_PATIENCE, store.append(*group, *stamp, bytes.clone(), all))
+                    .await;
+            }
             self.scribe.send_if_modified(|scribe| {
                 if scribe.era == era {
                     (scribe.current, scribe.written, scribe.failure) = (Some(*group), *stamp, None);

@@ -64,6 +64,10 @@ impl Testament {
         replay(store, &logs, group).await.ok().filter(|ledger| ledger.knows(end)).map(Self)
     }
 
+    pub fn knows(&self, moment: Moment) -> bool {
+        self.0.knows(moment)
+    }
+
     pub fn check_token(&self, bearer: &Bearer) -> Result<()> {
         self.0.check_token(bearer)
     }

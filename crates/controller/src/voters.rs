@@ -101,7 +101,8 @@ impl Controller {
                         pupils.failed.insert(id, detector.now);
                     }
                 }
-                if have_learnt {
+                // A node renews its lease by asking the controllers, so it must know who they may be.
+                if have_learnt && self.tell_all().await.is_ok() {
                     tracing::warn!(event = "replacing_controller");
                     _ = with_quorum(raft.change_membership(wanted, false)).await;
                 }

@@ -70,6 +70,7 @@ pub fn routes(node: Arc<Node>, credentials: Credentials, scratch: PathBuf) -> Ro
         .route("/v1/users", get(users))
         .route("/v1/revoked/{user}", get(revoked))
         .route("/v1/changes", post(change))
+        .route("/v1/salvage", post(salvage))
         .merge(results::routes())
         .merge(page::routes())
         .merge(monitoring::routes())
@@ -198,6 +199,10 @@ async fn change(
 
 async fn revoked(node: Served, Extension(by): By, Path(user): Path<String>) -> Result<Json<u64>> {
     node.revoked_until(&by.0, &user).await.map(Json)
+}
+
+async fn salvage(node: Served, Extension(user): By) -> Result<Json<Vec<String>>> {
+    node.salvage(&user.0).await.map(Json)
 }
 
 async fn machines(node: Served) -> Result<Json<Vec<ebbtide_protocol::Machine>>> {

@@ -60,7 +60,7 @@ impl Node {
         if bearer.granted.is_none() {
             return Ok(false);
         }
-        if !self.is_abandoned() {
+        if !self.is_salvaged() {
             self.ready().await?;
         }
         let told = self.known.borrow().roster.notices.revoked.get(&bearer.user).copied();

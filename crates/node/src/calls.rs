@@ -28,6 +28,10 @@ pub enum Request {
     Greet(super::founding::Greeting),
     /// Gives the revocations that the node knows of.
     Revoked,
+    /// Gives what the node has lately had to do with a leader.
+    Contact,
+    /// The operator has said that most controllers are lost.
+    Salvage,
     /// Gives whether a controller leads, as soon as it does, or after a while.
     UntilLeading,
     Fitness(Vec<String>),

@@ -1,5 +1,6 @@
 //! Keeping in touch with the leader, and doing as its ledger says.
 
+use super::last_resort::Vigil;
 use super::worker_group::WorkerGroup;
 use super::{Node, Request};
 use ebbtide_controller::{Beat, Controller, LeaderRequest, Role, StoreStatus, Survey, View};
@@ -39,6 +40,7 @@ impl Node {
                     member: self.me.clone(),
                     leaving: *self.leaving.borrow(),
                     roster_stamp: known.roster.stamp,
+                    bulletin: known.view.bulletin,
                     store_status: match self.shared_disk {
                         true => StoreStatus {
                             tidy_stamp: u64::MAX,
@@ -54,7 +56,7 @@ impl Node {
                     hold: if leads || *self.leaving.borrow() { LEADING_HOLD } else { hold },
                 }
             };
-            let patience = beat.hold + LEADER_PATIENCE * slack;
+            let (asked, patience) = (Instant::now(), beat.hold + LEADER_PATIENCE * slack);
             let answer = tokio::select! {
                 biased;
                 _ = leaving.changed() => continue,
@@ -62,7 +64,7 @@ impl Node {
             };
             match answer {
                 Ok(view) => {
-                    self.obey(view);
+                    self.obey(view, asked);
                     pause = Backoff::default();
                 }
                 Err(_) => self.stand_back(&mut pause, slack).await,
@@ -71,7 +73,7 @@ impl Node {
     }
 
     /// Ends the epochs that are over before it begins the new ones, whose memory they hold.
-    fn obey(self: &Arc<Self>, mut view: View) {
+    fn obey(self: &Arc<Self>, mut view: View, asked: Instant) {
         if view.is_ending && !*self.leaving.borrow() {
             self.leaving.send_replace(true);
         } else if !view.is_ending && self.known.borrow().view.is_ending {
@@ -112,6 +114,7 @@ impl Node {
                 }
             }
             (known.view, known.heard) = (view, Some(Instant::now()));
+            known.vigil = Vigil::new(asked);
         });
     }
 

@@ -1,91 +1,182 @@
 //! Serving results while the cluster has no leader.
 //!
-//! To a node, controllers that are gone look like controllers that it cannot reach, which may have
-//! removed a result or revoked a token since. So it answers a user from the ledger's transcript at
-//! once only if it has seen them go, and otherwise only after they have been awaited.
+//! To a node, controllers that are switched off look like controllers that it cannot reach, which may
+//! have removed a result or revoked a token since. So it answers a user from the ledger's transcript
+//! only while it has a lease, of which the leader takes account, or on the operator's word.
 
-use super::Node;
 use super::accounts::bearer;
-use ebbtide_controller::{Environment, Probe, Request, Testament};
-use ebbtide_protocol::JobId;
+use super::{Node, Request};
+use ebbtide_controller::{Environment, Probe, Testament};
 use ebbtide_protocol::credentials::ADMIN;
 use ebbtide_protocol::timeouts::{
-    DOWN, ELECTION_PATIENCE, IDLE_HOLD, PING_INTERVAL, PROBE_PATIENCE, RESULT_AWAITED, TICK,
+    ELECTION_PATIENCE, IDLE_HOLD, LEASE, PING_INTERVAL, PROBE_PATIENCE, SEARCH_PATIENCE, TICK,
+    VIGIL_INTERVAL,
 };
+use ebbtide_protocol::{Error, JobId, Result};
 use ebbtide_store::Blob;
+use futures::future::{join, join_all};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::time::Duration;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 
-#[derive(Clone, Copy)]
+/// It begins afresh with every view.
+#[derive(Clone, Copy, Default)]
 pub struct Vigil {
-    began: Instant,
-    /// When most controllers' ports were last found closed, if that has been so ever since the
-    /// node heard from the leader.
-    all_closed: Option<Instant>,
+    /// When the heartbeat was sent that the view answers.
+    asked: Option<Instant>,
+    /// When the controllers were last found unable to have a leader, with the lease unbroken.
+    renewed: Option<Instant>,
+    /// Whether the operator has said that they are lost.
+    is_salvaged: bool,
 }
 
-impl Default for Vigil {
-    fn default() -> Self {
-        Self { began: Instant::now(), all_closed: None }
+impl Vigil {
+    pub fn new(asked: Instant) -> Self {
+        Self { asked: Some(asked), ..Self::default() }
     }
+
+    fn has_lease(&self, slack: u32) -> bool {
+        self.asked.max(self.renewed).is_some_and(|since| since.elapsed() < LEASE * slack)
+    }
+}
+
+/// What a node has lately had to do with a leader.
+#[derive(Serialize, Deserialize)]
+pub struct Contact {
+    /// Whether its log, if it has one, can have been no part of a majority.
+    is_idle: bool,
+    /// Whether a leader answers its heartbeats.
+    is_answered: bool,
 }
 
 impl Node {
     pub(super) async fn keep_vigil(self: Arc<Self>) {
         loop {
-            sleep(PING_INTERVAL * self.slack()).await;
-            let Some(heard) = self.known.borrow().heard else { continue };
-            let sure = self.vigil.lock().unwrap().all_closed.map_or(heard, |at| at.max(heard));
-            if heard.elapsed() < (IDLE_HOLD + PING_INTERVAL) * self.slack() || !self.is_fresh(sure)
-            {
-                continue;
-            }
-            let controllers = self.record().controllers;
-            let probes = controllers.iter().filter(|&address| *address != self.me.address);
-            let probes = probes.map(|a| self.calls.probe(a, Request::RaftStatus, PROBE_PATIENCE));
-            let probes = futures::future::join_all(Vec::from_iter(probes)).await;
-            let closed = probes.iter().filter(|probe| matches!(probe, Probe::Refused)).count();
-            if 2 * closed > controllers.len() && self.is_fresh(sure) {
-                self.vigil.lock().unwrap().all_closed = Some(Instant::now());
-            }
+            join(self.renew_lease(), sleep(VIGIL_INTERVAL * self.slack())).await;
         }
     }
 
-    /// Whether it is too recent for the node to have been given up on since.
-    fn is_fresh(&self, moment: Instant) -> bool {
-        moment.elapsed() < TICK * DOWN as u32 * self.slack()
+    async fn renew_lease(&self) {
+        let (began, slack, vigil) = (Instant::now(), self.slack(), self.known.borrow().vigil);
+        if self.is_answered() || !vigil.has_lease(slack) {
+            return;
+        }
+        let controllers = {
+            let known = self.known.borrow();
+            BTreeSet::from_iter(
+                known.record.controllers.iter().chain(&known.view.learners).cloned(),
+            )
+        };
+        let idle = join_all(Vec::from_iter(controllers.iter().map(|at| self.finds_idle(at)))).await;
+        let is_leaderless = 2 * idle.iter().filter(|&&it| it != Some(true)).count() <= self.voters;
+        self.known.send_if_modified(|known| {
+            if is_leaderless && known.vigil.asked == vigil.asked && vigil.has_lease(slack) {
+                known.vigil.renewed = Some(began);
+            } else if idle.contains(&Some(false)) {
+                // They may have come back too soon for their leader to have seen a break.
+                known.vigil.renewed = None;
+            }
+            false
+        });
     }
 
+    /// A closed port counts as idle. Silence gives `None`.
+    async fn finds_idle(&self, controller: &str) -> Option<bool> {
+        let patience = PROBE_PATIENCE * self.slack();
+        let probe = self.calls.probe(controller, ebbtide_controller::Request::RaftStatus, patience);
+        match join(probe, self.calls.call(controller, Request::Contact, patience)).await {
+            (_, Ok(Contact { is_idle, .. })) => Some(is_idle),
+            (Probe::Refused, _) => Some(true),
+            _ => None,
+        }
+    }
+
+    fn is_answered(&self) -> bool {
+        let heard = self.known.borrow().heard;
+        heard.is_some_and(|heard| heard.elapsed() < (IDLE_HOLD + PING_INTERVAL) * self.slack())
+    }
+
+    pub(super) fn contact(&self) -> Contact {
+        let is_idle = self.controller.as_ref().is_none_or(|it| it.is_idle(self.slack()));
+        Contact { is_idle, is_answered: self.is_answered() }
+    }
+
+    /// The operator says that most controllers are lost. Every node that can be reached then serves
+    /// results until it has a leader or starts again. Gives those nodes.
+    pub async fn salvage(&self, asker: &str) -> Result<Vec<String>> {
+        if asker != ADMIN {
+            return Err(Error::rejected("only the operator may do that"));
+        }
+        // Heartbeats may have stopped only just now.
+        sleep((IDLE_HOLD + PING_INTERVAL) * self.slack()).await;
+        let nodes = self.everyone();
+        let asks = nodes.iter().map(|at| self.calls.call(at, Request::Contact, SEARCH_PATIENCE));
+        let mut reached = Vec::new();
+        for (node, contact) in nodes.iter().zip(join_all(Vec::from_iter(asks)).await) {
+            match contact {
+                Ok(Contact { is_answered: true, .. }) => {
+                    let why = format!("the controllers are not lost: node {node} has a leader");
+                    return Err(Error::Rejected(why));
+                }
+                Ok(_) => reached.push(node),
+                Err(_) => {}
+            }
+        }
+        let orders = reached.into_iter().map(async |node| {
+            let told = self.calls.call(node, Request::Salvage, SEARCH_PATIENCE).await;
+            told.ok().map(|()| node.clone())
+        });
+        Ok(join_all(Vec::from_iter(orders)).await.into_iter().flatten().collect())
+    }
+
+    pub(super) fn begin_salvage(&self) {
+        tracing::warn!(event = "salvaging");
+        self.known.send_modify(|known| known.vigil.is_salvaged = true);
+    }
+
+    pub(super) fn is_salvaged(&self) -> bool {
+        self.known.borrow().vigil.is_salvaged
+    }
+
+    /// Whether it has a lease that it has just had to renew.
     fn has_seen_the_end(&self) -> bool {
-        let (heard, closed) = (self.known.borrow().heard, self.vigil.lock().unwrap().all_closed);
-        closed > heard && closed.is_some_and(|at| at.elapsed() < 2 * PING_INTERVAL * self.slack())
-    }
-
-    /// Whether it has belonged to a cluster whose leader is no longer waited for.
-    pub(super) fn is_abandoned(&self) -> bool {
-        let since = self.known.borrow().heard.unwrap_or(self.vigil.lock().unwrap().began);
-        since.elapsed() > RESULT_AWAITED && self.ledger().is_some()
+        let renewed = self.known.borrow().vigil.renewed;
+        renewed.is_some_and(|then| then.elapsed() < 2 * PING_INTERVAL * self.slack())
     }
 
     /// Finds a result with no leader, once that has had its time to answer. In a large cluster a
     /// node waits for the leader for longer than a client waits for the node.
     pub(super) async fn last_resort(&self, user: &str, job: JobId) -> Option<Blob> {
-        let start = Instant::now();
-        while !self.has_seen_the_end() && start.elapsed() < ELECTION_PATIENCE {
-            sleep(Duration::min(TICK, ELECTION_PATIENCE - start.elapsed())).await;
+        let deadline = Instant::now() + ELECTION_PATIENCE;
+        let may_stand_in = || self.is_salvaged() || self.has_seen_the_end();
+        while !may_stand_in() && Instant::now() < deadline {
+            sleep_until(deadline.min(Instant::now() + TICK)).await;
         }
-        if user != ADMIN && !self.has_seen_the_end() && !self.is_abandoned() {
+        let is_leased = self.has_seen_the_end();
+        if user != ADMIN && !is_leased && !self.is_salvaged() {
             return None;
         }
+        let withdrawn = self.known.borrow().view.withdrawn;
         let testament = Testament::find(&self.store, self.everyone()).await;
+        let mut found = None;
         if let Some(testament) = &testament {
             bearer().iter().try_for_each(|bearer| testament.check_token(bearer)).ok()?;
-            if let found @ Some(_) = testament.result(&self.store, user, job).await {
+            found = testament.result(&self.store, user, job).await;
+            let is_trusted = self.is_salvaged() || (is_leased && testament.knows(withdrawn));
+            if is_trusted && found.is_some() {
                 return found;
             }
         }
-        let labelled = if user == ADMIN { self.store.find(job.label()).await.ok() } else { None };
+        if user != ADMIN {
+            return None;
+        }
+        // The operator holds the nodes' key, and gets whatever is not known to have been removed.
+        sleep_until(deadline).await;
+        if found.is_some() {
+            return found;
+        }
+        let labelled = self.store.find(job.label()).await.ok();
         labelled.filter(|&blob| !testament.is_some_and(|t| t.has_removed(job, blob)))
     }
 }

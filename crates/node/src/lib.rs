@@ -90,7 +90,6 @@ pub struct Node {
     leader: watch::Sender<Option<String>>,
     known: watch::Sender<Known>,
     leaving: watch::Sender<bool>,
-    vigil: Mutex<last_resort::Vigil>,
     store_status: Mutex<StoreStatus>,
     deals: preparation::Deals,
     screening: screening::Screening,
@@ -106,6 +105,7 @@ struct Known {
     view: View,
     /// When the view came.
     heard: Option<tokio::time::Instant>,
+    vigil: last_resort::Vigil,
     roster: Roster,
     record: ClusterRecord,
     worker_groups: BTreeMap<Stamp, Arc<WorkerGroup>>,
@@ -163,7 +163,6 @@ impl Node {
                 known: watch::Sender::new(Known { record, ..Known::default() }),
                 leader: watch::Sender::default(),
                 leaving: watch::Sender::new(false),
-                vigil: Mutex::default(),
                 store_status: Mutex::default(),
                 deals: Default::default(),
                 screening: Default::default(),
@@ -253,6 +252,8 @@ impl Node {
             }
             Request::Greet(greeting) => Ok(wire::encode(&self.hear_greeting(greeting))),
             Request::Revoked => Ok(wire::encode(&self.revocations.all())),
+            Request::Contact => Ok(wire::encode(&self.contact())),
+            Request::Salvage => Ok(wire::encode(&self.begin_salvage())),
             Request::Ping => Ok(wire::encode(&())),
             Request::UntilLeading => Ok(wire::encode(&controller()?.until_leading().await?)),
             Request::Fitness(nodes) => Ok(wire::encode(&controller()?.fitness(&nodes).await)),

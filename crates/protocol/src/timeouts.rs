@@ -62,6 +62,16 @@ pub const LINK_INTERVAL: Duration = secs(15);
 /// How long a node that has only just started makes a request wait.
 pub const JOIN_PATIENCE: Duration = secs(6);
 
+// Serving results with no leader.
+
+/// From when a node sends a heartbeat that is answered, no removal or revocation is called done for
+/// this long unless the node has heard of it.
+pub const LEASE: Duration = secs(5);
+/// A leader that has had no majority for this long allows for leases having been renewed.
+pub const LEAD_BROKEN: Duration = secs(2);
+/// Between a node's looks at the controllers, while it has a lease and no leader.
+pub const VIGIL_INTERVAL: Duration = ms(250);
+
 // Giving up on a node.
 
 /// A node whose heartbeat is this late is probed, to see whether its port is closed.
@@ -336,6 +346,8 @@ ascending!(sum(time(MISSED), ROSTER_CALM), time(DOUBTFUL));
 ascending!(sum(time(MISSED), ROSTER_CALM), time(LOSSES_GATHERED));
 // One whose leader has died looks for the next before that one gives up on it.
 ascending!(sum(IDLE_HOLD, LEADER_PATIENCE), time(DOWN));
+// A node has the time to renew its lease, and a removal to outwait one.
+ascending!(sum(IDLE_HOLD.saturating_mul(2), LEAD_BROKEN), LEASE, ELECTION_PATIENCE);
 // A spare is brought in only after several probes, and saves time.
 ascending!(PROBE_PATIENCE.saturating_mul(3), time(UNANSWERED), time(DOWN));
 // The other controllers have had their say by the time that a node could be given up on.

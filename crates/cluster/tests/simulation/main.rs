@@ -33,7 +33,6 @@ const SEED: &str = "EBBTIDE_SEED";
 const SCENE: &str = "EBBTIDE_SCENE";
 const STORM: &str = "storm";
 const LOST_PAGE: &str = "lost page";
-const LONG_CUT: &str = "long apart";
 const GUESTS: &str = "guests";
 const RECKLESS: &str = "reckless";
 const TENANTS: &str = "tenants";
@@ -77,10 +76,6 @@ fn one_seed() {
             .chain(outliving::SCENES)
             .chain([(GUESTS, outliving::guests_of_both_lives_stay as fn())])
             .chain([(LOST_PAGE, keeping::a_result_on_a_lost_page_leaves_its_owners_quota as fn())])
-            .chain([(
-                LONG_CUT,
-                outliving::a_node_that_is_long_cut_off_serves_nothing_that_is_gone as fn(),
-            )])
             .chain([(RECKLESS, reckless::simulate as fn())])
             .chain(speeds::SCENES)
             .chain(setbacks::SCENES)
@@ -139,12 +134,6 @@ fn a_result_on_a_lost_page_can_be_removed() {
 #[should_panic = "a guest has gone"]
 fn shares_that_two_ledgers_have_added_are_joined() {
     assert_all_pass(GUESTS, 0..1);
-}
-
-#[test]
-#[should_panic = "a removed result is served"]
-fn a_removal_holds_on_a_node_that_is_long_cut_off() {
-    assert_all_pass(LONG_CUT, 0..1);
 }
 
 fn seeds(default: &str) -> Range<u64> {

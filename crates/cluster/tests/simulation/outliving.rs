@@ -15,7 +15,7 @@ use ebbtide_protocol::*;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub const SCENES: [(&str, fn()); 19] = [
+pub const SCENES: [(&str, fn()); 22] = [
     ("lone loss", a_lone_controller_gets_back_all_that_it_has_lost),
     ("late witness", an_old_disk_is_made_good_when_the_witness_returns),
     ("two lives", what_was_done_before_and_after_a_loss_both_stand),
@@ -34,6 +34,9 @@ pub const SCENES: [(&str, fn()); 19] = [
     ("survivor", the_last_node_serves_owners_and_no_others),
     ("no stand-in", a_node_that_is_cut_off_does_not_stand_in_at_once),
     ("brief cut", a_cut_just_before_the_end_hides_no_removal),
+    ("long apart", a_node_that_is_long_cut_off_serves_nothing_that_is_gone),
+    ("one by one", a_survivor_serves_owners_if_one_controller_is_off_and_one_closed),
+    ("stale list", closed_ports_of_former_controllers_prove_nothing),
     ("orphan", the_result_of_an_epoch_that_died_goes_too),
 ];
 
@@ -306,6 +309,9 @@ fn the_last_node_serves_owners_and_no_others() {
     if !is_seen {
         lab.storm.world.cut_power(2);
         lab.storm.pass(timeouts::RESULT_AWAITED);
+        assert!(!lab.is_served(2, "user", kept.0), "it may have missed anything");
+        assert!(lab.salvage(2, "user").is_err());
+        assert_eq!(lab.salvage(2, "admin"), Ok(vec![address(2)]));
     }
     lab.storm.pass(Duration::from_secs(5));
     assert!(lab.is_served(2, "user", kept.0));
@@ -351,7 +357,7 @@ fn a_cut_just_before_the_end_hides_no_removal() {
     assert!(!lab.is_served(2, "user", gone), "what was taken away is served");
 }
 
-pub fn a_node_that_is_long_cut_off_serves_nothing_that_is_gone() {
+fn a_node_that_is_long_cut_off_serves_nothing_that_is_gone() {
     let mut lab = Lab::new(3, 3);
     let removed = lab.save();
     lab.storm.pass(Duration::from_secs(5));
@@ -361,6 +367,44 @@ pub fn a_node_that_is_long_cut_off_serves_nothing_that_is_gone() {
     lab.remove(removed.0);
     lab.storm.pass(ebbtide_protocol::timeouts::RESULT_AWAITED + SETTLING);
     assert!(!lab.is_served(2, "user", removed.0), "a removed result is served");
+    assert!(lab.salvage(0, "admin").is_err(), "that node has a leader");
+}
+
+fn a_survivor_serves_owners_if_one_controller_is_off_and_one_closed() {
+    let mut lab = Lab::new(3, 3);
+    let (kept, removed, off) = (lab.save(), lab.save(), chance::below(3));
+    lab.storm.world.network.shared().only_processes_die = true;
+    lab.storm.hold(Fault::Isolate(off));
+    let (closed, left) = ((off + 1) % 3, (off + 2) % 3);
+    lab.user.machines = vec![left];
+    lab.storm.pass(Duration::from_secs(10));
+    lab.remove(removed.0);
+    lab.storm.pass(chance::millis(0..1000));
+    lab.storm.hold(Fault::Crash(closed));
+    lab.storm.pass(SETTLING);
+    assert!(lab.is_served(left, "user", kept.0));
+    assert!(!lab.is_served(left, "user", removed.0));
+}
+
+/// The fifth machine hears last of the controllers just before one of them is replaced.
+fn closed_ports_of_former_controllers_prove_nothing() {
+    let mut lab = Lab::new(5, 3);
+    let removed = lab.save();
+    let machines = ask(&mut lab.storm, &lab.user, async |node: Arc<Node>| node.machines().await);
+    let leader = machine_at(&machines.unwrap().iter().find(|m| m.leader).unwrap().address);
+    let (drained, other) = ((leader + 1) % 3, (leader + 2) % 3);
+    lab.storm.world.network.shared().only_processes_die = true;
+    lab.operate(Change::Drain { address: address(4), undo: false });
+    lab.user.machines = vec![leader];
+    lab.storm.hold(Fault::Cut(4, leader));
+    lab.operate(Change::Drain { address: address(drained), undo: false });
+    let is_replaced = |m: &Machine| m.address == address(drained) && !m.controller;
+    let machines = async |node: Arc<Node>| node.machines().await;
+    while !ask(&mut lab.storm, &lab.user, machines).unwrap().iter().any(is_replaced) {}
+    [drained, other].into_iter().for_each(|machine| lab.storm.hold(Fault::Crash(machine)));
+    lab.storm.hold(Fault::Cut(4, 3));
+    lab.remove(removed.0);
+    assert!(!lab.is_served(4, "user", removed.0));
 }
 
 fn the_result_of_an_epoch_that_died_goes_too() {
@@ -468,6 +512,13 @@ impl Lab {
     fn assert_lacks(&mut self, name: &'static str, job: JobId) {
         let result = async move |node: Arc<Node>| node.result(name, job).await.map(drop);
         assert_eq!(ask(&mut self.storm, &self.user, result), Err(Error::no_job(job)));
+    }
+
+    fn salvage(&mut self, machine: usize, name: &'static str) -> Result<Vec<String>> {
+        let network = self.user.network.clone();
+        let salvage = async move |node: Arc<Node>| node.salvage(name).await;
+        let visit = async move { network.visit(None, machine, salvage).await };
+        self.storm.complete("an answer", visit).unwrap()
     }
 
     /// Asks one machine once, with a token.

@@ -39,6 +39,9 @@ pub struct History {
     pub noted: (Moment, u64),
     /// The last that another ledger would be the worse for lacking.
     pub(super) changed: Moment,
+    /// The last that took a result away, or somebody's access to one.
+    #[serde(default)]
+    pub withdrawn: Moment,
     /// The last stamp that was noted in each era.
     pub(super) eras: BTreeMap<Era, Stamp>,
     pub(super) subjects: BTreeMap<Subject, Moment>,
@@ -79,6 +82,20 @@ impl Bearing {
             | Command::Recall(..)
             | Command::TakeIn(_) => Self::Change(None),
             _ => Self::None,
+        }
+    }
+}
+
+impl Command {
+    /// Whether it may take a result away, or somebody's access to one.
+    pub(crate) fn is_withdrawal(&self) -> bool {
+        let Self::Change(_, change, _) = self else { return matches!(self, Self::TakeIn(_)) };
+        match change {
+            Change::Remove { .. } | Change::RemoveOlder { .. } => true,
+            Change::Revoke { .. } | Change::Void { .. } => true,
+            Change::Share { access, .. } => access.is_none(),
+            Change::Allow { .. } | Change::List(_) => false,
+            Change::Drain { .. } | Change::Conclude { .. } => false,
         }
     }
 }
@@ -124,9 +141,12 @@ impl Ledger {
         self.history.changed = self.last_change();
         self.history.eras.entry(RELEASED).or_insert(self.stamp);
         (self.history.era, self.history.index) = (era, index);
-        let bearing = Bearing::of(&command);
+        let (bearing, is_withdrawal) = (Bearing::of(&command), command.is_withdrawal());
         let applied = apply(self, command)?;
         let now = Moment { era, stamp: self.stamp };
+        if is_withdrawal {
+            self.history.withdrawn = now;
+        }
         match (bearing, &applied) {
             (Bearing::Mark, _) => self.note(now),
             (Bearing::Change(subject), _) => self.note_change(now, subject),
@@ -167,6 +187,7 @@ impl Ledger {
         let touched = self.saved.values().map(|receipt| &receipt.touched);
         if touched.chain(self.results.erased.values()).any(|&stamp| stamp == now.stamp) {
             self.note_change(now, None);
+            self.history.withdrawn = now;
         }
         let History { subjects, epochs, .. } = &mut self.history;
         let is_forgotten = |job: &JobId| !self.jobs.contains_key(job);

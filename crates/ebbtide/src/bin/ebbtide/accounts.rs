@@ -3,7 +3,7 @@
 use crate::arguments::Asking;
 use crate::clusters::{connect, repair};
 use crate::output::print;
-use ebbtide::{Access, Allowance, Change, Client, Drain, JobId, Result, Terms, Usage};
+use ebbtide::{Access, Allowance, Change, Client, Drain, Error, JobId, Result, Terms, Usage};
 use ebbtide_schedule::Size;
 use serde_json::json;
 use std::path::Path;
@@ -61,6 +61,11 @@ pub enum Command {
         #[command(flatten)]
         asking: Asking,
     },
+    /// Once most controllers are lost, have the nodes that are left give users their results
+    Salvage {
+        #[command(flatten)]
+        asking: Asking,
+    },
     /// Let another user, or `everyone`, see your jobs and fetch their results
     Share {
         user: String,
@@ -103,6 +108,13 @@ pub fn dispatch(command: Command) -> Result<()> {
             let done = format!("{user} needs a new file from `ebbtide grant`");
             connect(&asking)?.revoke(&user)?;
             print(asking.json, &done, json!({ "done": done }))
+        }
+        Command::Salvage { asking } => {
+            let needed = || Error::Input("`salvage` needs --cluster".into());
+            let cluster = asking.cluster.as_ref().ok_or_else(needed)?;
+            let nodes = ebbtide_client::Client::connect(cluster)?.salvage()?;
+            let done = "these serve results until they have a leader, or start again";
+            print(asking.json, format!("{done}: {}", nodes.join(", ")), json!({ "nodes": nodes }))
         }
         Command::Share { user, cancel, undo, asking } => {
             let (access, may) = match (undo, cancel) {
