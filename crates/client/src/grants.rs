@@ -48,7 +48,7 @@ fn is_closed(address: &str) -> bool {
 impl Client {
     /// Voids all the files that the user has been granted so far.
     pub fn revoke(&self, user: &str) -> Result<()> {
-        self.change(&Change::Void { user: user.into(), until: None })?;
+        self.change(&Change::Void { user: user.into() })?;
         // The revocation stands without the note, which only a grant out of the cluster's reach reads.
         if let Ok(until) = self.revoked_until(user, CLIENT_PATIENCE) {
             let mut notes = notes(&self.link.file);

@@ -361,6 +361,15 @@ impl Controller {
             Command::Submit { user, spec, searched, .. } => {
                 *searched = self.search_for(user, spec).await?;
             }
+            Command::Reserve(user, _) => {
+                let stranded = {
+                    let ledger = self.ledger.borrow();
+                    ledger.stranded(user, self.time(&ledger).stamp)
+                };
+                if !stranded.is_empty() {
+                    self.commit(Command::Abandon(user.clone(), stranded)).await?;
+                }
+            }
             Command::Report(
                 ..,
                 Report::Interrupted(Setback { cause: Cause::Blame { by, on }, .. }),

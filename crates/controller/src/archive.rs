@@ -3,7 +3,7 @@
 //! A page that cannot be read is never replaced, since its holders may come back. Until they do,
 //! its new receipts stay in the ledger.
 
-use super::ledger::{Command, Filing, Ledger, Page, Stamp};
+use super::ledger::{Command, Filing, Ledger, Page, Recount, Stamp};
 use super::{Controller, Raft};
 use ebbtide_protocol::timeouts::{ARCHIVE_INTERVAL, RESULT_AWAITED, SEARCH_INTERVAL};
 use ebbtide_protocol::{Error, JobId, Result, Spec, Upload, stored};
@@ -25,6 +25,8 @@ pub struct Searches {
     done: BTreeMap<u8, (Instant, Stamp)>,
     /// Those that could not be read the last time.
     unread: BTreeMap<Group, Unread>,
+    /// Those that were lost at the last recount, and the rules that it left.
+    recounted: Option<(Vec<Group>, Stamp)>,
 }
 
 struct Unread {
@@ -40,6 +42,17 @@ impl Searches {
             || ledger.results.pages.values().filter_map(|page| self.unread.get(&page.group));
         let lost = unread().filter(|unread| unread.is_lost).count();
         (lost, unread().count() - lost)
+    }
+
+    fn lost(&self, ledger: &Ledger) -> Vec<Group> {
+        let pages = ledger.results.pages.values().map(|page| page.group);
+        pages.filter(|page| self.unread.get(page).is_some_and(|unread| unread.is_lost)).collect()
+    }
+
+    fn is_recount_due(&self, ledger: &Ledger) -> bool {
+        let lost = self.lost(ledger);
+        (ledger.results.lacks_pages || !lost.is_empty())
+            && self.recounted != Some((lost, ledger.results.rules_stamp))
     }
 
     fn has_just_failed(&self, page: Blob) -> bool {
@@ -108,7 +121,8 @@ impl Controller {
             searches.done.get(number).is_some_and(|&(_, rules)| rules == results.rules_stamp)
                 || searches.unread.get(&page.group).is_some_and(|unread| unread.is_lost)
         };
-        ledger.may_have_lapsed() && !results.pages.iter().all(is_done)
+        ledger.may_have_lapsed()
+            && (searches.is_recount_due(ledger) || !results.pages.iter().all(is_done))
     }
 
     pub(super) async fn keep_archive(&self, raft: &Raft) -> Infallible {
@@ -152,8 +166,33 @@ impl Controller {
                 searches.done.insert(number, (Instant::now(), rules));
             }
         } else {
-            return Ok(false);
+            return self.recount().await;
         }
+        Ok(true)
+    }
+
+    /// Tells whether one was due.
+    async fn recount(&self) -> Result<bool> {
+        let ledger = {
+            let ledger = self.ledger.borrow();
+            if !self.soft_state.lock().unwrap().searches.is_recount_due(&ledger) {
+                return Ok(false);
+            }
+            ledger.clone()
+        };
+        let (mut recount, mut lost) = (Recount::new(&ledger), Vec::new());
+        for &page in ledger.results.pages.values() {
+            match self.read_page(page).await {
+                Err(Error::Lost(_)) => {
+                    lost.push(page.group);
+                    recount.add(&ledger, None);
+                }
+                read => recount.add(&ledger, Some(read?)),
+            }
+        }
+        self.commit(Command::Recount(recount)).await?;
+        let rules = self.ledger.borrow().results.rules_stamp;
+        self.soft_state.lock().unwrap().searches.recounted = Some((lost, rules));
         Ok(true)
     }
 

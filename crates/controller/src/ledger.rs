@@ -16,6 +16,7 @@ mod job;
 mod leaps;
 mod members;
 mod merger;
+mod recount;
 mod results;
 mod tokens;
 mod uploads;
@@ -30,6 +31,7 @@ pub use history::{Era, Moment};
 pub use job::{Cause, Checkpoint, Job, Setback, State};
 pub use members::Member;
 pub use merger::{Merged, Merger, Shelved};
+pub use recount::Recount;
 pub use results::{Filing, Page, Receipt};
 pub use uploads::Reservation;
 
@@ -107,6 +109,7 @@ impl Ledger {
             }
             Command::Recall(page, receipts) => self.recall(page, receipts),
             Command::File { page, old, new, filed } => self.file(page, (old, new), &filed)?,
+            Command::Recount(recount) => self.recount(recount)?,
             Command::Stop(id, error) => {
                 if let Some(job) = self.jobs.get_mut(&id).filter(|job| job.is_live()) {
                     job.stop(State::Failed(error), now);

@@ -82,7 +82,7 @@ impl Node {
         let revoked = match inner {
             LeaderRequest::Commit(Command::Change(
                 _,
-                Change::Revoke { user, .. } | Change::Void { user, .. },
+                Change::Revoke { user, .. } | Change::Void { user },
                 _,
             )) => Some(user.clone()),
             _ => None,

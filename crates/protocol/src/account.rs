@@ -79,11 +79,9 @@ pub enum Change {
         user: String,
         until: u64,
     },
-    /// Voids all the tokens that were granted so far. It is logged with no `until`: a date would
-    /// miss the tokens that bear none.
+    /// Voids all the tokens that were granted so far.
     Void {
         user: String,
-        until: Option<u64>,
     },
     /// Of the asker's own jobs. `None` takes it back.
     Share {
@@ -117,8 +115,8 @@ impl Change {
     /// As it is meant when it comes from outside.
     pub fn as_asked(self) -> Self {
         match self {
-            Self::Revoke { user, .. } | Self::Void { user, .. } => {
-                Self::Void { user: if user == NAMESAKE { ADMIN.into() } else { user }, until: None }
+            Self::Revoke { user, .. } | Self::Void { user } => {
+                Self::Void { user: if user == NAMESAKE { ADMIN.into() } else { user } }
             }
             other => other,
         }
@@ -138,7 +136,7 @@ impl Change {
             }
             Self::List(count) => limits::check("listed results", *count, limits::LISTED_RESULTS),
             Self::Share { with, .. } if with == EVERYONE => Ok(()),
-            Self::Revoke { user, .. } | Self::Void { user, .. } => check_name(user),
+            Self::Revoke { user, .. } | Self::Void { user } => check_name(user),
             Self::Share { with: user, .. } | Self::RemoveOlder { user: Some(user), .. } => {
                 check_account(user)
             }

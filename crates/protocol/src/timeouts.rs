@@ -250,6 +250,8 @@ pub const RESULT_AWAITED: Duration = mins(5);
 pub const ABSENCE_NOTED: Duration = secs(5);
 /// The longest between two commands that have the ledger forget what is old.
 pub const EXPIRY_INTERVAL: Duration = mins(10);
+/// Uploads whose job has not come by then make way, if their user's quota has no room for the next.
+pub const UPLOADS_AWAITED: Duration = secs(30);
 /// With too few clocks to outvote a wrong one, a jump forward is believed once it has lasted so
 /// long.
 pub const JUMP_DOUBTED: Duration = mins(1);

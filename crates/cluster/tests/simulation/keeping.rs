@@ -15,7 +15,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::sleep;
 
-pub const SCENES: [(&str, fn()); 10] = [
+pub const SCENES: [(&str, fn()); 13] = [
     ("churn", repair_and_draining_end_while_the_roster_keeps_changing),
     ("clock", a_clock_that_jumps_and_returns_deletes_nothing),
     ("rot", a_result_with_no_sound_copy_is_reported_and_computed_again),
@@ -25,6 +25,9 @@ pub const SCENES: [(&str, fn()); 10] = [
     ("full drain", a_drain_waits_for_room_on_the_machines_that_stay),
     ("pages away", filed_results_come_back_with_their_disks),
     ("refiled", a_page_that_is_rewritten_meanwhile_outlives_the_stand_in_disks),
+    ("lost page", a_result_on_a_lost_page_leaves_its_owners_quota),
+    ("found page", a_page_that_comes_back_is_charged_again),
+    ("stranded", an_interrupted_submissions_uploads_make_way),
     ("filed loss", the_loss_of_a_filed_result_is_counted),
 ];
 
@@ -297,7 +300,7 @@ fn a_page_that_is_rewritten_meanwhile_outlives_the_stand_in_disks() {
     fetch(&mut storm, &user, job, &first);
 }
 
-pub fn a_result_on_a_lost_page_leaves_its_owners_quota() {
+fn a_result_on_a_lost_page_leaves_its_owners_quota() {
     let (mut storm, user) = started(1, 1);
     save_and_file(&mut storm, &user, &Arc::new(work(Plan::Wait, STEPS)));
     user.disks[0].state().contents.files.retain(|path, _| !path.contains('-'));
@@ -306,6 +309,37 @@ pub fn a_result_on_a_lost_page_leaves_its_owners_quota() {
     storm.pass(Duration::from_secs(30));
     let users = ask(&mut storm, &user, async |node: Arc<Node>| node.users("user").await).unwrap();
     assert_eq!(users.users["user"].results, 0, "it is still charged");
+}
+
+fn a_page_that_comes_back_is_charged_again() {
+    let (mut storm, user) = started(1, 1);
+    save_and_file(&mut storm, &user, &Arc::new(work(Plan::Wait, STEPS)));
+    let charged = |storm: &mut Storm| {
+        storm.world.cut_power(0);
+        storm.pass(Duration::from_secs(30));
+        let users = ask(storm, &user, async |node: Arc<Node>| node.users("user").await).unwrap();
+        users.users["user"].results
+    };
+    let files = user.disks[0].state().contents.files.clone();
+    let files = Vec::from_iter(files.into_iter().filter(|(path, _)| path.contains('-')));
+    user.disks[0].state().contents.files.retain(|path, _| !path.contains('-'));
+    assert_eq!(charged(&mut storm), 0);
+    user.disks[0].state().contents.files.extend(files);
+    assert_eq!(charged(&mut storm), 1);
+}
+
+fn an_interrupted_submissions_uploads_make_way() {
+    let (mut storm, user) = started(1, 1);
+    let allowance = Allowance { storage_bytes: Some(1000), ..Allowance::default() };
+    operate(&mut storm, &user, Change::Allow { user: None, allowance, reset: false });
+    let reserve = |storm: &mut Storm, byte| {
+        let upload = Upload::of(&[byte; 600]);
+        ask(storm, &user, async move |node: Arc<Node>| node.reserve("user", vec![upload]).await)
+    };
+    assert!(reserve(&mut storm, 1).is_ok());
+    assert!(reserve(&mut storm, 2).is_err());
+    storm.pass(Duration::from_secs(30));
+    assert!(reserve(&mut storm, 2).is_ok());
 }
 
 pub fn on_the_page_of(job: JobId) -> Arc<Work> {

@@ -32,8 +32,6 @@ use std::process::{Command, Output};
 const SEED: &str = "EBBTIDE_SEED";
 const SCENE: &str = "EBBTIDE_SCENE";
 const STORM: &str = "storm";
-const LOST_PAGE: &str = "lost page";
-const GUESTS: &str = "guests";
 const RECKLESS: &str = "reckless";
 const TENANTS: &str = "tenants";
 /// From this seed on, jobs have so little memory that they keep payloads or snapshots on disk.
@@ -74,8 +72,6 @@ fn one_seed() {
             .chain(keeping::SCENES)
             .chain(operators::SCENES)
             .chain(outliving::SCENES)
-            .chain([(GUESTS, outliving::guests_of_both_lives_stay as fn())])
-            .chain([(LOST_PAGE, keeping::a_result_on_a_lost_page_leaves_its_owners_quota as fn())])
             .chain([(RECKLESS, reckless::simulate as fn())])
             .chain(speeds::SCENES)
             .chain(setbacks::SCENES)
@@ -122,18 +118,6 @@ fn users_keep_what_they_had_when_the_ledger_is_lost() {
 #[test]
 fn no_loss_lasts_when_a_controllers_disk_goes_in_a_storm() {
     assert_all_pass(RECKLESS, seeds("0..60"));
-}
-
-#[test]
-#[should_panic = "it is still charged"]
-fn a_result_on_a_lost_page_can_be_removed() {
-    assert_all_pass(LOST_PAGE, 0..1);
-}
-
-#[test]
-#[should_panic = "a guest has gone"]
-fn shares_that_two_ledgers_have_added_are_joined() {
-    assert_all_pass(GUESTS, 0..1);
 }
 
 fn seeds(default: &str) -> Range<u64> {

@@ -15,7 +15,7 @@ use ebbtide_protocol::*;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub const SCENES: [(&str, fn()); 22] = [
+pub const SCENES: [(&str, fn()); 23] = [
     ("lone loss", a_lone_controller_gets_back_all_that_it_has_lost),
     ("late witness", an_old_disk_is_made_good_when_the_witness_returns),
     ("two lives", what_was_done_before_and_after_a_loss_both_stand),
@@ -29,6 +29,7 @@ pub const SCENES: [(&str, fn()); 22] = [
     ("idle ages", a_recovered_ledger_ages_nothing),
     ("restored ages", a_merger_neither_ages_nor_redates_a_new_result),
     ("restored job", a_revocation_that_comes_back_spares_earlier_jobs),
+    ("guests", guests_of_both_lives_stay),
     ("turned out", a_guest_who_was_turned_out_in_either_life_stays_out),
     ("one taker", a_new_leader_serves_results_though_it_cannot_write),
     ("survivor", the_last_node_serves_owners_and_no_others),
@@ -218,7 +219,7 @@ fn a_new_leader_serves_results_though_it_cannot_write() {
     assert!(lab.is_served((leader + 2) % 3, "user", kept.0));
 }
 
-pub fn guests_of_both_lives_stay() {
+fn guests_of_both_lives_stay() {
     let mut lab = Lab::new(3, 1);
     let share = |with: &str| Change::Share { with: with.into(), access: Some(Access::Read) };
     lab.live_twice(|lab| lab.change(share("cy")), |lab| lab.change(share("di")));

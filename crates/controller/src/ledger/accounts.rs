@@ -149,7 +149,7 @@ impl Ledger {
                 self.members_stamp = now;
             }
             Change::Revoke { user, until } => self.recall_revocation(user, until),
-            Change::Void { user, .. } => self.void(user),
+            Change::Void { user } => self.void(user),
             Change::Share { with, access: Some(access) } => {
                 let guests = &mut self.account(asker).guests;
                 let count = guests.len() + usize::from(!guests.contains_key(&with));

@@ -19,7 +19,7 @@ pub enum Command {
     Reserve(String, Vec<Upload>),
     /// This user has sent bytes of this hash and length, and they are stored.
     Sent(String, Blob),
-    /// The user's job with these uploads was refused.
+    /// The user's job with these uploads was refused, or has not come.
     Abandon(String, Vec<Upload>),
     /// What the first two releases logged for `Reserve`. It gives nobody the use of an upload.
     Pin(String, Vec<Upload>),
@@ -45,6 +45,8 @@ pub enum Command {
         new: Blob,
         filed: Vec<(JobId, Stamp)>,
     },
+    /// Corrects what users are charged for their results.
+    Recount(super::Recount),
     /// Fails a job that no epoch could, for want of machines.
     Stop(JobId, Error),
     Begin {

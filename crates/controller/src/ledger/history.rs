@@ -4,7 +4,7 @@
 //! draws an *era*, and a change is named by its era and its stamp.
 
 use super::{Applied, Command, Ledger, Report, Stamp};
-use ebbtide_protocol::{Change, JobId, Result};
+use ebbtide_protocol::{Change, JobId, Result, limits};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
@@ -24,7 +24,10 @@ pub enum Subject {
     Job(JobId),
     /// A user's, or everyone's.
     Allowance(Option<String>),
+    /// Stands for each of a user's guests that has no subject of its own.
     Guests(String),
+    /// A user's, by name.
+    Guest(String, String),
     Listed,
     Drains,
     Page(u8),
@@ -72,7 +75,7 @@ impl Bearing {
             &Command::File { page, .. } => Self::Change(Some(Subject::Page(page))),
             Command::Change(user, change, _) => Self::Change(match change {
                 Change::Allow { user, .. } => Some(Subject::Allowance(user.clone())),
-                Change::Share { .. } => Some(Subject::Guests(user.clone())),
+                Change::Share { with, .. } => Some(Subject::Guest(user.clone(), with.clone())),
                 Change::List(_) => Some(Subject::Listed),
                 Change::Drain { .. } => Some(Subject::Drains),
                 _ => None,
@@ -115,7 +118,19 @@ impl Ledger {
     /// When it was last changed, or a moment after that.
     pub(super) fn moment_of(&self, subject: &Subject) -> Moment {
         let released = Moment { era: RELEASED, stamp: self.end_of(RELEASED) };
-        self.history.subjects.get(subject).copied().unwrap_or(released)
+        match (self.history.subjects.get(subject), subject) {
+            (None, Subject::Guest(user, _)) => self.moment_of(&Subject::Guests(user.clone())),
+            (moment, _) => moment.copied().unwrap_or(released),
+        }
+    }
+
+    /// Those whom the user has invited or turned out, as far as that is remembered by name.
+    pub(super) fn named_guests<'a>(&'a self, user: &'a str) -> impl Iterator<Item = &'a String> {
+        let subjects = self.history.subjects.range(Subject::Guest(user.into(), String::new())..);
+        subjects.map_while(move |(subject, _)| match subject {
+            Subject::Guest(host, guest) if host == user => Some(guest),
+            _ => None,
+        })
     }
 
     pub(super) fn last_change(&self) -> Moment {
@@ -172,6 +187,15 @@ impl Ledger {
     fn note_change(&mut self, now: Moment, subject: Option<Subject>) {
         self.note(now);
         self.history.changed = now;
+        // A user must not be able to make the ledger grow without end.
+        if let Some(Subject::Guest(user, _)) = &subject
+            && self.named_guests(user).count() as u64 >= 2 * limits::GUESTS
+        {
+            let subjects = &mut self.history.subjects;
+            subjects
+                .retain(|subject, _| !matches!(subject, Subject::Guest(host, _) if host == user));
+            subjects.insert(Subject::Guests(user.clone()), now);
+        }
         self.history.subjects.extend(subject.map(|subject| (subject, now)));
     }
 

@@ -96,6 +96,7 @@ impl<'a> Merger<'a> {
     /// Merges the results of one number, filed or not. A page is `None` if it is superseded or
     /// lost, and then says nothing of what it lacks.
     pub fn merge_page(&mut self, number: u8, pages: [Option<Page>; 2]) {
+        self.merged.results.lacks_pages |= pages.iter().all(Option::is_none);
         let takes_theirs = self.settle(Subject::Page(number)) == Newer::Theirs;
         if let Some(&page) = self.theirs.results.pages.get(&number).filter(|_| takes_theirs) {
             self.merged.results.pages.insert(number, page);
@@ -190,19 +191,11 @@ impl<'a> Merger<'a> {
         }
         for (user, other) in &theirs.accounts {
             let allowance = self.settle(Subject::Allowance(Some(user.clone())));
-            let guests = self.settle(Subject::Guests(user.clone()));
+            self.merge_guests(user);
             let account = self.merged.account(user);
             match allowance {
                 Newer::Theirs => account.allowance = other.allowance,
                 Newer::Both => account.allowance = account.allowance.or(other.allowance),
-                _ => {}
-            }
-            match guests {
-                Newer::Theirs => account.guests = other.guests.clone(),
-                // Either may have turned a guest out.
-                Newer::Both => {
-                    account.guests.retain(|name, may| other.guests.get(name) >= Some(may))
-                }
                 _ => {}
             }
             // Each ledger's stamp means nothing for the other's news. The merger does their work.
@@ -210,6 +203,26 @@ impl<'a> Merger<'a> {
         }
         self.merged.requests = theirs.requests.iter().chain(&ours.requests).copied().collect();
         self.merged.done = theirs.done.iter().chain(&ours.done).copied().collect();
+    }
+
+    fn merge_guests(&mut self, user: &str) {
+        let sides = [self.ours, self.theirs];
+        let guests = sides.map(|side| side.accounts.get(user).map(|account| &account.guests));
+        let invited = guests.into_iter().flatten().flat_map(|guests| guests.keys());
+        for name in BTreeSet::from_iter(invited.chain(self.theirs.named_guests(user))) {
+            let [own, other] = guests.map(|guests| guests?.get(name).copied());
+            let access = match self.settle(Subject::Guest(user.into(), name.clone())) {
+                Newer::Theirs => other,
+                Newer::Both => own.min(other),
+                Newer::Ours | Newer::Neither => own,
+            };
+            let guests = &mut self.merged.account(user).guests;
+            match access {
+                Some(access) => guests.insert(name.clone(), access),
+                None => guests.remove(name),
+            };
+        }
+        self.settle(Subject::Guests(user.into()));
     }
 
     fn merge_jobs(&mut self) {

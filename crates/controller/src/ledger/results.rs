@@ -63,6 +63,9 @@ pub struct Results {
     /// When the rules last changed that say which results go.
     pub rules_stamp: Stamp,
     pub(super) listed: Option<u64>,
+    /// Whether the users' charges leave out the results of some page.
+    #[serde(default)]
+    pub lacks_pages: bool,
 }
 
 /// What is to move from the ledger to one page: receipts, and with `None` their removal.

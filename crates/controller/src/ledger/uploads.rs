@@ -4,6 +4,7 @@
 //! a user may use an upload only after sending its bytes.
 
 use super::{Ledger, Stamp};
+use ebbtide_protocol::timeouts::UPLOADS_AWAITED;
 use ebbtide_protocol::{Error, Result, Spec, Upload, limits};
 use ebbtide_store::{Blob, Group, Hash};
 use serde::{Deserialize, Serialize};
@@ -34,7 +35,7 @@ pub struct Hold {
     is_sent: bool,
     /// Whether a job of the user's has used it. From then on, the jobs are charged for it.
     pub is_used: bool,
-    /// Its job was refused. It stays in case that comes again, unless the user needs its room.
+    /// Its job was refused, or has not come. It stays in case that comes again, unless the user needs its room.
     #[serde(default)]
     is_abandoned: bool,
     pub asked: Stamp,
@@ -101,12 +102,22 @@ impl Ledger {
         }
     }
 
+    /// The uploads of a user with a quota that have waited so long for their job that its submission
+    /// may have been interrupted, which nobody reports.
+    pub fn stranded(&self, user: &str, now: Stamp) -> Vec<Upload> {
+        let (has_quota, before) =
+            (self.terms(user).storage_bytes.is_some(), self.leaps.before(now, UPLOADS_AWAITED));
+        let holds = self.pins.iter().filter_map(|(&hash, pin)| Some((hash, pin.holds.get(user)?)));
+        let idle = holds.filter(|(_, hold)| !hold.is_used && !hold.is_abandoned);
+        let stranded = idle.filter(|(_, hold)| has_quota && hold.asked < before);
+        Vec::from_iter(stranded.map(|(hash, hold)| Upload { hash, len: hold.len }))
+    }
+
     /// Drops what the user has abandoned, if the quota has no room for it beside a new job.
     pub(super) fn make_way(&mut self, user: &str, wanted: &[Upload], result_bytes: u64) {
         if self.check_storage(user, wanted.iter().copied(), result_bytes).is_ok() {
             return;
         }
-        // Nobody reports a submission that was interrupted, but `remove --older-than` gives it up.
         let cleared = self.accounts.get(user).map_or(0, |account| account.cleared);
         let is_given_up =
             |hold: &Hold| (hold.is_abandoned || hold.asked < cleared) && !hold.is_used;
