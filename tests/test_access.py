@@ -290,12 +290,19 @@ def test_a_grant_waits_for_a_silent_cluster(revoked_over_http, tmp_path):
     assert Caller.granted("bob", revoked_over_http, tmp_path / "bob.json").is_admitted()
 
 
-@pytest.mark.xfail(
-    strict=True, reason="a grant cannot learn of a revocation from a stopped cluster"
+@pytest.mark.parametrize(
+    "place",
+    [
+        "cluster",
+        pytest.param(
+            "elsewhere", marks=pytest.mark.xfail(strict=True, reason="nothing there tells of it")
+        ),
+    ],
 )
-def test_a_grant_works_though_the_cluster_that_revoked_is_down(revoked_over_http, tmp_path):
+def test_a_grant_works_though_the_cluster_that_revoked_is_down(revoked_over_http, tmp_path, place):
     ebbtide("down", dir=revoked_over_http)
-    bob = Caller.granted("bob", revoked_over_http, tmp_path / "bob.json")
+    shutil.copy(revoked_over_http / "cluster.json", tmp_path / "elsewhere")
+    bob = Caller.granted("bob", tmp_path / place, tmp_path / "bob.json")
     ask("up", nodes=1, dir=revoked_over_http)
     assert bob.is_admitted()
 

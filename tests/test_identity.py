@@ -36,8 +36,11 @@ def test_a_wiped_controller_lets_no_revoked_user_in(node, size):
     assert "revoked" in ebbtide("status", cluster="mallory.json").stderr
 
 
-@pytest.mark.xfail(strict=True, reason="it cannot tell this from the cluster's first start")
-def test_a_controller_that_is_wiped_with_its_keepsake_while_alone_lets_no_revoked_user_in(node):
+LIKE_A_FIRST_START = pytest.mark.xfail(strict=True, reason="nothing tells it from a first start")
+
+
+@pytest.mark.parametrize("lost", ["keepsake", pytest.param("*", marks=LIKE_A_FIRST_START)])
+def test_a_controller_that_is_wiped_while_alone_lets_no_revoked_user_in(node, lost):
     addresses, admin = [free_address(), free_address()], {"cluster": "cluster.json"}
     assert ebbtide("init", "cluster.json", controllers=addresses[0]).returncode == 0
     nodes = [node(f"node{i}", address, **admin) for i, address in enumerate(addresses)]
@@ -46,10 +49,40 @@ def test_a_controller_that_is_wiped_with_its_keepsake_while_alone_lets_no_revoke
     ask("revoke", "mallory", **admin)
     kill(*nodes)
     shutil.rmtree("node0")
-    Path("cluster.json.keepsake").unlink(missing_ok=True)
+    for file in Path().glob(f"cluster.json.{lost}"):
+        file.unlink()
 
     node("node0", addresses[0], **admin)
     assert ebbtide("status", cluster="mallory.json").returncode != 0
+
+
+def test_a_wiped_lone_controller_gets_its_ledger_back_with_most_members_off(node):
+    addresses, admin = [free_address() for _ in range(5)], {"cluster": "cluster.json"}
+    assert ebbtide("init", "cluster.json", controllers=addresses[0]).returncode == 0
+    nodes = [node(f"node{i}", address, **admin) for i, address in enumerate(addresses)]
+    await_up("cluster.json", 5)
+    for user in ("ada", "mallory"):
+        assert ebbtide("grant", user, out=f"{user}.json", **admin).returncode == 0
+    job = save(0, "ada.json")
+    eventually(lambda: ask("verify", job, **admin)["copies"] == 3, "copies")
+    ask("revoke", "mallory", **admin)
+    # One stays that has no transcript, so the new ledger begins with nothing.
+    stays = next(i for i in range(1, 5) if not any(Path(f"node{i}/store").glob("log.*")))
+    eventually(lambda: b"mallory" in Path(f"node{stays}/store/revocations").read_bytes(), "news")
+    kill(*(each for i, each in enumerate(nodes) if i != stays))
+    shutil.rmtree("node0")
+    for file in Path().glob("cluster.json.*"):
+        file.unlink()
+
+    node("node0", addresses[0], **admin)
+    await_up("cluster.json", 2)
+    assert "revoked" in ebbtide("status", cluster="mallory.json").stderr
+    later = save(1, "ada.json")
+    for i in {1, 2, 3, 4} - {stays}:
+        node(f"node{i}", addresses[i], **admin)
+    await_up("cluster.json", 5)
+    for each in (job, later):
+        ask("result", each, out="again.npz", cluster="ada.json")
 
 
 def name_controllers(addresses):

@@ -1,7 +1,7 @@
 //! What a first controller keeps beside the nodes' file, where the loss of its folder leaves it.
 
 use ebbtide_node::{Keepsake, Node};
-use ebbtide_protocol::credentials::{Credentials, FILE_NAME};
+use ebbtide_protocol::credentials::{Credentials, FILE_NAME, RevocationNotes};
 use ebbtide_protocol::local::durable;
 use ebbtide_protocol::timeouts::FOLDER_POLL;
 use ebbtide_protocol::{At, Result, stored};
@@ -53,5 +53,27 @@ impl KeepsakeFile {
             }
             sleep(FOLDER_POLL).await;
         }
+    }
+}
+
+/// Notes the node's revocations as they come, and once more when it is dropped.
+pub struct NoteTaker(pub RevocationNotes, pub Arc<Node>);
+
+impl NoteTaker {
+    pub async fn keep(self) {
+        let mut noted = Default::default();
+        loop {
+            let revoked = self.1.revoked();
+            if revoked != noted && blocking(|| self.0.add(&revoked)).is_ok() {
+                noted = revoked;
+            }
+            sleep(FOLDER_POLL).await;
+        }
+    }
+}
+
+impl Drop for NoteTaker {
+    fn drop(&mut self) {
+        _ = self.0.add(&self.1.revoked());
     }
 }

@@ -23,12 +23,12 @@ use bytes::Bytes;
 use ebbtide_controller::Log;
 use ebbtide_gateway::routes;
 use ebbtide_node::{Host, Node, ScratchFile, Setup, Unnamed, WorkerLink};
-use ebbtide_protocol::credentials::{Credentials, FILE_NAME, port_of};
+use ebbtide_protocol::credentials::{Credentials, FILE_NAME, RevocationNotes, port_of};
 use ebbtide_protocol::local::{Folder, announce};
 use ebbtide_protocol::timeouts::{FOLDER_POLL, LOG_PATIENCE, RESTART_PAUSE, SHUTDOWN_PATIENCE};
 use ebbtide_protocol::{At, Capacity, Error, Result, random};
 use ebbtide_worker::Settings;
-use keepsake::KeepsakeFile;
+use keepsake::{KeepsakeFile, NoteTaker};
 use std::cell::Cell;
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, TcpListener};
@@ -250,6 +250,9 @@ impl<'a> Process<'a> {
         if let Some(file) = self.keepsake(&credentials) {
             tokio::spawn(file.keep(node.clone()));
         }
+        if let Some(notes) = self.notes(&credentials) {
+            tokio::spawn(NoteTaker(notes, node.clone()).keep());
+        }
         tracing::info!(event = "node_listening", address = self.address, version = VERSION);
         let mut refilling = tokio::task::JoinSet::new();
         if lock.is_some() {
@@ -334,6 +337,8 @@ impl<'a> Process<'a> {
             scratch: settings.scratch.clone(),
             processes: processes::Launcher::new(&settings),
         };
+        let keepsake = self.keepsake(credentials).map_or(Ok(None), |file| file.read())?;
+        let noted = self.notes(credentials).map(|notes| notes.read()).unwrap_or_default();
         Node::new(Setup {
             host: Arc::new(host),
             address: self.address.clone(),
@@ -347,7 +352,7 @@ impl<'a> Process<'a> {
             shared_disk: options.cluster.is_none(),
             place: format!("{} on {}", self.folder, self.address),
             log: hold.map_or(Ok(None), |hold| self.open_log(hold, waited))?,
-            keepsake: self.keepsake(credentials).map_or(Ok(None), |file| file.read())?,
+            keepsake: Some(keepsake.unwrap_or_default().with(noted)),
             knows_all: options.managed,
         })
     }
@@ -375,6 +380,12 @@ impl<'a> Process<'a> {
         }
         self.lacks_room.set(log.is_none());
         Ok(log)
+    }
+
+    fn notes(&self, credentials: &Credentials) -> Option<RevocationNotes> {
+        let file = self.options.cluster.as_deref().unwrap_or(self.folder.path());
+        let is_first = credentials.addresses.contains(&self.address);
+        is_first.then(|| RevocationNotes::beside(file, credentials))
     }
 
     /// Only a first controller can found a ledger.

@@ -67,6 +67,10 @@ impl Revocations {
 }
 
 impl Node {
+    pub fn revoked(&self) -> Revoked {
+        self.revocations.all()
+    }
+
     /// The leader does this before it says that a revocation is done.
     pub(super) fn keep_revoked(&self, revoked: Revoked) -> Result<()> {
         self.revocations.add(revoked, self.keeps_disk().then_some(&*self.disk))

@@ -3,6 +3,10 @@
 //! All the nodes of a cluster share one self-signed certificate, and each end of a link between
 //! them shows it. A user's file holds the certificate without its key, and a token.
 
+mod notes;
+
+pub use notes::RevocationNotes;
+
 use crate::{At, Error, Result};
 use ebbtide_persist::{damaged, unknown};
 use rustls::pki_types::pem::PemObject;
