@@ -6,7 +6,8 @@
 
 use super::accounts::bearer;
 use super::{Node, Request};
-use ebbtide_controller::{Environment, Probe, Testament};
+use ebbtide_controller::ledger::NodeId;
+use ebbtide_controller::{Environment, Log, Probe, Testament};
 use ebbtide_protocol::credentials::ADMIN;
 use ebbtide_protocol::timeouts::{
     ELECTION_PATIENCE, IDLE_HOLD, LEASE, PING_INTERVAL, PROBE_PATIENCE, SEARCH_PATIENCE, TICK,
@@ -16,7 +17,7 @@ use ebbtide_protocol::{Error, JobId, Result};
 use ebbtide_store::Blob;
 use futures::future::{join, join_all};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -47,7 +48,9 @@ pub struct Contact {
     /// Whether its log, if it has one, can have been no part of a majority.
     is_idle: bool,
     /// Whether a leader answers its heartbeats.
-    is_answered: bool,
+    pub is_answered: bool,
+    /// The id of the log in its folder.
+    pub log: Option<NodeId>,
 }
 
 impl Node {
@@ -99,7 +102,19 @@ impl Node {
 
     pub(super) fn contact(&self) -> Contact {
         let is_idle = self.controller.as_ref().is_none_or(|it| it.is_idle(self.slack()));
-        Contact { is_idle, is_answered: self.is_answered() }
+        Contact { is_idle, is_answered: self.is_answered(), log: self.any_log().map(Log::id) }
+    }
+
+    /// Of those nodes that answer.
+    pub(super) async fn contacts(
+        &self,
+        nodes: impl IntoIterator<Item = String>,
+    ) -> BTreeMap<String, Contact> {
+        let asks = nodes.into_iter().map(async |node| {
+            let contact = self.calls.call(&node, Request::Contact, SEARCH_PATIENCE).await;
+            Some((node, contact.ok()?))
+        });
+        join_all(Vec::from_iter(asks)).await.into_iter().flatten().collect()
     }
 
     /// The operator says that most controllers are lost. Every node that can be reached then serves
@@ -110,20 +125,12 @@ impl Node {
         }
         // Heartbeats may have stopped only just now.
         sleep((IDLE_HOLD + PING_INTERVAL) * self.slack()).await;
-        let nodes = self.everyone();
-        let asks = nodes.iter().map(|at| self.calls.call(at, Request::Contact, SEARCH_PATIENCE));
-        let mut reached = Vec::new();
-        for (node, contact) in nodes.iter().zip(join_all(Vec::from_iter(asks)).await) {
-            match contact {
-                Ok(Contact { is_answered: true, .. }) => {
-                    let why = format!("the controllers are not lost: node {node} has a leader");
-                    return Err(Error::Rejected(why));
-                }
-                Ok(_) => reached.push(node),
-                Err(_) => {}
-            }
+        let contacts = self.contacts(self.everyone()).await;
+        if let Some((node, _)) = contacts.iter().find(|(_, contact)| contact.is_answered) {
+            let why = format!("the controllers are not lost: node {node} has a leader");
+            return Err(Error::Rejected(why));
         }
-        let orders = reached.into_iter().map(async |node| {
+        let orders = contacts.keys().map(async |node| {
             let told = self.calls.call(node, Request::Salvage, SEARCH_PATIENCE).await;
             told.ok().map(|()| node.clone())
         });

@@ -13,11 +13,13 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub const SCENES: [(&str, fn()); 13] = [
+pub const SCENES: [(&str, fn()); 15] = [
     ("reinstalled", reinstalled_founders_join_the_cluster),
     ("reinstalled apart", a_second_ledger_is_not_followed),
     ("edited", a_file_that_names_one_node_founds_nothing),
     ("moved", a_controller_at_a_new_address_is_replaced),
+    ("renumbered", most_controllers_can_move_at_once),
+    ("copied", copies_of_all_controllers_leave_the_originals_alone),
     ("cloned", a_clone_is_another_machine),
     ("diskless", a_start_without_the_disk_costs_no_checkpoint),
     ("restored", a_ledger_that_went_back_deletes_nothing),
@@ -68,7 +70,7 @@ fn a_file_that_names_one_node_founds_nothing() {
 }
 
 fn a_controller_at_a_new_address_is_replaced() {
-    let mut lab = Lab::without_the_last(4, 3);
+    let mut lab = Lab::without_the_last(1, 4, 3);
     let (result, moved) = (lab.save(), chance::below(3));
     lab.storm.relent();
     lab.storm.hold(Fault::Crash(moved));
@@ -80,8 +82,43 @@ fn a_controller_at_a_new_address_is_replaced() {
     lab.fetch(result);
 }
 
+fn most_controllers_can_move_at_once() {
+    let (mut lab, count) = (Lab::without_the_last(3, 7, 3), 2 + chance::below(2));
+    let result = lab.save();
+    lab.storm.relent();
+    (0..7).for_each(|machine| lab.storm.world.cut_power(machine));
+    for machine in 0..count {
+        lab.storm.hold(Fault::Crash(machine));
+        lab.copy(machine, 4 + machine);
+        lab.storm.world.founders[machine] = address(4 + machine);
+    }
+    (4 + count..7).for_each(|unused| lab.storm.hold(Fault::Crash(unused)));
+    lab.user.machines = (count..4 + count).collect();
+    lab.storm.pass(SETTLING);
+    lab.save();
+    // The spare has the new addresses only from the log.
+    for _ in 0..2 {
+        let leader = lab.leader();
+        lab.storm.hold(Fault::Crash(leader));
+        lab.user.machines.retain(|&machine| machine != leader);
+        lab.storm.pass(SETTLING);
+        lab.save();
+    }
+    lab.fetch(result);
+}
+
+fn copies_of_all_controllers_leave_the_originals_alone() {
+    let mut lab = Lab::without_the_last(3, 6, 3);
+    let result = lab.save();
+    (0..3).for_each(|machine| lab.copy(machine, 3 + machine));
+    lab.storm.world.founders = (3..6).map(address).collect();
+    lab.storm.relent();
+    lab.storm.pass(SETTLING);
+    lab.assert_is_one_cluster(6, result);
+}
+
 fn a_clone_is_another_machine() {
-    let mut lab = Lab::without_the_last(5, [1, 3][chance::below(2)]);
+    let mut lab = Lab::without_the_last(1, 5, [1, 3][chance::below(2)]);
     let result = lab.save();
     lab.copy(chance::below(4), 4);
     lab.storm.relent();
@@ -230,9 +267,9 @@ impl Lab {
         Self { storm, user }
     }
 
-    fn without_the_last(machines: usize, controllers: usize) -> Self {
+    fn without_the_last(count: usize, machines: usize, controllers: usize) -> Self {
         let (mut storm, mut user) = Storm::new(machines, controllers, None);
-        storm.hold(Fault::Crash(user.machines.pop().unwrap()));
+        (0..count).for_each(|_| storm.hold(Fault::Crash(user.machines.pop().unwrap())));
         storm.pass(Duration::from_secs(15));
         Self { storm, user }
     }
