@@ -23,11 +23,14 @@ settle it, but would break the manual's way to start a cluster. So there are thr
 
 1. The leader, and nodes that have no leader, greet the first controllers twice a second. A founder listens for 2 s first.
 2. A first controller leaves the members and the revocations in a keepsake beside the nodes' file. With that, it waits for those members.
+   It also reads the revocations that `revoke` has noted there.
 3. If both fail, a second ledger is founded. No node of the first follows it, and its controllers stop once the first's leader greets them.
 
 **The limit.** Take a machine that is installed afresh from the original file, while every other node is off or cut off. Its disk, its
 file and all that it hears are the same as at the cluster's first start, when it must serve every token. So until it meets another
-node it honours a revoked one, with an empty ledger. No protocol without a founding step avoids that.
+node it honours a revoked one, with an empty ledger. No protocol without a founding step avoids that. Naming the ledger in each
+token was weighed. Files that were granted before the first start, and those of both releases, name none, and a cluster that is formed anew on
+purpose would refuse all its users.
 
 ## A lone controller
 
@@ -48,6 +51,9 @@ disk can use a term and an index a second time, and a node that is away until th
 
 A log's head holds its node's address. An empty log at another address takes a new id at once. One with entries is left alone, and its
 node runs without it until a leader has taken it in, so that renumbering every controller by mistake destroys nothing.
+
+If most controllers have moved, there can be no such leader. They then find each other's logs at the addresses in the nodes' file, and keep their
+ids (`node/src/moving.rs`). They do not if any node has a leader, or if one log answers at two addresses.
 
 A lone controller takes its log to a new address, but as a ledger with a new id, since it may be [a copy](bugs/copy-removes-the-originals.md).
 

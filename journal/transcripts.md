@@ -22,7 +22,7 @@ ledger does not know is replayed and merged with it (`ledger/merger.rs`). What o
 its moment, and was removed if it does. So a removal needs no tombstone, however long a node was away.
 
 If the ledger has no news of its own, it becomes the other, and no page is read. A lone controller therefore asks every node for
-transcripts before it answers anyone. Where both sides changed one thing, limits are joined, and a guest stays only if both agree.
+transcripts before it answers anyone. Where both sides changed one thing, limits are joined, and a guest gets the lesser access.
 
 ## The limits
 
@@ -32,10 +32,6 @@ fewer than half are down. So they go on here too, and do not know the fact until
 
 **Running jobs without a majority.** A minority that began an epoch could not tell that a majority was not beginning another.
 
-**A result without a leader.** The last node of three holds the same in two cases. In one, the others were destroyed, and the owner must
-get her result. In the other, it is cut off, and they have since removed the result or revoked her. No rule is right for both. A node that
-found most controllers' ports closed within 4 s of its last heartbeat, and ever since, serves owners at once. Any other waits for five
-minutes first. So a node that is cut off for longer can give users what they could have had when it was cut off, and nothing newer.
-Never serving them was the alternative, and it would have left every owner to the operator after a fire.
+**A result without a leader** has [an entry of its own](leases.md).
 
 **Full disks.** With no room for a transcript, results are still called saved and can be removed. It catches up when there is room.

@@ -7,9 +7,12 @@
 **Cause.** Since no clock decides a revocation, a grant must learn its number from the cluster. It
 waited for half a second.
 
-**Fix.** It waits for ten seconds, unless every node's port is closed. **Still open:** if the
-cluster stays out of reach, and the user was revoked over HTTP or from another machine, the file is
-void. `grant` warns of that.
+**Fix.** It waits for ten seconds, unless every node's port is closed. First controllers note every
+revocation beside their nodes' file, as `revoke` does, and `grant` reads that note.
+
+**Still open.** On a machine with no such note, while the cluster stays out of reach, the file is void.
+`grant` warns of that. That machine makes the same file, but for its clock's reading, whether the
+revocation came before or after. One of the two must be void, and only a clock could say which.
 
 **What failed.** Numbering such a file by the local clock would let a fast clock escape the next
 revocation, which was the older and worse bug. Refusing would break grants before a cluster's first

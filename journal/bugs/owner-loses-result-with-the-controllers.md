@@ -12,4 +12,4 @@ wait for the leader.
 
 **Test.** The scenes `survivor`, `no stand-in` and `pages away`.
 
-**Cost.** A node that has been cut off for five minutes serves results by what it knew then.
+**Cost.** At first, a node that had been cut off for five minutes [served results by what it knew then](cut-off-node-serves-what-is-gone.md).

@@ -1,7 +1,8 @@
 # A ledger that was taken back from the store aged everything at once
 
 **Seen.** After a lone controller lost its log, `remove --older-than 60s` deleted a result that was a second old. A folder that had lain idle
-for a week in all forgot a job that had just been interrupted, and its checkpoints.
+for a week in all forgot a job that had just been interrupted, and its checkpoints. A result that was saved on a restored
+ledger also got an earlier date once the newer transcript came.
 
 **Who found it.** The tester of operators' acts.
 
@@ -9,8 +10,11 @@ for a week in all forgot a job that had just been interrupted, and its checkpoin
 from the later stamp, and ages were differences of stamps.
 
 **Fix.** The ledger notes each such leap, and counts none of it towards an age (`ledger/leaps.rs`). Counting by the time that retention uses
-was rejected, since filed receipts and released logs hold only stamps.
+was rejected, since filed receipts and released logs hold only stamps. A receipt whose stamps have other dates in the merged ledger carries its own.
 
-**Test.** The scene `idle ages`, and `a_leap_ages_nothing`.
+**What failed.** The first form missed the leap when the merger was a new ledger's very first command, on 7 of 24 seeds.
 
-**Cost.** If both ledgers had news, all between their two stamps counts as a leap, so some results seem younger than they are.
+**Test.** The scenes `idle ages` and `restored ages`, and `a_leap_ages_nothing`.
+
+**Cost.** If both ledgers had news, all between their two stamps counts as a leap, so some results seem younger than they are. The web
+page's lists and timelines still date such a result by the other ledger.

@@ -15,5 +15,6 @@ with another budget, but go as soon as the user needs their room.
 
 **Cost.** One more entry in the log for each refusal.
 
-A second tester met the same after Ctrl-C during an upload. Nobody can report that, so such uploads
-still count for their hour, but `remove --older-than` now gives them up.
+A second tester met the same after Ctrl-C during an upload. Nobody can report that, so uploads whose job
+has not come within 30 s make way too (the scene `stranded`). Of two submissions that do not fit a quota
+together, a slow one can thus be refused in place of the later one.

@@ -17,7 +17,7 @@ const TERMS_A_SECOND: u64 = 1 << 24;
 /// What is to become of a log that has parted.
 #[derive(Clone)]
 pub enum Remedy {
-    Replace(Whole),
+    Replace(Box<Whole>),
     /// A majority does without it, and can take its node in anew.
     Renew,
 }
@@ -67,7 +67,7 @@ impl Controller {
     }
 
     /// Takes the log of the leader that has been refused, if that was still leading when it sent it.
-    pub(super) fn offer_log(&self, whole: Whole) {
+    pub(super) fn offer_log(&self, whole: Box<Whole>) {
         let refused = *self.refused_leader.lock().unwrap();
         if refused.is_some_and(|refused| refused.leader_id == whole.vote.leader_id) {
             self.remedy.send_replace(Some(Remedy::Replace(whole)));
@@ -98,7 +98,7 @@ impl Controller {
         _ = raft.shutdown().await;
         let done = match remedy {
             Remedy::Replace(whole) if self.has_outvoted(whole.vote) => Ok(()),
-            Remedy::Replace(whole) => self.log.replace(whole),
+            Remedy::Replace(whole) => self.log.replace(*whole),
             Remedy::Renew => self.log.renew(self.node.random(), self.node.address()),
         };
         done.map_or_else(Error::unavailable, |()| {

@@ -232,7 +232,7 @@ pub enum Message {
     Install(Vote, Image),
     Transfer(TransferLeaderRequest<Types>),
     /// For a controller whose log has parted from the leader's.
-    Replace(Whole),
+    Replace(Box<Whole>),
 }
 
 /// An [`AppendResult`] in a form that can travel.
@@ -263,7 +263,11 @@ impl From<Appended> for AppendResult<Types> {
     }
 }
 
-pub async fn receive(raft: &Raft, message: Message, offer: impl FnOnce(Whole)) -> Result<Bytes> {
+pub async fn receive(
+    raft: &Raft,
+    message: Message,
+    offer: impl FnOnce(Box<Whole>),
+) -> Result<Bytes> {
     fn reply(result: Result<impl Serialize, impl fmt::Display>) -> Result<Bytes> {
         result.map(|reply| wire::encode(&reply)).map_err(Error::unavailable)
     }
@@ -312,7 +316,7 @@ impl Link {
         if reply.as_ref().is_err_and(|error| *error == parted())
             && let Some(whole) = self.log.whole()
         {
-            let request = Request::Raft(self.id, Message::Replace(whole));
+            let request = Request::Raft(self.id, Message::Replace(whole.into()));
             _ = self.environment.request(&self.address, request, SNAPSHOT_PATIENCE).await;
         }
         reply.map_err(|error| Unreachable::new(&error))

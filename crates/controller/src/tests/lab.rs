@@ -167,6 +167,7 @@ impl Lab {
             EpochStatus { stage: Stage::Running, progress, steps, note, spent, busiest_s };
         for member in self.ledger.up() {
             self.soft_state.hear(&Beat {
+                bulletin: Default::default(),
                 member: member.clone(),
                 leaving: false,
                 roster_stamp: 0,
