@@ -142,17 +142,19 @@ def a_second_field_to_trade(comm, inputs, right):
     eb.add_misfit(eb.time_loop(step, start, 4)[0] ** 2)
 
 
-@MODELS.append
-def an_exchange_before_collecting(comm, inputs, right):
+def an_exchange_before_collecting(comm, inputs, right, cells=None):
     grid, a = on_grid(comm, inputs)
     size = inputs["a"].shape[1]
-    gauges = grid.gauges(np.ones(size // 2, int), np.arange(0, size, 2))
+    gauges = grid.gauges(*cells or (np.ones(size // 2, int), np.arange(0, size, 2)))
 
     def step(f, n):
         return f + 0.1 * (grid.at(grid.exchange(f), x=1) if right else eb.shift(f, 0, 1))
 
     if (levels := gauges.collect(gauges.sample(eb.time_loop(step, a[0], 4)))) is not None:
         eb.add_misfit(levels**2)
+
+
+MODELS.append(an_exchange_before_collecting)
 
 
 @MODELS.append
@@ -216,6 +218,16 @@ def test_the_right_model_has_one_misfit(forward, model):
 @pytest.mark.parametrize("model", MODELS)
 def test_the_wrong_model_is_refused(forward, model, size):
     assert_refused(forward, given(model, False), inputs=make_inputs(size))
+
+
+@pytest.mark.parametrize("size", [SMALL, LARGE])
+def test_three_gauges_that_may_miss_the_lost_exchange_give_no_wrong_gradient(gradient, size):
+    cells = [1, size // 2 - 1, size // 2], [size // 2 - 1, 1, size // 2 - 1]
+
+    def model(comm, inputs):
+        an_exchange_before_collecting(comm, inputs, False, cells)
+
+    assert_no_wrong_gradient(gradient, model, make_inputs(size), "a")
 
 
 def diffusing(left, steps=4, due=None, own=False):
