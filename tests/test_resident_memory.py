@@ -85,6 +85,25 @@ def test_a_rank_that_sends_to_many_holds_no_copy_for_each(cluster):
     assert peak(cluster) < 32 * MIB + BESIDES
 
 
+def test_the_workers_of_a_machine_share_its_room_for_rows_that_data_decides(node):
+    def model(comm, inputs):
+        def step(u, n):
+            eb.record(f"frames{comm.rank}", u)
+            return u + 1
+
+        start = inputs["x"][:]
+        end = eb.time_loop(step, start, 10_000, until=lambda u: comm.sum(u[0]) >= 8 * 250)
+        eb.add_misfit(end, own=True)
+
+    node("desk", "127.0.0.1:0", memory="256MiB")
+    await_up("desk", 1)
+    options = {"ranks": 8, "ranks_per_process": 1, "memory": "4MiB", "cluster": "desk"}
+    job = eb.submit(model, {"x": np.zeros(2**14)}, **options, **FRUGAL)
+    # Each has less than the machine can save. The merge would find out only once it held them all.
+    with pytest.raises(eb.Refused, match="the ranks' parts of the result have passed"):
+        job.wait(progress=False)
+
+
 @pytest.mark.parametrize("rows", [330, 3000])
 def test_rows_that_data_decides_may_take_the_machine_and_no_more(node, rows):
     def model(comm, inputs):
@@ -105,3 +124,22 @@ def test_rows_that_data_decides_may_take_the_machine_and_no_more(node, rows):
     else:
         with pytest.raises(eb.Refused, match="of memory can save"):
             job.wait(progress=False)
+
+
+def test_a_delay_that_an_input_decides_runs_within_its_budget(cluster):
+    def model(comm, inputs):
+        def step(x, n):
+            late, other = inputs["late"], 1 - comm.rank
+            comm.send(x * np.ones(2**15), np.where(n + late < 200, other, eb.PROC_NULL))
+            mail = comm.recv(2**15, np.where(n >= late, other, eb.PROC_NULL))
+            return np.sin(x + mail.mean())
+
+        eb.add_misfit(eb.time_loop(step, inputs["x"][comm.rank], 200), own=True)
+
+    inputs = {"x": np.array([0.3, 0.8]), "late": 8.0}
+    options = {"ranks": 2, "wrt": "x", "interpret": True, "cluster": cluster, "fresh": True}
+    roomy, tight = (eb.gradient(model, inputs, memory=m * MIB, **options) for m in (900, 56))
+    assert tight.checksum == roomy.checksum
+    assert tight.stats.recoveries > 0
+    assert tight.stats.peak_rank_bytes <= 56 * MIB
+    assert tight.stats.recomputed_steps <= 2 * 200

@@ -8,6 +8,7 @@ from pathlib import Path
 
 import psutil
 import pytest
+from by_hand import await_up, kill
 from faults import SLOWLY, lasting, send
 from harness import (
     EXECUTABLE,
@@ -79,6 +80,19 @@ def test_a_node_keeps_to_the_tightest_group_above_it(tmp_path, files, membership
     finally:
         ebbtide("down", dir=folder)
     assert (machine["capacity"]["cores"], machine["capacity"]["memory_bytes"]) == (1, GIB // 5 * 4)
+
+
+def test_the_machines_of_an_allocation_that_was_killed_are_not_counted_in_the_next(node):
+    earlier = [node(name, "127.0.0.1:0", dir="shared") for name in "abc"]
+    await_up("shared", 3)
+    kill(*earlier)
+    node("d", "127.0.0.1:0", dir="shared")
+
+    def listed():
+        done = ebbtide("machines", cluster="shared", json=True)
+        return done.returncode == 0 and json.loads(done.stdout)["machines"]
+
+    assert sum(machine["up"] for machine in eventually(listed, "an answer")) <= 1
 
 
 # Without --no-kill, it ends all its tasks when one is lost.

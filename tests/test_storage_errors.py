@@ -49,6 +49,13 @@ def contents(folder):
     return {path: path.read_bytes() for path in files if not path.name.startswith("node.")}
 
 
+def test_a_scratch_folder_that_is_deleted_is_made_again(lone):
+    with up("lone"):
+        (scratch := Path("lone/node0/scratch")).rmdir()
+        eventually(scratch.is_dir, "the folder")
+        assert gradient(cluster="lone", fresh=True)["checksum"] == lone["checksum"]
+
+
 def test_a_locked_log_is_waited_for(lone):
     try:
         with open("lone/node0/raft.redb") as log:

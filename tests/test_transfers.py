@@ -4,6 +4,7 @@ import contextlib
 import io
 import itertools
 import os
+import threading
 from http.client import HTTPResponse, IncompleteRead
 from pathlib import Path
 
@@ -11,7 +12,7 @@ import numpy as np
 import pytest
 from blake3 import blake3
 from callers import Caller, answer_on, name_of
-from harness import ask, ebbtide, nodes
+from harness import MODELS, ask, ebbtide, eventually, nodes
 
 MIB = 1 << 20
 X = np.arange(8.0 * MIB)
@@ -101,6 +102,38 @@ def test_a_form_with_no_fields_is_not_held(lone, grant, links):
         for _ in range(1000):
             link.sendall(bytes(MIB))
     assert memory(lone) - before < 128 * MIB
+
+
+def test_a_form_whose_upload_is_lost_before_its_job_is_taken_may_be_sent_again(
+    lone, grant, tmp_path
+):
+    user, x, files = grant("unlucky"), X + 0.5, [tmp_path / "ring.program", tmp_path / "x.npz"]
+    np.savez(files[1], x=x)
+    assert ebbtide("trace", f"{MODELS}:ring", files[1], ranks=2, out=files[0]).returncode == 0
+    fields = {"program": files[0].read_bytes(), "inputs": files[1].read_bytes(), "wrt": b"x"}
+    head = '--cut\r\nContent-Disposition: form-data; name="{}"\r\n\r\n'
+    body = b"".join(head.format(k).encode() + v + b"\r\n" for k, v in fields.items()) + b"--cut--"
+    first_chunk, is_over = f"*/store/*/{name_of(x.tobytes())['hash']}-0", threading.Event()
+
+    def lose():
+        while not is_over.wait(0.001):
+            for path in lone.glob(first_chunk):
+                path.unlink()
+
+    def send():
+        kind = "Content-Type: multipart/form-data; boundary=cut"
+        with user.begin("POST", "/v1/submit", len(body), kind) as link:
+            link.sendall(body)
+            return answer_on(link)
+
+    (loser := threading.Thread(target=lose)).start()
+    try:
+        code, answer = eventually(lambda: (got := send())[0] != 200 and got, "the loss to be seen")
+    finally:
+        is_over.set()
+        loser.join()
+    assert (code, "is not in the store" in answer["message"]) == (503, True), answer
+    assert send()[0] == 200
 
 
 def test_a_stalled_transfer_is_given_up(grant, links):
