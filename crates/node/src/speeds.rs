@@ -14,7 +14,7 @@ use std::sync::Mutex;
 use std::time::Duration;
 use tokio::time::Instant;
 
-/// A step that is under way has been worked on and is not yet counted, so a reading needs several.
+/// A step that is under way has been worked on and is not yet counted, so a stretch needs several.
 /// Two machines' errors together are then less than the difference for which a job moves.
 const LEAST_STEPS: u64 = 12;
 const READINGS_KEPT: usize = 2 * SPEEDS_WATCHED.1.div_duration_f64(SPEED_INTERVAL) as usize;
@@ -61,7 +61,7 @@ pub struct Stretch {
 }
 
 impl Timesheet {
-    /// Takes a reading if one is due, and all have come far enough since the last.
+    /// Takes a reading if one is due, and all have ended a step since the last.
     pub fn note(&mut self, statuses: &[SeatStatus]) {
         if self.readings.back().is_some_and(|(at, _)| at.elapsed() < SPEED_INTERVAL) {
             return;
@@ -74,11 +74,7 @@ impl Timesheet {
         };
         let working = statuses.iter().filter(|status| status.progress.is_some() || !status.done);
         let Some(now) = working.map(begun).collect::<Option<Vec<_>>>() else { return };
-        let steps = |at: &Progress| at.forward_steps + at.reversed_steps;
-        let is_new = self.readings.back().is_none_or(|(_, last)| {
-            last.iter().zip(&now).all(|(last, now)| steps(now) >= steps(last) + LEAST_STEPS)
-        });
-        if is_new {
+        if self.readings.back().is_none_or(|(_, last)| are_apart(last, &now, 1)) {
             self.readings.drain(..self.readings.len().saturating_sub(READINGS_KEPT));
             self.readings.push_back((Instant::now(), now));
         }
@@ -87,15 +83,26 @@ impl Timesheet {
     /// The halves of the shortest stretch up to now that has lasted so long, and then the whole.
     pub fn latest(&self, span: Duration, workloads: &[Workload]) -> Option<[Stretch; 3]> {
         let (first, last) = (self.older_than(span)?, self.readings.len() - 1);
-        let first = first.min(last.checked_sub(2)?);
-        let middle = first.midpoint(last);
+        let latest_middle = self.well_before(last)?;
+        let first = first.min(self.well_before(latest_middle)?);
+        let is_far_enough = |&middle: &usize| self.well_before(middle) >= Some(first);
+        let middle =
+            (first.midpoint(last)..latest_middle).find(is_far_enough).unwrap_or(latest_middle);
         let stretch = |from, to| self.stretch(from, to, workloads);
         Some([stretch(first, middle)?, stretch(middle, last)?, stretch(first, last)?])
     }
 
     /// How long the shortest stretch up to now that has two halves has lasted.
     pub fn shortest(&self) -> Option<Duration> {
-        Some(self.readings.back()?.0 - self.readings.iter().nth_back(2)?.0)
+        let last = self.readings.len().checked_sub(1)?;
+        let first = self.well_before(self.well_before(last)?)?;
+        Some(self.readings[last].0 - self.readings[first].0)
+    }
+
+    /// The latest reading from which a stretch to that one has enough steps.
+    fn well_before(&self, reading: usize) -> Option<usize> {
+        let (_, end) = self.readings.get(reading)?;
+        self.readings.range(..reading).rposition(|(_, start)| are_apart(start, end, LEAST_STEPS))
     }
 
     fn older_than(&self, span: Duration) -> Option<usize> {
@@ -131,6 +138,11 @@ impl Timesheet {
     }
 }
 
+fn are_apart(start: &[Progress], end: &[Progress], least_steps: u64) -> bool {
+    let steps = |at: &Progress| at.forward_steps + at.reversed_steps;
+    start.iter().zip(end).all(|(start, end)| steps(end) >= steps(start) + least_steps)
+}
+
 fn geometric_mean(all: &[f64]) -> f64 {
     (all.iter().map(|speed| speed.ln()).sum::<f64>() / all.len() as f64).exp()
 }
@@ -162,7 +174,9 @@ impl Lead {
         let stretch = {
             let timesheet = self.timesheet.lock().unwrap();
             let first = timesheet.older_than(SPEEDS_AVERAGED).unwrap_or(0);
-            timesheet.stretch(first, timesheet.readings.len().saturating_sub(1), &workloads)
+            let last = timesheet.readings.len().saturating_sub(1);
+            let latest = timesheet.well_before(last);
+            latest.and_then(|latest| timesheet.stretch(first.min(latest), last, &workloads))
         };
         let Some(Stretch { lasted, speeds, .. }) = stretch else { return Ok(()) };
         self.rate(&speeds, &workloads, lasted.div_duration_f64(lasted + SPEEDS_WATCHED.0)).await

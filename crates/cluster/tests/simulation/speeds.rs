@@ -19,10 +19,11 @@ const STEPS: u64 = 400;
 /// How much longer a job must take when one machine has half its speed.
 const LEAST_SLOWDOWN: f64 = 8.0 / 7.0;
 
-pub const SCENES: [(&str, fn()); 7] = [
+pub const SCENES: [(&str, fn()); 8] = [
     ("crawl", a_machine_that_crawls_gets_no_ranks_until_its_rating_lapses),
     ("uneven", a_slow_machine_costs_one_move_and_the_next_job_none),
     ("drift", a_job_moves_when_a_machine_slows_if_that_pays),
+    ("late drift", a_slowness_is_noticed_before_a_move_has_become_too_dear),
     ("moments", a_moment_of_slowness_moves_nothing),
     ("seesaw", speeds_that_swing_cause_few_moves),
     ("squall", moves_and_faults_change_no_bit),
@@ -88,6 +89,14 @@ fn a_job_moves_when_a_machine_slows_if_that_pays() {
 
     lab.storm.pass(SPEED_KEPT);
     assert_eq!(lab.run(from(0.97)).moves, 0);
+}
+
+/// This is the latest at which `drift` demands a move, which few of its seeds draw.
+fn a_slowness_is_noticed_before_a_move_has_become_too_dear() {
+    let (mut lab, victim) = (Lab::new(), chance::below(MACHINES));
+    let run =
+        lab.run(|lab, status| lab.slow_down((status.progress.fraction > 0.39).then_some(victim)));
+    assert_eq!(run.moves, 1);
 }
 
 fn a_moment_of_slowness_moves_nothing() {
