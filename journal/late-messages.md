@@ -35,4 +35,5 @@ room ends the epoch, and the ledger keeps its bytes. `planning/outgrowth.rs` the
 | The most that any schedule leaves | One stop, but with no limit on repeats the schedule has one snapshot. |
 | For all ranks, twice what was held, and at least an eighth of the most | Chosen. At most four stops before the most is reached. |
 
-If not all ranks can have what one has held, as beside a rank with a large state, only those that have stopped get more, in the sweep in which they did.
+If not all ranks can have what one has held, as beside a rank with a large state, its class gets that, as it would if the program showed it. What is left is shared out evenly.
+At first only the rank itself did, so each of the others had to stop in its turn: two ranks took 13 plans to fail.

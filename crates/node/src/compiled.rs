@@ -62,7 +62,8 @@ impl Entries<'_> {
 
     async fn pull<T: DeserializeOwned>(&self, vectors: Option<Vectors>) -> Option<T> {
         let blob = self.node.store.peek(self.program.group, self.name(vectors)).await?;
-        let bytes = self.node.store.bearing_silence_for(COMPILED_SILENCE).get(blob).await.ok()?;
+        let store = self.node.store.bearing_silence_for(COMPILED_SILENCE * self.node.slack());
+        let bytes = store.get(blob).await.ok()?;
         blocking(|| wire::decode(&bytes)).ok()
     }
 

@@ -33,7 +33,6 @@ impl Watched {
     }
 
     pub async fn until_silent(&self, patience: Duration) -> Error {
-        let patience = patience * self.peers.slack();
         // A hail stays open until it ends, so that a slow handshake is not begun again.
         let (mut hails, mut silence) = (BTreeMap::<String, JoinSet<bool>>::new(), Duration::ZERO);
         while silence < patience {

@@ -217,7 +217,8 @@ impl Summary {
                 .map(|schedules| (schedules, needs))
         };
         let fits = |late: &[Allowance]| planned_for(late, narrow, false).is_ok();
-        let late = outgrowth::allowances(outgrown, members.len(), fits);
+        let late =
+            outgrowth::allowances(outgrown, &Vec::from_iter((0..members.len()).map(class)), fits);
         let planned = |windows, keeps_payloads| planned_for(&late, windows, keeps_payloads);
         let is_compared = self.compared.is_some();
         let plain = planned(narrow, false).map_err(|refusal| Refusal { is_compared, ..refusal })?;

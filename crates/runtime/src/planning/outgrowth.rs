@@ -2,6 +2,7 @@
 
 use crate::{Error, ModelFailure, Refusal};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 
 /// The first stop gives a backlog this share of the most that it could have, so that few follow.
 const FIRST_SHARE: u64 = 8;
@@ -30,37 +31,42 @@ impl Outgrowth {
 pub(super) type Allowance = [u64; 2];
 
 /// By rank, the backlog to plan for. It is at least what the rank has held, even if that `fits` no
-/// schedule. Any rank may be next, so all get the same if they can.
+/// schedule. Any rank may be next, so each gets what all have held, or else what its class has.
 pub(super) fn allowances(
     found: &[Outgrowth],
-    ranks: usize,
+    classes: &[usize],
     fits: impl Fn(&[Allowance]) -> bool,
 ) -> Vec<Allowance> {
-    let alike = |bytes| vec![[bytes; 2]; ranks];
-    let Some(highest) = found.iter().map(|found| found.bytes).max() else { return alike(0) };
-    if fits(&alike(highest)) {
-        let most = greatest(highest, |bytes| fits(&alike(bytes)));
-        return alike(most.min((2 * highest).max(most / FIRST_SHARE)));
-    }
-    let own = |bytes: u64| {
-        let mut own = alike(0);
-        for found in found {
-            let scaled = u128::from(found.bytes) * u128::from(bytes) / u128::from(highest);
-            let own = &mut own[found.rank as usize][usize::from(found.is_reverse)];
-            *own = (scaled as u64).max(*own);
+    let shared = |group: &dyn Fn(usize) -> usize| {
+        let mut held = BTreeMap::<_, Allowance>::new();
+        for &Outgrowth { rank, is_reverse, bytes, .. } in found {
+            let held = &mut held.entry(group(rank as usize)).or_default()[usize::from(is_reverse)];
+            *held = bytes.max(*held);
         }
-        own
+        let of_rank = |rank| held.get(&group(rank)).copied().unwrap_or_default();
+        Vec::from_iter((0..classes.len()).map(of_rank))
     };
-    own(greatest(highest, |bytes| bytes <= 2 * highest && fits(&own(bytes))))
+    let (by_all, by_class) = (shared(&|_| 0), shared(&|rank| classes[rank]));
+    let Some(highest) = found.iter().map(|found| found.bytes).max() else { return by_all };
+    let held = if fits(&by_all) { by_all } else { by_class };
+
+    // All get more, and then those that have held any, which a full rank must not hold back.
+    let with = |all: u64, late: u64| {
+        let more = |bytes: u64| bytes + all + if bytes > 0 { late } else { 0 };
+        Vec::from_iter(held.iter().map(|held| held.map(more)))
+    };
+    let most = greatest(highest, |all| fits(&with(all, 0)));
+    let all = most.min(highest.max(most / FIRST_SHARE));
+    with(all, greatest(highest, |late| all + late <= highest && fits(&with(all, late))))
 }
 
-/// To within a thousandth, and no less than `low`.
-fn greatest(mut low: u64, holds: impl Fn(u64) -> bool) -> u64 {
-    let mut high = 2 * low;
+/// To within a thousandth of itself or of `scale`. It is 0 if nothing holds.
+fn greatest(scale: u64, holds: impl Fn(u64) -> bool) -> u64 {
+    let (mut low, mut high) = (0, scale);
     while high < 1 << 56 && holds(high) {
         (low, high) = (high, 2 * high);
     }
-    while high - low > (low / 1024).max(1) {
+    while high - low > (low.max(scale) / 1024).max(1) {
         let middle = low.midpoint(high);
         *if holds(middle) { &mut low } else { &mut high } = middle;
     }

@@ -306,6 +306,29 @@ fn a_backlog_that_cannot_be_foreseen_grows_into_the_budget_and_no_further() {
     assert!(words.iter().all(|words| failures[0].contains(words)), "{}", failures[0]);
 }
 
+#[test]
+fn many_ranks_that_are_late_take_few_plans_whatever_the_budget() {
+    const RANKS: usize = 12;
+    let case = Case::new(RANKS, &[("x", &[RANKS], &[0.5; RANKS])], |comm| {
+        let x = input("x").read_part(index![comm.rank()]);
+        let late = select(x.gt(0.0), LATE, 0);
+        let peer = |by: usize, is_due| select(is_due, (comm.rank() + by) % RANKS, NOBODY);
+        add_misfit(time_loop(STEPS, x, |x, n| {
+            comm.send(full(&[LEN], x), peer(1, (n + late).lt(STEPS)), 0);
+            mix(x, comm.irecv(&zeros(&[LEN]).ty(), peer(RANKS - 1, n.ge(late)), 0))
+        }));
+    });
+    for piles in [4, 5, 6, 7, 8] {
+        let options = Options { rank_bytes: Some(piles * PILE_BYTES), ..case.options.clone() };
+        let mut plans = 0;
+        let ending = with_plan(&case.program, &options, |job| {
+            plans += 1;
+            case.run(job, &Local::default())
+        });
+        assert!(plans <= 8 && (ending.is_ok() || piles < 8), "{piles} piles took {plans} plans");
+    }
+}
+
 /// A known limit: only a run can tell how late its data makes it.
 #[test]
 #[should_panic(expected = "it was accepted")]
