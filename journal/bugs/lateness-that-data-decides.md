@@ -12,10 +12,11 @@ disk the job ran, but states outgrew their slots, so it repeated more than `--ma
 A plan with snapshots on disk gives a backlog no room beyond their slots. Waits for any source or tag take the oldest message, so the
 plan now follows them in order, wherever each wait accepts all of a stream's messages or none.
 
-**Tests.** In `runtime/tests/runtime/backlog.rs`, the two that were expected to fail, and three more. The simulation's scene `late mail`, and
+**Tests.** In `runtime/tests/runtime/backlog.rs`, the two that were expected to fail, and four more. The simulation's scene `late mail`, and
 `test_a_delay_that_an_input_decides_runs_within_its_budget`. The test of the final stop now has a budget of 4 piles of messages, since 10 are enough.
 
-**Cost.** Such a job starts again from its last checkpoint a few times, in each gradient of a calibration. The ledger's format changed.
+**Cost.** Such a job starts again from its inputs a few times, in each gradient of a calibration. One that missed narrowly took 12. Going on from a
+checkpoint would be quicker, but a rank whose room has shrunk could then pass its budget in repeated steps, which are not held to it. The ledger's format changed.
 
 **What failed.** At first a rank got the same room in both sweeps. A sender with a large state, which holds only cotangents, was then charged
 for them in every snapshot, and a job that fitted was stopped.

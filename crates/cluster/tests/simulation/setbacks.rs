@@ -182,7 +182,7 @@ fn messages_that_outgrow_a_plan_get_another_through_faults() {
     let ended = until(&mut storm, &user, job, |status| status.stage.is_final());
     let Stage::Failed(Error::Job(Model(failure))) = ended.stage else { panic!("{ended:?}") };
     assert!(failure.message.contains("sent the oldest") && failure.message.contains("too small"));
-    assert!(ended.recoveries <= 8, "it took {} recoveries", ended.recoveries);
+    assert!(ended.checkpoint.is_none() && ended.resumed_from.is_none(), "a first pass is skipped");
 }
 
 fn a_disk_with_no_room_for_snapshots_refuses_and_fails_nothing() {

@@ -200,7 +200,8 @@ impl Job {
             Cause::Blame { by, on } => self.blames.push((by, on)),
             Cause::Full(boot) | Cause::OutOfMemory(Some(boot)) => self.blames.push((boot, boot)),
             Cause::LostCheckpoint(at) => checkpoints::lose(&mut self.checkpoints, at),
-            Cause::Upgrade => self.checkpoints.clear(),
+            // The next plan may have less room for some ranks, and only a first pass is held to it.
+            Cause::Upgrade | Cause::Outgrown => self.checkpoints.clear(),
             _ => {}
         }
         let is_last = |most: usize, is_alike: fn(Cause) -> bool| {
