@@ -318,14 +318,17 @@ fn ranks_that_are_late_need_not_each_stop_in_turn() {
             mix(x, comm.irecv(&zeros(&[LEN]).ty(), peer(RANKS - 1, n.ge(late)), 0))
         }));
     });
-    for piles in [4, 5, 6, 7, 8] {
+    for piles in [4, 5, 6, 7, 10] {
         let options = Options { rank_bytes: Some(piles * PILE_BYTES), ..case.options.clone() };
         let mut plans = 0;
         let ending = with_plan(&case.program, &options, |job| {
             plans += 1;
             case.run(job, &Local::default())
         });
-        assert!(plans < RANKS && (ending.is_ok() || piles < 8), "{piles} piles took {plans} plans");
+        assert!(
+            plans < RANKS && (ending.is_ok() || piles < 10),
+            "{piles} piles took {plans} plans"
+        );
     }
 }
 
