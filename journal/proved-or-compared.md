@@ -22,7 +22,7 @@ and refused right models that they could not decide.
   The library vouches for its reads, exchanges and gauges.
 - `model/src/trace/standing.rs` chooses the reference, which is stored in the program. The older rules remain for counting a shared term once,
   and for the line in a failure's message. Their edits are made before the proof, and are under the comparison.
-- `ir/src/reference.rs` appends the reference to the first ranks' programs, with its own names for inputs, outputs and messages. Planning, checkpoints and
+- `ir/src/reference` appends the reference to the first ranks' programs, with its own names for inputs, outputs and messages. Planning, checkpoints and
   recovery see one program with more loops. The merge is the only place that makes a result, and `runtime/src/comparison.rs` judges there.
 
 ## What it costs
@@ -61,13 +61,37 @@ constant, and the program of 512 ranks on 1024 x 1024 x 16 grew from 1.9 to 3.0 
   Excusing every check was wrong: a random model hid its mistake behind the library's check for land. Only the model's own are excused.
 - **The reference's reverse pass comes first,** so an infinite gradient was reported on its rank 0. It is now left to the job's own pass.
 
+## When one rank does not fit
+
+| Option | Against it |
+|---|---|
+| Leave the comparison out | It was built first. A wrong model got an answer, and the budget changed the job's id and its logbook. |
+| Put the reference outside the budget, or let it borrow the other ranks' | A rank would hold N times its `memory`, which P5 forbids, and no machine may have that much. |
+| Page one rank's arrays to disk, or stream them | Snapshots already go to disk. One step still needs its whole arrays, and kernels take no others. Not built. |
+| Trace again once the budget is known | A saved program cannot be traced again, and a client does not know the machines. |
+| **Store the model on about N / 16, N / 4 and N - 1 ranks too, and let the job's lead choose** | Tracing takes longer, and the program is larger. |
+
+The lead takes the first that fits the budget and the machines that are up (`node/src/preparation/fallback.rs`). A checkpoint's manifest names the choice,
+so a recovery keeps it. Steps of four leave three divisions, whose ranks add up to 1.3 N. Steps of two would have 2 N.
+
+## Rounding and ties
+
+| Option | Against it |
+|---|---|
+| Wider fixed allowances | They were tried twice, and each time excused mistakes in some units. |
+| Measure only after a difference | The job would have to run again, though a model's failure is never retried. |
+| Nudge every state | It breaks a model's exact tests, and every compared job would pay. |
+| Report the one-rank answer | Its bits would depend on whether one rank fits the budget. |
+| **A third run, with only the sums and extremes nudged that the division changes** | A model with such a sum pays for another run on one rank. |
+
 ## What is open
 
-Each of these fails or refuses a right model, or leaves it unchecked. None gives a wrong answer as proved or compared.
-
-- The reference is chosen while tracing, so a job whose `memory` is too small for it is [not compared at all](bugs/budget-refuses-right-models.md).
-  A job is still refused if it is the machines that lack the room for the reference.
-- A part of a model can pass for the whole: a server that reads all the inputs, a whole field cut by a partition, two components on one grid.
-- A total that is shared only by `if comm.size > 1: allreduce`, or by `allgather`, is not known to be shared, and counts on every rank.
-- A solver with inexact sums and a loose tolerance can differ by more than 1e-8.
-- Ties between ranks in `scan`, in an extreme of extremes or in a running maximum have a derivative that depends on the division.
+- **A mistake that all counts above one share** passes if one rank has no room or would take days. The result says that it was not compared with one rank.
+  No other count can show such a mistake. With no room, not even one step of one rank can run. With no time, its first steps could be compared, but
+  that misses a plume that has yet to reach a gauge, and fails a right model whose misfit is not finite so early. So the limit on time was raised 64 times instead.
+- **A budget that fits the job's own ranks and no other division** is refused. Both runs' snapshots are held at once, since they are one program.
+- **An ensemble** in which each rank reads its own row has no division on fewer ranks, and nor has a partition file for one count.
+- **A tie in a maximum of maxima** gives a true one-sided slope, but not one rank's, and is undecided. One rank halves the slope at each stage, and a
+  rank cannot know which stages the others' elements have won, since the model has already reduced them.
+- Roles that share some line of arithmetic, and read the same inputs, are not told apart. One of them alone then passes for the model, and the job fails.
+  Any weaker sign also fits a mistake on one rank, which would then be compared with two.

@@ -8,6 +8,8 @@ from faults import Cluster, send
 from harness import MODELS, ebbtide, workers
 from test_security import request
 
+import ebbtide as eb
+
 STEPS = 20_000
 MODEL = f"{MODELS}:rod_by_hand"
 
@@ -52,3 +54,29 @@ def test_a_mistake_in_the_first_step_is_remembered(cluster, desk):
     assert not (desk.folder / "wrong.npz").exists()
     status, answer = request(cluster.folder, "GET", f"/v1/jobs/{job.id}/result.npz")
     assert status >= 400 and "changes with the rank count" in answer
+
+
+def test_a_comparison_with_more_ranks_outlives_its_lead(cluster, desk):
+    inputs = desk.save({"x": np.random.default_rng(0).random(60_000), "steps": 2000, "leak": 0.0})
+    roomy = cluster.ask("gradient", MODEL, inputs, ranks=6, wrt="x", out=desk.folder / "a.npz")
+    assert roomy["rank_check"] == "compared with a run on 1 rank"
+    job = cluster.submit(inputs, MODEL, wrt="x", memory="4MiB", max_recompute=6, disk=0)
+    before = job.checkpointed("reverse")
+    lead = before["nodes"][0]
+    with cluster.without(cluster.nodes[lead], SIGKILL):
+        job.resumed(before, without=lead)
+        assert job.checksum() == roomy["checksum"]
+    tight = cluster.ask("result", job.id, out=desk.folder / "b.npz")
+    assert tight["rank_check"].endswith("too large, but with a run on 5 ranks")
+
+
+def test_the_command_warns_of_an_undecided_result(desk):
+    def model(comm, inputs):
+        own = inputs["x"][12 * comm.rank : 12 * (comm.rank + 2 // comm.size)]
+        eb.add_misfit((comm.allreduce(np.cumsum(own)[-1]) - 1) ** 2)
+
+    inputs, program = {"x": np.array([1.0] + 23 * [2.0**-53])}, desk.folder / "fit.program"
+    eb.trace(model, inputs, ranks=2).save(program)
+    where = {"out": desk.folder / "fit.npz", "dir": desk.folder / "jobs"}
+    done = ebbtide("gradient", program, desk.save(inputs), wrt="x", **where)
+    assert done.returncode == 0 and "warning: this result is undecided" in done.stderr

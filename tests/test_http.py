@@ -213,7 +213,7 @@ def test_a_posted_job_fails_if_a_shaping_input_has_changed(ada):
 @pytest.mark.parametrize("path", ["jobs", "jobs?follow=true"])
 def test_a_job_with_no_room_to_compare_is_one_job_however_it_is_sent(ada, path):
     def model(comm, inputs):
-        x = inputs["x"][comm.rank << 16 : (comm.rank + 8 // comm.size) << 16]
+        x = inputs["x"][(comm.rank << 19) // comm.size : (comm.rank + 1 << 19) // comm.size]
         eb.add_misfit(eb.time_loop(lambda x, n: np.sin(inputs["k"] * x), x, 4))
 
     inputs = {"x": np.ones(8 << 16), "k": 0.5}
@@ -221,7 +221,7 @@ def test_a_job_with_no_room_to_compare_is_one_job_however_it_is_sent(ada, path):
     eb.trace(model, inputs, ranks=8).save(files[0])
     np.savez(files[1], **inputs)
     session = runpy.run_path(str(DOCS.parent / "bench/https.py"))["Session"](ada.file)
-    post, tight = session.post, {"rank_bytes": 8 << 20, "goal": {"Gradient": {"wrt": ["k"]}}}
+    post, tight = session.post, {"rank_bytes": 16 << 20, "goal": {"Gradient": {"wrt": ["k"]}}}
 
     def post_tight(to, value):
         if to != "jobs":
@@ -230,11 +230,11 @@ def test_a_job_with_no_room_to_compare_is_one_job_however_it_is_sent(ada, path):
 
     session.post = post_tight
     job = session.gradient(files[0].read_bytes(), 8, inputs)
-    fields = {"program": "@wide.program", "inputs": "@wide.npz", "wrt": "k", "memory": "8MiB"}
+    fields = {"program": "@wide.program", "inputs": "@wide.npz", "wrt": "k", "memory": "16MiB"}
     assert ada.get("/v1/submit", *form(**fields))["job"] == job
-    assert ask("submit", *files, wrt="k", memory="8MiB", cluster=ada.file)["job"] == job
+    assert ask("submit", *files, wrt="k", memory="16MiB", cluster=ada.file)["job"] == job
     fetched = ebbtide("result", job, out=ada.folder / "wide-result.npz", cluster=ada.file)
-    assert "warning: this result is not compared, since `memory`" in fetched.stderr
+    assert "warning: this result is not compared with one rank" in fetched.stderr
 
 
 def refused_by_the_scheduler(ada):

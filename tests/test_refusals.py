@@ -85,7 +85,6 @@ def test_a_possible_job_queues_and_a_saved_one_needs_no_budget(busy):
     assert saved.stats.reused
 
 
-@pytest.mark.xfail(strict=True, raises=eb.Refused, reason="only `memory` leaves a comparison out")
 def test_machines_with_no_room_to_compare_run_the_job(node):
     def model(comm, inputs):
         x = eb.ones((12 << 20) // comm.size)
@@ -94,9 +93,9 @@ def test_machines_with_no_room_to_compare_run_the_job(node):
     for count, name in enumerate("abcd", 1):
         node(name, "127.0.0.1:0", memory="512MiB", threads=1, dir="desks")
         await_up("desks", count)
-    eb.gradient(
-        model, {"k": 0.5}, ranks=4, wrt="k", cluster="desks", interpret=True, progress=False
-    )
+    options = {"ranks": 4, "wrt": "k", "cluster": "desks", "interpret": True, "progress": False}
+    with pytest.warns(UserWarning, match="too large, but with a run on 3 ranks"):
+        eb.gradient(model, {"k": 0.5}, **options)
 
 
 def test_a_job_that_could_not_be_planned_once_is_refused_the_next_time(node):

@@ -1,18 +1,22 @@
 # The comparison made a budget too small
 
-**How it showed.** A model that needs 4 MiB on each of 64 ranks was refused at 32 MiB, since its reference on one rank needs 139 MiB. It ran at 282d52d.
+**How it showed.** A model that needs 4 MiB on each of 64 ranks was refused at 32 MiB, since its reference on one rank needs 139 MiB. It ran at 282d52d. So was
+a job whose machines had no room for one rank, and a right one that looked like a mistake.
 
 **Found by** a tester who ported fresh models.
 
-**Cause.** The reference is chosen while tracing, when the budget is not known.
+**Cause.** The one reference was chosen while tracing, when neither the budget nor the machines are known.
 
-**Fix.** Before a job has an id, it is planned for its `memory` on machines without limits. If that is refused, the program without its reference is sent, with a
-note that says why (`worker/src/fitting.rs`). The client does this, and the node does it for a specification that was written by hand. Dropping the reference in the
-planner was rejected: a job's id leaves out its budget, so the unchecked result would have answered a later job with room to compare. A reference on the fewest ranks that fit
-was not tried, since a saved program cannot be traced again. A program whose trace shows a likely mistake keeps its reference, and is refused.
+**Fix.** The program holds up to three more divisions, and the job's lead takes the first that fits. See [the
+options](../proved-or-compared.md#when-one-rank-does-not-fit).
 
-**Test.** `test_a_budget_that_is_too_small_for_one_rank_leaves_the_comparison_out` and the next three in `python/tests/decompositions/test_standing.py`, and
-`test_a_job_with_no_room_to_compare_is_one_job_however_it_is_sent` in `tests/test_http.py`.
+**Test.** `python/tests/decompositions/test_large_jobs.py`, `test_machines_with_no_room_to_compare_run_the_job` in `tests/test_refusals.py`, and
+`test_a_comparison_with_more_ranks_outlives_its_lead` in `tests/test_comparison.py`.
 
-**Cost.** Such a job is not checked, and says so. A job with a reference and a `memory` is differentiated once more, in the client, and a calibration does that once. That time was not measured.
-At first this used all of the client's 32 threads, whose memory grew by 13 MiB over 400 gradients and failed `test_200_gradients_in_a_row_level_off`. A new thread for each job grew by 11 MiB. It now keeps four threads.
+**Cost.** Tracing a model of 1000 x 1000 cells that is not proved took 1.8 s of processor time on 64 ranks, where it took 0.6, and 3.0 s on 512, where it took
+1.1. Its program grew from 2.9 to 6.8 MB, and from 2.2 to 6.2. Each is one run on a loaded machine. A job of between 2^36 and 2^42 operations now waits for one
+rank, which can take hours.
+A budget that fits no second division is refused. The formats of programs and of checkpoints' manifests have changed.
+
+**What failed.** The first fix sent the program without its reference if `memory` was too small. A wrong model then got an answer. A second tester found that a
+calibration started again when `memory` changed, since that made another program.

@@ -22,8 +22,7 @@ if TYPE_CHECKING:
 
 def warn_if_unchecked(what: str, rank_check: str) -> None:
     """Warns of a comparison that tracing promised, and that the job could not make."""
-    reasons = ("not compared, since a check failed", "not compared, since `memory`", "undecided")
-    if rank_check.startswith(reasons):
+    if _native.falls_short(rank_check):
         warnings.warn(f"{what} is {rank_check}", stacklevel=5)
 
 

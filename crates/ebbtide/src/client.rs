@@ -2,9 +2,7 @@
 
 use crate::objective::Objective;
 use crate::progress::Pace;
-use crate::{
-    JobId, Machine, Options, Outcome, Plan, Problem, Profile, Program, Progress, Result, Verified,
-};
+use crate::{JobId, Machine, Options, Outcome, Plan, Problem, Profile, Progress, Result, Verified};
 use ebbtide_client::{Memo, Submission};
 use ebbtide_protocol::Saved;
 use ebbtide_runtime::Goal;
@@ -37,8 +35,7 @@ impl Client {
     /// The gradient at an objective's present values.
     pub fn evaluate(&self, objective: &Objective, watch: Watch) -> Result<Outcome> {
         let (Objective { problem, options, memo, .. }, started) = (objective, Instant::now());
-        let job =
-            submission(problem, &problem.program, options, options.gradient_goal(), false, memo)?;
+        let job = submission(problem, options, options.gradient_goal(), false, memo)?;
         Ok(Outcome::new(self.see_through(&job, watch)?, started))
     }
 
@@ -197,20 +194,18 @@ pub(crate) fn with_submission<T>(
     send: impl FnOnce(&Submission) -> ebbtide_protocol::Result<T>,
 ) -> Result<T> {
     problem.check(&goal)?;
-    let program = problem.program_for(options, goal.clone());
-    Ok(send(&submission(problem, &program, options, goal, is_profiled, &Memo::default())?)?)
+    Ok(send(&submission(problem, options, goal, is_profiled, &Memo::default())?)?)
 }
 
 fn submission<'a>(
     problem: &'a Problem,
-    program: &'a Program,
     options: &'a Options,
     goal: Goal,
     is_profiled: bool,
     memo: &'a Memo,
 ) -> Result<Submission<'a>> {
     Ok(Submission {
-        program,
+        program: &problem.program,
         inputs: problem.read_inputs()?,
         options: options.planning(goal),
         layout: options.layout(is_profiled),
@@ -230,12 +225,15 @@ pub fn plan(problem: &Problem, options: &Options) -> Result<Plan> {
 fn plan_within(machines: Option<&[u64]>, problem: &Problem, options: &Options) -> Result<Plan> {
     let goal = options.gradient_goal();
     problem.check(&goal)?;
-    let program = problem.program_for(options, goal.clone());
     let machine_bytes = machines.map(|sizes| sizes.iter().sum());
     let networked = machines.is_some_and(|sizes| sizes.len().min(problem.program.ranks.len()) > 1);
     let planning = ebbtide_runtime::Options { machine_bytes, networked, ..options.planning(goal) };
-    let plan = ebbtide_runtime::prepare(&program, &planning)?.plan;
+    let mut plan = ebbtide_runtime::prepare(&*problem.program, &planning)?.plan;
     let largest = machines.and_then(|sizes| sizes.iter().copied().max());
+    if largest.is_some_and(|largest| plan.rank_bytes > largest) {
+        let planning = ebbtide_runtime::Options { rank_bytes: largest, ..planning };
+        plan = ebbtide_runtime::prepare(&*problem.program, &planning)?.plan;
+    }
     plan.result.check_memory(largest.unwrap_or_else(ebbtide_runtime::spare_memory))?;
     Ok(plan)
 }

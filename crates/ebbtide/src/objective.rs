@@ -18,9 +18,8 @@ pub struct Objective {
 }
 
 impl Objective {
-    pub fn new(mut problem: Problem, options: Options) -> Result<Self> {
+    pub fn new(problem: Problem, options: Options) -> Result<Self> {
         problem.check(&options.gradient_goal())?;
-        problem.program = problem.program_for(&options, options.gradient_goal());
         let hash =
             |rank: RankProgram| Upload::of(&stored::naming(&(&rank.tables.types, &rank.main)));
         let program = problem.program.as_ref();
@@ -29,11 +28,6 @@ impl Objective {
         let reference = program.reference.as_ref().map_or(&[][..], |x| &x.ranks);
         let instructions = ranks.chain(reference.par_iter().cloned()).map(hash).collect();
         Ok(Self { problem, options, memo: Memo::default(), instructions })
-    }
-
-    /// What will show that its gradients are those of one rank, if anything.
-    pub fn rank_check(&self) -> &str {
-        ebbtide_ir::rank_check(&self.problem.program.notes, self.problem.program.ranks.len())
     }
 
     pub fn wrt(&self) -> Vec<Arc<str>> {

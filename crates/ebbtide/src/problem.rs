@@ -53,12 +53,6 @@ impl Problem {
         Ok(Self { program: Arc::new(program), inputs })
     }
 
-    /// The program that a job with these options runs.
-    pub(crate) fn program_for(&self, options: &Options, goal: Goal) -> Arc<Program> {
-        let fitted = ebbtide_worker::fitted(&self.program, &options.planning(goal));
-        fitted.map_or_else(|| self.program.clone(), Arc::new)
-    }
-
     pub(crate) fn wrt<'a>(&'a self, goal: &'a Goal) -> &'a [Arc<str>] {
         match goal {
             Goal::Forward => &[],

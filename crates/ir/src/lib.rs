@@ -35,7 +35,7 @@ pub use op::*;
 pub use pool::{DEPOT_BYTES, LINE, Meter, THREAD_CACHE_BYTES, stock_pool, tidy_pool};
 pub use problem::*;
 pub use program::*;
-pub use reference::{RANK_CHECK, RankCount, Reference, outputs_text, rank_check};
+pub use reference::*;
 pub use selection::*;
 pub use sweeps::*;
 pub use text::ParseError;

@@ -14,14 +14,13 @@ pub fn add_misfit(x: impl Into<Traced>) {
 }
 
 /// Adds a term as it is, though other ranks hold the same numbers or it changes with their count.
-/// The job is then not compared with one rank.
+/// Only the terms on other lines are then compared with one rank.
 #[track_caller]
 pub fn add_own_misfit(x: impl Into<Traced>) {
     let x = x.into();
-    // Gains a term that has no counterpart on one rank, and saves the comparison, with which the
-    // examples took 1.0 to 2.3 times as long; its own gain was not measured. It is not the default,
-    // since nothing then shows the answer to be right. Use it only for such a term, as an ensemble
-    // member's. See journal/proved-or-compared.md.
+    // Gains a term that has no counterpart on one rank. It is not the default, since nothing then
+    // shows that term to be right. Use it only for such a term, as an ensemble member's. See
+    // journal/proved-or-compared.md.
     add_misfit(trace::mark(emit_as(Op::Reshape, &[x], &x.ty()), Mark::Own));
 }
 

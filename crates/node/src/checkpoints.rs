@@ -42,6 +42,9 @@ pub struct Manifest {
     /// The only one that may use the checkpoint.
     #[serde(default)]
     build: u64,
+    /// Which division the job is compared with, as in its compilation. No other fits the checkpoint.
+    #[serde(default)]
+    pub fallen_back: u32,
 }
 
 /// A manifest that could not be read is no trouble until a rank needs its checkpoint.
@@ -200,7 +203,8 @@ impl Lead {
         if !all.all(|other| *other == Some(reached)) {
             return Ok(());
         }
-        let mut manifest = Manifest { build: BUILD, ..Manifest::default() };
+        let fallen_back = self.fallen_back.load(Relaxed);
+        let mut manifest = Manifest { build: BUILD, fallen_back, ..Manifest::default() };
         for Captured { written, .. } in captured {
             manifest.fixed.extend(written.fixed);
             manifest.moving.extend(written.moving);

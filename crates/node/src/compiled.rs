@@ -24,6 +24,8 @@ pub struct Entries<'a> {
     pub node: &'a Node,
     pub spec: &'a Spec,
     pub program: Blob,
+    /// As in a [`Compilation`].
+    pub fallen_back: u32,
 }
 
 impl Entries<'_> {
@@ -38,7 +40,8 @@ impl Entries<'_> {
         let program =
             store.get(self.program).await.map_err(|error| membership.on_input(error.into()))?;
         let (goal, fuses) = (options.goal.clone(), options.compiled);
-        let order = Order::Compile(Compilation { program, ranks: *ranks, goal, fuses });
+        let (ranks, fallen_back) = (*ranks, self.fallen_back);
+        let order = Order::Compile(Compilation { program, ranks, goal, fuses, fallen_back });
         let answer = WorkerProcess::start(&*self.node.host, order)?.answer().await?;
         let Event::Compiled(compiled) = answer else { return Err(EpochError::out_of_turn()) };
         let keeping = self.keep(None, &compiled);
@@ -57,7 +60,8 @@ impl Entries<'_> {
     /// Of the job, or of its kernels for some processors. Encoding adds the engine's build.
     fn name(&self, vectors: Option<Vectors>) -> Hash {
         let Spec { program, ranks, options, .. } = self.spec;
-        Hash::of(&wire::encode(&(program, ranks, &options.goal, options.compiled, vectors)))
+        let compilation = (program, ranks, &options.goal, options.compiled, self.fallen_back);
+        Hash::of(&wire::encode(&(compilation, vectors)))
     }
 
     async fn pull<T: DeserializeOwned>(&self, vectors: Option<Vectors>) -> Option<T> {

@@ -24,7 +24,7 @@ use futures::stream::{FuturesUnordered, StreamExt};
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::panic::AssertUnwindSafe;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 use tokio::sync::watch;
@@ -44,6 +44,8 @@ pub struct Lead {
     born: Instant,
     /// Whether the job has a checkpoint to go on from.
     pub has_checkpoint: AtomicBool,
+    /// That of the compiled job, once it is ready.
+    pub fallen_back: AtomicU32,
     /// By seat.
     pub seat_statuses: watch::Sender<Vec<SeatStatus>>,
     pub timesheet: Mutex<Timesheet>,
@@ -77,6 +79,7 @@ impl Node {
             began: self.host.wall_clock(),
             born: Instant::now(),
             has_checkpoint: (!allocation.resume.is_empty()).into(),
+            fallen_back: AtomicU32::new(0),
             timesheet: Mutex::default(),
             seats_of_workers: Mutex::default(),
             allocation,

@@ -1,5 +1,9 @@
 //! Getting a job ready for an epoch's machines.
 
+mod fallback;
+
+pub use fallback::lacks_room;
+
 use super::Node;
 use super::compiled::Entries;
 use super::epoch_error::EpochError;
@@ -64,18 +68,22 @@ impl Node {
 impl Lead {
     /// What the ranks may use of each machine, and the memory for one of them.
     pub fn room(&self) -> (Vec<Capacity>, u64) {
-        let Allocation { spec, seats, .. } = &self.allocation;
+        self.room_in(&Vec::from_iter(self.allocation.seats.iter().map(|seat| seat.share)))
+    }
+
+    fn room_in(&self, shares: &[Capacity]) -> (Vec<Capacity>, u64) {
+        let spec = &self.allocation.spec;
         let ranks = u64::from(spec.ranks);
         // A machine takes whole ranks, so each but one may be left with room for almost another.
-        let all: u64 = seats.iter().map(|seat| seat.share.memory_bytes).sum();
-        let rank_bytes = all / (ranks + seats.len() as u64 - 1);
+        let all: u64 = shares.iter().map(|share| share.memory_bytes).sum();
+        let rank_bytes = all / (ranks + shares.len() as u64 - 1);
         let own_bytes = rank_bytes.saturating_sub(overhead_bytes(spec));
         let for_ranks = |share: Capacity| Capacity {
             memory_bytes: share.memory_bytes
                 - share.memory_bytes / rank_bytes.max(1) * (rank_bytes - own_bytes),
             ..share
         };
-        (seats.iter().map(|seat| for_ranks(seat.share)).collect(), own_bytes)
+        (shares.iter().copied().map(for_ranks).collect(), own_bytes)
     }
 
     /// A compiler that hangs still sends its worker's pulses. Each setback doubles the time, so that
@@ -95,7 +103,8 @@ impl Lead {
             laps.0.push((stage.into(), self.node.host.wall_clock().as_secs_f64()));
         };
         let Allocation { spec, blobs, seats, .. } = &self.allocation;
-        let entries = Entries { node: &self.node, spec, program: blobs[blobs.len() - 1] };
+        let program = blobs[blobs.len() - 1];
+        let mut entries = Entries { node: &self.node, spec, program, fallen_back: 0 };
         let ((compiled, keeping), earlier) =
             futures::try_join!(entries.compiled(), self.earlier_deal())?;
         lap(if keeping.is_none() {
@@ -103,11 +112,19 @@ impl Lead {
         } else {
             "differentiating and fusing"
         });
+        let (compiled, planned) =
+            self.with_room_to_compare(&mut entries, compiled, &earlier).await?;
         let widths = seats.iter().map(|seat| seat.share.vectors);
         let build = |vectors| entries.kernels(&compiled, vectors).map(move |k| Ok((vectors, k?)));
         let kernels = try_join_all(BTreeSet::from_iter(widths).into_iter().map(build));
         // A refusal ends the wait for the kernels, and says more than their failure would.
-        let planned = self.plan(&compiled, earlier).inspect(|_| lap("planning"));
+        let planned = async {
+            match planned {
+                Some(planned) => Ok(planned),
+                None => self.plan(&compiled, earlier).await,
+            }
+        };
+        let planned = planned.inspect(|_| lap("planning"));
         let (planned, kernels) = futures::try_join!(planned, kernels.map(Ok))?;
         let kernels = Result::<_, EpochError>::map(kernels, BTreeMap::from_iter)?;
         lap("compiling");
@@ -118,8 +135,18 @@ impl Lead {
     }
 
     async fn plan(&self, job: &Compiled, earlier: Option<Deal>) -> Result<Planned, EpochError> {
+        self.plan_within(self.room().1 * u64::from(self.allocation.spec.ranks), job, earlier).await
+    }
+
+    /// `bytes` are for all the ranks together.
+    async fn plan_within(
+        &self,
+        bytes: u64,
+        job: &Compiled,
+        earlier: Option<Deal>,
+    ) -> Result<Planned, EpochError> {
         let spec = &self.allocation.spec;
-        let (ranks, (seats, own_bytes)) = (u64::from(spec.ranks), self.room());
+        let (seats, _) = self.room();
         let (mut options, mut layout) = (spec.options.clone(), spec.layout.clone());
         options.networked = seats.len() > 1;
         // Only a job that has its machines to itself may run more threads than it has cores.
@@ -128,8 +155,7 @@ impl Lead {
             // A job that is under way is not refused because the disks have filled since.
             options.free_disk_bytes = Some(u64::MAX);
         }
-        options.machine_bytes =
-            Some(options.machine_bytes.unwrap_or(u64::MAX).min(own_bytes * ranks));
+        options.machine_bytes = Some(options.machine_bytes.unwrap_or(u64::MAX).min(bytes));
 
         let plan = async |options| {
             let (summary, room) = (job.summary.clone(), Room { options, seats: seats.clone() });

@@ -3,14 +3,15 @@
 use super::Node;
 use super::compiled::Entries;
 use super::epoch_error::EpochError;
+use super::preparation::lacks_room;
 use super::worker_process::WorkerProcess;
 use ebbtide_controller::LeaderRequest;
 use ebbtide_controller::ledger::Prospect;
 use ebbtide_protocol::timeouts::SCREENING_PATIENCE;
-use ebbtide_protocol::{Error, Result, Spec, Upload, wire};
+use ebbtide_protocol::{Error, Result, Spec, wire};
 use ebbtide_runtime::Error::Refused;
 use ebbtide_runtime::Options;
-use ebbtide_store::{Blob, Hash, blocking};
+use ebbtide_store::{Blob, Hash};
 use ebbtide_worker::{Event, Order, Room};
 use futures::future::OptionFuture;
 use std::collections::VecDeque;
@@ -35,29 +36,6 @@ impl Default for Screening {
 }
 
 impl Node {
-    /// Leaves out a comparison that the job's budget has no room for. Our own clients, which are
-    /// those that send a forecast, have done so already. In any doubt the job stays as it is.
-    pub(super) async fn fitted(&self, user: &str, spec: Spec) -> Result<Spec> {
-        if spec.options.rank_bytes.is_none() || spec.forecast.is_some() {
-            return Ok(spec);
-        }
-        let blobs = self.uploads_of(user, &spec).await?;
-        let answer = async {
-            let _turn = self.screening.turns.acquire().await;
-            let program = self.store.get(blobs[blobs.len() - 1]).await.ok()?;
-            let order = Order::Fit(program, spec.options.clone());
-            WorkerProcess::start(&*self.host, order).ok()?.answer().await.ok()
-        };
-        let Ok(Some(Event::Fitted(Some(bytes)))) = timeout(SCREENING_PATIENCE, answer).await else {
-            return Ok(spec);
-        };
-        let program = blocking(|| Upload::of(&bytes));
-        if !self.reserve(user, vec![program]).await?.is_empty() {
-            self.upload(user, program.hash, bytes).await?;
-        }
-        Ok(Spec { program, ..spec })
-    }
-
     /// Refuses a job that the whole cluster would. In any doubt the job passes, and its lead decides.
     /// Gives the least size of its result, or 0 if that is left to the lead too.
     pub(super) async fn screen(
@@ -101,15 +79,24 @@ impl Node {
                 result_bytes = known;
                 return Ok(());
             }
-            let (job, keeping) = Entries { node: self, spec, program }.compiled().await?;
-            result_bytes = job.result_bytes;
-            // The leader's figures are some seconds old.
-            let roomiest = self.probe_disk().await.unwrap_or(0).max(disk_bytes);
-            options.free_disk_bytes.get_or_insert(roomiest.saturating_mul(seats.len() as u64));
-            let order = Order::Screen(job.summary, Room { options, seats });
-            let mut worker = WorkerProcess::start(&*self.host, order)?;
-            // The job's lead will then find it in the store.
-            let (answer, _) = futures::join!(worker.answer(), OptionFuture::from(keeping));
+            let mut entries = Entries { node: self, spec, program, fallen_back: 0 };
+            let answer = loop {
+                let (job, keeping) = entries.compiled().await?;
+                result_bytes = job.result_bytes;
+                // The leader's figures are some seconds old.
+                let roomiest = self.probe_disk().await.unwrap_or(0).max(disk_bytes);
+                options.free_disk_bytes.get_or_insert(roomiest.saturating_mul(seats.len() as u64));
+                let room = Room { options: options.clone(), seats: seats.clone() };
+                let mut worker =
+                    WorkerProcess::start(&*self.host, Order::Screen(job.summary, room))?;
+                // The job's lead will then find it in the store.
+                match futures::join!(worker.answer(), OptionFuture::from(keeping)).0 {
+                    Err(failure) if job.has_fallback && lacks_room(&failure) => {
+                        entries.fallen_back += 1
+                    }
+                    answer => break answer,
+                }
+            };
             if let Event::Screened = answer? {
                 let mut passed = passed.lock().unwrap();
                 passed.truncate(PASSES_KEPT - 1);

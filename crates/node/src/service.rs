@@ -42,9 +42,7 @@ impl Node {
     /// It `is_followed` if the client will wait for it.
     pub async fn submit(&self, user: &str, spec: Spec, is_followed: bool) -> Result<Status> {
         spec.check()?;
-        let (sent, spec) = (spec.program, self.fitted(user, spec).await?);
-        let replaced = (sent != spec.program).then_some(sent);
-        let abandon = Command::Abandon(user.into(), spec.uploads().chain(replaced).collect());
+        let abandon = Command::Abandon(user.into(), spec.uploads().collect());
         let answer = self.offer(user, spec, is_followed).await;
         if let Err(Error::Refused(_) | Error::Job(_)) = answer {
             _ = self.ask_leader::<Applied>(LeaderRequest::Commit(abandon)).await;

@@ -51,7 +51,7 @@ mod _native {
     #[pymodule_export]
     use crate::profile::Profile;
     #[pymodule_export]
-    use crate::run::{Client, Outcome, Problem, Program, plan};
+    use crate::run::{Client, Outcome, Problem, Program, falls_short, plan};
     #[pymodule_export]
     use crate::site::trace_error;
     #[pymodule_export]

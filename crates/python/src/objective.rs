@@ -29,10 +29,6 @@ impl Objective {
         _ = py.detach(|| client.0.change(&ebbtide::Change::conclude(series, refusal)));
     }
 
-    fn rank_check(&self) -> &str {
-        self.0.rank_check()
-    }
-
     fn fingerprint(&self) -> String {
         self.0.fingerprint()
     }

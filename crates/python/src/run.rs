@@ -101,6 +101,11 @@ impl Problem {
 }
 
 #[pyfunction]
+pub fn falls_short(rank_check: &str) -> bool {
+    ebbtide::ir::falls_short(rank_check)
+}
+
+#[pyfunction]
 pub fn plan(
     py: Python,
     problem: &Problem,

@@ -1,7 +1,7 @@
 //! Holds a job's answer against that of its reference, which is the same model on fewer ranks.
 
 use crate::{ModelFailure, Outcome, Tensor};
-use ebbtide_ir::{ExactSum, Rank, RankCount, Reference, outputs_text};
+use ebbtide_ir::{ExactSum, Rank, RankCount, Reference, Run, outputs_text};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -17,56 +17,67 @@ const RESIDUE: f64 = 1e-14;
 const INPUT_ROUNDING: f64 = 1e-10;
 /// A misfit that a change of its inputs by this part could undo is a close fit, in any units.
 const CLOSE_FIT: f64 = 1e-4;
+/// Two divisions may be so many times as far apart as the nudged run is from the reference. That is
+/// one draw from the same errors, and may be a small one by chance.
+const MARGIN: f64 = 256.0;
 
 /// The part of a plan that is the reference's.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Compared {
     pub ranks: u32,
-    /// The phases that are the job's own. All later ones are the reference's.
-    pub own_phases: usize,
+    /// The runs that follow the job's own, each with its first phase.
+    pub runs: Vec<(Run, usize)>,
     pub(crate) advice: Arc<str>,
     /// What a result says if the two agree.
     pub(crate) note: Arc<str>,
 }
 
-/// What a rank has of the reference's run, beside its gradients and outputs.
+/// What a rank has for the comparison, beside its gradients and outputs.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Tally {
-    pub misfit: ExactSum,
+    /// By later run.
+    pub misfits: [ExactSum; Run::COUNT],
+    /// Of all the later runs.
     pub steps: u64,
-    /// A typical magnitude in each input that has a gradient, and the greatest.
-    pub input_sizes: BTreeMap<Arc<str>, [f64; 2]>,
+    /// The sum of the magnitudes of the misfits' terms, which may cancel.
+    pub terms: f64,
+    /// The norm of each input times its gradient, cell by cell: how far it can move the misfit.
+    leverage: f64,
+    /// The greatest magnitude in each input that has a gradient.
+    input_sizes: BTreeMap<Arc<str>, f64>,
     /// The first. It ends nothing, since a right model may lack the room to run on fewer ranks.
     pub failed_check: Option<ModelFailure>,
 }
 
 impl Tally {
-    /// Typical is the lower quartile of a sample, so that huge cells, as for "never", excuse little.
-    pub fn note_input(&mut self, name: &Arc<str>, elements: &[f64]) {
-        let sample = elements.iter().step_by((elements.len() / 512) | 1).map(|x| x.abs());
-        let mut sample = Vec::from_iter(sample.filter(|x| x.is_normal()));
-        sample.sort_unstable_by(f64::total_cmp);
-        let most = elements.iter().filter(|x| x.is_finite()).fold(0.0, |most, x| x.abs().max(most));
-        self.note_sizes(name, [sample.get(sample.len() / 4).copied().unwrap_or(0.0), most]);
+    /// Takes some cells of an input, and a part of the gradient there.
+    pub fn note_gradient(&mut self, input: &str, cells: &[f64], gradient: &[f64]) {
+        let moves = cells.iter().zip(gradient).map(|(x, slope)| x * slope);
+        self.leverage = self.leverage.hypot(norm(moves.filter(|x| x.is_finite())));
+        let most = cells.iter().filter(|x| x.is_finite()).fold(0.0, |most, x| x.abs().max(most));
+        self.note_size(input, most);
     }
 
-    fn note_sizes(&mut self, name: &Arc<str>, [typical, most]: [f64; 2]) {
-        let sizes = self.input_sizes.entry(name.clone()).or_default();
-        *sizes = [sizes[0].max(typical), sizes[1].max(most)];
+    fn note_size(&mut self, input: &str, most: f64) {
+        let size = self.input_sizes.entry(input.into()).or_default();
+        *size = size.max(most);
     }
 
     pub fn merge(&mut self, other: &Self) {
-        self.misfit.merge(&other.misfit);
+        self.misfits.iter_mut().zip(&other.misfits).for_each(|(sum, more)| sum.merge(more));
         self.steps = self.steps.max(other.steps);
-        other.input_sizes.iter().for_each(|(name, &sizes)| self.note_sizes(name, sizes));
+        self.terms += other.terms;
+        self.leverage = self.leverage.hypot(other.leverage);
+        other.input_sizes.iter().for_each(|(name, &most)| self.note_size(name, most));
         self.failed_check = self.failed_check.take().or_else(|| other.failed_check.clone());
     }
 }
 
-/// The reference's answer, as it is merged.
+/// The later runs' answers, as they are merged.
 pub(crate) struct Comparison {
     pub plan: Compared,
     pub tally: Tally,
+    /// By each run's alias.
     pub gradients: BTreeMap<Arc<str>, Tensor>,
     /// By input, the sum of the norms of the ranks' parts of the job's gradient, which may cancel.
     pub parts: BTreeMap<Arc<str>, f64>,
@@ -80,7 +91,7 @@ impl Comparison {
         let theirs: BTreeMap<_, _>;
         (job.outputs, theirs) = outputs.partition(|(name, _)| Reference::original(name) == &**name);
         let differs = |name: &&Arc<str>| {
-            !theirs.get(&Reference::alias(name)).is_some_and(|x| agree(&job.outputs[*name], x))
+            !theirs.get(&Run::Reference.alias(name)).is_some_and(|x| agree(&job.outputs[*name], x))
         };
         let others = Vec::from_iter(job.outputs.keys().filter(differs).cloned());
         let verdict = self.judge(job, ranks);
@@ -100,53 +111,62 @@ impl Comparison {
         Ok(())
     }
 
-    /// Fails if the answers differ. Near a perfect fit or a minimum they may be little but rounding,
-    /// and then it gives the reason why it could not decide.
+    /// Fails if the answers differ. If rounding or ties may explain that, as near a perfect fit or
+    /// in a chaotic model, it gives the reason why it could not decide.
     fn judge(&self, job: &Outcome, ranks: usize) -> Result<Option<String>, ModelFailure> {
         let (ours, theirs) = (RankCount(ranks), RankCount(self.plan.ranks as usize));
         let mut undecided = None;
-        let mut weigh = |what: &str, how: String, [gap, size, rounding]: [f64; 3]| {
-            if gap <= RANK_TOLERANCE * size && gap.is_finite() {
-                return Ok(());
-            } else if gap <= rounding && gap.is_finite() {
-                undecided =
-                    Some(format!("{what} is so near zero that rounding may explain why {how}"));
-                return Ok(());
-            }
-            let message =
-                format!("{what} changes with the rank count: {how}. {}", self.plan.advice);
-            Err(ModelFailure { message, rank: Rank(0), step: None, site: None })
+        let mut weigh = |what: &str, how: String, [gap, size, rounding, nudge]: [f64; 4]| {
+            let why = match () {
+                _ if !gap.is_finite() => None,
+                _ if gap <= RANK_TOLERANCE * size => return Ok(()),
+                _ if gap <= MARGIN * nudge => Some(
+                    "moves so much with the order of sums or of ties that they may explain why",
+                ),
+                _ if gap <= rounding => Some("is so near zero that rounding may explain why"),
+                _ => None,
+            };
+            undecided = why.map(|why| format!("{what} {why} {how}"));
+            undecided.is_some().then_some(()).ok_or_else(|| {
+                let message =
+                    format!("{what} changes with the rank count: {how}. {}", self.plan.advice);
+                ModelFailure { message, rank: Rank(0), step: None, site: None }
+            })
         };
 
-        let (found, wanted) = (job.misfit, self.tally.misfit.round());
+        let Tally { leverage, terms, .. } = self.tally;
+        let [reference, own, nudged] = self.tally.misfits.each_ref().map(ExactSum::round);
+        let is_nudged = self.plan.runs.iter().any(|&(run, _)| run == Run::Nudged);
+        let (found, wanted) = (job.misfit, reference + own);
         let misfit = found.abs().max(wanted.abs());
-        let sizes = |name: &Arc<str>| self.tally.input_sizes.get(name).copied().unwrap_or_default();
-        let [leverage, most_leverage] = [0, 1].map(|kind| {
-            let both = job.gradients.iter().chain(&self.gradients);
-            let each = both.map(|(name, x)| sizes(name)[kind] * norm(x.elements.iter().copied()));
-            each.filter(|x| x.is_finite()).fold(0.0, f64::max)
-        });
         // A misfit of squares is rounded as its residuals are, which are about its root. That takes
         // fields to be of ordinary size, so it excuses nothing that the gradient shows to be a poor fit.
-        let may_fit = f64::from(most_leverage == 0.0 || misfit <= CLOSE_FIT * most_leverage);
-        let rounding = INPUT_ROUNDING * leverage + may_fit * (RESIDUE + ROUNDING * misfit.sqrt());
+        let may_fit = f64::from(leverage == 0.0 || misfit <= CLOSE_FIT * leverage);
+        let rounding = ROUNDING * terms
+            + INPUT_ROUNDING * leverage
+            + may_fit * (RESIDUE + ROUNDING * misfit.sqrt());
         let how = format!("it is {found:?} on {ours} and {wanted:?} on {theirs}");
-        weigh("the misfit", how, [(found - wanted).abs(), misfit, rounding])?;
+        let nudge = if is_nudged { (nudged - reference).abs() } else { 0.0 };
+        weigh("the misfit", how, [(found - wanted).abs(), misfit, rounding, nudge])?;
         let noise = if found == wanted {
             0.0
         } else {
             INPUT_ROUNDING * leverage / misfit + may_fit * 10.0 * ROUNDING / misfit.sqrt()
         };
 
-        for (name, wanted) in &self.gradients {
-            let (found, wanted) = (&job.gradients[name].elements, &wanted.elements);
-            let gap = norm(found.iter().zip(wanted).map(|(a, b)| a - b));
-            let size = norm(found.iter().copied()).max(norm(wanted.iter().copied()));
-            let parts = self.parts.get(name).copied().unwrap_or(0.0);
-            let rounding = ROUNDING * (parts + misfit / sizes(name)[1].max(1.0)) + noise * size;
+        for (name, Tensor { elements: found, .. }) in &job.gradients {
+            let [reference, own, nudged] = [Run::Reference, Run::OwnTerms, Run::Nudged]
+                .map(|run| self.gradients.get(&run.alias(name)).map_or(&[][..], |x| &x.elements));
+            let wanted = reference.iter().enumerate().map(|(i, x)| x + own.get(i).unwrap_or(&0.0));
+            let gap = norm(found.iter().zip(wanted.clone()).map(|(a, b)| a - b));
+            let size = norm(found.iter().copied()).max(norm(wanted));
+            let nudge = norm(nudged.iter().zip(reference).map(|(a, b)| a - b));
+            let [parts, most] = [&self.parts, &self.tally.input_sizes]
+                .map(|by_input| by_input.get(name).copied().unwrap_or(0.0));
+            let rounding = ROUNDING * (parts + misfit / most.max(1.0)) + noise * size;
             let how =
                 format!("it differs by {:.1e} of its norm between {ours} and {theirs}", gap / size);
-            weigh(&format!("the gradient for `{name}`"), how, [gap, size, rounding])?;
+            weigh(&format!("the gradient for `{name}`"), how, [gap, size, rounding, nudge])?;
         }
         Ok(undecided)
     }

@@ -129,8 +129,11 @@ impl Merger {
             outcome.gradients.insert(name.clone(), filled(plan.inputs[name].shape.to_vec(), 0.0)?);
         }
         let comparison = plan.compared.clone().map(|plan| {
-            let (gradients, parts) = (outcome.gradients.clone(), BTreeMap::new());
-            Comparison { plan, tally: reference, gradients, parts }
+            let zeros = plan.runs.iter().flat_map(|(run, _)| {
+                outcome.gradients.iter().map(|(name, zeros)| (run.alias(name), zeros.clone()))
+            });
+            let gradients = zeros.collect();
+            Comparison { plan, tally: reference, gradients, parts: BTreeMap::new() }
         });
         let (mut rows, mut shapes) = (BTreeMap::new(), BTreeMap::new());
         for (name, output) in &plan.outputs {
@@ -160,7 +163,7 @@ impl Merger {
             if target.is_gradient {
                 let gradient = match (&mut self.comparison, Reference::original(name)) {
                     (Some(comparison), input) if *input != **name => {
-                        comparison.gradients.get_mut(input)
+                        comparison.gradients.get_mut(name)
                     }
                     (comparison, _) => {
                         if let Some(Comparison { parts, .. }) = comparison {

@@ -1,7 +1,6 @@
 //! The process in which a job's code runs. It does what its node orders, and dies with it.
 
 mod dealing;
-mod fitting;
 mod input_file;
 mod merging;
 mod prepare;
@@ -10,7 +9,6 @@ mod ranks;
 mod saver;
 
 pub use dealing::deal;
-pub use fitting::{NO_ROOM_TO_COMPARE, fit, fitted};
 pub use input_file::{InputFile, paginate, place_of};
 pub use merging::{Merge, send_result};
 pub use prepare::{build, compile, plan, screen};
@@ -127,7 +125,6 @@ fn obey(settings: &Settings, link: &Arc<NodeLink>, orders: mpsc::Receiver<Order>
                 .map_err(|it| unless_full(it, &summary, room))?;
             link.send(&Event::Screened);
         }
-        Order::Fit(program, options) => link.send(&Event::Fitted(fit(&program, &options))),
         Order::Compile(compilation) => link.send(&Event::Compiled(compile(compilation)?)),
         Order::Build(source, vectors) => {
             // A group of its own, so that its compilers die with it.

@@ -12,9 +12,11 @@ use ebbtide_runtime::{CompiledJob, MachineShare, Options, Outgrowth, PlannedJob,
 use rayon::prelude::*;
 use std::path::Path;
 
-pub fn compile(Compilation { program, ranks, goal, fuses }: Compilation) -> Result<Compiled> {
+pub fn compile(compilation: Compilation) -> Result<Compiled> {
+    let Compilation { program, ranks, goal, fuses, fallen_back } = compilation;
     let unreadable = |why| Error::Rejected(format!("unreadable program: {why}"));
-    let program: ClassedProgram = PROGRAM.decode(&program).map_err(unreadable)?;
+    let mut program: ClassedProgram = PROGRAM.decode(&program).map_err(unreadable)?;
+    (0..fallen_back).for_each(|_| program.fall_back());
     if program.ranks.len() != ranks as usize {
         return Err(Error::Rejected(format!("the program does not have {ranks} ranks")));
     }
@@ -29,6 +31,8 @@ pub fn compile(Compilation { program, ranks, goal, fuses }: Compilation) -> Resu
         notes: program.notes.clone(),
         shaped_by: program.shaped_by.clone(),
         result_bytes: job.summary.result.least_bytes,
+        fallen_back,
+        has_fallback: program.has_fallback(),
     };
     // The process is about to be killed, and freeing half a million values takes time.
     std::mem::forget((program, job));
@@ -46,22 +50,25 @@ fn planned(
     seats: &[Capacity],
     outgrown: &[Outgrowth],
 ) -> Result<PlannedJob> {
-    let mut job = summary.plan_after(options, outgrown)?;
-    job.plan.result.keep_within(seats[0].memory_bytes)?;
-    Ok(job)
+    let largest = seats.iter().map(|seat| seat.memory_bytes).max().unwrap_or(0);
+    let within = |options: &Options| -> Result<PlannedJob> {
+        let mut job = summary.plan_after(options, outgrown)?;
+        job.plan.result.keep_within(seats[0].memory_bytes)?;
+        Ok(job)
+    };
+    let job = within(options)?;
+    if job.plan.rank_bytes <= largest {
+        return Ok(job);
+    }
+    within(&Options { rank_bytes: Some(largest), ..options.clone() }).map_err(|refusal| {
+        Error::Refused(format!("no machine has room for one of this job's ranks: {refusal}"))
+    })
 }
 
 /// Refuses what [`plan`] would on any choice of these seats, of which the first is the largest.
-pub fn screen(summary: &[u8], Room { mut options, seats }: Room) -> Result<()> {
+pub fn screen(summary: &[u8], Room { options, seats }: Room) -> Result<()> {
     let (summary, _): (Summary, Readers) = wire::decode(summary)?;
-    let largest = seats[0].memory_bytes;
-    if planned(&summary, &options, &seats, &[])?.plan.rank_bytes <= largest {
-        return Ok(());
-    }
-    options.rank_bytes = Some(largest);
-    planned(&summary, &options, &seats, &[]).map(drop).map_err(|refusal| {
-        Error::Refused(format!("no machine has room for one of this job's ranks: {refusal}"))
-    })
+    planned(&summary, &options, &seats, &[]).map(drop)
 }
 
 pub fn plan(planning: Planning) -> Result<Planned> {

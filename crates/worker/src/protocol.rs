@@ -27,8 +27,6 @@ pub enum Order {
     Plan(Planning),
     /// Answered by [`Event::Screened`], unless the job with this summary is refused.
     Screen(Bytes, Room),
-    /// Answered by [`Event::Fitted`], given a program.
-    Fit(Bytes, Options),
     /// Answered by [`Event::Dealt`].
     Deal(Dealing),
     /// Answered by [`Event::Listening`]. The number spreads workers over the allowed ports.
@@ -57,8 +55,6 @@ pub enum Event {
     Built(Bytes),
     Planned(Planned),
     Screened,
-    /// The program to run, unless that is the one that was given.
-    Fitted(Option<Bytes>),
     Dealt(Option<Vec<Portion>>),
     Listening(u16),
     /// The earliest boundary that can still be captured, if any.
@@ -113,6 +109,8 @@ pub struct Compilation {
     pub ranks: u32,
     pub goal: Goal,
     pub fuses: bool,
+    /// How many of the divisions that the job could be compared with it passes over.
+    pub fallen_back: u32,
 }
 
 /// A job that suits any machines, with any budget.
@@ -129,6 +127,10 @@ pub struct Compiled {
     pub shaped_by: BTreeMap<Arc<str>, [u8; 32]>,
     /// The least that its result takes.
     pub result_bytes: u64,
+    /// As in its [`Compilation`].
+    pub fallen_back: u32,
+    /// Whether it could be compared with more ranks, each of which needs less memory.
+    pub has_fallback: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

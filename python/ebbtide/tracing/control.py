@@ -197,12 +197,11 @@ def add_misfit(x: Any, *, own: bool = False) -> None:
     would add, or the job fails. So a global sum or a prior that all ranks add counts once.
 
     With `own`, `x` counts as it is, though other ranks hold the same numbers or it changes with
-    their count. The job is then not compared with one rank.
+    their count. Only the terms on other lines are then compared with one rank.
     """
-    # `own` gains a term that has no counterpart on one rank, and saves the comparison, with which
-    # the examples took 1.0 to 2.3 times as long; its own gain was not measured. Off, since nothing
-    # then shows the answer to be right. Turn it on only for such a term, as an ensemble member's.
-    # See journal/proved-or-compared.md.
+    # `own` gains a term that has no counterpart on one rank. Off, since nothing then shows that
+    # term to be right. Turn it on only for such a term, as an ensemble member's. See
+    # journal/proved-or-compared.md.
     _native.add_misfit(x, own)
 
 

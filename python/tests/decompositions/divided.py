@@ -49,6 +49,22 @@ def diffused(grid, f):
     return f + 0.1 * grid.interior(laplacian(grid.exchange(f)))
 
 
+def along_a_rod(comm, t, k, swaps_ends=False):
+    left = comm.rank - 1 if comm.rank else eb.PROC_NULL
+    right = comm.rank + 1 if comm.rank < comm.size - 1 else eb.PROC_NULL
+    first, last = (t[-1:], t[:1]) if swaps_ends else (t[:1], t[-1:])
+    p = np.concatenate([comm.sendrecv(last, right, left), t, comm.sendrecv(first, left, right)])
+    return t + k * np.diff(p, 2)
+
+
+def rod(swaps_ends=False, steps=6):
+    def model(comm, inputs):
+        x, k = inputs["x"][share(comm, len(inputs["x"]))], inputs["k"]
+        eb.add_misfit(eb.time_loop(lambda t, n: along_a_rod(comm, t, k, swaps_ends), x, steps) ** 2)
+
+    return model
+
+
 def assert_one_misfit(forward, model, counts=(1, 4, 6), inputs=INPUTS):
     first, *others = (forward(model, inputs, ranks=n, interpret=True).misfit for n in counts)
     assert others == pytest.approx([first] * len(others), rel=1e-12)

@@ -148,15 +148,16 @@ def test_tied_elements_share_equally_without_blocking(gradient):
     np.testing.assert_allclose(result.gradient["x"], 1 / 24)
 
 
-@pytest.mark.xfail(strict=True, raises=eb.RunError, reason="a scan gives all to the lowest rank")
-def test_tied_elements_share_equally_in_a_scan(gradient):
+@pytest.mark.parametrize("ranks", [2, 5])
+def test_tied_elements_share_equally_in_a_scan(gradient, ranks):
     def model(comm, inputs):
         most = comm.scan(inputs["x"][share(comm)].max(), eb.MAX)
         if comm.rank == comm.size - 1:
             eb.add_misfit(most)
 
-    result = gradient(model, {"x": np.ones(24)}, wrt="x", ranks=2, interpret=True)
-    np.testing.assert_allclose(result.gradient["x"], 1 / 24)
+    is_tied = np.arange(24) % 7 < 2
+    result = gradient(model, {"x": 1.0 + is_tied}, wrt="x", ranks=ranks, interpret=True)
+    np.testing.assert_allclose(result.gradient["x"], is_tied / is_tied.sum(), rtol=1e-14)
 
 
 def test_a_rank_may_have_no_gauges_to_weigh(forward):

@@ -2,11 +2,16 @@
 
 import numpy as np
 import pytest
-from divided import INPUTS, assert_refused
+from divided import INPUTS, assert_refused, on_grid, rod
 
 import ebbtide as eb
 
 WRONG = []
+
+
+@WRONG.append
+def half_an_ensemble(comm, inputs):
+    eb.add_misfit(inputs["e8"][comm.rank] ** 2)
 
 
 @WRONG.append
@@ -29,13 +34,48 @@ def a_prior_in_a_members_total(comm, inputs):
     )
 
 
-def test_half_an_ensemble_is_taken_as_written_and_says_so(forward):
+def test_half_an_ensemble_runs_if_it_says_that_its_terms_are_its_own(forward):
     def model(comm, inputs):
-        eb.add_misfit(inputs["e8"][comm.rank] ** 2)
+        eb.add_misfit(inputs["e8"][comm.rank] ** 2, own=True)
 
-    with pytest.warns(UserWarning, match="not compared"):
-        result = forward(model, INPUTS, ranks=4)
+    result = forward(model, INPUTS, ranks=4)
     assert result.misfit == pytest.approx(np.sum(INPUTS["e8"][:4] ** 2))
+    assert result.rank_check.startswith("not compared")
+
+
+OWN_TERMS = {
+    "shared": lambda comm, inputs: inputs["k"] ** 2,
+    "member": lambda comm, inputs: inputs["k"] * inputs["e"][comm.rank],
+    "of_all_members": lambda comm, inputs: comm.sum(inputs["k"] * (comm.rank + 1)) ** 2,
+}
+
+
+def beside_an_own_term(term, swaps_ends):
+    def model(comm, inputs):
+        rod(swaps_ends)(comm, inputs)
+        eb.add_misfit(OWN_TERMS[term](comm, inputs), own=True)
+
+    return model
+
+
+@pytest.mark.parametrize("term", OWN_TERMS)
+def test_the_terms_beside_an_own_term_are_compared(gradient, term):
+    options = {"wrt": "k", "interpret": True}
+    right = gradient(beside_an_own_term(term, False), INPUTS, ranks=4, **options)
+    assert right.rank_check.startswith("not compared in the terms that are each rank's own")
+    assert right.rank_check.endswith("compared with a run on 1 rank")
+    alone = eb.trace(beside_an_own_term(term, False), INPUTS, ranks=4, compare=False)
+    assert gradient(alone, INPUTS, **options).checksum == right.checksum
+    assert_refused(gradient, beside_an_own_term(term, True), wrt="k")
+
+
+def test_the_terms_beside_an_own_term_may_be_proved():
+    def model(comm, inputs):
+        grid, f = on_grid(comm, inputs)
+        eb.add_misfit(grid.sum(f))
+        eb.add_misfit(f.mean(), own=True)
+
+    assert eb.trace(model, INPUTS, ranks=4).rank_check.endswith("proved to be that of one rank")
 
 
 def test_members_may_share_a_start_and_a_prior(forward):

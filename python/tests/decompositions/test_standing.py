@@ -6,11 +6,13 @@ import pytest
 from divided import (
     INPUTS,
     WET,
+    along_a_rod,
     assert_one_misfit,
     assert_refused,
     diffused,
     laplacian,
     on_grid,
+    rod,
     score_after,
     share,
 )
@@ -23,22 +25,6 @@ PROVED, COMPARED = "proved to be that of one rank", "compared with a run on 1 ra
 
 def standing(model, inputs=INPUTS, ranks=4):
     return eb.trace(model, inputs, ranks=ranks).rank_check
-
-
-def along_a_rod(comm, t, k, swaps_ends=False):
-    left = comm.rank - 1 if comm.rank else eb.PROC_NULL
-    right = comm.rank + 1 if comm.rank < comm.size - 1 else eb.PROC_NULL
-    first, last = (t[-1:], t[:1]) if swaps_ends else (t[:1], t[-1:])
-    p = np.concatenate([comm.sendrecv(last, right, left), t, comm.sendrecv(first, left, right)])
-    return t + k * np.diff(p, 2)
-
-
-def rod(swaps_ends=False, steps=6):
-    def model(comm, inputs):
-        x, k = inputs["x"][share(comm, len(inputs["x"]))], inputs["k"]
-        eb.add_misfit(eb.time_loop(lambda t, n: along_a_rod(comm, t, k, swaps_ends), x, steps) ** 2)
-
-    return model
 
 
 STEPS = {
@@ -179,53 +165,6 @@ def test_the_comparison_may_be_turned_off(gradient):
     assert result.provenance["rank_check"] == "not compared, since the comparison was turned off"
 
 
-LONG = {"x": np.random.default_rng(0).random(1 << 19), "k": 0.1}
-NO_ROOM = "not compared, since `memory` is too small"
-
-
-def test_a_budget_that_is_too_small_for_one_rank_leaves_the_comparison_out(cluster):
-    program = eb.trace(rod(), LONG, ranks=16)
-    options = {"wrt": "k", "cluster": cluster, "interpret": True}
-    with pytest.warns(UserWarning, match=NO_ROOM):
-        tight = eb.gradient(program, LONG, memory="16MiB", progress=False, **options)
-    assert tight.rank_check.startswith(NO_ROOM) and tight.stats.peak_rank_bytes <= 16 << 20
-
-    roomy = eb.gradient(program, LONG, memory="256MiB", progress=False, **options)
-    assert (roomy.rank_check, roomy.stats.reused) == (COMPARED, False)
-    assert roomy.checksum == tight.checksum
-
-    jobs = [eb.submit(program, LONG, memory=x, **options) for x in ("16MiB", "17MiB", "256MiB")]
-    assert jobs[0].id == jobs[1].id != jobs[2].id
-    with pytest.warns(UserWarning, match=NO_ROOM):
-        assert jobs[0].result().rank_check == tight.rank_check
-    assert "compared" not in str(eb.plan(program, LONG, memory="16MiB", **options))
-
-
-def test_a_forward_run_with_no_room_to_compare_says_so(forward):
-    with pytest.warns(UserWarning, match=NO_ROOM):
-        forward(rod(), LONG, ranks=16, memory="4MiB", interpret=True)
-
-
-def test_a_logbook_tells_gradients_that_had_no_room_to_be_compared(cluster):
-    def fingerprint(memory):
-        options = {"wrt": "k", "ranks": 16, "cluster": cluster, "interpret": True}
-        with eb.value_and_gradient(rod(), LONG, memory=memory, **options) as objective:
-            return objective._native.fingerprint()
-
-    with pytest.warns(UserWarning, match=NO_ROOM):
-        tight = fingerprint("16MiB")
-    assert tight != fingerprint("256MiB")
-
-
-def test_a_model_that_looks_wrong_needs_the_room_to_be_compared(gradient):
-    def model(comm, inputs):
-        rod()(comm, inputs)
-        eb.add_misfit(inputs["x"][share(comm, len(inputs["x"]))].sum() ** 2)
-
-    with pytest.raises(eb.Refused, match="with which the job is compared"):
-        gradient(model, LONG, wrt="k", ranks=16, memory="16MiB", interpret=True)
-
-
 def test_a_model_may_lack_the_room_to_run_on_one_rank(gradient):
     def model(comm, inputs):
         x = inputs["x"][...]
@@ -270,27 +209,6 @@ def test_a_calibration_does_not_step_round_a_difference(cluster, tmp_path):
         eb.calibrate(model, INPUTS, wrt="k", ranks=4, **options)
 
 
-def long_rod(swaps_ends):
-    """It could run for very long, but stops after a step."""
-
-    def model(comm, inputs):
-        def step(t, n):
-            return along_a_rod(comm, t, inputs["k"], swaps_ends)
-
-        x = inputs["x"][share(comm, len(inputs["x"]))]
-        eb.add_misfit(eb.time_loop(step, x, 10**6, until=lambda t: comm.sum(t) > 0) ** 2)
-
-    return model
-
-
-def test_a_job_that_is_too_large_for_one_rank_has_other_cuts_and_says_so(forward):
-    inputs = {"x": np.random.default_rng(0).random(100_000), "k": 0.1}
-    with pytest.warns(UserWarning, match="not compared with one rank"):
-        result = forward(long_rod(False), inputs, ranks=8, interpret=True)
-        assert_refused(forward, long_rod(True), 8, inputs)
-    assert result.rank_check.endswith("but with a run on 5 ranks")
-
-
 def test_a_mistake_that_all_counts_above_one_share_is_found(forward):
     def model(comm, inputs):
         x = inputs["x"][share(comm, len(inputs["x"]))]
@@ -324,46 +242,6 @@ def test_sums_at_gauges_are_those_of_one_rank_for_any_step_number(forward, numbe
     maps = {"mask": np.ones((12, 12)), "f": INPUTS["f"]}
     inputs = eb.with_gauges(maps, pd.DataFrame(table), mean_over="200s")
     assert_one_misfit(forward, model, inputs=inputs)
-
-
-def dealt_by_a_partition(comm, inputs):
-    eb.add_misfit((inputs["x"] ** 2)[np.flatnonzero(np.arange(24) // 6 == comm.rank)])
-
-
-def reduced_only_in_parallel(comm, inputs):
-    total = (inputs["x"][share(comm)] ** 2).sum()
-    eb.add_misfit(comm.allreduce(total) if comm.size > 1 else total)
-
-
-@pytest.mark.xfail(strict=True, raises=eb.RunError, reason="it cannot be told from a mistake")
-@pytest.mark.parametrize("model", [dealt_by_a_partition, reduced_only_in_parallel])
-def test_a_model_that_is_written_otherwise_for_one_rank_runs(forward, model):
-    result = forward(model, INPUTS, ranks=4, interpret=True)
-    assert result.misfit == pytest.approx(np.sum(INPUTS["x"] ** 2))
-
-
-@pytest.mark.xfail(strict=True, raises=eb.Refused, reason="it cannot be told from a mistake")
-def test_a_right_model_that_looks_wrong_runs_with_no_room_to_compare(forward):
-    def model(comm, inputs):
-        x = inputs["x"][share(comm, len(inputs["x"]))]
-        eb.add_misfit(
-            comm.gatherv(
-                x[:1] * 0, [1] * comm.size, root=np.where(inputs["k"] > 0, 1 % comm.size, 0)
-            )
-        )
-        rod()(comm, inputs)
-
-    forward(model, LONG, ranks=16, memory="4MiB", interpret=True)
-
-
-def test_a_count_that_drops_cells_is_no_reference():
-    def model(comm, inputs):
-        cells = len(inputs["x"]) // comm.size
-        x = inputs["x"][comm.rank * cells : (comm.rank + 1) * cells]
-        eb.add_misfit(eb.time_loop(lambda x, n: np.sin(x), x, 10**6))
-
-    with pytest.warns(UserWarning, match="but with a run on 4 ranks"):
-        standing(model, {"x": np.ones(1 << 17)}, 8)
 
 
 def test_a_perfect_fit_is_not_refused_for_its_rounding(gradient):
@@ -449,58 +327,13 @@ def test_tracing_runs_nothing():
     assert standing(model) == COMPARED
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="one rank would take too long")
-@pytest.mark.filterwarnings("ignore:.*not compared")
-def test_a_mistake_that_all_counts_share_is_found_in_a_very_large_job(forward):
-    def model(comm, inputs):
-        long_rod(False)(comm, inputs)
-        if comm.rank == 0:
-            comm.send(inputs["k"] * (comm.size == 1), 0)
-            eb.add_misfit(comm.recv((), 0))
-
-    assert_refused(forward, model, 8, {"x": np.ones(100_000), "k": 0.1})
-
-
-@pytest.mark.xfail(strict=True, raises=eb.RunError, reason="it cannot be told from a mistake")
-def test_rounding_that_grows_is_no_mistake(forward):
-    def model(comm, inputs):
-        x = inputs["x"][share(comm)]
-        mean = comm.allreduce(np.cumsum(x)[-1])
-        eb.add_misfit(eb.time_loop(lambda y, n: 4 * y * (1 - y), mean - 1 + 0.3, 200))
-
-    forward(model, {"x": np.array([1.0] + 23 * [2.0**-53])}, ranks=4, interpret=True)
-
-
-def beside_an_own_term(comm, inputs):
-    rod(swaps_ends=True)(comm, inputs)
-    eb.add_misfit(inputs["k"], own=True)
-
-
-def half_an_ensemble(comm, inputs):
-    eb.add_misfit(inputs["e8"][comm.rank] ** 2)
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it is not compared")
-@pytest.mark.filterwarnings("ignore:.*not compared")
-@pytest.mark.parametrize(
-    ("model", "inputs", "options"),
-    [
-        (rod(swaps_ends=True), LONG, {"ranks": 16, "memory": "16MiB"}),
-        (beside_an_own_term, INPUTS, {"ranks": 4}),
-        (half_an_ensemble, INPUTS, {"ranks": 4}),
-    ],
-)
-def test_a_mistake_is_found_without_a_reference(forward, model, inputs, options):
-    with pytest.raises(eb.Error):
-        forward(model, inputs, interpret=True, **options)
-
-
-def test_a_huge_cell_excuses_no_mistake(gradient):
+@pytest.mark.parametrize("huge", [1, 20])
+def test_huge_cells_excuse_no_mistake(gradient, huge):
     def model(comm, inputs):
         x, tau = inputs["x"][share(comm)], inputs["tau"][share(comm)]
         last = eb.time_loop(lambda t, n: along_a_rod(comm, t, inputs["k"], True) - t / tau, x, 6)
         eb.add_misfit(last**2)
 
-    inputs = INPUTS | {"tau": np.r_[1e20, np.linspace(5, 20, 23)]}
+    inputs = INPUTS | {"tau": np.r_[[1e20] * huge, np.linspace(5, 20, 24 - huge)]}
     with pytest.raises(eb.RunError, match="changes with the rank count"):
         gradient(model, inputs, wrt="tau", ranks=4, interpret=True)

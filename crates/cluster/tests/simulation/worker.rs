@@ -246,7 +246,6 @@ async fn live(network: Network, machine: usize, mut line: Line) -> Option<()> {
             worker::plan(Planning { room: with_disk(order.room), ..order }).map(Event::Planned)
         }
         Order::Deal(order) => worker::deal(order).map(Event::Dealt),
-        Order::Fit(program, options) => Ok(Event::Fitted(worker::fit(&program, &options))),
         Order::Screen(job, room) => worker::screen(&job, with_disk(room)).map(|()| Event::Screened),
         Order::Merge(order) => return merge(order, line).await,
         Order::Listen(_) => return run(network, machine, line).await,

@@ -11,6 +11,7 @@ use crate::*;
 use parse::Parser;
 use print::Printer;
 use std::fmt::{self, Display, Formatter};
+use std::sync::Arc;
 use syntax::Syntax;
 
 impl Display for Program {
@@ -37,9 +38,13 @@ impl Display for Program {
             })
         };
         print(f, &self.ranks)?;
-        let Some(Reference { ranks, advice }) = &self.reference else { return Ok(()) };
-        writeln!(f, "\nreference {advice:?}")?;
-        print(f, ranks)
+        let Some(reference) = &self.reference else { return Ok(()) };
+        let Reference { ranks, advice, fallbacks, own_lines, delicate_lines } = reference;
+        writeln!(f, "\nreference {advice:?} own {own_lines:?} delicate {delicate_lines:?}")?;
+        print(f, ranks)?;
+        fallbacks
+            .iter()
+            .try_for_each(|x| writeln!(f, "\nfallback").and_then(|()| print(f, &x.ranks)))
     }
 }
 
@@ -122,11 +127,18 @@ impl std::str::FromStr for Program {
                 }
                 "reference" if program.reference.is_none() => {
                     let advice = Syntax::parse(from)?;
-                    program.reference = Some(Reference { ranks: Vec::new(), advice });
+                    let own_lines = from.after::<Arc<[_]>>("own")?.to_vec();
+                    let delicate_lines = from.after::<Arc<[_]>>("delicate")?.to_vec();
+                    program.reference =
+                        Some(Reference { advice, own_lines, delicate_lines, ..Default::default() });
+                }
+                "fallback" if let Some(reference) = &mut program.reference => {
+                    reference.fallbacks.push(Default::default())
                 }
                 "rank" => {
-                    let reference = program.reference.as_mut();
-                    let ranks = reference.map_or(&mut program.ranks, |x| &mut x.ranks);
+                    let ranks = program.reference.as_mut().map_or(&mut program.ranks, |x| {
+                        x.fallbacks.last_mut().map_or(&mut x.ranks, |last| &mut last.ranks)
+                    });
                     from.expect(&ranks.len().to_string())?;
                     let mut bounds = std::collections::BTreeMap::new();
                     while from.take("bound") {

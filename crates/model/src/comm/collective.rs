@@ -2,7 +2,7 @@
 //! the least, so none has a derivative of its own. All but `alltoall` take O(log P) rounds.
 
 use super::request::Pending;
-use super::{Comm, Request, is_nobody};
+use super::{Comm, Request, is_nobody, ties};
 use crate::array::resized;
 use crate::error::ensure;
 use crate::trace::{self, emit};
@@ -204,12 +204,18 @@ impl Comm {
     pub fn scan(&self, x: impl Into<Traced>, kind: Reduction) -> Traced {
         let mut x = operand(x.into(), kind);
         let call = self.collective(format!("scan by {kind:?} of {}", x.ty()));
+        let may_tie = self.may_tie(x, kind);
+        if may_tie {
+            x = ties::with_counts(x);
+        }
         for distance in self.distances() {
-            if let Some(lower) = call.pass_up(x, distance) {
-                x = combine(kind, lower, x);
+            match call.pass_up(x, distance) {
+                Some(lower) if may_tie => x = ties::joined(lower, x, |a, b| combine(kind, a, b)),
+                Some(lower) => x = combine(kind, lower, x),
+                None => {}
             }
         }
-        x
+        if may_tie { x.get(index![0]) } else { x }
     }
 
     /// Combines the arrays of the ranks before this one. Rank 0 gets the reduction's identity.

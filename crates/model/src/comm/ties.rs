@@ -54,6 +54,13 @@ pub(super) fn sharing_counted(pairs: &[Traced], find: impl Fn(&[Traced]) -> Trac
     select(is_finite, fixed + slopes.sum_along(0), found)
 }
 
+/// The [`with_counts`] of the extreme that `find` picks of two others.
+pub(super) fn joined(a: Traced, b: Traced, find: impl Fn(Traced, Traced) -> Traced) -> Traced {
+    let found = sharing_counted(&[a, b], |values| find(values[0], values[1]));
+    let count = |x: Traced| select(x.get(index![0]).eq(found), x.get(index![1]), 0.0);
+    stack(&[found, (count(a) + count(b)).stop_gradient()], 0)
+}
+
 /// An operation, its arguments and its result.
 type Link = (Op, Vec<Traced>, Traced);
 

@@ -1,21 +1,25 @@
 //! Whether a trace on fewer ranks is the whole model, or only a part such as its server or the first
 //! member of its ensemble.
 
-use super::{Sources, Trace};
+use super::{Sources, Trace, own};
 use ebbtide_ir::{Op, Pick, Span};
 use rustc_hash::{FxHashMap, FxHashSet};
 use std::sync::Arc;
 
-/// By input and axis, the indices that some rank may read.
+/// By input and axis, the indices that some rank may read, unless only for a term of its own.
 pub(super) struct Coverage(FxHashMap<(Arc<str>, usize), Vec<bool>>);
 
 impl Coverage {
-    pub fn of(Trace { program, recorders, .. }: &Trace) -> Self {
+    pub fn of(Trace { program, recorders, marks }: &Trace) -> Self {
         let mut picks = FxHashSet::default();
-        for (rank, recorder) in program.ranks.iter().zip(recorders) {
+        for ((rank, recorder), marks) in program.ranks.iter().zip(recorders).zip(marks) {
+            let private = own::private_values(rank, marks);
             let sources = std::cell::LazyCell::new(|| Sources::new(rank));
             rank.main.visit(&mut |inst| {
                 let Op::Read { input, selection } = &inst.op else { return };
+                if private.contains(&inst.outs[0]) {
+                    return;
+                }
                 let shape = &program.inputs[input].shape;
                 let all = |axis: usize| Pick::Span(Span::from(0..shape[axis]));
                 let record = inst.args.first().map(|&record| match sources.numbers(record) {

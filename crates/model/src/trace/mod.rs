@@ -3,9 +3,12 @@
 mod agreement;
 mod coverage;
 mod custom;
+mod delicate;
+mod own;
 mod proof;
 mod recorder;
 mod retrace;
+mod roles;
 mod sources;
 mod standing;
 mod terms;
@@ -19,7 +22,6 @@ pub(crate) use recorder::{
 };
 pub use retrace::{Moment, same_each_time, tentatively};
 pub(crate) use sources::{Source, Sources};
-pub use standing::looks_wrong;
 pub(crate) use terms::{Axis, Field, Hashes, Label, Made, Mark, Role, hash};
 
 use crate::error::{Error, fail};

@@ -51,7 +51,7 @@ fn a_term_that_two_teams_add_counts_once_or_is_refused() {
         assert_fails(ranks, &field(), &["overlaps.rs", "each once"], model);
     }
     for ranks in [2, 4, 5] {
-        assert_fails(ranks, &field(), &["overlaps.rs", "one team's share"], |world| {
+        assert_fails(ranks, &field(), &["overlaps.rs", "changes with the rank count"], |world| {
             let grid = team_grid(world);
             add_misfit(grid.sum(roughness(&grid)));
         });
@@ -69,9 +69,8 @@ fn a_teams_total_must_count_once() {
         (team.rank(), team.sum(own_share(world)))
     };
     let data = x(&[4], &[1.0, 2.0, 3.0, 4.0]);
-    assert_result(&gradient(2, &data, |world| add_misfit(total(world).1)), 10.0, &[1.0; 4]);
-    assert_fails(4, &data, &["one team's share"], |world| add_misfit(total(world).1));
     for ranks in [2, 4] {
+        assert_result(&gradient(ranks, &data, |world| add_misfit(total(world).1)), 10.0, &[1.0; 4]);
         let outcome = gradient(ranks, &data, |world| {
             if let (0, total) = total(world) {
                 add_own_misfit(total);

@@ -57,7 +57,8 @@ impl CompiledJob {
         program.classes.iter().try_for_each(limits::check)?;
         let wrt = wrt(program, goal)?;
         let (inputs, compared) = (program.inputs.clone(), compared(program));
-        let aliases = wrt.iter().filter(|_| compared.is_some()).map(|name| Reference::alias(name));
+        let runs = program.reference.iter().flat_map(Reference::runs);
+        let aliases = runs.flat_map(|run| wrt.iter().map(move |name| run.alias(name)));
         let both = Vec::from_iter(wrt.iter().cloned().chain(aliases));
         let program = &*program.joined();
         let compiled = compile_classes(program, &both, fuses).map_err(Error::invalid)?;
@@ -98,11 +99,10 @@ pub(super) fn hash(value: &impl Serialize) -> [u8; 32] {
 }
 
 fn compared(program: &ClassedProgram) -> Option<Compared> {
-    let Reference { ranks, advice } = program.reference.as_ref()?;
-    let is_loop = |inst: &&ebbtide_ir::Inst| matches!(inst.op, Op::TimeLoop { .. });
-    let own_phases = 2 * program.classes[0].main.insts.iter().filter(is_loop).count() + 1;
+    let Reference { ranks, advice, .. } = program.reference.as_ref()?;
     let note = ebbtide_ir::rank_check(&program.notes, program.ranks.len()).into();
-    Some(Compared { ranks: ranks.len() as u32, own_phases, advice: advice.clone(), note })
+    let (ranks, runs) = (ranks.len() as u32, program.later_runs());
+    Some(Compared { ranks, runs, advice: advice.clone(), note })
 }
 
 fn phases(program: &ClassedProgram, classes: &[Sweeps]) -> Result<Vec<PhaseSummary>, Error> {

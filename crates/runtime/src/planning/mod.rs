@@ -165,11 +165,19 @@ fn prepare_after(
     outgrown: &[Outgrowth],
 ) -> Result<PlannedJob, Error> {
     options.check()?;
-    let CompiledJob { summary, classes, source } =
-        CompiledJob::new(&program.as_classes(), &options.goal, options.compiled)?;
-    let mut job = PlannedJob { source, ..summary.plan_after(options, outgrown)? };
-    Piece::join(&mut job.pieces, (0..).zip(classes));
-    Ok(job)
+    let mut program = program.as_classes();
+    loop {
+        let CompiledJob { summary, classes, source } =
+            CompiledJob::new(&program, &options.goal, options.compiled)?;
+        match summary.plan_after(options, outgrown) {
+            Err(Error::Refused(_)) if program.has_fallback() => program.to_mut().fall_back(),
+            planned => {
+                let mut job = PlannedJob { source, ..planned? };
+                Piece::join(&mut job.pieces, (0..).zip(classes));
+                return Ok(job);
+            }
+        }
+    }
 }
 
 impl Piece {

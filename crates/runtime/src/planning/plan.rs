@@ -4,7 +4,7 @@ use super::cost::{DISK_BYTE, StepCosts};
 use super::{Graph, Options, ResultSize, Summary, Windows};
 use crate::{Boundary, Compared, Error, Inputs, Progress};
 use ebbtide_comm::{Pass, Step};
-use ebbtide_ir::{RankCount, ShapeText, Type};
+use ebbtide_ir::{RankCount, Run, ShapeText, Type};
 use ebbtide_schedule::{Schedule, Size};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -170,9 +170,15 @@ impl Plan {
         steps.reduce(|first, last| first.start..last.end).unwrap_or_default()
     }
 
-    /// Whether a step, as numbered over the whole run, is the reference's.
+    /// The later run that a step belongs to, as numbered over the whole job, unless it is the job's own.
+    pub(crate) fn run_of(&self, step: u64) -> Option<Run> {
+        let mut runs = self.compared.as_ref()?.runs.iter();
+        runs.rfind(|&&(_, phase)| step >= self.phases[phase].offset).map(|&(run, _)| run)
+    }
+
+    /// Whether a step is there only for the comparison.
     pub(crate) fn is_reference(&self, step: u64) -> bool {
-        self.compared.as_ref().is_some_and(|x| step >= self.phases[x.own_phases].offset)
+        self.run_of(step).is_some()
     }
 
     /// Boundaries of one stage have the same [`Part::Fixed`](crate::Part::Fixed).

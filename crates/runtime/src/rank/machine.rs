@@ -230,24 +230,18 @@ impl Machine {
                 }
                 Kind::Read { input, selection, len, watched } => {
                     let part = self.read(input, selection, *len, args.first().copied(), site)?;
-                    let plan = &self.around.plan;
-                    if self.step.pass == Pass::First
-                        && plan.is_reference(self.step.number)
-                        && let Some(name) =
-                            plan.wrt.iter().find(|name| ***name == *Reference::original(input))
-                    {
-                        self.ledger.reference.note_input(name, &part);
-                    }
                     self.put_watched(*watched, args, outs, part);
                 }
                 Kind::Write(target) => self.write(*target, args, site)?,
                 Kind::AddMisfit => {
                     self.require_finite(args[0], "the misfit", site)?;
-                    let misfit = match self.around.plan.is_reference(self.step.number) {
-                        true => &mut self.ledger.reference.misfit,
-                        false => &mut self.ledger.misfit,
-                    };
-                    misfit.add_slice(&self.slots[args[0]]);
+                    let (Ledger { misfit, reference, .. }, terms) =
+                        (&mut self.ledger, &self.slots[args[0]]);
+                    let run = self.around.plan.run_of(self.step.number);
+                    run.map_or(misfit, |run| &mut reference.misfits[run as usize]).add_slice(terms);
+                    if self.around.plan.compared.is_some() {
+                        reference.terms += terms.iter().map(|x| x.abs()).sum::<f64>();
+                    }
                 }
                 Kind::Check(message) => {
                     if slots[args[0]].contains(&0.0) {
@@ -321,7 +315,7 @@ impl Machine {
         let (record, mut part) = (self.record(name, record, site)?, Array::scratch(len));
         self.around.inputs[name]
             .read(record, picks, part.make_mut())
-            .map_err(|error| Stop::machine(format!("cannot read the input `{name}`: {error}")))?;
+            .map_err(|error| unreadable(name, error))?;
         let dtype = self.around.plan.inputs[name].dtype;
         match part.iter().find(|&&x| !dtype.holds(x)) {
             Some(x) => Err(self
@@ -348,7 +342,11 @@ impl Machine {
             if !self.around.plan.is_reference(self.step.number) {
                 self.require_finite(args[0], format_args!("the gradient for `{name}`"), site)?;
             }
-            self.record(Reference::original(name), args.get(1).copied(), site)?
+            let record = self.record(Reference::original(name), args.get(1).copied(), site)?;
+            if self.around.plan.compared.is_some() {
+                self.note_gradient(target, record, args[0])?;
+            }
+            record
         } else {
             self.step.in_loop.map(|_| self.step.number << u8::BITS | u64::from(site.later))
         };
@@ -363,6 +361,33 @@ impl Machine {
                 .check_parts(self.around.parts_bytes.fetch_add(new, Relaxed) + new)
                 .map_err(|error| Stop::Fault(error.into())),
         }
+    }
+
+    /// Sets a part of a gradient beside its input, a few rows at a time, since no plan has room for
+    /// all of them.
+    fn note_gradient(
+        &mut self,
+        target: usize,
+        record: Option<u64>,
+        part: Operand,
+    ) -> Result<(), Stop> {
+        let (Target { name, selection, .. }, part) = (&self.targets[target], &self.slots[part]);
+        let (name, mut picks) = (Reference::original(name), selection.to_vec());
+        let row = picks.iter().skip(1).map(Pick::count).product::<usize>().max(1);
+        let rows = (super::PAGE_ELEMENTS / row).max(1);
+        let mut cells = vec![0.0; part.len().min(rows * row)];
+        for (start, slopes) in (0..).step_by(rows).zip(part.chunks(rows * row)) {
+            if let Some(first) = selection.first() {
+                let some = start..start + slopes.len() / row;
+                picks[0] = Pick::List(some.map(|i| first.index(i)).collect());
+            }
+            let cells = &mut cells[..slopes.len()];
+            self.around.inputs[name]
+                .read(record, &picks, cells)
+                .map_err(|it| unreadable(name, it))?;
+            self.ledger.reference.note_gradient(name, cells, slopes);
+        }
+        Ok(())
     }
 
     fn require_finite(&self, terms: Operand, what: impl Display, site: Site) -> Result<(), Stop> {
@@ -395,4 +420,8 @@ impl Machine {
             Pass::Reverse => Boundary::reverse(self.step.number),
         }
     }
+}
+
+fn unreadable(input: &str, error: impl Display) -> Stop {
+    Stop::machine(format!("cannot read the input `{input}`: {error}"))
 }

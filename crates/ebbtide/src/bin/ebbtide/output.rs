@@ -19,7 +19,7 @@ pub fn print(json: bool, text: impl Display, object: Value) -> Result<()> {
 }
 
 pub fn print_outcome(json: bool, outcome: &Outcome) -> Result<()> {
-    if outcome.rank_check() == ebbtide_worker::NO_ROOM_TO_COMPARE {
+    if ebbtide::ir::falls_short(outcome.rank_check()) {
         eprintln!("warning: this result is {}", outcome.rank_check());
     }
     print(json, outcome, outcome.to_json())

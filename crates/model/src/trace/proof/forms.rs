@@ -90,6 +90,7 @@ impl<'a> Forms<'a> {
                 }
                 // A rule need not be the derivative of its function, so its results get no form.
                 Op::Custom { forward, .. } => self.block(forward, depth),
+                Op::AddMisfit if crate::trace::own::is_own(inst, self.marks) => {}
                 Op::AddMisfit if self.tables[inst.args[0]].elements() > 0 => {
                     let whole = self.whole(inst.args[0]).map(|formula| (formula, None));
                     let part = || self.subtotal(inst.args[0]).map(|(x, share)| (x, Some(share)));

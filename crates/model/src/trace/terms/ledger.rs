@@ -189,25 +189,37 @@ impl<'a> Verdict<'a> {
         let entries = Vec::from_iter(entries.into_iter().filter(|entry| !is_serial_own(entry)));
 
         let (alike, mut rest) = grouped(entries, |x| Some(hash((x.identity()?, is_own(x)))));
+        let mut shared = FxHashSet::default();
         for mut group in alike {
             count_once_in_serial(&mut group);
             let is_matched = group[0].rank.is_some() && group[group.len() - 1].rank.is_none();
+            let of_job = &group[..group.partition_point(|entry| entry.rank.is_some())];
+            let is_copied = are_alike(of_job) && group[0].is_shared_total(comparison);
             if is_own(&group[0]) {
                 verdict.own(&group, &factors);
             } else if is_ensemble && group[0].kind() == Kind::Whole && group[0].rank.is_some() {
                 // A mean over the members is rightly not that of one rank.
-                let ranks = &group[..group.partition_point(|entry| entry.rank.is_some())];
-                if are_alike(ranks) {
-                    if is_matched { verdict.whole(&group) } else { verdict.own(ranks, &factors) }
+                if are_alike(of_job) {
+                    if is_matched { verdict.whole(&group) } else { verdict.own(of_job, &factors) }
                 }
+                continue;
+            } else if is_matched && is_copied && group[0].is_mean_over_ranks(comparison) {
+                verdict.leave_to_first(of_job);
                 continue;
             } else if is_matched && !group.iter().any(Entry::is_in_slots) {
                 verdict.whole(&group);
                 verdict.checks.extend(group.iter().map(|&entry| (entry, false)));
                 continue;
+            } else if is_copied && !is_matched {
+                verdict.leave_to_first(&group);
+                shared.insert(group[0].line());
+                continue;
             }
             rest.extend(group);
         }
+        // What one rank adds in the place of such a total has nothing to be set against.
+        rest.retain(|entry| entry.rank.is_some() || !shared.contains(&entry.line()));
+        unmatched.extend(shared);
         rest.sort_by_key(|entry| (entry.rank.is_none(), entry.rank));
         for entry in rest.iter().filter(|entry| entry.rank.is_some() && !is_own(entry)) {
             entry.check_kind().unwrap_or_else(|objection| verdict.object(objection));

@@ -20,6 +20,7 @@ mod reach;
 mod recipe;
 mod survey;
 mod tally;
+mod totals;
 mod turns;
 
 pub(crate) use axis::{Axis, Label, Role};
@@ -62,6 +63,8 @@ pub(super) struct Findings {
     pub objection: Option<String>,
     /// Whether the ranks are members of an ensemble, of which the job of fewer ranks lacks some.
     pub has_members: bool,
+    /// A line at which each rank takes the row with its number, and none takes the rest.
+    pub rows_left_over: Option<String>,
 }
 
 #[derive(Default)]
@@ -103,10 +106,11 @@ pub(super) fn examine(job: &Trace, fewer: Option<&Trace>) -> Result<Findings, Er
     let mut objections = Vec::new();
     let edits = JobEdits(decide(&surveys, &kinds, ranks.len(), &comparison, &mut objections));
     let has_members = fewer.is_some() && comparison.is_ensemble();
+    let rows_left_over = comparison.rows_left_over.clone();
     drop(comparison);
     let recipes = surveys.into_par_iter().take(program.ranks.len()).map(|survey| survey.recipes);
     let (hashes, objection) = (Hashes(recipes.collect()), objections.first().map(Error::to_string));
-    Ok(Findings { edits, hashes, objection, has_members })
+    Ok(Findings { edits, hashes, objection, has_members, rows_left_over })
 }
 
 /// The first `ranks` surveys are the job's, and any others are that of one rank.

@@ -24,6 +24,8 @@ pub(super) struct Survey<'a> {
     pub cells: Facts<Cells>,
     /// By site, a hash of the line that holds between ranks.
     lines: Vec<u64>,
+    /// What leads only to terms that are said to be the rank's own.
+    private: FxHashSet<Value>,
 }
 
 impl<'a> Survey<'a> {
@@ -38,7 +40,8 @@ impl<'a> Survey<'a> {
         let recipes = solve(&Recipes { tables, calls: &calls, teamed }, rank, marks, turns);
         let cells = solve(&Placing { tables, sources: &sources }, rank, marks, turns);
         let lines = tables.sites.iter().map(hash).collect();
-        Self { main, tables, marks, sources, calls, recipes, cells, lines }
+        let private = crate::trace::own::private_values(rank, marks);
+        Self { main, tables, marks, sources, calls, recipes, cells, lines, private }
     }
 
     pub fn line(&self, site: Site) -> u64 {
@@ -68,6 +71,13 @@ impl<'a> Survey<'a> {
         // An array of one number is that number, whatever the size of the tile.
         let what = self.cells[arg].uniform.or(self.recipes[arg].map(|recipe| recipe.hash));
         hash((self.line(inst.site), inst.op.name(), what))
+    }
+
+    /// Stands for an operation with one of its arguments, if that is a plain float.
+    fn factor(&self, inst: &Inst, arg: Value) -> Option<u64> {
+        let number =
+            self.cells[arg].uniform.filter(|_| self.tables[inst.outs[0]].dtype == DType::Float);
+        matches!(inst.op, Op::Binary(_)).then_some(hash((inst.op.name(), number?)))
     }
 
     /// Stands for the shape that a line cuts from.
@@ -118,6 +128,7 @@ impl<'a> Survey<'a> {
     /// extent of that.
     fn rows(&self, inst: &Inst, inputs: &Inputs) -> Vec<((u64, usize, usize), usize)> {
         let (input, picks, from) = match &inst.op {
+            _ if inst.outs.iter().any(|out| self.private.contains(out)) => return Vec::new(),
             Op::Read { input, selection } if inputs.contains_key(input) => {
                 (&**input, selection.to_vec(), &inputs[input])
             }
@@ -173,14 +184,31 @@ pub(super) struct Comparison<'a> {
     divided: FxHashSet<u64>,
     /// The lines and inputs of which each rank or team takes the row with its number.
     members: FxHashSet<u64>,
+    /// A line that would be among those, if no rows were left over.
+    pub rows_left_over: Option<String>,
+    /// Each operation with each plain number that it takes on one rank, and the lines that do any.
+    factors: FxHashSet<u64>,
+    lines: FxHashSet<u64>,
 }
 
 impl<'a> Comparison<'a> {
     pub fn new(ranks: &[Survey], serial: &'a [Survey<'a>], inputs: &Inputs) -> Self {
         let (recipes, common, deeds, numbers, divided, members) = Default::default();
-        let originals = Originals::new(serial);
-        let mut this =
-            Self { serial, originals, recipes, common, deeds, numbers, divided, members };
+        let (originals, (rows_left_over, factors, lines)) =
+            (Originals::new(serial), Default::default());
+        let mut this = Self {
+            serial,
+            originals,
+            recipes,
+            common,
+            deeds,
+            numbers,
+            divided,
+            members,
+            rows_left_over,
+            factors,
+            lines,
+        };
         if serial.is_empty() {
             return this;
         }
@@ -189,6 +217,8 @@ impl<'a> Comparison<'a> {
         for (serial, inst) in insts.filter(|(_, inst)| !inst.outs.is_empty()) {
             let (line, out) = (serial.line(inst.site), inst.outs[0]);
             this.deeds.extend(inst.args.iter().map(|&arg| serial.use_of(inst, arg)));
+            this.factors.extend(inst.args.iter().filter_map(|&arg| serial.factor(inst, arg)));
+            this.lines.insert(line);
             this.deeds.extend(serial.extent(inst).map(|(_, extent)| extent));
             this.deeds.extend(serial.looked_along(inst));
             match &inst.op {
@@ -233,6 +263,14 @@ impl<'a> Comparison<'a> {
             taken.into_iter().for_each(|(axis, row)| _ = rows.entry(axis).or_default().insert(row));
         }
         // With rows left over, another rank count would give another misfit.
+        let is_short = |(axis, _): &((u64, usize, usize), usize)| {
+            let is_by_rank = |rows: &FxHashSet<_>| *rows == FxHashSet::from_iter(0..ranks.len());
+            axis.2 > ranks.len() && rows.get(axis).is_some_and(is_by_rank)
+        };
+        let last = &ranks[ranks.len() - 1];
+        let takes_one = |inst: &&Inst| last.rows(inst, inputs).iter().any(is_short);
+        let short = last.insts().into_iter().find(takes_one);
+        this.rows_left_over = short.map(|inst| last.text(inst.site).into());
         rows.retain(|&(.., extent), rows| {
             (1..=rows.len()).all(|back| extent >= back && rows.contains(&(extent - back)))
         });
@@ -254,6 +292,16 @@ impl<'a> Comparison<'a> {
 
     pub fn has(&self, deed: u64) -> bool {
         self.serial.is_empty() || self.deeds.contains(&deed)
+    }
+
+    /// Whether one rank uses an instruction's plain numbers too, which are then none such as `comm.size`.
+    pub fn has_numbers(&self, survey: &Survey, inst: &Inst) -> bool {
+        // A line that only several ranks go through may have a twin that one does.
+        let is_used = |arg: Value, factor| match self.lines.contains(&survey.line(inst.site)) {
+            true => self.has(survey.use_of(inst, arg)),
+            false => self.factors.contains(&factor),
+        };
+        inst.args.iter().all(|&arg| survey.factor(inst, arg).is_none_or(|x| is_used(arg, x)))
     }
 
     /// Whether a line's plain arrays have this number on one rank, but for rounding.

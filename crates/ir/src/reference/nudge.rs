@@ -1,0 +1,106 @@
+//! Changes a rank's sums and ties as another division of the job might. How far that moves the
+//! answer is how far two divisions of a right model may be apart.
+
+use crate::*;
+use std::sync::Arc;
+
+pub(super) fn nudge(RankProgram { tables, main }: &mut RankProgram, lines: &[Arc<str>]) {
+    let is_delicate = tables.sites.iter().map(|site| lines.contains(site)).collect();
+    let site = Site::default();
+    Nudger { tables, is_delicate, sums: 0, insts: Vec::new(), site }.block(main);
+}
+
+struct Nudger<'a> {
+    tables: &'a mut Tables,
+    /// By site.
+    is_delicate: Vec<bool>,
+    /// How many have been nudged.
+    sums: u32,
+    /// Those of the block that is being written.
+    insts: Vec<Inst>,
+    site: Site,
+}
+
+impl Nudger<'_> {
+    fn block(&mut self, block: &mut Block) {
+        let outer = std::mem::take(&mut self.insts);
+        for mut inst in std::mem::take(&mut block.insts) {
+            inst.op.blocks_mut().for_each(|nested| self.block(nested));
+            let is_float = |&x: &Value| self.tables[x].dtype == DType::Float;
+            self.site = inst.site;
+            if self.is_delicate[inst.site.line as usize] && inst.args.iter().all(is_float) {
+                let nudged = match inst.op {
+                    Op::Reduce { kind: Reduction::Sum, axis } | Op::Cumsum { axis, .. } => {
+                        Some(self.rounded_otherwise(&inst, axis))
+                    }
+                    Op::Reduce { kind: Reduction::Min | Reduction::Max, axis } => {
+                        Some(self.shared_otherwise(&inst, axis))
+                    }
+                    _ => None,
+                };
+                if let Some(nudged) = nudged {
+                    (inst.op, inst.args) = (Op::Reshape, vec![nudged]);
+                }
+            }
+            self.insts.push(inst);
+        }
+        block.insts = std::mem::replace(&mut self.insts, outer);
+    }
+
+    /// The sum, moved by about its own rounding error.
+    fn rounded_otherwise(&mut self, inst: &Inst, axis: usize) -> Value {
+        let (x, out) = (inst.args[0], inst.outs[0]);
+        let sum_of = |this: &mut Self, terms| this.emit(inst.op.clone(), &[terms], out);
+        let (sum, fixed) = (sum_of(self, x), self.emit(Op::StopGradient, &[x], x));
+        let sizes = self.emit(Op::Unary(Unary::Abs), &[fixed], x);
+        let size = sum_of(self, sizes);
+        // Whole numbers add up exactly, and may be counts. An infinity leaves a NaN here.
+        let wholes = self.emit(Op::Unary(Unary::Floor), &[sizes], x);
+        let fractions = self.emit(Op::Binary(Binary::Sub), &[sizes, wholes], x);
+        let (zero, fraction) = (self.number(0.0), sum_of(self, fractions));
+        let is_rounded = self.test(Binary::Less, [zero, fraction], out);
+
+        // Sums that are set against each other must not move alike.
+        self.sums += 1;
+        let unlike =
+            (1.0 + (0.618 * f64::from(self.sums)).fract()) * (-1f64).powi(self.sums as i32);
+        let terms = self.tables[x].shape[axis] as f64;
+        let part = self.number(unlike * f64::EPSILON * terms.sqrt());
+        let error = self.emit(Op::Binary(Binary::Mul), &[size, part], out);
+        let error = self.emit(Op::Select, &[is_rounded, error, zero], out);
+        self.emit(Op::Binary(Binary::Add), &[sum, error], out)
+    }
+
+    /// The same extreme, but of the elements that have it, only the first keeps its share of the
+    /// derivative.
+    fn shared_otherwise(&mut self, inst: &Inst, axis: usize) -> Value {
+        let (x, out) = (inst.args[0], inst.outs[0]);
+        let fixed = self.emit(Op::StopGradient, &[x], x);
+        let extreme = self.emit(inst.op.clone(), &[fixed], out);
+        let (is_tied, [zero, one]) =
+            (self.test(Binary::Equal, [fixed, extreme], x), [0.0, 1.0].map(|x| self.number(x)));
+        let ties = self.emit(Op::Select, &[is_tied, one, zero], x);
+        let so_far = self.emit(Op::Cumsum { axis, reverse: false }, &[ties], x);
+        let is_later = self.test(Binary::Less, [one, so_far], x);
+        let only_first = self.emit(Op::Select, &[is_later, fixed, x], x);
+        self.emit(inst.op.clone(), &[only_first], out)
+    }
+
+    fn number(&mut self, x: f64) -> Value {
+        self.emit_as(Op::Const([x].into()), &[], Type::scalar(DType::Float))
+    }
+
+    fn test(&mut self, test: Binary, args: [Value; 2], like: Value) -> Value {
+        self.emit_as(Op::Binary(test), &args, self.tables[like].with_dtype(DType::Bool))
+    }
+
+    fn emit(&mut self, op: Op, args: &[Value], like: Value) -> Value {
+        self.emit_as(op, args, self.tables[like].clone())
+    }
+
+    fn emit_as(&mut self, op: Op, args: &[Value], ty: Type) -> Value {
+        let out = self.tables.new_value(ty);
+        self.insts.push(Inst { op, args: args.to_vec(), outs: vec![out], site: self.site });
+        out
+    }
+}

@@ -1,0 +1,86 @@
+//! Choosing the division that a job is compared with: the one of fewest ranks that there is room for.
+//!
+//! The choice changes no bit of the result, so it is no part of the job's id.
+
+use crate::compiled::Entries;
+use crate::epoch_error::EpochError;
+use crate::lead::Lead;
+use crate::worker_process::WorkerProcess;
+use ebbtide_controller::ledger::Cause;
+use ebbtide_protocol::Error;
+use ebbtide_runtime::Error::Refused;
+use ebbtide_runtime::Options;
+use ebbtide_worker::{Compiled, Deal, Order, Planned, Room};
+use std::cmp::Reverse;
+use std::sync::atomic::Ordering::Relaxed;
+
+pub fn lacks_room(failure: &EpochError) -> bool {
+    matches!(
+        failure,
+        EpochError::Fatal(Error::Refused(_) | Error::Job(Refused(_)) | Error::Full(_))
+    )
+}
+
+impl Lead {
+    /// Goes on from the job as it was first compiled. It gives the plan too, if it had to make one.
+    pub async fn with_room_to_compare(
+        &self,
+        entries: &mut Entries<'_>,
+        mut job: Compiled,
+        earlier: &Option<Deal>,
+    ) -> Result<(Compiled, Option<Planned>), EpochError> {
+        if !job.has_fallback {
+            return Ok((job, None));
+        }
+        let resumed = self.manifests().await?.values().flatten().map(|it| it.fallen_back).next();
+        entries.fallen_back = resumed.unwrap_or(0);
+        let planned = loop {
+            if job.fallen_back != entries.fallen_back {
+                job = entries.compiled().await?.0;
+            }
+            // A job with checkpoints would rather wait for its machines than start again.
+            if !job.has_fallback || resumed.is_some() || self.could_fit(&job).await? {
+                match self.plan(&job, earlier.clone()).await {
+                    Err(failure) if job.has_fallback && lacks_room(&failure) => {}
+                    // The usual plan leaves a rank's room on each machine, which the ranks may need.
+                    Err(failure) if lacks_room(&failure) => {
+                        let all = self.room().0.iter().map(|seat| seat.memory_bytes).sum();
+                        break self.plan_within(all, &job, None).await.map_err(|_| failure)?;
+                    }
+                    planned => break planned?,
+                }
+            }
+            entries.fallen_back += 1;
+        };
+        if resumed.is_some_and(|resumed| resumed != job.fallen_back) {
+            let reason = "it has no room for the comparison in its checkpoints, so it starts again";
+            return Err(EpochError::setback(Cause::Upgrade, reason));
+        }
+        self.fallen_back.store(job.fallen_back, Relaxed);
+        Ok((job, Some(planned)))
+    }
+
+    /// Whether the machines that are up would have room for the job, if it had them to itself.
+    async fn could_fit(&self, job: &Compiled) -> Result<bool, EpochError> {
+        let spec = &self.allocation.spec;
+        let mut wholes = {
+            let known = self.node.known.borrow();
+            let up = known.roster.members.iter().filter(|member| member.down_since.is_none());
+            Vec::from_iter(up.map(|member| member.capacity))
+        };
+        wholes.sort_by_key(|whole| Reverse(whole.memory_bytes));
+        wholes.truncate(spec.layout.machines.unwrap_or(usize::MAX).min(spec.ranks as usize));
+        if wholes.is_empty() {
+            return Ok(true);
+        }
+        let (seats, own_bytes) = self.room_in(&wholes);
+        let all = own_bytes * u64::from(spec.ranks);
+        let machine_bytes = Some(spec.options.machine_bytes.unwrap_or(all).min(all));
+        let room = Room { options: Options { machine_bytes, ..spec.options.clone() }, seats };
+        let order = Order::Screen(job.summary.clone(), room);
+        match WorkerProcess::start(&*self.node.host, order)?.answer().await {
+            Err(failure) if lacks_room(&failure) => Ok(false),
+            answer => answer.map(|_| true),
+        }
+    }
+}

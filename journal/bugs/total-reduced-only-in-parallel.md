@@ -1,0 +1,15 @@
+# A total that one rank does not reduce counted on every rank
+
+**How it showed.** With `if comm.size > 1: total = comm.allreduce(total)`, four ranks gave four times the gradient with `compare=False`, and failed the
+comparison otherwise. So did a root of `allgather`'s sum, and a mean of the ranks' means.
+
+**Found by** a tester who ported fresh models; the mean of means by the developer.
+
+**Cause.** A term counted once only if one rank made it by the same calls.
+
+**Fix.** A term that several ranks make alike from collectives counts once (`terms/totals.rs`). It is left as written if a plain number that one rank lacks
+scales it, as in `total / comm.size`, unless such a number also scales what the collective was given. A team's total now counts once too.
+
+**Test.** `test_a_shared_total_counts_once_whether_or_not_it_is_compared`.
+
+**Cost.** None was measured.

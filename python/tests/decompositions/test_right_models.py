@@ -1,0 +1,186 @@
+"""Right models that are written otherwise for one rank, or whose rounding the division decides."""
+
+import numpy as np
+import pytest
+from divided import INPUTS, along_a_rod, assert_refused, share
+
+import ebbtide as eb
+
+COMPARED = "compared with a run on 1 rank"
+
+
+def in_parallel(comm, total):
+    return comm.allreduce(total) if comm.size > 1 else total
+
+
+def by_the_root(comm, total):
+    if comm.size > 1:
+        total = comm.reduce(total, eb.SUM, root=0)
+        total = comm.bcast(total if comm.rank == 0 else 0.0, root=0)
+    return total
+
+
+TOTALS = {
+    "reduced": lambda comm, x, k: in_parallel(comm, (x**2).sum()),
+    "with_other_terms": lambda comm, x, k: 0.5 * in_parallel(comm, x.sum()) + (x**2).sum() + k,
+    "root": lambda comm, x, k: np.sqrt(in_parallel(comm, x.sum()) / 24 + k),
+    "shared_out": lambda comm, x, k: in_parallel(comm, x.sum()) / comm.size,
+    "shared_out_with_a_weight": lambda comm, x, k: in_parallel(comm, x.sum()) / (comm.size * k),
+    "mean_of_means": lambda comm, x, k: in_parallel(comm, x.mean()) / comm.size,
+    "square_of_that": lambda comm, x, k: (in_parallel(comm, x.mean()) / comm.size) ** 2,
+    "always_a_mean_of_means": lambda comm, x, k: comm.allreduce(x.mean()) / comm.size,
+    "gathered": lambda comm, x, k: np.sqrt(comm.allgather((x**2).sum()).sum()),
+    "whole_field": lambda comm, x, k: np.diff(comm.allgather(x).ravel()) ** 2,
+    "reduced_and_broadcast": lambda comm, x, k: by_the_root(comm, (x**2).sum()) ** 2,
+    "running": lambda comm, x, k: eb.time_loop(
+        lambda total, n: total + in_parallel(comm, (n * x).sum()), 0.0, 3
+    ),
+}
+
+
+@pytest.mark.parametrize("ranks", [2, 6])
+@pytest.mark.parametrize("total", TOTALS)
+def test_a_shared_total_counts_once_whether_or_not_it_is_compared(gradient, total, ranks):
+    def model(comm, inputs):
+        eb.add_misfit(TOTALS[total](comm, inputs["x"][share(comm)], inputs["k"][()]))
+
+    options = {"wrt": "x", "interpret": True}
+    one = gradient(model, INPUTS, ranks=1, **options)
+    for compare in True, False:
+        many = gradient(eb.trace(model, INPUTS, ranks=ranks, compare=compare), INPUTS, **options)
+        assert (many.rank_check == COMPARED) == compare
+        assert many.misfit == pytest.approx(one.misfit, rel=1e-13)
+        np.testing.assert_allclose(many.gradient["x"], one.gradient["x"], rtol=1e-12)
+
+
+OWNER = np.random.default_rng(0).integers(0, 4, (12, 12))
+PARTITIONS = {
+    "list": lambda f, mine: (f[...] ** 2).ravel()[np.flatnonzero(mine)],
+    "rows_and_columns": lambda f, mine: f[np.nonzero(mine)] ** 2,
+    "choice": lambda f, mine: np.where(mine, f[...] ** 2, 0.0),
+    "product": lambda f, mine: mine * f[...] ** 2,
+}
+
+
+@pytest.mark.parametrize("cut", PARTITIONS)
+def test_a_whole_field_may_be_cut_by_a_partition_file(forward, cut):
+    def model(comm, inputs):
+        eb.add_misfit(PARTITIONS[cut](inputs["f"], np.asarray(inputs["owner"]) == comm.rank))
+
+    with pytest.warns(UserWarning, match="only a part of the model"):
+        result = forward(model, INPUTS | {"owner": OWNER}, ranks=4, interpret=True)
+    assert result.misfit == pytest.approx(np.sum(INPUTS["f"] ** 2), rel=1e-14)
+
+
+def dealt_out(comm, inputs):
+    workers = comm.size - 1
+    if comm.rank == 0:
+        x, total = inputs["x"][:], 0.0
+        for worker in range(workers):
+            comm.send(x[24 * worker // workers : 24 * (worker + 1) // workers], worker + 1)
+            total = total + comm.recv((), worker + 1)
+        eb.add_misfit(total + np.sin(x).sum())
+    else:
+        comm.send((comm.recv((24 // workers,), 0) ** 2).sum(), 0)
+
+
+def two_components(comm, inputs):
+    is_ocean = comm.rank >= comm.size // 2
+    x = inputs["x"][share(comm.split(int(is_ocean), comm.rank))]
+    eb.add_misfit(np.sin(x) if is_ocean else x**2)
+
+
+@pytest.mark.parametrize("model", [dealt_out, two_components])
+def test_one_role_that_reads_all_the_inputs_is_no_reference(forward, model):
+    result, x = forward(model, INPUTS, ranks=4, interpret=True), INPUTS["x"]
+    assert result.rank_check == "compared with a run on 2 ranks"
+    assert result.misfit == pytest.approx(np.sum(np.sin(x) + x**2), rel=1e-14)
+
+
+@pytest.mark.xfail(strict=True, raises=eb.RunError, reason="it looks like a mistake on some ranks")
+def test_roles_that_share_their_arithmetic_are_told_apart(forward):
+    def model(comm, inputs):
+        is_ocean = comm.rank >= comm.size // 2
+        x = inputs["x"][share(comm.split(int(is_ocean), comm.rank))]
+        eb.add_misfit((np.sin(x) if is_ocean else x) ** 2)
+
+    forward(model, INPUTS, ranks=4, interpret=True)
+
+
+def test_a_lone_rank_that_does_its_workers_part_is_the_reference(forward):
+    def work(x):
+        return (x**2).sum()
+
+    def model(comm, inputs):
+        if comm.size == 1:
+            eb.add_misfit(work(inputs["x"][:]))
+        elif comm.rank == 0:
+            # The mistake, which every count above one shares.
+            eb.add_misfit(0.5 * sum(comm.recv((), rank) for rank in range(1, comm.size)))
+        else:
+            cells = 24 // (comm.size - 1)
+            comm.send(work(inputs["x"][(comm.rank - 1) * cells : comm.rank * cells]), 0)
+
+    assert_refused(forward, model)
+
+
+def chaotic(steps, swaps_ends=False):
+    def model(comm, inputs):
+        x = inputs["x"][share(comm)]
+        start = comm.allreduce(np.cumsum(x)[-1]) - 1 + 0.3
+        eb.add_misfit(eb.time_loop(lambda y, n: 4 * y * (1 - y), start, steps))
+        eb.add_misfit(1e-4 * along_a_rod(comm, np.cos(1e16 * x), 0.1, swaps_ends) ** 2)
+
+    return model
+
+
+UNEVEN = {"x": np.array([1.0] + [2.0**-53, 2.0**-54, 2.0**-55] * 7 + [2.0**-53] * 2)}
+
+
+@pytest.mark.parametrize("interpret", [True, False])
+@pytest.mark.parametrize("steps", [30, 200])
+def test_rounding_that_grows_is_no_mistake(gradient, steps, interpret):
+    with pytest.warns(UserWarning, match="undecided.* the order of sums"):
+        gradient(chaotic(steps), UNEVEN, wrt="x", ranks=4, interpret=interpret)
+
+
+def test_rounding_that_grows_a_little_excuses_no_mistake(forward):
+    assert_refused(forward, chaotic(15, swaps_ends=True), inputs=UNEVEN)
+
+
+def test_terms_that_cancel_may_leave_only_their_rounding(forward):
+    def model(comm, inputs):
+        x = 1e6 * inputs["x"][share(comm)]
+        eb.add_misfit((x - comm.allreduce(x.sum()) / 24).sum())
+
+    with pytest.warns(UserWarning, match="undecided"):
+        assert abs(forward(model, INPUTS, ranks=4, interpret=True).misfit) < 1e-7
+
+
+LEVEL = {"f": 1.0 * (np.random.default_rng(1).random((12, 12)) < 0.4)}
+PEAKS = {
+    "of_rows": lambda f: f.max(axis=1).max(),
+    "of_two": lambda f: np.maximum(f[:3].max(), f[3:].max()),
+    "running": lambda f: eb.time_loop(lambda peak, n: np.maximum(peak, f.max()), -1.0, 3),
+}
+
+
+@pytest.mark.parametrize("peak", PEAKS)
+def test_a_tie_in_a_maximum_of_maxima_gives_one_of_its_slopes(gradient, peak):
+    def model(comm, inputs):
+        eb.add_misfit(comm.allreduce(PEAKS[peak](inputs["f"][:, share(comm, 12)]), eb.MAX))
+
+    with pytest.warns(UserWarning, match="undecided.* ties"):
+        slopes = gradient(model, LEVEL, wrt="f", ranks=4, interpret=True).gradient["f"].values
+    assert slopes.min() == 0 and (slopes * LEVEL["f"]).sum() == pytest.approx(1) == slopes.sum()
+    assert gradient(model, INPUTS, wrt="f", ranks=4, interpret=True).rank_check == COMPARED
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each stage shares by itself")
+@pytest.mark.filterwarnings("ignore:.*undecided")
+def test_a_tie_in_a_maximum_of_maxima_is_shared_as_on_one_rank(gradient):
+    def model(comm, inputs):
+        eb.add_misfit(comm.allreduce(PEAKS["of_rows"](inputs["f"][:, share(comm, 12)]), eb.MAX))
+
+    one, four = (gradient(model, LEVEL, wrt="f", ranks=n, interpret=True) for n in (1, 4))
+    np.testing.assert_allclose(four.gradient["f"], one.gradient["f"])
