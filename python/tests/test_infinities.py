@@ -182,10 +182,95 @@ def test_a_root_before_a_loop_is_a_kink_unless_the_loop_discards_it(gradient, st
     assert ("kinks" in repr(result)) == bool(kinks)
 
 
-@pytest.mark.xfail(strict=True, raises=eb.RunError, reason="an exponent from data may be a root's")
 def test_mixing_with_no_shear_whose_exponent_is_an_input(gradient):
     def model(comm, inputs):
         eb.add_misfit(0.1 / (1 + 0.05 / inputs["shear"] ** 2) ** inputs["n"])
 
     found = gradient(model, {"shear": 0.0, "n": 2.0}, wrt="shear", interpret=True)
     assert found.gradient["shear"] == 0
+
+
+def outcome(gradient, law, exponent, *, as_data, interpret=True):
+    """The gradient and the kinks, or that the job fails."""
+
+    def model(comm, inputs):
+        eb.add_misfit(law(inputs["k"][...], inputs["n"][...] if as_data else exponent))
+
+    try:
+        found = gradient(model, {"k": K, "n": exponent}, wrt="k", ranks=1, interpret=interpret)
+    except eb.RunError as error:
+        assert "gradient for `k` is not finite" in str(error)
+        return "fails"
+    return found.gradient["k"].values.round(12).tolist(), found.kinks
+
+
+def richardson(k):
+    return 1 + 0.05 / k**2
+
+
+def in_a_loop(k, n):
+    stability = richardson(k)
+    return eb.time_loop(lambda h, _: h + 0.1 / (stability + h * h) ** n, HEAD, 2)
+
+
+LAWS = {
+    "a quotient": lambda k, n: 0.1 / (1 + richardson(k) ** n),
+    "a negative power": lambda k, n: richardson(k) ** -abs(n),
+    "under a root": lambda k, n: np.sqrt(0.1 + richardson(k) ** -abs(n)),
+    "over a root": lambda k, n: 1 / np.sqrt(1 + richardson(k) ** abs(n)),
+    "on faces": lambda k, n: 1 / (richardson(k)[1:] + richardson(k)[:-1]) ** abs(n),
+    "in a loop": lambda k, n: in_a_loop(k, abs(n)),
+    "in a branch": lambda k, n: eb.when(k[0] > 0, lambda: richardson(k) ** -abs(n), lambda: k),
+    "of a zero": lambda k, n: (k * k) ** abs(n),
+}
+
+
+@pytest.mark.parametrize("exponent", [-2.0, 0.0, 0.5, 1.0, 1.5, 2.0])
+@pytest.mark.parametrize("law", LAWS)
+def test_an_exponent_from_data_acts_as_a_written_one(gradient, law, exponent):
+    written = outcome(gradient, LAWS[law], exponent, as_data=False)
+    assert outcome(gradient, LAWS[law], exponent, as_data=True) == written
+
+
+@pytest.mark.parametrize("interpret", [True, False])
+def test_each_cell_has_its_own_exponent(gradient, interpret):
+    def law(k, n):
+        return 0.1 / richardson(k) ** n
+
+    harmless = np.where(WET, 0.5, 2.0)
+    slope, kinks = outcome(gradient, law, harmless, as_data=True, interpret=interpret)
+    expected = 0.1 * 0.05 * WET / (K**2 + 0.05) ** 1.5
+    assert kinks == 0 and slope == pytest.approx(expected, abs=1e-11)
+    assert outcome(gradient, law, 2.5 - harmless, as_data=True, interpret=interpret) == "fails"
+
+
+def test_an_exponent_that_is_calibrated_too(gradient):
+    def model(comm, inputs):
+        eb.add_misfit(0.1 / richardson(inputs["k"][...]) ** inputs["n"])
+
+    found = gradient(model, {"k": K, "n": 2.0}, wrt=["k", "n"], ranks=1, interpret=True).gradient
+    base = richardson(K[WET])
+    assert found["n"] == pytest.approx(-np.sum(0.1 * np.log(base) / base**2), rel=1e-12)
+    assert found["k"].values[~WET] == 0
+
+
+def test_a_root_whose_exponent_is_out_of_sight_still_fails(gradient):
+    def terms(k):
+        stability = richardson(k)
+        return stability ** -eb.time_loop(lambda n, _: n / 2, 2.0, 2)
+
+    with pytest.raises(eb.RunError, match="gradient for `k` is not finite"):
+        run(gradient, terms)
+
+
+@pytest.mark.parametrize(
+    "zero",
+    [
+        lambda k: 1 / (1 + 1 / k**2),
+        lambda k: (1 + 1 / k**2) ** -1.0,
+        lambda k: 2 * np.minimum(1 / (1 + abs(1 / k**2)), 3.0),
+    ],
+)
+@pytest.mark.parametrize("root", [np.sqrt, np.cbrt, lambda x: x**0.5])
+def test_a_root_of_the_zero_that_an_infinity_made_is_a_kink(gradient, root, zero):
+    assert run(gradient, lambda k: root(zero(k))).kinks == 1

@@ -109,9 +109,10 @@ pub fn differentiate(
 
     let lower = |(rank, activity): (Hoisted, Activity)| {
         let mut reverser = RankReverser::new(&activity, &sums.loose);
-        let sweeps = lower::lower(rank, |emitter, position, phase| match is_reversed[position] {
-            true => reverser.reverse(emitter, position, phase),
-            false => Vec::new(),
+        let sweeps = lower::lower(rank, |emitter, position, phase| {
+            let hoisted = is_reversed[position].then(|| reverser.reverse(emitter, position, phase));
+            reverser.leave(phase);
+            hoisted.unwrap_or_default()
         });
         reverser.finish();
         sweeps

@@ -230,20 +230,6 @@ impl Graph {
         }
         [0, 1].map(|side| reach.iter().map(|reach| reach[side]).max().unwrap_or(0) as usize)
     }
-
-    /// Whether a NaN from an unguarded `Scale` could change an output without showing in it.
-    pub fn can_hide_nan(&self) -> bool {
-        let scaled = self.scaled();
-        let is_checked = self.checks.iter().any(|&(id, _)| scaled[id]);
-        is_checked
-            || self.nodes.iter().any(|node| match node.kind {
-                Kind::Pointwise(Pointwise::Select) => scaled[node.args[0]],
-                Kind::Pointwise(op) => {
-                    op.traits().nan == Nan::MayHide && node.args.iter().any(|&arg| scaled[arg])
-                }
-                _ => false,
-            })
-    }
 }
 
 /// The arguments that are read cell by cell.

@@ -12,6 +12,7 @@ mod emit;
 mod frame;
 mod graph;
 mod library;
+mod quick;
 mod schedule;
 mod source;
 mod verdict;

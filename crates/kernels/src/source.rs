@@ -2,6 +2,7 @@
 
 use crate::emit::{Code, PARAMETERS, direct, strips};
 use crate::graph::{Graph, Kind};
+use crate::quick::quick_form;
 use crate::schedule::{Storage, regions::Regions, schedule};
 use ebbtide_ir::{Block, Fused, Op, Sweeps};
 use rayon::prelude::*;
@@ -39,7 +40,6 @@ pub(crate) struct Calls {
     pub numbers: Vec<Option<f64>>,
     /// The most rows and columns of any.
     pub frame: [usize; 2],
-    pub variants: Variants,
 }
 
 /// The thresholds that choose a kernel's shape. None changes a bit of a result.
@@ -83,10 +83,8 @@ pub fn fuse_with(ranks: &mut [Sweeps], tuning: &Tuning) -> Source {
             fused_in(Sweeps::blocks_mut(&mut sweeps.phases)).into_iter().zip(calls)
         {
             let index = *index_of.entry(graph).or_insert_with(|| {
-                let (quick, guarded) = (!graph.can_hide_nan(), graph.scaled().contains(&true));
                 let numbers = numbers.iter().copied().map(Some).collect();
-                let variants = Variants { quick, guarded };
-                kernels.push((graph, Calls { numbers, frame: [0; 2], variants }));
+                kernels.push((graph, Calls { numbers, frame: [0; 2] }));
                 kernels.len() - 1
             });
             let calls = &mut kernels[index].1;
@@ -100,39 +98,61 @@ pub fn fuse_with(ranks: &mut [Sweeps], tuning: &Tuning) -> Source {
     }
 
     let codes: Vec<_> =
-        kernels.par_iter().map(|(graph, calls)| code(graph, calls, tuning)).collect();
+        kernels.par_iter().map(|(graph, calls)| codes(graph, calls, tuning)).collect();
     for call in fused {
-        call.scratch = codes[call.kernel as usize].scratch(&call.numbers);
+        let each = codes[call.kernel as usize].iter().map(|(_, code)| code.scratch(&call.numbers));
+        call.scratch = each.max().unwrap_or(0);
     }
 
     let mut source = Source::default();
-    let shared: BTreeMap<_, _> = codes.iter().flat_map(|code| &code.shared).collect();
+    let shared: BTreeMap<_, _> =
+        codes.iter().flatten().flat_map(|(_, code)| &code.shared).collect();
     for (name, text) in shared {
         source.text += &format!("mod {name} {{\n{text}}}\n");
     }
-    for (index, ((_, Calls { variants, .. }), code)) in kernels.iter().zip(&codes).enumerate() {
-        source.text += &format!("mod kernel{index} {{\nuse crate::*;\n{}", code.text);
-        for (wanted, name) in [(variants.quick, "quick"), (variants.guarded, "guarded")] {
-            if wanted {
-                source.text += &format!(
-                    "#[export_name = concat!(module_path!(), \"::{name}\")]\n\
-                     unsafe extern \"C\" fn {name}({PARAMETERS}) -> Verdict {{\n\
-                     walk::<{}>(arrays, scratch, numbers)\n}}\n",
-                    name == "guarded",
-                );
+    for (index, codes) in codes.iter().enumerate() {
+        let mut entries = String::new();
+        for (nth, (variants, code)) in codes.iter().enumerate() {
+            source.text += &format!("mod code{index}_{nth} {{\nuse crate::*;\n{}}}\n", code.text);
+            for (wanted, name) in [(variants.quick, "quick"), (variants.guarded, "guarded")] {
+                if wanted {
+                    entries += &format!(
+                        "#[export_name = concat!(module_path!(), \"::{name}\")]\n\
+                         unsafe extern \"C\" fn {name}({PARAMETERS}) -> Verdict {{\n\
+                         super::code{index}_{nth}::walk::<{}>(arrays, scratch, numbers)\n}}\n",
+                        name == "guarded",
+                    );
+                }
             }
         }
-        source.text += "}\n";
-        source.kernels.push(*variants);
+        source.text += &format!("mod kernel{index} {{\nuse crate::*;\n{entries}}}\n");
+        source.kernels.push(Variants {
+            quick: codes.iter().any(|(variants, _)| variants.quick),
+            guarded: codes.iter().any(|(variants, _)| variants.guarded),
+        });
     }
     source
 }
 
-fn code(graph: &Graph, calls: &Calls, tuning: &Tuning) -> Code {
+/// One code for both forms, or one for each if their graphs differ.
+fn codes(graph: &Graph, calls: &Calls, tuning: &Tuning) -> Vec<(Variants, Code)> {
+    let (quick, guarded) = (quick_form(graph), graph.scaled().contains(&true));
+    let forms = match &quick {
+        Some(quick) if quick != graph => vec![
+            (quick, Variants { quick: true, guarded: false }),
+            (graph, Variants { quick: false, guarded }),
+        ],
+        _ => vec![(graph, Variants { quick: quick.is_some(), guarded })],
+    };
+    let written = |(graph, variants)| (variants, code(graph, calls, variants, tuning));
+    forms.into_par_iter().map(written).collect()
+}
+
+fn code(graph: &Graph, calls: &Calls, variants: Variants, tuning: &Tuning) -> Code {
     let regions = Regions::of(graph);
     let layout = |storage| schedule(graph, &regions, storage);
     let in_strips = suits_strips(graph, tuning)
-        .then(|| strips::emit(graph, &regions, &layout(Storage::Strips), calls, tuning));
+        .then(|| strips::emit(graph, &regions, &layout(Storage::Strips), calls, variants, tuning));
     let direct = || direct::emit(graph, &regions, &layout(Storage::Direct), &calls.numbers);
     in_strips.flatten().unwrap_or_else(direct)
 }

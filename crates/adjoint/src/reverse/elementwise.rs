@@ -12,11 +12,10 @@ impl Reverser<'_> {
         f.definition().derivative.expect(ACTIVE)(&mut Transposing { reverser: self, y }, values, g)
     }
 
-    pub fn binary(&mut self, f: Binary, args: [Value; 2], y: Value, g: Scaled) {
+    pub fn binary(&mut self, f: Binary, args: [Value; 2], y: Value, g: Scaled) -> [Scaled; 2] {
         let (rule, values) =
             (f.definition().derivative.expect(ACTIVE), args.map(|x| self.primal.of(x)));
-        let terms = rule(&mut Transposing { reverser: self, y }, values, g);
-        args.into_iter().zip(terms).for_each(|(arg, term)| self.add(arg, term));
+        rule(&mut Transposing { reverser: self, y }, values, g)
     }
 }
 

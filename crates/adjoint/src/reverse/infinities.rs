@@ -7,13 +7,16 @@
 //!
 //! A zero that is a square would drop the NaN too, and `1 / (1 + 1 / a²)` is indeed flat at 0. But
 //! a root or a logarithm on the way undoes the square, so the NaN is then taken past that as well.
+//!
+//! All this steering changes a term only where the cotangent is NaN, and is written as a selection on
+//! that. A kernel's quick form then leaves it out, so it costs nothing until there is such a NaN.
 
 use super::Reverser;
+use super::roots::{Roots, data_exponent, may_be_root};
 use crate::activity::{is_logarithm, pole};
-use crate::emit::Emitter;
 use ebbtide_ir::elementwise::{Scaled, Writer};
-use ebbtide_ir::{Binary, Inst, Op, Reduction, Unary, Value};
-use rustc_hash::FxHashMap;
+use ebbtide_ir::{Binary, Block, Inst, Op, Reduction, Unary, Value};
+use rustc_hash::{FxHashMap, FxHashSet};
 use {Binary::*, Unary::*};
 
 /// What an operation takes of [`DEPTH`], unless it only moves cells, as the many of an exchange do.
@@ -31,24 +34,47 @@ const NEARLY_ZERO: f64 = 1e-100;
 pub struct Doubts {
     /// Those that may be infinite.
     infinite: FxHashMap<Value, Doubt>,
-    /// Those that may be the zero behind a root's infinity, and how far back that is followed.
-    zero: FxHashMap<Value, usize>,
+    /// Those that may be the zero behind a root's infinity.
+    zero: FxHashMap<Value, Doubt>,
     /// What `has_cause` has answered.
     causes: FxHashMap<(Value, usize), bool>,
+    /// The exponents from data that have been met, and that the reverse can still read.
+    pub exponents: FxHashSet<Value>,
 }
 
-#[derive(Clone, Copy, Default)]
+impl Doubts {
+    /// A block's values are out of sight once it is reversed, and so are these others.
+    pub fn leave(&mut self, block: &Block, others: &[Value]) {
+        let values = block.insts.iter().flat_map(|inst| &inst.outs).chain(&block.params);
+        values.chain(others).for_each(|value| _ = self.exponents.remove(value));
+    }
+}
+
+#[derive(Clone, Default)]
 struct Doubt {
     /// How far back it is followed.
     depth: usize,
-    is_under_root: bool,
+    roots: Roots,
 }
 
-/// Whether an operation may be a root, a logarithm, or the reciprocal of a root.
-fn is_root(inst: &Inst, e: &Emitter) -> bool {
-    match inst.op {
-        Op::Binary(Pow) => e.literal(inst.args[1]).is_none_or(|x| x != 0.0 && x.abs() < 1.0),
-        _ => matches!(inst.op, Op::Unary(Sqrt | Cbrt)) || is_logarithm(&inst.op),
+impl Doubt {
+    fn widen(&mut self, depth: usize, roots: Roots) {
+        *self = Self { depth: depth.max(self.depth), roots: roots.or(&self.roots) };
+    }
+}
+
+/// What becomes of a NaN in the cotangent of one instruction.
+#[derive(Clone, Copy, Default)]
+pub struct Steering {
+    /// Where the result is infinite, it goes only to the arguments that made it so.
+    routes: bool,
+    /// The cells in which it goes to the arguments, though the operation is flat.
+    flat: Option<Value>,
+}
+
+impl Steering {
+    pub fn is_needed(self) -> bool {
+        self.routes || self.flat.is_some()
     }
 }
 
@@ -60,82 +86,126 @@ fn behind(op: &Op, depth: usize) -> usize {
 }
 
 impl Reverser<'_> {
-    /// Comes before the instruction's own rule.
-    pub fn heed_infinities(&mut self, inst: &Inst) {
-        let (Some(&y), true) = (inst.outs.first(), inst.op.is_pure()) else { return };
-        self.pass_flat_zeros(inst);
+    /// Comes before the instruction's own rule, which has to [`steer`](Self::steer) its terms.
+    pub fn heed_infinities(&mut self, inst: &Inst) -> Steering {
+        let (Some(&y), true) = (inst.outs.first(), inst.op.is_pure()) else {
+            return Steering::default();
+        };
+        let flat = self.flat_zeros(inst);
         let absorbed = Vec::from_iter((0..inst.args.len()).filter(|&at| self.absorbs(inst, at)));
-        let doubt = self.doubts.infinite.get(&y).copied();
+        let doubt = self.doubts.infinite.get(&y).cloned();
         let doubt = doubt.filter(|doubt| self.has_cause(y, doubt.depth));
-        if let Some(Doubt { depth, is_under_root }) = doubt {
-            let is_root = is_root(inst, self.e);
+        if let Some(Doubt { depth, roots }) = &doubt {
+            let (own, later) = (Roots::of(inst, self.e), roots.behind(&inst.op));
             for (at, &x) in inst.args.iter().enumerate() {
                 // A root sees no infinity that was made finite before it.
-                let shows = is_root || is_under_root && !absorbed.contains(&at);
-                self.doubt(x, behind(&inst.op, depth), shows);
+                let shown = match data_exponent(inst, self.e) {
+                    _ if !absorbed.contains(&at) => later.clone(),
+                    Some(exponent) if at == 0 => later.if_positive(exponent),
+                    _ => Roots::default(),
+                };
+                self.doubt(x, behind(&inst.op, *depth), shown.or(&own));
             }
-            if let Some(at) = pole(inst, self.e).filter(|_| is_under_root || is_root) {
-                self.doubt_zero(inst.args[at], DEPTH);
+            if let Some(at) = pole(inst, self.e) {
+                self.doubt_zero(inst.args[at], DEPTH, later.or(&own));
             }
+        }
+        if !absorbed.is_empty()
+            && let Some(g) = self.take(y)
+        {
+            absorbed.into_iter().for_each(|at| self.spoil(inst, at, g));
+            self.add(y, g);
         }
         let mixes = matches!(inst.op, Op::Binary(Add | Sub | Mul | Div | Pow))
             || matches!(inst.op, Op::Unary(Exp | Expm1) | Op::Reduce { kind: Reduction::Sum, .. });
-        let routes = mixes && doubt.is_some();
-        if absorbed.is_empty() && !routes {
-            return;
-        }
-        let Some(mut g) = self.take(y) else { return };
-        if routes {
-            g = self.route(inst, g);
-        }
-        for at in absorbed {
-            self.spoil(inst, at, g);
-        }
-        self.add(y, g);
+        Steering { routes: mixes && doubt.is_some(), flat }
     }
 
-    pub fn may_root_infinity(&mut self, inst: &Inst) -> bool {
-        is_root(inst, self.e) && self.feels_pole(inst, 0) && self.has_cause(inst.args[0], DEPTH)
+    /// The term for one argument, given that of the plain rule and the result's cotangent.
+    pub fn steer(
+        &mut self,
+        inst: &Inst,
+        steering: Steering,
+        at: usize,
+        g: Scaled,
+        mut term: Scaled,
+    ) -> Scaled {
+        let is_number = self.e.literal(g.value).is_some_and(|x| !x.is_nan());
+        if !steering.is_needed() || is_number || !self.activity.value(inst.args[at]) {
+            return term;
+        }
+        let is_marked = self.e.binary(NotEqual, g.value, g.value);
+        let flat = steering.flat.filter(|_| at == 0 || inst.op == Op::Binary(Mul));
+        let innocent = steering.routes.then(|| self.innocent_cells(inst, at));
+        let zero = self.e.float(0.0);
+        let (mut cells, mut instead) = match (flat, innocent) {
+            (Some(flat), _) => (flat, g.value),
+            (None, Some(innocent)) => (innocent, zero),
+            (None, None) => return term,
+        };
+        if let (Some(flat), Some(innocent)) = (flat, innocent) {
+            (cells, instead) =
+                (self.e.binary(Or, flat, innocent), self.e.only_where(flat, g.value));
+        }
+        let cells = self.e.binary(And, is_marked, cells);
+        term.value = self.e.select(cells, instead, term.value);
+        term
     }
 
-    /// Hands a NaN on to the arguments of an operation that is flat where they are zero.
-    fn pass_flat_zeros(&mut self, inst: &Inst) {
+    /// The cells where a root or a logarithm is taken of an infinity, if there can be any.
+    pub fn roots_of_infinities(&mut self, inst: &Inst) -> Option<Value> {
+        let may_be = may_be_root(inst, self.e)
+            && self.feels_pole(inst, 0)
+            && self.has_cause(inst.args[0], DEPTH);
+        let cells = may_be.then(|| self.is_infinite(inst.args[0]))?;
+        let roots = self.cells_with(&Roots::of(inst, self.e), inst.outs[0]);
+        Some(roots.map_or(cells, |roots| self.e.binary(And, cells, roots)))
+    }
+
+    /// Where an operation is flat since its arguments are zero, though a root undoes that.
+    fn flat_zeros(&mut self, inst: &Inst) -> Option<Value> {
         let Inst { op, args, outs, .. } = inst;
-        let Some(&depth) = self.doubts.zero.get(&outs[0]) else { return };
+        let Doubt { depth, roots } = self.doubts.zero.get(&outs[0])?.clone();
         for (at, &x) in args.iter().enumerate() {
             // A divisor that is zero does not make a zero.
-            if pole(inst, self.e) != Some(at) || is_root(inst, self.e) {
-                self.doubt_zero(x, behind(op, depth));
+            if pole(inst, self.e) != Some(at) || may_be_root(inst, self.e) {
+                self.doubt_zero(x, behind(op, depth), roots.behind(op));
             }
         }
         let zeros = match op {
             Op::Binary(Mul) => &args[..],
             Op::Binary(Pow) | Op::Unary(Abs | Cos) => &args[..1],
-            _ => return,
+            _ => return None,
         };
         // An inactive factor is a mask.
-        let is_flat = zeros.iter().all(|&x| self.activity.value(x));
-        let Some(g) = is_flat.then(|| self.take(outs[0])).flatten() else { return };
-        let mut cells = self.e.binary(NotEqual, g.value, g.value);
-        for &x in zeros {
-            let is_zero = self.e.with_number(Equal, self.primal.of(x), 0.0);
-            cells = self.e.binary(And, cells, is_zero);
+        if !zeros.iter().all(|&x| self.activity.value(x)) {
+            return None;
         }
-        let term = self.e.only_where(cells, g.value);
-        zeros.iter().for_each(|&x| self.add(x, term.into()));
-        self.add(outs[0], g);
+        let mut tests = Vec::from_iter(self.cells_with(&roots, outs[0]));
+        tests.extend(zeros.iter().map(|&x| self.e.with_number(Equal, self.primal.of(x), 0.0)));
+        tests.into_iter().reduce(|a, b| self.e.binary(And, a, b))
     }
 
     /// Whether the slope is zero at an infinite argument, though that of the whole may not be.
     fn absorbs(&self, inst: &Inst, at: usize) -> bool {
         let can = match (&inst.op, at) {
             (Op::Binary(Div) | Op::Tridiagonal { .. } | Op::Binary(Pow), 1) => true,
-            (_, 0) if is_root(inst, self.e) => true,
+            (_, 0) if may_be_root(inst, self.e) => true,
             (Op::Binary(Pow), 0) => pole(inst, self.e).is_some(),
             (Op::Binary(Atan2) | Op::Unary(Atan | Exp | Expm1 | Tanh), _) => true,
             _ => false,
         };
         can && self.feels_pole(inst, at)
+    }
+
+    /// Whether an infinite argument may make the result zero.
+    pub fn may_make_zero(&self, inst: &Inst) -> bool {
+        let can = |at| match inst.op {
+            Op::Binary(Pow) if at == 1 => true,
+            Op::Unary(Exp) => true,
+            _ => pole(inst, self.e) == Some(at),
+        };
+        (0..inst.args.len()).any(|at| can(at) && self.feels_pole(inst, at))
     }
 
     /// An exponential flattens every pole but that of a logarithm.
@@ -150,63 +220,59 @@ impl Reverser<'_> {
 
     /// Gives NaN to the infinite cells of an argument, where they count.
     fn spoil(&mut self, inst: &Inst, at: usize, g: Scaled) {
-        let counts = match inst.op {
-            Op::Binary(Div) => self.times(g, self.primal.of(inst.args[0])),
-            Op::Tridiagonal { axis, .. } => {
-                let squares = self.e.binary(Scale, g.value, g.value);
-                self.e.reduce(Reduction::Sum, squares, axis).into()
-            }
-            _ => g,
-        };
         let x = self.primal.of(inst.args[at]);
         let zero_or_nan = self.e.binary(Sub, x, x);
-        let term = self.e.binary(Scale, counts.value, zero_or_nan);
-        self.add(inst.args[at], counts.on(term));
-        self.doubt(inst.args[at], DEPTH, at == 0 && is_root(inst, self.e));
+        let term = if let Op::Tridiagonal { axis, .. } = inst.op {
+            let squares = self.e.binary(Scale, g.value, g.value);
+            let column = self.e.reduce(Reduction::Sum, squares, axis);
+            let marks = self.e.broadcast(zero_or_nan, &self.e.shape(g.value));
+            let is_unused = self.e.with_number(Equal, column, 0.0);
+            let is_marked = self.e.binary(NotEqual, marks, marks);
+            let (cells, zero) = (self.e.binary(And, is_marked, is_unused), self.e.float(0.0));
+            g.on(self.e.select(cells, zero, marks))
+        } else {
+            let factor = match inst.op {
+                Op::Binary(Div) => Some(inst.args[0]),
+                _ => data_exponent(inst, self.e).filter(|_| at == 0),
+            };
+            let counts = factor.map_or(g, |factor| self.times(g, self.primal.of(factor)));
+            counts.on(self.e.binary(Scale, counts.value, zero_or_nan))
+        };
+        self.add(inst.args[at], term);
+        let roots = if at == 0 { Roots::of(inst, self.e) } else { Roots::default() };
+        self.doubt(inst.args[at], DEPTH, roots);
     }
 
-    /// Hands the cotangent of an infinite result to the arguments that made it so, and returns that
-    /// of the finite ones. An overflow has no such argument: the slope beyond it is truly zero.
-    fn route(&mut self, inst: &Inst, g: Scaled) -> Scaled {
-        let is_infinite = self.is_infinite(inst.outs[0]);
-        for (at, &arg) in inst.args.iter().enumerate() {
-            let mut causes = Vec::new();
-            if self.feels_pole(inst, at) {
-                causes.push(self.is_infinite(arg));
-            }
-            if pole(inst, self.e) == Some(at) && self.activity.value(arg) {
-                let size = self.e.unary(Abs, self.primal.of(arg));
-                causes.push(self.e.with_number(Less, size, NEARLY_ZERO));
-            }
-            if let Some(is_cause) = causes.into_iter().reduce(|a, b| self.e.binary(Or, a, b)) {
-                let (cells, nan) =
-                    (self.e.binary(And, is_infinite, is_cause), self.e.float(f64::NAN));
-                let factor = self.e.only_where(cells, nan);
-                let term = self.e.binary(Scale, g.value, factor);
-                self.add(arg, g.on(term));
-            }
+    /// Where the result is infinite, and not through this argument. An overflow has no argument to
+    /// blame: the slope beyond it is truly zero.
+    fn innocent_cells(&mut self, inst: &Inst, at: usize) -> Value {
+        let (arg, mut causes) = (inst.args[at], Vec::new());
+        if self.feels_pole(inst, at) {
+            causes.push(self.is_infinite(arg));
         }
-        let zero = self.e.float(0.0);
-        g.on(self.e.select(is_infinite, zero, g.value))
+        if pole(inst, self.e) == Some(at) {
+            let size = self.e.unary(Abs, self.primal.of(arg));
+            causes.push(self.e.with_number(Less, size, NEARLY_ZERO));
+        }
+        let is_infinite = self.is_infinite(inst.outs[0]);
+        // Of two truths, `a < b` is "not a, but b".
+        causes.into_iter().fold(is_infinite, |cells, is_cause| self.e.binary(Less, is_cause, cells))
     }
 
-    pub fn is_infinite(&mut self, x: Value) -> Value {
+    fn is_infinite(&mut self, x: Value) -> Value {
         let size = self.e.unary(Abs, self.primal.of(x));
         self.e.with_number(Equal, size, f64::INFINITY)
     }
 
-    fn doubt(&mut self, x: Value, depth: usize, is_under_root: bool) {
+    fn doubt(&mut self, x: Value, depth: usize, roots: Roots) {
         if let Some(depth) = self.depth_left(x, depth) {
-            let known = self.doubts.infinite.entry(x).or_default();
-            known.depth = depth.max(known.depth);
-            known.is_under_root |= is_under_root;
+            self.doubts.infinite.entry(x).or_default().widen(depth, roots);
         }
     }
 
-    fn doubt_zero(&mut self, x: Value, depth: usize) {
-        if let Some(depth) = self.depth_left(x, depth) {
-            let known = self.doubts.zero.entry(x).or_default();
-            *known = depth.max(*known);
+    fn doubt_zero(&mut self, x: Value, depth: usize, roots: Roots) {
+        if let Some(depth) = self.depth_left(x, depth).filter(|_| !roots.is_empty()) {
+            self.doubts.zero.entry(x).or_default().widen(depth, roots);
         }
     }
 

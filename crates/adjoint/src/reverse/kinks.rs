@@ -114,8 +114,9 @@ fn singular_args(op: &Op) -> &'static [usize] {
 
 impl<'a> Reverser<'a> {
     pub fn count_kinks(&mut self, inst: &Inst, kinks: &mut Kinks<'a>) {
-        if self.may_root_infinity(inst) && self.has_cotangent(inst.outs[0]) {
-            let mut points = self.is_infinite(inst.args[0]);
+        if inst.outs.first().is_some_and(|&y| self.has_cotangent(y))
+            && let Some(mut points) = self.roots_of_infinities(inst)
+        {
             if let Some(mask) = self.mask(inst.outs[0], kinks, MASK_DEPTH) {
                 points = self.e.binary(And, points, mask);
             }
@@ -135,7 +136,9 @@ impl<'a> Reverser<'a> {
             if self.e.literal(inst.args[1]).is_some_and(|power| power <= 0.0 || power >= 1.0) {
                 return;
             }
-            conditions.push(self.e.with_number(Less, self.primal.of(inst.args[1]), 1.0));
+            let (zero, power) = (self.e.float(0.0), self.primal.of(inst.args[1]));
+            conditions.push(self.e.binary(Less, zero, power));
+            conditions.push(self.e.with_number(Less, power, 1.0));
         }
         for &x in &zeros {
             conditions.push(self.e.with_number(Equal, self.primal.of(x), 0.0));
@@ -236,11 +239,12 @@ impl<'a> Reverser<'a> {
             Some(0.0) => return Least::Zero,
             _ => {}
         }
-        let Some(Inst { op, args, .. }) = self.definitions.get(&value).filter(|_| depth > 0) else {
+        let Some(inst) = self.definitions.get(&value).filter(|_| depth > 0) else {
             return Least::Unknown;
         };
+        let Inst { op, args, .. } = inst;
         let of = |position: usize| self.least(args[position], depth - 1);
-        match op {
+        let least = match op {
             Op::Unary(Exp) => Least::Positive,
             Op::Unary(Abs | Sqrt) => of(0).max(Least::Zero),
             Op::Binary(Mul) if args[0] == args[1] => of(0).max(Least::Zero),
@@ -258,7 +262,9 @@ impl<'a> Reverser<'a> {
             Op::Select => of(1).min(of(2)),
             Op::Window { .. } | Op::Reduce { kind: Reduction::Sum, .. } => of(0).min(Least::Zero),
             _ => Least::Unknown,
-        }
+        };
+        // A positive number over an infinite one is zero.
+        if self.may_make_zero(inst) { least.min(Least::Zero) } else { least }
     }
 
     /// Whether a condition holds only where `x` is positive, as `wet & (x > 0.01)` does.

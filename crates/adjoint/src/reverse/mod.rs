@@ -15,6 +15,7 @@ mod limits;
 mod messages;
 mod recover;
 mod replay;
+mod roots;
 mod rules;
 
 pub use limits::check_limits;
@@ -52,6 +53,11 @@ impl<'a> RankReverser<'a> {
     pub fn finish(self) {
         let lost = Vec::from_iter(self.running.keys().filter(|&&x| self.activity.value(x)));
         assert!(lost.is_empty(), "the cotangents of {lost:?} were lost");
+    }
+
+    /// Ends a phase, whether it was reversed or not.
+    pub fn leave(&mut self, phase: &Phase) {
+        self.doubts.leave(&phase.first, &phase.finals);
     }
 
     /// Gives a phase its reverse, once the later ones have theirs. Returns the instructions that
@@ -237,12 +243,14 @@ impl<'a> Reverser<'a> {
                 Op::TimeLoop { .. } | Op::Fused(_) => unreachable!("it is in no traced step"),
                 message_ops!() => self.message(inst),
                 array_ops!() | Op::Step | Op::Read { .. } | result_ops!() => {
+                    self.doubts.exponents.extend(roots::data_exponent(inst, self.e));
                     self.count_kinks(inst, &mut kinks);
-                    self.heed_infinities(inst);
-                    self.rule(inst);
+                    let steering = self.heed_infinities(inst);
+                    self.rule(inst, steering);
                 }
             }
         }
+        self.doubts.leave(block, &[]);
     }
 
     fn active_captures<const N: usize>(&self, blocks: [&Block; N]) -> Vec<Value> {

@@ -2,6 +2,7 @@
 
 use super::Reverser;
 use super::cotangents::Patch;
+use super::infinities::Steering;
 use super::recover::{is_padding, opposite};
 use ebbtide_ir::elementwise::{Scaled, Writer};
 use ebbtide_ir::{
@@ -10,7 +11,7 @@ use ebbtide_ir::{
 use {Binary::*, Unary::*};
 
 impl Reverser<'_> {
-    pub fn rule(&mut self, inst: &Inst) {
+    pub fn rule(&mut self, inst: &Inst, steering: Steering) {
         let Inst { op, args, outs, .. } = inst;
         if *op == Op::AddMisfit {
             let ones = self.e.full(self.e.floats(args[0]), 1.0);
@@ -24,6 +25,7 @@ impl Reverser<'_> {
             }
         }
         if let Some((x, factor)) = self.scalar_multiple(inst)
+            && !steering.is_needed()
             && self.hand_on(outs[0], x, factor)
         {
             // Fields that use `dt`, `-dt` and `0.5 * dt` are then added up before one reduction.
@@ -46,7 +48,13 @@ impl Reverser<'_> {
         let (x, shape) = (args[0], self.e.shape(args[0]));
         let term = match *op {
             Op::Unary(f) => self.unary(f, x, y, g),
-            Op::Binary(f) => return self.binary(f, [args[0], args[1]], y, g),
+            Op::Binary(f) => {
+                for (at, term) in self.binary(f, [x, args[1]], y, g).into_iter().enumerate() {
+                    let term = self.steer(inst, steering, at, g, term);
+                    self.add(args[at], term);
+                }
+                return;
+            }
             Op::Select => return self.select(args, g),
             Op::Broadcast => g,
             Op::Reshape => g.on(self.e.reshape(g.value, &shape)),
@@ -75,6 +83,7 @@ impl Reverser<'_> {
                 unreachable!("`{}` is never active", op.name())
             }
         };
+        let term = self.steer(inst, steering, 0, g, term);
         self.add(x, term);
     }
 

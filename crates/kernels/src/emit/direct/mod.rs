@@ -58,7 +58,7 @@ pub fn emit(graph: &Graph, regions: &Regions, layout: &Layout, numbers: &[Option
     let leads = layout.stages.iter().map(|stage| stage.lead);
     let (first, last) = (leads.clone().max().unwrap_or(0), leads.min().unwrap_or(0));
     line!(text, "const COLUMNS: isize = {column_elements};\n#[inline(always)]");
-    line!(text, "unsafe fn walk<const GUARDED: bool>({PARAMETERS}) -> Verdict {{\n{extents}");
+    line!(text, "pub unsafe fn walk<const GUARDED: bool>({PARAMETERS}) -> Verdict {{\n{extents}");
     text += &rings::prepare(layout, regions);
     line!(text, "{}let mut found = Findings::none();", prefetches.before_walk);
     line!(text, "for walk in {}..ny + {} {{\n{}{calls}}}", -first, -last, prefetches.before_stages);

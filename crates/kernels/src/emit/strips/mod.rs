@@ -18,7 +18,7 @@ use crate::graph::Graph;
 use crate::schedule::column::Buffer;
 use crate::schedule::regions::Regions;
 use crate::schedule::stages::Layout;
-use crate::source::{Calls, Tuning};
+use crate::source::{Calls, Tuning, Variants};
 use rings::Rings;
 use stage::Context;
 use std::collections::BTreeMap;
@@ -36,6 +36,7 @@ pub fn emit(
     regions: &Regions,
     layout: &Layout,
     calls: &Calls,
+    variants: Variants,
     tuning: &Tuning,
 ) -> Option<Code> {
     let tasks = Tasks::new(graph, layout);
@@ -72,7 +73,7 @@ pub fn emit(
                 }
                 (columns, slots) = (columns.max(code.column_elements), slots.max(code.slots));
                 let name = format!("stage_{:.16}", blake3::hash(code.text.as_bytes()).to_hex());
-                let [quick, guarded] = calls.variants.names(code.is_guarded);
+                let [quick, guarded] = variants.names(code.is_guarded);
                 let rows = code.rows.iter().map(|&buffer| match tasks.has_ring(buffer) {
                     true => format!("Place::Ring({})", rings.text(buffer)),
                     false => format!("Place::Array({})", buffer.array(graph)),
@@ -104,7 +105,7 @@ pub fn emit(
          const PIPELINE: &Pipeline = &Pipeline {{ capacity: {capacity}, reach: {reach:?}, \
          least_vectors: {least_vectors}, walks: {walks:?}, queue: {columns}, rings: {}, \
          tasks: &[\n{table}] }};\n\
-         unsafe fn walk<const GUARDED: bool>({PARAMETERS}) -> Verdict {{\n\
+         pub unsafe fn walk<const GUARDED: bool>({PARAMETERS}) -> Verdict {{\n\
          PIPELINE.run(GUARDED, arrays, scratch, numbers)\n}}\n",
         columns + queue,
     );

@@ -1,0 +1,113 @@
+//! The graph of a kernel's quick form, which leaves out what deals only with NaNs.
+//!
+//! Each value of a quick form is right or NaN, and a NaN in an output calls in the guarded form. So
+//! `select(g != g && c, r, t)` may be taken for `t`, if `t` shows every NaN of `g`: it is right where
+//! `g` is a number, and NaN elsewhere. An adjoint steers its marks for infinities by such selections.
+
+use crate::frame::Bounds;
+use crate::graph::{Graph, Kind, Node, Pointwise};
+use crate::schedule::regions::Regions;
+use ebbtide_ir::Binary;
+use ebbtide_ir::elementwise::Nan;
+
+/// How many operations back a condition, or a NaN, is followed.
+const DEPTH: usize = 6;
+
+/// `None` if a NaN from an unguarded `Scale` could change an output without showing in it.
+pub fn quick_form(graph: &Graph) -> Option<Graph> {
+    let scaled = graph.scaled();
+    let proof = Proof { nodes: &graph.nodes, support: Regions::of(graph).support };
+    let (mut quick, mut stand_ins) = (graph.clone(), Vec::new());
+    for (id, node) in quick.nodes.iter_mut().enumerate() {
+        let is_select = node.kind == Kind::Pointwise(Pointwise::Select);
+        // Other conditions test data, such as observations, in which NaNs are usual.
+        let is_skipped = is_select && scaled[node.args[0]] && proof.is_otherwise_or_nan(id);
+        node.args.iter_mut().for_each(|arg| *arg = stand_ins[*arg]);
+        stand_ins.push(if is_skipped { node.args[2] } else { id });
+        if is_skipped {
+            // It may still be an output.
+            (node.kind, node.args) = (Kind::Copy, vec![node.args[2]]);
+        }
+    }
+    // A stand-in may be NaN in vain, as the value that it stands for might have been.
+    let mut may_be_nan = scaled.clone();
+    stand_ins.iter().zip(scaled).for_each(|(&stand_in, scaled)| may_be_nan[stand_in] |= scaled);
+
+    let is_live = live(&quick);
+    let hides = |node: &Node| match node.kind {
+        Kind::Pointwise(Pointwise::Select) => may_be_nan[node.args[0]],
+        Kind::Pointwise(op) => {
+            op.traits().nan == Nan::MayHide && node.args.iter().any(|&arg| may_be_nan[arg])
+        }
+        _ => false,
+    };
+    let can_hide = quick.checks.iter().any(|&(id, _)| may_be_nan[id])
+        || quick.nodes.iter().zip(&is_live).any(|(node, &is_live)| is_live && hides(node));
+    (!can_hide).then(|| if quick == *graph { quick } else { only(quick, &is_live) })
+}
+
+struct Proof<'a> {
+    nodes: &'a [Node],
+    support: Vec<Option<Bounds>>,
+}
+
+impl Proof<'_> {
+    /// Whether a selection differs from its last operand only where that is NaN in a quick form.
+    fn is_otherwise_or_nan(&self, id: usize) -> bool {
+        let [condition, _, otherwise] = self.nodes[id].args[..] else { return false };
+        let extent = |id: usize| (self.nodes[id].layers, self.nodes[id].bounds, self.support[id]);
+        extent(id) == extent(otherwise) && self.implies_nan(condition, otherwise, DEPTH)
+    }
+
+    fn implies_nan(&self, condition: usize, id: usize, depth: usize) -> bool {
+        let Node { kind: Kind::Pointwise(Pointwise::Binary(op)), args, .. } =
+            &self.nodes[condition]
+        else {
+            return false;
+        };
+        match op {
+            Binary::NotEqual => args[0] == args[1] && self.shows(id, args[0], DEPTH),
+            Binary::And => depth > 0 && args.iter().any(|&x| self.implies_nan(x, id, depth - 1)),
+            _ => false,
+        }
+    }
+
+    fn shows(&self, id: usize, nan: usize, depth: usize) -> bool {
+        let Node { kind, args, bounds, .. } = &self.nodes[id];
+        // Outside its support, not even a quick product is computed.
+        let is_covered = |arg: usize| {
+            let cells = self.support[arg].map(|cells| cells.overlap(*bounds));
+            cells.is_none_or(|cells| self.support[id].is_some_and(|own| own.contains(cells)))
+        };
+        let passes = matches!(kind, Kind::Copy | Kind::Pointwise(Pointwise::Binary(Binary::Scale)));
+        id == nan
+            || passes
+                && depth > 0
+                && args.iter().any(|&arg| is_covered(arg) && self.shows(arg, nan, depth - 1))
+    }
+}
+
+fn live(graph: &Graph) -> Vec<bool> {
+    let mut is_live = vec![false; graph.nodes.len()];
+    let checked = graph.checks.iter().map(|&(id, _)| id);
+    (0..graph.inputs).chain(graph.outputs.clone()).chain(checked).for_each(|id| is_live[id] = true);
+    for (id, node) in graph.nodes.iter().enumerate().rev() {
+        if is_live[id] {
+            node.args.iter().for_each(|&arg| is_live[arg] = true);
+        }
+    }
+    is_live
+}
+
+fn only(mut graph: Graph, is_kept: &[bool]) -> Graph {
+    let before = |count: &mut usize, &is_kept: &bool| {
+        Some(std::mem::replace(count, *count + usize::from(is_kept)))
+    };
+    let places = Vec::from_iter(is_kept.iter().scan(0, before));
+    let nodes = graph.nodes.into_iter().zip(is_kept);
+    graph.nodes = nodes.filter_map(|(node, &is_kept)| is_kept.then_some(node)).collect();
+    let args = graph.nodes.iter_mut().flat_map(|node| &mut node.args);
+    let checked = graph.checks.iter_mut().map(|(id, _)| id);
+    args.chain(&mut graph.outputs).chain(checked).for_each(|id| *id = places[*id]);
+    graph
+}
