@@ -104,6 +104,33 @@ fn indexing(b: &mut Builder, rng: &mut Rng, [x, table]: [Value; 2]) -> Result<Va
     if rng.bool() { b.binary(Binary::Atan2, product, whole) } else { Ok(found) }
 }
 
+/// Selections on whether a guarded product is NaN, as an adjoint steers its marks with. Some are
+/// safe to leave out of a quick kernel, and others only look so.
+pub fn steering(seed: u64, [ny, nx]: [usize; 2], _: bool) -> Sweeps {
+    use Binary::*;
+    let (mut rng, mut b, whole) = (Rng::with_seed(seed), Builder::new(), [3, ny, nx]);
+    let fields = b.open(&[&whole[..], &whole, &whole[1..]].map(|x| Type::new(DType::Float, x)));
+    let mut link = |b: &mut Builder, g: Value| {
+        let [x, y, z] = [(); 3].map(|()| fields[rng.usize(..3)]);
+        let g = b.binary(Scale, g, x)?;
+        let offset = &[0, rng.isize(-1..=1), rng.isize(-1..=1)][3 - b.type_of(y).shape.len()..];
+        let moved = b.window(y, offset, &b.type_of(y).shape.clone())?;
+        let term = match rng.u8(..8) {
+            0 => b.binary(Scale, fields[0], y)?,
+            1 | 2 => b.binary(Scale, g, moved)?,
+            3 => g,
+            _ => b.binary(Scale, g, y)?,
+        };
+        let (is_nan, test) = (b.binary(NotEqual, g, g)?, b.binary(Less, y, z)?);
+        let cells = b.binary(if rng.u8(..8) == 0 { Or } else { And }, is_nan, test)?;
+        let instead = [g, b.float(0.0), b.float(0.0), z][rng.usize(..4)];
+        b.select(cells, instead, term)
+    };
+    let last = (0..=seed % 3).fold(fields[1], |g, _| link(&mut b, g).unwrap());
+    let results = [b.bool(true), last];
+    sweeps(b, &results)
+}
+
 /// Costly values that are each read at several offsets, as in the adjoint of several steps. Such
 /// a kernel is all rings, which [`stencil`] seldom needs.
 pub fn chain(seed: u64, [ny, nx]: [usize; 2], scaled: bool) -> Sweeps {

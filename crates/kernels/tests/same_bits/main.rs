@@ -6,7 +6,7 @@ mod steps;
 use ebbtide_ir::*;
 use ebbtide_kernels::{Isa, Library, Tuning, Verdict, fuse, fuse_with};
 use fastrand::Rng;
-use generate::{chain, fan, stencil};
+use generate::{chain, fan, steering, stencil};
 use steps::steps;
 use strum::VariantArray;
 
@@ -176,6 +176,31 @@ fn guarded_products_have_them_up_to_the_sign_of_zero() {
 #[test]
 fn rings_that_share_a_stage_are_not_read_before_they_are_written() {
     compare(fan, every_width, true);
+}
+
+#[test]
+fn a_quick_form_leaves_out_only_what_a_nan_would_show() {
+    compare(steering, every_width, true);
+}
+
+/// The guarded form is slow enough to break the promise of a reverse pass in five forward runs.
+#[test]
+fn marks_for_infinities_do_not_keep_an_adjoint_from_its_quick_form() {
+    let mut ranks = [steps::friction()];
+    let (source, dir) = (fuse(&mut ranks), tempfile::tempdir().unwrap());
+    let library = source.build(Isa::best(), dir.path()).unwrap().load(dir.path()).unwrap();
+    let Sweeps { tables, phases } = &ranks[0];
+    let (mut calls, mut careful) = (0, false);
+    for inst in &phases[0].first.insts {
+        let Op::Fused(call) = &inst.op else { continue };
+        let filled = |&x: &Value| Array::filled(tables[x].elements(), 0.5);
+        let args = Vec::from_iter(inst.args.iter().map(filled));
+        let (mut outs, mut scratch) =
+            (Vec::from_iter(inst.outs.iter().map(filled)), vec![0.0; call.scratch]);
+        library.run(call, &Vec::from_iter(&args), &mut outs, &mut scratch, &mut careful);
+        calls += 1;
+    }
+    assert!(calls > 0 && !careful);
 }
 
 #[test]

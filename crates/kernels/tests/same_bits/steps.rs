@@ -43,8 +43,35 @@ pub fn steps(seed: u64, tile: [usize; 2], adjoint: bool) -> Sweeps {
     program.verify().unwrap();
 
     let wrt: &[&str] = [&["u", "v", "h"][..], &["u", "mixing", "depth"]][seed as usize % 2];
-    let wrt = if adjoint { wrt } else { &[] };
-    let mut sweeps = ebbtide_compiler::compile(&program, wrt, false).unwrap().ranks.remove(0);
+    compiled(&program, if adjoint { wrt } else { &[] })
+}
+
+/// The adjoint of two steps that divide by a thickness, take a root of the flow, and solve for it.
+pub fn friction() -> Sweeps {
+    use Binary::*;
+    let (mut b, mut program) = (Builder::new(), Program::default());
+    let (ty, all) = (Type::new(DType::Float, &[3, 4, 9]), [0..3, 0..4, 0..9].map(Into::into));
+    let [u, h] = ["u", "h"].map(|name| {
+        program.inputs.insert(name.into(), ty.clone());
+        b.read(name, &ty, &all, None).unwrap()
+    });
+    let mut step = |(u, h)| -> Built<_> {
+        let (one, flux) = (b.float(1.0), b.binary(Mul, u, h)?);
+        let h = b.binary(Add, h, flux)?;
+        let mean = b.binary(Div, u, h)?;
+        let square = b.binary(Mul, mean, mean).and_then(|x| b.binary(Add, x, one))?;
+        let diagonal = b.unary(Unary::Sqrt, square).and_then(|x| b.binary(Add, x, square))?;
+        Ok((b.tridiagonal([u, diagonal, u], u, 0)?, h))
+    };
+    let (u, _) = step((u, h)).and_then(step).unwrap();
+    b.add_misfit(u).unwrap();
+    program.ranks.push(b.finish().unwrap());
+    compiled(&program, &["u", "h"])
+}
+
+/// The first phase, or its reverse if it has one, as a pure block.
+fn compiled(program: &Program, wrt: &[&str]) -> Sweeps {
+    let mut sweeps = ebbtide_compiler::compile(program, wrt, false).unwrap().ranks.remove(0);
     let phase = &mut sweeps.phases[0];
     phase.first = pure(phase.reverse.take().map_or(phase.first.clone(), |reverse| reverse.step));
     phase.steps = Some(1);
