@@ -71,12 +71,18 @@ pub struct Birth<'a> {
     pub value: f64,
 }
 
-/// Interprets a pure block, and finds the first birth that reaches one of its results.
+/// Interprets a pure block, and finds the first birth that reaches a cell of a result that
+/// `is_wanted`.
 ///
 /// Beside each value goes a shadow, which is 1 where the value is finite and elsewhere a NaN whose
 /// payload numbers its birth. Running the same instruction on the shadows carries those numbers to
 /// the cells that depend on them, with no rule for each operation.
-pub fn trace<'a>(block: &'a Block, args: &[&Array], tables: &Tables) -> Option<Birth<'a>> {
+pub fn trace<'a>(
+    block: &'a Block,
+    args: &[&Array],
+    tables: &Tables,
+    is_wanted: impl Fn(usize, usize) -> bool,
+) -> Option<Birth<'a>> {
     const INHERITED: u64 = f64::NAN.to_bits() | 1 << 50;
     let shade = |array: &Array| {
         let shadow =
@@ -135,7 +141,10 @@ pub fn trace<'a>(block: &'a Block, args: &[&Array], tables: &Tables) -> Option<B
         inst.args.iter().filter(is_spent).for_each(|arg| _ = values.remove(arg));
         values.insert(inst.outs[0], (real, shadow));
     }
-    let reaching = block.results.iter().flat_map(|result| &*values[result].1);
-    let first = reaching.filter_map(|&shadow| number(shadow)?.checked_sub(1)).min()?;
+    let reaching = block.results.iter().enumerate().flat_map(|(nth, result)| {
+        values[result].1.iter().enumerate().map(move |(cell, &shadow)| (nth, cell, shadow))
+    });
+    let wanted = reaching.filter(|&(nth, cell, _)| is_wanted(nth, cell));
+    let first = wanted.filter_map(|(.., shadow)| number(shadow)?.checked_sub(1)).min()?;
     Some(births[first as usize])
 }

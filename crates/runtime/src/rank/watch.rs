@@ -5,17 +5,43 @@ use super::machine::Machine;
 use crate::code::{Operand, peak_bytes};
 use crate::origin::{Origin, trace};
 use ebbtide_ir::{Array, Block, Inst, Op, ShapeText, Site};
+use rustc_hash::FxHashMap;
 
 /// After this many looks, a rank's values count as too unruly to be worth more.
 const MOST_LOOKS: usize = 64;
 /// The most that interpreting a kernel again may take, for a moment and outside the budget.
 const MOST_TRACE_BYTES: u64 = 64 << 20;
+/// The most that a rank keeps of which cells were not finite, outside the budget too.
+const MOST_NOTED_BYTES: usize = 1 << 20;
+
+/// A bit for each cell of each output, which is set if the cell was not finite.
+#[derive(Default)]
+struct Cells(Vec<Vec<u8>>);
+
+impl Cells {
+    fn of(arrays: &[Array]) -> Self {
+        let byte = |cells: &[f64]| cells.iter().rfold(0, |b, x| b << 1 | u8::from(!x.is_finite()));
+        Self(arrays.iter().map(|array| array.chunks(8).map(byte).collect()).collect())
+    }
+
+    fn has(&self, output: usize, cell: usize) -> bool {
+        let byte = self.0.get(output).and_then(|bytes| bytes.get(cell / 8));
+        byte.is_some_and(|byte| byte >> (cell % 8) & 1 == 1)
+    }
+
+    fn bytes(&self) -> usize {
+        self.0.iter().map(Vec::len).sum()
+    }
+}
 
 #[derive(Default)]
 pub struct Watch {
     pub origins: Vec<Origin>,
     /// For each watched instruction that has run, the most such values that it has made.
     most: Vec<Option<usize>>,
+    /// Where it made them, so that land and the cells beyond an edge are not blamed for new ones.
+    cells: FxHashMap<usize, Cells>,
+    noted_bytes: usize,
     /// How many the state held when they were last counted.
     in_state: usize,
     /// The origins from here on are of the step under way, if more such values appeared in it.
@@ -32,6 +58,18 @@ impl Watch {
     #[inline]
     pub fn has_seen(&self, number: usize) -> bool {
         self.most[number].is_some()
+    }
+
+    /// Notes an instruction's cells if there is room, and returns those that it had before.
+    fn note(&mut self, number: usize, outputs: &[Array]) -> Cells {
+        let before = self.cells.remove(&number).unwrap_or_default();
+        self.noted_bytes -= before.bytes();
+        let bytes: usize = outputs.iter().map(|array| array.len().div_ceil(8)).sum();
+        if self.noted_bytes + bytes <= MOST_NOTED_BYTES {
+            self.cells.insert(number, Cells::of(outputs));
+            self.noted_bytes += bytes;
+        }
+        before
     }
 
     pub fn end_step(&mut self, state: &[Array]) {
@@ -73,24 +111,30 @@ impl Machine {
     #[cold]
     fn investigate(&mut self, number: usize, args: &[Operand], is_new: bool) {
         self.watch.rose_at.get_or_insert(self.watch.origins.len());
+        if self.watch.looks >= MOST_LOOKS {
+            return;
+        }
+        let old = self.watch.note(number, &self.staged);
         let args: Vec<&Array> = args.iter().map(|&arg| &self.slots[arg]).collect();
         // What is there from the first step, in the arguments too, is most likely land.
         let is_land = !is_new && args.iter().any(|arg| count(std::slice::from_ref(arg)) > 0);
         let is_reference = self.around.plan.is_reference(self.step.number);
-        if is_land || is_reference && self.moment().is_reverse() || self.watch.looks >= MOST_LOOKS {
+        if is_land || is_reference && self.moment().is_reverse() {
             return;
         }
         self.watch.looks += 1;
-        if let Some((what, site)) = unmetered(|| self.describe(&self.watched[number], &args)) {
+        let inst = &self.watched[number];
+        if let Some((what, site)) = unmetered(|| self.describe(inst, &args, &old)) {
             let (birth, moment) = (self.place(what, site), self.moment());
             self.watch.origins.push(Origin { birth, moment, is_new, is_lasting: false });
         }
     }
 
-    fn describe(&self, inst: &Inst, args: &[&Array]) -> Option<(String, Site)> {
-        let mut outputs = inst.outs.iter().zip(&self.staged);
-        let (out, cell, value) = outputs.find_map(|(out, array)| {
-            array.iter().position(|x| !x.is_finite()).map(|cell| (*out, cell, array[cell]))
+    fn describe(&self, inst: &Inst, args: &[&Array], old: &Cells) -> Option<(String, Site)> {
+        let mut outputs = inst.outs.iter().zip(&self.staged).enumerate();
+        let (out, cell, value) = outputs.find_map(|(nth, (out, array))| {
+            let is_new = |&cell: &usize| !array[cell].is_finite() && !old.has(nth, cell);
+            (0..array.len()).find(is_new).map(|cell| (*out, cell, array[cell]))
         })?;
         let in_cell = |shape: &[usize], index: Vec<usize>| match shape {
             [] => String::new(),
@@ -122,7 +166,8 @@ impl Machine {
                     insts: vec![inst.clone()],
                     results: vec![out],
                 };
-                let birth = trace(op.blocks().next().unwrap_or(&alone), args, &self.tables)?;
+                let block = op.blocks().next().unwrap_or(&alone);
+                let birth = trace(block, args, &self.tables, |nth, cell| !old.has(nth, cell))?;
                 let (name, cell) = (birth.inst.op.name(), local(birth.inst.outs[0], birth.cell));
                 Some((format!("`{name}` in {whose} gave {}{cell}", birth.value), birth.inst.site))
             }

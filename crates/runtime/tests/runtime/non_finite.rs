@@ -80,23 +80,26 @@ fn a_nan_is_traced_past_land_and_other_ranks_to_its_cell() {
 }
 
 #[test]
-fn a_nan_in_a_group_of_steps_is_traced_to_its_line_and_step() {
-    for is_compiled in [false, true] {
-        let (case, source) = late_nan(models::grouped());
-        let failure = if is_compiled { case.compiled() } else { case }.failure(&Local::default());
-        assert_eq!((failure.rank.0, failure.step), (2, Some(18)));
-        assert_eq!(failure.site.as_deref(), Some(&*format!("{}:{source}", file!())));
-        assert!(failure.message.contains("`log` in the model gave NaN"), "{failure}");
-        let cell = "in cell (8, 7) of an array of shape (14, 14)";
-        assert!(!is_compiled || failure.message.ends_with(cell), "{failure}");
-    }
+fn a_nan_in_a_group_of_steps_is_traced_to_its_line_step_and_cell() {
+    let (case, source) = late_nan(models::grouped());
+    let (failure, line) = failure(case);
+    assert_eq!((failure.rank.0, failure.step, line), (2, Some(18), Some(source)));
+    let birth = "`log` in the model gave NaN in cell (8, 7) of an array of shape (14, 14)";
+    assert!(failure.message.ends_with(birth), "{failure}");
 }
 
-/// A known issue: it names a cell beyond the grid's edge, which has been NaN from the start.
 #[test]
-#[should_panic(expected = "in cell (0, 0)")]
-fn the_interpreter_names_the_same_cell_of_a_group_as_kernels_do() {
-    failure(late_nan(models::grouped()).0);
+fn a_cell_that_has_always_made_nans_is_not_blamed_for_a_new_one() {
+    let case = Case::new(1, &[("p", &[3], &[-1.0, 100.0, 17.5])], |_| {
+        let p = input("p").read();
+        let (total, _) = time_loop(30, (p, p), |(total, _), n| {
+            let source = (p - n).log();
+            (total + select(p.gt(0), source, 0.0), source)
+        });
+        add_misfit(total);
+    });
+    let (failure, _) = failure(case);
+    assert!(failure.message.ends_with("NaN in cell (2,) of an array of shape (3,)"), "{failure}");
 }
 
 #[test]
