@@ -107,7 +107,7 @@ def test_a_wall_whose_value_has_no_derivative_need_not_be_symmetric(gradient):
     np.testing.assert_allclose(for_k(gradient, model, ranks=1), expected, rtol=1e-9, atol=1e-14)
 
 
-@pytest.mark.parametrize("penalty", [1e5, 1e20])
+@pytest.mark.parametrize("penalty", [1e5, 1e8, 1e12, 1e20])
 def test_a_penalty_does_not_hide_unsolved_rows(forward, penalty):
     weights = np.where(np.arange(CELLS) == 0, penalty, 1.0)
 
@@ -117,13 +117,9 @@ def test_a_penalty_does_not_hide_unsolved_rows(forward, penalty):
     def model(comm, inputs):
         eb.add_misfit(eb.conjugate_gradient(comm, apply, weights * inputs["k"][...]))
 
-    if penalty > 1e12:
-        with pytest.raises(eb.RunError, match="left some rows unsolved"):
-            forward(model, INPUTS, ranks=1, interpret=True)
-    else:
-        matrix = np.stack([apply(column) for column in np.eye(CELLS)])
-        misfit = forward(model, INPUTS, ranks=1, interpret=True).misfit
-        assert misfit == pytest.approx(np.linalg.solve(matrix, weights * K).sum(), rel=1e-7)
+    matrix = np.stack([apply(column) for column in np.eye(CELLS)])
+    misfit = forward(model, INPUTS, ranks=1, interpret=True).misfit
+    assert misfit == pytest.approx(np.linalg.solve(matrix, weights * K).sum(), rel=1e-10)
 
 
 def test_rows_of_zeros_on_land_are_no_lack_of_symmetry(gradient):

@@ -96,3 +96,83 @@ def test_a_map_that_is_not_linear_fails(forward):
 def test_too_few_iterations_fail(forward):
     with pytest.raises(eb.RunError, match="did not converge"):
         forward(aquifer(most=10), {"k": patches(40, 1)}, interpret=True)
+
+
+SIDE = 24
+EDGE = np.pad(np.zeros((SIDE - 2, SIDE - 2)), 1, constant_values=1.0)
+ROUGH = np.random.default_rng(1).normal(size=(SIDE, SIDE))
+FILM = np.where(ROUGH > 1, 1e-3, 4000 * np.exp(0.3 * ROUGH))
+# A conductivity, what each cell adds to the diagonal, and the right side.
+PLATES = {
+    f"a penalty of {penalty:g}": (np.exp(spread * ROUGH), penalty * EDGE, 288 * penalty * EDGE + 1)
+    for penalty, spread in [(1e4, 1), (1e8, 0), (1e12, 1), (1e20, 1)]
+} | {
+    "a film beside deep water": (FILM, FILM, FILM * ROUGH),
+    "rough ground": (np.exp(2 * ROUGH), EDGE, np.ones_like(EDGE)),
+    "at rest": (np.exp(ROUGH), np.full_like(EDGE, 1e-3), np.full_like(EDGE, 0.288)),
+}
+WAYS = [(0, 1), (0, -1), (1, 0), (-1, 0)]
+
+
+def plate(start=None, **options):
+    def model(comm, inputs):
+        grid = eb.Grid(comm, EDGE.shape)
+        k, held = grid.read_padded(inputs["k"]), grid.read(inputs["held"])
+        faces = [np.minimum(grid.at(k, y=y, x=x), grid.interior(k)) for y, x in WAYS]
+
+        def apply(heat):
+            around = grid.exchange(heat)
+            flows = (
+                f * (heat - grid.at(around, y=y, x=x))
+                for f, (y, x) in zip(faces, WAYS, strict=True)
+            )
+            return held * heat + sum(flows)
+
+        more = {
+            None: {},
+            "guess": {"guess": 288 + 0 * held},
+            "diagonal": {"precondition": lambda r: r / (held + sum(faces))},
+        }[start]
+        heat = eb.conjugate_gradient(comm, apply, grid.read(inputs["b"]), **more, **options)
+        grid.record("heat", heat)
+        eb.add_misfit((heat - 288) ** 2)
+
+    return model
+
+
+def plate_directly(k, held, b):
+    """The heat, and the gradient for the right side. Rows are scaled, so penalties do no harm."""
+    cells, matrix = np.arange(k.size).reshape(k.shape), np.diag(held.ravel())
+    for here, there in [(cells[1:], cells[:-1]), (cells[:, 1:], cells[:, :-1])]:
+        face = np.minimum(k.flat[here], k.flat[there])
+        for row, column in [(here, there), (there, here)]:
+            matrix[row, row] += face
+            matrix[row, column] -= face
+    sizes = matrix.diagonal()
+    inverse = np.linalg.inv(matrix / sizes[:, None]) / sizes
+    heat = inverse @ b.ravel()
+    return heat, inverse @ (2 * (heat - 288))
+
+
+@pytest.mark.parametrize("start", [None, "guess", "diagonal"])
+@pytest.mark.parametrize("case", PLATES)
+def test_small_rows_are_solved_as_well_as_large_ones(gradient, case, start):
+    inputs = dict(zip(["k", "held", "b"], PLATES[case], strict=True))
+    heat, slope = plate_directly(**inputs)
+    found = gradient(plate(start, most=3000), inputs, wrt="b", ranks=1, interpret=True)
+    assert np.abs(found.outputs["heat"].values.ravel() - heat).max() < 1e-9 * np.abs(heat).max()
+    assert case == "at rest" or off(found.gradient["b"].values.ravel(), slope) < 1e-8
+
+
+@pytest.mark.parametrize("case", ["a penalty of 1e+08", "a film beside deep water"])
+def test_going_on_for_small_rows_does_not_depend_on_the_tiles(forward, case):
+    inputs = dict(zip(["k", "held", "b"], PLATES[case], strict=True))
+    model = plate("diagonal", tolerance=1e-5)
+    one, six = (forward(model, inputs, ranks=n, interpret=True).outputs["heat"] for n in (1, 6))
+    np.testing.assert_array_equal(one.values, six.values)
+
+
+def test_small_rows_that_need_too_many_iterations_fail(forward):
+    inputs = dict(zip(["k", "held", "b"], PLATES["a penalty of 1e+20"], strict=True))
+    with pytest.raises(eb.RunError, match="left some rows unsolved"):
+        forward(plate("diagonal", most=5), inputs, ranks=1, interpret=True)

@@ -1,9 +1,12 @@
 //! Linear systems, differentiated through their equation and not through a solver's iterations.
 
+mod rows;
+
 use crate::error::ensure;
 use crate::trace::{Mark, keeping_site, mark};
 use crate::{Comm, Traced, custom, index, insist, select, stack, while_loop, zeros};
 use ebbtide_ir::DType;
+use rows::Attempt;
 
 /// The `x` for which `apply(x)` equals `b`. `apply` is linear in `x`, and derivatives reach all
 /// else that it uses. `solve` and `solve_transposed` map a right-hand side to its solution for the
@@ -53,19 +56,16 @@ const ROUNDING: f64 = 4.0 * f64::EPSILON;
 const SLACK: f64 = 100.0;
 /// Neither excuses a relative residual above this, which is a sign of a singular matrix.
 const MOST_EXCUSED: f64 = 1e-3;
-/// By how much the small rows of a matrix may miss the tolerance, relative to their own size.
-const MOST_CONTRAST: f64 = 1e6;
-/// They may always miss by this, as a film of a millimetre does beside an ocean's depth.
-const SMALL_ROWS_EXCUSED: f64 = 1e-4;
 
 /// Conjugate gradients, for a symmetric positive definite matrix whose unknowns are spread over
 /// the ranks. Its sums are exact, so it takes the same iterations for every rank count.
 #[derive(Clone, Copy, Debug)]
 pub struct ConjugateGradient {
     /// The norm of the residual to stop at, relative to that of the right-hand side. The true
-    /// residual may exceed it by the rounding of the matrix's product.
+    /// residual may exceed it by the rounding of the matrix's product. It holds too, within a factor
+    /// of ten, with each row divided by its size.
     pub tolerance: f64,
-    /// Needing more iterations fails the job.
+    /// Needing more iterations fails the job. Each restart for small rows may take as many again.
     pub most: u64,
 }
 
@@ -136,7 +136,8 @@ impl ConjugateGradient {
     }
 
     /// The usual form of the method. The residual that it carries drifts from the true one, so that
-    /// is worked out at the end, and the method starts again from it if need be.
+    /// is worked out at the end, and the method starts again from it if need be. It also does so if
+    /// small rows are left unsolved, and then weighs those more.
     fn iterate(
         self,
         comm: &Comm,
@@ -153,13 +154,13 @@ impl ConjugateGradient {
             None => (nothing, b, comm.sum(b * b)),
         };
         let (target, most_excused) = (self.tolerance * scale.sqrt(), MOST_EXCUSED * scale.sqrt());
-        let measure = |residual: Traced| {
-            let descent = precondition(residual);
-            let [error, progress] = dots(comm, [(residual, residual), (residual, descent)]);
-            (descent, error.sqrt(), progress)
-        };
         // Gives the step that removes a residual, the norm of what is left, and the turns so far.
-        let descend = |residual: Traced, done: Traced| {
+        let descend = |residual: Traced, weights: Traced, done: Traced| {
+            let measure = |residual: Traced| {
+                let (descent, weighed) = (precondition(residual), weights * residual);
+                let [error, progress] = dots(comm, [(weighed, weighed), (residual, descent)]);
+                (descent, error.sqrt(), progress)
+            };
             let (direction, error, progress) = measure(residual);
             let (step, .., error, done) = while_loop(
                 self.most,
@@ -177,15 +178,19 @@ impl ConjugateGradient {
             );
             (step, error, done)
         };
-        let (x, residual, error, allowed, _) = while_loop(
+        let attempt = |x, residual| Attempt { b, x, residual, tolerance: self.tolerance };
+        let (no, unknown) = (Traced::from(false), Traced::from(f64::INFINITY));
+        let ((x, residual, _), (has_ended, pass, are_all_seen), error, allowed, _) = while_loop(
             STARTS,
-            (x, residual, Traced::from(f64::INFINITY), target, Traced::from(0)),
-            |&(.., error, allowed, done), starts| {
-                starts.eq(0) | error.gt(allowed) & done.lt(self.most) & starts.lt(STARTS)
+            ((x, residual, nothing + 1.0), (no, no, no), unknown, target, Traced::from(0)),
+            |&(_, (_, pass, _), error, allowed, done), starts| {
+                let is_unsolved = error.gt(allowed) | error.le(allowed) & !pass;
+                starts.eq(0) | is_unsolved & done.lt(self.most) & starts.lt(STARTS)
             },
-            |(x, residual, .., done), _| {
-                let (step, left, done) = descend(residual, done);
-                let x = x + step;
+            |((x, residual, weights), _, error, allowed, done), _| {
+                let was_near = error.le(allowed);
+                let (step, left, done) = descend(residual, weights, done);
+                let (x, has_ended) = (x + step, left.le(target));
                 let residual = b - apply(x);
                 // Rounding errors lie in the largest rows, so they show the norm of the matrix.
                 let image = apply(residual);
@@ -193,7 +198,11 @@ impl ConjugateGradient {
                     dots(comm, [(residual, residual), (image, image), (x, x)]).map(Traced::sqrt);
                 let rounding = ROUNDING * length * (image / select(error.gt(0), error, 1.0));
                 let allowed = target + select(rounding.lt(most_excused), rounding, most_excused);
-                (x, residual, error, select(left.le(target), allowed, 0.0), done)
+                let allowed = select(has_ended | was_near, allowed, 0.0);
+                let rows = attempt(x, residual).by_values(comm, apply);
+                let findings = (has_ended, rows.pass(1.0), rows.are_all_seen);
+                let done = select(error.le(allowed), 0, done);
+                ((x, residual, rows.weights(target)), findings, error, allowed, done)
             },
         );
         let is_near = error.le(SLACK * allowed) & error.le(most_excused);
@@ -203,29 +212,14 @@ impl ConjugateGradient {
             self.tolerance, self.most
         );
         insist(error.le(target) | error.le(allowed) | is_near, &failure);
-        let excused = SMALL_ROWS_EXCUSED.max(MOST_CONTRAST * self.tolerance);
-        check_small_rows(comm, apply, x, residual, excused);
+
+        let rows = attempt(x, residual).by_places(comm, apply, !(pass & are_all_seen));
+        let failure = "conjugate gradients left some rows unsolved, since others are far larger; \
+             precondition by the diagonal, raise `most`, or move fixed values to the right side in \
+             place of a penalty";
+        insist(rows.pass(select(has_ended, SLACK, 1.0)), failure);
         x * size
     }
-}
-
-/// A few huge rows, such as penalties, make the norm of the right side so large that the others
-/// pass unsolved. So the residual is measured again, with each row divided by its size.
-fn check_small_rows(
-    comm: &Comm,
-    apply: &impl Fn(Traced) -> Traced,
-    x: Traced,
-    residual: Traced,
-    tolerance: f64,
-) {
-    // One vector's image may vanish in a row by chance.
-    let noise = noise(comm, &x.shape());
-    let sizes = apply(noise).abs() + apply(noise * noise).abs();
-    let scaled = select(sizes.gt(0), residual / select(sizes.gt(0), sizes, 1.0), 0.0);
-    let [error, length] = dots(comm, [(scaled, scaled), (x, x)]).map(Traced::sqrt);
-    let failure = "conjugate gradients left some rows unsolved, since others are far larger; \
-         lower the tolerance, or move fixed values to the right side in place of a penalty";
-    insist(error.le(tolerance * length), failure);
 }
 
 /// `x` divided by its size, and that size. A decaying adjoint is soon too small to square.
