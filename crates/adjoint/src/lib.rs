@@ -31,7 +31,10 @@ use std::sync::Arc;
 pub enum Error {
     #[error("cannot differentiate for `{name}`: the model does not read it (it reads: {known})")]
     UnknownInput { name: String, known: String },
-    #[error("cannot differentiate for `{name}`: it holds {dtype} values, not real numbers")]
+    #[error(
+        "cannot differentiate for `{name}`: it holds {dtype} values, not real numbers. If the \
+         model was traced beforehand, trace it again with floats there"
+    )]
     NotReal { name: String, dtype: DType },
     #[error(
         "{site}: the inner loop around this line may take too many turns to be reversed; \

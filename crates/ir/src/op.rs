@@ -76,7 +76,7 @@ pub enum Op {
     Record { output: Arc<str>, shape: Arc<[usize]>, selection: Selection },
     /// `(condition) -> ()`: fails the job unless every element is true.
     Check { message: Arc<str> },
-    /// `(points) -> ()`: counts the true elements as kinks, where a derivative was a convention.
+    /// `(points) -> ()`: counts the elements that are not zero as kinks, where a convention decided.
     CountKinks,
 
     /// `(payload, destination, tag, count) -> ticket`: sends the first `count` elements. It never

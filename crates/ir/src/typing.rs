@@ -123,7 +123,8 @@ pub fn output_types(
         (Op::AssumeEqual(region), [x, y]) if x == y => {
             return region_shape(region, &x.shape).map(|_| smallvec![]);
         }
-        (Op::Check { .. } | Op::CountKinks, [condition]) => {
+        (Op::CountKinks, [_]) => return Ok(smallvec![]),
+        (Op::Check { .. }, [condition]) => {
             return boolean(condition, "the condition of a check").map(|()| smallvec![]);
         }
 

@@ -66,24 +66,25 @@ impl Proof<'_> {
             return false;
         };
         match op {
-            Binary::NotEqual => args[0] == args[1] && self.shows(id, args[0], DEPTH),
+            Binary::NotEqual => {
+                args[0] == args[1] && self.shows(id, args[0], self.support[id], DEPTH)
+            }
             Binary::And => depth > 0 && args.iter().any(|&x| self.implies_nan(x, id, depth - 1)),
             _ => false,
         }
     }
 
-    fn shows(&self, id: usize, nan: usize, depth: usize) -> bool {
-        let Node { kind, args, bounds, .. } = &self.nodes[id];
-        // Outside its support, not even a quick product is computed.
-        let is_covered = |arg: usize| {
-            let cells = self.support[arg].map(|cells| cells.overlap(*bounds));
-            cells.is_none_or(|cells| self.support[id].is_some_and(|own| own.contains(cells)))
-        };
+    /// Whether a node is NaN wherever another is, in these cells. Outside them both forms give zero.
+    fn shows(&self, id: usize, nan: usize, cells: Option<Bounds>, depth: usize) -> bool {
+        let Node { kind, args, .. } = &self.nodes[id];
         let passes = matches!(kind, Kind::Copy | Kind::Pointwise(Pointwise::Binary(Binary::Scale)));
+        // Outside its support, not even a quick product is computed.
+        let is_computed = cells.is_none_or(|x| self.support[id].is_some_and(|own| own.contains(x)));
         id == nan
             || passes
+                && is_computed
                 && depth > 0
-                && args.iter().any(|&arg| is_covered(arg) && self.shows(arg, nan, depth - 1))
+                && args.iter().any(|&arg| self.shows(arg, nan, cells, depth - 1))
     }
 }
 

@@ -152,16 +152,6 @@ impl Reverser<'_> {
         term
     }
 
-    /// The cells where a root or a logarithm is taken of an infinity, if there can be any.
-    pub fn roots_of_infinities(&mut self, inst: &Inst) -> Option<Value> {
-        let may_be = may_be_root(inst, self.e)
-            && self.feels_pole(inst, 0)
-            && self.has_cause(inst.args[0], DEPTH);
-        let cells = may_be.then(|| self.is_infinite(inst.args[0]))?;
-        let roots = self.cells_with(&Roots::of(inst, self.e), inst.outs[0]);
-        Some(roots.map_or(cells, |roots| self.e.binary(And, cells, roots)))
-    }
-
     /// Where an operation is flat since its arguments are zero, though a root undoes that.
     fn flat_zeros(&mut self, inst: &Inst) -> Option<Value> {
         let Inst { op, args, outs, .. } = inst;
@@ -225,11 +215,12 @@ impl Reverser<'_> {
         let term = if let Op::Tridiagonal { axis, .. } = inst.op {
             let squares = self.e.binary(Scale, g.value, g.value);
             let column = self.e.reduce(Reduction::Sum, squares, axis);
-            let marks = self.e.broadcast(zero_or_nan, &self.e.shape(g.value));
-            let is_unused = self.e.with_number(Equal, column, 0.0);
-            let is_marked = self.e.binary(NotEqual, marks, marks);
-            let (cells, zero) = (self.e.binary(And, is_marked, is_unused), self.e.float(0.0));
-            g.on(self.e.select(cells, zero, marks))
+            // One cell's cotangent is the whole column's. A quick kernel need not find that out.
+            let [wide, own] = [column, g.value].map(|g| self.e.binary(Scale, g, zero_or_nan));
+            let is_marked = self.e.binary(NotEqual, zero_or_nan, zero_or_nan);
+            let is_used = self.e.with_number(NotEqual, column, 0.0);
+            let cells = self.e.binary(And, is_marked, is_used);
+            g.on(self.e.select(cells, wide, own))
         } else {
             let factor = match inst.op {
                 Op::Binary(Div) => Some(inst.args[0]),
@@ -240,7 +231,22 @@ impl Reverser<'_> {
         };
         self.add(inst.args[at], term);
         let roots = if at == 0 { Roots::of(inst, self.e) } else { Roots::default() };
+        if !roots.is_empty() && self.has_cause(inst.args[at], DEPTH) {
+            self.count_marks(inst, &roots, term.value);
+        }
         self.doubt(inst.args[at], DEPTH, roots);
+    }
+
+    /// A root's marks count as kinks, since a square that lies in the state will drop them.
+    fn count_marks(&mut self, root: &Inst, roots: &Roots, marks: Value) {
+        let is_infinite = self.is_infinite(root.args[0]);
+        let has_root = self.cells_with(roots, root.outs[0]);
+        let counts = has_root.map_or(is_infinite, |cells| self.e.binary(And, is_infinite, cells));
+        let (is_marked, zero) = (self.e.binary(NotEqual, marks, marks), self.e.float(0.0));
+        let others = self.e.unary(Not, counts);
+        let others = self.e.binary(And, is_marked, others);
+        let points = self.e.select(others, zero, marks);
+        self.e.push(Op::CountKinks, vec![points], None);
     }
 
     /// Where the result is infinite, and not through this argument. An overflow has no argument to

@@ -1,7 +1,6 @@
 //! Counts the points where a slope is infinite though the value is finite, as for `sqrt` at 0.
 //!
-//! There the rule that zero times anything is zero decides the derivative, and users are told. It
-//! may decide at the root of an infinity too, if the square behind that lies in the state.
+//! There the rule that zero times anything is zero decides the derivative, and users are told.
 
 use super::Reverser;
 use ebbtide_ir::elementwise::Writer;
@@ -114,14 +113,6 @@ fn singular_args(op: &Op) -> &'static [usize] {
 
 impl<'a> Reverser<'a> {
     pub fn count_kinks(&mut self, inst: &Inst, kinks: &mut Kinks<'a>) {
-        if inst.outs.first().is_some_and(|&y| self.has_cotangent(y))
-            && let Some(mut points) = self.roots_of_infinities(inst)
-        {
-            if let Some(mask) = self.mask(inst.outs[0], kinks, MASK_DEPTH) {
-                points = self.e.binary(And, points, mask);
-            }
-            self.e.push(Op::CountKinks, vec![points], None);
-        }
         let zeros = Vec::from_iter(singular_args(&inst.op).iter().map(|&at| inst.args[at]));
         if zeros.is_empty() || (inst.op == Op::Binary(Pow) && !self.activity.value(zeros[0])) {
             return;

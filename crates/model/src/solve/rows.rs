@@ -31,10 +31,10 @@ pub struct Rows {
 }
 
 impl Attempt {
-    /// The noise is made of the solution's last digits. It does not depend on the tiles, so the
-    /// iterations may depend on it. But it is level where the solution is, and may see no size there.
+    /// The noise is made of the last digits of the solution and the residual. It does not depend on
+    /// the tiles, so the iterations may depend on it. But where both are level, it may see no size.
     pub fn by_values(self, comm: &Comm, apply: &impl Fn(Traced) -> Traced) -> Rows {
-        let seeds = (1e10 * (self.x.abs() + 1e-300).log()) % 1.0;
+        let seeds = (1e10 * ((self.x.abs() + 1e-150) * (self.residual.abs() + 1e-150)).log()) % 1.0;
         // Land that no rank holds gets no noise, so neither may that which some rank does.
         let is_used = !(self.x.eq(0) & self.residual.eq(0));
         self.measure(comm, &|noise| apply(select(is_used, noise, 0.0)), seeds, true.into())
