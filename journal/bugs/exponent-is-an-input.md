@@ -1,13 +1,17 @@
-# A power of an infinity fails if its exponent is an input
+# A power of an infinity failed if its exponent is an input
 
-**Seen.** `K0 / (1 + 5 Ri) ** n` fails where there is no shear. The second release was right.
+**Seen.** `K0 / (1 + 5 Ri) ** n` failed where there is no shear. The second release was right.
 
 **Found by.** A tester of the last fixes.
 
-**Cause.** The fix for infinities takes any exponent that is no literal for a root's.
+**Cause.** The fix for infinities took any exponent that is no literal for a root's.
 
-**Fix.** **Still open.** The exponent could be tested in each cell as the job runs.
+**Fix.** The exponent is tested as the job runs, at the square that would drop the mark, so it acts as a written one does. If cells have moved between the two, as in an
+average, any root among a rank's exponents counts for all its cells. If the square is reversed where the exponent cannot be read, as when a loop computes it later, it is
+still taken for a root's. Such a job may fail, but is not wrong.
 
-**Test.** An expected failure in `python/tests/test_infinities.py`.
+**A second bug.** `sqrt(1 / (1 + 1 / z**2))` counted no kink at 0, since a quotient of positive numbers was taken to be positive. Nothing that an infinity can make zero is now.
 
-**Cost.** None yet.
+**Tests.** `test_an_exponent_from_data_acts_as_a_written_one` and those after it in `python/tests/test_infinities.py`.
+
+**Cost.** None in a quick kernel, but for the count of kinks at such roots.

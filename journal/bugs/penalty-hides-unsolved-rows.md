@@ -5,11 +5,14 @@
 
 **Cause.** The tolerance is relative to the norm of the right side, which the penalties fill.
 
-**Fix.** The last residual is measured again, with each row divided by its size, as two vectors of noise show that. The job fails if this is over a million times the tolerance,
-relative to the solution. Penalties of 1e6 and 1e9 pass, with errors of 6e-15 and 2e-8, and so did conductivities that span up to 1e8.
+**Fix.** After each start the residual is measured again, with each row divided by its size, as three vectors of noise show that. If it misses ten times the tolerance, the method
+starts again and weighs the small rows more in its test for stopping. The noise is made of the last digits of the solution and the residual, so the iterations do not depend on the tiles.
+Such noise can be level, so it never fails a job by itself: noise that is made of positions has the last word.
 
-**Not done.** Going on until that measure is met would solve such a system. But the noise depends on the tiles, so the bits would depend on the count of ranks.
+**What failed.** The first fix only failed the job, and excused a million times the tolerance. That [failed thin cells](thin-cells-fail-the-solve.md), so it came to excuse 1e-4.
+A tester then showed a plate with a penalty of 1e8 whose misfit was 143 for 89: the error is the residual times the condition number. Its gradient is now within 1e-9.
+Noise from the solution alone saw no rows at all after a level guess.
 
-**Test.** `test_a_penalty_does_not_hide_unsolved_rows` in `python/tests/test_custom_rules.py`.
+**Tests.** `test_small_rows_are_solved_as_well_as_large_ones` and those after it in `python/tests/test_solver.py`, and `test_a_penalty_does_not_hide_unsolved_rows`.
 
-**Cost.** Each solve applies the matrix twice more, and makes one more sum.
+**Cost.** Each start applies the matrix three times more, and each iteration has one more product of arrays. A solve makes two more sums. The time was not measured.

@@ -7,9 +7,10 @@ second release was right.
 
 **Cause.** Small rows could miss by a million times the tolerance, which that contrast exceeds.
 
-**Fix.** They may always miss by 1e-4 of the solution's size. Going on until they pass would be
-better, and was not tried.
+**Fix.** The solver [goes on until they pass](penalty-hides-unsolved-rows.md).
+
+**What failed.** Letting them miss by 1e-4 of the solution's size let a penalty hide a wrong answer.
 
 **Test.** `test_a_film_beside_deep_water_is_solved`.
 
-**Cost.** A penalty can hide an error of up to 1e-4, where it was 1e-6.
+**Cost.** Such a solve takes more iterations.
