@@ -14,7 +14,7 @@ a changed copy whose original a loop's closure could reach was noticed.
 **Fix.** The copies are noted. If one, or its original, has changed by the end of the trace, the
 model is traced again with copies of a subclass that sees reads and writes. A write hides the
 original's value, and a read looks whether the original has changed. Only a real use is refused. That
-second trace is a check, and must give the same program. A loop that starts from a copy which surely
+second trace is only a check. A loop that starts from a copy which surely
 stands for one original takes over that one's changes. Each branch starts from the containers as they
 were, and one that both return is filled in place.
 
@@ -24,12 +24,15 @@ that added keys were still lost. On paper: refusing any change to a copy, which 
 accepts or rejects a trial state; and watching the arrays in place of the containers, which misses
 plain numbers and cannot tell whether a value was taken out before the change.
 
+**Still open.** A change that is taken back before the next loop, or the end, starts no second trace.
+Only tracing every such model twice would see it, and that trace fails a model that tests exact types.
+
 `stop_gradient` is left as it was. A step that reads the original of a stopped copy may mean the
 start or the present state, and two testers wrote the same program with the two meanings. So no
 answer is right for both, and it stays refused.
 
 **Test.** `test_state_aliases.py` compares random models with plain Python. Of 1,000, 282d52d got 190
-wrong and the commit before this fix 68. After it, none of 4,000 was wrong. Those leave out a `when` whose
+wrong and the commit before this fix 68. After it, none of 8,000 was wrong. Those leave out a `when` whose
 branches order their keys differently, which is [still open](state-lost-its-form.md). `test_state_forms.py` has
 the named cases.
 

@@ -1,4 +1,4 @@
-"""Runs a model's file, with the modules beside it as they are now.
+"""Runs a model's file, with the modules beside it.
 
 Python has one table of modules. So each folder's modules are put aside while another folder's
 model runs, and brought back with all that the user has set in them.
@@ -23,38 +23,48 @@ TURN = threading.RLock()
 
 
 class _Folders:
-    #: That of the last model, and whether it is on `sys.path` only for that.
-    present: str | None = None
-    is_added = False
-
     def __init__(self) -> None:
+        #: That of the last model, and whether it is on `sys.path` only for that.
+        self.present, self.is_added = "", False
         self.aside: dict[str, Modules] = {}
-        #: What each neighbour's file held when it was first traced.
-        self.sources: dict[str, bytes] = {}
+        #: The caller's own modules that make way for the model's namesakes, while it is traced.
+        self.displaced: Modules = {}
+        #: For each neighbour's file, the import that was first traced and what the file held then.
+        self.sources: dict[str, tuple[object, bytes]] = {}
 
     def enter(self, folder: str) -> None:
         if folder != self.present:
             if self.is_added and self.present in sys.path:
                 sys.path.remove(self.present)
-            for other in {self.present if self.is_added else None, *_rivals(folder)} - {None}:
-                self.aside.setdefault(str(other), {}).update(_take(_neighbours(str(other))))
-            sys.modules.update(self.aside.pop(folder, {}))
+                self._put_aside(_with_importers(_neighbours(self.present)))
             self.present, self.is_added = folder, folder not in sys.path
+        own = self.aside.pop(folder, {})
+        self.displaced |= _take(
+            _with_importers(_rivals(folder)) | (own.keys() & sys.modules.keys())
+        )
+        sys.modules.update(own)
         sys.path[:] = [folder, *(each for each in sys.path if each != folder)]
-        own = _neighbours(folder)
-        if edited := [module for module in own.values() if self._is_edited(_file(module))]:
-            for module in _take(own).values():  # The others may hold what they took from these.
-                self.sources.pop(_file(module), None)
-            for cached in filter(None, (vars(module).get("__cached__") for module in edited)):
-                Path(cached).unlink(missing_ok=True)  # It can miss an edit within the same second.
         importlib.invalidate_caches()
+        for name in sorted(_neighbours(folder)):
+            file, spec = _file(sys.modules[name]), sys.modules[name].__spec__
+            noted, source = self.sources.get(file, (None, b""))
+            if noted is spec is not None and source != _read(file):
+                raise InputError(
+                    f"{file} has been edited since this Python imported it. Start Python again, or "
+                    f"call `importlib.reload` on `{name}` and on what imports from it"
+                )
 
-    def _is_edited(self, file: str) -> bool:
-        return file in self.sources and self.sources[file] != _read(file)
+    def leave(self) -> None:
+        for name in _neighbours(self.present):
+            file, spec = _file(sys.modules[name]), sys.modules[name].__spec__
+            if self.sources.get(file, (None,))[0] is not spec:
+                self.sources[file] = spec, _read(file)
+        self._put_aside(self.displaced.keys() & sys.modules.keys())
+        sys.modules.update(self.displaced)
+        self.displaced = {}
 
-    def note_sources(self) -> None:
-        for module in _neighbours(self.present).values() if self.present else ():
-            self.sources.setdefault(_file(module), _read(_file(module)))
+    def _put_aside(self, names: set[str]) -> None:
+        self.aside.setdefault(self.present, {}).update(_take(names))
 
 
 FOLDERS = _Folders()
@@ -67,7 +77,7 @@ def one_file_at_a_time() -> Iterator[None]:
         try:
             yield
         finally:
-            FOLDERS.note_sources()
+            FOLDERS.leave()
 
 
 def run_file(path: Path) -> types.ModuleType:
@@ -95,8 +105,8 @@ def _read(file: str) -> bytes:
     return Path(file).read_bytes() if os.path.isfile(file) else b""
 
 
-def _take(modules: Modules) -> Modules:
-    return {name: sys.modules.pop(name) for name in modules}
+def _take(names: set[str]) -> Modules:
+    return {name: sys.modules.pop(name) for name in names}
 
 
 def _homes() -> dict[str, str]:
@@ -116,24 +126,30 @@ def _homes() -> dict[str, str]:
     return found
 
 
+def _neighbours(folder: str) -> set[str]:
+    return {name for name, home in _homes().items() if home == folder}
+
+
 def _rivals(folder: str) -> set[str]:
-    """The folders from which namesakes of this one's modules were imported."""
-    return {
-        home
+    """The modules from elsewhere that have namesakes in this folder."""
+    places = {
+        name: Path(folder, name.partition(".")[0])
         for name, home in _homes().items()
-        if home != folder and "." not in name
-        if Path(folder, name + ".py").is_file() or Path(folder, name, "__init__.py").is_file()
+        if home != folder
+    }
+    return {
+        name
+        for name, place in places.items()
+        if place.with_suffix(".py").is_file() or (place / "__init__.py").is_file()
     }
 
 
-def _neighbours(folder: str) -> Modules:
-    """The modules from a folder, and those of the user's others that import any of them."""
-    homes = _homes()
-    found = {name for name in homes if homes[name] == folder}
-    imports = {name: _imports(_read(_file(sys.modules[name]))) for name in homes if found}
-    while more := {name for name in imports if imports[name] & found} - found:
-        found |= more
-    return {name: sys.modules[name] for name in found}
+def _with_importers(names: set[str]) -> set[str]:
+    """With the user's other modules that may hold what they took from these."""
+    imports = {name: _imports(_read(_file(sys.modules[name]))) for name in _homes() if names}
+    while more := {name for name in imports if imports[name] & names} - names:
+        names = names | more
+    return names
 
 
 @functools.lru_cache(1024)

@@ -3,7 +3,6 @@
 import importlib
 import inspect
 import os
-import tempfile
 import warnings
 from collections.abc import Callable, Iterable
 from contextvars import copy_context
@@ -164,22 +163,19 @@ def _traced(
         program = copy_context().run(trace_ranks, LargeArrays(trusts_earlier_ranks=False))
     if has_parted:
         is_careful = True
-        checked = copy_context().run(trace_ranks, LargeArrays(trusts_earlier_ranks=False))
-        if _bytes(checked) != _bytes(program):
+        try:
+            copy_context().run(trace_ranks, LargeArrays(trusts_earlier_ranks=False))
+        except TraceError:
+            raise
+        except Exception as error:
             raise TraceError(
                 f"`{program.name}` changes a list, dict or dataclass that a loop or a branch has "
-                "copied, and does something else when it is traced again to check that. Build a "
-                "new one in place of the change"
-            )
+                f"copied, and fails with {error!r} when it is traced again to check that. Use "
+                "`isinstance` in place of `type`, or build a new one in place of the change"
+            ) from error
     if program.rank_check.startswith("not compared with"):
         warnings.warn(f"`{program.name}` is {program.rank_check}", stacklevel=3)
     return program
-
-
-def _bytes(program: TracedModel) -> bytes:
-    with tempfile.TemporaryDirectory() as folder:
-        program.save(file := Path(folder, "program"))
-        return file.read_bytes()
 
 
 def _was_expected(error: TraceError) -> bool:

@@ -1,8 +1,13 @@
 """A model's file and the engine's threads, in a Python that is used more than once."""
 
+import importlib
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+import ebbtide as eb
 
 MODEL = """
 import ebbtide as eb
@@ -25,7 +30,7 @@ with multiprocessing.get_context("fork").Pool(1) as pool:
 """
 
 
-def test_a_model_gets_its_own_neighbours_as_they_are_now(forward, tmp_path, monkeypatch):
+def test_a_model_gets_its_own_neighbours(forward, tmp_path, monkeypatch):
     monkeypatch.setattr(sys, "path", [*sys.path])
     monkeypatch.setattr(sys, "dont_write_bytecode", False)
     for case, drag in ("spring", 2), ("autumn", 3):
@@ -38,7 +43,10 @@ def test_a_model_gets_its_own_neighbours_as_they_are_now(forward, tmp_path, monk
         return forward(f"{tmp_path / case}/model.py:f", {}, interpret=True).misfit
 
     assert [misfit("spring"), misfit("autumn")] == [22, 33]
-    (tmp_path / "autumn/late.py").write_text("LIFT = 40.0")
+    (tmp_path / "autumn/late.py").write_text("LIFT = 40.00")
+    with pytest.raises(eb.InputError, match=r"late\.py has been edited"):
+        misfit("autumn")
+    importlib.reload(sys.modules["late"])
     assert misfit("autumn") == 43
     sys.modules["params"].DRAG = 5.0
     assert [misfit("autumn"), misfit("spring"), misfit("autumn")] == [45, 22, 45]

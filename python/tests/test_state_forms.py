@@ -1,5 +1,6 @@
 """A state keeps its classes, caches, tables and order of keys, as it does in plain Python."""
 
+import contextlib
 import enum
 import functools
 from collections import Counter, OrderedDict, defaultdict
@@ -37,7 +38,9 @@ def table_doubled_between_loops(eb, a):
     step, table = lambda state, n: (state[0] * state[1].sum(), state[1]), np.ones(3)
     state = eb.time_loop(step, (a, table), 2)
     table *= 2
-    return eb.time_loop(step, state, 2)[0]
+    state = eb.time_loop(step, state, 2)
+    table /= 2
+    return state[0]
 
 
 def changed_by(side):
@@ -152,7 +155,8 @@ Scheme = enum.IntEnum("Scheme", "UPWIND CENTRED")
 
 def scheme_in_the_state(eb, a):
     def step(state, n):
-        return state[0] * (2 if state[1] is Scheme.UPWIND else 3), state[1]
+        new = state[0] * (2 if state[1] is Scheme.UPWIND else 3), state[1]
+        return eb.when(n > 0, lambda: new, lambda: state)
 
     return eb.time_loop(step, (a, Scheme.UPWIND), 3)[0]
 
@@ -315,3 +319,16 @@ def test_a_step_in_groups_may_go_through_a_dict_that_it_reorders():
         grid.time_loop(step, dict.fromkeys("uv", grid.exchange(eb.ones(grid.tile_shape))), 4)
 
     eb.trace(model, {}, ranks=4)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no loop sees the change")
+def test_a_change_that_is_taken_back_is_followed_meanwhile(forward):
+    def model(comm, inputs):
+        forcing = {"wind": 0.0}
+        _, handed_on = eb.time_loop(lambda state, n: state, (0.0, forcing), 2)
+        calm, forcing["wind"] = forcing["wind"], 5.0
+        eb.add_misfit(handed_on["wind"])
+        forcing["wind"] = calm
+
+    with contextlib.suppress(eb.TraceError):
+        assert forward(model, {}, interpret=True).misfit == 5

@@ -2,7 +2,6 @@
 in a plain `if`. Each branch starts from them as they were."""
 
 from collections.abc import Callable, Sequence
-from enum import Enum
 from typing import Any
 
 from ebbtide.tracing.in_place import Writes, is_remade, undoing_writes, write
@@ -18,7 +17,15 @@ from ebbtide.tracing.nest import (
 from ebbtide.tracing.reach import Reach
 from ebbtide.tracing.request import Completions
 from ebbtide.tracing.side_effects import call_branch
-from ebbtide.tracing.stand_ins import Stale, handed_on, hide, hiding_meanwhile, stand_ins
+from ebbtide.tracing.stand_ins import (
+    Stale,
+    handed_on,
+    hide,
+    hiding_meanwhile,
+    lineage,
+    stand_ins,
+    with_other_names,
+)
 from ebbtide.tracing.watched import watched
 
 
@@ -30,12 +37,15 @@ class Branches:
         self.held: list[Any] = []
         #: The containers from outside that a branch has changed, as it left them.
         self._written: Writes = []
+        #: What each could reach before it was called.
+        self._reaches: list[Reach] = []
         self._hidden: list[tuple[Any, Any, Stale]] = []
 
     def trace(self, branch: Callable[[], Any]) -> Any:
         before: Writes = []
 
         def look(reach: Reach) -> None:
+            self._reaches.append(reach)
             before.extend((x, entries(x)) for x in reach.holders() if is_container(x))
 
         def call() -> None:
@@ -65,16 +75,21 @@ class Branches:
         for place in self._hidden:
             hide(*place)
         ends = zip(*map(leaves, self.held), flat, strict=True)
-        flat = [
-            a if a is b and isinstance(a, Enum) else handed_on(leaf, a, b) for a, b, leaf in ends
-        ]
+        flat = [handed_on(leaf, a, b) for a, b, leaf in ends]
         same = self._passed_through()
         written = {id(x) for x, _ in self._written}
         changed = [x for x in same if id(x) in written]
         kept = [x for x in same if id(x) not in written]
         like = self._returned[0] if same else self.held[0]
-        result = rebuild(like, flat, changed, kept, watched)
-        return stand_ins("`when`", result, *self._returned, is_sure=True)
+        older: set[Any] = set()
+        for nest, reach in zip(self._returned, self._reaches, strict=True):
+            sources = {path: lineage(x) for path, x in containers(nest).items()}
+            older.update(with_other_names(sources, reach.__contains__))
+        named = {id(x) for path, x in containers(like).items() if path in older}
+        result = rebuild(
+            like, flat, changed, kept, lambda copy, x: watched(copy, x) if id(x) in named else copy
+        )
+        return stand_ins("`when`", result, *self._returned, is_sure=True, among=older)
 
     def _passed_through(self) -> list[Any]:
         """The containers that both branches return, in the same places."""

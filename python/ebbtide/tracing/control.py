@@ -10,6 +10,7 @@ import math
 import operator
 from collections.abc import Callable, Sequence
 from contextvars import ContextVar
+from enum import Enum
 from functools import wraps
 from typing import Any, TypeVar
 
@@ -154,7 +155,10 @@ def when(
 
 def stop_gradient(state: State) -> State:
     """The same values, through which no derivative flows."""
-    stopped = [_native.unary("stop_gradient", leaf) for leaf in leaves(state)]
+    stopped = [
+        leaf if isinstance(leaf, Enum) else _native.unary("stop_gradient", leaf)
+        for leaf in leaves(state)
+    ]
     return stand_ins("`stop_gradient`", rebuild(state, stopped), state, is_alias=False)
 
 

@@ -40,6 +40,7 @@ from ebbtide.tracing.stand_ins import (
     hiding_meanwhile,
     lineage,
     stand_in,
+    with_other_names,
 )
 from ebbtide.tracing.watched import watched
 
@@ -89,6 +90,7 @@ class LoopState:
     """The state that a loop starts from, and what its body does to it."""
 
     def __init__(self, start: Any, *functions: Any) -> None:
+        STAND_INS.get().have_parted()  # The change may be taken back after the loop.
         for container in containers(start).values():
             catch_up(container)
         #: What a function that is handed the state can reach through it, besides its leaves.
@@ -158,8 +160,6 @@ class LoopState:
                 result = finish(new := body(state))
             self.order.note(new)
             self._is_passed = [*map(operator.is_, self._with_enums(flat), result)]
-            if not all(self._is_passed[i] for i in self._enums):
-                refuse("an enum that a loop's body changes must be tested with `==`, and not `is`")
             returned = containers(new)
             self._sources = {
                 path: [starts.get(id(each), each) for each in lineage(x)]
@@ -222,7 +222,12 @@ class LoopState:
         for nest in self._originals, returned:
             places = {path: starts.get(id(x), id(x)) for path, x in nest.items()}
             counts = Counter(places.values())
-            if any(counts[places[path]] > 1 for path in changed if path in nest):
+            twice = {path for path in nest if counts[places[path]] > 1}
+            if nest is self._originals:  # One may be a copy that stands in for another.
+                for path, x in nest.items():
+                    if others := {id(each) for each in lineage(x)[1:]} & counts.keys():
+                        twice |= {path, *(each for each in nest if places[each] in others)}
+            if not twice.isdisjoint(changed):
                 refuse(
                     "this loop's body changes a list, dict or dataclass that the state holds "
                     "twice. Give each place a copy of its own"
@@ -247,18 +252,29 @@ class LoopState:
             for path, keys in lost.items()
         ]
 
+    def _find_enums(self, body: Callable[[], list[Any]]) -> None:
+        def attempt() -> bool:
+            body()
+            return False
+
+        tried: list[int] = []
+        self._enums = [i for i, leaf in enumerate(self._leaves) if isinstance(leaf, Enum)]
+        while self._enums and self._enums != tried:
+            _native.tentatively(attempt)
+            tried, self._enums = self._enums, [i for i in self._enums if self._is_passed[i]]
+
     def trace(self, body: Callable[[], list[Any]]) -> list[Any]:
         """Traces a body, which calls `advance`, in the way that its changes need."""
-        enums = [i for i, leaf in enumerate(self._leaves) if isinstance(leaf, Enum)]
-        if self._hands_originals or not (self._originals or enums or STAND_INS.get().all):
+        if not self._hands_originals:
+            self._find_enums(body)
+        if self._hands_originals or not (self._originals or STAND_INS.get().all):
             return body()
         result: list[Any] = []
 
         def with_copies() -> bool:
             result.extend(body())
-            self._enums = [i for i in enums if self._is_passed[i]]
-            has_learnt = self._caches.learn() or bool(self._enums)
-            if not (self._followed or self._spoiled or self._kept or self._stale or has_learnt):
+            has_caches = self._caches.learn()
+            if not (self._followed or self._spoiled or self._kept or self._stale or has_caches):
                 return True
             reach = self._reach()
             for original, spoiled in self._spoiled:
@@ -271,8 +287,16 @@ class LoopState:
                     "another name, and returns something else in its stead. Return the very "
                     "list, dict or dataclass that it changed, or leave it unchanged"
                 )
+            own = {*map(id, self._originals.values())}
+            for path, original in self._originals.items():
+                outsiders = (x for x in self._sources.get(path, ()) if id(x) not in own)
+                if id(original) in self._changed and any(x in reach for x in outsiders):
+                    refuse(
+                        "this loop's body returns a list, dict or dataclass from outside, which "
+                        "the next turn would change in place. Return a copy of it"
+                    )
             self._hands_originals = any(x in reach for x in [*self._followed, *self._kept])
-            self._hands_originals |= bool(self._stale) or has_learnt
+            self._hands_originals |= bool(self._stale) or has_caches
             return not self._hands_originals
 
         return result if _native.tentatively(with_copies) else body()
@@ -282,20 +306,14 @@ class LoopState:
         own = {*map(id, self._originals.values())}
         others = [x for found in self._sources.values() for x in found if id(x) not in own]
         reach = self._reach() if others else ()
-        older = {
-            path: [x for x in found if id(x) in own or x in reach]
-            for path, found in self._sources.items()
-        }
-        return {path: found for path, found in older.items() if found}
+        return with_other_names(self._sources, lambda x: id(x) in own or x in reach)
 
     def end(self, flat: Sequence[Any], *, has_turned: bool, renews: bool = False) -> Any:
         """The last state. A loop that `renews` halos changes even what its body has kept."""
         if renews:
             self._followed, self._kept = self._followed + self._kept, []
         flat = [
-            (before if isinstance(before, Enum) else handed_on(after, before))
-            if is_passed
-            else after
+            handed_on(after, before) if is_passed else after
             for before, after, is_passed in zip(self._leaves, flat, self._is_passed, strict=True)
         ]
         sources = self._older_sources()

@@ -5,9 +5,11 @@ Python the two would be one object. If either is ever changed in place, the mode
 time, with care: a change then hides the other's value, and a later use of that value is refused.
 """
 
-from collections.abc import Collection, Iterator
+from collections import Counter
+from collections.abc import Callable, Collection, Iterator
 from contextlib import contextmanager
 from contextvars import ContextVar
+from enum import Enum
 from typing import Any, NamedTuple, NoReturn
 
 import numpy as np
@@ -69,7 +71,7 @@ class StandIns:
     """Those of one rank."""
 
     def __init__(self, *, is_careful: bool) -> None:
-        self.is_careful, self.has_caught_up = is_careful, False
+        self.is_careful, self._had_parted = is_careful, False
         self.all: list[StandIn] = []
         self.by_copy: dict[int, list[StandIn]] = {}
         #: Each place that has been hidden, with its value.
@@ -78,9 +80,9 @@ class StandIns:
         self.tables: dict[int, tuple[Any, bytes]] = {}
 
     def have_parted(self) -> bool:
-        """Whether any copy, or any original, has been changed."""
-        return (
-            self.has_caught_up
+        """Whether any copy, or any original, has been seen changed, now or by an earlier call."""
+        self._had_parted = (
+            self._had_parted
             or any(table.tobytes() != held for table, held in self.tables.values())
             or any(
                 changed_keys(each.copy_held, each.copy)
@@ -90,6 +92,7 @@ class StandIns:
                 for each in links
             )
         )
+        return self._had_parted
 
 
 STAND_INS: ContextVar[StandIns] = ContextVar("copied containers")
@@ -105,14 +108,19 @@ def stand_in(maker: str, copy: Any, original: Any, *, is_sure: bool, is_alias: b
 
 
 def stand_ins(
-    maker: str, copy: Any, *originals: Any, is_sure: bool = False, is_alias: bool = True
+    maker: str,
+    copy: Any,
+    *originals: Any,
+    is_sure: bool = False,
+    is_alias: bool = True,
+    among: Collection[Any] | None = None,
 ) -> Any:
-    """Notes each container of a nest that was copied from these."""
+    """Notes each container of a nest that was copied from these, if its place is `among` those."""
     sources = [*map(containers, originals)]
     for path, part in containers(copy).items():
         found = {id(each[path]): each[path] for each in sources if path in each}
         for original in found.values():
-            if original is not part:
+            if original is not part and (among is None or path in among):
                 stand_in(
                     maker, part, original, is_sure=is_sure and len(found) == 1, is_alias=is_alias
                 )
@@ -133,6 +141,19 @@ def links(container: Any) -> list[StandIn]:
 def lineage(container: Any) -> list[Any]:
     """A container, and all that it stands in for."""
     return [container, *{id(each.original): each.original for each in links(container)}.values()]
+
+
+def with_other_names(
+    sources: dict[Any, list[Any]], is_older: Callable[[Any], bool]
+) -> dict[Any, list[Any]]:
+    """Of the containers that each place of a result may be, those that have another name: they are
+    older than the result, or may be in two of its places."""
+    counts = Counter(each for found in sources.values() for each in {*map(id, found)})
+    named = {
+        path: [x for x in found if counts[id(x)] > 1 or is_older(x)]
+        for path, found in sources.items()
+    }
+    return {path: found for path, found in named.items() if found}
 
 
 def hide(container: Any, key: Any, stale: Stale) -> None:
@@ -198,7 +219,6 @@ def catch_up(copy: Any) -> None:
             fill(each.copy, {key: x if key in theirs else mine[key] for key, x in now.items()})
             fill(each.copy_held, entries(each.copy))
             fill(each.original_held, now)
-            STAND_INS.get().has_caught_up = True
 
 
 class Table(Array):
@@ -223,6 +243,8 @@ class Table(Array):
 
 def handed_on(copy: Any, *leaves: Any) -> Any:
     """Takes a traced `copy` that plain Python would leave as one of these `leaves`."""
+    if isinstance(leaves[0], Enum) and all(x is leaves[0] for x in leaves):
+        return leaves[0]  # Code tests it with `is`.
     known = STAND_INS.get()
     sources = [(x, x.tobytes()) for x in leaves if isinstance(x, np.ndarray)]
     for source in sources:
