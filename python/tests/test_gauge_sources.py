@@ -163,3 +163,39 @@ def test_monthly_dates_with_a_gap_are_not_daily_means(read):
     with pytest.raises(eb.InputError, match="a month or a year apart"):
         read("date,level\n2024-01-01,1\n2024-02-01,2\n2024-05-01,3\n")
     assert len(read("date,level\n2024-01-01,1\n2024-02-01,2\n2024-02-02,3\n")) == 3
+
+
+@pytest.mark.parametrize("heading", ["level", "level (m)", "level (metres)"])
+@pytest.mark.parametrize("shown", [r'\+0.00\ "m";\-0.00\ "m"', '0.00" m NAP"', '0.00" mOD"'])
+@pytest.mark.parametrize("levels", [[-0.5, -0.25, -1], [0.5, -0.25, 1]])
+def test_a_format_keeps_the_sign(workbook, heading, shown, levels):
+    cells = dict(zip(["B2", "B3", "B4"], levels, strict=True))
+    path = workbook(heading, formats={"B": shown, "E": '0.00" deg"'}, cells=cells)
+    assert eb.read_gauges(path)["eta"].tolist() == levels
+
+
+@pytest.mark.parametrize(
+    "title",
+    [
+        "Salt (g/kg)",
+        "Salinity\n# Sensor elevation 2 m",
+        "Salinity at 2 m",
+        "Water temp",
+        "Salinity logger",
+    ],
+)
+def test_other_ways_to_name_another_quantity(read, title):
+    with pytest.raises(eb.InputError, match="may not be levels"):
+        read(f"# {title}\n{TABLES[1][0]}")
+
+
+@pytest.mark.parametrize(
+    "title", ["Pressure tide gauge at the pier", "Sensor: Keller pressure", "Salt Creek"]
+)
+def test_instruments_and_places_are_no_quantities(read, title):
+    assert "eta" in read(f"# {title}\n{TABLES[1][0]}", "temp.csv")
+
+
+def test_a_last_row_may_lack_its_comment(read):
+    rows = "time,level,comment\n2024-01-01 01:00,1.25,calm\n2024-01-01 02:00,1.35,windy\n"
+    assert len(read(rows + "2024-01-01 03:00,1.2")) == 3

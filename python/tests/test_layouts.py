@@ -274,3 +274,57 @@ def test_series_of_other_things_or_times_may_be_as_long():
         assert_array_equal(inputs[name], [1, 2, 3])
     with pytest.raises(eb.InputError, match="times of the input `b` fall"):
         Dataset({"b": hours[::-1]})["b"]
+
+
+FALLS, SQUARE = [30.0, 20, 10], np.arange(9.0).reshape(3, 3)
+
+
+@pytest.mark.parametrize(
+    ("dims", "coords"),
+    [
+        (("x", "x2"), {"x": FALLS}),
+        (("x", "from"), {"x": FALLS, "from": FALLS}),
+        (("from", "x"), {"x": FALLS, "from": FALLS}),
+        (("obs", "obs2"), {"time": ("obs", DAYS)}),
+        (("obs2", "obs"), {"time": ("obs", DAYS)}),
+    ],
+)
+def test_both_axes_of_a_matrix_go_together(dims, coords):
+    stored = xr.Dataset({"b": (dims, SQUARE[::-1, ::-1])}, coords)
+    for data in stored, stored.isel(dict.fromkeys(dims, BACK)):
+        assert_array_equal(Dataset(data)["b"], SQUARE)
+
+
+@pytest.mark.parametrize(
+    ("dims", "x"), [(("x", "from"), FALLS[::-1]), (("from", "x"), FALLS), (("time", "face"), FALLS)]
+)
+def test_an_axis_that_may_go_with_a_channel_is_refused(dims, x):
+    with pytest.raises(eb.InputError, match=r"`(from|face)`"):
+        Dataset(xr.Dataset({"b": (dims, SQUARE)}, {"x": x}))["b"]
+
+
+def test_things_and_networks_are_not_flipped():
+    ends = ("edge", "two"), [[0, 1]], {"cf_role": "edge_node_connectivity"}
+    for data in (
+        xr.Dataset({"v": ("tracer", [1, 2, 3])}, {"x": FALLS}),
+        xr.Dataset({"v": ("node", [1, 2, 3])}, {"x": ("node", FALLS)}),
+        xr.Dataset({"v": ("node", [1, 2, 3]), "ends": ends}, {"x": ("node", FALLS, {"axis": "X"})}),
+        {"v": BIAS, "w": BIAS.set_axis(pd.Index([*"abc"], name="station"))},
+    ):
+        assert_array_equal(Dataset(data)["v"], [1, 2, 3])
+
+
+@pytest.mark.parametrize("coords", [{"x": FALLS}, {"time": ("obs", DAYS)}])
+def test_outputs_along_a_flipped_channel_are_turned_back(forward, coords):
+    def model(comm, inputs):
+        h = inputs["h"][...]
+        eb.record("cells", h)
+        eb.record("faces", h[1:] + h[:-1])
+        eb.time_loop(lambda _, n: eb.record("steps", 1.0 * n) or (), (), 3)
+
+    dim = "x" if "x" in coords else "obs"
+    out = forward(model, xr.Dataset({"h": (dim, [1.0, 2, 4])}, coords), interpret=True).outputs
+    assert (out["cells"].dims, out["cells"].values.tolist()) == ((dim,), [1, 2, 4])
+    if dim == "x":
+        assert_array_equal(out["faces"], [3, 6])
+        assert_array_equal(out["steps"], [0, 1, 2])

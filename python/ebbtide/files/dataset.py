@@ -137,7 +137,10 @@ class Dataset:
             turned = self._turns.get(name, ())
             sides = tuple((d, str(self.axes.role(d))) for d in x.dims if self.axes.is_side(d))
             dims, order, flipped = map(_told_apart, (x.dims, *layout))
-            self._labels[name] = Label(dims, x.shape, coords, units, order, flipped, turned, sides)
+            lone = tuple(dim for dim in layout[1] if self.axes.is_lone(dim))
+            self._labels[name] = Label(
+                dims, x.shape, coords, units, order, flipped, turned, sides, lone
+            )
         return self._labels.get(name)
 
     def labels(self) -> dict[str, Label]:

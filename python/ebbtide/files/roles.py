@@ -27,6 +27,11 @@ COORDINATES = {
 VERTICAL = r"[nk]?[zk]\w?|[zks]_\w+|\w*(depth|lev|layer|height|sigma|bottom_top)\w*"
 #: The axis of a cell's edges, which CF puts last.
 EDGES = r"nv\d?|nb\d?|d2|\w*(bnds?|bounds?|vertices|vertex)"
+#: Axes that list things, and so follow no side.
+THINGS = (
+    r"(n_?|num_?)?(stations?|gau?ges?|sites?|particles?|floats?|drifters?|tracers?|species|modes?"
+    r"|param\w*|coef\w*|members?|ensembles?|comp(onent)?s?|constituents?|rivers?|readings?|pairs?|two)"
+)
 STANDARD_SIDES = r"projection_([yx])_(?:angular_)?coordinate|grid_(lat|long)itude"
 GEOGRAPHIC = {
     "y": ("latitude", r"degrees?_?n(orth)?", r"(nav_)?lat(itude)?(_rho)?"),

@@ -31,8 +31,13 @@ def check_indexes(
             if at in axes and ours.equals(axes[at]):
                 continue
             for theirs in axes.values():
-                if _clash(ours, theirs) or (
-                    cell_by_cell and ours.equals(theirs) and _is_named(ours)
+                is_other = (
+                    ours.name is not None and ours.name == theirs.name and len(ours) == len(theirs)
+                )
+                if (
+                    _clash(ours, theirs)
+                    or (cell_by_cell and is_other)
+                    or (cell_by_cell and ours.equals(theirs) and _is_named(ours))
                 ):
                     raise InputError(
                         f"{what} has other labels than the input `{name}`, or has them in another "
@@ -61,10 +66,10 @@ def _is_named(index: Any) -> bool:
 
 def _clash(ours: Any, theirs: Any) -> bool:
     """Lists of one length are of the same things if they have the same labels, or if both have
-    words, and share some or have one name."""
+    words, and share most."""
     if len(ours) != len(theirs) or ours.equals(theirs):
         return False
     shared = {*ours} & {*theirs}
     if all(index.inferred_type == "string" for index in (ours, theirs)):
-        return 2 * len(shared) > len(ours) or (ours.name is not None and ours.name == theirs.name)
+        return 2 * len(shared) > len(ours)
     return len(shared) == len(ours)

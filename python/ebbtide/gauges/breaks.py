@@ -20,7 +20,7 @@ def check_breaks(sheet: Sheet, rows: pd.DataFrame) -> None:
     if len(data) > 1:
         _check_names(sheet, rows, data)
         _check_notes(sheet, rows, data)
-        _check_widths(sheet, data)
+        _check_widths(sheet, rows, data)
 
 
 def _check_names(sheet: Sheet, rows: pd.DataFrame, data: "pd.Index") -> None:
@@ -64,7 +64,7 @@ def _undated(text: str) -> str:
     return " ".join(re.findall(r"[-+]?\w+", re.sub(moments, " ", text.lower())))
 
 
-def _check_widths(sheet: Sheet, data: "pd.Index") -> None:
+def _check_widths(sheet: Sheet, rows: pd.DataFrame, data: "pd.Index") -> None:
     """A row may leave out its last cells. But the file may have been cut off in it, or its last
     number may be like those of the next column, and unlike those of its own."""
     cells, widths = sheet.cells.loc[data], pd.Series(sheet.widths, data, float)
@@ -74,10 +74,14 @@ def _check_widths(sheet: Sheet, data: "pd.Index") -> None:
     values = cells.apply(lambda x: pd.to_numeric(x.str.replace(",", "."), errors="coerce"))
     low, high = values[~is_short].min(), values[~is_short].max()
     usual = values.columns[values[~is_short].notna().mean() >= 0.5]
+    flags = rows.loc[data, [Heading.of(text).role == "flag" for text in rows.columns]]
+    flags = flags.set_axis(range(flags.shape[1]), axis=1)
     for line in data[is_short]:
         at = int(widths[line]) - 1
-        lacks = (cells.drop(line).loc[:, at + 1 :] != "").all().any()
-        if line == sheet.open_line and lacks and len(data) > 2:
+        if (
+            line == sheet.open_line
+            and ((flags.loc[line] == "") & (flags.drop(line) != "").all()).any()
+        ):
             _refuse_short(line)
         if at not in usual or at == usual[-1] or pd.isna(last := values.loc[line, at]):
             continue

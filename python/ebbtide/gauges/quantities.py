@@ -6,19 +6,28 @@ from collections.abc import Iterable
 from ebbtide.errors import InputError
 from ebbtide.gauges.words import words
 
-LEVELS = r"(water|sea)?levels?|tides?|stage|elevations?|eta|ssh|(surface|water|gau?ge) heights?"
+LEVELS = (
+    r"(water|sea)?levels?|tides?|stage|eta|ssh|(surface|water|gau?ge) heights?"
+    r"|(surface|water|tidal) elevations?|^elevations?"
+)
 OTHERS = (
     r"salinit\w+|salzgehalt|salinidad|psu|temperat\w+|sst|conductivity|pressures?|discharges?"
     r"|(stream ?)?flow rates?|streamflow|velocit(y|ies)|speeds?|wave (heights?|periods?)|rainfall"
     r"|precipitation|turbidity|oxygen|chlorophyll|air ?gaps?|ullage|freeboard"
+    r"|salt(?! (lake|creek|marsh|river|pond|island|bay|point|springs?|cay|pans?)\b)"
+    r"|g kg|deg ?c|(?<=\w )temp|temp(?= [a-z])"
     r"|(distances?|depths?|ranges?) (down )?to (the )?(water|surface|sea)"
 )
+INSTRUMENTS = r"(sensor|gau?ge|transducer|logger|recorder|station|probe|instrument|device|type)s?"
 #: These speak of the instrument, of a correction or of a datum, and not of what was read.
 ASIDES = (
-    rf"({OTHERS}|tide|level) (sensors?|gau?ges?|transducers?|loggers?|recorders?|stations?|probes?"
-    rf"|correct\w+|compensat\w+)|(correct\w+|compensat\w+|adjusted|derived|converted|computed)"
+    rf"(pressure|air ?gap|tide|level) ((tide|level|water|and|temperature) )*({INSTRUMENTS})"
+    rf"|^({INSTRUMENTS}) (\w+ ){{0,4}}pressure|({INSTRUMENTS}) level"
+    rf"|({OTHERS}) (correct\w+|compensat\w+)"
+    r"|(correct\w+|compensat\w+|adjusted|derived|converted|computed)"
     rf" (for|from|with) .*|(above|below) (\w+ ){{0,3}}level|(high|low) tide"
 )
+VALUED = r"[^:=\d]*([:=]\s*[-+]?[\d.,]+\s*\D*|\s[-+]?[\d.,]+\s*(c?m|ft)\b\D*)$"
 
 
 def check_are_levels(lines: Iterable[str], remedy: str) -> None:
@@ -28,7 +37,10 @@ def check_are_levels(lines: Iterable[str], remedy: str) -> None:
     for line in lines:
         text = re.sub(rf"\b({ASIDES})\b", " ", " ".join(words(line)))
         found = re.search(rf"\b(?:(?P<other>{OTHERS})|{LEVELS})\b", text)
-        if found and not re.match(r"[^:=\d]*[:=]\s*[-+]?[\d.,]+\s*\D*$", line):
+        # `Salinity at 2 m` gives no value of its own.
+        if found and not (
+            re.match(VALUED, line) and (not found["other"] or re.search("[:=]", line))
+        ):
             subjects[line] = found["other"]
     if subjects and all(subjects.values()):
         raise InputError(

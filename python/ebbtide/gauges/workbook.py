@@ -15,10 +15,11 @@ from ebbtide.gauges.flags import may_bear
 from ebbtide.gauges.headings import Heading
 from ebbtide.gauges.sheet import NUMBER, Sheet, from_cells
 from ebbtide.gauges.unread import OF_WEATHER
-from ebbtide.gauges.words import LENGTHS, says, words, zones_in
+from ebbtide.gauges.words import LENGTHS, lengths_in, says, words, zones_in
 
 #: In a number format: text in quotes, an escaped letter, or a currency.
 LITERAL = r'"([^"]*)"|\\(.)|\[\$([^]-]*)'
+HEMISPHERE = r"(?<![A-Za-z])[NSEW]$"
 #: By their rows and columns.
 Cells = dict[tuple[int, int], str]
 
@@ -86,7 +87,7 @@ def _shown(sheet: Any, formulas: Cells, is_stale: bool) -> pd.DataFrame:
         section = others[0] if others and value < 0 else first
         if re.search(r"[^\W\d]", unit := _literal(section)):
             units[at] = unit
-            if section != first and unit != _literal(first):  # As in 33 S.
+            if value < 0 and re.search(HEMISPHERE, unit) and unit != _literal(first):
                 value = abs(value)
         return str(int(value) if float(value).is_integer() else value)
 
@@ -109,19 +110,25 @@ def _moment(value: datetime | time, number_format: str) -> str:
 
 
 def _literal(number_format: str) -> str:
-    return "".join(map("".join, re.findall(LITERAL, number_format))).strip(" -()")
+    return "".join(map("".join, re.findall(LITERAL, number_format))).strip(" +-\u2212()")
 
 
 def _write_out(rows: list[list[str]], units: Cells) -> None:
-    """A unit that all of a column's numbers show goes into its heading, and other words into their
-    cells."""
+    """Words that all of a column's numbers show go into its heading. A hemisphere, and words that
+    only some show, go into their cells."""
     for column in {column for _, column in units}:
         cells = {at: row[column - 1] for at, row in enumerate(rows, 1) if row[column - 1 :]}
         lines = [at for at, text in cells.items() if NUMBER.match(text)]
         above = [at for at, text in cells.items() if text and at < min(lines, default=0)]
-        unit, *others = {units.get((at, column), "") for at in lines} or {""}
-        if above and not others and unit.lower() in (*LENGTHS, "psu", "ppt", "g/kg"):
-            if not any(says(" ".join(words(unit)), cells[at]) for at in above[-2:]):
+        heading = " ".join(cells[at] for at in above[-2:])
+        shown = {units.get((at, column), "") for at in lines}
+        stated = {LENGTHS[unit] for unit in lengths_in(heading)}
+        factors = {LENGTHS.get(x) for unit in shown - {""} for x in lengths_in(unit) or [unit]}
+        if factors == stated or (factors == {1} and not above):
+            continue
+        unit, *others = shown - ({""} if factors == {1} else set()) or {""}
+        if above and not others and not re.search(HEMISPHERE, unit):
+            if not says(" ".join(words(unit)), heading) and not says(r"^deg(rees?)?$", unit):
                 rows[above[-1] - 1][column - 1] += f" ({unit})"
             continue
         for at in lines:
