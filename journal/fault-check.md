@@ -556,4 +556,13 @@ to losses in a large cluster. **The livelock of `squall` at seed 47 is still ope
 ## The histories at `94694dd`
 
 `storm.py` made 49,589 checks and `keeping.py` 97,077, once each, with no violation. Reading the fix showed an older fault: from 66 nodes on, a resuming
-job never shed its checkpoints, since only 64 setbacks are remembered. It now does so after 48 full disks. No test has that many.
+job never shed its checkpoints, since only 64 setbacks are remembered. It now does so after 48 full disks, which the simulation's scene `shedding` tries.
+
+## Leads that were no bugs
+
+| Lead | Evidence |
+|---|---|
+| The limit of 60 s on a client that takes no more of an answer may cut a slow download | With that socket option on loopback, readers of 4 kB/s to 1 MB/s were still served after 200 s. Those of 2 kB/s or less were cut, since their window stayed shut for a minute. A result of 25 MB would take them over three hours. |
+| A user with no cores may once have waited 61 s | That run's record is gone, so this is read from the code. A job is spared for its first 20 s and its last 30 s, which is judged every 5 s by its pace. It must then save its result, and a new leader counts the 20 s afresh. So the manual allows such a wait. |
+| Jobs wait for a machine that is drained and switched off | Read from the code: they wait only if they need its memory or its copy of an input, and for 24 hours at most. A machine is also drained for its upkeep, and a refusal would then be wrong. |
+| Nodes on one host were rated for speed | They had addresses of their own, so they could not be told from machines. |

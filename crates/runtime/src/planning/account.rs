@@ -5,11 +5,13 @@ use super::backlog::Backlog;
 use super::bounds::Bounded;
 use super::outgrowth::Allowance;
 use crate::code::{Pass, RankCode, Sizes};
-use crate::rank::{LOG_BYTES, PAGE_ELEMENTS, SNAPSHOT_BYTES};
+use crate::rank::{INDEX_BYTES, LOG_BYTES, PAGE_ELEMENTS, SNAPSHOT_BYTES, rows_in_page};
 use ebbtide_comm::{EVENT_BYTES, Keeping, Reserve};
-use ebbtide_ir::{Array, Block, Group, Inst, Op, Sweeps, Tables, Value};
+use ebbtide_ir::{Array, Block, Group, Inst, Op, Sweeps, Tables, Type, Value};
 use ebbtide_schedule::{Need, Schedule};
 use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, HashMap};
+use std::sync::Arc;
 
 /// What a rank's record of its messages may take before it goes to disk.
 pub const RECORD_BYTES: usize = 32 << 10;
@@ -57,13 +59,20 @@ struct PhaseAccount {
 }
 
 impl Account {
-    pub fn new(sweeps: &Sweeps, sizes: &Sizes, backlog: Backlog) -> Self {
+    pub fn new(
+        sweeps: &Sweeps,
+        inputs: &BTreeMap<Arc<str>, Type>,
+        sizes: &Sizes,
+        backlog: Backlog,
+    ) -> Self {
         let (code, tables) = (RankCode::new(sweeps, sizes), &sweeps.tables);
         let size = |values: &[Value]| {
             values.iter().map(|&value| sizes.bytes(tables, value) as f64).sum::<f64>()
         };
         let mut account = Self {
-            constant: lasting(sweeps, &code, sizes) + link_copies(sweeps, sizes),
+            constant: lasting(sweeps, &code, sizes)
+                + link_copies(sweeps, sizes)
+                + table_indices(sweeps, inputs),
             incoming: [0.0; 2],
             whole_step: 0.0,
             backlog,
@@ -254,6 +263,28 @@ fn lasting(sweeps: &Sweeps, code: &RankCode, sizes: &Sizes) -> f64 {
     }
     // A page of closed rows, the same as bytes, and a checkpoint's older page.
     total + longest_row.map_or(0.0, |row| 3.0 * LOG_BYTES as f64 + 2.0 * row)
+}
+
+/// What is held in memory for each page that the gradients of streamed inputs can have on disk.
+fn table_indices(sweeps: &Sweeps, inputs: &BTreeMap<Arc<str>, Type>) -> f64 {
+    let is_streamed =
+        |inst: &Inst| matches!(inst.op, Op::AddGradient { .. }) && inst.args.len() > 1;
+    let (mut pages, mut additions) = (HashMap::new(), 0.0);
+    for phase in &sweeps.phases {
+        let steps = phase.steps.unwrap_or(1) as f64;
+        for block in phase.reverse.iter().flat_map(|reverse| [&reverse.start, &reverse.step]) {
+            additions += steps * worst(block, false, &|inst| f64::from(is_streamed(inst)));
+            block.visit(&mut |inst| match &inst.op {
+                Op::AddGradient { input, selection } if is_streamed(inst) => {
+                    let rows = rows_in_page(sweeps.tables[inst.args[0]].elements());
+                    let count = (inputs[input].shape[0] as u64).div_ceil(rows);
+                    pages.insert((input.clone(), selection.clone()), count.saturating_sub(1));
+                }
+                _ => {}
+            });
+        }
+    }
+    additions.min(pages.into_values().fold(0, u64::saturating_add) as f64) * INDEX_BYTES as f64
 }
 
 /// What links hold of the longest message that the rank sends, and of the longest that it receives.

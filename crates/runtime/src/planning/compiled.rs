@@ -72,7 +72,7 @@ impl CompiledJob {
         for (now, before) in members.iter().zip(&program.ranks) {
             backlogs[now.class as usize] = traced[before.class as usize];
         }
-        let account = |(sweeps, backlog)| Account::new(sweeps, &sizes, backlog);
+        let account = |(sweeps, backlog)| Account::new(sweeps, &program.inputs, &sizes, backlog);
         let accounts: Vec<_> = classes.par_iter().zip(backlogs).map(account).collect();
         let summary = Summary {
             wrt,

@@ -16,7 +16,7 @@ mod watch;
 pub use ledger::{Entry, LOG_BYTES};
 pub use saved::Saved;
 pub use shelf::Shelf;
-pub use table::PAGE_ELEMENTS;
+pub use table::{INDEX_BYTES, PAGE_ELEMENTS, rows_in_page};
 pub use timeline::SNAPSHOT_BYTES;
 
 use crate::code::{RankCode, Target};

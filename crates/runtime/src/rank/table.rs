@@ -12,6 +12,13 @@ use std::sync::{Arc, Weak};
 
 /// Short rows share a page of this many elements. A longer row is a page by itself.
 pub const PAGE_ELEMENTS: usize = 512;
+/// What a page on disk takes in memory: its slot and its place in the index, and both again for a
+/// checkpoint's copy.
+pub const INDEX_BYTES: usize = 224;
+
+pub fn rows_in_page(row_len: usize) -> u64 {
+    (PAGE_ELEMENTS / row_len.max(1)).max(1) as u64
+}
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Table {
@@ -41,7 +48,7 @@ impl Table {
     }
 
     fn rows_in_page(&self) -> u64 {
-        (PAGE_ELEMENTS / self.row_len).max(1) as u64
+        rows_in_page(self.row_len)
     }
 
     fn page_len(&self) -> usize {

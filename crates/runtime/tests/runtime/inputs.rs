@@ -2,7 +2,7 @@
 
 use super::*;
 use ebbtide_ir::{Pick, Span};
-use ebbtide_model::{add_misfit, input, time_loop};
+use ebbtide_model::{Traced, add_misfit, input, time_loop};
 use std::collections::BTreeSet;
 use std::sync::Mutex;
 
@@ -18,6 +18,22 @@ impl Source for Spy {
         into.fill(1.0);
         Ok(())
     }
+}
+
+#[test]
+fn the_index_of_a_streamed_gradient_is_planned_for_as_far_as_the_steps_reach() {
+    let least = |records: usize, steps| {
+        let case = Case::new(1, &[("x", &[records, 512], &vec![0.5; records * 512])], |_| {
+            let record = |n: Traced| input("x").read_record(n % records, &[]);
+            add_misfit(time_loop(steps, input("x").read_record(0, &[]), |u, n| {
+                (u + record(n)).sin()
+            }));
+        });
+        case.with_snapshots(1).plan.rank_bytes
+    };
+    let few = least(2, 2000);
+    assert!(least(2000, 2000) > few + 2000 * 100);
+    assert!(least(2000, 10) < few + 20 * 256);
 }
 
 #[test]
