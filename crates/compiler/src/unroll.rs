@@ -1,4 +1,7 @@
 //! Writes out the turns of a short loop over layers, so that each names its layer and can fuse.
+//!
+//! The body must have no effects, and every index and condition must be known and in bounds. Any
+//! other loop stays, and fails where it would have.
 
 use crate::known::{Counters, fold, single_index};
 use crate::writer::{Writer, long_extents};

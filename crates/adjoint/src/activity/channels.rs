@@ -45,7 +45,8 @@ impl Channels {
     }
 }
 
-/// By channel and phase, the most messages that a step sends, less the fewest that it receives.
+/// By channel and phase, the most messages that a step sends, less the fewest that it receives. No
+/// message is received before its step, so a phase with no surplus over all ranks leaves none behind.
 type Surplus = FxHashMap<(Channel, usize), f64>;
 
 fn surplus(rank: &Hoisted) -> Surplus {

@@ -2,6 +2,7 @@
 //!
 //! Kernels are cut at messages in program order. A forward value that is computed next to its use
 //! is fused with it, where one computed at the top of the step would go through memory.
+//! Replayed instructions have no effects, so they may move, be copied or never run.
 
 use ebbtide_ir::{Block, Inst, Op, Value};
 use rustc_hash::{FxHashMap, FxHashSet};

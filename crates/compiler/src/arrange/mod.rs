@@ -3,6 +3,7 @@
 //!
 //! Loops and branches hand arrays on in the new layout. An instruction that needs the model's own,
 //! such as a read or a send, gets a transposed copy, which `hoist` moves out of loops if it can.
+//! No bit of a forward value changes, so a sum along a split axis adds its parts in their order.
 
 mod operations;
 mod parts;

@@ -98,6 +98,7 @@ impl Rewriter<'_> {
 
     pub(super) fn write(&mut self, base: Value, region: &[Span], part: Value, add: bool) -> Value {
         let ty = self.w.tables[base].clone();
+        // Setting a box to what it holds changes no value and no derivative.
         let is_own = self.views.get(&part) == Some(&self.origin(base, region)) && is_box(region)
             || self
                 .boxes

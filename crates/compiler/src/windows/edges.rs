@@ -120,6 +120,7 @@ impl Rewriter<'_> {
             makers.get(&x).filter(|_| depth > 0 && ty.dtype == DType::Float)?;
         let of = |&arg: &Value| self.filling(arg, region, shape, makers, depth - 1);
         match op {
+            // Every view in a filling has the strip's cells in their order, whatever shape they pass through.
             Op::Reshape => of(&args[0]),
             Op::Unary(Unary::Neg) | Op::Binary(Binary::Add | Binary::Sub | Binary::Mul) => {
                 Some(Filling::Arithmetic(op.clone(), args.iter().map(of).collect::<Option<_>>()?))

@@ -145,7 +145,9 @@ impl Author {
                 14 => self.pick_then(Self::misfit)?,
                 15 | 16 if may_nest => self.tangled_sums()?,
                 17 if self.has_meetings && !self.in_repeat => self.overwritten_sum()?,
-                18 if self.has_meetings && !self.in_repeat && self.ranks > 2 => self.queue()?,
+                18 | 19 if self.has_meetings && !self.in_repeat && self.ranks > 2 => {
+                    self.queue()?
+                }
                 _ => self.arithmetic(12)?,
             }
             self.arithmetic(2)?;

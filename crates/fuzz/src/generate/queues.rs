@@ -53,6 +53,9 @@ impl Author {
         let term = self.b.float(1.0);
         let request = self.b.start_sum(context, group, term, 1)?;
         let totals = Type::scalar(DType::Float);
+        if self.own.bool() {
+            return self.b.finish_sum(context, request, &totals).map(drop);
+        }
         self.finish(Pending::Sum { context, request, totals, only_reported: true })
     }
 }
