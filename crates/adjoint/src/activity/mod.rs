@@ -30,6 +30,8 @@ pub struct Activity<'a> {
     after_poles: Graph,
     after_logarithms: Graph,
     channels: &'a Channels,
+    /// Whether any rank has a custom rule, which may do anything with a cotangent.
+    pub has_rules: bool,
 }
 
 impl<'a> Activity<'a> {
@@ -37,6 +39,10 @@ impl<'a> Activity<'a> {
         let flow = |rank| Flow::new(rank, channels, wrt, None);
         let flows: Vec<_> = ranks.par_iter().map(flow).collect();
         let active = active(&flows);
+        let is_rule = |op: &Op| matches!(op, Op::Custom { .. });
+        let has_rules = ranks
+            .par_iter()
+            .any(|rank| rank.main.insts.iter().any(|inst| crate::contains(inst, &is_rule)));
         let after_poles = poles::after(&flows, &active, |_| true);
         let after_logarithms = poles::after(&flows, &active, |pole| pole.is_logarithm);
         let each = active.into_iter().zip(after_poles).zip(after_logarithms);
@@ -45,6 +51,7 @@ impl<'a> Activity<'a> {
             after_poles,
             after_logarithms,
             channels,
+            has_rules,
         })
         .collect()
     }

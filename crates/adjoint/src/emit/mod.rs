@@ -12,7 +12,9 @@ mod ops;
 pub use copy::Names;
 pub use hoist::{Hoisted, hoist};
 
-use ebbtide_ir::{Binary, Block, DType, Inst, Op, Site, Tables, Type, Unary, Value, output_types};
+use ebbtide_ir::{
+    Binary, Block, DType, Inst, Op, Reduction, Site, Tables, Type, Unary, Value, output_types,
+};
 use expression::Expression;
 use light::Light;
 use rustc_hash::FxHashMap;
@@ -49,6 +51,8 @@ struct Facts {
     literal: Option<f64>,
     /// Whether it is made of finite constants and masks, by operations that keep it finite.
     is_finite: bool,
+    /// Whether it is made of squares so that it is never negative, and is flat where it is zero.
+    is_square: bool,
     light: Option<Box<Light>>,
 }
 
@@ -74,6 +78,10 @@ impl Emitter {
 
     pub fn is_finite(&self, value: Value) -> bool {
         self.tables[value].dtype != DType::Float || self.facts(value).is_finite
+    }
+
+    pub fn is_square(&self, value: Value) -> bool {
+        self.facts(value).is_square
     }
 
     pub fn open(&mut self, runs: Runs) {
@@ -162,12 +170,34 @@ impl Emitter {
             Op::Unary(Unary::Exp | Unary::Expm1 | Unary::Log | Unary::Log1p) => false,
             _ => args.iter().all(|&arg| self.is_finite(arg)),
         };
+        let is_square = self.makes_square(&op, &args);
         self.freshen(&op, &mut args, depth);
         let value = self.value_at(depth, ty);
         self.facts[value.0 as usize].is_finite = is_finite;
         self.facts[value.0 as usize].literal = literal;
+        self.facts[value.0 as usize].is_square = is_square;
         self.scopes[depth].block.insts.push(Inst { op, args, outs: vec![value], site: self.site });
         value
+    }
+
+    fn makes_square(&self, op: &Op, args: &[Value]) -> bool {
+        let all = |args: &[Value]| args.iter().all(|&arg| self.is_square(arg));
+        match op {
+            Op::Const(numbers) => numbers.iter().all(|&x| x >= 0.0),
+            Op::Unary(Unary::Abs) => true,
+            Op::Binary(Binary::Mul) => args[0] == args[1] || all(args),
+            Op::Binary(Binary::Pow) => {
+                self.literal(args[1]).is_some_and(|x| x > 0.0 && x % 2.0 == 0.0)
+            }
+            Op::Binary(Binary::Div) => {
+                all(&args[..1]) && self.literal(args[1]).is_some_and(|x| x > 0.0)
+            }
+            Op::Select => all(&args[1..]),
+            Op::Binary(Binary::Add) | Op::Reduce { kind: Reduction::Sum, .. } => all(args),
+            Op::Broadcast | Op::Reshape | Op::Transpose { .. } => all(args),
+            Op::Window { .. } | Op::Slice(_) | Op::Update { .. } => all(args),
+            _ => false,
+        }
     }
 
     fn value_at(&mut self, depth: usize, ty: Type) -> Value {

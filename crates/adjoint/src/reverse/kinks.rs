@@ -135,11 +135,26 @@ impl<'a> Reverser<'a> {
             conditions.push(self.e.with_number(Equal, self.primal.of(x), 0.0));
         }
         if let [x] = *zeros {
+            // Squares drop the infinity before any custom rule can see its sign.
+            if self.e.is_square(x) || !self.activity.has_rules {
+                self.make_infinities_positive(y, &conditions);
+            }
             conditions.extend(self.varying_cells(x));
         }
         conditions.extend(self.mask(y, kinks, MASK_DEPTH));
         let points = conditions.into_iter().reduce(|a, b| self.e.binary(And, a, b));
         self.e.push(Op::CountKinks, Vec::from_iter(points), None);
+    }
+
+    /// A zero drops the infinite slope at a kink, or the job fails, whatever its sign. But two signs
+    /// would add up to NaN, which a square may take for the mark of an infinity and hand on.
+    fn make_infinities_positive(&mut self, y: Value, conditions: &[Value]) {
+        let Some(g) = self.take(y) else { return };
+        let points = conditions.iter().copied().reduce(|a, b| self.e.binary(And, a, b));
+        let size = self.e.unary(Abs, g.value);
+        let size = if g.by < 0.0 { self.e.unary(Neg, size) } else { size };
+        let value = self.e.select(points.expect("the argument is tested"), size, g.value);
+        self.add(y, g.on(value));
     }
 
     /// Leaves out the cells that `where` or `maximum` filled with something inactive.

@@ -158,16 +158,21 @@ impl Reverser<'_> {
                 let share = e.binary(Div, g.value, winners);
                 g.on(e.only_where(wins, share))
             }
-            // The product of the others, without dividing by a zero.
+            // The product of the others. The smallest factor is kept out of the division, since it
+            // may be zero, or small enough to make the whole product underflow.
             Reduction::Product => {
-                let is_zero = e.with_number(Equal, x, 0.0);
+                let size = e.unary(Abs, x);
+                let least = e.reduce(Reduction::Min, size, axis);
+                let is_least = e.binary(Equal, size, least);
+                let count = e.apply(Op::Cumsum { axis, reverse: false }, &[is_least]);
+                let is_first = e.with_number(Equal, count, 1.0);
+                let is_apart = e.binary(And, is_least, is_first);
                 let one = e.float(1.0);
-                let nonzero = e.select(is_zero, one, x);
-                let product = e.reduce(Reduction::Product, nonzero, axis);
-                let others = e.binary(Div, product, nonzero);
-                let zeros = e.reduce(Reduction::Sum, is_zero, axis);
-                let no_other_zero = e.binary(Equal, zeros, is_zero);
-                let slope = e.only_where(no_other_zero, others);
+                let (rest, apart) = (e.select(is_apart, one, x), e.select(is_apart, x, one));
+                let [product, apart] = [rest, apart].map(|x| e.reduce(Reduction::Product, x, axis));
+                let others = e.binary(Div, product, rest);
+                let factor = e.select(is_apart, one, apart);
+                let slope = e.binary(Scale, others, factor);
                 g.on(e.binary(Scale, g.value, slope))
             }
         }

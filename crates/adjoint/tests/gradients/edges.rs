@@ -51,3 +51,46 @@ fn a_barrier_follows_the_choice_of_an_earlier_turn() {
     case.program.ranks.iter_mut().for_each(|rank| join_sums(&mut rank.main));
     case.expect(63.0, &[("x", &[3.0, 30.0, 0.0])]);
 }
+
+#[test]
+fn a_product_may_underflow_though_a_slope_does_not() {
+    let x = [5e-324, 0.3, 2.0, -0.5, 0.5, 3.0, 1e-200, 1e-200, 1e100];
+    let case = with("x", &[3, 3], &x)
+        .serial(|| add_misfit(read("x").reduce(Reduction::Product, &[1], false)));
+    let slopes = &case.gradient().gradients["x"].elements;
+    assert_close(&slopes[..6], &[0.6, 0.0, 0.0, 1.5, -1.5, -0.25]);
+    assert_close(&[slopes[6] * 1e100, slopes[7] * 1e100], &[1.0, 1.0]);
+}
+
+fn clipped(x: Traced) -> Traced {
+    custom(x, |x| x, |_, _, g: Traced| g.maximum(-1.0).minimum(1.0))
+}
+
+/// The two steps give the steady square infinities of both signs.
+#[test]
+fn a_speed_at_rest_may_lie_under_a_root_of_a_quotient() {
+    type Square = fn(Traced, Traced) -> Traced;
+    let squares: [Square; 3] = [
+        |u, v| u * u + v * v,
+        |u, v| read("h") * (u.pow(2) + v * v),
+        |u, v| 0.5 * (u * u + clipped(v).pow(2)),
+    ];
+    for square in squares {
+        let case =
+            with("u", &[], &[0.0]).with("v", &[], &[0.0]).with("h", &[], &[4.0]).serial(|| {
+                time_loop(2, read("v"), |v, n| {
+                    let speed = square(read("u"), v).sqrt();
+                    add_misfit((3.0 * n - 1.0) * (1.0 / (read("h") + speed)).sqrt());
+                    0.5 * v
+                });
+            });
+        let outcome = case.expect(0.5, &[("u", &[0.0]), ("v", &[0.0]), ("h", &[-0.0625])]);
+        assert_eq!(outcome.kinks, 2);
+    }
+}
+
+#[test]
+fn a_rule_sees_the_sign_of_an_infinite_slope() {
+    let case = with("x", &[], &[0.0]).serial(|| add_misfit(-clipped(read("x")).sqrt()));
+    case.expect(0.0, &[("x", &[-1.0])]);
+}

@@ -72,6 +72,7 @@ impl Author {
                 let flat = self.b.unary(Cos, flat)?;
                 self.b.binary(Mul, x, flat)
             }
+            4 if !self.has_speeds => self.squared_root(x),
             4 => {
                 // A speed, whose root has no derivative at rest.
                 let y = self.like(&self.shape(x))?;

@@ -101,6 +101,10 @@ impl Author {
             versions.push(self.b.update(base, &to, part, self.own.u8(..4) == 0)?);
         }
         let older = versions[self.own.usize(..versions.len())];
+        let axis = self.own.usize(..shape.len());
+        to[axis].start = self.own.usize(..=shape[axis] - to[axis].len);
+        let back = self.b.slice(versions[versions.len() - 1], &to)?;
+        let older = self.mix(older, back)?;
         // The angle tells the two zeros apart.
         let angle = self.with(versions[versions.len() - 1], Atan2, -1.0)?;
         self.mix(angle, older)

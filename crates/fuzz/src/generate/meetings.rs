@@ -18,6 +18,7 @@ impl Author {
             10 if self.b.depth() < 3 => self.sampled(x),
             11 => self.steady_and_trimmed(x),
             12 => self.guarded(x),
+            13 if self.has_speeds => self.drag(x),
             _ => self.rewritten(x),
         }
     }
@@ -125,11 +126,23 @@ impl Author {
     }
 
     /// A root of zeros that is the same in every step, and is squared again by way of `x`.
-    fn squared_root(&mut self, x: Value) -> Built<Value> {
+    pub fn squared_root(&mut self, x: Value) -> Built<Value> {
         let size = self.read(&self.shape(x)).and_then(|input| self.b.unary(Abs, input))?;
         let root = self.b.unary(Sqrt, size)?;
         let once = self.b.binary(Mul, root, x)?;
         self.b.binary(Mul, once, root)
+    }
+
+    /// A root of a quotient by a speed, which is at rest where an input is zero.
+    fn drag(&mut self, x: Value) -> Built<Value> {
+        let u = self.read(&self.shape(x))?;
+        let v = self.b.binary(Mul, u, x)?;
+        let squares = [self.b.binary(Mul, u, u)?, self.b.binary(Mul, v, v)?];
+        let speed =
+            self.b.binary(Add, squares[0], squares[1]).and_then(|y| self.b.unary(Sqrt, y))?;
+        let (depth, one) = (self.positive(x)?, self.b.float(1.0));
+        let divisor = self.b.binary(Add, depth, speed)?;
+        self.b.binary(Div, one, divisor).and_then(|y| self.b.unary(Sqrt, y))
     }
 
     /// A steady index that is out of bounds unless its branch is taken.

@@ -57,7 +57,7 @@ pub fn generate(seed: u64, trap: Option<Trap>) -> Case {
         let author =
             Author { shared: shared.clone(), own, rank, ranks, extents, ..Author::default() };
         let (has_halos, has_meetings) = (seed.is_multiple_of(2), seed % 3 == 1 || trap.is_some());
-        let author = Author { has_halos, has_meetings, trap, ..author };
+        let author = Author { has_halos, has_meetings, has_speeds: seed % 9 != 1, trap, ..author };
         author.main().unwrap_or_else(|error| panic!("seed {seed} is ill typed: {error}"))
     };
     let mut program = Program { ranks: (0..ranks).map(write).collect(), ..Program::default() };
@@ -107,6 +107,8 @@ struct Author {
     names: u64,
     has_halos: bool,
     has_meetings: bool,
+    /// Their kinks are so common that they would hide any other that is not counted.
+    has_speeds: bool,
     trap: Option<Trap>,
 }
 

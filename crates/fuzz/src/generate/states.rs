@@ -81,6 +81,7 @@ impl Author {
         let trimmed = self.b.window(wide, &vec![0; shape.len()], &shape)?;
         let (trimmed, y) = (self.unread_argument_of(trimmed, x)?, self.field(x, &wider)?);
         let y = self.unread_argument_of(y, wide)?;
+        let y = self.b.window(y, &vec![1; shape.len()], &shape)?;
         self.mix(trimmed, y)
     }
 
@@ -145,6 +146,9 @@ impl Author {
             let later = author.with_int(clock, Add, ahead)?;
             match author.own.u8(..16) {
                 0 => author.b.int(0),
+                1 => author
+                    .with_int(later, Mul, 2)
+                    .and_then(|twice| author.with_int(twice, Mod, count)),
                 _ => author.with_int(later, Mod, count),
             }
         };
