@@ -19,7 +19,7 @@ The named tests are in the two crates, or in `python/tests/test_shortcuts.py` an
 | An update of zeros needs no select | They are +0. | Random |
 | A layer is read from what was set there | That update set the whole layer, and those after it touch others. | Random |
 | A gather becomes a pad | Its indices are constant, in bounds, and hold the whole axis in order. | Random |
-| A strip is filled by a select | It is made, cell by cell, of numbers and of boxes with the strip's shape. | Random |
+| A strip is filled by a select | It is made, cell by cell, of numbers and of boxes with the strip's shape. | Random, for a strip that is added |
 | Equal expressions are shared | They have no effects, and constants are equal by their bits. | `arithmetic_that_could_change_a_zero_or_a_nan_stays` |
 | An expression leaves its loop | It cannot fail, or the loop would run it at least once. | Random |
 | A light value is computed again | It is a pure function of values in sight. It is only a matter of cost. | `hoisting_leaves_in_the_loop_what_is_cheaper_than_memory` |
@@ -51,7 +51,8 @@ The named tests are in the two crates, or in `python/tests/test_shortcuts.py` an
 | A product is divided by each factor | The smallest is kept out, so that only slopes far below the greatest can underflow. | `a_product_may_underflow_though_a_slope_does_not` |
 | Zero times anything is zero | An infinity that nothing masks is marked, and a kink is counted. | Random |
 | A NaN at a square of zero is such a mark | No two kinks add up to a NaN. So their infinities are all made positive, unless a custom rule could see that. | Random, and `a_speed_at_rest_may_lie_under_a_root_of_a_quotient` |
-| A plainly positive argument has no kinks | Its form proves that, but for underflow. | `a_positive_argument_needs_no_count_of_kinks` |
+| A plainly positive argument has no kinks | Its form proves that, but for underflow. A positive number over an infinity is zero. | Random, and `a_positive_argument_needs_no_count_of_kinks` |
+| Marks are steered only where a cotangent is NaN | The plain term is NaN there too, so a quick kernel may take it. `kernels` proves that for itself. | `a_quick_form_leaves_out_only_what_a_nan_would_show` in `kernels` |
 | Kernels choose the sign of a zero cotangent | No custom rule sees it. | Random |
 | Summaries and samples are kept | Nothing: they are the forward values themselves. | `a_branch_keeps_a_few_samples_but_not_a_large_part_of_a_field` |
 | Replayed work is delayed, or copied into a branch | It has no effects. | `what_can_fail_stays_in_its_branch` |
@@ -66,7 +67,7 @@ The named tests are in the two crates, or in `python/tests/test_shortcuts.py` an
 | It lags past a later step of its body | The body's steps are copies of one step, so each rank can tell which contexts a choice has seen. | `a_later_step_of_the_same_body_holds_a_sum_back_only_if_a_choice_could_take_its_messages` |
 | `simplify` drops an operation | No bit changes, not even of a zero, and no check of an integer's range is lost. | Random |
 | A layer is read past an update | That update is of another whole layer. | Random |
-| Messages are bundled | The sends have no wait between them in any pass. Every message of their channels is known, and matched within its step. | Random, and `no_send_is_put_off_past_a_wait_or_taken_from_an_open_choice` |
+| Messages are bundled | The sends have no wait between them in any pass. Every message of their channels is known, and matched within its step. | Random for the waits, and `no_send_is_put_off_past_a_wait_or_taken_from_an_open_choice` |
 
 ## What rests on another crate
 

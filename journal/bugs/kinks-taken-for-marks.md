@@ -16,6 +16,7 @@ gives an infinite cotangent, which such a square should drop. But two of opposit
 **Fix.** The infinity is made positive if the root is of a sum of squares, which drop it, or if the job has no custom rule.
 
 **Limits.** In a job with a custom rule, a root of anything else keeps its sign. Two such kinks may still fail the job, and never give a wrong number.
+That is a known issue, with the test `a_weighted_speed_may_rest_there_beside_a_custom_rule`.
 
 **Test.** `a_speed_at_rest_may_lie_under_a_root_of_a_quotient` and `a_rule_sees_the_sign_of_an_infinite_slope` in `crates/adjoint/tests/gradients/edges.rs`.
 

@@ -67,26 +67,29 @@ fn clipped(x: Traced) -> Traced {
 }
 
 /// The two steps give the steady square infinities of both signs.
+fn rests_under_a_root(square: fn(Traced, Traced) -> Traced) {
+    let case = with("u", &[], &[0.0]).with("v", &[], &[0.0]).with("h", &[], &[4.0]).serial(|| {
+        time_loop(2, read("v"), |v, n| {
+            let speed = square(read("u"), v).sqrt();
+            add_misfit((3.0 * n - 1.0) * (1.0 / (read("h") + speed)).sqrt());
+            0.5 * v
+        });
+    });
+    let outcome = case.expect(0.5, &[("u", &[0.0]), ("v", &[0.0]), ("h", &[-0.0625])]);
+    assert_eq!(outcome.kinks, 2);
+}
+
 #[test]
 fn a_speed_at_rest_may_lie_under_a_root_of_a_quotient() {
-    type Square = fn(Traced, Traced) -> Traced;
-    let squares: [Square; 3] = [
-        |u, v| u * u + v * v,
-        |u, v| read("h") * (u.pow(2) + v * v),
-        |u, v| 0.5 * (u * u + clipped(v).pow(2)),
-    ];
-    for square in squares {
-        let case =
-            with("u", &[], &[0.0]).with("v", &[], &[0.0]).with("h", &[], &[4.0]).serial(|| {
-                time_loop(2, read("v"), |v, n| {
-                    let speed = square(read("u"), v).sqrt();
-                    add_misfit((3.0 * n - 1.0) * (1.0 / (read("h") + speed)).sqrt());
-                    0.5 * v
-                });
-            });
-        let outcome = case.expect(0.5, &[("u", &[0.0]), ("v", &[0.0]), ("h", &[-0.0625])]);
-        assert_eq!(outcome.kinks, 2);
-    }
+    rests_under_a_root(|u, v| u * u + v * v);
+    rests_under_a_root(|u, v| read("h") * (u.pow(2) + v * v));
+    rests_under_a_root(|u, v| 0.5 * (u * u + clipped(v).pow(2)));
+}
+
+#[test]
+#[should_panic(expected = "is not finite")]
+fn a_weighted_speed_may_rest_there_beside_a_custom_rule() {
+    rests_under_a_root(|u, v| read("h") * (u * u + clipped(v).pow(2)));
 }
 
 #[test]
