@@ -23,8 +23,9 @@ controllers have closed ports, or have followed no leader for longer than that. 
 names the last withdrawal, and the node uses no transcript that lacks it. A change of the controllers waits for the nodes in the same
 way, so that none watches the wrong ports. The code is in `controller/src/leases.rs` and `node/src/last_resort.rs`.
 
-This rests on two things. Monotonic clocks run at about the same rate. A refused connection comes from the machine itself, and not from a
-firewall that answers for it, which is one more way to lie.
+A firewall that resets connections makes ports look closed too, and the first form of this served a removed result behind one. So closed ports count
+only if one of those controllers has just closed a connection in good order, which the end of a process does and a firewall does not.
+All this rests on monotonic clocks that run at about the same rate.
 
 **The operator's word.** `ebbtide salvage` tells every node that can be reached to serve from the newest transcript that it finds. It is refused
 if any of them has a leader. It is kept in memory alone, since a flag on the disk would outlive the loss that it was given for.

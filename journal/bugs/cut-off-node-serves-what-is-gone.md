@@ -9,7 +9,7 @@ controllers died, it did so at once.
 
 **Fix.** [Leases](../leases.md), and `ebbtide salvage` where a lease cannot be had.
 
-**Test.** The scenes `long apart`, `brief cut`, `one by one`, `stale list` and `survivor`, and `tests/test_outliving.py`. Half of `survivor`
+**Test.** The scenes `long apart`, `brief cut`, `one by one`, `stale list`, `firewall` and `survivor`, and `tests/test_outliving.py`. Half of `survivor`
 used to demand service after five silent minutes. It now demands a refusal then, and the same answers as before after `salvage`.
 
 **Cost.** That entry lists it.

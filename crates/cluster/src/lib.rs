@@ -419,6 +419,10 @@ impl Host for System {
         self.network.call(address, &request).await
     }
 
+    fn has_hung_up(&self, address: &str, within: Duration) -> bool {
+        self.network.has_hung_up(address, within)
+    }
+
     fn round_trip(&self) -> Option<Duration> {
         self.network.round_trip()
     }

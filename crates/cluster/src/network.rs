@@ -21,14 +21,22 @@ const IDLE_FOR_EACH_PEER: usize = 16;
 /// Each request has a connection to itself, so a heartbeat never waits behind a chunk.
 pub struct Pool {
     tls: TlsConnector,
-    idle: Mutex<HashMap<String, Vec<Connection>>>,
+    /// Each with when it was last known to work.
+    idle: Mutex<HashMap<String, Vec<(Connection, Instant)>>>,
+    /// The same for the latest that each peer has closed in good order.
+    hung_up: Mutex<HashMap<String, Instant>>,
     round_trip: Mutex<Option<Duration>>,
 }
 
 impl Pool {
     pub fn new(credentials: &Credentials) -> Result<Self> {
         let tls = credentials.node_tls(&[NODE_PROTOCOL])?.into();
-        Ok(Self { tls, idle: Mutex::default(), round_trip: Mutex::default() })
+        let (idle, hung_up, round_trip) = Default::default();
+        Ok(Self { tls, idle, hung_up, round_trip })
+    }
+
+    pub fn has_hung_up(&self, address: &str, within: Duration) -> bool {
+        self.hung_up.lock().unwrap().get(address).is_some_and(|since| since.elapsed() < within)
     }
 
     pub fn round_trip(&self) -> Option<Duration> {
@@ -47,8 +55,10 @@ impl Pool {
         let mut dials = 1;
         loop {
             let began = Instant::now();
-            let call =
-                async { self.exchange(address, dial(&self.tls, address).await?, request).await };
+            let call = async {
+                let connection = dial(&self.tls, address).await?;
+                self.exchange(address, (connection, Instant::now()), request).await
+            };
             match call.await {
                 // One that calls a thousand at once may be too slow for some of the handshakes.
                 Err(_) if began.elapsed() >= HANDSHAKE_PATIENCE && dials < MOST_DIALS => dials += 1,
@@ -60,12 +70,18 @@ impl Pool {
     async fn exchange(
         &self,
         address: &str,
-        mut connection: Connection,
+        (mut connection, worked): (Connection, Instant),
         request: &[u8],
     ) -> io::Result<Bytes> {
         let asked = Instant::now();
         write_frame(&mut connection, request).await?;
-        let reply = read_frame(&mut connection).await?;
+        let reply = read_frame(&mut connection).await.inspect_err(|error| {
+            if error.kind() == io::ErrorKind::UnexpectedEof {
+                let mut hung_up = self.hung_up.lock().unwrap();
+                let latest = hung_up.entry(address.to_owned()).or_insert(worked);
+                *latest = worked.max(*latest);
+            }
+        })?;
         let socket = connection.get_ref().0.get_ref();
         if socket.peer_addr().is_ok_and(|peer| !peer.ip().is_loopback()) {
             let mut least = self.round_trip.lock().unwrap();
@@ -74,7 +90,7 @@ impl Pool {
         let mut idle = self.idle.lock().unwrap();
         let idle = idle.entry(address.to_owned()).or_default();
         if idle.len() < IDLE_FOR_EACH_PEER {
-            idle.push(connection);
+            idle.push((connection, Instant::now()));
         }
         Ok(reply)
     }

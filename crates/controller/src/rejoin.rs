@@ -11,7 +11,7 @@ use super::raft::{LogId, Vote};
 use super::{Environment, Request};
 use ebbtide_protocol::timeouts::{REJOIN_GRACE, RESULT_AWAITED, SURVEY_PATIENCE};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 /// How many nodes other than the controllers are asked.
@@ -61,7 +61,7 @@ pub struct RaftStatus {
 
 /// The statuses of the nodes that answered, by address.
 pub struct Survey {
-    pub controllers: Vec<String>,
+    controllers: Vec<String>,
     /// The other nodes that were asked.
     witnesses: Vec<String>,
     heard: BTreeMap<String, RaftStatus>,
@@ -96,6 +96,12 @@ impl Survey {
     /// Whatever a majority once held is then in the answers.
     pub fn heard_all(&self) -> bool {
         self.of_controllers().count() == self.controllers.len()
+    }
+
+    /// All that any answer names. After an old disk, the newest entry need not be the leader's.
+    pub fn all_controllers(&self) -> BTreeSet<String> {
+        let named = self.heard.values().flat_map(|status| &status.record.controllers);
+        self.controllers.iter().chain(named).cloned().collect()
     }
 
     pub fn members_heard(&self) -> Vec<String> {

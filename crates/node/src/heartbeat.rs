@@ -209,8 +209,8 @@ impl Node {
         let successors = async {
             // The controllers may all have been replaced while this node was away.
             sleep(LEADER_PATIENCE / 10 * slack).await;
-            let controllers = Survey::take(&self.calls, record.clone(), slack).await.controllers;
-            self.first_to_lead(controllers.into_iter().collect(), slack).await
+            let survey = Survey::take(&self.calls, record.clone(), slack).await;
+            self.first_to_lead(survey.all_controllers(), slack).await
         };
         // In a large cluster, a survey by every node would swamp the election that they wait for.
         let heard = self.known.borrow().heard;

@@ -19,6 +19,7 @@ use futures::future::{join, join_all};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 use tokio::time::{Instant, sleep, sleep_until};
 
 /// It begins afresh with every view.
@@ -42,6 +43,15 @@ impl Vigil {
     }
 }
 
+/// How a controller stands.
+#[derive(PartialEq)]
+enum Found {
+    Led,
+    Idle,
+    Closed,
+    Silent,
+}
+
 /// What a node has lately had to do with a leader.
 #[derive(Serialize, Deserialize)]
 pub struct Contact {
@@ -49,6 +59,7 @@ pub struct Contact {
     is_idle: bool,
     /// Whether a leader answers its heartbeats.
     pub is_answered: bool,
+    pub leader: Option<String>,
     /// The id of the log in its folder.
     pub log: Option<NodeId>,
 }
@@ -71,12 +82,23 @@ impl Node {
                 known.record.controllers.iter().chain(&known.view.learners).cloned(),
             )
         };
-        let idle = join_all(Vec::from_iter(controllers.iter().map(|at| self.finds_idle(at)))).await;
-        let is_leaderless = 2 * idle.iter().filter(|&&it| it != Some(true)).count() <= self.voters;
+        let found = join_all(Vec::from_iter(controllers.iter().map(|at| self.look_at(at)))).await;
+        // A firewall can make ports look closed too.
+        let lately = vigil.asked.map_or(Duration::ZERO, |asked| asked.elapsed()) + LEASE * slack;
+        let has_died = |(at, found): (&String, &Found)| {
+            *found == Found::Closed && self.host.has_hung_up(at, lately)
+        };
+        let is_end_seen = controllers.iter().zip(&found).any(has_died);
+        let may_vote = |found: &&Found| match found {
+            Found::Idle => false,
+            Found::Closed => !is_end_seen,
+            Found::Led | Found::Silent => true,
+        };
+        let is_leaderless = 2 * found.iter().filter(may_vote).count() <= self.voters;
         self.known.send_if_modified(|known| {
             if is_leaderless && known.vigil.asked == vigil.asked && vigil.has_lease(slack) {
                 known.vigil.renewed = Some(began);
-            } else if idle.contains(&Some(false)) {
+            } else if found.contains(&Found::Led) {
                 // They may have come back too soon for their leader to have seen a break.
                 known.vigil.renewed = None;
             }
@@ -84,14 +106,14 @@ impl Node {
         });
     }
 
-    /// A closed port counts as idle. Silence gives `None`.
-    async fn finds_idle(&self, controller: &str) -> Option<bool> {
+    async fn look_at(&self, controller: &str) -> Found {
         let patience = PROBE_PATIENCE * self.slack();
         let probe = self.calls.probe(controller, ebbtide_controller::Request::RaftStatus, patience);
         match join(probe, self.calls.call(controller, Request::Contact, patience)).await {
-            (_, Ok(Contact { is_idle, .. })) => Some(is_idle),
-            (Probe::Refused, _) => Some(true),
-            _ => None,
+            (_, Ok(Contact { is_idle: true, .. })) => Found::Idle,
+            (_, Ok(_)) => Found::Led,
+            (Probe::Refused, _) => Found::Closed,
+            _ => Found::Silent,
         }
     }
 
@@ -102,7 +124,12 @@ impl Node {
 
     pub(super) fn contact(&self) -> Contact {
         let is_idle = self.controller.as_ref().is_none_or(|it| it.is_idle(self.slack()));
-        Contact { is_idle, is_answered: self.is_answered(), log: self.any_log().map(Log::id) }
+        Contact {
+            is_idle,
+            is_answered: self.is_answered(),
+            leader: self.leader.borrow().clone(),
+            log: self.any_log().map(Log::id),
+        }
     }
 
     /// Of those nodes that answer.

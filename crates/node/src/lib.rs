@@ -28,6 +28,7 @@ mod neighbours;
 mod preparation;
 mod readings;
 mod revocations;
+mod rivals;
 mod screening;
 mod service;
 mod speeds;
@@ -210,6 +211,7 @@ impl Node {
         if !self.shared_disk {
             chores.spawn(self.clone().remember());
             chores.spawn(self.clone().keep_vigil());
+            chores.spawn(self.clone().look_for_rivals());
             chores.spawn(self.clone().greet_founders());
         }
         if self.keeps_disk() {

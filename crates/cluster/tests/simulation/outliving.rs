@@ -15,7 +15,7 @@ use ebbtide_protocol::*;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub const SCENES: [(&str, fn()); 23] = [
+pub const SCENES: [(&str, fn()); 26] = [
     ("lone loss", a_lone_controller_gets_back_all_that_it_has_lost),
     ("late witness", an_old_disk_is_made_good_when_the_witness_returns),
     ("two lives", what_was_done_before_and_after_a_loss_both_stand),
@@ -38,6 +38,9 @@ pub const SCENES: [(&str, fn()); 23] = [
     ("long apart", a_node_that_is_long_cut_off_serves_nothing_that_is_gone),
     ("one by one", a_survivor_serves_owners_if_one_controller_is_off_and_one_closed),
     ("stale list", closed_ports_of_former_controllers_prove_nothing),
+    ("firewall", ports_that_a_firewall_closes_prove_nothing),
+    ("two groups", parting::a_former_group_of_controllers_does_not_last_beside_the_present),
+    ("lifted", a_merger_brings_back_no_retention),
     ("orphan", the_result_of_an_epoch_that_died_goes_too),
 ];
 
@@ -258,6 +261,19 @@ fn a_recovered_ledger_ages_nothing() {
     assert!(status(&mut lab.storm, &lab.user, job).is_ok(), "a stopped job is kept for a week");
 }
 
+fn a_merger_brings_back_no_retention() {
+    let mut lab = Lab::new(3, 1);
+    let whose = chance::one_in(2).then(|| "user".to_owned());
+    let allow = |lab: &mut Lab, keep_s, jobs| {
+        let allowance = Allowance { keep_s, jobs, ..Allowance::default() };
+        lab.operate(Change::Allow { user: whose.clone(), allowance, reset: jobs.is_none() });
+    };
+    allow(&mut lab, Some(3600), None);
+    lab.live_twice(|lab| allow(lab, None, None), |lab| allow(lab, None, Some(7)));
+    let terms = lab.usage("user").terms;
+    assert_eq!((terms.keep_s, terms.jobs), (None, 7));
+}
+
 fn a_merger_neither_ages_nor_redates_a_new_result() {
     let mut lab = Lab::new(3, 1);
     let mut new = None;
@@ -385,6 +401,17 @@ fn a_survivor_serves_owners_if_one_controller_is_off_and_one_closed() {
     lab.storm.pass(SETTLING);
     assert!(lab.is_served(left, "user", kept.0));
     assert!(!lab.is_served(left, "user", removed.0));
+}
+
+fn ports_that_a_firewall_closes_prove_nothing() {
+    let mut lab = Lab::new(3, [1, 3][chance::below(2)]);
+    let removed = lab.save();
+    lab.storm.pass(Duration::from_secs(5));
+    lab.storm.world.network.shared().cuts_refuse = true;
+    lab.storm.hold(Fault::Isolate(2));
+    lab.user.machines = vec![0, 1];
+    lab.remove(removed.0);
+    assert!(!lab.is_served(2, "user", removed.0));
 }
 
 /// The fifth machine hears last of the controllers just before one of them is replaced.

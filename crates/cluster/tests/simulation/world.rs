@@ -52,6 +52,8 @@ pub struct Shared {
     doors: Vec<Option<mpsc::UnboundedSender<Errand>>>,
     /// From the first machine to the second, nothing gets through.
     pub cuts: BTreeSet<(usize, usize)>,
+    /// Whether a cut is a firewall that refuses calls.
+    pub cuts_refuse: bool,
     /// Whether connections break, and requests come late or twice.
     pub flaky: bool,
     /// What each crossing between machines takes.
@@ -106,6 +108,9 @@ impl Network {
             sleep(chance::millis(0..600)).await;
         }
         while link.is_some_and(|link| self.shared().cuts.contains(&link)) {
+            if self.shared().cuts_refuse {
+                return Err(ErrorKind::ConnectionRefused.into());
+            }
             sleep(Duration::from_millis(300)).await;
         }
         if flaky && chance::one_in(300) { Err(ErrorKind::ConnectionReset.into()) } else { Ok(()) }
@@ -149,6 +154,11 @@ impl Host for Surroundings {
             Err(error) if error.kind() == ErrorKind::ConnectionReset => call().await,
             reply => reply,
         }
+    }
+
+    fn has_hung_up(&self, address: &str, _: Duration) -> bool {
+        let (shared, peer) = (self.network.shared(), machine_at(address));
+        shared.doors[peer].is_none() && !shared.cuts.contains(&(peer, self.machine))
     }
 
     fn fan_out(&self) -> usize {

@@ -5,7 +5,7 @@
 
 use super::history::{Moment, Subject};
 use super::{Cause, Claim, Job, Ledger, Member, Owners, Page, Receipt, Setback};
-use ebbtide_protocol::{Error, JobId, Result};
+use ebbtide_protocol::{Allowance, Error, JobId, Result};
 use ebbtide_store::Blob;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
@@ -178,7 +178,9 @@ impl<'a> Merger<'a> {
         let (ours, theirs) = (self.ours, self.theirs);
         match self.settle(Subject::Allowance(None)) {
             Newer::Theirs => self.merged.allowance = theirs.allowance,
-            Newer::Both => self.merged.allowance = ours.allowance.or(theirs.allowance),
+            Newer::Both => {
+                self.merged.allowance = both(ours.allowance, theirs.allowance, Allowance::default())
+            }
             _ => {}
         }
         if self.settle(Subject::Listed) == Newer::Theirs {
@@ -192,10 +194,13 @@ impl<'a> Merger<'a> {
         for (user, other) in &theirs.accounts {
             let allowance = self.settle(Subject::Allowance(Some(user.clone())));
             self.merge_guests(user);
+            let default = self.merged.allowance;
             let account = self.merged.account(user);
             match allowance {
                 Newer::Theirs => account.allowance = other.allowance,
-                Newer::Both => account.allowance = account.allowance.or(other.allowance),
+                Newer::Both => {
+                    account.allowance = both(account.allowance, other.allowance, default)
+                }
                 _ => {}
             }
             // Each ledger's stamp means nothing for the other's news. The merger does their work.
@@ -310,6 +315,13 @@ impl<'a> Merger<'a> {
         }
         Some(Receipt { owners, ..receipt })
     }
+}
+
+/// Limits that each ledger has changed. Either may hold a retention that the other has lifted.
+fn both(ours: Allowance, theirs: Allowance, default: Allowance) -> Allowance {
+    let length = |keep_s: &Option<u64>| keep_s.or(default.keep_s).unwrap_or(u64::MAX);
+    let keep_s = std::cmp::max_by_key(ours.keep_s, theirs.keep_s, length);
+    Allowance { keep_s, ..ours.or(theirs) }
 }
 
 /// A job of `ledger`, with the claims of another that are news to it.

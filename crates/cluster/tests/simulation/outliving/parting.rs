@@ -3,7 +3,10 @@
 use super::{Kept, Lab, SETTLING};
 use crate::chance;
 use crate::faults::Fault;
+use crate::keeping::ask;
+use ebbtide_node::Node;
 use ebbtide_protocol::JobId;
+use std::sync::Arc;
 use std::time::Duration;
 
 /// Which controller had the first life, which had both, and which the second.
@@ -111,4 +114,36 @@ pub fn controllers_that_are_all_restored_elect_a_leader() {
     // A lease would have the result served with no leader.
     lab.limit("other", 1);
     lab.assert_has("user", &kept);
+}
+
+/// The first two controllers are replaced in turn, and come back as they were before that.
+pub fn a_former_group_of_controllers_does_not_last_beside_the_present() {
+    let mut lab = Lab::new(7, 3);
+    let backup = lab.disk(0);
+    lab.user.machines = (2..7).collect();
+    for machine in [1, 0] {
+        lab.storm.hold(Fault::Crash(machine));
+        lab.storm.pass(SETTLING);
+    }
+    let mut kept = vec![lab.save()];
+    lab.storm.relent();
+    (0..2).for_each(|a| (2..7).for_each(|b| lab.storm.hold(Fault::Cut(a, b))));
+    lab.boot_with(0, backup);
+    // Whichever group starts last has the later terms.
+    if chance::one_in(2) {
+        lab.storm.pass(SETTLING);
+        (2..7).for_each(|machine| lab.storm.world.cut_power(machine));
+    }
+    lab.storm.pass(SETTLING);
+    lab.user.machines = vec![0, 1];
+    kept.push(lab.save());
+    lab.storm.relent();
+    lab.storm.pass(SETTLING + SETTLING);
+    for machine in 0..7 {
+        lab.user.machines = vec![machine];
+        let machines = async |node: Arc<Node>| node.machines().await;
+        let machines = ask(&mut lab.storm, &lab.user, machines).unwrap();
+        assert_eq!(machines.iter().filter(|m| m.up).count(), 7, "at machine {machine}");
+        kept.iter().for_each(|result| lab.assert_has("user", result));
+    }
 }
