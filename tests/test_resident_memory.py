@@ -6,7 +6,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 from by_hand import await_up
-from harness import eventually, workers
+from harness import eventually, nodes, workers
 
 import ebbtide as eb
 
@@ -143,3 +143,15 @@ def test_a_delay_that_an_input_decides_runs_within_its_budget(cluster):
     assert tight.stats.recoveries > 0
     assert tight.stats.peak_rank_bytes <= 56 * MIB
     assert tight.stats.recomputed_steps <= 2 * 200
+
+
+def test_a_node_has_no_heap_for_each_thread_to_grow_with_each_epoch(cluster):
+    def model(comm, inputs):
+        eb.add_misfit(inputs["x"][comm.rank] ** 2)
+
+    eb.gradient(model, {"x": np.ones(16)}, ranks=16, ranks_per_process=1, cluster=cluster, **FRUGAL)
+    (node,) = nodes(cluster)
+    # The allocator reserves each heap but the first as 64 MiB, of which the end is not yet in use.
+    rows = map(str.split, Path(f"/proc/{node.pid}/maps").read_text().splitlines())
+    ends = [int(row[0].split("-")[1], 16) for row in rows if row[1] == "---p" and len(row) == 5]
+    assert sum(end % (64 * MIB) == 0 for end in ends) <= 2

@@ -74,7 +74,12 @@ fn dispatch(command: Command) -> Result<()> {
         }
         Command::Grant { user, cluster, out } => accounts::grant(&cluster, &user, &out),
         Command::Accounts(command) => accounts::dispatch(command),
-        Command::Node(options) => Ok(ebbtide_cluster::run_node(options)?),
+        Command::Node(options) => {
+            // A heap for each thread would keep what each epoch's large messages have freed there.
+            // SAFETY: it only changes which heap a thread allocates from.
+            unsafe { libc::mallopt(libc::M_ARENA_MAX, 2) };
+            Ok(ebbtide_cluster::run_node(options)?)
+        }
         Command::Web { port, asking } => web::serve(port, &asking),
         Command::Convert(conversion) => conversion.run(),
         Command::Worker => ebbtide_cluster::run_worker(),
