@@ -12,6 +12,9 @@ still taken for a root's. Such a job may fail, but is not wrong.
 
 **A second bug.** `sqrt(1 / (1 + 1 / z**2))` counted no kink at 0, since a quotient of positive numbers was taken to be positive. Nothing that an infinity can make zero is now.
 
+**Still open.** `1 / (1 + (K / x)**2)` fails at 0, with any exponent, though its slope is 0 and 282d52d gave that. A mark does not know how fast its infinity grows. Dropping it at
+such a power would be wrong for `log(x)**2` and `sqrt(1 / x)**2`, so the order has to be followed from the division. That was not tried. It has an expected failure.
+
 **Tests.** `test_an_exponent_from_data_acts_as_a_written_one` and those after it in `python/tests/test_infinities.py`.
 
 **Cost.** None in a quick kernel, but for the count of kinks at such roots.

@@ -30,6 +30,9 @@ is a cotangent. No mark was given up.
 | With the quick form alone | 3.7, 3.6, 3.4 | 4.6, 4.6, 4.3 |
 | With marks and counts only where there is a cotangent | 3.6, 3.4, 3.7 | 3.6, 3.7, 3.9 |
 
+The whole main job then took 4.4 in one run. Its wait of 929 s was no shorter than the 927 s before the fix, on another machine of the same kind. So only ratios, and runs
+in turn, can be compared.
+
 **What failed.** A comparison on a machine with a load of over 60 showed no difference, and was wrong. The quick form alone gained nothing. It still counted over the
 whole frame, and a cheaper mark for a solve's diagonal now covered the whole frame too. So the three causes were not timed apart.
 
