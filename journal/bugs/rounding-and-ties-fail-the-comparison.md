@@ -10,7 +10,10 @@ maximum all failed with "changes with the rank count".
 **Fix.** `scan` shares a tie as `allreduce` does. For the rest, a third run measures what the divided sums and extremes can change, and a difference within 256
 times that is undecided. See [the options](../proved-or-compared.md#rounding-and-ties).
 
-**Test.** The last four in `test_right_models.py`, and `test_tied_elements_share_equally_in_a_scan`.
+**What failed.** Nudging sums alone missed `conjugate_gradient` at a tolerance of 1e-5. Its sums are exact, but the division rounds its cotangent. The
+developer found that, and the third run now nudges those too.
+
+**Test.** Those of rounding, solvers and ties in `test_right_models.py`, and `test_tied_elements_share_equally_in_a_scan`.
 
 **Cost.** A model with such a sum or extreme runs twice on one rank, and holds both runs' snapshots. That time was not measured.
 A mistake that is smaller than the allowance is undecided too. A `scan` of extremes sends twice as much.

@@ -3,10 +3,13 @@
 mod rows;
 
 use crate::error::ensure;
-use crate::trace::{Mark, keeping_site, mark};
+use crate::trace::{self, Mark, keeping_site, mark};
 use crate::{Comm, Traced, custom, index, insist, select, stack, while_loop, zeros};
 use ebbtide_ir::DType;
 use rows::Attempt;
+
+/// Two solves to this tolerance differ by far less than two divisions of a job may.
+const TIGHT: f64 = 1e-10;
 
 /// The `x` for which `apply(x)` equals `b`. `apply` is linear in `x`, and derivatives reach all
 /// else that it uses. `solve` and `solve_transposed` map a right-hand side to its solution for the
@@ -132,7 +135,11 @@ impl ConjugateGradient {
             solution
         };
         let start = guess.map_or_else(|| zeros(&[0]), |guess| guess.cast(DType::Float));
-        solve_beside(apply, b, start, |b| solve(b, guess, ""), solve_transposed)
+        let solution = solve_beside(apply, b, start, |b| solve(b, guess, ""), solve_transposed);
+        if tolerance <= TIGHT {
+            trace::with(|recorder| recorder.tight_solves.insert(recorder.site()));
+        }
+        solution
     }
 
     /// The usual form of the method. The residual that it carries drifts from the true one, so that

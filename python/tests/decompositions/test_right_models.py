@@ -148,6 +148,34 @@ def test_rounding_that_grows_a_little_excuses_no_mistake(forward):
     assert_refused(forward, chaotic(15, swaps_ends=True), inputs=UNEVEN)
 
 
+def solving(tolerance, leak=1.0):
+    def model(comm, inputs):
+        grid, sides = eb.Grid(comm, (48, 48)), ({"x": 1}, {"x": -1}, {"y": 1}, {"y": -1})
+        k, b = grid.exchange(np.exp(grid.read(inputs["k"]))), grid.read(inputs["b"])
+
+        def apply(x):
+            p = grid.exchange(x)
+            flows = ((grid.at(k, **to) + grid.at(k)) * (x - grid.at(p, **to)) for to in sides)
+            return 1e-3 * x + sum(flows)
+
+        p = grid.exchange(eb.conjugate_gradient(comm, apply, b, tolerance=tolerance, most=5000))
+        around = grid.at(p, x=1) + 0.7 * grid.at(p, x=-1) + 0.3 * grid.at(p, y=1)
+        eb.add_misfit((around - grid.at(p).at[0].multiply(leak)) ** 2)
+
+    return model
+
+
+@pytest.mark.filterwarnings("ignore:.*undecided")
+@pytest.mark.parametrize("tolerance", [1e-3, 1e-5])
+def test_a_loose_solver_may_make_much_of_its_cotangents_rounding(gradient, tolerance):
+    k, b = np.random.default_rng(1).standard_normal((2, 48, 48))
+    inputs, options = {"k": 1.5 * k, "b": b}, {"wrt": "k", "interpret": True}
+    one, four = (gradient(solving(tolerance), inputs, ranks=n, **options) for n in (1, 4))
+    gap = np.linalg.norm(four.gradient["k"] - one.gradient["k"])
+    assert gap < tolerance * np.linalg.norm(one.gradient["k"])
+    assert_refused(gradient, solving(tolerance, leak=0.99), inputs=inputs, wrt="k")
+
+
 def test_terms_that_cancel_may_leave_only_their_rounding(forward):
     def model(comm, inputs):
         x = 1e6 * inputs["x"][share(comm)]

@@ -1,4 +1,4 @@
-//! Changes a rank's sums and ties as another division of the job might. How far that moves the
+//! Changes a rank's sums, ties and cotangents as another division of the job might. How far that moves the
 //! answer is how far two divisions of a right model may be apart.
 
 use crate::*;
@@ -26,8 +26,13 @@ impl Nudger<'_> {
         let outer = std::mem::take(&mut self.insts);
         for mut inst in std::mem::take(&mut block.insts) {
             inst.op.blocks_mut().for_each(|nested| self.block(nested));
-            let is_float = |&x: &Value| self.tables[x].dtype == DType::Float;
             self.site = inst.site;
+            if let Op::Custom { reverse, .. } = &mut inst.op
+                && self.is_delicate[inst.site.line as usize]
+            {
+                self.round_cotangents(reverse, inst.outs.len());
+            }
+            let is_float = |&x: &Value| self.tables[x].dtype == DType::Float;
             if self.is_delicate[inst.site.line as usize] && inst.args.iter().all(is_float) {
                 let nudged = match inst.op {
                     Op::Reduce { kind: Reduction::Sum, axis } | Op::Cumsum { axis, .. } => {
@@ -45,6 +50,20 @@ impl Nudger<'_> {
             self.insts.push(inst);
         }
         block.insts = std::mem::replace(&mut self.insts, outer);
+    }
+
+    /// Changes the last bits of what a rule is given, whose last parameters are so many cotangents.
+    fn round_cotangents(&mut self, rule: &mut Block, count: usize) {
+        let outer = std::mem::take(&mut self.insts);
+        for param in rule.params.iter_mut().rev().take(count) {
+            if self.tables[*param].dtype == DType::Float {
+                let given = self.tables.new_value(self.tables[*param].clone());
+                let args = vec![given, self.number(1.0 + 3.0 * f64::EPSILON)];
+                let (op, outs) = (Op::Binary(Binary::Mul), vec![std::mem::replace(param, given)]);
+                self.insts.push(Inst { op, args, outs, site: self.site });
+            }
+        }
+        rule.insts.splice(..0, std::mem::replace(&mut self.insts, outer));
     }
 
     /// The sum, moved by about its own rounding error.

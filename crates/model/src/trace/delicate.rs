@@ -1,13 +1,16 @@
 //! Finds the lines at which a right model's answer can depend on its division: sums whose order it
-//! decides, and extremes whose ties it shares out. The comparison measures how much they matter, at
-//! the price of another run, so this leaves out those that plainly cannot.
+//! decides, extremes whose ties it shares out, and rules that iterate on cotangents that it has
+//! rounded. The comparison measures how much they matter, at the price of another run, so this
+//! leaves out those that plainly cannot.
 
+use super::Trace;
 use ebbtide_ir::*;
 use rustc_hash::{FxHashMap, FxHashSet};
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-pub(super) fn lines(job: &Program, fewest: &Program) -> Vec<Arc<str>> {
+pub(super) fn lines(job: &Program, fewest: &Trace) -> Vec<Arc<str>> {
+    let (mut lines, fewest) = (loose_rules(fewest), &fewest.program);
     let [ours, theirs] = [job, fewest].map(|program| {
         let mut extents = FxHashMap::<_, BTreeSet<_>>::default();
         for rank in &program.ranks {
@@ -19,7 +22,6 @@ pub(super) fn lines(job: &Program, fewest: &Program) -> Vec<Arc<str>> {
         }
         extents
     });
-    let mut lines = BTreeSet::new();
     // On one rank a sum's uses are all in sight, and on several the library's rule for ties is.
     for (is_sum, program) in [(true, fewest), (false, job)] {
         let folds = ours.keys().chain(theirs.keys()).filter(|fold| fold.is_sum == is_sum);
@@ -35,6 +37,26 @@ pub(super) fn lines(job: &Program, fewest: &Program) -> Vec<Arc<str>> {
         }
     }
     lines.into_iter().collect()
+}
+
+fn loose_rules(trace: &Trace) -> BTreeSet<Arc<str>> {
+    let mut lines = BTreeSet::new();
+    for (RankProgram { tables, main }, recorder) in trace.program.ranks.iter().zip(&trace.recorders)
+    {
+        main.visit(&mut |inst| {
+            let (Op::Custom { reverse, .. }, line) =
+                (&inst.op, &tables.sites[inst.site.line as usize])
+            else {
+                return;
+            };
+            reverse.visit(&mut |inner| {
+                if matches!(inner.op, Op::Repeat { .. }) && !recorder.tight_solves.contains(line) {
+                    lines.insert(line.clone());
+                }
+            });
+        });
+    }
+    lines
 }
 
 /// The sums of floats on a line, or its extremes.

@@ -27,6 +27,8 @@ pub(crate) struct Recorder {
     pub origins: Origins,
     /// The messages of the model's own checks.
     pub checks: rustc_hash::FxHashSet<Arc<str>>,
+    /// The lines at which the library solves to a tolerance that no comparison can notice.
+    pub tight_solves: rustc_hash::FxHashSet<Arc<str>>,
     /// The shapes of the fields of grids that have land.
     pub coasts: Vec<[usize; 2]>,
     /// How many of the open blocks may run several times within a step.
@@ -57,6 +59,7 @@ impl Recorder {
             marks: Marks::default(),
             origins: Origins::default(),
             checks: Default::default(),
+            tight_solves: Default::default(),
             coasts: Vec::new(),
             repeating: 0,
             stalled: false,

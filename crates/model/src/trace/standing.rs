@@ -72,7 +72,7 @@ pub(super) fn establish(job: &mut Trace, retrace: &mut Retrace) -> Result<Hashes
                 let looks_wrong = objection.is_some();
                 let advice = objection.unwrap_or_else(|| format!("{line}: {ADVICE}"));
                 reference.advice = format!("{advice}. {OTHER_MODEL}").into();
-                reference.delicate_lines = delicate::lines(&job.program, &fewest.program);
+                reference.delicate_lines = delicate::lines(&job.program, &fewest);
                 let others = other_cuts(ranks, &fewest, looks_wrong, retrace)?;
                 // Another count may share a mistake, so a job that looks wrong has all the time.
                 attach(&mut job.program, reference, fewest, others, ranks > FEW && !looks_wrong)
