@@ -16,3 +16,5 @@ comparison.
 
 **What failed.** At first a lone rank that does its workers' arithmetic lacked the master's role, so a master's mistake would have been compared with two ranks.
 A role now includes the terms that it adds.
+A tester then got a wrong gradient called compared, from workers with their own copy of the master's lines. A server's arrays may now not grow
+when it is alone, and a model that seems to have two components says that it was not compared with one rank.

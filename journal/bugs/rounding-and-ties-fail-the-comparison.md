@@ -17,3 +17,5 @@ developer found that, and the third run now nudges those too.
 
 **Cost.** A model with such a sum or extreme runs twice on one rank, and holds both runs' snapshots. That time was not measured.
 A mistake that is smaller than the allowance is undecided too. A `scan` of extremes sends twice as much.
+
+A tester found that a nudge could make a variance negative, whose root ended the job. A term that is not finite in the third run now ends nothing.

@@ -13,3 +13,6 @@ scales it, as in `total / comm.size`, unless such a number also scales what the 
 **Test.** `test_a_shared_total_counts_once_whether_or_not_it_is_compared`.
 
 **Cost.** None was measured.
+
+**What failed.** A tester showed five right models whose shares the first rule dropped: a share in an array's shape, in `allreduce(1.0)`, in a `/ 2` on two
+ranks, and two that are scaled both before and after. Each is now left as written. The rule is still no proof, and only the comparison checks it.

@@ -120,7 +120,7 @@ impl Comparison {
             let why = match () {
                 _ if !gap.is_finite() => None,
                 _ if gap <= RANK_TOLERANCE * size => return Ok(()),
-                _ if gap <= MARGIN * nudge => Some(
+                _ if gap <= MARGIN * nudge && nudge.is_finite() => Some(
                     "moves so much with the order of sums or of ties that they may explain why",
                 ),
                 _ if gap <= rounding => Some("is so near zero that rounding may explain why"),

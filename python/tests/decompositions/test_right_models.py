@@ -29,6 +29,10 @@ TOTALS = {
     "mean_of_means": lambda comm, x, k: in_parallel(comm, x.mean()) / comm.size,
     "square_of_that": lambda comm, x, k: (in_parallel(comm, x.mean()) / comm.size) ** 2,
     "always_a_mean_of_means": lambda comm, x, k: comm.allreduce(x.mean()) / comm.size,
+    "for_each_cell": lambda comm, x, k: comm.bcast(2 * k, root=0) * np.ones(len(x)),
+    "mean_for_each_cell": lambda comm, x, k: len(x) * (comm.allreduce(x.mean()) / comm.size) ** 2,
+    "prior_shared_out": lambda comm, x, k: comm.allreduce(x.sum() + k / comm.size) / comm.size,
+    "counted_ranks": lambda comm, x, k: comm.allreduce(x.sum()) / comm.allreduce(1.0),
     "gathered": lambda comm, x, k: np.sqrt(comm.allgather((x**2).sum()).sum()),
     "whole_field": lambda comm, x, k: np.diff(comm.allgather(x).ravel()) ** 2,
     "reduced_and_broadcast": lambda comm, x, k: by_the_root(comm, (x**2).sum()) ** 2,
@@ -90,10 +94,12 @@ def two_components(comm, inputs):
     eb.add_misfit(np.sin(x) if is_ocean else x**2)
 
 
-@pytest.mark.parametrize("model", [dealt_out, two_components])
-def test_one_role_that_reads_all_the_inputs_is_no_reference(forward, model):
+@pytest.mark.filterwarnings("ignore:.*only one component")
+@pytest.mark.parametrize(("model", "verdict"), [(dealt_out, "compared"), (two_components, "not")])
+def test_one_role_that_reads_all_the_inputs_is_no_reference(forward, model, verdict):
     result, x = forward(model, INPUTS, ranks=4, interpret=True), INPUTS["x"]
-    assert result.rank_check == "compared with a run on 2 ranks"
+    assert result.rank_check.startswith(verdict)
+    assert result.rank_check.endswith("with a run on 2 ranks")
     assert result.misfit == pytest.approx(np.sum(np.sin(x) + x**2), rel=1e-14)
 
 
@@ -122,6 +128,28 @@ def test_a_lone_rank_that_does_its_workers_part_is_the_reference(forward):
             comm.send(work(inputs["x"][(comm.rank - 1) * cells : comm.rank * cells]), 0)
 
     assert_refused(forward, model)
+
+
+def test_workers_with_their_own_copy_of_the_lines_are_no_other_role(forward):
+    def model(comm, inputs):
+        x = inputs["x"][share(comm)]
+        if comm.rank == 0:
+            eb.add_misfit(sum((comm.recv((), i) for i in range(1, comm.size)), (x**2).sum()))
+        else:
+            # The mistake, which every count above one shares.
+            comm.send((x**2)[: -1 if comm.rank == comm.size - 1 else None].sum(), 0)
+
+    assert_refused(forward, model)
+
+
+@pytest.mark.filterwarnings("ignore:.*undecided")
+def test_a_nudge_below_zero_fails_no_job(forward):
+    def model(comm, inputs):
+        x = inputs["x"][share(comm)]
+        first, second = comm.allreduce(x.sum()), comm.allreduce((2 * x).sum())
+        eb.add_misfit(np.sqrt(2 * first - second) + np.sqrt(second - 2 * first))
+
+    assert forward(model, {"x": np.full(24, 0.25)}, ranks=4, interpret=True).misfit == 0
 
 
 def chaotic(steps, swaps_ends=False):

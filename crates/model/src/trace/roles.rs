@@ -8,13 +8,20 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use std::collections::BTreeSet;
 
 pub(super) fn is_part(fewer: &Trace, job: &Trace) -> bool {
-    lacks_a_role(&fewer.program.ranks, &job.program.ranks)
-        || lacks_a_share(&fewer.program, &job.program)
+    lacks_a_role(fewer, job, false) || lacks_a_share(&fewer.program, &job.program)
+}
+
+/// Whether they seem to be one of two components, each with terms of its own. This sign alone is
+/// in doubt, since ranks that have their own copy of the same lines give it too.
+pub(super) fn seems_a_component(fewer: &Trace, job: &Trace) -> bool {
+    lacks_a_role(fewer, job, true)
 }
 
 /// Whether each of the fewer ranks does only what some rank of the job does, while another of the
-/// job's does nothing that they do. So it is with a server and its workers, or with two components.
-fn lacks_a_role(fewer: &[RankProgram], job: &[RankProgram]) -> bool {
+/// job's does nothing that they do. So it is with a server, whose arrays do not grow when its workers
+/// are gone, and with a component, whose arrays `may_grow`.
+fn lacks_a_role(fewer: &Trace, job: &Trace, may_grow: bool) -> bool {
+    let (fewer, job) = (&fewer.program.ranks, &job.program.ranks);
     const TERM: &str = "add_misfit";
     fn role(RankProgram { tables, main }: &RankProgram) -> BTreeSet<(&str, &str)> {
         let mut found = BTreeSet::new();
@@ -32,9 +39,13 @@ fn lacks_a_role(fewer: &[RankProgram], job: &[RankProgram]) -> bool {
     let is_lacked = |role: &BTreeSet<(&str, &str)>| {
         let mut arithmetic = role.iter().filter(|deed| deed.1 != TERM).peekable();
         arithmetic.peek().is_some()
+            && (!may_grow || role.iter().any(|deed| deed.1 == TERM))
             && arithmetic.all(|deed| !theirs.iter().any(|x| x.contains(deed)))
     };
-    theirs.iter().all(|x| ours.iter().any(|role| x.is_subset(role))) && ours.iter().any(is_lacked)
+    let largest = |rank: &RankProgram| rank.tables.types.iter().map(Type::elements).max();
+    (may_grow || fewer.iter().zip(job).all(|(theirs, ours)| largest(theirs) <= largest(ours)))
+        && theirs.iter().all(|x| ours.iter().any(|role| x.is_subset(role)))
+        && ours.iter().any(is_lacked)
 }
 
 /// Whether some line deals out one array by a table for the job's rank count, as from a partition

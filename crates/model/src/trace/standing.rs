@@ -26,6 +26,7 @@ pub(super) type Retrace<'a> = dyn FnMut(usize) -> Result<Result<Trace, String>, 
 pub(super) fn establish(job: &mut Trace, retrace: &mut Retrace) -> Result<Hashes, Error> {
     let (ranks, coverage) = (job.program.ranks.len(), std::cell::OnceCell::new());
     let (mut part, mut fewest, mut obstacle) = (None, None, None);
+    let mut is_in_doubt = false;
     let [own_lines, lines] = own::lines_of_terms(job);
     for count in (1..ranks.min(FEW + 1)).filter(|_| own_lines.len() + lines.len() > 0) {
         match retrace(count)? {
@@ -35,8 +36,12 @@ pub(super) fn establish(job: &mut Trace, retrace: &mut Retrace) -> Result<Hashes
                 if coverage.get_or_init(|| Coverage::of(job)).is_met_by(&trace)
                     && !roles::is_part(&trace, job) =>
             {
-                fewest = Some(trace);
-                break;
+                if !roles::seems_a_component(&trace, job) {
+                    fewest = Some(trace);
+                    break;
+                }
+                is_in_doubt = true;
+                part.get_or_insert(trace);
             }
             Ok(trace) => _ = part.get_or_insert(trace),
         }
@@ -75,7 +80,9 @@ pub(super) fn establish(job: &mut Trace, retrace: &mut Retrace) -> Result<Hashes
                 reference.delicate_lines = delicate::lines(&job.program, &fewest);
                 let others = other_cuts(ranks, &fewest, looks_wrong, retrace)?;
                 // Another count may share a mistake, so a job that looks wrong has all the time.
-                attach(&mut job.program, reference, fewest, others, ranks > FEW && !looks_wrong)
+                let has_deadline = ranks > FEW && !looks_wrong;
+                let note = attach(&mut job.program, reference, fewest, others, has_deadline);
+                if is_in_doubt { note.replace("compared with a run", ONE_COMPONENT) } else { note }
             }
         }
         _ if let Some(objection) = objection => return Err(refusal(objection)),
@@ -101,6 +108,8 @@ pub(super) fn establish(job: &mut Trace, retrace: &mut Retrace) -> Result<Hashes
 }
 
 const PROVED: &str = "proved to be that of one rank";
+const ONE_COMPONENT: &str =
+    "not compared with one rank, which seems to do only one component, but with a run";
 const ROWS_LEFT_OVER: &str = "each rank takes the row with its number, and rows are left over, so the misfit \
     changes with the rank count. Run one rank for each row, or share the rows out";
 const OTHER_MODEL: &str = "Only if fewer ranks run another model, as with a partition that was made for \

@@ -234,12 +234,15 @@ impl Machine {
                 }
                 Kind::Write(target) => self.write(*target, args, site)?,
                 Kind::AddMisfit => {
-                    self.require_finite(args[0], "the misfit", site)?;
+                    let run = self.around.plan.run_of(self.step.number);
+                    // A nudge may take a root's argument below zero. That run then excuses nothing.
+                    if run != Some(ebbtide_ir::Run::Nudged) {
+                        self.require_finite(args[0], "the misfit", site)?;
+                    }
                     let (Ledger { misfit, reference, .. }, terms) =
                         (&mut self.ledger, &self.slots[args[0]]);
-                    let run = self.around.plan.run_of(self.step.number);
                     run.map_or(misfit, |run| &mut reference.misfits[run as usize]).add_slice(terms);
-                    if self.around.plan.compared.is_some() {
+                    if self.around.plan.compared.is_some() && run != Some(ebbtide_ir::Run::Nudged) {
                         reference.terms += terms.iter().map(|x| x.abs()).sum::<f64>();
                     }
                 }

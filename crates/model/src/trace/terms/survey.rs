@@ -189,6 +189,8 @@ pub(super) struct Comparison<'a> {
     /// Each operation with each plain number that it takes on one rank, and the lines that do any.
     factors: FxHashSet<u64>,
     lines: FxHashSet<u64>,
+    /// How many the job has.
+    ranks: usize,
 }
 
 impl<'a> Comparison<'a> {
@@ -208,6 +210,7 @@ impl<'a> Comparison<'a> {
             rows_left_over,
             factors,
             lines,
+            ranks: ranks.len(),
         };
         if serial.is_empty() {
             return this;
@@ -296,10 +299,13 @@ impl<'a> Comparison<'a> {
 
     /// Whether one rank uses an instruction's plain numbers too, which are then none such as `comm.size`.
     pub fn has_numbers(&self, survey: &Survey, inst: &Inst) -> bool {
+        let is_by_ranks = |arg| {
+            inst.op == Op::Binary(Binary::Div) && survey.number(arg) == Some(self.ranks as f64)
+        };
         // A line that only several ranks go through may have a twin that one does.
         let is_used = |arg: Value, factor| match self.lines.contains(&survey.line(inst.site)) {
             true => self.has(survey.use_of(inst, arg)),
-            false => self.factors.contains(&factor),
+            false => self.factors.contains(&factor) && !is_by_ranks(arg),
         };
         inst.args.iter().all(|&arg| survey.factor(inst, arg).is_none_or(|x| is_used(arg, x)))
     }

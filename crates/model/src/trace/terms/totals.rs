@@ -2,6 +2,7 @@
 //! as after `if comm.size > 1`, or with other numbers from it, as from `allgather`.
 
 use super::Mark;
+use super::kind::Kind;
 use super::ledger::Entry;
 use super::recipe::Basis;
 use super::survey::Comparison;
@@ -15,27 +16,45 @@ impl Entry<'_> {
     pub fn is_shared_total(&self, comparison: &Comparison) -> bool {
         self.term.call.is_none()
             && self.survey.recipes[self.part.value].is_some_and(|x| x.basis == Basis::Collectives)
-            && (!self.is_scaled(comparison) || self.is_mean_over_ranks(comparison))
+            && !self.may_be_a_share()
+            && (self.scalings(comparison) == 0 || self.is_mean_over_ranks(comparison))
     }
 
-    /// Whether numbers that one rank lacks scale both the collective's result and what it is given,
-    /// as in `allreduce(own.mean()) / comm.size`.
+    /// Whether it is spread over an array, which may have the size of the rank's share, or made
+    /// with a sum of ones, which counts the ranks.
+    fn may_be_a_share(&self) -> bool {
+        let survey = self.survey;
+        let is_filled = |&x: &Value| survey.size(x) > 1 && survey.cells[x].uniform.is_some();
+        let spreads = |inst: &&Inst| inst.op == Op::Broadcast || inst.args.iter().any(is_filled);
+        self.making().0.iter().any(spreads)
+            || self.given().into_iter().any(|x| survey.number(x) == Some(1.0))
+    }
+
+    /// Whether one number that one rank lacks scales the collective's result, and another the
+    /// subtotal that it is given, as in `allreduce(own.mean()) / comm.size`.
     pub fn is_mean_over_ranks(&self, comparison: &Comparison) -> bool {
-        let (survey, (_, calls), mut is_scaled) = (self.survey, self.making(), false);
-        let given = survey.marks.values().filter_map(|mark| match mark {
+        let (survey, mut is_scaled) = (self.survey, false);
+        survey.sources.walk(self.given(), |value, _| {
+            let Some((inst, summands)) = survey.sum(value, self.kinds) else { return Vec::new() };
+            is_scaled |= matches!(self.kinds[value], Kind::Subtotal(_))
+                && !comparison.has_numbers(survey, inst);
+            summands.into_iter().map(|(summand, ..)| summand).collect()
+        });
+        is_scaled && self.scalings(comparison) == 1
+    }
+
+    /// What the rank gives to the collectives that it is made from.
+    fn given(&self) -> Vec<Value> {
+        let (_, calls) = self.making();
+        let given = self.survey.marks.values().filter_map(|mark| match mark {
             Mark::Gives { call, given, .. } if calls.contains(call) => Some(*given),
             _ => None,
         });
-        survey.sources.walk(given, |value, _| {
-            let Some((inst, summands)) = survey.sum(value, self.kinds) else { return Vec::new() };
-            is_scaled |= !comparison.has_numbers(survey, inst);
-            summands.into_iter().map(|(summand, ..)| summand).collect()
-        });
-        is_scaled && self.is_scaled(comparison)
+        given.collect()
     }
 
-    /// Whether a plain number that one rank lacks goes into it, or into its weight in its term.
-    fn is_scaled(&self, comparison: &Comparison) -> bool {
+    /// How often a plain number that one rank lacks goes into it, or into its weight in its term.
+    fn scalings(&self, comparison: &Comparison) -> usize {
         let (survey, mut sums) = (self.survey, Vec::new());
         survey.sources.walk([self.term.value], |value, _| {
             let Some((inst, summands)) = survey.sum(value, self.kinds) else { return Vec::new() };
@@ -47,7 +66,8 @@ impl Entry<'_> {
         sums.retain(|inst| {
             inst.args.iter().any(|x| holders.contains(x)) && holders.insert(inst.outs[0])
         });
-        !sums.into_iter().chain(self.making().0).all(|inst| comparison.has_numbers(survey, inst))
+        let insts = sums.into_iter().chain(self.making().0);
+        insts.filter(|inst| !comparison.has_numbers(survey, inst)).count()
     }
 
     /// The instructions that make it from the results of collectives, and those calls.
