@@ -6,10 +6,15 @@
 
 **Cause.** Only arrays with both a y and an x were turned or flipped.
 
-**Fix.** A lone y or x goes last and rises, with its staggered twins. Names such as `i` and `row`
-do not count off a map, and bounds keep their axis last.
+**Fix.** A lone y or x that falls is refused, with the `sortby` that mends it.
+
+**What failed.** Flipping it and putting it last, twice. With no map, nothing shows which matrices,
+faces, indices and outputs go with it, and right models
+[got wrong answers](fixes-for-channels-broke-right-models.md).
+
+**Still open.** A transposed section stays as it is stored. Models of the releases rest on that, as
+with `T(x, z)`, and one written for the other order cannot be told from them.
 
 **Test.** `python/tests/test_layouts.py`.
 
-**Cost.** A model that was written for a section as it was stored, against the manual, must be
-changed.
+**Cost.** A model that was written for a falling channel must drop that coordinate, or sort it.

@@ -32,12 +32,12 @@ class _Folders:
         #: For each neighbour's file, the import that was first traced and what the file held then.
         self.sources: dict[str, tuple[object, bytes]] = {}
 
-    def enter(self, folder: str) -> None:
+    def enter(self, folder: str, source: bytes) -> None:
         if folder != self.present:
             if self.is_added and self.present in sys.path:
                 sys.path.remove(self.present)
                 self._put_aside(_with_importers(_neighbours(self.present)))
-            self.present, self.is_added = folder, folder not in sys.path
+            self.present, self.is_added = folder, folder not in map(os.path.realpath, sys.path)
         own = self.aside.pop(folder, {})
         self.displaced |= _take(
             _with_importers(_rivals(folder)) | (own.keys() & sys.modules.keys())
@@ -45,10 +45,10 @@ class _Folders:
         sys.modules.update(own)
         sys.path[:] = [folder, *(each for each in sys.path if each != folder)]
         importlib.invalidate_caches()
-        for name in sorted(_neighbours(folder)):
+        for name in sorted(_neighbours(folder) & _imported_by(source)):
             file, spec = _file(sys.modules[name]), sys.modules[name].__spec__
-            noted, source = self.sources.get(file, (None, b""))
-            if noted is spec is not None and source != _read(file):
+            noted, held = self.sources.get(file, (None, b""))
+            if noted is spec is not None and held != _read(file):
                 raise InputError(
                     f"{file} has been edited since this Python imported it. Start Python again, or "
                     f"call `importlib.reload` on `{name}` and on what imports from it"
@@ -84,11 +84,11 @@ def run_file(path: Path) -> types.ModuleType:
     """Runs a file afresh, as a module that can import its neighbours."""
     if not path.is_file():
         raise InputError(f"{path} does not exist")
-    FOLDERS.enter(str(path.resolve().parent))
+    FOLDERS.enter(str(path.resolve().parent), source := path.read_bytes())
     module = sys.modules[NAME] = types.ModuleType(NAME)
     module.__file__ = str(path)
     # Cached bytecode is passed over: it can miss an edit made within the same second.
-    exec(compile(path.read_bytes(), path, "exec", dont_inherit=True), vars(module))
+    exec(compile(source, path, "exec", dont_inherit=True), vars(module))
     return module
 
 
@@ -150,6 +150,17 @@ def _with_importers(names: set[str]) -> set[str]:
     while more := {name for name in imports if imports[name] & names} - names:
         names = names | more
     return names
+
+
+def _imported_by(source: bytes) -> set[str]:
+    """The user's modules that some code imports, at any remove, each with its whole package."""
+    homes, found, queue = _homes(), set[str](), [source]
+    for text in queue:
+        tops = {name.partition(".")[0] for name in _imports(text)}
+        more = {name for name in homes if name.partition(".")[0] in tops} - found
+        found |= more
+        queue += (_read(_file(sys.modules[name])) for name in more)
+    return found
 
 
 @functools.lru_cache(1024)

@@ -77,8 +77,6 @@ class Result(Summarised):
         labels = self._inputs.labels
         if not names and f"no map in {name}" in notes:
             labels = {key: x for key, x in labels.items() if len(x.sides) < 2}
-        if not names and f"no side in {name}" in notes:
-            labels = {key: x for key, x in labels.items() if not x.sides}
         try:
             label = label_among(labels, self._outcome.inputs, names, values.shape)
         except InputError as error:

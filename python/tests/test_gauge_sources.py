@@ -199,3 +199,22 @@ def test_instruments_and_places_are_no_quantities(read, title):
 def test_a_last_row_may_lack_its_comment(read):
     rows = "time,level,comment\n2024-01-01 01:00,1.25,calm\n2024-01-01 02:00,1.35,windy\n"
     assert len(read(rows + "2024-01-01 03:00,1.2")) == 3
+
+
+@pytest.mark.parametrize("title", ["Salt Ferry tide gauge", "temp export", "Air pressure removed"])
+def test_an_ordinary_title_is_no_other_quantity(tmp_path, title):
+    (file := tmp_path / "a.csv").write_text(
+        f"# {title}\n2024-01-01 00:00,0.2\n2024-01-01 01:00,0.9\n"
+    )
+    assert eb.read_gauges(file, position=(56, 3))["eta"].tolist() == [0.2, 0.9]
+
+
+@pytest.mark.parametrize("shown", ['0.0" East";0.0" West"', '0.0" degE";0.0" degW"', '0.0"°E"'])
+def test_a_hemisphere_may_be_shown_in_other_ways(tmp_path, shown):
+    book = openpyxl.Workbook()
+    book.active.append(["station", "lat", "lon", "time", "level"])
+    for hour in 1, 2:
+        book.active.append(["Pier", 56.1, -3.2, f"2024-01-01 0{hour}:00", 1.0])
+        book.active.cell(hour + 1, 3).number_format = shown
+    book.save(tmp_path / "a.xlsx")
+    assert eb.read_gauges(tmp_path / "a.xlsx")["lon"].tolist() == [-3.2, -3.2]

@@ -98,12 +98,12 @@ def test_a_side_rises_whatever_its_coordinate_is_called(dims, name, attrs, is_de
     assert_array_equal(Dataset(stored)["h"], MAP)
 
 
-def test_times_rise_whatever_their_axis_is_called():
+def test_times_must_rise_whatever_their_axis_is_called():
     rows = pd.DataFrame({"time": pd.date_range(START, periods=3, freq="h"), "v": [1.0, 2, 3]})
-    for stored in rows[::-1], rows[::-1].reset_index(drop=True):
-        assert_array_equal(Dataset(stored.to_xarray())["v"], [1, 2, 3])
-    with pytest.raises(eb.InputError, match=r"sortby\('time'\)"):
-        Dataset(rows.iloc[[1, 0, 2]].to_xarray())["v"]
+    assert_array_equal(Dataset(rows.to_xarray())["v"], [1, 2, 3])
+    for stored in rows[::-1], rows[::-1].reset_index(drop=True), rows.iloc[[1, 0, 2]]:
+        with pytest.raises(eb.InputError, match=r"sortby\('time'\)"):
+            Dataset(stored.to_xarray())["v"]
 
 
 DAYS = pd.to_datetime(["2024-01-09", "2024-01-02", "2024-01-01"])
@@ -125,34 +125,36 @@ def test_lists_matrices_and_bounds_are_taken_as_they_are(data):
     assert_array_equal(Dataset(data)["v"], MAP)
 
 
-def test_a_section_and_a_channel_are_laid_out(gradient):
-    def model(comm, inputs):
-        eb.add_misfit(inputs["v"][...] * MAP)
+SECTION = xr.Dataset(
+    {"v": (("depth", "lat"), MAP), "c": ("lat", MAP[0])}, {"lat": [50.0, 51, 52, 53]}
+)
 
-    faces = np.arange(15.0).reshape(3, 5)
-    data = xr.Dataset(
-        {"v": (("depth", "lat"), MAP), "w": (("depth", "lat_v"), faces), "c": ("lat", MAP[0])},
-        {"lat": [50.0, 51, 52, 53]},
-    )
-    stored = data.isel(lat=BACK, lat_v=BACK).transpose("lat", "lat_v", "depth")
-    for name in "vwc":
-        assert_array_equal(Dataset(stored)[name], data[name])
-    assert_array_equal(gradient(model, stored, wrt="v", interpret=True).gradient["v"], stored.v)
-    with pytest.raises(eb.InputError, match="whether the axis `face` goes with it"):
-        Dataset(stored.rename(lat_v="face"))["w"]
+
+@pytest.mark.parametrize("name", "vc")
+def test_a_section_or_a_channel_that_falls_is_refused(name):
+    stored = SECTION.isel(lat=BACK)
+    with pytest.raises(eb.InputError, match=r"`lat` falls.*sortby\('lat'\)"):
+        Dataset(stored)[name]
+    assert_array_equal(Dataset(stored.sortby("lat"))[name], SECTION[name])
+    assert_array_equal(Dataset(stored.drop_vars("lat"))[name], stored[name])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is left as it is stored")
+def test_a_transposed_section_is_laid_out():
+    assert_array_equal(Dataset(SECTION.transpose())["v"], MAP)
 
 
 @pytest.mark.filterwarnings("ignore:Duplicate dimension")
 def test_a_covariance_has_one_axis_twice(gradient):
     square = MAP[:, :3]
-    data = xr.Dataset({"c": (("lat", "lat"), square[::-1, ::-1])}, {"lat": [3.0, 2, 1]})
+    data = xr.Dataset({"c": (("lat", "lat"), square)}, {"lat": [1.0, 2, 3]})
     assert_array_equal(Dataset(data)["c"], square)
 
     def model(comm, inputs):
         eb.add_misfit(inputs["c"][...] ** 2 / 2)
 
     result = gradient(model, data, wrt="c", interpret=True)
-    assert_array_equal(result.to_dataset()["gradient_c"], square[::-1, ::-1])
+    assert_array_equal(result.to_dataset()["gradient_c"], square)
 
 
 def coast(**coords):
@@ -279,28 +281,10 @@ def test_series_of_other_things_or_times_may_be_as_long():
 FALLS, SQUARE = [30.0, 20, 10], np.arange(9.0).reshape(3, 3)
 
 
-@pytest.mark.parametrize(
-    ("dims", "coords"),
-    [
-        (("x", "x2"), {"x": FALLS}),
-        (("x", "from"), {"x": FALLS, "from": FALLS}),
-        (("from", "x"), {"x": FALLS, "from": FALLS}),
-        (("obs", "obs2"), {"time": ("obs", DAYS)}),
-        (("obs2", "obs"), {"time": ("obs", DAYS)}),
-    ],
-)
-def test_both_axes_of_a_matrix_go_together(dims, coords):
-    stored = xr.Dataset({"b": (dims, SQUARE[::-1, ::-1])}, coords)
-    for data in stored, stored.isel(dict.fromkeys(dims, BACK)):
-        assert_array_equal(Dataset(data)["b"], SQUARE)
-
-
-@pytest.mark.parametrize(
-    ("dims", "x"), [(("x", "from"), FALLS[::-1]), (("from", "x"), FALLS), (("time", "face"), FALLS)]
-)
-def test_an_axis_that_may_go_with_a_channel_is_refused(dims, x):
-    with pytest.raises(eb.InputError, match=r"`(from|face)`"):
-        Dataset(xr.Dataset({"b": (dims, SQUARE)}, {"x": x}))["b"]
+@pytest.mark.parametrize("dims", [("x", "x2"), ("x", "species"), ("mode", "obs"), ("obs", "obs2")])
+def test_what_is_no_map_stays_as_it_is_stored(dims):
+    stored = xr.Dataset({"b": (dims, SQUARE)}, {"x": FALLS[::-1], "time": ("obs", DAYS)})
+    assert_array_equal(Dataset(stored)["b"], SQUARE)
 
 
 def test_things_and_networks_are_not_flipped():
@@ -314,17 +298,10 @@ def test_things_and_networks_are_not_flipped():
         assert_array_equal(Dataset(data)["v"], [1, 2, 3])
 
 
-@pytest.mark.parametrize("coords", [{"x": FALLS}, {"time": ("obs", DAYS)}])
-def test_outputs_along_a_flipped_channel_are_turned_back(forward, coords):
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing says what its axis is")
+def test_a_zonal_mean_with_no_dims_runs_the_way_of_the_file(forward):
     def model(comm, inputs):
-        h = inputs["h"][...]
-        eb.record("cells", h)
-        eb.record("faces", h[1:] + h[:-1])
-        eb.time_loop(lambda _, n: eb.record("steps", 1.0 * n) or (), (), 3)
+        eb.record("mean", inputs["h"][...].mean(axis=1))
 
-    dim = "x" if "x" in coords else "obs"
-    out = forward(model, xr.Dataset({"h": (dim, [1.0, 2, 4])}, coords), interpret=True).outputs
-    assert (out["cells"].dims, out["cells"].values.tolist()) == ((dim,), [1, 2, 4])
-    if dim == "x":
-        assert_array_equal(out["faces"], [3, 6])
-        assert_array_equal(out["steps"], [0, 1, 2])
+    stored = SEA.isel(lat=BACK)
+    assert_array_equal(forward(model, stored, interpret=True).outputs["mean"], stored.h.mean("lon"))

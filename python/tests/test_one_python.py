@@ -57,3 +57,21 @@ def test_a_model_gets_its_own_neighbours(forward, tmp_path, monkeypatch):
 def test_a_forked_process_is_told_why_it_cannot_trace():
     done = subprocess.run([sys.executable, "-c", FORKS], capture_output=True, text=True)
     assert "was forked from one that had already used Ebbtide" in done.stderr
+
+
+def test_an_edit_to_a_module_that_the_model_does_not_import_is_no_matter(
+    forward, tmp_path, monkeypatch
+):
+    monkeypatch.chdir(tmp_path)
+    monkeypatch.setattr(sys, "path", ["", *sys.path])
+    (tmp_path / "variants").mkdir()
+    (tmp_path / "my_plots.py").write_text("")
+    (tmp_path / "my_settings.py").write_text("DRAG = 1.0")
+    importlib.import_module("my_plots")
+    importlib.import_module("my_settings").DRAG = 5.0
+    for file in "first.py", "first.py", "variants/second.py":
+        (tmp_path / file).write_text(
+            "import ebbtide, my_settings\ndef f(comm, inputs): ebbtide.add_misfit(my_settings.DRAG)"
+        )
+        assert forward(f"{file}:f", {}, interpret=True).misfit == 5
+        (tmp_path / "my_plots.py").write_text("# Edited")

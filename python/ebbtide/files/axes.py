@@ -1,6 +1,5 @@
 """Named axes. A model sees one layout, whatever the order and direction of a file's axes."""
 
-import re
 from collections.abc import Container, Iterable, Mapping
 from typing import Any
 
@@ -42,14 +41,6 @@ class Axes:
             dim: self._staggered_role(dim) for dim, x in self._roles.items() if not x
         }
         self._roles |= self._staggered
-        #: For the second axis of a covariance or an operator, the first.
-        self._copies: dict[str, str] = {}
-        self._copies = {
-            dim: other
-            for dim, role in self._roles.items()
-            for other in sorted(self._beside(dim) if role is None else ())
-            if self._is_copy(dim, other)
-        }
 
     def role(self, dim: str) -> str | None:
         return self._roles.get(dim)
@@ -102,32 +93,13 @@ class Axes:
         """Whether it is plainly no other name for a y, an x or a time."""
         return self._is_vertical(dim) or matches(f"{THINGS}|{EDGES}", dim)
 
-    def is_lone(self, dim: str) -> bool:
+    def _is_lone(self, dim: str) -> bool:
         """Whether it is the side of a section or a channel, or has its times by another name. No
-        map then shows which other axes go with it."""
-        if dim in self._copies or self._roles[dim] == "time":
-            return dim in self._copies or self.coordinate(dim) != dim
+        map then shows which other axes go with it, so it is never moved or flipped."""
+        if self._roles[dim] == "time":
+            return self.coordinate(dim) != dim
         twins = self._twins(dim, [self._roles[dim] or ""])
         return self.is_side(dim) and not any(map(self._spans_a_map, [dim, *twins]))
-
-    def _is_copy(self, dim: str, other: str) -> bool:
-        """Whether it has the very points of the lone axis beside it, as `x2` has beside `x`."""
-        if self._sizes[dim] != self._sizes[other] or not self.is_lone(other):
-            return False
-        ours, theirs = self._positions(dim), self._positions(other)
-        if ours is None or theirs is None or self._only_counts(dim):
-            return matches(rf"{re.escape(other)}(\d|p|_\w+|prime)", dim)
-        return not self._is_vertical(dim) and np.array_equal(np.sort(ours), np.sort(theirs))
-
-    def _may_copy(self, dim: str, other: str) -> bool:
-        """The same, where nothing shows whether it has."""
-        is_square = self._sizes[dim] == self._sizes[other] > 1 and self._roles[dim] is None
-        return is_square and self.is_lone(other) and self._is_bare(dim)
-
-    def _is_bare(self, dim: str) -> bool:
-        is_listed = any(_names_things(x, name in self._declared) for name, x in self._along(dim))
-        has_places = dim in self._named and not self._only_counts(dim)
-        return not (is_listed or has_places or self._is_apart(dim))
 
     def _lenders(self, dim: str) -> dict[str, str]:
         """With their roles, the variables that could place an axis whose own coordinate is at most
@@ -211,23 +183,13 @@ class Axes:
         y, x = ([dim for dim in dims if self.role(dim) == role] for role in "yx")
         return (y[0], x[0]) if len(y) == len(x) == 1 else None
 
-    def of_section(self, dims: tuple[str, ...]) -> tuple[str, ...]:
-        """The y or the x among some axes, if they have only one, and are not those of its edges."""
-        sides = [dim for dim in dims if self._roles[dim] in ("y", "x")]
-        is_one = len(sides) == 1 and self.is_side(sides[0]) and not self._copies.keys() & {*dims}
-        return (sides[0],) if is_one and not matches(EDGES, dims[-1]) else ()
-
     def order(self, dims: tuple[str, ...]) -> tuple[str, ...]:
-        last = self.of_map(dims) or self.of_section(dims)
-        if len(last) == 1 and self._may_copy(dims[-1], last[0]):
-            raise InputError(
-                f"a square array on `{last[0]}` and `{dims[-1]}` may be a matrix, or a section to "
-                f"transpose: name the second axis `{last[0]}2`, or put `{last[0]}` last"
-            )
-        first = [dim for dim in dims if self._roles[self._copies.get(dim, dim)] == "time"]
+        last = self.of_map(dims) or ()
+        first = [
+            dim for dim in dims if self._roles[dim] == "time" and (last or not self._is_lone(dim))
+        ]
         others = [dim for dim in dims if dim not in (*first, *last)]
         example = next((given for given in self._largest_first if {*others} <= {*given}), dims)
-        example = dims if self._copies.keys() & {*dims} else example
         return (*first, *sorted(others, key=example.index), *last)
 
     def flipped(self, dims: tuple[str, ...]) -> tuple[str, ...]:
@@ -241,18 +203,27 @@ class Axes:
         role, positions = self._roles[dim], self._positions(dim)
         if self._sizes[dim] < 2 or (role is None and self._is_vertical(dim)):
             return False
-        if dim in self._copies:
-            is_placed = positions is not None and not self._only_counts(dim)
-            return self.descends(dim) if is_placed else self._is_flipped(self._copies[dim])
         twins = self._twins(dim, [role] if role else "yx")
         if role is None:
             twins = [twin for twin in twins if self._stands_in_for(dim, twin)]
-            twins += [other for other in sorted(self._beside(dim)) if self._may_copy(dim, other)]
         placed = [twin for twin in twins if self._positions(twin) is not None]
         if role and positions is not None and not self._only_counts(dim):
-            return bool(role == "time" or placed or self.is_side(dim)) and self.descends(dim)
+            if placed or not self._is_lone(dim):
+                return bool(role == "time" or placed or self.is_side(dim)) and self.descends(dim)
+            if self.descends(dim) and (role != "time" or _are_even(positions)):
+                name = self.coordinate(dim)
+                raise InputError(
+                    f"the coordinate `{name}` falls, where a model expects it to rise, and no map "
+                    f"shows which other arrays would have to turn with it: use "
+                    f"`dataset.sortby({name!r})`, or drop that coordinate to keep the order"
+                )
+            return False
         placed = [twin for twin in placed if not self._only_counts(twin)]
-        falling = [twin for twin in placed if self.descends(twin)]
+        falling = [
+            twin
+            for twin in placed
+            if self.descends(twin) and (not self._is_lone(twin) or self._is_flipped(twin))
+        ]
         if not falling:
             return False
         is_akin = any(x[0].lower() == dim[0].lower() or self._stands_in_for(dim, x) for x in placed)
@@ -264,10 +235,7 @@ class Axes:
         )
 
     def _stands_in_for(self, dim: str, twin: str) -> bool:
-        """Whether it is found beside the other side of the twin's map. With no map, whether
-        nothing says that it is another thing."""
-        if self._roles[twin] != "time" and not self._spans_a_map(twin):
-            return self._is_bare(dim)
+        """Whether it is found beside the other side of the twin's map."""
         other_side = {"y": "x", "x": "y"}.get(self._roles[twin] or "")
         shared = self._beside(dim) & self._beside(twin)
         return other_side is not None and any(self._roles[x] == other_side for x in shared)

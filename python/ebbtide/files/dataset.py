@@ -137,10 +137,7 @@ class Dataset:
             turned = self._turns.get(name, ())
             sides = tuple((d, str(self.axes.role(d))) for d in x.dims if self.axes.is_side(d))
             dims, order, flipped = map(_told_apart, (x.dims, *layout))
-            lone = tuple(dim for dim in layout[1] if self.axes.is_lone(dim))
-            self._labels[name] = Label(
-                dims, x.shape, coords, units, order, flipped, turned, sides, lone
-            )
+            self._labels[name] = Label(dims, x.shape, coords, units, order, flipped, turned, sides)
         return self._labels.get(name)
 
     def labels(self) -> dict[str, Label]:
@@ -350,9 +347,8 @@ class Dataset:
         return start, len(label.order) == 2 and label.order[1] == rows[0]
 
     def flipped_axis(self) -> str | None:
-        """An axis of a map, or else of a section, that the model sees from its other end."""
-        shapes = {x.dims for x in self._labelled.values() if x.ndim > 1}
-        maps = {*filter(None, map(self.axes.of_map, shapes))} or map(self.axes.of_section, shapes)
+        """An axis of a map that the model sees from its other end."""
+        maps = filter(None, (self.axes.of_map(x.dims) for x in self._labelled.values()))
         return min((dim for dims in maps for dim in self.axes.flipped(dims)), default=None)
 
     def _load(self, name: str) -> NDArray[Any]:

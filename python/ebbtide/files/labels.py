@@ -27,8 +27,6 @@ class Label(NamedTuple):
     turned: tuple[str, ...] = ()
     #: Those that are a `y` or an `x`, each with which.
     sides: tuple[tuple[str, str], ...] = ()
-    #: Those that are flipped, and belong to no map: a channel's x, say.
-    lone: tuple[str, ...] = ()
 
     @property
     def model_shape(self) -> tuple[int, ...]:
@@ -77,8 +75,6 @@ def label_among(
         names = like.order
         if any(x.order != names[-len(x.order) :] for x in maps.values()):
             return _label_shared(list(maps.values()), shape)
-    elif not names and shape and (along := _label_along_lone(labels, read, shape)):
-        return along
     names = names[max(len(names) - len(shape), 0) :]
     order = (*(f"dim_{i}" for i in range(len(shape) - len(names))), *names)
     sizes = dict(zip(order, shape, strict=True))
@@ -93,36 +89,6 @@ def label_among(
     flipped = {dim for x in fitting for dim in x.flipped}
     flipped |= {dim for dim in names if _goes_with_flipped(labels, read, dim, sizes[dim])}
     return Label(dims, tuple(map(sizes.__getitem__, dims)), coords, None, order, tuple(flipped))
-
-
-def _label_along_lone(
-    labels: Mapping[str, Label], read: Container[str], shape: tuple[int, ...]
-) -> Label | None:
-    """An array that is as long as a flipped channel, or as its faces, is turned back with it. So is
-    one whose first axis is as long as such times."""
-    used = [x for name, x in labels.items() if name in read]
-    sizes = {dim: size for x in used for dim, size in zip(x.dims, x.shape, strict=True)}
-    lone = {dim: x for x in used for dim in x.lone}
-    order, flipped = [f"dim_{i}" for i in range(len(shape))], []
-    coords: dict[str, Any] = {}
-    for dim, x in lone.items():
-        is_side = dim in dict(x.sides)
-        at = len(shape) - 1 if is_side else 0
-        alike = [other for other, size in sizes.items() if size == shape[at]]
-        if dim in alike and {*alike} - {*lone}:
-            raise InputError(
-                f"it may lie along `{dim}`, which is flipped, or along "
-                f"`{min({*alike} - {*lone})}`: name its axes with `eb.label_output(name, dims=...)`"
-            )
-        if order[at] in flipped or not (
-            dim in alike or (is_side and not alike and abs(sizes[dim] - shape[at]) == 1)
-        ):
-            continue
-        if alike:
-            order[at] = dim
-            coords |= {key: c for key, c in x.coords.items() if c.dims == (dim,)}
-        flipped.append(order[at])
-    return Label((*order,), shape, coords, None, (*order,), (*flipped,)) if flipped else None
 
 
 def _goes_with_flipped(

@@ -14,8 +14,8 @@ OTHERS = (
     r"salinit\w+|salzgehalt|salinidad|psu|temperat\w+|sst|conductivity|pressures?|discharges?"
     r"|(stream ?)?flow rates?|streamflow|velocit(y|ies)|speeds?|wave (heights?|periods?)|rainfall"
     r"|precipitation|turbidity|oxygen|chlorophyll|air ?gaps?|ullage|freeboard"
-    r"|salt(?! (lake|creek|marsh|river|pond|island|bay|point|springs?|cay|pans?)\b)"
-    r"|g kg|deg ?c|(?<=\w )temp|temp(?= [a-z])"
+    r"|salt(?=$| (content|conc\w*|data|ppt|at|in|from|for|of|g|\d+)\b)"
+    r"|g kg|deg ?c|(?<=\w )temp|temp(?= (c|deg\w*|data|at|in)\b)"
     r"|(distances?|depths?|ranges?) (down )?to (the )?(water|surface|sea)"
 )
 INSTRUMENTS = r"(sensor|gau?ge|transducer|logger|recorder|station|probe|instrument|device|type)s?"
@@ -23,7 +23,7 @@ INSTRUMENTS = r"(sensor|gau?ge|transducer|logger|recorder|station|probe|instrume
 ASIDES = (
     rf"(pressure|air ?gap|tide|level) ((tide|level|water|and|temperature) )*({INSTRUMENTS})"
     rf"|^({INSTRUMENTS}) (\w+ ){{0,4}}pressure|({INSTRUMENTS}) level"
-    rf"|({OTHERS}) (correct\w+|compensat\w+)"
+    rf"|({OTHERS}) (correct\w+|compensat\w+|removed|subtracted)"
     r"|(correct\w+|compensat\w+|adjusted|derived|converted|computed)"
     rf" (for|from|with) .*|(above|below) (\w+ ){{0,3}}level|(high|low) tide"
 )

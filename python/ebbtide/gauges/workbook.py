@@ -20,6 +20,7 @@ from ebbtide.gauges.words import LENGTHS, lengths_in, says, words, zones_in
 #: In a number format: text in quotes, an escaped letter, or a currency.
 LITERAL = r'"([^"]*)"|\\(.)|\[\$([^]-]*)'
 HEMISPHERE = r"(?<![A-Za-z])[NSEW]$"
+COMPASS = r"^(?:°|deg(?:rees?)?)?[ _]*([NSEW])(?:orth|outh|ast|est)?$"
 #: By their rows and columns.
 Cells = dict[tuple[int, int], str]
 
@@ -86,9 +87,12 @@ def _shown(sheet: Any, formulas: Cells, is_stale: bool) -> pd.DataFrame:
         first, *others = re.split(r';(?=(?:[^"]*"[^"]*")*[^"]*$)', cell.number_format or "")
         section = others[0] if others and value < 0 else first
         if re.search(r"[^\W\d]", unit := _literal(section)):
-            units[at] = unit
-            if value < 0 and re.search(HEMISPHERE, unit) and unit != _literal(first):
+            unit = re.sub(COMPASS, r"\1", unit)
+            is_side = re.search(HEMISPHERE, unit)
+            if is_side and value < 0 and _literal(section) != _literal(first):
                 value = abs(value)
+            if not (is_side and value < 0 and unit[-1] in "NE"):  # Its sign says it all.
+                units[at] = unit
         return str(int(value) if float(value).is_integer() else value)
 
     sheet.reset_dimensions()

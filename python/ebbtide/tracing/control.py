@@ -223,8 +223,6 @@ def record(name: str, x: Any, *, shape: Any = None, at: Any = ()) -> None:
     x = asarray(x)
     if len(x.shape if shape is None else as_shape(shape)) == 1:
         note_no_map(name)
-    elif shape is None and not x.shape:
-        note_no_map(name, nor_side=True)
     if shape is None:
         return _native.record(name, x)
     shape, picks = as_shape(shape), [*at] if isinstance(at, tuple) else [at]
@@ -250,10 +248,9 @@ def record(name: str, x: Any, *, shape: Any = None, at: Any = ()) -> None:
     return _native.record_part(name, x, shape, place)
 
 
-def note_no_map(name: str, *, nor_side: bool = False) -> None:
-    """By chance, a list for each step may have the shape of a map, and the steps or the gauges may
-    be as many as a channel's cells."""
-    NOTES.get()[f"no {'side' if nor_side else 'map'} in {name}"] = ""
+def note_no_map(name: str) -> None:
+    """A list for each step may have the shape of a map by chance."""
+    NOTES.get()[f"no map in {name}"] = ""
 
 
 def label_output(name: str, *, units: str | None = None, dims: Sequence[str] | None = None) -> None:

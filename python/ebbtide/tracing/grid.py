@@ -171,7 +171,7 @@ class Gauges:
 
     def record(self, name: str, samples: Any) -> None:
         """Writes this rank's samples to an output that has all the gauges."""
-        note_no_map(name, nor_side=True)
+        note_no_map(name)
         self._gauges.record(name, samples)
 
 
