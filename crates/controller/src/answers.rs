@@ -84,6 +84,8 @@ pub struct Beat {
     pub leaving: bool,
     pub roster_stamp: Stamp,
     pub bulletin: Bulletin,
+    /// Those on its shelf, each with its last stamp.
+    pub transcripts: Vec<(Group, Stamp)>,
     pub store_status: StoreStatus,
     /// The epochs that it takes part in, with the status of those that it leads.
     pub epochs: BTreeMap<Stamp, Option<EpochStatus>>,
@@ -409,6 +411,7 @@ impl Controller {
 
     async fn beat(&self, beat: Beat) -> Result<View> {
         let boot = beat.member.boot;
+        self.note_strays(&beat.member.address, &beat.transcripts);
         let had = self.grant_lease(&beat.member.address, beat.bulletin);
         if self.soft_state.lock().unwrap().hear(&beat) {
             self.news.notify_one();

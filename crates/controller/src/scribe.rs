@@ -12,6 +12,7 @@ use ebbtide_protocol::{Error, JobId, Result, stored};
 use ebbtide_store::{Copies, Fate, Group, Logs, blocking};
 use std::collections::BTreeSet;
 use std::convert::Infallible;
+use std::time::Duration;
 use tokio::time::{Instant, sleep, timeout};
 
 /// After so many, a new transcript is begun.
@@ -128,6 +129,19 @@ impl Controller {
             .or_else(|why| is_earlier.then_some(()).ok_or(why))
     }
 
+    /// Users wait while the ledger takes in those of a node's transcripts that it does not know.
+    pub(super) fn note_strays(&self, node: &str, held: &[(Group, Stamp)]) {
+        for &(group, stamp) in held {
+            if !self.ledger.borrow().knows(Moment { era: group.lease, stamp }) {
+                self.scribe.send_if_modified(|scribe| {
+                    let is_news = scribe.strays.insert((node.into(), group, stamp));
+                    scribe.is_closed |= is_news;
+                    is_news
+                });
+            }
+        }
+    }
+
     /// What is to become of a node's transcripts, each of which comes with its last stamp. One goes
     /// only when the ledger knows all of it, and the store has a later one.
     pub(super) fn judge_transcripts(
@@ -135,11 +149,9 @@ impl Controller {
         node: &str,
         held: &[(Group, Stamp)],
     ) -> Vec<(Group, Fate)> {
+        self.note_strays(node, held);
         let judge = |&(group, stamp): &(Group, Stamp)| {
             let is_known = self.ledger.borrow().knows(Moment { era: group.lease, stamp });
-            if !is_known {
-                self.scribe.send_if_modified(|s| s.strays.insert((node.into(), group, stamp)));
-            }
             let is_older = |current: Group| group.lease != current.lease || group < current;
             match is_known && self.scribe.borrow().current.is_some_and(is_older) {
                 true => (group, Fate::Dead),
@@ -213,15 +225,20 @@ impl Controller {
         Ok(Draft { group, stamp, bytes: blocking(|| stored::encode(&piece)), first, last: index })
     }
 
-    async fn search_the_store(&self, raft: &Raft) -> Logs {
+    /// A node may count as down for a moment after it has come back.
+    async fn find_logs(&self, nodes: impl Fn() -> Vec<String>, patience: Duration) -> Logs {
         let (start, store) = (Instant::now(), self.node.store());
-        let logs = loop {
-            let logs = store.find_logs(self.node.everyone(), SURVEY_PATIENCE).await;
+        loop {
+            let logs = store.find_logs(nodes(), patience).await;
             if logs.is_complete() || start.elapsed() > REJOIN_GRACE {
-                break logs;
+                return logs;
             }
             sleep(SURVEY_INTERVAL).await;
-        };
+        }
+    }
+
+    async fn search_the_store(&self, raft: &Raft) -> Logs {
+        let logs = self.find_logs(|| self.node.everyone(), SURVEY_PATIENCE).await;
         // What fails now is tried again when a node tells of it.
         _ = self.take_in_all(raft, &logs).await;
         logs
@@ -236,7 +253,8 @@ impl Controller {
             _ = self.commit(Command::Mark).await;
         }
         self.scribe.send_modify(|scribe| {
-            (scribe.is_closed, scribe.written) = (false, if is_written { noted.stamp } else { 0 });
+            scribe.is_closed = !scribe.strays.is_empty();
+            scribe.written = if is_written { noted.stamp } else { 0 };
         });
     }
 
@@ -249,16 +267,20 @@ impl Controller {
                 self.search_the_store(raft).await;
             }
             let strays = self.scribe.borrow().strays.clone();
-            let nodes = BTreeSet::from_iter(strays.iter().map(|(node, ..)| node.clone()));
-            let logs = self.node.store().find_logs(Vec::from_iter(nodes), SEARCH_PATIENCE).await;
-            let taken = self.take_in_all(raft, &logs).await;
-            self.scribe.send_modify(|scribe| scribe.is_closed = scribe.forgotten.len() > sought);
             let is_known = |&(_, group, stamp): &(String, Group, Stamp)| {
                 self.ledger.borrow().knows(Moment { era: group.lease, stamp })
             };
+            let unknown = strays.iter().filter(|stray| !is_known(stray));
+            let nodes = BTreeSet::from_iter(unknown.map(|(node, ..)| node.clone()));
+            let logs = self.find_logs(|| Vec::from_iter(nodes.clone()), SEARCH_PATIENCE).await;
+            let taken = self.take_in_all(raft, &logs).await;
+            self.scribe.send_modify(|scribe| {
+                scribe.is_closed =
+                    scribe.forgotten.len() > sought || scribe.strays.len() > strays.len();
+            });
             match strays.iter().all(is_known) || (logs.is_complete() && taken.is_ok()) {
                 true => tried = strays.len(),
-                false => sleep(SEARCH_INTERVAL).await,
+                false => _ = timeout(SEARCH_INTERVAL, scribe.wait_for(|s| s.is_closed)).await,
             }
         }
     }

@@ -41,6 +41,7 @@ impl Node {
                     leaving: *self.leaving.borrow(),
                     roster_stamp: known.roster.stamp,
                     bulletin: known.view.bulletin,
+                    transcripts: self.transcripts.lock().unwrap().clone(),
                     store_status: match self.shared_disk {
                         true => StoreStatus {
                             tidy_stamp: u64::MAX,

@@ -52,7 +52,7 @@ use ebbtide_controller::metrics::METRICS;
 use ebbtide_controller::{ClusterRecord, Controller, Log, RaftStatus, Roster, StoreStatus, View};
 use ebbtide_protocol::timeouts::RECORD_INTERVAL;
 use ebbtide_protocol::{At, Error, Result, scaling, stored, wire};
-use ebbtide_store::{Copies, Disk, Shelf, Store};
+use ebbtide_store::{Copies, Disk, Group, Shelf, Store};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex};
 use tokio::sync::watch;
@@ -93,6 +93,8 @@ pub struct Node {
     known: watch::Sender<Known>,
     leaving: watch::Sender<bool>,
     store_status: Mutex<StoreStatus>,
+    /// Those on the shelf, as last seen. The very first heartbeat tells of them.
+    transcripts: Mutex<Vec<(Group, Stamp)>>,
     deals: preparation::Deals,
     screening: screening::Screening,
     rating: speeds::Rating,
@@ -153,6 +155,9 @@ impl Node {
             displaced => (None, displaced),
         };
         let id = log.as_ref().map_or(boot, |log| log.id());
+        let shelf = Arc::new(Shelf::new(disk.clone(), place));
+        let groups = if shared_disk { Vec::new() } else { shelf.groups().unwrap_or_default() };
+        let transcripts = upkeep::transcripts(&shelf, groups).into();
         Ok(Arc::new_cyclic(|node| {
             let calls = Calls {
                 node: node.clone(),
@@ -163,7 +168,8 @@ impl Node {
             Self {
                 controller: log.map(|log| Controller::new(log, Arc::new(calls.clone()), voters)),
                 store: Store::new(Arc::new(calls.clone()), address.clone()),
-                shelf: Arc::new(Shelf::new(disk.clone(), place)),
+                shelf,
+                transcripts,
                 me: Member { id, boot, address, capacity, down_since: None },
                 known: watch::Sender::new(Known { record, ..Known::default() }),
                 leader: watch::Sender::default(),

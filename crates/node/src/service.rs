@@ -185,9 +185,9 @@ impl Node {
             Err(lost @ Error::Lost(_)) if user == ADMIN => self.labelled(job).await?.ok_or(lost),
             Ok(None) => Err(Error::no_job(job)),
             Err(error) if error.is_transient() && !last_resort.is_terminated() => {
-                last_resort.await.ok_or(error)
+                last_resort.await.ok_or_else(|| with_advice(error))
             }
-            Err(error) => Err(error),
+            Err(error) => Err(with_advice(error)),
         }
     }
 
@@ -201,5 +201,14 @@ impl Node {
     pub(crate) async fn ready(&self) -> Result<()> {
         let joined = timeout(JOIN_PATIENCE, self.joined()).await;
         joined.map_err(|_| Error::no_leader())
+    }
+}
+
+/// For a result that no node has been able to vouch for.
+fn with_advice(error: Error) -> Error {
+    let advice = "if most controllers are lost, the operator can run `ebbtide salvage`";
+    match error == Error::no_leader() {
+        true => Error::Unavailable(format!("{error}; {advice}")),
+        false => error,
     }
 }

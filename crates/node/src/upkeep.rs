@@ -5,13 +5,19 @@ use ebbtide_controller::LeaderRequest;
 use ebbtide_controller::ledger::Stamp;
 use ebbtide_protocol::Result;
 use ebbtide_protocol::timeouts::UPKEEP_INTERVAL;
-use ebbtide_store::{Fate, Group, Upkeep};
+use ebbtide_store::{Fate, Group, Shelf, Upkeep};
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use tokio::time::{Instant, sleep_until};
 
 /// Listing years of results takes a while, so the rests grow to this many times as long.
 const REST_A_LISTING: u32 = 30;
+
+/// Those of these groups, each with its last stamp.
+pub(super) fn transcripts(shelf: &Shelf, groups: Vec<Group>) -> Vec<(Group, Stamp)> {
+    let logs = groups.into_iter().filter(|group| group.is_log());
+    logs.filter_map(|log| Some((log, shelf.end_of(log).ok()?))).collect()
+}
 
 impl Node {
     pub(super) async fn keep_shelf(self: Arc<Self>) {
@@ -80,10 +86,10 @@ impl Node {
         Ok((fates, as_of))
     }
 
-    /// This is also how a ledger hears of a transcript that it does not know.
     async fn fates_of_transcripts(&self, logs: Vec<Group>) -> Result<Vec<(Group, Fate)>> {
-        let held = logs.into_iter().filter_map(|log| Some((log, self.shelf.end_of(log).ok()?)));
-        match Vec::from_iter(held) {
+        let held = transcripts(&self.shelf, logs);
+        self.transcripts.lock().unwrap().clone_from(&held);
+        match held {
             none if none.is_empty() => Ok(Vec::new()),
             held => {
                 self.ask_leader(LeaderRequest::Transcripts(self.me.address.clone(), held)).await

@@ -72,6 +72,7 @@ fn one_seed() {
             .chain(keeping::SCENES)
             .chain(operators::SCENES)
             .chain(outliving::SCENES)
+            .chain([outliving::OPERATOR_APART])
             .chain([(RECKLESS, reckless::simulate as fn())])
             .chain(speeds::SCENES)
             .chain(setbacks::SCENES)
@@ -118,6 +119,12 @@ fn users_keep_what_they_had_when_the_ledger_is_lost() {
 #[test]
 fn no_loss_lasts_when_a_controllers_disk_goes_in_a_storm() {
     assert_all_pass(RECKLESS, seeds("0..60"));
+}
+
+#[test]
+#[should_panic = "a removed result is served"]
+fn a_removal_holds_for_the_operator_on_a_node_that_is_cut_off() {
+    assert_all_pass(outliving::OPERATOR_APART.0, 0..1);
 }
 
 fn seeds(default: &str) -> Range<u64> {

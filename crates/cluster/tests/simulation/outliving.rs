@@ -15,7 +15,7 @@ use ebbtide_protocol::*;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub const SCENES: [(&str, fn()); 26] = [
+pub const SCENES: [(&str, fn()); 27] = [
     ("lone loss", a_lone_controller_gets_back_all_that_it_has_lost),
     ("late witness", an_old_disk_is_made_good_when_the_witness_returns),
     ("two lives", what_was_done_before_and_after_a_loss_both_stand),
@@ -41,6 +41,7 @@ pub const SCENES: [(&str, fn()); 26] = [
     ("firewall", ports_that_a_firewall_closes_prove_nothing),
     ("two groups", parting::a_former_group_of_controllers_does_not_last_beside_the_present),
     ("lifted", a_merger_brings_back_no_retention),
+    ("up and known", what_a_witness_knows_is_known_once_it_is_up),
     ("orphan", the_result_of_an_epoch_that_died_goes_too),
 ];
 
@@ -261,6 +262,24 @@ fn a_recovered_ledger_ages_nothing() {
     assert!(status(&mut lab.storm, &lab.user, job).is_ok(), "a stopped job is kept for a week");
 }
 
+fn what_a_witness_knows_is_known_once_it_is_up() {
+    let mut lab = Lab::new(3, 1);
+    let (job, _) = lab.save();
+    lab.storm.pass(Duration::from_secs(5));
+    (1..3).for_each(|machine| lab.storm.hold(Fault::Crash(machine)));
+    lab.boot_with(0, Contents::default());
+    lab.user.machines = vec![0];
+    lab.storm.pass(SETTLING);
+    lab.storm.relent();
+    let once_up = async move |node: Arc<Node>| {
+        while node.machines().await?.iter().filter(|machine| machine.up).count() < 2 {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+        node.status("user", job, Duration::ZERO).await
+    };
+    assert_eq!(ask(&mut lab.storm, &lab.user, once_up).map(|status| status.job), Ok(job));
+}
+
 fn a_merger_brings_back_no_retention() {
     let mut lab = Lab::new(3, 1);
     let whose = chance::one_in(2).then(|| "user".to_owned());
@@ -402,6 +421,16 @@ fn a_survivor_serves_owners_if_one_controller_is_off_and_one_closed() {
     assert!(lab.is_served(left, "user", kept.0));
     assert!(!lab.is_served(left, "user", removed.0));
 }
+
+pub const OPERATOR_APART: (&str, fn()) = ("operator apart", || {
+    let mut lab = Lab::new(3, 3);
+    let removed = lab.save();
+    lab.storm.pass(Duration::from_secs(5));
+    lab.storm.hold(Fault::Isolate(2));
+    lab.user.machines = vec![0, 1];
+    lab.remove(removed.0);
+    assert!(!lab.is_served(2, "admin", removed.0), "a removed result is served");
+});
 
 fn ports_that_a_firewall_closes_prove_nothing() {
     let mut lab = Lab::new(3, [1, 3][chance::below(2)]);

@@ -168,6 +168,7 @@ impl Lab {
         for member in self.ledger.up() {
             self.soft_state.hear(&Beat {
                 bulletin: Default::default(),
+                transcripts: Vec::new(),
                 member: member.clone(),
                 leaving: false,
                 roster_stamp: 0,
