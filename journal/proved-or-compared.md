@@ -92,6 +92,7 @@ so a recovery keeps it. Steps of four leave three divisions, whose ranks add up 
 - **A budget that fits the job's own ranks and no other division** is refused. Both runs' snapshots are held at once, since they are one program.
 - **A model that is right only on some counts,** such as one whose colours come from the local row, fails if the count that fits is not among them.
   Counts that divide the job's would suit it, but have no cut of their own, and miss a mistake that acts only at the cuts that they share.
+- **Sums by `.at[].add` or by a chain of additions** are not nudged, so chaos can fail on them. That was not tried: it would give every mesh a third run.
 - **An ensemble** in which each rank reads its own row has no division on fewer ranks, and nor has a partition file for one count.
 - **A tie in a maximum of maxima** gives a true one-sided slope, but not one rank's, and is undecided. One rank halves the slope at each stage, and a
   rank cannot know which stages the others' elements have won, since the model has already reduced them.

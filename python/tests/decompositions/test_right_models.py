@@ -247,3 +247,14 @@ def test_a_tie_in_a_maximum_of_maxima_is_shared_as_on_one_rank(gradient):
 
     one, four = (gradient(model, LEVEL, wrt="f", ranks=n, interpret=True) for n in (1, 4))
     np.testing.assert_allclose(four.gradient["f"], one.gradient["f"])
+
+
+@pytest.mark.xfail(strict=True, raises=eb.RunError, reason="only sums along an axis are nudged")
+@pytest.mark.filterwarnings("ignore:.*undecided")
+def test_rounding_that_grows_from_a_scattered_sum_is_no_mistake(forward):
+    def model(comm, inputs):
+        x = inputs["x"][share(comm)]
+        start = comm.allreduce(eb.zeros(2).at[np.zeros(len(x), int)].add(x))[0] - 1 + 0.3
+        eb.add_misfit(eb.time_loop(lambda y, n: 4 * y * (1 - y), start, 200))
+
+    forward(model, UNEVEN, ranks=4, interpret=True)
