@@ -97,22 +97,55 @@ still tests the source that we generate. Every other check was made too. The com
 
 ## Where shortcuts meet
 
-Close reading found wrong gradients that these programs had missed, so a third of them now hold such meetings. Each fix was then taken
-out again, by itself, and the 300 usual programs were interpreted.
+Close reading found wrong gradients that these programs had missed, so a third of them hold such meetings. A first set of meetings missed the box
+and the barrier, and found the trimmed stretch once in 5,000. It passed 8,000 programs at `aa7f13c`, and 300 compiled. Those with meetings were all
+compiled for AVX2, since the seed's remainder by three chose both. Widths now go round in threes.
 
-| Fix taken out | Programs that failed |
+Three things were added to the tape. An infinity stands for its reciprocal, so the slope behind it is known. A closure has its true slope. And the tape says
+whether a kink decided a slope. A barrier needed only a program in which one order alone is legal: each client waits for its answer before the next is let through.
+
+Each fix was then taken out by itself, and the usual programs with meetings were run until one failed. There are 300 of those, and 150 for each trap.
+
+| Fix taken out | The first program that failed |
 |---|---|
-| [A steady argument that only a rule reads](bugs/matrix-of-a-factored-solve.md) | 2 |
-| The same, trimmed in a stretch | 0, but 1 of 5,000 |
-| [A masked solve that is cut](bugs/masked-solve-then-trimmed.md) | 5 |
-| [A constant with a rule](bugs/constant-with-a-rule.md) | 7 |
-| [The last write of a step](bugs/last-write-of-a-step.md) | 6 |
-| [A box within a box](bugs/box-within-a-box.md) | 0 |
-| [A team's barrier](bugs/barrier-is-skipped.md) | 0: the tape accepts any legal choice |
+| [A steady argument that only a rule reads](bugs/matrix-of-a-factored-solve.md) | The 9th |
+| The same, trimmed in a stretch | The 186th |
+| [A masked solve that is cut](bugs/masked-solve-then-trimmed.md) | The 9th |
+| [A closure](bugs/rule-hides-what-it-closes-over.md), through a message, an inner rule, or a loop | The 26th, 10th and 69th |
+| [A slope behind an infinity](bugs/infinity-on-the-way.md) | The 13th |
+| The count of a root's kinks before a loop | The 94th |
+| [A team's barrier](bugs/barrier-is-skipped.md), and one that holds back the next | The 9th and 127th |
+| [The last write of a step](bugs/last-write-of-a-step.md) | The 36th |
+| [A constant with a rule](bugs/constant-with-a-rule.md) | The 6th |
+| [A rule that sees the sign of a zero](bugs/rule-sees-the-sign-of-a-zero.md) | The 13th |
+| [A box within a box](bugs/box-within-a-box.md) | The 106th |
 
-The programs hold no rule that closes over a value or sees a zero's sign, and no slope behind an unmasked infinity. Those, and the last
-two rows, have only their own tests.
+The masked solve, the closures and the count of kinks were put back as small faults of the same effect, since their old code has gone. The generator was adjusted between
+these runs, for the second row and the sixth, so a seed may no longer give the same program.
 
-The first 5,000 interpreted programs found the second row, and four right models that failed for an infinity. After those were fixed,
-8,000 more passed at `aa7f13c`. With the growing stacks, 300 passed compiled, a third at each vector width that the processor had.
-An interpreted program took 0.3 to 0.4 s of processor time, so a run of 100,000 was not repeated.
+Another 38 conditions of [shortcuts](shortcuts.md) were weakened in the same way. A program failed for 33, and for one of those only the 611th did. None failed for
+these five: bundling on an irregular channel, a strip's filling from a box of another shape, one of two tests for a loose sum, and two conditions for handing on a
+scalar's terms. `bundles.rs` tests the first with an open choice. We think that the other four are implied by conditions beside them, but have not proved it.
+
+## The long run for 0.2.0
+
+The machine had a load of 400 to 650 on 32 cores, and the run had about five of them for 70 minutes. All the checks of one program take 0.7 s of processor time, and 8 to 10 s with
+kernels, so most programs got only the comparison with the tape, at 0.1 s. That is the check which finds a wrong pass. Each commit was run just before it was rebased.
+
+| Commit | Checks | Seeds | Programs | Failed |
+|---|---|---|---|---|
+| `12df1ba` | All but kernels | 10000000..10001500 | 1,500 | 0 |
+| `5e8c9b3` | All but kernels | 10001500..10003000 | 1,500 | 0 |
+| `5e8c9b3` | The tape | 20000000..20016000, 21000000..21016000 | 32,000 | 8 |
+| `fb0936f` | The tape | 20016000..20026000, 21016000..21026000 | 20,000 | 0 |
+| `fb0936f` | All, compiled | 30000000..30000216 | 216 | 0 |
+| `0a375ba`, without `04375d7` to `f229196` | The tape | 20026000..20038000, 21026000..21038000 | 24,000 | 1 |
+| The same | All, compiled | 30000216..30000432 | 216 | 0 |
+| `0a375ba` | The tape | 20038000..20052000, 21038000..21052000 | 28,000 | 0 |
+| `0a375ba` | The tape, with each trap | 40000000..40001000 | 2,000, of which 589 gave no gradient | 0 |
+| `0a375ba` | All, compiled | 300..620 | 320 | 0 |
+
+- **Five** were right models that failed with a NaN: [a speed at rest under a root](bugs/kinks-taken-for-marks.md). They pass with its fix.
+- **Three** differed from the tape by up to 5e-10 of a derivative, such as seed 21003925. A new meeting took `tanh` of a large number, whose slope `1 - tanh²` is right to 1e-16, but
+  not to 1e-13 of itself. They pass if the tape has that rule. The meeting now bounds the argument, as all others do, and the tolerance and the tape's rule are unchanged.
+- **Seed 21026455** counted no kink at a root of a zero that an infinity had made. That was being fixed at the time. It passes now, and fails if that fix is taken out.

@@ -4,6 +4,7 @@ Most wrong gradients have come from a shortcut whose condition was not quite rig
 `compiler`, with what must be true for it. A new one gets a row, and a near miss in the [random programs](random-programs.md).
 
 The last column says what fails when the condition is weakened. *Random* means that we weakened it in a copy, and a random program then failed.
+The [journal of those programs](random-programs.md#where-shortcuts-meet) says which weakenings they missed.
 The named tests are in the two crates, or in `python/tests/test_shortcuts.py` and `test_infinities.py`. We did not weaken the code for those.
 
 ## Before differentiation

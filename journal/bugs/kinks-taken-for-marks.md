@@ -20,4 +20,5 @@ That is a known issue, with the test `a_weighted_speed_may_rest_there_beside_a_c
 
 **Test.** `a_speed_at_rest_may_lie_under_a_root_of_a_quotient` and `a_rule_sees_the_sign_of_an_infinite_slope` in `crates/adjoint/tests/gradients/edges.rs`.
 
-**Cost.** Two or three operations for each root that may have kinks, which was not timed. A plainly positive argument has none.
+**Cost.** Two or three operations for each root that may have kinks, and the kernel that holds them has no quick form. That was not timed. A plainly positive
+argument, such as the coastal model's, costs nothing.
