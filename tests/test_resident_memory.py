@@ -104,6 +104,22 @@ def test_the_workers_of_a_machine_share_its_room_for_rows_that_data_decides(node
         job.wait(progress=False)
 
 
+@pytest.mark.xfail(strict=True, raises=eb.Refused, reason="each worker has a fixed share")
+def test_one_worker_may_take_the_room_for_rows_that_the_others_leave(node):
+    def model(comm, inputs):
+        def step(u, n):
+            is_due = (inputs["writer"] == comm.rank) & (n < 200)
+            eb.when(is_due, lambda: eb.record(f"frames{comm.rank}", u))
+            return u + 1
+
+        eb.add_misfit(eb.time_loop(step, inputs["x"][:], 1000), own=True)
+
+    node("desk", "127.0.0.1:0", memory="512MiB")
+    await_up("desk", 1)
+    options = {"ranks": 8, "ranks_per_process": 1, "memory": "8MiB", "cluster": "desk"}
+    eb.gradient(model, {"x": np.zeros(2**14), "writer": 3.0}, **options, **FRUGAL)
+
+
 @pytest.mark.parametrize("rows", [330, 3000])
 def test_rows_that_data_decides_may_take_the_machine_and_no_more(node, rows):
     def model(comm, inputs):

@@ -18,3 +18,5 @@ which other jobs cannot use meanwhile.
 **What failed.** Each worker was held to the limit alone, so several on one machine could pass it together until the merge
 stopped the job. They now share it, by the most that their ranks could record. So with several workers on a machine that cannot save the most,
 a rank that records far more often than its like is stopped sooner. `test_the_workers_of_a_machine_share_its_room_for_rows_that_data_decides` has it.
+A tester of clusters showed that this stops a job which 282d52d saved, and names a size that it has not reached. That is still open, with a test that is
+expected to fail. The cure is one count for all of a machine's workers.
