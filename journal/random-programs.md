@@ -104,7 +104,7 @@ compiled for AVX2, since the seed's remainder by three chose both. Widths now go
 Three things were added to the tape. An infinity stands for its reciprocal, so the slope behind it is known. A closure has its true slope. And the tape says
 whether a kink decided a slope. A barrier needed only a program in which one order alone is legal: each client waits for its answer before the next is let through.
 
-Each fix was then taken out by itself, and the usual programs with meetings were run until one failed. There are 300 of those, and 150 for each trap.
+Each fix was then taken out by itself, and the usual programs with meetings were run until one failed. We ran the first 300 of those, and 150 for each trap.
 
 | Fix taken out | The first program that failed |
 |---|---|

@@ -70,7 +70,7 @@ fn against_the_tape(seeds: Range<u64>, trap: Option<Trap>) -> Tally {
 /// It makes only the first check, and so reaches many more programs.
 #[test]
 fn gradients() {
-    let tally = against_the_tape(seeds(1000..1900), None);
+    let tally = against_the_tape(seeds(1000..2500), None);
     assert!(tally.programs < 300 || tally.nonzero_gradients * 10 >= tally.programs * 9);
 }
 
