@@ -144,8 +144,12 @@ kernels, so most programs got only the comparison with the tape, at 0.1 s. That 
 | `0a375ba` | The tape | 20038000..20052000, 21038000..21052000 | 28,000 | 0 |
 | `0a375ba` | The tape, with each trap | 40000000..40001000 | 2,000, of which 589 gave no gradient | 0 |
 | `0a375ba` | All, compiled | 300..620 | 320 | 0 |
+| `647f561` | All, compiled | 620..700 | 80 | 0 |
 
 - **Five** were right models that failed with a NaN: [a speed at rest under a root](bugs/kinks-taken-for-marks.md). They pass with its fix.
 - **Three** differed from the tape by up to 5e-10 of a derivative, such as seed 21003925. A new meeting took `tanh` of a large number, whose slope `1 - tanh²` is right to 1e-16, but
   not to 1e-13 of itself. They pass if the tape has that rule. The meeting now bounds the argument, as all others do, and the tolerance and the tape's rule are unchanged.
 - **Seed 21026455** counted no kink at a root of a zero that an infinity had made. That was being fixed at the time. It passes now, and fails if that fix is taken out.
+
+A draft of the meeting for a speed at rest failed the usual seeds 1306, 1519, 2341 and 2446. It was held back until its fix, and `fb0936f` also cut the usual
+seeds from 1,500 to 900, which it should not have done. They are restored. All pass, and so do those four programs as the draft wrote them.
