@@ -7,6 +7,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+/// One worker is often idle while another can move. On a busy machine a yield costs milliseconds, so
+/// the thread yields only when all of them have had their chance.
+const IDLE_TURNS: u32 = 32;
+
 /// What survives a crash: the two parts of each rank's share of each checkpoint.
 #[derive(Clone, Default)]
 struct Durable(BTreeMap<Boundary, BTreeMap<Rank, [Vec<u8>; 2]>>);
@@ -59,9 +63,11 @@ pub fn run(jobs: &[PlannedJob], inputs: &Inputs, seed: u64) -> Result<(Outcome, 
         let sides: Vec<_> = workers.iter().map(Worker::checkpoints).collect();
         let crashes_at = (rng.u8(..4) > 0).then(|| rng.f64());
 
+        let mut idle = 0;
         while !workers.iter().all(Worker::is_finished) {
             let worker = &workers[rng.usize(..workers.len())];
-            if !worker.step(rng.u64(..)) {
+            idle = if worker.step(rng.u64(..)) { 0 } else { idle + 1 };
+            if idle > IDLE_TURNS {
                 std::thread::yield_now();
             }
             if crashes_at.is_some_and(|fraction| worker.progress().fraction > fraction) {
