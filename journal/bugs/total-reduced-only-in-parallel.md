@@ -15,5 +15,6 @@ scales it, as in `total / comm.size`, unless such a number also scales what the 
 **Cost.** None was measured.
 
 **What failed.** A tester showed five right models whose shares the first rule dropped: a share in an array's shape, in `allreduce(1.0)`, in a `/ 2` on two
-ranks, and two that are scaled both before and after. All but the sum of ones are now left as written. That one has the
-same formula as on one rank, and so still counts once. The rule is still no proof, and only the comparison checks it.
+ranks, and two that are scaled both before and after. Each is now left as written.
+The rule is still no proof, so it edits only a job that has a reference. The same tester got 480 for 1920 from a model with a partition file, which has none.
+There a total that is spread over an array, or made with a sum of ones, is now refused.

@@ -32,6 +32,8 @@ TOTALS = {
     "for_each_cell": lambda comm, x, k: comm.bcast(2 * k, root=0) * np.ones(len(x)),
     "mean_for_each_cell": lambda comm, x, k: len(x) * (comm.allreduce(x.mean()) / comm.size) ** 2,
     "prior_shared_out": lambda comm, x, k: comm.allreduce(x.sum() + k / comm.size) / comm.size,
+    "counted_ranks": lambda comm, x, k: comm.allreduce(x.sum()) / comm.allreduce(1.0),
+    "mean_by_a_count": lambda comm, x, k: comm.allreduce(x.mean()) / comm.allreduce(1.0),
     "gathered": lambda comm, x, k: np.sqrt(comm.allgather((x**2).sum()).sum()),
     "whole_field": lambda comm, x, k: np.diff(comm.allgather(x).ravel()) ** 2,
     "reduced_and_broadcast": lambda comm, x, k: by_the_root(comm, (x**2).sum()) ** 2,
@@ -56,12 +58,14 @@ def test_a_shared_total_counts_once_whether_or_not_it_is_compared(gradient, tota
         np.testing.assert_allclose(many.gradient["x"], one.gradient["x"], rtol=1e-12)
 
 
-@pytest.mark.xfail(strict=True, raises=eb.RunError, reason="the count looks like any other total")
-def test_a_total_may_be_shared_out_by_a_sum_of_ones(forward):
+@pytest.mark.filterwarnings("ignore:.*not compared")
+def test_with_no_reference_a_total_that_may_be_a_share_is_refused(forward):
     def model(comm, inputs):
-        eb.add_misfit(comm.allreduce(inputs["x"][share(comm)].sum()) / comm.allreduce(1.0))
+        x = inputs["x"][np.flatnonzero(np.asarray(inputs["owner"]) == comm.rank)]
+        eb.add_misfit(x**2)
+        eb.add_misfit(comm.bcast(2 * inputs["k"][()], root=0) * np.ones(len(x)))
 
-    forward(model, INPUTS, ranks=2, interpret=True)
+    assert_refused(forward, model, inputs=INPUTS | {"owner": np.arange(24) % 4})
 
 
 OWNER = np.random.default_rng(0).integers(0, 4, (12, 12))

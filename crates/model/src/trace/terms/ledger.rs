@@ -117,6 +117,11 @@ impl Entry<'_> {
         self.kind().is_own() || self.conditions().any(Kind::is_own)
     }
 
+    /// Whether it is made from the results of collectives.
+    pub fn is_total(&self) -> bool {
+        self.survey.recipes[self.part.value].is_some_and(|x| x.basis == Basis::Collectives)
+    }
+
     fn is_without_land(&self) -> bool {
         matches!(self.survey.marks.get(&self.part.value), Some(Mark::Field(field)) if field.made == Made::WithoutLand)
     }
@@ -195,13 +200,20 @@ impl<'a> Verdict<'a> {
             let is_matched = group[0].rank.is_some() && group[group.len() - 1].rank.is_none();
             let of_job = &group[..group.partition_point(|entry| entry.rank.is_some())];
             let is_copied = are_alike(of_job) && group[0].is_shared_total(comparison);
-            if is_own(&group[0]) {
+            if !has_serial && are_alike(of_job) && group[0].is_total() && group[0].may_be_a_share()
+            {
+                // Nothing would check a guess at whether it counts once.
+                verdict.object(group[0].refusal(ALIKE));
+            } else if is_own(&group[0]) {
                 verdict.own(&group, &factors);
             } else if is_ensemble && group[0].kind() == Kind::Whole && group[0].rank.is_some() {
                 // A mean over the members is rightly not that of one rank.
                 if are_alike(of_job) {
                     if is_matched { verdict.whole(&group) } else { verdict.own(of_job, &factors) }
                 }
+                continue;
+            } else if is_matched && are_alike(of_job) && group[0].is_divided_by_a_count(comparison)
+            {
                 continue;
             } else if is_matched && is_copied && group[0].is_mean_over_ranks(comparison) {
                 verdict.leave_to_first(of_job);
@@ -283,15 +295,12 @@ impl<'a> Verdict<'a> {
 
     /// Settles a part that several ranks may add alike, but that one rank does not have.
     fn own(&mut self, group: &[Entry<'a>], factors: &FxHashSet<u64>) {
-        let Entry { survey, part, .. } = group[0];
-        let is_total = survey.recipes[part.value].is_some_and(|x| x.basis == Basis::Collectives);
-        let is_bare = part.weight == 1.0 || factors.contains(&group[0].factor());
+        let is_bare = group[0].part.weight == 1.0 || factors.contains(&group[0].factor());
         match () {
-            _ if !are_alike(group) || matches!(group[0].term.combined, Reduction::Min | Reduction::Max) => {}
-            _ if is_total && is_bare => self.leave_to_first(group),
-            _ => self.object(group[0].refusal(
-                "several ranks add it alike, and one rank does not, or the model cannot be traced on one rank. If it should count once, add it on one rank only",
-            )),
+            _ if !are_alike(group)
+                || matches!(group[0].term.combined, Reduction::Min | Reduction::Max) => {}
+            _ if group[0].is_total() && is_bare => self.leave_to_first(group),
+            _ => self.object(group[0].refusal(ALIKE)),
         }
     }
 
@@ -359,6 +368,9 @@ fn count_once_in_serial(group: &mut Vec<Entry>) {
         group.truncate(end);
     }
 }
+
+const ALIKE: &str = "several ranks add it alike, and one rank does not, or the model cannot be traced on one rank. \
+    If it should count once, add it on one rank only";
 
 const SHARED: &str = "a value that the ranks hold alike is summed here with their own, and would count once for each rank. \
     If it should count once, add it by itself, or on one rank only";
