@@ -52,8 +52,7 @@ disk can use a term and an index a second time, and a node that is away until th
 A log's head holds its node's address. An empty log at another address takes a new id at once. One with entries is left alone, and its
 node runs without it until a leader has taken it in, so that renumbering every controller by mistake destroys nothing.
 
-If most controllers have moved, there can be no such leader. They then find each other's logs at the addresses in the nodes' file, and keep their
-ids (`node/src/moving.rs`). They do not if any node has a leader, or if one log answers at two addresses.
+If most controllers have moved, there can be no such leader. [A way round that](bugs/controllers-that-all-move.md) lost results, and was undone.
 
 A lone controller takes its log to a new address, but as a ledger with a new id, since it may be [a copy](bugs/copy-removes-the-originals.md).
 

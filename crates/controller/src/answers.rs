@@ -4,9 +4,9 @@ use super::ledger::{
     Applied, Boot, Cause, Checkpoint, Command, Epoch, Job, Ledger, Member, Moment, NodeId, Report,
     Seat, Setback, Stamp,
 };
-use super::raft::{LogId, addresses};
+use super::raft::LogId;
 use super::roster::RosterDelta;
-use super::{Bulletin, Controller, Log, MoveReason, Raft};
+use super::{Bulletin, Controller, MoveReason, Raft};
 use crate::metrics::METRICS;
 use bytes::Bytes;
 use ebbtide_protocol::credentials::Bearer;
@@ -402,7 +402,7 @@ impl Controller {
 
     /// The voters by this node's own log, which may be newer than anything that a leader has said.
     pub fn voter_addresses(&self) -> Vec<String> {
-        self.raft().map_or(Vec::new(), |raft| standing(raft, &self.log).1.into_values().collect())
+        self.raft().map_or(Vec::new(), |raft| standing(raft).1.into_values().collect())
     }
 
     async fn hold(&self, at_most: Duration, until: impl FnMut(&Ledger) -> bool) {
@@ -442,7 +442,7 @@ impl Controller {
         // First, since it vouches for all that is read after it.
         let bulletin = self.bulletin();
         let learners = learners(self.raft()?);
-        let (committed, voters) = standing(self.raft()?, &self.log);
+        let (committed, voters) = standing(self.raft()?);
         let ledger = self.ledger.borrow();
         let soft_state = self.soft_state.lock().unwrap();
         let is_drained = |seat: &Seat| ledger.notices.drained.contains_key(&seat.address);
@@ -504,11 +504,12 @@ impl Controller {
     }
 }
 
-fn standing(raft: &Raft, log: &Log) -> (Option<LogId>, BTreeMap<NodeId, String>) {
+fn standing(raft: &Raft) -> (Option<LogId>, BTreeMap<NodeId, String>) {
     let metrics = raft.metrics();
     let metrics = metrics.borrow_watched();
-    let voters = addresses(metrics.membership_config.membership()).into_iter();
-    (metrics.last_applied, voters.map(|(id, at)| (id, log.whereabouts(id, at))).collect())
+    let group = metrics.membership_config.membership();
+    let voters = group.voter_ids().filter_map(|id| Some((id, group.get_node(&id)?.addr.clone())));
+    (metrics.last_applied, voters.collect())
 }
 
 fn learners(raft: &Raft) -> Vec<String> {

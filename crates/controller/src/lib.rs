@@ -37,7 +37,7 @@ pub use answers::{Allocation, Beat, EpochStatus, LeaderRequest, Role, Scratch, S
 pub use dashboard::{DashboardQuery, Filter};
 pub use environment::{Environment, Probe, Request};
 pub use leases::Bulletin;
-pub use log::{LedgerId, Log, LogFile, Moves, RELEASED_LEDGER};
+pub use log::{LedgerId, Log, LogFile, RELEASED_LEDGER};
 pub use placement::{PROCESS_BYTES, overhead_bytes};
 pub use queue::MoveReason;
 pub use raft::{LogId, Message};

@@ -1,7 +1,7 @@
 //! A node's Raft log, vote and snapshot, kept in redb and mirrored in memory.
 
 use super::ledger::NodeId;
-use super::raft::{Entry, Image, LogId, Membership, Proposal, Types, Vote, addresses};
+use super::raft::{Entry, Image, LogId, Proposal, Types, Vote};
 use ebbtide_persist::{Verdict, unknown};
 use ebbtide_protocol::stored::{self, Stored, unseal};
 use ebbtide_protocol::timeouts::{LOG_PATIENCE, WRITES_REMEMBERED};
@@ -79,22 +79,6 @@ pub struct Head {
     ledger: Option<LedgerId>,
     /// Where the node was when it had this id.
     address: Option<String>,
-    #[serde(default)]
-    moves: Moves,
-}
-
-/// The controllers that have moved together, each from where to where.
-pub type Moves = BTreeMap<NodeId, (String, String)>;
-
-impl Memory {
-    /// The lists of controllers, newest first.
-    fn groups(&self) -> impl Iterator<Item = &Membership> {
-        let logged = self.entries.values().rev().filter_map(|entry| match &entry.payload {
-            EntryPayload::Membership(group) => Some(group),
-            _ => None,
-        });
-        logged.chain(self.image.as_ref().map(Image::membership))
-    }
 }
 
 /// All that a leader's log holds, with the vote under which it held that.
@@ -108,7 +92,7 @@ pub struct Whole {
 
 impl Head {
     fn new(id: NodeId) -> Self {
-        Self { id, vote: None, purged: None, ledger: None, address: None, moves: Moves::new() }
+        Self { id, vote: None, purged: None, ledger: None, address: None }
     }
 }
 
@@ -221,41 +205,15 @@ impl Log {
 
     /// Where the other controllers call this one. Older logs say so only in their list of voters.
     pub fn address(&self) -> Option<String> {
-        let memory = self.memory();
-        let logged = |group: &Membership| Some(group.get_node(&memory.head.id)?.addr.clone());
-        memory.head.address.clone().or_else(|| memory.groups().find_map(logged))
-    }
-
-    /// The latest voters, with the addresses that the log has for them.
-    pub fn voters(&self) -> BTreeMap<NodeId, String> {
-        self.memory().groups().next().map(addresses).unwrap_or_default()
-    }
-
-    /// Where a controller is that the log has at that address.
-    pub(super) fn whereabouts(&self, id: NodeId, logged: String) -> String {
-        match self.memory().head.moves.get(&id) {
-            Some((from, to)) if *from == logged => to.clone(),
-            _ => logged,
-        }
-    }
-
-    /// Where the voters are, if some have moved and the log does not say so yet.
-    pub fn moved_voters(&self) -> Option<Vec<String>> {
-        let logged = self.voters();
-        let now = Vec::from_iter(logged.iter().map(|(&id, at)| self.whereabouts(id, at.clone())));
-        (!now.iter().eq(logged.values())).then_some(now)
-    }
-
-    /// Makes it the log of this `address`. Tells whether any of the moves was news.
-    pub fn note_moves(&self, moves: Moves, address: &str) -> io::Result<bool> {
-        if moves.iter().all(|(id, to)| self.memory().head.moves.get(id) == Some(to)) {
-            return Ok(false);
-        }
-        let note = |head: &mut Head| {
-            head.moves.extend(moves);
-            head.address = Some(address.into());
-        };
-        self.change_head(note, |_| Ok(())).map(|()| true)
+        let Memory { head, entries, image, .. } = &*self.memory();
+        let logged = entries.values().rev().filter_map(|entry| match &entry.payload {
+            EntryPayload::Membership(group) => Some(group),
+            _ => None,
+        });
+        let mut groups = logged.chain(image.as_ref().map(Image::membership));
+        head.address
+            .clone()
+            .or_else(|| groups.find_map(|g| Some(g.get_node(&head.id)?.addr.clone())))
     }
 
     pub fn set_address(&self, address: &str) -> io::Result<()> {

@@ -23,7 +23,6 @@ use openraft::storage::{EntryResponder, RaftSnapshotBuilder, RaftStateMachine};
 use openraft::{BasicNode, Config, EntryPayload, RaftNetworkFactory, StoredMembership};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::{fmt, io};
 use tokio::sync::watch;
@@ -34,7 +33,7 @@ pub type Raft = openraft::Raft<Types, Machine>;
 pub type Entry = EntryOf<Types>;
 pub type LogId = LogIdOf<Types>;
 pub type Vote = VoteOf<Types>;
-pub type Membership = openraft::Membership<NodeId, BasicNode>;
+type Membership = openraft::Membership<NodeId, BasicNode>;
 type Snapshot = SnapshotOf<Types, Image>;
 
 const TERMS_KEPT: usize = 256;
@@ -67,11 +66,6 @@ impl fmt::Display for Proposal {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         write!(f, "{:?}", self.command)
     }
-}
-
-/// Those of the voters.
-pub fn addresses(group: &Membership) -> BTreeMap<NodeId, String> {
-    group.voter_ids().filter_map(|id| Some((id, group.get_node(&id)?.addr.clone()))).collect()
 }
 
 /// Starts with elections off: the caller knows when its log can be trusted.
@@ -299,8 +293,7 @@ impl RaftNetworkFactory<Types> for Links {
     type Network = Link;
 
     async fn new_client(&mut self, id: NodeId, node: &BasicNode) -> Link {
-        let address = self.1.whereabouts(id, node.addr.clone());
-        Link { environment: self.0.clone(), log: self.1.clone(), id, address }
+        Link { environment: self.0.clone(), log: self.1.clone(), id, address: node.addr.clone() }
     }
 }
 

@@ -88,11 +88,6 @@ impl Controller {
             if configs.len() > 1 {
                 // An earlier leader left a change half done.
                 _ = with_quorum(raft.change_membership(current, false)).await;
-            } else if self.log.moved_voters().is_some() {
-                let moved = |(id, at)| (id, BasicNode::new(self.log.whereabouts(id, at)));
-                let nodes = self.log.voters().into_iter().map(moved).collect();
-                _ = with_quorum(raft.change_membership(ChangeMembers::SetNodes(nodes), false))
-                    .await;
             } else if wanted != current {
                 // One at a time, since Raft refuses a change while another is under way.
                 let mut have_learnt = true;

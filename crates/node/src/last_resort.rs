@@ -6,8 +6,7 @@
 
 use super::accounts::bearer;
 use super::{Node, Request};
-use ebbtide_controller::ledger::NodeId;
-use ebbtide_controller::{Environment, Log, Probe, Testament};
+use ebbtide_controller::{Environment, Probe, Testament};
 use ebbtide_protocol::credentials::ADMIN;
 use ebbtide_protocol::timeouts::{
     ELECTION_PATIENCE, IDLE_HOLD, LEASE, PING_INTERVAL, PROBE_PATIENCE, SEARCH_PATIENCE, TICK,
@@ -60,8 +59,6 @@ pub struct Contact {
     /// Whether a leader answers its heartbeats.
     pub is_answered: bool,
     pub leader: Option<String>,
-    /// The id of the log in its folder.
-    pub log: Option<NodeId>,
 }
 
 impl Node {
@@ -124,12 +121,7 @@ impl Node {
 
     pub(super) fn contact(&self) -> Contact {
         let is_idle = self.controller.as_ref().is_none_or(|it| it.is_idle(self.slack()));
-        Contact {
-            is_idle,
-            is_answered: self.is_answered(),
-            leader: self.leader.borrow().clone(),
-            log: self.any_log().map(Log::id),
-        }
+        Contact { is_idle, is_answered: self.is_answered(), leader: self.leader.borrow().clone() }
     }
 
     /// Of those nodes that answer.

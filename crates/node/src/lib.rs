@@ -23,7 +23,6 @@ mod inputs;
 mod last_resort;
 mod lead;
 mod merging;
-mod moving;
 mod neighbours;
 mod preparation;
 mod readings;
@@ -131,13 +130,10 @@ impl Node {
             knows_all,
         } = setup;
         let kept = stored::unless_damaged(stored::read(&*disk, RECORD_FILE)).needed_at(&place)?;
-        let mut record = kept.unwrap_or_else(|| ClusterRecord {
+        let record = kept.unwrap_or_else(|| ClusterRecord {
             controllers: founders.clone(),
             ..ClusterRecord::default()
         });
-        if let Some(moved) = log.as_ref().and_then(Log::moved_voters) {
-            record.controllers = moved;
-        }
         let is_alone = founders == [&*address] && log.as_ref().is_some_and(|l| l.last().is_none());
         let revocations = revocations::Revocations::read(&*disk, &place, is_alone)?;
         let Keepsake { members: mut acquaintances, revoked } = keepsake.unwrap_or_default();
@@ -227,7 +223,6 @@ impl Node {
         tokio::select! {
             biased;
             error = control => error,
-            error = self.follow_moves() => error,
             Ok(error) = failure.wait_for(Option::is_some) => error.clone().expect("it was awaited"),
             Some(Err(panic)) = chores.join_next() => Error::unavailable(panic),
         }

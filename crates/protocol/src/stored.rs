@@ -10,7 +10,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use std::io;
 
-pub static SCHEMA: Schema = schema!("formats/cluster.jsonl", "Void.until");
+pub static SCHEMA: Schema = schema!("formats/cluster.jsonl", "Void.until", "Head.moves");
 
 /// Holds the newest version that has had the disk.
 const FORMAT_FILE: &str = "format";

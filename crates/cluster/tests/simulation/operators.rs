@@ -13,12 +13,11 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub const SCENES: [(&str, fn()); 15] = [
+pub const SCENES: [(&str, fn()); 14] = [
     ("reinstalled", reinstalled_founders_join_the_cluster),
     ("reinstalled apart", a_second_ledger_is_not_followed),
     ("edited", a_file_that_names_one_node_founds_nothing),
     ("moved", a_controller_at_a_new_address_is_replaced),
-    ("renumbered", most_controllers_can_move_at_once),
     ("copied", copies_of_all_controllers_leave_the_originals_alone),
     ("cloned", a_clone_is_another_machine),
     ("diskless", a_start_without_the_disk_costs_no_checkpoint),
@@ -79,31 +78,6 @@ fn a_controller_at_a_new_address_is_replaced() {
     lab.storm.hold(Fault::Crash((moved + 1) % 3));
     lab.user.machines = vec![(moved + 2) % 3, 3];
     lab.save();
-    lab.fetch(result);
-}
-
-fn most_controllers_can_move_at_once() {
-    let (mut lab, count) = (Lab::without_the_last(3, 7, 3), 2 + chance::below(2));
-    let result = lab.save();
-    lab.storm.relent();
-    (0..7).for_each(|machine| lab.storm.world.cut_power(machine));
-    for machine in 0..count {
-        lab.storm.hold(Fault::Crash(machine));
-        lab.copy(machine, 4 + machine);
-        lab.storm.world.founders[machine] = address(4 + machine);
-    }
-    (4 + count..7).for_each(|unused| lab.storm.hold(Fault::Crash(unused)));
-    lab.user.machines = (count..4 + count).collect();
-    lab.storm.pass(SETTLING);
-    lab.save();
-    // The spare has the new addresses only from the log.
-    for _ in 0..2 {
-        let leader = lab.leader();
-        lab.storm.hold(Fault::Crash(leader));
-        lab.user.machines.retain(|&machine| machine != leader);
-        lab.storm.pass(SETTLING);
-        lab.save();
-    }
     lab.fetch(result);
 }
 
