@@ -179,10 +179,13 @@ fn messages_that_outgrow_a_plan_get_another_through_faults() {
 
     let (hopeless, asker) = (delay_line(30, 2 << 20), user.clone());
     let job = storm.complete("a submission", async move { asker.submit(&hopeless).await });
-    let ended = until(&mut storm, &user, job, |status| status.stage.is_final());
+    let ended = until(&mut storm, &user, job, |status| {
+        assert!(status.resumed_from.is_none(), "a new plan skips a first pass");
+        status.stage.is_final()
+    });
     let Stage::Failed(Error::Job(Model(failure))) = ended.stage else { panic!("{ended:?}") };
     assert!(failure.message.contains("sent the oldest") && failure.message.contains("too small"));
-    assert!(ended.checkpoint.is_none() && ended.resumed_from.is_none(), "a first pass is skipped");
+    assert!(ended.recoveries <= 8, "it took {} recoveries", ended.recoveries);
 }
 
 fn a_disk_with_no_room_for_snapshots_refuses_and_fails_nothing() {

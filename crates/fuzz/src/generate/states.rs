@@ -33,7 +33,9 @@ impl Author {
             0 => self.b.unary(Exp, bounded),
             1 => self.b.unary(Sqrt, positive),
             2 => self.b.binary(Div, bounded, positive),
-            3 if self.own.bool() => self.b.unary(Tanh, bounded),
+            3 if self.own.bool() => {
+                self.b.binary(Pow, positive, bounded).and_then(|y| self.b.unary(Tanh, y))
+            }
             3 => self.positive(bounded).and_then(|base| self.b.binary(Pow, base, bounded)),
             _ => {
                 let half = self.b.float(0.5);

@@ -2,7 +2,7 @@
 
 use super::Vector::{Arithmetic, Identity, Logic};
 use super::{ChainRule, Definition, Gives, Nan, Scaled, Traits};
-use crate::Binary::{Add, Mul, Sub};
+use crate::Binary::{Add, Div, Mul};
 use crate::cost::{DIVISION, FUNCTION};
 use crate::eval::loops::{map, map_lanes};
 use crate::{Unary, Value, math};
@@ -133,10 +133,15 @@ impl Unary {
             Tanh => Definition {
                 gives: Gives::Float,
                 value: |out, x| map(out, x, math::tanh),
-                derivative: Some(|e, [_, y], g| {
-                    let square = e.binary(Mul, y, y);
-                    let less = e.with_number(Sub, square, 1.0);
-                    chain(e, g, -1.0, less)
+                // 1 - y^2 would lose its digits as y nears 1, and be 0 from x = 19 on.
+                derivative: Some(|e, [x, _], g| {
+                    let size = e.unary(Abs, x);
+                    let exponent = e.with_number(Mul, size, -2.0);
+                    let decay = e.unary(Exp, exponent);
+                    let sum = e.with_number(Add, decay, 1.0);
+                    let square = e.binary(Mul, sum, sum);
+                    let quarter = e.binary(Div, decay, square);
+                    chain(e, g, 4.0, quarter)
                 }),
                 traits: Traits::bounded(FUNCTION, "op_tanh"),
             },

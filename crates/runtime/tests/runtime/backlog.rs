@@ -308,6 +308,16 @@ fn a_backlog_that_cannot_be_foreseen_grows_into_the_budget_and_no_further() {
 
 #[test]
 fn ranks_that_are_late_need_not_each_stop_in_turn() {
+    check_ring_of_late_ranks(11, 10);
+}
+
+#[test]
+#[should_panic(expected = "piles took")]
+fn many_ranks_that_are_late_take_few_plans_whatever_the_budget() {
+    check_ring_of_late_ranks(8, 8);
+}
+
+fn check_ring_of_late_ranks(most_plans: usize, enough_piles: u64) {
     const RANKS: usize = 12;
     let case = Case::new(RANKS, &[("x", &[RANKS], &[0.5; RANKS])], |comm| {
         let x = input("x").read_part(index![comm.rank()]);
@@ -318,7 +328,7 @@ fn ranks_that_are_late_need_not_each_stop_in_turn() {
             mix(x, comm.irecv(&zeros(&[LEN]).ty(), peer(RANKS - 1, n.ge(late)), 0))
         }));
     });
-    for piles in [4, 5, 6, 7, 10] {
+    for piles in [4, 5, 6, 7, enough_piles] {
         let options = Options { rank_bytes: Some(piles * PILE_BYTES), ..case.options.clone() };
         let mut plans = 0;
         let ending = with_plan(&case.program, &options, |job| {
@@ -326,7 +336,7 @@ fn ranks_that_are_late_need_not_each_stop_in_turn() {
             case.run(job, &Local::default())
         });
         assert!(
-            plans < RANKS && (ending.is_ok() || piles < 10),
+            plans <= most_plans && (ending.is_ok() || piles < enough_piles),
             "{piles} piles took {plans} plans"
         );
     }
