@@ -24,3 +24,7 @@ for them in every snapshot, and a job that fitted was stopped.
 **What is left.** If no schedule within the budget has room, the job stops when that is found, and not before it starts. Only running it
 can tell. Refusing by the most that data could ask for would refuse every model that receives under a condition on its state.
 Keeping late messages on disk would let such a job run, and was not tried.
+
+A tester of the fix showed that the same line outgrows its plan again as cotangents, 40% into a reverse pass, and
+that the steps of earlier attempts are not counted. A ring of 12 late ranks takes up to 11 plans, and does not run in 8 piles
+of messages. Both have a test that is expected to fail.

@@ -348,3 +348,20 @@ fn check_ring_of_late_ranks(most_plans: usize, enough_piles: u64) {
 fn a_delay_that_fits_no_schedule_is_refused_before_it_starts() {
     assert!(late_by_its_data().prepare(Some(4 * PILE_BYTES)).is_err(), "it was accepted");
 }
+
+#[test]
+#[should_panic(expected = "its reverse pass is thrown away")]
+fn a_plan_for_late_messages_has_room_for_their_cotangents() {
+    let (known, late) = (case(|comm, x| delay_line(comm, x, LATE.into())), late_by_its_data());
+    for snapshots in [3, 6, 30] {
+        let rank_bytes = Some(known.with_snapshots(snapshots).plan.rank_bytes);
+        let options = Options { rank_bytes, ..late.options.clone() };
+        let ending = with_plan(&late.program, &options, |job| {
+            let ending = late.run(job, &Local::default());
+            let is_too_late = matches!(&ending, Err(Error::Outgrown(found)) if found.is_reverse);
+            assert!(!is_too_late, "its reverse pass is thrown away");
+            ending
+        });
+        ending.unwrap();
+    }
+}

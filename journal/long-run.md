@@ -1,0 +1,23 @@
+# One gradient for 104 minutes under faults
+
+A checker who did not write the code ran this at 12df1ba, on one shared machine.
+
+The coastal model on 256 x 128 x 4 took 2,000 steps as 512 processes, on four of five nodes, each in its own
+network namespace. Its budget of 3 MiB planned 55 snapshots on disk. It was confined to six processors, and
+for 1,027 s of the reverse pass all workers were paused in short turns, so that it would last. An
+unbroken run with few processes took 143 s.
+
+| Fault | Times |
+|---|---|
+| A worker is killed | 10 |
+| A node is paused | 7 |
+| A node is killed | 6 |
+| The leader is killed | 6 |
+| A link is cut | 6 |
+| All nodes are restarted | 2 |
+
+It recovered 43 times, spent 73% of the time in reverse, and had the bits of the unbroken run. The largest
+worker stayed at 21.7 MiB, and the disks did not grow.
+
+**It failed on the nodes' memory,** which [grew with each recovery](bugs/node-grows-with-each-epoch.md), to
+627 MiB. Open files also rose on two nodes, to the count that the other busy nodes had. The run has not been repeated since that fix.
