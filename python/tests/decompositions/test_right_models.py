@@ -33,6 +33,8 @@ TOTALS = {
     "mean_for_each_cell": lambda comm, x, k: len(x) * (comm.allreduce(x.mean()) / comm.size) ** 2,
     "prior_shared_out": lambda comm, x, k: comm.allreduce(x.sum() + k / comm.size) / comm.size,
     "counted_ranks": lambda comm, x, k: comm.allreduce(x.sum()) / comm.allreduce(1.0),
+    "over_a_setting": lambda comm, x, k: comm.allreduce(x.sum()) / (2 * comm.bcast(1.0, root=0)),
+    "over_a_largest": lambda comm, x, k: comm.allreduce(x.sum()) / comm.allreduce(1.0, eb.MAX),
     "mean_by_a_count": lambda comm, x, k: comm.allreduce(x.mean()) / comm.allreduce(1.0),
     "gathered": lambda comm, x, k: np.sqrt(comm.allgather((x**2).sum()).sum()),
     "whole_field": lambda comm, x, k: np.diff(comm.allgather(x).ravel()) ** 2,
@@ -56,6 +58,15 @@ def test_a_shared_total_counts_once_whether_or_not_it_is_compared(gradient, tota
         assert (many.rank_check == COMPARED) == compare
         assert many.misfit == pytest.approx(one.misfit, rel=1e-13)
         np.testing.assert_allclose(many.gradient["x"], one.gradient["x"], rtol=1e-12)
+
+
+@pytest.mark.xfail(strict=True, raises=eb.RunError, reason="it may be a rank's share")
+def test_a_mean_may_count_its_cells_by_a_sum_of_ones(forward):
+    def model(comm, inputs):
+        x = inputs["x"][share(comm)]
+        eb.add_misfit(comm.allreduce((x**2).sum()) / (comm.allreduce(1.0) * len(x)))
+
+    forward(model, INPUTS, ranks=2, interpret=True)
 
 
 @pytest.mark.filterwarnings("ignore:.*not compared")
@@ -141,9 +152,10 @@ def test_a_lone_rank_that_does_its_workers_part_is_the_reference(forward):
     assert_refused(forward, model)
 
 
-def test_workers_with_their_own_copy_of_the_lines_are_no_other_role(forward):
+@pytest.mark.parametrize("reads_whole", [False, True])
+def test_workers_with_their_own_copy_of_the_lines_are_no_other_role(forward, reads_whole):
     def model(comm, inputs):
-        x = inputs["x"][share(comm)]
+        x = (inputs["x"][...] if reads_whole else inputs["x"])[share(comm)]
         if comm.rank == 0:
             eb.add_misfit(sum((comm.recv((), i) for i in range(1, comm.size)), (x**2).sum()))
         else:

@@ -42,10 +42,27 @@ fn lacks_a_role(fewer: &Trace, job: &Trace, may_grow: bool) -> bool {
             && (!may_grow || role.iter().any(|deed| deed.1 == TERM))
             && arithmetic.all(|deed| !theirs.iter().any(|x| x.contains(deed)))
     };
-    let largest = |rank: &RankProgram| rank.tables.types.iter().map(Type::elements).max();
-    (may_grow || fewer.iter().zip(job).all(|(theirs, ours)| largest(theirs) <= largest(ours)))
+    (may_grow || !fewer.iter().zip(job).any(|(theirs, ours)| has_grown(theirs, ours)))
         && theirs.iter().all(|x| ours.iter().any(|role| x.is_subset(role)))
         && ours.iter().any(is_lacked)
+}
+
+/// Whether any line works on a larger array than it does in the job.
+fn has_grown(fewer: &RankProgram, job: &RankProgram) -> bool {
+    fn sizes(RankProgram { tables, main }: &RankProgram) -> FxHashMap<(&str, &str), usize> {
+        let mut found = FxHashMap::default();
+        main.visit(&mut |inst| {
+            let deed = (&*tables.sites[inst.site.line as usize], inst.op.name());
+            let largest = found.entry(deed).or_default();
+            for &x in inst.outs.iter().chain(&inst.args) {
+                *largest = tables[x].elements().max(*largest);
+            }
+        });
+        found
+    }
+    let (theirs, ours) = (sizes(fewer), sizes(job));
+    theirs.values().max() > ours.values().max()
+        || theirs.iter().any(|(deed, size)| ours.get(deed).is_some_and(|ours| size > ours))
 }
 
 /// Whether some line deals out one array by a table for the job's rank count, as from a partition

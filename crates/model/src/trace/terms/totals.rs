@@ -33,9 +33,15 @@ impl Entry<'_> {
 
     /// Whether it is shared out as in `allreduce(own.sum()) / allreduce(1.0)`.
     pub fn is_divided_by_a_count(&self, comparison: &Comparison) -> bool {
-        let divides = |x: &&Inst| x.op == Op::Binary(Binary::Div) && self.counts_ranks(x.args[1]);
+        let is_count = |x: Value| {
+            matches!(self.survey.marks.get(&x), Some(Mark::Result { is_sum: true, .. }))
+                && self.counts_ranks(x)
+        };
+        let divides = |x: &&Inst| x.op == Op::Binary(Binary::Div) && is_count(x.args[1]);
         let last = self.making(self.part.value).0.first().copied();
-        self.weighings().iter().chain(&last).any(divides) && !self.is_of_means(comparison)
+        self.weighings().iter().chain(&last).any(divides)
+            && !self.is_of_means(comparison)
+            && self.scalings(comparison) == 0
     }
 
     /// Whether one number that one rank lacks scales the collective's result, and another the
