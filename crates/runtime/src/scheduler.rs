@@ -20,6 +20,10 @@ use std::time::{Duration, Instant};
 
 /// About what going to sleep and being woken would cost.
 const SPIN: Duration = Duration::from_micros(200);
+/// A thread that yields for this long has lost its core to other work for whole time slices.
+const LOST_CORE: Duration = Duration::from_millis(2);
+/// For so many times that loss it then sleeps at once, since one that is woken goes first.
+const PENALTY: u32 = 20;
 
 /// A task is waiting when neither is set. It is in a queue when only `WOKEN` is.
 const WOKEN: u8 = 1;
@@ -45,6 +49,7 @@ struct Lane {
     is_busy: AtomicBool,
     is_asleep: AtomicBool,
     thread: OnceLock<Thread>,
+    spins_from: Mutex<Option<Instant>>,
 }
 
 #[repr(align(128))]
@@ -253,9 +258,15 @@ impl Scheduler {
             if found.is_some() || self.is_finished() {
                 break found;
             }
-            if since.elapsed() < SPIN {
+            let now = Instant::now();
+            if now - since < SPIN && *own.spins_from.lock() <= Some(now) {
                 // Where threads outnumber cores, this hands the core to one that has work.
                 thread::yield_now();
+                let lost = now.elapsed();
+                if lost > LOST_CORE {
+                    *own.spins_from.lock() =
+                        Some(now + (lost * PENALTY).min(Duration::from_secs(1)));
+                }
                 continue;
             }
             self.spinning.0.fetch_sub(1, SeqCst);

@@ -1,0 +1,20 @@
+# Yielding starved a job under heavy load
+
+**Seen.** `test_heavy_load_is_no_failure_and_hides_none` passed its limit of 240 s on a Zen 5, in a
+full run and alone, and so did 12df1ba. 282d52d just passed. Three workers shared a core with eight
+busy loops, and each got 1.7% of it.
+
+**Found by.** The full test run.
+
+**Cause.** An idle thread yields while it spins. On a crowded core each yield lost it a whole round
+of time slices, for every message, where a sleeping thread is run as soon as it is woken. Longer
+compiles then took the test past its limit.
+
+**Fix.** A thread whose yield has taken over 2 ms sleeps without spinning for twenty times as long,
+and for a second at most.
+
+**What failed.** A higher priority of the test run was suspected first, but it failed without that too.
+
+**Test.** That test, unchanged. Its forward sweep took 14 s, against 58, in one run each.
+
+**Cost.** One more reading of the clock for each yield. The main job was not timed with it.
