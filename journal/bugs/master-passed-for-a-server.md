@@ -13,3 +13,7 @@ looked at. That is the whole input on any count.
 **Test.** `test_workers_with_their_own_copy_of_the_lines_are_no_other_role`.
 
 **Cost.** None that was measured.
+
+**Still open.** The next checker gave the master items of one size, so that no array grows. Such a
+result now says that it was not compared with one rank, as does a true server's, but the mistake is
+not found. The checker also showed that a server whose arrays do grow is now refused.

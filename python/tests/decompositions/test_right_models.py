@@ -128,7 +128,9 @@ def two_components(comm, inputs):
 
 
 @pytest.mark.filterwarnings("ignore:.*only one component")
-@pytest.mark.parametrize(("model", "verdict"), [(dealt_out, "compared"), (two_components, "not")])
+@pytest.mark.parametrize(
+    ("model", "verdict"), [(dealt_out, "not compared with one rank"), (two_components, "not")]
+)
 def test_one_role_that_reads_all_the_inputs_is_no_reference(forward, model, verdict):
     result, x = forward(model, INPUTS, ranks=4, interpret=True), INPUTS["x"]
     assert result.rank_check.startswith(verdict)
@@ -174,6 +176,30 @@ def test_workers_with_their_own_copy_of_the_lines_are_no_other_role(forward, rea
             comm.send((x**2)[: -1 if comm.rank == comm.size - 1 else None].sum(), 0)
 
     assert_refused(forward, model)
+
+
+def master_of_items(comm, inputs):
+    rows, total = inputs["x"][...].reshape(8, 3), 0.0
+    if comm.rank == 0:
+        for row in range(0, 8, comm.size):
+            total = total + (rows[row] ** 2).sum()
+        eb.add_misfit(sum((comm.recv((), i) for i in range(1, comm.size)), total))
+    else:
+        for row in range(comm.rank, 7, comm.size):  # The mistake
+            total = total + (rows[row] ** 2).sum()
+        comm.send(total, 0)
+
+
+def test_a_master_that_passes_for_a_server_is_not_called_compared():
+    with pytest.warns(UserWarning, match="not compared with one rank"):
+        eb.trace(master_of_items, INPUTS, ranks=4)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it passes for a server")
+@pytest.mark.filterwarnings("ignore:.*not compared")
+def test_a_mistake_of_workers_with_items_of_one_size_is_found(forward):
+    with pytest.raises(eb.Error):
+        forward(master_of_items, INPUTS, ranks=4, interpret=True)
 
 
 @pytest.mark.filterwarnings("ignore:.*undecided")

@@ -272,8 +272,9 @@ def served(comm, inputs):
 def test_a_server_alone_is_no_reference(forward):
     with pytest.warns(UserWarning, match="not compared with fewer ranks"):
         two = forward(served, INPUTS, ranks=2)
-    five = forward(served, INPUTS, ranks=5)
-    assert five.provenance["rank_check"] == "compared with a run on 2 ranks"
+    with pytest.warns(UserWarning, match="not compared with one rank"):
+        five = forward(served, INPUTS, ranks=5)
+    assert five.provenance["rank_check"].endswith("but with a run on 2 ranks")
     wanted = INPUTS["k"] * (INPUTS["k"] + INPUTS["x"].sum())
     assert [two.misfit, five.misfit] == pytest.approx([wanted] * 2, rel=1e-14)
 

@@ -8,7 +8,12 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use std::collections::BTreeSet;
 
 pub(super) fn is_part(fewer: &Trace, job: &Trace) -> bool {
-    lacks_a_role(fewer, job, false) || lacks_a_share(&fewer.program, &job.program)
+    seems_a_server(fewer, job) || lacks_a_share(&fewer.program, &job.program)
+}
+
+/// This is in doubt too, since a master that works on items of a fixed size looks the same.
+pub(super) fn seems_a_server(fewer: &Trace, job: &Trace) -> bool {
+    lacks_a_role(fewer, job, false)
 }
 
 /// Whether they seem to be one of two components, each with terms of its own. This sign alone is

@@ -43,7 +43,10 @@ pub(super) fn establish(job: &mut Trace, retrace: &mut Retrace) -> Result<Hashes
                 is_in_doubt = true;
                 part.get_or_insert(trace);
             }
-            Ok(trace) => _ = part.get_or_insert(trace),
+            Ok(trace) => {
+                is_in_doubt |= roles::seems_a_server(&trace, job);
+                part.get_or_insert(trace);
+            }
         }
     }
 
