@@ -96,5 +96,4 @@ so a recovery keeps it. Steps of four leave three divisions, whose ranks add up 
 - **An ensemble** in which each rank reads its own row has no division on fewer ranks, and nor has a partition file for one count.
 - **A tie in a maximum of maxima** gives a true one-sided slope, but not one rank's, and is undecided. One rank halves the slope at each stage, and a
   rank cannot know which stages the others' elements have won, since the model has already reduced them.
-- Roles that share some line of arithmetic, and read the same inputs, are not told apart. One of them alone then passes for the model, and the job fails.
-  Any weaker sign also fits a mistake on one rank, which would then be compared with two.
+- **Roles** that cannot be told from mistakes are in [bugs/master-passed-for-a-server.md](bugs/master-passed-for-a-server.md).

@@ -5,15 +5,20 @@ a cell. The wrong gradient was labelled as compared with a run on 2 ranks. No re
 
 **Found by.** The checker of the last fixes.
 
-**Cause.** One rank was no reference if its arrays had not grown, and only its largest array was
-looked at. That is the whole input on any count.
+**Cause.** One rank was no reference if its arrays had not grown beside the job's. A master's do not if it reads the whole input, takes items of
+one size, or masks a whole array. A server's do if it cuts its arrays to the workers' shares, and it was then refused.
 
-**Fix.** The arrays of each line are compared.
+**Fix.** One rank is set beside the next count, and not beside the job (`trace/roles.rs`). It is only a part if some rank there still does each of
+its operations, at the same line, as often, and on the same arguments but for what messages bring. The added rank must have other arithmetic.
+A master gives work away to its first worker, in whatever form, so it fails that test. Components are now told by the same rule, and may share lines.
 
-**Test.** `test_workers_with_their_own_copy_of_the_lines_are_no_other_role`.
+**Test.** `test_roles.py`. Of its 48 cases, 34 failed before, four of them for a slip in the test.
 
-**Cost.** None that was measured.
+**Cost.** A model whose ranks have different lines of arithmetic is traced once more, on two ranks. A component that first appears on three ranks
+or more, and reads no input of its own, now fails the comparison unless the model asserts its least count.
 
-**Still open.** The next checker gave the master items of one size, so that no array grows. Such a
-result now says that it was not compared with one rank, as does a true server's, but the mistake is
-not found. The checker also showed that a server whose arrays do grow is now refused.
+**What failed.** Comparing the largest array, and then the largest of each line. A checker evaded each within minutes.
+
+**No fix is possible** for two cases. A first rank that does the whole model beside workers that add more is, as a program, a server: it is
+labelled as not compared with one rank. A component whose arithmetic is only a part of the other's is, as a program, a rank that has left a
+line out: it fails the comparison.

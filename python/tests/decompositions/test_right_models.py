@@ -36,6 +36,14 @@ TOTALS = {
     "over_a_setting": lambda comm, x, k: comm.allreduce(x.sum()) / (2 * comm.bcast(1.0, root=0)),
     "over_a_largest": lambda comm, x, k: comm.allreduce(x.sum()) / comm.allreduce(1.0, eb.MAX),
     "mean_by_a_count": lambda comm, x, k: comm.allreduce(x.mean()) / comm.allreduce(1.0),
+    "over_two_counts": lambda comm, x, k: comm.sum(x) / (2 * comm.allreduce(1.0)),
+    "over_a_weighted_count": lambda comm, x, k: comm.sum(x) / (comm.allreduce(1) * k**2),
+    "over_a_count_and_a_weight": lambda comm, x, k: comm.sum(x) / comm.allreduce(1.0) / k**2,
+    "over_counted_cells": lambda comm, x, k: comm.sum(x) / (comm.allreduce(1.0) * len(x)),
+    "over_summed_cells": lambda comm, x, k: comm.sum(x) / in_parallel(comm, len(x)),
+    "over_one_weight": lambda comm, x, k: comm.sum(x) / comm.allreduce(1.0 * (comm.rank == 0)),
+    "over_a_broadcast_size": lambda comm, x, k: comm.sum(x) / comm.bcast(comm.size, root=0),
+    "over_rounded_areas": lambda comm, x, k: comm.sum(x) / comm.allreduce(0.1 * len(x)),
     "gathered": lambda comm, x, k: np.sqrt(comm.allgather((x**2).sum()).sum()),
     "whole_field": lambda comm, x, k: np.diff(comm.allgather(x).ravel()) ** 2,
     "reduced_and_broadcast": lambda comm, x, k: by_the_root(comm, (x**2).sum()) ** 2,
@@ -60,11 +68,10 @@ def test_a_shared_total_counts_once_whether_or_not_it_is_compared(gradient, tota
         np.testing.assert_allclose(many.gradient["x"], one.gradient["x"], rtol=1e-12)
 
 
-@pytest.mark.xfail(strict=True, raises=eb.RunError, reason="it may be a rank's share")
-def test_a_mean_may_count_its_cells_by_a_sum_of_ones(forward):
+@pytest.mark.xfail(strict=True, raises=eb.RunError, reason="it looks like any shared total")
+def test_a_total_may_be_shared_out_by_a_sum_of_traced_weights(forward):
     def model(comm, inputs):
-        x = inputs["x"][share(comm)]
-        eb.add_misfit(comm.allreduce((x**2).sum()) / (comm.allreduce(1.0) * len(x)))
+        eb.add_misfit(comm.sum(inputs["x"][share(comm)]) / comm.allreduce(inputs["k"][()]))
 
     forward(model, INPUTS, ranks=2, interpret=True)
 
@@ -107,99 +114,6 @@ def test_a_whole_field_may_be_cut_by_a_partition_file(forward, cut):
     with pytest.warns(UserWarning, match="only a part of the model"):
         result = forward(model, INPUTS | {"owner": OWNER}, ranks=4, interpret=True)
     assert result.misfit == pytest.approx(np.sum(INPUTS["f"] ** 2), rel=1e-14)
-
-
-def dealt_out(comm, inputs):
-    workers = comm.size - 1
-    if comm.rank == 0:
-        x, total = inputs["x"][:], 0.0
-        for worker in range(workers):
-            comm.send(x[24 * worker // workers : 24 * (worker + 1) // workers], worker + 1)
-            total = total + comm.recv((), worker + 1)
-        eb.add_misfit(total + np.sin(x).sum())
-    else:
-        comm.send((comm.recv((24 // workers,), 0) ** 2).sum(), 0)
-
-
-def two_components(comm, inputs):
-    is_ocean = comm.rank >= comm.size // 2
-    x = inputs["x"][share(comm.split(int(is_ocean), comm.rank))]
-    eb.add_misfit(np.sin(x) if is_ocean else x**2)
-
-
-@pytest.mark.filterwarnings("ignore:.*only one component")
-@pytest.mark.parametrize(
-    ("model", "verdict"), [(dealt_out, "not compared with one rank"), (two_components, "not")]
-)
-def test_one_role_that_reads_all_the_inputs_is_no_reference(forward, model, verdict):
-    result, x = forward(model, INPUTS, ranks=4, interpret=True), INPUTS["x"]
-    assert result.rank_check.startswith(verdict)
-    assert result.rank_check.endswith("with a run on 2 ranks")
-    assert result.misfit == pytest.approx(np.sum(np.sin(x) + x**2), rel=1e-14)
-
-
-@pytest.mark.xfail(strict=True, raises=eb.RunError, reason="it looks like a mistake on some ranks")
-def test_roles_that_share_their_arithmetic_are_told_apart(forward):
-    def model(comm, inputs):
-        is_ocean = comm.rank >= comm.size // 2
-        x = inputs["x"][share(comm.split(int(is_ocean), comm.rank))]
-        eb.add_misfit((np.sin(x) if is_ocean else x) ** 2)
-
-    forward(model, INPUTS, ranks=4, interpret=True)
-
-
-def test_a_lone_rank_that_does_its_workers_part_is_the_reference(forward):
-    def work(x):
-        return (x**2).sum()
-
-    def model(comm, inputs):
-        if comm.size == 1:
-            eb.add_misfit(work(inputs["x"][:]))
-        elif comm.rank == 0:
-            # The mistake, which every count above one shares.
-            eb.add_misfit(0.5 * sum(comm.recv((), rank) for rank in range(1, comm.size)))
-        else:
-            cells = 24 // (comm.size - 1)
-            comm.send(work(inputs["x"][(comm.rank - 1) * cells : comm.rank * cells]), 0)
-
-    assert_refused(forward, model)
-
-
-@pytest.mark.parametrize("reads_whole", [False, True])
-def test_workers_with_their_own_copy_of_the_lines_are_no_other_role(forward, reads_whole):
-    def model(comm, inputs):
-        x = (inputs["x"][...] if reads_whole else inputs["x"])[share(comm)]
-        if comm.rank == 0:
-            eb.add_misfit(sum((comm.recv((), i) for i in range(1, comm.size)), (x**2).sum()))
-        else:
-            # The mistake, which every count above one shares.
-            comm.send((x**2)[: -1 if comm.rank == comm.size - 1 else None].sum(), 0)
-
-    assert_refused(forward, model)
-
-
-def master_of_items(comm, inputs):
-    rows, total = inputs["x"][...].reshape(8, 3), 0.0
-    if comm.rank == 0:
-        for row in range(0, 8, comm.size):
-            total = total + (rows[row] ** 2).sum()
-        eb.add_misfit(sum((comm.recv((), i) for i in range(1, comm.size)), total))
-    else:
-        for row in range(comm.rank, 7, comm.size):  # The mistake
-            total = total + (rows[row] ** 2).sum()
-        comm.send(total, 0)
-
-
-def test_a_master_that_passes_for_a_server_is_not_called_compared():
-    with pytest.warns(UserWarning, match="not compared with one rank"):
-        eb.trace(master_of_items, INPUTS, ranks=4)
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it passes for a server")
-@pytest.mark.filterwarnings("ignore:.*not compared")
-def test_a_mistake_of_workers_with_items_of_one_size_is_found(forward):
-    with pytest.raises(eb.Error):
-        forward(master_of_items, INPUTS, ranks=4, interpret=True)
 
 
 @pytest.mark.filterwarnings("ignore:.*undecided")

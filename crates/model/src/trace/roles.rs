@@ -2,77 +2,106 @@
 //!
 //! A part is no reference, so each sign must be one that no porting mistake gives.
 
-use super::{Source, Sources, Trace};
+use super::{Source, Sources, Trace, terms};
 use ebbtide_ir::*;
 use rustc_hash::{FxHashMap, FxHashSet};
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 
-pub(super) fn is_part(fewer: &Trace, job: &Trace) -> bool {
-    seems_a_server(fewer, job) || lacks_a_share(&fewer.program, &job.program)
+/// An operation at a line.
+type Deed<'a> = (&'a str, &'static str);
+
+/// The arithmetic that a rank does.
+fn role(RankProgram { tables, main }: &RankProgram) -> BTreeSet<Deed<'_>> {
+    let mut found = BTreeSet::new();
+    main.visit(&mut |inst| {
+        if matches!(inst.op, Op::Unary(_) | Op::Binary(_))
+            && inst.op != Op::Unary(Unary::Cast)
+            && tables[inst.outs[0]].dtype == DType::Float
+        {
+            found.insert((&*tables.sites[inst.site.line as usize], inst.op.name()));
+        }
+    });
+    found
 }
 
-/// This is in doubt too, since a master that works on items of a fixed size looks the same.
-pub(super) fn seems_a_server(fewer: &Trace, job: &Trace) -> bool {
-    lacks_a_role(fewer, job, false)
+/// Whether `new` does some arithmetic that none of the `old` does, and not all that any of them does.
+fn is_another_role(new: &BTreeSet<Deed>, old: &[BTreeSet<Deed>]) -> bool {
+    new.iter().any(|deed| !old.iter().any(|role| role.contains(deed)))
+        && old.iter().all(|role| role.is_empty() || !role.is_subset(new))
 }
 
-/// Whether they seem to be one of two components, each with terms of its own. This sign alone is
-/// in doubt, since ranks that have their own copy of the same lines give it too.
-pub(super) fn seems_a_component(fewer: &Trace, job: &Trace) -> bool {
-    lacks_a_role(fewer, job, true)
+/// A quick test that [`lacks_a_role`] needs to pass, with no further trace.
+pub(super) fn may_lack_a_role(fewer: &Trace, job: &Trace) -> bool {
+    let old = Vec::from_iter(fewer.program.ranks.iter().map(role));
+    job.program.ranks.iter().any(|rank| is_another_role(&role(rank), &old))
 }
 
-/// Whether each of the fewer ranks does only what some rank of the job does, while another of the
-/// job's does nothing that they do. So it is with a server, whose arrays do not grow when its workers
-/// are gone, and with a component, whose arrays `may_grow`.
-fn lacks_a_role(fewer: &Trace, job: &Trace, may_grow: bool) -> bool {
-    let (fewer, job) = (&fewer.program.ranks, &job.program.ranks);
-    const TERM: &str = "add_misfit";
-    fn role(RankProgram { tables, main }: &RankProgram) -> BTreeSet<(&str, &str)> {
-        let mut found = BTreeSet::new();
-        main.visit(&mut |inst| {
-            let counts = match inst.op {
-                Op::Unary(Unary::Cast) => false,
-                Op::Unary(_) | Op::Binary(_) => tables[inst.outs[0]].dtype == DType::Float,
-                _ => inst.op == Op::AddMisfit,
+/// Whether the `next` count of ranks adds a role, and takes no work off the fewer. So it is when a
+/// server gets its first worker, or one component is joined by another. A master that is alone does
+/// its workers' part, and so does less once it has one.
+pub(super) fn lacks_a_role(fewer: &Trace, next: &Trace) -> bool {
+    let [before, after] = terms::formulas([fewer, next]);
+    let mut added = Vec::from_iter(next.program.ranks.iter().zip(&after));
+    let mut old = Vec::new();
+    for (rank, formula) in fewer.program.ranks.iter().zip(&before) {
+        let keeps = |&(other, its): &(&RankProgram, _)| does_all_of((other, its), (rank, formula));
+        let Some(place) = added.iter().position(keeps) else { return false };
+        old.push(role(added.remove(place).0));
+    }
+    added.iter().any(|(rank, _)| is_another_role(&role(rank), &old))
+}
+
+/// Whether a rank does each thing that another does, at that line, on arrays as large, and with the
+/// same arguments but for what messages have brought it.
+fn does_all_of<F: Fn(Value) -> Option<u64>>(
+    (rank, formula): (&RankProgram, &F),
+    (other, others_formula): (&RankProgram, &F),
+) -> bool {
+    let mut done = work(rank);
+    work(other).into_iter().all(|(deed, insts)| {
+        let done = done.entry(deed).or_default();
+        insts.into_iter().all(|(inst, size)| {
+            let is_same = |(&a, &b): (&Value, &Value)| {
+                formula(a).is_none_or(|x| Some(x) == others_formula(b))
             };
-            found.extend(counts.then(|| (&*tables.sites[inst.site.line as usize], inst.op.name())));
-        });
-        found
-    }
-    let [theirs, ours] = [fewer, job].map(|ranks| BTreeSet::from_iter(ranks.iter().map(role)));
-    let is_lacked = |role: &BTreeSet<(&str, &str)>| {
-        let mut arithmetic = role.iter().filter(|deed| deed.1 != TERM).peekable();
-        arithmetic.peek().is_some()
-            && (!may_grow || role.iter().any(|deed| deed.1 == TERM))
-            && arithmetic.all(|deed| !theirs.iter().any(|x| x.contains(deed)))
-    };
-    (may_grow || !fewer.iter().zip(job).any(|(theirs, ours)| has_grown(theirs, ours)))
-        && theirs.iter().all(|x| ours.iter().any(|role| x.is_subset(role)))
-        && ours.iter().any(is_lacked)
+            let covers = |&(own, own_size): &(&Inst, u64)| {
+                own_size >= size
+                    && (own.op.blocks().next().is_some()
+                        || own.args.iter().zip(&inst.args).all(is_same))
+            };
+            done.iter().position(covers).and_then(|place| done.remove(place)).is_some()
+        })
+    })
 }
 
-/// Whether any line works on a larger array than it does in the job.
-fn has_grown(fewer: &RankProgram, job: &RankProgram) -> bool {
-    fn sizes(RankProgram { tables, main }: &RankProgram) -> FxHashMap<(&str, &str), usize> {
-        let mut found = FxHashMap::default();
-        main.visit(&mut |inst| {
-            let deed = (&*tables.sites[inst.site.line as usize], inst.op.name());
-            let largest = found.entry(deed).or_default();
-            for &x in inst.outs.iter().chain(&inst.args) {
-                *largest = tables[x].elements().max(*largest);
-            }
-        });
-        found
-    }
-    let (theirs, ours) = (sizes(fewer), sizes(job));
-    theirs.values().max() > ours.values().max()
-        || theirs.iter().any(|(deed, size)| ours.get(deed).is_some_and(|ours| size > ours))
+/// The instructions that compute, each with its largest array or its turns.
+fn work(RankProgram { tables, main }: &RankProgram) -> FxHashMap<Deed<'_>, VecDeque<(&Inst, u64)>> {
+    let mut found = FxHashMap::<_, VecDeque<_>>::default();
+    main.visit(&mut |inst| {
+        let sizes = inst.outs.iter().chain(&inst.args).map(|&x| tables[x].elements() as u64);
+        let size = match inst.op {
+            Op::TimeLoop { steps: turns, .. } | Op::Repeat { most: turns, .. } => turns,
+            Op::Unary(Unary::Cast) => return,
+            Op::Unary(_)
+            | Op::Binary(_)
+            | Op::Select
+            | Op::Reduce { .. }
+            | Op::Cumsum { .. }
+            | Op::Tridiagonal { .. }
+            | Op::Gather { .. }
+            | Op::Scatter { .. }
+            | Op::AddMisfit => sizes.max().unwrap_or(0),
+            _ => return,
+        };
+        let deed = (&*tables.sites[inst.site.line as usize], inst.op.name());
+        found.entry(deed).or_default().push_back((inst, size));
+    });
+    found
 }
 
 /// Whether some line deals out one array by a table for the job's rank count, as from a partition
 /// file. The ranks then take cells that no other takes, and the fewer take just what they did.
-fn lacks_a_share(fewer: &Program, job: &Program) -> bool {
+pub(super) fn lacks_a_share(fewer: &Program, job: &Program) -> bool {
     let [theirs, ours] =
         [fewer, job].map(|x| Vec::from_iter(x.ranks.iter().map(|rank| Deal::all(rank, x))));
     theirs[0].keys().any(|deal| {

@@ -33,19 +33,19 @@ pub(super) fn establish(job: &mut Trace, retrace: &mut Retrace) -> Result<Hashes
             Err(why) => _ = obstacle.get_or_insert(why),
             Ok(trace) if own::lines_of_terms(&trace).iter().all(Vec::is_empty) => {}
             Ok(trace)
-                if coverage.get_or_init(|| Coverage::of(job)).is_met_by(&trace)
-                    && !roles::is_part(&trace, job) =>
+                if !coverage.get_or_init(|| Coverage::of(job)).is_met_by(&trace)
+                    || roles::lacks_a_share(&trace.program, &job.program) =>
             {
-                if !roles::seems_a_component(&trace, job) {
-                    fewest = Some(trace);
-                    break;
-                }
+                is_in_doubt |= roles::may_lack_a_role(&trace, job);
+                part.get_or_insert(trace);
+            }
+            Ok(trace) if lacks_a_role(&trace, job, retrace)? => {
                 is_in_doubt = true;
                 part.get_or_insert(trace);
             }
             Ok(trace) => {
-                is_in_doubt |= roles::seems_a_server(&trace, job);
-                part.get_or_insert(trace);
+                fewest = Some(trace);
+                break;
             }
         }
     }
@@ -108,6 +108,19 @@ pub(super) fn establish(job: &mut Trace, retrace: &mut Retrace) -> Result<Hashes
     };
     job.program.notes.insert(RANK_CHECK.into(), String::into(note));
     Ok(hashes)
+}
+
+/// Sets a trace beside that of the next count on which the model can be traced.
+fn lacks_a_role(fewer: &Trace, job: &Trace, retrace: &mut Retrace) -> Result<bool, Error> {
+    if !roles::may_lack_a_role(fewer, job) {
+        return Ok(false);
+    }
+    for count in fewer.program.ranks.len() + 1..job.program.ranks.len().min(FEW + 2) {
+        if let Ok(next) = retrace(count)? {
+            return Ok(roles::lacks_a_role(fewer, &next));
+        }
+    }
+    Ok(roles::lacks_a_role(fewer, job))
 }
 
 const PROVED: &str = "proved to be that of one rank";

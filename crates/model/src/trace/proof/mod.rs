@@ -17,6 +17,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 /// What the library vouches for of an array that it makes by other instructions on each rank.
+#[derive(Clone)]
 pub(crate) struct Claim {
     pub result: Value,
     pub args: Vec<Value>,
@@ -29,6 +30,7 @@ pub(crate) struct Claim {
     pub share: Share,
 }
 
+#[derive(Clone)]
 pub(crate) enum How {
     /// The field at the rank's gauges, which needs so many cells of its halo.
     Sampled { reach: usize },

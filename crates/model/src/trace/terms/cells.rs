@@ -241,7 +241,7 @@ impl Placing<'_> {
 }
 
 /// What an elementwise operation gives where these of its arguments are known.
-fn number(op: &Op, args: Vec<Option<u64>>) -> Option<u64> {
+pub(super) fn number(op: &Op, args: Vec<Option<u64>>) -> Option<u64> {
     match (op, &args[..]) {
         (Op::Select, &[test, a, b]) if test.is_some() || a == b => {
             return if is_zero(test) { b } else { a };

@@ -200,8 +200,8 @@ impl<'a> Verdict<'a> {
             let is_matched = group[0].rank.is_some() && group[group.len() - 1].rank.is_none();
             let of_job = &group[..group.partition_point(|entry| entry.rank.is_some())];
             let is_copied = are_alike(of_job) && group[0].is_shared_total(comparison);
-            if !has_serial && are_alike(of_job) && group[0].is_total() && group[0].may_be_a_share()
-            {
+            let may_be_a_share = |x: &Entry| x.is_total() && (x.is_spread() || x.counts_ranks());
+            if !has_serial && are_alike(of_job) && may_be_a_share(&group[0]) {
                 // Nothing would check a guess at whether it counts once.
                 verdict.object(group[0].refusal(ALIKE));
             } else if is_own(&group[0]) {
@@ -211,9 +211,6 @@ impl<'a> Verdict<'a> {
                 if are_alike(of_job) {
                     if is_matched { verdict.whole(&group) } else { verdict.own(of_job, &factors) }
                 }
-                continue;
-            } else if is_matched && are_alike(of_job) && group[0].is_divided_by_a_count(comparison)
-            {
                 continue;
             } else if is_matched && is_copied && group[0].is_mean_over_ranks(comparison) {
                 verdict.leave_to_first(of_job);

@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 pub(crate) type Marks = FxHashMap<Value, Mark>;
 
+#[derive(Clone)]
 pub(crate) enum Mark {
     /// The model has said that this term is the rank's own.
     Own,
@@ -26,6 +27,7 @@ pub(crate) enum Mark {
     Result { call: Context, id: Context, team: Option<Rank>, is_sum: bool, site: Site },
 }
 
+#[derive(Clone)]
 pub(crate) struct Field {
     /// Its last axes.
     pub axes: Vec<Axis>,

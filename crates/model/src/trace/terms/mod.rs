@@ -8,6 +8,7 @@
 
 mod axis;
 mod cells;
+mod counts;
 mod edit;
 mod flow;
 mod kind;
@@ -39,7 +40,7 @@ use kind::{Kind, Sorting};
 use ledger::{Entry, Verdict};
 use parts::Term;
 use rayon::prelude::*;
-use recipe::{Recipe, name_calls};
+use recipe::{Basis, Recipe, Recipes, name_calls};
 use rustc_hash::{FxHashMap, FxHashSet};
 use std::collections::BTreeMap;
 use survey::{Comparison, Survey};
@@ -78,19 +79,15 @@ impl JobEdits {
 
 /// `fewer` is the same model on fewer ranks.
 pub(super) fn examine(job: &Trace, fewer: Option<&Trace>) -> Result<Findings, Error> {
-    let (Trace { program, marks, .. }, fewer) = (job, fewer.map(|x| (&x.program, &x.marks)));
+    let Trace { program, marks, .. } = job;
     let has_land = |mark: &Mark| matches!(mark, Mark::Field(Field { wet: Some(_), .. }));
     if program.ranks.len() == 1 && !marks[0].values().any(has_land) {
         return Ok(Findings::default());
     }
-    let mut traces = Vec::from_iter(program.ranks.iter().zip(marks));
-    traces.extend(fewer.iter().flat_map(|(program, marks)| program.ranks.iter().zip(*marks)));
-
-    // A change in one part of a loop's state reaches any other within as many turns as there are parts.
-    let (teamed, turns) =
-        (teamed(&traces), traces.iter().map(|(rank, _)| most_state(rank)).max().unwrap_or(0) + 2);
-    let mut calls = name_calls(&program.ranks, marks);
-    calls.extend(fewer.iter().flat_map(|(program, marks)| name_calls(&program.ranks, marks)));
+    let views = counts::views(job, fewer);
+    let traces = Vec::from_iter(views.iter().flat_map(|x| x.ranks.iter().zip(&*x.marks)));
+    let (teamed, turns) = (teamed(&traces), turns(traces.iter().map(|x| x.0)));
+    let calls = Vec::from_iter(views.iter().flat_map(|x| name_calls(&x.ranks, &x.marks)));
     let surveys: Vec<_> = (traces.par_iter().zip(calls))
         .map(|((rank, marks), calls)| Survey::new(rank, marks, calls, &teamed, turns))
         .collect();
@@ -244,13 +241,29 @@ fn teamed<'a>(traces: &[(&'a RankProgram, &Marks)]) -> FxHashSet<&'a str> {
     teamed
 }
 
-/// The most arrays that any loop carries.
-fn most_state(rank: &RankProgram) -> usize {
+/// A change in one part of a loop's state reaches any other within as many turns as there are parts.
+fn turns<'a>(ranks: impl Iterator<Item = &'a RankProgram>) -> usize {
     let mut most = 0;
-    rank.main.visit(&mut |inst| {
-        if matches!(inst.op, Op::TimeLoop { .. } | Op::Repeat { .. }) {
-            most = most.max(inst.outs.len());
-        }
-    });
-    most
+    for rank in ranks {
+        rank.main.visit(&mut |inst| {
+            if matches!(inst.op, Op::TimeLoop { .. } | Op::Repeat { .. }) {
+                most = most.max(inst.outs.len());
+            }
+        });
+    }
+    most + 2
+}
+
+/// For each rank of two traces, a hash of each value that it makes from constants and inputs alone.
+pub(super) fn formulas(traces: [&Trace; 2]) -> [Vec<impl Fn(Value) -> Option<u64> + use<>>; 2] {
+    let turns = turns(traces.iter().flat_map(|trace| &trace.program.ranks));
+    traces.map(|Trace { program, marks, .. }| {
+        let calls = name_calls(&program.ranks, marks);
+        let of_rank = |((rank, marks), calls): ((&RankProgram, _), _)| {
+            let rules = Recipes { tables: &rank.tables, calls, teamed: &FxHashSet::default() };
+            let recipes = flow::solve(&rules, rank, marks, turns);
+            move |x: Value| Some(recipes[x].filter(|x| x.basis < Basis::Collectives)?.hash)
+        };
+        program.ranks.iter().zip(marks).zip(&calls).map(of_rank).collect()
+    })
 }

@@ -18,30 +18,16 @@ impl Entry<'_> {
         self.term.call.is_none()
             && !comparison.is_ensemble()
             && self.is_total()
-            && !self.may_be_a_share()
+            && !self.is_spread()
             && (self.scalings(comparison) == 0 || self.is_mean_over_ranks(comparison))
     }
 
-    /// Whether it is spread over an array, which may have the size of the rank's share, or made
-    /// with a count of the ranks.
-    pub fn may_be_a_share(&self) -> bool {
+    /// Whether it is spread over an array, which may have the size of the rank's share.
+    pub fn is_spread(&self) -> bool {
         let survey = self.survey;
         let is_filled = |&x: &Value| survey.size(x) > 1 && survey.cells[x].uniform.is_some();
         let spreads = |inst: &&Inst| inst.op == Op::Broadcast || inst.args.iter().any(is_filled);
-        self.making(self.part.value).0.iter().any(spreads) || self.counts_ranks(self.part.value)
-    }
-
-    /// Whether it is shared out as in `allreduce(own.sum()) / allreduce(1.0)`.
-    pub fn is_divided_by_a_count(&self, comparison: &Comparison) -> bool {
-        let is_count = |x: Value| {
-            matches!(self.survey.marks.get(&x), Some(Mark::Result { is_sum: true, .. }))
-                && self.counts_ranks(x)
-        };
-        let divides = |x: &&Inst| x.op == Op::Binary(Binary::Div) && is_count(x.args[1]);
-        let last = self.making(self.part.value).0.first().copied();
-        self.weighings().iter().chain(&last).any(divides)
-            && !self.is_of_means(comparison)
-            && self.scalings(comparison) == 0
+        self.making(self.part.value).0.iter().any(spreads)
     }
 
     /// Whether one number that one rank lacks scales the collective's result, and another the
@@ -58,9 +44,12 @@ impl Entry<'_> {
         self.sums(self.making(self.part.value).1).iter().any(is_mean)
     }
 
-    /// Whether a value is made from a sum of ones.
-    fn counts_ranks(&self, value: Value) -> bool {
-        self.making(value).1.into_iter().any(|given| self.survey.number(given) == Some(1.0))
+    /// Whether it may be made with a count of the ranks.
+    pub fn counts_ranks(&self) -> bool {
+        self.making(self.part.value)
+            .1
+            .into_iter()
+            .any(|given| self.survey.number(given) == Some(1.0))
     }
 
     /// How often a plain number that one rank lacks goes into it, or into its weight in its term.

@@ -1,0 +1,136 @@
+//! Collectives of plain numbers, such as `allreduce(1.0)`, whose results are known while tracing.
+//!
+//! Where such a result changes with the rank count, the rules are shown a copy of the program that
+//! has the number in its place. It then counts as `comm.size` does. The job's own program is kept.
+
+use super::cells::number;
+use super::recipe::name_calls;
+use super::{Mark, Marks};
+use crate::trace::Trace;
+use crate::trace::sources::Sources;
+use ebbtide_ir::*;
+use rustc_hash::FxHashMap;
+use std::borrow::Cow;
+
+/// A trace as the rules see it.
+pub(super) struct View<'a> {
+    pub ranks: Cow<'a, [RankProgram]>,
+    pub marks: Cow<'a, [Marks]>,
+}
+
+/// By the name of its call, each result that is known.
+type Known = FxHashMap<u64, f64>;
+
+/// The job's view, and then that of any trace on `fewer` ranks.
+pub(super) fn views<'a>(job: &'a Trace, fewer: Option<&'a Trace>) -> Vec<View<'a>> {
+    let view = |x: &'a Trace| View { ranks: (&x.program.ranks).into(), marks: (&x.marks).into() };
+    let mut views = Vec::from_iter([job].into_iter().chain(fewer).map(view));
+    let [job, fewer] = &mut views[..] else { return views };
+    let (mut ours, mut theirs) = (job.known(), fewer.known());
+    // Subtotals that were rounded apart give the same number, and only whole ones are exact.
+    ours.retain(|name, x| match theirs.get(name) {
+        Some(y) => (*x - y).abs() > 1e-9 * y.abs(),
+        None => x.fract() == 0.0,
+    });
+    theirs.retain(|name, _| ours.contains_key(name));
+    job.put_in(&ours);
+    fewer.put_in(&theirs);
+    views
+}
+
+impl View<'_> {
+    fn known(&self) -> Known {
+        // By call and team: what has been given so far, unless some of it is traced.
+        let mut totals = FxHashMap::<_, Option<Vec<(f64, Reduction)>>>::default();
+        let mut results = Vec::new();
+        let names = name_calls(&self.ranks, &self.marks);
+        for ((rank, marks), names) in self.ranks.iter().zip(&*self.marks).zip(&names) {
+            let sources = std::cell::LazyCell::new(|| Sources::new(rank));
+            let mut calls = FxHashMap::<_, (Vec<_>, Vec<_>)>::default();
+            for (&value, mark) in marks {
+                match *mark {
+                    Mark::Gives { call, given, combined } => {
+                        calls.entry(call).or_default().0.push((given, combined))
+                    }
+                    Mark::Result { call, team, .. } => {
+                        calls.entry(call).or_default().1.push((value, team))
+                    }
+                    _ => {}
+                }
+            }
+            for (call, (gifts, outs)) in calls {
+                let &[(out, team)] = &outs[..] else { continue };
+                let plain = |&(given, combined): &(Value, Reduction)| {
+                    let (numbers, size) = (sources.numbers(given)?, rank.tables[given].elements());
+                    let sum = numbers.iter().sum::<f64>() * (size / numbers.len().max(1)) as f64;
+                    (size == 1 || combined == Reduction::Sum).then_some((sum, combined))
+                };
+                let is_one_number = gifts.len() <= 1 && rank.tables[out].elements() == 1;
+                let own = is_one_number.then(|| gifts.iter().map(plain).collect()).flatten();
+                let all = totals.entry((call, team)).or_insert(Some(Vec::new()));
+                *all = all.take().zip(own).map(|(mut all, own): (_, Vec<_>)| {
+                    all.extend(own);
+                    all
+                });
+                results.push((names[&out], (call, team), rank.tables[out].shape.is_empty()));
+            }
+        }
+        let total = |gifts: &Option<Vec<(f64, Reduction)>>| {
+            let combine = |(a, _), (b, combined)| match combined {
+                Reduction::Sum => (a + b, combined),
+                Reduction::Product => (a * b, combined),
+                Reduction::Min => (f64::min(a, b), combined),
+                Reduction::Max => (f64::max(a, b), combined),
+            };
+            Some(gifts.as_ref()?.iter().copied().reduce(combine)?.0)
+        };
+        let totals = FxHashMap::from_iter(totals.iter().map(|(key, gifts)| (key, total(gifts))));
+        let of_result = |(name, key, is_scalar): &(u64, _, bool)| {
+            Some((*name, totals[key].filter(|_| *is_scalar)?))
+        };
+        results.iter().filter_map(of_result).collect()
+    }
+
+    fn put_in(&mut self, known: &Known) {
+        if known.is_empty() {
+            return;
+        }
+        let names = name_calls(&self.ranks, &self.marks);
+        let ranks = self.ranks.to_mut().iter_mut().zip(self.marks.to_mut());
+        for ((RankProgram { tables, main }, marks), names) in ranks.zip(names) {
+            let mut numbers = FxHashMap::default();
+            marks.retain(|out, mark| {
+                let result = names.get(out).filter(|_| matches!(mark, Mark::Result { .. }));
+                let result = result.and_then(|name| known.get(name));
+                numbers.extend(result.map(|x| (*out, (x.to_bits(), true))));
+                result.is_none()
+            });
+            fold(main, tables, &mut numbers);
+        }
+    }
+}
+
+/// Makes constants of the results, and of the arithmetic on them. `numbers` has the bits of each
+/// plain number, and whether it comes from a result.
+fn fold(block: &mut Block, tables: &Tables, numbers: &mut FxHashMap<Value, (u64, bool)>) {
+    for inst in &mut block.insts {
+        inst.op.blocks_mut().for_each(|nested| fold(nested, tables, numbers));
+        let &[out] = &inst.outs[..] else { continue };
+        let args = || inst.args.iter().map(|arg| numbers.get(arg));
+        let found = match &inst.op {
+            _ if numbers.contains_key(&out) => numbers.get(&out).copied(),
+            _ if !tables[out].shape.is_empty() => None,
+            Op::Const(plain) => Some((plain[0].to_bits(), false)),
+            Op::Unary(Unary::Cast) if tables[out].dtype != DType::Float => None,
+            Op::Unary(_) | Op::Binary(_) | Op::Reshape if args().all(|x| x.is_some()) => {
+                let bits = number(&inst.op, args().map(|x| Some(x?.0)).collect());
+                bits.map(|bits| (bits, args().flatten().any(|x| x.1)))
+            }
+            _ => None,
+        };
+        numbers.extend(found.map(|found| (out, found)));
+        if let Some((bits, true)) = found {
+            (inst.op, inst.args) = (Op::Const([f64::from_bits(bits)].into()), Vec::new());
+        }
+    }
+}

@@ -1,0 +1,22 @@
+# A count of ranks from a collective was guessed at
+
+**Seen.** `total / (2 * comm.allreduce(1.0))` failed the comparison, and with `compare=False` was off by the rank count. So were
+`total / (allreduce(1.0) * len(x))` and `total / allreduce(1.0 if rank == 0 else 0.0)`, which 282d52d ran rightly.
+
+**Found by** the checker of an earlier fix, which had caused some of these.
+
+**Cause.** A collective's result was taken to be that of one rank. Two patches had listed the forms in which it is a count instead.
+
+**Fix.** The patches are deleted. A collective of plain numbers is worked out while tracing (`terms/counts.rs`). If its result is not that of one
+rank, the rules see the number in its place, and treat it as they do `comm.size`. The job's own program keeps the collective.
+
+**Test.** Eight more forms in `test_a_shared_total_counts_once_whether_or_not_it_is_compared`.
+
+**Cost.** A model with such a count is copied once while it is traced. That was not timed.
+
+**What failed.** Of random terms with two such factors, some right ones still fail the comparison. None gave a wrong answer with it on.
+They divide by a sum of traced values that all ranks hold, as in `allreduce(k)`, or have two counts that cancel or that multiply a mean of means.
+A few of those had passed by luck. Working out every plain collective was rejected, since subtotals of areas round apart.
+
+**No fix is possible** for `total / inputs["parts"]` in a model that cannot be traced on fewer ranks. Its trace is that of `total / inputs["sigma"]`
+but for the name, and there is no other count to try. The manual's rule decides: what all ranks add alike counts once.

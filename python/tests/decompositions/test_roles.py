@@ -1,0 +1,201 @@
+"""One rank is no reference if it is only a server or a component, but it is if it is a master."""
+
+import numpy as np
+import pytest
+from divided import INPUTS, assert_refused, share
+
+import ebbtide as eb
+
+X = INPUTS["x"]
+
+
+def from_workers(comm, total):
+    return sum((comm.recv((), i) for i in range(1, comm.size)), total)
+
+
+def dealt_out(comm, inputs):
+    workers = comm.size - 1
+    if comm.rank == 0:
+        x = inputs["x"][:]
+        for worker in range(workers):
+            comm.send(x[24 * worker // workers : 24 * (worker + 1) // workers], worker + 1)
+        eb.add_misfit(from_workers(comm, 0.0) + np.sin(x).sum())
+    else:
+        comm.send((comm.recv((24 // workers,), 0) ** 2).sum(), 0)
+
+
+def server_of_parts(comm, inputs):
+    workers = comm.size - 1
+    if comm.rank == 0:
+        total = 0.0
+        for i, part in enumerate(np.split(inputs["x"][:], max(1, workers))):
+            total = total + np.sin(part).sum()
+            if workers:
+                comm.send(part, i + 1)
+        eb.add_misfit(from_workers(comm, total))
+    else:
+        comm.send((comm.recv((24 // workers,), 0) ** 2).sum(), 0)
+
+
+def last_rank_serves(comm, inputs):
+    workers = comm.size - 1
+    x = comm.bcast(inputs["x"][:] if comm.rank == workers else np.zeros(24), root=workers)
+    if comm.rank == workers:
+        score = np.sin(x).sum()
+    else:
+        score = (x[24 * comm.rank // workers : 24 * (comm.rank + 1) // workers] ** 2).sum()
+    scores = comm.gather(score, root=workers)
+    if comm.rank == workers:
+        eb.add_misfit((1.0 * scores).sum())
+
+
+def server_in_a_loop(comm, inputs):
+    workers = comm.size - 1
+
+    def serve(total, n):
+        x = inputs["x"][:]
+        for worker in range(workers):
+            comm.send(x[worker::workers], worker + 1)
+        return from_workers(comm, total + 0.5 * np.sin(x).sum())
+
+    def work(nothing, n):
+        comm.send(0.5 * (comm.recv((24 // workers,), 0) ** 2).sum(), 0)
+        return nothing
+
+    total = eb.time_loop(work if comm.rank else serve, 0.0, 2)
+    if comm.rank == 0:
+        eb.add_misfit(total)
+
+
+def two_components(comm, inputs):
+    is_ocean = comm.rank >= comm.size // 2
+    x = inputs["x"][share(comm.split(int(is_ocean), comm.rank))]
+    eb.add_misfit(np.sin(x) if is_ocean else x**2)
+
+
+def components_with_a_line_in_common(comm, inputs):
+    is_ocean = comm.rank >= comm.size // 2
+    x = 2 * inputs["x"][share(comm.split(int(is_ocean), comm.rank))]
+    eb.add_misfit(np.sin(x / 2) if is_ocean else x**2 / 4)
+
+
+@pytest.mark.filterwarnings("ignore:.*only one component")
+@pytest.mark.parametrize(
+    "model",
+    [
+        dealt_out,
+        server_of_parts,
+        last_rank_serves,
+        server_in_a_loop,
+        two_components,
+        components_with_a_line_in_common,
+    ],
+)
+@pytest.mark.parametrize("ranks", [3, 4])
+def test_one_role_that_reads_all_the_inputs_is_no_reference(gradient, model, ranks):
+    result = gradient(model, INPUTS, wrt="x", ranks=ranks, interpret=True)
+    assert result.rank_check.startswith("not compared with one rank")
+    assert result.rank_check.endswith("with a run on 2 ranks")
+    assert result.misfit == pytest.approx(np.sum(np.sin(X) + X**2), rel=1e-14)
+    np.testing.assert_allclose(result.gradient["x"], np.cos(X) + 2 * X, rtol=1e-14)
+
+
+@pytest.mark.xfail(strict=True, raises=eb.RunError, reason="it looks like a mistake on some ranks")
+def test_a_role_that_does_only_a_part_of_anothers_arithmetic_is_told_apart(forward):
+    def model(comm, inputs):
+        is_ocean = comm.rank >= comm.size // 2
+        x = inputs["x"][share(comm.split(int(is_ocean), comm.rank))]
+        eb.add_misfit((np.sin(x) if is_ocean else x) ** 2)
+
+    forward(model, INPUTS, ranks=4, interpret=True)
+
+
+def test_a_lone_rank_that_does_its_workers_part_is_the_reference(forward):
+    def work(x):
+        return (x**2).sum()
+
+    def model(comm, inputs):
+        if comm.size == 1:
+            eb.add_misfit(work(inputs["x"][:]))
+        elif comm.rank == 0:
+            # The mistake, which every count above one shares.
+            eb.add_misfit(0.5 * from_workers(comm, 0.0))
+        else:
+            cells = 24 // (comm.size - 1)
+            comm.send(work(inputs["x"][(comm.rank - 1) * cells : comm.rank * cells]), 0)
+
+    assert_refused(forward, model)
+
+
+def owner(comm):
+    return np.arange(24) * comm.size // 24
+
+
+def padded(comm):
+    cells = np.flatnonzero(owner(comm) == comm.rank)
+    return np.pad(cells, (0, 24 - len(cells)), constant_values=24)
+
+
+def in_turns(comm, x):
+    def turn(total, i):
+        return total + x[comm.rank + i * comm.size]
+
+    return eb.for_loop(turn, 0.0, 24 // comm.size)
+
+
+# Each is the sum of a rank's share of a whole array.
+SHARES = {
+    "slice": lambda comm, x: x[share(comm)].sum(),
+    "items": lambda comm, x: sum(
+        row.sum() for row in list(x.reshape(8, 3))[comm.rank :: comm.size]
+    ),
+    "choice": lambda comm, x: np.where(owner(comm) == comm.rank, x, 0.0).sum(),
+    "weights": lambda comm, x: (1.0 * (owner(comm) == comm.rank) * x).sum(),
+    "choice_if_several": lambda comm, x: (
+        x if comm.size == 1 else np.where(owner(comm) == comm.rank, x, 0.0)
+    ).sum(),
+    "by_value": lambda comm, x: np.where(np.floor(99 * x) % comm.size == comm.rank, x, 0.0).sum(),
+    "padded_list": lambda comm, x: np.pad(x, (0, 1))[padded(comm)].sum(),
+    "turns": in_turns,
+}
+
+
+def master_and_workers(own_sum, is_mistaken, adds_terms):
+    # The workers have their own copy of the master's lines, and of those of its helpers.
+    workers_sum = type(own_sum)(own_sum.__code__.replace(co_filename="copy.py"), globals())
+
+    def model(comm, inputs):
+        if comm.rank == 0:
+            total = own_sum(comm, inputs["x"][:] ** 2)
+            eb.add_misfit(total if adds_terms else from_workers(comm, total))
+        else:
+            total = workers_sum(comm, inputs["x"][:] ** (3 if is_mistaken else 2))
+            eb.add_misfit(total) if adds_terms else comm.send(total, 0)
+
+    return model
+
+
+@pytest.mark.parametrize("adds_terms", [False, True])
+@pytest.mark.parametrize("ranks", [2, 4])
+@pytest.mark.parametrize("way", SHARES)
+def test_workers_with_their_own_copy_of_the_lines_are_no_other_role(
+    forward, way, ranks, adds_terms
+):
+    right = master_and_workers(SHARES[way], False, adds_terms)
+    result = forward(right, INPUTS, ranks=ranks, interpret=True)
+    assert result.rank_check == "compared with a run on 1 rank"
+    with pytest.raises(eb.RunError, match="on 1"):
+        wrong = master_and_workers(SHARES[way], True, adds_terms)
+        forward(wrong, INPUTS, ranks=ranks, interpret=True)
+
+
+@pytest.mark.parametrize("reads_whole", [False, True])
+def test_a_last_worker_that_drops_a_cell_is_found(forward, reads_whole):
+    def model(comm, inputs):
+        x = (inputs["x"][...] if reads_whole else inputs["x"])[share(comm)]
+        if comm.rank == 0:
+            eb.add_misfit(from_workers(comm, (x**2).sum()))
+        else:
+            comm.send((x**2)[: -1 if comm.rank == comm.size - 1 else None].sum(), 0)
+
+    assert_refused(forward, model)
