@@ -182,3 +182,26 @@ def test_the_floor_of_a_narrow_valley_is_followed(calibrate, model, start):
     best = calibrate(model, {"x": np.array(start)}, iterations=200)
     assert best.converged, best.reason
     assert_allclose(best.fields["x"][0], 5, rtol=0.02)
+
+
+LEVEL_STARTS = {
+    "stress": lambda x, y: (x[:2] * abs(x[:2]) - np.array([4, -9])) ** 2,
+    "square": lambda x, y: (x[:2] ** 2 - 4) ** 2,
+    "beside_a_slope": lambda x, y: (x[0] ** 2 - 4) ** 2 + (x[1] - 2) ** 2 + (y - 3) ** 2,
+    "product": lambda x, y: (x[0] * y + 4) ** 2,
+}
+
+
+@pytest.mark.parametrize("cost", LEVEL_STARTS)
+def test_a_start_with_no_gradient_is_left_if_it_is_not_the_least(calibrate, cost):
+    def model(comm, inputs):
+        eb.add_misfit(LEVEL_STARTS[cost](inputs["x"][:], inputs["y"][()]))
+
+    best = calibrate(model, {"x": np.zeros(3), "y": 0.0}, wrt=["x", "y"])
+    assert best.misfit < 1e-8
+    assert cost == "product" or (best.converged and best.fields["x"][2] == 0)
+
+
+def test_a_start_with_no_gradient_is_kept_if_it_is_the_least(calibrate):
+    best = calibrate(lambda comm, i: eb.add_misfit(i["x"][:2] ** 2 + 1), {"x": np.zeros(3)})
+    assert best.converged and not best.fields["x"].any()

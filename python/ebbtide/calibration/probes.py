@@ -1,5 +1,7 @@
 """Trial steps from a point, which tell what the optimiser's own account of the cost cannot."""
 
+from itertools import product
+
 import numpy as np
 
 from ebbtide.calibration.objective import Vector
@@ -86,6 +88,25 @@ class Probes:
                 if there is not None and is_lower(there, point):
                     return True
         return False
+
+    def off_the_level(self, point: Point) -> Point | None:
+        """A lower point, if variables with no gradient at all lead to one. Those that act through
+        a square or a product have none at zero, whether the cost is least there or greatest."""
+        is_level = point.gradient == 0
+        sizes = [c.start.size for c in self._controls.each]
+        inputs = np.repeat(np.arange(len(sizes)), sizes)
+        for input, sign in product(np.unique(inputs[is_level]), (1.0, -1.0)):
+            is_moved = is_level & (inputs == input)
+            beyond = self._visit(point, self._part * sign * is_moved)
+            if beyond is None:
+                continue
+            way = np.where(is_level, -np.sign(beyond.gradient), 0.0)
+            # In a product, one factor's step shows which way the other should go.
+            is_factor = (way == 0) & way[~is_moved].any()
+            way = np.where(is_moved, sign * ((way == sign) | is_factor), way)
+            if length := self._step_out(point, way, self._part):
+                return self._visit(point, length * way)
+        return None
 
     def step_down(self, point: Point) -> float | None:
         """The length of a step downhill that lowers the cost, if there is one. The scale may be

@@ -126,26 +126,37 @@ class Search:
     def descend(self, optimiser: Optimiser, iterations: int) -> Iterator[Point]:
         """The start, and then each iterate."""
         best = self._terrain.visit(np.zeros_like(self._terrain.controls.lower))
-        enough = self._tolerance * best.steepness
-        for done, point in enumerate(chain([best], self._iterates(optimiser, best))):
-            yield (best := point)
-            if not math.isfinite(best.steepness):
-                self.end = False, "the gradient is too large to follow"
-            elif best.steepness <= enough:
-                # The first gradient may have been so steep that a small part of it is steep too.
-                if self._probes.is_least(best):
-                    self.end = True, "the gradient has fallen to the tolerance"
-                enough = best.steepness / 10
-            if not self.end and done == iterations:
-                self.end = False, "it has run all its iterations"
-            if self.end:
+        first, done = best.steepness, 0
+        while True:
+            enough, way_off = self._tolerance * max(first, best.steepness), None
+            for point in chain([best], self._iterates(optimiser, best)):
+                yield (best := point)
+                if not math.isfinite(best.steepness):
+                    self.end = False, "the gradient is too large to follow"
+                elif best.steepness <= enough:
+                    # A small part of a very steep first gradient is steep too.
+                    is_least = self._probes.is_least(best)
+                    if is_least and not (way_off := self._probes.off_the_level(best)):
+                        self.end = True, "the gradient has fallen to the tolerance"
+                    enough = best.steepness / 10
+                if not self.end and done == iterations:
+                    self.end = False, "it has run all its iterations"
+                done += 1
+                if self.end:
+                    return
+                if way_off:
+                    break
+            if not (way_off := way_off or self._probes.off_the_level(best)):
+                self.end = self._why_it_stalled(best)
                 return
+            best = way_off
+
+    def _why_it_stalled(self, best: Point) -> tuple[bool, str]:
         if self._probes.is_least(best):
-            self.end = True, "the cost has stopped falling"
-        elif self._failure:
-            self.end = False, f"{STUCK}, and the model fails nearby: {self._failure}"
-        else:
-            self.end = False, f"{STUCK}: there may be a kink here, or the `scale` may be far out"
+            return True, "the cost has stopped falling"
+        if self._failure:
+            return False, f"{STUCK}, and the model fails nearby: {self._failure}"
+        return False, f"{STUCK}: there may be a kink here, or the `scale` may be far out"
 
     def _iterates(self, optimiser: Optimiser, best: Point) -> Iterator[Point]:
         # L-BFGS-B's first step is the gradient if all variables have two bounds, and otherwise has
