@@ -24,16 +24,15 @@ that added keys were still lost. On paper: refusing any change to a copy, which 
 accepts or rejects a trial state; and watching the arrays in place of the containers, which misses
 plain numbers and cannot tell whether a value was taken out before the change.
 
-**Still open.** A change that is taken back before the next loop, or the end, starts no second trace.
-Only tracing every such model twice would see it, and that trace fails a model that tests exact types.
+A change that is taken back [has its own entry](change-that-is-taken-back.md).
 
 `stop_gradient` is left as it was. A step that reads the original of a stopped copy may mean the
 start or the present state, and two testers wrote the same program with the two meanings. So no
 answer is right for both, and it stays refused.
 
 **Test.** `test_state_aliases.py` compares random models with plain Python. Of 1,000, 282d52d got 190
-wrong and the commit before this fix 68. After it, none of 8,000 was wrong. Those leave out a `when` whose
-branches order their keys differently, which is [still open](state-lost-its-form.md). `test_state_forms.py` has
+wrong and the commit before this fix 68. After it, none of 8,000 was wrong. Those left out a `when` whose
+branches [order their keys differently](order-that-the-job-decides.md). `test_state_forms.py` has
 the named cases.
 
 **Cost.** A model that changes such a copy is traced twice. Of 1,000 random ones, which change objects far

@@ -12,9 +12,11 @@
 faces, indices and outputs go with it, and right models
 [got wrong answers](fixes-for-channels-broke-right-models.md).
 
-**Still open.** A transposed section stays as it is stored. Models of the releases rest on that, as
-with `T(x, z)`, and one written for the other order cannot be told from them.
+**Transposed sections.** `v[0]` of a `(lat, depth)` may be meant as the surface or as the first
+column, so no layout is right for every model. The section stays as it is stored if the model asks for
+its `dims`, or cannot be traced with the layers first. Any other such model is refused.
 
 **Test.** `python/tests/test_layouts.py`.
 
 **Cost.** A model that was written for a falling channel must drop that coordinate, or sort it.
+One that reads a `T(x, z)` is traced twice, and may need a line that asserts its `dims`.

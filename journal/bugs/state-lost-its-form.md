@@ -28,10 +28,7 @@ shape, as in `np.where`. Ordinary models rest on that, and the manual now says s
 through `items()`. A tester of the first version showed that it refused an enum that changes, and
 `sum(d.values())` after a `when` with two orders. Both run again.
 
-**Still open.** If the branches of a `when` order a dict's keys differently, the first branch's order counts.
-Refusing `values()` there was tried: it refused sums, and missed `items()` and any copy. With
-`exchange_every`, a step that goes through a dict and reorders it is refused, since a group of steps
-cannot be in a branch.
+An order that only the job knows [has its own entry](order-that-the-job-decides.md).
 
 **Test.** `python/tests/test_state_forms.py`.
 

@@ -14,6 +14,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
+from ebbtide.edits import importing_from_source, is_edited, note_imported
 from ebbtide.errors import InputError
 from ebbtide.tracing.contents import is_installed, usage_of
 
@@ -29,8 +30,6 @@ class _Folders:
         self.aside: dict[str, Modules] = {}
         #: The caller's own modules that make way for the model's namesakes, while it is traced.
         self.displaced: Modules = {}
-        #: For each neighbour's file, the import that was first traced and what the file held then.
-        self.sources: dict[str, tuple[object, bytes]] = {}
 
     def enter(self, folder: str, source: bytes) -> None:
         if folder != self.present:
@@ -45,20 +44,16 @@ class _Folders:
         sys.modules.update(own)
         sys.path[:] = [folder, *(each for each in sys.path if each != folder)]
         importlib.invalidate_caches()
+        note_imported()
         for name in sorted(_neighbours(folder) & _imported_by(source)):
-            file, spec = _file(sys.modules[name]), sys.modules[name].__spec__
-            noted, held = self.sources.get(file, (None, b""))
-            if noted is spec is not None and held != _read(file):
+            if is_edited(sys.modules[name]):
                 raise InputError(
-                    f"{file} has been edited since this Python imported it. Start Python again, or "
-                    f"call `importlib.reload` on `{name}` and on what imports from it"
+                    f"{_file(sys.modules[name])} has been edited since this Python imported it. "
+                    f"Call `importlib.reload` on `{name}`, and on what imports from it"
                 )
 
     def leave(self) -> None:
-        for name in _neighbours(self.present):
-            file, spec = _file(sys.modules[name]), sys.modules[name].__spec__
-            if self.sources.get(file, (None,))[0] is not spec:
-                self.sources[file] = spec, _read(file)
+        note_imported()
         self._put_aside(self.displaced.keys() & sys.modules.keys())
         sys.modules.update(self.displaced)
         self.displaced = {}
@@ -73,7 +68,7 @@ FOLDERS = _Folders()
 @contextmanager
 def one_file_at_a_time() -> Iterator[None]:
     """Lasts through the trace, since a model may import as it runs."""
-    with TURN:
+    with TURN, importing_from_source():
         try:
             yield
         finally:

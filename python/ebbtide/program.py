@@ -5,26 +5,22 @@ import inspect
 import os
 import warnings
 from collections.abc import Callable, Iterable
-from contextvars import copy_context
 from pathlib import Path
 from typing import Any
 
 import numpy as np
 
 from ebbtide import _native
-from ebbtide.errors import REFUSALS, InputError, TraceError
+from ebbtide.errors import InputError
 from ebbtide.files import Dataset, Source
 from ebbtide.forks import claim_threads
+from ebbtide.layouts import check_outputs, check_sections, check_traced_sections
 from ebbtide.model_files import one_file_at_a_time, run_file
 from ebbtide.summaries import Summarised, labelled_lines
 from ebbtide.tracing.comm import Comm
-from ebbtide.tracing.contents import OWN_PACKAGES, package_of
-from ebbtide.tracing.control import NOTES
-from ebbtide.tracing.in_place import undoing_writes
-from ebbtide.tracing.inputs import TRACING, Inputs
-from ebbtide.tracing.looks import WatchedDataset, check_looks
-from ebbtide.tracing.reach import LARGE, LargeArrays
-from ebbtide.tracing.stand_ins import STAND_INS, StandIns, hiding_meanwhile
+from ebbtide.tracing.inputs import Inputs
+from ebbtide.tracing.looks import check_looks
+from ebbtide.tracing.passes import Passes
 
 
 class TracedModel(Summarised):
@@ -115,73 +111,23 @@ def _traced(
         if ranks not in (None, found.ranks):
             raise InputError(f"the model was traced for {found.ranks} ranks, not {ranks}")
         check_looks(found._program.notes, dataset)
+        check_traced_sections(found._program, dataset)
+        check_outputs(found._program, dataset)
         return found
     count = 1 if ranks is None else ranks
     if not isinstance(count, int | np.integer) or count < 1:
         raise InputError(f"`ranks` is {ranks!r}, but must be an integer, 1 or more")
 
-    is_careful = has_parted = False
+    def trace_with(inputs: Dataset) -> Any:
+        return Passes(found, _name_of(found), inputs, count, wrt).program()
 
-    def trace_rank(comm: Any) -> None:
-        LARGE.get().next_rank()
-        refusals: list[TraceError] = []
-        REFUSALS.set(refusals)
-        nonlocal has_parted
-        STAND_INS.set(copies := StandIns(is_careful=is_careful))
-        try:
-            # Ranks may share the state that their loops start from.
-            with undoing_writes(), hiding_meanwhile():
-                returned = found(Comm(comm), Inputs(watched))
-                has_parted = has_parted or copies.have_parted()
-        except ValueError as error:
-            # NumPy puts a vaguer message of its own in front of ours.
-            if isinstance(error.__cause__, TraceError):
-                raise error.__cause__.with_traceback(error.__traceback__) from None
-            raise
-        if swallowed := next((error for error in refusals if not _was_expected(error)), None):
-            raise TraceError(
-                f"{swallowed}. The model caught this error, but must not go on without that line"
-            ) from swallowed
-        if returned is not None:
-            raise TraceError(
-                f"`{getattr(found, '__name__', 'the model')}` returned a value, but a model "
-                "returns nothing: it calls `eb.add_misfit(x)` and `eb.record(name, x)`"
-            )
-
-    def trace_ranks(large: LargeArrays) -> TracedModel:
-        TRACING.set(watched)
-        NOTES.set(notes)
-        LARGE.set(large)
-        OWN_PACKAGES.set({package_of(found)})
-        return TracedModel(_native.trace(count, dataset, trace_rank, notes))
-
-    notes = {"model": _name_of(found)}
-    watched, large = WatchedDataset(dataset, notes), LargeArrays(trusts_earlier_ranks=True)
-    watched.widen(wrt)
-    program = copy_context().run(trace_ranks, large)
-    if large.has_changed():
-        program = copy_context().run(trace_ranks, LargeArrays(trusts_earlier_ranks=False))
-    if has_parted:
-        is_careful = True
-        try:
-            copy_context().run(trace_ranks, LargeArrays(trusts_earlier_ranks=False))
-        except TraceError:
-            raise
-        except Exception as error:
-            raise TraceError(
-                f"`{program.name}` changes a list, dict or dataclass that a loop or a branch has "
-                f"copied, and fails with {error!r} when it is traced again to check that. Use "
-                "`isinstance` in place of `type`, or build a new one in place of the change"
-            ) from error
+    wrt = [*wrt]
+    program = TracedModel(trace_with(dataset))
+    check_sections(program._program, dataset, trace_with)
+    check_outputs(program._program, dataset)
     if program.rank_check.startswith("not compared with"):
         warnings.warn(f"`{program.name}` is {program.rank_check}", stacklevel=3)
     return program
-
-
-def _was_expected(error: TraceError) -> bool:
-    """Whether the function that caught it names its class, and so has a way round on purpose."""
-    catcher = error.__traceback__
-    return catcher is not None and TraceError.__name__ in catcher.tb_frame.f_code.co_names
 
 
 def _name_of(function: Any) -> str:

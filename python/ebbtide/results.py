@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 from ebbtide import _native
 from ebbtide.errors import InputError
 from ebbtide.files import Dataset, Outline, save_result
-from ebbtide.files.labels import Label, label_among
+from ebbtide.files.labels import Label, label_of_output
 from ebbtide.summaries import Summarised
 
 if TYPE_CHECKING:
@@ -73,14 +73,9 @@ class Result(Summarised):
 
     def _as_output(self, name: str, values: NDArray[Any]) -> "xarray.DataArray":
         notes = self._outcome.notes
-        names = tuple(json.loads(notes.get(f"axes of {name}", "[]")))
-        labels = self._inputs.labels
-        if not names and f"no map in {name}" in notes:
-            labels = {key: x for key, x in labels.items() if len(x.sides) < 2}
-        try:
-            label = label_among(labels, self._outcome.inputs, names, values.shape)
-        except InputError as error:
-            raise InputError(f"the output `{name}` cannot be labelled, as {error}") from None
+        label = label_of_output(
+            self._inputs.labels, self._outcome.inputs, notes, name, values.shape
+        )
         array = label.restore(values)
         units = notes.get(f"units of {name}")
         return array.rename(name).assign_attrs({"units": units} if units else {})

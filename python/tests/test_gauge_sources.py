@@ -218,3 +218,70 @@ def test_a_hemisphere_may_be_shown_in_other_ways(tmp_path, shown):
         book.active.cell(hour + 1, 3).number_format = shown
     book.save(tmp_path / "a.xlsx")
     assert eb.read_gauges(tmp_path / "a.xlsx")["lon"].tolist() == [-3.2, -3.2]
+
+
+@pytest.mark.parametrize(("table", "stations"), TABLES)
+@pytest.mark.parametrize(
+    "title",
+    [
+        *("Temp (F)", "Temp", "T (°C)", "Sal (ppt)", "Wind (knots)", "Q [m3/s]", "DO in mg/L"),
+        *("Hs (m)", "Depth below datum (m)", "degrees Fahrenheit"),
+    ],
+)
+def test_a_title_may_tell_its_quantity_in_short_or_by_its_unit(read, table, stations, title):
+    with pytest.raises(eb.InputError, match="may not be levels"):
+        read(f"# {title}\n{table}", stations=stations)
+
+
+@pytest.mark.parametrize(
+    "title",
+    ["m below datum", "Water level (m below NAP)", "Units: ft below MSL", "Level below datum (m)"],
+)
+@pytest.mark.parametrize("heading", ["", "time,level\n"])
+def test_a_title_may_say_that_levels_count_downwards(read, title, heading):
+    with pytest.raises(eb.InputError, match="apply that to its values"):
+        read(f"# {title}\n{heading}{TABLES[1][0]}")
+
+
+@pytest.mark.parametrize(
+    "title",
+    [
+        *(
+            "Pier (F)",
+            "(C) Port authority",
+            "Temp gauge on the pier",
+            "Wind Point",
+            "Coverage 98 (%)",
+        ),
+        *("Values below datum are negative", "Sensor depth (m below surface): 2"),
+        "Water level\n# Battery (V)",
+    ],
+)
+def test_titles_that_only_look_like_those_are_let_pass(read, title):
+    assert "eta" in read(f"# {title}\n{TABLES[1][0]}")
+
+
+@pytest.mark.parametrize(
+    ("shown", "metres"),
+    [
+        *((shown, 0.3048) for shown in (r"0.0\'", "0.0'", '0.0"\u2032"', "0.0 ft")),
+        *((shown, 0.0254) for shown in (r"0.0\"", '0.0" in"')),
+        *(
+            (shown, 1)
+            for shown in ("#'##0.00", "0.00E+00", "General", r"_-* #,##0.0_-;\-* #,##0.0_-")
+        ),
+        *((shown, 1) for shown in ("[Blue]0.0", "[$-409]0.0", '0.0" m above";0.0" m below"')),
+    ],
+)
+def test_a_format_may_show_its_unit_by_a_mark(workbook, shown, metres):
+    read = eb.read_gauges(workbook(formats={"B": shown}, cells={"B4": -1}))
+    assert read["eta"].tolist() == pytest.approx([11 * metres, 12 * metres, -metres])
+
+
+@pytest.mark.parametrize("heading", ["level", "level (m)"])
+@pytest.mark.parametrize(
+    "shown", ['0.0" m below datum"', '0.0" m x10"', '0.000," m"', '"-"0.0', '0.0" m/s"']
+)
+def test_a_format_counts_whole_though_its_unit_is_the_headings(workbook, heading, shown):
+    with pytest.raises(eb.InputError):
+        eb.read_gauges(workbook(heading, formats={"B": shown}))

@@ -139,9 +139,38 @@ def test_a_section_or_a_channel_that_falls_is_refused(name):
     assert_array_equal(Dataset(stored.drop_vars("lat"))[name], stored[name])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is left as it is stored")
-def test_a_transposed_section_is_laid_out():
-    assert_array_equal(Dataset(SECTION.transpose())["v"], MAP)
+def surface(comm, inputs):
+    eb.add_misfit(inputs["v"][0])
+
+
+def test_a_transposed_section_is_refused_if_its_model_may_mean_either_order(forward):
+    assert forward(surface, SECTION, interpret=True).misfit == 6
+    with pytest.raises(eb.InputError, match=r"`v` is stored as \('lat', 'depth'\)"):
+        eb.trace(surface, SECTION.transpose())
+
+
+@pytest.mark.parametrize(
+    "first_column",
+    [
+        lambda i: i["v"].dims == ("lat", "depth") and i["v"][0],
+        lambda i: (i["v"] * np.ones(3))[0],
+        lambda i: (i["v"] + 0 * i["c"][:, None])[0],
+        lambda i: (i["v"] + 0 * i["u"][1:])[0] * np.ones(3),
+        lambda i: i["c"][0] + 12,
+    ],
+)
+def test_a_model_that_shows_its_order_gets_a_section_as_it_is_stored(forward, first_column):
+    stored = SECTION.transpose().assign(u=(("face", "depth"), np.ones((5, 3))))
+    result = forward(lambda _, i: eb.add_misfit(first_column(i)), stored, interpret=True)
+    assert result.misfit == 12
+
+
+def test_a_program_keeps_to_the_order_of_its_square_section(forward):
+    square = SECTION.isel(lat=slice(3))
+    program = eb.trace(surface, square)
+    assert forward(program, square + 1, interpret=True).misfit == 6
+    with pytest.raises(eb.InputError, match="not traced with that order"):
+        forward(program, square.transpose(), interpret=True)
 
 
 @pytest.mark.filterwarnings("ignore:Duplicate dimension")
@@ -298,10 +327,44 @@ def test_things_and_networks_are_not_flipped():
         assert_array_equal(Dataset(data)["v"], [1, 2, 3])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing says what its axis is")
-def test_a_zonal_mean_with_no_dims_runs_the_way_of_the_file(forward):
-    def model(comm, inputs):
-        eb.record("mean", inputs["h"][...].mean(axis=1))
+TALL = xr.Dataset({"h": (("lat", "lon"), np.arange(40.0).reshape(8, 5))}, {"lat": np.arange(8.0)})
 
-    stored = SEA.isel(lat=BACK)
-    assert_array_equal(forward(model, stored, interpret=True).outputs["mean"], stored.h.mean("lon"))
+
+@pytest.mark.parametrize(
+    "make",
+    [
+        lambda h: h.mean(axis=1),
+        lambda h: h[1:] - h[:-1],
+        lambda h: h[1:-1, 1:-1],
+        lambda h: np.stack([h[:, 0], h[:, 1]]),
+    ],
+)
+def test_an_output_that_may_run_along_a_flipped_axis_needs_dims(forward, make):
+    def model(comm, inputs):
+        eb.record("out", make(inputs["h"][...]))
+
+    program = eb.trace(model, TALL)
+    assert_array_equal(forward(program, TALL, interpret=True).outputs["out"], make(TALL.h.values))
+    for each in model, program:
+        with pytest.raises(eb.InputError, match=r"`out` has an axis of . that may run along `lat`"):
+            forward(each, TALL.isel(lat=BACK), interpret=True)
+
+
+@pytest.mark.parametrize(
+    "make",
+    [
+        lambda h: h,
+        lambda h: h.sum(),
+        lambda h: h.sum(axis=0),
+        lambda h: np.stack([h, 2 * h]),
+        lambda h: np.stack([h.min(), h.max(), h.sum()]),
+    ],
+)
+def test_other_outputs_need_no_dims_even_in_as_many_steps(forward, make):
+    def model(comm, inputs):
+        eb.time_loop(lambda _, n: eb.record("out", make(inputs["h"][...])), None, steps=8)
+
+    stored = TALL.isel(lat=BACK)
+    assert_array_equal(
+        forward(model, stored, interpret=True).outputs["out"][7], make(stored.h.values)
+    )

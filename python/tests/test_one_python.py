@@ -1,6 +1,8 @@
 """A model's file and the engine's threads, in a Python that is used more than once."""
 
 import importlib
+import os
+import py_compile
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
@@ -82,3 +84,57 @@ def test_a_process_may_be_forked_after_a_load(tmp_path):
     eb.trace(lambda comm, inputs: eb.add_misfit(1.0), {}).save(file := tmp_path / "program")
     script = FORKS.replace("\nmember()\n", f"\neb.load({str(file)!r})\n")
     assert subprocess.run([sys.executable, "-c", script], capture_output=True).returncode == 0
+
+
+EDITS = """
+import importlib, pathlib, sys
+sys.path.insert(0, "")
+sys.dont_write_bytecode = {is_uncached}
+edit = lambda: pathlib.Path("params.py").write_text("DRAG = 3.0")
+{steps}
+try:
+    eb.trace("model.py:f", {{}})
+except eb.InputError as error:
+    print(error)
+    importlib.reload(params)
+    eb.trace("model.py:f", {{}})
+print(sys.modules["params"].DRAG)
+"""
+
+
+@pytest.mark.parametrize(
+    ("steps", "is_uncached"),
+    [
+        ("import ebbtide as eb, params; edit()", False),
+        ("import ebbtide as eb, params; edit()", True),
+        ("import params, ebbtide as eb; edit()", True),
+        ("import params; edit(); import ebbtide as eb", False),
+        ("import ebbtide as eb; edit(); import params", False),
+        ("edit(); import params, ebbtide as eb; pathlib.Path('params.py').touch()", False),
+    ],
+)
+def test_an_edit_before_the_first_run_is_noticed(tmp_path, steps, is_uncached):
+    for name, text in {"model": MODEL, "params": "DRAG = 2.0", "late": "LIFT = 1.0"}.items():
+        (tmp_path / f"{name}.py").write_text(text)
+    os.utime(tmp_path / "params.py", (1e9, 1e9))
+    command = sys.executable, "-c", EDITS.format(steps=steps, is_uncached=is_uncached)
+    said = subprocess.run(command, cwd=tmp_path, stdout=subprocess.PIPE, text=True, check=True)
+    assert ("params.py has been edited" in said.stdout) == (
+        steps.find("edit") > steps.find("params")
+    )
+    assert said.stdout.endswith("3.0\n")
+
+
+@pytest.mark.parametrize("imports", ["", "import params"])
+def test_bytecode_of_the_same_size_and_second_is_not_trusted(tmp_path, imports):
+    for name, text in {"model": MODEL, "params": "DRAG = 2.0", "late": "LIFT = 1.0"}.items():
+        (tmp_path / f"{name}.py").write_text(text)
+    params = tmp_path / "params.py"
+    os.utime(params, (1e9, 1e9))
+    py_compile.compile(params, invalidation_mode=py_compile.PycInvalidationMode.TIMESTAMP)
+    params.write_text("DRAG = 3.0")
+    os.utime(params, (1e9, 1e9))
+    steps = EDITS.format(steps=f"import ebbtide as eb\n{imports}", is_uncached=False)
+    command = sys.executable, "-c", steps
+    said = subprocess.run(command, cwd=tmp_path, stdout=subprocess.PIPE, text=True, check=True)
+    assert said.stdout.endswith("3.0\n")

@@ -98,9 +98,10 @@ class Writer:
             parts = [f"{new}sx", f"{new}s"]
             if roll < 0.45:
                 say(f"{new} = {new}x = {self.new(names)}")
-            elif roll < 0.75 and self.first == self.other:  # A `when` has one order of keys.
-                for side in "ab":
-                    function(f"{new}{side}()", "pass", names, self.random.choice([0, 0, 0, 1]))
+            elif roll < 0.75:
+                for side, form in zip("ab", (self.first, self.other), strict=True):
+                    count = self.random.choice([0, 0, 0, 1])
+                    function(f"{new}{side}()", "pass", names, count, form=form)
                 say(take(new, f"eb.when({turn} == {self.random.randint(0, 1)}, {new}a, {new}b)"))
             elif roll < 0.8:
                 say("@eb.custom_gradient(lambda arguments, result, cotangent: (cotangent,))")

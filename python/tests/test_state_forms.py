@@ -1,6 +1,5 @@
 """A state keeps its classes, caches, tables and order of keys, as it does in plain Python."""
 
-import contextlib
 import enum
 import functools
 from collections import Counter, OrderedDict, defaultdict
@@ -288,17 +287,6 @@ def test_what_one_trace_cannot_follow_is_refused(case, cause):
         eb.trace(model, {"a": 2.0})
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the first branch's order counts")
-def test_a_dict_has_the_order_of_the_branch_that_ran(forward):
-    def model(comm, inputs):
-        picked = eb.when(
-            inputs["a"] < 0, lambda: {"u": 1.0, "v": 2.0}, lambda: {"v": 3.0, "u": 4.0}
-        )
-        eb.add_misfit(next(iter(picked.values())))
-
-    assert forward(model, {"a": 2.0}, interpret=True).misfit == 3
-
-
 def test_a_cache_that_a_step_has_filled_outlives_a_later_change(forward):
     def model(comm, inputs):
         tank = eb.time_loop(Tank.fill, Tank(1.0, 2.0), 2)
@@ -308,27 +296,35 @@ def test_a_cache_that_a_step_has_filled_outlives_a_later_change(forward):
     assert forward(model, {}, interpret=True).misfit == 4
 
 
-@pytest.mark.xfail(strict=True, raises=eb.TraceError, reason="its first turn cannot be a branch")
-def test_a_step_in_groups_may_go_through_a_dict_that_it_reorders():
+@pytest.mark.parametrize("tests_types", [False, True])
+@pytest.mark.parametrize("gust", [None, "forcing", "handed on"])
+def test_a_change_that_is_taken_back_is_not_missed(forward, gust, tests_types):
     def model(comm, inputs):
-        def step(state, n):
-            padded = {name: grid.exchange(x) for name, x in state.items()}
-            return {"v": padded["u"], "u": padded["v"]}
-
-        grid = eb.Grid(comm, (16, 16), exchange_every=2)
-        grid.time_loop(step, dict.fromkeys("uv", grid.exchange(eb.ones(grid.tile_shape))), 4)
-
-    eb.trace(model, {}, ranks=4)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no loop sees the change")
-def test_a_change_that_is_taken_back_is_followed_meanwhile(forward):
-    def model(comm, inputs):
-        forcing = {"wind": 0.0}
+        forcing = {"wind": 1.0}
         _, handed_on = eb.time_loop(lambda state, n: state, (0.0, forcing), 2)
-        calm, forcing["wind"] = forcing["wind"], 5.0
-        eb.add_misfit(handed_on["wind"])
-        forcing["wind"] = calm
+        assert not tests_types or type(handed_on) is dict
+        changed, read = {"forcing": (forcing, handed_on), "handed on": (handed_on, forcing)}.get(
+            gust, ({"wind": 0.0}, handed_on)
+        )
+        calm, changed["wind"] = changed["wind"], 5.0
+        seen = read["wind"]
+        changed["wind"] = calm
+        eb.add_misfit(seen)
 
-    with contextlib.suppress(eb.TraceError):
-        assert forward(model, {}, interpret=True).misfit == 5
+    if gust:
+        with pytest.raises(eb.TraceError, match=r"a loop (or a branch )?has copied"):
+            eb.trace(model, {})
+    else:
+        assert forward(model, {}, interpret=True).misfit == 1
+
+
+def test_a_table_that_is_changed_and_restored_is_not_missed():
+    def model(comm, inputs):
+        rates = np.ones(2)
+        _, handed_on = eb.time_loop(lambda state, n: state, (0.0, rates), 2)
+        rates *= 2
+        eb.add_misfit(handed_on.sum())
+        rates /= 2
+
+    with pytest.raises(eb.TraceError, match="has copied"):
+        eb.trace(model, {})

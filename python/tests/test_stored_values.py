@@ -390,10 +390,34 @@ def test_a_lost_chunk_of_integers_is_refused(tmp_path):
         Dataset(tmp_path / "a.zarr")["v"]
 
 
-@pytest.mark.xfail(strict=True, reason="a range that marks spikes is saved as the same bytes")
 def test_a_saved_range_that_arithmetic_has_barely_passed_is_refused(tmp_path):
     dataset = xr.Dataset({"v": ("n", [0, 1, 2, 3.0], {"valid_range": [0.0, 5.0]})})
     dataset.assign(v=dataset.v * 2).to_netcdf(tmp_path / "a.nc")
+    with pytest.raises(eb.InputError):
+        Dataset(tmp_path / "a.nc")["v"]
+
+
+@pytest.mark.parametrize(("dtype", "fill"), [("f4", -999), ("i2", None)])
+def test_a_saved_range_that_most_values_have_passed_is_refused_with_any_fill(tmp_path, dtype, fill):
+    path = write(tmp_path / "a.nc", [0, -12, -30, -8], dtype, fill=fill, valid_min=0)
+    with pytest.raises(eb.InputError, match="outside its valid range"):
+        Dataset(path)["v"]
+
+
+@pytest.mark.parametrize("spikes", [[-999], [1e20, -9999], [80], [-40, 75.5]])
+def test_a_saved_range_still_removes_marks_and_spikes(tmp_path, spikes):
+    data = xr.Dataset({"v": ("n", [0, 1, 2, 3.0, *spikes], {"valid_range": [0.0, 5.0]})})
+    data.to_netcdf(tmp_path / "a.nc")
+    assert_array_equal(Dataset(tmp_path / "a.nc")["v"], [0, 1, 2, 3] + [NAN] * len(spikes))
+
+
+@pytest.mark.xfail(strict=True, reason="a range that marks spikes is saved as the same bytes")
+@pytest.mark.parametrize(("last", "fill"), [(40, NAN), (3, -999)])
+def test_a_saved_range_is_known_to_be_stale(tmp_path, last, fill):
+    dataset = xr.Dataset({"v": ("n", [0, 1, 2.0, last], {"valid_range": [0.0, 5.0]})})
+    dataset.assign(v=dataset.v * 2).to_netcdf(
+        tmp_path / "a.nc", encoding={"v": {"_FillValue": fill}}
+    )
     with pytest.raises(eb.InputError):
         Dataset(tmp_path / "a.nc")["v"]
 

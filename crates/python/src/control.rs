@@ -75,6 +75,11 @@ pub fn tentatively(py: Python, body: Bound<PyAny>) -> PyResult<bool> {
     attempt(py, || model::tentatively(|| call(&body, NOTHING)))
 }
 
+#[pyfunction]
+pub fn gist(py: Python, results: Vec<Leaf>) -> PyResult<u128> {
+    attempt(py, || model::gist(&carried(results)))
+}
+
 #[pyclass(frozen)]
 pub struct Moment(model::Moment);
 

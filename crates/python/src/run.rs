@@ -46,6 +46,20 @@ impl Program {
         self.0.inputs.iter().map(|(name, ty)| (&**name, &*ty.shape)).collect()
     }
 
+    /// The shape of each output, without the rows that a time loop adds.
+    #[getter]
+    fn outputs(&self) -> BTreeMap<&str, &[usize]> {
+        let mut outputs = BTreeMap::new();
+        for class in &self.0.classes {
+            class.main.visit(&mut |inst| {
+                if let ebbtide::ir::Op::Record { output, shape, .. } = &inst.op {
+                    outputs.insert(&**output, &**shape);
+                }
+            });
+        }
+        outputs
+    }
+
     #[getter]
     fn shaped_by(&self) -> Vec<&str> {
         self.0.shaped_by.keys().map(|name| &**name).collect()

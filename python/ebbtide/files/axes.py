@@ -1,6 +1,8 @@
 """Named axes. A model sees one layout, whatever the order and direction of a file's axes."""
 
+import copy
 from collections.abc import Container, Iterable, Mapping
+from itertools import combinations
 from typing import Any
 
 import numpy as np
@@ -29,7 +31,7 @@ class Axes:
 
     def __init__(self, variables: Mapping[str, Any], declared: Container[str] = ()) -> None:
         """`declared` are those of them that are said to be coordinates."""
-        self._declared = declared
+        self._declared, self._has_layers_first = declared, False
         self._named = {name: x for name, x in variables.items() if hasattr(x, "dims")}
         self._largest_first = sorted((x.dims for x in self._named.values()), key=len, reverse=True)
         self._sizes = {dim: n for x in self._named.values() for dim, n in x.sizes.items()}
@@ -190,7 +192,24 @@ class Axes:
         ]
         others = [dim for dim in dims if dim not in (*first, *last)]
         example = next((given for given in self._largest_first if {*others} <= {*given}), dims)
-        return (*first, *sorted(others, key=example.index), *last)
+        others.sort(key=example.index)
+        if self._has_layers_first and not last and any(map(self._follows_a_side, others)):
+            others.sort(key=self._follows_a_side)
+        return (*first, *others, *last)
+
+    def has_layers_last(self, dims: tuple[str, ...]) -> bool:
+        """Whether they are those of a section whose side comes before its vertical axis."""
+        pairs = () if self.of_map(dims) else combinations(self.order(dims), 2)
+        return any(self.is_side(a) and self._is_vertical(b) for a, b in pairs)
+
+    def with_layers_first(self) -> "Axes":
+        other = copy.copy(self)
+        other._has_layers_first = True
+        return other
+
+    def _follows_a_side(self, dim: str) -> bool:
+        """Whether it is a side, or may be the faces of one."""
+        return self.is_side(dim) or (not self._is_vertical(dim) and bool(self._twins(dim, "yx")))
 
     def flipped(self, dims: tuple[str, ...]) -> tuple[str, ...]:
         for dim in dims:

@@ -1,5 +1,6 @@
 """A job's inputs, as a model sees them."""
 
+import copy
 import os
 from collections.abc import Callable, Iterable, Mapping
 from contextlib import suppress
@@ -345,6 +346,16 @@ class Dataset:
         start = self._read(name, lambda x: int(x.attrs.get("start_index", 0)))
         rows = [dim for dim in label.dims if dim in element_axes] or label.dims
         return start, len(label.order) == 2 and label.order[1] == rows[0]
+
+    def has_layers_last(self, name: str) -> bool:
+        return name in self._labelled and self.axes.has_layers_last(self._labelled[name].dims)
+
+    def with_layers_first(self) -> "Dataset":
+        """The same inputs, as if each section were stored with its side last."""
+        other = copy.copy(self)
+        other.axes, other._labels = self.axes.with_layers_first(), {}
+        other._loaded = {k: x for k, x in self._loaded.items() if k not in self._labelled}
+        return other
 
     def flipped_axis(self) -> str | None:
         """An axis of a map that the model sees from its other end."""

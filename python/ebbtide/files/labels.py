@@ -1,5 +1,6 @@
 """An array's layout in its file and in a model, and the way back from the one to the other."""
 
+import json
 from collections.abc import Container, Mapping
 from typing import TYPE_CHECKING, Any, NamedTuple
 
@@ -54,6 +55,23 @@ class Label(NamedTuple):
         values = np.flip(values, tuple(map(self.order.index, self.flipped)))
         array = xarray.DataArray(values, self.coords, self.order).transpose(*self.dims)
         return array.isel({dim: slice(None, None, -1) for dim in self.turned})
+
+
+def label_of_output(
+    labels: Mapping[str, Label],
+    read: Container[str],
+    notes: Mapping[str, str],
+    name: str,
+    shape: tuple[int, ...],
+) -> Label:
+    """By what its program's notes say of it."""
+    names = tuple(json.loads(notes.get(f"axes of {name}", "[]")))
+    if not names and f"no map in {name}" in notes:
+        labels = {key: x for key, x in labels.items() if len(x.sides) < 2}
+    try:
+        return label_among(labels, read, names, shape)
+    except InputError as error:
+        raise InputError(f"the output `{name}` cannot be labelled, as {error}") from None
 
 
 def label_among(

@@ -209,21 +209,33 @@ def _outside(values: NDArray[Any], limits: Any, stored: np.dtype[Any], coding: A
     is_stale = (
         is_computed and outside.any() and (is_packed_type or (outside | np.isnan(values)).all())
     )
-    # xarray gives NaN as its fill value to an array that it has computed and saved.
-    may_be_computed = not packing and str(coding.get("_FillValue")) == "nan"
-    if is_stale or (may_be_computed and outside.any() and _is_mostly(values, outside)):
+    is_saved = "dtype" in coding
+    if is_stale or (is_saved and outside.any() and _may_be_values(values, outside, stored, coding)):
         raise ValueError(
-            "its valid range seems to be that of the numbers that it was computed from: delete "
-            "`valid_range`, `valid_min` and `valid_max` from its attributes"
+            "it has values outside its valid range, which may be that of the numbers that it was "
+            "computed from. If so, delete `valid_range`, `valid_min` and `valid_max` from its "
+            "attributes. If they are missing values, make them NaN"
         )
     return outside
 
 
-def _is_mostly(values: NDArray[Any], outside: Any) -> bool:
-    """Whether as many different values are outside a range as inside, marks apart."""
-    enough = max(np.unique(values[~outside & ~np.isnan(values)]).size, 2)
-    others = (x for x in np.unique(values[outside]) if not is_a_mark(x, values.dtype))
-    return len(list(islice(others, enough))) == enough
+def _may_be_values(values: NDArray[Any], outside: Any, stored: np.dtype[Any], coding: Any) -> bool:
+    """Whether what a file's range leaves out is more than marks and spikes."""
+    kept, dropped = np.unique(values[~outside & ~np.isnan(values)]), np.unique(values[outside])
+
+    def unmarked(numbers: NDArray[Any], most: int) -> int:
+        return len([*islice((x for x in numbers if not is_a_mark(x, values.dtype)), most)])
+
+    # xarray gives NaN as its fill value to an array that it has computed and saved.
+    if coding.keys() & PACKING or str(coding.get("_FillValue")) != "nan":
+        is_plain = stored.itemsize > 1 and not coding.keys() & PACKING  # Others have codes.
+        return is_plain and not kept.any() and unmarked(dropped, 3) == 3
+    if unmarked(dropped, enough := max(kept.size, 2)) == enough:
+        return True
+    if kept.size > 1:
+        spread = kept[-1] - kept[0]
+        dropped = dropped[(dropped >= kept[0] - spread) & (dropped <= kept[-1] + spread)]
+    return bool(unmarked(dropped, 1))
 
 
 def holds_times(array: Any) -> bool:

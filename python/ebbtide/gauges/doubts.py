@@ -61,6 +61,13 @@ DOWN = (
 )
 #: In a heading, these make its numbers fall as the water rises.
 FALLING = r"down|downwards?|below|distance|dist|air ?gap|ullage|freeboard|dtw|depth to|inverted"
+READINGS = r"((water|sea|tide) )?(levels?|heights?|values|readings|data|units?|stage|tides?)"
+#: A title such as `Water level (m below datum)`. With a number, it would be about the site.
+DOWN_FROM_A_DATUM = (
+    rf"((\D*[,:-] |all )?{READINGS}( \w+ed| are| at \D+?)*\W*)?"
+    rf"(in )?\W*{ANY_LENGTH}\W+below\b[^:=]*"
+    rf"|(\D*[,:-] )?{READINGS} below [^:=]*(\bin |[(\[]){ANY_LENGTH}\W*"
+)
 SERIAL = r"(?i)\b((LGR|SEN) )?S/N:? *\d+|\bLBL: *[^,)]*"
 
 
@@ -174,6 +181,8 @@ def doubts_of_note(line: str) -> list[Doubt]:
     falling = rf"{values} (\w+ ){{0,3}}(distances?|air gaps?|below)|depths? to (the )?water"
     by = r"(multipl[iy]\w*|divid\w+|scaled) (\w+ ){0,3}by \d+"
     if says(rf"{falling}|{by}", line) or (says(DOWN, line) and not says(r"depths?|velocity", line)):
+        cannot_obey(line)
+    if re.fullmatch(DOWN_FROM_A_DATUM, spaced(line)):
         cannot_obey(line)
     if says(r"lon|longitudes?", line) and says(
         r"positive (to the |is )?west\w*|west\w* (is |are )?positive|(is|are|in) degrees west"

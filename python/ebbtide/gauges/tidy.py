@@ -90,7 +90,7 @@ def _tidied(
             if all_series[0].station
             else "name its columns with `columns`, such as time and salt"
         )
-        check_are_levels([*columns.stated.lines, file_name], remedy)
+        check_are_levels(columns.stated.lines, file_name, remedy)
     columns.check_unread([series.heading for series in all_series])
     columns.stated.doubts += stations.doubts if stations else []
     decimal, missing = options.get("decimal"), options.get("missing")

@@ -11,6 +11,7 @@ import pandas as pd
 from openpyxl.styles.numbers import is_datetime
 
 from ebbtide.errors import InputError
+from ebbtide.gauges.doubts import FALLING, read_unit
 from ebbtide.gauges.flags import may_bear
 from ebbtide.gauges.headings import Heading
 from ebbtide.gauges.sheet import NUMBER, Sheet, from_cells
@@ -18,7 +19,10 @@ from ebbtide.gauges.unread import OF_WEATHER
 from ebbtide.gauges.words import LENGTHS, lengths_in, says, words, zones_in
 
 #: In a number format: text in quotes, an escaped letter, or a currency.
-LITERAL = r'"([^"]*)"|\\(.)|\[\$([^]-]*)'
+LITERAL = r'"([^"]*)"|\\(.)|\[\$([^]-]*)[^]]*]'
+#: In that of a number, letters and marks show without quotes too, if they are no code.
+BARE = rf"{LITERAL}|\[[^]]*]|[_*].|(?i:general|e[-+])|([^\W\d_]+|['\u2019\u2032\u2033](?![#0?]))"
+MARKS = dict.fromkeys("'\u2019\u2032", "ft") | dict.fromkeys(['"', "''", "\u2033", "in"], "inches")
 HEMISPHERE = r"(?<![A-Za-z])[NSEW]$"
 COMPASS = r"^(?:°|deg(?:rees?)?)?[ _]*([NSEW])(?:orth|outh|ast|est)?$"
 #: By their rows and columns.
@@ -86,7 +90,10 @@ def _shown(sheet: Any, formulas: Cells, is_stale: bool) -> pd.DataFrame:
             return "" if value is None else str(value)
         first, *others = re.split(r';(?=(?:[^"]*"[^"]*")*[^"]*$)', cell.number_format or "")
         section = others[0] if others and value < 0 else first
-        if re.search(r"[^\W\d]", unit := _literal(section)):
+        unit = _unit(first if value < 0 and says("below", section) else section)
+        if _shows_another(value, section, unit):
+            return f"{value} (which its format shows with another sign or scale)"
+        if re.search(r"[^\W\d]", unit):
             unit = re.sub(COMPASS, r"\1", unit)
             is_side = re.search(HEMISPHERE, unit)
             if is_side and value < 0 and _literal(section) != _literal(first):
@@ -113,8 +120,22 @@ def _moment(value: datetime | time, number_format: str) -> str:
     return str(value)
 
 
-def _literal(number_format: str) -> str:
-    return "".join(map("".join, re.findall(LITERAL, number_format))).strip(" +-\u2212()")
+def _literal(number_format: str, pattern: str = LITERAL) -> str:
+    return "".join(map("".join, re.findall(pattern, number_format))).strip(" +-\u2212()")
+
+
+def _unit(section: str) -> str:
+    """The words beside a number, with those for a mark of feet or inches."""
+    mark, *rest = _literal(section, BARE).split(" ", 1)
+    mark = MARKS.get(mark, mark) if mark != "in" or not rest else mark
+    return " ".join([mark, *rest])
+
+
+def _shows_another(value: float, section: str, unit: str) -> bool:
+    """A comma after the digits divides by 1000, as if to show millimetres as metres."""
+    codes = re.sub(BARE, "", section)
+    is_scaled = re.search(r"[#0?],+(?![#0?,])|%", codes) and unit
+    return bool(is_scaled or (value > 0 and re.match(r'(\[[^]]*]|["\\ ])*[-\u2212]', section)))
 
 
 def _write_out(rows: list[list[str]], units: Cells) -> None:
@@ -128,7 +149,8 @@ def _write_out(rows: list[list[str]], units: Cells) -> None:
         shown = {units.get((at, column), "") for at in lines}
         stated = {LENGTHS[unit] for unit in lengths_in(heading)}
         factors = {LENGTHS.get(x) for unit in shown - {""} for x in lengths_in(unit) or [unit]}
-        if factors == stated or (factors == {1} and not above):
+        is_plain = all(read_unit(unit)[1] and not says(FALLING, unit) for unit in shown)
+        if is_plain and (factors == stated or (factors == {1} and not above)):
             continue
         unit, *others = shown - ({""} if factors == {1} else set()) or {""}
         if above and not others and not re.search(HEMISPHERE, unit):

@@ -14,6 +14,7 @@ from ebbtide.tracing.nest import (
     leaves,
     rebuild,
 )
+from ebbtide.tracing.open_orders import OPEN_ORDERS, next_place, orders_of, reorder
 from ebbtide.tracing.reach import Reach
 from ebbtide.tracing.request import Completions
 from ebbtide.tracing.side_effects import call_branch
@@ -43,6 +44,7 @@ class Branches:
 
     def trace(self, branch: Callable[[], Any]) -> Any:
         before: Writes = []
+        self._place = next_place()
 
         def look(reach: Reach) -> None:
             self._reaches.append(reach)
@@ -89,6 +91,11 @@ class Branches:
         result = rebuild(
             like, flat, changed, kept, lambda copy, x: watched(copy, x) if id(x) in named else copy
         )
+        if orders := orders_of(self.held[0]):
+            cause = "these branches give a dict's keys in different orders"
+            other = orders_of(self.held[1])
+            if OPEN_ORDERS.get().choose(self._place, orders, other, cause) != orders:
+                reorder(result, other)
         return stand_ins("`when`", result, *self._returned, is_sure=True, among=older)
 
     def _passed_through(self) -> list[Any]:

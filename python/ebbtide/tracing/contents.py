@@ -95,7 +95,7 @@ def _file(module: str) -> str:
 
 
 @functools.cache
-def _is_stateless(module: str) -> bool:
+def is_stateless(module: str) -> bool:
     """A user's own `profile.py` or `wave.py` is not the standard library's."""
     file, places = _file(module), (*INSTALLED, os.path.dirname(os.__file__) + os.sep)
     is_known = module.partition(".")[0] in STATELESS and (not file or file.startswith(places))
@@ -110,7 +110,7 @@ def _is_trusted(module: str | None) -> bool:
 
 @functools.cache
 def _trusted_package(module: str | None) -> str | None:
-    if _is_stateless(str(module)):
+    if is_stateless(str(module)):
         return ""
     package = str(module).partition(".")[0]
     return package if package in FRAMEWORKS and _file(str(module)).startswith(INSTALLED) else None
@@ -404,7 +404,7 @@ def _reader(kind: type) -> Callable[[Any], Contents]:
         return READERS[known] if is_whole else _with_attributes(READERS[known])
     if _file(kind.__module__).startswith(TRACER):
         return _tracers
-    if _is_stateless(kind.__module__):
+    if is_stateless(kind.__module__):
         return _pickled  # The class knows what its state is, and leaves out its caches.
     return _instance if all(map(_is_python, kind.__mro__[:-1])) else _with_attributes(_pickled)
 

@@ -132,7 +132,7 @@ def _repeat(go_on: Any, body: Any, state: State, most: int, *, counts: bool) -> 
 
     turns = count_of(most, "turns")
     last = loop.order.learn(lambda: _native.while_loop(turns, leaves(state), test, advance))
-    return loop.end(last, has_turned=most > 0)
+    return loop.end(last, has_turned=None if most and not counts else most > 0)
 
 
 def when(

@@ -9,7 +9,7 @@ from ebbtide import _native
 from ebbtide.errors import InputError
 from ebbtide.tracing.array import Array, as_shape, refuse
 from ebbtide.tracing.comm import Comm
-from ebbtide.tracing.control import State, count_of, note_no_map, trace_step
+from ebbtide.tracing.control import NOTES, State, count_of, note_no_map, trace_step
 from ebbtide.tracing.in_place import LoopState
 from ebbtide.tracing.inputs import TRACING, Input, native_input
 from ebbtide.tracing.nest import leaves
@@ -172,6 +172,7 @@ class Gauges:
     def record(self, name: str, samples: Any) -> None:
         """Writes this rank's samples to an output that has all the gauges."""
         note_no_map(name)
+        NOTES.get()[f"gauges in {name}"] = ""
         self._gauges.record(name, samples)
 
 

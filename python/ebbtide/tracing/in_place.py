@@ -308,7 +308,7 @@ class LoopState:
         reach = self._reach() if others else ()
         return with_other_names(self._sources, lambda x: id(x) in own or x in reach)
 
-    def end(self, flat: Sequence[Any], *, has_turned: bool, renews: bool = False) -> Any:
+    def end(self, flat: Sequence[Any], *, has_turned: bool | None, renews: bool = False) -> Any:
         """The last state. A loop that `renews` halos changes even what its body has kept."""
         if renews:
             self._followed, self._kept = self._followed + self._kept, []
@@ -324,7 +324,7 @@ class LoopState:
 
         write([(original, entries(original)) for original in self._followed])
         last = rebuild(self.start, flat, self._followed, self._kept, adopt)
-        self.order.arrange(last, is_later=has_turned)
+        self.order.end(last, has_turned=has_turned)
         self._caches.end(last)
         write([(original, entries(original) | spoiled) for original, spoiled in self._spoiled])
         for original in self._originals.values():

@@ -4,38 +4,39 @@ from collections.abc import Callable, Sequence
 from typing import Any
 
 from ebbtide import _native
-from ebbtide.errors import TraceError
 from ebbtide.tracing.array import refuse
-from ebbtide.tracing.nest import containers, entries, fill
+from ebbtide.tracing.open_orders import OPEN_ORDERS, next_place, orders_of, reorder
 from ebbtide.tracing.request import Completions, snapshot
 
 Trace = Callable[[Sequence[Any]], list[Any]]
-
-
-def _orders(nest: Any) -> dict[Any, list[Any]]:
-    found = containers(nest).items()
-    return {path: [*x] for path, x in found if isinstance(x, dict) and len(x) > 1}
 
 
 class KeyOrder:
     """The order of a state's dicts in a loop's first turn, and in all the others."""
 
     def __init__(self, start: Any) -> None:
-        self._first = self._later = _orders(start)
-        self._is_later = False
+        self._first = self._later = orders_of(start)
+        self._is_later, self._place = False, next_place()
 
-    def arrange(self, state: Any, *, is_later: bool = False) -> Any:
-        if (is_later or self._is_later) and self._later != self._first:
-            for path, x in containers(state).items():
-                if path in self._later:
-                    fill(x, {key: entries(x)[key] for key in self._later[path]})
+    def arrange(self, state: Any) -> Any:
+        if self._is_later:
+            reorder(state, self._later)
         return state
+
+    def end(self, last: Any, *, has_turned: bool | None) -> None:
+        """With `None`, only the job knows whether the loop has turned."""
+        orders = self._later if has_turned else self._first
+        if has_turned is None and orders:
+            cause = "this loop may take no turn, and its body changes the order of a dict's keys"
+            orders = OPEN_ORDERS.get().choose(self._place, self._later, self._first, cause)
+        if orders != self._first:
+            reorder(last, orders)
 
     def note(self, new: Any) -> None:
         """Takes the state that the body has returned."""
         if not self._is_later:
-            self._later = _orders(new)
-        elif _orders(new) != self._later:
+            self._later = orders_of(new)
+        elif orders_of(new) != self._later:
             refuse(
                 "this loop's body changes the order of a dict's keys in every turn, but it is "
                 "traced only once. Return them in one order"
@@ -58,6 +59,7 @@ class KeyOrder:
         if self._later == self._first:
             return trace(given)
         result: list[Any] = []
+        gists: list[int] = []
 
         def later(others: Sequence[Any]) -> list[Any]:
             self._is_later = True
@@ -66,21 +68,18 @@ class KeyOrder:
             finally:
                 self._is_later = False
 
-        def is_alike() -> bool:
-            try:
-                result.extend(
-                    _native.same_each_time("", given, lambda: (trace(given), True), later)
-                )
-            except TraceError:
-                return False
-            return True
+        def is_alike(trace: Trace) -> bool:
+            result[:] = trace(given)
+            gists.append(_native.gist(result))
+            return gists[:-1] == gists[-1:]
 
-        if _native.tentatively(is_alike):
+        _native.tentatively(lambda: is_alike(later))
+        if _native.tentatively(lambda: is_alike(trace)):
             return result
         if not may_branch:
             refuse(
-                "this step goes through a dict in order, and returns its keys in another order. "
-                "Start the loop with the order that the step returns"
+                "what this step computes depends on the order of a dict's keys, and it returns "
+                "them in another order. Start the loop with the order that the step returns"
             )
         completions, turn = Completions(), given[-1]
 

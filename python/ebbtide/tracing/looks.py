@@ -31,6 +31,8 @@ QUESTIONS: dict[str, tuple[str, Callable[..., Any]]] = {
     "one_grid": ("the places of", lambda dataset, *names: _require_one_grid(dataset, names)),
 }
 AND = "` and `"
+#: Before the name of a section, in a program that was traced with its side before its layers.
+LAYERS_LAST = "layers last in "
 #: So many of a label's fields bear on what a model sees. The rest are for results.
 SEEN = Label._fields.index("flipped") + 1
 
@@ -41,6 +43,7 @@ class WatchedDataset(Dataset):
     def __init__(self, dataset: Dataset, notes: dict[str, str]) -> None:
         self._dataset, self._notes = dataset, notes
         self._floats: set[str] = set()
+        self._read_names: set[str] = set()
         self._answers: dict[tuple[str, ...], Any] = {}
         self._maps_read: WeakKeyDictionary[object, str] = WeakKeyDictionary()
 
@@ -48,6 +51,9 @@ class WatchedDataset(Dataset):
         return getattr(self._dataset, name)
 
     def __getitem__(self, name: str) -> Any:
+        if name not in self._read_names and self._dataset.has_layers_last(name):
+            self._notes[LAYERS_LAST + name] = ""
+        self._read_names.add(name)
         return self._dataset[name]
 
     def look(self, question: str, *name: str) -> Any:
@@ -82,6 +88,10 @@ class WatchedDataset(Dataset):
 
     def flipped_axis(self) -> Any:
         return self.look("flipped_axis")
+
+
+def has_looked_at_axes(notes: dict[str, str], name: str) -> bool:
+    return f"{PREFIX}{QUESTIONS['axes'][0]} `{name}`" in notes
 
 
 def check_looks(notes: dict[str, str], dataset: Dataset) -> None:

@@ -14,6 +14,7 @@ import numpy as np
 from ebbtide import _native
 from ebbtide.tracing.array import refuse
 from ebbtide.tracing.contents import OWN_PACKAGES, package_of
+from ebbtide.tracing.open_orders import within_place
 from ebbtide.tracing.reach import Change, Kind, Reach
 from ebbtide.tracing.request import body_of_its_own
 
@@ -37,7 +38,7 @@ def call_for_all_turns(
 
     def first() -> tuple[list[Any], bool]:
         nonlocal second_start
-        result, change = _watch(lambda: call(given), functions)
+        result, change = _watch(role, lambda: call(given), functions)
         second_start = _native.Moment()
         if change and not is_sure:
             changes.append(change)
@@ -53,7 +54,7 @@ def call_for_all_turns(
             )
 
     def again(others: Sequence[Any]) -> list[Any]:
-        result, change = _watch(lambda: repeated(others), functions, GENERATORS, second_start)
+        result, change = _watch(role, lambda: repeated(others), functions, GENERATORS, second_start)
         if change:
             _refuse_body(change)
         return result
@@ -71,13 +72,14 @@ def call_branch(
 ) -> Any:
     """Makes a call of the model's `function`, which the job may or may not make. `first` is shown
     what that can reach."""
-    result, change = _watch(call, [function], first=first)
+    result, change = _watch(what, call, [function], first=first)
     if change:
         _refuse_branch(what, change)
     return result
 
 
 def _watch(
+    role: str,
     call: Callable[[], Any],
     functions: Any,
     also: Mapping[str, Any] = {},
@@ -96,7 +98,8 @@ def _watch(
         )
     if first:
         first(before)
-    result = call()
+    with within_place(role):
+        result = call()
     return result, before.change(roots, start)
 
 

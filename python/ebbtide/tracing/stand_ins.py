@@ -1,8 +1,8 @@
 """Copies that plain Python would not have made.
 
 What `when` returns must hold other arrays than what its branch returned, so it is a copy. In plain
-Python the two would be one object. If either is ever changed in place, the model is traced a second
-time, with care: a change then hides the other's value, and a later use of that value is refused.
+Python the two would be one object. So a model that has such a copy is traced a second time, with
+care: a change to either then hides the other's value, and a later use of that value is refused.
 """
 
 from collections import Counter

@@ -4,6 +4,7 @@ mod agreement;
 mod coverage;
 mod custom;
 mod delicate;
+mod gist;
 mod own;
 mod proof;
 mod recorder;
@@ -15,6 +16,7 @@ mod terms;
 
 pub(crate) use agreement::Calls;
 pub(crate) use custom::check_closures;
+pub use gist::gist;
 pub(crate) use proof::{Claim, How, Share};
 pub use recorder::attempt;
 pub(crate) use recorder::{

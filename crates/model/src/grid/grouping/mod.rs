@@ -27,7 +27,8 @@ use analysis::Analysis;
 use ebbtide_ir::{Inst, Op, RankProgram, Value};
 use period::Plan;
 use rayon::prelude::*;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxBuildHasher, FxHashMap};
+use std::hash::BuildHasher;
 use std::ops::Range;
 use std::sync::Arc;
 use stencil::Loop;
@@ -55,6 +56,11 @@ impl Grid {
             let value = recorder.value(field);
             recorder.origins.insert(value, (self.clone(), origin));
         });
+    }
+
+    /// All that decides what an exchange makes of a field.
+    pub(crate) fn exchange_plan(&self) -> impl std::fmt::Debug {
+        (&self.halo, FxBuildHasher.hash_one(&self.layout.near_water))
     }
 
     /// What this grid made a value from, if it made it.

@@ -1,0 +1,101 @@
+"""Whether a module's code is what its file holds now.
+
+Python keeps no record of what it imported, and trusts cached bytecode if a file's size and second
+are as they were. So the user's files are noted as they are imported, a model's own imports pass
+over the cache, and any others are held against it.
+"""
+
+import marshal
+import os
+import struct
+import sys
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+from contextvars import ContextVar
+from importlib.machinery import ModuleSpec, PathFinder, SourceFileLoader
+from importlib.util import MAGIC_NUMBER
+from pathlib import Path
+from types import CodeType, ModuleType
+from typing import Any
+
+from ebbtide.tracing.contents import EBBTIDE, INSTALLED
+
+LIBRARIES = (*INSTALLED, EBBTIDE, os.path.dirname(os.__file__) + os.sep)
+#: By the id of each import: its spec, which keeps that id, and its source.
+SOURCES: dict[int, tuple[ModuleSpec, bytes]] = {}
+IS_FOR_A_MODEL = ContextVar("whether imports pass over cached bytecode", default=False)
+
+
+def is_edited(module: ModuleType) -> bool:
+    spec, source = SOURCES.get(id(module.__spec__), (None, b""))
+    return spec is not None and (source != _source(spec) or _ran_other_bytecode(spec))
+
+
+def note_imported() -> None:
+    """Notes the modules whose import was not seen."""
+    for module in [*sys.modules.values()]:
+        spec = vars(module).get("__spec__") if type(module) is ModuleType else None
+        if spec and id(spec) not in SOURCES and _is_the_users(spec):
+            SOURCES[id(spec)] = spec, _source(spec)
+
+
+@contextmanager
+def importing_from_source() -> Iterator[None]:
+    token = IS_FOR_A_MODEL.set(True)
+    try:
+        yield
+    finally:
+        IS_FOR_A_MODEL.reset(token)
+
+
+def _is_the_users(spec: ModuleSpec) -> bool:
+    return isinstance(spec.loader, SourceFileLoader) and not str(spec.origin).startswith(LIBRARIES)
+
+
+def _source(spec: ModuleSpec) -> bytes:
+    with suppress(OSError):
+        return Path(str(spec.origin)).read_bytes()
+    return b""
+
+
+def _ran_other_bytecode(spec: Any) -> bool:
+    """An import either runs the cache, or brings it up to date if it may."""
+    if type(spec.loader) is not SourceFileLoader or not spec.cached:
+        return False
+    with suppress(OSError, EOFError, ValueError):
+        cache, stat = Path(spec.cached), os.stat(spec.origin)
+        stamp = struct.pack("<4sIII", MAGIC_NUMBER, 0, int(stat.st_mtime) % 2**32, stat.st_size)
+        stored = cache.read_bytes()
+        is_kept_up = not sys.dont_write_bytecode and os.access(cache.parent, os.W_OK)
+        if stored.startswith(stamp) or is_kept_up:
+            with suppress(SyntaxError):
+                return _compiled(spec.origin) != marshal.loads(stored[len(stamp) :])
+            return True
+    return False
+
+
+def _compiled(file: str) -> CodeType:
+    return compile(Path(file).read_bytes(), file, "exec", dont_inherit=True)
+
+
+class _FromSource(SourceFileLoader):
+    def get_code(self, fullname: str) -> CodeType:
+        return _compiled(self.path)
+
+
+class _Witness:
+    """Finds what Python's last finder would. A `target` is a module that is being reloaded."""
+
+    @staticmethod
+    def find_spec(name: str, path: Any = None, target: Any = None) -> ModuleSpec | None:
+        spec = PathFinder.find_spec(name, path, target)
+        if spec and _is_the_users(spec):
+            SOURCES[id(spec)] = spec, _source(spec)
+            if type(spec.loader) is SourceFileLoader and (target or IS_FOR_A_MODEL.get()):
+                spec.loader = _FromSource(name, str(spec.origin))
+        return spec
+
+
+note_imported()
+if PathFinder in sys.meta_path:
+    sys.meta_path.insert(sys.meta_path.index(PathFinder), _Witness)

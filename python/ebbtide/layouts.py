@@ -1,0 +1,75 @@
+"""Layouts of which neither a file nor a model says enough. A guess would be silently wrong."""
+
+from collections.abc import Callable
+from typing import Any
+
+from ebbtide.errors import InputError
+from ebbtide.files import Dataset
+from ebbtide.files.labels import label_of_output
+from ebbtide.tracing.looks import LAYERS_LAST, has_looked_at_axes
+
+
+def check_sections(program: Any, dataset: Dataset, trace: Callable[[Dataset], Any]) -> None:
+    """A model may be written for `(depth, lat)`, as in a map, or for the `(lat, depth)` of its
+    file. It shows which if it asks for the order, or cannot be traced with the other."""
+    names = [name for name in _read_by(program, dataset) if dataset.has_layers_last(name)]
+    if not names or any(has_looked_at_axes(program.notes, name) for name in names):
+        return
+    try:
+        trace(dataset.with_layers_first())
+    except Exception:
+        return
+    order = dataset.labels()[names[0]].order
+    raise InputError(
+        f"the section `{names[0]}` is stored as {order}, and the model would run just as well with "
+        "its layers first, where models usually have them. If it expects them there, use "
+        f"`dataset.transpose`. If not, say so in it: `assert inputs[{names[0]!r}].dims == {order}`"
+    )
+
+
+def check_traced_sections(program: Any, dataset: Dataset) -> None:
+    """Its shape does not show that a square section is not stored as it was for the trace."""
+    for name in _read_by(program, dataset):
+        label = dataset.label(name)
+        if not label or len({*label.shape}) == len(label.shape):
+            continue
+        is_now, was = dataset.has_layers_last(name), LAYERS_LAST + name in program.notes
+        if is_now != was and not has_looked_at_axes(program.notes, name):
+            raise InputError(
+                f"the section `{name}` is stored as {label.order}, and this program was not traced "
+                "with that order; trace the model again"
+            )
+
+
+def check_outputs(program: Any, dataset: Dataset) -> None:
+    """An output's axis with no name may run along a flipped one, as a zonal mean's does, or be a
+    list that is as long by chance. Only the first must be turned back."""
+    read, notes = _read_by(program, dataset), program.notes
+    labels = [*filter(None, map(dataset.label, read))]
+    sizes = {dim: n for x in labels for dim, n in zip(x.dims, x.shape, strict=True)}
+    flipped = {dim: sizes[dim] for x in labels for dim in x.flipped}
+    for name, shape in program.outputs.items() if flipped else ():
+        if f"axes of {name}" in notes:
+            continue
+        try:
+            label = label_of_output(dataset.labels(), read, notes, name, tuple(shape))
+        except InputError:
+            continue  # Its result says that it cannot be labelled.
+        own = shape[:-1] if f"gauges in {name}" in notes else shape
+        for length, axis in zip(own, label.order, strict=False):
+            if axis in label.flipped or not axis.startswith("dim_"):
+                continue
+            for dim, size in flipped.items():
+                # Faces, an interior or a halo, unless it is just as long as some other axis.
+                slack = 0 if length in sizes.values() else min(size // 4, 2)
+                if abs(length - size) <= slack:
+                    raise InputError(
+                        f"the output `{name}` has an axis of {length} that may run along `{dim}`, "
+                        "which is stored from high to low, and would then come back upside down: "
+                        f"name its axes with `eb.label_output({name!r}, dims=...)`"
+                    )
+
+
+def _read_by(program: Any, dataset: Dataset) -> list[str]:
+    names = [*(name for name, _ in program.inputs), *program.shaped_by]
+    return [name for name in dict.fromkeys(names) if name in dataset.names]

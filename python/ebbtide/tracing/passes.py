@@ -1,0 +1,147 @@
+"""Traces a model, and traces it again wherever one trace cannot show that it means what it would in
+plain Python."""
+
+import sys
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import contextmanager, nullcontext, suppress
+from contextvars import copy_context
+from types import FrameType
+from typing import Any
+
+from ebbtide import _native
+from ebbtide.errors import REFUSALS, TraceError
+from ebbtide.files import Dataset
+from ebbtide.tracing.comm import Comm
+from ebbtide.tracing.contents import OWN_PACKAGES, is_stateless, package_of
+from ebbtide.tracing.control import NOTES
+from ebbtide.tracing.in_place import undoing_writes
+from ebbtide.tracing.inputs import TRACING, Inputs
+from ebbtide.tracing.looks import WatchedDataset
+from ebbtide.tracing.open_orders import OpenOrders
+from ebbtide.tracing.reach import LARGE, LargeArrays
+from ebbtide.tracing.stand_ins import STAND_INS, StandIns, hiding_meanwhile
+
+
+class Passes:
+    def __init__(
+        self,
+        model: Callable[[Comm, Inputs], Any],
+        name: str,
+        dataset: Dataset,
+        ranks: int,
+        wrt: Iterable[str],
+    ) -> None:
+        self._model, self._name, self._dataset, self._ranks = model, name, dataset, ranks
+        self._notes = {"model": name}
+        self._watched = WatchedDataset(dataset, self._notes)
+        self._watched.widen(wrt)
+        #: Whether a trace has made a copy that Python would not, and seen either of them change.
+        self._has_copied = self._has_parted = False
+
+    def program(self) -> Any:
+        large = LargeArrays(trusts_earlier_ranks=True)
+        program = self._trace(orders := OpenOrders(), large)
+        if large.has_changed():
+            program = self._trace(orders := OpenOrders())
+        if self._has_copied:
+            self._check_copies()
+        orders.check(self._trace)
+        return program
+
+    def _check_copies(self) -> None:
+        """A change may be taken back before anything looks, so every copy is checked. The careful
+        trace's failure may be due to its own classes, and then counts only if there is a change."""
+        has_parted = self._has_parted
+        try:
+            self._trace(OpenOrders(), is_careful=True)
+        except Exception as error:
+            self._has_parted = has_parted
+            if not has_parted:
+                with suppress(Exception):
+                    self._trace(OpenOrders(), looks_always=True)
+            if not self._has_parted:
+                return
+            if isinstance(error, TraceError):
+                raise
+            raise TraceError(
+                f"`{self._name}` changes a list, dict or dataclass that a loop or a branch has "
+                f"copied, and fails with {error!r} when it is traced again to check that. Use "
+                "`isinstance` in place of `type`, or build a new one in place of the change"
+            ) from error
+
+    def _trace(
+        self,
+        orders: OpenOrders,
+        large: LargeArrays | None = None,
+        *,
+        is_careful: bool = False,
+        looks_always: bool = False,
+    ) -> Any:
+        def trace_rank(native: Any) -> None:
+            LARGE.get().next_rank()
+            STAND_INS.set(copies := StandIns(is_careful=is_careful))
+            comm = Comm(native)
+
+            def look() -> None:
+                self._has_parted = self._has_parted or copies.have_parted()
+
+            # Ranks may share the state that their loops start from.
+            with undoing_writes(), hiding_meanwhile(), orders.rank(comm.rank, comm.size):
+                with _at_every_instruction(look) if looks_always else nullcontext():
+                    self._call(comm)
+                look()
+            self._has_copied |= bool(copies.by_copy or copies.tables)
+
+        def trace_ranks() -> Any:
+            TRACING.set(self._watched)
+            NOTES.set(self._notes)
+            LARGE.set(large or LargeArrays(trusts_earlier_ranks=False))
+            OWN_PACKAGES.set({package_of(self._model)})
+            return _native.trace(self._ranks, self._dataset, trace_rank, self._notes)
+
+        return copy_context().run(trace_ranks)
+
+    def _call(self, comm: Comm) -> None:
+        refusals: list[TraceError] = []
+        REFUSALS.set(refusals)
+        try:
+            returned = self._model(comm, Inputs(self._watched))
+        except ValueError as error:
+            # NumPy puts a vaguer message of its own in front of ours.
+            if isinstance(error.__cause__, TraceError):
+                raise error.__cause__.with_traceback(error.__traceback__) from None
+            raise
+        if swallowed := next((error for error in refusals if not _was_expected(error)), None):
+            raise TraceError(
+                f"{swallowed}. The model caught this error, but must not go on without that line"
+            ) from swallowed
+        if returned is not None:
+            raise TraceError(
+                f"`{getattr(self._model, '__name__', 'the model')}` returned a value, but a model "
+                "returns nothing: it calls `eb.add_misfit(x)` and `eb.record(name, x)`"
+            )
+
+
+def _was_expected(error: TraceError) -> bool:
+    """Whether the function that caught it names its class, and so has a way round on purpose."""
+    catcher = error.__traceback__
+    return catcher is not None and TraceError.__name__ in catcher.tb_frame.f_code.co_names
+
+
+@contextmanager
+def _at_every_instruction(look: Callable[[], None]) -> Iterator[None]:
+    """Of the model's own code. It is far too slow for every model."""
+
+    def follow(frame: FrameType, event: str, _: Any) -> Any:
+        if event == "call" and is_stateless(str(frame.f_globals.get("__name__"))):
+            return None
+        frame.f_trace_opcodes = True
+        look()
+        return follow
+
+    debugger = sys.gettrace()
+    sys.settrace(follow)
+    try:
+        yield
+    finally:
+        sys.settrace(debugger)
