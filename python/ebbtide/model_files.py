@@ -7,6 +7,7 @@ model runs, and brought back with all that the user has set in them.
 import functools
 import importlib
 import os
+import re
 import sys
 import threading
 import types
@@ -28,21 +29,25 @@ class _Folders:
         #: That of the last model, and whether it is on `sys.path` only for that.
         self.present, self.is_added = "", False
         self.aside: dict[str, Modules] = {}
+        #: For each folder, those within it that its models have put on `sys.path`.
+        self.within: dict[str, list[str]] = {}
+        self._path: list[str] = []
         #: The caller's own modules that make way for the model's namesakes, while it is traced.
         self.displaced: Modules = {}
 
     def enter(self, folder: str, source: bytes) -> None:
         if folder != self.present:
             if self.is_added and self.present in sys.path:
-                sys.path.remove(self.present)
-                self._put_aside(_with_importers(_neighbours(self.present)))
+                homes = self._homes_of(self.present)
+                sys.path[:] = [
+                    each for each in sys.path if not each or os.path.realpath(each) not in homes
+                ]
+                self._put_aside(_with_importers({x for x, at in _homes().items() if at in homes}))
             self.present, self.is_added = folder, folder not in map(os.path.realpath, sys.path)
-        own = self.aside.pop(folder, {})
-        self.displaced |= _take(
-            _with_importers(_rivals(folder)) | (own.keys() & sys.modules.keys())
-        )
+        own, homes = self.aside.pop(folder, {}), self._homes_of(folder)
+        self.displaced |= _take(_with_importers(_rivals(homes)) | (own.keys() & sys.modules.keys()))
         sys.modules.update(own)
-        sys.path[:] = [folder, *(each for each in sys.path if each != folder)]
+        sys.path[:] = self._path = [*homes, *(each for each in sys.path if each not in homes)]
         importlib.invalidate_caches()
         note_imported()
         for name in sorted(_neighbours(folder) & _imported_by(source)):
@@ -51,6 +56,17 @@ class _Folders:
                     f"{_file(sys.modules[name])} has been edited since this Python imported it. "
                     f"Call `importlib.reload` on `{name}`, and on what imports from it"
                 )
+
+    def has_found_rivals(self) -> bool:
+        """Notes the folders that the model has added, in which it may have missed its modules."""
+        known = self.within.setdefault(self.present, [])
+        added = [os.path.realpath(each) for each in sys.path if each not in self._path]
+        new = [x for x in added if x.startswith(self.present + os.sep) and x not in known]
+        known += dict.fromkeys(new)
+        return bool(new and _rivals(self._homes_of(self.present)))
+
+    def _homes_of(self, folder: str) -> list[str]:
+        return [folder, *self.within.get(folder, ())]
 
     def leave(self) -> None:
         note_imported()
@@ -82,9 +98,14 @@ def run_file(path: Path) -> types.ModuleType:
     FOLDERS.enter(str(path.resolve().parent), source := path.read_bytes())
     module = sys.modules[NAME] = types.ModuleType(NAME)
     module.__file__ = str(path)
-    # Cached bytecode is passed over: it can miss an edit made within the same second.
-    exec(compile(source, path, "exec", dont_inherit=True), vars(module))
-    return module
+    try:
+        # Cached bytecode is passed over: it can miss an edit made within the same second.
+        exec(compile(source, path, "exec", dont_inherit=True), vars(module))
+    except (ImportError, AttributeError):
+        if not FOLDERS.has_found_rivals():
+            raise
+        return run_file(path)
+    return run_file(path) if FOLDERS.has_found_rivals() else module
 
 
 def _file(module: types.ModuleType) -> str:
@@ -122,19 +143,21 @@ def _homes() -> dict[str, str]:
 
 
 def _neighbours(folder: str) -> set[str]:
-    return {name for name, home in _homes().items() if home == folder}
+    """The modules from a folder, or from any within it."""
+    return {name for name, home in _homes().items() if Path(home).is_relative_to(folder)}
 
 
-def _rivals(folder: str) -> set[str]:
-    """The modules from elsewhere that have namesakes in this folder."""
-    places = {
-        name: Path(folder, name.partition(".")[0])
+def _rivals(folders: list[str]) -> set[str]:
+    """The modules from elsewhere that have namesakes in these folders."""
+    places = [
+        (name, Path(folder, name.partition(".")[0]))
         for name, home in _homes().items()
-        if home != folder
-    }
+        if home not in folders
+        for folder in folders
+    ]
     return {
         name
-        for name, place in places.items()
+        for name, place in places
         if place.with_suffix(".py").is_file() or (place / "__init__.py").is_file()
     }
 
@@ -151,6 +174,8 @@ def _imported_by(source: bytes) -> set[str]:
     """The user's modules that some code imports, at any remove, each with its whole package."""
     homes, found, queue = _homes(), set[str](), [source]
     for text in queue:
+        if re.search(rb"\b(import_module|__import__)\b", text):  # It may name any of them.
+            return {*homes}
         tops = {name.partition(".")[0] for name in _imports(text)}
         more = {name for name in homes if name.partition(".")[0] in tops} - found
         found |= more

@@ -285,3 +285,57 @@ def test_a_format_may_show_its_unit_by_a_mark(workbook, shown, metres):
 def test_a_format_counts_whole_though_its_unit_is_the_headings(workbook, heading, shown):
     with pytest.raises(eb.InputError):
         eb.read_gauges(workbook(heading, formats={"B": shown}))
+
+
+TWICE = "2024-01-01 01:00,0.1,2024-01-01 07:00,31\n2024-01-01 02:00,0.2,2024-01-01 09:00,32\n"
+PARTS = "time,level\n2024-01-01 01:00,0.1\n# {}\n2024-01-01 02:00,0.2\n"
+DAYS = "date,time,level\n2024-01-01,{},0.1\n2024-01-02,{},0.2\n"
+
+
+@pytest.mark.parametrize(
+    ("text", "cause"),
+    [
+        (f"time,level,salinity time,salinity\n{TWICE}", "times of some"),
+        (f"time,level,time2,salinity\n{TWICE}", "times of some"),
+        ("# Pier\n" + PARTS.format("Weir"), "`Weir` between its rows"),
+        (DAYS.format("06:00-07:00", "06:00-07:00"), "a span of time"),
+        ("time,level,uncertainty %\n2024-01-01 01:00,0.5,4\n", "standard errors"),
+        ("time,salinity %\n2024-01-01 01:00,3.4\n", "psu"),
+    ],
+)
+def test_what_changes_the_meaning_of_some_cells_is_not_passed_over(read, text, cause):
+    with pytest.raises(eb.InputError, match=cause):
+        read(text)
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        f"time,level,local time,salinity\n{TWICE}",
+        f"time,level,download time,salinity\n{TWICE}",
+        f"time,level,time2,battery %\n{TWICE}",
+        "# Pier\n" + PARTS.format("battery changed"),
+        "# January\n" + PARTS.format("February"),
+        DAYS.format("06:00-07:00", "08:00-07:00"),
+        DAYS.format("06:00:00-07:00", "06:00:00-07:00"),
+        "time,level\n2024-01-01T00:00-05:00,0.1\n2024-01-01T01:00-05:00,0.2\n",
+    ],
+)
+def test_tables_that_only_look_like_those_are_read(read, text):
+    assert read(text)["eta"].tolist() == [0.1, 0.2]
+
+
+def test_frames_that_were_joined_keep_their_stations_apart():
+    pier = pd.DataFrame(
+        {"time": pd.date_range("2024-01-01 01:00", periods=2, freq="h"), "eta": 0.1}
+    )
+    parts = {"Pier": pier, "Weir": pier.assign(time=pier.time + pd.Timedelta("10min"))}
+    for each in (
+        parts,
+        {name: part.set_index("time").rename_axis(None) for name, part in parts.items()},
+    ):
+        assert eb.read_gauges(pd.concat(each, names=["station", None]))["station"].nunique() == 2
+        with pytest.raises(eb.InputError, match="several gauges"):
+            eb.read_gauges(pd.concat(each))
+    assert len(eb.read_gauges(pd.concat(parts.values()))) == 4
+    assert len(eb.read_gauges(pier.set_axis(["first", "second"]))) == 2

@@ -368,3 +368,89 @@ def test_other_outputs_need_no_dims_even_in_as_many_steps(forward, make):
     assert_array_equal(
         forward(model, stored, interpret=True).outputs["out"][7], make(stored.h.values)
     )
+
+
+SOUTHWARDS = SEA.isel(lat=BACK)
+
+
+@pytest.mark.parametrize("edges", ["bnds", "side"])
+@pytest.mark.parametrize("ends", [slice(None), BACK])
+def test_the_bounds_of_a_flipped_coordinate_rise_too(gradient, edges, ends):
+    rising = np.c_[SEA.lat - 0.5, SEA.lat + 0.5]
+    stored = SOUTHWARDS.assign(b=(("lat", edges), rising[BACK, ends]))
+    stored["pair"] = ("lat", edges), [[9, 8], [8, 7], [7, 6]]
+    assert_array_equal(Dataset(stored)["b"], rising)
+    assert_array_equal(Dataset(stored)["pair"], stored["pair"][BACK])
+    result = gradient(lambda _, i: eb.add_misfit(i["b"] ** 2 / 2), stored, wrt="b", interpret=True)
+    assert_array_equal(result.gradient["b"], stored["b"])
+
+
+@pytest.mark.parametrize(
+    "other",
+    [
+        xr.DataArray(MAP),
+        xr.DataArray(MAP[:, 0]),
+        xr.DataArray(MAP, dims=("a", "b")),
+        xr.DataArray(MAP[:, 0], {"along": SOUTHWARDS.lat.values}),
+        xr.DataArray(np.eye(3), dims=("lat", "lat2")),
+    ],
+)
+def test_axes_that_may_be_a_flipped_maps_under_other_names_are_refused(other):
+    assert_array_equal(Dataset({"h": SEA.h.drop_vars("lat"), "w": other})["w"], other)
+    with pytest.raises(eb.InputError, match="transposed or flipped"):
+        Dataset({"h": SOUTHWARDS.h, "w": other})["w"]
+
+
+@pytest.mark.parametrize(
+    "other",
+    [
+        xr.DataArray(MAP, dims=("station", "k")),
+        xr.DataArray(MAP[:2], dims=("a", "b")),
+        xr.DataArray(MAP[:, 0], dims="a"),
+        xr.DataArray(MAP, {"lat1": SEA.lat.values, "lon1": SEA.lon.values}),
+        xr.DataArray(MAP[0]),
+        xr.DataArray(2.0),
+    ],
+)
+def test_other_axes_are_left_alone_beside_a_flipped_map(other):
+    assert_array_equal(Dataset({"h": SOUTHWARDS.h, "w": other})["w"], other)
+
+
+def test_a_list_of_maps_must_lie_as_the_model_sees_the_others():
+    assert_array_equal(Dataset({"h": SEA.h, "w": [SEA.h, SEA.h]})["w"], [MAP, MAP])
+    with pytest.raises(eb.InputError, match="the list `w`"):
+        Dataset({"h": SEA.h, "w": [SEA.h, SOUTHWARDS.h]})["w"]
+
+
+@pytest.mark.parametrize(
+    "use", [lambda comm, i, w: i["h"] * w, lambda comm, i, w: eb.Grid(comm, (3, 4), wet=w)]
+)
+def test_a_data_array_in_a_model_must_lie_as_its_inputs_do(use):
+    def trace(inputs, weight):
+        def model(comm, inputs):
+            use(comm, inputs, weight + 1)
+
+        eb.trace(model, inputs)
+
+    trace(SEA, SEA.h)
+    trace(SOUTHWARDS, SOUTHWARDS.h.sortby("lat"))
+    trace({"h": SOUTHWARDS.h.values}, SOUTHWARDS.h)
+    for inputs, weight in (SEA, SOUTHWARDS.h), (SOUTHWARDS, SOUTHWARDS.h.drop_vars("lat")):
+        with pytest.raises(eb.TraceError, match="its axis `lat`"):
+            trace(inputs, weight)
+    with pytest.raises(eb.TraceError, match="its axis `lat`"):
+        eb.trace(lambda _, inputs: eb.add_misfit(SEA.h.T), SEA)
+
+
+@pytest.mark.parametrize("stored", [SEA, SOUTHWARDS, SOUTHWARDS.transpose()])
+def test_an_objectives_cells_are_laid_out_as_they_are_stored(cluster, stored):
+    def model(comm, inputs):
+        eb.add_misfit(inputs["h"] ** 2 / 2)
+
+    how = {"wrt": "h", "cluster": cluster, "interpret": True, "progress": False}
+    with eb.value_and_gradient(model, stored, mask=stored.h > 2, **how) as objective:
+        free, start = objective.free["h"], objective.start
+        assert_array_equal(free, stored.h > 2)
+        assert_array_equal(start, stored.h.values[free])
+        assert_array_equal(objective(2 * start)[1], 2 * start)
+        assert_array_equal(objective.fields(start)["h"], stored.h)

@@ -138,3 +138,28 @@ def test_bytecode_of_the_same_size_and_second_is_not_trusted(tmp_path, imports):
     command = sys.executable, "-c", steps
     said = subprocess.run(command, cwd=tmp_path, stdout=subprocess.PIPE, text=True, check=True)
     assert said.stdout.endswith("3.0\n")
+
+
+@pytest.mark.parametrize("is_working_folder", [False, True])
+@pytest.mark.parametrize("add", ["insert(0, lib)", "append(lib)"])
+def test_a_model_gets_the_modules_of_its_own_subfolder(
+    forward, tmp_path, monkeypatch, add, is_working_folder
+):
+    monkeypatch.setattr(sys, "path", [*[str(tmp_path / "2")] * is_working_folder, *sys.path])
+    name = f"physics_{add[0]}{is_working_folder}"
+    for case in "23":
+        (tmp_path / case / "lib").mkdir(parents=True)
+        (tmp_path / case / f"lib/{name}.py").write_text(f"K = {case}.0")
+        (tmp_path / case / "model.py").write_text(
+            f"import ebbtide, importlib, os, sys\nlib = os.path.dirname(__file__) + '/lib'\n"
+            f"sys.path.{add}\nK = importlib.import_module('{name}').K\n"
+            "def f(comm, inputs): ebbtide.add_misfit(K)"
+        )
+
+    def misfit(case):
+        return forward(f"{tmp_path / case}/model.py:f", {}, interpret=True).misfit
+
+    assert [*map(misfit, "2323")] == [2, 3, 2, 3]
+    (tmp_path / f"3/lib/{name}.py").write_text("K = 40.0")
+    with pytest.raises(eb.InputError, match="has been edited"):
+        misfit("3")

@@ -3,6 +3,7 @@
 import threading
 from collections.abc import Iterator, Mapping
 from contextlib import ExitStack, contextmanager
+from functools import cached_property
 from typing import TYPE_CHECKING, Any, Unpack
 
 import numpy as np
@@ -49,8 +50,9 @@ class Objective(Summarised):
             self._native.set_series(f"gradients-{self._native.fingerprint()[:16]}")
         masks = for_each("mask", mask, self.wrt)
         self._wet = {name: program.wet(self._dataset[name].shape[-2:]) for name in self.wrt}
-        #: For each input of `wrt`, the cells that may change.
-        self.free = {name: self._free_cells(name, masks[name]) for name in self.wrt}
+        self._free = {name: self._free_cells(name, masks[name]) for name in self.wrt}
+        #: For each input of `wrt`, the cells that may change, laid out as it is stored.
+        self.free = {name: self._as_stored(name, free) for name, free in self._free.items()}
         self._outcome: Any = None
         self._turn = threading.Lock()
         self._watcher, self._stack = watcher(progress), ExitStack()
@@ -71,16 +73,20 @@ class Objective(Summarised):
                 for name, x in slopes.items()
             }
         with self._turn:  # Some optimisers call from several threads.
-            self._move_to(values)
-            return self._evaluate()
+            self._move_to(self._in_models_order(values))
+            misfit, gradient = self._evaluate()
+        return misfit, gradient[self._order]
 
     @property
     def start(self) -> Vector:
         """The values that the inputs came with."""
-        return self._pack({name: self._dataset[name] for name in self.wrt})
+        return self._pack({name: self._dataset[name] for name in self.wrt})[self._order]
 
     def fields(self, values: Any) -> "dict[str, xarray.DataArray]":
         """A vector as whole fields with their coordinates. Cells that are not free are as given."""
+        return self._fields(self._in_models_order(values))
+
+    def _fields(self, values: Vector) -> "dict[str, xarray.DataArray]":
         return {name: self._dataset.labelled(name, x) for name, x in self._unpack(values).items()}
 
     @property
@@ -120,6 +126,28 @@ class Objective(Summarised):
             raise
         self._native.conclude(self._cluster._client, name, None)
 
+    def _as_stored(self, name: str, field: NDArray[Any]) -> NDArray[Any]:
+        label = self._dataset.label(name)
+        return np.array(label.restore(field).values) if label else field
+
+    @cached_property
+    def _order(self) -> NDArray[np.intp]:
+        """For each value of a user's vector, its place in one that follows the model's layout."""
+        count = sum(map(np.count_nonzero, self._free.values()))
+        places = self._unpack(np.arange(count), elsewhere=0.0)
+        parts = [self._as_stored(name, x)[self.free[name]] for name, x in places.items()]
+        return np.concatenate(parts).astype(np.intp)
+
+    def _in_models_order(self, values: Any) -> Vector:
+        given, vector = np.asarray(values, float), np.empty(self._order.size)
+        if given.shape != vector.shape:
+            raise InputError(
+                f"the values have shape {given.shape}, but there are {vector.size} free cells: "
+                "give a vector like `start`, or a dict of whole fields"
+            )
+        vector[self._order] = given
+        return vector
+
     def _move_to(self, values: Any) -> None:
         self._set(self._unpack(values))
 
@@ -135,7 +163,7 @@ class Objective(Summarised):
         given = values[name]
         field = spread(name, given, name, self._dataset)
         is_field = isinstance(given, str) or np.ndim(given) > 0
-        counts = self.free[name] | (is_field & np.isfinite(field) & np.isfinite(first))
+        counts = self._free[name] | (is_field & np.isfinite(field) & np.isfinite(first))
         return np.where(counts, field, first)
 
     def _evaluate(self) -> tuple[float, Vector]:
@@ -152,18 +180,15 @@ class Objective(Summarised):
         return np.asarray(np.isfinite(start) & (allowed > 0))
 
     def _pack(self, fields: Mapping[str, NDArray[Any]]) -> Vector:
-        return np.concatenate([fields[name][free] for name, free in self.free.items()], dtype=float)
+        return np.concatenate(
+            [fields[name][free] for name, free in self._free.items()], dtype=float
+        )
 
     def _unpack(self, values: Any, elsewhere: float | None = None) -> dict[str, Vector]:
         vector = np.asarray(values, float)
-        ends = np.cumsum([np.count_nonzero(free) for free in self.free.values()])
-        if vector.shape != (ends[-1],):
-            raise InputError(
-                f"the values have shape {vector.shape}, but there are {ends[-1]} free cells: "
-                "give a vector like `start`, or a dict of whole fields"
-            )
+        ends = np.cumsum([np.count_nonzero(free) for free in self._free.values()])
         fields = {}
-        for (name, free), part in zip(self.free.items(), np.split(vector, ends[:-1]), strict=True):
+        for (name, free), part in zip(self._free.items(), np.split(vector, ends[:-1]), strict=True):
             rest = self._dataset[name] if elsewhere is None else elsewhere
             fields[name] = np.full(free.shape, rest, float)
             fields[name][free] = part

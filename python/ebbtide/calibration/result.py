@@ -75,7 +75,7 @@ class Calibration:
     @cached_property
     def fields(self) -> "dict[str, xarray.DataArray]":
         """Each input of `wrt`, with its coordinates and its new values."""
-        return self._objective.fields(self._values)
+        return self._objective._fields(self._values)
 
     @cached_property
     def history(self) -> "xarray.Dataset":

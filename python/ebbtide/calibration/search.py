@@ -78,7 +78,7 @@ def calibrate(
     ):
         controls = Controls(
             objective._dataset,
-            objective.free,
+            objective._free,
             objective._wet,
             bounds=bounds,
             scale=scale,

@@ -1,6 +1,7 @@
 """Named axes. A model sees one layout, whatever the order and direction of a file's axes."""
 
 import copy
+import re
 from collections.abc import Container, Iterable, Mapping
 from itertools import combinations
 from typing import Any
@@ -9,6 +10,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from ebbtide.errors import InputError
+from ebbtide.files.grids import same_cells
 from ebbtide.files.roles import (
     EDGES,
     INDICES,
@@ -177,6 +179,33 @@ class Axes:
             return name == dim or matches(NAMES[role], dim)
         return not matches(INDICES, dim)
 
+    def is_ordered(self, dim: str) -> bool:
+        """Whether it is one of these axes, and one that a model always sees rising."""
+        return dim in self._roles and (self._roles[dim] == "time" or self.is_side(dim))
+
+    def is_unknown(self, dim: str) -> bool:
+        """Whether nothing says what it is, or what it is not."""
+        return self._roles.get(dim, "") is None and not self._is_apart(dim)
+
+    def has_a_map(self) -> bool:
+        return any(map(self.of_map, {*self._largest_first}))
+
+    def has_positions(self, dim: str) -> bool:
+        return self._positions(dim) is not None
+
+    def rises_with(self, dim: str, side: str) -> bool:
+        """Whether its coordinate is that of a side, as a model sees that."""
+        ours, theirs = self._positions(dim), self._positions(side)
+        return ours is not None and theirs is not None and same_cells(ours, np.sort(theirs))
+
+    def may_be_copy(self, dim: str, side: str) -> bool:
+        """Whether it may be a flipped side under a second name, as in a matrix."""
+        ours, theirs = self._positions(dim), self._positions(side)
+        if ours is not None and theirs is not None and not self._only_counts(dim):
+            return same_cells(ours, theirs)
+        is_akin = matches(rf"{re.escape(side)}(_?\d+|_\w+|[p'])", dim)
+        return is_akin and self._sizes[dim] == self._sizes.get(side)
+
     def _spans_a_map(self, dim: str) -> bool:
         return any(dim in (self.of_map(dims) or ()) for dims in {*self._largest_first})
 
@@ -216,6 +245,19 @@ class Axes:
             if dim not in self._flipped:
                 self._flipped[dim] = self._is_flipped(dim)
         return tuple(dim for dim in dims if self._flipped[dim])
+
+    def falling_edges(self, bounds: Any) -> tuple[str, ...]:
+        """CF orders a cell's two bounds as its coordinate runs, so they are flipped with it."""
+        if bounds.ndim != 2 or bounds.shape[1] != 2 or not self.flipped(bounds.dims[:1]):
+            return ()
+        ends, cells = np.asarray(bounds), self._positions(bounds.dims[0])
+        is_comparable = cells is not None and holds_times(cells) == holds_times(ends)
+        if not is_comparable or self._roles[bounds.dims[1]] or ends.dtype.kind in "SU":
+            return ()
+        is_named = matches(EDGES, bounds.dims[1]) and (ends[:, 0] > ends[:, 1]).all()
+        is_chain = (ends[1:, 0] == ends[:-1, 1]).all()
+        are_around = ((ends[:, 0] >= cells) & (cells >= ends[:, 1])).all()
+        return bounds.dims[1:] if are_around and (is_named or is_chain) else ()
 
     def _is_flipped(self, dim: str) -> bool:
         """An axis's own coordinate decides. With none, it goes with its twins, if that is clear."""

@@ -28,6 +28,7 @@ from ebbtide.files.reading import (
 )
 from ebbtide.files.roles import is_geographic, role_of_list, wraps
 from ebbtide.files.series import check_indexes, times_of
+from ebbtide.files.strays import check_unknown, check_unnamed, stray_axis
 from ebbtide.files.units import seconds_in, split_origin
 from ebbtide.files.values import (
     as_array,
@@ -138,8 +139,14 @@ class Dataset:
             turned = self._turns.get(name, ())
             sides = tuple((d, str(self.axes.role(d))) for d in x.dims if self.axes.is_side(d))
             dims, order, flipped = map(_told_apart, (x.dims, *layout))
-            self._labels[name] = Label(dims, x.shape, coords, units, order, flipped, turned, sides)
+            edges = self._read(name, self._falling_edges) if flipped and x.shape[1:] == (2,) else ()
+            self._labels[name] = Label(
+                dims, x.shape, coords, units, order, flipped, turned, sides, edges
+            )
         return self._labels.get(name)
+
+    def _falling_edges(self, variable: Any) -> tuple[str, ...]:
+        return self.axes.falling_edges(_coordinate(variable))
 
     def labels(self) -> dict[str, Label]:
         """An input that could not be laid out is one that the model did not use."""
@@ -376,9 +383,12 @@ class Dataset:
         if kind is np.int64 and array.size and exceeds_floats(array):
             raise InputError(f"the input `{name}` holds integers beyond 2**53")
         if label is None:
-            self._check_unnamed(name, array.shape)
+            check_unnamed(name, array.shape, self.labels())
+            if not is_npz(self.source):
+                self.require_laid_out(f"an array in the list `{name}`", self.variables[name])
             self._check_index(name)
         else:
+            check_unknown(name, self.labels(), self.axes)
             self._check_cells(name, label)
         return _frozen(label.arrange(array) if label else array, kind)
 
@@ -425,16 +435,14 @@ class Dataset:
             named = {key: x for key, x in self._coords.items() if x.dims == (key,)}
             check_indexes(f"the input `{name}`", given, {**self.variables, **named})
 
-    def _check_unnamed(self, name: str, shape: tuple[int, ...]) -> None:
-        """A plain array could be in the layout of its named neighbours, or in the model's."""
-        for other, label in self.labels().items():
-            sizes = dict(zip(label.dims, label.shape, strict=True))
-            is_alike = len(shape) > 1 and {*shape[-2:]} <= {*label.shape} and label.is_rearranged
-            if is_alike or any(sizes[dim] in shape for dim in label.flipped):
-                raise InputError(
-                    f"the input `{name}` has no named axes, so it cannot be matched with "
-                    f"`{other}`, which is stored transposed or flipped: make it a DataArray"
-                )
+    def require_laid_out(self, what: str, given: Any) -> None:
+        """For a named array that is taken by position, beside these inputs."""
+        if self._labelled and (dim := stray_axis(given, self.axes)):
+            raise InputError(
+                f"{what} is taken as it is stored, but a model sees inputs with time, y and x "
+                f"rising, and y before x, which its axis `{dim}` is not: make it an input of its "
+                "own, or use `sortby` and `transpose`"
+            )
 
 
 def _sources(*holders: Any) -> set[str]:

@@ -28,6 +28,8 @@ class Label(NamedTuple):
     turned: tuple[str, ...] = ()
     #: Those that are a `y` or an `x`, each with which.
     sides: tuple[tuple[str, str], ...] = ()
+    #: In the bounds of a flipped coordinate, the axis of a cell's two ends, if that is flipped too.
+    edges: tuple[str, ...] = ()
 
     @property
     def model_shape(self) -> tuple[int, ...]:
@@ -46,13 +48,13 @@ class Label(NamedTuple):
     def arrange(self, stored: NDArray[Any]) -> NDArray[Any]:
         """From the layout of `coords` to the model's."""
         turned = stored.transpose([self.dims.index(dim) for dim in self.order])
-        return np.flip(turned, tuple(map(self.order.index, self.flipped)))
+        return np.flip(turned, tuple(map(self.order.index, self.flipped + self.edges)))
 
     def restore(self, values: NDArray[Any]) -> "xarray.DataArray":
         """From the model's layout to the user's, with its coordinates."""
         import xarray
 
-        values = np.flip(values, tuple(map(self.order.index, self.flipped)))
+        values = np.flip(values, tuple(map(self.order.index, self.flipped + self.edges)))
         array = xarray.DataArray(values, self.coords, self.order).transpose(*self.dims)
         return array.isel({dim: slice(None, None, -1) for dim in self.turned})
 

@@ -36,10 +36,17 @@ def _check_names(sheet: Sheet, rows: pd.DataFrame, data: "pd.Index") -> None:
 def _check_notes(sheet: Sheet, rows: pd.DataFrame, data: "pd.Index") -> None:
     """Files that were joined repeat their headings, under notes of their own."""
     repeated = sheet.cells.loc[data[0] : data[-1]].index.difference(rows.index)
-    for line, text in zip(sheet.note_lines, sheet.notes, strict=False):
+    notes = [*zip(sheet.note_lines, sheet.notes, strict=False)]
+    is_titled = any(line < data[0] and _is_a_title(text) for line, text in notes)
+    for line, text in notes:
         if data[0] < line < data[-1]:
             heads_a_part = ((repeated > line) & (repeated < data[data > line][0])).any()
-            _refuse_if_news(sheet, data, line, text, is_a_name=heads_a_part)
+            is_a_name = heads_a_part or (is_titled and _is_a_title(text))
+            _refuse_if_news(sheet, data, line, text, is_a_name=is_a_name)
+
+
+def _is_a_title(note: str) -> bool:
+    return bool(re.fullmatch(r"([A-Z\u00c0-\u00de][\w.'-]* ?){1,3}", note.strip("#%* \t")))
 
 
 def _refuse_if_news(

@@ -3,7 +3,7 @@
 import re
 from collections.abc import Iterable
 from pathlib import Path
-from typing import TypeAlias
+from typing import Any, TypeAlias
 
 import pandas as pd
 
@@ -16,7 +16,13 @@ from ebbtide.gauges.positions import degrees
 from ebbtide.gauges.sheet import NUMBER, Sheet, from_text, refuse
 from ebbtide.gauges.statements import Statements
 from ebbtide.gauges.table import PLACES, Table, TableOptions
-from ebbtide.gauges.unread import check_one_station, check_unread, distinct, lengths_stated
+from ebbtide.gauges.unread import (
+    check_one_station,
+    check_second_time,
+    check_unread,
+    distinct,
+    lengths_stated,
+)
 from ebbtide.gauges.words import LENGTHS, says, words
 from ebbtide.gauges.workbook import read_workbook
 
@@ -33,9 +39,7 @@ def columns_of(
     `stations` is no flag, though it be `Good Hope`."""
     names, separator = options.get("columns") or {}, None
     if isinstance(table, pd.DataFrame):
-        is_indexed = any(table.index.names) or table.index.dtype.kind in "mM"
-        rows = table.rename_axis([name or "time" for name in table.index.names])
-        blocks = [block(rows.reset_index(drop=not is_indexed).rename_axis("row"), Statements())]
+        blocks = [block(_with_its_index(table).rename_axis("row"), Statements())]
     else:
         sheet = _read_sheet(Path(table))
         blocks, separator = named_format(sheet) or [any_layout(sheet, names)], sheet.separator
@@ -46,6 +50,23 @@ def columns_of(
             for h in _by_company(each, slugs)
         ]
     return [Columns(by_headings(each, bool(names)), separator, options) for each in blocks]
+
+
+def _with_its_index(table: pd.DataFrame) -> pd.DataFrame:
+    """An unnamed level may hold times, or the stations of frames that were joined. The last one
+    may only number the rows."""
+    names: list[Any] = []
+    for at, name in enumerate(table.index.names):
+        is_last, kind = at == table.index.nlevels - 1, table.index.get_level_values(at).dtype.kind
+        has_times = any(Heading.of(x).role in TIME_ROLES for x in [*table.columns, *names] if x)
+        if not name and (kind in "mM" or (is_last and at and kind not in "iu" and not has_times)):
+            name = "time"
+        elif not name and (not is_last or (kind not in "iuf" and not table.index.is_unique)):
+            name = "unnamed site" if at == 0 else f"unnamed site {at}"
+        names.append(name)
+    kept = [name for name in names if name]
+    rows = table.rename_axis(names)
+    return (rows.reset_index(kept, allow_duplicates=True) if kept else rows).reset_index(drop=True)
 
 
 def _read_sheet(path: Path) -> Sheet:
@@ -137,8 +158,11 @@ class Columns:
 
     def check_unread(self, read: list[Heading]) -> None:
         """Whatever its heading, a column that is not read must not seem to say what others mean."""
+        places = [at for at, heading in enumerate(self.headings) if heading in read]
         for at, heading in enumerate(self.headings):
             if heading.role is None and heading not in read:
+                if not any(self._cells[at].equals(x) for _, x in self.known.values()):
+                    check_second_time(heading, self._cells[at], read, places[0] < at < places[-1])
                 follows = self.headings[at - 1].role if at else None
                 self.stated.doubts += check_unread(heading, self._cells[at], self.known, follows)
                 self.stated.other_units += lengths_stated(heading, self._cells[at])

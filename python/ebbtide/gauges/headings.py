@@ -64,7 +64,7 @@ class Heading(NamedTuple):
         text = plain(given)
         name, *rest = re.split(AFTER_NAME, text, maxsplit=1)
         name, unit = slug(name), "".join(rest).strip(")] ")
-        unit = unit if unit.strip("-") else ""
+        unit = unit if unit.strip("-") else "%" * ("%" in text)
         stem, _, suffix = name.rpartition("_")
         spellings = [(name, unit), *([(stem, suffix)] if suffix in SUFFIXES else [])]
         timed = re.match(r"(date_?time|time_?stamp|time|date)(_(?!zone)|utc|gmt)", name)

@@ -114,6 +114,8 @@ def parse_times(
     for own, rows in parts.groupby(zones).groups.items():
         times[rows] = in_utc(column[rows], local[rows], own or stated, zone, stations)
     _check_zones(column, zones, stations, bool(stated or zone))
+    if not (stated or zone):
+        _check_spans(column)
     return times
 
 
@@ -131,6 +133,18 @@ def _check_zones(
         and (bare := (zones == "") & is_local.groupby(groups).transform("any")).any()
     ):
         refuse(column, bare, "has no zone, though other times of its station have: give `zone`")
+
+
+def _check_spans(column: "pd.Series") -> None:
+    """`06:00-07:00` may be an hour, or a time at UTC-7. No span ends before it begins."""
+    span = r"[ ,_](\d\d?:\d\d) ?- ?(\d\d:\d\d)$"
+    if column.head(1).astype(str).str.contains(r"\d ?- ?\d\d:\d\d$").all():
+        ends = column.astype(str).str.extract(span).fillna("")
+        if (is_span := ends[0].str.zfill(5) < ends[1]).all():
+            why = (
+                "may be a span of time: give only its beginning, or `zone` if it ends in an offset"
+            )
+            refuse(column, is_span, why)
 
 
 def durations(given: Any) -> Any:

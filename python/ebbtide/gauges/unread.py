@@ -9,7 +9,7 @@ from ebbtide.errors import InputError
 from ebbtide.gauges.doubts import Doubt
 from ebbtide.gauges.headings import Heading
 from ebbtide.gauges.sheet import NUMBER, is_gap
-from ebbtide.gauges.statements import NULL
+from ebbtide.gauges.statements import MADE, NULL
 from ebbtide.gauges.words import (
     BAD,
     DATUMS,
@@ -71,6 +71,23 @@ def check_unread(
     if says(OF_MEANS, heading.name):
         return [Doubt(heading.text, "mean_over")]
     return [Doubt(heading.text, "zone", is_weak=True)] * says(OF_ZONES, heading.text)
+
+
+def check_second_time(
+    heading: Heading, cells: "pd.Series", read: list[Heading], is_between: bool
+) -> None:
+    """That a column does not hold the times of just one of the quantities that are `read`."""
+    times = r"times?|dates?|datetime|timestamp"
+    if not says(times, heading.name) or says(rf"local|{OF_ZONES}|({MADE})\w*", heading.name):
+        return
+    rest = " ".join(word for word in words(heading.name) if not re.fullmatch(times, word))
+    subject = Heading.of(rest)
+    is_named = any(h.name == subject.name or h.role == (subject.role or "") for h in read)
+    if distinct(cells) and (is_named or is_between or (rest.isdigit() and len(read) > 1)):
+        raise InputError(
+            f"the column `{heading.text}` may hold the times of some of its readings: give each "
+            "quantity a table of its own, or name the column `ignore` with `columns`"
+        )
 
 
 def check_one_station(heading: Heading, cells: "pd.Series", stations: "pd.Series") -> None:

@@ -11,7 +11,7 @@ from ebbtide.files.roles import may_be_degrees
 from ebbtide.files.units import METRES, SECONDS
 from ebbtide.files.values import as_date
 from ebbtide.gauges.coordinates import latitudes_and_longitudes, own_coordinates
-from ebbtide.tracing.inputs import TRACING
+from ebbtide.tracing.looks import TRACING
 
 MOST_LAYERS = 1000
 HIGHEST_LEVEL = 30.0  # metres, which is more than any tide or surge

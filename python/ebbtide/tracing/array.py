@@ -11,7 +11,9 @@ from typing import Any, NoReturn, TypeVar
 import numpy as np
 
 from ebbtide import _native
+from ebbtide.errors import InputError
 from ebbtide.files.values import is_masked
+from ebbtide.tracing.looks import TRACING
 
 Axes = int | tuple[int, ...] | None
 Function = TypeVar("Function", bound=Callable[..., Any])
@@ -361,10 +363,20 @@ def ones(shape: Any, dtype: Any = float) -> Array:
     return full(shape, 1, dtype)
 
 
+def require_laid_out(values: Any) -> None:
+    """A `DataArray` that is no input may be from the inputs' own file, and stored as that is."""
+    if not isinstance(values, np.ndarray) and (inputs := TRACING.get(None)) is not None:
+        try:
+            inputs.require_laid_out("this `DataArray`", values)
+        except InputError as error:
+            refuse(str(error))
+
+
 def from_plain(values: Any) -> Any:
     """What the native layer takes in place of a list or a NumPy value."""
     if isinstance(values, list | tuple) and _holds_traced(values):
         return FUNCTIONS[np.stack](values)
+    require_laid_out(values)
     if is_masked(values):
         refuse("a masked array would lose its mask. Use its `.filled(np.nan)`")
     array = np.asarray(values)

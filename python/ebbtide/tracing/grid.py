@@ -7,11 +7,12 @@ import numpy as np
 
 from ebbtide import _native
 from ebbtide.errors import InputError
-from ebbtide.tracing.array import Array, as_shape, refuse
+from ebbtide.tracing.array import Array, as_shape, refuse, require_laid_out
 from ebbtide.tracing.comm import Comm
 from ebbtide.tracing.control import NOTES, State, count_of, note_no_map, trace_step
 from ebbtide.tracing.in_place import LoopState
-from ebbtide.tracing.inputs import TRACING, Input, native_input
+from ebbtide.tracing.inputs import Input, native_input
+from ebbtide.tracing.looks import TRACING
 from ebbtide.tracing.nest import leaves
 
 Point = Literal["centre", "east", "north", "corner"]
@@ -46,6 +47,7 @@ class Grid:
         if wet is not None and np.shape(wet) != self.shape:
             refuse(f"`wet` has shape {np.shape(wet)}, but the grid has {self.shape}")
         if wet is not None:
+            require_laid_out(wet)
             wet = self._map(wet) if isinstance(wet, Input) else (np.asarray(wet) > 0).ravel()
         wraps = (periodic, periodic) if isinstance(periodic, bool) else periodic
         self._renews = exchange_every is not None

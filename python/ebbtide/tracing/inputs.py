@@ -1,7 +1,6 @@
 """A job's named global arrays, as a model sees them."""
 
 from collections.abc import Iterator, Mapping
-from contextvars import ContextVar
 from typing import Any, NoReturn
 
 import numpy as np
@@ -9,9 +8,7 @@ from numpy.typing import NDArray
 
 from ebbtide import _native
 from ebbtide.tracing.array import Array, Operand, refuse
-from ebbtide.tracing.looks import WatchedDataset
-
-TRACING: ContextVar[WatchedDataset] = ContextVar("the inputs of the model being traced")
+from ebbtide.tracing.looks import TRACING, WatchedDataset
 
 
 class Input(Operand):

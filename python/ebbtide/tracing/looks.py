@@ -7,6 +7,7 @@ Each question is noted in the program with its answer, and is asked again of a l
 import hashlib
 import json
 from collections.abc import Callable, Iterable
+from contextvars import ContextVar
 from typing import Any
 from weakref import WeakKeyDictionary
 
@@ -88,6 +89,9 @@ class WatchedDataset(Dataset):
 
     def flipped_axis(self) -> Any:
         return self.look("flipped_axis")
+
+
+TRACING: ContextVar[WatchedDataset] = ContextVar("the inputs of the model being traced")
 
 
 def has_looked_at_axes(notes: dict[str, str], name: str) -> bool:

@@ -8,7 +8,8 @@ from numpy.typing import NDArray
 from ebbtide import _native
 from ebbtide.tracing.array import Array, refuse
 from ebbtide.tracing.comm import Comm
-from ebbtide.tracing.inputs import TRACING, Input, native_input
+from ebbtide.tracing.inputs import Input, native_input
+from ebbtide.tracing.looks import TRACING
 
 
 class Mesh:

@@ -15,8 +15,8 @@ from ebbtide.tracing.comm import Comm
 from ebbtide.tracing.contents import OWN_PACKAGES, is_stateless, package_of
 from ebbtide.tracing.control import NOTES
 from ebbtide.tracing.in_place import undoing_writes
-from ebbtide.tracing.inputs import TRACING, Inputs
-from ebbtide.tracing.looks import WatchedDataset
+from ebbtide.tracing.inputs import Inputs
+from ebbtide.tracing.looks import TRACING, WatchedDataset
 from ebbtide.tracing.open_orders import OpenOrders
 from ebbtide.tracing.reach import LARGE, LargeArrays
 from ebbtide.tracing.stand_ins import STAND_INS, StandIns, hiding_meanwhile

@@ -13,7 +13,8 @@ from ebbtide.gauges.timetable import Timetable, timetable
 from ebbtide.tracing.array import Array, asarray, zeros
 from ebbtide.tracing.control import check, for_loop, when
 from ebbtide.tracing.grid import Gauges, Grid
-from ebbtide.tracing.inputs import TRACING, Inputs
+from ebbtide.tracing.inputs import Inputs
+from ebbtide.tracing.looks import TRACING
 
 #: All ranks of a trace share one.
 TIMETABLES: WeakKeyDictionary[Dataset, dict[Any, Timetable]] = WeakKeyDictionary()

@@ -1,0 +1,23 @@
+# Some arrays stayed as they were while the maps beside them were flipped
+
+**Seen.** With a file from north to south, each of these was paired upside down, with no message.
+
+- A map on axes with unknown names, such as `dim_0` or `lat1`, the second axis of a matrix over
+  `lat` and `lat2`, and a list of `DataArray`s.
+- A `DataArray` that the model used directly, as in `Grid(wet=ds.mask)`.
+- The two ends in `lat_bnds`, so that every cell's height was negative.
+- `objective.free`, and the order of an objective's vectors.
+
+**Found by.** A tester of the clients.
+
+**Cause.** Only plain inputs were held against the flipped ones. The objective gave out its own layout.
+
+**Fix.** The first two kinds are refused, in `files/strays.py`. Bounds are flipped if they lie around
+their cells and fall. `free` and the vectors follow the input as it is stored.
+
+**Limits.** A NumPy array that a model closes over carries nothing to go by, and is in the model's layout.
+
+**Test.** The last six in `test_layouts.py`.
+
+**Cost.** An objective's vector that was kept from an earlier version has another order, if its input
+is stored flipped or transposed. A model that changed the sign of such heights itself must stop.
