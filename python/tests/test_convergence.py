@@ -1,5 +1,9 @@
 """A calibration says that it has converged only at the least, whatever its start and its units."""
 
+import os
+import subprocess
+import sys
+
 import numpy as np
 import pytest
 import xarray as xr
@@ -205,3 +209,23 @@ def test_a_start_with_no_gradient_is_left_if_it_is_not_the_least(calibrate, cost
 def test_a_start_with_no_gradient_is_kept_if_it_is_the_least(calibrate):
     best = calibrate(lambda comm, i: eb.add_misfit(i["x"][:2] ** 2 + 1), {"x": np.zeros(3)})
     assert best.converged and not best.fields["x"].any()
+
+
+MANY_WEIGHTS = """
+import numpy as np, ebbtide as eb
+def model(comm, inputs):
+    eb.add_misfit(inputs["w"] * (inputs["x"] - 2) ** 2)
+inputs = {"x": np.ones(200), "w": np.random.default_rng(0).uniform(1, 30, 200)}
+options = dict(wrt="x", dir="c", logbook="l", threads=1, interpret=True, progress=False)
+assert eb.calibrate(model, inputs, **options).converged
+"""
+
+
+def test_probes_are_found_in_the_logbook_on_another_processor(tmp_path):
+    (tmp_path / "fit.py").write_text(MANY_WEIGHTS)
+    entries = []
+    for core in "Sandybridge", "Nehalem":
+        env = os.environ | {"OPENBLAS_CORETYPE": core}
+        subprocess.run([sys.executable, "fit.py"], cwd=tmp_path, env=env, check=True)
+        entries.append(sorted(tmp_path.glob("l/*/*.npz")))
+    assert entries[0] and entries[0] == entries[1]

@@ -4,6 +4,7 @@ from itertools import product
 
 import numpy as np
 
+from ebbtide.calibration.algebra import blend, dots, solve
 from ebbtide.calibration.objective import Vector
 from ebbtide.calibration.terrain import Point, Terrain
 from ebbtide.errors import RunError
@@ -69,7 +70,7 @@ class Probes:
         for _ in range(min(VALLEY_PROBES, int(is_free.sum()))):
             way = -residual
             for _ in range(2) if len(ways) else ():
-                way = way - np.linalg.lstsq(ways.T, way)[0] @ ways
+                way = way - blend(solve(_products(ways, ways), dots(ways, way)), ways)
             if not abs(way).max() > UNEXPLAINED * abs(gradient).max():
                 break
             beyond = self._visit(point, short * way / abs(way).max()) if len(ways) else first
@@ -80,8 +81,8 @@ class Probes:
             if not np.isfinite(change).all():
                 break
             ways, changes = np.vstack([ways, moved]), np.vstack([changes, change])
-            weights = np.linalg.lstsq(ways @ changes.T, -ways @ gradient)[0]
-            newton, residual = weights @ ways, gradient + weights @ changes
+            weights = solve(_products(ways, changes), -dots(ways, gradient))
+            newton, residual = blend(weights, ways), gradient + blend(weights, changes)
             far = max(FAR / self._part, 1.0)
             if abs(newton).max() > far:
                 there = self._visit(point, short * newton * far / abs(newton).max())
@@ -156,3 +157,7 @@ class Probes:
 
 def _slope(at: Point, start: Point, end: Point) -> float:
     return float(np.sum(at.gradient * (end.z - start.z)))
+
+
+def _products(rows: Vector, others: Vector) -> Vector:
+    return np.array([dots(others, row) for row in rows])
