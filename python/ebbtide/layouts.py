@@ -51,12 +51,13 @@ def check_outputs(program: Any, dataset: Dataset) -> None:
     for name, shape in program.outputs.items() if flipped else ():
         if f"axes of {name}" in notes:
             continue
+        rows = (0,) * (f"rows in {name}" in notes)
         try:
-            label = label_of_output(dataset.labels(), read, notes, name, tuple(shape))
+            label = label_of_output(dataset.labels(), read, notes, name, (*rows, *shape))
         except InputError:
             continue  # Its result says that it cannot be labelled.
         own = shape[:-1] if f"gauges in {name}" in notes else shape
-        for length, axis in zip(own, label.order, strict=False):
+        for length, axis in zip(own, label.order[len(rows) :], strict=False):
             if axis in label.flipped or not axis.startswith("dim_"):
                 continue
             for dim, size in flipped.items():

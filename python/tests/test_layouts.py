@@ -454,3 +454,16 @@ def test_an_objectives_cells_are_laid_out_as_they_are_stored(cluster, stored):
         assert_array_equal(start, stored.h.values[free])
         assert_array_equal(objective(2 * start)[1], 2 * start)
         assert_array_equal(objective.fields(start)["h"], stored.h)
+
+
+@pytest.mark.parametrize("order", [("depth", "lat", "lon"), ("lat", "lon", "depth")])
+@pytest.mark.parametrize("steps", [2, 5])
+def test_the_rows_of_a_time_loop_are_no_layers(forward, order, steps):
+    def model(comm, inputs):
+        eb.time_loop(lambda _, n: eb.record("top", inputs["h"][0] + n), None, steps)
+        eb.record("all", inputs["h"])
+
+    stored = SOUTHWARDS.expand_dims(depth=[1.0, 9]).transpose(*order)
+    outputs = forward(model, stored, interpret=True).outputs
+    assert (outputs["top"].dims, outputs["all"].dims) == (("dim_0", "lat", "lon"), order)
+    xr.testing.assert_equal(outputs["top"][1], SOUTHWARDS.h + 1)

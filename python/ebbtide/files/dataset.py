@@ -140,8 +140,9 @@ class Dataset:
             sides = tuple((d, str(self.axes.role(d))) for d in x.dims if self.axes.is_side(d))
             dims, order, flipped = map(_told_apart, (x.dims, *layout))
             edges = self._read(name, self._falling_edges) if flipped and x.shape[1:] == (2,) else ()
+            is_timed = bool(order) and self.axes.role(order[0]) == "time"
             self._labels[name] = Label(
-                dims, x.shape, coords, units, order, flipped, turned, sides, edges
+                dims, x.shape, coords, units, order, flipped, turned, sides, edges, is_timed
             )
         return self._labels.get(name)
 

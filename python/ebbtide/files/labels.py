@@ -30,6 +30,8 @@ class Label(NamedTuple):
     sides: tuple[tuple[str, str], ...] = ()
     #: In the bounds of a flipped coordinate, the axis of a cell's two ends, if that is flipped too.
     edges: tuple[str, ...] = ()
+    #: Whether the first axis in the model's order is a time.
+    is_timed: bool = False
 
     @property
     def model_shape(self) -> tuple[int, ...]:
@@ -44,6 +46,14 @@ class Label(NamedTuple):
         """Of a map's two sides: whether they are stored transposed, and whether each is flipped."""
         *_, y, x = self.order
         return self.dims.index(x) < self.dims.index(y), y in self.flipped, x in self.flipped
+
+    def last_axes(self, count: int) -> "Label":
+        """That of one record, or one layer."""
+        order = self.order[-count:]
+        sizes = {dim: n for dim, n in zip(self.dims, self.shape, strict=True) if dim in order}
+        coords = {key: c for key, c in self.coords.items() if c.dims and {*c.dims} <= {*order}}
+        flipped = tuple(dim for dim in self.flipped if dim in order)
+        return Label((*sizes,), (*sizes.values(),), coords, None, order, flipped, (), self.sides)
 
     def arrange(self, stored: NDArray[Any]) -> NDArray[Any]:
         """From the layout of `coords` to the model's."""
@@ -70,10 +80,28 @@ def label_of_output(
     names = tuple(json.loads(notes.get(f"axes of {name}", "[]")))
     if not names and f"no map in {name}" in notes:
         labels = {key: x for key, x in labels.items() if len(x.sides) < 2}
+    if not names:
+        labels = _examples(labels, shape, has_rows=f"rows in {name}" in notes)
     try:
         return label_among(labels, read, names, shape)
     except InputError as error:
         raise InputError(f"the output `{name}` cannot be labelled, as {error}") from None
+
+
+def _examples(
+    labels: Mapping[str, Label], shape: tuple[int, ...], *, has_rows: bool
+) -> Mapping[str, Label]:
+    """Those that an output with no `dims` may be like. Only a time may stand for its rows. If no
+    input has its shape, a map with more axes may have its sides."""
+    whole = {
+        name: x
+        for name, x in labels.items()
+        if not has_rows or x.is_timed or len(x.dims) != len(shape)
+    }
+    if any(x.dims[1:] and x.model_shape == shape[-len(x.dims) :] for x in whole.values()):
+        return whole
+    maps = {k: x for k, x in labels.items() if {*x.order[-2:]} == {*dict(x.sides)} and x.dims[2:]}
+    return whole | {name: x.last_axes(2) for name, x in maps.items() if shape[has_rows + 1 :]}
 
 
 def label_among(

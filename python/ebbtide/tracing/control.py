@@ -29,6 +29,7 @@ from ebbtide.tracing.watched import watched
 
 State = TypeVar("State")
 NOTES: ContextVar[dict[str, str]] = ContextVar("what the model being traced says of itself")
+IS_IN_A_STEP = ContextVar("whether a time loop's step is being traced", default=False)
 
 
 def time_loop(
@@ -74,7 +75,11 @@ def trace_step(
             )
         )
 
-    return loop.order.learn(lambda: loop.order.follow(trace, given, may_branch=may_branch))
+    token = IS_IN_A_STEP.set(True)
+    try:
+        return loop.order.learn(lambda: loop.order.follow(trace, given, may_branch=may_branch))
+    finally:
+        IS_IN_A_STEP.reset(token)
 
 
 def while_loop(
@@ -221,6 +226,7 @@ def record(name: str, x: Any, *, shape: Any = None, at: Any = ()) -> None:
     indices for each axis. Where ranks overlap, the lowest wins; what none writes is NaN.
     """
     x = asarray(x)
+    note_rows(name)
     if len(x.shape if shape is None else as_shape(shape)) == 1:
         note_no_map(name)
     if shape is None:
@@ -246,6 +252,12 @@ def record(name: str, x: Any, *, shape: Any = None, at: Any = ()) -> None:
             "offset: give a slice or a list for each axis, as in `at=np.s_[first:last, :]`"
         )
     return _native.record_part(name, x, shape, place)
+
+
+def note_rows(name: str) -> None:
+    """A time loop may take as many steps as an input has layers."""
+    if IS_IN_A_STEP.get():
+        NOTES.get()[f"rows in {name}"] = ""
 
 
 def note_no_map(name: str) -> None:

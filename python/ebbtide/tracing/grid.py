@@ -9,7 +9,7 @@ from ebbtide import _native
 from ebbtide.errors import InputError
 from ebbtide.tracing.array import Array, as_shape, refuse, require_laid_out
 from ebbtide.tracing.comm import Comm
-from ebbtide.tracing.control import NOTES, State, count_of, note_no_map, trace_step
+from ebbtide.tracing.control import NOTES, State, count_of, note_no_map, note_rows, trace_step
 from ebbtide.tracing.in_place import LoopState
 from ebbtide.tracing.inputs import Input, native_input
 from ebbtide.tracing.looks import TRACING
@@ -139,6 +139,7 @@ class Grid:
 
     def record(self, name: str, field: Any) -> None:
         """Writes this rank's cells of a global output."""
+        note_rows(name)
         self._grid.record(name, field)
 
     def gauges(self, y: Any, x: Any) -> "Gauges":
@@ -173,6 +174,7 @@ class Gauges:
 
     def record(self, name: str, samples: Any) -> None:
         """Writes this rank's samples to an output that has all the gauges."""
+        note_rows(name)
         note_no_map(name)
         NOTES.get()[f"gauges in {name}"] = ""
         self._gauges.record(name, samples)

@@ -8,6 +8,7 @@ from numpy.typing import NDArray
 from ebbtide import _native
 from ebbtide.tracing.array import Array, refuse
 from ebbtide.tracing.comm import Comm
+from ebbtide.tracing.control import note_rows
 from ebbtide.tracing.inputs import Input, native_input
 from ebbtide.tracing.looks import TRACING
 
@@ -107,6 +108,7 @@ class Mesh:
 
     def record(self, name: str, field: Any) -> None:
         """Writes this rank's nodes of a global output."""
+        note_rows(name)
         self._mesh.record(name, field)
 
 
