@@ -12,6 +12,7 @@ import ebbtide as eb
 from ebbtide.calibration.settings import spread
 from ebbtide.files import Dataset
 from ebbtide.gauges import command
+from ebbtide.gauges.places import Chart
 from ebbtide.models.coastal_inputs import Case, make_inputs
 from ebbtide.tracing.looks import check_looks
 
@@ -467,3 +468,16 @@ def test_the_rows_of_a_time_loop_are_no_layers(forward, order, steps):
     outputs = forward(model, stored, interpret=True).outputs
     assert (outputs["top"].dims, outputs["all"].dims) == (("dim_0", "lat", "lon"), order)
     xr.testing.assert_equal(outputs["top"][1], SOUTHWARDS.h + 1)
+
+
+@pytest.mark.parametrize("way", [slice(None), BACK])
+def test_a_gauge_is_in_the_cell_whose_bounds_hold_it(way):
+    edges = {"lat": np.array([50, 50.2, 51.2, 55])[way], "lon": np.array([359, 359.2, 361, 361.2])}
+    sea = xr.Dataset(
+        {"mask": (("lat", "lon"), np.ones((3, 3)))}
+        | {f"{k}_bnds": ((k, "nv"), np.c_[x[:-1], x[1:]]) for k, x in edges.items()},
+        {k: (k, (x[:-1] + x[1:]) / 2, {"bounds": f"{k}_bnds"}) for k, x in edges.items()},
+    )
+    chart = Chart(Dataset(sea), "mask", geographic=True)
+    placed = chart.place("abc", np.array([50.3, 51.3, 54.9]), np.array([-0.7, 0.9, 1.1]))
+    assert (placed.rows.tolist(), placed.columns.tolist()) == ([1, 2, 2], [1, 1, 2])

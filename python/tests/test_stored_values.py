@@ -429,3 +429,19 @@ def test_a_file_with_only_groups_is_refused_with_their_names(tmp_path):
     for name in "a.nc", "a.zarr":
         with pytest.raises(eb.InputError, match="in the groups `ocean`"):
             Dataset(tmp_path / name)
+
+
+@pytest.mark.parametrize("marks", [{"fill": -32767}, {"missing_value": np.int16(-32767)}, {}])
+def test_a_value_next_to_a_fill_is_kept_in_single_precision(tmp_path, marks):
+    packing = {"scale_factor": np.float32(1e-4), "add_offset": np.float32(1e5)}
+    path = write(tmp_path / "a.nc", [-32767, -32766, 0], "i2", **packing, **marks)
+    for source in [path, xr.load_dataset(path)][: 1 + bool(marks)]:
+        assert np.isnan(Dataset(source)["v"]).tolist() == [True, False, False]
+
+
+def test_an_array_of_zarrs_own_is_refused_if_it_must_be_decoded(tmp_path):
+    array = zarr.open_group(tmp_path / "a.zarr", mode="w").create_array("v", data=np.int16([1, 2]))
+    assert_array_equal(Dataset({"v": array})["v"], [1, 2])
+    array.attrs["scale_factor"] = 0.5
+    with pytest.raises(eb.InputError, match="`scale_factor`"):
+        Dataset({"v": array})["v"]

@@ -33,6 +33,7 @@ from ebbtide.files.units import seconds_in, split_origin
 from ebbtide.files.values import (
     as_array,
     as_date,
+    check_needs_no_decoding,
     counted,
     date_after,
     date_units,
@@ -259,6 +260,8 @@ class Dataset:
             self.let_go()
 
     def _numbers(self, given: Any) -> Any:
+        if not hasattr(given, "coords") and not hasattr(given, "encoding"):
+            check_needs_no_decoding(given)
         array = given if hasattr(given, "dims") else as_array(given)
         if not holds_times(array) and hasattr(array, "dims"):
             numbers = decoded(array)

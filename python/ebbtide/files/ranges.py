@@ -6,9 +6,7 @@ from typing import Any
 
 import numpy as np
 
-from ebbtide.files.values import AS_NUMBERS, FILLS, PACKING, is_a_mark
-
-LIMITS = "valid_range", "valid_min", "valid_max"
+from ebbtide.files.values import AS_NUMBERS, FILLS, LIMITS, PACKING, is_a_mark
 
 
 def check_range(given: Any, decoded: Any, sources: Iterable[str]) -> None:

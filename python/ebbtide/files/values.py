@@ -17,6 +17,7 @@ from numpy.typing import NDArray
 
 PACKING = ("scale_factor", "add_offset", "_Unsigned")
 FILLS = ("_FillValue", "missing_value")
+LIMITS = "valid_range", "valid_min", "valid_max"
 # Times stay numbers in the file's own units, since a model computes with numbers.
 AS_NUMBERS: Any = {"decode_times": False, "decode_timedelta": False}
 #: In a Zarr array's encoding, or in the attributes of a copy: a fill value that may or may not mark
@@ -56,13 +57,18 @@ def decoded(variable: Any) -> Any:
     values = _unpacked(variable.values, coding)
     coding = variable.encoding | coding
     stored = np.dtype(coding.get("dtype", variable.dtype)).newbyteorder("=")
+    is_raw = variable.dtype.newbyteorder("=") == stored and not variable.encoding.keys() & PACKING
     limits = attrs.pop("valid_min", -np.inf), attrs.pop("valid_max", np.inf)
     limits = attrs.pop("valid_range", limits)
     missing = _outside(
         values, _in_words(limits, coding) if isinstance(limits, str) else limits, stored, coding
     )
-    for mark in _marks(stored, coding):
-        missing |= values == _unpacked(_as_stored(mark, stored, coding), coding)
+    for mark in (_as_stored(mark, stored, coding) for mark in _marks(stored, coding)):
+        # Unpacked in single precision, a mark's neighbours may be the same number.
+        if is_raw:
+            missing |= variable.values == mark
+        elif not np.isnan(unpacked := _unpacked(mark, coding)):
+            missing |= values == unpacked
     fill = attrs.pop(UNCLEAR_FILL, None)
     if fill is None or coding.get("missing_value") is not None:
         fill = _unclear_fill(values, stored, coding)
@@ -77,6 +83,17 @@ def decoded(variable: Any) -> Any:
             raise ValueError("it holds integers beyond 2**53")
     values = np.where(missing, np.nan, values) if missing.any() else values
     return xarray.Variable(variable.dims, values, attrs)
+
+
+def check_needs_no_decoding(array: Any) -> None:
+    """One of Zarr's or HDF5's own gives the numbers that it stores."""
+    attrs = {} if hasattr(array, "iloc") else getattr(array, "attrs", {})
+    for key in (*PACKING, *FILLS, *LIMITS):
+        if key in attrs:
+            raise ValueError(
+                f"it has a `{key}`, which a `{type(array).__name__}` does not apply: give its "
+                "file's path, or open that with xarray"
+            )
 
 
 def is_a_mark(fill: Any, dtype: np.dtype[Any]) -> bool:

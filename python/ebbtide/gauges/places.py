@@ -39,6 +39,7 @@ class Chart:
         self._units = {str(label.units).lower() for label in labels} & METRES.keys()
         #: The metres in a unit of `y` and of `x`. Rows, columns and a map's degrees have none.
         self.metres = [_metres(dataset, name) for name in names]
+        self._bounds = [_bounds(dataset, name) for name in names]
         y, x = (
             dataset[name] if name in self.names else np.arange(extent)
             for name, extent in zip(names, self.wet.shape, strict=True)
@@ -72,7 +73,8 @@ class Chart:
         if not (known & self.wet).any():
             raise InputError(f"`{self.mask}` has no wet cell with a position")
         cells, _ = _nearest(centres, known, gauges)
-        sites = np.array([_site(centres, *pair) for pair in zip(cells, gauges, strict=True)])
+        sites = np.array([_site(centres, *at) for at in zip(cells, gauges, strict=True)], object)
+        self._follow_bounds(cells, sites, y, x)
         ashore = ~self.wet[tuple(cells.T)] | (sites == "hole")
         outside = sites == "outside"
         unknown = (sites == "hole") & (self.wet & ~known).any()
@@ -116,6 +118,22 @@ class Chart:
             raise InputError("\n".join(faults))
         return Placed(cells[:, 0], cells[:, 1], moved)
 
+    def _follow_bounds(self, cells: NDArray[Any], sites: NDArray[Any], *at: NDArray[Any]) -> None:
+        """Where a grid is stretched, the nearest centre may be that of the next cell."""
+        is_held = np.zeros(cells.shape, bool)
+        for axis, bounds in enumerate(self._bounds):
+            if bounds is None:
+                continue
+            first, last = (end - np.asarray(at[axis], float)[:, None] for end in bounds.T)
+            if self.geographic and axis:
+                first, last = (first + 180) % 360 - 180, (last + 180) % 360 - 180
+                last[abs(last - first) > 180] = np.nan  # On the far side of the Earth
+            holds = first * last <= 0
+            is_held[:, axis] = holds.any(axis=1)
+            moves = is_held[:, axis] & ~holds[np.arange(len(cells)), cells[:, axis]]
+            cells[moves, axis] = holds[moves].argmax(axis=1)
+        sites[is_held.all(axis=1)] = "inside"
+
     def _text(self, y: str, x: str) -> str:
         return f"lat {y}, lon {x}" if self.geographic else f"y {y}, x {x}"
 
@@ -126,6 +144,16 @@ class Chart:
         lat, lon = np.radians(y), np.radians(x)
         outward = np.cos(lat) * np.cos(lon), np.cos(lat) * np.sin(lon), np.sin(lat)
         return EARTH_RADIUS * np.stack(outward, axis=-1)
+
+
+def _bounds(dataset: Dataset, name: str) -> NDArray[Any] | None:
+    """The two ends of each cell along a coordinate, if it names them as CF does."""
+    variable = dataset.variables[name] if name in dataset.names and dataset.label(name) else None
+    stated = getattr(variable, "encoding", {}) | getattr(variable, "attrs", {})
+    if (bounds := str(stated.get("bounds", ""))) not in dataset.names:
+        return None
+    is_fit = dataset[name].ndim == 1 and dataset[bounds].shape == (dataset[name].size, 2)
+    return dataset[bounds] if is_fit else None
 
 
 def _metres(dataset: Dataset, name: str) -> float:
