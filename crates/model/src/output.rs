@@ -14,14 +14,21 @@ pub fn add_misfit(x: impl Into<Traced>) {
 }
 
 /// Adds a term as it is, though other ranks hold the same numbers or it changes with their count.
-/// Only the terms on other lines are then compared with one rank.
+/// Only the other terms are then compared with one rank.
 #[track_caller]
 pub fn add_own_misfit(x: impl Into<Traced>) {
     let x = x.into();
     // Gains a term that has no counterpart on one rank. It is not the default, since nothing then
     // shows that term to be right. Use it only for such a term, as an ensemble member's. See
     // journal/proved-or-compared.md.
-    add_misfit(trace::mark(emit_as(Op::Reshape, &[x], &x.ty()), Mark::Own));
+    let term = trace::mark(emit_as(Op::Reshape, &[x], &x.ty()), Mark::Own);
+    // The comparison knows such terms by their site, and a helper's line may add others too.
+    trace::keeping_site(|| {
+        trace::with(|recorder| {
+            recorder.builder.set_site(&format!("{}, as its own", recorder.site()))
+        });
+        add_misfit(term);
+    });
 }
 
 /// Fails the job, naming the step, rank and line, unless every element is true.

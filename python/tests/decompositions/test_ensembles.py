@@ -2,7 +2,7 @@
 
 import numpy as np
 import pytest
-from divided import INPUTS, assert_refused, on_grid, rod
+from divided import INPUTS, along_a_rod, assert_refused, on_grid, rod, share
 
 import ebbtide as eb
 
@@ -67,6 +67,20 @@ def test_the_terms_beside_an_own_term_are_compared(gradient, term):
     alone = eb.trace(beside_an_own_term(term, False), INPUTS, ranks=4, compare=False)
     assert gradient(alone, INPUTS, **options).checksum == right.checksum
     assert_refused(gradient, beside_an_own_term(term, True), wrt="k")
+
+
+def test_one_line_may_add_both_own_terms_and_others(gradient):
+    def score(term, **how):
+        eb.add_misfit(term, **how)
+
+    def model(comm, inputs, swaps_ends=False):
+        x = inputs["x"][share(comm)]
+        score(inputs["e"][comm.rank] ** 2, own=True)
+        score(along_a_rod(comm, x, inputs["k"], swaps_ends) ** 2)
+
+    right = gradient(model, INPUTS, wrt="k", ranks=4, interpret=True)
+    assert right.rank_check.endswith("The rest is compared with a run on 1 rank")
+    assert_refused(gradient, lambda comm, inputs: model(comm, inputs, True), wrt="k")
 
 
 def test_the_terms_beside_an_own_term_may_be_proved():

@@ -122,7 +122,6 @@ def test_a_count_that_drops_cells_is_no_reference():
         eb.trace(model, {"x": np.ones(1 << 17)}, ranks=8)
 
 
-@pytest.mark.xfail(strict=True, raises=eb.RunError, reason="it is wrong on the count that fits")
 def test_a_model_that_needs_even_shares_runs_with_no_room_for_one_rank(forward):
     def model(comm, inputs):
         x = inputs["x"][share(comm, len(inputs["x"]))]
@@ -132,4 +131,5 @@ def test_a_model_that_needs_even_shares_runs_with_no_room_for_one_rank(forward):
 
         eb.add_misfit(eb.time_loop(step, x, 4) ** 2)
 
-    forward(model, LONG, ranks=8, memory="12MiB", interpret=True)
+    with pytest.warns(UserWarning, match=f"{TOO_LARGE} [24] ranks"):
+        forward(model, LONG, ranks=8, memory="12MiB", interpret=True)

@@ -187,41 +187,18 @@ def test_terms_that_cancel_may_leave_only_their_rounding(forward):
         assert abs(forward(model, INPUTS, ranks=4, interpret=True).misfit) < 1e-7
 
 
-LEVEL = {"f": 1.0 * (np.random.default_rng(1).random((12, 12)) < 0.4)}
-PEAKS = {
-    "of_rows": lambda f: f.max(axis=1).max(),
-    "of_two": lambda f: np.maximum(f[:3].max(), f[3:].max()),
-    "running": lambda f: eb.time_loop(lambda peak, n: np.maximum(peak, f.max()), -1.0, 3),
+OWN_SUMS = {
+    "scattered": lambda x: eb.zeros(2).at[np.zeros(len(x), int)].add(x)[0],
+    "chained": lambda x: sum(x[i] for i in range(len(x))),
+    "in_a_loop": lambda x: eb.for_loop(lambda total, i: total + x[i], 0.0, len(x)),
 }
 
 
-@pytest.mark.parametrize("peak", PEAKS)
-def test_a_tie_in_a_maximum_of_maxima_gives_one_of_its_slopes(gradient, peak):
+@pytest.mark.parametrize("own_sum", OWN_SUMS)
+def test_rounding_that_grows_from_any_sum_is_no_mistake(forward, own_sum):
     def model(comm, inputs):
-        eb.add_misfit(comm.allreduce(PEAKS[peak](inputs["f"][:, share(comm, 12)]), eb.MAX))
-
-    with pytest.warns(UserWarning, match="undecided.* ties"):
-        slopes = gradient(model, LEVEL, wrt="f", ranks=4, interpret=True).gradient["f"].values
-    assert slopes.min() == 0 and (slopes * LEVEL["f"]).sum() == pytest.approx(1) == slopes.sum()
-    assert gradient(model, INPUTS, wrt="f", ranks=4, interpret=True).rank_check == COMPARED
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each stage shares by itself")
-@pytest.mark.filterwarnings("ignore:.*undecided")
-def test_a_tie_in_a_maximum_of_maxima_is_shared_as_on_one_rank(gradient):
-    def model(comm, inputs):
-        eb.add_misfit(comm.allreduce(PEAKS["of_rows"](inputs["f"][:, share(comm, 12)]), eb.MAX))
-
-    one, four = (gradient(model, LEVEL, wrt="f", ranks=n, interpret=True) for n in (1, 4))
-    np.testing.assert_allclose(four.gradient["f"], one.gradient["f"])
-
-
-@pytest.mark.xfail(strict=True, raises=eb.RunError, reason="only sums along an axis are nudged")
-@pytest.mark.filterwarnings("ignore:.*undecided")
-def test_rounding_that_grows_from_a_scattered_sum_is_no_mistake(forward):
-    def model(comm, inputs):
-        x = inputs["x"][share(comm)]
-        start = comm.allreduce(eb.zeros(2).at[np.zeros(len(x), int)].add(x))[0] - 1 + 0.3
+        start = comm.allreduce(OWN_SUMS[own_sum](inputs["x"][share(comm)])) - 1 + 0.3
         eb.add_misfit(eb.time_loop(lambda y, n: 4 * y * (1 - y), start, 200))
 
-    forward(model, UNEVEN, ranks=4, interpret=True)
+    with pytest.warns(UserWarning, match="undecided.* the order of sums"):
+        forward(model, UNEVEN, ranks=4, interpret=True)

@@ -6,6 +6,8 @@
 mod join;
 mod nudge;
 
+pub use nudge::chain_at;
+
 use crate::*;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;

@@ -4,16 +4,24 @@
 use crate::*;
 use std::sync::Arc;
 
+/// Among the delicate lines, it stands for a line's additions. Those of other lines are the same in
+/// any division, so to nudge them would only excuse mistakes.
+pub fn chain_at(line: &str) -> Arc<str> {
+    format!("the additions at {line}").into()
+}
+
 pub(super) fn nudge(RankProgram { tables, main }: &mut RankProgram, lines: &[Arc<str>]) {
     let is_delicate = tables.sites.iter().map(|site| lines.contains(site)).collect();
+    let has_chain = tables.sites.iter().map(|site| lines.contains(&chain_at(site))).collect();
     let site = Site::default();
-    Nudger { tables, is_delicate, sums: 0, insts: Vec::new(), site }.block(main);
+    Nudger { tables, is_delicate, has_chain, sums: 0, insts: Vec::new(), site }.block(main);
 }
 
 struct Nudger<'a> {
     tables: &'a mut Tables,
     /// By site.
     is_delicate: Vec<bool>,
+    has_chain: Vec<bool>,
     /// How many have been nudged.
     sums: u32,
     /// Those of the block that is being written.
@@ -33,10 +41,20 @@ impl Nudger<'_> {
                 self.round_cotangents(reverse, inst.outs.len());
             }
             let is_float = |&x: &Value| self.tables[x].dtype == DType::Float;
-            if self.is_delicate[inst.site.line as usize] && inst.args.iter().all(is_float) {
+            let is_addition = inst.op == Op::Binary(Binary::Add);
+            let lines = if is_addition { &self.has_chain } else { &self.is_delicate };
+            if lines[inst.site.line as usize] && inst.outs.iter().all(is_float) {
                 let nudged = match inst.op {
                     Op::Reduce { kind: Reduction::Sum, axis } | Op::Cumsum { axis, .. } => {
-                        Some(self.rounded_otherwise(&inst, axis))
+                        Some(self.rounded_otherwise(&inst, self.tables[inst.args[0]].shape[axis]))
+                    }
+                    Op::Scatter { add: true, axis } if is_float(&inst.args[2]) => {
+                        let places = self.tables[inst.outs[0]].shape[axis].max(1);
+                        let terms = self.tables[inst.args[1]].elements().div_ceil(places);
+                        Some(self.rounded_otherwise(&inst, terms))
+                    }
+                    Op::Binary(Binary::Add) if inst.args.iter().all(is_float) => {
+                        Some(self.rounded_otherwise(&inst, 1))
                     }
                     Op::Reduce { kind: Reduction::Min | Reduction::Max, axis } => {
                         Some(self.shared_otherwise(&inst, axis))
@@ -66,25 +84,30 @@ impl Nudger<'_> {
         rule.insts.splice(..0, std::mem::replace(&mut self.insts, outer));
     }
 
-    /// The sum, moved by about its own rounding error.
-    fn rounded_otherwise(&mut self, inst: &Inst, axis: usize) -> Value {
-        let (x, out) = (inst.args[0], inst.outs[0]);
-        let sum_of = |this: &mut Self, terms| this.emit(inst.op.clone(), &[terms], out);
-        let (sum, fixed) = (sum_of(self, x), self.emit(Op::StopGradient, &[x], x));
-        let sizes = self.emit(Op::Unary(Unary::Abs), &[fixed], x);
-        let size = sum_of(self, sizes);
-        // Whole numbers add up exactly, and may be counts. An infinity leaves a NaN here.
-        let wholes = self.emit(Op::Unary(Unary::Floor), &[sizes], x);
-        let fractions = self.emit(Op::Binary(Binary::Sub), &[sizes, wholes], x);
-        let (zero, fraction) = (self.number(0.0), sum_of(self, fractions));
+    /// The sum of about so many terms, moved by about its own rounding error.
+    fn rounded_otherwise(&mut self, inst: &Inst, terms: usize) -> Value {
+        let out = inst.outs[0];
+        let [mut sizes, mut fractions] = [(); 2].map(|()| inst.args.clone());
+        for (position, &x) in inst.args.iter().enumerate() {
+            if self.tables[x].dtype == DType::Float {
+                let fixed = self.emit(Op::StopGradient, &[x], x);
+                let size = self.emit(Op::Unary(Unary::Abs), &[fixed], x);
+                // Whole numbers add up exactly, and may be counts. An infinity leaves a NaN here.
+                let whole = self.emit(Op::Unary(Unary::Floor), &[size], x);
+                let fraction = self.emit(Op::Binary(Binary::Sub), &[size, whole], x);
+                (sizes[position], fractions[position]) = (size, fraction);
+            }
+        }
+        let [sum, size, fraction] =
+            [&inst.args, &sizes, &fractions].map(|args| self.emit(inst.op.clone(), args, out));
+        let zero = self.number(0.0);
         let is_rounded = self.test(Binary::Less, [zero, fraction], out);
 
         // Sums that are set against each other must not move alike.
         self.sums += 1;
         let unlike =
             (1.0 + (0.618 * f64::from(self.sums)).fract()) * (-1f64).powi(self.sums as i32);
-        let terms = self.tables[x].shape[axis] as f64;
-        let part = self.number(unlike * f64::EPSILON * terms.sqrt());
+        let part = self.number(unlike * f64::EPSILON * (terms as f64).sqrt());
         let error = self.emit(Op::Binary(Binary::Mul), &[size, part], out);
         let error = self.emit(Op::Select, &[is_rounded, error, zero], out);
         self.emit(Op::Binary(Binary::Add), &[sum, error], out)

@@ -120,7 +120,10 @@ impl Comm {
             (Reduction::Max, true) => flip(call.least_keys([flip(x)])[0]),
             _ => call.all_fold([operand(x, kind)], |[a], [b]| [combine(kind, a, b)])[0],
         };
-        let all = if self.may_tie(x, kind) { call.sharing_ties(x, find) } else { find(x) };
+        let all = match self.tie_counts(x, kind) {
+            Some(counts) => call.sharing_ties(x, counts, find),
+            None => find(x),
+        };
         call.replicated(settled(all, kind), kind)
     }
 
@@ -204,10 +207,9 @@ impl Comm {
     pub fn scan(&self, x: impl Into<Traced>, kind: Reduction) -> Traced {
         let mut x = operand(x.into(), kind);
         let call = self.collective(format!("scan by {kind:?} of {}", x.ty()));
-        let may_tie = self.may_tie(x, kind);
-        if may_tie {
-            x = ties::with_counts(x);
-        }
+        let counts = self.tie_counts(x, kind);
+        let may_tie = counts.is_some();
+        x = ties::with_counts(x, counts);
         for distance in self.distances() {
             match call.pass_up(x, distance) {
                 Some(lower) if may_tie => x = ties::joined(lower, x, |a, b| combine(kind, a, b)),

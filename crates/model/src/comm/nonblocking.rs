@@ -42,10 +42,10 @@ impl Comm {
         }
         let call = self.collective(format!("iallreduce by {kind:?} of {}", x.ty())).carriable();
         call.give(x, kind);
-        let (may_tie, fold) = (self.may_tie(x, kind), folding(kind, x.ty()));
-        let requests = call.trade(if may_tie { with_counts(x) } else { x }, all.clone(), all);
+        let (counts, fold) = (self.tie_counts(x, kind), folding(kind, x.ty()));
+        let requests = call.trade(with_counts(x, counts), all.clone(), all);
         Request::joined(requests, move |data| {
-            let all = if may_tie { sharing_counted(data, &fold) } else { fold(data) };
+            let all = if counts.is_some() { sharing_counted(data, &fold) } else { fold(data) };
             call.replicated(settled(all, kind), kind)
         })
     }

@@ -1,30 +1,36 @@
 //! Finds the lines at which a right model's answer can depend on its division: sums whose order it
-//! decides, extremes whose ties it shares out, and rules that iterate on cotangents that it has
+//! decides, extremes whose ties no counts share out, and rules that iterate on cotangents that it has
 //! rounded. The comparison measures how much they matter, at the price of another run, so this
 //! leaves out those that plainly cannot.
 
-use super::Trace;
+use super::standing::ties;
+use super::{Recorder, Trace};
 use ebbtide_ir::*;
 use rustc_hash::{FxHashMap, FxHashSet};
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-pub(super) fn lines(job: &Program, fewest: &Trace) -> Vec<Arc<str>> {
-    let (mut lines, fewest) = (loose_rules(fewest), &fewest.program);
-    let [ours, theirs] = [job, fewest].map(|program| {
-        let mut extents = FxHashMap::<_, BTreeSet<_>>::default();
-        for rank in &program.ranks {
-            rank.main.visit(&mut |inst| {
-                if let Some((fold, extent)) = Fold::of(inst, &rank.tables) {
-                    extents.entry(fold).or_default().insert(extent);
-                }
-            });
+pub(super) fn lines(job: &Trace, fewest: &Trace) -> Vec<Arc<str>> {
+    let (mut lines, settled) = (loose_rules(fewest), ties::settled_lines(job, fewest));
+    let [ours, theirs] = [job, fewest].map(|trace| {
+        let mut extents = Extents::default();
+        for (RankProgram { tables, main }, recorder) in
+            trace.program.ranks.iter().zip(&trace.recorders)
+        {
+            let mut own = Folds { tables, recorder, chains: <_>::default(), found: <_>::default() };
+            own.note(main, 1);
+            for (fold, mut found) in own.found {
+                extents.entry(fold).or_default().append(&mut found);
+            }
         }
         extents
     });
     // On one rank a sum's uses are all in sight, and on several the library's rule for ties is.
-    for (is_sum, program) in [(true, fewest), (false, job)] {
-        let folds = ours.keys().chain(theirs.keys()).filter(|fold| fold.is_sum == is_sum);
+    for (is_sum, trace) in [(true, fewest), (false, job)] {
+        let folds = ours.keys().chain(theirs.keys()).filter(|fold| match fold.kind {
+            Kind::Extreme => !is_sum && !settled.contains(fold.line),
+            _ => is_sum,
+        });
         let divided =
             FxHashSet::from_iter(folds.filter(|&fold| ours.get(fold) != theirs.get(fold)));
         let matters = |RankProgram { tables, main }: &RankProgram| {
@@ -32,8 +38,11 @@ pub(super) fn lines(job: &Program, fewest: &Trace) -> Vec<Arc<str>> {
             // The second time, a loop's state has what the first left in it.
             spread.matters(main) || spread.matters(main)
         };
-        if !divided.is_empty() && program.ranks.iter().any(matters) {
-            lines.extend(divided.iter().map(|fold| fold.line.clone()));
+        if !divided.is_empty() && trace.program.ranks.iter().any(matters) {
+            lines.extend(divided.iter().map(|fold| match fold.kind {
+                Kind::Chain => chain_at(fold.line),
+                _ => fold.line.clone(),
+            }));
         }
     }
     lines.into_iter().collect()
@@ -59,24 +68,73 @@ fn loose_rules(trace: &Trace) -> BTreeSet<Arc<str>> {
     lines
 }
 
-/// The sums of floats on a line, or its extremes.
+/// The operations of one kind on a line that make one float of many.
 #[derive(PartialEq, Eq, Hash)]
 struct Fold<'a> {
     line: &'a Arc<str>,
-    is_sum: bool,
+    kind: Kind,
+}
+
+#[derive(PartialEq, Eq, Hash)]
+enum Kind {
+    Extreme,
+    Sum,
+    /// Additions, each to the result of the last.
+    Chain,
 }
 
 impl<'a> Fold<'a> {
-    /// With the extent that it runs along.
-    fn of(inst: &Inst, tables: &'a Tables) -> Option<(Self, usize)> {
-        let (is_sum, axis) = match inst.op {
-            Op::Reduce { kind: Reduction::Sum, axis } | Op::Cumsum { axis, .. } => (true, axis),
-            Op::Reduce { kind: Reduction::Min | Reduction::Max, axis } => (false, axis),
+    fn of(inst: &Inst, tables: &'a Tables) -> Option<Self> {
+        let kind = match inst.op {
+            Op::Reduce { kind: Reduction::Sum, .. } => Kind::Sum,
+            Op::Cumsum { .. } | Op::Scatter { add: true, .. } => Kind::Sum,
+            Op::Reduce { kind: Reduction::Min | Reduction::Max, .. } => Kind::Extreme,
+            Op::Binary(Binary::Add) => Kind::Chain,
             _ => return None,
         };
-        let (line, Type { dtype, shape }) =
-            (&tables.sites[inst.site.line as usize], &tables[inst.args[0]]);
-        (*dtype == DType::Float).then(|| (Self { line, is_sum }, shape[axis]))
+        let line = &tables.sites[inst.site.line as usize];
+        (tables[inst.outs[0]].dtype == DType::Float).then_some(Self { line, kind })
+    }
+}
+
+/// How many numbers each fold takes.
+type Extents<'a> = FxHashMap<Fold<'a>, BTreeSet<u64>>;
+
+/// Finds one rank's folds.
+struct Folds<'a> {
+    tables: &'a Tables,
+    recorder: &'a Recorder,
+    /// The line and the length of the chain that ends in a value.
+    chains: FxHashMap<Value, (u32, u64)>,
+    found: Extents<'a>,
+}
+
+impl Folds<'_> {
+    /// A block's parameters may have been added to in so many `turns`.
+    fn note(&mut self, block: &Block, turns: u64) {
+        for inst in &block.insts {
+            let most = if let Op::Repeat { most, .. } = inst.op { most } else { 1 };
+            inst.op.blocks().for_each(|nested| self.note(nested, most));
+            let Some(fold) = Fold::of(inst, self.tables) else { continue };
+            let extent = match inst.op {
+                _ if self.recorder.ordered_sums.contains(&inst.outs[0]) => continue,
+                Op::Reduce { axis, .. } | Op::Cumsum { axis, .. } => {
+                    self.tables[inst.args[0]].shape[axis] as u64
+                }
+                Op::Scatter { .. } => self.tables[inst.args[1]].elements() as u64,
+                _ => {
+                    let so_far = inst.args.iter().map(|arg| match self.chains.get(arg) {
+                        Some(&(line, length)) if line == inst.site.line => length,
+                        _ if block.params.contains(arg) => turns.saturating_sub(1),
+                        _ => 0,
+                    });
+                    let length = so_far.max().unwrap_or(0).saturating_add(1);
+                    self.chains.insert(inst.outs[0], (inst.site.line, length));
+                    if length > 1 { length } else { continue }
+                }
+            };
+            self.found.entry(fold).or_default().insert(extent);
+        }
     }
 }
 
@@ -96,7 +154,7 @@ impl Spread<'_> {
                 return self.matters_within(inst, args.contains(&true));
             }
             let is_divided =
-                Fold::of(inst, self.tables).is_some_and(|(fold, _)| self.divided.contains(&fold));
+                Fold::of(inst, self.tables).is_some_and(|fold| self.divided.contains(&fold));
             let (is_fed, is_cut) = (args.contains(&true), inst.op == Op::StopGradient);
             if is_divided || (is_fed && (self.is_sum || !is_cut)) {
                 let has_slope = |out: &&Value| self.tables[**out].dtype == DType::Float;
@@ -107,11 +165,11 @@ impl Spread<'_> {
     }
 
     fn matters_within(&mut self, inst: &Inst, is_fed: bool) -> bool {
-        // The library shares a tie between the ranks by a rule of its own.
+        // The library's rule for ties between the ranks has no counts of these.
         if let Op::Custom { .. } = inst.op
             && !self.is_sum
         {
-            return false;
+            return is_fed;
         }
         inst.op.blocks().any(|block| {
             self.pass(&inst.args, &block.params);

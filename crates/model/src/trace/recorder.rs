@@ -29,6 +29,10 @@ pub(crate) struct Recorder {
     pub checks: rustc_hash::FxHashSet<Arc<str>>,
     /// The lines at which the library solves to a tolerance that no comparison can notice.
     pub tight_solves: rustc_hash::FxHashSet<Arc<str>>,
+    /// The library's sums whose bits no division changes.
+    pub ordered_sums: rustc_hash::FxHashSet<Value>,
+    /// The values that stand for counts of ties, until the trace is finished.
+    pub tie_counts: rustc_hash::FxHashSet<Value>,
     /// The shapes of the fields of grids that have land.
     pub coasts: Vec<[usize; 2]>,
     /// How many of the open blocks may run several times within a step.
@@ -60,6 +64,8 @@ impl Recorder {
             origins: Origins::default(),
             checks: Default::default(),
             tight_solves: Default::default(),
+            ordered_sums: Default::default(),
+            tie_counts: Default::default(),
             coasts: Vec::new(),
             repeating: 0,
             stalled: false,

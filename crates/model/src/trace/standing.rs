@@ -1,6 +1,9 @@
 //! Decides what shows that a job's answer is that of the serial run: a proof, a comparison that the
 //! job makes as it runs, or nothing, which its result then says.
 
+mod fallbacks;
+pub(super) mod ties;
+
 use super::coverage::Coverage;
 use super::terms::{self, Findings, Hashes, OR_OWN};
 use super::{Recorder, Trace, delicate, own, proof, roles};
@@ -13,8 +16,6 @@ const FEW: usize = 4;
 /// A larger job's reference does at most so many operations on one element on each of its ranks.
 /// That takes some hours for a gradient.
 const MOST_WORK: f64 = (1u64 << 42) as f64;
-/// With no larger array than this, more ranks would save the reference hardly any memory.
-const TINY: usize = 256;
 /// What an inner loop is counted for, unless it is limited to fewer.
 const LIKELY_TURNS: u64 = 100;
 
@@ -22,8 +23,14 @@ const LIKELY_TURNS: u64 = 100;
 /// inner error is how it then fails. The outer one ends all tracing.
 pub(super) type Retrace<'a> = dyn FnMut(usize) -> Result<Result<Trace, String>, Error> + 'a;
 
-/// Makes shared terms count once, and gives the program its reference and its note.
+/// Makes shared terms count once and ties share alike, and gives the program its reference and its note.
 pub(super) fn establish(job: &mut Trace, retrace: &mut Retrace) -> Result<Hashes, Error> {
+    let hashes = decide(job, retrace)?;
+    ties::count(job);
+    Ok(hashes)
+}
+
+fn decide(job: &mut Trace, retrace: &mut Retrace) -> Result<Hashes, Error> {
     let (ranks, coverage) = (job.program.ranks.len(), std::cell::OnceCell::new());
     let (mut part, mut fewest, mut obstacle) = (None, None, None);
     let mut is_in_doubt = false;
@@ -80,8 +87,8 @@ pub(super) fn establish(job: &mut Trace, retrace: &mut Retrace) -> Result<Hashes
                 let looks_wrong = objection.is_some();
                 let advice = objection.unwrap_or_else(|| format!("{line}: {ADVICE}"));
                 reference.advice = format!("{advice}. {OTHER_MODEL}").into();
-                reference.delicate_lines = delicate::lines(&job.program, &fewest);
-                let others = other_cuts(ranks, &fewest, looks_wrong, retrace)?;
+                reference.delicate_lines = delicate::lines(job, &fewest);
+                let others = fallbacks::other_cuts(job, &fewest, looks_wrong, retrace)?;
                 // Another count may share a mistake, so a job that looks wrong has all the time.
                 let has_deadline = ranks > FEW && !looks_wrong;
                 let note = attach(&mut job.program, reference, fewest, others, has_deadline);
@@ -146,7 +153,8 @@ fn attach(
     others: Vec<Trace>,
     has_deadline: bool,
 ) -> String {
-    let mut divisions = [fewest].into_iter().chain(others).map(|trace| {
+    let mut divisions = [fewest].into_iter().chain(others).map(|mut trace| {
+        ties::count(&mut trace);
         let Program { inputs, shaped_by, mut ranks, .. } = trace.program;
         for (rank, recorder) in ranks.iter_mut().zip(&trace.recorders) {
             excuse_checks(&mut rank.main, recorder);
@@ -159,7 +167,11 @@ fn attach(
     reference.fallbacks = divisions.collect();
     let (fewest, is_slow) =
         (reference.ranks.len(), |rank: &RankProgram| work(&rank.main, &rank.tables) > MOST_WORK);
-    while has_deadline && !reference.fallbacks.is_empty() && reference.ranks.iter().any(is_slow) {
+    let is_fewer = |next: &Division| next.ranks.len() < job.ranks.len();
+    while has_deadline
+        && reference.fallbacks.first().is_some_and(is_fewer)
+        && reference.ranks.iter().any(is_slow)
+    {
         reference.fall_back();
     }
     let note = reference.note(reference.ranks.len() == fewest);
@@ -177,41 +189,6 @@ fn excuse_checks(block: &mut Block, recorder: &Recorder) {
             *message = Run::Reference.alias(message);
         }
     }
-}
-
-/// The model on more and more ranks, for a job that lacks the time or the memory for the `fewest`.
-/// A count that shares no factor with the job's shares no cuts, but the model may need one that
-/// divides it.
-fn other_cuts(
-    ranks: usize,
-    fewest: &Trace,
-    looks_wrong: bool,
-    retrace: &mut Retrace,
-) -> Result<Vec<Trace>, Error> {
-    let mut types = fewest.program.ranks.iter().flat_map(|rank| &rank.tables.types);
-    if types.all(|ty| ty.elements() <= TINY) {
-        return Ok(Vec::new());
-    }
-    let is_factor = |&factor: &usize| ranks.is_multiple_of(factor);
-    let is_coprime =
-        |&count: &usize| !(2..=count).any(|x| is_factor(&x) && count.is_multiple_of(x));
-    let (coverage, mut found) = (Coverage::of(fewest), Vec::<Trace>::new());
-    for about in [ranks / 16, ranks / 4, ranks - 1] {
-        let last = found.last().unwrap_or(fewest).program.ranks.len();
-        let counts = [(about..ranks).find(is_coprime), (2..=about).rfind(is_factor)];
-        for count in counts.into_iter().flatten().filter(|&count| count > last && about > last) {
-            if let Ok(mut other) = retrace(count)?
-                && coverage.is_met_by(&other)
-                && let Ok(Findings { edits, objection, .. }) = terms::examine(&other, Some(fewest))
-                && (looks_wrong || objection.is_none())
-            {
-                edits.apply(&mut other.program);
-                found.push(other);
-                break;
-            }
-        }
-    }
-    Ok(found)
 }
 
 /// The operations on one element that a block does.

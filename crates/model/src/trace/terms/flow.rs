@@ -30,6 +30,13 @@ pub(super) trait Rules {
 #[derive(Clone)]
 pub(super) struct Facts<F>(Vec<F>);
 
+impl<F> Facts<F> {
+    /// There is none of a value that was written later.
+    pub fn get(&self, value: Value) -> Option<&F> {
+        self.0.get(value.0 as usize)
+    }
+}
+
 impl<F> std::ops::Index<Value> for Facts<F> {
     type Output = F;
 

@@ -52,7 +52,7 @@ pub(crate) struct Hashes(Vec<Facts<Option<Recipe>>>);
 impl Hashes {
     pub fn of(&self, rank: usize, value: Value) -> Option<u64> {
         // A lone rank has none to differ from.
-        if self.0.len() > 1 { Some(self.0[rank][value]?.hash) } else { Some(0) }
+        if self.0.len() > 1 { Some(self.0[rank].get(value)?.as_ref()?.hash) } else { Some(0) }
     }
 }
 

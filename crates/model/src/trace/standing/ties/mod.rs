@@ -1,0 +1,176 @@
+//! Makes an extreme over the ranks share its derivative equally among all the elements that tie,
+//! however many stages lead to it, as in a maximum of maxima or a running maximum.
+//!
+//! If each stage shared equally among its operands, the slope would depend on the division, which
+//! decides what a stage holds. So each counts the elements that it stands for, and shares by those
+//! counts. This module finds the stages, and `counts` writes that into the program.
+
+mod counts;
+
+use crate::trace::{Mark, Source, Sources, Trace};
+use ebbtide_ir::*;
+use rayon::prelude::*;
+use rustc_hash::{FxHashMap, FxHashSet};
+use std::sync::Arc;
+
+/// Writes the counts into a trace whose terms have been examined.
+pub(super) fn count(trace: &mut Trace) {
+    let all = Vec::from_iter((0..trace.marks.len()).map(|rank| Stages::of(trace, rank)));
+    let ranks = trace.program.ranks.par_iter_mut().zip(all);
+    ranks.for_each(|(rank, stages)| counts::write(rank, &stages));
+}
+
+/// The lines at which the job's extremes along an axis share a tie as those of the `fewest` do.
+pub(in crate::trace) fn settled_lines(job: &Trace, fewest: &Trace) -> FxHashSet<Arc<str>> {
+    let [(ours, has_stages), (theirs, _)] = [job, fewest].map(|trace| {
+        let (mut lines, mut has_stages) = (FxHashMap::default(), false);
+        for (rank, RankProgram { tables, main }) in trace.program.ranks.iter().enumerate() {
+            let stages = Stages::of(trace, rank);
+            main.visit(&mut |inst| {
+                has_stages |= stages.is_weighed(inst, tables);
+                if is_reduction(&inst.op) && tables[inst.outs[0]].dtype == DType::Float {
+                    let line = tables.sites[inst.site.line as usize].clone();
+                    *lines.entry(line).or_insert(true) &= stages.needed.contains(&inst.outs[0]);
+                }
+            });
+        }
+        (lines, has_stages)
+    });
+    // Counts do not come out of a team's extreme, which may be a stage of the job's.
+    let is_of_team =
+        |mark: &Mark| matches!(mark, Mark::Result { team: Some(_), is_sum: false, .. });
+    let has_teams = job.marks.iter().flat_map(|marks| marks.values()).any(is_of_team);
+    let is_settled = |(line, is_counted): &(Arc<str>, bool)| {
+        *is_counted && !has_teams && (!has_stages || theirs.get(line) != Some(&false))
+    };
+    ours.into_iter().filter(is_settled).map(|(line, _)| line).collect()
+}
+
+fn is_reduction(op: &Op) -> bool {
+    matches!(op, Op::Reduce { kind: Reduction::Min | Reduction::Max, .. })
+}
+
+/// What the counts of a value that comes from extremes are good for.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Level {
+    Whole,
+    /// It is a part or a shift, which may hold cells of a halo. Their counts were not exchanged, so
+    /// a reduction takes each element for one.
+    Cut,
+    /// It is a function of several extremes, and no extreme itself.
+    Mixed,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+struct Counted {
+    level: Level,
+    /// The value whose counts it has, element by element.
+    origin: Value,
+}
+
+/// The values of one rank that come from its own extremes.
+#[derive(Default)]
+struct Stages {
+    counted: FxHashMap<Value, Counted>,
+    /// Each stands for the counts of its argument, which goes into a collective.
+    places: FxHashSet<Value>,
+    /// The origins whose counts lead there.
+    needed: FxHashSet<Value>,
+}
+
+impl Stages {
+    fn of(trace: &Trace, rank: usize) -> Self {
+        let places = trace.recorders[rank].tie_counts.clone();
+        let mut stages = Self { places, ..Self::default() };
+        if stages.places.is_empty() {
+            return stages;
+        }
+        let (program, marks) = (&trace.program.ranks[rank], &trace.marks[rank]);
+        let (sources, tables) = (Sources::new(program), &program.tables);
+        // On one rank a collective is a copy, but counts come through it on none.
+        let is_own = |x: &Value| !matches!(marks.get(x), Some(Mark::Result { .. }));
+        let mut has_changed = true;
+        while std::mem::take(&mut has_changed) {
+            for value in (0..tables.types.len() as u32).map(Value).filter(is_own) {
+                if let Some(found) = stages.find(value, &sources[value], tables) {
+                    has_changed |= stages.counted.insert(value, found) != Some(found);
+                }
+            }
+        }
+
+        let mut needed = FxHashSet::default();
+        sources.walk(stages.places.iter().copied(), |value, source| {
+            needed.insert(value);
+            let operands = match source {
+                Source::Inst(inst) => stages.operands(inst, tables),
+                _ => source.inputs().iter().map(|&x| stages.origin(x)).collect(),
+            };
+            operands.into_iter().flatten().collect()
+        });
+        Self { needed, ..stages }
+    }
+
+    fn find(&self, value: Value, source: &Source, tables: &Tables) -> Option<Counted> {
+        let level_of = |x: &Value| self.counted.get(x).map(|counted| counted.level);
+        let highest = |values: &[Value]| values.iter().filter_map(level_of).max();
+        let new = |level| Counted { level, origin: value };
+        let inst = match source {
+            Source::Opaque | Source::OneOf(Inst { op: Op::Custom { .. }, .. }, _) => return None,
+            Source::OneOf(_, values) => return highest(values).max(level_of(&value)).map(new),
+            Source::Inst(inst) => inst,
+        };
+        let (args, out) = (&inst.args[..], &tables[value]);
+        match &inst.op {
+            op if is_reduction(op) => (out.dtype == DType::Float).then_some(new(Level::Whole)),
+            Op::Window { offset } => {
+                let mut axes = offset.iter().zip(&*tables[args[0]].shape).zip(&*out.shape);
+                let pads =
+                    axes.all(|((&by, &old), &new)| by <= 0 && old + by.unsigned_abs() <= new);
+                Some(new(highest(args)?.max(if pads { Level::Whole } else { Level::Cut })))
+            }
+            Op::Slice(_) | Op::Gather { .. } => Some(new(level_of(&args[0])?.max(Level::Cut))),
+            Op::Transpose { .. } | Op::Update { add: false, .. } => highest(args).map(new),
+            Op::Scatter { add: false, .. } => highest(&[args[0], args[2]]).map(new),
+            Op::Unary(_) | Op::Binary(_) | Op::Select | Op::Reshape | Op::Broadcast => {
+                let (test, args) = args.split_at(usize::from(inst.op == Op::Select));
+                let alike = args.iter().filter(|&&x| tables[x].elements() == out.elements());
+                let alike = Vec::from_iter(alike.filter_map(|x| self.counted.get(x)));
+                let level = alike.iter().map(|counted| counted.level).max()?;
+                let origin = alike[0].origin;
+                let is_one = alike.iter().all(|counted| counted.origin == origin);
+                let chooses = matches!(inst.op, Op::Select | Op::Binary(Binary::Min | Binary::Max));
+                Some(match () {
+                    _ if is_one && (!chooses || alike.len() == 2) => Counted { level, origin },
+                    // A test between two extremes gives a tie to one of them.
+                    _ if chooses && (is_one || highest(test).is_none()) => new(level),
+                    _ => new(Level::Mixed),
+                })
+            }
+            _ => None,
+        }
+    }
+
+    fn origin(&self, x: Value) -> Option<Value> {
+        self.counted.get(&x).filter(|x| x.level < Level::Mixed).map(|x| x.origin)
+    }
+
+    /// For each argument of an origin or a place, the origin of its counts, if it takes any from it.
+    fn operands(&self, Inst { op, args, outs, .. }: &Inst, tables: &Tables) -> Vec<Option<Value>> {
+        let gives = |position, x: Value| match op {
+            _ if tables[x].dtype != DType::Float => false,
+            _ if is_reduction(op) => self.counted.get(&x).is_some_and(|x| x.level == Level::Whole),
+            Op::Select if position == 0 => false,
+            Op::Select | Op::Binary(_) => tables[x].elements() == tables[outs[0]].elements(),
+            _ => true,
+        };
+        let origin = |(position, &x)| self.origin(x).filter(|_| gives(position, x));
+        args.iter().enumerate().map(origin).collect()
+    }
+
+    /// Whether it takes an extreme of extremes, on the way to a collective.
+    fn is_weighed(&self, inst: &Inst, tables: &Tables) -> bool {
+        (is_reduction(&inst.op) || matches!(inst.op, Op::Binary(Binary::Min | Binary::Max)))
+            && self.needed.contains(&inst.outs[0])
+            && self.operands(inst, tables).iter().all(Option::is_some)
+    }
+}

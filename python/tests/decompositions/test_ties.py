@@ -1,0 +1,147 @@
+"""An extreme over the ranks shares a tie alike on any of them, however many stages lead to it."""
+
+import functools
+
+import numpy as np
+import pytest
+from divided import assert_refused, share
+
+import ebbtide as eb
+
+RNG = np.random.default_rng(1)
+LEVEL = {"f": 1.0 * (RNG.random((3, 12, 12)) < 0.2), "k": 1.0}
+LEVEL["f"][:, :6, :6] = 0
+
+
+def running(start, peak_of, loop=lambda step, start: eb.time_loop(step, start, 3)):
+    return lambda f, k: loop(lambda peak, n: peak_of(peak, f[n], n), start)
+
+
+def in_a_branch(peak, f, n):
+    return eb.when(n != 1, lambda: np.maximum(peak, f.max()), lambda: peak)
+
+
+PEAKS = {
+    "of_rows": lambda f, k: f[0].max(axis=1).max(),
+    "of_columns": lambda f, k: f[0].max(axis=0).max(),
+    "of_three_stages": lambda f, k: f.max(axis=2).T.max(axis=0).max(),
+    "of_two": lambda f, k: np.maximum(f[0].max(), f[1:].max()),
+    "of_a_list": lambda f, k: functools.reduce(np.maximum, [x.max() for x in f], -1.0),
+    "of_a_stack": lambda f, k: np.stack([x.max() for x in f]).max(),
+    "of_minima": lambda f, k: -(-f[0]).min(axis=1).min(),
+    "of_functions": lambda f, k: np.tanh(abs(f[0].max(axis=1))).max(),
+    "of_a_quotient": lambda f, k: (lambda m: m / (1 + m))(f.max()),
+    "where": lambda f, k: (lambda m: np.where(m > 0, m, 0))(f.max()),
+    "where_at_its_floor": lambda f, k: (lambda m: np.where(m >= 1, m, 1))(f.max()),
+    "at_its_floor": lambda f, k: np.maximum(f.max(), 1.0),
+    "at_a_floor_with_a_slope": lambda f, k: np.maximum(f.max(), k),
+    "below_a_floor_with_a_slope": lambda f, k: np.maximum(f.max(), 2 * k),
+    "picked": lambda f, k: f.max(axis=(1, 2))[1],
+    "masked": lambda f, k: np.where(f[1] > 0, f[0], -np.inf).max(axis=1).max(),
+    "running": running(-1.0, lambda peak, f, n: np.maximum(peak, f.max())),
+    "running_from_the_peak": running(1.0, lambda peak, f, n: np.maximum(peak, f.max())),
+    "running_in_a_branch": running(-np.inf, in_a_branch),
+    "running_at_times": running(
+        -1.0, lambda peak, f, n: np.where(n != 1, np.maximum(peak, f.max()), peak)
+    ),
+    "running_in_an_inner_loop": running(
+        -1.0,
+        lambda peak, f, n: np.maximum(peak, f.max()),
+        lambda step, start: eb.for_loop(step, start, 3),
+    ),
+    "listed": lambda f, k: eb.time_loop(
+        lambda peaks, n: peaks.at[n].set(f[n].max()), eb.zeros(3), 3
+    ).max(),
+    "in_each_cell": lambda f, k: eb.time_loop(
+        lambda peak, n: np.maximum(peak, f[1:].max(axis=0) / (n + 1)), f[0], 3
+    ).max(),
+}
+
+
+def peaked(peak, reduce=lambda comm, x: comm.allreduce(x, eb.MAX)):
+    def model(comm, inputs):
+        f = eb.Grid(comm, (12, 12)).read(inputs["f"])
+        eb.add_misfit(reduce(comm, PEAKS[peak](f, inputs["k"])) + 0 * inputs["k"])
+
+    return model
+
+
+def assert_as_on_one_rank(gradient, model, counts=(2, 6), interpret=True):
+    options = {"wrt": ["f", "k"], "interpret": interpret}
+    one, *others = (gradient(model, LEVEL, ranks=n, **options) for n in (1, *counts))
+    for other in others:
+        assert other.rank_check == "compared with a run on 1 rank"
+        for name in options["wrt"]:
+            np.testing.assert_allclose(other.gradient[name], one.gradient[name], rtol=1e-13)
+    return one.gradient["f"].values
+
+
+@pytest.mark.parametrize("peak", PEAKS)
+def test_a_tie_is_shared_as_on_one_rank(gradient, peak):
+    assert_as_on_one_rank(gradient, peaked(peak))
+
+
+@pytest.mark.parametrize("peak", ["of_three_stages", "running"])
+def test_all_the_tied_elements_share_equally(gradient, peak):
+    model = peaked(peak, lambda comm, x: comm.iallreduce(x, eb.MAX).wait())
+    slopes = assert_as_on_one_rank(gradient, model, counts=[4], interpret=False)
+    np.testing.assert_allclose(slopes, LEVEL["f"] / LEVEL["f"].sum())
+
+
+def test_a_count_that_doubles_in_every_step_stays_finite(gradient):
+    def model(comm, inputs):
+        def step(peak, n):
+            return np.maximum(peak, np.maximum(peak, f.max()))
+
+        f = inputs["f"][0, :, share(comm, 12)]
+        eb.add_misfit(comm.allreduce(eb.time_loop(step, 0.0, 1100), eb.MAX))
+
+    slopes = gradient(model, LEVEL, wrt="f", ranks=1, interpret=True).gradient["f"].values
+    assert slopes.sum() == pytest.approx(1)
+
+
+def test_a_running_maximum_may_be_reduced_in_every_step_of_a_grid(gradient):
+    def model(comm, inputs):
+        def step(state, n):
+            x, peak = state
+            peak = np.maximum(peak, grid.interior(x).max())
+            eb.add_misfit(comm.allreduce(peak, eb.MAX))
+            x = grid.exchange(grid.interior(np.maximum(x, eb.shift(x, 0, 1))))
+            return x, peak
+
+        grid = eb.Grid(comm, (12, 12), exchange_every=2)
+        start = grid.exchange(grid.read(inputs["f"]).max(axis=0) * inputs["k"])
+        eb.time_loop(step, (start, 0.0), 4)
+
+    assert_as_on_one_rank(gradient, model, counts=[4])
+
+
+def test_a_tie_excuses_no_mistake(gradient):
+    def model(comm, inputs):
+        peaked("of_rows")(comm, inputs)
+        own = inputs["f"][0, :, share(comm, 12)]
+        eb.add_misfit(1e-3 * np.concatenate([eb.stop_gradient(own[:, :1]), own[:, 1:]], axis=1))
+
+    assert_refused(gradient, model, inputs=LEVEL, wrt="f")
+
+
+BY_HAND = {
+    "gathered": lambda comm, x: comm.allgather(x).max(),
+    "in_teams": lambda comm, x: comm.allreduce(
+        comm.split(comm.rank % 2).allreduce(x, eb.MAX), eb.MAX
+    ),
+}
+
+
+@pytest.mark.parametrize("reduce", BY_HAND)
+def test_a_tie_in_a_reduction_by_hand_gives_one_of_its_slopes(gradient, reduce):
+    with pytest.warns(UserWarning, match="undecided.* ties"):
+        model = peaked("picked", BY_HAND[reduce])
+        slopes = gradient(model, LEVEL, wrt="f", ranks=4, interpret=True).gradient["f"].values
+    assert slopes.min() == 0 and (slopes * LEVEL["f"]).sum() == pytest.approx(1) == slopes.sum()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no counts go with its messages")
+@pytest.mark.filterwarnings("ignore:.*undecided")
+def test_a_tie_in_a_reduction_by_hand_is_shared_as_on_one_rank(gradient):
+    assert_as_on_one_rank(gradient, peaked("picked", BY_HAND["gathered"]))
