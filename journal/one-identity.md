@@ -52,7 +52,17 @@ disk can use a term and an index a second time, and a node that is away until th
 A log's head holds its node's address. An empty log at another address takes a new id at once. One with entries is left alone, and its
 node runs without it until a leader has taken it in, so that renumbering every controller by mistake destroys nothing.
 
-If most controllers have moved, there can be no such leader. [A way round that](bugs/controllers-that-all-move.md) lost results, and was undone.
+If most controllers have moved, there can be no such leader. They may also be copies whose originals are off, and nothing in their folders or
+on the network tells the two apart. So they go on in a way that is right for both (`node/src/moving.rs`): they keep their logs, votes and ids,
+write the new addresses into the logs, and take a new id for the ledger. Its upper half is the old one's, and its lower half a hash of the
+addresses in the nodes' file. Any node works out that id from its own file, and follows only a ledger that has it.
+
+| Option | Why not |
+|---|---|
+| Keeping the ledger's id | [It was tried](bugs/controllers-that-all-move.md), and a copy deleted real results. |
+| A random id, and following whatever ledger is at the file's addresses | Nodes would follow a second cluster that wiped controllers had founded there. |
+| A hash of the old id and the addresses | A node that had missed one move, such as one that was taken back, could follow no later one. |
+| Moving as soon as most have answered | Two majorities could write different addresses. |
 
 A lone controller takes its log to a new address, but as a ledger with a new id, since it may be [a copy](bugs/copy-removes-the-originals.md).
 

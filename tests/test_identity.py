@@ -104,7 +104,6 @@ def test_controllers_keep_their_logs_under_other_names_for_the_same_machines(nod
     ask("result", job, out="again.npz", **admin)
 
 
-@pytest.mark.xfail(strict=True, reason="only a leader can give a vote to a new address")
 def test_all_controllers_can_move_at_once(node):
     addresses, admin = [free_address() for _ in range(3)], {"cluster": "cluster.json"}
     assert ebbtide("init", "cluster.json", controllers=",".join(addresses)).returncode == 0

@@ -1,5 +1,6 @@
 """Owners keep their results on real nodes that have lost their ledger, or their leader."""
 
+import json
 import shutil
 from pathlib import Path
 
@@ -8,6 +9,7 @@ import pytest
 from by_hand import await_up, free_address, kill
 from faults import Cluster
 from harness import MODELS, ask, ebbtide, eventually
+from relay import relay
 
 
 @pytest.fixture(autouse=True)
@@ -76,3 +78,22 @@ def test_owners_get_their_results_from_a_restarted_node_on_the_operators_word(no
     assert is_served(kept, cluster="ada.json")
     assert not is_served(kept, cluster="bob.json")
     assert not is_served(removed, cluster="ada.json")
+
+
+def test_a_client_takes_the_word_of_a_leader_over_that_of_a_node_with_none(node):
+    relayed, cut_off, admin = free_address(), free_address(), {"cluster": "cluster.json"}
+    direct = relayed.replace("127.0.0.1", "127.0.0.2")
+    assert ebbtide("init", "cluster.json", controllers=relayed).returncode == 0
+    keys = json.loads(Path("cluster.json").read_text())
+    Path("both.json").write_text(json.dumps(keys | {"addresses": [cut_off, direct]}))
+    with relay(relayed, direct):
+        node("controller", relayed, listen="127.0.0.2", **admin)
+        node("other", cut_off, **admin)
+        await_up("cluster.json", 2)
+        kept, removed = (gradient(number, **admin) for number in range(2))
+        eventually(lambda: ask("verify", removed["job"], **admin)["copies"] == 2, "copies")
+    Path("direct.json").write_text(json.dumps(keys | {"addresses": [direct]}))
+    await_up("direct.json", 1)
+    ask("remove", removed["job"], cluster="direct.json")
+    assert not is_served(removed, cluster="both.json")
+    assert is_served(kept, cluster="both.json")

@@ -6,14 +6,15 @@
 
 **Cause.** A log at a new address waited for a leader to replace it, and only those logs could elect one.
 
-**Still open.** The logs are left whole, so the cluster works again at its old addresses.
+**Fix.** The group goes on as [another ledger](../one-identity.md#addresses), which only nodes whose files name the new addresses follow.
+It does not if any node that it reaches has a leader, or knows of later controllers.
 
-**What failed.** Moved controllers found each other at the addresses in the nodes' file, and went on with their logs and their ledger's id, unless
-they saw a leader or one log in two places. A tester of clusters then started copies of all three while the originals were off. The copies passed
-for a move. In 4 of 5 runs the originals gave up their logs when they came back, and in 3 a removal in the copy deleted real results. That is worse
-than the bug, so it was undone. Its notes of the moves also misled a controller after others had moved back.
+**What failed.** In the first fix, moved controllers kept their ledger's id. A tester of clusters then started copies of all three while the
+originals were off. The copies passed for a move. In 4 of 5 runs the originals gave up their logs when they came back, and in 3 a removal in the
+copy deleted real results. That was worse than the bug, so it was undone. Its notes of the moves also misled a controller after others had
+moved back, so the addresses are now written into the log itself.
 
-**What is left to try.** A group that has moved takes a new ledger's id, as a lone controller does, and only nodes whose files name the new
-addresses follow it.
+**Test.** `test_all_controllers_can_move_at_once`, and the scenes `most moved`, `moved back`, `cold copies` and `moved retirees`.
 
-**Test.** `test_all_controllers_can_move_at_once` is expected to fail. The scene `copied` starts copies beside originals that run.
+**Cost.** Every node's file must be edited, and a node must answer at each of its addresses. A node that has followed a copy does not go back to
+the original. Whatever was about to be deleted at the time stays on the disks. A node with no leader calls each first controller once a second.

@@ -11,8 +11,13 @@ the first controllers, and elected a leader beside that of the present ones.
 with a later term than a confirmed leader's is [emptied](two-lives-and-a-clock.md), so just one side yields. The other takes in its transcript.
 A node that looks for a leader now tries every controller that any node names.
 
-**The limit.** While the two groups cannot reach each other, each holds and hears what a lawful majority would, so both lead.
+**No fix is possible while the groups are apart.** Take three controllers A, B and C, and copies of A's and B's disks at one moment.
+In one story, all machines then lose power, and only A and B come back. They are a majority, so they must lead. In the other the cluster goes on,
+replaces both as it must when they are gone, and removes a result. A and B then start from those copies, behind a cut. Their disks, their files and
+all that they hear are the same in both stories, and no clock can help, since a power cut may last any time. So they lead in the second story too,
+and serve what was removed. Waiting for most of all the members would stop a cluster of which most machines are off, though it has most of
+its controllers. A note outside the folder goes back with the rest of a machine's disk.
 
-**Test.** The scene `two groups`.
+**Test.** The scene `two groups`. `a_former_group_of_controllers_does_not_lead_while_it_is_cut_off` is expected to fail.
 
 **Cost.** Each controller makes up to 16 calls in 5 s while members are down.

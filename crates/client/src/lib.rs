@@ -13,7 +13,7 @@ pub use submission::{EncodedJob, Submission};
 
 use bytes::Bytes;
 use ebbtide_protocol::credentials::Credentials;
-use ebbtide_protocol::http::CHECKSUM_HEADER;
+use ebbtide_protocol::http::{CHECKSUM_HEADER, LEADERLESS_HEADER};
 use ebbtide_protocol::timeouts::{CLIENT_PATIENCE, FOLLOWING_PATIENCE, WATCH_INTERVAL};
 use ebbtide_protocol::{
     At, Error, JobId, Laps, Machine, Result, Saved, Stage, Status, Upload, Verified, random, stored,
@@ -171,8 +171,19 @@ impl Client {
         let uploads =
             contents.iter().map(|(&hash, bytes)| Upload { hash, len: bytes.len() as u64 });
         let uploads: Vec<_> = uploads.collect();
-        let missing: Vec<Upload> =
-            self.link.send(Method::POST, "/v1/uploads", &uploads, CLIENT_PATIENCE).await?;
+        let path = format!("/v1/jobs?follow={follow}");
+        let submit = || self.link.send(Method::POST, &path, spec, FOLLOWING_PATIENCE);
+        let reserved = self.link.send(Method::POST, "/v1/uploads", &uploads, CLIENT_PATIENCE).await;
+        let missing: Vec<Upload> = match reserved {
+            // A result that the user has already needs no room.
+            Err(refusal @ Error::Refused(_)) => {
+                return match submit().await {
+                    Err(Error::Lost(_)) => Err(refusal),
+                    answer => answer,
+                };
+            }
+            missing => missing?,
+        };
         let missing = contents.iter().filter(|(hash, _)| missing.iter().any(|m| m.hash == **hash));
         let puts = stream::iter(missing).map(|(hash, bytes)| async move {
             let path = format!("/v1/uploads/{hash}");
@@ -181,9 +192,7 @@ impl Client {
             self.link.request(Method::PUT, &path, bytes, FOLLOWING_PATIENCE).await.map(drop)
         });
         puts.buffer_unordered(UPLOADS_AT_ONCE).try_collect::<()>().await?;
-        self.link
-            .send(Method::POST, &format!("/v1/jobs?follow={follow}"), spec, FOLLOWING_PATIENCE)
-            .await
+        submit().await
     }
 
     fn follow(&self, status: Status, watch: Watch) -> Result<Status> {
@@ -216,8 +225,16 @@ impl Client {
 
     fn fetch(&self, job: JobId, patience: Duration) -> Result<Saved> {
         let path = format!("/v1/jobs/{job}/result");
-        let request = self.link.request(Method::GET, &path, Bytes::new(), patience);
-        let response = self.runtime.block_on(request)?;
+        let response = self.runtime.block_on(async {
+            let request = || self.link.request(Method::GET, &path, Bytes::new(), patience);
+            let response = request().await?;
+            let is_doubtful = response.headers().contains_key(LEADERLESS_HEADER);
+            if !is_doubtful || !self.link.turn_to_a_node_with_a_leader().await {
+                return Ok(response);
+            }
+            drop(response);
+            request().await
+        })?;
         let checksum = Hash::of(response.body()).to_string();
         if response.headers().get(CHECKSUM_HEADER).is_none_or(|sent| *sent != checksum) {
             return Err(Error::Unavailable(format!("the result of job {job} arrived damaged")));

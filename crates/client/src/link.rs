@@ -5,7 +5,7 @@ use bytes::Bytes;
 use ebbtide_protocol::credentials::Credentials;
 use ebbtide_protocol::http::ErrorBody;
 use ebbtide_protocol::timeouts::{
-    ANSWER_PATIENCE, DIAL_STAGGER, FULL_DISK_PATIENCE, UPKEEP_INTERVAL,
+    ANSWER_PATIENCE, DIAL_STAGGER, FULL_DISK_PATIENCE, SEARCH_PATIENCE, UPKEEP_INTERVAL,
 };
 use ebbtide_protocol::tls::dial;
 use ebbtide_protocol::{At, Error, Result, limits};
@@ -72,7 +72,7 @@ impl Link {
     ) -> Result<Response<Bytes>> {
         let (mut first_failure, start) = (None, Instant::now());
         for attempt in 0.. {
-            let error = match self.attempt(method.clone(), path, body.clone()).await {
+            let error = match self.attempt(None, method.clone(), path, body.clone()).await {
                 Err(error) if error.is_transient() => error,
                 // Others make room on a shared cluster, and a calibration should outlast that.
                 Err(full @ Error::Full(_))
@@ -108,15 +108,41 @@ impl Link {
         Ok(tls)
     }
 
-    async fn attempt(&self, method: Method, path: &str, body: Bytes) -> Result<Response<Bytes>> {
+    /// Tells whether there is one.
+    pub async fn turn_to_a_node_with_a_leader(&self) -> bool {
+        let Ok(credentials) = Credentials::read(&self.file) else { return false };
+        let asks = (0..credentials.addresses.len()).map(|index| {
+            Box::pin(async move {
+                let ask = self.attempt(Some(index), Method::GET, "/v1/users", Bytes::new());
+                match ask.await {
+                    Err(error) if error.is_transient() => Err(()),
+                    _ => Ok(index),
+                }
+            })
+        });
+        let Ok(Ok((index, _))) = timeout(SEARCH_PATIENCE, select_ok(asks)).await else {
+            return false;
+        };
+        self.turn.store(index, Relaxed);
+        true
+    }
+
+    /// Asks `only` that one of the addresses, or else the first that can be reached.
+    async fn attempt(
+        &self,
+        only: Option<usize>,
+        method: Method,
+        path: &str,
+        body: Bytes,
+    ) -> Result<Response<Bytes>> {
         let credentials = match Credentials::read(&self.file) {
             // Another client's node is starting, and has yet to write it.
             Err(error) if self.embedded.is_some() => return Err(Error::unavailable(error)),
             credentials => credentials?,
         };
         let tls = self.tls(&credentials)?;
-        let (addresses, turn) = (&credentials.addresses, self.turn.load(Relaxed));
-        let dials = (0..addresses.len()).map(|later| {
+        let (addresses, turn) = (&credentials.addresses, only.unwrap_or(self.turn.load(Relaxed)));
+        let dials = (0..only.map_or(addresses.len(), |_| 1)).map(|later| {
             let (address, tls) = (&addresses[(turn + later) % addresses.len()], &tls);
             Box::pin(async move {
                 if later > 0 {

@@ -419,8 +419,8 @@ impl Host for System {
         self.network.call(address, &request).await
     }
 
-    fn has_hung_up(&self, address: &str, within: Duration) -> bool {
-        self.network.has_hung_up(address, within)
+    async fn until_hung_up(&self, address: &str) -> io::Result<()> {
+        self.network.until_hung_up(address).await
     }
 
     fn round_trip(&self) -> Option<Duration> {

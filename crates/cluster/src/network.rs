@@ -21,22 +21,22 @@ const IDLE_FOR_EACH_PEER: usize = 16;
 /// Each request has a connection to itself, so a heartbeat never waits behind a chunk.
 pub struct Pool {
     tls: TlsConnector,
-    /// Each with when it was last known to work.
-    idle: Mutex<HashMap<String, Vec<(Connection, Instant)>>>,
-    /// The same for the latest that each peer has closed in good order.
-    hung_up: Mutex<HashMap<String, Instant>>,
+    idle: Mutex<HashMap<String, Vec<Connection>>>,
     round_trip: Mutex<Option<Duration>>,
 }
 
 impl Pool {
     pub fn new(credentials: &Credentials) -> Result<Self> {
         let tls = credentials.node_tls(&[NODE_PROTOCOL])?.into();
-        let (idle, hung_up, round_trip) = Default::default();
-        Ok(Self { tls, idle, hung_up, round_trip })
+        Ok(Self { tls, idle: Mutex::default(), round_trip: Mutex::default() })
     }
 
-    pub fn has_hung_up(&self, address: &str, within: Duration) -> bool {
-        self.hung_up.lock().unwrap().get(address).is_some_and(|since| since.elapsed() < within)
+    /// Nothing is sent, since a process that ends with bytes unread resets its connection.
+    pub async fn until_hung_up(&self, address: &str) -> io::Result<()> {
+        match read_frame(&mut dial(&self.tls, address).await?).await {
+            Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Ok(()),
+            read => read.and(Err(io::ErrorKind::InvalidData.into())),
+        }
     }
 
     pub fn round_trip(&self) -> Option<Duration> {
@@ -57,7 +57,7 @@ impl Pool {
             let began = Instant::now();
             let call = async {
                 let connection = dial(&self.tls, address).await?;
-                self.exchange(address, (connection, Instant::now()), request).await
+                self.exchange(address, connection, request).await
             };
             match call.await {
                 // One that calls a thousand at once may be too slow for some of the handshakes.
@@ -70,18 +70,12 @@ impl Pool {
     async fn exchange(
         &self,
         address: &str,
-        (mut connection, worked): (Connection, Instant),
+        mut connection: Connection,
         request: &[u8],
     ) -> io::Result<Bytes> {
         let asked = Instant::now();
         write_frame(&mut connection, request).await?;
-        let reply = read_frame(&mut connection).await.inspect_err(|error| {
-            if error.kind() == io::ErrorKind::UnexpectedEof {
-                let mut hung_up = self.hung_up.lock().unwrap();
-                let latest = hung_up.entry(address.to_owned()).or_insert(worked);
-                *latest = worked.max(*latest);
-            }
-        })?;
+        let reply = read_frame(&mut connection).await?;
         let socket = connection.get_ref().0.get_ref();
         if socket.peer_addr().is_ok_and(|peer| !peer.ip().is_loopback()) {
             let mut least = self.round_trip.lock().unwrap();
@@ -90,7 +84,7 @@ impl Pool {
         let mut idle = self.idle.lock().unwrap();
         let idle = idle.entry(address.to_owned()).or_default();
         if idle.len() < IDLE_FOR_EACH_PEER {
-            idle.push((connection, Instant::now()));
+            idle.push(connection);
         }
         Ok(reply)
     }

@@ -15,6 +15,8 @@ pub enum Request {
     Raft(NodeId, Message),
     /// Gives a [`RaftStatus`](super::RaftStatus).
     RaftStatus,
+    /// Ends the node's lease.
+    Led,
     /// Has a controller call these nodes, and say how well it is placed to lead.
     Fitness(Vec<String>),
     Leader(LeaderRequest),

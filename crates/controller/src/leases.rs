@@ -5,10 +5,11 @@
 //! calls a removal or a revocation done only once each node has heard of it, or has been silent for
 //! a whole lease in which the leader never lacked a majority.
 
-use super::Controller;
 use super::ledger::Era;
+use super::{Controller, Request};
 use ebbtide_protocol::timeouts::{ELECTION_PATIENCE, LEAD_BROKEN, LEASE, PROBE_PATIENCE};
 use ebbtide_protocol::{Error, Result, scaling};
+use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use tokio::time::{Instant, timeout};
@@ -106,6 +107,16 @@ impl Controller {
         };
         let mut leases = self.leases.subscribe();
         let told = timeout(ELECTION_PATIENCE * self.slack(), leases.wait_for(all_have_it)).await;
-        told.map(drop).map_err(|_| Error::unavailable("some nodes have yet to hear of the change"))
+        told.map(drop)
+            .map_err(|_| Error::unavailable("some nodes have yet to hear of the change"))?;
+        // One that saw the controllers end may find their ports closed still, by a firewall's doing.
+        let lacks_it = |node: &&String| {
+            self.leases.borrow().holders.get(*node).is_none_or(|&(_, had)| had < number)
+        };
+        let patience = PROBE_PATIENCE * self.slack();
+        let calls = members.iter().filter(lacks_it);
+        let calls = calls.map(|node| self.node.probe(node, Request::Led, patience));
+        join_all(Vec::from_iter(calls)).await;
+        Ok(())
     }
 }

@@ -228,6 +228,13 @@ impl Controller {
         raft::receive(self.raft()?, message, |whole| self.offer_log(whole)).await
     }
 
+    /// Returns once Raft no longer uses the log.
+    pub async fn stop(&self) {
+        if let Some(raft) = self.raft.get() {
+            _ = raft.shutdown().await;
+        }
+    }
+
     fn raft(&self) -> Result<&Raft> {
         self.raft.get().ok_or_else(|| Error::unavailable("the controller is starting"))
     }

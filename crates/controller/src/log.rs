@@ -1,7 +1,7 @@
 //! A node's Raft log, vote and snapshot, kept in redb and mirrored in memory.
 
-use super::ledger::NodeId;
-use super::raft::{Entry, Image, LogId, Proposal, Types, Vote};
+use super::ledger::{Ledger, NodeId};
+use super::raft::{Entry, Image, LogId, Membership, Proposal, Types, Vote, placed};
 use ebbtide_persist::{Verdict, unknown};
 use ebbtide_protocol::stored::{self, Stored, unseal};
 use ebbtide_protocol::timeouts::{LOG_PATIENCE, WRITES_REMEMBERED};
@@ -88,6 +88,17 @@ pub struct Whole {
     purged: Option<LogId>,
     image: Option<Image>,
     entries: BTreeMap<u64, Entry>,
+}
+
+impl Memory {
+    /// Every list of voters, the latest first.
+    fn groups(&self) -> impl Iterator<Item = &Membership> {
+        let logged = self.entries.values().rev().filter_map(|entry| match &entry.payload {
+            EntryPayload::Membership(group) => Some(group),
+            _ => None,
+        });
+        logged.chain(self.image.as_ref().map(Image::membership))
+    }
 }
 
 impl Head {
@@ -205,15 +216,18 @@ impl Log {
 
     /// Where the other controllers call this one. Older logs say so only in their list of voters.
     pub fn address(&self) -> Option<String> {
-        let Memory { head, entries, image, .. } = &*self.memory();
-        let logged = entries.values().rev().filter_map(|entry| match &entry.payload {
-            EntryPayload::Membership(group) => Some(group),
-            _ => None,
-        });
-        let mut groups = logged.chain(image.as_ref().map(Image::membership));
-        head.address
-            .clone()
-            .or_else(|| groups.find_map(|g| Some(g.get_node(&head.id)?.addr.clone())))
+        let memory = self.memory();
+        let listed =
+            || memory.groups().find_map(|g| Some(g.get_node(&memory.head.id)?.addr.clone()));
+        memory.head.address.clone().or_else(listed)
+    }
+
+    /// The latest, with their addresses: two groups during a change.
+    pub fn voters(&self) -> Vec<BTreeMap<NodeId, String>> {
+        let memory = self.memory();
+        let Some(group) = memory.groups().next() else { return Vec::new() };
+        let placed = |id: &NodeId| Some((*id, group.get_node(id)?.addr.clone()));
+        group.get_joint_config().iter().map(|ids| ids.iter().filter_map(placed).collect()).collect()
     }
 
     pub fn set_address(&self, address: &str) -> io::Result<()> {
@@ -223,11 +237,26 @@ impl Log {
         self.change_head(|head| head.address = Some(address.into()), |_| Ok(()))
     }
 
-    /// Makes its entries those of another ledger, which no node of the old one takes for its own.
-    pub fn fork(&self, ledger: LedgerId, address: &str) -> io::Result<()> {
+    /// Makes its entries those of another ledger, which no node of the old one takes for its own,
+    /// and gives some voters new `places`. No controller may be running on it.
+    pub fn fork(
+        &self,
+        ledger: LedgerId,
+        address: &str,
+        places: &BTreeMap<NodeId, String>,
+    ) -> io::Result<()> {
+        let (mut entries, image) = {
+            let memory = self.memory();
+            (memory.entries.clone(), memory.image.clone().map(|image| image.placed(places)))
+        };
+        for entry in entries.values_mut() {
+            if let EntryPayload::Membership(group) = &mut entry.payload {
+                *group = placed(group, places);
+            }
+        }
         let fork =
             |head: &mut Head| (head.ledger, head.address) = (Some(ledger), Some(address.into()));
-        self.change_head(fork, |_| Ok(()))
+        self.rewrite(fork, entries, image)
     }
 
     /// Empties the log, for a node that is to be a new one. No controller may be running on it.
@@ -249,12 +278,21 @@ impl Log {
 
     /// Makes it a copy of a leader's, all at once. No controller may be running on it.
     pub(super) fn replace(&self, Whole { vote, purged, image, entries }: Whole) -> io::Result<()> {
+        self.rewrite(|head| (head.vote, head.purged) = (Some(vote), purged), entries, image)
+    }
+
+    fn rewrite(
+        &self,
+        change: impl FnOnce(&mut Head),
+        entries: BTreeMap<u64, Entry>,
+        image: Option<Image>,
+    ) -> io::Result<()> {
         let copy = |records: &mut Records| {
             records.retain(|_, _| false)?;
             image.iter().try_for_each(|image| insert(records, IMAGE, image))?;
             entries.iter().try_for_each(|(&index, entry)| insert(records, index, entry))
         };
-        self.change_head(|head| (head.vote, head.purged) = (Some(vote), purged), copy)?;
+        self.change_head(change, copy)?;
         let mut memory = self.memory();
         (memory.entries, memory.image) = (entries, image);
         Ok(())
@@ -280,6 +318,22 @@ impl Log {
             }
         }
         Some(proposals)
+    }
+
+    /// The ledger with all these entries, though the last may be yet to be committed.
+    pub fn replay(&self) -> ebbtide_protocol::Result<Ledger> {
+        let (image, entries) = {
+            let memory = self.memory();
+            (memory.image.clone(), memory.entries.clone())
+        };
+        let mut ledger = image.as_ref().map_or(Ok(Ledger::default()), Image::ledger)?;
+        let first = image.and_then(|image| image.applied()).map_or(0, |last| last.index + 1);
+        for (index, entry) in entries.into_iter().filter(|&(index, _)| index >= first) {
+            if let EntryPayload::Normal(proposal) = entry.payload {
+                _ = proposal.apply(index, &mut ledger);
+            }
+        }
+        Ok(ledger)
     }
 
     /// Makes both changes, or neither.

@@ -23,6 +23,7 @@ use openraft::storage::{EntryResponder, RaftSnapshotBuilder, RaftStateMachine};
 use openraft::{BasicNode, Config, EntryPayload, RaftNetworkFactory, StoredMembership};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::{fmt, io};
 use tokio::sync::watch;
@@ -33,7 +34,7 @@ pub type Raft = openraft::Raft<Types, Machine>;
 pub type Entry = EntryOf<Types>;
 pub type LogId = LogIdOf<Types>;
 pub type Vote = VoteOf<Types>;
-type Membership = openraft::Membership<NodeId, BasicNode>;
+pub type Membership = openraft::Membership<NodeId, BasicNode>;
 type Snapshot = SnapshotOf<Types, Image>;
 
 const TERMS_KEPT: usize = 256;
@@ -96,6 +97,13 @@ pub async fn start(
     raft.map_err(Error::unavailable)
 }
 
+/// The same nodes, some of them at new addresses.
+pub fn placed(group: &Membership, places: &BTreeMap<NodeId, String>) -> Membership {
+    let nodes = group.nodes().map(|(&id, node)| (id, places.get(&id).unwrap_or(&node.addr)));
+    let nodes = BTreeMap::from_iter(nodes.map(|(id, address)| (id, BasicNode::new(address))));
+    Membership::new(group.get_joint_config().clone(), nodes).expect("it has the same nodes")
+}
+
 /// A snapshot of the ledger.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Image {
@@ -109,6 +117,16 @@ pub struct Image {
 impl Image {
     pub fn membership(&self) -> &Membership {
         self.meta.last_membership.membership()
+    }
+
+    pub fn ledger(&self) -> Result<Ledger> {
+        stored::decode(&self.ledger)
+    }
+
+    pub fn placed(mut self, places: &BTreeMap<NodeId, String>) -> Self {
+        let (at, group) = (*self.meta.last_membership.log_id(), placed(self.membership(), places));
+        self.meta.last_membership = StoredMembership::new(at, group);
+        self
     }
 
     /// Whether the history that it stands for is known not to include an entry of its time.
@@ -141,7 +159,7 @@ impl Machine {
     }
 
     fn restore(&mut self, image: &Image) -> Result<()> {
-        self.ledger.send_replace(stored::decode(&image.ledger)?);
+        self.ledger.send_replace(image.ledger()?);
         (self.meta, self.terms) = (image.meta.clone(), image.terms.clone());
         Ok(())
     }

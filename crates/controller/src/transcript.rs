@@ -9,6 +9,7 @@ use ebbtide_protocol::credentials::Bearer;
 use ebbtide_protocol::timeouts::SEARCH_PATIENCE;
 use ebbtide_protocol::{Error, JobId, Result, stored};
 use ebbtide_store::{Blob, Group, Logs, Store, blocking};
+use futures::future::join;
 use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
 
@@ -57,11 +58,19 @@ pub async fn replay(store: &Store, logs: &Logs, group: Group) -> Result<Ledger> 
 pub struct Testament(Ledger);
 
 impl Testament {
-    /// An older transcript will not do, since it may lack a removal or a revocation.
-    pub async fn find(store: &Store, nodes: Vec<String>) -> Option<Self> {
-        let logs = store.find_logs(nodes, SEARCH_PATIENCE).await;
-        let &(group, end) = newest_first(&logs).first()?;
-        replay(store, &logs, group).await.ok().filter(|ledger| ledger.knows(end)).map(Self)
+    /// The latest of the store's transcripts and of the `logged` ledgers that controllers still have.
+    /// None will do that is older than a transcript, since it may lack a removal or a revocation.
+    pub async fn find(
+        store: &Store,
+        nodes: Vec<String>,
+        logged: impl Future<Output = Vec<Ledger>>,
+    ) -> Option<Self> {
+        let (logs, mut ledgers) = join(store.find_logs(nodes, SEARCH_PATIENCE), logged).await;
+        if let Some(&(group, end)) = newest_first(&logs).first() {
+            ledgers.extend(replay(store, &logs, group).await);
+            ledgers.retain(|ledger| ledger.knows(end));
+        }
+        ledgers.into_iter().max_by_key(|ledger| ledger.history.noted.0.stamp).map(Self)
     }
 
     pub fn knows(&self, moment: Moment) -> bool {

@@ -8,7 +8,7 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Extension, Json, Router};
 use ebbtide_node::Node;
-use ebbtide_protocol::http::CHECKSUM_HEADER;
+use ebbtide_protocol::http::{CHECKSUM_HEADER, LEADERLESS_HEADER};
 use ebbtide_protocol::{At, Error, JobId, Result, Saved, stored};
 use ebbtide_store::blocking;
 use futures::{FutureExt, StreamExt};
@@ -55,7 +55,8 @@ async fn stored(
     let chunks = node.result_in_chunks(&user.0, job, blob, turn.is_in_memory).await?;
     let checksum = [(CHECKSUM_HEADER, blob.hash.to_string())];
     let kind = [(CONTENT_TYPE, "application/octet-stream")];
-    Ok((checksum, kind, [(CONTENT_LENGTH, blob.len)], turn.send(chunks)).into_response())
+    let doubt = (!node.is_answered()).then_some([(LEADERLESS_HEADER, "true")]);
+    Ok((checksum, doubt, kind, [(CONTENT_LENGTH, blob.len)], turn.send(chunks)).into_response())
 }
 
 async fn archive(

@@ -32,6 +32,12 @@ pub enum Request {
     Contact,
     /// The operator has said that most controllers are lost.
     Salvage,
+    /// A leader is about to take something away, and has had no heartbeat from the node.
+    Led,
+    /// Gives the ledger as a controller's own log has it.
+    Logged,
+    /// Gives what the node knows of the controllers' logs.
+    Whereabouts,
     /// Gives whether a controller leads, as soon as it does, or after a while.
     UntilLeading,
     Fitness(Vec<String>),
@@ -68,6 +74,19 @@ impl Calls {
         patience: Duration,
     ) -> Result<T> {
         wire::decode(&self.send_within(address, request, patience).await?)
+    }
+
+    /// For a node that may belong to another ledger.
+    pub(super) async fn call_any<T: DeserializeOwned>(
+        &self,
+        address: &str,
+        request: Request,
+        patience: Duration,
+    ) -> Result<T> {
+        let node = self.node()?;
+        let letter = Letter { ledger: None, ..node.letter(address, request) };
+        let reply = tokio::time::timeout(patience, self.post(&node, letter)).await;
+        wire::decode(&reply.map_err(Error::unavailable)??.answer?)
     }
 
     pub(super) async fn send_within(
@@ -108,6 +127,7 @@ impl From<controller::Request> for Request {
         match request {
             controller::Request::Raft(to, message) => Self::Raft(to, message),
             controller::Request::RaftStatus => Self::RaftStatus,
+            controller::Request::Led => Self::Led,
             controller::Request::Fitness(nodes) => Self::Fitness(nodes),
             controller::Request::Leader(request) => Self::Leader(request),
         }

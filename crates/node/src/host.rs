@@ -20,9 +20,9 @@ use tokio::sync::mpsc;
 pub trait Host: Send + Sync {
     /// Has the node at `address` [`serve`](crate::Node::serve) a request, perhaps more than once.
     async fn call(&self, address: &str, request: Bytes) -> io::Result<Bytes>;
-    /// Whether a connection to that node has been closed in good order within this time. The end of a
-    /// process does that, and a firewall does not.
-    fn has_hung_up(&self, address: &str, within: Duration) -> bool;
+    /// Opens a new connection to that node, and returns once it is closed in good order. The end of
+    /// a process does that, and a firewall does not. Any other end is an error.
+    async fn until_hung_up(&self, address: &str) -> io::Result<()>;
     /// The least time in which another machine has answered this one, if any has.
     fn round_trip(&self) -> Option<Duration> {
         None

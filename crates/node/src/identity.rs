@@ -2,8 +2,10 @@
 //!
 //! A cluster's key does not tell one ledger from another, since wiped controllers could found a
 //! second with it. So every request and reply names its sender's ledger, and a node deals with no
-//! other. Only a lone controller, whose log has no other copy, is followed to a new ledger.
+//! other. Only a lone controller, whose log has no other copy, and controllers that have
+//! [moved](super::moving) are followed to a new ledger.
 
+use super::moving::are_kin;
 use super::{Node, Request};
 use bytes::Bytes;
 use ebbtide_controller::ledger::{NodeId, RESULT_SERIAL};
@@ -72,13 +74,18 @@ impl Identity {
             Err(error) => return Err(error).needed_at(place),
         };
         let logged = log.and_then(Log::ledger);
-        if !is_lone && are_strangers(ledger, logged) {
+        if !is_lone && ledger.zip(logged).is_some_and(|(one, other)| !are_kin(one, other)) {
             return Err(Error::Rejected(format!(
                 "{place}: its raft.redb and its store belong to two different clusters"
             )));
         }
         let allegiance = Allegiance { ledger: ledger.or(logged), ..written.clone() };
         Ok(Self { allegiance: allegiance.into(), written: written.into(), stranger: None.into() })
+    }
+
+    /// Whether the log has gone to another ledger, whose leader the node has yet to hear.
+    pub fn lags(&self, log: &Log) -> bool {
+        are_strangers(self.allegiance.lock().unwrap().ledger, log.ledger())
     }
 }
 
@@ -89,7 +96,9 @@ pub fn settle(log: &Log, address: &str, new_id: NodeId, may_move: bool) -> io::R
     match log.address() {
         Some(old) if old == address => {}
         // It may be a copy whose original still runs. Only nodes whose files name it will follow.
-        Some(_) if may_move && log.last().is_some() => log.fork(new_id.max(1), address)?,
+        Some(_) if may_move && log.last().is_some() => {
+            log.fork(new_id.max(1), address, &BTreeMap::new())?
+        }
         _ if may_move => {}
         _ if log.last().is_none() => log.renew(new_id, address)?,
         Some(old) => {
@@ -149,8 +158,11 @@ impl Node {
 
     fn admit(&self, Letter { ledger, to, request, .. }: &Letter) -> Result<()> {
         if are_strangers(*ledger, self.ledger()) {
-            if let Request::Greet(greeting) = request {
-                self.yield_to(greeting);
+            match request {
+                Request::Greet(greeting) => self.yield_to(greeting),
+                // It may lead this node's own controllers, which have moved.
+                Request::Led => self.end_vigil(),
+                _ => {}
             }
             return Err(Error::unavailable("that node belongs to another cluster"));
         }

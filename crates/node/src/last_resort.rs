@@ -6,6 +6,7 @@
 
 use super::accounts::bearer;
 use super::{Node, Request};
+use ebbtide_controller::ledger::{Ledger, Moment};
 use ebbtide_controller::{Environment, Probe, Testament};
 use ebbtide_protocol::credentials::ADMIN;
 use ebbtide_protocol::timeouts::{
@@ -18,7 +19,6 @@ use futures::future::{join, join_all};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::Duration;
 use tokio::time::{Instant, sleep, sleep_until};
 
 /// It begins afresh with every view.
@@ -73,25 +73,16 @@ impl Node {
         if self.is_answered() || !vigil.has_lease(slack) {
             return;
         }
-        let controllers = {
-            let known = self.known.borrow();
-            BTreeSet::from_iter(
-                known.record.controllers.iter().chain(&known.view.learners).cloned(),
-            )
-        };
+        let controllers = self.possible_voters();
         let found = join_all(Vec::from_iter(controllers.iter().map(|at| self.look_at(at)))).await;
-        // A firewall can make ports look closed too.
-        let lately = vigil.asked.map_or(Duration::ZERO, |asked| asked.elapsed()) + LEASE * slack;
-        let has_died = |(at, found): (&String, &Found)| {
-            *found == Found::Closed && self.host.has_hung_up(at, lately)
-        };
-        let is_end_seen = controllers.iter().zip(&found).any(has_died);
-        let may_vote = |found: &&Found| match found {
+        let may_vote = |(at, found): &(&String, &Found)| match found {
             Found::Idle => false,
-            Found::Closed => !is_end_seen,
+            // A firewall can make a port look closed too, and one end vouches for no other.
+            Found::Closed => self.ends.seen(at) <= vigil.asked,
             Found::Led | Found::Silent => true,
         };
-        let is_leaderless = 2 * found.iter().filter(may_vote).count() <= self.voters;
+        let is_leaderless =
+            2 * controllers.iter().zip(&found).filter(may_vote).count() <= self.voters;
         self.known.send_if_modified(|known| {
             if is_leaderless && known.vigil.asked == vigil.asked && vigil.has_lease(slack) {
                 known.vigil.renewed = Some(began);
@@ -103,10 +94,29 @@ impl Node {
         });
     }
 
+    pub(super) fn possible_voters(&self) -> BTreeSet<String> {
+        let known = self.known.borrow();
+        known.record.controllers.iter().chain(&known.view.learners).cloned().collect()
+    }
+
+    pub(super) fn has_lease(&self) -> bool {
+        let slack = self.slack();
+        self.known.borrow().vigil.has_lease(slack)
+    }
+
+    /// A leader that this node does not reach has reached it.
+    pub(super) fn end_vigil(&self) {
+        self.known.send_modify(|known| known.vigil = Vigil::default());
+    }
+
     async fn look_at(&self, controller: &str) -> Found {
         let patience = PROBE_PATIENCE * self.slack();
         let probe = self.calls.probe(controller, ebbtide_controller::Request::RaftStatus, patience);
-        match join(probe, self.calls.call(controller, Request::Contact, patience)).await {
+        let answers = join(probe, self.calls.call(controller, Request::Contact, patience)).await;
+        if answers.1.is_ok() {
+            self.ends.forget(controller);
+        }
+        match answers {
             (_, Ok(Contact { is_idle: true, .. })) => Found::Idle,
             (_, Ok(_)) => Found::Led,
             (Probe::Refused, _) => Found::Closed,
@@ -114,7 +124,8 @@ impl Node {
         }
     }
 
-    fn is_answered(&self) -> bool {
+    /// Whether a leader answers its heartbeats.
+    pub fn is_answered(&self) -> bool {
         let heard = self.known.borrow().heard;
         heard.is_some_and(|heard| heard.elapsed() < (IDLE_HOLD + PING_INTERVAL) * self.slack())
     }
@@ -171,6 +182,16 @@ impl Node {
         renewed.is_some_and(|then| then.elapsed() < 2 * PING_INTERVAL * self.slack())
     }
 
+    /// The ledgers of the controllers that are left, if they know of that moment. Of five, those
+    /// that are lost may have had every copy of the transcript.
+    async fn logged(&self, moment: Moment) -> Vec<Ledger> {
+        let asks = self.possible_voters().into_iter().map(async |controller| {
+            self.calls.call::<Ledger>(&controller, Request::Logged, SEARCH_PATIENCE).await.ok()
+        });
+        let ledgers = join_all(Vec::from_iter(asks)).await.into_iter().flatten();
+        ledgers.filter(|ledger| ledger.knows(moment)).collect()
+    }
+
     /// Finds a result with no leader, once that has had its time to answer. In a large cluster a
     /// node waits for the leader for longer than a client waits for the node.
     pub(super) async fn last_resort(&self, user: &str, job: JobId) -> Option<Blob> {
@@ -184,7 +205,16 @@ impl Node {
             return None;
         }
         let withdrawn = self.known.borrow().view.withdrawn;
-        let testament = Testament::find(&self.store, self.everyone()).await;
+        let testament = loop {
+            // This node may have been paused, or be cut off from the leader alone.
+            let testament = Testament::find(&self.store, self.everyone(), self.logged(withdrawn));
+            let (testament, contacts) = join(testament, self.contacts(self.everyone())).await;
+            match contacts.values().any(|contact| contact.is_answered) {
+                false => break testament,
+                true if Instant::now() < deadline => sleep(PING_INTERVAL).await,
+                true => return None,
+            }
+        };
         let mut found = None;
         if let Some(testament) = &testament {
             bearer().iter().try_for_each(|bearer| testament.check_token(bearer)).ok()?;

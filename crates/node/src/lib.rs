@@ -13,6 +13,7 @@ mod calls;
 mod checkpoints;
 mod compiled;
 mod compilers;
+mod ends;
 mod epoch_error;
 mod founding;
 mod health;
@@ -23,6 +24,7 @@ mod inputs;
 mod last_resort;
 mod lead;
 mod merging;
+mod moving;
 mod neighbours;
 mod preparation;
 mod readings;
@@ -100,6 +102,7 @@ pub struct Node {
     inputs: inputs::Files,
     caches: caches::Caches,
     revocations: revocations::Revocations,
+    ends: ends::Ends,
 }
 
 /// What this node has heard from the leader.
@@ -130,7 +133,7 @@ impl Node {
             knows_all,
         } = setup;
         let kept = stored::unless_damaged(stored::read(&*disk, RECORD_FILE)).needed_at(&place)?;
-        let record = kept.unwrap_or_else(|| ClusterRecord {
+        let mut record = kept.unwrap_or_else(|| ClusterRecord {
             controllers: founders.clone(),
             ..ClusterRecord::default()
         });
@@ -150,6 +153,12 @@ impl Node {
             }
             displaced => (None, displaced),
         };
+        if let Some(log) = log.as_ref().filter(|log| voters > 1 && identity.lags(log)) {
+            // Written before the allegiance is, since only that tells of the move.
+            let moved = BTreeSet::from_iter(log.voters().into_iter().flat_map(|v| v.into_values()));
+            record.controllers = Vec::from_iter(moved);
+            disk.write(RECORD_FILE, &[&stored::seal(&record)]).needed_at(&place)?;
+        }
         let id = log.as_ref().map_or(boot, |log| log.id());
         let shelf = Arc::new(Shelf::new(disk.clone(), place));
         let groups = if shared_disk { Vec::new() } else { shelf.groups().unwrap_or_default() };
@@ -177,6 +186,7 @@ impl Node {
                 inputs: Default::default(),
                 caches: Default::default(),
                 revocations,
+                ends: Default::default(),
                 host,
                 founders,
                 voters,
@@ -213,6 +223,7 @@ impl Node {
         if !self.shared_disk {
             chores.spawn(self.clone().remember());
             chores.spawn(self.clone().keep_vigil());
+            chores.spawn(self.clone().watch_for_ends());
             chores.spawn(self.clone().look_for_rivals());
             chores.spawn(self.clone().greet_founders());
         }
@@ -220,12 +231,19 @@ impl Node {
             chores.spawn(self.clone().keep_shelf());
         }
         let mut failure = self.failure.subscribe();
-        tokio::select! {
+        let found = tokio::select! {
             biased;
-            error = control => error,
-            Ok(error) = failure.wait_for(Option::is_some) => error.clone().expect("it was awaited"),
-            Some(Err(panic)) = chores.join_next() => Error::unavailable(panic),
-        }
+            error = control => return error,
+            Ok(error) = failure.wait_for(Option::is_some) => {
+                return error.clone().expect("it was awaited");
+            }
+            Some(Err(panic)) = chores.join_next() => return Error::unavailable(panic),
+            found = self.until_moved() => found,
+        };
+        self.make_move(found)
+            .await
+            .err()
+            .unwrap_or(Error::unavailable("its controllers have moved"))
     }
 
     /// Answers another node.
@@ -262,6 +280,12 @@ impl Node {
             Request::Revoked => Ok(wire::encode(&self.revocations.all())),
             Request::Contact => Ok(wire::encode(&self.contact())),
             Request::Salvage => Ok(wire::encode(&self.begin_salvage())),
+            Request::Led => Ok(wire::encode(&self.end_vigil())),
+            Request::Logged => {
+                let log = &controller()?.log;
+                ebbtide_store::blocking(|| Ok(wire::encode(&log.replay()?)))
+            }
+            Request::Whereabouts => Ok(wire::encode(&self.whereabouts())),
             Request::Ping => Ok(wire::encode(&())),
             Request::UntilLeading => Ok(wire::encode(&controller()?.until_leading().await?)),
             Request::Fitness(nodes) => Ok(wire::encode(&controller()?.fitness(&nodes).await)),

@@ -13,6 +13,9 @@ use tokio::io::{AsyncRead, AsyncWrite};
 /// Carries the BLAKE3 hash of a result's body.
 pub const CHECKSUM_HEADER: &str = "ebbtide-checksum";
 
+/// Comes with a result from a node that has no leader, and so may have missed its removal.
+pub const LEADERLESS_HEADER: &str = "ebbtide-leaderless";
+
 /// On every answer. The page may load nothing from elsewhere, turn no text into markup, and pass
 /// its link to no one.
 pub const HEADERS: [(HeaderName, &str); 4] = [

@@ -72,7 +72,7 @@ fn one_seed() {
             .chain(keeping::SCENES)
             .chain(operators::SCENES)
             .chain(outliving::SCENES)
-            .chain([outliving::OPERATOR_APART])
+            .chain(outliving::UNDECIDABLE)
             .chain([(RECKLESS, reckless::simulate as fn())])
             .chain(speeds::SCENES)
             .chain(setbacks::SCENES)
@@ -124,7 +124,19 @@ fn no_loss_lasts_when_a_controllers_disk_goes_in_a_storm() {
 #[test]
 #[should_panic = "a removed result is served"]
 fn a_removal_holds_for_the_operator_on_a_node_that_is_cut_off() {
-    assert_all_pass(outliving::OPERATOR_APART.0, 0..1);
+    assert_all_pass("operator apart", 0..1);
+}
+
+#[test]
+#[should_panic = "a removed result is served"]
+fn a_removal_holds_after_a_restart_behind_a_firewall() {
+    assert_all_pass("walled restart", 0..1);
+}
+
+#[test]
+#[should_panic = "a removed result is served"]
+fn a_former_group_of_controllers_does_not_lead_while_it_is_cut_off() {
+    assert_all_pass("two leaders", 0..1);
 }
 
 fn seeds(default: &str) -> Range<u64> {

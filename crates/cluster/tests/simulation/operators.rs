@@ -1,5 +1,7 @@
 //! What operators do to machines: reinstalling, cloning, restoring, and starting without a disk.
 
+mod moves;
+
 use crate::chance;
 use crate::disk::{Contents, LogTrouble};
 use crate::faults::{Fault, RESULT_FOLDER_END, Storm};
@@ -13,12 +15,16 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub const SCENES: [(&str, fn()); 14] = [
+pub const SCENES: [(&str, fn()); 18] = [
     ("reinstalled", reinstalled_founders_join_the_cluster),
     ("reinstalled apart", a_second_ledger_is_not_followed),
     ("edited", a_file_that_names_one_node_founds_nothing),
     ("moved", a_controller_at_a_new_address_is_replaced),
     ("copied", copies_of_all_controllers_leave_the_originals_alone),
+    ("most moved", moves::most_controllers_move_at_once),
+    ("moved back", moves::a_node_follows_controllers_that_have_moved_and_moved_back),
+    ("cold copies", moves::copies_that_start_while_the_originals_are_off_stay_apart),
+    ("moved retirees", moves::former_controllers_that_move_take_nobody_along),
     ("cloned", a_clone_is_another_machine),
     ("diskless", a_start_without_the_disk_costs_no_checkpoint),
     ("restored", a_ledger_that_went_back_deletes_nothing),

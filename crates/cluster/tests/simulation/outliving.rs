@@ -1,5 +1,6 @@
 //! Stories in which the ledger is lost, goes back, or cannot be asked, and users keep what they had.
 
+mod leases;
 mod parting;
 
 use crate::chance;
@@ -15,7 +16,7 @@ use ebbtide_protocol::*;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub const SCENES: [(&str, fn()); 27] = [
+pub const SCENES: [(&str, fn()); 31] = [
     ("lone loss", a_lone_controller_gets_back_all_that_it_has_lost),
     ("late witness", an_old_disk_is_made_good_when_the_witness_returns),
     ("two lives", what_was_done_before_and_after_a_loss_both_stand),
@@ -39,10 +40,21 @@ pub const SCENES: [(&str, fn()); 27] = [
     ("one by one", a_survivor_serves_owners_if_one_controller_is_off_and_one_closed),
     ("stale list", closed_ports_of_former_controllers_prove_nothing),
     ("firewall", ports_that_a_firewall_closes_prove_nothing),
+    ("one death", leases::one_death_vouches_for_no_other_closed_port),
+    ("one way", leases::a_leader_ends_the_lease_of_a_node_that_cannot_call_it),
+    ("salvaged sleeper", leases::a_salvaged_node_that_wakes_asks_before_it_serves),
+    ("no transcript", leases::the_controllers_that_are_left_stand_in_for_a_lost_transcript),
     ("two groups", parting::a_former_group_of_controllers_does_not_last_beside_the_present),
     ("lifted", a_merger_brings_back_no_retention),
     ("up and known", what_a_witness_knows_is_known_once_it_is_up),
     ("orphan", the_result_of_an_epoch_that_died_goes_too),
+];
+
+/// Each ends in a wrong answer, since a node cannot tell it from a story in which that answer is due.
+pub const UNDECIDABLE: [(&str, fn()); 3] = [
+    ("operator apart", a_removal_holds_for_the_operator_on_a_node_that_is_cut_off),
+    ("walled restart", leases::a_removal_holds_after_a_restart_behind_a_firewall),
+    ("two leaders", parting::a_former_group_of_controllers_does_not_lead_while_it_is_cut_off),
 ];
 
 const SETTLING: Duration = Duration::from_secs(30);
@@ -422,7 +434,7 @@ fn a_survivor_serves_owners_if_one_controller_is_off_and_one_closed() {
     assert!(!lab.is_served(left, "user", removed.0));
 }
 
-pub const OPERATOR_APART: (&str, fn()) = ("operator apart", || {
+fn a_removal_holds_for_the_operator_on_a_node_that_is_cut_off() {
     let mut lab = Lab::new(3, 3);
     let removed = lab.save();
     lab.storm.pass(Duration::from_secs(5));
@@ -430,7 +442,7 @@ pub const OPERATOR_APART: (&str, fn()) = ("operator apart", || {
     lab.user.machines = vec![0, 1];
     lab.remove(removed.0);
     assert!(!lab.is_served(2, "admin", removed.0), "a removed result is served");
-});
+}
 
 fn ports_that_a_firewall_closes_prove_nothing() {
     let mut lab = Lab::new(3, [1, 3][chance::below(2)]);

@@ -156,9 +156,13 @@ impl Host for Surroundings {
         }
     }
 
-    fn has_hung_up(&self, address: &str, _: Duration) -> bool {
-        let (shared, peer) = (self.network.shared(), machine_at(address));
-        shared.doors[peer].is_none() && !shared.cuts.contains(&(peer, self.machine))
+    async fn until_hung_up(&self, address: &str) -> io::Result<()> {
+        let (me, peer) = (self.machine, machine_at(address));
+        let is_cut = |link| self.network.shared().cuts.contains(&link);
+        let door = self.network.shared().doors[peer].clone();
+        let door = door.filter(|_| !is_cut((me, peer)) && !is_cut((peer, me)));
+        door.ok_or(ErrorKind::ConnectionRefused)?.closed().await;
+        if is_cut((peer, me)) { Err(ErrorKind::ConnectionReset.into()) } else { Ok(()) }
     }
 
     fn fan_out(&self) -> usize {
@@ -213,6 +217,8 @@ pub struct Machine {
     process: Option<Process>,
     /// Most scenes do without, as a machine does that has been installed afresh.
     keepsake: Option<Keepsake>,
+    /// The addresses in its nodes' file, if that differs from the others'.
+    pub founders: Option<Vec<String>>,
     /// When it first failed to open its disk.
     waiting_since: Option<Duration>,
 }
@@ -272,7 +278,7 @@ impl World {
             }),
             address: address(machine),
             capacity: CAPACITY,
-            founders: self.founders.clone(),
+            founders: self.machines[machine].founders.as_ref().unwrap_or(&self.founders).clone(),
             disk: Arc::new(disk),
             shared_disk: false,
             place: format!("machine {machine}"),

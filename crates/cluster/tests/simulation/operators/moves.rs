@@ -1,0 +1,114 @@
+//! Most controllers get new addresses at once, or their copies do.
+
+use super::{Lab, SETTLING};
+use crate::chance;
+use crate::faults::Fault;
+use crate::world::{address, machine_at};
+use ebbtide_protocol::{Allowance, Change};
+use std::collections::BTreeSet;
+
+impl Lab {
+    /// Switches all machines off, and starts only these.
+    fn restart(&mut self, machines: &[usize], founders: &[usize]) {
+        self.storm.relent();
+        self.storm.world.founders = founders.iter().copied().map(address).collect();
+        for machine in 0..self.user.disks.len() {
+            self.storm.world.cut_power(machine);
+            if !machines.contains(&machine) {
+                self.storm.hold(Fault::Crash(machine));
+            }
+        }
+        self.user.machines = machines.to_vec();
+    }
+
+    fn assert_are_up(&mut self, machines: &[usize]) {
+        self.storm.pass(SETTLING + SETTLING);
+        for &machine in machines {
+            self.user.machines = vec![machine];
+            let up = Vec::from_iter(self.machines().into_iter().filter(|m| m.up));
+            let places = BTreeSet::from_iter(up.iter().map(|m| machine_at(&m.address)));
+            assert_eq!(places, machines.iter().copied().collect(), "at machine {machine}");
+            assert_eq!(up.iter().filter(|m| m.controller).count(), 3);
+        }
+        self.user.machines = machines.to_vec();
+    }
+}
+
+pub fn most_controllers_move_at_once() {
+    let mut lab = Lab::without_the_last(3, 7, 3);
+    let (result, job) = (lab.save(), lab.checkpointed());
+    // With 250, the voters are in a snapshot.
+    for jobs in 0..[0, 250][chance::below(2)] {
+        let allowance = Allowance { jobs: Some(1 + jobs), ..Allowance::default() };
+        lab.change(Change::Allow { user: Some("other".into()), allowance, reset: false });
+    }
+    // The third stays, moves too, or is replaced by an empty machine.
+    let third = chance::below(3);
+    (0..2 + usize::from(third == 1)).for_each(|machine| lab.copy(machine, 4 + machine));
+    let machines = [4, 5, if third == 0 { 2 } else { 6 }, 3];
+    lab.restart(&machines, &machines[..3]);
+    for _ in 0..chance::below(6) {
+        lab.storm.pass(chance::millis(0..9000));
+        lab.storm.world.cut_power(machines[chance::below(4)]);
+    }
+    lab.assert_are_up(&machines);
+    lab.assert_resumes(job);
+    lab.change(Change::Allow { user: None, allowance: Allowance::default(), reset: true });
+    for down in machines {
+        lab.storm.hold(Fault::Crash(down));
+        lab.machines();
+        lab.fetch(result.clone());
+        lab.storm.relent();
+        lab.storm.pass(SETTLING / 3);
+    }
+}
+
+pub fn a_node_follows_controllers_that_have_moved_and_moved_back() {
+    let mut lab = Lab::without_the_last(3, 7, 3);
+    let early = lab.save();
+    (0..3).for_each(|machine| lab.copy(machine, 4 + machine));
+    let moved = &[4, 5, 6, 3][..3 + chance::below(2)];
+    lab.restart(moved, &[4, 5, 6]);
+    lab.assert_are_up(moved);
+    let late = lab.save();
+    let back = [0, 1, 2];
+    let turn = chance::below(3);
+    (0..3).for_each(|machine| lab.copy(4 + machine, back[(machine + turn) % 3]));
+    lab.restart(&[0, 1, 2, 3], &back);
+    lab.assert_are_up(&[0, 1, 2, 3]);
+    [early, late].into_iter().for_each(|result| lab.fetch(result));
+}
+
+pub fn copies_that_start_while_the_originals_are_off_stay_apart() {
+    let mut lab = Lab::without_the_last(3, 7, 3);
+    let result = lab.save();
+    (0..3).for_each(|machine| lab.copy(machine, 4 + machine));
+    for copy in &mut lab.storm.world.machines[4..] {
+        copy.founders = Some((4..7).map(address).collect());
+    }
+    lab.restart(&[3, 4, 5, 6], &[0, 1, 2]);
+    lab.assert_are_up(&[4, 5, 6]);
+    lab.storm.relent();
+    lab.change(Change::Remove { job: result.0, saved_by: None });
+    lab.assert_are_up(&[4, 5, 6]);
+    lab.assert_are_up(&[0, 1, 2, 3]);
+    lab.fetch(result);
+}
+
+/// Their logs still call them most of the controllers, and the present ones are slow to start.
+pub fn former_controllers_that_move_take_nobody_along() {
+    let mut lab = Lab::without_the_last(2, 7, 3);
+    (0..2).for_each(|machine| lab.copy(machine, 5 + machine));
+    lab.user.machines = vec![2, 3, 4];
+    for machine in 0..2 {
+        lab.storm.hold(Fault::Crash(machine));
+        lab.storm.pass(SETTLING);
+    }
+    let result = lab.save();
+    lab.restart(&[5, 6, 2], &[5, 6, 2]);
+    lab.storm.pass(SETTLING);
+    let machines = [2, 3, 4, 5, 6];
+    lab.restart(&machines, &[5, 6, 2]);
+    lab.assert_are_up(&machines);
+    lab.fetch(result);
+}

@@ -1,0 +1,182 @@
+//! Going on after most controllers have moved, so that no leader can give their new addresses a vote.
+//!
+//! Folders that have moved cannot be told from copies whose originals are off. So they keep their
+//! logs, but as another ledger, whose id is made from the addresses in the nodes' file. Only a node
+//! whose own file names those comes to the same id, and follows.
+
+use super::{Node, Request};
+use ebbtide_controller::ledger::NodeId;
+use ebbtide_controller::{ClusterRecord, LedgerId, Log, LogId};
+use ebbtide_protocol::timeouts::{ELECTION_PATIENCE, SURVEY_PATIENCE};
+use ebbtide_protocol::{Error, Result};
+use ebbtide_store::Hash;
+use futures::future::join_all;
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+use tokio::time::{Instant, sleep};
+
+/// The bits of a ledger's id that a move keeps, so that a node may miss any number of moves.
+const LINEAGE: LedgerId = u64::MAX << 32;
+
+type Places = BTreeMap<NodeId, String>;
+
+/// What a node tells anyone with the key, whatever their ledger.
+#[derive(Serialize, Deserialize)]
+pub struct Whereabouts {
+    ledger: Option<LedgerId>,
+    /// Its log's id and last entry, unless that is empty.
+    log: Option<(NodeId, LogId)>,
+    /// As that log has them: two groups during a change.
+    voters: Vec<Places>,
+    is_displaced: bool,
+    has_leader: bool,
+    record: ClusterRecord,
+}
+
+/// What is to become of a log, once no controller runs on it.
+pub enum Move {
+    Along(LedgerId, Places),
+    /// The new ledger has a leader without it.
+    LeftBehind,
+}
+
+pub fn are_kin(one: LedgerId, other: LedgerId) -> bool {
+    one & LINEAGE == other & LINEAGE
+}
+
+fn moved(ledger: LedgerId, founders: &[String]) -> LedgerId {
+    let names = Vec::from_iter(BTreeSet::from_iter(founders.iter().map(String::as_str))).join("\n");
+    let [a, b, c, d, ..] = Hash::of(names.as_bytes()).0;
+    ledger & LINEAGE | u64::from(u32::from_le_bytes([a, b, c, d]))
+}
+
+impl Whereabouts {
+    fn addresses(&self) -> BTreeSet<&String> {
+        self.voters.iter().flat_map(Places::values).collect()
+    }
+
+    /// Whether it shows that the voters of the other's log are no longer the controllers.
+    fn supersedes(&self, other: &Self) -> bool {
+        let [own, theirs] = [self, other].map(|it| it.log.map(|(_, last)| last));
+        let recorded = BTreeSet::from_iter(&self.record.controllers);
+        (own > theirs && self.voters != other.voters)
+            || (self.record.committed > theirs && recorded != other.addresses())
+    }
+
+    /// Where its voters are now, if most are among these nodes, and too few have stayed to elect.
+    fn places(&self, nodes: &BTreeMap<String, Self>) -> Option<Places> {
+        let (mut places, mut displaced) = (Places::new(), BTreeSet::new());
+        for (address, node) in nodes.iter().filter(|(_, node)| node.ledger == self.ledger) {
+            let Some((id, _)) = node.log else { continue };
+            if places.insert(id, address.clone()).is_some() {
+                return None;
+            }
+            displaced.extend(node.is_displaced.then_some(id));
+        }
+        let is_found = |group: &Places| {
+            2 * group.keys().filter(|id| places.contains_key(id)).count() > group.len()
+        };
+        let is_stuck = |group: &Places| {
+            2 * group.keys().filter(|id| displaced.contains(id)).count() >= group.len()
+        };
+        (self.voters.iter().all(is_found) && self.voters.iter().any(is_stuck)).then_some(places)
+    }
+}
+
+impl Node {
+    fn any_log(&self) -> Option<&Log> {
+        self.controller.as_ref().map(|controller| &controller.log).or(self.displaced_log.as_ref())
+    }
+
+    pub(super) fn whereabouts(&self) -> Whereabouts {
+        let log = self.any_log().filter(|log| log.ledger() == self.ledger());
+        Whereabouts {
+            ledger: self.ledger(),
+            log: log.and_then(|log| Some((log.id(), log.last()?))),
+            voters: log.map_or(Vec::new(), Log::voters),
+            is_displaced: self.displaced_log.is_some(),
+            has_leader: self.is_answered(),
+            record: self.record(),
+        }
+    }
+
+    async fn whereabouts_of(&self, nodes: BTreeSet<&String>) -> BTreeMap<String, Whereabouts> {
+        let asks = nodes.into_iter().map(async |node| {
+            let patience = SURVEY_PATIENCE * self.slack();
+            let answer = self.calls.call_any(node, Request::Whereabouts, patience).await;
+            Some((node.clone(), answer.ok()?))
+        });
+        join_all(Vec::from_iter(asks)).await.into_iter().flatten().collect()
+    }
+
+    /// A leader of its own ledger always has its time to answer first.
+    pub(super) async fn until_moved(&self) -> Move {
+        if self.voters == 1 || self.shared_disk {
+            return std::future::pending().await;
+        }
+        let born = Instant::now();
+        loop {
+            sleep(SURVEY_PATIENCE * self.slack()).await;
+            let heard = self.known.borrow().heard.unwrap_or(born);
+            if heard.elapsed() > ELECTION_PATIENCE * self.slack()
+                && let Some(found) = self.look_for_a_move().await
+            {
+                return found;
+            }
+        }
+    }
+
+    async fn look_for_a_move(&self) -> Option<Move> {
+        let own = self.whereabouts();
+        let ledger =
+            Some(moved(own.ledger?, &self.founders)).filter(|&id| Some(id) != own.ledger)?;
+        let founders = self.whereabouts_of(self.founders.iter().collect()).await;
+        let ahead = Vec::from_iter(founders.values().filter(|it| it.ledger == Some(ledger)));
+        if ahead.is_empty() {
+            return Some(Move::Along(ledger, self.places_after_a_move(&own, &founders).await?));
+        }
+        let lists_me = |places: &Places| {
+            own.log.is_some_and(|(id, _)| places.get(&id) == Some(&self.me.address))
+        };
+        let all_voters =
+            |it: &&Whereabouts| Places::from_iter(it.voters.clone().into_iter().flatten());
+        if let Some(places) = ahead.iter().map(all_voters).find(lists_me) {
+            return Some(Move::Along(ledger, places));
+        }
+        if ahead.iter().any(|it| it.has_leader) {
+            match own.log.is_some() && !own.is_displaced {
+                true => return Some(Move::LeftBehind),
+                false => _ = self.adopt(ledger),
+            }
+        }
+        None
+    }
+
+    /// Every first controller must answer, so that all come to the same places.
+    async fn places_after_a_move(
+        &self,
+        own: &Whereabouts,
+        founders: &BTreeMap<String, Whereabouts>,
+    ) -> Option<Places> {
+        let have_all_answered = self.founders.iter().all(|founder| founders.contains_key(founder));
+        let places = own.places(founders).filter(|_| have_all_answered)?;
+        places.get(&own.log?.0).filter(|&address| *address == self.me.address)?;
+        let former = own.record.controllers.iter().chain(&own.record.members);
+        let former = self.whereabouts_of(former.collect()).await;
+        let mut kin = founders.values().chain(former.values()).filter(|it| it.ledger == own.ledger);
+        (!kin.any(|it| it.has_leader || it.supersedes(own))).then_some(places)
+    }
+
+    /// The node must then start again.
+    pub(super) async fn make_move(&self, found: Move) -> Result<()> {
+        if let Some(controller) = &self.controller {
+            controller.stop().await;
+        }
+        let log = self.any_log().expect("only a node with a log has one to move");
+        let done = match found {
+            Move::Along(ledger, places) => log.fork(ledger, &self.me.address, &places),
+            Move::LeftBehind => log.renew(self.host.random(), &self.me.address),
+        };
+        done.map_err(Error::unavailable)
+    }
+}
