@@ -88,6 +88,20 @@ def test_all_the_tied_elements_share_equally(gradient, peak):
     np.testing.assert_allclose(slopes, LEVEL["f"] / LEVEL["f"].sum())
 
 
+@pytest.mark.parametrize("scan", ["iscan", "iexscan"])
+def test_a_tie_is_shared_in_a_scan_that_does_not_block(gradient, scan):
+    def reduce(comm, x):
+        so_far = getattr(comm, scan)(x, eb.MAX).wait()
+        return so_far if comm.rank == comm.size - 1 else 0.0
+
+    def model(comm, inputs):
+        own = inputs["x"][(0, 1, 4, 6)[comm.rank] : (1, 4, 6, 8)[comm.rank]]
+        eb.add_misfit(reduce(comm, own.max()), own=True)
+
+    found = gradient(model, {"x": np.ones(8)}, wrt="x", ranks=4, interpret=True).gradient["x"]
+    np.testing.assert_allclose(found, 1 / 8 if scan == "iscan" else (np.arange(8) < 6) / 6)
+
+
 def test_a_count_that_doubles_in_every_step_stays_finite(gradient):
     def model(comm, inputs):
         def step(peak, n):

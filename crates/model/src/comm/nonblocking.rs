@@ -42,12 +42,8 @@ impl Comm {
         }
         let call = self.collective(format!("iallreduce by {kind:?} of {}", x.ty())).carriable();
         call.give(x, kind);
-        let (counts, fold) = (self.tie_counts(x, kind), folding(kind, x.ty()));
-        let requests = call.trade(with_counts(x, counts), all.clone(), all);
-        Request::joined(requests, move |data| {
-            let all = if counts.is_some() { sharing_counted(data, &fold) } else { fold(data) };
-            call.replicated(settled(all, kind), kind)
-        })
+        call.reducing(x, kind, all.clone(), all)
+            .map(move |x| call.replicated(settled(x, kind), kind))
     }
 
     /// Ranks other than the root get zeros.
@@ -103,16 +99,33 @@ impl Comm {
     pub fn iscan(&self, x: impl Into<Traced>, kind: Reduction) -> Request {
         let x = operand(x.into(), kind);
         let call = self.collective(format!("iscan by {kind:?} of {}", x.ty())).carriable();
-        let requests = call.trade(x, self.rank..self.size, 0..self.rank + 1);
-        Request::joined(requests, folding(kind, x.ty()))
+        call.reducing(x, kind, self.rank..self.size, 0..self.rank + 1)
     }
 
     #[track_caller]
     pub fn iexscan(&self, x: impl Into<Traced>, kind: Reduction) -> Request {
         let x = operand(x.into(), kind);
         let call = self.collective(format!("iexscan by {kind:?} of {}", x.ty())).carriable();
-        let requests = call.trade(x, self.rank + 1..self.size, 0..self.rank);
-        Request::joined(requests, folding(kind, x.ty()))
+        call.reducing(x, kind, self.rank + 1..self.size, 0..self.rank)
+    }
+
+    /// Sends `x` to some ranks, and combines what others send.
+    #[track_caller]
+    fn reducing(
+        &self,
+        x: Traced,
+        kind: Reduction,
+        to: Range<usize>,
+        from: Range<usize>,
+    ) -> Request {
+        let (counts, fold) = (self.tie_counts(x, kind), folding(kind, x.ty()));
+        Request::joined(self.trade(with_counts(x, counts), to, from), move |data| {
+            if counts.is_some() && !data.is_empty() {
+                sharing_counted(data, &fold)
+            } else {
+                fold(data)
+            }
+        })
     }
 
     /// Ranks other than the root get zeros.
