@@ -84,16 +84,27 @@ so a recovery keeps it. Steps of four leave three divisions, whose ranks add up 
 | Report the one-rank answer | Its bits would depend on whether one rank fits the budget. |
 | **A third run, with only the sums and extremes nudged that the division changes** | A model with such a sum pays for another run on one rank. |
 
+## Ties
+
+| Option | Against it |
+|---|---|
+| Keep one rank's halves at each stage, and have the ranks find the same | A rank cannot know which stages the others have won, without a collective for each, along an axis that the library does not know. |
+| Fail the job at such a tie | Models start from level water. |
+| Share by counts in every `maximum` | It changes limiters, and doubles the state of a field. |
+| **Share by counts in the stages that lead from a reduction to a collective** | The gradient of one rank changes at those ties. |
+
 ## What is open
 
 - **A mistake that all counts above one share** passes if one rank has no room or would take days. The result says that it was not compared with one rank.
   No other count can show such a mistake. With no room, not even one step of one rank can run. With no time, its first steps could be compared, but
   that misses a plume that has yet to reach a gauge, and fails a right model whose misfit is not finite so early. So the limit on time was raised 64 times instead.
 - **A budget that fits the job's own ranks and no other division** is refused. Both runs' snapshots are held at once, since they are one program.
-- **A model that is right only on some counts,** such as one whose colours come from the local row, fails if the count that fits is not among them.
+- **A model that is right only on some counts** fails if the count that fits is not among them, and its plain arrays do not show that.
   Counts that divide the job's would suit it, but have no cut of their own, and miss a mistake that acts only at the cuts that they share.
-- **Sums by `.at[].add` or by a chain of additions** are not nudged, so chaos can fail on them. That was not tried: it would give every mesh a third run.
+- **A mistake within 256 times a model's own rounding** is undecided. The job has three answers to go by, and a right chaotic model can give the same three,
+  so no rule on them passes every right model and no such mistake. A smaller margin fails more right models, whose nudged run lands close by chance.
+  To give the answer of one rank would undo the mistake's harm, but a budget with no room for one rank would then give other bits, which P2 forbids.
 - **An ensemble** in which each rank reads its own row has no division on fewer ranks, and nor has a partition file for one count.
-- **A tie in a maximum of maxima** gives a true one-sided slope, but not one rank's, and is undecided. One rank halves the slope at each stage, and a
-  rank cannot know which stages the others' elements have won, since the model has already reduced them.
+- **A tie in an extreme over the ranks that is made by hand** gives a true one-sided slope, but not one rank's, and is undecided. The shares need each rank's
+  count, and the model's messages do not hold it. A sum of the counts beside them would make ranks wait where the model does not.
 - **Roles** that cannot be told from mistakes are in [bugs/master-passed-for-a-server.md](bugs/master-passed-for-a-server.md).

@@ -122,14 +122,24 @@ def test_a_count_that_drops_cells_is_no_reference():
         eb.trace(model, {"x": np.ones(1 << 17)}, ranks=8)
 
 
-def test_a_model_that_needs_even_shares_runs_with_no_room_for_one_rank(forward):
+def coloured(arange):
     def model(comm, inputs):
         x = inputs["x"][share(comm, len(inputs["x"]))]
 
         def step(t, n):
-            return np.where(np.arange(len(t)) % 2 == n % 2, along_a_rod(comm, t, 0.1), t)
+            return np.where(arange(len(t)) % 2 == n % 2, along_a_rod(comm, t, 0.1), t)
 
         eb.add_misfit(eb.time_loop(step, x, 4) ** 2)
 
+    return model
+
+
+def test_a_model_that_needs_even_shares_runs_with_no_room_for_one_rank(forward):
     with pytest.warns(UserWarning, match=f"{TOO_LARGE} [24] ranks"):
-        forward(model, LONG, ranks=8, memory="12MiB", interpret=True)
+        forward(coloured(np.arange), LONG, ranks=8, memory="12MiB", interpret=True)
+
+
+@pytest.mark.xfail(strict=True, raises=eb.RunError, reason="it is wrong on the count that fits")
+def test_a_model_whose_colours_are_traced_runs_with_no_room_for_one_rank(forward):
+    model = coloured(lambda cells: np.cumsum(eb.ones(cells)))
+    forward(model, LONG, ranks=8, memory="16MiB", interpret=True)

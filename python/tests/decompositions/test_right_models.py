@@ -150,6 +150,12 @@ def test_rounding_that_grows_a_little_excuses_no_mistake(forward):
     assert_refused(forward, chaotic(15, swaps_ends=True), inputs=UNEVEN)
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="rounding could do as much")
+@pytest.mark.filterwarnings("ignore:.*undecided")
+def test_a_mistake_is_found_beside_rounding_that_has_grown(forward):
+    assert_refused(forward, chaotic(200, swaps_ends=True), inputs=UNEVEN)
+
+
 def solving(tolerance, leak=1.0):
     def model(comm, inputs):
         grid, sides = eb.Grid(comm, (48, 48)), ({"x": 1}, {"x": -1}, {"y": 1}, {"y": -1})
