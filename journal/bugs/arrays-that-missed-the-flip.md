@@ -15,9 +15,10 @@
 **Fix.** The first two kinds are refused, in `files/strays.py`. Bounds are flipped if they lie around
 their cells and fall. `free` and the vectors follow the input as it is stored.
 
-**Limits.** A NumPy array that a model closes over carries nothing to go by, and is in the model's layout.
+**Limits.** A NumPy array that a model closes over is refused if it is a map as that is stored, or its
+mask. Any other carries nothing to go by, and is taken to be in the model's layout.
 
-**Test.** The last six in `test_layouts.py`.
+**Test.** In `test_layouts.py`, those from `test_the_bounds_of_a_flipped_coordinate_rise_too` on.
 
 **Cost.** An objective's vector that was kept from an earlier version has another order, if its input
 is stored flipped or transposed. A model that changed the sign of such heights itself must stop.

@@ -436,7 +436,7 @@ def test_a_data_array_in_a_model_must_lie_as_its_inputs_do(use):
     trace(SEA, SEA.h)
     trace(SOUTHWARDS, SOUTHWARDS.h.sortby("lat"))
     trace({"h": SOUTHWARDS.h.values}, SOUTHWARDS.h)
-    for inputs, weight in (SEA, SOUTHWARDS.h), (SOUTHWARDS, SOUTHWARDS.h.drop_vars("lat")):
+    for inputs, weight in (SEA, SOUTHWARDS.h), (SOUTHWARDS, SOUTHWARDS.h.variable):
         with pytest.raises(eb.TraceError, match="its axis `lat`"):
             trace(inputs, weight)
     with pytest.raises(eb.TraceError, match="its axis `lat`"):
@@ -481,3 +481,34 @@ def test_a_gauge_is_in_the_cell_whose_bounds_hold_it(way):
     chart = Chart(Dataset(sea), "mask", geographic=True)
     placed = chart.place("abc", np.array([50.3, 51.3, 54.9]), np.array([-0.7, 0.9, 1.1]))
     assert (placed.rows.tolist(), placed.columns.tolist()) == ([1, 2, 2], [1, 1, 2])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing says what its axes are")
+def test_a_coarser_map_with_no_dims_runs_the_way_of_the_file(forward):
+    def model(comm, inputs):
+        eb.record("out", inputs["h"][:, :2].reshape(4, 2, 2).sum(axis=1))
+
+    stored = TALL.isel(lat=BACK)
+    right = stored.h.values[:, :2].reshape(4, 2, 2).sum(axis=1)
+    assert_array_equal(forward(model, stored, interpret=True).outputs["out"], right)
+
+
+@pytest.mark.parametrize("make", [lambda h: h, lambda h: h > 0, lambda h: (h > 0) * 1.0])
+def test_a_plain_copy_of_a_flipped_input_is_refused(make):
+    def trace(stored, weight):
+        eb.trace(lambda comm, i: eb.add_misfit(i["h"] * make(weight(i))), stored)
+
+    trace(SEA, lambda _: SEA.h.values)
+    trace(SOUTHWARDS, lambda inputs: np.asarray(inputs["h"]))
+    trace(SOUTHWARDS, lambda inputs: np.asarray(inputs["h"])[::-1])
+    trace(SOUTHWARDS, lambda _: np.ones((3, 4)))
+    with pytest.raises(eb.TraceError, match="`h` as it is stored"):
+        trace(SOUTHWARDS, lambda _: SOUTHWARDS.h.values)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a NumPy array names no axes")
+def test_a_plain_array_in_a_model_goes_with_its_file(forward):
+    def model(comm, inputs):
+        eb.add_misfit(inputs["h"] * SOUTHWARDS.h.values**2)
+
+    assert forward(model, SOUTHWARDS, interpret=True).misfit == (MAP**3).sum()

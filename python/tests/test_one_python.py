@@ -100,6 +100,7 @@ except eb.InputError as error:
     eb.trace("model.py:f", {{}})
 print(sys.modules["params"].DRAG)
 """
+NO_RECORD = pytest.mark.xfail(strict=True, reason="nothing has kept what the file held")
 
 
 @pytest.mark.parametrize(
@@ -109,6 +110,7 @@ print(sys.modules["params"].DRAG)
         ("import ebbtide as eb, params; edit()", True),
         ("import params, ebbtide as eb; edit()", True),
         ("import params; edit(); import ebbtide as eb", False),
+        pytest.param("import params; edit(); import ebbtide as eb", True, marks=NO_RECORD),
         ("import ebbtide as eb; edit(); import params", False),
         ("edit(); import params, ebbtide as eb; pathlib.Path('params.py').touch()", False),
     ],

@@ -1,8 +1,11 @@
 """Arrays that are taken as they are stored, beside maps that are flipped or transposed."""
 
+import hashlib
 import re
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from typing import Any
+
+import numpy as np
 
 from ebbtide.errors import InputError
 from ebbtide.files.axes import Axes
@@ -42,15 +45,35 @@ def check_unknown(name: str, labels: Mapping[str, Label], axes: Axes) -> None:
             )
 
 
+def digest_of(values: Any) -> bytes:
+    if values.dtype.kind not in "fiub":
+        return b""
+    numbers = np.where(values != values, np.inf, values).astype(float, order="C") + 0.0
+    return hashlib.sha256(numbers.tobytes()).digest()
+
+
+def stored_digests(label: Label, read: Callable[[], Any]) -> set[bytes]:
+    """Those of an input's values and masks as they are stored, unless a model sees them so too."""
+    try:
+        stored = np.asarray(read(), float)
+    except (InputError, TypeError, ValueError):
+        return set()
+    if label.model_shape != stored.shape:
+        return set()  # It cannot pass for the other layout.
+    forms = stored, stored > 0, np.isfinite(stored)
+    return {*map(digest_of, forms)} - {digest_of(x) for x in map(label.arrange, forms)}
+
+
 def stray_axis(given: Any, axes: Axes) -> str | None:
     """Of a named array that is taken by position, or a list of them: an axis that does not lie as
     it would in an input."""
     if isinstance(given, list | tuple):
         parts = given if given and hasattr(given[0], "__len__") else ()
         return next(filter(None, (stray_axis(part, axes) for part in parts)), None)
-    if not hasattr(given, "dims") or not hasattr(given, "variable"):
+    if not hasattr(given, "sizes") or not hasattr(given, "dtype"):
         return None
-    own = Axes({**given.coords.variables, "": given.variable}, given.coords)
+    coords = {key: c.variable for key, c in getattr(given, "coords", {}).items()}
+    own = Axes({**coords, "": getattr(given, "variable", given)}, coords)
     sides = own.of_map(given.dims) if axes.has_a_map() else None
     for dim in given.dims:
         if own.has_positions(dim):

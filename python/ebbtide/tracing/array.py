@@ -364,10 +364,11 @@ def ones(shape: Any, dtype: Any = float) -> Array:
 
 
 def require_laid_out(values: Any) -> None:
-    """A `DataArray` that is no input may be from the inputs' own file, and stored as that is."""
-    if not isinstance(values, np.ndarray) and (inputs := TRACING.get(None)) is not None:
+    """An array that is no input may be from the inputs' own file, and stored as that is."""
+    if (inputs := TRACING.get(None)) is not None:
         try:
             inputs.require_laid_out("this `DataArray`", values)
+            inputs.require_no_copy(values)
         except InputError as error:
             refuse(str(error))
 

@@ -54,7 +54,7 @@ class Input(Operand):
 
     def __array__(self, dtype: Any = None, copy: bool | None = None) -> NDArray[Any]:
         self._input.shape_program()
-        return np.array(self._dataset[self.name], dtype, copy=copy)
+        return np.array(self._dataset.plain(self.name), dtype, copy=copy)
 
     def __float__(self) -> float:
         if self.size != 1:

@@ -45,6 +45,7 @@ class WatchedDataset(Dataset):
         self._dataset, self._notes = dataset, notes
         self._floats: set[str] = set()
         self._read_names: set[str] = set()
+        self._plain_shapes: set[tuple[int, ...]] = set()
         self._answers: dict[tuple[str, ...], Any] = {}
         self._maps_read: WeakKeyDictionary[object, str] = WeakKeyDictionary()
 
@@ -86,6 +87,15 @@ class WatchedDataset(Dataset):
         self._dataset.require_one_grid(grid, name)
         if (first := self._maps_read.setdefault(grid, name)) != name:
             self.look("one_grid", first, name)
+
+    def plain(self, name: str) -> Any:
+        """An input that the model takes as plain NumPy, and may then turn on purpose."""
+        self._plain_shapes.add(self[name].shape[-2:])
+        return self[name]
+
+    def require_no_copy(self, given: Any) -> None:
+        if type(given) is np.ndarray and given.shape[-2:] not in self._plain_shapes:
+            self._dataset.require_no_copy(given)
 
     def flipped_axis(self) -> Any:
         return self.look("flipped_axis")
