@@ -11,10 +11,7 @@ Conditions may depend on data, so no analysis can bound every program. These wer
 | Charge each snapshot the window and the reserve | Safe, but a rank that only gathers gauges under `when` would pay for 16 steps in each snapshot, and it sets the plan for all. |
 | Give up a share of the snapshots for every rank that might be late | The coastal model might be, as far as its program shows, and would repeat more steps for nothing. |
 | Plan again after a failure, with the measured need | A model's failure would have to be retried. |
-| Estimate from the program, add what the schedule leaves of the budget, and hold the run to that | Chosen. |
-
-The run judges the end of each step a window later, when all that crossed it has surely arrived, and
-counts the messages that were taken meanwhile. So the verdict does not depend on timing.
+| Estimate from the program, and add what the schedule leaves of the budget | Chosen. What is more than that now [waits on disk](#waiting-on-disk). |
 
 Two things came up on the way. A late message's cotangent comes early, so its sender needs room in
 reverse, even if it receives nothing. And snapshots taken in reverse held those cotangents, which
@@ -23,17 +20,30 @@ only a durable checkpoint needs.
 What remained: when the planner fills a budget with snapshots, little is left, and a model that is late
 by its conditions alone is stopped though fewer snapshots would have fitted it.
 
-## Planning again
+## Planning again, which was undone
 
-That remainder broke the promise that a job fits or is refused first, so the third option was added to the fourth. A rank that outgrows its
-room ends the epoch, and the ledger keeps its bytes. `planning/outgrowth.rs` then chooses the room for the next plan.
+For a while, a rank that outgrew its room ended the epoch, and the job was planned again with more. It had to start from its inputs each time, even 40% into a reverse pass.
+Two late ranks took 13 plans to fail, and a ring of 12 took up to 11 and did not run in 8 piles of messages. If no schedule had the room, an accepted job still stopped.
 
-| Choice | Outcome, on paper |
+## Waiting on disk
+
+Two jobs with one program, whose inputs differ only in a number that the state turns into a delay, cannot be told apart without running them. So a refusal cannot be exact, and
+the only way to keep an accepted job inside its budget is to make its memory independent of the delay.
+
+| Option | Outcome |
 |---|---|
-| Just what was held | A line that fills by a message a step stops again at every step. |
-| Twice that, for that rank | A stop for each doubling and each rank. |
-| The most that any schedule leaves | One stop, but with no limit on repeats the schedule has one snapshot. |
-| For all ranks, twice what was held, and at least an eighth of the most | Chosen. At most four stops before the most is reached. |
+| Hold the sender until there is room | A delay line deadlocks, since the receiver's later step needs the sender's later steps. |
+| Put payloads on disk, and keep envelopes in memory | Each snapshot still grows by about 100 bytes for each late message, so late scalars gain nothing. |
+| Write each snapshot's messages out whole | The reverse pass takes about one snapshot a step, so it would copy the whole line at every step. |
+| Queues whose older part is on disk, in pages that never change | Chosen. |
 
-If not all ranks can have what one has held, as beside a rank with a large state, its class gets that, as it would if the program showed it. What is left is shared out evenly.
-At first only the rank itself did, so each of the others had to stop in its turn: two ranks took 13 plans to fail.
+Every place where messages wait is one type, `comm/src/queue`: the mailbox, the messages of later turns, the unmatched ones, those of repeated steps, cotangents, and the
+copies in a snapshot. A queue that passes its room writes what it has in memory as pages of up to 64 messages. It keeps a reference to each page and a mask of the messages that
+are still its own. A snapshot copies those, and a page's room on disk is used again when its last reference goes. Matching looks through pages and memory in one order, so no
+match can change. A durable checkpoint streams the messages one at a time.
+
+A search cannot return an error, since the matcher is called from everywhere. So a disk's failure is left with the worker's `Annex`, and every call that waits looks there before
+it gives its result. No checkpoint is complete after one.
+
+One bound is left, on what a rank leaves waiting: its budget and its share of 4 GiB. Without it, a model that sends a field in each step and never receives it would fill the disks
+and be taken for a machine's fault. It is judged a window late, when all that it counts has surely arrived, so timing cannot change the verdict. The earlier designs could hold at most a third of a budget.

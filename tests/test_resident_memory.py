@@ -156,7 +156,7 @@ def test_a_delay_that_an_input_decides_runs_within_its_budget(cluster):
     options = {"ranks": 2, "wrt": "x", "interpret": True, "cluster": cluster, "fresh": True}
     roomy, tight = (eb.gradient(model, inputs, memory=m * MIB, **options) for m in (900, 56))
     assert tight.checksum == roomy.checksum
-    assert tight.stats.recoveries > 0
+    assert tight.stats.recoveries == 0
     assert tight.stats.peak_rank_bytes <= 56 * MIB
     assert tight.stats.recomputed_steps <= 2 * 200
 

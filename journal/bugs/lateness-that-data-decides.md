@@ -8,23 +8,18 @@ disk the job ran, but states outgrew their slots, so it repeated more than `--ma
 
 **Cause.** The plan gave snapshots all the room that the program did not show a need for, and the stop counted as the model's failure.
 
-**Fix.** The stop is a setback that carries the rank and the bytes, and the job is [planned again](../late-messages.md#planning-again).
-A plan with snapshots on disk gives a backlog no room beyond their slots. Waits for any source or tag take the oldest message, so the
-plan now follows them in order, wherever each wait accepts all of a stream's messages or none.
+**First fix.** The stop became a setback, and the job was [planned again](../late-messages.md#planning-again-which-was-undone). A tester of clusters showed that the
+same line then outgrew its plan again as cotangents, 40% into a reverse pass, and lost all its checkpoints. The steps of the earlier attempts counted against no `--max-recompute`.
+A job for which no schedule had room still stopped after it had started. Waits for any source or tag take the oldest message, so the plan has since followed them in order.
 
-**Tests.** In `runtime/tests/runtime/backlog.rs`, the two that were expected to fail, and four more. The simulation's scene `late mail`, and
-`test_a_delay_that_an_input_decides_runs_within_its_budget`. The test of the final stop now has a budget of 4 piles of messages, since 10 are enough.
+**Fix.** Messages that find no room [wait on disk](../late-messages.md#waiting-on-disk), and planning again is deleted.
 
-**Cost.** Such a job starts again from its inputs a few times, in each gradient of a calibration. One that missed narrowly took 12. Going on from a
-checkpoint would be quicker, but a rank whose room has shrunk could then pass its budget in repeated steps, which are not held to it. The ledger's format changed.
+**Tests.** In `runtime/tests/runtime/backlog.rs`, `a_delay_that_data_decides_runs_in_any_budget_that_is_accepted` and its neighbours, which replace three that were expected to fail.
+Three in four of the simulated jobs in `comm` now have little or no memory for messages, and each random program also runs with none, through crashes too.
+`a_late_message_that_its_disk_fails_is_the_machines_fault` spoils one read or write at a time. The simulation has the scene `late mail`.
 
-**What failed.** At first a rank got the same room in both sweeps. A sender with a large state, which holds only cotangents, was then charged
-for them in every snapshot, and a job that fitted was stopped.
+**Cost.** Such a job writes and reads its late messages, and needs a sound disk with room for them whatever `--disk` says. A durable checkpoint holds them all. A model that never
+receives what it sends is stopped later than it was. The ledger's format changed.
 
-**What is left.** If no schedule within the budget has room, the job stops when that is found, and not before it starts. Only running it
-can tell. Refusing by the most that data could ask for would refuse every model that receives under a condition on its state.
-Keeping late messages on disk would let such a job run, and was not tried.
-
-A tester of the fix showed that the same line outgrows its plan again as cotangents, 40% into a reverse pass, and
-that the steps of earlier attempts are not counted. A ring of 12 late ranks takes up to 11 plans, and does not run in 8 piles
-of messages. Both have a test that is expected to fail.
+**What is left.** A burst that is larger than a rank's room for messages in flight can take that room twice for a moment, in the mailbox and in the rank. The index of the pages
+is outside the budget. Bursts make a worker give up that block of its kept payloads.

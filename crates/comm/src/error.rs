@@ -28,9 +28,9 @@ impl From<Error> for Halt {
 pub enum Fault {
     #[error("the link to worker {} failed: {cause}", peer.0)]
     Link { peer: Worker, cause: String },
-    #[error("the record of messages could not be kept on disk: {0}")]
+    #[error("messages or their record could not be kept on disk: {0}")]
     Disk(String),
-    #[error("the disk has no room for the record of messages: {0}")]
+    #[error("the disk has no room for messages or their record: {0}")]
     Full(String),
     #[error("kept payloads could not be used: {0}")]
     Kept(String),
@@ -46,11 +46,10 @@ pub enum Error {
     #[error("{sent} sent a message with tag {tag} that rank {} never received", destination.0)]
     Unreceived { sent: Place, destination: Rank, tag: i64 },
     #[error(
-        "rank {} holds {bytes} bytes of messages from one step to the next, and the plan has room \
-         for {limit}; {sent} sent the oldest. Receive them sooner, or post their receives when they \
-         are sent and carry the requests in the state, or give the job more memory", destination.0
+        "rank {} leaves more than {limit} bytes of messages waiting; {sent} sent the oldest. \
+         Receive them all, and sooner, or give the job more memory", destination.0
     )]
-    Backlog { sent: Place, destination: Rank, bytes: usize, limit: usize, is_reverse: bool },
+    Backlog { sent: Place, destination: Rank, limit: usize },
     #[error("truncated receive: {at} has room for {room} elements, but {sent} sent {count}")]
     Truncated { at: Place, room: usize, sent: Place, count: usize },
     #[error(
@@ -144,6 +143,13 @@ pub struct UnfinishedSum {
     pub started: Place,
     pub totals: usize,
     pub missing: Vec<Rank>,
+}
+
+impl Fault {
+    pub(crate) fn of_disk(error: &std::io::Error) -> Self {
+        let kind = if ebbtide_persist::is_full(error) { Self::Full } else { Self::Disk };
+        kind(error.to_string())
+    }
 }
 
 impl Place {

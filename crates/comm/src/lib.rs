@@ -3,7 +3,8 @@
 //! A worker process has one [`Exchange`], and each of its ranks an [`Endpoint`]. All ranks follow
 //! one schedule, and a position in it is a *turn*: one step, run for the first time, repeated or
 //! reversed. Nothing here blocks, reads a clock or knows what an array means. Bytes leave through
-//! a [`Transport`], long records through a [`Disk`], and kept payloads through a [`Volume`].
+//! a [`Transport`], long records and late messages through a [`Disk`], and kept payloads through a
+//! [`Volume`].
 
 mod compression;
 mod endpoint;
@@ -13,6 +14,7 @@ mod frame;
 pub mod items;
 mod kept;
 mod message;
+mod queue;
 mod record;
 pub mod tcp;
 #[doc(hidden)]
@@ -20,7 +22,9 @@ pub mod testing;
 mod volume;
 
 pub use compression::packed;
-pub use endpoint::{Endpoint, Expected, Found, Gather, Open, Outgoing, Received, Reserve, Step};
+pub use endpoint::{
+    Endpoint, Expected, Found, Gather, Open, Outgoing, Overflow, Received, Reserve, Step,
+};
 pub use error::*;
 pub use exchange::{Config, Exchange, Host, Transport, Worker};
 pub use kept::{Keeper, Keeping, Repeats};

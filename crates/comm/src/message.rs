@@ -105,7 +105,11 @@ impl Message {
 
     pub fn bytes(&self) -> usize {
         let original = self.original.as_ref().map_or(0, |original| original.bytes.len());
-        size_of::<Self>() + Array::footprint(self.payload.len()) + original
+        Self::bytes_with(self.payload.len()) + original
+    }
+
+    pub fn bytes_with(elements: usize) -> usize {
+        size_of::<Self>() + Array::footprint(elements)
     }
 }
 

@@ -200,7 +200,6 @@ pub struct Allocation {
     pub disk_bytes: u64,
     /// What has interrupted it since it last gained ground.
     pub causes: Vec<Cause>,
-    pub outgrown: Vec<ebbtide_runtime::Outgrowth>,
 }
 
 impl Controller {
@@ -545,6 +544,5 @@ fn allocation(ledger: &Ledger, id: JobId, job: &Job, epoch: &Epoch, disk_bytes: 
         blames: job.blames.len(),
         disk_bytes,
         causes: job.setbacks.iter().map(|setback| setback.cause).collect(),
-        outgrown: job.outgrown.clone(),
     }))
 }

@@ -36,7 +36,7 @@ impl From<ebbtide_runtime::Error> for Error {
         match error {
             Invalid(_) => Self::Input(message),
             Refused(_) | TooLarge(_) | Full(_) => Self::Refused(message),
-            Model(_) | Outgrown(_) => Self::Model(message),
+            Model(_) => Self::Model(message),
             Machine(_) | Link { .. } | Checkpoint { .. } => Self::Cluster(message),
             Cancelled => Self::Cancelled,
         }

@@ -4,7 +4,7 @@ use crate::profile::text::{main_lines, write_unfused};
 use crate::{Error, Options, Problem, Result};
 use ebbtide_compiler::{Fusion, Pass, compile_classes, listings};
 use ebbtide_ir::{Block, Rank, Sweeps};
-use ebbtide_runtime::{Local, Plan, prepare, with_plan};
+use ebbtide_runtime::{Local, Plan, prepare};
 use ebbtide_schedule::{Action, Cursor, DiskLevel, Holding, Schedule};
 use serde::Serialize;
 use std::fmt;
@@ -36,9 +36,8 @@ pub fn inspect(problem: &Problem, options: &Options, rank: u32) -> Result<Inspec
     let inputs = inputs.map(|(name, input)| (name.into(), input.clone().into())).collect();
     let layout = options.layout(false);
     let local = Local { threads: layout.threads, delays: layout.delays, ..Local::default() };
-    let (job, record) = with_plan(&problem.program.uncompared(), &options.planning(goal), |job| {
-        Ok((job.clone(), local.record(job, &inputs, Rank(rank))?))
-    })?;
+    let job = prepare(&problem.program.uncompared(), &options.planning(goal))?;
+    let record = local.record(&job, &inputs, Rank(rank))?;
     let unfused = compile_classes(&problem.program, &job.plan.wrt, false)
         .map_err(|error| Error::Input(error.to_string()))?;
     Ok(Inspection {

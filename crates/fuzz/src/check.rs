@@ -185,6 +185,23 @@ pub fn check(seed: u64, compiled: Option<Compiled>) -> Checked<Tally> {
     let traced = case.program.ranks.iter().map(|rank| &rank.main);
     let with_bundles = sends(phases.map(|phase| &phase.first)) < sends(traced);
 
+    // With no memory for them, messages wait on disk: those that cross a step, or else all.
+    let cramped = [(&tight, true), (&keeping, false)].map(|(job, is_bare)| {
+        let mut job = job.clone();
+        for reserve in job.pieces.iter_mut().map(|piece| &mut piece.reserve) {
+            (reserve.forward, reserve.reverse) = (0, 0);
+            reserve.in_flight *= usize::from(!is_bare);
+        }
+        job
+    });
+    for job in &cramped {
+        same("with messages on disk", job, &stormy(&mut rng))?;
+    }
+    let (jobs, given) = ([cramped[0].clone(), roomy.clone()], inputs.clone());
+    unless_hung(move || crashes::run(&jobs, &given, !seed))
+        .and_then(|(outcome, _)| same_bits(&first, &outcome, true))
+        .map_err(|e| format!("through crashes, with messages on disk: {e}"))?;
+
     let resumed_in_reverse = unless_hung(move || crashes::run(&[roomy, tight], &inputs, seed))
         .and_then(|(outcome, in_reverse)| same_bits(&first, &outcome, true).map(|()| in_reverse))
         .map_err(|e| format!("through crashes: {e}"))?;

@@ -4,7 +4,7 @@ use super::Node;
 use ebbtide_controller::ledger::{Cause, Setback, Stamp};
 use ebbtide_protocol::Error;
 use ebbtide_protocol::timeouts::LINK_STALL;
-use ebbtide_runtime::{Boundary, Outgrowth};
+use ebbtide_runtime::Boundary;
 use ebbtide_store::Store;
 use serde::{Deserialize, Serialize};
 use std::fmt::Display;
@@ -16,7 +16,6 @@ pub enum EpochError {
     /// Another epoch would fail in the same way.
     Fatal(Error),
     Setback(Setback),
-    Outgrown(Outgrowth),
     /// A link to this worker failed.
     Link {
         peer: u32,

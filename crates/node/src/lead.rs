@@ -101,14 +101,12 @@ impl Lead {
                 Ok(saved) => saved,
                 Err(EpochError::Fatal(error)) => Report::Failed(error),
                 Err(EpochError::Setback(setback)) => Report::Interrupted(setback),
-                Err(EpochError::Outgrown(outgrowth)) => Report::Outgrown(outgrowth),
                 Err(EpochError::Link { .. }) => unreachable!("`ask` blames every link"),
             };
         report.abridge();
         let reason = match &report {
             Report::Failed(error) => Some(error.to_string()),
             Report::Interrupted(setback) => Some(setback.reason.clone()),
-            Report::Outgrown(outgrowth) => Some(outgrowth.to_string()),
             _ => None,
         };
         tracing::info!(event = "epoch_ended", %job, epoch, reason);

@@ -160,8 +160,7 @@ impl Lead {
         let plan = async |options| {
             let (summary, room) = (job.summary.clone(), Room { options, seats: seats.clone() });
             let (layout, earlier) = (layout.clone(), earlier.clone());
-            let outgrown = self.allocation.outgrown.clone();
-            let order = Order::Plan(Planning { summary, room, layout, earlier, outgrown });
+            let order = Order::Plan(Planning { summary, room, layout, earlier });
             WorkerProcess::start(&*self.node.host, order)?.answer().await
         };
         // A job that was accepted waits for room, and any other may have the roomiest disks.
@@ -171,7 +170,7 @@ impl Lead {
         };
         let with_room = Options { free_disk_bytes: Some(hoped), ..options.clone() };
         let is_disk_measured = options.free_disk_bytes.is_none();
-        let planned = match plan(options).await {
+        match plan(options).await {
             Ok(Event::Planned(planned)) => Ok(planned),
             Ok(_) => Err(EpochError::out_of_turn()),
             Err(EpochError::Fatal(refusal))
@@ -192,13 +191,7 @@ impl Lead {
                 }
             }
             Err(failure) => Err(failure),
-        };
-        planned.map_err(|failure| match (failure, self.allocation.outgrown.last()) {
-            (EpochError::Fatal(Error::Job(Refused(refusal))), Some(last)) => {
-                EpochError::Fatal(last.explain(&refusal).into())
-            }
-            (other, _) => other,
-        })
+        }
     }
 
     fn deal_key(&self) -> Hash {

@@ -31,9 +31,6 @@ impl WorkerProcess {
                 Ok(Some(Event::BadCheckpoint(at, reason))) => {
                     return Err(EpochError::setback(Cause::LostCheckpoint(at), reason));
                 }
-                Ok(Some(Event::Outgrown(outgrowth))) => {
-                    return Err(EpochError::Outgrown(outgrowth));
-                }
                 Ok(Some(Event::Panicked(reason))) => {
                     return Err(EpochError::setback(Cause::Unexplained(None), reason));
                 }

@@ -2,7 +2,7 @@
 
 use crate::limits;
 use ebbtide_persist::{Verdict, is_full};
-use ebbtide_runtime::{ModelFailure, Outgrowth};
+use ebbtide_runtime::ModelFailure;
 use serde::{Deserialize, Serialize};
 use std::fmt::Display;
 use std::io;
@@ -74,7 +74,7 @@ impl Error {
                 | Job::Link { cause: words, .. }
                 | Job::Checkpoint { cause: words, .. },
             ) => words,
-            Self::Job(Job::Model(failure) | Job::Outgrown(Outgrowth { failure, .. })) => {
+            Self::Job(Job::Model(failure)) => {
                 return abridge_failure(failure);
             }
             Self::Job(Job::Refused(_) | Job::Cancelled) => return,
@@ -112,7 +112,6 @@ impl From<ebbtide_runtime::Error> for Error {
             }
             ebbtide_runtime::Error::TooLarge(why) => Self::Refused(why),
             ebbtide_runtime::Error::Full(why) => Self::Full(why),
-            ebbtide_runtime::Error::Outgrown(outgrowth) => Self::Job(outgrowth.failure.into()),
             own => Self::Job(own),
         }
     }

@@ -10,7 +10,15 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use std::io;
 
-pub static SCHEMA: Schema = schema!("formats/cluster.jsonl", "Void.until", "Head.moves");
+pub static SCHEMA: Schema = schema!(
+    "formats/cluster.jsonl",
+    "Void.until",
+    "Head.moves",
+    "Job.outgrown",
+    "Outgrowth.is_reverse",
+    "Outgrowth.bytes",
+    "Outgrowth.failure"
+);
 
 /// Holds the newest version that has had the disk.
 const FORMAT_FILE: &str = "format";

@@ -1,6 +1,6 @@
 //! The ways in which a job can fail, told apart by what a caller should do about them.
 
-use crate::{Boundary, Outgrowth};
+use crate::Boundary;
 use ebbtide_ir::Rank;
 use ebbtide_schedule::Refusal;
 use serde::{Deserialize, Serialize};
@@ -38,10 +38,6 @@ pub enum Error {
     #[error("{0}")]
     #[serde(skip)]
     Full(String),
-    /// Another plan may succeed. A cluster makes one, and so never stores this.
-    #[error(transparent)]
-    #[serde(skip)]
-    Outgrown(Outgrowth),
 }
 
 impl Error {

@@ -1,6 +1,6 @@
 //! A whole job inside this process.
 
-use crate::{Error, Inputs, Options, Outcome, PlannedJob, Setup, Worker, merge, with_plan};
+use crate::{Error, Inputs, Options, Outcome, PlannedJob, Setup, Worker, merge, prepare};
 use ebbtide_comm::testing::{Disturbance, Loopback};
 use ebbtide_comm::{self as comm, FileDisk, Volume};
 use ebbtide_ir::{AsClasses, Rank};
@@ -53,7 +53,7 @@ pub fn run(
     options: &Options,
     local: &Local,
 ) -> Result<Outcome, Error> {
-    with_plan(program, options, |job| local.run(job, inputs))
+    local.run(&prepare(program, options)?, inputs)
 }
 
 impl Local {

@@ -5,7 +5,7 @@
 //! other workers, and last any that have given way. A thread with nothing to do borrows from a busy
 //! one, then spins, then sleeps.
 
-use crate::{Error, ModelFailure, Outgrowth};
+use crate::{Error, ModelFailure};
 use ebbtide_comm::{Exchange, Halt, Host};
 use ebbtide_ir::Rank;
 use parking_lot::{Condvar, Mutex};
@@ -310,21 +310,7 @@ impl Host for Scheduler {
             Halt::Model(error) => {
                 let place = error.place();
                 let (message, site) = (error.to_string(), Some(place.line));
-                let failure = ModelFailure { message, rank: place.rank, step: place.step, site };
-                match *error {
-                    ebbtide_comm::Error::Backlog {
-                        destination: Rank(rank),
-                        bytes,
-                        is_reverse,
-                        ..
-                    } => Error::Outgrown(Outgrowth {
-                        rank,
-                        is_reverse,
-                        bytes: bytes as u64,
-                        failure,
-                    }),
-                    _ => failure.into(),
-                }
+                ModelFailure { message, rank: place.rank, step: place.step, site }.into()
             }
             Halt::Failed(reason) => postcard::from_bytes(&reason).map_or_else(
                 |error| Error::Machine(format!("another worker's failure is unreadable: {error}")),

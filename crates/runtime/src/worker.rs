@@ -43,7 +43,7 @@ pub struct Setup {
     pub transport: Option<Arc<dyn Transport>>,
     /// Built from [`PlannedJob::source`](crate::PlannedJob::source).
     pub library: Arc<Library>,
-    /// Where long records and outputs go.
+    /// Where long records, outputs and late messages go.
     pub disk: Arc<dyn Disk>,
     /// Where payloads are kept, if anywhere. An earlier epoch may have left some there.
     pub payloads: Option<Arc<dyn Volume>>,
@@ -119,6 +119,7 @@ impl Worker {
             sums_lag: plan.sums_lag,
             record: (plan.phases.iter().any(|phase| phase.schedule.steps > 0))
                 .then(|| RecordLimits { bytes: RECORD_BYTES, disk: disk.clone() }),
+            disk: disk.clone(),
             placement,
             worker,
         };
@@ -256,7 +257,6 @@ impl Worker {
         let mut share = Share::default();
         match self.around.scheduler.why_halted().cloned() {
             Some(Error::Model(failure)) => share.failure = Some(failure),
-            Some(outgrown @ Error::Outgrown(_)) => return Err(outgrown),
             // A link may close, or a cancellation come, after the last rank is done.
             _ if self.tasks.iter().all(|task| task.lock().is_complete()) => {}
             why => return Err(why.unwrap_or(Error::Cancelled)),

@@ -159,7 +159,7 @@ fn obey(settings: &Settings, link: &Arc<NodeLink>, orders: mpsc::Receiver<Order>
 impl Event {
     /// How a worker tells that its ranks have stopped.
     pub fn ending(ending: Result<Share, ebbtide_runtime::Error>, mut send: impl FnMut(Self)) {
-        use ebbtide_runtime::Error::{Checkpoint, Full, Link, Machine, Outgrown};
+        use ebbtide_runtime::Error::{Checkpoint, Full, Link, Machine};
         let last = match ending.map(Share::into_parcels) {
             Ok((index, parcels)) => {
                 for parcel in parcels {
@@ -169,7 +169,6 @@ impl Event {
             }
             Err(Link { peer, cause }) => Self::LinkFailed(peer, cause),
             Err(Checkpoint { boundary, cause }) => Self::BadCheckpoint(boundary, cause),
-            Err(Outgrown(outgrowth)) => Self::Outgrown(outgrowth),
             Err(error @ (Machine(_) | Full(_))) => Self::Faulty(error.into()),
             Err(error) => Self::Failed(error.into()),
         };

@@ -8,7 +8,7 @@ use ebbtide_ir::ClassedProgram;
 use ebbtide_kernels::Source;
 use ebbtide_protocol::sealed::PROGRAM;
 use ebbtide_protocol::{Capacity, Error, Result, Vectors, wire};
-use ebbtide_runtime::{CompiledJob, MachineShare, Options, Outgrowth, PlannedJob, Summary};
+use ebbtide_runtime::{CompiledJob, MachineShare, Options, PlannedJob, Summary};
 use rayon::prelude::*;
 use std::path::Path;
 
@@ -44,15 +44,10 @@ pub fn build(source: &[u8], vectors: Vectors, cache: &Path) -> Result<Bytes> {
     Ok(wire::deflate(&binary.map_err(super::ranks::from_kernels)?))
 }
 
-fn planned(
-    summary: &Summary,
-    options: &Options,
-    seats: &[Capacity],
-    outgrown: &[Outgrowth],
-) -> Result<PlannedJob> {
+fn planned(summary: &Summary, options: &Options, seats: &[Capacity]) -> Result<PlannedJob> {
     let largest = seats.iter().map(|seat| seat.memory_bytes).max().unwrap_or(0);
     let within = |options: &Options| -> Result<PlannedJob> {
-        let mut job = summary.plan_after(options, outgrown)?;
+        let mut job = summary.plan(options)?;
         job.plan.result.keep_within(seats[0].memory_bytes)?;
         Ok(job)
     };
@@ -68,13 +63,13 @@ fn planned(
 /// Refuses what [`plan`] would on any choice of these seats, of which the first is the largest.
 pub fn screen(summary: &[u8], Room { options, seats }: Room) -> Result<()> {
     let (summary, _): (Summary, Readers) = wire::decode(summary)?;
-    planned(&summary, &options, &seats, &[]).map(drop)
+    planned(&summary, &options, &seats).map(drop)
 }
 
 pub fn plan(planning: Planning) -> Result<Planned> {
-    let Planning { summary, room: Room { options, seats }, layout, earlier, outgrown } = planning;
+    let Planning { summary, room: Room { options, seats }, layout, earlier } = planning;
     let (summary, readers): (Summary, Readers) = wire::decode(&summary)?;
-    let job = planned(&summary, &options, &seats, &outgrown)?;
+    let job = planned(&summary, &options, &seats)?;
     let (ranks, follows_speeds) = match earlier.filter(|deal| fits(deal, &job, &seats)) {
         Some(deal) => (deal.ranks, deal.follows_speeds),
         None => {

@@ -3,9 +3,7 @@
 
 use bytes::Bytes;
 use ebbtide_protocol::{Capacity, Error, JobId, Layout, Profile, Reached, Spent, Vectors};
-use ebbtide_runtime::{
-    Boundary, Goal, Lines, MachineShare, Options, Outgrowth, ParcelId, Part, Progress,
-};
+use ebbtide_runtime::{Boundary, Goal, Lines, MachineShare, Options, ParcelId, Part, Progress};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
@@ -76,7 +74,6 @@ pub enum Event {
     /// The link to this worker broke or stalled.
     LinkFailed(u32, String),
     BadCheckpoint(Boundary, String),
-    Outgrown(Outgrowth),
     /// The worker has found its machine at fault, and its disk may be the cause.
     Faulty(Error),
     /// A bug, or a machine that has run out of something, such as threads.
@@ -148,7 +145,6 @@ pub struct Planning {
     pub layout: Layout,
     /// It stands if there is still room for it.
     pub earlier: Option<Deal>,
-    pub outgrown: Vec<Outgrowth>,
 }
 
 /// Where a job's ranks have been.

@@ -11,7 +11,7 @@ use crate::world::{address, machine_at, now};
 use ebbtide_model::*;
 use ebbtide_node::Node;
 use ebbtide_protocol::{Change, Error, JobId, Spec, Stage, Status};
-use ebbtide_runtime::Error::{Model, Refused};
+use ebbtide_runtime::Error::Refused;
 use ebbtide_runtime::{Goal, Options, Progress};
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -31,7 +31,7 @@ pub const SCENES: [(&str, fn()); 17] = [
     ("one opinion", one_machines_errors_fail_no_job_while_another_is_away),
     ("no store", a_machine_that_cannot_reach_the_store_is_left),
     ("no store soon", a_cut_from_the_store_is_noticed_as_soon_as_any),
-    ("late mail", messages_that_outgrow_a_plan_get_another_through_faults),
+    ("late mail", late_messages_cost_no_recovery_and_outlast_faults),
     ("cramped disk", a_disk_with_no_room_for_snapshots_refuses_and_fails_nothing),
     ("long step", a_step_that_does_not_end_makes_way),
     ("steady faults", a_reversal_gains_ground_though_its_older_checkpoints_are_gone),
@@ -169,23 +169,26 @@ fn delay_line(late: u64, rank_bytes: u64) -> Work {
     work_of(&program.unwrap(), x, options)
 }
 
-fn messages_that_outgrow_a_plan_get_another_through_faults() {
+fn late_messages_cost_no_recovery_and_outlast_faults() {
     let (mut storm, user) = Storm::new(3, 3, None);
     storm.pass(Duration::from_secs(10));
     let job = submit(&mut storm, &user, delay_line(20, 4 << 20));
-    until(&mut storm, &user, job.0, |status| status.recoveries > 0 && status.checkpoint.is_some());
+    until(&mut storm, &user, job.0, |status| status.checkpoint.is_some());
     storm.begin(Fault::KillWorker);
     assert_is_saved(&mut storm, &user, job);
 
-    let (hopeless, asker) = (delay_line(30, 2 << 20), user.clone());
-    let job = storm.complete("a submission", async move { asker.submit(&hopeless).await });
-    let ended = until(&mut storm, &user, job, |status| {
-        assert!(status.resumed_from.is_none(), "a new plan skips a first pass");
-        status.stage.is_final()
-    });
-    let Stage::Failed(Error::Job(Model(failure))) = ended.stage else { panic!("{ended:?}") };
-    assert!(failure.message.contains("sent the oldest") && failure.message.contains("too small"));
-    assert!(ended.recoveries <= 8, "it took {} recoveries", ended.recoveries);
+    // No schedule has room for these messages.
+    let job = submit(&mut storm, &user, delay_line(30, 2 << 20));
+    let ended = until(&mut storm, &user, job.0, |status| status.stage.is_final());
+    assert_eq!(ended.recoveries, 0);
+    assert_is_saved(&mut storm, &user, job);
+
+    let job = submit(&mut storm, &user, delay_line(29, 2 << 20));
+    let is_reversing = |at: Progress| at.reversed_steps > 0;
+    until(&mut storm, &user, job.0, move |status| status.checkpoint.is_some_and(is_reversing));
+    storm.begin(Fault::KillWorker);
+    until(&mut storm, &user, job.0, |status| status.resumed_from.is_some());
+    assert_is_saved(&mut storm, &user, job);
 }
 
 fn a_disk_with_no_room_for_snapshots_refuses_and_fails_nothing() {

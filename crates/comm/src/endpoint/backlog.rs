@@ -1,115 +1,121 @@
-//! Keeps what a rank holds from one turn to the next within the memory that was planned for it.
-//!
-//! A turn's end is judged a window later, when all that crossed it is sure to have arrived, so
-//! that timing cannot change the verdict.
+//! Keeps a rank's messages within the memory that was planned for them, and notices a leak.
 
 use super::Endpoint;
 use super::matcher::Receive;
 use super::open::OpenSum;
-use crate::message::{Header, Message};
+use crate::message::Message;
+use crate::queue::{Annex, Queue, Sought};
 use crate::{Error, Misuse, Pass};
 use ebbtide_ir::Array;
 use serde::{Deserialize, Serialize};
-use std::collections::VecDeque;
-use std::task::{Poll, ready};
+use std::sync::Arc;
+use std::task::Poll;
 
-/// The most bytes that a rank may hold across the end of a step.
+/// The bytes of memory for a rank's messages. What does not fit waits on disk.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Reserve {
-    /// Going forward: messages sent and not yet received, and open requests. Each snapshot can
-    /// hold as much.
+    /// For what crosses the end of a step going forward: messages sent and not yet received, and
+    /// open requests. Each snapshot can hold as much.
     pub forward: usize,
-    /// In reverse: cotangents that have come before the step that they answer.
+    /// The same in reverse: cotangents that have come before the step that they answer.
     pub reverse: usize,
+    /// For the messages of the steps that are under way.
+    pub in_flight: usize,
+    /// The most that open requests may take, with their messages. Those stay in memory.
+    pub most_open: usize,
+    /// The most that may be left waiting, on disk too. It stops a model that sends what it never
+    /// receives, before that fills the disk.
+    pub most_waiting: usize,
 }
 
 impl Reserve {
     /// What a message takes, with the receive that is posted for it.
     pub fn message_bytes(elements: usize) -> usize {
-        size_of::<Receive>() + size_of::<Message>() + Array::footprint(elements)
+        size_of::<Receive>() + Message::bytes_with(elements)
     }
 
     pub fn sum_bytes(totals: usize) -> usize {
         size_of::<OpenSum>().max(size_of::<Message>()) + Array::footprint(totals)
     }
-}
 
-/// The ends of turns that have not been judged, oldest first.
-#[derive(Default)]
-pub(super) struct Backlog(VecDeque<Crossed>);
-
-/// What crossed the end of a turn, apart from messages that are still waiting.
-#[derive(Default)]
-struct Crossed {
-    bytes: usize,
-    oldest: Option<Header>,
-}
-
-impl Crossed {
-    fn add(&mut self, message: &Message) {
-        self.bytes += message.bytes();
-        if self.oldest.is_none_or(|oldest| message.header.stamp < oldest.stamp) {
-            self.oldest = Some(message.header);
+    /// Leaves no more in memory than may cross from one step to the next, beside the open requests.
+    pub(super) fn tidy(
+        self,
+        [unmatched, repeated, cotangents]: [&mut Queue; 3],
+        open_bytes: impl FnOnce() -> usize,
+        annex: &Arc<Annex>,
+    ) {
+        if !unmatched.is_empty() || !repeated.is_empty() {
+            let room = self.forward.saturating_sub(open_bytes());
+            unmatched.keep_within(room, annex);
+            repeated.keep_within(room.saturating_sub(unmatched.resident_bytes()), annex);
         }
-    }
-}
-
-impl Backlog {
-    pub fn note_taken(&mut self, message: &Message, turn: u64) {
-        let late = (turn - message.header.turn) as usize;
-        self.0.iter_mut().rev().take(late).for_each(|crossed| crossed.add(message));
+        cotangents.keep_within(self.reverse, annex);
     }
 }
 
 impl Endpoint {
-    /// Notes the end of the turn under way, and judges the one a window before it.
-    pub(super) fn mind_backlog(&mut self) -> Poll<()> {
-        let mut bytes = 0;
+    /// For the end of a step.
+    pub(super) fn tidy_backlog(&mut self) {
+        let Self { matcher, repeated, cotangents, sums, reserve, exchange, .. } = self;
+        // The cotangents of an interrupted step are still in flight.
+        let reverse = if self.is_interrupted { usize::MAX } else { reserve.reverse };
+        let queues = [&mut matcher.messages, repeated, cotangents];
+        let open_bytes = || open_bytes(&matcher.receives, sums);
+        Reserve { reverse, ..*reserve }.tidy(queues, open_bytes, &exchange.annex);
+    }
+
+    /// Within a step, sends to disk a burst of messages that are for later steps.
+    pub(super) fn tidy_arrivals(&mut self) {
+        let Reserve { forward, reverse, in_flight, .. } = self.reserve;
+        if self.queued_bytes() > forward.saturating_add(reverse).saturating_add(in_flight) {
+            let Self { early, matcher, repeated, cotangents, exchange, .. } = self;
+            let queues = [early, &mut matcher.messages, repeated, cotangents];
+            queues.into_iter().for_each(|queue| queue.keep_within(0, &exchange.annex));
+        }
+    }
+
+    pub(super) fn queued_bytes(&self) -> usize {
+        let queues = [&self.early, &self.matcher.messages, &self.repeated, &self.cotangents];
+        queues.map(|queue| queue.resident_bytes()).into_iter().sum()
+    }
+
+    /// Stops a rank that leaves too much open at the end of a turn. Only the messages of turns that
+    /// are a window old count, since those are sure to have arrived whatever the timing.
+    pub(super) fn mind_leaks(&mut self) -> Poll<()> {
+        let Reserve { most_open, most_waiting, .. } = self.reserve;
+        let old_turns = (self.turn + 1).saturating_sub(self.exchange.config.window.into());
         if self.step.pass == Pass::First {
-            let limit = self.reserve.forward;
-            bytes = request_bytes(&self.matcher.receives, &self.sums);
-            if bytes > limit {
+            let matched = self.matcher.matched().filter(|m| m.header.turn < old_turns);
+            let matched: usize = matched.map(Message::bytes).sum();
+            if request_bytes(&self.matcher.receives, &self.sums) + matched > most_open {
                 let receives = self.matcher.receives.iter().map(|r| (r.request, r.site));
                 let open = receives.chain(self.sums.iter().map(|s| (s.request, s.site)));
                 let oldest = open.min_by_key(|(request, _)| *request);
-                return self.misuse(Misuse::Abandoned(limit), oldest.expect("one is open").1);
+                return self.misuse(Misuse::Abandoned(most_open), oldest.expect("one is open").1);
             }
         }
-        self.backlog.0.push_back(Crossed { bytes, oldest: None });
-        if self.backlog.0.len() > self.exchange.config.window as usize {
-            ready!(self.judge_oldest(self.turn + 1));
+        let waiting = &self.matcher.messages;
+        let old = || waiting.find(Sought::default()).filter(|seen| seen.header.turn < old_turns);
+        if waiting.most_bytes() > most_waiting
+            && old().map(|seen| Message::bytes_with(seen.len)).sum::<usize>() > most_waiting
+            && let Some(oldest) = old().min_by_key(|seen| seen.header.stamp)
+        {
+            let (sent, destination) = (oldest.header.origin(), self.rank);
+            return self.stop(Error::Backlog { sent, destination, limit: most_waiting }.into());
         }
         Poll::Ready(())
-    }
-
-    /// Judges all that are left, once every rank has ended the same turns.
-    pub(super) fn clear_backlog(&mut self) -> Poll<()> {
-        while !self.backlog.0.is_empty() {
-            ready!(self.judge_oldest(self.turn));
-        }
-        Poll::Ready(())
-    }
-
-    fn judge_oldest(&mut self, ended: u64) -> Poll<()> {
-        let turn = ended - self.backlog.0.len() as u64;
-        let mut crossed = self.backlog.0.pop_front().expect("a turn has ended");
-        let waiting = self.matcher.unreceived().chain(&self.cotangents);
-        waiting.filter(|m| m.header.turn <= turn).for_each(|message| crossed.add(message));
-        let Reserve { forward, reverse } = self.reserve;
-        let is_reverse = self.step.pass != Pass::First;
-        let limit = if is_reverse { reverse } else { forward };
-        match crossed {
-            Crossed { bytes, oldest: Some(oldest) } if bytes > limit => {
-                let (sent, destination) = (oldest.origin(), self.rank);
-                self.stop(Error::Backlog { sent, destination, bytes, limit, is_reverse }.into())
-            }
-            _ => Poll::Ready(()),
-        }
     }
 }
 
 /// What open requests take, without their messages.
-pub(super) fn request_bytes(receives: &[Receive], sums: &[OpenSum]) -> usize {
+fn request_bytes(receives: &[Receive], sums: &[OpenSum]) -> usize {
     let sums = sums.iter().map(|sum| Reserve::sum_bytes(sum.kind.totals as usize));
     size_of_val(receives) + sums.sum::<usize>()
+}
+
+/// The same, with the messages that they have matched.
+pub(super) fn open_bytes(receives: &[Receive], sums: &[OpenSum]) -> usize {
+    let matched = receives.iter().flat_map(|receive| &receive.matched);
+    request_bytes(receives, sums) + matched.map(Message::bytes).sum::<usize>()
 }

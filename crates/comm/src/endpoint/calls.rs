@@ -5,6 +5,7 @@ use super::matcher::Pattern;
 use super::{Endpoint, Obstacle};
 use crate::exchange::{Choice, Trigger};
 use crate::message::{Header, Kind, Message, Stamp, resized};
+use crate::queue::Seen;
 use crate::record::{Event, Record};
 use crate::{Awaited, Error, MOST_ELEMENTS, Misuse, Pass, Ticket};
 use ebbtide_ir::{ANY, Array, Channel, Context, DType, NOBODY, Rank, Site, Type};
@@ -149,16 +150,14 @@ impl Endpoint {
             return self.misuse(Misuse::Request, site);
         };
         let pattern = self.matcher.receives[index].pattern;
-        let message = ready!(self.attempt(
+        self.attempt(
             site,
             |_| false,
             |this| {
                 this.try_gather(pattern);
                 this.matcher.take(index).ok_or_else(|| awaiting(pattern))
             },
-        ));
-        self.backlog.note_taken(&message, self.turn);
-        Poll::Ready(message)
+        )
     }
 
     fn wait_again(&mut self, site: Site) -> Poll<Message> {
@@ -172,10 +171,7 @@ impl Endpoint {
         self.attempt(
             site,
             |_| false,
-            |this| {
-                take(&mut this.repeated, from, step, sequence)
-                    .ok_or_else(|| from_rank(from, &awaits))
-            },
+            |this| this.repeated.take(from, step, sequence).ok_or_else(|| from_rank(from, &awaits)),
         )
     }
 
@@ -255,8 +251,8 @@ impl Endpoint {
                 if !blocking && this.is_refused() {
                     return Ok(None);
                 }
-                if let Some(Message { header, payload, .. }) = this.matcher.peek(&pattern) {
-                    let (source, count) = (header.stamp.source.0.into(), payload.len() as i64);
+                if let Some(Seen { header, len, .. }) = this.matcher.peek(&pattern) {
+                    let (source, count) = (header.stamp.source.0.into(), len as i64);
                     return Ok(Some(Found { source, tag: header.tag, count }));
                 }
                 let choice = match this.matcher.offers(&pattern) {
@@ -296,11 +292,11 @@ impl Endpoint {
             site,
             |_| false,
             |this| {
-                take(&mut this.cotangents, peer, ticket.step as u64, ticket.sequence as u32)
+                this.cotangents
+                    .take(peer, ticket.step as u64, ticket.sequence as u32)
                     .ok_or_else(|| from_rank(peer, &Awaited::Cotangent(peer)))
             }
         ));
-        self.backlog.note_taken(&message, self.turn);
         Poll::Ready(resized(message.payload, len))
     }
 
@@ -396,16 +392,6 @@ pub(super) fn ordinal_of(request: i64) -> u32 {
 /// The step that made a request.
 pub(super) fn step_of(request: i64) -> u64 {
     (request >> 2) as u64 / u64::from(MOST_A_STEP)
-}
-
-pub(super) fn take(
-    messages: &mut Vec<Message>,
-    source: Rank,
-    step: u64,
-    sequence: u32,
-) -> Option<Message> {
-    let index = messages.iter().position(|message| message.is(source, step, sequence))?;
-    Some(messages.swap_remove(index))
 }
 
 fn awaiting(Pattern { source, tag, .. }: Pattern) -> Obstacle {

@@ -3,6 +3,7 @@
 use super::Endpoint;
 use super::matcher::Pattern;
 use crate::Pass;
+use crate::queue::Sought;
 use ebbtide_ir::Context;
 use serde::{Deserialize, Serialize};
 
@@ -26,10 +27,10 @@ impl Endpoint {
         let Some(gather) = self.gathers.iter().find(|gather| gather.context == context) else {
             return;
         };
-        let headers = self.matcher.messages.iter().map(|message| &message.header);
-        let here = headers.filter(|h| h.context == context && h.stamp.step == self.step.number);
+        let (context, step) = (Some(context), Some(self.step.number));
+        let here = self.matcher.messages.find(Sought { context, step, ..Sought::default() });
         if self.step.pass == Pass::First && here.count() == gather.senders {
-            (self.matcher.gathered, self.made.has_gathered) = (Some(context), true);
+            (self.matcher.gathered, self.made.has_gathered) = (context, true);
             self.matcher.match_all();
         }
     }

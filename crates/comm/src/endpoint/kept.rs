@@ -42,6 +42,7 @@ struct Noted {
     turn: u64,
     step: u64,
     frames: Vec<Vec<u8>>,
+    frame_bytes: usize,
     sums: Vec<(i64, Arc<Outcome>)>,
 }
 
@@ -64,8 +65,8 @@ impl Kept {
             self.keeper.start_at(number);
         }
         if in_loop.is_some() && self.keeper.wants(number) {
-            let (frames, sums) = Default::default();
-            self.unsettled.push_back(Noted { turn, step: number, frames, sums });
+            let (frames, frame_bytes, sums) = Default::default();
+            self.unsettled.push_back(Noted { turn, step: number, frames, frame_bytes, sums });
         }
     }
 
@@ -218,7 +219,14 @@ impl Endpoint {
             && let Some(noted) = kept.unsettled.iter_mut().rfind(|n| n.step == header.stamp.step)
         {
             let run = kept.keeper.keeping.run_start(noted.step);
-            noted.frames.push(kept.transcript.frame(run, self.rank, message, original));
+            let frame = kept.transcript.frame(run, self.rank, message, original);
+            noted.frame_bytes += frame.len();
+            noted.frames.push(frame);
+            // A burst for later steps is more than the plan has room to keep.
+            if noted.frame_bytes > self.reserve.in_flight {
+                kept.keeper.lose(noted.step);
+                kept.unsettled.retain(|noted| kept.keeper.wants(noted.step));
+            }
         }
     }
 
@@ -228,7 +236,7 @@ impl Endpoint {
         let Some(kept) = self.kept.as_mut().filter(|kept| kept.is_held(step, here)) else {
             return Poll::Ready(());
         };
-        let mut messages = loop {
+        let messages = loop {
             let next = kept.keeper.keeping.lead_in(kept.next, step);
             let part = ready!(kept.keeper.take(kept.seat, kept.taken, next));
             (kept.taken, kept.next) = (kept.taken + 1, next + 1);
@@ -237,8 +245,10 @@ impl Endpoint {
                 break messages;
             }
         };
-        messages.iter_mut().for_each(|m| m.header.kind = Kind::Ordinary(Pass::Repeat));
-        self.repeated.append(&mut messages);
+        for mut message in messages {
+            message.header.kind = Kind::Ordinary(Pass::Repeat);
+            self.repeated.push(message);
+        }
         self.measure();
         Poll::Ready(())
     }

@@ -6,6 +6,7 @@
 //! wait until the message's round has closed, for only then can no lesser one come.
 
 use crate::message::{Header, Message, Stamp};
+use crate::queue::{Queue, Seen, Sought};
 use ebbtide_ir::{Context, Rank, Site};
 use serde::{Deserialize, Serialize};
 
@@ -18,10 +19,8 @@ pub(super) struct Pattern {
 }
 
 impl Pattern {
-    fn fits(&self, header: &Header) -> bool {
-        self.source.is_none_or(|source| source == header.stamp.source)
-            && self.tag.is_none_or(|tag| tag == header.tag)
-            && self.context == header.context
+    fn sought(&self) -> Sought {
+        Sought { context: Some(self.context), source: self.source, tag: self.tag, step: None }
     }
 }
 
@@ -35,7 +34,7 @@ pub(super) struct Receive {
 
 impl Receive {
     fn wants(&self, header: &Header) -> bool {
-        self.matched.is_none() && self.pattern.fits(header)
+        self.matched.is_none() && self.pattern.sought().fits(header)
     }
 
     fn is_open_choice(&self) -> bool {
@@ -48,7 +47,7 @@ pub(super) struct Matcher {
     /// In posting order.
     pub receives: Vec<Receive>,
     /// The unmatched messages. Those of one source are in the order in which it sent them.
-    pub messages: Vec<Message>,
+    pub messages: Queue,
     /// The step and round before which all rounds are closed. Until a step's first round closes,
     /// the messages of earlier steps may still be on their way, so nothing counts as closed.
     closed_before: (u64, u32),
@@ -76,7 +75,7 @@ impl Matcher {
         if let Some(receive) = self.receives.iter_mut().find(|r| r.wants(&message.header))
             && receive.pattern.source.is_some()
             && (self.open_choices == 0
-                || !self.messages.iter().any(|earlier| receive.wants(&earlier.header)))
+                || self.messages.find(receive.pattern.sought()).next().is_none())
         {
             receive.matched = Some(message);
         } else {
@@ -110,8 +109,8 @@ impl Matcher {
     }
 
     /// The message that a receive would take if it were posted now.
-    pub fn peek(&self, pattern: &Pattern) -> Option<&Message> {
-        Some(&self.messages[self.candidate(pattern, self.receives.len())?])
+    pub fn peek(&self, pattern: &Pattern) -> Option<Seen> {
+        self.candidate(pattern, self.receives.len())
     }
 
     pub fn has_open_choices(&self) -> bool {
@@ -125,12 +124,18 @@ impl Matcher {
     }
 
     pub fn offers(&self, pattern: &Pattern) -> bool {
-        self.messages.iter().any(|message| pattern.fits(&message.header))
+        self.messages.find(pattern.sought()).next().is_some()
     }
 
-    /// The messages that have arrived but have not been waited for.
-    pub fn unreceived(&self) -> impl Iterator<Item = &Message> {
-        self.messages.iter().chain(self.receives.iter().filter_map(|r| r.matched.as_ref()))
+    /// The messages that receives have, but that have not been waited for.
+    pub fn matched(&self) -> impl Iterator<Item = &Message> {
+        self.receives.iter().filter_map(|receive| receive.matched.as_ref())
+    }
+
+    /// Of the messages that have arrived but have not been waited for.
+    pub fn oldest_unreceived(&self) -> Option<Header> {
+        let unmatched = self.messages.find(Sought::default()).map(|seen| seen.header);
+        unmatched.chain(self.matched().map(|m| m.header)).min_by_key(|header| header.stamp)
     }
 
     pub fn match_all(&mut self) {
@@ -141,23 +146,25 @@ impl Matcher {
 
     fn try_match(&mut self, index: usize) {
         let Receive { pattern, matched: None, .. } = self.receives[index] else { return };
-        if let Some(message) = self.candidate(&pattern, index) {
-            self.receives[index].matched = Some(self.messages.remove(message));
+        if let Some(seen) = self.candidate(&pattern, index)
+            && let Some(message) = self.messages.remove(seen.at)
+        {
+            self.receives[index].matched = Some(message);
             self.open_choices -= usize::from(pattern.source.is_none());
         }
     }
 
     /// The message that is sure to go to a receive with `earlier` receives before it.
-    fn candidate(&self, pattern: &Pattern, earlier: usize) -> Option<usize> {
-        let headers = self.messages.iter().map(|message| &message.header).enumerate();
-        let mut fitting = headers.filter(|(_, header)| pattern.fits(header));
-        let (index, header) = match pattern.source.is_some() || self.in_arrival_order {
+    fn candidate(&self, pattern: &Pattern, earlier: usize) -> Option<Seen> {
+        let (mut fitting, stamp) =
+            (self.messages.find(pattern.sought()), |m: &Seen| m.header.stamp);
+        let seen = match pattern.source.is_some() || self.in_arrival_order {
             true => fitting.next(),
-            false if self.gathered == Some(pattern.context) => fitting.min_by_key(|(_, h)| h.stamp),
-            false => fitting.filter(|(_, h)| self.is_closed(&h.stamp)).min_by_key(|(_, h)| h.stamp),
+            false if self.gathered == Some(pattern.context) => fitting.min_by_key(stamp),
+            false => fitting.filter(|m| self.is_closed(&m.header.stamp)).min_by_key(stamp),
         }?;
-        let is_contested =
-            self.has_open_choices() && self.receives[..earlier].iter().any(|r| r.wants(header));
-        (!is_contested).then_some(index)
+        let is_contested = self.has_open_choices()
+            && self.receives[..earlier].iter().any(|r| r.wants(&seen.header));
+        (!is_contested).then_some(seen)
     }
 }

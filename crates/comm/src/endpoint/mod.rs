@@ -7,19 +7,21 @@ mod gather;
 mod kept;
 mod matcher;
 mod open;
+mod stored;
 mod sums;
 
 pub use backlog::Reserve;
 pub use calls::{Expected, Found, Outgoing, Received};
 pub use gather::Gather;
 pub use open::Open;
+pub use stored::Overflow;
 
 use crate::exchange::{Choice, Closure, Exchange, Outcome, Trigger, Waiting};
 use crate::message::{Kind, Message};
+use crate::queue::Queue;
 use crate::record::Record;
 use crate::testing::{Dice, Disturbance};
 use crate::{Awaited, Config, Error, Fault, Halt, Misuse, Pass, Place};
-use backlog::Backlog;
 use calls::{ordinal_of, step_of};
 use ebbtide_ir::{Context, Rank, Site};
 use kept::Kept;
@@ -68,12 +70,12 @@ pub struct Endpoint {
     dice: Option<Dice>,
 
     /// Messages of turns that this rank has not begun.
-    early: Vec<Message>,
+    early: Queue,
     matcher: Matcher,
     gathers: Vec<Gather>,
     /// Messages that repeated steps take by their identity.
-    repeated: Vec<Message>,
-    cotangents: Vec<Message>,
+    repeated: Queue,
+    cotangents: Queue,
     sums: Vec<OpenSum>,
     adjoint_sums: Vec<AdjointSum>,
     record: Option<Record>,
@@ -81,9 +83,8 @@ pub struct Endpoint {
     /// The result of the conference that is under way.
     conference: Option<Arc<Outcome>>,
     /// An empty buffer, to swap with the mailbox's.
-    spare: Vec<Message>,
+    spare: Queue,
     reserve: Reserve,
-    backlog: Backlog,
     bounds: bounds::Bounds,
     /// What the captures that are still in use hold.
     captured_bytes: Arc<AtomicUsize>,
@@ -137,16 +138,15 @@ impl Endpoint {
             must_flush: false,
             made: Made::default(),
             dice: None,
-            early: Vec::new(),
+            early: Queue::default(),
             matcher: Matcher::default(),
             gathers: Vec::new(),
-            repeated: Vec::new(),
-            cotangents: Vec::new(),
+            repeated: Queue::default(),
+            cotangents: Queue::default(),
             sums: Vec::new(),
             adjoint_sums: Vec::new(),
-            spare: Vec::new(),
+            spare: Queue::default(),
             reserve,
-            backlog: Backlog::default(),
             bounds: Default::default(),
             captured_bytes: Arc::default(),
             peak_message_bytes: 0,
@@ -231,12 +231,13 @@ impl Endpoint {
         if self.step.pass != Pass::Reverse {
             self.boundary = self.step.number + 1;
         }
+        self.tidy_backlog();
         if self.shares_turn {
             (self.tick, self.in_step) = (self.tick + 1, false);
             self.flush_soon();
             return Poll::Ready(());
         }
-        ready!(self.mind_backlog());
+        ready!(self.mind_leaks());
         self.adjoint_sums.clear();
         self.end_turn(stops.map(|site| self.place(site)));
         Poll::Ready(())
@@ -249,11 +250,10 @@ impl Endpoint {
             self.exchange.hasten(self.turn + 1);
             ready!(self.await_settled(self.turn));
             self.absorb(true);
-            if let Some(message) = self.matcher.unreceived().min_by_key(|m| m.header.stamp) {
-                let (sent, tag) = (message.header.origin(), message.header.tag);
+            if let Some(header) = self.matcher.oldest_unreceived() {
+                let (sent, tag) = (header.origin(), header.tag);
                 return self.stop(Error::Unreceived { sent, destination: self.rank, tag }.into());
             }
-            ready!(self.clear_backlog());
             self.matcher = Matcher::default();
             self.sums.clear();
             self.end_turn(None);
@@ -334,7 +334,11 @@ impl Endpoint {
         ready!(self.resume_call());
         ready!(self.dawdle());
         loop {
-            let Obstacle { mut trigger, mut choice, awaits } = match call(self) {
+            let outcome = call(self);
+            if let Some(fault) = self.exchange.annex.failure() {
+                return self.stop(Halt::Fault(fault.clone()));
+            }
+            let Obstacle { mut trigger, mut choice, awaits } = match outcome {
                 Ok(result) => {
                     self.blocked_in = None;
                     return Poll::Ready(result);
@@ -390,27 +394,28 @@ impl Endpoint {
     }
 
     fn measure(&mut self) {
-        let held = self.early.iter().chain(&self.repeated).chain(&self.cotangents);
-        let bytes: usize = held.chain(self.matcher.unreceived()).map(Message::bytes).sum();
-        let bytes = bytes + self.captured_bytes.load(Relaxed);
+        let matched: usize = self.matcher.matched().map(Message::bytes).sum();
+        let bytes = matched + self.queued_bytes() + self.captured_bytes.load(Relaxed);
         self.peak_message_bytes = self.peak_message_bytes.max(bytes);
     }
 
     /// Empties `spare`.
     fn sort_mail(&mut self) {
         let mut mail = std::mem::take(&mut self.spare);
-        for mut message in mail.drain(..) {
+        mail.drain(|mut message| {
             message.payload.prefetch();
             if message.header.tick >= self.tick + u64::from(self.in_step) {
                 self.early.push(message);
-                continue;
+            } else {
+                self.note_message(&mut message);
+                let open = self.incomplete.iter().rev();
+                let open = open.take_while(|(_, tick, _)| message.header.tick < *tick);
+                let open = open.filter_map(|(.., open)| open.upgrade());
+                open.for_each(|open| open.offer(&message, self.reserve, &self.exchange.annex));
+                self.file(message);
             }
-            self.note_message(&mut message);
-            let open = self.incomplete.iter().rev();
-            let open = open.take_while(|(_, tick, _)| message.header.tick < *tick);
-            open.filter_map(|(.., open)| open.upgrade()).for_each(|open| open.offer(&message));
-            self.file(message);
-        }
+            self.tidy_arrivals();
+        });
         self.spare = mail;
     }
 
@@ -441,14 +446,16 @@ impl Endpoint {
     }
 
     fn fail_on_disk<T>(&mut self, error: &std::io::Error) -> Poll<T> {
-        let kind = if ebbtide_persist::is_full(error) { Fault::Full } else { Fault::Disk };
-        let fault = kind(error.to_string());
-        self.exchange.fault(fault.clone());
-        self.stop(Halt::Fault(fault))
+        self.stop(Halt::Fault(Fault::of_disk(error)))
     }
 
     /// Blocks the rank for good.
     fn stop<T>(&mut self, halt: Halt) -> Poll<T> {
+        // A model is not to blame for what follows from a message that could not be read.
+        let halt = self.exchange.annex.failure().cloned().map_or(halt, Halt::Fault);
+        if let Halt::Fault(fault) = &halt {
+            self.exchange.fault(fault.clone());
+        }
         if self.shares_turn {
             // No census would find it, and the first pass has shown that the model is not to blame.
             self.exchange.fault(Fault::Kept("a repeated step failed".into()));

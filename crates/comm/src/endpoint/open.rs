@@ -1,13 +1,14 @@
 //! The requests and messages that are open at a step boundary: a rank's share of a snapshot.
 
 use super::Endpoint;
-use super::backlog::request_bytes;
+use super::backlog::open_bytes;
 use super::calls::REVERSED;
 use super::matcher::{Matcher, Receive};
 use crate::exchange::Outcome;
 use crate::message::{Kind, Message};
+use crate::queue::{Annex, Queue};
 use crate::record::{Record, SavedRecord, SumKind};
-use crate::{Pass, lock};
+use crate::{Pass, Reserve, lock};
 use ebbtide_ir::{Array, Site};
 use serde::{Deserialize, Serialize};
 use std::io;
@@ -16,25 +17,31 @@ use std::sync::{Arc, Mutex};
 
 /// A message that was sent before the boundary belongs here even if it is still on its way, so
 /// this fills in after it is made. Store it only once [`Endpoint::is_complete`] says so.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Open(Arc<Captured>);
+#[derive(Clone)]
+pub struct Open(pub(super) Arc<Captured>);
 
-#[derive(Debug, Serialize, Deserialize)]
 pub(super) struct Captured {
     /// Turns are counted afresh in each epoch.
-    #[serde(skip)]
     turn: u64,
+    pub requests: Requests,
+    pub queues: Mutex<Queues>,
+    /// The endpoint's count of what its captures hold.
+    meter: Arc<AtomicUsize>,
+}
+
+/// The part of a capture that is known at once.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Requests {
     boundary: u64,
     /// The steps before this one had been recorded.
     recorded: u64,
     receives: Vec<Receive>,
     sums: Vec<OpenSum>,
-    messages: Mutex<Vec<Message>>,
     with_cotangents: bool,
-    /// The endpoint's count of what its captures hold.
-    #[serde(skip)]
-    meter: Option<Arc<AtomicUsize>>,
 }
+
+/// Unmatched messages, those of repeated steps, and cotangents.
+pub(super) type Queues = [Queue; 3];
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(from = "StoredSum", into = "StoredSum")]
@@ -72,29 +79,43 @@ impl From<StoredSum> for OpenSum {
 
 impl Captured {
     /// Takes a copy of a message that was sent before the capture was made, if it belongs here.
-    pub fn offer(&self, message: &Message) {
-        let belongs = match message.header.kind {
-            Kind::Ordinary(Pass::Repeat) => message.header.stamp.step < self.boundary,
-            Kind::Ordinary(_) => true,
-            Kind::Adjoint => self.with_cotangents,
+    pub fn offer(&self, message: &Message, reserve: Reserve, annex: &Arc<Annex>) {
+        let (queue, belongs) = match message.header.kind {
+            Kind::Ordinary(Pass::Repeat) => (1, message.header.stamp.step < self.requests.boundary),
+            Kind::Ordinary(_) => (0, true),
+            Kind::Adjoint => (2, self.requests.with_cotangents),
         };
         if belongs {
-            self.meter.iter().for_each(|meter| _ = meter.fetch_add(message.bytes(), Relaxed));
-            lock(&self.messages).push(message.clone());
+            self.add(queue, message.clone(), reserve, annex);
         }
     }
 
-    fn bytes(&self) -> usize {
-        let messages = lock(&self.messages);
-        let matched = self.receives.iter().flat_map(|receive| &receive.matched);
-        let bytes: usize = messages.iter().chain(matched).map(Message::bytes).sum();
-        bytes + request_bytes(&self.receives, &self.sums)
+    pub fn add(&self, queue: usize, message: Message, reserve: Reserve, annex: &Arc<Annex>) {
+        let queues = &mut *lock(&self.queues);
+        self.meter.fetch_sub(resident_bytes(queues), Relaxed);
+        queues[queue].push(message);
+        reserve.tidy(queues.each_mut(), || self.requests.bytes(), annex);
+        self.meter.fetch_add(resident_bytes(queues), Relaxed);
     }
+
+    fn bytes(&self) -> usize {
+        resident_bytes(&lock(&self.queues)) + self.requests.bytes()
+    }
+}
+
+impl Requests {
+    fn bytes(&self) -> usize {
+        open_bytes(&self.receives, &self.sums)
+    }
+}
+
+fn resident_bytes(queues: &Queues) -> usize {
+    queues.iter().map(Queue::resident_bytes).sum()
 }
 
 impl Drop for Captured {
     fn drop(&mut self) {
-        self.meter.iter().for_each(|meter| _ = meter.fetch_sub(self.bytes(), Relaxed));
+        self.meter.fetch_sub(self.bytes(), Relaxed);
     }
 }
 
@@ -111,42 +132,43 @@ impl Endpoint {
 
     fn open(&mut self, with_cotangents: bool) -> Open {
         assert!(!self.in_step);
-        let cotangents = self.cotangents.iter().filter(|_| with_cotangents);
-        let messages = self.matcher.messages.iter().chain(&self.repeated).chain(cotangents);
-        let turn = self.turn + u64::from(self.shares_turn);
-        let captured = Arc::new(Captured {
-            turn,
+        // What must go to disk goes first, so that the copy shares it.
+        self.tidy_backlog();
+        let cotangents = if with_cotangents { self.cotangents.clone() } else { Queue::default() };
+        let queues = [self.matcher.messages.clone(), self.repeated.clone(), cotangents];
+        let requests = Requests {
             boundary: self.boundary,
             recorded: self.record.as_ref().map_or(0, |record| record.end()),
             receives: self.matcher.receives.clone(),
             sums: self.sums.clone(),
-            messages: Mutex::new(messages.cloned().collect()),
             with_cotangents,
-            meter: Some(self.captured_bytes.clone()),
-        });
-        self.captured_bytes.fetch_add(captured.bytes(), Relaxed);
+        };
+        let turn = self.turn + u64::from(self.shares_turn);
+        let open = self.hold(turn, requests, queues);
         self.measure();
-        self.incomplete.push_back((turn, self.tick, Arc::downgrade(&captured)));
-        Open(captured)
+        self.incomplete.push_back((turn, self.tick, Arc::downgrade(&open.0)));
+        open
+    }
+
+    pub(super) fn hold(&self, turn: u64, requests: Requests, queues: Queues) -> Open {
+        let meter = self.captured_bytes.clone();
+        let captured = Captured { turn, requests, queues: queues.into(), meter };
+        self.captured_bytes.fetch_add(captured.bytes(), Relaxed);
+        Open(captured.into())
     }
 
     /// Goes back to a boundary, to repeat the steps after it.
     pub fn restore(&mut self, open: &Open) {
         assert!(!self.in_step);
-        let Captured { boundary, receives, sums, messages, .. } = &*open.0;
+        let Requests { boundary, receives, sums, .. } = &open.0.requests;
         (self.boundary, self.restored) = (*boundary, (self.tick, *boundary));
         self.sums.retain(|sum| !sum.is_repeat);
         let forward = sums.iter().filter(|sum| sum.request & REVERSED == 0);
         self.sums.extend(forward.map(|sum| OpenSum { is_repeat: true, ..sum.clone() }));
         self.repeated.clear();
         let matched = receives.iter().filter_map(|receive| receive.matched.as_ref());
-        for message in lock(messages).iter().chain(matched) {
-            if let Kind::Ordinary(Pass::First | Pass::Repeat) = message.header.kind {
-                let mut message = message.clone();
-                message.header.kind = Kind::Ordinary(Pass::Repeat);
-                self.repeated.push(message);
-            }
-        }
+        matched.for_each(|message| self.repeated.push_if_forward(message));
+        lock(&open.0.queues)[..2].iter().for_each(|queue| self.repeated.add_forward(queue));
     }
 
     /// Whether all that crossed the boundary has arrived. It soon has, once every rank is past it.
@@ -157,7 +179,7 @@ impl Endpoint {
         if is_settled && !self.incomplete.is_empty() {
             self.absorb(true);
         }
-        is_settled
+        is_settled && self.exchange.annex.failure().is_none()
     }
 
     /// The record of the steps that have ended, for [`resume`](Self::resume).
@@ -169,15 +191,23 @@ impl Endpoint {
     /// may have been saved at any later time.
     pub fn resume(&mut self, open: &Open, record: &mut dyn io::Read) -> io::Result<()> {
         assert!(self.turn == 0 && !self.in_step);
-        let Captured { boundary, recorded, receives, sums, messages, .. } = &*open.0;
+        let Requests { boundary, recorded, receives, sums, .. } = &open.0.requests;
         Record::load(self.record.as_mut(), record, *recorded)?;
         let mut receives = receives.clone();
         receives.iter_mut().flat_map(|r| &mut r.matched).for_each(|m| m.header.turn = 0);
         (self.boundary, self.sums) = (*boundary, sums.clone());
         self.matcher = Matcher::with_receives(receives);
-        for mut message in lock(messages).iter().cloned() {
-            (message.header.turn, message.header.tick) = (0, 0);
-            self.file(message);
+        for (index, queue) in lock(&open.0.queues).iter().enumerate() {
+            for message in queue.messages() {
+                let mut message = message?;
+                (message.header.turn, message.header.tick) = (0, 0);
+                // A restore leaves messages as they were sent.
+                if index == 1 {
+                    message.header.kind = Kind::Ordinary(Pass::Repeat);
+                }
+                self.file(message);
+                self.tidy_backlog();
+            }
         }
         Ok(())
     }

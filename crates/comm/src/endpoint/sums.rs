@@ -5,7 +5,7 @@
 //! member adds its share as soon as that is known: where its finish is transposed, or at once if
 //! the step left the sum open. Any later, and it could be waiting for a rank that needs the share.
 
-use super::calls::{MOST_A_STEP, SUM, ordinal_of, request_of, step_of, take};
+use super::calls::{MOST_A_STEP, SUM, ordinal_of, request_of, step_of};
 use super::open::OpenSum;
 use super::{Endpoint, Obstacle};
 use crate::exchange::{Choice, Contribution, Outcome, SumKey, Trigger};
@@ -129,8 +129,7 @@ impl Endpoint {
         for (ordinal, (position, is_left_open)) in (0..).zip(sums) {
             let key = SumKey { turn, context, ordinal, group: kind.group, totals, keys: 0 };
             let outcome = is_left_open.then(|| {
-                let held = take(&mut self.cotangents, self.rank, step, MOST_A_STEP + position);
-                held.iter().for_each(|message| self.backlog.note_taken(message, turn));
+                let held = self.cotangents.take(self.rank, step, MOST_A_STEP + position);
                 let share = held.map_or_else(|| Array::filled(totals, 0.0), |m| m.payload);
                 self.contribute(key, group, &share, site)
             });

@@ -7,6 +7,7 @@ use super::tally::{BLOCKED, DEMANDING, ENDED};
 use super::{Closure, Exchange};
 use crate::compression::Compressor;
 use crate::message::Message;
+use crate::queue::Queue;
 use crate::{Awaited, Halt, Place, lock};
 use ebbtide_ir::{Rank, Site};
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
@@ -25,7 +26,9 @@ pub(super) struct Mailbox {
 
 #[derive(Default)]
 pub(super) struct Inbox {
-    messages: Vec<Message>,
+    messages: Queue,
+    /// The memory for them, once the rank has an endpoint.
+    pub room: Option<usize>,
     pub waiting: Option<Waiting>,
 }
 
@@ -88,7 +91,11 @@ impl Exchange {
         helps: impl FnOnce(&Waiting) -> bool,
     ) {
         let mut inbox = lock(&self.mailbox(rank).inbox);
-        inbox.messages.extend(message);
+        if let Some(message) = message {
+            let room = inbox.room.unwrap_or(usize::MAX);
+            inbox.messages.push(message);
+            inbox.messages.keep_within(room, &self.annex);
+        }
         if let Some(waiting) = inbox.waiting.take_if(|waiting| helps(waiting)) {
             if waiting.units() != 0 {
                 self.tally(waiting.turn).remove(waiting.units());
@@ -99,12 +106,7 @@ impl Exchange {
     }
 
     /// Swaps a rank's new messages into the empty `messages`. Returns whether the rank may move.
-    pub(crate) fn collect(
-        &self,
-        rank: Rank,
-        messages: &mut Vec<Message>,
-        blocked_too: bool,
-    ) -> bool {
+    pub(crate) fn collect(&self, rank: Rank, messages: &mut Queue, blocked_too: bool) -> bool {
         let mut inbox = lock(&self.mailbox(rank).inbox);
         let awake = inbox.waiting.is_none();
         if awake || blocked_too {

@@ -18,8 +18,9 @@ pub(crate) use tally::{Closure, scramble};
 use crate::compression::{Compressor, Original};
 use crate::frame::{Decoded, Frame};
 use crate::message::{Kind, Message, Pass};
+use crate::queue::Annex;
 use crate::testing::Disturbance;
-use crate::{Endpoint, Fault, Halt, RecordLimits, Reserve, lock};
+use crate::{Disk, Endpoint, Fault, Halt, RecordLimits, Reserve, lock};
 use batches::Batches;
 use census::Census;
 use ebbtide_ir::{Array, Rank};
@@ -80,11 +81,14 @@ pub struct Config {
     pub sums_lag: bool,
     /// `None` for a run that repeats nothing.
     pub record: Option<RecordLimits>,
+    /// Where messages wait that find no room in memory.
+    pub disk: Arc<dyn Disk>,
 }
 
 pub struct Exchange {
     pub(crate) config: Config,
     pub(crate) host: Arc<dyn Host>,
+    pub(crate) annex: Arc<Annex>,
     transport: Option<Arc<dyn Transport>>,
     /// For what comes from each worker.
     unpackers: Box<[Mutex<Compressor>]>,
@@ -124,6 +128,7 @@ impl Exchange {
         let last_worker = config.placement.iter().max().map_or(0, |worker| worker.0);
         Arc::new(Self {
             host,
+            annex: Annex::new(config.disk.clone()),
             transport,
             unpackers: (0..=last_worker).map(|_| Default::default()).collect(),
             local: ranks.filter(|(_, worker)| is_here(worker)).map(|(rank, _)| rank).collect(),
@@ -152,6 +157,7 @@ impl Exchange {
         reserve: Reserve,
     ) -> Endpoint {
         self.mailbox(rank).sites.set(sites.into()).expect("a rank has one endpoint");
+        lock(&self.mailbox(rank).inbox).room = Some(reserve.in_flight);
         Endpoint::new(self.clone(), rank, reserve)
     }
 

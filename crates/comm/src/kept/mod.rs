@@ -204,6 +204,11 @@ impl Keeper {
         desk.peak_bytes = desk.peak_bytes.max(desk.bytes);
     }
 
+    /// Does without the block of a step.
+    pub(crate) fn lose(&self, step: u64) {
+        self.give_up(&mut lock(&self.desk), |block| Some(block) == self.keeping.block(step));
+    }
+
     /// Takes a rank's last parts. They count as its own memory, since it will have no others to hold.
     pub(crate) fn close(&self, seat: usize, parts: Vec<(u64, Vec<u8>)>) {
         let mut desk = lock(&self.desk);

@@ -1,4 +1,4 @@
-//! Where the older parts of long records go.
+//! Where the older parts of long records go, and the messages that find no room in memory.
 
 use crate::lock;
 use std::fs::File;
@@ -7,7 +7,7 @@ use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::sync::{Mutex, OnceLock};
 
-/// Scratch space that lasts as long as the worker. The record checks what it reads back.
+/// Scratch space that lasts as long as the worker. Whoever reads from it checks what comes back.
 pub trait Disk: Send + Sync {
     /// Stores the bytes, and returns where.
     fn append(&self, bytes: &[u8]) -> io::Result<u64>;

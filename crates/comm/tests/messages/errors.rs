@@ -1,9 +1,12 @@
 //! A model's mistakes end the job with the same message on every worker and in every run.
 
-use crate::rank::Rank;
-use crate::simulation::{Simulation, always, first_pass};
-use ebbtide_comm::{Halt, Pass};
+use crate::rank::{Rank, reserve};
+use crate::simulation::{MemoryDisk, Simulation, always, first_pass};
+use ebbtide_comm::{Disk, Fault, Halt, Pass, Worker};
 use ebbtide_ir::{ANY, DType, Group};
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicI64, Ordering::SeqCst};
 
 fn text(halt: Halt) -> String {
     let Halt::Model(error) = halt else { panic!("{halt:?}") };
@@ -184,7 +187,7 @@ fn leak(each_step: impl AsyncFn(&mut Rank)) -> String {
 fn messages_or_requests_that_pile_up_stop_the_job() {
     let messages = leak(async |rank| _ = rank.send(0, 3, &[0.0; 100]).await);
     assert!(
-        messages.starts_with("rank 0 holds") && messages.contains("room for 100000;"),
+        messages.starts_with("rank 0 leaves") && messages.contains("more than 100000 bytes"),
         "{messages}"
     );
     let receives = leak(async |rank| _ = rank.post(0, 3).await);
@@ -210,5 +213,60 @@ fn a_repeat_that_strays_from_the_record_is_caught() {
             rank.end().await;
         });
         assert!(text(outcome.unwrap_err()).ends_with("differently when its step is repeated"));
+    }
+}
+
+/// Each rank sends to the next in every step, and receives 30 steps later.
+async fn delay_line(rank: &mut Rank) {
+    for number in 0..600 {
+        if number < 570 {
+            rank.send((rank.me + 1) % 2, 0, &[number as f64; 3]).await;
+        }
+        if number >= 30 {
+            let request = rank.post((rank.me + 1) % 2, 0).await;
+            assert_eq!(*rank.wait(request).await.payload, [(number - 30) as f64; 3]);
+        }
+        rank.next_step(number + 1).await;
+    }
+}
+
+#[test]
+fn late_messages_use_their_room_on_disk_again() {
+    for seed in 0..20 {
+        let (mut simulation, disk) = (Simulation::new(2, seed), Arc::new(MemoryDisk::default()));
+        (simulation.config.disk, simulation.reserve) = (disk.clone(), reserve(600));
+        simulation.run(async |rank| first_pass(rank, delay_line).await).unwrap();
+        let bytes = disk.0.lock().unwrap().len();
+        assert!((2 * 30 * 24..200 * 60).contains(&bytes), "{bytes} bytes with seed {seed}");
+    }
+}
+
+#[test]
+fn a_late_message_that_its_disk_fails_is_the_machines_fault() {
+    /// Its use with this number goes wrong: a write finds no room, and a read gives a wrong bit.
+    struct Failing(MemoryDisk, AtomicI64);
+
+    impl Disk for Failing {
+        fn append(&self, bytes: &[u8]) -> io::Result<u64> {
+            match self.1.fetch_sub(1, SeqCst) {
+                0 => Err(io::ErrorKind::StorageFull.into()),
+                _ => self.0.append(bytes),
+            }
+        }
+
+        fn read(&self, offset: u64, bytes: &mut [u8]) -> io::Result<()> {
+            self.0.read(offset, bytes)?;
+            bytes[bytes.len() / 2] ^= u8::from(self.1.fetch_sub(1, SeqCst) == 0);
+            Ok(())
+        }
+    }
+
+    for seed in 0..200 {
+        let mut simulation = Simulation::new(2, seed);
+        simulation.config.placement = [Worker(0); 2].into();
+        simulation.config.disk = Arc::new(Failing(MemoryDisk::default(), (3 * seed as i64).into()));
+        simulation.reserve = reserve(600 * (seed as usize % 2));
+        let halt = simulation.run(async |rank| first_pass(rank, delay_line).await).unwrap_err();
+        assert!(matches!(halt, Halt::Fault(Fault::Disk(_) | Fault::Full(_))), "{halt:?}");
     }
 }

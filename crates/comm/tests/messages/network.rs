@@ -2,12 +2,12 @@
 
 use crate::oracle;
 use crate::random::{digests, seeds};
-use crate::rank::Rank;
+use crate::rank::{Rank, reserve};
 use crate::script::Script;
 use crate::simulation::{Simulation, first_pass};
 use ebbtide_comm::tcp::{self, Network};
 use ebbtide_comm::testing::{Delayed, Disturbance, sockets};
-use ebbtide_comm::{Config, Exchange, Fault, Halt, Host, Pass, Transport, Worker};
+use ebbtide_comm::{Config, Exchange, Fault, FileDisk, Halt, Host, Pass, Transport, Worker};
 use ebbtide_ir::{ANY, DType};
 use std::io::{Read, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
@@ -78,7 +78,7 @@ fn run<T: Send>(
     let (exchanges, alarm, program) = (&exchanges.collect::<Vec<_>>(), &alarm, &program);
     std::thread::scope(|scope| {
         let threads = config.placement.iter().enumerate().map(|(me, worker)| {
-            let mut rank = Rank::new(&exchanges[worker.0 as usize], me);
+            let mut rank = Rank::new(&exchanges[worker.0 as usize], me, reserve(100_000));
             scope.spawn(move || alarm.block_on(me, program(&mut rank)))
         });
         threads.collect::<Vec<_>>().into_iter().map(|thread| thread.join().unwrap()).collect()
@@ -94,6 +94,7 @@ fn apart(ranks: u32) -> Config {
         reverse_window: 8,
         sums_lag: false,
         record: None,
+        disk: Arc::new(FileDisk::new(std::env::temp_dir())),
     }
 }
 
@@ -302,7 +303,7 @@ fn a_sender_waits_for_a_worker_that_reads_nothing_until_the_link_has_failed() {
     let alarm = Arc::new(Alarm { ranks: Vec::new(), halt: Mutex::default() });
     let exchange = Exchange::new(apart(2), alarm.clone(), Some(network.clone()));
     network.start(&exchange);
-    let (mut rank, sent) = (Rank::new(&exchange, 0), std::cell::Cell::new(0));
+    let (mut rank, sent) = (Rank::new(&exchange, 0, reserve(100_000)), std::cell::Cell::new(0));
     let flood = first_pass(&mut rank, async |rank| {
         while sent.get() < 64 && alarm.halt.lock().unwrap().is_none() {
             rank.send(1, 0, &vec![1.0; MIB / 8]).await;

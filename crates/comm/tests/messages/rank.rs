@@ -8,7 +8,16 @@ use std::task::Poll;
 /// The most elements that a receive takes.
 pub const ROOM: usize = 3;
 
-const RESERVE: Reserve = Reserve { forward: 100_000, reverse: 100_000 };
+/// A rank has `room` bytes for each kind of message, and the rest wait on disk.
+pub fn reserve(room: usize) -> Reserve {
+    Reserve {
+        forward: room,
+        reverse: room,
+        in_flight: room,
+        most_open: 100_000,
+        most_waiting: 100_000,
+    }
+}
 
 pub struct Rank {
     pub endpoint: Endpoint,
@@ -19,9 +28,9 @@ pub struct Rank {
 }
 
 impl Rank {
-    pub fn new(exchange: &Arc<ebbtide_comm::Exchange>, me: usize) -> Self {
+    pub fn new(exchange: &Arc<ebbtide_comm::Exchange>, me: usize, reserve: Reserve) -> Self {
         let sites: Vec<_> = (0..10).map(|line| format!("rank{me}.py:{line}").into()).collect();
-        let endpoint = exchange.endpoint(ebbtide_ir::Rank(me as u32), &sites, RESERVE);
+        let endpoint = exchange.endpoint(ebbtide_ir::Rank(me as u32), &sites, reserve);
         Self { endpoint, me: me as i64, context: Context(0), line: 1 }
     }
 

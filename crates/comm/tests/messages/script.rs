@@ -2,7 +2,7 @@
 
 use crate::rank::{ROOM, Rank};
 use ebbtide_comm::testing::Dice;
-use ebbtide_comm::{Open, Pass, Ticket};
+use ebbtide_comm::{Pass, Ticket};
 use ebbtide_ir::{ANY, Context, Group};
 use std::collections::BTreeMap;
 
@@ -214,7 +214,7 @@ impl Script {
         let mut snapshots = vec![(0, State::default(), rank.endpoint.capture())];
         let (mut state, mut first, mut reversed_to) = (State::default(), 0, steps);
         if let Some(Checkpoint { boundary, is_reversing, saved, record }) = from {
-            let open: Open = postcard::from_bytes(&saved.open).unwrap();
+            let open = rank.endpoint.read_open(&mut &saved.open[..]).unwrap();
             rank.endpoint.resume(&open, &mut &record[..]).unwrap();
             (state, first) = (saved.state.clone(), *boundary);
             if *is_reversing {
@@ -265,7 +265,8 @@ impl Script {
         rank.endpoint.save_record().write(&mut record).unwrap();
         let checkpoints = captures.into_iter().map(|(boundary, is_reversing, state, open)| {
             assert!(rank.endpoint.is_complete(&open));
-            let saved = Saved { state, open: postcard::to_stdvec(&open).unwrap() };
+            let mut saved = Saved { state, open: Vec::new() };
+            open.write(&mut saved.open).unwrap();
             Checkpoint { boundary, is_reversing, saved, record: record.clone() }
         });
         Outcome { digest: state.digest, checkpoints: checkpoints.collect() }

@@ -1,8 +1,10 @@
 //! Runs the real exchanges on one thread, in an order that a seed decides.
 
-use crate::rank::Rank;
+use crate::rank::{Rank, reserve};
 use ebbtide_comm::testing::{Dice, Disturbance};
-use ebbtide_comm::{Config, Disk, Exchange, Halt, Host, Pass, RecordLimits, Transport, Worker};
+use ebbtide_comm::{
+    Config, Disk, Exchange, Halt, Host, Pass, RecordLimits, Reserve, Transport, Worker,
+};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Debug;
 use std::io;
@@ -57,6 +59,11 @@ impl Disk for MemoryDisk {
         Ok((disk.len() - bytes.len()) as u64)
     }
 
+    fn replace(&self, offset: u64, bytes: &[u8]) -> io::Result<u64> {
+        self.0.lock().unwrap()[offset as usize..][..bytes.len()].copy_from_slice(bytes);
+        Ok(offset)
+    }
+
     fn read(&self, offset: u64, bytes: &mut [u8]) -> io::Result<()> {
         bytes.copy_from_slice(&self.0.lock().unwrap()[offset as usize..][..bytes.len()]);
         Ok(())
@@ -65,6 +72,7 @@ impl Disk for MemoryDisk {
 
 pub struct Simulation {
     pub config: Config,
+    pub reserve: Reserve,
     pub dice: Dice,
     pub arrival_order: bool,
     /// Whether workers are nudged while there is still other work to do.
@@ -84,7 +92,8 @@ pub struct Simulation {
 }
 
 impl Simulation {
-    /// The seed also picks the placement, the windows, whether sums are held, and the record's memory.
+    /// The seed also picks the placement, the windows, whether sums are held, and the
+    /// memory for the record and for messages.
     pub fn new(ranks: usize, seed: u64) -> Self {
         let mut dice = Dice::new(seed, 0);
         let workers = [1, ranks, 1 + dice.below(ranks as u64) as usize][dice.below(3) as usize];
@@ -99,11 +108,13 @@ impl Simulation {
             reverse_window: (window >> more.below(3)).max(1),
             sums_lag: more.below(2) == 0,
             record: Some(RecordLimits { bytes, disk: Arc::new(MemoryDisk::default()) }),
+            disk: Arc::new(MemoryDisk::default()),
             worker: Worker(0),
         };
         let is_impatient = dice.below(2) == 0;
         Self {
             config,
+            reserve: reserve([0, 600, 2000, 100_000][more.below(4) as usize]),
             dice,
             arrival_order: false,
             is_impatient,
@@ -138,7 +149,7 @@ impl Simulation {
         let program = &program;
         let mut tasks: Vec<_> = (placement.iter().enumerate())
             .map(|(me, worker)| {
-                let mut rank = Rank::new(&workers[worker.0 as usize].0, me);
+                let mut rank = Rank::new(&workers[worker.0 as usize].0, me, self.reserve);
                 Box::pin(async move { program(&mut rank).await })
             })
             .collect();

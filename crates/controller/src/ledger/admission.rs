@@ -170,7 +170,6 @@ impl Ledger {
         if !job.is_live() {
             (job.submitted, job.turn, job.started) = (now, now, None);
             (job.setbacks, job.blames, job.pardons) = (Vec::new(), Vec::new(), 0);
-            job.outgrown.clear();
             if job.checkpoints.is_empty() {
                 (job.epochs, job.attempts) = (0, Vec::new());
             }
@@ -361,7 +360,6 @@ impl Job {
             setbacks: Vec::new(),
             blames: Vec::new(),
             pardons: 0,
-            outgrown: Vec::new(),
             seated: predecessor
                 .iter()
                 .flat_map(|predecessor| &predecessor.seats)

@@ -1,10 +1,7 @@
 //! The entries of the Raft log.
 
 use super::{Boot, Checkpoint, Member, Page, Seat, Setback, Stamp};
-use ebbtide_protocol::{
-    Change, Error, JobId, Spec, Spent, Upload, abridge, abridge_failure, limits,
-};
-use ebbtide_runtime::Outgrowth;
+use ebbtide_protocol::{Change, Error, JobId, Spec, Spent, Upload, abridge, limits};
 use ebbtide_store::Blob;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
@@ -100,15 +97,19 @@ pub enum Report {
     Interrupted(Setback),
     /// No client waits for the job, and it was not meant to outlive them.
     Unattended,
-    /// The job goes on under a plan with more room for its messages.
+    /// Only in older logs, from when late messages needed another plan.
     Outgrown(Outgrowth),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Outgrowth {
+    pub rank: u32,
 }
 
 impl Report {
     pub fn abridge(&mut self) {
         match self {
             Self::Failed(error) => error.abridge(),
-            Self::Outgrown(outgrowth) => abridge_failure(&mut outgrowth.failure),
             Self::Interrupted(setback) => abridge(&mut setback.reason, limits::MESSAGE_BYTES / 8),
             _ => {}
         }

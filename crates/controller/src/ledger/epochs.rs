@@ -1,7 +1,8 @@
 //! Giving a job machines, and taking in what its lead reports from them.
 
+use super::command::Outgrowth;
 use super::job::keep_last;
-use super::{Boot, Checkpoint, Job, Ledger, Receipt, Report, Stamp, State};
+use super::{Boot, Cause, Checkpoint, Job, Ledger, Receipt, Report, Setback, Stamp, State};
 use crate::telemetry::seconds;
 use ebbtide_protocol::{Capacity, Error, JobId, Result};
 use ebbtide_runtime::Progress;
@@ -176,7 +177,10 @@ impl Ledger {
             }
             Report::Failed(error) => job.stop(State::Failed(error), now),
             Report::Interrupted(setback) => job.interrupt(setback, now),
-            Report::Outgrown(outgrowth) => job.outgrow(outgrowth, now),
+            Report::Outgrown(Outgrowth { rank }) => {
+                let reason = format!("making more room for the late messages of rank {rank}");
+                job.interrupt(Setback { reason, cause: Cause::Outgrown }, now);
+            }
             Report::Unattended => job.stop(State::Queued, now),
         }
         Ok(())

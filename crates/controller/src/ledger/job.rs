@@ -3,7 +3,7 @@
 use super::{Boot, Epoch, Owners, Seat, Stamp, checkpoints};
 use crate::telemetry::seconds;
 use ebbtide_protocol::{Attempt, Error, Reached, Spec};
-use ebbtide_runtime::{Boundary, Outgrowth};
+use ebbtide_runtime::Boundary;
 use ebbtide_store::{Blob, Group, Hash};
 use serde::{Deserialize, Serialize};
 
@@ -38,9 +38,6 @@ pub struct Job {
     pub pardons: u32,
     /// The machines of its latest epoch, or of the job that it follows, by seat.
     pub seated: Vec<Boot>,
-    /// The latest backlogs of the ranks that have outgrown a plan, in the order in which they did.
-    #[serde(default)]
-    pub outgrown: Vec<Outgrowth>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -100,7 +97,7 @@ pub enum Cause {
     /// An error that is no model's and no refusal. Only trying again elsewhere can tell a bug from a
     /// fault of the machine, which is this one if that is known.
     Unexplained(Option<Boot>),
-    /// Its late messages need another plan.
+    /// Only in older ledgers, from when late messages needed another plan.
     Outgrown,
 }
 
@@ -175,16 +172,6 @@ impl Job {
         Some(attempt)
     }
 
-    pub(super) fn outgrow(&mut self, outgrowth: Outgrowth, now: Stamp) {
-        let key = |it: &Outgrowth| (it.rank, it.is_reverse);
-        self.outgrown.retain(|earlier| key(earlier) != key(&outgrowth));
-        // Only the latest is ever told, and thousands of ranks may have one.
-        self.outgrown.iter_mut().for_each(|earlier| earlier.failure.message.clear());
-        let reason = format!("making more room for the late messages of rank {}", outgrowth.rank);
-        self.outgrown.push(outgrowth);
-        self.interrupt(Setback { reason, cause: Cause::Outgrown }, now);
-    }
-
     pub(super) fn interrupt(&mut self, setback: Setback, now: Stamp) {
         /// A worker that dies this often with no progress will never get through.
         const MOST_CRASHES: usize = 20;
@@ -200,7 +187,6 @@ impl Job {
             Cause::Blame { by, on } => self.blames.push((by, on)),
             Cause::Full(boot) | Cause::OutOfMemory(Some(boot)) => self.blames.push((boot, boot)),
             Cause::LostCheckpoint(at) => checkpoints::lose(&mut self.checkpoints, at),
-            // The next plan may have less room for some ranks, and only a first pass is held to it.
             Cause::Upgrade | Cause::Outgrown => self.checkpoints.clear(),
             _ => {}
         }

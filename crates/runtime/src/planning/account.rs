@@ -1,9 +1,8 @@
 //! The memory account: a bound on everything that a rank holds, in each phase.
 
-use super::Windows;
 use super::backlog::Backlog;
 use super::bounds::Bounded;
-use super::outgrowth::Allowance;
+use super::{Plan, Windows};
 use crate::code::{Pass, RankCode, Sizes};
 use crate::rank::{INDEX_BYTES, LOG_BYTES, PAGE_ELEMENTS, SNAPSHOT_BYTES, rows_in_page};
 use ebbtide_comm::{EVENT_BYTES, Keeping, Reserve};
@@ -171,21 +170,22 @@ impl Account {
         Keeping::rank_bytes(windows.reverse, self.whole_step)
     }
 
-    /// `late` is a backlog that the rank must have room for, whatever its program shows.
-    pub fn needs(&self, windows: Windows, keeps_payloads: bool, late: Allowance) -> Vec<Need> {
-        let Backlog { forward, reverse } = self.backlog(windows, late, BLOCK_TO_PAYLOAD);
+    /// For the messages of the steps that are under way, in the first pass and in reverse.
+    fn in_flight(&self, windows: Windows, keeps_payloads: bool) -> [f64; 2] {
         let [each, once] = self.incoming;
-        let [lag, first, back] = [windows.lag, windows.first, windows.reverse].map(f64::from);
-        let mut in_flight = [first * each, back * each];
-        let backlog = self.lasting_copies() * forward + LIVE_COPIES * reverse;
-        let mut always = self.constant + once + backlog;
-        if keeps_payloads {
-            // A turn under way then also holds what it will keep, or in reverse the messages of a
-            // step that is repeated early.
-            in_flight[0] += (first + PACKED_STEPS) * self.whole_step;
-            in_flight[1] += back * self.whole_step;
-            always += self.keeping_bytes(windows);
-        }
+        let [first, back] = [windows.first, windows.reverse].map(f64::from);
+        // A turn under way then also holds what it will keep, or in reverse the messages of a step
+        // that is repeated early.
+        let kept = if keeps_payloads { self.whole_step } else { 0.0 };
+        [once + first * each + (first + PACKED_STEPS) * kept, once + back * (each + kept)]
+    }
+
+    pub fn needs(&self, windows: Windows, keeps_payloads: bool) -> Vec<Need> {
+        let Backlog { forward, reverse } = self.backlog(windows);
+        let (in_flight, lag) = (self.in_flight(windows, keeps_payloads), f64::from(windows.lag));
+        let keeping = if keeps_payloads { self.keeping_bytes(windows) } else { 0.0 };
+        let always =
+            self.constant + self.lasting_copies() * forward + LIVE_COPIES * reverse + keeping;
         // Far above any machine, and low enough that sums over ranks and phases cannot overflow.
         let whole = |bytes: f64| bytes.min((1u64 << 60) as f64) as u64;
         let need = |phase: &PhaseAccount| Need {
@@ -203,25 +203,29 @@ impl Account {
     /// The planned backlog, and as much more as `spare` bytes allow under these schedules.
     pub fn reserve(
         &self,
-        windows: Windows,
+        plan: &Plan,
         schedules: &[Schedule],
-        late: Allowance,
         spare: u64,
+        most_waiting: u64,
     ) -> Reserve {
         let phases = self.phases.iter().zip(schedules).filter(|(phase, _)| phase.snapshot > 0.0);
         let snapshots: f64 = phases.map(|(_, schedule)| schedule.snapshots as f64).sum();
         let copies = snapshots + self.lasting_copies() + LIVE_COPIES;
         let more = spare as f64 / (BLOCK_TO_PAYLOAD * copies);
-        let Backlog { forward, reverse } = self.backlog(windows, late, 1.0);
-        Reserve { forward: (forward + more) as usize, reverse: (reverse + more) as usize }
+        let Backlog { forward, reverse } = self.backlog(plan.windows);
+        Reserve {
+            forward: (forward + more) as usize,
+            reverse: (reverse + more) as usize,
+            in_flight: (self.in_flight(plan.windows, plan.keeps_payloads)[0] + more) as usize,
+            most_open: (forward + more) as usize,
+            most_waiting: most_waiting as usize,
+        }
     }
 
-    fn backlog(&self, windows: Windows, late: Allowance, scale: f64) -> Backlog {
-        let least = late.map(|bytes| scale * bytes as f64);
+    fn backlog(&self, windows: Windows) -> Backlog {
         let forward = self.backlog.forward + f64::from(windows.lag) * self.lagging_sums;
         let is_reversed = self.phases.iter().any(|phase| phase.reverse > 0.0);
-        let reverse = if is_reversed { self.backlog.reverse.max(least[1]) } else { 0.0 };
-        Backlog { forward: forward.max(least[0]), reverse }
+        Backlog { forward, reverse: if is_reversed { self.backlog.reverse } else { 0.0 } }
     }
 
     /// How many backlogs there are besides the snapshots': each reversed loop keeps its first.

@@ -1,7 +1,7 @@
 //! What the traced program shows of the messages and requests that outlive a step.
 //!
-//! Tags and conditions may depend on data, so this is an estimate. The run holds each rank to it,
-//! and to whatever the budget leaves besides.
+//! Tags and conditions may depend on data, so this is an estimate. What does not fit in it, or in
+//! whatever the budget leaves besides, waits on disk.
 
 mod lateness;
 

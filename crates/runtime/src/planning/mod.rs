@@ -12,7 +12,6 @@ mod graph;
 mod limits;
 mod machine;
 mod occasions;
-mod outgrowth;
 pub(crate) mod partition;
 mod plan;
 pub(crate) mod results;
@@ -22,7 +21,6 @@ pub use compiled::{CompiledJob, Summary};
 pub use forecast::{Corrections, Forecast};
 pub use graph::{Graph, Load};
 pub use machine::{free_disk, spare_memory};
-pub use outgrowth::Outgrowth;
 pub use plan::{Output, PhasePlan, Plan};
 pub use results::ResultSize;
 pub use windows::Windows;
@@ -34,7 +32,6 @@ use cost::StepCosts;
 use ebbtide_comm::{Allotment, Gather, Reserve};
 use ebbtide_ir::{AsClasses, Member, Rank, Sweeps};
 use ebbtide_schedule::{DiskLimits, Limits, Need, Phase, Refusal, Schedule, peak_bytes};
-use outgrowth::Allowance;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -42,6 +39,8 @@ use windows::affords;
 
 /// Keeping payloads takes memory from the snapshots. It may multiply the repeats by this much.
 const OFFLINE_WORTH: f64 = 1.5;
+/// The messages that all the ranks together may leave waiting, beyond their budgets.
+const WAITING_BYTES: u64 = 4 << 30;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Goal {
@@ -127,7 +126,7 @@ pub struct Piece {
     pub member: Member,
     pub(crate) load: Load,
     pub(crate) sizes: Sizes,
-    pub(crate) reserve: Reserve,
+    pub reserve: Reserve,
     /// Its receives from any source that need no round to close.
     pub gathers: Vec<Gather>,
     /// Its part of the memory with which its worker keeps payloads, if the plan does.
@@ -139,37 +138,12 @@ pub struct Piece {
 }
 
 pub fn prepare(program: &impl AsClasses, options: &Options) -> Result<PlannedJob, Error> {
-    prepare_after(program, options, &[])
-}
-
-/// Prepares a job and makes the attempt, again and again while its messages outgrow its plan.
-pub fn with_plan<T>(
-    program: &impl AsClasses,
-    options: &Options,
-    mut attempt: impl FnMut(&PlannedJob) -> Result<T, Error>,
-) -> Result<T, Error> {
-    let mut outgrown = Vec::<Outgrowth>::new();
-    loop {
-        let job = prepare_after(program, options, &outgrown);
-        match (job.and_then(|job| attempt(&job)), outgrown.last()) {
-            (Err(Error::Outgrown(outgrowth)), _) => outgrown.push(outgrowth),
-            (Err(Error::Refused(refusal)), Some(last)) => return Err(last.explain(&refusal)),
-            (ending, _) => return ending,
-        }
-    }
-}
-
-fn prepare_after(
-    program: &impl AsClasses,
-    options: &Options,
-    outgrown: &[Outgrowth],
-) -> Result<PlannedJob, Error> {
     options.check()?;
     let mut program = program.as_classes();
     loop {
         let CompiledJob { summary, classes, source } =
             CompiledJob::new(&program, &options.goal, options.compiled)?;
-        match summary.plan_after(options, outgrown) {
+        match summary.plan(options) {
             Err(Error::Refused(_)) if program.has_fallback() => program.to_mut().fall_back(),
             planned => {
                 let mut job = PlannedJob { source, ..planned? };
@@ -193,15 +167,6 @@ impl Summary {
     /// Chooses the schedules that suit these budgets. The job is given without its code: its
     /// source and its pieces' sweeps are left empty.
     pub fn plan(&self, options: &Options) -> Result<PlannedJob, Error> {
-        self.plan_after(options, &[])
-    }
-
-    /// The same, with room for the messages that have outgrown earlier plans.
-    pub fn plan_after(
-        &self,
-        options: &Options,
-        outgrown: &[Outgrowth],
-    ) -> Result<PlannedJob, Error> {
         options.check()?;
         let Self { accounts, costs, members, .. } = self;
         let (narrow, class) =
@@ -218,16 +183,12 @@ impl Summary {
         let machine_bytes = options.machine_bytes.unwrap_or_else(spare_memory);
         self.result.check_all_memory(machine_bytes)?;
         let disk = disk_limits(options, members.len());
-        let planned_for = |late: &[Allowance], windows: Windows, keeps_payloads| {
-            let of_rank = |rank| accounts[class(rank)].needs(windows, keeps_payloads, late[rank]);
+        let planned = |windows: Windows, keeps_payloads| {
+            let of_rank = |rank| accounts[class(rank)].needs(windows, keeps_payloads);
             let needs = Vec::from_iter((0..members.len()).map(of_rank));
             schedules(&outlines, &needs, options, machine_bytes, disk(windows))
                 .map(|schedules| (schedules, needs))
         };
-        let fits = |late: &[Allowance]| planned_for(late, narrow, false).is_ok();
-        let late =
-            outgrowth::allowances(outgrown, &Vec::from_iter((0..members.len()).map(class)), fits);
-        let planned = |windows, keeps_payloads| planned_for(&late, windows, keeps_payloads);
         let is_compared = self.compared.is_some();
         let plain = planned(narrow, false).map_err(|refusal| Refusal { is_compared, ..refusal })?;
         let may_keep =
@@ -266,17 +227,22 @@ impl Summary {
         plan.set_disk_snapshot_bytes(needs.iter().map(shelved).sum());
         // A backlog may grow into the rest of its rank's budget, but not fill the machines.
         let share = machine_bytes.saturating_sub(plan.total_bytes) / 2 / u64::from(plan.ranks);
-        // Snapshots on disk have no room to grow, and the job would repeat more without them.
+        // The slots of snapshots on disk have no room to grow.
         let share = if plan.disk_snapshots > 0 { 0 } else { share };
         let spare =
             |load: &Load| options.rank_bytes.map_or(share, |all| share.min(all - load.bytes));
+        let ranks = u64::from(plan.ranks);
+        let most_waiting = options
+            .rank_bytes
+            .unwrap_or(machine_bytes / ranks)
+            .saturating_add(WAITING_BYTES / ranks);
         let piece = |(rank, load): (usize, &Load)| Piece {
             rank: Rank(rank as u32),
             sweeps: Arc::default(),
             member: members[rank].clone(),
             load: load.clone(),
             sizes: self.sizes.clone(),
-            reserve: accounts[class(rank)].reserve(windows, &schedules, late[rank], spare(load)),
+            reserve: accounts[class(rank)].reserve(&plan, &schedules, spare(load), most_waiting),
             gathers: self.gathers[rank].clone(),
             keeping_bytes: accounts[class(rank)].keeping_bytes(windows) as usize,
             snapshot_bytes: needs[rank].iter().map(|need| need.snapshot).collect(),

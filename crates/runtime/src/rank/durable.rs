@@ -56,11 +56,7 @@ impl Timeline {
     }
 
     pub fn save(&mut self, boundary: Boundary, values: Option<&[Array]>, adjoint: &[Array]) {
-        let phase = |trail: &Trail| SavedPhase {
-            steps: trail.steps,
-            kept: trail.kept.clone(),
-            start: trail.snapshots[0].crossing.clone(),
-        };
+        let phase = |trail: &Trail| SavedPhase { steps: trail.steps, kept: trail.kept.clone() };
         let tally = Tally {
             phases: self.trails.iter().map(phase).collect(),
             counts: self.counters().steps.each_ref().map(|count| count.load(Relaxed)),
@@ -74,6 +70,7 @@ impl Timeline {
             crossing: Crossing(Some(self.machine.link.with(Endpoint::capture))),
             adjoint: adjoint.into(),
             tally,
+            starts: self.trails.iter().map(|trail| trail.snapshots[0].crossing.clone()).collect(),
             record: self.machine.link.0.save_record(),
         };
         self.durable = Durable {
@@ -103,8 +100,11 @@ impl Timeline {
             let fixed = packed::read(&mut self.open(&around, from, Part::Fixed)?)?;
             self.machine.slots.0.iter_mut().zip(fixed).for_each(|(slot, array)| *slot = array);
             let moving = &mut self.open(&around, from, Part::Moving)?;
-            let ((values, crossing), adjoint) = (moving.snapshot()?, packed::read(moving)?);
+            let ((values, crossing), adjoint) =
+                (moving.snapshot(&self.machine.link)?, packed::read(moving)?);
             let Tally { phases, counts, ledger } = items::take(moving)?;
+            let starts = phases.iter().map(|_| self.machine.link.read_crossing(moving));
+            let starts = starts.collect::<io::Result<Vec<_>>>()?;
             let open: &Open = crossing.0.as_ref().ok_or(io::ErrorKind::InvalidData)?;
             self.machine.link.with(|endpoint| endpoint.resume(open, moving))?;
             self.machine.ledger = ledger;
@@ -112,12 +112,12 @@ impl Timeline {
                 self.machine.ledger.close(items::take(moving)?, &*around.disk)?;
             }
             self.counters().steps.iter().zip(counts).for_each(|(count, n)| count.store(n, Relaxed));
-            let trail = |(phase, plan): (SavedPhase, &PhasePlan)| Trail {
+            let trail = |((phase, start), plan): ((SavedPhase, _), &PhasePlan)| Trail {
                 steps: phase.steps,
                 kept: phase.kept,
-                ..Trail::new(plan, phase.start)
+                ..Trail::new(plan, start)
             };
-            self.trails = phases.into_iter().zip(plans).map(trail).collect();
+            self.trails = phases.into_iter().zip(starts).zip(plans).map(trail).collect();
             Ok((values, adjoint))
         };
         resume().map_err(|error| failed_to_resume(from, error))
@@ -140,8 +140,9 @@ impl Timeline {
     pub fn load(&self, state: u64) -> Result<Snapshot, Stop> {
         let boundary = self.stored().find(|at| at.state() == Some(state)).expect("it is stored");
         let load = || {
-            let (values, crossing) =
-                self.open(&self.machine.around, boundary, Part::Moving)?.snapshot()?;
+            let (values, crossing) = self
+                .open(&self.machine.around, boundary, Part::Moving)?
+                .snapshot(&self.machine.link)?;
             Ok(Snapshot { values: values.ok_or_else(|| damaged("it has no state"))?, crossing })
         };
         load().map_err(|error| failed_to_resume(boundary, error))

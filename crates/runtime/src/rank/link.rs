@@ -2,17 +2,31 @@
 
 use super::machine::Slots;
 use crate::code::{Message, Operand};
-use ebbtide_comm::{Endpoint, Open, Outgoing, Received, Ticket};
+use ebbtide_comm::items::{put, take};
+use ebbtide_comm::{Endpoint, Open, Outgoing, Overflow, Received, Ticket};
 use ebbtide_ir::{Array, Meter, NOBODY, Site};
-use serde::{Deserialize, Serialize};
+use std::io::{self, Read, Write};
 use std::task::{Poll, ready};
 
 /// The endpoint, and the request of a [`Message::Receive`] that is pending.
 pub struct Link(pub Endpoint, pub Option<i64>);
 
 /// The messages and requests that cross a state, if steps may be repeated from it.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone)]
 pub struct Crossing(pub Option<Open>);
+
+impl Crossing {
+    pub fn write(&self, out: &mut dyn Write) -> io::Result<()> {
+        put(&self.0.is_some(), out)?;
+        self.0.iter().try_for_each(|open| open.write(out))
+    }
+
+    /// Leaves out the messages that are on this worker's disk already, and gives them.
+    pub fn write_resident(&self, out: &mut dyn Write) -> io::Result<Option<Overflow>> {
+        put(&self.0.is_some(), out)?;
+        self.0.as_ref().map_or(Ok(None), |open| open.write_resident(out))
+    }
+}
 
 impl Drop for Crossing {
     fn drop(&mut self) {
@@ -23,6 +37,11 @@ impl Drop for Crossing {
 impl Link {
     pub fn snapshot(&mut self, may_repeat: bool) -> Crossing {
         Crossing(may_repeat.then(|| self.with(Endpoint::snapshot)))
+    }
+
+    pub fn read_crossing(&self, from: &mut dyn Read) -> io::Result<Crossing> {
+        let open = take::<bool>(from)?.then(|| unmetered(|| self.0.read_open(from)));
+        open.transpose().map(Crossing)
     }
 
     /// Whether all that crossed has arrived, so that it can be written.

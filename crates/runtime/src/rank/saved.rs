@@ -2,10 +2,11 @@
 //!
 //! Each part starts with the build and its rank's fingerprint. The fixed part then has its arrays.
 //! The moving part has all that a snapshot needs first, so that no more need be read for one. The
-//! adjoint state, a [`Tally`], the record of messages and the ledger's rows on disk follow.
+//! adjoint state, a [`Tally`], what crossed the start of each phase, the record of messages and the
+//! ledger's rows on disk follow.
 
 use super::ledger::Ledger;
-use super::link::Crossing;
+use super::link::{Crossing, Link};
 use crate::{BUILD, Boundary, CheckpointSource, Part};
 use ebbtide_comm::items::{put, take};
 use ebbtide_comm::{Disk, SavedRecord, packed};
@@ -23,6 +24,8 @@ pub struct Saved {
     pub crossing: Crossing,
     pub adjoint: Vec<Array>,
     pub tally: Tally,
+    /// One for each of the tally's phases.
+    pub starts: Vec<Crossing>,
     pub record: SavedRecord,
 }
 
@@ -40,7 +43,6 @@ pub struct Tally {
 pub struct SavedPhase {
     pub steps: u64,
     pub kept: Vec<Array>,
-    pub start: Crossing,
 }
 
 impl Saved {
@@ -49,9 +51,11 @@ impl Saved {
         if part == Part::Fixed {
             return packed::write(&self.fixed, out);
         }
-        put(&(self.values.is_some(), &self.crossing), out)?;
+        put(&self.values.is_some(), out)?;
+        self.crossing.write(out)?;
         self.values.iter().chain([&self.adjoint]).try_for_each(|each| packed::write(each, out))?;
         put(&self.tally, out)?;
+        self.starts.iter().try_for_each(|start| start.write(out))?;
         self.record.write(out)?;
         self.tally.ledger.spilled(disk, |entry| put(&entry, out))
     }
@@ -79,8 +83,8 @@ impl<'a> Reader<'a> {
     }
 
     /// What a moving part starts with.
-    pub fn snapshot(&mut self) -> io::Result<(Option<Vec<Array>>, Crossing)> {
-        let (has_values, crossing): (bool, _) = take(self)?;
+    pub fn snapshot(&mut self, link: &Link) -> io::Result<(Option<Vec<Array>>, Crossing)> {
+        let (has_values, crossing) = (take::<bool>(self)?, link.read_crossing(self)?);
         Ok((has_values.then(|| packed::read(self)).transpose()?, crossing))
     }
 

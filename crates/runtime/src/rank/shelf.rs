@@ -1,17 +1,19 @@
 //! A rank's snapshots on local disk: the second level of its schedule.
 //!
 //! Each has a slot of its own on the worker's volume, so nothing about them is held in memory. A
-//! slot starts with a [`Label`], which is followed by a [`Contents`] and the arrays' elements.
+//! slot starts with a [`Label`], which is followed by a [`Contents`], the crossing and the arrays'
+//! elements. Late messages that are on disk already stay where they are.
 
 use super::Stop;
 use super::checksum::checksum;
-use super::link::{Crossing, unmetered};
+use super::link::Link;
 use super::timeline::{Snapshot, Timeline};
 use crate::{PhasePlan, Piece, Plan};
-use ebbtide_comm::{Allotment, Volume};
+use ebbtide_comm::{Allotment, Overflow, Volume};
 use ebbtide_ir::Array;
 use ebbtide_schedule::Holding;
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
@@ -26,7 +28,6 @@ type Label = [u64; 3];
 #[derive(Serialize, Deserialize)]
 struct Contents {
     lens: Vec<usize>,
-    crossing: Crossing,
     /// The checksums of the state before, and of this one.
     witnesses: Witnesses,
 }
@@ -41,6 +42,8 @@ pub struct Shelf {
     slots: Vec<(u64, u64)>,
     /// Where the last slot ends.
     pub end: u64,
+    /// By the start of a slot, the messages that its snapshot has elsewhere on disk.
+    overflows: BTreeMap<u64, Overflow>,
     pub has_failed: bool,
     /// The checksum of the state before the next that goes to disk.
     witness: Option<u64>,
@@ -94,7 +97,10 @@ impl Timeline {
         let is_complete =
             |(_, snapshot, _): &mut (_, Snapshot, _)| machine.link.is_complete(&snapshot.crossing);
         if let Some((position, snapshot, witnesses)) = shelf.waiting.take_if(is_complete) {
-            write(allotment, shelf.slot(phase, position), snapshot, witnesses)?;
+            let slot = shelf.slot(phase, position);
+            shelf.overflows.remove(&slot.start);
+            let overflow = write(allotment, &slot, snapshot, witnesses)?;
+            shelf.overflows.extend(overflow.map(|overflow| (slot.start, overflow)));
             let shelved = &mut trails[phase].shelved;
             shelved.lose_up_to(position, plan);
             shelved.end = position + 1;
@@ -141,7 +147,13 @@ impl Timeline {
         let (phase, shelf) = (self.trails.len() - 1, &self.shelf);
         let position = plan.schedule.disk.position(n).expect("the state is on disk");
         let volume = &*shelf.allotment.as_ref().expect("all ranks hold the state").volume;
-        let (snapshot, witnesses) = read(volume, shelf.slot(phase, position)).map_err(fault)?;
+        let slot = shelf.slot(phase, position);
+        let (snapshot, witnesses) = read(volume, &slot, &self.machine.link).map_err(fault)?;
+        if let Some((open, overflow)) =
+            snapshot.crossing.0.as_ref().zip(shelf.overflows.get(&slot.start))
+        {
+            open.rejoin(overflow);
+        }
         if let Some(next) = position.checked_sub(1).map(|next| shelf.slot(phase, next)) {
             volume.expect(next.start, next.end - next.start);
         }
@@ -168,29 +180,29 @@ fn digest<'a>(slot: &Range<u64>, parts: impl IntoIterator<Item = &'a [u8]>) -> u
 
 fn write(
     allotment: &Allotment,
-    slot: Range<u64>,
+    slot: &Range<u64>,
     Snapshot { values, crossing }: Snapshot,
     witnesses: Witnesses,
-) -> io::Result<()> {
+) -> io::Result<Option<Overflow>> {
     let lens = values.iter().map(|array| array.len()).collect();
-    let contents = Contents { lens, crossing, witnesses };
-    let contents = postcard::to_stdvec(&contents).map_err(io::Error::other)?;
+    let contents = Contents { lens, witnesses };
+    let mut contents = postcard::to_stdvec(&contents).map_err(io::Error::other)?;
+    let overflow = crossing.write_resident(&mut contents)?;
     let elements = || values.iter().map(Array::as_bytes);
     let label: Label =
-        [contents.len() as u64, digest(&slot, [&contents[..]]), digest(&slot, elements())];
+        [contents.len() as u64, digest(slot, [&contents[..]]), digest(slot, elements())];
     let mut offset = slot.start;
     for part in [bytemuck::bytes_of(&label), &contents].into_iter().chain(elements()) {
-        // Late messages may outgrow what was planned for them.
         if offset + part.len() as u64 > slot.end {
             return Err(io::ErrorKind::FileTooLarge.into());
         }
         allotment.write(offset, part)?;
         offset += part.len() as u64;
     }
-    Ok(())
+    Ok(overflow)
 }
 
-fn read(volume: &dyn Volume, slot: Range<u64>) -> io::Result<(Snapshot, Witnesses)> {
+fn read(volume: &dyn Volume, slot: &Range<u64>, link: &Link) -> io::Result<(Snapshot, Witnesses)> {
     let mut offset = slot.start;
     let mut fill = |bytes: &mut [u8]| {
         offset += bytes.len() as u64;
@@ -202,11 +214,12 @@ fn read(volume: &dyn Volume, slot: Range<u64>) -> io::Result<(Snapshot, Witnesse
     fill(bytemuck::bytes_of_mut(&mut label))?;
     let mut contents = vec![0; label[0].min(slot.end - slot.start) as usize];
     fill(&mut contents)?;
-    require(digest(&slot, [&contents[..]]) == label[1])?;
-    let Contents { lens, crossing, witnesses } =
-        unmetered(|| postcard::from_bytes(&contents)).map_err(io::Error::other)?;
+    require(digest(slot, [&contents[..]]) == label[1])?;
+    let (Contents { lens, witnesses }, mut rest) =
+        postcard::take_from_bytes(&contents).map_err(io::Error::other)?;
+    let crossing = link.read_crossing(&mut rest)?;
     let mut values: Vec<_> = lens.into_iter().map(Array::scratch).collect();
     values.iter_mut().try_for_each(|array| fill(bytemuck::cast_slice_mut(array.make_mut())))?;
-    require(digest(&slot, values.iter().map(Array::as_bytes)) == label[2])?;
+    require(digest(slot, values.iter().map(Array::as_bytes)) == label[2])?;
     Ok((Snapshot { values, crossing }, witnesses))
 }

@@ -2,7 +2,7 @@
 
 use crate::{Case, bits};
 use ebbtide_model::*;
-use ebbtide_runtime::{Error, Local, Options, Outcome, Plan, with_plan};
+use ebbtide_runtime::{Error, Local, Outcome, Plan};
 
 const LEN: usize = 10_000;
 /// Further than any window reaches.
@@ -229,16 +229,19 @@ fn such_a_line_is_planned_for_with_several_senders_and_tags() {
     }));
 }
 
-/// Gives the last plan too, and how many there were.
-fn within(case: &Case, budget: u64, local: &Local) -> Result<(Outcome, Plan, usize), Error> {
-    let (options, mut plans) = (Options { rank_bytes: Some(budget), ..case.options.clone() }, 0);
-    let (outcome, plan) = with_plan(&case.program, &options, |job| {
-        plans += 1;
-        Ok((case.run(job, local)?, job.plan.clone()))
-    })?;
+/// Runs it under one plan, which it keeps to.
+fn within(case: &Case, budget: u64, local: &Local) -> (Outcome, Plan) {
+    let job = case.prepare(Some(budget)).unwrap();
+    let outcome = case.run(&job, local).unwrap();
     assert_eq!(bits(&outcome), bits(&case.outcome().unwrap()));
-    assert!(outcome.statistics.peak_rank_bytes <= budget && plan.rank_bytes <= budget);
-    Ok((outcome, plan, plans))
+    let held = outcome.statistics.peak_rank_bytes;
+    assert!(held <= budget && job.plan.rank_bytes <= budget, "{held} of {budget}");
+    assert_eq!(outcome.statistics.recomputed_steps, job.plan.recomputed_steps);
+    (outcome, job.plan)
+}
+
+fn apart(seed: u64) -> Local {
+    Local { workers: 2, delays: Some(seed), ..Local::default() }
 }
 
 #[test]
@@ -246,10 +249,52 @@ fn a_delay_that_data_decides_runs_in_a_budget_that_a_schedule_fits() {
     let known = case(|comm, x| delay_line(comm, x, LATE.into()));
     for snapshots in [3, 6, 30] {
         let budget = known.with_snapshots(snapshots).plan.rank_bytes;
-        let local = Local { workers: 2, delays: Some(snapshots), ..Local::default() };
-        let (.., plans) = within(&late_by_its_data(), budget, &local).unwrap();
-        assert!(plans <= 5, "{plans}");
+        within(&late_by_its_data(), budget, &apart(snapshots));
     }
+}
+
+#[test]
+fn a_delay_that_data_decides_runs_in_any_budget_that_is_accepted() {
+    let case = late_by_its_data();
+    assert!(case.with_snapshots(1).plan.rank_bytes < PILE_BYTES);
+    for snapshots in [1, 3, 6, 30] {
+        let budget = case.with_snapshots(snapshots).plan.rank_bytes;
+        within(&case, budget, &Local::default());
+        within(&case, budget, &apart(snapshots));
+    }
+}
+
+#[test]
+fn so_do_thousands_of_late_numbers_from_any_source() {
+    let case = case(|comm, x| {
+        let late = select(x.gt(0.0), 1500, 0);
+        time_loop(2000, x, |x, n| {
+            comm.send(x, select((n + late).lt(2000), 1 - comm.rank(), NOBODY), 0);
+            mix(x, comm.irecv(&x.ty(), select(n.ge(late), ANY, NOBODY), 0))
+        })
+    });
+    within(&case, case.with_snapshots(100).plan.rank_bytes, &Local::default());
+}
+
+#[test]
+fn so_does_a_burst_that_is_received_one_at_a_time() {
+    let case = case(|comm, x| {
+        let start = select(x.gt(0.0), 3, 0);
+        time_loop(STEPS, x, |x, n| {
+            if comm.rank() == 0 {
+                for_loop(2 * LATE as u64, (), |(), i| send(comm, x + i, n.eq(start)));
+                return x.sin();
+            }
+            mix(x, post(comm, n.gt(start) & n.le(start + 2 * LATE)))
+        })
+    });
+    // The sender needs room for a step's cotangents. The receiver has none for its messages.
+    let job = case.with_snapshots(3);
+    assert!(
+        job.pieces[1].reserve.forward + job.pieces[1].reserve.in_flight < 2 * PILE_BYTES as usize
+    );
+    within(&case, job.plan.rank_bytes, &Local::default());
+    within(&case, job.plan.rank_bytes, &apart(1));
 }
 
 #[test]
@@ -268,7 +313,7 @@ fn a_rank_that_fills_its_budget_does_not_keep_room_from_one_that_is_late() {
         x.sin()
     });
     let budget = lopsided.with_snapshots(STEPS).plan.rank_bytes + 4 * PILE_BYTES;
-    within(&lopsided, budget, &Local::default()).unwrap();
+    within(&lopsided, budget, &Local::default());
 }
 
 #[test]
@@ -283,41 +328,44 @@ fn snapshots_on_disk_have_room_for_a_delay_that_data_decides() {
     });
     case.options.free_disk_bytes = Some(1 << 40);
     case.options.max_recompute = 2.0;
-    let budget = case.with_snapshots(16).plan.rank_bytes;
-    let (outcome, plan, _) = within(&case, budget, &Local::default()).unwrap();
+    let budget = case.with_snapshots(10).plan.rank_bytes;
+    let (_, plan) = within(&case, budget, &Local::default());
     assert!(plan.disk_snapshots > 0, "{plan}");
-    assert_eq!(outcome.statistics.recomputed_steps, plan.recomputed_steps);
 }
 
 #[test]
 fn a_backlog_that_cannot_be_foreseen_grows_into_the_budget_and_no_further() {
     let case = late_by_its_data();
-    let (outcome, _, plans) = within(&case, 100 * PILE_BYTES, &Local::default()).unwrap();
-    assert!(plans == 1 && outcome.statistics.peak_rank_bytes > 30 * PILE_BYTES);
+    let (outcome, _) = within(&case, 100 * PILE_BYTES, &Local::default());
+    assert!(outcome.statistics.peak_rank_bytes > 30 * PILE_BYTES);
+    within(&case, 4 * PILE_BYTES, &apart(1));
+}
 
-    let failures = [None, Some(1), Some(2)].map(|delays| {
-        match within(&case, 4 * PILE_BYTES, &Local { workers: 2, delays, ..Local::default() }) {
+#[test]
+fn messages_that_are_never_received_stop_a_job_before_they_fill_the_disk() {
+    let case = case(|comm, x| {
+        time_loop(1 << 20, x, |x, _| {
+            send(comm, x, x.lt(1e9));
+            x.sin()
+        })
+    });
+    let mut job = case.prepare(Some(4 * PILE_BYTES)).unwrap();
+    for reserve in job.pieces.iter_mut().map(|piece| &mut piece.reserve) {
+        assert_eq!(reserve.most_waiting as u64, 4 * PILE_BYTES + (2 << 30));
+        reserve.most_waiting = 8 * PILE_BYTES as usize;
+    }
+    let failures =
+        [Local::default(), apart(1), apart(2)].map(|local| match case.run(&job, &local) {
             Err(Error::Model(failure)) => failure.message,
             other => panic!("{other:?}"),
-        }
-    });
+        });
     assert!(failures.iter().all(|failure| *failure == failures[0]), "{failures:?}");
-    let words = ["rank 0 holds", file!(), "carry the requests in the state", "no schedule fits"];
+    let words = ["rank 0 leaves more than", file!(), "in step 0"];
     assert!(words.iter().all(|words| failures[0].contains(words)), "{}", failures[0]);
 }
 
 #[test]
-fn ranks_that_are_late_need_not_each_stop_in_turn() {
-    check_ring_of_late_ranks(11, 10);
-}
-
-#[test]
-#[should_panic(expected = "piles took")]
-fn many_ranks_that_are_late_take_few_plans_whatever_the_budget() {
-    check_ring_of_late_ranks(8, 8);
-}
-
-fn check_ring_of_late_ranks(most_plans: usize, enough_piles: u64) {
+fn many_ranks_that_are_late_take_one_plan_whatever_the_budget() {
     const RANKS: usize = 12;
     let case = Case::new(RANKS, &[("x", &[RANKS], &[0.5; RANKS])], |comm| {
         let x = input("x").read_part(index![comm.rank()]);
@@ -328,40 +376,7 @@ fn check_ring_of_late_ranks(most_plans: usize, enough_piles: u64) {
             mix(x, comm.irecv(&zeros(&[LEN]).ty(), peer(RANKS - 1, n.ge(late)), 0))
         }));
     });
-    for piles in [4, 5, 6, 7, enough_piles] {
-        let options = Options { rank_bytes: Some(piles * PILE_BYTES), ..case.options.clone() };
-        let mut plans = 0;
-        let ending = with_plan(&case.program, &options, |job| {
-            plans += 1;
-            case.run(job, &Local::default())
-        });
-        assert!(
-            plans <= most_plans && (ending.is_ok() || piles < enough_piles),
-            "{piles} piles took {plans} plans"
-        );
-    }
-}
-
-/// A known limit: only a run can tell how late its data makes it.
-#[test]
-#[should_panic(expected = "it was accepted")]
-fn a_delay_that_fits_no_schedule_is_refused_before_it_starts() {
-    assert!(late_by_its_data().prepare(Some(4 * PILE_BYTES)).is_err(), "it was accepted");
-}
-
-#[test]
-#[should_panic(expected = "its reverse pass is thrown away")]
-fn a_plan_for_late_messages_has_room_for_their_cotangents() {
-    let (known, late) = (case(|comm, x| delay_line(comm, x, LATE.into())), late_by_its_data());
-    for snapshots in [3, 6, 30] {
-        let rank_bytes = Some(known.with_snapshots(snapshots).plan.rank_bytes);
-        let options = Options { rank_bytes, ..late.options.clone() };
-        let ending = with_plan(&late.program, &options, |job| {
-            let ending = late.run(job, &Local::default());
-            let is_too_late = matches!(&ending, Err(Error::Outgrown(found)) if found.is_reverse);
-            assert!(!is_too_late, "its reverse pass is thrown away");
-            ending
-        });
-        ending.unwrap();
+    for piles in [2, 4, 5, 6, 7, 8, 10] {
+        within(&case, piles * PILE_BYTES, &Local::default());
     }
 }

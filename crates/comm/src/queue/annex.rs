@@ -1,0 +1,76 @@
+//! The room on a worker's disk for messages that wait there.
+
+use crate::{Disk, Fault, lock};
+use ebbtide_persist::damaged;
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::{Arc, Mutex, OnceLock};
+use twox_hash::XxHash3_64;
+
+pub(crate) struct Annex {
+    disk: Arc<dyn Disk>,
+    /// The start and the end of each stretch that is needed no longer. No two touch.
+    holes: Mutex<BTreeMap<u64, u64>>,
+    failure: OnceLock<Fault>,
+}
+
+/// Some bytes on the disk.
+#[derive(Clone, Copy)]
+pub(super) struct Extent {
+    pub offset: u64,
+    pub len: usize,
+}
+
+impl Annex {
+    pub fn new(disk: Arc<dyn Disk>) -> Arc<Self> {
+        Arc::new(Self { disk, holes: Mutex::default(), failure: OnceLock::new() })
+    }
+
+    /// Once there is one, a queue may have overlooked a message, so no rank may act on what it found.
+    pub fn failure(&self) -> Option<&Fault> {
+        self.failure.get()
+    }
+
+    pub(super) fn noting_failure<T>(&self, result: io::Result<T>) -> Option<T> {
+        result.map_err(|error| self.failure.set(Fault::of_disk(&error))).ok()
+    }
+
+    pub(super) fn store(&self, bytes: &[u8]) -> io::Result<Extent> {
+        let len = bytes.len();
+        let offset = match self.take_hole(len as u64) {
+            _ if len == 0 => 0,
+            Some(offset) => self.disk.replace(offset, bytes)?,
+            None => self.disk.append(bytes)?,
+        };
+        Ok(Extent { offset, len })
+    }
+
+    pub(super) fn read(&self, offset: u64, bytes: &mut [u8], checksum: u64) -> io::Result<()> {
+        self.disk.read(offset, bytes)?;
+        if XxHash3_64::oneshot(bytes) == checksum {
+            Ok(())
+        } else {
+            Err(damaged("its checksum is wrong"))
+        }
+    }
+
+    pub(super) fn free(&self, Extent { offset, len }: Extent) {
+        if len > 0 {
+            let (mut holes, end) = (lock(&self.holes), offset + len as u64);
+            let end = holes.remove(&end).unwrap_or(end);
+            let before = holes.range(..offset).next_back().filter(|(_, end)| **end == offset);
+            let start = before.map_or(offset, |(&start, _)| start);
+            holes.insert(start, end);
+        }
+    }
+
+    fn take_hole(&self, len: u64) -> Option<u64> {
+        let mut holes = lock(&self.holes);
+        let (&start, &end) = holes.iter().find(|&(start, end)| end - start >= len)?;
+        holes.remove(&start);
+        if start + len < end {
+            holes.insert(start + len, end);
+        }
+        Some(start)
+    }
+}
