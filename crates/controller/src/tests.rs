@@ -252,6 +252,17 @@ fn a_shared_folders_earlier_nodes_are_no_prospect() {
 }
 
 #[test]
+fn a_submission_that_joins_a_job_with_no_plan_yet_is_screened() {
+    let mut ledger = Ledger::default();
+    let job = ledger.queue(Spec { fresh: Some(1), ..spec(1) });
+    let epoch = ledger.start(job);
+    assert_eq!(ledger.id_for("ada", &Spec { fresh: Some(2), ..spec(1) }), job);
+    assert!(ledger.prospect(job, false, 0).is_some_and(|prospect| prospect.may_wait));
+    ledger.apply(0, Command::Report(job, epoch, Report::Planned(vec![1]))).unwrap();
+    assert!(ledger.prospect(job, false, 0).is_none());
+}
+
+#[test]
 fn a_fresh_job_attaches_only_to_its_own_settings() {
     let mut ledger = Ledger::default();
     let fresh = |nonce, threads| Spec {

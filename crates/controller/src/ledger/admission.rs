@@ -47,10 +47,13 @@ pub struct Prospect {
 }
 
 impl Ledger {
-    /// Gives `None` if the job is saved or running, so that a submission's settings do not matter.
+    /// Gives `None` if the job is saved or has its plan, so that a submission's settings do not matter.
+    /// One that only has its machines may yet be refused.
     pub fn prospect(&self, id: JobId, has_shared_disk: bool, disk_bytes: u64) -> Option<Prospect> {
         let job = self.jobs.get(&id);
-        if self.saved.contains_key(&id) || job.is_some_and(|job| job.epoch().is_some()) {
+        if self.saved.contains_key(&id)
+            || job.and_then(Job::epoch).is_some_and(|epoch| epoch.is_planned)
+        {
             return None;
         }
         let has_checkpoints = job.is_some_and(|job| !job.checkpoints.is_empty());
