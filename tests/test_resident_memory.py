@@ -104,7 +104,6 @@ def test_the_workers_of_a_machine_share_its_room_for_rows_that_data_decides(node
         job.wait(progress=False)
 
 
-@pytest.mark.xfail(strict=True, raises=eb.Refused, reason="each worker has a fixed share")
 def test_one_worker_may_take_the_room_for_rows_that_the_others_leave(node):
     def model(comm, inputs):
         def step(u, n):

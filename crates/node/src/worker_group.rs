@@ -8,6 +8,7 @@ use super::inputs::{Delivery, FetchError, InputCopy};
 use super::merging::Shares;
 use super::tree::Branch;
 use super::worker_process::WorkerProcess;
+use crate::{ScratchFile, Unnamed};
 use bytes::Bytes;
 use ebbtide_controller::ledger::{Cause, Stamp};
 use ebbtide_controller::{EpochStatus, MoveReason};
@@ -105,6 +106,8 @@ pub struct WorkerGroup {
     /// The number of the last task.
     turn: AtomicU64,
     inputs: Mutex<Arrays<Arc<InputCopy>>>,
+    /// Where the workers count their rows, once they begin.
+    count: OnceLock<Unnamed>,
     /// Until the workers begin.
     start: Mutex<Option<Box<Start>>>,
     configs: Mutex<BTreeMap<Vectors, RunConfig>>,
@@ -172,6 +175,7 @@ impl WorkerGroup {
             move_reason: Mutex::default(),
             turn: AtomicU64::new(0),
             inputs: Mutex::default(),
+            count: OnceLock::new(),
             start: Mutex::default(),
             configs: Mutex::default(),
             stored: Arc::default(),
@@ -308,11 +312,13 @@ impl WorkerGroup {
         let inputs =
             inputs.iter().map(|(name, (shape, file))| (name.clone(), (shape.clone(), file.path())));
         let inputs: BTreeMap<_, _> = inputs.collect();
+        let count = Unnamed::in_memory()?;
+        let count = self.count.get_or_init(|| count).path();
         let ranks = portions.values().map(|portion| portion.pieces.keys().copied().collect());
         let caches = node.caches.lend(node, (config.job, self.epoch), ranks, self.ending());
         for ((handle, cache), (worker, portion)) in handles.iter().zip(caches).zip(portions) {
-            let (config, inputs) = (config.clone(), inputs.clone());
-            let assignment = Assignment { config, worker, portion, inputs, cache };
+            let (config, inputs, count) = (config.clone(), inputs.clone(), count.clone());
+            let assignment = Assignment { config, worker, portion, inputs, cache, count };
             handle.order(Order::Run(Box::new(assignment)));
         }
         Ok(())

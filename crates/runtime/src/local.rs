@@ -7,6 +7,7 @@ use ebbtide_ir::{AsClasses, Rank};
 use ebbtide_kernels::{Isa, Library};
 use std::ops::ControlFlow;
 use std::path::PathBuf;
+use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, OnceLock};
 
 /// How to run a whole job inside this process.
@@ -97,6 +98,7 @@ impl Local {
             parts.iter().map(|&part| comm::Worker(part as u32)).collect();
         let library = self.library(job).map_err(|error| Error::Machine(error.to_string()))?;
         let network = (count > 1).then(|| Loopback::new(count, self.delays, self.sockets));
+        let parts_bytes = Arc::new(AtomicU64::new(0));
         let workers = (0..count as u32).map(comm::Worker).map(|worker| {
             let own = job.pieces.iter().zip(&*placement).filter(|(_, place)| **place == worker);
             let setup = Setup {
@@ -107,6 +109,7 @@ impl Local {
                 disk: Arc::new(FileDisk::new(std::env::temp_dir())),
                 payloads: self.payloads.get(worker.0 as usize).cloned().or_else(temporary),
                 snapshots: self.snapshots.get(worker.0 as usize).cloned().or_else(temporary),
+                parts_bytes: parts_bytes.clone(),
                 threads: self.threads.unwrap_or(cores / count),
             };
             let worker = Worker::new(

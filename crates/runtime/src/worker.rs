@@ -16,7 +16,7 @@ use std::ops::ControlFlow;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::pin::Pin;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::task::{Context, Poll, Waker};
 use std::time::{Duration, Instant};
 
@@ -49,7 +49,20 @@ pub struct Setup {
     pub payloads: Option<Arc<dyn Volume>>,
     /// An empty volume for snapshots, if there is one.
     pub snapshots: Option<Arc<dyn Volume>>,
+    /// The bytes of rows that have gone to disk, which all the job's workers on a machine add to.
+    pub parts_bytes: Arc<dyn SharedCount>,
     pub threads: usize,
+}
+
+/// A number that other processes may add to as well.
+pub trait SharedCount: Send + Sync {
+    fn get(&self) -> &AtomicU64;
+}
+
+impl SharedCount for AtomicU64 {
+    fn get(&self) -> &AtomicU64 {
+        self
+    }
 }
 
 pub struct Worker {
@@ -95,8 +108,17 @@ impl Worker {
             return Err(Error::invalid("a worker's pieces are not the ranks that it was given"));
         }
         ebbtide_ir::tidy_pool();
-        let Setup { placement, worker, transport, library, disk, payloads, snapshots, threads } =
-            setup;
+        let Setup {
+            placement,
+            worker,
+            transport,
+            library,
+            disk,
+            payloads,
+            snapshots,
+            parts_bytes,
+            threads,
+        } = setup;
         let threads = threads.clamp(1, pieces.len());
         let scheduler = Arc::new(Scheduler::new(seats(&pieces, threads), threads));
         let disk_bytes = plan.disk_bytes.map(|each| each.saturating_mul(pieces.len() as u64));
@@ -107,12 +129,6 @@ impl Worker {
             .then(|| Keeper::new(keeping(plan, &pieces, payloads, disk_bytes), scheduler.clone()));
         let stored = pieces.iter().map(|piece| plan.stored_bytes(&piece.snapshot_bytes));
         let stored_bytes = stored.sum::<u64>() as usize;
-        let is_near = |other| transport.as_ref().is_some_and(|transport| transport.is_near(other));
-        let mut plan = plan.clone();
-        plan.result.keep_to_worker(|rank| {
-            let other = placement[rank];
-            [other == worker, other == worker || is_near(other)]
-        });
         let config = comm::Config {
             window: plan.windows.first,
             reverse_window: plan.windows.reverse,
@@ -126,7 +142,7 @@ impl Worker {
         let exchange = Exchange::new(config, scheduler.clone(), transport);
         let inputs = inputs.clone();
         let around = Arc::new(Surroundings {
-            plan,
+            plan: plan.clone(),
             inputs,
             library,
             counters: pieces.iter().map(|_| Counters::default()).collect(),
@@ -135,7 +151,7 @@ impl Worker {
             scheduler,
             resume: Default::default(),
             inspected: Default::default(),
-            parts_bytes: Default::default(),
+            parts_bytes,
         });
         let mut shelved = 0;
         let tasks = pieces.into_iter().enumerate().map(|(task, piece)| {

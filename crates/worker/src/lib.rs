@@ -7,6 +7,7 @@ mod prepare;
 mod protocol;
 mod ranks;
 mod saver;
+mod shared_count;
 
 pub use dealing::deal;
 pub use input_file::{InputFile, paginate, place_of};

@@ -225,6 +225,8 @@ pub struct Assignment {
     pub inputs: Arrays<PathBuf>,
     /// The file for kept payloads. With `None`, the worker does without the disk where it can.
     pub cache: Option<PathBuf>,
+    /// A file in memory, in which the job's workers on this node count the rows that they record.
+    pub count: PathBuf,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

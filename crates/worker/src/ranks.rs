@@ -1,5 +1,6 @@
 //! Running one worker's ranks.
 
+use super::shared_count::MappedCount;
 use super::{
     Assignment, Event, InputFile, NodeLink, Order, Portion, Pulse, Saver, Settings, out_of_turn,
 };
@@ -9,7 +10,9 @@ use ebbtide_kernels::{Binary, Library};
 use ebbtide_protocol::credentials::server_name;
 use ebbtide_protocol::timeouts::{LINK_STALL, PULSE_INTERVAL};
 use ebbtide_protocol::{At, Error, Result, wire};
-use ebbtide_runtime::{CheckpointSource, Input, Inputs, Piece, Plan, Resume, Setup, Worker};
+use ebbtide_runtime::{
+    CheckpointSource, Input, Inputs, Piece, Plan, Resume, Setup, SharedCount, Worker,
+};
 use rayon::prelude::*;
 use std::collections::HashMap;
 use std::fs::File;
@@ -29,14 +32,23 @@ pub struct Resources {
     pub disk: Arc<dyn comm::Disk>,
     pub payloads: Option<Arc<dyn comm::Volume>>,
     pub snapshots: Option<Arc<dyn comm::Volume>>,
+    pub parts_bytes: Arc<dyn SharedCount>,
     pub library: Arc<Library>,
     pub checkpoints: Arc<dyn CheckpointSource>,
 }
 
 pub fn set_up_ranks(assignment: Assignment, resources: Resources) -> Result<(Worker, Saver)> {
     let Assignment { config, worker, portion, .. } = assignment;
-    let Resources { inputs, transport, disk, payloads, snapshots, library, checkpoints } =
-        resources;
+    let Resources {
+        inputs,
+        transport,
+        disk,
+        payloads,
+        snapshots,
+        parts_bytes,
+        library,
+        checkpoints,
+    } = resources;
     let plan: Plan = wire::decode(&config.plan)?;
     let pieces = portion.pieces.into_par_iter().map(|(_, piece)| wire::decode(&piece));
     let mut pieces = pieces.collect::<Result<Vec<_>>>()?;
@@ -50,6 +62,7 @@ pub fn set_up_ranks(assignment: Assignment, resources: Resources) -> Result<(Wor
         disk,
         payloads,
         snapshots,
+        parts_bytes,
         threads: portion.threads,
     };
     let count = pieces.len();
@@ -82,7 +95,7 @@ pub(super) fn run(
     let listener = listen(settings, index)?;
     link.send(&Event::Listening(listener.local_addr().at("a worker's port")?.port()));
     let Ok(Order::Run(assignment)) = orders.recv() else { return Err(out_of_turn()) };
-    let Assignment { config, worker, portion, inputs, cache } = &*assignment;
+    let Assignment { config, worker, portion, inputs, cache, count } = &*assignment;
     make_room_to_decode(portion);
     let threads = rayon::ThreadPoolBuilder::new().num_threads(portion.threads);
     threads.build_global().map_err(Error::unavailable)?;
@@ -115,6 +128,7 @@ pub(super) fn run(
         disk: Arc::new(comm::FileDisk::new(settings.scratch.clone())),
         payloads: cache.map(|file| Arc::new(file) as _),
         snapshots: shelves.map(|file| Arc::new(file) as _),
+        parts_bytes: Arc::new(MappedCount::open(count).at(count.display())?),
         library: Arc::new(kernels.load(&settings.scratch).map_err(from_kernels)?),
         checkpoints: link.clone(),
     };

@@ -307,6 +307,7 @@ async fn run(network: Network, machine: usize, mut line: Line) -> Option<()> {
         disk: Arc::new(Scratch(Mutex::default(), network.clone())),
         payloads: cache.clone().map(|cache| cache as _),
         snapshots: snapshots.clone().map(|volume| volume as _),
+        parts_bytes: Arc::new(std::sync::atomic::AtomicU64::new(0)),
         library: Arc::default(),
         checkpoints: Arc::new(line.fetch(&assignment).await?),
     };

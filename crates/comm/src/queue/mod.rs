@@ -58,7 +58,7 @@ impl Marks {
     const ANY: Self = Self(0);
 
     fn of(Sought { context, source, tag, step }: Sought) -> Self {
-        let [context, source] = [context.map(|it| it.0.into()), source.map(|it| it.0.into())];
+        let [context, source] = [context.map(|it| it.0), source.map(|it| it.0.into())];
         let fields = [context, source, tag.map(|tag| tag as u64), step].into_iter().zip(0..);
         let bit = |(field, nth): (Option<u64>, u64)| Some(1 << (16 * nth + scramble(field?) % 16));
         Self(fields.filter_map(bit).sum())

@@ -13,7 +13,7 @@ use std::sync::Arc;
 
 /// The most that rows which no plan can count may add to a result, whatever the memory.
 const RESULT_BYTES: u64 = 2 << 30;
-/// The same for one worker's parts of it, which may overlap.
+/// The same for one machine's parts of it, which may overlap.
 const PARTS_BYTES: u64 = 2900 << 20;
 /// What a row takes on its way, beside its numbers.
 const ROW_BYTES: u64 = 16;
@@ -36,11 +36,6 @@ pub struct ResultSize {
     parts_bytes: u64,
     /// What the most adds to the parts, and to the memory for saving.
     more: [u64; 2],
-    /// By rank, its parts of the least, and what the most adds to them.
-    ranks: Vec<[u64; 2]>,
-    /// How much of each a worker has, among those on its machine. All are 0 until it is known.
-    #[serde(skip)]
-    own: [f64; 2],
     /// What the largest array is, and its bytes.
     largest: Option<(String, u64)>,
 }
@@ -116,25 +111,12 @@ impl ResultSize {
                 let [count, parts] = [0, 1].map(|j| each.iter().map(|it| it[i][j]).sum::<f64>());
                 [parts, COPIES[0] * parts + COPIES[1] * result + HELD_ROW_BYTES * count]
             });
-        let ranks =
-            each.iter().map(|[[_, least], [_, most]]| [*least as u64, (most - least) as u64]);
-        let ranks = ranks.collect();
         let more = [most_parts - parts, most_saving - saving].map(|bytes| bytes as u64);
         let capped = COPIES[0] * PARTS_BYTES as f64 + COPIES[1] * RESULT_BYTES as f64;
         let held = most_saving.min(saving + capped);
         let [least_bytes, most_bytes, saving_bytes, held_bytes, parts_bytes] =
             [least, most, saving, held, parts].map(|bytes| bytes as u64);
-        Self {
-            least_bytes,
-            most_bytes,
-            saving_bytes,
-            held_bytes,
-            parts_bytes,
-            more,
-            ranks,
-            own: [0.0; 2],
-            largest,
-        }
+        Self { least_bytes, most_bytes, saving_bytes, held_bytes, parts_bytes, more, largest }
     }
 
     /// Keeps the result to what a machine with this much memory can save.
@@ -177,24 +159,13 @@ impl ResultSize {
     /// For rows that data asked for, and so no plan could count.
     pub(crate) fn check_result(&self, bytes: u64) -> Result<(), Error> {
         let more = self.most_bytes - self.least_bytes;
-        self.check("the result has", bytes, [self.least_bytes, more], RESULT_BYTES, [1.0; 2])
+        self.check("the result has", bytes, [self.least_bytes, more], RESULT_BYTES)
     }
 
-    /// `place` tells whether a rank is in the worker, and whether it is on the worker's machine.
-    pub(crate) fn keep_to_worker(&mut self, place: impl Fn(usize) -> [bool; 2]) {
-        self.own = [0, 1].map(|i| {
-            let [own, near] = [0, 1].map(|j| {
-                let there = self.ranks.iter().enumerate().filter(|&(rank, _)| place(rank)[j]);
-                there.map(|(_, bytes)| bytes[i] as f64).sum::<f64>()
-            });
-            if near > 0.0 { own / near } else { 1.0 }
-        });
-    }
-
-    /// The same for one worker's parts. The workers of a machine share its memory.
+    /// The same for the parts that the workers of one machine have written.
     pub(crate) fn check_parts(&self, bytes: u64) -> Result<(), Error> {
         let what = "the ranks' parts of the result have";
-        self.check(what, bytes, [self.parts_bytes, self.more[0]], PARTS_BYTES, self.own)
+        self.check(what, bytes, [self.parts_bytes, self.more[0]], PARTS_BYTES)
     }
 
     /// Of the `more` that data may add to the `least`, it allows the share that memory is held for.
@@ -204,16 +175,12 @@ impl ResultSize {
         bytes: u64,
         [least, more]: [u64; 2],
         cap: u64,
-        own: [f64; 2],
     ) -> Result<(), Error> {
         let spare = self.held_bytes.saturating_sub(self.saving_bytes);
         let share = spare as f64 / self.more[1] as f64;
         let fits = if share < 1.0 && more > 0 { (share * more as f64) as u64 } else { cap };
         let limit = least.saturating_add(fits.min(cap));
-        // With memory for the most, or with no rows that data decides, there is nothing to share.
-        let is_shared = share < 1.0 && own[1] > 0.0;
-        let own_limit = own[0] * least as f64 + own[1] * (limit - least) as f64;
-        if bytes <= if is_shared { own_limit as u64 } else { limit } {
+        if bytes <= limit {
             return Ok(());
         }
         let memory = format!(", which is all that {} of memory can save", Size(self.held_bytes));

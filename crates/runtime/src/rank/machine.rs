@@ -361,7 +361,7 @@ impl Machine {
                 .around
                 .plan
                 .result
-                .check_parts(self.around.parts_bytes.fetch_add(new, Relaxed) + new)
+                .check_parts(self.around.parts_bytes.get().fetch_add(new, Relaxed) + new)
                 .map_err(|error| Stop::Fault(error.into())),
         }
     }

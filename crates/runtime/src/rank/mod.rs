@@ -22,7 +22,7 @@ pub use timeline::SNAPSHOT_BYTES;
 use crate::code::{RankCode, Target};
 use crate::origin::{Origin, Symptom};
 use crate::scheduler::Scheduler;
-use crate::{Checkpoints, Error, Inputs, Piece, Plan, Resume};
+use crate::{Checkpoints, Error, Inputs, Piece, Plan, Resume, SharedCount};
 use durable::Durable;
 use ebbtide_comm::{Disk, Endpoint, Pass, Step};
 use ebbtide_ir::{ExactSum, Rank};
@@ -51,8 +51,8 @@ pub struct Surroundings {
     pub resume: OnceLock<Resume>,
     /// A rank that is asked for its record as text, and where to send it.
     pub inspected: OnceLock<(Rank, Sender<std::io::Result<String>>)>,
-    /// The bytes of the rows that the ranks have put on disk for the result.
-    pub parts_bytes: AtomicU64,
+    /// The bytes of the rows that the machine's ranks have put on disk for the result.
+    pub parts_bytes: Arc<dyn SharedCount>,
 }
 
 /// What a rank has done so far, for whoever watches it.
