@@ -16,7 +16,8 @@ loops that are given a generous bound and stop early.
 which other jobs cannot use meanwhile.
 
 **What failed.** Each worker was held to the limit alone, so several on one machine could pass it together until the merge
-stopped the job. They now share it, by the most that their ranks could record. So with several workers on a machine that cannot save the most,
-a rank that records far more often than its like is stopped sooner. `test_the_workers_of_a_machine_share_its_room_for_rows_that_data_decides` has it.
-A tester of clusters showed that this stops a job which 282d52d saved, and names a size that it has not reached. That is still open, with a test that is
-expected to fail. The cure is one count for all of a machine's workers.
+stopped the job. Then each got a fixed share, by the most that its ranks could record. A tester of clusters showed that this stopped a job which 282d52d saved, if its data
+had one rank of eight record, and named a size that it had not reached.
+
+A node's workers now add to one count, in a file in memory that each of them maps. `test_the_workers_of_a_machine_share_its_room_for_rows_that_data_decides` and
+`test_one_worker_may_take_the_room_for_rows_that_the_others_leave` hold it from both sides. It costs a node one descriptor for each job.
