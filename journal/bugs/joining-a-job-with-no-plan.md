@@ -2,7 +2,7 @@
 
 **How it showed.** In one run of the promise check, a submission with `--fresh` and a budget of 64 KiB ended with status 0 in under 12 s, where 2 is promised.
 
-**Found by** the tester who checked the promises at 86dcf72. We did not have that run's record, so the cause comes from its summary and the code.
+**Found by** the tester who checked the promises at 86dcf72. A tester of operations met it again with seed 31002.
 
 **Cause.** An earlier submission with the same settings had been queued unplanned, as it may be when planning takes 12 s. It then got its machines. From that moment the
 ledger said that a submission's settings no longer mattered, so the second joined it without being planned, though the job was about to be refused.
